@@ -1,0 +1,61 @@
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "common/ids.h"
+
+namespace google::protobuf {
+class MessageLite;
+}
+
+namespace subspace {
+
+// The component that a peer message is addressed to. The values are part of the wire format.
+enum class Service : uint8_t {
+  kRouting = 0,
+  kReplication = 1,
+  kShardServer = 2,
+  kShardClient = 3,
+  kMailbox = 4,
+  kFeedServer = 5,
+  kFeedClient = 6,
+  kOperations = 7,
+};
+inline constexpr size_t kServiceCount = 8;
+
+inline constexpr size_t kMaxPeerMessageBytes = size_t{16} << 20;
+
+// Callbacks run on the event loop, never from within a PeerNetwork method.
+class PeerHandler {
+ public:
+  virtual ~PeerHandler() = default;
+
+  // Returns false if `message` is malformed, which resets the link.
+  virtual bool on_message(NodeId sender, std::string_view message) = 0;
+  virtual void on_link_up(NodeId /*peer*/) {}
+  // Both ends see this before any message of the next link. Soft state for `peer` is void.
+  virtual void on_link_down(NodeId /*peer*/) {}
+};
+
+// One link to each peer, shared by all services. While a link is up, messages arrive once and in
+// order; those sent while it is down are dropped. A link that is silent in either direction goes
+// down within a second. Messages sent in one loop iteration share one frame, which carries the
+// sender's cluster time. The link from a node to itself is always up.
+class PeerNetwork {
+ public:
+  virtual ~PeerNetwork() = default;
+
+  virtual NodeId get_local_node() const = 0;
+  // A null `handler` unregisters the service.
+  virtual void set_handler(Service service, PeerHandler* handler) = 0;
+
+  virtual void send(NodeId peer, Service service, const google::protobuf::MessageLite& message) = 0;
+  virtual void send_bytes(NodeId peer, Service service, std::string_view message) = 0;
+
+  virtual bool is_link_up(NodeId peer) const = 0;
+  // Bulk senders pace themselves by this; a link whose queue exceeds its bound is reset.
+  virtual size_t get_queued_bytes(NodeId peer) const = 0;
+};
+
+}  // namespace subspace

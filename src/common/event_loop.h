@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstdint>
+
+#include "common/callback.h"
+#include "common/strong_type.h"
+#include "common/time.h"
+
+namespace subspace {
+
+using TimerId = StrongType<struct TimerIdTag, uint64_t>;
+
+// Each background queue runs its work in submission order, one item at a time.
+enum class BackgroundQueue {
+  kLog,          // write-ahead log appends and syncs
+  kStore,        // writes to the key-value store
+  kRead,         // reads that a request is waiting for
+  kMaintenance,  // index builds, cleanup, snapshots, replica loading
+};
+
+// The only source of time, randomness and concurrency for everything below `node`, so that the
+// simulator can run the production code. All methods must be called on the loop's thread, and none
+// runs a task before it returns. Objects that may be destroyed before the loop use it through
+// Timer and TaskScope.
+class EventLoop {
+ public:
+  virtual ~EventLoop() = default;
+
+  virtual MonotonicTime get_time() const = 0;
+
+  // Uniform, and not suitable for secrets.
+  virtual uint64_t generate_random() = 0;
+
+  // Runs `task` after the events that are ready now and before the loop waits again. This is the
+  // batching point: handlers queue output, and a posted task flushes it.
+  virtual void post(Task task) = 0;
+
+  // A zero `delay` lets pending I/O run first, which is how long work is sliced.
+  virtual TimerId start_timer(Duration delay, Task task) = 0;
+  // Does nothing if the timer has already fired.
+  virtual void cancel_timer(TimerId timer) = 0;
+
+  // Runs `work` on another thread and then `on_done` on the loop. `work` may block, and must own
+  // its data or share it immutably.
+  virtual void run_in_background(BackgroundQueue queue, Task work, Task on_done) = 0;
+};
+
+}  // namespace subspace

@@ -1,0 +1,31 @@
+#include "common/log.h"
+
+#include <array>
+
+#include <spdlog/sinks/stdout_color_sinks.h>
+#include <spdlog/spdlog.h>
+
+namespace subspace {
+namespace {
+
+spdlog::logger& get_logger() {
+  static const auto logger = spdlog::stderr_color_mt("subspace");
+  return *logger;
+}
+
+spdlog::level::level_enum convert_level(LogLevel level) {
+  constexpr std::array kLevels = {spdlog::level::debug, spdlog::level::info, spdlog::level::warn,
+                                  spdlog::level::err, spdlog::level::off};
+  return kLevels[static_cast<size_t>(level)];
+}
+
+}  // namespace
+
+void set_log_level(LogLevel level) { get_logger().set_level(convert_level(level)); }
+
+void write_log(LogLevel level, fmt::string_view format, fmt::format_args arguments) {
+  if (!get_logger().should_log(convert_level(level))) return;
+  get_logger().log(convert_level(level), fmt::vformat(format, arguments));
+}
+
+}  // namespace subspace

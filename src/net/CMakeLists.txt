@@ -1,0 +1,1 @@
+subspace_add_library(net subspace_common)

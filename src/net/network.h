@@ -1,0 +1,67 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "common/callback.h"
+#include "common/status.h"
+
+namespace subspace {
+
+// Callbacks run on the event loop, never from within a Connection method, and may destroy the
+// connection.
+class ConnectionHandler {
+ public:
+  virtual ~ConnectionHandler() = default;
+
+  // `frame` is valid during the call only.
+  virtual void on_frame(std::string_view frame) = 0;
+  // The last callback. After an oversized frame `reason` is kResourceExhausted, and send() still
+  // works, so that the owner can state the limit to its peer.
+  virtual void on_close(const Status& reason) = 0;
+};
+
+// An ordered stream of frames. Destroying it closes it after a bounded attempt to send what is
+// queued; no callback follows.
+class Connection {
+ public:
+  virtual ~Connection() = default;
+
+  // Starts or redirects delivery. A longer frame than `max_frame_bytes` is never buffered.
+  virtual void set_handler(ConnectionHandler& handler, size_t max_frame_bytes) = 0;
+
+  // Writes at once, at the cost of one system call, and queues what the socket does not accept.
+  // Callers batch messages into frames, and bound the queue with get_queued_bytes().
+  virtual void send(std::string_view frame) = 0;
+  virtual size_t get_queued_bytes() const = 0;
+
+  // Backpressure: no on_frame() call is made while paused.
+  virtual void set_reading_paused(bool is_paused) = 0;
+};
+
+// Accepts connections until it is destroyed.
+class Listener {
+ public:
+  virtual ~Listener() = default;
+
+  // The bound "host:port", with the actual port if 0 was requested.
+  virtual std::string get_address() const = 0;
+};
+
+// One transport with one security configuration, such as plain TCP or mutual TLS.
+class Network {
+ public:
+  using AcceptHandler = Callback<void(std::unique_ptr<Connection>)>;
+
+  virtual ~Network() = default;
+
+  virtual StatusOr<std::unique_ptr<Listener>> listen(std::string_view address,
+                                                     AcceptHandler on_accept) = 0;
+
+  // Returns at once. Frames queue until the connection is established; failure calls on_close().
+  virtual std::unique_ptr<Connection> connect(std::string_view address) = 0;
+};
+
+}  // namespace subspace

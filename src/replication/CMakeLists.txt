@@ -1,0 +1,1 @@
+subspace_add_library(replication subspace_cluster subspace_storage)

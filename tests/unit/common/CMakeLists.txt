@@ -1,0 +1,1 @@
+subspace_add_test(common subspace_common)
