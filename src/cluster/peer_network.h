@@ -21,8 +21,9 @@ enum class Service : uint8_t {
   kFeedServer = 5,
   kFeedClient = 6,
   kOperations = 7,
+  kTopology = 8,
 };
-inline constexpr size_t kServiceCount = 8;
+inline constexpr size_t kServiceCount = 9;
 
 inline constexpr size_t kMaxPeerMessageBytes = size_t{16} << 20;
 

@@ -36,6 +36,8 @@ class Connection {
   // Callers batch messages into frames, and bound the queue with get_queued_bytes().
   virtual void send(std::string_view frame) = 0;
   virtual size_t get_queued_bytes() const = 0;
+  // Rises while a long frame is arriving. A transport that delivers frames whole may return zero.
+  virtual uint64_t get_received_bytes() const { return 0; }
 
   // Backpressure: no on_frame() call is made while paused.
   virtual void set_reading_paused(bool is_paused) = 0;

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "cluster/peer_network.h"
+#include "common/status.h"
+#include "common/time.h"
+
+// The wire format of a peer link. The first frame in each direction is an internal::PeerHello.
+// Each later one is, with big-endian integers:
+//
+//   u64 sequence (from 1) | u64 cluster time | { u8 service | varint length | message }*
+//
+// A frame without messages is a keepalive.
+
+namespace subspace {
+
+inline constexpr uint32_t kPeerProtocolVersion = 1;
+inline constexpr size_t kPeerFrameHeaderBytes = 16;
+// A frame is sent as soon as it reaches this size, so it exceeds it by at most one message.
+inline constexpr size_t kPeerFrameFlushBytes = size_t{256} << 10;
+inline constexpr size_t kMaxPeerFrameBytes = 2 * kPeerFrameFlushBytes + kMaxPeerMessageBytes;
+
+struct PeerIdentity {
+  // Zero, like `topology_version`, for a node without a topology.
+  uint64_t cluster_id = 0;
+  NodeId node;
+  uint64_t boot_id = 0;
+  uint64_t topology_version = 0;
+};
+
+std::string encode_peer_hello(const PeerIdentity& identity);
+StatusOr<PeerIdentity> decode_peer_hello(std::string_view bytes);
+
+struct PeerMessage {
+  Service service;
+  std::string_view bytes;
+};
+
+struct PeerFrame {
+  uint64_t sequence = 0;
+  ClusterTime cluster_time;
+  std::vector<PeerMessage> messages;
+};
+
+// Returns false if any part is malformed. `frame` points into `bytes`; its capacity is reused.
+bool decode_peer_frame(std::string_view bytes, PeerFrame& frame);
+
+class PeerFrameBuilder {
+ public:
+  void append(Service service, const google::protobuf::MessageLite& message);
+  void append(Service service, std::string_view message);
+
+  size_t get_message_bytes() const { return bytes_.size() - kPeerFrameHeaderBytes; }
+  // The result is valid until the next call of a non-const method.
+  std::string_view finish(uint64_t sequence, ClusterTime cluster_time);
+  void clear();
+
+ private:
+  void append_message_header(Service service, size_t size);
+
+  std::string bytes_ = std::string(kPeerFrameHeaderBytes, '\0');
+};
+
+}  // namespace subspace

@@ -1,0 +1,113 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+
+#include "cluster/cluster_clock.h"
+#include "cluster/peer_frame.h"
+#include "common/task_scope.h"
+#include "net/network.h"
+
+namespace subspace {
+
+// Links measure time in ticks of this period. A stalled loop ticks once when it resumes, so a local
+// stall is not mistaken for a silent peer.
+inline constexpr Duration kPeerTickPeriod = 50ms;
+
+struct PeerLinkOptions {
+  Duration keepalive_interval = 150ms;
+  Duration silence_timeout = 800ms;
+  // From the start of the connection to the peer's hello. A connect into a partition is retried
+  // after this time, rather than after TCP's exponential backoff.
+  Duration hello_timeout = 1s;
+  size_t max_queued_bytes = size_t{64} << 20;
+};
+
+// Totals since the start, without messages from a node to itself.
+struct PeerCounters {
+  uint64_t frames_sent = 0;
+  uint64_t frames_received = 0;
+  uint64_t messages_sent = 0;
+  uint64_t messages_received = 0;
+  uint64_t bytes_sent = 0;
+  uint64_t bytes_received = 0;
+  uint64_t duplicate_frames = 0;
+  uint64_t link_resets = 0;
+};
+
+// One connection to a peer: hello, batching, sequence numbers and keepalives. The end that stops
+// receiving closes the link and so stops sending, which the other end then detects.
+class PeerLink final : private ConnectionHandler {
+ public:
+  // Callbacks may close() a link, but not destroy it.
+  class Owner {
+   public:
+    virtual void on_link_hello(PeerLink& link) = 0;
+    // Returns false if `message` is malformed.
+    virtual bool on_link_message(NodeId sender, const PeerMessage& message) = 0;
+    virtual void on_link_failure(PeerLink& link, const Status& reason) = 0;
+
+   protected:
+    ~Owner() = default;
+  };
+
+  // Shared by the links of one node.
+  struct Context {
+    EventLoop& loop;
+    ClusterClock& clock;
+    Owner& owner;
+    PeerLinkOptions options;
+    PeerIdentity identity;
+    PeerCounters counters;
+    PeerFrame decoded_frame;
+  };
+
+  PeerLink(Context& context, std::unique_ptr<Connection> connection, bool is_outgoing);
+
+  bool is_outgoing() const { return is_outgoing_; }
+  bool is_closed() const { return connection_ == nullptr; }
+  // All zero until the hello has arrived.
+  const PeerIdentity& get_peer() const { return peer_; }
+  size_t get_queued_bytes() const;
+
+  // `Message` is a protobuf message or its encoding.
+  template <typename Message>
+  void send(Service service, const Message& message) {
+    if (!send_status_.ok()) return;
+    frame_.append(service, message);
+    on_message_appended();
+  }
+
+  void tick();
+  void close() { connection_.reset(); }
+
+ private:
+  void on_frame(std::string_view bytes) override;
+  void on_close(const Status& reason) override;
+
+  Status receive_hello(std::string_view bytes);
+  Status receive_messages(std::string_view bytes);
+  void on_message_appended();
+  void flush_messages();
+  void send_frame();
+
+  Context& context_;
+  std::unique_ptr<Connection> connection_;
+  const bool is_outgoing_;
+  PeerIdentity peer_;
+  std::string received_hello_;
+
+  PeerFrameBuilder frame_;
+  bool is_flush_posted_ = false;
+  // A queue overflow, which the posted flush reports because send() may not call the owner.
+  Status send_status_;
+  uint64_t sent_sequence_ = 0;
+  uint64_t received_sequence_ = 0;
+  Duration time_since_send_{};
+  Duration time_since_receive_{};
+  uint64_t received_bytes_at_tick_ = 0;
+  TaskScope scope_;
+};
+
+}  // namespace subspace

@@ -1,0 +1,117 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "cluster/cluster_clock.h"
+#include "cluster/peer_frame.h"
+#include "cluster/peer_link.h"
+#include "cluster/peer_network.h"
+#include "common/hash_map.h"
+#include "common/task_scope.h"
+#include "common/timer.h"
+#include "net/network.h"
+
+namespace subspace {
+
+namespace internal {
+class Topology;
+}
+
+struct PeerMeshOptions {
+  NodeId local_node;
+  // Random, and different for each run of the process.
+  uint64_t boot_id = 0;
+  std::string listen_address;
+  // Dialed while the node is in no topology that it knows.
+  std::vector<std::string> seed_addresses;
+  // Replaces the topology's peer_address, so that a proxy can be put on each link.
+  std::map<NodeId, std::string> address_overrides;
+  PeerLinkOptions link;
+};
+
+// The PeerNetwork over a Network. Data nodes form a full mesh in which the higher id dials, and
+// gateway-only nodes dial every data node. A node without a topology accepts any peer.
+//
+//   PeerMesh mesh(loop, network, clock, options);
+//   PeerRouter router(loop, mesh);
+//   ... set_handler() for the other services ...
+//   mesh.set_topology(topology);  // now and on each change, and router.set_topology() likewise
+//   SUBSPACE_RETURN_IF_ERROR(mesh.start());
+class PeerMesh final : public PeerNetwork, private PeerLink::Owner {
+ public:
+  PeerMesh(EventLoop& loop, Network& network, ClusterClock& clock, PeerMeshOptions options);
+  ~PeerMesh() override;
+
+  // Starts to listen and to dial.
+  Status start();
+  std::string get_listen_address() const { return listener_->get_address(); }
+
+  // Decides which links exist. Links change later, never within this call.
+  void set_topology(const internal::Topology& topology);
+
+  const PeerCounters& get_counters() const { return context_.counters; }
+  // In ascending order, without the local node.
+  std::vector<NodeId> get_connected_peers() const;
+
+  NodeId get_local_node() const override { return options_.local_node; }
+  // on_link_up() is called neither for the local node nor for links that are already up.
+  void set_handler(Service service, PeerHandler* handler) override;
+  void send(NodeId peer, Service service, const google::protobuf::MessageLite& message) override;
+  void send_bytes(NodeId peer, Service service, std::string_view message) override;
+  bool is_link_up(NodeId peer) const override;
+  size_t get_queued_bytes(NodeId peer) const override;
+
+ private:
+  struct DialTarget {
+    std::string address;
+    // Zero for a seed that has not answered yet.
+    NodeId node;
+    bool is_seed = false;
+    MonotonicTime next_attempt_time;
+    const PeerLink* link = nullptr;
+  };
+
+  void on_link_hello(PeerLink& link) override;
+  bool on_link_message(NodeId sender, const PeerMessage& message) override;
+  void on_link_failure(PeerLink& link, const Status& reason) override;
+
+  PeerLink& add_link(std::unique_ptr<Connection> connection, bool is_outgoing);
+  void close_link(PeerLink& link, const Status& reason);
+  Status check_peer(const PeerLink& link) const;
+  bool should_replace(const PeerLink& current, const PeerLink& candidate) const;
+  PeerLink* find_link(NodeId peer) const;
+  void log_failure(const Status& reason);
+
+  void run_maintenance();
+  void dial_targets();
+
+  template <typename Message>
+  void enqueue_message(NodeId peer, Service service, const Message& message);
+  void deliver_local_messages();
+
+  Network& network_;
+  const PeerMeshOptions options_;
+  PeerLink::Context context_;
+  std::array<PeerHandler*, kServiceCount> handlers_{};
+
+  HashSet<NodeId> members_;
+  std::vector<DialTarget> dial_targets_;
+  // Includes links that await their hello, and closed ones until the next maintenance.
+  std::vector<std::unique_ptr<PeerLink>> links_;
+  HashMap<NodeId, PeerLink*> up_links_;
+  HashSet<std::string> logged_failures_;
+
+  PeerFrameBuilder local_frame_;
+  PeerFrameBuilder delivered_local_frame_;
+
+  std::unique_ptr<Listener> listener_;
+  Timer maintenance_timer_;
+  TaskScope scope_;
+};
+
+}  // namespace subspace

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "cluster/peer_network.h"
+#include "cluster/router.h"
+#include "common/hash_map.h"
+#include "common/task_scope.h"
+
+namespace subspace {
+
+namespace internal {
+class Topology;
+}
+
+// The Router that learns from announcements on Service::kRouting. Construct it before any link is
+// up. Listeners run from a posted task, never within announce_replica().
+class PeerRouter final : public Router, private PeerHandler {
+ public:
+  PeerRouter(EventLoop& loop, PeerNetwork& peers);
+  ~PeerRouter() override;
+
+  // Supplies the client addresses.
+  void set_topology(const internal::Topology& topology);
+
+  std::optional<NodeId> find_leader(ShardId shard) const override;
+  // In ascending order.
+  std::span<const NodeId> get_serving_nodes(ShardId shard) const override;
+  std::string_view get_client_address(NodeId node) const override;
+  void add_listener(Callback<void(ShardId)> on_change) override;
+  void announce_replica(ShardId shard, Term term, bool is_leader, bool is_serving) override;
+
+ private:
+  struct Claim {
+    friend bool operator==(const Claim&, const Claim&) = default;
+
+    Term term;
+    bool is_leader = false;
+    bool is_serving = false;
+  };
+
+  struct Route {
+    std::map<NodeId, Claim> claims;
+    // Derived from `claims`.
+    std::optional<NodeId> leader;
+    std::vector<NodeId> serving_nodes;
+  };
+
+  bool on_message(NodeId sender, std::string_view message) override;
+  void on_link_up(NodeId peer) override;
+  void on_link_down(NodeId peer) override;
+
+  void set_claim(ShardId shard, NodeId node, Claim claim);
+  void update_route(ShardId shard);
+  void schedule_flush();
+  void flush_changes();
+  static std::string encode_claims(const std::map<ShardId, Claim>& claims);
+
+  PeerNetwork& peers_;
+  // Indexed by shard.
+  std::vector<Route> routes_;
+  std::map<NodeId, std::string> client_addresses_;
+  std::set<NodeId> connected_peers_;
+  std::vector<Callback<void(ShardId)>> listeners_;
+
+  std::map<ShardId, Claim> local_claims_;
+  std::map<ShardId, Claim> unsent_claims_;
+  std::set<ShardId> changed_shards_;
+  bool is_flush_posted_ = false;
+  TaskScope scope_;
+};
+
+}  // namespace subspace

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "common/ids.h"
+#include "common/status.h"
+#include "subspace/internal/topology.pb.h"
+
+namespace subspace {
+
+inline constexpr uint32_t kTopologyFormatVersion = 1;
+
+// Requires kTopologyFormatVersion, a nonzero cluster_id and version, unique nonzero node ids, and
+// placements that name only listed nodes.
+Status validate_topology(const internal::Topology& topology);
+
+const internal::NodeRecord* find_node_record(const internal::Topology& topology, NodeId node);
+
+// The file is the big-endian XXH3-64 of the encoded Topology, followed by that encoding.
+std::string encode_topology_file(const internal::Topology& topology);
+StatusOr<internal::Topology> decode_topology_file(std::string_view bytes);
+
+}  // namespace subspace

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cluster/peer_network.h"
+#include "cluster/topology_format.h"
+#include "common/task_scope.h"
+#include "common/timer.h"
+#include "storage/file_system.h"
+
+namespace subspace {
+
+// Holds the highest topology version that this node has seen, keeps it on disk, and exchanges it
+// with peers on Service::kTopology. Construct and load() it before any link is up.
+//
+// A version becomes visible only once it is durable, so a restarted node never knows less than it
+// has acted on.
+class TopologyStore final : private PeerHandler {
+ public:
+  // `directory` must exist, and `file_system` must outlive the loop's background work.
+  TopologyStore(EventLoop& loop, FileSystem& file_system, PeerNetwork& peers,
+                std::string_view directory);
+  ~TopologyStore() override;
+
+  // Blocks on the disk, so it is for startup only. A missing file is not an error.
+  Status load();
+
+  // Null until a topology is known. Each new version overwrites the object.
+  const internal::Topology* find_topology() const { return current_ ? &*current_ : nullptr; }
+
+  // `on_change` gets the current topology at once, if any, and then each new one, for the store's
+  // lifetime. Versions may be skipped.
+  void add_listener(Callback<void(const internal::Topology&)> on_change);
+
+  // Ignores a version that is not the highest so far. Fails if `topology` is invalid or belongs
+  // to another cluster.
+  Status offer_topology(const internal::Topology& topology);
+
+ private:
+  bool on_message(NodeId sender, std::string_view message) override;
+  void on_link_up(NodeId peer) override;
+  void on_link_down(NodeId peer) override;
+
+  void start_write();
+  void publish_topology(internal::Topology topology);
+  void send_update(NodeId peer);
+
+  FileSystem& file_system_;
+  PeerNetwork& peers_;
+  const std::string path_;
+  std::optional<internal::Topology> current_;
+  // The highest version offered, durable or not.
+  internal::Topology newest_;
+  bool is_writing_ = false;
+  // For each connected peer, the version that it stated or was sent, once there is one.
+  std::map<NodeId, std::optional<uint64_t>> peer_versions_;
+  std::vector<Callback<void(const internal::Topology&)>> listeners_;
+  Timer retry_timer_;
+  TaskScope scope_;
+};
+
+}  // namespace subspace

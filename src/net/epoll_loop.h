@@ -1,0 +1,95 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstdint>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <random>
+#include <vector>
+
+#include "common/event_loop.h"
+#include "net/timer_queue.h"
+#include "net/unique_descriptor.h"
+
+namespace subspace {
+
+class BackgroundThread;
+
+// Readiness is level-triggered, and may be spurious.
+class DescriptorHandler {
+ public:
+  virtual ~DescriptorHandler() = default;
+
+  // `events` holds EPOLLIN, EPOLLOUT, EPOLLERR and EPOLLHUP.
+  virtual void on_ready(uint32_t events) = 0;
+};
+
+// The production event loop. One iteration waits, then runs I/O handlers, expired timers and posted
+// tasks. It must outlive everything that uses it. The destructor finishes queued background work,
+// and discards its completions.
+class EpollLoop final : public EventLoop {
+ public:
+  EpollLoop();
+  ~EpollLoop() override;
+
+  // Returns after stop(). It may then be called again.
+  void run();
+  // Runs one iteration, waiting at most `max_wait` for an event.
+  void run_once(Duration max_wait);
+
+  // These two are the only methods that other threads may call.
+  void stop();
+  void post_from_any_thread(Task task);
+
+  // Runs `on_signal` on the loop whenever the process receives `signal_number`. It blocks the
+  // signal in the calling thread, so call it before starting any thread.
+  void handle_signal(int signal_number, Task on_signal);
+
+  // Total time spent outside the wait. Its rate of increase is the loop's utilization.
+  Duration get_busy_time() const { return busy_time_; }
+
+  // `events` holds EPOLLIN and EPOLLOUT. A descriptor is removed before it is closed.
+  void watch_descriptor(int descriptor, uint32_t events, DescriptorHandler& handler);
+  void unwatch_descriptor(int descriptor);
+
+  MonotonicTime get_time() const override { return std::chrono::steady_clock::now(); }
+  uint64_t generate_random() override { return random_(); }
+  void post(Task task) override { posted_.push_back(std::move(task)); }
+  TimerId start_timer(Duration delay, Task task) override;
+  void cancel_timer(TimerId timer) override { timers_.cancel(timer); }
+  void run_in_background(BackgroundQueue queue, Task work, Task on_done) override;
+
+ private:
+  class Notifier;
+
+  struct Watch {
+    DescriptorHandler* handler = nullptr;
+    uint32_t events = 0;
+  };
+
+  Duration get_wait_time(Duration max_wait);
+  void run_expired_timers();
+  void run_posted_tasks();
+  void collect_foreign_tasks();
+  void discard_pending_tasks();
+
+  UniqueDescriptor epoll_;
+  // Indexed by descriptor, so an event for a handler destroyed earlier in its batch finds null.
+  std::vector<Watch> watches_;
+  TimerQueue timers_;
+  std::vector<Task> posted_;
+  std::vector<Task> running_;
+  std::mt19937_64 random_;
+  Duration busy_time_{};
+
+  std::atomic<bool> is_stop_requested_ = false;
+  std::mutex foreign_mutex_;
+  std::vector<Task> foreign_tasks_;
+  std::unique_ptr<Notifier> wakeup_;
+  std::vector<std::unique_ptr<Notifier>> signal_notifiers_;
+  std::array<std::unique_ptr<BackgroundThread>, 4> background_threads_;
+};
+
+}  // namespace subspace

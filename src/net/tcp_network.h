@@ -1,0 +1,29 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "common/time.h"
+#include "net/epoll_loop.h"
+#include "net/network.h"
+#include "net/tls_context.h"
+
+namespace subspace {
+
+struct TcpOptions {
+  // Null selects plain TCP.
+  std::shared_ptr<TlsContext> tls;
+  // The local IP address of outgoing connections. Empty lets the kernel choose.
+  std::string source_host;
+  // Covers name resolution, the TCP connect and the TLS and WebSocket handshakes.
+  Duration handshake_timeout = 10s;
+  // How long a destroyed connection keeps sending what it had queued.
+  Duration linger_timeout = 2s;
+};
+
+// Frames over TCP, each preceded by its length as 4 big-endian bytes. A listener reports a
+// connection once its handshake is complete. Connections and listeners may outlive the network,
+// but not `loop`.
+std::unique_ptr<Network> make_tcp_network(EpollLoop& loop, TcpOptions options = {});
+
+}  // namespace subspace

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "common/event_loop.h"
+#include "common/hash_map.h"
+
+namespace subspace {
+
+// Tasks ordered by deadline, then by insertion. Ids rise, and are never reused.
+class TimerQueue {
+ public:
+  TimerId add(MonotonicTime deadline, Task task);
+  void cancel(TimerId timer);
+
+  TimerId get_last_id() const { return last_id_; }
+  std::optional<MonotonicTime> find_next_deadline();
+  // Returns the first task if it is due at `now` and its id is at most `max_id`, and else null.
+  Task pop_expired(MonotonicTime now, TimerId max_id);
+
+ private:
+  struct Entry {
+    friend auto operator<=>(const Entry&, const Entry&) = default;
+
+    MonotonicTime deadline;
+    TimerId id;
+  };
+
+  // A cancelled timer leaves `tasks_` at once and `heap_` lazily.
+  std::vector<Entry> heap_;
+  HashMap<TimerId, Task> tasks_;
+  TimerId last_id_;
+};
+
+}  // namespace subspace

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <string>
+
+#include "common/status.h"
+#include "net/certificates.h"
+
+struct ssl_ctx_st;
+
+namespace subspace {
+
+struct TlsOptions {
+  // Required to listen, and to connect if `is_mutual`.
+  CertifiedKey identity;
+  // One or more CA certificates. Empty selects the system's, which `is_mutual` does not allow.
+  std::string trusted_certificates_pem;
+  // False: the client verifies the server's certificate and host name.
+  // True: each side accepts any certificate that the private CA issued, whatever host it names.
+  bool is_mutual = false;
+  // Key exchange groups in OpenSSL's syntax, most preferred first.
+  std::string groups = "X25519:P-256";
+};
+
+// TLS 1.3 credentials. Thread-safe, so networks on several loops may share one.
+class TlsContext {
+ public:
+  static StatusOr<std::shared_ptr<TlsContext>> create(const TlsOptions& options);
+
+  // Applies to later handshakes; established connections continue. A failure changes nothing.
+  Status reload(const TlsOptions& options);
+
+  std::shared_ptr<ssl_ctx_st> get_native_context() const;
+
+ private:
+  TlsContext() = default;
+
+  mutable std::mutex mutex_;
+  std::shared_ptr<ssl_ctx_st> context_;
+};
+
+}  // namespace subspace

@@ -1,0 +1,12 @@
+# Builds <module>_benchmark.cc as one program, linked against subspace_<module>. A file named
+# <module>_<topic>_benchmark.cc is linked the same way.
+file(GLOB sources CONFIGURE_DEPENDS *_benchmark.cc)
+foreach(source IN LISTS sources)
+  cmake_path(GET source STEM program)
+  string(REGEX MATCH "^[^_]+" module ${program})
+  add_executable(${program} ${source})
+  target_link_libraries(${program} PRIVATE subspace_${module} benchmark::benchmark_main)
+  target_include_directories(${program} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  set_target_properties(${program} PROPERTIES
+    RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/microbench)
+endforeach()
