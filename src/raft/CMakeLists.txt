@@ -1,0 +1,1 @@
+subspace_add_library(raft subspace_common)

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/bytes.h"
+#include "common/ids.h"
+#include "common/time.h"
+
+namespace subspace {
+
+inline constexpr size_t kMaxRaftMembers = 16;
+
+constexpr LogIndex operator+(LogIndex index, uint64_t count) {
+  return LogIndex(index.value + count);
+}
+constexpr LogIndex operator-(LogIndex index, uint64_t count) {
+  return LogIndex(index.value - count);
+}
+
+// Of two logs, the one whose last position is greater is more up to date.
+struct LogPosition {
+  friend constexpr auto operator<=>(LogPosition, LogPosition) = default;
+
+  Term term;
+  LogIndex index;
+};
+
+// Both lists are sorted and they are disjoint. No voters means that the configuration is unknown.
+struct RaftConfiguration {
+  bool is_voter(NodeId node) const;
+  bool is_learner(NodeId node) const;
+  bool is_member(NodeId node) const { return is_voter(node) || is_learner(node); }
+  std::vector<NodeId> get_members() const;
+  size_t get_quorum_size() const { return voters.size() / 2 + 1; }
+  friend bool operator==(const RaftConfiguration&, const RaftConfiguration&) = default;
+
+  LogIndex index;  // of the entry that holds this configuration
+  std::vector<NodeId> voters;
+  std::vector<NodeId> learners;
+};
+
+// The values are part of the wire and disk formats.
+enum class RaftEntryType : uint8_t { kCommand = 0, kTermStart = 1, kConfiguration = 2 };
+
+struct RaftEntry {
+  LogPosition get_position() const { return {term, index}; }
+  std::string_view get_data() const { return data ? std::string_view(*data) : std::string_view(); }
+
+  Term term;
+  LogIndex index;
+  ClusterTime time;  // never lower than that of the previous entry
+  RaftEntryType type = RaftEntryType::kCommand;
+  std::shared_ptr<const std::string> data;  // may be null if empty
+};
+
+// What Raft must know of a log prefix that a checkpoint or snapshot replaces.
+struct SnapshotMetadata {
+  LogPosition position;
+  ClusterTime time;
+  RaftConfiguration configuration;
+};
+
+struct RaftHardState {
+  Term term;
+  NodeId voted_for;
+  LogIndex commit_index;  // a lower bound, which is stored only now and then
+};
+
+// The encoders append to `output`, and the decoders return nothing for malformed input. The
+// enclosing message or file carries the format version.
+void encode_configuration(const RaftConfiguration& configuration, std::string& output);
+std::optional<RaftConfiguration> decode_configuration(ByteReader& reader);
+void encode_raft_entry(const RaftEntry& entry, std::string& output);
+std::optional<RaftEntry> decode_raft_entry(ByteReader& reader);
+void encode_snapshot_metadata(const SnapshotMetadata& metadata, std::string& output);
+std::optional<SnapshotMetadata> decode_snapshot_metadata(ByteReader& reader);
+
+}  // namespace subspace

@@ -1,0 +1,109 @@
+#pragma once
+
+#include <memory>
+#include <random>
+#include <span>
+#include <vector>
+
+#include "raft/log.h"
+#include "raft/options.h"
+#include "raft/output.h"
+
+namespace subspace {
+
+enum class RaftRole { kFollower, kPreCandidate, kCandidate, kLeader };
+
+struct RaftInitialState {
+  NodeId local_node;
+  // Random, and different for each Raft object. It also seeds the election timeouts.
+  uint64_t incarnation = 0;
+  // Where the group is believed to be. A replica without a log has nobody else to ask.
+  std::vector<NodeId> member_hint;
+  // Creates the group, with `member_hint` as the voters of entry 1, and skips the restart rule.
+  // All founders must pass the same hint, and a node may found a group only once, ever.
+  bool is_founder = false;
+
+  // What the disk holds; all empty for a new replica or an empty disk.
+  RaftHardState hard_state;
+  SnapshotMetadata snapshot;
+  // Consecutive. Include the entry at the snapshot's index if it is stored: a log that contradicts
+  // the snapshot or ends before it (a crash during installation) is discarded.
+  std::vector<RaftEntry> entries;
+};
+
+// One replica of one Raft group, as a deterministic state machine without I/O. The host feeds it
+// any number of inputs and then calls take_output(), which is where batching happens. Messages may
+// be lost, repeated, reordered or delayed across restarts. Not thread-safe.
+class Raft {
+ public:
+  Raft(const RaftOptions& options, RaftInitialState state);
+  Raft(const Raft&) = delete;
+  Raft& operator=(const Raft&) = delete;
+  ~Raft();
+
+  void tick(ClusterTime now);
+  void step(RaftMessage message, ClusterTime now);
+  // All writes up to `write_id` are durable.
+  void on_persisted(uint64_t write_id);
+  // If `peer` is the leader, campaigns within a few ticks and lets others do so.
+  void on_link_down(NodeId peer);
+  // Replaces the contents of `output`. Passing the same object each time avoids allocations.
+  void take_output(RaftOutput& output);
+
+  // False unless this replica leads, is not transferring, and is below max_uncommitted_bytes.
+  bool can_propose() const;
+  // Returns the index of the new kCommand entry, or nothing if !can_propose().
+  std::optional<LogIndex> propose(std::shared_ptr<const std::string> data, ClusterTime now);
+  // Starts a linearizable read on any replica and returns its id; see RaftOutput::reads. Calls
+  // between two outputs share an id.
+  uint64_t request_read();
+
+  // On the leader, takes the next step that is possible now toward exactly `voters` and no
+  // learners: adds a learner, promotes it once it has caught up, demotes and then removes other
+  // members, or transfers leadership. Call it periodically; true once the target is committed.
+  bool reconfigure(std::span<const NodeId> voters, ClusterTime now);
+  // False unless this replica leads and `target` is another voter that is keeping up. Proposals
+  // are refused until the transfer succeeds or times out.
+  bool transfer_leadership(NodeId target);
+  void step_down();
+
+  // The host applies entries up to this index, which are committed and locally durable.
+  LogIndex get_applicable_index() const;
+  // Entries, configurations, the commit index and the metadata for a checkpoint.
+  const RaftLog& get_log() const { return log_; }
+  // Frees the entries up to `index`, which a durable checkpoint must cover.
+  void compact_log(LogIndex index);
+  // On the leader: the transfer to `peer` has ended, successfully or not.
+  void on_snapshot_finished(NodeId peer);
+  // The host has durably replaced its state by a snapshot, and applies entries after it from now
+  // on. The snapshot must not be older than get_log().get_base_index().
+  void on_snapshot_installed(const SnapshotMetadata& snapshot);
+
+  // True while the restart rule keeps this replica out of every quorum.
+  bool is_recovering() const;
+  // The nodes whose answers the restart rule is waiting for.
+  std::vector<NodeId> get_awaited_nodes() const;
+  // Set once the restart rule is passed and a leader has been heard. The replica may serve when it
+  // has applied this index.
+  std::optional<LogIndex> get_catch_up_index() const { return catch_up_index_; }
+  void set_member_hint(std::vector<NodeId> nodes);
+  // The operator's override: finishes the restart rule without `node`. Committed entries are lost
+  // if `node` has their only remaining copy.
+  void recover_without(NodeId node);
+
+  RaftRole get_role() const { return role_; }
+  Term get_term() const { return term_; }
+  // Zero if unknown.
+  NodeId get_leader() const { return leader_node_; }
+  // On the leader, what `peer` is known to store; otherwise zero.
+  LogIndex get_match_index(NodeId peer) const;
+
+ private:
+  RaftLog log_;
+  RaftRole role_ = RaftRole::kFollower;
+  Term term_;
+  NodeId leader_node_;
+  std::optional<LogIndex> catch_up_index_;
+};
+
+}  // namespace subspace
