@@ -1,0 +1,71 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "common/ids.h"
+#include "common/time.h"
+
+namespace subspace {
+
+enum class ReplicaRole : uint8_t {
+  kLoading,     // reading its checkpoint or installing a snapshot
+  kRecovering,  // waiting for the other voters under the restart rule
+  kLearner,
+  kFollower,
+  kCandidate,
+  kLeader,
+};
+
+// "loading", "recovering" and so on.
+std::string_view get_role_name(ReplicaRole role);
+
+struct FollowerStatus {
+  NodeId node;
+  LogIndex match_index;
+  // The committed entries that the follower has not stored.
+  uint64_t lag_entries = 0;
+  bool is_receiving_snapshot = false;
+  // It answers, has passed the restart rule and receives entries as they are proposed.
+  bool is_replicating = false;
+};
+
+// One group as the local replica sees it.
+struct GroupStatus {
+  ShardId shard;
+  ReplicaRole role = ReplicaRole::kLoading;
+  bool is_serving = false;
+  Term term;
+  std::optional<NodeId> leader;
+  std::vector<NodeId> voters;
+  std::vector<NodeId> learners;
+  // `voters` and `learners` come from an entry that is not known to be committed.
+  bool is_membership_change_pending = false;
+  LogIndex last_index;
+  LogIndex commit_index;
+  LogIndex applied_index;
+  LogIndex checkpoint_index;
+  ClusterTime applied_time;
+  // On the leader only; includes learners.
+  std::vector<FollowerStatus> followers;
+};
+
+// Totals since the host was opened.
+struct ReplicationCounters {
+  uint64_t proposed_commands = 0;
+  uint64_t proposed_entries = 0;
+  uint64_t applied_entries = 0;
+  uint64_t sent_batches = 0;
+  uint64_t elections_won = 0;
+  uint64_t checkpoint_rounds = 0;
+  uint64_t snapshots_sent = 0;
+  uint64_t snapshots_installed = 0;
+  uint64_t replicas_rebuilt = 0;
+  uint64_t log_syncs = 0;
+  uint64_t log_bytes = 0;
+  Duration log_sync_time{};
+};
+
+}  // namespace subspace

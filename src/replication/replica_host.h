@@ -1,0 +1,84 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "cluster/cluster_clock.h"
+#include "cluster/peer_network.h"
+#include "cluster/router.h"
+#include "common/event_loop.h"
+#include "replication/group_status.h"
+#include "replication/replication_options.h"
+#include "replication/state_machine.h"
+#include "storage/file_system.h"
+#include "storage/key_value_store.h"
+
+namespace subspace {
+
+// All of these outlive the host. `files` and `store` also outlive the loop's background work.
+struct ReplicaHostDependencies {
+  EventLoop& loop;
+  PeerNetwork& network;
+  Router& router;
+  ClusterClock& clock;
+  // The host owns the files named log-*, spare-*, damaged-* and snapshot-*, and ignores others.
+  FileSystem& files;
+  // The host owns Table::kReplica.
+  KeyValueStore& store;
+  StateMachineLoader load_state_machine;
+  // Called once if the disk fails or is full. By then every replica has stopped leading, serving
+  // and acknowledging, for the rest of the host's lifetime. It may destroy the host.
+  Callback<void(Status)> on_fatal_error;
+};
+
+// Runs the local replicas of all Raft groups on one log, one store and one link per peer. It is
+// used on the event loop, and may be destroyed between any two events: that equals a crash.
+// Methods never call into a state machine before they return.
+class ReplicaHost {
+ public:
+  virtual ~ReplicaHost() = default;
+
+  // Creates a replica of a new group, exempt from the restart rule, so only a process that the
+  // cluster's initialization named may call it. voters[0] campaigns at once. Records that the store
+  // already holds under the shard's prefix (a restored backup) become the initial state.
+  // Does nothing if the replica exists.
+  virtual void add_founding_group(ShardId shard, std::vector<NodeId> voters) = 0;
+  // Creates an empty replica of an existing group: a future learner, or a voter that lost its disk.
+  // If the replica exists, this only updates its hint.
+  virtual void add_recovering_group(ShardId shard, std::vector<NodeId> voter_hint) = 0;
+  // Destroys the replica and erases its data. Remove the node from the group's members first.
+  virtual void remove_group(ShardId shard) = 0;
+  // Reports that a read of the replica's data failed with kDataLoss. The replica is discarded and
+  // rebuilt as soon as another node leads the group, which proves that another copy exists.
+  virtual void rebuild_group(ShardId shard) = 0;
+
+  virtual bool has_group(ShardId shard) const = 0;
+  virtual std::vector<ShardId> list_groups() const = 0;
+  virtual std::optional<GroupStatus> get_group_status(ShardId shard) const = 0;
+  virtual ReplicationCounters get_counters() const = 0;
+
+  // On the leader only. OK means that the change was started or is already in effect; it can still
+  // be lost, so callers watch get_group_status() and repeat. One change runs at a time.
+  virtual Status add_learner(ShardId shard, NodeId node) = 0;
+  // Fails until the learner has caught up.
+  virtual Status promote_learner(ShardId shard, NodeId node) = 0;
+  // Removes a voter or a learner.
+  virtual Status remove_member(ShardId shard, NodeId node) = 0;
+  virtual Status transfer_leadership(ShardId shard, NodeId node) = 0;
+
+  // The operator's override: stops waiting for voters that have not answered the restart rule's
+  // query. Acknowledged writes are lost if only those voters hold them.
+  virtual Status override_restart_rule(ShardId shard) = 0;
+
+  // Checkpoints every group without the usual pauses and flushes the store. `on_done` runs once
+  // everything that was applied before this call is durable in the store.
+  virtual void checkpoint_groups(Task on_done) = 0;
+};
+
+// Reads the log, raises the clock to the newest stored time, and reopens every replica on the disk
+// under the restart rule. Blocks; state machines are loaded afterwards, in the background.
+StatusOr<std::unique_ptr<ReplicaHost>> open_replica_host(ReplicaHostDependencies dependencies,
+                                                         const ReplicationOptions& options = {});
+
+}  // namespace subspace

@@ -1,0 +1,14 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "common/status.h"
+#include "storage/file_system.h"
+
+namespace subspace {
+
+// Creates `directory` and its parents if they do not exist.
+StatusOr<std::unique_ptr<FileSystem>> open_posix_file_system(const std::string& directory);
+
+}  // namespace subspace

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "common/status.h"
+#include "storage/key_value_store.h"
+
+namespace subspace {
+
+struct RocksDbOptions {
+  // One budget for memtables and for cached data, index and filter blocks.
+  size_t memory_bytes = size_t{128} << 20;
+  int max_open_files = 512;
+  // If set, a store that is too corrupt to open is renamed to `<directory>.damaged-<n>` and
+  // replaced by an empty one. Set it only if peers hold other copies.
+  bool replace_if_corrupt = false;
+};
+
+// Creates the store if it does not exist. Fails if another process has it open, and with kDataLoss
+// if it is corrupt. Cursors and snapshots may outlive the returned object.
+StatusOr<std::unique_ptr<KeyValueStore>> open_rocksdb_store(const std::string& directory,
+                                                            const RocksDbOptions& options = {});
+
+}  // namespace subspace
