@@ -1,0 +1,46 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "common/event_loop.h"
+#include "index/index_entry.h"
+
+namespace subspace {
+
+class ActiveTable;
+class LevelStack;
+class Segment;
+
+// The current tubes of every vessel on a node, in memory. Recently replaced vessels are in a flat
+// table, and the rest in k-d segments that are merged on BackgroundQueue::kMaintenance. All methods
+// but build_segment() belong to the loop's thread. `system` must outlive the loop.
+class HeadIndex {
+ public:
+  // The flat table becomes a segment once it holds `active_vessel_limit` vessels.
+  HeadIndex(EventLoop& loop, const SolarSystem& system, size_t active_vessel_limit = 16384);
+  ~HeadIndex();
+
+  // Inserts `vessel`, or replaces all its tubes.
+  void replace_vessel(VesselId vessel, std::span<const Tube> tubes);
+  void erase_vessel(VesselId vessel) { replace_vessel(vessel, {}); }
+
+  // Bulk loading: build a shard's segment on any thread, then pass it to replace_range(), which
+  // drops all earlier entries in `range`. The segment's vessels must be in `range`.
+  static std::shared_ptr<const Segment> build_segment(const SolarSystem& system,
+                                                      std::span<const IndexEntry> entries);
+  void replace_range(VesselRange range, std::shared_ptr<const Segment> segment);
+  void erase_range(VesselRange range);
+
+  // The entries for which find_first_contact(query, entry) holds, in no particular order.
+  std::vector<IndexMatch> find_matches(const Tube& query);
+
+ private:
+  const SolarSystem& system_;
+  size_t active_vessel_limit_;
+  std::unique_ptr<ActiveTable> active_;
+  std::unique_ptr<LevelStack> levels_;
+};
+
+}  // namespace subspace

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "common/hash_map.h"
+#include "index/tube.h"
+
+namespace subspace {
+
+struct SceneMatch {
+  friend bool operator==(const SceneMatch&, const SceneMatch&) = default;
+
+  uint64_t key = 0;
+  UniverseTime first_contact;
+};
+
+// The reverse of the orbit index: the tubes of open scenes, each with a window of seconds to
+// minutes, queried with the tube of one vessel. Not thread-safe. `system` must outlive it.
+class SceneIndex {
+ public:
+  explicit SceneIndex(const SolarSystem& system);
+  ~SceneIndex();
+
+  // `key` is the caller's identifier. An earlier tube with the same key is replaced.
+  void insert_scene(uint64_t key, const Tube& tube);
+  // Does nothing if `key` is absent.
+  void erase_scene(uint64_t key);
+  size_t get_scene_count() const { return scenes_.size(); }
+
+  // The scenes for which find_first_contact(scene, vessel_tube) holds, in key order. The interval
+  // of `vessel_tube` may be open-ended.
+  std::vector<SceneMatch> find_matches(const Tube& vessel_tube) const;
+
+ private:
+  struct Scene;
+  struct Shell;
+
+  Shell& get_shell(BodyId body, int32_t shell_number);
+
+  const SolarSystem& system_;
+  HashMap<uint64_t, std::unique_ptr<Scene>> scenes_;
+  // Indexed by body id, and sorted by shell number.
+  std::vector<std::vector<Shell>> shells_;
+};
+
+}  // namespace subspace
