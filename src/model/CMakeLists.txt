@@ -1,0 +1,1 @@
+subspace_add_library(model subspace_common subspace_orbit subspace_proto)

@@ -1,0 +1,25 @@
+#include "model/attributes.h"
+
+#include "common/check.h"
+
+namespace subspace {
+
+Attributes::Attributes(const v1::VesselAttributes& message)
+    : encoded_(message.SerializeAsString()),
+      owner_(message.owner_id()),
+      host_(message.host_id()),
+      has_visitors_(!message.occupied_ports().empty()) {}
+
+AttributesPtr Attributes::parse(std::string_view encoded) {
+  v1::VesselAttributes message;
+  if (!message.ParseFromArray(encoded.data(), static_cast<int>(encoded.size()))) return nullptr;
+  return std::make_shared<const Attributes>(message);
+}
+
+v1::VesselAttributes Attributes::decode() const {
+  v1::VesselAttributes message;
+  SUBSPACE_CHECK(message.ParseFromString(encoded_));
+  return message;
+}
+
+}  // namespace subspace

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "common/ids.h"
+#include "subspace/v1/vessel.pb.h"
+
+namespace subspace {
+
+// The part of a version that only events change, shared by all updates up to the next event. It is
+// held encoded, which is several times smaller than the message and is what clients are sent.
+class Attributes {
+ public:
+  explicit Attributes(const v1::VesselAttributes& message);
+
+  // Returns null if `encoded` is not a v1::VesselAttributes.
+  static std::shared_ptr<const Attributes> parse(std::string_view encoded);
+
+  v1::VesselAttributes decode() const;
+  const std::string& get_encoded() const { return encoded_; }
+
+  PlayerId get_owner() const { return owner_; }
+  VesselId get_host() const { return host_; }
+  bool is_docked() const { return host_ != VesselId(); }
+  bool has_visitors() const { return has_visitors_; }
+
+ private:
+  std::string encoded_;
+  PlayerId owner_;
+  VesselId host_;
+  bool has_visitors_;
+};
+
+using AttributesPtr = std::shared_ptr<const Attributes>;
+
+}  // namespace subspace

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "common/time.h"
+
+// The constants that proto/subspace/v1 states in its comments.
+
+namespace subspace {
+
+inline constexpr uint32_t kProtocolVersion = 1;
+
+inline constexpr size_t kMaxLoginFrameBytes = size_t{16} << 10;
+inline constexpr size_t kMaxClientFrameBytes = size_t{8} << 20;
+inline constexpr size_t kMaxServerFrameBytes = size_t{16} << 20;
+
+inline constexpr Milliseconds kClientKeepaliveInterval = 3s;
+inline constexpr Milliseconds kServerKeepaliveInterval = 2s;
+inline constexpr Milliseconds kPendingKeepaliveInterval = 250ms;
+
+inline constexpr Milliseconds kMaxWarpStartDelay = 10min;
+inline constexpr size_t kMaxBulkCount = 10'000;
+// Of one good on one vessel. Sums of two quantities therefore never overflow.
+inline constexpr uint64_t kMaxGoodsQuantity = uint64_t{1} << 53;
+
+}  // namespace subspace

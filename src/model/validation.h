@@ -1,0 +1,44 @@
+#pragma once
+
+#include "model/refusal.h"
+#include "subspace/v1/request.pb.h"
+#include "subspace/v1/settings.pb.h"
+
+namespace subspace {
+
+class SolarSystem;
+
+// Checks everything about a request that needs no state: required fields, sizes, counts, ranges of
+// times and quantities, and possible motion. The gateway calls it on every request, operator
+// requests included, so the layers below may rely on it. A retry gets the same result.
+class RequestValidator {
+ public:
+  RequestValidator(const v1::Settings& settings, const SolarSystem& solar_system)
+      : settings_(settings), solar_system_(solar_system) {}
+
+  Refusal check_request(const v1::Request& request) const;
+  Refusal check_operator_request(const v1::OperatorRequest& request) const;
+  Refusal check_focus(const v1::Focus& focus) const;
+
+ private:
+  Refusal check_write(const v1::Request& request) const;
+  Refusal check_state(const v1::VesselState& state, int64_t stamp) const;
+  Refusal check_new_vessel(const v1::NewVessel& vessel, int64_t stamp) const;
+  Refusal check_goods(const google::protobuf::RepeatedPtrField<v1::Goods>& goods) const;
+  Refusal check_offer(const v1::Offer& offer) const;
+  Refusal check_offers(const google::protobuf::RepeatedPtrField<v1::Offer>& offers) const;
+  Refusal check_access(const v1::AccessPolicy& access) const;
+  Refusal check_definition(const std::string& definition) const;
+  Refusal check_name(const char* parameter, const std::string& name) const;
+  Refusal check_page_limit(uint32_t limit) const;
+  Refusal check_warp(const v1::Warp& warp) const;
+  Refusal check_sync(const v1::Sync& sync) const;
+  Refusal check_listing(const v1::ListVessels& listing) const;
+  Refusal check_channel(const v1::Channel& channel) const;
+  Refusal check_new_account(const v1::NewAccount& account) const;
+
+  const v1::Settings& settings_;
+  const SolarSystem& solar_system_;
+};
+
+}  // namespace subspace

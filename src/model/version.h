@@ -1,0 +1,51 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+
+#include "common/ids.h"
+#include "common/time.h"
+#include "model/attributes.h"
+#include "orbit/motion.h"
+#include "subspace/v1/vessel.pb.h"
+
+namespace subspace {
+
+// One entry of a vessel's history; v1::VesselVersion describes the public fields. Immutable once
+// it is shared, so any thread may read it.
+struct Version {
+  bool is_event() const { return write_kind != v1::WRITE_KIND_UPDATE; }
+  bool is_removal() const { return write_kind == v1::WRITE_KIND_REMOVE; }
+
+  VesselId vessel;
+  uint64_t sequence = 0;
+  UniverseTime stamp;
+  v1::WriteKind write_kind = v1::WRITE_KIND_UPDATE;
+  Motion motion;
+  uint64_t attitude = 0;
+  std::string payload;
+  AttributesPtr attributes;
+
+  // When the newest two-vessel write up to and including this version was decided. A view shows
+  // this version only once every shard has resolved all such writes up to that time.
+  ClusterTime pair_time;
+
+  // Events only.
+  PlayerId actor;
+  ClusterTime cluster_time;
+  VesselId partner;
+  uint64_t partner_sequence = 0;
+};
+
+using VersionPtr = std::shared_ptr<const Version>;
+
+Motion decode_motion(const v1::Motion& message, UniverseTime epoch);
+void encode_motion(const Motion& motion, v1::Motion& message);
+
+// `pair_time` is not public, and is left at zero. `attributes` is null if the message has none.
+Version decode_version(const v1::VesselVersion& message);
+void encode_version(const Version& version, v1::VesselVersion& message);
+void encode_version_without_attributes(const Version& version, v1::VesselVersion& message);
+
+}  // namespace subspace
