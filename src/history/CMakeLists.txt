@@ -1,0 +1,1 @@
+subspace_add_library(history subspace_model subspace_storage)

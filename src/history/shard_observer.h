@@ -1,0 +1,42 @@
+#pragma once
+
+#include "common/callback.h"
+#include "common/ids.h"
+#include "common/time.h"
+#include "model/version.h"
+
+namespace subspace {
+
+// What a reader of vessel history needs from the local replica of a shard.
+class ReadableShard {
+ public:
+  virtual ~ReadableShard() = default;
+
+  // The cluster time of the newest applied entry.
+  virtual ClusterTime get_log_time() const = 0;
+  // This replica has applied its half of every two-vessel write with a lower pair time.
+  virtual ClusterTime get_resolved_time() const = 0;
+  virtual bool has_intent(VesselId vessel) const = 0;
+
+  // As Replica::pass_read_barrier().
+  virtual void pass_read_barrier(Callback<void(bool)> on_done) = 0;
+};
+
+// Follows the serving replicas of one node. Shards call it on the event loop; the scene server
+// implements it.
+class ShardObserver {
+ public:
+  virtual ~ShardObserver() = default;
+
+  // The replica has caught up, and its vessels are in the node's History. `replica` is valid, and
+  // the last two methods are called, only until on_shard_closed().
+  virtual void on_shard_opened(ShardId shard, ReadableShard& replica) = 0;
+  virtual void on_shard_closed(ShardId shard) = 0;
+
+  // `version` has just become its vessel's head.
+  virtual void on_version_appended(ShardId shard, const VersionPtr& version) = 0;
+  // Ends every entry, empty ones included.
+  virtual void on_entry_applied(ShardId shard) = 0;
+};
+
+}  // namespace subspace
