@@ -28,8 +28,6 @@ struct FollowerStatus {
   // The committed entries that the follower has not stored.
   uint64_t lag_entries = 0;
   bool is_receiving_snapshot = false;
-  // It answers, has passed the restart rule and receives entries as they are proposed.
-  bool is_replicating = false;
 };
 
 // One group as the local replica sees it.
@@ -37,6 +35,8 @@ struct GroupStatus {
   ShardId shard;
   ReplicaRole role = ReplicaRole::kLoading;
   bool is_serving = false;
+  // Its data failed a checksum, and it is waiting for a snapshot.
+  bool is_damaged = false;
   Term term;
   std::optional<NodeId> leader;
   std::vector<NodeId> voters;
@@ -48,6 +48,8 @@ struct GroupStatus {
   LogIndex applied_index;
   LogIndex checkpoint_index;
   ClusterTime applied_time;
+  // The nodes whose answers the restart rule is waiting for.
+  std::vector<NodeId> awaited_nodes;
   // On the leader only; includes learners.
   std::vector<FollowerStatus> followers;
 };
@@ -62,7 +64,7 @@ struct ReplicationCounters {
   uint64_t checkpoint_rounds = 0;
   uint64_t snapshots_sent = 0;
   uint64_t snapshots_installed = 0;
-  uint64_t replicas_rebuilt = 0;
+  uint64_t replicas_damaged = 0;
   uint64_t log_syncs = 0;
   uint64_t log_bytes = 0;
   Duration log_sync_time{};

@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "cluster/cluster_clock.h"
@@ -49,8 +50,8 @@ class ReplicaHost {
   virtual void add_recovering_group(ShardId shard, std::vector<NodeId> voter_hint) = 0;
   // Destroys the replica and erases its data. Remove the node from the group's members first.
   virtual void remove_group(ShardId shard) = 0;
-  // Reports that a read of the replica's data failed with kDataLoss. The replica is discarded and
-  // rebuilt as soon as another node leads the group, which proves that another copy exists.
+  // Reports that a read of the replica's data failed with kDataLoss. The replica gives up
+  // leadership and requests a snapshot, and its data is erased only once that has arrived.
   virtual void rebuild_group(ShardId shard) = 0;
 
   virtual bool has_group(ShardId shard) const = 0;
@@ -58,13 +59,11 @@ class ReplicaHost {
   virtual std::optional<GroupStatus> get_group_status(ShardId shard) const = 0;
   virtual ReplicationCounters get_counters() const = 0;
 
-  // On the leader only. OK means that the change was started or is already in effect; it can still
-  // be lost, so callers watch get_group_status() and repeat. One change runs at a time.
-  virtual Status add_learner(ShardId shard, NodeId node) = 0;
-  // Fails until the learner has caught up.
-  virtual Status promote_learner(ShardId shard, NodeId node) = 0;
-  // Removes a voter or a learner.
-  virtual Status remove_member(ShardId shard, NodeId node) = 0;
+  // On the leader, takes the next step toward exactly `voters` and no learners: adds a learner,
+  // promotes it once it has caught up, removes another member or transfers leadership. Call it
+  // periodically. Returns true, on the leader only, once that membership is committed.
+  virtual bool reconfigure_group(ShardId shard, std::span<const NodeId> voters) = 0;
+  // OK means that the transfer has started, or that `node` is this leader.
   virtual Status transfer_leadership(ShardId shard, NodeId node) = 0;
 
   // The operator's override: stops waiting for voters that have not answered the restart rule's

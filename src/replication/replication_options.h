@@ -13,22 +13,26 @@ struct ReplicationOptions {
   // that were run, so they do not expire while the local process is paused.
   Duration tick_interval = 20ms;
   Duration heartbeat_interval = 100ms;
-  Duration min_election_timeout = 500ms;
-  Duration max_election_timeout = 900ms;
+  // A follower campaigns after one to two times this long without a leader.
+  Duration election_timeout = 460ms;
 
-  // The minimum time between two rounds of proposals and read barriers. An idle node starts a round
-  // at once.
+  // A round proposes, logs, sends and applies for all groups together. Under load there is one per
+  // round_interval; after an idle period, up to max_round_burst start without delay.
   Duration round_interval = 2ms;
+  int max_round_burst = 8;
   Duration read_barrier_timeout = 1s;
+  size_t max_read_barriers = 65536;  // per group
 
   // Per group. A single command may exceed max_entry_bytes, up to kMaxCommandBytes.
   size_t max_entry_bytes = size_t{1} << 20;
   size_t max_uncommitted_bytes = size_t{16} << 20;
   // Checkpointed entries that each group keeps in memory, so that a slow follower needs no
   // snapshot.
-  size_t retained_log_bytes = size_t{8} << 20;
-  // The entry bytes that one group applies before it yields to other events.
-  size_t apply_slice_bytes = size_t{64} << 10;
+  size_t retained_log_bytes = size_t{16} << 20;
+  // The same bound while a follower receives a snapshot, after which it needs the entries since.
+  size_t snapshot_retained_log_bytes = size_t{128} << 20;
+  // The entry bytes that one round applies before it yields to other events.
+  size_t apply_slice_bytes = size_t{256} << 10;
 
   // Every group is checkpointed once in this time, one after another.
   Duration checkpoint_interval = 10s;

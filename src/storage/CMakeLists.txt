@@ -1,1 +1,1 @@
-subspace_add_library(storage subspace_common)
+subspace_add_library(storage subspace_common PkgConfig::rocksdb)

@@ -1,0 +1,161 @@
+#include "storage/posix_file_system.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <filesystem>
+
+#include <fmt/core.h>
+
+namespace subspace {
+namespace {
+
+using Path = std::filesystem::path;
+
+Status make_error(std::string_view operation, const Path& path, int error_number = errno) {
+  return absl::ErrnoToStatus(error_number, fmt::format("cannot {} {}", operation, path.native()));
+}
+
+Status sync_directory_entries(const Path& directory) {
+  const int descriptor = ::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  if (descriptor < 0) return make_error("open", directory);
+  Status status = ::fsync(descriptor) == 0 ? absl::OkStatus() : make_error("sync", directory);
+  ::close(descriptor);
+  return status;
+}
+
+class PosixMappedFile final : public MappedFile {
+ public:
+  PosixMappedFile(void* address, size_t size) : address_(address), size_(size) {}
+  ~PosixMappedFile() override {
+    if (size_ > 0) ::munmap(address_, size_);
+  }
+
+  std::string_view get_bytes() const override { return {static_cast<char*>(address_), size_}; }
+
+ private:
+  void* address_;
+  size_t size_;
+};
+
+class PosixFile final : public File {
+ public:
+  PosixFile(int descriptor, Path path) : descriptor_(descriptor), path_(std::move(path)) {}
+  ~PosixFile() override { ::close(descriptor_); }
+
+  StatusOr<std::string> read(uint64_t offset, size_t size) override {
+    std::string bytes(size, '\0');
+    size_t read_size = 0;
+    while (read_size < size) {
+      const ssize_t count = ::pread(descriptor_, bytes.data() + read_size, size - read_size,
+                                    static_cast<off_t>(offset + read_size));
+      if (count == 0) break;
+      if (count < 0 && errno == EINTR) continue;
+      if (count < 0) return make_error("read", path_);
+      read_size += count;
+    }
+    bytes.resize(read_size);
+    return bytes;
+  }
+
+  Status write(uint64_t offset, std::string_view bytes) override {
+    while (!bytes.empty()) {
+      const ssize_t count =
+          ::pwrite(descriptor_, bytes.data(), bytes.size(), static_cast<off_t>(offset));
+      if (count < 0 && errno == EINTR) continue;
+      if (count < 0) return make_error("write", path_);
+      bytes.remove_prefix(count);
+      offset += count;
+    }
+    return absl::OkStatus();
+  }
+
+  Status sync() override {
+    return ::fdatasync(descriptor_) == 0 ? absl::OkStatus() : make_error("sync", path_);
+  }
+
+  StatusOr<uint64_t> get_size() override {
+    struct stat attributes{};
+    if (::fstat(descriptor_, &attributes) != 0) return make_error("stat", path_);
+    return static_cast<uint64_t>(attributes.st_size);
+  }
+
+  StatusOr<std::unique_ptr<MappedFile>> map() override {
+    SUBSPACE_ASSIGN_OR_RETURN(const uint64_t size, get_size());
+    // mmap() refuses a length of zero.
+    void* address =
+        size == 0 ? nullptr : ::mmap(nullptr, size, PROT_READ, MAP_SHARED, descriptor_, 0);
+    if (address == MAP_FAILED) return make_error("map", path_);
+    return std::make_unique<PosixMappedFile>(address, size);
+  }
+
+ private:
+  const int descriptor_;
+  const Path path_;
+};
+
+class PosixFileSystem final : public FileSystem {
+ public:
+  explicit PosixFileSystem(Path directory) : directory_(std::move(directory)) {}
+
+  StatusOr<std::unique_ptr<File>> open_file(std::string_view name) override {
+    Path path = directory_ / name;
+    const int descriptor = ::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR);
+    if (descriptor < 0) return make_error("open", path);
+    return std::make_unique<PosixFile>(descriptor, std::move(path));
+  }
+
+  StatusOr<std::vector<std::string>> list_files() override {
+    std::vector<std::string> names;
+    try {
+      for (const auto& entry : std::filesystem::directory_iterator(directory_)) {
+        if (entry.is_regular_file()) names.push_back(entry.path().filename());
+      }
+    } catch (const std::filesystem::filesystem_error& error) {
+      return make_error("list", directory_, error.code().value());
+    }
+    return names;
+  }
+
+  Status rename_file(std::string_view old_name, std::string_view new_name) override {
+    const Path old_path = directory_ / old_name;
+    const Path new_path = directory_ / new_name;
+    if (::rename(old_path.c_str(), new_path.c_str()) != 0) return make_error("rename", old_path);
+    return absl::OkStatus();
+  }
+
+  Status remove_file(std::string_view name) override {
+    const Path path = directory_ / name;
+    return ::unlink(path.c_str()) == 0 ? absl::OkStatus() : make_error("remove", path);
+  }
+
+  Status sync_directory() override { return sync_directory_entries(directory_); }
+
+ private:
+  const Path directory_;
+};
+
+// A new directory is durable only after its parent is synced. `directory` is absolute.
+Status create_durable_directory(const Path& directory) {
+  std::error_code error;
+  if (std::filesystem::is_directory(directory, error)) return absl::OkStatus();
+  SUBSPACE_RETURN_IF_ERROR(create_durable_directory(directory.parent_path()));
+  std::filesystem::create_directory(directory, error);
+  if (error) return make_error("create directory", directory, error.value());
+  return sync_directory_entries(directory.parent_path());
+}
+
+}  // namespace
+
+StatusOr<std::unique_ptr<FileSystem>> open_posix_file_system(const std::string& directory) {
+  std::error_code error;
+  Path path = std::filesystem::absolute(directory, error);
+  if (error) return make_error("resolve directory", directory, error.value());
+  SUBSPACE_RETURN_IF_ERROR(create_durable_directory(path));
+  return std::make_unique<PosixFileSystem>(std::move(path));
+}
+
+}  // namespace subspace

@@ -1,0 +1,329 @@
+#include "storage/rocksdb_store.h"
+
+#include <algorithm>
+#include <array>
+#include <filesystem>
+#include <map>
+#include <mutex>
+#include <ranges>
+
+#include <rocksdb/cache.h>
+#include <rocksdb/db.h>
+#include <rocksdb/filter_policy.h>
+#include <rocksdb/table.h>
+#include <rocksdb/write_buffer_manager.h>
+
+#include "common/log.h"
+#include "storage/posix_file_system.h"
+
+namespace subspace {
+namespace {
+
+// Indexed by Table. RocksDB requires a column family named "default".
+constexpr std::array<const char*, kTableCount> kColumnFamilyNames = {
+    "default", "state", "chat", "heads", "keyframes", "detail", "tubes", "definitions"};
+static_assert(kColumnFamilyNames.back() != nullptr, "every Table needs a column family");
+constexpr char kMaxTimeProperty[] = "subspace.max_cluster_time";
+
+Status convert_status(const rocksdb::Status& status) {
+  if (status.ok()) return absl::OkStatus();
+  const std::string message = "key-value store: " + status.ToString();
+  if (status.IsCorruption()) return absl::DataLossError(message);
+  if (status.IsNoSpace()) return absl::ResourceExhaustedError(message);
+  return absl::InternalError(message);
+}
+
+ClusterTime decode_time(std::string_view bytes) {
+  return ClusterTime(static_cast<int64_t>(ByteReader(bytes).read_big_endian<uint64_t>()));
+}
+
+// Records the highest ClusterTime of a kDetail file in the file's properties.
+class MaxTimeCollector final : public rocksdb::TablePropertiesCollector {
+ public:
+  const char* Name() const override { return kMaxTimeProperty; }
+
+  rocksdb::Status AddUserKey(const rocksdb::Slice& /*key*/, const rocksdb::Slice& value,
+                             rocksdb::EntryType type, rocksdb::SequenceNumber /*sequence*/,
+                             uint64_t /*file_size*/) override {
+    if (type == rocksdb::kEntryPut) {
+      max_time_ = std::max(max_time_, decode_time(value.ToStringView()));
+    }
+    return rocksdb::Status::OK();
+  }
+
+  rocksdb::Status Finish(rocksdb::UserCollectedProperties* properties) override {
+    append_big_endian((*properties)[kMaxTimeProperty], static_cast<uint64_t>(max_time_.value));
+    return rocksdb::Status::OK();
+  }
+
+  rocksdb::UserCollectedProperties GetReadableProperties() const override { return {}; }
+
+ private:
+  ClusterTime max_time_;
+};
+
+class MaxTimeCollectorFactory final : public rocksdb::TablePropertiesCollectorFactory {
+ public:
+  const char* Name() const override { return kMaxTimeProperty; }
+  rocksdb::TablePropertiesCollector* CreateTablePropertiesCollector(Context /*context*/) override {
+    return new MaxTimeCollector;
+  }
+};
+
+// Shared by the store, its snapshots and its cursors. The last of them closes it.
+struct Database {
+  ~Database() {
+    for (auto* family : families) db->DestroyColumnFamilyHandle(family);
+  }
+
+  rocksdb::ColumnFamilyHandle* get_family(Table table) const {
+    return families[static_cast<size_t>(table)];
+  }
+
+  std::unique_ptr<rocksdb::DB> db;
+  std::vector<rocksdb::ColumnFamilyHandle*> families;
+};
+
+StatusOr<std::optional<std::string>> get_value(const Database& database,
+                                               const rocksdb::ReadOptions& options, Table table,
+                                               std::string_view key) {
+  std::string value;
+  const rocksdb::Status status = database.db->Get(options, database.get_family(table), key, &value);
+  if (status.IsNotFound()) return std::optional<std::string>();
+  SUBSPACE_RETURN_IF_ERROR(convert_status(status));
+  return std::optional(std::move(value));
+}
+
+class RocksDbCursor final : public Cursor {
+ public:
+  RocksDbCursor(std::shared_ptr<Database> database, const rocksdb::ReadOptions& options,
+                Table table)
+      : database_(std::move(database)),
+        iterator_(database_->db->NewIterator(options, database_->get_family(table))) {}
+
+  void seek_at_or_after(std::string_view key) override { iterator_->Seek(key); }
+  void seek_at_or_before(std::string_view key) override { iterator_->SeekForPrev(key); }
+  void move_next() override { iterator_->Next(); }
+  void move_previous() override { iterator_->Prev(); }
+  bool is_valid() const override { return iterator_->Valid(); }
+  Status get_status() const override { return convert_status(iterator_->status()); }
+  std::string_view get_key() const override { return iterator_->key().ToStringView(); }
+  std::string_view get_value() const override { return iterator_->value().ToStringView(); }
+
+ private:
+  std::shared_ptr<Database> database_;
+  std::unique_ptr<rocksdb::Iterator> iterator_;
+};
+
+class RocksDbSnapshot final : public KeyValueReader {
+ public:
+  explicit RocksDbSnapshot(std::shared_ptr<Database> database) : database_(std::move(database)) {
+    options_.snapshot = database_->db->GetSnapshot();
+  }
+  ~RocksDbSnapshot() override { database_->db->ReleaseSnapshot(options_.snapshot); }
+
+  StatusOr<std::optional<std::string>> get(Table table, std::string_view key) const override {
+    return get_value(*database_, options_, table, key);
+  }
+  std::unique_ptr<Cursor> create_cursor(Table table) const override {
+    return std::make_unique<RocksDbCursor>(database_, options_, table);
+  }
+
+ private:
+  std::shared_ptr<Database> database_;
+  rocksdb::ReadOptions options_;
+};
+
+class RocksDbStore final : public KeyValueStore {
+ public:
+  explicit RocksDbStore(std::shared_ptr<Database> database) : database_(std::move(database)) {}
+
+  StatusOr<std::optional<std::string>> get(Table table, std::string_view key) const override {
+    return get_value(*database_, {}, table, key);
+  }
+  std::unique_ptr<Cursor> create_cursor(Table table) const override {
+    return std::make_unique<RocksDbCursor>(database_, rocksdb::ReadOptions(), table);
+  }
+  std::unique_ptr<KeyValueReader> create_snapshot() override {
+    return std::make_unique<RocksDbSnapshot>(database_);
+  }
+
+  Status write(const WriteBatch& batch) override {
+    rocksdb::WriteBatch changes;
+    for (const WriteBatch::Operation& operation : batch.operations) {
+      SUBSPACE_RETURN_IF_ERROR(convert_status(add_operation(changes, operation)));
+    }
+    rocksdb::WriteOptions options;
+    options.disableWAL = true;
+    return convert_status(database_->db->Write(options, &changes));
+  }
+
+  Status flush() override {
+    rocksdb::FlushOptions options;
+    options.allow_write_stall = true;  // otherwise the flush waits for low-priority compactions
+    return convert_status(database_->db->Flush(options, database_->families));
+  }
+
+  Status expire_detail(ClusterTime time) override {
+    const std::scoped_lock lock(expiry_mutex_);
+    rocksdb::ColumnFamilyMetaData metadata;
+    database_->db->GetColumnFamilyMetaData(database_->get_family(Table::kDetail), &metadata);
+    SUBSPACE_ASSIGN_OR_RETURN(const auto max_times, read_detail_max_times());
+    // Level 0 lists its newest file first. Deleting from the oldest never drops a tombstone before
+    // the records that it hides.
+    for (const auto& file : std::views::reverse(metadata.levels.front().files)) {
+      const auto max_time = max_times.find(file.relative_filename);
+      if (max_time == max_times.end() || max_time->second >= time) break;
+      SUBSPACE_RETURN_IF_ERROR(convert_status(database_->db->DeleteFile(file.name)));
+    }
+    return absl::OkStatus();
+  }
+
+  Status compact_range(Table table, std::string_view start_key, std::string_view end_key) override {
+    // Merging detail files would mix their times and delay their expiry.
+    if (table == Table::kDetail) return absl::OkStatus();
+    const rocksdb::Slice start(start_key);
+    const rocksdb::Slice end(end_key);
+    rocksdb::CompactRangeOptions options;
+    options.exclusive_manual_compaction = false;
+    options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForceOptimized;
+    return convert_status(
+        database_->db->CompactRange(options, database_->get_family(table), &start, &end));
+  }
+
+  uint64_t get_disk_bytes(Table table) const override {
+    uint64_t bytes = 0;
+    database_->db->GetIntProperty(database_->get_family(table),
+                                  rocksdb::DB::Properties::kLiveSstFilesSize, &bytes);
+    return bytes;
+  }
+
+ private:
+  rocksdb::Status add_operation(rocksdb::WriteBatch& changes,
+                                const WriteBatch::Operation& operation) const {
+    const auto& [kind, table, key, value] = operation;
+    auto* family = database_->get_family(table);
+    if (kind == WriteBatch::Kind::kPut) return changes.Put(family, key, value);
+    if (kind == WriteBatch::Kind::kErase) return changes.Delete(family, key);
+    return changes.DeleteRange(family, key, value);
+  }
+
+  // Keyed by file name.
+  StatusOr<std::map<std::string, ClusterTime>> read_detail_max_times() const {
+    rocksdb::TablePropertiesCollection files;
+    SUBSPACE_RETURN_IF_ERROR(convert_status(
+        database_->db->GetPropertiesOfAllTables(database_->get_family(Table::kDetail), &files)));
+    std::map<std::string, ClusterTime> max_times;
+    for (const auto& [path, file] : files) {
+      const auto& properties = file->user_collected_properties;
+      if (const auto property = properties.find(kMaxTimeProperty); property != properties.end()) {
+        max_times[std::filesystem::path(path).filename()] = decode_time(property->second);
+      }
+    }
+    return max_times;
+  }
+
+  std::shared_ptr<Database> database_;
+  std::mutex expiry_mutex_;
+};
+
+rocksdb::DBOptions make_database_options(const RocksDbOptions& limits,
+                                         const std::shared_ptr<rocksdb::Cache>& cache) {
+  rocksdb::DBOptions options;
+  options.create_if_missing = true;
+  options.create_missing_column_families = true;
+  // Without RocksDB's log, this is what keeps a batch atomic across tables after a crash.
+  options.atomic_flush = true;
+  options.avoid_flush_during_shutdown = true;
+  options.write_buffer_manager =
+      std::make_shared<rocksdb::WriteBufferManager>(limits.memory_bytes / 2, cache);
+  options.max_open_files = limits.max_open_files;
+  options.max_background_jobs = 2;  // one flush and one compaction
+  options.max_file_opening_threads = 1;
+  options.env->LowerThreadPoolCPUPriority(rocksdb::Env::LOW);
+  // Gradual writeback keeps a large file's final sync from delaying the write-ahead log's.
+  options.bytes_per_sync = 1 << 20;
+  options.info_log_level = rocksdb::WARN_LEVEL;
+  options.max_log_file_size = 4 << 20;
+  options.keep_log_file_num = 2;
+  options.max_manifest_file_size = 16 << 20;
+  options.allow_fallocate = false;
+  options.stats_dump_period_sec = 0;
+  options.stats_persist_period_sec = 0;
+  return options;
+}
+
+rocksdb::ColumnFamilyOptions make_table_options(Table table, const RocksDbOptions& limits,
+                                                const std::shared_ptr<rocksdb::Cache>& cache) {
+  rocksdb::BlockBasedTableOptions blocks;
+  blocks.block_cache = cache;
+  blocks.block_size = 8 << 10;
+  blocks.cache_index_and_filter_blocks = true;
+  blocks.checksum = rocksdb::kXXH3;
+  blocks.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
+
+  rocksdb::ColumnFamilyOptions options;
+  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(blocks));
+  options.write_buffer_size = limits.memory_bytes / 2;
+  options.arena_block_size = 256 << 10;
+  if (table == Table::kDetail) {
+    // Every seek reads a block of each file, and the values are already delta-coded.
+    options.compression = rocksdb::kNoCompression;
+    options.disable_auto_compactions = true;
+    options.table_properties_collector_factories = {std::make_shared<MaxTimeCollectorFactory>()};
+  } else {
+    options.compression = rocksdb::kLZ4Compression;
+    options.level_compaction_dynamic_level_bytes = true;
+    // Each checkpoint round adds a small file that spans all shards, so each compaction of level 0
+    // rewrites the whole next level.
+    options.level0_file_num_compaction_trigger = 8;
+    options.level0_slowdown_writes_trigger = 64;
+    options.level0_stop_writes_trigger = 128;
+    options.max_bytes_for_level_base = 64 << 20;
+    options.target_file_size_base = 32 << 20;
+  }
+  return options;
+}
+
+StatusOr<std::unique_ptr<KeyValueStore>> open_database(const std::string& directory,
+                                                       const RocksDbOptions& options) {
+  SUBSPACE_RETURN_IF_ERROR(open_posix_file_system(directory).status());
+  const auto cache = rocksdb::NewLRUCache(options.memory_bytes, /*num_shard_bits=*/2);
+  std::vector<rocksdb::ColumnFamilyDescriptor> descriptors;
+  for (size_t index = 0; index < kTableCount; ++index) {
+    descriptors.emplace_back(kColumnFamilyNames[index],
+                             make_table_options(static_cast<Table>(index), options, cache));
+  }
+  auto database = std::make_shared<Database>();
+  rocksdb::DB* db = nullptr;
+  SUBSPACE_RETURN_IF_ERROR(convert_status(rocksdb::DB::Open(
+      make_database_options(options, cache), directory, descriptors, &database->families, &db)));
+  database->db.reset(db);
+  return std::make_unique<RocksDbStore>(std::move(database));
+}
+
+StatusOr<std::string> quarantine_directory(std::string directory) {
+  while (directory.ends_with('/')) directory.pop_back();
+  std::error_code error;
+  for (int number = 1;; ++number) {
+    std::string new_path = fmt::format("{}.damaged-{}", directory, number);
+    if (std::filesystem::exists(new_path, error)) continue;
+    std::filesystem::rename(directory, new_path, error);
+    if (error) return absl::ErrnoToStatus(error.value(), "cannot rename " + directory);
+    return new_path;
+  }
+}
+
+}  // namespace
+
+StatusOr<std::unique_ptr<KeyValueStore>> open_rocksdb_store(const std::string& directory,
+                                                            const RocksDbOptions& options) {
+  auto store = open_database(directory, options);
+  if (!options.replace_if_corrupt || !absl::IsDataLoss(store.status())) return store;
+  SUBSPACE_ASSIGN_OR_RETURN(const std::string new_path, quarantine_directory(directory));
+  log_error("moved the corrupt store to {} and created an empty one: {}", new_path,
+            store.status().ToString());
+  return open_database(directory, options);
+}
+
+}  // namespace subspace

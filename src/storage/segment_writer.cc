@@ -1,0 +1,105 @@
+#include "storage/segment_writer.h"
+
+#include <algorithm>
+
+namespace subspace {
+
+Status SegmentWriter::resume_log(const LogRecovery& recovery) {
+  spare_files_ = recovery.spare_files;
+  if (!recovery.corruption.ok()) SUBSPACE_RETURN_IF_ERROR(quarantine_segments(recovery));
+  if (!recovery.segments.empty()) {
+    SUBSPACE_RETURN_IF_ERROR(rewrite_last_record(recovery));
+    first_segment_ = recovery.segments.front();
+    header_.number = recovery.segments.back();
+    end_offset_ = recovery.end_offset;
+  }
+  return start_segment();
+}
+
+Status SegmentWriter::append_record(std::string_view payload) {
+  if (status_.ok() && end_offset_ >= options_.segment_bytes) status_ = start_segment();
+  if (status_.ok()) status_ = write_record(payload);
+  return status_;
+}
+
+Status SegmentWriter::release_segments_before(SegmentNumber segment) {
+  while (status_.ok() && first_segment_ < std::min(segment, header_.number)) {
+    status_ = release_first_segment();
+  }
+  return status_;
+}
+
+// Keeps every byte after the damage for manual salvage.
+Status SegmentWriter::quarantine_segments(const LogRecovery& recovery) {
+  const std::string prefix = fmt::format("damaged-{:016x}-", header_.salt);
+  if (!recovery.segments.empty()) {
+    const std::string name = make_segment_name(recovery.segments.back());
+    SUBSPACE_ASSIGN_OR_RETURN(const auto original, files_.open_file(name));
+    SUBSPACE_ASSIGN_OR_RETURN(const auto contents, original->map());
+    SUBSPACE_ASSIGN_OR_RETURN(const auto copy, files_.open_file(prefix + name));
+    SUBSPACE_RETURN_IF_ERROR(copy->write(0, contents->get_bytes()));
+    SUBSPACE_RETURN_IF_ERROR(copy->sync());
+  }
+  for (const SegmentNumber segment : recovery.unread_segments) {
+    const std::string name = make_segment_name(segment);
+    SUBSPACE_RETURN_IF_ERROR(files_.rename_file(name, prefix + name));
+  }
+  return files_.sync_directory();
+}
+
+// The last record may exist only in the page cache. If its sync failed, its pages are even marked
+// clean, so they must be written again before a sync covers them.
+Status SegmentWriter::rewrite_last_record(const LogRecovery& recovery) {
+  const std::string name = make_segment_name(recovery.segments.back());
+  const uint64_t offset = recovery.last_record_offset;
+  SUBSPACE_ASSIGN_OR_RETURN(const auto file, files_.open_file(name));
+  SUBSPACE_ASSIGN_OR_RETURN(const auto record, file->read(offset, recovery.end_offset - offset));
+  SUBSPACE_RETURN_IF_ERROR(file->write(offset, record));
+  return file->sync();
+}
+
+// The header is synced before the rename, so a file with a segment's name has a valid header.
+Status SegmentWriter::start_segment() {
+  if (spare_files_.empty()) spare_files_.push_back(fmt::format("{}new", kSpareSegmentPrefix));
+  const std::string spare_name = std::move(spare_files_.back());
+  spare_files_.pop_back();
+  header_ = {.number = SegmentNumber(header_.number.value + 1),
+             .salt = header_.salt + 1,
+             .previous_end_offset = end_offset_};
+  end_offset_ = kLogSectorBytes;
+
+  SUBSPACE_ASSIGN_OR_RETURN(file_, files_.open_file(spare_name));
+  SUBSPACE_RETURN_IF_ERROR(file_->write(0, encode_segment_header(header_)));
+  SUBSPACE_RETURN_IF_ERROR(file_->sync());
+  SUBSPACE_ASSIGN_OR_RETURN(file_size_, file_->get_size());
+  SUBSPACE_RETURN_IF_ERROR(files_.rename_file(spare_name, make_segment_name(header_.number)));
+  return files_.sync_directory();
+}
+
+Status SegmentWriter::write_record(std::string_view payload) {
+  const uint64_t offset = end_offset_;
+  std::string bytes = encode_log_record(header_.salt, offset, payload);
+  end_offset_ += bytes.size();
+  if (end_offset_ > file_size_ && end_offset_ < options_.segment_bytes) {
+    file_size_ = std::min(end_offset_ + options_.prewrite_bytes, options_.segment_bytes);
+    bytes.resize(file_size_ - offset);
+  }
+  SUBSPACE_RETURN_IF_ERROR(file_->write(offset, bytes));
+  return file_->sync();
+}
+
+// The directory is synced for each segment, so that a power loss leaves no gap in their numbers.
+Status SegmentWriter::release_first_segment() {
+  const std::string name = make_segment_name(first_segment_);
+  if (spare_files_.size() < options_.max_spare_segments) {
+    spare_files_.push_back(
+        fmt::format("{}{:016x}-{}", kSpareSegmentPrefix, header_.salt, first_segment_));
+    SUBSPACE_RETURN_IF_ERROR(files_.rename_file(name, spare_files_.back()));
+  } else {
+    SUBSPACE_RETURN_IF_ERROR(files_.remove_file(name));
+  }
+  ++first_segment_.value;
+  return files_.sync_directory();
+}
+
+}  // namespace subspace

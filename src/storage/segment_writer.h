@@ -1,0 +1,47 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "storage/write_ahead_log.h"
+
+namespace subspace {
+
+// The blocking half of WriteAheadLog. After the first error every call returns that error: the
+// kernel may have dropped the dirty pages, so a later successful sync would prove nothing.
+class SegmentWriter {
+ public:
+  // `salt` is random.
+  SegmentWriter(FileSystem& files, const WriteAheadLogOptions& options, uint64_t salt)
+      : files_(files), options_(options), header_{.salt = salt} {}
+
+  // Makes what `recovery` read durable, and starts a new segment after it.
+  Status resume_log(const LogRecovery& recovery);
+  // Writes and syncs one record.
+  Status append_record(std::string_view payload);
+  Status release_segments_before(SegmentNumber segment);
+
+  SegmentNumber get_current_segment() const { return header_.number; }
+
+ private:
+  Status quarantine_segments(const LogRecovery& recovery);
+  Status rewrite_last_record(const LogRecovery& recovery);
+  Status start_segment();
+  Status write_record(std::string_view payload);
+  Status release_first_segment();
+
+  FileSystem& files_;
+  const WriteAheadLogOptions options_;
+  Status status_;
+  SegmentNumber first_segment_{1};
+  std::vector<std::string> spare_files_;
+
+  SegmentHeader header_;
+  std::unique_ptr<File> file_;
+  uint64_t end_offset_ = 0;
+  uint64_t file_size_ = 0;
+};
+
+}  // namespace subspace

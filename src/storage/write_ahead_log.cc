@@ -1,0 +1,91 @@
+#include "storage/write_ahead_log.h"
+
+#include <utility>
+
+#include "storage/segment_writer.h"
+
+namespace subspace {
+
+StatusOr<std::unique_ptr<WriteAheadLog>> WriteAheadLog::open(EventLoop& loop, FileSystem& files,
+                                                             const WriteAheadLogOptions& options,
+                                                             const LogRecovery& recovery,
+                                                             Callback<void(Status)> on_failure) {
+  auto writer = std::make_shared<SegmentWriter>(files, options, loop.generate_random());
+  SUBSPACE_RETURN_IF_ERROR(writer->resume_log(recovery));
+  return std::unique_ptr<WriteAheadLog>(
+      new WriteAheadLog(loop, std::move(writer), std::move(on_failure)));
+}
+
+WriteAheadLog::WriteAheadLog(EventLoop& loop, std::shared_ptr<SegmentWriter> writer,
+                             Callback<void(Status)> on_failure)
+    : loop_(loop),
+      writer_(std::move(writer)),
+      on_failure_(std::move(on_failure)),
+      current_segment_(writer_->get_current_segment()),
+      scope_(loop) {}
+
+void WriteAheadLog::append(std::string_view bytes) {
+  if (!has_failed_) next_record_.append(bytes);
+}
+
+void WriteAheadLog::commit(Task on_durable) {
+  if (has_failed_) return;
+  next_callbacks_.push_back(std::move(on_durable));
+  schedule_sync();
+}
+
+void WriteAheadLog::release_segments_before(SegmentNumber segment) {
+  scope_.run_in_background(
+      BackgroundQueue::kLog,
+      [writer = writer_, segment] { return writer->release_segments_before(segment); },
+      [this](const Status& status) {
+        if (!status.ok()) report_failure(status);
+      });
+}
+
+Duration WriteAheadLog::get_sync_age() const {
+  return sync_start_time_ ? loop_.get_time() - *sync_start_time_ : Duration::zero();
+}
+
+void WriteAheadLog::schedule_sync() {
+  if (is_sync_pending_ || next_callbacks_.empty()) return;
+  is_sync_pending_ = true;
+  scope_.post([this] { start_sync(); });
+}
+
+void WriteAheadLog::start_sync() {
+  sync_start_time_ = loop_.get_time();
+  syncing_bytes_ = next_record_.size();
+  scope_.run_in_background(
+      BackgroundQueue::kLog,
+      [writer = writer_, record = std::exchange(next_record_, {})]() -> StatusOr<SegmentNumber> {
+        if (!record.empty()) SUBSPACE_RETURN_IF_ERROR(writer->append_record(record));
+        return writer->get_current_segment();
+      },
+      [this, callbacks = std::exchange(next_callbacks_, {})](
+          const StatusOr<SegmentNumber>& segment) mutable {
+        finish_sync(segment, std::move(callbacks));
+      });
+}
+
+void WriteAheadLog::finish_sync(const StatusOr<SegmentNumber>& segment,
+                                std::vector<Task> callbacks) {
+  if (!segment.ok()) return report_failure(segment.status());
+  if (has_failed_) return;
+  if (syncing_bytes_ > 0) {
+    ++sync_count_;
+    synced_bytes_ += std::exchange(syncing_bytes_, 0);
+    total_sync_time_ += get_sync_age();
+  }
+  current_segment_ = *segment;
+  sync_start_time_.reset();
+  for (Task& on_durable : callbacks) on_durable();
+  is_sync_pending_ = false;
+  schedule_sync();
+}
+
+void WriteAheadLog::report_failure(const Status& status) {
+  if (!std::exchange(has_failed_, true)) on_failure_(status);
+}
+
+}  // namespace subspace
