@@ -1,1 +1,1 @@
-subspace_add_library(history subspace_model subspace_storage)
+subspace_add_library(history subspace_index subspace_model subspace_storage PkgConfig::zstd)

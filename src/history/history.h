@@ -1,0 +1,63 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/event_loop.h"
+#include "history/history_options.h"
+#include "history/history_statistics.h"
+#include "history/queries.h"
+#include "index/tube.h"
+#include "storage/file_system.h"
+#include "storage/key_value_store.h"
+
+namespace subspace {
+
+// Reads the vessel history of all shard replicas of one node; ShardHistory writes it. All methods
+// belong to the loop's thread.
+//
+// An answer includes everything appended before the call. A callback never runs before the call
+// returns, nor after the History is destroyed; guard it with the caller's TaskScope. It receives
+// kUnavailable if a shard is not attached, and the store's error if a read fails. Answers for times
+// before the cleanup floor may lack versions.
+class History {
+ public:
+  template <typename Result>
+  using ResultCallback = Callback<void(StatusOr<Result>)>;
+
+  // `store`, `index_files` and `system` must outlive the loop's background work. The History must
+  // outlive every ShardHistory attached to it.
+  History(EventLoop& loop, KeyValueStore& store, FileSystem& index_files, const SolarSystem& system,
+          const HistoryOptions& options);
+  ~History();
+
+  const SolarSystem& get_solar_system() const;
+  const HistoryOptions& get_options() const;
+
+  // The vessels of `shards` that may meet `scene`, once each and in id order. It omits none that
+  // does, other than docked visitors, which have no position of their own.
+  void find_vessels(const Tube& scene, std::vector<ShardId> shards,
+                    ResultCallback<std::vector<VesselContact>> on_done);
+
+  // Null if the vessel is unknown or removed, or its shard is not attached.
+  VersionPtr find_head(VesselId vessel) const;
+
+  // Returns nothing if the answer needs read_versions().
+  std::optional<VersionRange> find_versions_in_memory(const VersionQuery& query) const;
+  // One range per query, from at most one background job. Versions appended after the call are not
+  // included, not even in `next_stamp`.
+  void read_versions(std::vector<VersionQuery> queries,
+                     ResultCallback<std::vector<VersionRange>> on_done);
+
+  void list_vessels(const ListingQuery& query, std::vector<ShardId> shards,
+                    ResultCallback<ListingPage> on_done);
+
+  // The uncompressed definition that a retained version of `vessel` names; otherwise kNotFound.
+  void read_definition(VesselId vessel, std::string hash, ResultCallback<std::string> on_done);
+
+  HistoryStatistics get_statistics() const;
+};
+
+}  // namespace subspace

@@ -1,0 +1,14 @@
+#include "history/history_options.h"
+
+#include "subspace/v1/settings.pb.h"
+
+namespace subspace {
+
+HistoryOptions make_history_options(const v1::Settings& settings) {
+  return {.shard_count = settings.shard_count(),
+          .exact_retention = Milliseconds(settings.exact_retention_ms()),
+          .position_tolerance_m = settings.position_tolerance_mm() * 1e-3,
+          .velocity_tolerance_m_s = settings.velocity_tolerance_mm_s() * 1e-3};
+}
+
+}  // namespace subspace

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "common/time.h"
+
+namespace subspace {
+
+namespace v1 {
+class Settings;
+}
+
+struct HistoryOptions {
+  bool is_exact_for_ever() const { return exact_retention < 0ms; }
+
+  uint32_t shard_count = 96;
+  // In cluster time. Negative keeps every version for ever.
+  Milliseconds exact_retention = 10min;
+  double position_tolerance_m = 25;
+  double velocity_tolerance_m_s = 1;
+
+  // The records that one checkpoint of one shard may delete below the cleanup floor.
+  size_t cleanup_record_limit = 4096;
+  // The closed tubes that one background job reads while the orbit index is rebuilt.
+  size_t tube_page_size = 16384;
+};
+
+HistoryOptions make_history_options(const v1::Settings& settings);
+
+}  // namespace subspace

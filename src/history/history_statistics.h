@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstdint>
+
+namespace subspace {
+
+// What checkpoints have added to the store.
+struct ArchiveCounters {
+  ArchiveCounters& operator+=(const ArchiveCounters& other);
+
+  uint64_t version_count = 0;
+  uint64_t keyframe_count = 0;
+  uint64_t closed_tube_count = 0;
+};
+
+struct HistoryDiskBytes {
+  uint64_t heads = 0;
+  uint64_t keyframes = 0;
+  uint64_t detail = 0;
+  // Closed tubes, memberships and the cleanup queue, without the files of the orbit index.
+  uint64_t indexes = 0;
+  uint64_t definitions = 0;
+};
+
+// Sums over the replicas of one node.
+struct HistoryStatistics {
+  uint64_t live_vessel_count = 0;
+  uint64_t tombstone_count = 0;
+  // Since the process started.
+  ArchiveCounters archived;
+  // Sampled every few seconds.
+  HistoryDiskBytes disk_bytes;
+};
+
+}  // namespace subspace

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <variant>
+#include <vector>
+
+#include "model/version.h"
+
+namespace subspace {
+
+inline constexpr UniverseTime kStartOfTime{std::numeric_limits<int64_t>::min()};
+inline constexpr TimeInterval kAllTime{kStartOfTime, kEndOfTime};
+
+// Selects the version in effect at interval.start, if there is one, and the later retained versions
+// stamped before interval.end. The interval {t, t} therefore selects the state at t. The remaining
+// fields filter that selection.
+struct VersionQuery {
+  VesselId vessel;
+  TimeInterval interval = kAllTime;
+  uint64_t after_sequence = 0;
+  size_t limit = std::numeric_limits<size_t>::max();
+  bool events_only = false;
+};
+
+struct VersionRange {
+  bool has_next() const { return next_stamp != kEndOfTime; }
+
+  // In sequence order, a removal included. Empty for an unknown vessel.
+  std::vector<VersionPtr> versions;
+  // The stamp of the first version that interval.end or `limit` excluded; kEndOfTime if none.
+  UniverseTime next_stamp = kEndOfTime;
+};
+
+struct VesselContact {
+  VesselId vessel;
+  // The vessel does not meet the scene before this time.
+  UniverseTime first_contact;
+};
+
+// A vessel is listed under the body that it orbits at `time`, after any escape, and under the body
+// of its own state while it is docked.
+struct ListingQuery {
+  std::variant<BodyId, PlayerId> filter;
+  UniverseTime time;
+  VesselId after_vessel;
+  size_t limit = 1000;
+};
+
+struct ListingPage {
+  // The versions in effect at the query's time, in id order. A page may be short, or even empty.
+  std::vector<VersionPtr> versions;
+  // The page is complete up to this id, which is never that of a vessel launched after the query's
+  // time. Zero if the page is complete to the end of the given shards.
+  VesselId next_after_vessel;
+};
+
+}  // namespace subspace
