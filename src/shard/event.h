@@ -1,0 +1,20 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "common/ids.h"
+
+namespace subspace {
+
+// A subspace that the operator has named.
+struct Event {
+  friend bool operator==(const Event&, const Event&) = default;
+
+  SubspaceId subspace;
+  bool is_ceiling = false;
+};
+
+using EventsByName = std::map<std::string, Event>;
+
+}  // namespace subspace

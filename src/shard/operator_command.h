@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "common/time.h"
+#include "subspace/v1/operator.pb.h"
+
+namespace subspace {
+
+// One shard's part of a validated operator request.
+//
+//   request                        shards                                  OperatorResult
+//   create_accounts                each player's, with only its accounts   account_count
+//   create_vessels                 each owner's; any for ownerless ones    vessel_ids
+//   relaunch                       the owner's; any if ownerless           vessel_ids
+//   grant_goods, set_lead_limit    the vessel's                            versions (the new one)
+//   set_event                      all; gateways list those of shard 0     subspaces
+//   change_account                 the player's                            account
+//   advance_idle_accounts          all                                     account_count
+//   erase_account                  all                                     account_count
+//   configure_channel, redact_chat the channel's
+struct OperatorCommand {
+  // Each shard applies a (client_id, request_id) once, and answers a retry with the first outcome.
+  uint64_t client_id = 0;
+  uint64_t request_id = 0;
+  // A `time` in the request means the subspace that has that time at this cluster time. Use one
+  // value, no later than the node's cluster clock, for all parts of a request.
+  ClusterTime receive_time;
+  v1::OperatorRequest request;
+  // Relaunch only: the retained version, with its attributes, and its definition.
+  v1::VesselVersion retained_version;
+  std::string retained_definition;
+};
+
+}  // namespace subspace

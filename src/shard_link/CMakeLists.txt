@@ -1,0 +1,1 @@
+subspace_add_library(shard_link subspace_shard subspace_cluster subspace_replication)

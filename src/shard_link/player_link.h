@@ -1,0 +1,70 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "model/clock.h"
+#include "shard_link/listeners.h"
+
+namespace subspace {
+
+class ShardConnection;
+
+struct LoginParameters {
+  PlayerId player;
+  uint64_t client_id = 0;
+  uint64_t previous_login_id = 0;
+  // Where a new account starts, unless that is before the cleanup floor.
+  SubspaceId initial_subspace;
+};
+
+// One connection's login at its player's shard. Destroying it releases the player: requests already
+// submitted go on, and the login ends after login_timeout_ms unless another connection resumes it.
+// It must not outlive its ShardClient. Methods other than get_shard() require on_login_granted().
+class PlayerLink {
+ public:
+  PlayerLink(ShardConnection& connection, const LoginParameters& login, PlayerListener& listener);
+  PlayerLink(const PlayerLink&) = delete;
+  PlayerLink& operator=(const PlayerLink&) = delete;
+  ~PlayerLink();
+
+  ShardId get_shard() const;
+  const Clock& get_clock() const { return clock_; }
+  // The shard's committed log time, frozen once the login has ended.
+  ClusterTime get_log_time() const { return *log_time_; }
+  // Always safe to state: no later login of the player has a lower time.
+  UniverseTime get_time() const { return clock_.get_time(*log_time_); }
+  // Sorted.
+  std::span<const GroupId> get_groups() const { return groups_; }
+
+  // Submits a validated vessel write, TakeControl, ReleaseControl, Warp, StopWarp, SetOfflineClock,
+  // SendChat, BlockPlayer or Logout. Requests reach the shard's log in submission order.
+  CallId submit(const v1::Request& request);
+  // Submits a Sync. The shard checks `target` for TARGET_IN_PAST, _TOO_LATE and _WARPING.
+  CallId submit_sync(const v1::Request& request, const Clock& target);
+  // Records `error` as the outcome of `request`, unless an earlier attempt already has one.
+  CallId submit_refusal(const v1::Request& request, const v1::Error& error);
+  // Stops resending a request and drops its reply. It may still take effect.
+  void abandon(CallId call);
+
+  // Call for every client frame. Extends an open-ended warp, at most about once a second.
+  void report_activity();
+  // Ends the login now, for a client that has timed out. The listener gets no further call.
+  void end_login();
+
+ private:
+  friend class PlayerRegistry;
+
+  ShardConnection& connection_;
+  PlayerListener& listener_;
+  LoginParameters login_;
+  CallId login_call_;
+  uint64_t login_id_ = 0;
+  Clock clock_;
+  std::vector<GroupId> groups_;
+  ClusterTime frozen_log_time_;
+  const ClusterTime* log_time_ = &frozen_log_time_;
+  ClusterTime next_keepalive_time_;
+};
+
+}  // namespace subspace

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "cluster/peer_network.h"
+#include "cluster/router.h"
+#include "common/task_scope.h"
+#include "common/timer.h"
+#include "shard/channel_key.h"
+#include "shard/operator_command.h"
+#include "shard_link/listeners.h"
+#include "shard_link/player_link.h"
+
+namespace subspace {
+
+// A node's end of the shard links. It attaches to the leader of every shard, and after a failure
+// attaches again and resends what is unanswered, in order. One per node, used on the event loop; it
+// registers Service::kShardClient. The arguments of the constructor outlive it. Callbacks that are
+// pending when it is destroyed never run.
+class ShardClient : private PeerHandler {
+ public:
+  ShardClient(EventLoop& loop, PeerNetwork& network, Router& router, const v1::Settings& settings);
+  ~ShardClient() override;
+
+  // `listener` outlives the link.
+  std::unique_ptr<PlayerLink> log_in(const LoginParameters& login, PlayerListener& listener);
+
+  // At most one subscription per channel. Checks no permission.
+  void subscribe(const v1::Channel& channel, ChannelListener& listener);
+  void unsubscribe(const v1::Channel& channel);
+
+  // Set it before the loop runs again after construction. Null unregisters it.
+  void set_directory_listener(DirectoryListener* listener) { directory_listener_ = listener; }
+
+  // Queries reflect everything acknowledged before the call, and check no permission. They are
+  // retried for request_timeout_ms and then answer UNAVAILABLE. Reply.request_id is zero.
+
+  // Reply.clock, or NOT_FOUND.
+  void read_player_clock(PlayerId player, ReplyCallback on_reply);
+  // Reply.operator_result.account, or NOT_FOUND.
+  void read_account(PlayerId player, ReplyCallback on_reply);
+  // Reply.chat. A channel that nobody has used has sequence zero.
+  void read_chat(const v1::ReadChat& request, ReplyCallback on_reply);
+  // Reply.chat: a page of the messages that `sender` sent to channels of `shard`. `cursor` is zero
+  // for the first page. Reply.chat.sequence is the cursor of the next page, or zero after the last.
+  void read_sent_messages(ShardId shard, PlayerId sender, uint64_t cursor, ReplyCallback on_reply);
+  // Reply.operator_result.universe_status, for this shard alone.
+  void read_shard_status(ShardId shard, ReplyCallback on_reply);
+
+  // Reply.operator_result or a refusal. Retried for request_timeout_ms, then OUTCOME_UNKNOWN.
+  void run_operator_command(ShardId shard, const OperatorCommand& command, ReplyCallback on_reply);
+
+  // The two phases of raising the cleanup floor. Reply.operator_result.universe_status has the
+  // shard's promised or effective floor as cleanup_floor.
+  void promise_floor(ShardId shard, UniverseTime floor, ReplyCallback on_reply);
+  void commit_floor(ShardId shard, UniverseTime floor, ReplyCallback on_reply);
+
+  // Advances with every entry while this node has a player on `shard`, otherwise every 250 ms.
+  ClusterTime get_log_time(ShardId shard) const;
+  // How long ago get_log_time() last advanced, or this client was constructed.
+  Duration get_time_since_progress(ShardId shard) const;
+  bool is_attached(ShardId shard) const;
+
+ private:
+  bool on_message(NodeId sender, std::string_view message) override;
+  void on_link_up(NodeId peer) override;
+  void on_link_down(NodeId peer) override;
+
+  ShardConnection& get_connection(Slot slot);
+
+  PeerNetwork& network_;
+  DirectoryListener* directory_listener_ = nullptr;
+  std::vector<std::unique_ptr<ShardConnection>> connections_;
+  Timer tick_timer_;
+  TaskScope tasks_;
+};
+
+}  // namespace subspace
