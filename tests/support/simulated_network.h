@@ -1,0 +1,36 @@
+#pragma once
+
+#include <string_view>
+
+#include "net/network.h"
+#include "support/network_fabric.h"
+
+namespace subspace {
+
+// One process's access to the fabric. A host runs one process at a time. Addresses are
+// "<host name>:<port>"; listen() also takes "0.0.0.0" for the local host name.
+class SimulatedNetwork final : public Network {
+ public:
+  // Creates the host, or powers it on again.
+  SimulatedNetwork(NetworkFabric& fabric, std::string_view host_name, EventLoop& loop);
+  SimulatedNetwork(const SimulatedNetwork&) = delete;
+  SimulatedNetwork& operator=(const SimulatedNetwork&) = delete;
+  ~SimulatedNetwork() override { handle_process_exit(); }
+
+  StatusOr<std::unique_ptr<Listener>> listen(std::string_view address,
+                                             AcceptHandler on_accept) override;
+  std::unique_ptr<Connection> connect(std::string_view address) override;
+
+  // Connections are reset and new ones refused. Nothing that the process does has any effect after
+  // this, and no callback follows.
+  void handle_process_exit();
+  // Likewise, but peers observe nothing until the host is powered on and they send to it.
+  void handle_power_loss();
+
+ private:
+  NetworkFabric& fabric_;
+  SimulatedHost& host_;
+  bool has_exited_ = false;
+};
+
+}  // namespace subspace
