@@ -34,7 +34,13 @@ struct RaftConfiguration {
   bool is_learner(NodeId node) const;
   bool is_member(NodeId node) const { return is_voter(node) || is_learner(node); }
   std::vector<NodeId> get_members() const;
-  size_t get_quorum_size() const { return voters.size() / 2 + 1; }
+  // Whether `predicate` holds for a majority of the voters.
+  template <typename Predicate>
+  bool has_quorum(Predicate predicate) const {
+    size_t voter_count = 0;
+    for (const NodeId node : voters) voter_count += predicate(node) ? 1 : 0;
+    return voter_count > voters.size() / 2;
+  }
   friend bool operator==(const RaftConfiguration&, const RaftConfiguration&) = default;
 
   LogIndex index;  // of the entry that holds this configuration
@@ -71,6 +77,8 @@ struct RaftHardState {
 
 // The encoders append to `output`, and the decoders return nothing for malformed input. The
 // enclosing message or file carries the format version.
+void encode_log_position(LogPosition position, std::string& output);
+LogPosition decode_log_position(ByteReader& reader);
 void encode_configuration(const RaftConfiguration& configuration, std::string& output);
 std::optional<RaftConfiguration> decode_configuration(ByteReader& reader);
 void encode_raft_entry(const RaftEntry& entry, std::string& output);

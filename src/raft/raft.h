@@ -5,11 +5,17 @@
 #include <span>
 #include <vector>
 
+#include "raft/follower.h"
+#include "raft/leader.h"
 #include "raft/log.h"
 #include "raft/options.h"
 #include "raft/output.h"
+#include "raft/read_tracker.h"
+#include "raft/write_tracker.h"
 
 namespace subspace {
+
+class RaftRecovery;
 
 enum class RaftRole { kFollower, kPreCandidate, kCandidate, kLeader };
 
@@ -88,7 +94,7 @@ class Raft {
   std::optional<LogIndex> get_catch_up_index() const { return catch_up_index_; }
   void set_member_hint(std::vector<NodeId> nodes);
   // The operator's override: finishes the restart rule without `node`. Committed entries are lost
-  // if `node` has their only remaining copy.
+  // if `node` has their only remaining copy, so it must not return with its data.
   void recover_without(NodeId node);
 
   RaftRole get_role() const { return role_; }
@@ -99,10 +105,74 @@ class Raft {
   LogIndex get_match_index(NodeId peer) const;
 
  private:
+  // raft.cc
+  void load_log(RaftInitialState& state);
+  bool accept_term(const RaftMessage& message);
+  void handle(NodeId sender, Term term, AppendRequest& request);
+  void handle(NodeId sender, Term term, const AppendResponse& response);
+  void handle(NodeId sender, Term term, const AppendRejection& rejection);
+  void handle(NodeId sender, Term term, const ReadIndexRequest& request);
+  void handle(NodeId sender, Term term, const ReadIndexResponse& response);
+  void append_entry(RaftEntryType type, std::shared_ptr<const std::string> data);
+  void append_configuration(RaftConfiguration configuration);
+  void send(NodeId recipient, RaftMessage::Body body);
+  void flush_messages();
+
+  // raft_election.cc
+  void handle(NodeId sender, Term term, const VoteRequest& request);
+  void handle(NodeId sender, Term term, const VoteResponse& response);
+  void handle(NodeId sender, Term term, const TimeoutNow& request);
+  void set_term_and_vote(Term term, NodeId voted_for);
+  void become_follower(Term term);
+  void become_leader();
+  void reset_election_timer();
+  bool has_live_leader() const;
+  void campaign(VoteKind kind);
+  Term get_campaign_term() const;
+  void request_votes();
+  void count_vote(NodeId voter);
+  void flush_vote();
+
+  // raft_restart.cc
+  void handle(NodeId sender, Term term, const RecoveryRequest& request);
+  void handle(NodeId sender, Term term, RecoveryResponse& response);
+  RecoveryResponse describe_state(uint64_t nonce) const;
+  void start_recovery_round();
+  void tick_recovery();
+  void apply_recovery_round();
+  void finish_recovery_if_caught_up();
+
+  const RaftOptions options_;
+  const NodeId local_node_;
+  const uint64_t incarnation_;
+  std::minstd_rand random_;
+  ClusterTime now_;
   RaftLog log_;
-  RaftRole role_ = RaftRole::kFollower;
+  RaftWriteTracker writes_;
+  LogIndex stored_configuration_index_;  // covered by the commit index of the last hard state
+  RaftReadTracker reads_;
+  RaftOutput output_;
+
   Term term_;
+  NodeId voted_for_;
+  RaftRole role_ = RaftRole::kFollower;
   NodeId leader_node_;
+  RaftFollower follower_;
+  std::optional<RaftLeader> leader_;
+
+  uint32_t elapsed_ticks_ = 0;  // since the leader was heard or the election timer was reset
+  uint32_t election_timeout_ticks_ = 0;
+  VoteKind campaign_kind_ = VoteKind::kPreVote;
+  std::vector<NodeId> votes_;
+  bool is_vote_unsent_ = false;         // `voted_for_` is announced once it is durable
+  uint64_t candidate_incarnation_ = 0;  // of `voted_for_`
+
+  // Exists from a restart until the log has reached `vote_floor_`.
+  std::unique_ptr<RaftRecovery> recovery_;
+  // The best log that the restart rule found. No vote goes to a log behind it.
+  std::optional<LogPosition> vote_floor_;
+  uint64_t recovery_ticks_ = 0;
+  LogIndex reported_commit_index_;  // unlike that of an append, known to postdate the restart
   std::optional<LogIndex> catch_up_index_;
 };
 

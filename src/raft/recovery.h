@@ -1,0 +1,52 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "raft/message.h"
+#include "raft/output.h"
+
+namespace subspace {
+
+// The restart rule. A restarted replica cannot tell whether its disk is an old copy, so it assumes
+// that it has forgotten votes and acknowledgements. Each of those went to a member that has stored
+// the term or the entry in question, so the answers of all other members bound them.
+class RaftRecovery {
+ public:
+  RaftRecovery(NodeId local_node, std::vector<NodeId> member_hint)
+      : local_node_(local_node), member_hint_(std::move(member_hint)) {}
+
+  // Discards all answers. `local_state` is this replica's own answer, and its nonce names the
+  // round.
+  void start_round(RecoveryResponse local_state);
+  void add_response(NodeId sender, Term term, RecoveryResponse response);
+  // Asks the nodes that have not answered, or all nodes, whose configurations may have changed.
+  void send_requests(bool include_answered, RaftOutput& output) const;
+  // Asks `node` unless it has answered. It may be a member that no known configuration lists.
+  void send_request(NodeId node, RaftOutput& output) const;
+
+  void set_member_hint(std::vector<NodeId> nodes) { member_hint_ = std::move(nodes); }
+  void exclude_node(NodeId node);
+
+  std::vector<NodeId> get_awaited_nodes() const;
+  bool is_round_complete() const;
+  Term get_highest_term() const { return highest_term_; }
+  LogIndex get_highest_commit_index() const { return highest_commit_index_; }
+  LogPosition get_best_position() const { return get_best_response().last_position; }
+
+ private:
+  const RecoveryResponse& get_best_response() const;
+  const RaftConfiguration& get_committed_configuration() const;
+  std::set<NodeId> get_required_nodes() const;
+
+  const NodeId local_node_;
+  std::vector<NodeId> member_hint_;
+  std::set<NodeId> excluded_nodes_;
+  uint64_t nonce_ = 0;
+  std::map<NodeId, RecoveryResponse> responses_;
+  Term highest_term_;
+  LogIndex highest_commit_index_;  // over all rounds
+};
+
+}  // namespace subspace
