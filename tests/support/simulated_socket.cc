@@ -80,14 +80,12 @@ void SimulatedSocket::close(CloseCause cause) {
   discard_input();
   if (end_reason_) return;
 
-  if (cause == CloseCause::kOwner) {
-    if (!output_.empty()) start_linger_timer();
-    enqueue_segment(Segment::Kind::kEndOfStream);
-    return;
-  }
-  // Some of the segments had already left the machine.
-  truncate_output(get_random().generate_below(output_.size() + 1));
-  if (cause == CloseCause::kProcessKill) enqueue_segment(Segment::Kind::kReset);
+  // In a crash, only the segments that had already left the machine survive.
+  if (cause != CloseCause::kOwner) truncate_output(get_random().generate_below(output_.size() + 1));
+  if (cause == CloseCause::kPowerLoss) return;
+  if (!output_.empty()) start_linger_timer();
+  enqueue_segment(cause == CloseCause::kOwner ? Segment::Kind::kEndOfStream
+                                              : Segment::Kind::kReset);
 }
 
 void SimulatedSocket::reset_both_ends() {
@@ -105,7 +103,7 @@ void SimulatedSocket::make_half_open() {
 
 bool SimulatedSocket::try_resume(double reset_probability) {
   // A kernel that has lost power retransmits nothing.
-  if (host_.power_loss_count != host_power_loss_count_) truncate_output(0);
+  if (has_lost_power()) truncate_output(0);
   if (output_.empty()) return true;
   if (is_path_blocked()) return false;
   if (get_random().generate_bool(reset_probability)) reset_both_ends();
@@ -171,11 +169,12 @@ void SimulatedSocket::truncate_output(size_t segment_count) {
   }
 }
 
+// The timer also keeps the socket alive while it waits for the peer's receive window.
 void SimulatedSocket::start_linger_timer() {
   fabric_.events_.schedule(fabric_.options_.linger_timeout, [self = shared_from_this()] {
     if (self->output_.empty()) return;
     self->truncate_output(0);
-    self->enqueue_segment(Segment::Kind::kReset);
+    if (!self->has_lost_power()) self->enqueue_segment(Segment::Kind::kReset);
   });
 }
 

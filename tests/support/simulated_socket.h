@@ -46,6 +46,7 @@ class SimulatedSocket : public std::enable_shared_from_this<SimulatedSocket> {
 
   void open();
   bool is_open() const { return loop_ != nullptr; }
+  bool has_lost_power() const { return host_.power_loss_count != host_power_loss_count_; }
   bool is_connecting() const;
   bool is_path_blocked() const;
   SeededRandom& get_random() { return fabric_.scheduler_.get_random(); }

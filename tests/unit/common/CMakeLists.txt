@@ -1,1 +1,1 @@
-subspace_add_test(common subspace_common)
+subspace_add_test(common subspace_common subspace_test_support)

@@ -1,0 +1,1 @@
+subspace_add_test(support subspace_test_support)
