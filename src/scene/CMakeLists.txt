@@ -1,0 +1,1 @@
+subspace_add_library(scene subspace_cluster subspace_history subspace_internal_proto)

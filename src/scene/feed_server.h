@@ -1,0 +1,37 @@
+#pragma once
+
+#include <memory>
+
+#include "cluster/peer_network.h"
+#include "history/history.h"
+#include "history/shard_observer.h"
+#include "scene/scene_statistics.h"
+#include "subspace/v1/settings.pb.h"
+
+namespace subspace {
+
+// Serves feeds and one-shot reads from the replicas of one node. It registers itself as the handler
+// of Service::kFeedServer; give it to every shard as its observer. All methods belong to the loop's
+// thread, and the constructor's arguments must outlive it.
+class FeedServer final : public ShardObserver, private PeerHandler {
+ public:
+  FeedServer(EventLoop& loop, PeerNetwork& network, History& history, const v1::Settings& settings);
+  ~FeedServer() override;
+
+  void on_shard_opened(ShardId shard, ReadableShard& replica) override;
+  void on_shard_closed(ShardId shard) override;
+  void on_version_appended(ShardId shard, const VersionPtr& version) override;
+  void on_entry_applied(ShardId shard) override;
+
+  SceneStatistics get_statistics() const;
+
+ private:
+  struct Components;
+
+  bool on_message(NodeId sender, std::string_view message) override;
+  void on_link_down(NodeId peer) override;
+
+  std::unique_ptr<Components> components_;
+};
+
+}  // namespace subspace

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <cstdint>
+
+namespace subspace {
+
+struct SceneStatistics {
+  // Current values.
+  uint64_t feed_count = 0;
+  uint64_t scene_count = 0;
+  uint64_t watch_count = 0;
+  // Pairs of a vessel and a scene or watch that streams it.
+  uint64_t member_count = 0;
+
+  // Totals since the node started.
+  uint64_t scene_query_count = 0;
+  // Look-ups of a written vessel in the index of open scenes.
+  uint64_t match_query_count = 0;
+  uint64_t sent_version_count = 0;
+  uint64_t barrier_count = 0;
+  uint64_t read_count = 0;
+};
+
+}  // namespace subspace

@@ -1,0 +1,1 @@
+subspace_add_library(view subspace_cluster subspace_index subspace_model subspace_internal_proto)

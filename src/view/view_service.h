@@ -1,0 +1,49 @@
+#pragma once
+
+#include <memory>
+
+#include "cluster/cluster_clock.h"
+#include "cluster/peer_network.h"
+#include "cluster/router.h"
+#include "orbit/solar_system.h"
+#include "subspace/v1/request.pb.h"
+#include "subspace/v1/settings.pb.h"
+#include "view/view_statistics.h"
+#include "view/viewer.h"
+
+namespace subspace {
+
+// A gateway's source of vessel data: the handler of Service::kFeedClient. All methods belong to the
+// loop's thread. The constructor's arguments must outlive it, and it must outlive its viewers.
+class ViewService {
+ public:
+  // The reply has a result or an error, and no request_id. The callback runs exactly once, within
+  // request_timeout_ms, never before the call returns and never after the service is destroyed.
+  using ReplyCallback = Callback<void(v1::Reply)>;
+
+  ViewService(EventLoop& loop, PeerNetwork& network, Router& router, const ClusterClock& clock,
+              const v1::Settings& settings, const SolarSystem& system);
+  ~ViewService();
+
+  // `host` must outlive the viewer, and must already have the player's clock.
+  std::unique_ptr<Viewer> create_viewer(ViewerHost& host);
+
+  // One-shot reads, which reflect every write acknowledged before the call. For a player, `time` is
+  // their time now; an operator may name any. They set Reply.vessel, .vessels and .definition.
+  void get_vessel(VesselId vessel, UniverseTime time, ReplyCallback on_done);
+  void list_vessels(const v1::ListVessels& request, UniverseTime time, ReplyCallback on_done);
+  void get_definition(VesselId vessel, UniverseTime time, ReplyCallback on_done);
+  // For operators only. Sets `versions` and `has_more_versions` of Reply.operator_result.
+  void list_versions(const v1::ListVersions& request, ReplyCallback on_done);
+
+  // False while some shard has no current feed, which makes every view incomplete.
+  bool is_complete() const;
+  ViewStatistics get_statistics() const;
+
+ private:
+  struct Components;
+
+  std::unique_ptr<Components> components_;
+};
+
+}  // namespace subspace

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <span>
+#include <string>
+
+#include "common/callback.h"
+#include "model/clock.h"
+#include "subspace/v1/clock.pb.h"
+
+namespace subspace {
+
+enum class OutputPriority {
+  kOrdinary,  // send within 50 ms, or with the next reply
+  kUrgent,    // a landing: send now
+};
+
+// The player that a Viewer serves. The gateway implements it.
+class ViewerHost {
+ public:
+  virtual ~ViewerHost() = default;
+
+  // The player's time is get_clock().get_time(get_log_time()), and never decreases.
+  virtual const Clock& get_clock() const = 0;
+  // The newest committed log time of the player's shard. Its changes need no notification.
+  virtual ClusterTime get_log_time() const = 0;
+
+  // Asks for a call of Viewer::append_output(). Any Viewer method may call this, append_output()
+  // included, so it must only schedule the frame.
+  virtual void on_view_output(OutputPriority priority) = 0;
+};
+
+// The view and the tracked vessels of one connection; ViewService creates it. It notices the start
+// and the end of a warp by itself. All methods belong to the loop's thread, and arguments must have
+// passed RequestValidator.
+class Viewer {
+ public:
+  virtual ~Viewer() = default;
+
+  // Starts a landing on the host's clock, even if `focus` is unchanged. Call it at login too.
+  virtual void set_focus(const v1::Focus& focus) = 0;
+  virtual const v1::Focus& get_focus() const = 0;
+
+  // Call it after each change of the host's clock, and before the next append_output(). A clock
+  // that jumps or that ends a warp starts a landing.
+  virtual void on_clock_changed() = 0;
+
+  virtual void set_tracked_vessels(std::span<const VesselId> vessels) = 0;
+
+  // Assembles the landing for a sync to `clock`, and shows nothing of it. It replaces any earlier
+  // prepared landing. `on_assembled` runs from its own task, and never after a cancellation or the
+  // viewer's destruction. There is no timeout: cancel it instead.
+  virtual void prepare_landing(const Clock& clock, const v1::Focus& focus, Task on_assembled) = 0;
+  // Does nothing if no landing is prepared.
+  virtual void cancel_prepared_landing() = 0;
+  // Call it once the host has the granted clock, instead of or after on_clock_changed(). If that
+  // clock differs from the prepared one, the landing merely takes longer.
+  virtual void adopt_prepared_landing() = 0;
+
+  // True from the start of a landing until append_output() has written it, or a later one. Replies
+  // that must follow the landing are held while this is true. A landing is written only with a
+  // status other than INCOMPLETE, so it waits for as long as a shard is unreachable.
+  virtual bool is_landing_pending() const = 0;
+
+  // Appends the encoded ServerFrame fields `view` and `tracked_versions`, if there is any change,
+  // to the frame that states `time`, which is the player's time now. The frame must then be sent.
+  // Call it for every frame: it is cheap when nothing is pending. While a slow reader's frames are
+  // held back, do not call it; changes coalesce in bounded memory.
+  virtual void append_output(UniverseTime time, std::string& frame) = 0;
+};
+
+}  // namespace subspace
