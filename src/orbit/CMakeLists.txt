@@ -1,1 +1,1 @@
-subspace_add_library(orbit subspace_common)
+subspace_add_library(orbit subspace_common absl::strings tomlplusplus::tomlplusplus)

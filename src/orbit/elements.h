@@ -4,6 +4,8 @@
 
 namespace subspace {
 
+inline constexpr double kMaxEccentricity = 0.9999999;
+
 // An elliptic orbit relative to the xy plane and the x axis.
 struct OrbitalElements {
   double semi_major_axis_m = 0;
@@ -14,7 +16,7 @@ struct OrbitalElements {
   double mean_anomaly_deg = 0;
 };
 
-// Requires semi_major_axis_m > 0 and 0 <= eccentricity < 1. make_motion() takes the result.
+// Requires semi_major_axis_m > 0 and 0 <= eccentricity <= kMaxEccentricity.
 StateVector compute_state(const OrbitalElements& elements, double mu);
 
 }  // namespace subspace

@@ -46,6 +46,12 @@ class Propagator {
   bool is_landed_;
 };
 
+// The Kepler orbit of `motion`, whose central body is `body`.
+Conic make_conic(const Body& body, const Motion& motion);
+
+// How far thrust takes `motion` from its Kepler orbit, in metres.
+double get_max_thrust_displacement(const Motion& motion);
+
 // Rounds an inertial state to a coasting Motion. Components saturate at +-2^62.
 Motion make_motion(BodyId body, UniverseTime epoch, const StateVector& state);
 

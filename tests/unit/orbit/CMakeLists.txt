@@ -1,0 +1,1 @@
+subspace_add_test(orbit subspace_orbit)

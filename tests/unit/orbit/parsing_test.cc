@@ -1,0 +1,118 @@
+#include <filesystem>
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "orbit/catalog.h"
+#include "orbit/solar_system.h"
+#include "orbit/trajectory.h"
+
+namespace subspace {
+namespace {
+
+using testing::HasSubstr;
+
+const SolarSystem& solar_system = SolarSystem::get_built_in();
+const Body& earth = solar_system.get_body(kEarth);
+
+const std::string star_table = "[[body]]\nname = 'Star'\nmu = 1e18\nradius_m = 1e8\n";
+const std::string planet_table =
+    "[[body]]\nname = 'Planet'\nmu = 1e12\nradius_m = 600000\nsphere_of_influence_m = 1e8\n";
+const std::string first_line =
+    "1 90001U 26001A   27001.50000000  .00000000  00000+0  00000-0 0  9993\n";
+const std::string second_line =
+    "2 90001  45.0000  10.0000 0010000  20.0000  30.0000 15.00000000    15\n";
+
+TEST(SolarSystem, HasTheDocumentedIds) {
+  EXPECT_EQ(solar_system.find_body("Sun")->id, kSun);
+  EXPECT_EQ(solar_system.find_body("Earth")->id, kEarth);
+  EXPECT_EQ(solar_system.find_body("Moon")->id, kMoon);
+  EXPECT_EQ(solar_system.get_body(kMoon).parent, kEarth);
+  EXPECT_EQ(solar_system.find_body(BodyId(0)), nullptr);
+  EXPECT_EQ(solar_system.find_body(BodyId(19)), nullptr);
+  EXPECT_NEAR(Propagator(solar_system, earth.orbit).get_conic().get_period_s() / 86400, 365.26,
+              0.01);
+}
+
+TEST(SolarSystem, ParsesAFileWithByteOrderMarkAndCrlf) {
+  const auto system =
+      SolarSystem::parse_toml("\xef\xbb\xbf" + star_table + planet_table +
+                                  "parent = 'Star'\r\n\r\nsemi_major_axis_m = 1e10\r\n",
+                              "a.toml");
+  ASSERT_TRUE(system.ok()) << system.status();
+  EXPECT_EQ(system->get_body(BodyId(2)).orbit.position_mm[0], 10'000'000'000'000);
+}
+
+TEST(SolarSystem, ReportsFileLineAndCause) {
+  const std::pair<std::string, std::string> cases[] = {
+      {"", "a.toml:1: body must be 1 to 1024"},
+      {"\n[[body", "a.toml:2: "},
+      {"format_version = 2\n" + star_table, "a.toml:1: format_version 2"},
+      {star_table + "colour = 1", "a.toml:5: unknown key colour"},
+      {star_table + "rotation_period_s = nan", "a.toml:5: rotation_period_s nan"},
+      {star_table + "rotation_period_s = 'x'", "a.toml:5: rotation_period_s must be a number"},
+      {star_table + star_table, "a.toml:6: name \"Star\" is already used"},
+      {star_table + planet_table, "a.toml:5: parent is missing"},
+      {star_table + planet_table + "parent = 'X'",
+       "a.toml:10: parent \"X\" is not an earlier body"},
+      {star_table + planet_table + "parent = 'Star'\nsemi_major_axis_m = 1e8",
+       "a.toml:11: semi_major_axis_m"},
+  };
+  for (const auto& [text, expected] : cases) {
+    EXPECT_THAT(SolarSystem::parse_toml(text, "a.toml").status().ToString(), HasSubstr(expected));
+  }
+}
+
+TEST(Catalog, ParsesNamedUnnamedAndDuplicateSets) {
+  const std::string alpha5_set =
+      "1 J0002U 26001A   27001.50000000  .00000000  00000+0  00000-0 0  9995\r\n"
+      "2 J0002  45.0000  10.0000 0010000  20.0000  30.0000 15.00000000    17";
+  const auto entries = parse_catalog("\xef\xbb\xbfPROBE 1   \r\n" + first_line + second_line +
+                                         "\r\nCOPY\n" + first_line + second_line + alpha5_set,
+                                     "a.tle", earth);
+  ASSERT_TRUE(entries.ok()) << entries.status();
+  ASSERT_EQ(entries->size(), 2);
+  EXPECT_EQ(entries->front().name, "PROBE 1");
+  EXPECT_EQ(entries->front().catalog_number, 90001);
+  EXPECT_EQ(entries->front().elements.eccentricity, 0.001);
+  EXPECT_NEAR(make_conic(earth, entries->front().motion).get_period_s(), 86400. / 15, 1e-4);
+  EXPECT_EQ(entries->back().name, "180002");
+}
+
+TEST(Catalog, ReportsFileLineAndCause) {
+  std::string corrupt_line = second_line;
+  corrupt_line[10] = '6';
+  const std::pair<std::string, std::string> cases[] = {
+      {"\n", "a.tle:1: the file has no element sets"},
+      {"NAME\n" + first_line, "a.tle:2: element set is incomplete"},
+      {first_line + first_line, "a.tle:2: expected line 2"},
+      {first_line + "\n" + corrupt_line, "a.tle:3: checksum is"},
+      {first_line + second_line.substr(0, 40), "a.tle:2: element line has 40 characters"},
+      {first_line + "2 90002  45.0000  10.0000 0010000  20.0000  30.0000 15.00000000    16",
+       "a.tle:2: catalog number 90002 differs from 90001"},
+      {first_line + "2 90001  45.0000  10.0000 0010000  20.0000  30.0000  0.00000000    19",
+       "a.tle:2: mean motion \" 0.00000000\" is not a number from"},
+  };
+  for (const auto& [text, expected] : cases) {
+    EXPECT_THAT(parse_catalog(text, "a.tle", earth).status().ToString(), HasSubstr(expected));
+  }
+  EXPECT_THAT(read_catalog("absent.tle", earth).status().ToString(),
+              HasSubstr("absent.tle: No such file"));
+}
+
+TEST(Catalog, ReadsRealCatalogs) {
+  for (const auto& [path, expected_count] :
+       {std::pair{"../shared/data/active-satellites.tle", 11741},
+        {"../shared/data/fengyun-1c-debris.tle", 2049}}) {
+    if (!std::filesystem::exists(path)) GTEST_SKIP() << path << " is absent";
+    const auto entries = read_catalog(path, earth);
+    ASSERT_TRUE(entries.ok()) << entries.status();
+    EXPECT_EQ(entries->size(), expected_count);
+    for (const CatalogEntry& entry : *entries) {
+      EXPECT_TRUE(validate_motion(solar_system, entry.motion).ok()) << entry.name;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace subspace
