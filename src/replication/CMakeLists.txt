@@ -1,1 +1,1 @@
-subspace_add_library(replication subspace_cluster subspace_storage)
+subspace_add_library(replication subspace_cluster subspace_raft subspace_storage)

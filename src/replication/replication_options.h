@@ -45,7 +45,7 @@ struct ReplicationOptions {
   Duration snapshot_timeout = 20s;
 
   // While one sync of the log has taken longer than this, the node gives up its leaderships.
-  Duration slow_disk_timeout = 3s;
+  Duration slow_disk_timeout = 1s;
   // While more than this awaits a sync, the node accepts no proposals and no entries.
   size_t max_unsynced_bytes = size_t{64} << 20;
 

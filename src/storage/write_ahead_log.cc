@@ -24,10 +24,6 @@ WriteAheadLog::WriteAheadLog(EventLoop& loop, std::shared_ptr<SegmentWriter> wri
       current_segment_(writer_->get_current_segment()),
       scope_(loop) {}
 
-void WriteAheadLog::append(std::string_view bytes) {
-  if (!has_failed_) next_record_.append(bytes);
-}
-
 void WriteAheadLog::commit(Task on_durable) {
   if (has_failed_) return;
   next_callbacks_.push_back(std::move(on_durable));

@@ -34,7 +34,8 @@ class WriteAheadLog {
                                                        const LogRecovery& recovery,
                                                        Callback<void(Status)> on_failure);
 
-  void append(std::string_view bytes);
+  // Callers encode directly at the end of this buffer, and change nothing before it.
+  std::string& get_append_buffer() { return next_record_; }
   // Calls `on_durable` once all bytes appended so far are synced. Callbacks run in order, and never
   // before this returns.
   void commit(Task on_durable);

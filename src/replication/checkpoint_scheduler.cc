@@ -1,0 +1,66 @@
+#include "replication/checkpoint_scheduler.h"
+
+#include "replication/replica_group.h"
+
+namespace subspace {
+
+CheckpointScheduler::CheckpointScheduler(ReplicaHostContext& host)
+    : host_(host), step_timer_(host.loop, [this] { run_step(); }), scope_(host.loop) {
+  // The first cycle is empty and of random length, so nodes that share a disk flush at other times.
+  step_timer_.start(
+      Duration(host.loop.generate_random() % host.options.checkpoint_interval.count()));
+}
+
+void CheckpointScheduler::request_cycle(Task on_done) {
+  next_requests_.push_back(std::move(on_done));
+  if (step_timer_.is_running()) step_timer_.start(Duration::zero());
+}
+
+// A group that is created during the cycle logs its base after first_needed_segment_.
+void CheckpointScheduler::start_cycle() {
+  current_requests_ = std::exchange(next_requests_, {});
+  first_needed_segment_ = host_.log->get_current_segment();
+  remaining_shards_ = host_.list_groups();
+  step_interval_ = host_.options.checkpoint_interval / (std::ssize(remaining_shards_) + 1);
+  next_step_time_ = host_.loop.get_time();
+  schedule_step();
+}
+
+void CheckpointScheduler::schedule_step() {
+  next_step_time_ += step_interval_;
+  const bool is_requested = !current_requests_.empty() || !next_requests_.empty();
+  const Duration delay = std::max(next_step_time_ - host_.loop.get_time(), Duration::zero());
+  step_timer_.start(is_requested ? Duration::zero() : delay);
+}
+
+void CheckpointScheduler::run_step() {
+  if (host_.has_failed) return;
+  if (remaining_shards_.empty()) {
+    scope_.run_in_background(
+        BackgroundQueue::kStore, [&store = host_.store] { return store.flush(); },
+        [this](const Status& status) {
+          if (!status.ok()) return host_.report_fatal_error(status);
+          host_.log->commit(scope_.guard([this] { finish_cycle(); }));
+        });
+    return;
+  }
+  ReplicaGroup* group = host_.find_group(remaining_shards_.back());
+  remaining_shards_.pop_back();
+  if (group) group->start_checkpoint();
+  // The queue is ordered, so this completes after the checkpoint, even if the group is removed.
+  host_.loop.run_in_background(
+      BackgroundQueue::kStore, [] {}, scope_.guard([this] { schedule_step(); }));
+}
+
+void CheckpointScheduler::finish_cycle() {
+  if (host_.has_failed) return;
+  ++host_.counters.checkpoint_rounds;
+  host_.log->release_segments_before(first_needed_segment_);
+  for (const ShardId shard : host_.list_groups()) host_.find_group(shard)->compact_log();
+  std::vector<Task> requests = std::exchange(current_requests_, {});
+  start_cycle();
+  // Posted, because the requester may destroy the host.
+  for (Task& on_done : requests) scope_.post(std::move(on_done));
+}
+
+}  // namespace subspace

@@ -1,0 +1,72 @@
+#include "replication/disk_recovery.h"
+
+#include "common/log.h"
+#include "common/path_counter.h"
+#include "replication/snapshot_format.h"
+
+namespace subspace {
+namespace {
+
+// If the staged snapshot is damaged, the replica becomes an empty one.
+Status resume_installation(FileSystem& files, KeyValueStore& store, ShardId shard,
+                           ReplicaRecord& record) {
+  SUBSPACE_COUNT_PATH("snapshot_installation_resumed");
+  record.is_installing = false;
+  Status status = install_staged_snapshot(files, store, shard, record);
+  if (!absl::IsDataLoss(status)) return status;
+
+  log_error("shard {}: discarding a partly installed snapshot: {}", shard, status.ToString());
+  record = {.replica_id = record.replica_id + 1,
+            .member_hint = record.checkpoint.configuration.voters};
+  WriteBatch batch;
+  erase_shard_records(batch, store, shard);
+  put_replica_record(batch, shard, record);
+  SUBSPACE_RETURN_IF_ERROR(store.write(batch));
+  return store.flush();
+}
+
+Status remove_staged_snapshots(FileSystem& files) {
+  SUBSPACE_ASSIGN_OR_RETURN(const std::vector<std::string> names, files.list_files());
+  for (const std::string& name : names) {
+    if (name.starts_with(kStagedSnapshotPrefix)) SUBSPACE_RETURN_IF_ERROR(files.remove_file(name));
+  }
+  return absl::OkStatus();
+}
+
+Status check_other_copies_exist(const RecoveredDisk& disk, NodeId local_node) {
+  for (const auto& [shard, replica] : disk.replicas) {
+    if (replica.record.checkpoint.configuration.voters == std::vector{local_node}) {
+      return absl::DataLossError(
+          fmt::format("the log is corrupt and shard {} has no other voter; restore a backup: {}",
+                      shard, std::string(disk.log.corruption.message())));
+    }
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+StatusOr<RecoveredDisk> recover_disk(FileSystem& files, KeyValueStore& store, NodeId local_node) {
+  RecoveredDisk disk;
+  SUBSPACE_ASSIGN_OR_RETURN(auto records, read_replica_records(store));
+  for (auto& [shard, record] : records) {
+    if (record.is_installing)
+      SUBSPACE_RETURN_IF_ERROR(resume_installation(files, store, shard, record));
+    disk.replicas[shard].record = std::move(record);
+  }
+  SUBSPACE_RETURN_IF_ERROR(remove_staged_snapshots(files));
+
+  const auto replay_record = [&](std::string_view record) {
+    return replay_log_record(record, disk.replicas);
+  };
+  SUBSPACE_ASSIGN_OR_RETURN(disk.log, read_log(files, replay_record));
+  if (!disk.log.corruption.ok()) {
+    SUBSPACE_RETURN_IF_ERROR(check_other_copies_exist(disk, local_node));
+    SUBSPACE_COUNT_PATH("log_corruption_detected");
+    log_error("the log is corrupt; peers will resend the entries after the damage: {}",
+              disk.log.corruption.ToString());
+  }
+  return disk;
+}
+
+}  // namespace subspace

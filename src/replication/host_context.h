@@ -1,0 +1,42 @@
+#pragma once
+
+#include <algorithm>
+
+#include "replication/outbox.h"
+#include "replication/replica_host.h"
+
+namespace subspace {
+
+class ReplicaGroup;
+
+// What the parts of a ReplicaHost share, and what they may ask of it.
+class ReplicaHostContext : public ReplicaHostDependencies {
+ public:
+  // Null if the node has no replica of `shard`.
+  virtual ReplicaGroup* find_group(ShardId shard) const = 0;
+  virtual std::vector<ShardId> list_groups() const = 0;
+  // The next round calls ReplicaGroup::run_round() for `shard`.
+  virtual void schedule_round(ShardId shard) = 0;
+  // Stops the host before the loop's next iteration.
+  virtual void report_fatal_error(const Status& error) = 0;
+
+  // At least one.
+  uint32_t convert_to_ticks(Duration duration) const {
+    return std::clamp<int64_t>(duration / options.tick_interval, 1, UINT32_MAX);
+  }
+  bool is_log_full() const { return log->get_unsynced_bytes() > options.max_unsynced_bytes; }
+
+  const ReplicationOptions options;
+  std::unique_ptr<WriteAheadLog> log;
+  ReplicationOutbox outbox;
+  ReplicationCounters counters;
+  uint64_t tick_count = 0;
+  bool has_failed = false;
+
+ protected:
+  ReplicaHostContext(ReplicaHostDependencies dependencies, const ReplicationOptions& host_options)
+      : ReplicaHostDependencies(std::move(dependencies)), options(host_options), outbox(network) {}
+  ~ReplicaHostContext() = default;
+};
+
+}  // namespace subspace

@@ -1,0 +1,210 @@
+// The consensus half of ReplicaGroup; replica_group_storage.cc has the rest.
+#include "replication/replica_group.h"
+
+#include "common/log.h"
+#include "common/path_counter.h"
+#include "replication/snapshot_sender.h"
+
+namespace subspace {
+namespace {
+
+RaftOptions make_raft_options(const ReplicaHostContext& host) {
+  return {.heartbeat_ticks = host.convert_to_ticks(host.options.heartbeat_interval),
+          .election_ticks = host.convert_to_ticks(host.options.election_timeout),
+          .max_uncommitted_bytes = host.options.max_uncommitted_bytes};
+}
+
+ReplicaRole get_replica_role(const Raft& raft, NodeId local_node) {
+  if (raft.is_recovering()) return ReplicaRole::kRecovering;
+  if (raft.get_role() == RaftRole::kLeader) return ReplicaRole::kLeader;
+  if (raft.get_role() != RaftRole::kFollower) return ReplicaRole::kCandidate;
+  const bool is_voter = raft.get_log().get_configuration().is_voter(local_node);
+  return is_voter ? ReplicaRole::kFollower : ReplicaRole::kLearner;
+}
+
+}  // namespace
+
+ReplicaGroup::ReplicaGroup(ReplicaHostContext& host, SnapshotSender& snapshot_sender, ShardId shard,
+                           StoredReplica stored, Origin origin)
+    : host_(host),
+      snapshot_sender_(snapshot_sender),
+      shard_(shard),
+      record_(std::move(stored.record)),
+      hard_state_(stored.hard_state),
+      raft_(make_raft_options(host), {.local_node = host.network.get_local_node(),
+                                      .incarnation = host.loop.generate_random(),
+                                      .member_hint = record_.member_hint,
+                                      .is_founder = origin == Origin::kFounding,
+                                      .hard_state = hard_state_,
+                                      .snapshot = record_.checkpoint,
+                                      .entries = std::move(stored.entries)}),
+      log_writer_(*host.log, shard),
+      scope_(host.loop) {
+  const RaftLog& log = raft_.get_log();
+  host_.clock.raise_to(log.get_last_time());
+  if (origin == Origin::kFounding) {
+    // A restored backup is in no entry, so an empty replica must never replay from entry 1.
+    record_.checkpoint = log.get_snapshot_metadata(log.get_last_index());
+    raft_.on_snapshot_installed(record_.checkpoint);
+  }
+  if (!stored.has_base || log.get_last_index() == get_checkpoint_index()) {
+    rewrite_log_after(get_checkpoint_index());
+  }
+  is_created_ = origin == Origin::kDisk;
+  if (is_created_) {
+    load_state_machine();
+  } else {
+    create_record();
+  }
+}
+
+void ReplicaGroup::on_tick() {
+  if (!is_created_) return;
+  raft_.tick(host_.clock.get_time());
+  if (driver_) driver_->on_tick();
+  if (host_.tick_count % host_.convert_to_ticks(host_.options.election_timeout) == 0) {
+    // If the followers cannot commit without this replica either, resigning would only add delay.
+    const bool is_disk_slow = host_.log->get_sync_age() > host_.options.slow_disk_timeout &&
+                              raft_.get_applicable_index() < raft_.get_log().get_commit_index();
+    if (is_damaged_ || is_disk_slow) give_up_leadership();
+    if (is_damaged_ && has_remote_leader()) request_snapshot();
+  }
+  host_.schedule_round(shard_);
+}
+
+void ReplicaGroup::on_message(RaftMessage message) {
+  // What remains is a heartbeat, and the leader resends the entries as after any message loss.
+  auto* append = std::get_if<AppendRequest>(&message.body);
+  if (append && host_.is_log_full()) append->entries.clear();
+  raft_.step(std::move(message), host_.clock.get_time());
+  host_.schedule_round(shard_);
+}
+
+void ReplicaGroup::on_link_down(NodeId peer) { raft_.on_link_down(peer); }
+
+size_t ReplicaGroup::run_round(size_t max_apply_bytes) {
+  if (!is_created_) return 0;
+  size_t applied_bytes = 0;
+  if (driver_) {
+    applied_bytes = driver_->apply_entries(max_apply_bytes);
+    if (driver_->get_applied_index() < raft_.get_applicable_index()) host_.schedule_round(shard_);
+    driver_->propose_entry();
+  }
+  execute_output();
+  return applied_bytes;
+}
+
+void ReplicaGroup::execute_output() {
+  // The state machine may just have removed its own replica, and a successor owns the shard's log.
+  if (host_.find_group(shard_) != this) return;
+  raft_.take_output(output_);
+  if (output_.write_id != 0) {
+    host_.clock.raise_to(raft_.get_log().get_last_time());
+    if (output_.log_reset_index)
+      log_writer_.append_base(record_.replica_id, *output_.log_reset_index);
+    for (const RaftEntry& entry : output_.entries) log_writer_.append_entry(entry);
+    if (output_.hard_state) {
+      hard_state_ = *output_.hard_state;
+      log_writer_.append_hard_state(hard_state_);
+    }
+    host_.log->commit(scope_.guard([this, write_id = output_.write_id] {
+      raft_.on_persisted(write_id);
+      host_.schedule_round(shard_);
+    }));
+  }
+  for (const RaftMessage& message : output_.messages) host_.outbox.add_message(shard_, message);
+  for (const NodeId peer : output_.snapshot_recipients) {
+    snapshot_sender_.send_snapshot(
+        shard_, peer, scope_.guard([this, peer] { raft_.on_snapshot_finished(peer); }));
+  }
+  if (driver_) driver_->complete_read_barriers(output_.reads);
+}
+
+// Tries a transfer first, which costs no election timeout. A sole voter has nobody to yield to.
+void ReplicaGroup::give_up_leadership() {
+  std::vector<NodeId> voters = raft_.get_log().get_configuration().voters;
+  std::erase(voters, host_.network.get_local_node());
+  if (raft_.get_role() != RaftRole::kLeader || voters.empty()) return;
+  SUBSPACE_COUNT_PATH("leader_resigned_for_disk");
+  log_warning("shard {}: giving up leadership because {}", shard_,
+              is_damaged_ ? "the replica is damaged" : "a log sync exceeds slow_disk_timeout");
+  const NodeId successor =
+      std::ranges::max(voters, {}, [this](NodeId node) { return raft_.get_match_index(node); });
+  const bool has_tried_transfer =
+      std::exchange(resignation_term_, raft_.get_term()) == raft_.get_term();
+  if (has_tried_transfer || !transfer_leadership(successor).ok()) raft_.step_down();
+}
+
+bool ReplicaGroup::has_remote_leader() const {
+  return raft_.get_leader() != NodeId() && raft_.get_role() != RaftRole::kLeader;
+}
+
+std::vector<NodeId> ReplicaGroup::list_followers() const {
+  if (raft_.get_role() != RaftRole::kLeader) return {};
+  std::vector<NodeId> members = raft_.get_log().get_configuration().get_members();
+  std::erase(members, host_.network.get_local_node());
+  return members;
+}
+
+void ReplicaGroup::set_member_hint(std::vector<NodeId> nodes) {
+  record_.member_hint = nodes;
+  raft_.set_member_hint(std::move(nodes));
+}
+
+bool ReplicaGroup::reconfigure(std::span<const NodeId> voters) {
+  if (driver_) driver_->propose_entry();
+  host_.schedule_round(shard_);
+  return raft_.reconfigure(voters, host_.clock.get_time());
+}
+
+Status ReplicaGroup::transfer_leadership(NodeId node) {
+  if (raft_.get_role() != RaftRole::kLeader) {
+    return absl::FailedPreconditionError(
+        fmt::format("node {} does not lead shard {}", host_.network.get_local_node(), shard_));
+  }
+  if (driver_) driver_->propose_entry();
+  host_.schedule_round(shard_);
+  if (node == raft_.get_leader() || raft_.transfer_leadership(node)) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("node {} is not an up-to-date voter of shard {}", node, shard_));
+}
+
+void ReplicaGroup::override_restart_rule() {
+  for (const NodeId node : raft_.get_awaited_nodes()) {
+    log_warning("shard {}: recovering without node {} on the operator's command", shard_, node);
+    raft_.recover_without(node);
+  }
+}
+
+GroupStatus ReplicaGroup::get_status() const {
+  const RaftLog& log = raft_.get_log();
+  const RaftConfiguration& configuration = log.get_configuration();
+  GroupStatus status{.shard = shard_,
+                     .is_damaged = is_damaged_,
+                     .term = raft_.get_term(),
+                     .voters = configuration.voters,
+                     .learners = configuration.learners,
+                     .is_membership_change_pending = configuration.index > log.get_commit_index(),
+                     .last_index = log.get_last_index(),
+                     .commit_index = log.get_commit_index(),
+                     .checkpoint_index = get_checkpoint_index(),
+                     .awaited_nodes = raft_.get_awaited_nodes()};
+  if (raft_.get_leader() != NodeId()) status.leader = raft_.get_leader();
+  if (driver_) {
+    status.role = get_replica_role(raft_, host_.network.get_local_node());
+    status.is_serving = driver_->is_serving();
+    status.applied_index = driver_->get_applied_index();
+    status.applied_time = driver_->get_applied_time();
+  }
+  for (const NodeId node : list_followers()) {
+    const LogIndex match_index = raft_.get_match_index(node);
+    status.followers.push_back(
+        {.node = node,
+         .match_index = match_index,
+         .lag_entries = std::max(status.commit_index, match_index).value - match_index.value,
+         .is_receiving_snapshot = snapshot_sender_.is_sending(shard_, node)});
+  }
+  return status;
+}
+
+}  // namespace subspace

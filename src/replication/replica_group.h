@@ -1,0 +1,92 @@
+#pragma once
+
+#include "replication/group_log.h"
+#include "replication/state_machine_driver.h"
+
+namespace subspace {
+
+class SnapshotSender;
+
+// The local replica of one group. It executes Raft's output and replaces the state machine when
+// needed. Raft keeps running meanwhile, so a replica that is loading still votes and stores
+// entries.
+class ReplicaGroup {
+ public:
+  enum class Origin { kDisk, kFounding, kJoining };
+
+  ReplicaGroup(ReplicaHostContext& host, SnapshotSender& snapshot_sender, ShardId shard,
+               StoredReplica stored, Origin origin);
+
+  // Destroys the state machine, after telling it and the router that it no longer serves.
+  void unload_state_machine();
+
+  void on_tick();
+  void on_message(RaftMessage message);
+  void on_link_down(NodeId peer);
+  // Applies, proposes, logs and sends what is due. Returns the entry bytes that it applied.
+  size_t run_round(size_t max_apply_bytes);
+
+  // Queues the checkpoint on BackgroundQueue::kStore. Once the store is flushed and the log synced,
+  // the replica needs nothing that it logged before this call.
+  void start_checkpoint();
+  // Frees old entries. The last checkpoint must have been flushed.
+  void compact_log();
+
+  bool needs_snapshot(const SnapshotMetadata& snapshot) const;
+  // False while background work reads or writes the replica's records.
+  bool is_store_idle() const { return !is_store_busy_; }
+  // Replaces the replica's data by the staged `snapshot`. Requires the two conditions above.
+  void install_snapshot(const SnapshotMetadata& snapshot, Task on_installed);
+  void mark_damaged(const Status& cause);
+
+  void set_member_hint(std::vector<NodeId> nodes);
+  bool reconfigure(std::span<const NodeId> voters);
+  Status transfer_leadership(NodeId node);
+  void override_restart_rule();
+  GroupStatus get_status() const;
+
+ private:
+  void create_record();
+  void flush_new_record();
+  void load_state_machine();
+  void finish_checkpoint(const Status& status, const SnapshotMetadata& checkpoint, Task on_written);
+  void rewrite_log_after(LogIndex index);
+  void execute_output();
+  void give_up_leadership();
+  void request_snapshot();
+  bool has_remote_leader() const;
+  std::vector<NodeId> list_followers() const;
+  LogIndex get_checkpoint_index() const { return record_.checkpoint.position.index; }
+
+  // Runs `work` with exclusive access to the replica's records.
+  template <typename Work, typename OnDone>
+  void run_store_work(BackgroundQueue queue, Work work, OnDone on_done) {
+    is_store_busy_ = true;
+    scope_.run_in_background(queue, std::move(work),
+                             [this, on_done = std::move(on_done)](auto result) mutable {
+                               is_store_busy_ = false;
+                               if (host_.find_group(shard_) == this) on_done(std::move(result));
+                             });
+  }
+
+  ReplicaHostContext& host_;
+  SnapshotSender& snapshot_sender_;
+  const ShardId shard_;
+  ReplicaRecord record_;  // as last written to the store
+  RaftHardState hard_state_;
+  Raft raft_;
+  RaftOutput output_;
+  GroupLogWriter log_writer_;
+  LogIndex previous_checkpoint_index_;
+
+  // Until the record is flushed, recovery would ignore the replica's log, so Raft must not run.
+  bool is_created_ = false;
+  bool is_store_busy_ = false;
+  bool is_damaged_ = false;
+  std::optional<Term> resignation_term_;
+
+  std::unique_ptr<StateMachineDriver> driver_;  // null until the state machine is loaded
+  TaskScope scope_;
+};
+
+}  // namespace subspace

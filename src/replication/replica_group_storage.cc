@@ -1,0 +1,181 @@
+// The half of ReplicaGroup that loads, checkpoints and replaces the replica's records.
+#include "common/check.h"
+#include "common/log.h"
+#include "common/path_counter.h"
+#include "replication/replica_group.h"
+#include "replication/snapshot_format.h"
+#include "replication/snapshot_sender.h"
+#include "subspace/internal/replication.pb.h"
+
+namespace subspace {
+
+void ReplicaGroup::create_record() {
+  run_store_work(
+      BackgroundQueue::kStore,
+      [&store = host_.store, shard = shard_, record = record_] {
+        WriteBatch batch;
+        const bool is_empty = record.checkpoint.position.index == LogIndex();
+        if (is_empty) erase_shard_records(batch, store, shard);
+        put_replica_record(batch, shard, record);
+        return store.write(batch);
+      },
+      [this](const Status& status) {
+        if (!status.ok()) return host_.report_fatal_error(status);
+        flush_new_record();
+      });
+}
+
+// A separate task, so that the first flush covers all groups that were created together.
+void ReplicaGroup::flush_new_record() {
+  run_store_work(
+      BackgroundQueue::kStore, [&store = host_.store] { return store.flush(); },
+      [this](const Status& status) {
+        if (!status.ok()) return host_.report_fatal_error(status);
+        is_created_ = true;
+        host_.schedule_round(shard_);
+        load_state_machine();
+      });
+}
+
+void ReplicaGroup::load_state_machine() {
+  run_store_work(
+      BackgroundQueue::kMaintenance,
+      [load = host_.load_state_machine, &store = host_.store, shard = shard_] {
+        return load(shard, store);
+      },
+      [this](StatusOr<std::unique_ptr<StateMachine>> state_machine) {
+        if (absl::IsDataLoss(state_machine.status())) return mark_damaged(state_machine.status());
+        if (!state_machine.ok()) return host_.report_fatal_error(state_machine.status());
+        driver_ = std::make_unique<StateMachineDriver>(
+            host_, shard_, raft_, *std::move(state_machine), record_.checkpoint);
+        driver_->start();
+        host_.schedule_round(shard_);
+      });
+}
+
+void ReplicaGroup::unload_state_machine() {
+  if (!driver_) return;
+  // The next state machine must not lead a term in which this one has proposed.
+  if (raft_.get_role() == RaftRole::kLeader) raft_.step_down();
+  driver_->stop();
+  driver_.reset();
+}
+
+void ReplicaGroup::start_checkpoint() {
+  // The rewritten log must not run ahead of hard_state_.
+  if (is_created_) execute_output();
+  // A damaged replica's checkpoint must not overtake the snapshot that it is receiving.
+  if (!driver_ || is_store_busy_ || (is_damaged_ && has_remote_leader())) {
+    return rewrite_log_after(get_checkpoint_index());
+  }
+  ReplicaRecord record = record_;
+  record.checkpoint = raft_.get_log().get_snapshot_metadata(driver_->get_applied_index());
+  rewrite_log_after(driver_->get_applied_index());
+  Checkpoint changes = driver_->begin_checkpoint();
+  run_store_work(
+      BackgroundQueue::kStore,
+      [&store = host_.store, shard = shard_, record, encode = std::move(changes.encode)]() mutable {
+        WriteBatch batch;
+        if (encode) SUBSPACE_RETURN_IF_ERROR(encode(store, batch));
+        put_replica_record(batch, shard, record);
+        return store.write(batch);
+      },
+      [this, checkpoint = record.checkpoint,
+       on_written = std::move(changes.on_written)](const Status& status) mutable {
+        finish_checkpoint(status, checkpoint, std::move(on_written));
+      });
+}
+
+void ReplicaGroup::finish_checkpoint(const Status& status, const SnapshotMetadata& checkpoint,
+                                     Task on_written) {
+  if (status.ok()) {
+    record_.checkpoint = checkpoint;
+    if (on_written) on_written();
+  } else if (absl::IsDataLoss(status)) {
+    // The captured changes are lost, so the state machine restarts from the previous checkpoint.
+    mark_damaged(status);
+    unload_state_machine();
+    execute_output();
+    rewrite_log_after(get_checkpoint_index());
+    load_state_machine();
+  } else {
+    host_.report_fatal_error(status);
+  }
+}
+
+void ReplicaGroup::rewrite_log_after(LogIndex index) {
+  const RaftLog& log = raft_.get_log();
+  log_writer_.append_base(record_.replica_id, index);
+  for (index = index + 1; index <= log.get_last_index(); index = index + 1) {
+    log_writer_.append_entry(log.get_entry(index));
+  }
+  log_writer_.append_hard_state(hard_state_);
+}
+
+// Every replica keeps one more checkpoint interval, in case it comes to lead a slower follower.
+void ReplicaGroup::compact_log() {
+  const RaftLog& log = raft_.get_log();
+  const LogIndex checkpoint_index = get_checkpoint_index();
+  LogIndex index = std::exchange(previous_checkpoint_index_, checkpoint_index);
+  size_t max_bytes = host_.options.retained_log_bytes;
+  for (const NodeId follower : list_followers()) {
+    index = std::min(index, raft_.get_match_index(follower));
+    if (snapshot_sender_.is_sending(shard_, follower)) {
+      max_bytes = host_.options.snapshot_retained_log_bytes;
+    }
+  }
+  index = std::max(index, log.get_base_index());
+  while (index < checkpoint_index && log.count_bytes(index, checkpoint_index) > max_bytes) {
+    index = index + 1;
+  }
+  if (index > log.get_base_index()) raft_.compact_log(index);
+}
+
+bool ReplicaGroup::needs_snapshot(const SnapshotMetadata& snapshot) const {
+  if (is_damaged_) return snapshot.position.index >= get_checkpoint_index();
+  return snapshot.position.index > raft_.get_log().get_commit_index();
+}
+
+void ReplicaGroup::install_snapshot(const SnapshotMetadata& snapshot, Task on_installed) {
+  SUBSPACE_CHECK(needs_snapshot(snapshot) && is_store_idle());
+  unload_state_machine();
+  ReplicaRecord record = record_;
+  record.checkpoint = snapshot;
+  run_store_work(
+      BackgroundQueue::kStore,
+      [&files = host_.files, &store = host_.store, shard = shard_, record] {
+        return install_staged_snapshot(files, store, shard, record);
+      },
+      [this, snapshot, on_installed = std::move(on_installed)](const Status& status) mutable {
+        if (!status.ok()) return host_.report_fatal_error(status);
+        SUBSPACE_COUNT_PATH("snapshot_installed");
+        log_info("shard {}: installed a snapshot at index {}", shard_, snapshot.position.index);
+        ++host_.counters.snapshots_installed;
+        is_damaged_ = false;
+        record_.checkpoint = snapshot;
+        host_.clock.raise_to(snapshot.time);
+        raft_.on_snapshot_installed(snapshot);
+        // The leader should learn the new match index before it ends the transfer.
+        execute_output();
+        host_.schedule_round(shard_);
+        host_.log->commit(std::move(on_installed));
+        load_state_machine();
+      });
+}
+
+void ReplicaGroup::mark_damaged(const Status& cause) {
+  if (std::exchange(is_damaged_, true)) return;
+  SUBSPACE_COUNT_PATH("replica_damaged");
+  ++host_.counters.replicas_damaged;
+  log_error("shard {}: the replica is damaged and needs a snapshot from a peer: {}", shard_,
+            cause.ToString());
+}
+
+void ReplicaGroup::request_snapshot() {
+  internal::SnapshotMessage message;
+  message.set_shard(shard_.value);
+  message.mutable_request();
+  host_.outbox.send_snapshot_message(raft_.get_leader(), message);
+}
+
+}  // namespace subspace

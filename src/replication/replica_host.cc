@@ -1,0 +1,286 @@
+#include "replication/replica_host.h"
+
+#include <boost/container/flat_map.hpp>
+
+#include "common/hash_map.h"
+#include "common/log.h"
+#include "common/path_counter.h"
+#include "replication/checkpoint_scheduler.h"
+#include "replication/disk_recovery.h"
+#include "replication/replica_group.h"
+#include "replication/round_scheduler.h"
+#include "replication/snapshot_receiver.h"
+#include "replication/snapshot_sender.h"
+#include "subspace/internal/replication.pb.h"
+
+namespace subspace {
+namespace {
+
+// A group may apply this fraction of apply_slice_bytes even after others have used up the slice, so
+// a replaying group cannot stall the ones that serve.
+constexpr size_t kGuaranteedSliceDivisor = 32;
+
+class MultiRaftHost final : public ReplicaHost, ReplicaHostContext, PeerHandler {
+ public:
+  MultiRaftHost(ReplicaHostDependencies dependencies, const ReplicationOptions& host_options)
+      : ReplicaHostContext(std::move(dependencies), host_options),
+        rounds_(loop, options, [this](std::span<const ShardId> shards) { run_round(shards); }),
+        checkpoints_(*this),
+        snapshot_sender_(*this),
+        snapshot_receiver_(*this),
+        tick_timer_(loop, [this] { on_tick(); }),
+        scope_(loop) {}
+
+  ~MultiRaftHost() override { network.set_handler(Service::kReplication, nullptr); }
+
+  Status open_groups() {
+    SUBSPACE_ASSIGN_OR_RETURN(auto disk, recover_disk(files, store, network.get_local_node()));
+    const auto on_failure = [this](const Status& error) { report_fatal_error(error); };
+    SUBSPACE_ASSIGN_OR_RETURN(log,
+                              WriteAheadLog::open(loop, files, options.log, disk.log, on_failure));
+    for (auto& [shard, replica] : disk.replicas) {
+      create_group(shard, std::move(replica), ReplicaGroup::Origin::kDisk);
+    }
+    network.set_handler(Service::kReplication, this);
+    tick_timer_.start_periodic(options.tick_interval);
+    return absl::OkStatus();
+  }
+
+  void add_founding_group(ShardId shard, std::vector<NodeId> voters) override {
+    add_group(shard, std::move(voters), ReplicaGroup::Origin::kFounding);
+  }
+
+  void add_recovering_group(ShardId shard, std::vector<NodeId> voter_hint) override {
+    if (ReplicaGroup* group = find_group(shard))
+      return group->set_member_hint(std::move(voter_hint));
+    add_group(shard, std::move(voter_hint), ReplicaGroup::Origin::kJoining);
+  }
+
+  void remove_group(ShardId shard) override {
+    if (!has_group(shard)) return;
+    snapshot_receiver_.cancel_transfer(shard);
+    detach_group(shard);
+    scope_.run_in_background(
+        BackgroundQueue::kStore,
+        [&store = store, shard] {
+          WriteBatch batch;
+          erase_shard_records(batch, store, shard);
+          SUBSPACE_RETURN_IF_ERROR(store.write(batch));
+          return store.flush();
+        },
+        [this](const Status& status) {
+          if (!status.ok()) report_fatal_error(status);
+        });
+  }
+
+  void rebuild_group(ShardId shard) override {
+    if (ReplicaGroup* group = find_group(shard))
+      group->mark_damaged(absl::DataLossError("a read failed its checksum"));
+  }
+
+  bool has_group(ShardId shard) const override { return groups_.contains(shard); }
+
+  std::vector<ShardId> list_groups() const override {
+    std::vector<ShardId> shards;
+    for (const auto& [shard, group] : groups_) shards.push_back(shard);
+    return shards;
+  }
+
+  std::optional<GroupStatus> get_group_status(ShardId shard) const override {
+    const ReplicaGroup* group = find_group(shard);
+    return group ? std::optional(group->get_status()) : std::nullopt;
+  }
+
+  ReplicationCounters get_counters() const override {
+    ReplicationCounters totals = counters;
+    totals.sent_batches = outbox.get_sent_batch_count();
+    totals.log_syncs = log->get_sync_count();
+    totals.log_bytes = log->get_synced_bytes();
+    totals.log_sync_time = log->get_total_sync_time();
+    return totals;
+  }
+
+  bool reconfigure_group(ShardId shard, std::span<const NodeId> voters) override {
+    ReplicaGroup* group = find_group(shard);
+    return group && group->reconfigure(voters);
+  }
+
+  Status transfer_leadership(ShardId shard, NodeId node) override {
+    SUBSPACE_ASSIGN_OR_RETURN(ReplicaGroup * group, get_group(shard));
+    return group->transfer_leadership(node);
+  }
+
+  Status override_restart_rule(ShardId shard) override {
+    SUBSPACE_ASSIGN_OR_RETURN(ReplicaGroup * group, get_group(shard));
+    group->override_restart_rule();
+    return absl::OkStatus();
+  }
+
+  void checkpoint_groups(Task on_done) override { checkpoints_.request_cycle(std::move(on_done)); }
+
+ private:
+  ReplicaGroup* find_group(ShardId shard) const override {
+    const auto found = groups_.find(shard);
+    return found == groups_.end() ? nullptr : found->second.get();
+  }
+
+  StatusOr<ReplicaGroup*> get_group(ShardId shard) const {
+    if (ReplicaGroup* group = find_group(shard)) return group;
+    return absl::NotFoundError(
+        fmt::format("node {} has no replica of shard {}", network.get_local_node(), shard));
+  }
+
+  void add_group(ShardId shard, std::vector<NodeId> members, ReplicaGroup::Origin origin) {
+    if (has_failed || has_group(shard)) return;
+    // A node that has held a replica may have voted, so the restart rule applies to its next one.
+    if (removed_shards_.contains(shard)) origin = ReplicaGroup::Origin::kJoining;
+    create_group(
+        shard,
+        {.record = {.replica_id = loop.generate_random(), .member_hint = std::move(members)}},
+        origin);
+  }
+
+  void create_group(ShardId shard, StoredReplica replica, ReplicaGroup::Origin origin) {
+    ReplicaHostContext& context = *this;
+    groups_.emplace(shard, std::make_unique<ReplicaGroup>(context, snapshot_sender_, shard,
+                                                          std::move(replica), origin));
+  }
+
+  // The group is destroyed later, because its state machine may be the caller.
+  void detach_group(ShardId shard) {
+    detached_groups_.push_back(std::move(groups_.at(shard)));
+    groups_.erase(shard);
+    removed_shards_.insert(shard);
+    scope_.post([this] {
+      for (const auto& group : std::exchange(detached_groups_, {})) group->unload_state_machine();
+    });
+  }
+
+  void report_fatal_error(const Status& error) override {
+    if (std::exchange(has_failed, true)) return;
+    SUBSPACE_COUNT_PATH("disk_failure_stopped_replicas");
+    log_error("stopping all replicas: {}", error.ToString());
+    network.set_handler(Service::kReplication, nullptr);
+    tick_timer_.stop();
+    for (const ShardId shard : list_groups()) detach_group(shard);
+    scope_.post([error, on_error = std::move(on_fatal_error)]() mutable {
+      if (on_error) on_error(error);
+    });
+  }
+
+  void schedule_round(ShardId shard) override { rounds_.add_shard(shard); }
+
+  void run_round(std::span<const ShardId> shards) {
+    const size_t guaranteed_bytes = options.apply_slice_bytes / kGuaranteedSliceDivisor;
+    size_t remaining_bytes = options.apply_slice_bytes;
+    for (const ShardId shard : shards) {
+      ReplicaGroup* group = find_group(shard);
+      if (!group) continue;
+      const size_t applied_bytes = group->run_round(std::max(remaining_bytes, guaranteed_bytes));
+      remaining_bytes -= std::min(remaining_bytes, applied_bytes);
+    }
+    outbox.send_batches();
+  }
+
+  void on_tick() {
+    ++tick_count;
+    for (const auto& [shard, group] : groups_) group->on_tick();
+    snapshot_sender_.on_tick();
+    snapshot_receiver_.on_tick();
+  }
+
+  bool on_message(NodeId sender, std::string_view message) override {
+    const Status status = dispatch_message(sender, ByteReader(message));
+    if (!status.ok())
+      log_warning("invalid replication message from node {}: {}", sender, status.ToString());
+    return status.ok();
+  }
+
+  void on_link_down(NodeId peer) override {
+    for (const auto& [shard, group] : groups_) group->on_link_down(peer);
+    snapshot_sender_.on_link_down(peer);
+    snapshot_receiver_.on_link_down(peer);
+  }
+
+  Status dispatch_message(NodeId sender, ByteReader reader) {
+    const auto format = reader.read_big_endian<uint8_t>();
+    switch (ReplicationMessageFormat{format}) {
+      case ReplicationMessageFormat::kRaftBatch:
+        return dispatch_raft_batch(sender, reader);
+      case ReplicationMessageFormat::kSnapshot:
+        return dispatch_snapshot_message(sender, reader.get_remainder());
+    }
+    return absl::InvalidArgumentError(fmt::format("message format {} is not supported", format));
+  }
+
+  Status dispatch_raft_batch(NodeId sender, ByteReader reader) {
+    while (!reader.is_empty()) {
+      const ShardId shard(reader.read_big_endian<uint16_t>());
+      SUBSPACE_ASSIGN_OR_RETURN(RaftMessage message, decode_raft_message(sender, reader));
+      if (ReplicaGroup* group = find_group(shard)) {
+        group->on_message(std::move(message));
+      } else if (const auto* request = std::get_if<RecoveryRequest>(&message.body)) {
+        outbox.add_message(shard, {sender, Term(), RecoveryResponse{request->nonce}});
+        schedule_round(shard);
+      }
+    }
+    return absl::OkStatus();
+  }
+
+  Status dispatch_snapshot_message(NodeId sender, std::string_view bytes) {
+    internal::SnapshotMessage message;
+    if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) ||
+        message.body_case() == internal::SnapshotMessage::BODY_NOT_SET) {
+      return absl::InvalidArgumentError("SnapshotMessage is malformed");
+    }
+    if (message.has_chunk()) return snapshot_receiver_.on_chunk(sender, message);
+    if (!message.has_request()) {
+      snapshot_sender_.on_response(sender, message);
+    } else if (const ShardId shard(message.shard()); has_group(shard)) {
+      snapshot_sender_.send_snapshot(shard, sender, nullptr);
+    }
+    return absl::OkStatus();
+  }
+
+  RoundScheduler rounds_;
+  CheckpointScheduler checkpoints_;
+  SnapshotSender snapshot_sender_;
+  SnapshotReceiver snapshot_receiver_;
+  HashSet<ShardId> removed_shards_;
+  boost::container::flat_map<ShardId, std::unique_ptr<ReplicaGroup>> groups_;
+  std::vector<std::unique_ptr<ReplicaGroup>> detached_groups_;
+  Timer tick_timer_;
+  TaskScope scope_;
+};
+
+Status validate_options(const ReplicationOptions& options) {
+  const std::pair<std::string_view, int64_t> positive_options[] = {
+      {"tick_interval", options.tick_interval.count()},
+      {"checkpoint_interval", options.checkpoint_interval.count()},
+      {"max_round_burst", options.max_round_burst},
+      {"snapshot_bytes_per_second", options.snapshot_bytes_per_second},
+      {"max_outgoing_snapshots", options.max_outgoing_snapshots}};
+  for (const auto& [name, value] : positive_options) {
+    if (value <= 0)
+      return absl::InvalidArgumentError(fmt::format("{} is {}, but must be positive", name, value));
+  }
+  const Duration min_timeout = 2 * std::max(options.heartbeat_interval, options.tick_interval);
+  if (options.election_timeout < min_timeout) {
+    return absl::InvalidArgumentError(
+        fmt::format("election_timeout {} ms is below two heartbeat intervals, {} ms",
+                    options.election_timeout / 1ms, min_timeout / 1ms));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+StatusOr<std::unique_ptr<ReplicaHost>> open_replica_host(ReplicaHostDependencies dependencies,
+                                                         const ReplicationOptions& options) {
+  SUBSPACE_RETURN_IF_ERROR(validate_options(options));
+  auto host = std::make_unique<MultiRaftHost>(std::move(dependencies), options);
+  SUBSPACE_RETURN_IF_ERROR(host->open_groups());
+  return host;
+}
+
+}  // namespace subspace

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "replication/replica_record.h"
+#include "storage/file_system.h"
+
+// A snapshot is a sequence of checksummed blocks, on the wire and in the receiver's staging file:
+// its metadata, any number of blocks of records, and an empty block.
+
+namespace subspace {
+
+inline constexpr std::string_view kStagedSnapshotPrefix = "snapshot-";
+
+std::string make_staged_snapshot_name(ShardId shard);
+
+// Returns the payload of the next block, or kDataLoss.
+StatusOr<std::string_view> decode_snapshot_block(ByteReader& reader);
+StatusOr<SnapshotMetadata> decode_snapshot_header(std::string_view payload);
+
+// Produces the snapshot of a shard's last written checkpoint. Blocks.
+class SnapshotReader {
+ public:
+  SnapshotReader(KeyValueStore& store, ShardId shard) : store_(store), shard_(shard) {}
+
+  // The block exceeds `max_bytes` by at most one record.
+  StatusOr<std::string> read_block(size_t max_bytes);
+  // True once the final block has been read.
+  bool is_finished() const { return is_finished_; }
+
+ private:
+  Status read_header(std::string& payload);
+  Status read_records(std::string& payload, size_t max_bytes);
+
+  KeyValueStore& store_;
+  const ShardId shard_;
+  std::unique_ptr<KeyValueReader> view_;
+  size_t table_index_ = static_cast<size_t>(Table::kReplica) + 1;
+  std::unique_ptr<Cursor> cursor_;
+  bool is_finished_ = false;
+};
+
+// Replaces the records of `shard` by `record` and its staged snapshot, which must be synced, and
+// removes the file. If a crash leaves a record with is_installing set, call it again. Blocks.
+Status install_staged_snapshot(FileSystem& files, KeyValueStore& store, ShardId shard,
+                               ReplicaRecord record);
+
+}  // namespace subspace

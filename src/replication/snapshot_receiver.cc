@@ -1,0 +1,147 @@
+#include "replication/snapshot_receiver.h"
+
+#include "common/log.h"
+#include "common/path_counter.h"
+#include "replication/replica_group.h"
+#include "replication/snapshot_format.h"
+#include "subspace/internal/replication.pb.h"
+
+// All work on staging files runs on BackgroundQueue::kStore, which orders it with installations.
+
+namespace subspace {
+namespace {
+
+internal::SnapshotMessage make_response(ShardId shard, uint64_t transfer_id) {
+  internal::SnapshotMessage message;
+  message.set_shard(shard.value);
+  message.set_transfer_id(transfer_id);
+  return message;
+}
+
+// Syncing each block keeps one large sync from delaying those of the write-ahead log.
+Status stage_block(FileSystem& files, ShardId shard, uint64_t offset, std::string_view block) {
+  SUBSPACE_ASSIGN_OR_RETURN(const auto file, files.open_file(make_staged_snapshot_name(shard)));
+  SUBSPACE_RETURN_IF_ERROR(file->write(offset, block));
+  SUBSPACE_RETURN_IF_ERROR(file->sync());
+  return offset == 0 ? files.sync_directory() : absl::OkStatus();
+}
+
+}  // namespace
+
+Status SnapshotReceiver::on_chunk(NodeId peer, internal::SnapshotMessage& message) {
+  const ShardId shard(message.shard());
+  internal::SnapshotMessage::Chunk& chunk = *message.mutable_chunk();
+  ByteReader reader(chunk.block());
+  SUBSPACE_ASSIGN_OR_RETURN(const std::string_view payload, decode_snapshot_block(reader));
+  if (!reader.is_empty()) return absl::DataLossError("snapshot chunk has bytes after its block");
+  if (chunk.sequence() == 0) {
+    SUBSPACE_ASSIGN_OR_RETURN(SnapshotMetadata metadata, decode_snapshot_header(payload));
+    start_transfer(shard, peer, message.transfer_id(), std::move(metadata));
+  }
+
+  const auto found = transfers_.find(shard);
+  if (found == transfers_.end() || found->second.id != message.transfer_id() ||
+      found->second.phase != Phase::kAwaitingChunk ||
+      found->second.next_sequence != chunk.sequence()) {
+    send_refusal(shard, peer, message.transfer_id());
+  } else {
+    write_chunk(shard, found->second, std::move(*chunk.mutable_block()), payload.empty());
+  }
+  return absl::OkStatus();
+}
+
+void SnapshotReceiver::on_link_down(NodeId peer) {
+  for (auto& [shard, transfer] : transfers_) {
+    if (transfer.peer == peer) transfer.deadline_tick = 0;
+  }
+}
+
+void SnapshotReceiver::on_tick() {
+  for (auto next = transfers_.begin(); next != transfers_.end();) {
+    auto& [shard, transfer] = *next++;
+    if (transfer.phase == Phase::kAwaitingChunk) {
+      if (host_.tick_count > transfer.deadline_tick) cancel_transfer(shard);
+      continue;
+    }
+    internal::SnapshotMessage message = make_response(shard, transfer.id);
+    message.mutable_keep_alive();
+    host_.outbox.send_snapshot_message(transfer.peer, message);
+    if (transfer.phase == Phase::kStaged) install_when_idle(shard, transfer);
+  }
+}
+
+void SnapshotReceiver::cancel_transfer(ShardId shard) {
+  const auto found = transfers_.find(shard);
+  if (found == transfers_.end()) return;
+  SUBSPACE_COUNT_PATH("snapshot_cancelled");
+  send_refusal(shard, found->second.peer, found->second.id);
+  if (found->second.phase != Phase::kInstalling) {
+    // A file that remains is overwritten by the next transfer or removed at the next start.
+    host_.loop.run_in_background(
+        BackgroundQueue::kStore,
+        [&files = host_.files, shard] {
+          files.remove_file(make_staged_snapshot_name(shard)).IgnoreError();
+        },
+        [] {});
+  }
+  transfers_.erase(found);
+}
+
+void SnapshotReceiver::start_transfer(ShardId shard, NodeId peer, uint64_t id,
+                                      SnapshotMetadata metadata) {
+  const ReplicaGroup* group = host_.find_group(shard);
+  if (!group || !group->needs_snapshot(metadata)) return;
+  if (const auto found = transfers_.find(shard); found != transfers_.end()) {
+    // Two senders that displaced each other would never finish.
+    if (found->second.peer != peer || found->second.phase >= Phase::kStaged) return;
+    cancel_transfer(shard);
+  }
+  Transfer& transfer = transfers_.try_emplace(shard, host_.loop).first->second;
+  transfer.peer = peer;
+  transfer.id = id;
+  transfer.metadata = std::move(metadata);
+}
+
+void SnapshotReceiver::write_chunk(ShardId shard, Transfer& transfer, std::string block,
+                                   bool is_last) {
+  const uint64_t offset = std::exchange(transfer.file_size, transfer.file_size + block.size());
+  ++transfer.next_sequence;
+  transfer.phase = Phase::kWriting;
+  transfer.deadline_tick =
+      host_.tick_count + host_.convert_to_ticks(host_.options.snapshot_timeout);
+  transfer.scope.run_in_background(
+      BackgroundQueue::kStore,
+      [&files = host_.files, shard, offset, block = std::move(block)] {
+        return stage_block(files, shard, offset, block);
+      },
+      [this, shard, &transfer, is_last](const Status& status) {
+        if (!status.ok()) return host_.report_fatal_error(status);
+        transfer.phase = is_last ? Phase::kStaged : Phase::kAwaitingChunk;
+        if (!is_last) send_acknowledgement(shard, transfer);
+      });
+}
+
+void SnapshotReceiver::install_when_idle(ShardId shard, Transfer& transfer) {
+  ReplicaGroup* group = host_.find_group(shard);
+  if (!group || !group->needs_snapshot(transfer.metadata)) return cancel_transfer(shard);
+  if (!group->is_store_idle()) return;
+  transfer.phase = Phase::kInstalling;
+  group->install_snapshot(transfer.metadata, transfer.scope.guard([this, shard, &transfer] {
+    send_acknowledgement(shard, transfer);
+    transfers_.erase(shard);
+  }));
+}
+
+void SnapshotReceiver::send_acknowledgement(ShardId shard, const Transfer& transfer) {
+  internal::SnapshotMessage message = make_response(shard, transfer.id);
+  message.mutable_acknowledgement()->set_sequence(transfer.next_sequence - 1);
+  host_.outbox.send_snapshot_message(transfer.peer, message);
+}
+
+void SnapshotReceiver::send_refusal(ShardId shard, NodeId peer, uint64_t id) {
+  internal::SnapshotMessage message = make_response(shard, id);
+  message.mutable_refusal();
+  host_.outbox.send_snapshot_message(peer, message);
+}
+
+}  // namespace subspace

@@ -1,0 +1,112 @@
+#include "replication/snapshot_sender.h"
+
+#include "common/log.h"
+#include "common/path_counter.h"
+#include "replication/replica_group.h"
+#include "subspace/internal/replication.pb.h"
+
+namespace subspace {
+
+SnapshotSender::Transfer::Transfer(SnapshotSender& sender, ShardId shard_id, NodeId recipient)
+    : shard(shard_id),
+      peer(recipient),
+      id(sender.host_.loop.generate_random()),
+      rate_timer(sender.host_.loop, [this, &sender] { sender.read_chunk(*this); }),
+      scope(sender.host_.loop) {}
+
+void SnapshotSender::send_snapshot(ShardId shard, NodeId peer, Task on_finished) {
+  if (!is_sending(shard, peer)) transfers_.emplace_back(*this, shard, peer);
+  const auto transfer = std::ranges::find_if(transfers_, [&](const Transfer& candidate) {
+    return candidate.shard == shard && candidate.peer == peer;
+  });
+  if (on_finished) transfer->on_finished = std::move(on_finished);
+}
+
+bool SnapshotSender::is_sending(ShardId shard, NodeId peer) const {
+  return std::ranges::any_of(transfers_, [&](const Transfer& transfer) {
+    return transfer.shard == shard && transfer.peer == peer;
+  });
+}
+
+void SnapshotSender::on_response(NodeId peer, const internal::SnapshotMessage& message) {
+  const auto transfer = std::ranges::find(transfers_, message.transfer_id(), &Transfer::id);
+  if (transfer == transfers_.end() || transfer->peer != peer || !transfer->is_awaiting_response)
+    return;
+  set_deadline(*transfer, host_.options.snapshot_timeout);
+  if (message.has_keep_alive()) return;
+
+  transfer->is_awaiting_response = false;
+  if (message.has_refusal() || message.acknowledgement().sequence() != transfer->sequence) {
+    SUBSPACE_COUNT_PATH("snapshot_refused");
+    set_deadline(*transfer, host_.options.heartbeat_interval);
+  } else if (transfer->is_last_chunk) {
+    ++host_.counters.snapshots_sent;
+    set_deadline(*transfer, host_.options.tick_interval);
+  } else {
+    ++transfer->sequence;
+    transfer->rate_timer.start(
+        std::max(next_chunk_time_ - host_.loop.get_time(), Duration::zero()));
+  }
+}
+
+void SnapshotSender::on_link_down(NodeId peer) {
+  for (Transfer& transfer : transfers_) {
+    if (transfer.peer == peer) transfer.is_link_lost = true;
+  }
+}
+
+void SnapshotSender::on_tick() {
+  size_t active_count = 0;
+  for (auto transfer = transfers_.begin(); transfer != transfers_.end();) {
+    if (host_.tick_count > transfer->deadline_tick || transfer->is_link_lost ||
+        !host_.network.is_link_up(transfer->peer) || !host_.find_group(transfer->shard)) {
+      if (transfer->on_finished) transfer->on_finished();
+      transfer = transfers_.erase(transfer);
+      continue;
+    }
+    if (++active_count <= host_.options.max_outgoing_snapshots && !transfer->reader) {
+      transfer->reader = std::make_shared<SnapshotReader>(host_.store, transfer->shard);
+      read_chunk(*transfer);
+    }
+    ++transfer;
+  }
+}
+
+void SnapshotSender::read_chunk(Transfer& transfer) {
+  transfer.scope.run_in_background(
+      BackgroundQueue::kMaintenance,
+      [reader = transfer.reader, max_bytes = host_.options.snapshot_chunk_bytes] {
+        return reader->read_block(max_bytes);
+      },
+      [this, &transfer](StatusOr<std::string> block) { send_chunk(transfer, std::move(block)); });
+}
+
+void SnapshotSender::send_chunk(Transfer& transfer, StatusOr<std::string> block) {
+  ReplicaGroup* group = host_.find_group(transfer.shard);
+  if (!group) return;
+  if (!block.ok()) {
+    log_warning("shard {}: cannot read a snapshot for node {}: {}", transfer.shard, transfer.peer,
+                block.status().ToString());
+    if (absl::IsDataLoss(block.status())) group->mark_damaged(block.status());
+    return set_deadline(transfer, host_.options.election_timeout);
+  }
+  const auto bytes_per_second = static_cast<int64_t>(host_.options.snapshot_bytes_per_second);
+  next_chunk_time_ = std::max(next_chunk_time_, host_.loop.get_time()) +
+                     Duration(1s) * std::ssize(*block) / bytes_per_second;
+  transfer.is_last_chunk = transfer.reader->is_finished();
+  transfer.is_awaiting_response = true;
+  set_deadline(transfer, host_.options.snapshot_timeout);
+
+  internal::SnapshotMessage message;
+  message.set_shard(transfer.shard.value);
+  message.set_transfer_id(transfer.id);
+  message.mutable_chunk()->set_sequence(transfer.sequence);
+  message.mutable_chunk()->set_block(*std::move(block));
+  host_.outbox.send_snapshot_message(transfer.peer, message);
+}
+
+void SnapshotSender::set_deadline(Transfer& transfer, Duration delay) {
+  transfer.deadline_tick = host_.tick_count + host_.convert_to_ticks(delay);
+}
+
+}  // namespace subspace

@@ -1,0 +1,154 @@
+#include "replication/state_machine_driver.h"
+
+#include "common/check.h"
+#include "common/log.h"
+
+namespace subspace {
+namespace {
+
+constexpr Duration kDefaultIdleInterval = 1s;
+// What applying an entry costs apart from its commands, as a number of command bytes.
+constexpr size_t kEntryOverheadBytes = 128;
+
+}  // namespace
+
+StateMachineDriver::StateMachineDriver(ReplicaHostContext& host, ShardId shard, Raft& raft,
+                                       std::unique_ptr<StateMachine> state_machine,
+                                       const SnapshotMetadata& checkpoint)
+    : host_(host),
+      shard_(shard),
+      raft_(raft),
+      applied_position_(checkpoint.position),
+      applied_time_(checkpoint.time),
+      min_serving_index_(raft.get_log().get_commit_index()),
+      idle_ticks_(host.convert_to_ticks(kDefaultIdleInterval)),
+      state_machine_(std::move(state_machine)),
+      scope_(host.loop) {}
+
+void StateMachineDriver::start() {
+  state_machine_->start(*this, applied_position_.index, applied_time_);
+}
+
+void StateMachineDriver::stop() { set_role(std::nullopt, false); }
+
+bool StateMachineDriver::propose(std::string_view command) {
+  if (pending_commands_.size() + command.size() > host_.options.max_entry_bytes) propose_entry();
+  if (!is_term_current() || !raft_.can_propose() || host_.is_log_full() ||
+      command.size() > kMaxCommandBytes) {
+    return false;
+  }
+  append_length_prefixed(pending_commands_, command);
+  ++host_.counters.proposed_commands;
+  if (!std::exchange(is_entry_due_, true)) host_.schedule_round(shard_);
+  return true;
+}
+
+void StateMachineDriver::set_idle_interval(Duration interval) {
+  idle_ticks_ = host_.convert_to_ticks(interval);
+}
+
+void StateMachineDriver::pass_read_barrier(Callback<void(bool)> on_done) {
+  if (read_barriers_.get_size() >= host_.options.max_read_barriers) {
+    scope_.post([on_done = std::move(on_done)]() mutable { on_done(false); });
+    return;
+  }
+  const uint32_t timeout_ticks = host_.convert_to_ticks(host_.options.read_barrier_timeout);
+  read_barriers_.add_barrier(raft_.request_read(), host_.tick_count + timeout_ticks,
+                             std::move(on_done));
+  host_.schedule_round(shard_);
+}
+
+// Idle entries fall on multiples of the interval, so that all groups propose in the same round.
+void StateMachineDriver::on_tick() {
+  if (is_leader() && host_.tick_count % idle_ticks_ == 0 &&
+      host_.tick_count - last_entry_tick_ > idle_ticks_ / 2) {
+    is_entry_due_ = true;
+  }
+}
+
+// Commands that Raft cannot take now stay pending until the term ends. Dropping them earlier would
+// let later commands of the same term commit without them.
+void StateMachineDriver::propose_entry() {
+  if (!is_entry_due_ || !is_term_current() || !raft_.can_propose()) return;
+  std::shared_ptr<const std::string> data;
+  // The copy has no spare capacity, which the log would retain for many seconds.
+  if (!pending_commands_.empty()) data = std::make_shared<const std::string>(pending_commands_);
+  SUBSPACE_CHECK(raft_.propose(std::move(data), host_.clock.get_time()));
+  pending_commands_.clear();
+  if (pending_commands_.capacity() > host_.options.max_entry_bytes / 16) {
+    pending_commands_.shrink_to_fit();
+  }
+  is_entry_due_ = false;
+  last_entry_tick_ = host_.tick_count;
+  ++host_.counters.proposed_entries;
+}
+
+size_t StateMachineDriver::apply_entries(size_t max_bytes) {
+  // A deposed leader must learn that before it applies its successor's entries.
+  update_role();
+  size_t applied_bytes = 0;
+  while (applied_position_.index < raft_.get_applicable_index() && applied_bytes <= max_bytes) {
+    // A copy, because the state machine may append to the log.
+    const RaftEntry entry(raft_.get_log().get_entry(applied_position_.index + 1));
+    apply_entry(entry);
+    applied_bytes += kEntryOverheadBytes + entry.get_data().size();
+    update_role();
+  }
+  return applied_bytes;
+}
+
+void StateMachineDriver::complete_read_barriers(std::span<const RaftReadResult> results) {
+  for (const RaftReadResult& result : results) read_barriers_.record_result(result);
+  read_barriers_.complete_barriers(applied_position_.index, host_.tick_count);
+}
+
+Checkpoint StateMachineDriver::begin_checkpoint() {
+  Checkpoint checkpoint = state_machine_->begin_checkpoint();
+  if (checkpoint.on_written) checkpoint.on_written = scope_.guard(std::move(checkpoint.on_written));
+  return checkpoint;
+}
+
+// Raft changes its role between rounds, while the state machine is told in the next round.
+bool StateMachineDriver::is_term_current() const {
+  return raft_.get_role() == RaftRole::kLeader && leader_term_ == raft_.get_term();
+}
+
+void StateMachineDriver::apply_entry(const RaftEntry& entry) {
+  decoded_commands_.clear();
+  if (entry.type == RaftEntryType::kCommand) {
+    for (ByteReader reader(entry.get_data()); !reader.is_empty();) {
+      decoded_commands_.push_back(reader.read_length_prefixed());
+    }
+  }
+  applied_position_ = entry.get_position();
+  applied_time_ = entry.time;
+  ++host_.counters.applied_entries;
+  state_machine_->apply(entry.index, entry.time, decoded_commands_);
+}
+
+void StateMachineDriver::update_role() {
+  if (is_leader() && !is_term_current()) set_role(std::nullopt, is_serving_);
+  const std::optional<LogIndex> catch_up_index = raft_.get_catch_up_index();
+  if (raft_.get_role() == RaftRole::kLeader && applied_position_.term == raft_.get_term() &&
+      applied_position_.index >= min_serving_index_) {
+    set_role(raft_.get_term(), true);
+  } else {
+    set_role(std::nullopt, catch_up_index && applied_position_.index >=
+                                                 std::max(*catch_up_index, min_serving_index_));
+  }
+}
+
+void StateMachineDriver::set_role(std::optional<Term> leader_term, bool is_serving) {
+  if (leader_term == leader_term_ && is_serving == is_serving_) return;
+  log_debug("shard {}: term {}, is_leader {}, is_serving {}", shard_, raft_.get_term(),
+            leader_term.has_value(), is_serving);
+  if (leader_term) ++host_.counters.elections_won;
+  leader_term_ = leader_term;
+  is_serving_ = is_serving;
+  pending_commands_.clear();
+  is_entry_due_ = false;
+  state_machine_->on_role_change();
+  host_.router.announce_replica(shard_, raft_.get_term(), is_leader(), is_serving_);
+}
+
+}  // namespace subspace

@@ -1,0 +1,69 @@
+#pragma once
+
+#include "common/task_scope.h"
+#include "raft/raft.h"
+#include "replication/host_context.h"
+#include "replication/read_barrier_queue.h"
+
+namespace subspace {
+
+// Connects one loaded state machine to its Raft group: batches its commands into entries, applies
+// committed entries, and tracks its role and read barriers. It has the state machine's lifetime.
+class StateMachineDriver final : public Replica {
+ public:
+  // `state_machine` was loaded from `checkpoint`.
+  StateMachineDriver(ReplicaHostContext& host, ShardId shard, Raft& raft,
+                     std::unique_ptr<StateMachine> state_machine,
+                     const SnapshotMetadata& checkpoint);
+
+  void start();
+  // Tells the state machine and the router that the replica neither leads nor serves.
+  void stop();
+
+  bool is_leader() const override { return leader_term_.has_value(); }
+  bool is_serving() const override { return is_serving_; }
+  bool propose(std::string_view command) override;
+  void set_idle_interval(Duration interval) override;
+  void pass_read_barrier(Callback<void(bool)> on_done) override;
+
+  void on_tick();
+  // Makes one entry of the commands accepted so far.
+  void propose_entry();
+  // Returns the bytes applied, which exceed `max_bytes` by at most one entry.
+  size_t apply_entries(size_t max_bytes);
+  void complete_read_barriers(std::span<const RaftReadResult> results);
+  Checkpoint begin_checkpoint();
+
+  LogIndex get_applied_index() const { return applied_position_.index; }
+  ClusterTime get_applied_time() const { return applied_time_; }
+
+ private:
+  bool is_term_current() const;
+  void apply_entry(const RaftEntry& entry);
+  void update_role();
+  void set_role(std::optional<Term> leader_term, bool is_serving);
+
+  ReplicaHostContext& host_;
+  const ShardId shard_;
+  Raft& raft_;
+
+  LogPosition applied_position_;
+  ClusterTime applied_time_;
+  // A reloaded state machine must not serve an older state than its predecessor did.
+  const LogIndex min_serving_index_;
+  std::optional<Term> leader_term_;
+  bool is_serving_ = false;
+
+  std::string pending_commands_;  // length-prefixed, all accepted in leader_term_
+  bool is_entry_due_ = false;
+  uint32_t idle_ticks_;
+  uint64_t last_entry_tick_ = 0;
+  std::vector<std::string_view> decoded_commands_;
+
+  // Destroyed before the members that Replica's accessors read, and after its callbacks.
+  std::unique_ptr<StateMachine> state_machine_;
+  ReadBarrierQueue read_barriers_;
+  TaskScope scope_;
+};
+
+}  // namespace subspace
