@@ -63,10 +63,7 @@ void ReplicaGroup::on_tick() {
   raft_.tick(host_.clock.get_time());
   if (driver_) driver_->on_tick();
   if (host_.tick_count % host_.convert_to_ticks(host_.options.election_timeout) == 0) {
-    // If the followers cannot commit without this replica either, resigning would only add delay.
-    const bool is_disk_slow = host_.log->get_sync_age() > host_.options.slow_disk_timeout &&
-                              raft_.get_applicable_index() < raft_.get_log().get_commit_index();
-    if (is_damaged_ || is_disk_slow) give_up_leadership();
+    if (is_damaged_ || is_disk_slow()) give_up_leadership();
     if (is_damaged_ && has_remote_leader()) request_snapshot();
   }
   host_.schedule_round(shard_);
@@ -118,6 +115,16 @@ void ReplicaGroup::execute_output() {
         shard_, peer, scope_.guard([this, peer] { raft_.on_snapshot_finished(peer); }));
   }
   if (driver_) driver_->complete_read_barriers(output_.reads);
+}
+
+// If no follower has stored more than this replica, their disks are as slow and resigning is
+// futile.
+bool ReplicaGroup::is_disk_slow() const {
+  const LogIndex durable_index = raft_.get_match_index(host_.network.get_local_node());
+  return host_.log->get_sync_age() > host_.options.slow_disk_timeout &&
+         std::ranges::any_of(list_followers(), [&](NodeId node) {
+           return raft_.get_match_index(node) > durable_index;
+         });
 }
 
 // Tries a transfer first, which costs no election timeout. A sole voter has nobody to yield to.

@@ -52,6 +52,7 @@ class ReplicaGroup {
   void finish_checkpoint(const Status& status, const SnapshotMetadata& checkpoint, Task on_written);
   void rewrite_log_after(LogIndex index);
   void execute_output();
+  bool is_disk_slow() const;
   void give_up_leadership();
   void request_snapshot();
   bool has_remote_leader() const;

@@ -1,0 +1,1 @@
+subspace_add_test(storage subspace_storage subspace_test_support)

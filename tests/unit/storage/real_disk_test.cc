@@ -1,0 +1,191 @@
+#include <filesystem>
+
+#include <gmock/gmock.h>
+
+#include "storage/posix_file_system.h"
+#include "storage/rocksdb_store.h"
+
+namespace subspace {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class PosixFileSystemTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_NE(mkdtemp(root_directory.data()), nullptr);
+    directory = root_directory + "/data/store";
+    files = open_posix_file_system(directory).value();
+  }
+  ~PosixFileSystemTest() override { std::filesystem::remove_all(root_directory); }
+
+  std::string root_directory = testing::TempDir() + "subspace-storage-XXXXXX";
+  std::string directory;
+  std::unique_ptr<FileSystem> files;
+};
+
+TEST_F(PosixFileSystemTest, WritesReadsMapsRenamesAndRemoves) {
+  const auto file = files->open_file("first").value();
+  EXPECT_EQ(file->map().value()->get_bytes(), "");
+  ASSERT_TRUE(file->write(0, "hello world").ok());
+  ASSERT_TRUE(file->write(6, "there").ok());
+  ASSERT_TRUE(file->sync().ok());
+  EXPECT_EQ(file->get_size().value(), 11);
+  EXPECT_EQ(file->read(6, 100).value(), "there");
+
+  const auto mapping = file->map().value();
+  ASSERT_TRUE(files->rename_file("first", "second").ok());
+  EXPECT_THAT(files->list_files().value(), ElementsAre("second"));
+  ASSERT_TRUE(files->remove_file("second").ok());
+  ASSERT_TRUE(files->sync_directory().ok());
+  EXPECT_THAT(files->list_files().value(), IsEmpty());
+  EXPECT_EQ(mapping->get_bytes(), "hello there");
+}
+
+TEST_F(PosixFileSystemTest, ErrorsNameThePath) {
+  EXPECT_THAT(files->remove_file("absent").ToString(), HasSubstr(directory + "/absent"));
+  ASSERT_TRUE(files->open_file("file").ok());
+  EXPECT_THAT(open_posix_file_system(directory + "/file/log").status().ToString(),
+              HasSubstr("cannot create directory " + directory + "/file"));
+}
+
+class RocksDbStoreTest : public PosixFileSystemTest {
+ protected:
+  void SetUp() override {
+    PosixFileSystemTest::SetUp();
+    reopen_store();
+  }
+
+  // Closing flushes nothing, so it loses what a crash would.
+  void reopen_store(const RocksDbOptions& options = {}) {
+    store.reset();
+    store = open_rocksdb_store(directory, options).value();
+  }
+
+  void put_and_flush(Table table, std::string key, std::string value) {
+    WriteBatch batch;
+    batch.put(table, std::move(key), std::move(value));
+    ASSERT_TRUE(store->write(batch).ok());
+    ASSERT_TRUE(store->flush().ok());
+  }
+
+  static std::vector<std::string> list_keys(const KeyValueReader& reader, Table table) {
+    std::vector<std::string> keys;
+    const auto cursor = reader.create_cursor(table);
+    for (cursor->seek_at_or_after(""); cursor->is_valid(); cursor->move_next()) {
+      keys.emplace_back(cursor->get_key());
+    }
+    EXPECT_TRUE(cursor->get_status().ok());
+    return keys;
+  }
+
+  // Changes `bytes` in the first file that holds them. Returns false if none does.
+  bool corrupt_bytes(std::string_view bytes) {
+    const std::vector<std::string> names = files->list_files().value();
+    return std::ranges::any_of(names, [&](const std::string& name) {
+      const auto file = files->open_file(name).value();
+      const size_t offset = file->map().value()->get_bytes().find(bytes);
+      return offset != std::string::npos && file->write(offset, "#").ok();
+    });
+  }
+
+  std::unique_ptr<KeyValueStore> store;
+};
+
+TEST_F(RocksDbStoreTest, SnapshotsAndCursorsKeepTheirView) {
+  for (const char* key : {"a", "c", "e", "g"}) put_and_flush(Table::kState, key, key);
+  const auto snapshot = store->create_snapshot();
+  const auto cursor = store->create_cursor(Table::kState);
+  WriteBatch batch;
+  batch.erase(Table::kState, "a");
+  batch.erase_range(Table::kState, "c", "g");
+  ASSERT_TRUE(store->write(batch).ok());
+  EXPECT_THAT(list_keys(*store, Table::kState), ElementsAre("g"));
+  EXPECT_EQ(store->get(Table::kChat, "g").value(), std::nullopt);
+
+  store.reset();
+  EXPECT_THAT(list_keys(*snapshot, Table::kState), ElementsAre("a", "c", "e", "g"));
+  EXPECT_EQ(snapshot->get(Table::kState, "a").value(), "a");
+  cursor->seek_at_or_before("f");
+  EXPECT_EQ(cursor->get_value(), "e");
+  cursor->move_previous();
+  EXPECT_EQ(cursor->get_value(), "c");
+}
+
+TEST_F(RocksDbStoreTest, MemoryPressureFlushesAllTablesAtTheSameBatch) {
+  reopen_store({.memory_bytes = 8 << 20});
+  for (int number = 1000; number < 1400; ++number) {
+    WriteBatch batch;
+    batch.put(Table::kKeyframes, std::to_string(number), std::string(50000, 'x'));
+    batch.put(Table::kReplica, "last", std::to_string(number));
+    ASSERT_TRUE(store->write(batch).ok());
+  }
+  reopen_store();
+  const std::vector<std::string> keys = list_keys(*store, Table::kKeyframes);
+  ASSERT_FALSE(keys.empty());
+  EXPECT_EQ(store->get(Table::kReplica, "last").value(), keys.back());
+  EXPECT_EQ(keys.back(), std::to_string(999 + keys.size()));
+}
+
+TEST_F(RocksDbStoreTest, DetailFilesExpireByTheirHighestTime) {
+  const auto make_value = [](uint64_t time) {
+    std::string value;
+    append_big_endian(value, time);
+    return value + "chunk";
+  };
+  put_and_flush(Table::kDetail, "a", make_value(100));
+  WriteBatch batch;
+  batch.put(Table::kDetail, "b", make_value(300));
+  ASSERT_TRUE(store->write(batch).ok());
+  put_and_flush(Table::kDetail, "c", make_value(200));
+  put_and_flush(Table::kDetail, "d", make_value(400));
+  put_and_flush(Table::kKeyframes, "e", make_value(100));
+  ASSERT_TRUE(store->compact_range(Table::kDetail, "a", "z").ok());
+  reopen_store();
+
+  const uint64_t initial_bytes = store->get_disk_bytes(Table::kDetail);
+  ASSERT_EQ(store->expire_detail(ClusterTime(300)), absl::OkStatus());
+  EXPECT_THAT(list_keys(*store, Table::kDetail), ElementsAre("b", "c", "d"));
+  EXPECT_LT(store->get_disk_bytes(Table::kDetail), initial_bytes);
+  ASSERT_EQ(store->expire_detail(ClusterTime(401)), absl::OkStatus());
+  EXPECT_THAT(list_keys(*store, Table::kDetail), IsEmpty());
+  EXPECT_THAT(list_keys(*store, Table::kKeyframes), ElementsAre("e"));
+}
+
+TEST_F(RocksDbStoreTest, CompactionRemovesAnOverwrittenValueFromTheDisk) {
+  put_and_flush(Table::kChat, "message", "original text");
+  put_and_flush(Table::kChat, "message", "redacted");
+  ASSERT_TRUE(store->compact_range(Table::kChat, "a", "z").ok());
+  store.reset();
+  EXPECT_FALSE(corrupt_bytes("original text"));
+  EXPECT_TRUE(corrupt_bytes("redacted"));
+}
+
+TEST_F(RocksDbStoreTest, CorruptValueIsDataLoss) {
+  put_and_flush(Table::kHeads, "vessel", "stored value");
+  ASSERT_TRUE(corrupt_bytes("stored value"));
+  reopen_store();
+  EXPECT_TRUE(absl::IsDataLoss(store->get(Table::kHeads, "vessel").status()));
+}
+
+TEST_F(RocksDbStoreTest, CorruptStoreIsQuarantinedOnlyOnRequest) {
+  put_and_flush(Table::kHeads, "vessel", "value");
+  store.reset();
+  for (const auto& entry : std::filesystem::directory_iterator(directory)) {
+    if (entry.path().extension() == ".sst") std::filesystem::resize_file(entry.path(), 10);
+  }
+  EXPECT_TRUE(absl::IsDataLoss(open_rocksdb_store(directory).status()));
+  reopen_store({.replace_if_corrupt = true});
+  EXPECT_THAT(list_keys(*store, Table::kHeads), IsEmpty());
+  EXPECT_TRUE(std::filesystem::exists(directory + ".damaged-1/CURRENT"));
+}
+
+TEST_F(RocksDbStoreTest, StoreCannotBeOpenedTwice) {
+  EXPECT_THAT(open_rocksdb_store(directory, {.replace_if_corrupt = true}).status().ToString(),
+              HasSubstr("LOCK"));
+}
+
+}  // namespace
+}  // namespace subspace
