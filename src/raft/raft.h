@@ -72,6 +72,8 @@ class Raft {
   // are refused until the transfer succeeds or times out.
   bool transfer_leadership(NodeId target);
   void step_down();
+  // Starts a pre-vote without waiting for the election timeout.
+  void start_election() { campaign(VoteKind::kPreVote); }
 
   // The host applies entries up to this index, which are committed and locally durable.
   LogIndex get_applicable_index() const;

@@ -8,6 +8,9 @@
 namespace subspace {
 namespace {
 
+// The term of entry 1, which has no leader.
+constexpr Term kFoundingTerm{1};
+
 RaftOptions make_raft_options(const ReplicaHostContext& host) {
   return {.heartbeat_ticks = host.convert_to_ticks(host.options.heartbeat_interval),
           .election_ticks = host.convert_to_ticks(host.options.election_timeout),
@@ -43,6 +46,7 @@ ReplicaGroup::ReplicaGroup(ReplicaHostContext& host, SnapshotSender& snapshot_se
   const RaftLog& log = raft_.get_log();
   host_.clock.raise_to(log.get_last_time());
   if (origin == Origin::kFounding) {
+    is_preferred_founder_ = record_.member_hint.front() == host_.network.get_local_node();
     // A restored backup is in no entry, so an empty replica must never replay from entry 1.
     record_.checkpoint = log.get_snapshot_metadata(log.get_last_index());
     raft_.on_snapshot_installed(record_.checkpoint);
@@ -61,6 +65,8 @@ ReplicaGroup::ReplicaGroup(ReplicaHostContext& host, SnapshotSender& snapshot_se
 void ReplicaGroup::on_tick() {
   if (!is_created_) return;
   raft_.tick(host_.clock.get_time());
+  // Repeated, because the other founders may not have created the group yet.
+  if (is_preferred_founder_ && raft_.get_term() == kFoundingTerm) raft_.start_election();
   if (driver_) driver_->on_tick();
   if (host_.tick_count % host_.convert_to_ticks(host_.options.election_timeout) == 0) {
     if (is_damaged_ || is_disk_slow()) give_up_leadership();

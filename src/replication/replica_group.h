@@ -84,6 +84,7 @@ class ReplicaGroup {
   bool is_created_ = false;
   bool is_store_busy_ = false;
   bool is_damaged_ = false;
+  bool is_preferred_founder_ = false;
   std::optional<Term> resignation_term_;
 
   std::unique_ptr<StateMachineDriver> driver_;  // null until the state machine is loaded
