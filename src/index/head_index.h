@@ -34,12 +34,12 @@ class HeadIndex {
   void erase_range(VesselRange range);
 
   // The entries for which find_first_contact(query, entry) holds, in no particular order.
-  std::vector<IndexMatch> find_matches(const Tube& query);
+  std::vector<IndexMatch> find_matches(const Tube& query) const;
 
  private:
   const SolarSystem& system_;
   size_t active_vessel_limit_;
-  std::unique_ptr<ActiveTable> active_;
+  std::shared_ptr<ActiveTable> active_;
   std::unique_ptr<LevelStack> levels_;
 };
 

@@ -9,7 +9,6 @@
 
 namespace subspace {
 
-class EntryBuffer;
 class LevelStack;
 struct Level;
 
@@ -26,7 +25,7 @@ class PastSnapshot {
 
   const SolarSystem* system_ = nullptr;
   std::shared_ptr<const std::vector<Level>> levels_;
-  std::shared_ptr<const EntryBuffer> tail_;
+  std::shared_ptr<const std::vector<IndexEntry>> tail_;
   size_t tail_size_ = 0;
   UniverseTime floor_;
 };
@@ -40,7 +39,7 @@ struct PastIndexOptions {
   size_t max_segment_entry_count = 524288;
 };
 
-// The closed tubes of a node, in memory-mapped k-d segments of about 160 bytes per entry, which are
+// The closed tubes of a node, in memory-mapped k-d segments of 166 bytes per entry, which are
 // built on BackgroundQueue::kMaintenance. The files ("orbit-index-*") are derived data: the index
 // starts empty and removes those of an earlier process. All methods belong to the loop's thread.
 // `system` and `files` must outlive the loop's background work.
@@ -68,7 +67,7 @@ class PastIndex {
 
   const SolarSystem& system_;
   size_t tail_capacity_;
-  std::shared_ptr<EntryBuffer> tail_;
+  std::shared_ptr<std::vector<IndexEntry>> tail_;
   std::unique_ptr<LevelStack> levels_;
 };
 

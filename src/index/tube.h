@@ -21,6 +21,10 @@ struct Tube {
 // Tubes whose surfaces come this close may be reported as meeting.
 inline constexpr double kContactToleranceM = 1;
 
+inline bool share_body_and_time(const Tube& first, const Tube& second) {
+  return first.reference.body == second.reference.body && first.interval.overlaps(second.interval);
+}
+
 // The tubes that follow `motion` during `interval`: one for each central body, up to any impact.
 std::vector<Tube> make_tubes(const SolarSystem& system, const Motion& motion, double radius_m,
                              TimeInterval interval);

@@ -1,0 +1,61 @@
+#include "index/active_table.h"
+
+#include "index/filter.h"
+
+namespace subspace {
+namespace {
+
+uint32_t get_partition_index(BodyId body, bool is_landed) {
+  return 2 * (body.value - 1) + is_landed;
+}
+
+}  // namespace
+
+ActiveTable::ActiveTable(const SolarSystem& system)
+    : system_(system), partitions_(2 * system.get_bodies().size()) {}
+
+void ActiveTable::replace_vessel(VesselId vessel, std::span<const Tube> tubes) {
+  auto& rows = rows_by_vessel_[vessel];
+  if (rows.empty()) replaced_vessels_.insert(vessel);
+  for (const RowAddress row : rows) partitions_[row.partition_index].erase_row(row.row_index);
+  rows.clear();
+  for (const Tube& tube : tubes) {
+    const OrbitKey key = make_orbit_key(system_, tube);
+    const uint32_t index = get_partition_index(tube.reference.body, tube.reference.is_landed);
+    rows.push_back({index, partitions_[index].insert_row(key, {vessel, tube})});
+  }
+}
+
+void ActiveTable::erase_range(VesselRange range) {
+  for (auto& [vessel, rows] : rows_by_vessel_) {
+    if (!range.contains(vessel)) continue;
+    // Otherwise this table would hide the entries of a segment that is loaded for the range.
+    replaced_vessels_.erase(vessel);
+    for (const RowAddress row : rows) partitions_[row.partition_index].erase_row(row.row_index);
+    rows.clear();
+  }
+}
+
+size_t ActiveTable::get_entry_count() const {
+  size_t entry_count = 0;
+  for (const auto& partition : partitions_) entry_count += partition.get_row_count();
+  return entry_count;
+}
+
+void ActiveTable::append_all_entries(EntryPointers& output) const {
+  for (const auto& partition : partitions_) {
+    partition.scan_rows([](const KeyBlock&) { return ~LaneMask(); },
+                        [&](const IndexEntry& entry) { output.push_back(&entry); });
+  }
+}
+
+void ActiveTable::append_candidates(const Tube& query, const Probe& probe,
+                                    EntryPointers& output) const {
+  for (const bool is_landed : {false, true}) {
+    partitions_[get_partition_index(query.reference.body, is_landed)].scan_rows(
+        [&](const KeyBlock& keys) { return filter_keys(keys, is_landed, probe); },
+        [&](const IndexEntry& entry) { output.push_back(&entry); });
+  }
+}
+
+}  // namespace subspace

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+
+#include "common/hash_map.h"
+#include "index/entry_source.h"
+#include "index/row_table.h"
+
+namespace subspace {
+
+// The mutable part of the head index. A query filters all rows of its central body.
+class ActiveTable final : public EntrySource {
+ public:
+  explicit ActiveTable(const SolarSystem& system);
+
+  void replace_vessel(VesselId vessel, std::span<const Tube> tubes);
+  void erase_range(VesselRange range);
+  // Includes the vessels that have no tube left.
+  const HashSet<VesselId>& get_replaced_vessels() const { return replaced_vessels_; }
+
+  size_t get_entry_count() const override;
+  void append_all_entries(EntryPointers& output) const override;
+  void append_candidates(const Tube& query, const Probe& probe,
+                         EntryPointers& output) const override;
+
+ private:
+  struct RowAddress {
+    uint32_t partition_index;
+    uint32_t row_index;
+  };
+
+  const SolarSystem& system_;
+  // Two for each body: in flight and landed.
+  std::vector<RowTable<KeyColumn, IndexEntry>> partitions_;
+  HashMap<VesselId, boost::container::small_vector<RowAddress, 1>> rows_by_vessel_;
+  HashSet<VesselId> replaced_vessels_;
+};
+
+}  // namespace subspace

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <array>
+#include <bit>
+#include <cstddef>
+#include <cstdint>
+
+#include "orbit/vector.h"
+
+namespace subspace {
+
+inline constexpr size_t kBlockRowCount = 16;
+
+// The inputs of the filters for one tube: a float for each value of the enum `Column`, and one
+// factor of the product frequency * time, for which a float is too coarse.
+template <typename Column>
+struct Row {
+  static constexpr size_t kColumnCount = static_cast<size_t>(Column::kCount);
+
+  float& operator[](Column column) { return values[static_cast<size_t>(column)]; }
+  float operator[](Column column) const { return values[static_cast<size_t>(column)]; }
+
+  // A vector occupies `x_column` and the next two columns.
+  Vector3 get_vector(Column x_column) const {
+    const auto index = static_cast<size_t>(x_column);
+    return {values[index], values[index + 1], values[index + 2]};
+  }
+
+  void set_vector(Column x_column, const Vector3& vector) {
+    auto index = static_cast<size_t>(x_column);
+    for (const double value : {vector.x, vector.y, vector.z})
+      values[index++] = static_cast<float>(value);
+  }
+
+  std::array<float, kColumnCount> values{};
+  double phase_factor = 0;
+};
+
+// kBlockRowCount rows, transposed so that each column is one cache line.
+template <typename Column>
+struct alignas(64) Block {
+  void set_row(size_t lane, const Row<Column>& row) {
+    for (size_t index = 0; index < columns.size(); ++index)
+      columns[index][lane] = row.values[index];
+    phase_factors[lane] = row.phase_factor;
+  }
+
+  std::array<std::array<float, kBlockRowCount>, Row<Column>::kColumnCount> columns{};
+  std::array<double, kBlockRowCount> phase_factors{};
+};
+
+// One bit for each row of a block.
+using LaneMask = uint32_t;
+
+// Calls visit(row_index) for each of `row_count` rows that filter(block_index) selects.
+template <typename Filter, typename Visit>
+void visit_selected_rows(size_t row_count, Filter filter, Visit visit) {
+  for (size_t first_row = 0; first_row < row_count; first_row += kBlockRowCount) {
+    for (LaneMask mask = filter(first_row / kBlockRowCount); mask != 0; mask &= mask - 1) {
+      const size_t row_index = first_row + std::countr_zero(mask);
+      if (row_index < row_count) visit(row_index);
+    }
+  }
+}
+
+}  // namespace subspace

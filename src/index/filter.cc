@@ -1,0 +1,220 @@
+#include "index/filter.h"
+
+#include "orbit/elementary.h"
+
+// Highway includes this file again for each instruction set.
+// clang-format off
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "index/filter.cc"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+#include <hwy/contrib/math/math-inl.h>
+// clang-format on
+
+HWY_BEFORE_NAMESPACE();
+namespace subspace::HWY_NAMESPACE {
+namespace {
+
+namespace simd = hwy::HWY_NAMESPACE;
+
+using FloatTag = simd::CappedTag<float, kBlockRowCount>;
+using DoubleTag = simd::CappedTag<double, kBlockRowCount>;
+using Floats = simd::Vec<FloatTag>;
+using Mask = simd::Mask<FloatTag>;
+
+struct Vectors {
+  Floats x;
+  Floats y;
+  Floats z;
+};
+
+HWY_INLINE Floats broadcast(float value) { return simd::Set(FloatTag(), value); }
+
+HWY_INLINE Floats dot(const Vectors& left, const Vectors& right) {
+  return MulAdd(left.x, right.x, MulAdd(left.y, right.y, left.z * right.z));
+}
+
+HWY_INLINE Vectors cross(const Vectors& left, const Vectors& right) {
+  return {left.y * right.z - left.z * right.y, left.z * right.x - left.x * right.z,
+          left.x * right.y - left.y * right.x};
+}
+
+// base - vectors * factor
+HWY_INLINE Vectors subtract_scaled(const Vectors& base, const Vectors& vectors, Floats factor) {
+  return {NegMulAdd(vectors.x, factor, base.x), NegMulAdd(vectors.y, factor, base.y),
+          NegMulAdd(vectors.z, factor, base.z)};
+}
+
+// One side of a comparison is consecutive rows of a block, and the other a single row in every
+// lane. With these two readers, the same filters serve both directions.
+template <typename Column>
+struct BlockReader {
+  HWY_INLINE Floats load(Column column, size_t offset = 0) const {
+    return simd::Load(FloatTag(), &block.columns[static_cast<size_t>(column) + offset][first_lane]);
+  }
+  HWY_INLINE auto load_phase_factors(size_t lane) const {
+    return simd::Load(DoubleTag(), &block.phase_factors[first_lane + lane]);
+  }
+
+  const Block<Column>& block;
+  size_t first_lane = 0;
+};
+
+template <typename Column>
+struct RowReader {
+  HWY_INLINE Floats load(Column column, size_t offset = 0) const {
+    return broadcast(row.values[static_cast<size_t>(column) + offset]);
+  }
+  HWY_INLINE auto load_phase_factors(size_t) const {
+    return simd::Set(DoubleTag(), row.phase_factor);
+  }
+
+  const Row<Column>& row;
+  size_t first_lane = 0;
+};
+
+template <typename Reader, typename Column>
+HWY_INLINE Vectors load_vectors(const Reader& reader, Column x_column) {
+  return {reader.load(x_column), reader.load(x_column, 1), reader.load(x_column, 2)};
+}
+
+template <typename Keys, typename Probes>
+HWY_INLINE Mask filter_by_surface_position(const Keys& keys, const Probes& probes) {
+  const Vectors offset =
+      subtract_scaled(load_vectors(keys, KeyColumn::kAxisX),
+                      load_vectors(probes, ProbeColumn::kSurfaceX), broadcast(1));
+  const Floats limit = probes.load(ProbeColumn::kSurfaceRadius) + keys.load(KeyColumn::kTubeRadius);
+  return dot(offset, offset) <= limit * limit;
+}
+
+// The chord must come close to the orbital plane.
+template <typename Keys, typename Probes>
+HWY_INLINE Mask filter_by_plane(const Keys& keys, const Probes& probes) {
+  const Vectors normal = load_vectors(keys, KeyColumn::kAxisX);
+  return Abs(dot(normal, load_vectors(probes, ProbeColumn::kCentreX))) <=
+         Abs(dot(normal, load_vectors(probes, ProbeColumn::kHalfChordX))) +
+             probes.load(ProbeColumn::kChordMargin) + keys.load(KeyColumn::kTubeRadius);
+}
+
+// The orbit must have the query's radius in the query's direction: every point r of a conic
+// satisfies |r| + e . r = semi-latus rectum.
+template <typename Keys, typename Probes>
+HWY_INLINE Mask filter_by_radius(const Keys& keys, const Probes& probes) {
+  const Vectors eccentricity = load_vectors(keys, KeyColumn::kEccentricityX);
+  const Floats tube_radius = keys.load(KeyColumn::kTubeRadius);
+  const Floats residual = probes.load(ProbeColumn::kDistance) -
+                          keys.load(KeyColumn::kSemiLatusRectum) +
+                          dot(eccentricity, load_vectors(probes, ProbeColumn::kCentreX));
+  return Abs(residual) <=
+         probes.load(ProbeColumn::kDistanceMargin) + tube_radius +
+             Abs(dot(eccentricity, load_vectors(probes, ProbeColumn::kHalfChordX))) +
+             keys.load(KeyColumn::kEccentricity) *
+                 (probes.load(ProbeColumn::kChordMargin) + tube_radius);
+}
+
+struct MeanMotion {
+  Floats longitude_rad;
+  Floats error_rad;
+  Floats rate_rad_s;
+};
+
+template <typename Keys, typename Probes>
+HWY_INLINE MeanMotion compute_mean_motion(const Keys& keys, const Probes& probes) {
+  const simd::Rebind<float, DoubleTag> narrow_tag;
+  HWY_ALIGN float fractions[kBlockRowCount];
+  HWY_ALIGN float turn_counts[kBlockRowCount];
+  HWY_ALIGN float frequencies[kBlockRowCount];
+  for (size_t lane = 0; lane < Lanes(FloatTag()); lane += Lanes(DoubleTag())) {
+    const auto frequency = keys.load_phase_factors(lane);
+    const auto turns = frequency * probes.load_phase_factors(lane);
+    Store(DemoteTo(narrow_tag, turns - Round(turns)), narrow_tag, fractions + lane);
+    Store(DemoteTo(narrow_tag, turns), narrow_tag, turn_counts + lane);
+    Store(DemoteTo(narrow_tag, frequency), narrow_tag, frequencies + lane);
+  }
+  return {(Load(FloatTag(), fractions) + keys.load(KeyColumn::kMeanLongitude)) * broadcast(kTwoPi),
+          Abs(Load(FloatTag(), turn_counts)) * broadcast(kPhaseErrorPerTurn),
+          Load(FloatTag(), frequencies) * broadcast(1e3 * kTwoPi)};
+}
+
+// At the middle time, the orbit's mean direction must be close to the query's direction. The angle
+// between them changes no faster than the difference of their angular velocities, so the filter
+// stays tight for traffic that moves with the query, however long the arc is.
+template <typename Keys, typename Probes>
+HWY_INLINE Mask filter_by_phase(const Keys& keys, const Probes& probes) {
+  const Floats one = broadcast(1);
+  const Vectors normal = load_vectors(keys, KeyColumn::kAxisX);
+  const Floats scale = normal.x / (one + Abs(normal.z));
+  const Vectors first_axis{one - normal.x * scale, Neg(normal.y * scale),
+                           Neg(CopySign(one, normal.z) * normal.x)};
+  const MeanMotion mean = compute_mean_motion(keys, probes);
+  Vectors offset = load_vectors(probes, ProbeColumn::kDirectionX);
+  offset = subtract_scaled(offset, first_axis, simd::Cos(FloatTag(), mean.longitude_rad));
+  offset =
+      subtract_scaled(offset, cross(normal, first_axis), simd::Sin(FloatTag(), mean.longitude_rad));
+
+  const Vectors drift = subtract_scaled(load_vectors(probes, ProbeColumn::kAngularVelocityX),
+                                        normal, mean.rate_rad_s);
+  const Floats sine =
+      Min(one, (probes.load(ProbeColumn::kTubeRadius) + keys.load(KeyColumn::kTubeRadius)) *
+                   probes.load(ProbeColumn::kInverseMinDistance));
+  // At least asin(sine), and at 1 it reaches 2, the largest offset between two directions.
+  const Floats contact_angle = sine * MulAdd(sine, sine, one);
+  const Floats limit = contact_angle +
+                       Sqrt(dot(drift, drift)) * probes.load(ProbeColumn::kHalfDuration) +
+                       probes.load(ProbeColumn::kAngleMargin) +
+                       keys.load(KeyColumn::kLongitudeMargin) + mean.error_rad;
+  return dot(offset, offset) <= limit * limit;
+}
+
+// Cheapest first: a later filter's columns are not loaded once no lane is left.
+template <typename Keys, typename Probes>
+HWY_INLINE Mask filter_orbits(const Keys& keys, const Probes& probes) {
+  Mask mask = filter_by_plane(keys, probes);
+  if (AllFalse(FloatTag(), mask)) return mask;
+  mask = And(mask, filter_by_radius(keys, probes));
+  if (AllFalse(FloatTag(), mask)) return mask;
+  return And(mask, filter_by_phase(keys, probes));
+}
+
+template <typename Keys, typename Probes>
+HWY_INLINE LaneMask filter_block(Keys keys, bool is_landed, Probes probes) {
+  LaneMask result = 0;
+  for (size_t lane = 0; lane < kBlockRowCount; lane += Lanes(FloatTag())) {
+    keys.first_lane = probes.first_lane = lane;
+    uint8_t bits[8] = {};
+    StoreMaskBits(
+        FloatTag(),
+        is_landed ? filter_by_surface_position(keys, probes) : filter_orbits(keys, probes), bits);
+    result |= (bits[0] | bits[1] << 8) << lane;
+  }
+  return result;
+}
+
+LaneMask filter_key_block(const KeyBlock& keys, bool is_landed, const Probe& probe) {
+  return filter_block(BlockReader<KeyColumn>{keys}, is_landed, RowReader<ProbeColumn>{probe});
+}
+
+LaneMask filter_probe_block(const OrbitKey& key, bool is_landed, const ProbeBlock& probes) {
+  return filter_block(RowReader<KeyColumn>{key}, is_landed, BlockReader<ProbeColumn>{probes});
+}
+
+}  // namespace
+}  // namespace subspace::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace subspace {
+
+HWY_EXPORT(filter_key_block);
+HWY_EXPORT(filter_probe_block);
+
+LaneMask filter_keys(const KeyBlock& keys, bool is_landed, const Probe& probe) {
+  return HWY_DYNAMIC_DISPATCH(filter_key_block)(keys, is_landed, probe);
+}
+
+LaneMask filter_probes(const OrbitKey& key, bool is_landed, const ProbeBlock& probes) {
+  return HWY_DYNAMIC_DISPATCH(filter_probe_block)(key, is_landed, probes);
+}
+
+}  // namespace subspace
+#endif

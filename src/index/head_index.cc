@@ -1,0 +1,54 @@
+#include "index/head_index.h"
+
+#include "index/active_table.h"
+#include "index/level_stack.h"
+#include "index/query.h"
+#include "index/segment.h"
+
+namespace subspace {
+namespace {
+
+Level make_level(const std::shared_ptr<const ActiveTable>& table) {
+  return {.source = table, .replaced_vessels = {table, &table->get_replaced_vessels()}};
+}
+
+}  // namespace
+
+HeadIndex::HeadIndex(EventLoop& loop, const SolarSystem& system, size_t active_vessel_limit)
+    : system_(system),
+      active_vessel_limit_(active_vessel_limit),
+      active_(std::make_shared<ActiveTable>(system)),
+      levels_(std::make_unique<LevelStack>(loop, system)) {}
+
+HeadIndex::~HeadIndex() = default;
+
+void HeadIndex::replace_vessel(VesselId vessel, std::span<const Tube> tubes) {
+  active_->replace_vessel(vessel, tubes);
+  if (active_->get_replaced_vessels().size() < active_vessel_limit_) return;
+  levels_->push_level(make_level(std::exchange(active_, std::make_shared<ActiveTable>(system_))));
+}
+
+std::shared_ptr<const Segment> HeadIndex::build_segment(const SolarSystem& system,
+                                                        std::span<const IndexEntry> entries) {
+  EntryPointers pointers;
+  pointers.reserve(entries.size());
+  for (const IndexEntry& entry : entries) pointers.push_back(&entry);
+  return std::make_shared<Segment>(system, pointers);
+}
+
+void HeadIndex::replace_range(VesselRange range, std::shared_ptr<const Segment> segment) {
+  erase_range(range);
+  levels_->push_level({.source = std::move(segment)});
+}
+
+void HeadIndex::erase_range(VesselRange range) {
+  active_->erase_range(range);
+  levels_->erase_range(range);
+}
+
+std::vector<IndexMatch> HeadIndex::find_matches(const Tube& query) const {
+  return search_levels(system_, query, *levels_->get_levels(), make_level(active_),
+                       levels_->get_floor());
+}
+
+}  // namespace subspace

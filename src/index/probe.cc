@@ -1,0 +1,102 @@
+#include "index/probe.h"
+
+#include <algorithm>
+#include <numeric>
+
+namespace subspace {
+namespace {
+
+using enum ProbeColumn;
+
+constexpr int kMaxBisectionDepth = 7;
+// In radians. The margin around the chord grows with the square of the arc.
+constexpr double kMaxHalfArc = 0.2;
+// Cover the rounding of the filters' float arithmetic: relative to a distance, and in radians.
+constexpr double kDistanceRounding = 2e-6;
+constexpr double kAngleRounding = 2e-5;
+
+// The reference of a tube from `half_duration_s` before `middle_time` until as long after it.
+struct Arc {
+  UniverseTime middle_time;
+  double half_duration_s = 0;
+  StateVector state;
+  MotionBounds bounds;
+};
+
+RadialRange bound_distance(const PreparedTube& tube, const Arc& arc) {
+  const double distance = norm(arc.state.position);
+  if (tube.get_tube().reference.is_landed) return {distance, distance};
+  // The second derivative of the distance is gravity * eccentricity * cos(true anomaly).
+  const double acceleration =
+      arc.bounds.max_acceleration * norm(tube.get_conic().get_eccentricity_vector());
+  const double speed = std::abs(dot(arc.state.position, arc.state.velocity)) / distance;
+  const double change = (speed + acceleration * arc.half_duration_s / 2) * arc.half_duration_s;
+  return {std::max(distance - change, arc.bounds.min_distance_m), distance + change};
+}
+
+Probe make_probe(const PreparedTube& tube, const Arc& arc, double tube_radius) {
+  const auto& [position, velocity] = arc.state;
+  const double half_square_s2 = arc.half_duration_s * arc.half_duration_s / 2;
+  const RadialRange distance = bound_distance(tube, arc);
+  const double radius = (tube_radius + kContactToleranceM) * (1 + kDistanceRounding) +
+                        kDistanceRounding * distance.high;
+
+  Probe probe;
+  probe.phase_factor = static_cast<double>(arc.middle_time.value);
+  probe.set_vector(kCentreX, position);
+  probe.set_vector(kHalfChordX, velocity * arc.half_duration_s);
+  probe[kChordMargin] = radius + arc.bounds.max_acceleration * half_square_s2;
+  probe[kDistance] = (distance.low + distance.high) / 2;
+  probe[kDistanceMargin] = radius + (distance.high - distance.low) / 2;
+  probe[kHalfDuration] = arc.half_duration_s;
+  probe[kTubeRadius] = radius;
+  probe[kInverseMinDistance] = 1 / distance.low;
+
+  const Vector3 spin{0, 0, tube.get_body().rotation_rad_s};
+  const Vector3 momentum = cross(position, velocity);
+  const Vector3 fastest = momentum * (1 / (distance.low * distance.low));
+  const Vector3 slowest = momentum * (1 / (distance.high * distance.high));
+  probe.set_vector(kDirectionX, position * (1 / norm(position)));
+  probe.set_vector(kAngularVelocityX,
+                   tube.get_tube().reference.is_landed ? spin : (fastest + slowest) * 0.5);
+  probe[kAngleMargin] = norm(fastest - slowest) / 2 * arc.half_duration_s + kAngleRounding;
+
+  // Measured from the point that rotates with the body and meets the reference at the middle time.
+  probe.set_vector(kSurfaceX, to_body_fixed(tube.get_body(), arc.middle_time, position));
+  probe[kSurfaceRadius] = probe[kChordMargin] +
+                          norm(velocity - cross(spin, position)) * arc.half_duration_s +
+                          dot(spin, spin) * norm(position) * half_square_s2;
+  return probe;
+}
+
+// Returns false if `interval` needs more than `depth` further bisections.
+bool append_probes(const PreparedTube& tube, TimeInterval interval, int depth,
+                   std::vector<Probe>& probes) {
+  Arc arc{.middle_time = UniverseTime(std::midpoint(interval.start.value, interval.end.value))};
+  arc.half_duration_s = to_seconds(arc.middle_time - interval.start);
+  arc.state = tube.get_state(arc.middle_time);
+  arc.bounds = tube.compute_bounds(arc.state);
+  if (arc.half_duration_s <= arc.bounds.horizon_s &&
+      norm(arc.state.velocity) * arc.half_duration_s < kMaxHalfArc * norm(arc.state.position)) {
+    probes.push_back(make_probe(tube, arc, get_effective_radius(tube.get_tube(), interval.start)));
+    return true;
+  }
+  return depth > 0 && append_probes(tube, {interval.start, arc.middle_time}, depth - 1, probes) &&
+         append_probes(tube, {arc.middle_time, interval.end}, depth - 1, probes);
+}
+
+}  // namespace
+
+std::vector<Probe> make_probes(const PreparedTube& tube) {
+  const TimeInterval interval = tube.get_tube().interval;
+  std::vector<Probe> probes;
+  if (interval.is_empty() || append_probes(tube, interval, kMaxBisectionDepth, probes))
+    return probes;
+  Probe unbounded;
+  for (const ProbeColumn margin : {kChordMargin, kDistanceMargin, kAngleMargin, kSurfaceRadius}) {
+    unbounded[margin] = kUnbounded;
+  }
+  return {unbounded};
+}
+
+}  // namespace subspace

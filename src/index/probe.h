@@ -1,0 +1,58 @@
+#pragma once
+
+#include <vector>
+
+#include "index/block.h"
+#include "index/orbit_key.h"
+#include "index/prepared_tube.h"
+
+namespace subspace {
+
+enum class ProbeColumn {
+  // The tube is within kChordMargin of the line segment centre +- half chord.
+  kCentreX,
+  kCentreY,
+  kCentreZ,
+  kHalfChordX,
+  kHalfChordY,
+  kHalfChordZ,
+  kChordMargin,
+  // Its distance from the centre of the body is within kDistanceMargin of kDistance.
+  kDistance,
+  kDistanceMargin,
+  // The reference's direction at the middle time, and its angular velocity in radians per second.
+  kDirectionX,
+  kDirectionY,
+  kDirectionZ,
+  kAngularVelocityX,
+  kAngularVelocityY,
+  kAngularVelocityZ,
+  // In radians: the effect of changes in that angular velocity.
+  kAngleMargin,
+  kHalfDuration,
+  kTubeRadius,
+  kInverseMinDistance,
+  // A body-fixed sphere that contains the tube.
+  kSurfaceX,
+  kSurfaceY,
+  kSurfaceZ,
+  kSurfaceRadius,
+  kCount,
+};
+
+// What the filters know about a query tube during a short arc, with margins for float rounding.
+// The phase factor is the middle time of the arc, in milliseconds.
+using Probe = Row<ProbeColumn>;
+using ProbeBlock = Block<ProbeColumn>;
+
+// Probes that together cover `tube`: one for up to about five minutes of low orbit. A tube of many
+// orbits gets a single probe that passes every filter.
+std::vector<Probe> make_probes(const PreparedTube& tube);
+
+inline RadialRange get_radial_range(const Probe& probe) {
+  const double distance = probe[ProbeColumn::kDistance];
+  const double margin = probe[ProbeColumn::kDistanceMargin];
+  return {distance - margin, distance + margin};
+}
+
+}  // namespace subspace

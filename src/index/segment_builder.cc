@@ -1,0 +1,169 @@
+#include "index/segment_builder.h"
+
+#include <algorithm>
+#include <map>
+#include <span>
+
+namespace subspace {
+namespace {
+
+constexpr size_t kLeafSize = 4 * kBlockRowCount;
+
+// The extent of a typical query in each dimension. A node is split where it is widest by
+// comparison.
+constexpr float kQueryNormalExtent = 0.04F;
+constexpr float kQueryRelativeDistanceExtent = 0.01F;
+constexpr float kQuerySurfaceExtentM = 60e3F;
+constexpr float kQueryDurationMs = 60e3F;
+
+enum Dimension { kX, kY, kZ, kInversePeriapsis, kInverseApoapsis, kStart, kDimensionCount };
+using Coordinates = std::array<float, kDimensionCount>;
+
+struct Point {
+  Coordinates coordinates;
+  uint32_t input_index;
+};
+
+// Entries of very different durations get separate trees: one long interval would otherwise make
+// the time bounds of its leaf useless.
+struct TreeClass {
+  friend auto operator<=>(const TreeClass&, const TreeClass&) = default;
+
+  BodyId body;
+  bool is_landed;
+  float max_duration_ms;
+};
+
+TreeClass classify_tube(const Tube& tube) {
+  const double duration_ms =
+      static_cast<double>(tube.interval.end.value) - static_cast<double>(tube.interval.start.value);
+  float limit_ms = 4 * kQueryDurationMs;
+  while (limit_ms < duration_ms) limit_ms *= 64;
+  return {tube.reference.body, tube.reference.is_landed, limit_ms};
+}
+
+size_t choose_split_dimension(std::span<const Point> points, const TreeClass& tree_class) {
+  Coordinates low = points.front().coordinates;
+  Coordinates high = low;
+  // A sample is faster, and ignores outliers.
+  for (size_t index = 0; index < points.size(); index += points.size() / 32 + 1) {
+    for (size_t dimension = 0; dimension < kDimensionCount; ++dimension) {
+      low[dimension] = std::min(low[dimension], points[index].coordinates[dimension]);
+      high[dimension] = std::max(high[dimension], points[index].coordinates[dimension]);
+    }
+  }
+  const float axis = tree_class.is_landed ? kQuerySurfaceExtentM : kQueryNormalExtent;
+  const float radial = kQueryRelativeDistanceExtent * high[kInversePeriapsis];
+  const Coordinates extents{axis,   axis,   axis,
+                            radial, radial, kQueryDurationMs + tree_class.max_duration_ms / 8};
+  Coordinates widths;
+  for (size_t dimension = 0; dimension < kDimensionCount; ++dimension) {
+    widths[dimension] = (high[dimension] - low[dimension]) / extents[dimension];
+  }
+  return std::ranges::max_element(widths) - widths.begin();
+}
+
+void extend_bounds(KdNode& node, const KdNode& other) {
+  for (size_t axis = 0; axis < 3; ++axis) {
+    node.min_axis[axis] = std::min(node.min_axis[axis], other.min_axis[axis]);
+    node.max_axis[axis] = std::max(node.max_axis[axis], other.max_axis[axis]);
+  }
+  node.min_distance = std::min(node.min_distance, other.min_distance);
+  node.max_distance = std::max(node.max_distance, other.max_distance);
+  node.interval.start = std::min(node.interval.start, other.interval.start);
+  node.interval.end = std::max(node.interval.end, other.interval.end);
+  node.max_tube_radius = std::max(node.max_tube_radius, other.max_tube_radius);
+}
+
+class SegmentBuilder {
+ public:
+  SegmentBuilder(const SolarSystem& system, const EntryPointers& input)
+      : system_(system), input_(input) {}
+
+  SegmentArrays build_arrays() && {
+    std::map<TreeClass, std::vector<Point>> points_by_class;
+    for (size_t index = 0; index < input_.size(); ++index) {
+      points_by_class[classify_tube(input_[index]->tube)].push_back(make_point(index));
+    }
+    output_.entries.reserve(input_.size());
+    output_.blocks.reserve(input_.size() / kBlockRowCount + points_by_class.size());
+    for (auto& [tree_class, points] : points_by_class) {
+      output_.trees.push_back(
+          {tree_class.body, tree_class.is_landed, build_subtree(points, tree_class)});
+    }
+    return std::move(output_);
+  }
+
+ private:
+  Point make_point(uint32_t input_index) const {
+    const Tube& tube = input_[input_index]->tube;
+    const OrbitKey key = make_orbit_key(system_, tube);
+    const RadialRange range = get_radial_range(key, tube.reference.is_landed);
+    // Opposite normals describe the same plane.
+    const float sign = !tube.reference.is_landed && key[KeyColumn::kAxisZ] < 0 ? -1 : 1;
+    // Differences below the surface separate no queries.
+    const double surface = system_.get_body(tube.reference.body).radius_m;
+    return {
+        {sign * key[KeyColumn::kAxisX], sign * key[KeyColumn::kAxisY],
+         sign * key[KeyColumn::kAxisZ], static_cast<float>(1 / std::max(range.low, surface)),
+         static_cast<float>(1 / std::max(range.high, surface)),
+         static_cast<float>((tube.interval.start - input_.front()->tube.interval.start).count())},
+        input_index};
+  }
+
+  // Keys are computed a second time here, which saves 56 bytes per entry during the build.
+  KdNode build_leaf(std::span<const Point> points) {
+    KdNode leaf{.entry_count = static_cast<uint32_t>(points.size()),
+                .first_entry = static_cast<uint32_t>(output_.entries.size()),
+                .link = static_cast<uint32_t>(output_.blocks.size())};
+    for (const Point& point : points) output_.entries.push_back(*input_[point.input_index]);
+    for (size_t index = 0; index < points.size(); ++index) {
+      const Tube& tube = output_.entries[leaf.first_entry + index].tube;
+      const OrbitKey key = make_orbit_key(system_, tube);
+      if (index % kBlockRowCount == 0) output_.blocks.emplace_back();
+      output_.blocks.back().set_row(index % kBlockRowCount, key);
+
+      const Coordinates& coordinates = points[index].coordinates;
+      const std::array axis{coordinates[kX], coordinates[kY], coordinates[kZ]};
+      const RadialRange range = get_radial_range(key, tube.reference.is_landed);
+      extend_bounds(leaf,
+                    {axis, axis, static_cast<float>(range.low), static_cast<float>(range.high),
+                     tube.interval, key[KeyColumn::kTubeRadius]});
+    }
+    return leaf;
+  }
+
+  uint32_t build_subtree(std::span<Point> points, const TreeClass& tree_class) {
+    const auto node_index = static_cast<uint32_t>(output_.nodes.size());
+    if (points.size() <= kLeafSize) {
+      output_.nodes.push_back(build_leaf(points));
+      return node_index;
+    }
+    // Splitting at a multiple of the leaf size fills all leaves but the last.
+    const size_t first_count = (points.size() / kLeafSize + 1) / 2 * kLeafSize;
+    const size_t dimension = choose_split_dimension(points, tree_class);
+    std::ranges::nth_element(
+        points, points.begin() + first_count, {},
+        [dimension](const Point& point) { return point.coordinates[dimension]; });
+    output_.nodes.emplace_back();
+    const uint32_t first_child = build_subtree(points.first(first_count), tree_class);
+    const uint32_t second_child = build_subtree(points.subspan(first_count), tree_class);
+    KdNode& node = output_.nodes[node_index];
+    node.link = second_child;
+    extend_bounds(node, output_.nodes[first_child]);
+    extend_bounds(node, output_.nodes[second_child]);
+    return node_index;
+  }
+
+  const SolarSystem& system_;
+  const EntryPointers& input_;
+  SegmentArrays output_;
+};
+
+}  // namespace
+
+SegmentArrays build_segment_arrays(const SolarSystem& system, const EntryPointers& entries) {
+  return SegmentBuilder(system, entries).build_arrays();
+}
+
+}  // namespace subspace

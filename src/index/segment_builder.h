@@ -1,0 +1,42 @@
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "index/entry_source.h"
+
+namespace subspace {
+
+// A node of a k-d tree, with bounds on all entries below it. Its first child follows it directly.
+struct alignas(64) KdNode {
+  std::array<float, 3> min_axis{kUnbounded, kUnbounded, kUnbounded};
+  std::array<float, 3> max_axis{-kUnbounded, -kUnbounded, -kUnbounded};
+  float min_distance = kUnbounded;
+  float max_distance = 0;
+  TimeInterval interval{kEndOfTime, UniverseTime(std::numeric_limits<int64_t>::min())};
+  float max_tube_radius = 0;
+  // Zero in an inner node.
+  uint32_t entry_count = 0;
+  uint32_t first_entry = 0;
+  // The index of an inner node's second child, or of a leaf's first block.
+  uint32_t link = 0;
+};
+
+struct KdTree {
+  BodyId body;
+  bool is_landed = false;
+  uint32_t root = 0;
+};
+
+struct SegmentArrays {
+  std::vector<KdTree> trees;
+  std::vector<KdNode> nodes;
+  std::vector<KeyBlock> blocks;
+  std::vector<IndexEntry> entries;
+};
+
+// Copies `entries` into k-d trees over orbit normal (or body-fixed position), radial range and
+// time.
+SegmentArrays build_segment_arrays(const SolarSystem& system, const EntryPointers& entries);
+
+}  // namespace subspace

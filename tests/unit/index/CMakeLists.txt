@@ -1,0 +1,1 @@
+subspace_add_test(index subspace_index subspace_test_support)

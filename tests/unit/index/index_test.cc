@@ -1,0 +1,198 @@
+#include <map>
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "common/slot.h"
+#include "index/head_index.h"
+#include "index/past_index.h"
+#include "index/scene_index.h"
+#include "orbit/trajectory.h"
+#include "support/simulated_machine.h"
+#include "tube_generator.h"
+
+namespace subspace {
+namespace {
+
+constexpr PastIndexOptions kSmallSegments{
+    .tail_capacity = 16, .min_file_entry_count = 100, .max_segment_entry_count = 2000};
+constexpr uint16_t kSlotCount = 40;
+
+// Each test applies random operations to an index and to `entries`, while merges are in progress.
+class IndexTest : public testing::TestWithParam<uint64_t> {
+ protected:
+  IndexTest() {
+    for (Tube& site : sites) site = generator.draw_query();
+  }
+
+  const Tube& draw_site() { return sites[generator.draw_integer(sites.size())]; }
+  VesselId draw_vessel(Slot slot) { return make_vessel_id(slot, 1 + generator.draw_integer(200)); }
+  Slot draw_slot() { return Slot(generator.draw_integer(kSlotCount)); }
+
+  std::vector<IndexEntry> add_entries(Slot slot, size_t entry_count) {
+    std::vector<IndexEntry> added(entry_count);
+    for (IndexEntry& entry : added)
+      entry = {draw_vessel(slot), generator.draw_neighbour(draw_site())};
+    entries.insert(entries.end(), added.begin(), added.end());
+    return added;
+  }
+
+  VesselRange erase_slot(Slot slot) {
+    std::erase_if(entries, [&](const IndexEntry& entry) { return get_slot(entry.vessel) == slot; });
+    return {make_vessel_id(slot, 1), make_vessel_id(slot, 200)};
+  }
+
+  void expect_full_scan_result(const auto& index, const Tube& query) {
+    const std::vector<IndexMatch> expected = scan_entries(entries, query);
+    match_count += expected.size();
+    ASSERT_EQ(sort_matches(index.find_matches(query)), expected);
+  }
+
+  void finish_merges(const PastIndex& index) {
+    ASSERT_TRUE(simulation.run_until([&] { return !index.is_merging(); }, 600s));
+  }
+
+  const SolarSystem& system = SolarSystem::get_built_in();
+  Simulation simulation{GetParam()};
+  SimulatedMachine machine{simulation, "node1"};
+  TubeGenerator generator{GetParam()};
+  std::array<Tube, 40> sites;
+  std::vector<IndexEntry> entries;
+  size_t match_count = 0;
+};
+
+TEST_P(IndexTest, HeadIndexEqualsAFullScan) {
+  HeadIndex index(machine.get_loop(), system, 64);
+  for (int step = 0; step < 8000; ++step) {
+    const Slot slot = draw_slot();
+    if (const uint64_t choice = generator.draw_integer(400); choice == 0) {
+      index.erase_range(erase_slot(slot));
+    } else if (choice == 1) {
+      const VesselRange range = erase_slot(slot);
+      index.replace_range(range, HeadIndex::build_segment(system, add_entries(slot, 300)));
+    } else if (choice < 40) {
+      ASSERT_NO_FATAL_FAILURE(expect_full_scan_result(index, draw_site())) << step;
+      simulation.run_for(20us);
+    } else {
+      const VesselId vessel = draw_vessel(slot);
+      std::erase_if(entries, [&](const IndexEntry& entry) { return entry.vessel == vessel; });
+      std::vector<Tube> tubes(generator.draw_integer(3));
+      for (Tube& tube : tubes) {
+        tube = generator.draw_neighbour(draw_site());
+        entries.push_back({vessel, tube});
+      }
+      index.replace_vessel(vessel, tubes);
+    }
+  }
+  EXPECT_GT(match_count, 10'000);
+}
+
+TEST_P(IndexTest, LongWindowsEqualAFullScan) {
+  HeadIndex index(machine.get_loop(), system);
+  const VesselRange range = erase_slot(Slot(1));
+  add_entries(Slot(1), 1000);
+  // A day of passes through a body's centre would exhaust the contact test's step limit.
+  std::erase_if(entries, [&](const IndexEntry& entry) {
+    return predict_fate(system, entry.tube.reference).kind == Fate::Kind::kImpact;
+  });
+  index.replace_range(range, HeadIndex::build_segment(system, entries));
+  for (const Tube& site : sites) {
+    for (const Tube& query : make_tubes(system, site.reference, site.radius_m,
+                                        {site.interval.start, site.interval.start + kDay})) {
+      expect_full_scan_result(index, query);
+    }
+  }
+  EXPECT_GT(match_count, 50);
+}
+
+TEST_P(IndexTest, PastIndexEqualsAFullScan) {
+  PastIndex index(machine.get_loop(), system, machine.get_file_system(), kSmallSegments);
+  UniverseTime floor;
+  for (int step = 0; step < 8000; ++step) {
+    if (const uint64_t choice = generator.draw_integer(1000); choice == 0) {
+      floor = std::max(floor, std::min(draw_site().interval.end, draw_site().interval.end));
+      index.erase_before(floor);
+    } else if (choice < 4) {
+      index.erase_range(erase_slot(draw_slot()));
+    } else if (choice < 7) {
+      index.append_entries(add_entries(draw_slot(), 300));
+    } else if (choice < 100) {
+      std::erase_if(entries,
+                    [&](const IndexEntry& entry) { return entry.tube.interval.end <= floor; });
+      ASSERT_NO_FATAL_FAILURE(expect_full_scan_result(index.get_snapshot(), draw_site())) << step;
+      simulation.run_for(500us);
+    } else {
+      index.append_entry(add_entries(draw_slot(), 1).front());
+    }
+  }
+  EXPECT_GT(match_count, 10'000);
+  finish_merges(index);
+  EXPECT_GT(machine.get_file_system().list_files()->size(), 3);
+}
+
+TEST_P(IndexTest, SnapshotOutlivesErasureAndTheIndex) {
+  std::optional<PastIndex> index(std::in_place, machine.get_loop(), system,
+                                 machine.get_file_system(), kSmallSegments);
+  for (const IndexEntry& entry : add_entries(Slot(1), 1001)) index->append_entry(entry);
+  finish_merges(*index);
+  const PastSnapshot snapshot = index->get_snapshot();
+  index->append_entry({VesselId(1), sites.front()});
+  index->erase_range({VesselId(0), VesselId(UINT64_MAX)});
+  finish_merges(*index);
+  index.reset();
+  EXPECT_THAT(*machine.get_file_system().list_files(), testing::IsEmpty());
+  for (const Tube& site : sites) expect_full_scan_result(snapshot, site);
+}
+
+TEST_P(IndexTest, PastIndexRemovesStaleAndExpiredFiles) {
+  FileSystem& files = machine.get_file_system();
+  ASSERT_TRUE(files.open_file("orbit-index-999").ok() && files.open_file("unrelated").ok());
+  PastIndex index(machine.get_loop(), system, files, kSmallSegments);
+  index.append_entries(std::vector<IndexEntry>(500, {VesselId(1), sites.front()}));
+  index.erase_before(sites.front().interval.end - 1ms);
+  finish_merges(index);
+  EXPECT_THAT(*files.list_files(), testing::UnorderedElementsAre("orbit-index-1", "unrelated"));
+  index.erase_before(sites.front().interval.end);
+  finish_merges(index);
+  EXPECT_THAT(*files.list_files(), testing::ElementsAre("unrelated"));
+}
+
+TEST_P(IndexTest, PastIndexWorksFromMemoryWhileTheDiskIsFull) {
+  PastIndex index(machine.get_loop(), system, machine.get_file_system(), kSmallSegments);
+  machine.get_disk().set_full(true);
+  index.append_entries(add_entries(Slot(1), 1000));
+  finish_merges(index);
+  for (const Tube& site : sites) expect_full_scan_result(index.get_snapshot(), site);
+  EXPECT_GT(match_count, 100);
+}
+
+TEST_P(IndexTest, SceneIndexEqualsAFullScan) {
+  SceneIndex index(system);
+  std::map<uint64_t, Tube> scenes;
+  for (int step = 0; step < 4000; ++step) {
+    const uint64_t key = generator.draw_integer(1000);
+    if (generator.draw_integer(3) == 0) {
+      scenes.erase(key);
+      index.erase_scene(key);
+    } else {
+      const Tube& site = draw_site();
+      scenes[key] = {generator.draw_neighbour(site).reference, site.radius_m, site.interval};
+      index.insert_scene(key, scenes[key]);
+    }
+    const Tube vessel = generator.draw_neighbour(draw_site());
+    std::vector<SceneMatch> expected;
+    for (const auto& [scene_key, scene] : scenes) {
+      if (const auto time = find_first_contact(system, scene, vessel))
+        expected.push_back({scene_key, *time});
+    }
+    match_count += expected.size();
+    ASSERT_EQ(index.find_matches(vessel), expected) << step;
+    ASSERT_EQ(index.get_scene_count(), scenes.size());
+  }
+  EXPECT_GT(match_count, 4000);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, IndexTest, testing::Range<uint64_t>(1, 4));
+
+}  // namespace
+}  // namespace subspace

@@ -1,0 +1,126 @@
+#include "index/tube.h"
+
+#include <gtest/gtest.h>
+#include <hwy/targets.h>
+
+#include "index/filter.h"
+#include "tube_generator.h"
+
+namespace subspace {
+namespace {
+
+const SolarSystem& solar_system = SolarSystem::get_built_in();
+
+double compute_gap(const Tube& first, const Tube& second, UniverseTime time) {
+  return norm(propagate(solar_system, first.reference, time).position -
+              propagate(solar_system, second.reference, time).position) -
+         first.radius_m - second.radius_m;
+}
+
+TEST(Contact, FindsABriefHeadOnCrossingInALongWindow) {
+  const UniverseTime crossing = UniverseTime() + 1'000'000 * kYear;
+  const TimeInterval window{crossing - 17min, crossing + 5min};
+  const Tube focus{make_motion(kEarth, crossing, {{7e6, 0, 0}, {0, 7546, 0}}), 25e3, window};
+  // It is inside the radius for 94 ms.
+  Tube debris{make_motion(kEarth, crossing, {{7e6 + 24'990, 0, 0}, {0, -7533, 0}}), 0, window};
+  const auto contact = find_first_contact(solar_system, focus, debris);
+  ASSERT_TRUE(contact);
+  EXPECT_NEAR((crossing - *contact).count(), 48, 3);
+  debris.reference.position_mm[0] += 20'000;
+  EXPECT_FALSE(find_first_contact(solar_system, focus, debris));
+}
+
+TEST(Contact, RequiresACommonBodyAndTime) {
+  const Tube first{
+      make_landed_motion(kEarth, {}, {6371e3, 0, 0}), 10, {UniverseTime(0), UniverseTime(100)}};
+  Tube second{first.reference, 0, {UniverseTime(99), kEndOfTime}};
+  EXPECT_EQ(find_first_contact(solar_system, first, second), UniverseTime(99));
+  second.interval.start = UniverseTime(100);
+  EXPECT_FALSE(find_first_contact(solar_system, first, second));
+  second = first;
+  second.reference.body = kMoon;
+  EXPECT_FALSE(find_first_contact(solar_system, first, second));
+}
+
+TEST(Contact, BoundsItsWorkOnOpenEndedIntervals) {
+  const Tube low{make_motion(kEarth, {}, {{7e6, 0, 0}, {0, 7546, 0}}), 0, {{}, kEndOfTime}};
+  const Tube high{make_motion(kEarth, {}, {{8e6, 0, 0}, {0, 7059, 0}}), 0, {{}, kEndOfTime}};
+  EXPECT_GT(find_first_contact(solar_system, low, high), UniverseTime() + kDay);
+}
+
+TEST(Contact, AgreesWithDenseSampling) {
+  TubeGenerator generator(1);
+  int contact_count = 0;
+  constexpr int kPairCount = 4000;
+  for (int iteration = 0; iteration < kPairCount; ++iteration) {
+    const Tube query = generator.draw_query();
+    const Tube other = generator.draw_neighbour(query);
+    const TimeInterval common = query.interval.intersect(other.interval);
+    const auto contact = find_first_contact(solar_system, query, other);
+    const Milliseconds step = (common.end - common.start) / 2000 + 1ms;
+    for (UniverseTime time = contact.value_or(common.end) - 1ms; time >= common.start;
+         time = time - step) {
+      ASSERT_GT(compute_gap(query, other, time), 0) << iteration;
+    }
+    if (!contact) continue;
+    ++contact_count;
+    const double thrust_m =
+        get_max_thrust_displacement(query.reference) + get_max_thrust_displacement(other.reference);
+    ASSERT_TRUE(common.contains(*contact)) << iteration;
+    ASSERT_LE(compute_gap(query, other, *contact), kContactToleranceM + 2 * thrust_m) << iteration;
+  }
+  EXPECT_GT(contact_count, kPairCount / 4);
+  EXPECT_LT(contact_count, kPairCount * 3 / 4);
+}
+
+TEST(Tubes, FollowEscapesAndEndAtImpact) {
+  const TimeInterval always{{}, kEndOfTime};
+  const auto escaping =
+      make_tubes(solar_system, make_motion(kMoon, {}, {{2e6, 0, 0}, {0, 0, 6000}}), 5, always);
+  ASSERT_EQ(escaping.size(), 3);
+  EXPECT_EQ(escaping[1].reference.body, kEarth);
+  EXPECT_EQ(escaping[1].interval,
+            (TimeInterval{escaping[0].interval.end, escaping[2].interval.start}));
+  EXPECT_EQ(escaping[2].interval.end, kEndOfTime);
+
+  const Motion falling = make_motion(kEarth, {}, {{6371e3 + 491, 0, 0}, {}});
+  EXPECT_NEAR(make_tubes(solar_system, falling, 5, always).at(0).interval.end.value, 10'000, 10);
+  EXPECT_TRUE(make_tubes(solar_system, falling, 5, {UniverseTime(20'000), kEndOfTime}).empty());
+}
+
+void expect_filters_pass_every_contact(uint64_t seed) {
+  TubeGenerator generator(seed);
+  int rejected_count = 0;
+  for (int iteration = 0; iteration < 50'000; ++iteration) {
+    const Tube query = generator.draw_query();
+    const Tube other = generator.draw_neighbour(query);
+    const size_t lane = iteration % kBlockRowCount;
+    const OrbitKey key = make_orbit_key(solar_system, other);
+    KeyBlock keys;
+    keys.set_row(lane, key);
+    LaneMask key_mask = 0;
+    LaneMask probe_mask = 0;
+    for (const Probe& probe : make_probes(PreparedTube(solar_system, query))) {
+      ProbeBlock probes;
+      probes.set_row(lane, probe);
+      key_mask |= filter_keys(keys, other.reference.is_landed, probe);
+      probe_mask |= filter_probes(key, other.reference.is_landed, probes);
+    }
+    if ((key_mask & probe_mask) >> lane & 1) continue;
+    ++rejected_count;
+    ASSERT_FALSE(find_first_contact(solar_system, query, other)) << iteration;
+  }
+  EXPECT_GT(rejected_count, 1000);
+}
+
+TEST(Filters, AreConservativeWithEveryInstructionSet) {
+  for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
+    SCOPED_TRACE(hwy::TargetName(target));
+    hwy::SetSupportedTargetsForTest(target);
+    expect_filters_pass_every_contact(target);
+  }
+  hwy::SetSupportedTargetsForTest(0);
+}
+
+}  // namespace
+}  // namespace subspace
