@@ -31,7 +31,7 @@ auto tie_fields(Body& body) {
     return std::tie(body.nonce);
   } else if constexpr (std::same_as<Type, RecoveryResponse>) {
     return std::tie(body.nonce, body.has_replica, body.is_leader, body.last_position,
-                    body.commit_index, body.committed_configuration, body.latest_configuration);
+                    body.commit_position, body.committed_configuration, body.latest_configuration);
   } else {
     static_assert(std::is_empty_v<Type>);
     return std::tie();

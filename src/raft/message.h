@@ -68,7 +68,7 @@ struct RecoveryResponse {
   bool has_replica = false;
   bool is_leader = false;
   LogPosition last_position;
-  LogIndex commit_index;
+  LogPosition commit_position;
   RaftConfiguration committed_configuration;
   RaftConfiguration latest_configuration;
 };

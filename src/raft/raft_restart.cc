@@ -29,7 +29,7 @@ RecoveryResponse Raft::describe_state(uint64_t nonce) const {
           .has_replica = true,
           .is_leader = leader_.has_value(),
           .last_position = log_.get_last_position(),
-          .commit_index = log_.get_commit_index(),
+          .commit_position = log_.get_position(log_.get_commit_index()),
           .committed_configuration = log_.get_committed_configuration(),
           .latest_configuration = log_.get_configuration()};
 }
@@ -74,7 +74,7 @@ void Raft::apply_recovery_round() {
     reset_election_timer();
   }
   reported_commit_index_ = recovery_->get_highest_commit_index();
-  vote_floor_ = recovery_->get_best_position();
+  vote_floor_ = recovery_->get_vote_floor();
   finish_recovery_if_caught_up();
 }
 

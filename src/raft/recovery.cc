@@ -13,7 +13,7 @@ void RaftRecovery::start_round(RecoveryResponse local_state) {
 void RaftRecovery::add_response(NodeId sender, Term term, RecoveryResponse response) {
   if (response.nonce != nonce_) return;
   highest_term_ = std::max(highest_term_, term);
-  highest_commit_index_ = std::max(highest_commit_index_, response.commit_index);
+  highest_commit_index_ = std::max(highest_commit_index_, response.commit_position.index);
   responses_[sender] = std::move(response);
 }
 
@@ -39,6 +39,17 @@ void RaftRecovery::exclude_node(NodeId node) {
   excluded_nodes_.insert(node);
   responses_.erase(node);
   highest_commit_index_ = LogIndex();
+}
+
+LogPosition RaftRecovery::get_vote_floor() const {
+  LogPosition floor;
+  for (const auto& [node, response] : responses_) {
+    // A learner's uncommitted entries would set a floor that no candidate can reach.
+    const bool may_campaign = response.latest_configuration.is_voter(node) ||
+                              response.committed_configuration.is_voter(node);
+    floor = std::max(floor, may_campaign ? response.last_position : response.commit_position);
+  }
+  return floor;
 }
 
 const RecoveryResponse& RaftRecovery::get_best_response() const {
@@ -92,7 +103,7 @@ bool RaftRecovery::is_round_complete() const {
   // If no log is left, or none reaches an index once reported as committed, then several disks
   // were lost. Going on would hide that.
   return get_awaited_nodes().empty() &&
-         get_best_position().index >= std::max(highest_commit_index_, LogIndex(1));
+         get_vote_floor().index >= std::max(highest_commit_index_, LogIndex(1));
 }
 
 }  // namespace subspace

@@ -33,7 +33,8 @@ class RaftRecovery {
   bool is_round_complete() const;
   Term get_highest_term() const { return highest_term_; }
   LogIndex get_highest_commit_index() const { return highest_commit_index_; }
-  LogPosition get_best_position() const { return get_best_response().last_position; }
+  // A log that reaches this position holds every entry committed with this replica's help.
+  LogPosition get_vote_floor() const;
 
  private:
   const RecoveryResponse& get_best_response() const;

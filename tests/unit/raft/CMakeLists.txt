@@ -1,0 +1,1 @@
+subspace_add_test(raft subspace_raft)
