@@ -32,10 +32,12 @@ TEST_F(SimulatedEventLoopTest, PostedTaskRunsAfterReadyEventsAndBeforeZeroTimer)
 }
 
 TEST_F(SimulatedEventLoopTest, RunUntilTimesOutDespiteEndlessZeroTimers) {
-  Timer timer(loop, [] {});
+  int expiry_count = 0;
+  Timer timer(loop, [&] { ++expiry_count; });
   timer.start_periodic(0ms);
   EXPECT_FALSE(scheduler.run_until([] { return false; }, 5ms));
   EXPECT_EQ(scheduler.get_time(), 5ms);
+  EXPECT_EQ(expiry_count, 5ms / SimulatedEventLoop::kMinTimerDelay);
   loop.start_timer(1ms, make_recorder('a'));
   EXPECT_TRUE(scheduler.run_until([&] { return trace == "a"; }));
   EXPECT_EQ(scheduler.get_time(), 6ms);
