@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/event_loop.h"
+#include "common/task_scope.h"
 #include "history/history_options.h"
 #include "history/history_statistics.h"
 #include "history/queries.h"
@@ -14,6 +15,11 @@
 #include "storage/key_value_store.h"
 
 namespace subspace {
+
+class ShardHistory;
+class StoreMaintenance;
+class TubeIndex;
+struct ListingCandidates;
 
 // Reads the vessel history of all shard replicas of one node; ShardHistory writes it. All methods
 // belong to the loop's thread.
@@ -33,8 +39,8 @@ class History {
           const HistoryOptions& options);
   ~History();
 
-  const SolarSystem& get_solar_system() const;
-  const HistoryOptions& get_options() const;
+  const SolarSystem& get_solar_system() const { return system_; }
+  const HistoryOptions& get_options() const { return options_; }
 
   // The vessels of `shards` that may meet `scene`, once each and in id order. It omits none that
   // does, other than docked visitors, which have no position of their own.
@@ -58,6 +64,38 @@ class History {
   void read_definition(VesselId vessel, std::string hash, ResultCallback<std::string> on_done);
 
   HistoryStatistics get_statistics() const;
+
+ private:
+  friend class ShardHistory;
+
+  struct Attachment {
+    ShardHistory* shard = nullptr;
+    // The value of attach_count_ after the shard was attached.
+    uint64_t number = 0;
+  };
+
+  ShardId get_shard_id(VesselId vessel) const;
+  const ShardHistory* find_shard(ShardId shard) const;
+  Status check_attached(const std::vector<ShardId>& shards, uint64_t attach_count) const;
+  template <typename Result>
+  ResultCallback<Result> require_attached(std::vector<ShardId> shards,
+                                          ResultCallback<Result> on_done) const;
+  template <typename Result>
+  void post_result(ResultCallback<Result> on_done, std::type_identity_t<StatusOr<Result>> result);
+  void verify_listing(const ListingQuery& query, ListingCandidates candidates,
+                      ResultCallback<ListingPage> on_done);
+
+  EventLoop& loop_;
+  KeyValueStore& store_;
+  const SolarSystem& system_;
+  const HistoryOptions options_;
+  // Indexed by shard id.
+  std::vector<Attachment> attachments_;
+  uint64_t attach_count_ = 0;
+  ArchiveCounters archived_;
+  std::unique_ptr<TubeIndex> tube_index_;
+  std::unique_ptr<StoreMaintenance> maintenance_;
+  TaskScope scope_;
 };
 
 }  // namespace subspace

@@ -6,7 +6,12 @@ namespace subspace {
 
 // What checkpoints have added to the store.
 struct ArchiveCounters {
-  ArchiveCounters& operator+=(const ArchiveCounters& other);
+  ArchiveCounters& operator+=(const ArchiveCounters& other) {
+    version_count += other.version_count;
+    keyframe_count += other.keyframe_count;
+    closed_tube_count += other.closed_tube_count;
+    return *this;
+  }
 
   uint64_t version_count = 0;
   uint64_t keyframe_count = 0;

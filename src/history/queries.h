@@ -19,6 +19,7 @@ struct VersionQuery {
   VesselId vessel;
   TimeInterval interval = kAllTime;
   uint64_t after_sequence = 0;
+  // At least 1.
   size_t limit = std::numeric_limits<size_t>::max();
   bool events_only = false;
 };
@@ -44,6 +45,7 @@ struct ListingQuery {
   std::variant<BodyId, PlayerId> filter;
   UniverseTime time;
   VesselId after_vessel;
+  // At least 1.
   size_t limit = 1000;
 };
 

@@ -5,15 +5,10 @@
 #include <string>
 
 #include "history/history.h"
+#include "history/shard_archive.h"
 #include "storage/checkpoint.h"
 
 namespace subspace {
-
-// What remains in memory of a removed vessel.
-struct Tombstone {
-  UniverseTime stamp;
-  uint64_t sequence = 0;
-};
 
 // The vessel history of one shard replica, owned by its state machine. What the const methods
 // return depends only on the log, and not on when the replica checkpointed or restarted. It owns
@@ -32,12 +27,12 @@ class ShardHistory {
 
   // Null if the vessel is unknown or removed. A vessel without recent writes is decoded on each
   // call, which takes about 1 us.
-  VersionPtr find_head(VesselId vessel) const;
+  VersionPtr find_head(VesselId vessel) const { return heads_.find_head(vessel); }
   // Nothing once the removal is stamped before the cleanup floor: the vessel is then unknown.
   std::optional<Tombstone> find_tombstone(VesselId vessel) const;
-  uint64_t get_live_vessel_count() const;
+  uint64_t get_live_vessel_count() const { return heads_.get_live_vessel_count(); }
   // Zero for a new shard.
-  UniverseTime get_cleanup_floor() const;
+  UniverseTime get_cleanup_floor() const { return cleanup_floor_; }
 
   // Call it with the time of each entry, before the entry's writes. Detail expires by this time.
   void set_log_time(ClusterTime time);
@@ -53,6 +48,33 @@ class ShardHistory {
 
   // As StateMachine::begin_checkpoint(). Both callbacks are set.
   Checkpoint begin_checkpoint();
+
+ private:
+  friend class History;
+
+  ShardHistory(const SolarSystem& system, ShardId shard) : shard_(shard), heads_(system) {}
+
+  void finish_checkpoint(const ArchiveResult& result);
+  // Null unless the definition is still on its way to the store.
+  const std::string* find_recent_definition(std::string_view hash) const;
+
+  ShardId shard_;
+  HeadTable heads_;
+  // Handed to the History by attach().
+  LoadedShard loaded_;
+  History* history_ = nullptr;
+  ClusterTime log_time_;
+  UniverseTime cleanup_floor_;
+  // False if the store is known to hold nothing to delete.
+  bool needs_cleanup_ = true;
+  bool has_write_below_floor_ = false;
+
+  // Since the last begin_checkpoint().
+  std::vector<IndexEntry> closed_tubes_;
+  DefinitionMap new_definitions_;
+  // Those of the checkpoint in flight.
+  DefinitionMap captured_definitions_;
+  std::optional<TaskScope> scope_;
 };
 
 }  // namespace subspace

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <string_view>
+
+#include "history/history_options.h"
+#include "history/history_statistics.h"
+#include "orbit/solar_system.h"
+#include "storage/key_value_store.h"
+
+namespace subspace {
+
+// What the steps of one shard's checkpoint share. `store` does not reflect `batch`, so cleanup adds
+// its erasures before any step puts the same key.
+struct ArchiveContext {
+  bool has_cleanup_budget() const { return erased_record_count < options.cleanup_record_limit; }
+
+  void erase_record(Table table, std::string_view key, size_t value_bytes) {
+    batch.erase(table, std::string(key));
+    ++erased_record_count;
+    erased_bytes += key.size() + value_bytes;
+  }
+
+  const SolarSystem& system;
+  const HistoryOptions& options;
+  ShardId shard;
+  ClusterTime log_time;
+  UniverseTime cleanup_floor;
+  const KeyValueReader& store;
+  WriteBatch& batch;
+
+  ArchiveCounters counters;
+  size_t erased_record_count = 0;
+  uint64_t erased_bytes = 0;
+};
+
+}  // namespace subspace

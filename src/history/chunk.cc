@@ -1,0 +1,108 @@
+#include "history/chunk.h"
+
+#include "history/queries.h"
+#include "history/record_format.h"
+
+namespace subspace {
+namespace {
+
+constexpr size_t kTargetChunkBytes = 2048;
+constexpr size_t kMinChunkToFirstVersionRatio = 6;
+constexpr size_t kMaxChunkVersionCount = 256;
+
+class ChunkDecoder {
+ public:
+  ChunkDecoder(std::string_view bits, std::string_view literals)
+      : bits_(bits), literals_(literals) {}
+
+  // A version is decoded in two steps, so that its stamp is known before the payload and the
+  // attributes of its predecessor are overwritten.
+  UniverseTime decode_next_fields() {
+    next_fields_.decode(bits_);
+    return next_fields_.get_stamp();
+  }
+
+  bool decode_next_strings() {
+    using enum BytePatchCoder::Result;
+    fields_ = next_fields_;
+    if (payload_.decode(bits_, literals_) == kMalformed) return false;
+    const BytePatchCoder::Result result = attributes_.decode(bits_, literals_);
+    if (result != kUnchanged) parsed_attributes_ = nullptr;
+    return result != kMalformed && !bits_.has_failed();
+  }
+
+  // Returns null if the attributes are malformed.
+  VersionPtr make_version(VesselId vessel) {
+    if (!parsed_attributes_) parsed_attributes_ = Attributes::parse(attributes_.get_value());
+    if (!parsed_attributes_) return nullptr;
+    auto version = std::make_shared<Version>(fields_.make_version());
+    version->vessel = vessel;
+    version->payload = payload_.get_value();
+    version->attributes = parsed_attributes_;
+    return version;
+  }
+
+ private:
+  BitReader bits_;
+  ByteReader literals_;
+  FieldCoder fields_;
+  FieldCoder next_fields_;
+  BytePatchCoder payload_;
+  BytePatchCoder attributes_;
+  AttributesPtr parsed_attributes_;
+};
+
+}  // namespace
+
+void ChunkEncoder::append(const Version& version) {
+  fields_.encode(*system_, version, bits_);
+  payload_.encode(version.payload, bits_, literals_);
+  attributes_.encode(version.attributes->get_encoded(), bits_, literals_);
+  if (++version_count_ == 1) first_version_bytes_ = get_byte_count();
+}
+
+bool ChunkEncoder::is_full() const {
+  return version_count_ >= kMaxChunkVersionCount ||
+         get_byte_count() >=
+             std::max(kTargetChunkBytes, kMinChunkToFirstVersionRatio * first_version_bytes_);
+}
+
+std::string ChunkEncoder::finish() const {
+  std::string chunk = begin_record();
+  append_varint(chunk, version_count_);
+  append_varint(chunk, bits_.get_byte_count());
+  chunk.reserve(chunk.size() + get_byte_count());
+  bits_.append_to(chunk);
+  chunk += literals_;
+  return chunk;
+}
+
+Status visit_chunk(std::string_view chunk, VesselId vessel, UniverseTime start_time,
+                   VersionVisitor visitor) {
+  SUBSPACE_ASSIGN_OR_RETURN(ByteReader reader, open_record(chunk, "chunk"));
+  const uint64_t version_count = reader.read_varint();
+  const std::string_view bits = reader.read_length_prefixed();
+  if (reader.has_failed() || version_count == 0) return make_malformed_error("chunk", vessel);
+
+  ChunkDecoder decoder(bits, reader.get_remainder());
+  decoder.decode_next_fields();
+  for (uint64_t remaining_count = version_count; remaining_count > 0; --remaining_count) {
+    if (!decoder.decode_next_strings()) return make_malformed_error("chunk", vessel);
+    if (remaining_count > 1 && decoder.decode_next_fields() <= start_time) continue;
+    const VersionPtr version = decoder.make_version(vessel);
+    if (!version) return make_malformed_error("chunk", vessel);
+    if (!visitor(version)) break;
+  }
+  return absl::OkStatus();
+}
+
+StatusOr<std::vector<VersionPtr>> decode_chunk(std::string_view chunk, VesselId vessel) {
+  std::vector<VersionPtr> versions;
+  SUBSPACE_RETURN_IF_ERROR(visit_chunk(chunk, vessel, kStartOfTime, [&](const VersionPtr& version) {
+    versions.push_back(version);
+    return true;
+  }));
+  return versions;
+}
+
+}  // namespace subspace

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "common/hash_map.h"
+#include "history/queries.h"
+#include "history/vessel_record.h"
+
+namespace subspace {
+
+struct VesselChanges {
+  // The versions after the stored head; at least one.
+  std::vector<VersionPtr> versions;
+  TubeState tubes;
+};
+
+// What memory contributes to a VersionQuery.
+struct RecentVersions {
+  bool is_complete() const { return stored_end_sequence == 0; }
+
+  VersionRange range;
+  // If not zero, the stored versions with a lower sequence must be read too.
+  uint64_t stored_end_sequence = 0;
+};
+
+// The part of one shard's history that is in memory. A vessel is active, with decoded versions from
+// its stored head on, until a checkpoint finds it unchanged. It is then packed, or just a
+// tombstone.
+class HeadTable {
+ public:
+  explicit HeadTable(const SolarSystem& system) : system_(system) {}
+
+  void insert_record(VesselId vessel, const VesselRecord& record);
+  void erase_tombstone(VesselId vessel) { tombstones_.erase(vessel); }
+
+  VersionPtr find_head(VesselId vessel) const;
+  std::optional<Tombstone> find_tombstone(VesselId vessel) const;
+  std::vector<Tube> get_current_tubes(VesselId vessel) const;
+  RecentVersions find_versions(const VersionQuery& query) const;
+  // Appends the vessels that `query` selects and that the stored memberships may lack.
+  void find_recently_listed(const ListingQuery& query, std::vector<VesselId>& vessels) const;
+
+  uint64_t get_live_vessel_count() const { return live_vessel_count_; }
+  uint64_t get_tombstone_count() const { return tombstones_.size(); }
+
+  // The result and `closed_tubes` are as for advance_tubes().
+  bool append(VersionPtr version, std::vector<IndexEntry>& closed_tubes);
+
+  // The captured versions stay readable here until finish_checkpoint().
+  std::map<VesselId, VesselChanges> begin_checkpoint();
+  void finish_checkpoint();
+
+ private:
+  struct ActiveVessel {
+    // Consecutive, and never empty.
+    std::vector<VersionPtr> versions;
+    TubeState tubes;
+    // Of the head in the store, and in the newest checkpoint; zero if there is none.
+    uint64_t stored_sequence = 0;
+    uint64_t captured_sequence = 0;
+  };
+
+  // Half the size of a std::string, and without spare capacity.
+  struct PackedHead {
+    std::unique_ptr<char[]> bytes;
+    size_t size;
+  };
+
+  void insert_packed(VesselId vessel, std::string_view packed_head);
+  std::optional<Head> find_packed(VesselId vessel) const;
+  const ActiveVessel* find_active(VesselId vessel) const;
+  ActiveVessel& activate(VesselId vessel);
+
+  const SolarSystem& system_;
+  // A vessel is in at most one of the first two.
+  HashMap<VesselId, std::unique_ptr<ActiveVessel>> active_;
+  HashMap<VesselId, PackedHead> packed_;
+  HashMap<VesselId, Tombstone> tombstones_;
+  // The sequence of the last version for which may_add_listing() held, until it is stored.
+  HashMap<VesselId, uint64_t> listing_changes_;
+  uint64_t live_vessel_count_ = 0;
+};
+
+}  // namespace subspace

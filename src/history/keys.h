@@ -1,0 +1,64 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "common/ids.h"
+#include "common/time.h"
+#include "storage/key_value_store.h"
+
+namespace subspace {
+
+// The keys of history's records; docs/history.md lists them.
+
+// Versions of one vessel have the same order by stamp and by sequence.
+struct VersionPosition {
+  UniverseTime stamp;
+  uint64_t sequence = 0;
+};
+
+// The key of a vessel's record in kHeads, and the prefix of its chunks.
+std::string make_vessel_key(ShardId shard, VesselId vessel);
+VesselId parse_vessel_key(std::string_view key);
+
+// In kKeyframes and kDetail. `first` is the version with which the chunk was created.
+std::string make_chunk_key(ShardId shard, VesselId vessel, VersionPosition first);
+VersionPosition parse_chunk_key(std::string_view key);
+
+// The three indexes that share kTubes.
+enum class IndexKind : char { kMembership = 'm', kCleanupQueue = 'q', kClosedTube = 't' };
+std::string make_index_prefix(ShardId shard, IndexKind kind);
+
+// Ordered by end time, so that cleanup erases a prefix.
+std::string make_closed_tube_key(ShardId shard, UniverseTime end, VesselId vessel);
+
+// A set of vessels: those around one body, of one owner or with one definition.
+struct Membership {
+  enum class Kind : char { kBody = 'b', kDefinition = 'd', kOwner = 'o' };
+  friend auto operator<=>(const Membership&, const Membership&) = default;
+
+  Kind kind;
+  // For a definition, the first 8 bytes of its hash.
+  uint64_t id;
+};
+std::string make_membership_prefix(ShardId shard, Membership membership);
+std::string make_membership_key(ShardId shard, Membership membership, VesselId vessel);
+// For the keys of closed tubes and memberships.
+VesselId parse_trailing_vessel(std::string_view key);
+
+// Once the cleanup floor has passed `time`, a vessel may have something to delete: a membership, or
+// otherwise versions.
+struct CleanupTask {
+  UniverseTime time;
+  VesselId vessel;
+  std::optional<Membership> membership;
+};
+std::string make_cleanup_key(ShardId shard, const CleanupTask& task);
+CleanupTask parse_cleanup_key(std::string_view key);
+
+inline bool is_at_prefix(const Cursor& cursor, std::string_view prefix) {
+  return cursor.is_valid() && cursor.get_key().starts_with(prefix);
+}
+
+}  // namespace subspace

@@ -1,0 +1,202 @@
+#include "history/memberships.h"
+
+#include <map>
+#include <set>
+
+#include "common/slot.h"
+#include "history/definitions.h"
+#include "history/record_format.h"
+#include "orbit/trajectory.h"
+
+namespace subspace {
+namespace {
+
+// A listing skips this many index entries, plus some per requested vessel, before it returns a
+// short page.
+constexpr size_t kMinScanCount = 8192;
+constexpr size_t kScanCountPerVessel = 32;
+
+std::string encode_interval(TimeInterval interval) {
+  std::string bytes = begin_record();
+  append_time(bytes, interval.start);
+  if (interval.end != kEndOfTime) append_varint(bytes, (interval.end - interval.start).count());
+  return bytes;
+}
+
+StatusOr<TimeInterval> decode_interval(std::string_view bytes, VesselId vessel) {
+  SUBSPACE_ASSIGN_OR_RETURN(ByteReader reader, open_record(bytes, "membership"));
+  TimeInterval interval{read_time(reader), kEndOfTime};
+  if (!reader.is_empty()) interval.end = interval.start + Milliseconds(reader.read_varint());
+  if (reader.has_failed()) return make_malformed_error("membership", vessel);
+  return interval;
+}
+
+// The interval of each membership over a run of versions.
+class MembershipCollector {
+ public:
+  explicit MembershipCollector(const SolarSystem& system) : system_(system) {}
+
+  const std::map<Membership, TimeInterval>& get_intervals() const { return intervals_; }
+
+  // An escape counts from the version's stamp, so that a later version that escapes sooner is
+  // within the stored interval.
+  void add_version(const Version& version, UniverseTime end) {
+    if (version.is_removal()) return;
+    const auto extend = [&](Membership::Kind kind, uint64_t id) {
+      intervals_.try_emplace({kind, id}, TimeInterval{version.stamp, end}).first->second.end = end;
+    };
+    if (version.attributes.get() != attributes_) {
+      attributes_ = version.attributes.get();
+      definition_hash_ = attributes_->decode().definition_hash();
+    }
+    extend(Membership::Kind::kOwner, attributes_->get_owner().value);
+    if (!definition_hash_.empty()) {
+      extend(Membership::Kind::kDefinition, get_hash_prefix(definition_hash_));
+    }
+    for (Motion motion = version.motion;;) {
+      extend(Membership::Kind::kBody, motion.body.value);
+      const Fate fate = predict_fate(system_, motion);
+      if (fate.kind != Fate::Kind::kEscape || fate.time >= end) return;
+      motion = continue_around_parent(system_, motion, fate.time);
+    }
+  }
+
+ private:
+  const SolarSystem& system_;
+  std::map<Membership, TimeInterval> intervals_;
+  const Attributes* attributes_ = nullptr;
+  std::string definition_hash_;
+};
+
+Status write_membership(ArchiveContext& context, Membership membership, VesselId vessel,
+                        TimeInterval interval, bool is_new_vessel) {
+  std::string key = make_membership_key(context.shard, membership, vessel);
+  if (!is_new_vessel) {
+    SUBSPACE_ASSIGN_OR_RETURN(const auto stored, context.store.get(Table::kTubes, key));
+    if (stored) {
+      SUBSPACE_ASSIGN_OR_RETURN(const TimeInterval old_interval, decode_interval(*stored, vessel));
+      interval.start = old_interval.start;
+    }
+  }
+  context.batch.put(Table::kTubes, std::move(key), encode_interval(interval));
+  if (interval.end != kEndOfTime) {
+    context.batch.put(Table::kTubes,
+                      make_cleanup_key(context.shard, {interval.end, vessel, membership}), {});
+  }
+  return absl::OkStatus();
+}
+
+StatusOr<bool> has_other_member(const ArchiveContext& context, Membership membership,
+                                const std::set<VesselId>& erased_vessels) {
+  const std::string prefix = make_membership_prefix(context.shard, membership);
+  const std::unique_ptr<Cursor> cursor = context.store.create_cursor(Table::kTubes);
+  for (cursor->seek_at_or_after(prefix); is_at_prefix(*cursor, prefix); cursor->move_next()) {
+    if (!erased_vessels.contains(parse_trailing_vessel(cursor->get_key()))) return true;
+  }
+  SUBSPACE_RETURN_IF_ERROR(cursor->get_status());
+  return false;
+}
+
+Membership get_membership(const ListingQuery& query) {
+  if (const auto* body = std::get_if<BodyId>(&query.filter)) {
+    return {Membership::Kind::kBody, body->value};
+  }
+  return {Membership::Kind::kOwner, std::get<PlayerId>(query.filter).value};
+}
+
+}  // namespace
+
+bool may_add_listing(const SolarSystem& system, const Version* previous, const Version& version) {
+  return previous == nullptr || previous->motion.body != version.motion.body ||
+         previous->attributes->get_owner() != version.attributes->get_owner() ||
+         predict_fate(system, version.motion).kind == Fate::Kind::kEscape;
+}
+
+bool is_listed(const SolarSystem& system, const ListingQuery& query, const Version& version) {
+  if (version.is_removal()) return false;
+  const auto* body = std::get_if<BodyId>(&query.filter);
+  if (body == nullptr) return version.attributes->get_owner() == std::get<PlayerId>(query.filter);
+  if (version.attributes->is_docked()) return version.motion.body == *body;
+  return locate(system, version.motion, query.time).body == *body;
+}
+
+Status update_memberships(ArchiveContext& context, std::span<const VersionPtr> versions,
+                          bool is_new_vessel) {
+  const Version& first = *versions.front();
+  MembershipCollector stored(context.system);
+  if (!is_new_vessel) stored.add_version(first, kEndOfTime);
+  MembershipCollector current(context.system);
+  for (size_t index = 0; index < versions.size(); ++index) {
+    const bool is_head = index + 1 == versions.size();
+    current.add_version(*versions[index], is_head ? kEndOfTime : versions[index + 1]->stamp);
+  }
+
+  std::map<Membership, TimeInterval> intervals = current.get_intervals();
+  for (const auto& [membership, interval] : stored.get_intervals()) {
+    // Absent from `current` if the stored head was superseded before its escape.
+    const auto entry = intervals.try_emplace(membership, TimeInterval{first.stamp, first.stamp});
+    if (entry.first->second.end == kEndOfTime) intervals.erase(entry.first);
+  }
+  for (const auto& [membership, interval] : intervals) {
+    SUBSPACE_RETURN_IF_ERROR(
+        write_membership(context, membership, first.vessel, interval, is_new_vessel));
+  }
+  return absl::OkStatus();
+}
+
+Status erase_memberships(ArchiveContext& context, std::span<const CleanupTask> tasks) {
+  std::map<Membership, std::set<VesselId>> erased_references;
+  for (const CleanupTask& task : tasks) {
+    const std::string key = make_membership_key(context.shard, *task.membership, task.vessel);
+    SUBSPACE_ASSIGN_OR_RETURN(const auto stored, context.store.get(Table::kTubes, key));
+    if (!stored) continue;
+    SUBSPACE_ASSIGN_OR_RETURN(const TimeInterval interval, decode_interval(*stored, task.vessel));
+    if (interval.end >= context.cleanup_floor) continue;  // the vessel became a member again
+    context.erase_record(Table::kTubes, key, stored->size());
+    if (task.membership->kind == Membership::Kind::kDefinition) {
+      erased_references[*task.membership].insert(task.vessel);
+    }
+  }
+  for (const auto& [definition, vessels] : erased_references) {
+    SUBSPACE_ASSIGN_OR_RETURN(const bool is_used, has_other_member(context, definition, vessels));
+    if (!is_used) SUBSPACE_RETURN_IF_ERROR(erase_definitions(context, definition.id));
+  }
+  return absl::OkStatus();
+}
+
+StatusOr<ListingCandidates> find_listing_candidates(const KeyValueReader& store,
+                                                    const ListingQuery& query,
+                                                    std::span<const ShardId> shards) {
+  ListingCandidates candidates;
+  const std::unique_ptr<Cursor> cursor = store.create_cursor(Table::kTubes);
+  const Membership membership = get_membership(query);
+  size_t scan_count = 0;
+  Slot previous_slot;
+  for (const ShardId shard : shards) {
+    const std::string prefix = make_membership_prefix(shard, membership);
+    cursor->seek_at_or_after(make_membership_key(shard, membership, query.after_vessel) + '\0');
+    for (; is_at_prefix(*cursor, prefix); cursor->move_next()) {
+      const VesselId vessel = parse_trailing_vessel(cursor->get_key());
+      const bool is_scan_exhausted =
+          ++scan_count > kMinScanCount &&
+          (scan_count - kMinScanCount) / kScanCountPerVessel >= query.limit;
+      // The page must not end at the id of a vessel in the reader's future.
+      if (is_scan_exhausted && get_slot(vessel) != previous_slot) {
+        candidates.next_after_vessel = make_vessel_id(previous_slot, ~uint64_t{0} >> kSlotBits);
+        return candidates;
+      }
+      previous_slot = get_slot(vessel);
+      SUBSPACE_ASSIGN_OR_RETURN(const auto interval, decode_interval(cursor->get_value(), vessel));
+      if (interval.start > query.time) continue;
+      if (query.time < interval.end) candidates.vessels.push_back(vessel);
+      if (is_scan_exhausted || candidates.vessels.size() >= query.limit) {
+        candidates.next_after_vessel = vessel;
+        return candidates;
+      }
+    }
+    SUBSPACE_RETURN_IF_ERROR(cursor->get_status());
+  }
+  return candidates;
+}
+
+}  // namespace subspace

@@ -1,0 +1,37 @@
+#include "history/range_collector.h"
+
+#include <algorithm>
+
+namespace subspace {
+
+void RangeCollector::add_version(const VersionPtr& version) {
+  if (is_complete()) return;
+  const bool is_in_effect_at_start = version->stamp <= query_.interval.start;
+  if (is_in_effect_at_start) range_.versions.clear();
+  if (version->sequence <= query_.after_sequence) return;
+  if (query_.events_only && !version->is_event()) return;
+  if (is_in_effect_at_start ||
+      (version->stamp < query_.interval.end && range_.versions.size() < query_.limit)) {
+    range_.versions.push_back(version);
+  } else {
+    range_.next_stamp = version->stamp;
+  }
+}
+
+VersionRange RangeCollector::finish(const VersionRange& later) {
+  for (const VersionPtr& version : later.versions) add_version(version);
+  if (!is_complete()) range_.next_stamp = later.next_stamp;
+  return std::move(range_);
+}
+
+VersionRange select_versions(const VersionQuery& query, std::span<const VersionPtr> versions) {
+  auto version = std::ranges::partition_point(versions, [&](const VersionPtr& candidate) {
+    return can_start_at(query, {candidate->stamp, candidate->sequence});
+  });
+  if (version != versions.begin()) --version;
+  RangeCollector collector(query);
+  while (version != versions.end() && !collector.is_complete()) collector.add_version(*version++);
+  return collector.finish();
+}
+
+}  // namespace subspace

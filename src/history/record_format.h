@@ -1,0 +1,30 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "common/bytes.h"
+#include "common/status.h"
+#include "index/tube.h"
+
+namespace subspace {
+
+// Parts that the stored values of history have in common.
+
+// A value that holds only the format version.
+std::string begin_record();
+// Checks the format version, and returns a reader for the rest.
+StatusOr<ByteReader> open_record(std::string_view record, std::string_view record_name);
+Status make_malformed_error(std::string_view record_name, VesselId vessel);
+
+void append_time(std::string& output, UniverseTime time);
+UniverseTime read_time(ByteReader& reader);
+
+void append_motion(std::string& output, const Motion& motion);
+Motion read_motion(ByteReader& reader);
+
+// The radius is rounded up to whole metres.
+void append_tube(std::string& output, const Tube& tube);
+Tube read_tube(ByteReader& reader);
+
+}  // namespace subspace

@@ -1,0 +1,128 @@
+#include "history/shard_archive.h"
+
+#include <set>
+
+#include "history/definitions.h"
+#include "history/memberships.h"
+#include "history/record_format.h"
+#include "history/vessel_archiver.h"
+#include "index/head_index.h"
+
+namespace subspace {
+namespace {
+
+std::string encode_summary(const ShardSummary& summary) {
+  std::string bytes = begin_record();
+  append_time(bytes, summary.cleanup_floor);
+  append_varint(bytes, summary.uncompacted_bytes);
+  return bytes;
+}
+
+StatusOr<ShardSummary> decode_summary(std::string_view bytes, ShardId shard) {
+  SUBSPACE_ASSIGN_OR_RETURN(ByteReader reader, open_record(bytes, "summary"));
+  const ShardSummary summary{read_time(reader), reader.read_varint()};
+  if (!reader.has_failed()) return summary;
+  return absl::DataLossError(fmt::format("history summary of shard {} is malformed", shard));
+}
+
+// Takes the due tasks off the cleanup queue and runs those for memberships. Returns the vessels of
+// the others.
+StatusOr<std::set<VesselId>> run_cleanup_queue(ArchiveContext& context) {
+  std::set<VesselId> due_vessels;
+  std::vector<CleanupTask> membership_tasks;
+  const std::string end_key = make_cleanup_key(context.shard, {context.cleanup_floor});
+  const std::unique_ptr<Cursor> cursor = context.store.create_cursor(Table::kTubes);
+  cursor->seek_at_or_after(make_index_prefix(context.shard, IndexKind::kCleanupQueue));
+  while (context.has_cleanup_budget() && cursor->is_valid() && cursor->get_key() < end_key) {
+    const CleanupTask task = parse_cleanup_key(cursor->get_key());
+    if (task.membership) {
+      membership_tasks.push_back(task);
+    } else {
+      due_vessels.insert(task.vessel);
+    }
+    context.erase_record(Table::kTubes, cursor->get_key(), 0);
+    cursor->move_next();
+  }
+  SUBSPACE_RETURN_IF_ERROR(cursor->get_status());
+  SUBSPACE_RETURN_IF_ERROR(erase_memberships(context, membership_tasks));
+  return due_vessels;
+}
+
+// `changes` is null for a vessel that only has a cleanup task.
+Status archive_vessel(ArchiveContext& context, VesselId vessel, bool is_cleanup_due,
+                      const VesselChanges* changes, std::vector<VesselId>& erased_vessels) {
+  VesselArchiver archiver(context, vessel);
+  const bool is_new = changes != nullptr && changes->versions.front()->sequence == 1;
+  if (!is_new) SUBSPACE_RETURN_IF_ERROR(archiver.read_record());
+  if (is_cleanup_due) SUBSPACE_RETURN_IF_ERROR(archiver.erase_superseded());
+  if (changes)
+    SUBSPACE_RETURN_IF_ERROR(archiver.append_versions(changes->versions, changes->tubes));
+  if (!archiver.write_record()) erased_vessels.push_back(vessel);
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+StatusOr<ArchiveResult> archive_changes(const SolarSystem& system, const HistoryOptions& options,
+                                        const ShardChanges& changes, const KeyValueReader& store,
+                                        WriteBatch& batch) {
+  ShardSummary summary = changes.summary;
+  ArchiveContext context{system, options, changes.shard, changes.log_time, summary.cleanup_floor,
+                         store,  batch};
+  ArchiveResult result;
+
+  std::set<VesselId> due_vessels;
+  if (changes.runs_cleanup) {
+    SUBSPACE_ASSIGN_OR_RETURN(due_vessels, run_cleanup_queue(context));
+    SUBSPACE_RETURN_IF_ERROR(erase_closed_tubes(context));
+  }
+  for (const auto& [vessel, vessel_changes] : changes.vessels) {
+    const bool is_cleanup_due = due_vessels.erase(vessel) != 0;
+    SUBSPACE_RETURN_IF_ERROR(
+        archive_vessel(context, vessel, is_cleanup_due, &vessel_changes, result.erased_vessels));
+  }
+  for (const VesselId vessel : due_vessels) {
+    SUBSPACE_RETURN_IF_ERROR(
+        archive_vessel(context, vessel, /*is_cleanup_due=*/true, nullptr, result.erased_vessels));
+  }
+  for (const IndexEntry& entry : changes.closed_tubes) write_closed_tube(context, entry);
+  for (const auto& [hash, content] : changes.definitions) {
+    SUBSPACE_RETURN_IF_ERROR(write_definition(context, hash, *content));
+  }
+  summary.uncompacted_bytes += context.erased_bytes;
+  batch.put(Table::kHeads, make_shard_prefix(changes.shard), encode_summary(summary));
+
+  result.counters = context.counters;
+  result.erased_bytes = context.erased_bytes;
+  result.has_cleanup_backlog = !context.has_cleanup_budget();
+  return result;
+}
+
+StatusOr<LoadedShard> load_archive(const SolarSystem& system, const HistoryOptions& options,
+                                   ShardId shard, const KeyValueReader& store, HeadTable& heads) {
+  LoadedShard loaded;
+  std::vector<IndexEntry> entries;
+  const std::string prefix = make_shard_prefix(shard);
+  const std::unique_ptr<Cursor> cursor = store.create_cursor(Table::kHeads);
+  for (cursor->seek_at_or_after(prefix); is_at_prefix(*cursor, prefix); cursor->move_next()) {
+    if (cursor->get_key() == prefix) {
+      SUBSPACE_ASSIGN_OR_RETURN(loaded.summary, decode_summary(cursor->get_value(), shard));
+      continue;
+    }
+    const VesselId vessel = parse_vessel_key(cursor->get_key());
+    SUBSPACE_ASSIGN_OR_RETURN(const auto record, decode_vessel_record(cursor->get_value(), vessel));
+    heads.insert_record(vessel, record);
+    if (record.is_removed()) continue;
+    SUBSPACE_ASSIGN_OR_RETURN(const Head head, unpack_head(record.packed_head, vessel));
+    for (const Tube& tube : make_current_tubes(system, *head.version, head.tubes)) {
+      entries.push_back({vessel, tube});
+    }
+  }
+  SUBSPACE_RETURN_IF_ERROR(cursor->get_status());
+  loaded.tubes.current = HeadIndex::build_segment(system, entries);
+  SUBSPACE_ASSIGN_OR_RETURN(loaded.tubes.first_closed_page,
+                            read_closed_tubes(store, shard, {}, options.tube_page_size));
+  return loaded;
+}
+
+}  // namespace subspace

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "history/closed_tubes.h"
+#include "history/head_table.h"
+
+namespace subspace {
+
+class Segment;
+
+// Moves one shard's history between memory and the store. Both functions block.
+
+// Keyed by hash.
+using DefinitionMap = std::map<std::string, std::shared_ptr<const std::string>, std::less<>>;
+
+// The shard's own value in kHeads.
+struct ShardSummary {
+  UniverseTime cleanup_floor;
+  // The node's erased bytes that await a compaction, so that a restart does not forget them.
+  uint64_t uncompacted_bytes = 0;
+};
+
+struct ShardChanges {
+  ShardId shard;
+  ClusterTime log_time;
+  ShardSummary summary;
+  bool runs_cleanup = false;
+  std::map<VesselId, VesselChanges> vessels;
+  std::vector<IndexEntry> closed_tubes;
+  DefinitionMap definitions;
+};
+
+struct ArchiveResult {
+  ArchiveCounters counters;
+  uint64_t erased_bytes = 0;
+  // Removed vessels of which cleanup has left nothing.
+  std::vector<VesselId> erased_vessels;
+  bool has_cleanup_backlog = false;
+};
+
+// Cleanup is part of the checkpoint's batch, so it is atomic and ordered with every other write to
+// the shard's keys.
+StatusOr<ArchiveResult> archive_changes(const SolarSystem& system, const HistoryOptions& options,
+                                        const ShardChanges& changes, const KeyValueReader& store,
+                                        WriteBatch& batch);
+
+struct LoadedTubes {
+  std::shared_ptr<const Segment> current;
+  ClosedTubePage first_closed_page;
+};
+
+struct LoadedShard {
+  ShardSummary summary;
+  LoadedTubes tubes;
+};
+
+// Fills `heads`, which must be empty.
+StatusOr<LoadedShard> load_archive(const SolarSystem& system, const HistoryOptions& options,
+                                   ShardId shard, const KeyValueReader& store, HeadTable& heads);
+
+}  // namespace subspace

@@ -1,0 +1,107 @@
+#include "history/shard_history.h"
+
+#include "history/store_maintenance.h"
+#include "history/tube_index.h"
+
+namespace subspace {
+
+StatusOr<std::unique_ptr<ShardHistory>> ShardHistory::load(const SolarSystem& system,
+                                                           const HistoryOptions& options,
+                                                           ShardId shard,
+                                                           const KeyValueReader& store) {
+  std::unique_ptr<ShardHistory> result(new ShardHistory(system, shard));
+  SUBSPACE_ASSIGN_OR_RETURN(result->loaded_,
+                            load_archive(system, options, shard, store, result->heads_));
+  result->cleanup_floor_ = result->loaded_.summary.cleanup_floor;
+  return result;
+}
+
+ShardHistory::~ShardHistory() {
+  if (history_ == nullptr) return;
+  history_->attachments_[shard_.value] = {};
+  history_->tube_index_->detach_shard(shard_);
+}
+
+void ShardHistory::attach(History& history) {
+  SUBSPACE_CHECK(history_ == nullptr && shard_.value < history.attachments_.size() &&
+                 history.find_shard(shard_) == nullptr);
+  history_ = &history;
+  scope_.emplace(history.loop_);
+  history.attachments_[shard_.value] = {this, ++history.attach_count_};
+  history.tube_index_->erase_before(cleanup_floor_);
+  history.tube_index_->attach_shard(shard_, std::move(loaded_.tubes));
+  history.maintenance_->restore_uncompacted_bytes(loaded_.summary.uncompacted_bytes);
+}
+
+// Cleanup erases a tombstone at a different moment on each replica, so the floor decides.
+std::optional<Tombstone> ShardHistory::find_tombstone(VesselId vessel) const {
+  const std::optional<Tombstone> tombstone = heads_.find_tombstone(vessel);
+  return tombstone && tombstone->stamp >= cleanup_floor_ ? tombstone : std::nullopt;
+}
+
+void ShardHistory::set_log_time(ClusterTime time) {
+  log_time_ = time;
+  history_->maintenance_->observe_log_time(time);
+}
+
+void ShardHistory::append(VersionPtr version) {
+  const VesselId vessel = version->vessel;
+  has_write_below_floor_ |= version->stamp < cleanup_floor_;
+  const size_t old_tube_count = closed_tubes_.size();
+  if (heads_.append(std::move(version), closed_tubes_)) history_->tube_index_->mark_stale(vessel);
+  for (const IndexEntry& entry : std::span(closed_tubes_).subspan(old_tube_count)) {
+    history_->tube_index_->add_closed_tube(entry);
+  }
+}
+
+void ShardHistory::store_definition(std::string hash, std::string content) {
+  new_definitions_[std::move(hash)] = std::make_shared<const std::string>(std::move(content));
+}
+
+const std::string* ShardHistory::find_recent_definition(std::string_view hash) const {
+  for (const DefinitionMap* definitions : {&new_definitions_, &captured_definitions_}) {
+    const auto entry = definitions->find(hash);
+    if (entry != definitions->end()) return entry->second.get();
+  }
+  return nullptr;
+}
+
+void ShardHistory::set_cleanup_floor(UniverseTime floor) {
+  if (floor <= cleanup_floor_) return;
+  cleanup_floor_ = floor;
+  needs_cleanup_ = true;
+  history_->tube_index_->erase_before(floor);
+}
+
+Checkpoint ShardHistory::begin_checkpoint() {
+  captured_definitions_ = std::exchange(new_definitions_, {});
+  ShardChanges changes{.shard = shard_,
+                       .log_time = log_time_,
+                       .summary = {cleanup_floor_, history_->maintenance_->get_uncompacted_bytes()},
+                       .runs_cleanup = needs_cleanup_,
+                       .vessels = heads_.begin_checkpoint(),
+                       .closed_tubes = std::exchange(closed_tubes_, {}),
+                       .definitions = captured_definitions_};
+  // The cleanup tasks that this checkpoint queues become readable in the next one.
+  needs_cleanup_ = std::exchange(has_write_below_floor_, false);
+
+  auto result = std::make_shared<ArchiveResult>();
+  auto encode = [&system = history_->system_, options = history_->options_,
+                 changes = std::move(changes),
+                 result](const KeyValueReader& store, WriteBatch& batch) -> Status {
+    SUBSPACE_ASSIGN_OR_RETURN(*result, archive_changes(system, options, changes, store, batch));
+    return absl::OkStatus();
+  };
+  return {std::move(encode), scope_->guard([this, result] { finish_checkpoint(*result); })};
+}
+
+void ShardHistory::finish_checkpoint(const ArchiveResult& result) {
+  heads_.finish_checkpoint();
+  for (const VesselId vessel : result.erased_vessels) heads_.erase_tombstone(vessel);
+  captured_definitions_.clear();
+  needs_cleanup_ |= result.has_cleanup_backlog;
+  history_->archived_ += result.counters;
+  history_->maintenance_->add_uncompacted_bytes(result.erased_bytes);
+}
+
+}  // namespace subspace

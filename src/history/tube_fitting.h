@@ -1,0 +1,29 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "index/index_entry.h"
+#include "model/version.h"
+
+namespace subspace {
+
+// A vessel's path is covered by its closed tubes, then by `open_tube`, and from `head_start` by the
+// tubes of its head.
+struct TubeState {
+  // Since when the head's motion has been in effect. Events that repeat a motion do not change it.
+  UniverseTime head_start;
+  // Grows over superseded motions until it would become too wide.
+  std::optional<Tube> open_tube;
+};
+
+// Accounts for `successor` superseding `head`, and appends any tubes that this closes to
+// `closed_tubes`. Returns whether the result of make_current_tubes() has changed.
+bool advance_tubes(const SolarSystem& system, const Version& head, const Version& successor,
+                   TubeState& state, std::vector<IndexEntry>& closed_tubes);
+
+// The tubes that are not closed.
+std::vector<Tube> make_current_tubes(const SolarSystem& system, const Version& head,
+                                     const TubeState& state);
+
+}  // namespace subspace

@@ -1,0 +1,166 @@
+#include "history/tube_index.h"
+
+#include <algorithm>
+
+#include "common/log.h"
+#include "common/path_counter.h"
+#include "common/slot.h"
+
+namespace subspace {
+namespace {
+
+// Stale vessels are refreshed in slices. The slices follow each other without delay while so many
+// are stale that a query would hold the loop for milliseconds.
+constexpr size_t kRefreshSliceSize = 256;
+constexpr size_t kMaxIdleStaleCount = 16384;
+constexpr Duration kRefreshInterval = 100ms;
+
+constexpr size_t kMaxWaitingQueryCount = 65536;
+constexpr Duration kMergePollInterval = 5ms;
+constexpr Duration kLoadRetryDelay = 1s;
+
+VesselRange get_vessel_range(ShardId shard, uint32_t shard_count) {
+  const auto get_first_id = [&](uint64_t shard_index) {
+    return ((shard_index << kSlotBits) + shard_count - 1) / shard_count << kVesselSerialBits;
+  };
+  // For the last shard, the end wraps around to the highest id.
+  return {VesselId(get_first_id(shard.value)), VesselId(get_first_id(shard.value + 1) - 1)};
+}
+
+std::vector<VesselContact> merge_matches(const std::vector<IndexMatch>& matches,
+                                         const std::vector<ShardId>& shards, uint32_t shard_count) {
+  std::vector<bool> is_selected(shard_count);
+  for (const ShardId shard : shards) is_selected[shard.value] = true;
+  std::vector<VesselContact> contacts;
+  for (const IndexMatch& match : matches) {
+    if (is_selected[get_shard(get_slot(match.vessel), shard_count).value]) {
+      contacts.push_back({match.vessel, match.first_contact});
+    }
+  }
+  std::ranges::sort(contacts, {}, [](const VesselContact& contact) {
+    return std::pair(contact.vessel, contact.first_contact);
+  });
+  contacts.erase(std::ranges::unique(contacts, {}, &VesselContact::vessel).begin(), contacts.end());
+  return contacts;
+}
+
+}  // namespace
+
+TubeIndex::TubeIndex(EventLoop& loop, const KeyValueReader& store, FileSystem& files,
+                     const SolarSystem& system, const HistoryOptions& options,
+                     TubeSource get_current_tubes)
+    : store_(store),
+      options_(options),
+      get_current_tubes_(std::move(get_current_tubes)),
+      heads_(loop, system),
+      past_(loop, system, files),
+      refresh_timer_(loop, [this] { refresh_stale(kRefreshSliceSize); }),
+      load_timer_(loop, [this] { load_next_page(); }),
+      scope_(loop) {}
+
+void TubeIndex::attach_shard(ShardId shard, LoadedTubes tubes) {
+  heads_.replace_range(get_vessel_range(shard, options_.shard_count), std::move(tubes.current));
+  add_page(shard, std::move(tubes.first_closed_page));
+  load_next_page();
+}
+
+void TubeIndex::detach_shard(ShardId shard) {
+  const VesselRange range = get_vessel_range(shard, options_.shard_count);
+  heads_.erase_range(range);
+  past_.erase_range(range);
+  ++detach_count_;
+  if (loading_shards_.erase(shard) != 0) resume_queries();
+}
+
+void TubeIndex::erase_before(UniverseTime floor) {
+  if (floor <= floor_) return;
+  floor_ = floor;
+  past_.erase_before(floor);
+}
+
+void TubeIndex::mark_stale(VesselId vessel) {
+  if (!stale_vessels_.insert(vessel).second) return;
+  stale_queue_.push_back(vessel);
+  if (!refresh_timer_.is_running()) refresh_timer_.start(kRefreshInterval);
+}
+
+void TubeIndex::refresh_stale(size_t limit) {
+  for (; limit > 0 && !stale_queue_.empty(); --limit, stale_queue_.pop_front()) {
+    const VesselId vessel = stale_queue_.front();
+    heads_.replace_vessel(vessel, get_current_tubes_(vessel));
+    stale_vessels_.erase(vessel);
+  }
+  if (stale_queue_.empty()) return;
+  refresh_timer_.start(stale_queue_.size() > kMaxIdleStaleCount ? 0ms : kRefreshInterval);
+}
+
+void TubeIndex::add_page(ShardId shard, ClosedTubePage page) {
+  if (!page.entries.empty()) past_.append_entries(std::move(page.entries));
+  if (!page.next_key.empty()) {
+    loading_shards_[shard] = std::move(page.next_key);
+  } else if (loading_shards_.erase(shard) != 0) {
+    resume_queries();
+  }
+}
+
+// A tube closed since the shard was attached may be read again here, which is harmless.
+void TubeIndex::load_next_page() {
+  if (is_reading_page_ || loading_shards_.empty()) return;
+  if (past_.is_merging()) return load_timer_.start(kMergePollInterval);
+  is_reading_page_ = true;
+  const ShardId shard = loading_shards_.begin()->first;
+  scope_.run_in_background(
+      BackgroundQueue::kMaintenance,
+      [&store = store_, shard, key = loading_shards_[shard], limit = options_.tube_page_size] {
+        return read_closed_tubes(store, shard, key, limit);
+      },
+      [this, shard, detach_count = detach_count_](StatusOr<ClosedTubePage> page) {
+        is_reading_page_ = false;
+        if (page.ok()) {
+          if (detach_count == detach_count_) add_page(shard, *std::move(page));
+          return load_next_page();
+        }
+        SUBSPACE_COUNT_PATH("history_tube_load_failed");
+        log_error("cannot read the tubes of shard {}: {}", shard, page.status().ToString());
+        for (WaitingQuery& query : std::exchange(waiting_queries_, {})) {
+          fail_query(std::move(query.on_done), page.status());
+        }
+        load_timer_.start(kLoadRetryDelay);
+      });
+}
+
+void TubeIndex::resume_queries() {
+  for (WaitingQuery& query : std::exchange(waiting_queries_, {})) {
+    find_vessels(query.scene, std::move(query.shards), std::move(query.on_done));
+  }
+}
+
+void TubeIndex::fail_query(ContactCallback on_done, Status status) {
+  scope_.post(
+      [on_done = std::move(on_done), status = std::move(status)]() mutable { on_done(status); });
+}
+
+void TubeIndex::find_vessels(const Tube& scene, std::vector<ShardId> shards,
+                             ContactCallback on_done) {
+  if (std::ranges::any_of(shards, [&](ShardId shard) { return loading_shards_.contains(shard); })) {
+    if (waiting_queries_.size() == kMaxWaitingQueryCount) {
+      return fail_query(std::move(on_done), absl::UnavailableError("the orbit index is loading"));
+    }
+    waiting_queries_.push_back({scene, std::move(shards), std::move(on_done)});
+    return;
+  }
+  refresh_stale(stale_queue_.size());
+  // Tubes cover the exact history, and a reader may be given keyframes instead.
+  Tube query = scene;
+  query.radius_m += options_.position_tolerance_m;
+  scope_.run_in_background(
+      BackgroundQueue::kRead,
+      [query, matches = heads_.find_matches(query), past = past_.get_snapshot(),
+       shards = std::move(shards), shard_count = options_.shard_count]() mutable {
+        std::ranges::copy(past.find_matches(query), std::back_inserter(matches));
+        return merge_matches(matches, shards, shard_count);
+      },
+      std::move(on_done));
+}
+
+}  // namespace subspace

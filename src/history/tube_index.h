@@ -1,0 +1,73 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "common/hash_map.h"
+#include "common/task_scope.h"
+#include "common/timer.h"
+#include "history/queries.h"
+#include "history/shard_archive.h"
+#include "index/head_index.h"
+#include "index/past_index.h"
+
+namespace subspace {
+
+// Keeps the node's orbit index in step with the attached shards, and queries it.
+class TubeIndex {
+ public:
+  using TubeSource = Callback<std::vector<Tube>(VesselId)>;
+  using ContactCallback = Callback<void(StatusOr<std::vector<VesselContact>>)>;
+
+  TubeIndex(EventLoop& loop, const KeyValueReader& store, FileSystem& files,
+            const SolarSystem& system, const HistoryOptions& options, TubeSource get_current_tubes);
+
+  // Further pages of closed tubes are read in the background, and queries of the shard wait.
+  void attach_shard(ShardId shard, LoadedTubes tubes);
+  void detach_shard(ShardId shard);
+
+  // The vessel's current tubes are fetched before the next query, so a replica that serves no scene
+  // indexes only a small share of the updates.
+  void mark_stale(VesselId vessel);
+  void add_closed_tube(const IndexEntry& entry) { past_.append_entry(entry); }
+  void erase_before(UniverseTime floor);
+
+  void find_vessels(const Tube& scene, std::vector<ShardId> shards, ContactCallback on_done);
+
+ private:
+  struct WaitingQuery {
+    Tube scene;
+    std::vector<ShardId> shards;
+    ContactCallback on_done;
+  };
+
+  void refresh_stale(size_t limit);
+  void load_next_page();
+  void add_page(ShardId shard, ClosedTubePage page);
+  void resume_queries();
+  void fail_query(ContactCallback on_done, Status status);
+
+  const KeyValueReader& store_;
+  const HistoryOptions& options_;
+  TubeSource get_current_tubes_;
+  HeadIndex heads_;
+  PastIndex past_;
+  UniverseTime floor_;
+
+  std::deque<VesselId> stale_queue_;
+  HashSet<VesselId> stale_vessels_;
+  Timer refresh_timer_;
+
+  // The key of each loading shard's next page.
+  std::map<ShardId, std::string> loading_shards_;
+  bool is_reading_page_ = false;
+  // Tells whether the page being read may belong to an earlier replica.
+  uint64_t detach_count_ = 0;
+  std::vector<WaitingQuery> waiting_queries_;
+  Timer load_timer_;
+  TaskScope scope_;
+};
+
+}  // namespace subspace

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "history/keyframe_selection.h"
+#include "history/keys.h"
+#include "history/tube_fitting.h"
+
+namespace subspace {
+
+// What remains in memory of a removed vessel: the stamp and the sequence of the removal.
+using Tombstone = VersionPosition;
+
+// What is in memory of a live vessel without recent writes, once unpacked.
+struct Head {
+  VersionPtr version;
+  TubeState tubes;
+};
+
+std::string pack_head(const SolarSystem& system, const Head& head);
+StatusOr<Head> unpack_head(std::string_view packed_head, VesselId vessel);
+
+struct DetailChunkEntry {
+  VersionPosition first;
+  ClusterTime write_time;
+};
+
+// A vessel's value in kHeads. It is all that a checkpoint needs to continue the vessel's history.
+struct VesselRecord {
+  bool is_removed() const { return packed_head.empty(); }
+
+  std::string packed_head;
+  // Valid if is_removed(). The removal itself is the last keyframe.
+  Tombstone tombstone;
+
+  KeyframeState keyframes;
+  // The keyframe chunk that is not full yet.
+  std::optional<VersionPosition> open_chunk;
+  bool is_in_cleanup_queue = false;
+  // In order. These chunks hold every superseded version from the first one's on, keyframes too.
+  // Listing them lets readers use point lookups, which Bloom filters direct to a single file.
+  std::vector<DetailChunkEntry> detail_chunks;
+};
+
+std::string encode_vessel_record(const VesselRecord& record);
+StatusOr<VesselRecord> decode_vessel_record(std::string_view bytes, VesselId vessel);
+
+StatusOr<std::optional<VesselRecord>> read_vessel_record(const KeyValueReader& store, ShardId shard,
+                                                         VesselId vessel);
+
+}  // namespace subspace
