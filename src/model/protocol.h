@@ -23,5 +23,9 @@ inline constexpr Milliseconds kMaxWarpStartDelay = 10min;
 inline constexpr size_t kMaxBulkCount = 10'000;
 // Of one good on one vessel. Sums of two quantities therefore never overflow.
 inline constexpr uint64_t kMaxGoodsQuantity = uint64_t{1} << 53;
+// Keeps every product of a lot count and a quantity within 64 bits.
+inline constexpr uint32_t kMaxLotCount = 1000;
+// Of a version, a chat message or an update_number.
+inline constexpr uint64_t kMaxSequence = uint64_t{1} << 62;
 
 }  // namespace subspace

@@ -7,6 +7,7 @@
 namespace subspace {
 
 class SolarSystem;
+struct Motion;
 
 // Checks everything about a request that needs no state: required fields, sizes, counts, ranges of
 // times and quantities, and possible motion. The gateway calls it on every request, operator
@@ -22,6 +23,7 @@ class RequestValidator {
 
  private:
   Refusal check_write(const v1::Request& request) const;
+  Refusal check_motion(const Motion& motion) const;
   Refusal check_state(const v1::VesselState& state, int64_t stamp) const;
   Refusal check_new_vessel(const v1::NewVessel& vessel, int64_t stamp) const;
   Refusal check_goods(const google::protobuf::RepeatedPtrField<v1::Goods>& goods) const;
@@ -35,7 +37,10 @@ class RequestValidator {
   Refusal check_sync(const v1::Sync& sync) const;
   Refusal check_listing(const v1::ListVessels& listing) const;
   Refusal check_channel(const v1::Channel& channel) const;
-  Refusal check_new_account(const v1::NewAccount& account) const;
+  Refusal check_chat_read(const v1::ReadChat& read) const;
+  Refusal check_groups(const google::protobuf::RepeatedField<uint64_t>& group_ids) const;
+  Refusal check_new_accounts(const v1::CreateAccounts& request) const;
+  Refusal check_imported_vessels(const v1::CreateVessels& request) const;
 
   const v1::Settings& settings_;
   const SolarSystem& solar_system_;

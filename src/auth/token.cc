@@ -1,0 +1,145 @@
+#include "auth/token.h"
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+#include <memory>
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <openssl/decoder.h>
+#include <openssl/rand.h>
+#include <jwt/jwt.hpp>
+
+#include "common/check.h"
+
+namespace subspace {
+namespace {
+
+constexpr size_t kMinSecretBytes = 32;
+constexpr int kMinRsaBits = 2048;
+
+StatusOr<std::string> choose_algorithm(const std::string& pem) {
+  EVP_PKEY* decoded = nullptr;
+  const std::unique_ptr<OSSL_DECODER_CTX, decltype(&OSSL_DECODER_CTX_free)> decoder(
+      OSSL_DECODER_CTX_new_for_pkey(&decoded, "PEM", nullptr, nullptr, 0, nullptr, nullptr),
+      OSSL_DECODER_CTX_free);
+  const auto* data = reinterpret_cast<const unsigned char*>(pem.data());
+  size_t size = pem.size();
+  OSSL_DECODER_from_data(decoder.get(), &data, &size);
+  const std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)> key(decoded, EVP_PKEY_free);
+  if (key != nullptr) {
+    const int bits = EVP_PKEY_get_bits(key.get());
+    if (EVP_PKEY_is_a(key.get(), "RSA") == 1 && bits >= kMinRsaBits) return "RS256";
+    if (EVP_PKEY_is_a(key.get(), "EC") == 1 && bits == 256) return "ES256";
+  }
+  return absl::InvalidArgumentError(fmt::format(
+      "the PEM text is neither a P-256 key nor an RSA key of at least {} bits", kMinRsaBits));
+}
+
+// cpp-jwt indexes a table with each byte and asserts on empty parts, so it gets only this shape.
+bool has_token_syntax(std::string_view token) {
+  const auto is_allowed = [](unsigned char character) {
+    return absl::ascii_isalnum(character) || character == '-' || character == '_' ||
+           character == '.';
+  };
+  return std::all_of(token.begin(), token.end(), is_allowed) &&
+         std::count(token.begin(), token.end(), '.') == 2 && !token.starts_with('.') &&
+         !token.ends_with('.') && token.find("..") == std::string_view::npos;
+}
+
+StatusOr<Identity> read_identity(const nlohmann::json& claims, const std::string& audience) {
+  if (!claims.contains("exp")) return absl::InvalidArgumentError("the token has no exp claim");
+  // Iterating over a JSON string yields that one string, so this accepts both forms of the claim.
+  const nlohmann::json audiences = claims.value("aud", nlohmann::json());
+  if (!audience.empty() &&
+      std::find(audiences.begin(), audiences.end(), audience) == audiences.end()) {
+    return absl::InvalidArgumentError(fmt::format("the token's aud claim lacks \"{}\"", audience));
+  }
+  if (claims.value("role", nlohmann::json()) == "operator") return Identity::make_operator();
+
+  const nlohmann::json subject = claims.value("sub", nlohmann::json());
+  const std::string digits = subject.is_string() ? subject.get<std::string>() : subject.dump();
+  Identity identity;
+  const char* end = digits.data() + digits.size();
+  if (std::from_chars(digits.data(), end, identity.player.value).ptr != end ||
+      identity.player == PlayerId()) {
+    return absl::InvalidArgumentError("the token's sub claim is not a positive 64-bit integer");
+  }
+  return identity;
+}
+
+}  // namespace
+
+StatusOr<TokenKey> TokenKey::parse(std::string_view text) {
+  std::string material(text);
+  absl::StripAsciiWhitespace(&material);
+  if (const size_t start = material.find("-----BEGIN"); start != std::string::npos) {
+    material.erase(0, start);
+    SUBSPACE_ASSIGN_OR_RETURN(std::string algorithm, choose_algorithm(material));
+    return TokenKey(std::move(algorithm), std::move(material));
+  }
+  // A public key in another encoding must never be taken for a secret: anyone could sign with it.
+  const auto is_allowed = [](unsigned char character) {
+    return absl::ascii_isgraph(character) && character != '"';
+  };
+  if (material.size() < kMinSecretBytes ||
+      !std::all_of(material.begin(), material.end(), is_allowed)) {
+    return absl::InvalidArgumentError(
+        fmt::format("a token key is a PEM key, or a secret of at least {} printable characters "
+                    "without spaces or quotes",
+                    kMinSecretBytes));
+  }
+  return TokenKey("HS256", std::move(material));
+}
+
+std::string TokenKey::generate_secret() {
+  std::string bytes(kMinSecretBytes, '\0');
+  SUBSPACE_CHECK(RAND_bytes(reinterpret_cast<unsigned char*>(bytes.data()), kMinSecretBytes) == 1);
+  return absl::BytesToHexString(bytes);
+}
+
+StatusOr<std::string> TokenKey::sign_token(const Identity& identity, std::chrono::seconds lifetime,
+                                           const std::string& audience) const {
+  jwt::jwt_object token{jwt::params::algorithm(algorithm_), jwt::params::secret(material_)};
+  token.add_claim("exp", std::chrono::system_clock::now() + lifetime);
+  if (!audience.empty()) token.add_claim("aud", audience);
+  if (identity.is_operator) {
+    token.add_claim("role", "operator");
+  } else {
+    token.add_claim("sub", std::to_string(identity.player.value));
+  }
+  std::error_code error;
+  std::string text = token.signature(error);
+  if (!error) return text;
+  return absl::InvalidArgumentError("signing a token needs a secret or a private key");
+}
+
+StatusOr<Identity> TokenKey::verify_token(std::string_view token,
+                                          const std::string& audience) const {
+  const Status malformed = absl::InvalidArgumentError("the token is not a signed JWT");
+  if (!has_token_syntax(token)) return malformed;
+  try {
+    std::error_code error;
+    const jwt::jwt_object decoded =
+        jwt::decode(std::string(token), jwt::params::algorithms({algorithm_}), error,
+                    jwt::params::secret(material_));
+    if (error == jwt::VerificationErrc::TokenExpired) {
+      return absl::InvalidArgumentError("the token has expired");
+    }
+    if (error) return absl::UnauthenticatedError(error.message());
+    return read_identity(decoded.payload().create_json_obj(), audience);
+  } catch (const std::exception&) {
+    return malformed;
+  }
+}
+
+StatusOr<Identity> TokenVerifier::verify_token(std::string_view token) const {
+  for (const TokenKey& key : keys) {
+    StatusOr<Identity> identity = key.verify_token(token, audience);
+    if (!absl::IsUnauthenticated(identity.status())) return identity;
+  }
+  return absl::UnauthenticatedError("the token is not valid under any key of this cluster");
+}
+
+}  // namespace subspace

@@ -1,0 +1,1 @@
+subspace_add_library(gateway subspace_auth subspace_operations subspace_shard_link subspace_view)

@@ -1,0 +1,96 @@
+#include "gateway/chat_cursor.h"
+
+#include <algorithm>
+
+#include "common/path_counter.h"
+#include "gateway/frame_codec.h"
+
+namespace subspace {
+namespace {
+
+constexpr uint32_t kBacklogPageSize = 100;
+constexpr size_t kMaxBytesPerFrame = size_t{64} << 10;
+
+}  // namespace
+
+ChatCursor::ChatCursor(GatewayContext& context, ClientConnection& connection,
+                       const v1::Channel& channel, bool& has_output)
+    : context_(context),
+      connection_(connection),
+      has_output_(has_output),
+      feed_(context.chat.add_subscriber(channel, *this)) {}
+
+ChatCursor::~ChatCursor() { context_.chat.remove_subscriber(feed_, *this); }
+
+void ChatCursor::start_after(uint64_t sequence) {
+  delivered_sequence_ = sequence;
+  discard_backlog();
+}
+
+void ChatCursor::append_fields(std::string& frame) {
+  frame.append(redaction_fields_);
+  redaction_fields_.clear();
+  if (!is_started()) return;
+  const size_t size_limit = frame.size() + kMaxBytesPerFrame;
+  while (append_next_message(frame)) {
+    if (frame.size() >= size_limit) return on_channel_advanced(Urgency::kDelivery);
+  }
+  if (*delivered_sequence_ < feed_.get_newest_sequence() && !backlog_read_) read_backlog();
+}
+
+bool ChatCursor::append_next_message(std::string& frame) {
+  if (backlog_read_) return false;
+  if (!backlog_.empty()) {
+    append_message_field(v1::ServerFrame::kChatMessagesFieldNumber, backlog_.back(), frame);
+    delivered_sequence_ = backlog_.back().sequence();
+    backlog_.pop_back();
+    return true;
+  }
+  const std::string* encoded = feed_.find_encoded_message(*delivered_sequence_ + 1);
+  if (encoded == nullptr) return false;
+  frame.append(*encoded);
+  ++*delivered_sequence_;
+  return true;
+}
+
+void ChatCursor::on_channel_advanced(Urgency urgency) {
+  has_output_ = true;
+  connection_.schedule_frame(urgency);
+}
+
+void ChatCursor::on_redaction(const v1::ChatMessage& message) {
+  append_message_field(v1::ServerFrame::kChatRedactionsFieldNumber, message, redaction_fields_);
+  // The backlog may hold the text.
+  discard_backlog();
+}
+
+void ChatCursor::read_backlog() {
+  SUBSPACE_COUNT_PATH("chat_backlog_read");
+  v1::ReadChat request;
+  *request.mutable_channel() = get_channel();
+  request.set_after_sequence(*delivered_sequence_);
+  request.set_limit(std::min(kBacklogPageSize, context_.settings.max_page_size()));
+  backlog_read_.emplace(context_.loop);
+  context_.shards.read_chat(
+      request, backlog_read_->guard([this](const v1::Reply& reply) { accept_backlog(reply); }));
+}
+
+// After a failed read the backlog is empty, and the next frame reads again.
+void ChatCursor::accept_backlog(const v1::Reply& reply) {
+  backlog_read_.reset();
+  if (reply.chat().expired_sequence() > *delivered_sequence_) {
+    return connection_.disconnect(
+        make_error(v1::SLOW_READER, "chat messages {} to {} expired before they were delivered",
+                   *delivered_sequence_ + 1, reply.chat().expired_sequence()));
+  }
+  backlog_.assign(reply.chat().messages().rbegin(), reply.chat().messages().rend());
+  on_channel_advanced(backlog_.empty() ? Urgency::kDelivery : Urgency::kImmediate);
+}
+
+void ChatCursor::discard_backlog() {
+  backlog_.clear();
+  backlog_read_.reset();
+  on_channel_advanced(Urgency::kDelivery);
+}
+
+}  // namespace subspace

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "gateway/client_connection.h"
+
+namespace subspace {
+
+// A connection's position in one joined channel. It moves one sequence at a time, so a reader that
+// is slow or was cut off gets every message late rather than some never.
+class ChatCursor final : private ChatSubscriber {
+ public:
+  // Sets `has_output` whenever append_fields() has work to do.
+  ChatCursor(GatewayContext& context, ClientConnection& connection, const v1::Channel& channel,
+             bool& has_output);
+  ~ChatCursor() override;
+
+  const v1::Channel& get_channel() const { return feed_.get_channel(); }
+  bool is_started() const { return delivered_sequence_.has_value(); }
+  void start_after(uint64_t sequence);
+
+  void append_fields(std::string& frame);
+
+ private:
+  void on_channel_advanced(Urgency urgency) override;
+  void on_redaction(const v1::ChatMessage& message) override;
+
+  bool append_next_message(std::string& frame);
+  void read_backlog();
+  void accept_backlog(const v1::Reply& reply);
+  void discard_backlog();
+
+  GatewayContext& context_;
+  ClientConnection& connection_;
+  bool& has_output_;
+  ChatFeed& feed_;
+  std::optional<uint64_t> delivered_sequence_;
+  // Messages read from the shard, with the next one last.
+  std::vector<v1::ChatMessage> backlog_;
+  // Exists while a read is in flight; resetting it drops the reply.
+  std::optional<TaskScope> backlog_read_;
+  std::string redaction_fields_;
+};
+
+}  // namespace subspace

@@ -1,0 +1,74 @@
+#include "gateway/chat_hub.h"
+
+#include "gateway/frame_codec.h"
+
+namespace subspace {
+namespace {
+
+constexpr size_t kMaxRecentMessages = 1024;
+constexpr Duration kRecentMessageRetention = 5s;
+
+}  // namespace
+
+ChatFeed::ChatFeed(EventLoop& loop, ShardClient& shards, v1::Channel channel,
+                   BroadcastPredicate& is_broadcast)
+    : loop_(loop), shards_(shards), channel_(std::move(channel)), is_broadcast_(is_broadcast) {
+  shards_.subscribe(channel_, *this);
+}
+
+ChatFeed::~ChatFeed() { shards_.unsubscribe(channel_); }
+
+const std::string* ChatFeed::find_encoded_message(uint64_t sequence) const {
+  const uint64_t age = newest_sequence_ - sequence;
+  if (sequence > newest_sequence_ || age >= recent_messages_.size()) return nullptr;
+  return &recent_messages_[recent_messages_.size() - 1 - age].encoded;
+}
+
+void ChatFeed::on_subscribed(uint64_t newest_sequence) {
+  if (newest_sequence <= newest_sequence_) return;
+  recent_messages_.clear();
+  newest_sequence_ = newest_sequence;
+  notify_subscribers();
+}
+
+void ChatFeed::on_chat_message(const v1::ChatMessage& message) {
+  if (message.sequence() <= newest_sequence_) return;
+  if (message.sequence() != newest_sequence_ + 1) recent_messages_.clear();
+  newest_sequence_ = message.sequence();
+
+  const MonotonicTime now = loop_.get_time();
+  RecentMessage& recent = recent_messages_.emplace_back(RecentMessage{.receive_time = now});
+  append_message_field(v1::ServerFrame::kChatMessagesFieldNumber, message, recent.encoded);
+  while (recent_messages_.size() > kMaxRecentMessages ||
+         now - recent_messages_.front().receive_time > kRecentMessageRetention) {
+    recent_messages_.pop_front();
+  }
+  notify_subscribers();
+}
+
+void ChatFeed::on_chat_redaction(const v1::ChatMessage& message) {
+  // A subscriber that has yet to get the message now reads it from the shard, without its text.
+  while (find_encoded_message(message.sequence()) != nullptr) recent_messages_.pop_front();
+  for (ChatSubscriber& subscriber : subscribers_) subscriber.on_redaction(message);
+}
+
+void ChatFeed::notify_subscribers() {
+  const Urgency urgency =
+      is_broadcast_(subscribers_.size()) ? Urgency::kBroadcast : Urgency::kDelivery;
+  for (ChatSubscriber& subscriber : subscribers_) subscriber.on_channel_advanced(urgency);
+}
+
+ChatFeed& ChatHub::add_subscriber(const v1::Channel& channel, ChatSubscriber& subscriber) {
+  ChatFeed& feed =
+      feeds_.try_emplace(make_channel_key(channel), loop_, shards_, channel, is_broadcast_)
+          .first->second;
+  feed.subscribers_.push_back(subscriber);
+  return feed;
+}
+
+void ChatHub::remove_subscriber(ChatFeed& feed, ChatSubscriber& subscriber) {
+  feed.subscribers_.erase(feed.subscribers_.iterator_to(subscriber));
+  if (feed.subscribers_.empty()) feeds_.erase(make_channel_key(feed.get_channel()));
+}
+
+}  // namespace subspace

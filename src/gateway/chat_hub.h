@@ -1,0 +1,79 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <string>
+
+#include <boost/intrusive/list.hpp>
+
+#include "gateway/frame_scheduler.h"
+#include "shard_link/shard_client.h"
+
+namespace subspace {
+
+// One connection's interest in one channel.
+class ChatSubscriber : public boost::intrusive::list_base_hook<> {
+ public:
+  virtual ~ChatSubscriber() = default;
+
+  // Neither may add or remove a subscriber.
+  virtual void on_channel_advanced(Urgency urgency) = 0;
+  virtual void on_redaction(const v1::ChatMessage& message) = 0;
+};
+
+// A node's one subscription to a channel. It keeps the last few seconds of messages, encoded once;
+// subscribers pull them at their own pace, and read the shard if they fall further behind.
+class ChatFeed final : private ChannelListener {
+ public:
+  using BroadcastPredicate = Callback<bool(size_t reader_count)>;
+
+  ChatFeed(EventLoop& loop, ShardClient& shards, v1::Channel channel,
+           BroadcastPredicate& is_broadcast);
+  ~ChatFeed() override;
+
+  const v1::Channel& get_channel() const { return channel_; }
+  uint64_t get_newest_sequence() const { return newest_sequence_; }
+  // The message as a ServerFrame field, or null if it is not among the recent ones.
+  const std::string* find_encoded_message(uint64_t sequence) const;
+
+ private:
+  friend class ChatHub;
+
+  struct RecentMessage {
+    MonotonicTime receive_time;
+    std::string encoded;
+  };
+
+  void on_subscribed(uint64_t newest_sequence) override;
+  void on_chat_message(const v1::ChatMessage& message) override;
+  void on_chat_redaction(const v1::ChatMessage& message) override;
+  void notify_subscribers();
+
+  EventLoop& loop_;
+  ShardClient& shards_;
+  const v1::Channel channel_;
+  BroadcastPredicate& is_broadcast_;
+  uint64_t newest_sequence_ = 0;
+  // Consecutive, and ending at newest_sequence_.
+  std::deque<RecentMessage> recent_messages_;
+  boost::intrusive::list<ChatSubscriber> subscribers_;
+};
+
+// The feeds of the channels that this node's connections have joined.
+class ChatHub {
+ public:
+  ChatHub(EventLoop& loop, ShardClient& shards, ChatFeed::BroadcastPredicate is_broadcast)
+      : loop_(loop), shards_(shards), is_broadcast_(std::move(is_broadcast)) {}
+
+  // The feed exists until its last subscriber is removed.
+  ChatFeed& add_subscriber(const v1::Channel& channel, ChatSubscriber& subscriber);
+  void remove_subscriber(ChatFeed& feed, ChatSubscriber& subscriber);
+
+ private:
+  EventLoop& loop_;
+  ShardClient& shards_;
+  ChatFeed::BroadcastPredicate is_broadcast_;
+  std::map<std::string, ChatFeed> feeds_;
+};
+
+}  // namespace subspace

@@ -1,0 +1,226 @@
+#include "gateway/client_connection.h"
+
+#include <algorithm>
+#include <array>
+
+#include "gateway/frame_codec.h"
+#include "model/protocol.h"
+
+namespace subspace {
+namespace {
+
+// Bytes queued beyond the socket's buffer at which view and chat output is held back.
+constexpr size_t kCongestionBytes = size_t{32} << 10;
+// A congested client that reads nothing for this long is disconnected.
+constexpr Milliseconds kSlowReaderTimeout = 15s;
+// Keeps a frame of several large replies below kMaxServerFrameBytes.
+constexpr size_t kMaxPendingBytes = size_t{256} << 10;
+// Replies cannot coalesce, so past this many queued bytes the server stops reading requests.
+constexpr size_t kMaxQueuedReplyBytes = size_t{8} << 20;
+constexpr size_t kBytesPerInputToken = 4096;
+constexpr size_t kMaxWelcomeAddresses = 16;
+constexpr Duration kIdleFrameInterval = kServerKeepaliveInterval * 9 / 10;
+
+// Twice what the rate limits admit: a client that merely exceeds one is told so by its refusals,
+// and only a flood is slowed down.
+uint64_t get_input_rate(const v1::Settings& settings) {
+  return 2 * (uint64_t{settings.max_updates_per_second()} + settings.max_commands_per_second() +
+              settings.max_reads_per_second());
+}
+
+}  // namespace
+
+ClientConnection::ClientConnection(uint64_t id, std::unique_ptr<Connection> transport,
+                                   GatewayContext& context, Owner& owner)
+    : id_(id),
+      context_(context),
+      owner_(owner),
+      transport_(std::move(transport)),
+      input_budget_(get_input_rate(context.settings), 5s),
+      receive_time_(context.loop.get_time()),
+      send_time_(receive_time_),
+      liveness_timer_(context.loop, [this] { check_liveness(); }) {
+  transport_->set_handler(*this, kMaxLoginFrameBytes);
+  liveness_timer_.start(kIdleFrameInterval);
+}
+
+void ClientConnection::start_session(std::unique_ptr<Session> session, bool is_operator) {
+  session_ = std::move(session);
+  is_operator_ = is_operator;
+  schedule_frame(Urgency::kKeepalive);
+}
+
+void ClientConnection::send_welcome(v1::Welcome welcome) {
+  if (transport_ == nullptr) return;
+  welcome.set_protocol_version(kProtocolVersion);
+  welcome.set_epoch(context_.options.epoch);
+  *welcome.mutable_settings() = context_.settings;
+  const std::vector<std::string>& addresses = context_.addresses;
+  const uint32_t first_index = context_.loop.generate_random();
+  for (size_t offset = 0; offset < std::min(addresses.size(), kMaxWelcomeAddresses); ++offset) {
+    welcome.add_addresses(addresses[(first_index + offset) % addresses.size()]);
+  }
+  append_message_field(v1::ServerFrame::kWelcomeFieldNumber, welcome, pending_fields_);
+  is_welcomed_ = true;
+  receive_time_ = context_.loop.get_time();
+  transport_->set_handler(*this, kMaxClientFrameBytes);
+  schedule_frame(Urgency::kImmediate);
+}
+
+void ClientConnection::send_reply(uint64_t request_id, const v1::Reply& reply) {
+  if (transport_ == nullptr) return;
+  if (reply.has_error() && v1::ErrorCode_IsValid(reply.error().code())) {
+    ++context_.statistics.refusal_counts[reply.error().code()];
+  }
+  append_reply_field(request_id, reply, pending_fields_);
+  if (pending_fields_.size() > kMaxPendingBytes) write_frame(false);
+  schedule_frame(Urgency::kImmediate);
+}
+
+void ClientConnection::suggest_redirect(std::string_view address) {
+  ++context_.statistics.redirect_count;
+  append_bytes_field(v1::ServerFrame::kRedirectAddressFieldNumber, address, pending_fields_);
+  schedule_frame(Urgency::kDelivery);
+}
+
+bool ClientConnection::is_congested() const {
+  return transport_ == nullptr || transport_->get_queued_bytes() > kCongestionBytes;
+}
+
+void ClientConnection::redirect_login(std::string_view address) {
+  if (transport_ == nullptr) return;
+  suggest_redirect(address);
+  write_frame(false);
+  close_transport();
+}
+
+void ClientConnection::disconnect(const v1::Error& error) {
+  if (transport_ == nullptr) return;
+  if (v1::ErrorCode_IsValid(error.code())) ++context_.statistics.disconnect_counts[error.code()];
+  append_message_field(v1::ServerFrame::kDisconnectFieldNumber, error, pending_fields_);
+  write_frame(false);
+  close_transport();
+}
+
+void ClientConnection::on_frame(std::string_view bytes) {
+  ++context_.statistics.received_frame_count;
+  receive_time_ = context_.loop.get_time();
+
+  alignas(8) std::array<char, 2048> arena_block;
+  google::protobuf::Arena arena(arena_block.data(), arena_block.size());
+  v1::ClientFrame& frame = *google::protobuf::Arena::CreateMessage<v1::ClientFrame>(&arena);
+  Refusal refusal = parse_client_frame(
+      bytes, is_operator_ ? kMaxOperatorFrameFields : kMaxPlayerFrameFields, frame);
+  if (!refusal) refusal = check_frame(frame);
+  if (refusal) return disconnect(*refusal);
+
+  if (!is_operator_) {
+    input_budget_.consume_tokens(
+        std::max(frame.requests_size(), 1) + bytes.size() / kBytesPerInputToken, receive_time_);
+  }
+  if (session_ == nullptr) {
+    owner_.on_login(*this, frame.login());
+  } else if (is_welcomed_) {
+    session_->handle_frame(frame);
+  }
+  if (transport_ != nullptr) update_backpressure(receive_time_);
+}
+
+Refusal ClientConnection::check_frame(const v1::ClientFrame& frame) const {
+  if (frame.has_login() != (session_ == nullptr)) {
+    return make_error(v1::MALFORMED_FRAME, "login must be in the first frame and in no other");
+  }
+  if (!is_welcomed_ && !frame.requests().empty()) {
+    return make_error(v1::MALFORMED_FRAME, "a request was sent before the Welcome");
+  }
+  if (frame.requests_size() > int64_t{context_.settings.max_pending_requests()}) {
+    return make_error(v1::LIMIT_EXCEEDED,
+                      "request count {} of one frame exceeds max_pending_requests {}",
+                      frame.requests_size(), context_.settings.max_pending_requests());
+  }
+  return {};
+}
+
+void ClientConnection::on_close(const Status& reason) {
+  if (!absl::IsResourceExhausted(reason)) return close_transport();
+  disconnect(make_error(v1::LIMIT_EXCEEDED, "{}", std::string(reason.message())));
+}
+
+void ClientConnection::send_frame() {
+  if (transport_ == nullptr) return;
+  if (!is_congested()) {
+    congestion_.reset();
+    write_frame(true);
+  } else if (is_reader_stalled()) {
+    return disconnect(make_error(v1::SLOW_READER, "the client read nothing for {} ms",
+                                 kSlowReaderTimeout.count()));
+  } else {
+    if (!pending_fields_.empty()) write_frame(false);
+    congestion_->queued_bytes = transport_->get_queued_bytes();
+    send_time_ = context_.loop.get_time();
+  }
+  update_backpressure(send_time_);
+}
+
+void ClientConnection::write_frame(bool includes_streams) {
+  std::string& frame = context_.frame_buffer;
+  frame = pending_fields_;
+  pending_fields_.clear();
+  if (pending_fields_.capacity() > 1024) pending_fields_.shrink_to_fit();
+  if (is_welcomed_) {
+    session_->append_clock_fields(frame);
+    if (includes_streams) session_->append_stream_fields(frame);
+  }
+  transport_->send(frame);
+  send_time_ = context_.loop.get_time();
+  ++context_.statistics.sent_frame_count;
+  context_.statistics.sent_bytes += frame.size();
+}
+
+bool ClientConnection::is_reader_stalled() {
+  const Congestion current{transport_->get_queued_bytes(), context_.loop.get_time()};
+  if (!congestion_ || current.queued_bytes < congestion_->queued_bytes) congestion_ = current;
+  return current.progress_time - congestion_->progress_time > kSlowReaderTimeout;
+}
+
+void ClientConnection::update_backpressure(MonotonicTime now) {
+  const size_t unanswered_count = session_->get_unanswered_count();
+  const bool should_pause = unanswered_count >= context_.settings.max_pending_requests() ||
+                            transport_->get_queued_bytes() > kMaxQueuedReplyBytes ||
+                            input_budget_.is_exhausted(now);
+  if (should_pause != is_reading_paused_) transport_->set_reading_paused(should_pause);
+  // The client is not silent while the server declines to listen.
+  if (is_reading_paused_) receive_time_ = now;
+  is_reading_paused_ = should_pause;
+
+  if (should_pause || congestion_ || is_congested()) {
+    // No event reports the end of either condition, so they are polled.
+    schedule_frame(Urgency::kDelivery);
+  } else if (unanswered_count > 0 || !is_welcomed_) {
+    schedule_frame(Urgency::kKeepalive);
+  }
+}
+
+void ClientConnection::check_liveness() {
+  const MonotonicTime now = context_.loop.get_time();
+  const Milliseconds timeout(context_.settings.login_timeout_ms());
+  if (now - receive_time_ >= timeout) {
+    if (is_welcomed_) session_->on_login_timeout();
+    return disconnect(make_error(v1::LOGIN_TIMED_OUT, "no frame arrived within login_timeout_ms {}",
+                                 timeout.count()));
+  }
+  MonotonicTime keepalive_time = send_time_ + kIdleFrameInterval;
+  if (keepalive_time <= now) {
+    if (session_ != nullptr) schedule_frame(Urgency::kDelivery);
+    keepalive_time = now + kIdleFrameInterval;
+  }
+  liveness_timer_.start(std::min(keepalive_time, receive_time_ + timeout) - now);
+}
+
+void ClientConnection::close_transport() {
+  transport_.reset();
+  liveness_timer_.stop();
+  owner_.on_closed(*this);
+}
+
+}  // namespace subspace

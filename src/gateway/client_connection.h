@@ -1,0 +1,85 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "gateway/gateway_context.h"
+#include "gateway/session.h"
+#include "gateway/token_bucket.h"
+#include "net/network.h"
+
+namespace subspace {
+
+// The frames of one client: parsing, assembly, keepalives, timeouts and backpressure in both
+// directions. What the frames mean is its Session's concern.
+class ClientConnection final : private ConnectionHandler, private FrameSender {
+ public:
+  class Owner {
+   public:
+    virtual ~Owner() = default;
+    // Must call start_session(), redirect_login() or disconnect().
+    virtual void on_login(ClientConnection& connection, const v1::Login& login) = 0;
+    // Must destroy the connection, in a later task.
+    virtual void on_closed(ClientConnection& connection) = 0;
+  };
+
+  ClientConnection(uint64_t id, std::unique_ptr<Connection> transport, GatewayContext& context,
+                   Owner& owner);
+
+  uint64_t get_id() const { return id_; }
+  bool is_welcomed() const { return is_welcomed_; }
+
+  void start_session(std::unique_ptr<Session> session, bool is_operator);
+  // Completes `welcome` with what the node knows, and from then on accepts requests.
+  void send_welcome(v1::Welcome welcome);
+  // Sends `reply` as the answer to `request_id`.
+  void send_reply(uint64_t request_id, const v1::Reply& reply);
+  void schedule_frame(Urgency urgency) { context_.scheduler.schedule_frame(*this, urgency); }
+  void suggest_redirect(std::string_view address);
+
+  // True while the client reads more slowly than the server writes.
+  bool is_congested() const;
+
+  // Both send a last frame and close the connection. Every method is harmless afterwards.
+  void redirect_login(std::string_view address);
+  void disconnect(const v1::Error& error);
+
+ private:
+  struct Congestion {
+    size_t queued_bytes;
+    MonotonicTime progress_time;
+  };
+
+  void on_frame(std::string_view bytes) override;
+  void on_close(const Status& reason) override;
+  void send_frame() override;
+
+  Refusal check_frame(const v1::ClientFrame& frame) const;
+  void write_frame(bool includes_streams);
+  bool is_reader_stalled();
+  void update_backpressure(MonotonicTime now);
+  void check_liveness();
+  void close_transport();
+
+  const uint64_t id_;
+  GatewayContext& context_;
+  Owner& owner_;
+  // Null once closed.
+  std::unique_ptr<Connection> transport_;
+
+  // Encoded fields for the next frame.
+  std::string pending_fields_;
+  bool is_operator_ = false;
+  bool is_welcomed_ = false;
+  bool is_reading_paused_ = false;
+  TokenBucket input_budget_;
+  std::optional<Congestion> congestion_;
+  MonotonicTime receive_time_;
+  MonotonicTime send_time_;
+  Timer liveness_timer_;
+
+  std::unique_ptr<Session> session_;
+};
+
+}  // namespace subspace

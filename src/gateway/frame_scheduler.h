@@ -1,0 +1,64 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+
+#include <boost/intrusive/list.hpp>
+
+#include "common/task_scope.h"
+#include "common/timer.h"
+
+namespace subspace {
+
+// How long output may wait for other output to share its frame.
+enum class Urgency {
+  kImmediate,  // replies and landings: the end of this loop iteration
+  kDelivery,   // vessel states and chat
+  kKeepalive,  // a sign of life while a request is unanswered
+  kBroadcast,  // messages of very large channels
+};
+
+// A connection as the scheduler sees it. Destroying it unschedules it.
+class FrameSender : public boost::intrusive::list_base_hook<
+                        boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+ public:
+  virtual ~FrameSender() = default;
+  virtual void send_frame() = 0;
+
+ private:
+  friend class FrameScheduler;
+
+  MonotonicTime deadline_;
+  Urgency urgency_ = Urgency::kImmediate;
+};
+
+// Decides when each connection writes. Sends are the server's largest cost, so a connection has one
+// deadline, the earliest that its pending output allows, and one frame carries all of it. Each
+// urgency has a constant delay, which keeps its queue sorted.
+class FrameScheduler {
+ public:
+  FrameScheduler(EventLoop& loop, Duration delivery_delay, Duration broadcast_delay);
+
+  void schedule_frame(FrameSender& sender, Urgency urgency);
+
+ private:
+  struct Queue {
+    Duration delay;
+    boost::intrusive::list<FrameSender, boost::intrusive::constant_time_size<false>> senders;
+  };
+
+  void send_immediate_frames();
+  void send_due_frames();
+  void send_first_frame(Queue& queue);
+  void wake_at(MonotonicTime deadline, MonotonicTime now);
+
+  EventLoop& loop_;
+  // Indexed by Urgency.
+  std::array<Queue, 4> queues_;
+  bool is_flush_posted_ = false;
+  MonotonicTime wake_time_ = MonotonicTime::max();
+  Timer timer_;
+  TaskScope tasks_;
+};
+
+}  // namespace subspace

@@ -1,0 +1,137 @@
+#include "gateway/gateway.h"
+
+#include "common/path_counter.h"
+#include "gateway/operator_session.h"
+#include "gateway/player_session.h"
+#include "model/protocol.h"
+
+namespace subspace {
+namespace {
+
+// A move costs a handshake and a landing, so after a failure players return to their leaders
+// slowly.
+constexpr Duration kRedirectInterval = 15s;
+constexpr int kRedirectVisitsPerSample = 10;
+constexpr int kDrainingVisitsPerSample = 50;
+
+v1::Error make_unreachable_error(ShardId shard) {
+  return make_error(v1::UNAVAILABLE, "this node cannot reach the player's shard {}", shard);
+}
+
+}  // namespace
+
+Gateway::Gateway(const GatewayDependencies& dependencies, NodeId local_node,
+                 const GatewayOptions& options, Callback<bool()> is_overloaded)
+    : context_(dependencies, options),
+      local_node_(local_node),
+      is_overloaded_(std::move(is_overloaded)),
+      shard_health_(context_),
+      maintenance_timer_(context_.loop,
+                         [this] {
+                           shard_health_.take_samples();
+                           disconnect_unreachable_players();
+                           suggest_redirects();
+                         }),
+      tasks_(context_.loop) {
+  maintenance_timer_.start_periodic(ShardHealth::kSampleInterval);
+}
+
+void Gateway::accept_connection(std::unique_ptr<Connection> transport) {
+  const uint64_t id = next_client_id_++;
+  ClientConnection::Owner& owner = *this;
+  Client& client = clients_[id];
+  client.connection = std::make_unique<ClientConnection>(id, std::move(transport), context_, owner);
+  if (++context_.statistics.connection_count > context_.options.max_connections) {
+    client.connection->disconnect(make_error(v1::OVERLOADED, "this node is at max_connections {}",
+                                             context_.options.max_connections));
+  }
+}
+
+void Gateway::on_closed(ClientConnection& connection) {
+  --context_.statistics.connection_count;
+  tasks_.post([this, id = connection.get_id()] { clients_.erase(id); });
+}
+
+void Gateway::on_login(ClientConnection& connection, const v1::Login& login) {
+  if (const Refusal refusal = check_login(login)) return connection.disconnect(*refusal);
+  const StatusOr<Identity> identity = context_.tokens.verify_token(login.token());
+  if (!identity.ok()) {
+    return connection.disconnect(
+        make_error(v1::UNAUTHENTICATED, "{}", std::string(identity.status().message())));
+  }
+  if (!identity->is_operator) return admit_player(connection, identity->player, login);
+  connection.start_session(
+      std::make_unique<OperatorSession>(context_, connection, login.client_id()),
+      /*is_operator=*/true);
+  connection.send_welcome({});
+}
+
+Refusal Gateway::check_login(const v1::Login& login) const {
+  if (login.protocol_version() < kProtocolVersion) {
+    return make_error(v1::UNSUPPORTED_VERSION,
+                      "protocol_version {} is below the lowest supported, {}",
+                      login.protocol_version(), kProtocolVersion);
+  }
+  if (login.client_id() == 0) return make_error(v1::INVALID_ARGUMENT, "client_id is missing");
+  return context_.validator.check_focus(login.focus());
+}
+
+void Gateway::admit_player(ClientConnection& connection, PlayerId player, const v1::Login& login) {
+  const ShardId shard = get_shard(get_slot(player), context_.settings.shard_count());
+  if (shard_health_.is_unreachable(shard))
+    return connection.disconnect(make_unreachable_error(shard));
+  if (!login.declines_redirect()) {
+    const std::string_view address = choose_redirect_address(shard);
+    if (!address.empty()) return connection.redirect_login(address);
+  }
+  if (login.previous_login_id() == 0 && is_overloaded_()) {
+    return connection.disconnect(make_error(v1::OVERLOADED, "this node admits no new logins now"));
+  }
+  Client& client = clients_.at(connection.get_id());
+  client.shard = shard;
+  client.next_redirect_time = context_.loop.get_time() + kRedirectInterval;
+  connection.start_session(std::make_unique<PlayerSession>(context_, connection, player, login),
+                           /*is_operator=*/false);
+}
+
+std::string_view Gateway::choose_redirect_address(ShardId shard) const {
+  const std::optional<NodeId> leader = context_.router.find_leader(shard);
+  if (context_.options.redirects_players && leader && leader != local_node_) {
+    const std::string_view address = context_.router.get_client_address(*leader);
+    if (!address.empty()) return address;
+  }
+  if (!is_draining_ || context_.addresses.empty()) return {};
+  return context_.addresses[context_.loop.generate_random() % context_.addresses.size()];
+}
+
+void Gateway::disconnect_unreachable_players() {
+  bool is_any_unreachable = false;
+  for (uint32_t index = 0; index < context_.settings.shard_count(); ++index) {
+    is_any_unreachable |= shard_health_.is_unreachable(ShardId(index));
+  }
+  if (!is_any_unreachable) return;
+  for (auto& [id, client] : clients_) {
+    if (!client.shard || !shard_health_.is_unreachable(*client.shard)) continue;
+    SUBSPACE_COUNT_PATH("player_disconnected_from_unreachable_shard");
+    client.connection->disconnect(make_unreachable_error(*client.shard));
+  }
+}
+
+void Gateway::suggest_redirects() {
+  const MonotonicTime now = context_.loop.get_time();
+  int remaining_visits = is_draining_ ? kDrainingVisitsPerSample : kRedirectVisitsPerSample;
+  auto position = clients_.upper_bound(redirect_cursor_);
+  for (; position != clients_.end() && remaining_visits > 0; ++position, --remaining_visits) {
+    Client& client = position->second;
+    redirect_cursor_ = position->first;
+    if (!client.shard || !client.connection->is_welcomed() || now < client.next_redirect_time)
+      continue;
+    const std::string_view address = choose_redirect_address(*client.shard);
+    if (address.empty()) continue;
+    client.connection->suggest_redirect(address);
+    client.next_redirect_time = now + kRedirectInterval;
+  }
+  if (position == clients_.end()) redirect_cursor_ = 0;
+}
+
+}  // namespace subspace

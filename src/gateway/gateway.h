@@ -1,0 +1,66 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "gateway/client_connection.h"
+#include "gateway/shard_health.h"
+
+namespace subspace {
+
+// A node's client connections: admits logins, and steers players to the node that serves them best.
+// It is used on the event loop.
+class Gateway final : private ClientConnection::Owner {
+ public:
+  // `is_overloaded` is asked once for each new login that would otherwise be admitted.
+  Gateway(const GatewayDependencies& dependencies, NodeId local_node, const GatewayOptions& options,
+          Callback<bool()> is_overloaded);
+
+  // Takes over a connection from any client listener.
+  void accept_connection(std::unique_ptr<Connection> transport);
+
+  // The client addresses of all nodes that are not draining. Each Welcome lists some.
+  void set_cluster_addresses(std::vector<std::string> addresses) {
+    context_.addresses = std::move(addresses);
+  }
+  // A draining gateway sends its players to other nodes.
+  void set_draining(bool is_draining) { is_draining_ = is_draining; }
+
+  const GatewayStatistics& get_statistics() const { return context_.statistics; }
+
+ private:
+  struct Client {
+    std::unique_ptr<ClientConnection> connection;
+    // Players only.
+    std::optional<ShardId> shard;
+    MonotonicTime next_redirect_time;
+  };
+
+  void on_login(ClientConnection& connection, const v1::Login& login) override;
+  void on_closed(ClientConnection& connection) override;
+
+  Refusal check_login(const v1::Login& login) const;
+  void admit_player(ClientConnection& connection, PlayerId player, const v1::Login& login);
+  // Empty if the players of `shard` should stay on this node.
+  std::string_view choose_redirect_address(ShardId shard) const;
+
+  void disconnect_unreachable_players();
+  void suggest_redirects();
+
+  GatewayContext context_;
+  const NodeId local_node_;
+  Callback<bool()> is_overloaded_;
+  ShardHealth shard_health_;
+  bool is_draining_ = false;
+  std::map<uint64_t, Client> clients_;
+  uint64_t next_client_id_ = 1;
+  // The last client that suggest_redirects() visited.
+  uint64_t redirect_cursor_ = 0;
+  Timer maintenance_timer_;
+  TaskScope tasks_;
+};
+
+}  // namespace subspace

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "auth/token.h"
+#include "cluster/router.h"
+#include "gateway/chat_hub.h"
+#include "gateway/frame_scheduler.h"
+#include "gateway/gateway_statistics.h"
+#include "operations/operator_service.h"
+
+namespace subspace {
+
+// All of these outlive the gateway.
+struct GatewayDependencies {
+  EventLoop& loop;
+  const v1::Settings& settings;
+  const RequestValidator& validator;
+  const TokenVerifier& tokens;
+  const Router& router;
+  ShardClient& shards;
+  const SubspaceDirectory& directory;
+  ViewService& views;
+  OperatorService& operations;
+};
+
+struct GatewayOptions {
+  // Announced in each Welcome.
+  uint64_t epoch = 1;
+  // Past this many, a connection is refused, even a reconnection.
+  size_t max_connections = 16'000;
+  // Send players to their shard's leader. Off for gateway-only nodes and behind a load balancer.
+  bool redirects_players = true;
+  // How long a vessel state or chat message may wait to share a frame.
+  Duration delivery_delay = 50ms;
+  // The same for a channel with more than about broadcast_reader_count readers in the cluster.
+  Duration broadcast_delay = 350ms;
+  size_t broadcast_reader_count = 6'000;
+};
+
+// What the connections of one gateway share.
+struct GatewayContext : GatewayDependencies {
+  GatewayContext(const GatewayDependencies& dependencies, const GatewayOptions& initial_options)
+      : GatewayDependencies(dependencies),
+        options(initial_options),
+        scheduler(loop, options.delivery_delay, options.broadcast_delay),
+        chat(loop, shards, [this](size_t reader_count) { return is_broadcast(reader_count); }) {}
+
+  // A channel's share of this node's players estimates its share of the cluster's.
+  bool is_broadcast(size_t local_reader_count) const {
+    return local_reader_count >= 50 && local_reader_count * directory.get_total_population() >
+                                           options.broadcast_reader_count * statistics.player_count;
+  }
+
+  const GatewayOptions options;
+  FrameScheduler scheduler;
+  ChatHub chat;
+  GatewayStatistics statistics;
+  // The client addresses of the cluster's nodes.
+  std::vector<std::string> addresses;
+  // Reused for each outgoing frame.
+  std::string frame_buffer;
+};
+
+}  // namespace subspace

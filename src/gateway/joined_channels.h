@@ -1,0 +1,44 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+
+#include "gateway/chat_cursor.h"
+
+namespace subspace {
+
+// Whether the player of `link` may join or read `channel`.
+Refusal check_channel_access(PlayerId player, const PlayerLink& link, const v1::Channel& channel);
+
+// The chat channels of one connection.
+class JoinedChannels {
+ public:
+  JoinedChannels(GatewayContext& context, ClientConnection& connection, PlayerId player,
+                 const PlayerLink& link)
+      : context_(context),
+        connection_(connection),
+        player_(player),
+        link_(link),
+        tasks_(context.loop) {}
+
+  // `on_reply` may run before this returns.
+  void join_channel(const v1::JoinChannel& request, ReplyCallback on_reply);
+  void leave_channel(const v1::Channel& channel) { cursors_.erase(make_channel_key(channel)); }
+  // Call it when the player's groups change.
+  void leave_forbidden_channels();
+
+  void append_fields(std::string& frame);
+
+ private:
+  GatewayContext& context_;
+  ClientConnection& connection_;
+  const PlayerId player_;
+  const PlayerLink& link_;
+  bool has_output_ = false;
+  // A join in flight holds a weak pointer, so leaving the channel cancels it.
+  std::map<std::string, std::shared_ptr<ChatCursor>> cursors_;
+  TaskScope tasks_;
+};
+
+}  // namespace subspace

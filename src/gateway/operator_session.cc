@@ -1,0 +1,41 @@
+#include "gateway/operator_session.h"
+
+#include "model/protocol.h"
+#include "model/reply.h"
+
+namespace subspace {
+namespace {
+
+// Leaves room for the other replies of the same frame.
+constexpr size_t kMaxReplyBytes = kMaxServerFrameBytes - (size_t{1} << 20);
+
+}  // namespace
+
+void OperatorSession::handle_frame(const v1::ClientFrame& frame) {
+  for (const v1::Request& request : frame.requests()) {
+    const uint64_t request_id = request.request_id();
+    ++unanswered_count_;
+    if (request_id == 0 || !request.has_operator_request()) {
+      send_reply(request_id, make_error_reply(make_error(
+                                 v1::INVALID_ARGUMENT,
+                                 "an operator's request needs request_id and operator_request")));
+      continue;
+    }
+    context_.operations.execute_request(client_id_, request_id, request.operator_request(),
+                                        tasks_.guard([this, request_id](const v1::Reply& reply) {
+                                          send_reply(request_id, reply);
+                                        }));
+  }
+}
+
+void OperatorSession::send_reply(uint64_t request_id, const v1::Reply& reply) {
+  --unanswered_count_;
+  const size_t size = reply.ByteSizeLong();
+  if (size <= kMaxReplyBytes) return connection_.send_reply(request_id, reply);
+  connection_.send_reply(
+      request_id,
+      make_error_reply(make_error(v1::LIMIT_EXCEEDED, "reply size {} exceeds {}; use the HTTP API",
+                                  size, kMaxReplyBytes)));
+}
+
+}  // namespace subspace

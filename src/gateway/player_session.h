@@ -1,0 +1,82 @@
+#pragma once
+
+#include <list>
+#include <memory>
+#include <optional>
+
+#include "common/hash_map.h"
+#include "gateway/joined_channels.h"
+#include "gateway/read_queue.h"
+#include "gateway/sync_queue.h"
+
+namespace subspace {
+
+// A player's connection. It routes each request to the shard link, the viewer or one of the queues,
+// and gathers their output into frames.
+class PlayerSession final : public Session, private PlayerListener, private ViewerHost {
+ public:
+  PlayerSession(GatewayContext& context, ClientConnection& connection, PlayerId player,
+                const v1::Login& login);
+  ~PlayerSession() override;
+
+  void handle_frame(const v1::ClientFrame& frame) override;
+  size_t get_unanswered_count() const override;
+  void append_clock_fields(std::string& frame) override;
+  void append_stream_fields(std::string& frame) override;
+  void on_login_timeout() override { link_->end_login(); }
+
+ private:
+  struct SubmittedRequest {
+    uint64_t request_id;
+    MonotonicTime start_time;
+    WaitHistogram* histogram;
+  };
+
+  // A reply that must not precede its landing view.
+  struct HeldReply {
+    uint64_t request_id;
+    MonotonicTime start_time;
+    MonotonicTime deadline;
+    v1::Reply reply;
+  };
+
+  void on_login_granted(const v1::Welcome& welcome) override;
+  void on_login_ended(const v1::Error& error) override { connection_.disconnect(error); }
+  void on_reply(CallId call, const v1::Reply& reply) override;
+  void on_clock_changed() override;
+  void on_groups_changed() override { channels_.leave_forbidden_channels(); }
+
+  const Clock& get_clock() const override { return link_->get_clock(); }
+  ClusterTime get_log_time() const override { return link_->get_log_time(); }
+  void on_view_output(OutputPriority priority) override;
+
+  void handle_request(const v1::Request& request, MonotonicTime now);
+  void handle_read(const v1::Request& request, MonotonicTime now);
+  void submit_request(const v1::Request& request, MonotonicTime now, WaitHistogram& histogram);
+
+  void send_reply(uint64_t request_id, const v1::Reply& reply);
+  void send_reply_after_landing(uint64_t request_id, MonotonicTime start_time,
+                                const v1::Reply& reply);
+  void append_held_replies(std::string& frame);
+
+  GatewayContext& context_;
+  ClientConnection& connection_;
+  const v1::Focus initial_focus_;
+  // Until the first landing is written.
+  std::optional<MonotonicTime> login_time_;
+  bool has_unsent_clock_ = false;
+
+  std::unique_ptr<PlayerLink> link_;
+  HashMap<CallId, SubmittedRequest> submitted_requests_;
+  TokenBucket read_budget_;
+  ReadQueue reads_;
+  JoinedChannels channels_;
+  size_t unanswered_join_count_ = 0;
+  std::list<HeldReply> held_replies_;
+
+  // Both exist once the login is granted.
+  std::unique_ptr<Viewer> viewer_;
+  std::optional<SyncQueue> syncs_;
+};
+
+}  // namespace subspace

@@ -1,0 +1,76 @@
+#include "gateway/read_queue.h"
+
+#include "gateway/joined_channels.h"
+#include "gateway/shard_health.h"
+#include "model/reply.h"
+
+namespace subspace {
+
+void ReadQueue::add_request(const v1::Request& request) {
+  (request.has_get_definition() ? definitions_ : reads_).waiting.push_back(request);
+  resume_reads();
+}
+
+void ReadQueue::resume_reads() {
+  if (reads_.waiting.empty() && definitions_.waiting.empty()) return;
+  if (!std::exchange(is_start_posted_, true)) tasks_.post([this] { start_reads(); });
+}
+
+void ReadQueue::start_reads() {
+  is_start_posted_ = false;
+  for (Lane* lane : {&reads_, &definitions_}) {
+    while (!lane->waiting.empty() && lane->running_count < lane->max_running_count &&
+           !connection_.is_congested()) {
+      const v1::Request request = std::move(lane->waiting.front());
+      lane->waiting.pop_front();
+      ++lane->running_count;
+      auto on_reply = [this, lane, request_id = request.request_id(),
+                       start_time = context_.loop.get_time()](const v1::Reply& reply) {
+        --lane->running_count;
+        context_.statistics.read.add_sample(context_.loop.get_time() - start_time);
+        send_reply_(request_id, reply);
+        resume_reads();
+      };
+      start_read(request, tasks_.guard(on_reply));
+    }
+  }
+}
+
+void ReadQueue::start_read(const v1::Request& request, ReplyCallback on_reply) {
+  const UniverseTime time = link_.get_time();
+  switch (request.kind_case()) {
+    case v1::Request::kGetPlayerClock:
+      return context_.shards.read_player_clock(PlayerId(request.get_player_clock().player_id()),
+                                               std::move(on_reply));
+    case v1::Request::kListSubspaces:
+      return on_reply(list_subspaces(request.list_subspaces()));
+    case v1::Request::kGetVessel:
+      return context_.views.get_vessel(VesselId(request.get_vessel().vessel_id()), time,
+                                       std::move(on_reply));
+    case v1::Request::kListVessels:
+      return context_.views.list_vessels(request.list_vessels(), time, std::move(on_reply));
+    case v1::Request::kGetDefinition:
+      return context_.views.get_definition(VesselId(request.get_definition().vessel_id()), time,
+                                           std::move(on_reply));
+    default:
+      SUBSPACE_CHECK(request.has_read_chat());
+      if (const Refusal refusal =
+              check_channel_access(player_, link_, request.read_chat().channel())) {
+        return on_reply(make_error_reply(*refusal));
+      }
+      return context_.shards.read_chat(request.read_chat(), std::move(on_reply));
+  }
+}
+
+v1::Reply ReadQueue::list_subspaces(const v1::ListSubspaces& request) const {
+  if (!is_directory_current(context_)) {
+    return make_error_reply(make_error(
+        v1::UNAVAILABLE, "a shard is unreachable, so the subspace directory is over 1 s old"));
+  }
+  v1::Reply reply;
+  *reply.mutable_subspaces() = context_.directory.list_subspaces(
+      request, context_.settings.max_page_size(), link_.get_log_time());
+  return reply;
+}
+
+}  // namespace subspace

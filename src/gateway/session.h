@@ -1,0 +1,28 @@
+#pragma once
+
+#include <cstddef>
+#include <string>
+
+#include "subspace/v1/frame.pb.h"
+
+namespace subspace {
+
+// The state of an authenticated connection: a player's or an operator's.
+class Session {
+ public:
+  virtual ~Session() = default;
+
+  // Called only after the Welcome.
+  virtual void handle_frame(const v1::ClientFrame& frame) = 0;
+  virtual size_t get_unanswered_count() const = 0;
+
+  // Appends the fields that every frame after the Welcome needs.
+  virtual void append_clock_fields(std::string& /*frame*/) {}
+  // Appends the output that can coalesce or wait. It is not called while the client is slow.
+  virtual void append_stream_fields(std::string& /*frame*/) {}
+
+  // The client has been silent for login_timeout_ms.
+  virtual void on_login_timeout() {}
+};
+
+}  // namespace subspace

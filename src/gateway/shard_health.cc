@@ -1,0 +1,40 @@
+#include "gateway/shard_health.h"
+
+namespace subspace {
+namespace {
+
+// A link reports log time at least every 250 ms.
+constexpr Duration kStallThreshold = 300ms;
+constexpr int kSamplesInMinority = 6;
+// Longer than an election, which moving to another node would not shorten.
+constexpr int kSamplesWithoutLeader = 12;
+
+}  // namespace
+
+bool is_directory_current(const GatewayDependencies& dependencies) {
+  for (uint32_t index = 0; index < dependencies.settings.shard_count(); ++index) {
+    const ShardId shard(index);
+    if (!dependencies.shards.is_attached(shard) ||
+        dependencies.shards.get_time_since_progress(shard) > 750ms)
+      return false;
+  }
+  return true;
+}
+
+void ShardHealth::take_samples() {
+  for (size_t index = 0; index < stalled_sample_counts_.size(); ++index) {
+    const bool is_stalled =
+        dependencies_.shards.get_time_since_progress(ShardId(index)) > kStallThreshold;
+    int& count = stalled_sample_counts_[index];
+    count = is_stalled ? std::min(count + 1, kSamplesWithoutLeader) : 0;
+  }
+}
+
+bool ShardHealth::is_unreachable(ShardId shard) const {
+  const int count = stalled_sample_counts_[shard.value];
+  const Router& router = dependencies_.router;
+  return (count >= kSamplesInMinority && router.get_serving_nodes(shard).size() < 2) ||
+         (count >= kSamplesWithoutLeader && !router.find_leader(shard));
+}
+
+}  // namespace subspace

@@ -1,0 +1,386 @@
+#include "model/validation.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "model/protocol.h"
+#include "model/version.h"
+#include "orbit/propagation.h"
+
+namespace subspace {
+namespace {
+
+Refusal check_limit(const char* parameter, uint64_t value, const char* limit_name, uint64_t limit) {
+  if (value <= limit) return {};
+  return make_error(v1::LIMIT_EXCEEDED, "{} {} exceeds {} {}", parameter, value, limit_name, limit);
+}
+
+Refusal check_range(const char* parameter, int64_t value, int64_t minimum, int64_t maximum) {
+  if (minimum <= value && value <= maximum) return {};
+  return make_error(v1::INVALID_ARGUMENT, "{} {} is outside the range {} to {}", parameter, value,
+                    minimum, maximum);
+}
+
+Refusal check_present(const char* parameter, bool is_present) {
+  if (is_present) return {};
+  return make_error(v1::INVALID_ARGUMENT, "{} is missing", parameter);
+}
+
+Refusal check_id(const char* parameter, uint64_t id) { return check_present(parameter, id != 0); }
+
+Refusal check_time(const char* parameter, int64_t time) {
+  return check_range(parameter, time, 0, kMaxUniverseTime.value);
+}
+
+Refusal check_subspace_id(int64_t subspace_id) {
+  return check_range("subspace_id", subspace_id, -kMaxUniverseTime.value / 2,
+                     kMaxUniverseTime.value);
+}
+
+Refusal check_lead_limit(int64_t lead_limit_ms) {
+  return check_range("lead_limit_ms", lead_limit_ms, -kMaxUniverseTime.value,
+                     kMaxUniverseTime.value / 2);
+}
+
+Refusal check_sequence(uint64_t sequence) {
+  return check_limit("sequence", sequence, "the highest sequence", kMaxSequence);
+}
+
+Refusal check_distinct(const char* parameter, std::vector<uint64_t> ids) {
+  std::sort(ids.begin(), ids.end());
+  const auto repeated = std::adjacent_find(ids.begin(), ids.end());
+  if (repeated == ids.end()) return {};
+  return make_error(v1::INVALID_ARGUMENT, "{} {} is listed twice", parameter, *repeated);
+}
+
+template <typename PairRequest>
+Refusal check_pair(const PairRequest& request) {
+  SUBSPACE_RETURN_IF_REFUSED(check_id("visitor_id", request.visitor_id()));
+  SUBSPACE_RETURN_IF_REFUSED(check_id("host_id", request.host_id()));
+  if (request.visitor_id() != request.host_id()) return {};
+  return make_error(v1::INVALID_ARGUMENT, "visitor_id and host_id are both {}", request.host_id());
+}
+
+}  // namespace
+
+Refusal RequestValidator::check_request(const v1::Request& request) const {
+  SUBSPACE_RETURN_IF_REFUSED(check_id("request_id", request.request_id()));
+  switch (request.kind_case()) {
+    case v1::Request::kWarp:
+      return check_warp(request.warp());
+    case v1::Request::kSync:
+      return check_sync(request.sync());
+    case v1::Request::kGetPlayerClock:
+      return check_id("player_id", request.get_player_clock().player_id());
+    case v1::Request::kListSubspaces:
+      return check_page_limit(request.list_subspaces().limit());
+    case v1::Request::kSetFocus:
+      return check_focus(request.set_focus().focus());
+    case v1::Request::kTrack:
+      for (const uint64_t id : request.track().vessel_ids()) {
+        SUBSPACE_RETURN_IF_REFUSED(check_id("vessel_id", id));
+      }
+      return check_limit("tracked vessel count", request.track().vessel_ids_size(),
+                         "max_tracked_vessels", settings_.max_tracked_vessels());
+    case v1::Request::kGetVessel:
+      return check_id("vessel_id", request.get_vessel().vessel_id());
+    case v1::Request::kListVessels:
+      return check_listing(request.list_vessels());
+    case v1::Request::kGetDefinition:
+      return check_id("vessel_id", request.get_definition().vessel_id());
+    case v1::Request::kSendChat:
+      SUBSPACE_RETURN_IF_REFUSED(check_channel(request.send_chat().channel()));
+      SUBSPACE_RETURN_IF_REFUSED(check_present("text", !request.send_chat().text().empty()));
+      return check_limit("text size", request.send_chat().text().size(), "max_chat_bytes",
+                         settings_.max_chat_bytes());
+    case v1::Request::kJoinChannel:
+      SUBSPACE_RETURN_IF_REFUSED(check_sequence(request.join_channel().after_sequence()));
+      return check_channel(request.join_channel().channel());
+    case v1::Request::kLeaveChannel:
+      return check_channel(request.leave_channel().channel());
+    case v1::Request::kReadChat:
+      return check_chat_read(request.read_chat());
+    case v1::Request::kBlockPlayer:
+      return check_id("player_id", request.block_player().player_id());
+    case v1::Request::kOperatorRequest:
+      return check_operator_request(request.operator_request());
+    case v1::Request::kStopWarp:
+    case v1::Request::kSetOfflineClock:
+    case v1::Request::kLogout:
+      return {};
+    default:
+      return check_write(request);
+  }
+}
+
+Refusal RequestValidator::check_write(const v1::Request& request) const {
+  switch (request.kind_case()) {
+    case v1::Request::kUpdate:
+      SUBSPACE_RETURN_IF_REFUSED(check_id("vessel_id", request.update().vessel_id()));
+      SUBSPACE_RETURN_IF_REFUSED(check_id("update_number", request.update().update_number()));
+      SUBSPACE_RETURN_IF_REFUSED(check_sequence(request.update().update_number()));
+      return check_state(request.update().state(), request.update().stamp());
+    case v1::Request::kLaunch:
+      return check_new_vessel(request.launch().vessel(), request.launch().stamp());
+    case v1::Request::kChangeDefinition:
+      SUBSPACE_RETURN_IF_REFUSED(check_id("vessel_id", request.change_definition().vessel_id()));
+      return check_definition(request.change_definition().definition());
+    case v1::Request::kSeparate:
+      SUBSPACE_RETURN_IF_REFUSED(check_id("vessel_id", request.separate().vessel_id()));
+      SUBSPACE_RETURN_IF_REFUSED(
+          check_state(request.separate().state(), request.separate().stamp()));
+      return check_new_vessel(request.separate().part(), request.separate().stamp());
+    case v1::Request::kRemove:
+      return check_id("vessel_id", request.remove().vessel_id());
+    case v1::Request::kDock:
+      return check_pair(request.dock());
+    case v1::Request::kUndock:
+      return check_pair(request.undock());
+    case v1::Request::kSetOffers:
+      SUBSPACE_RETURN_IF_REFUSED(check_id("vessel_id", request.set_offers().vessel_id()));
+      return check_offers(request.set_offers().offers());
+    case v1::Request::kTrade:
+      SUBSPACE_RETURN_IF_REFUSED(check_pair(request.trade()));
+      SUBSPACE_RETURN_IF_REFUSED(
+          check_range("lot_count", request.trade().lot_count(), 1, kMaxLotCount));
+      return check_offer(request.trade().offer());
+    case v1::Request::kTransferOwnership:
+      SUBSPACE_RETURN_IF_REFUSED(check_id("vessel_id", request.transfer_ownership().vessel_id()));
+      return check_id("new_owner_id", request.transfer_ownership().new_owner_id());
+    case v1::Request::kSetAccess:
+      SUBSPACE_RETURN_IF_REFUSED(check_id("vessel_id", request.set_access().vessel_id()));
+      return check_access(request.set_access().access());
+    case v1::Request::kTakeControl:
+      return check_id("vessel_id", request.take_control().vessel_id());
+    case v1::Request::kReleaseControl:
+      return check_id("vessel_id", request.release_control().vessel_id());
+    default:
+      return check_present("the request's kind", false);
+  }
+}
+
+Refusal RequestValidator::check_operator_request(const v1::OperatorRequest& request) const {
+  switch (request.kind_case()) {
+    case v1::OperatorRequest::kCreateAccounts:
+      return check_new_accounts(request.create_accounts());
+    case v1::OperatorRequest::kCreateVessels:
+      return check_imported_vessels(request.create_vessels());
+    case v1::OperatorRequest::kGrantGoods:
+      SUBSPACE_RETURN_IF_REFUSED(check_id("vessel_id", request.grant_goods().vessel_id()));
+      return check_goods(request.grant_goods().goods());
+    case v1::OperatorRequest::kSetLeadLimit:
+      SUBSPACE_RETURN_IF_REFUSED(check_id("vessel_id", request.set_lead_limit().vessel_id()));
+      return check_lead_limit(request.set_lead_limit().lead_limit_ms());
+    case v1::OperatorRequest::kListVersions:
+      SUBSPACE_RETURN_IF_REFUSED(check_id("vessel_id", request.list_versions().vessel_id()));
+      SUBSPACE_RETURN_IF_REFUSED(check_sequence(request.list_versions().after_sequence()));
+      return check_page_limit(request.list_versions().limit());
+    case v1::OperatorRequest::kListVessels:
+      SUBSPACE_RETURN_IF_REFUSED(check_time("time", request.list_vessels().time()));
+      return check_listing(request.list_vessels().listing());
+    case v1::OperatorRequest::kRelaunch:
+      SUBSPACE_RETURN_IF_REFUSED(check_id("vessel_id", request.relaunch().vessel_id()));
+      SUBSPACE_RETURN_IF_REFUSED(check_id("sequence", request.relaunch().sequence()));
+      return check_sequence(request.relaunch().sequence());
+    case v1::OperatorRequest::kSetEvent:
+      SUBSPACE_RETURN_IF_REFUSED(check_present("name", !request.set_event().name().empty()));
+      SUBSPACE_RETURN_IF_REFUSED(check_name("name size", request.set_event().name()));
+      SUBSPACE_RETURN_IF_REFUSED(check_time("time", request.set_event().time()));
+      return check_subspace_id(request.set_event().subspace_id());
+    case v1::OperatorRequest::kGetAccount:
+      return check_id("player_id", request.get_account().player_id());
+    case v1::OperatorRequest::kChangeAccount:
+      SUBSPACE_RETURN_IF_REFUSED(check_id("player_id", request.change_account().player_id()));
+      SUBSPACE_RETURN_IF_REFUSED(check_groups(request.change_account().add_group_ids()));
+      SUBSPACE_RETURN_IF_REFUSED(check_groups(request.change_account().remove_group_ids()));
+      return check_time("advance_to_time", request.change_account().advance_to_time());
+    case v1::OperatorRequest::kAdvanceIdleAccounts:
+      SUBSPACE_RETURN_IF_REFUSED(check_time("time", request.advance_idle_accounts().time()));
+      return check_time("min_idle_ms", request.advance_idle_accounts().min_idle_ms());
+    case v1::OperatorRequest::kExportAccount:
+      return check_id("player_id", request.export_account().player_id());
+    case v1::OperatorRequest::kEraseAccount:
+      return check_id("player_id", request.erase_account().player_id());
+    case v1::OperatorRequest::kConfigureChannel:
+      return check_channel(request.configure_channel().channel());
+    case v1::OperatorRequest::kRedactChat:
+      SUBSPACE_RETURN_IF_REFUSED(check_id("sequence", request.redact_chat().sequence()));
+      return check_channel(request.redact_chat().channel());
+    case v1::OperatorRequest::kReadChat:
+      return check_chat_read(request.read_chat());
+    case v1::OperatorRequest::kListSubspaces:
+      return check_page_limit(request.list_subspaces().limit());
+    case v1::OperatorRequest::kGetUniverseStatus:
+      return {};
+    case v1::OperatorRequest::KIND_NOT_SET:
+      break;
+  }
+  return check_present("the operator request's kind", false);
+}
+
+Refusal RequestValidator::check_focus(const v1::Focus& focus) const {
+  if (focus.has_vessel_id()) return check_id("focus vessel_id", focus.vessel_id());
+  if (!focus.has_surface_point()) return {};
+  const v1::SurfacePoint& point = focus.surface_point();
+  return check_motion({.position_mm = {point.x_mm(), point.y_mm(), point.z_mm()},
+                       .body = BodyId(point.body_id()),
+                       .is_landed = true});
+}
+
+Refusal RequestValidator::check_motion(const Motion& motion) const {
+  const Status status = validate_motion(solar_system_, motion);
+  if (status.ok()) return {};
+  return make_error(v1::INVALID_ARGUMENT, "{}", std::string(status.message()));
+}
+
+Refusal RequestValidator::check_state(const v1::VesselState& state, int64_t stamp) const {
+  SUBSPACE_RETURN_IF_REFUSED(check_time("stamp", stamp));
+  SUBSPACE_RETURN_IF_REFUSED(check_limit("payload size", state.payload().size(),
+                                         "max_payload_bytes", settings_.max_payload_bytes()));
+  return check_motion(decode_motion(state.motion(), UniverseTime(stamp)));
+}
+
+Refusal RequestValidator::check_new_vessel(const v1::NewVessel& vessel, int64_t stamp) const {
+  SUBSPACE_RETURN_IF_REFUSED(check_name("name size", vessel.name()));
+  SUBSPACE_RETURN_IF_REFUSED(
+      check_range("kind", vessel.kind(), v1::VesselKind_MIN, v1::VesselKind_MAX));
+  SUBSPACE_RETURN_IF_REFUSED(check_state(vessel.state(), stamp));
+  SUBSPACE_RETURN_IF_REFUSED(check_definition(vessel.definition()));
+  SUBSPACE_RETURN_IF_REFUSED(check_goods(vessel.cargo()));
+  SUBSPACE_RETURN_IF_REFUSED(
+      check_limit("port_count", vessel.port_count(), "max_port_count", settings_.max_port_count()));
+  SUBSPACE_RETURN_IF_REFUSED(check_access(vessel.access()));
+  return check_offers(vessel.offers());
+}
+
+Refusal RequestValidator::check_goods(
+    const google::protobuf::RepeatedPtrField<v1::Goods>& goods) const {
+  SUBSPACE_RETURN_IF_REFUSED(check_limit("goods count", goods.size(), "max_goods_per_vessel",
+                                         settings_.max_goods_per_vessel()));
+  std::vector<uint64_t> ids;
+  for (const v1::Goods& item : goods) {
+    SUBSPACE_RETURN_IF_REFUSED(check_present("quantity", item.quantity() != 0));
+    SUBSPACE_RETURN_IF_REFUSED(
+        check_limit("quantity", item.quantity(), "the highest quantity", kMaxGoodsQuantity));
+    ids.push_back(item.good_id());
+  }
+  return check_distinct("good_id", std::move(ids));
+}
+
+Refusal RequestValidator::check_offer(const v1::Offer& offer) const {
+  SUBSPACE_RETURN_IF_REFUSED(
+      check_present("an offer's gives or takes", !offer.gives().empty() || !offer.takes().empty()));
+  SUBSPACE_RETURN_IF_REFUSED(check_goods(offer.gives()));
+  return check_goods(offer.takes());
+}
+
+Refusal RequestValidator::check_offers(
+    const google::protobuf::RepeatedPtrField<v1::Offer>& offers) const {
+  SUBSPACE_RETURN_IF_REFUSED(check_limit("offer count", offers.size(), "max_offers_per_vessel",
+                                         settings_.max_offers_per_vessel()));
+  std::vector<uint64_t> ids;
+  for (const v1::Offer& offer : offers) {
+    SUBSPACE_RETURN_IF_REFUSED(check_offer(offer));
+    ids.push_back(offer.offer_id());
+  }
+  return check_distinct("offer_id", std::move(ids));
+}
+
+Refusal RequestValidator::check_access(const v1::AccessPolicy& access) const {
+  for (const v1::Grant* grant : {&access.piloting(), &access.docking(), &access.trading()}) {
+    SUBSPACE_RETURN_IF_REFUSED(
+        check_limit("grant size", grant->player_ids_size() + grant->group_ids_size(),
+                    "max_access_list_size", settings_.max_access_list_size()));
+  }
+  return check_lead_limit(access.lead_limit_ms());
+}
+
+Refusal RequestValidator::check_definition(const std::string& definition) const {
+  return check_limit("definition size", definition.size(), "max_definition_bytes",
+                     settings_.max_definition_bytes());
+}
+
+Refusal RequestValidator::check_name(const char* parameter, const std::string& name) const {
+  return check_limit(parameter, name.size(), "max_name_bytes", settings_.max_name_bytes());
+}
+
+Refusal RequestValidator::check_page_limit(uint32_t limit) const {
+  return check_limit("limit", limit, "max_page_size", settings_.max_page_size());
+}
+
+Refusal RequestValidator::check_warp(const v1::Warp& warp) const {
+  SUBSPACE_RETURN_IF_REFUSED(
+      check_limit("warp rate", warp.rate(), "max_warp_rate", settings_.max_warp_rate()));
+  SUBSPACE_RETURN_IF_REFUSED(check_range("warp rate", warp.rate(), 2, settings_.max_warp_rate()));
+  SUBSPACE_RETURN_IF_REFUSED(check_time("stop_time", warp.stop_time()));
+  return check_limit("start_delay_ms", warp.start_delay_ms(), "the longest delay",
+                     kMaxWarpStartDelay.count());
+}
+
+Refusal RequestValidator::check_sync(const v1::Sync& sync) const {
+  SUBSPACE_RETURN_IF_REFUSED(
+      check_present("the sync's target", sync.target_case() != v1::Sync::TARGET_NOT_SET));
+  if (sync.has_latest())
+    SUBSPACE_RETURN_IF_REFUSED(check_present("the sync's target", sync.latest()));
+  if (sync.has_player_id() || sync.follow()) {
+    SUBSPACE_RETURN_IF_REFUSED(check_id("player_id", sync.player_id()));
+  }
+  SUBSPACE_RETURN_IF_REFUSED(check_subspace_id(sync.subspace_id()));
+  SUBSPACE_RETURN_IF_REFUSED(check_name("subspace_name size", sync.subspace_name()));
+  SUBSPACE_RETURN_IF_REFUSED(check_time("at_or_after_time", sync.at_or_after_time()));
+  SUBSPACE_RETURN_IF_REFUSED(check_time("max_time", sync.max_time()));
+  return check_focus(sync.focus());
+}
+
+Refusal RequestValidator::check_listing(const v1::ListVessels& listing) const {
+  SUBSPACE_RETURN_IF_REFUSED(check_page_limit(listing.limit()));
+  if (!listing.has_body_id()) return check_id("body_id or owner_id", listing.owner_id());
+  return check_range("body_id", listing.body_id(), 1, std::ssize(solar_system_.get_bodies()));
+}
+
+Refusal RequestValidator::check_channel(const v1::Channel& channel) const {
+  SUBSPACE_RETURN_IF_REFUSED(check_present(
+      "channel", !channel.name().empty() || channel.group_id() != 0 || channel.player_id() != 0));
+  return check_name("channel name size", channel.name());
+}
+
+Refusal RequestValidator::check_chat_read(const v1::ReadChat& read) const {
+  SUBSPACE_RETURN_IF_REFUSED(check_channel(read.channel()));
+  SUBSPACE_RETURN_IF_REFUSED(check_sequence(read.after_sequence()));
+  return check_page_limit(read.limit());
+}
+
+Refusal RequestValidator::check_groups(
+    const google::protobuf::RepeatedField<uint64_t>& group_ids) const {
+  for (const uint64_t id : group_ids) SUBSPACE_RETURN_IF_REFUSED(check_id("group_id", id));
+  return check_limit("group count", group_ids.size(), "max_groups_per_account",
+                     settings_.max_groups_per_account());
+}
+
+Refusal RequestValidator::check_new_accounts(const v1::CreateAccounts& request) const {
+  SUBSPACE_RETURN_IF_REFUSED(
+      check_limit("account count", request.accounts_size(), "the bulk limit", kMaxBulkCount));
+  std::vector<uint64_t> ids;
+  for (const v1::NewAccount& account : request.accounts()) {
+    SUBSPACE_RETURN_IF_REFUSED(check_id("player_id", account.player_id()));
+    SUBSPACE_RETURN_IF_REFUSED(check_time("time", account.time()));
+    SUBSPACE_RETURN_IF_REFUSED(check_subspace_id(account.subspace_id()));
+    SUBSPACE_RETURN_IF_REFUSED(check_groups(account.group_ids()));
+    ids.push_back(account.player_id());
+  }
+  return check_distinct("player_id", std::move(ids));
+}
+
+Refusal RequestValidator::check_imported_vessels(const v1::CreateVessels& request) const {
+  SUBSPACE_RETURN_IF_REFUSED(
+      check_limit("vessel count", request.vessels_size(), "the bulk limit", kMaxBulkCount));
+  for (int index = 0; index < request.vessels_size(); ++index) {
+    const v1::ImportedVessel& imported = request.vessels(index);
+    if (const Refusal refusal = check_new_vessel(imported.vessel(), imported.stamp())) {
+      return make_error(refusal->code(), "vessels[{}]: {}", index, refusal->message());
+    }
+  }
+  return {};
+}
+
+}  // namespace subspace

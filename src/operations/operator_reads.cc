@@ -1,0 +1,148 @@
+#include "operations/operator_reads.h"
+
+#include <algorithm>
+
+#include "operations/reply_collector.h"
+
+namespace subspace {
+namespace {
+
+constexpr int kFloorHolderCount = 20;
+
+// Moves the result of a read that players share into operator_result.
+ReplyCallback wrap_in_operator_result(ReplyCallback on_reply) {
+  return [on_reply = std::move(on_reply)](const v1::Reply& reply) mutable {
+    if (reply.has_error()) return on_reply(reply);
+    v1::Reply wrapped;
+    v1::OperatorResult& result = *wrapped.mutable_operator_result();
+    if (reply.has_vessels()) *result.mutable_vessels() = reply.vessels();
+    if (reply.has_chat()) *result.mutable_chat() = reply.chat();
+    on_reply(wrapped);
+  };
+}
+
+v1::Reply sum_shard_statuses(const std::vector<v1::Reply>& replies) {
+  v1::Reply sum;
+  v1::UniverseStatus& total = *sum.mutable_operator_result()->mutable_universe_status();
+  total.set_cleanup_floor(kEndOfTime.value);
+  for (const v1::Reply& reply : replies) {
+    if (reply.has_error()) return reply;
+    const v1::UniverseStatus& part = reply.operator_result().universe_status();
+    total.set_cluster_time(std::max(total.cluster_time(), part.cluster_time()));
+    total.set_account_count(total.account_count() + part.account_count());
+    total.set_online_count(total.online_count() + part.online_count());
+    total.set_vessel_count(total.vessel_count() + part.vessel_count());
+    total.set_piloted_vessel_count(total.piloted_vessel_count() + part.piloted_vessel_count());
+    total.set_intent_count(total.intent_count() + part.intent_count());
+    total.set_unconfirmed_message_count(total.unconfirmed_message_count() +
+                                        part.unconfirmed_message_count());
+    total.set_cleanup_floor(std::min(total.cleanup_floor(), part.cleanup_floor()));
+    total.mutable_floor_holders()->MergeFrom(part.floor_holders());
+  }
+  auto& holders = *total.mutable_floor_holders();
+  std::stable_sort(holders.pointer_begin(), holders.pointer_end(),
+                   [](const v1::Account* left, const v1::Account* right) {
+                     return left->clock().time() < right->clock().time();
+                   });
+  while (holders.size() > kFloorHolderCount) holders.RemoveLast();
+  return sum;
+}
+
+v1::Reply merge_replies(const std::vector<v1::Reply>& replies) {
+  v1::Reply merged;
+  for (const v1::Reply& reply : replies) {
+    if (reply.has_error()) return reply;
+    merged.MergeFrom(reply);
+  }
+  return merged;
+}
+
+}  // namespace
+
+bool OperatorReads::is_read(const v1::OperatorRequest& request) {
+  return request.has_list_versions() || request.has_list_vessels() || request.has_get_account() ||
+         request.has_export_account() || request.has_read_chat() || request.has_list_subspaces() ||
+         request.has_get_universe_status();
+}
+
+void OperatorReads::execute_read(const v1::OperatorRequest& request, ReplyCallback on_reply) {
+  switch (request.kind_case()) {
+    case v1::OperatorRequest::kListVersions:
+      return views_.list_versions(request.list_versions(), std::move(on_reply));
+    case v1::OperatorRequest::kListVessels:
+      return views_.list_vessels(request.list_vessels().listing(),
+                                 UniverseTime(request.list_vessels().time()),
+                                 wrap_in_operator_result(std::move(on_reply)));
+    case v1::OperatorRequest::kGetAccount:
+      return shards_.read_account(PlayerId(request.get_account().player_id()), std::move(on_reply));
+    case v1::OperatorRequest::kExportAccount:
+      return export_account(PlayerId(request.export_account().player_id()), std::move(on_reply));
+    case v1::OperatorRequest::kReadChat:
+      return shards_.read_chat(request.read_chat(), wrap_in_operator_result(std::move(on_reply)));
+    case v1::OperatorRequest::kListSubspaces: {
+      v1::Reply reply;
+      *reply.mutable_operator_result()->mutable_subspaces() = directory_.list_subspaces(
+          request.list_subspaces(), settings_.max_page_size(), clock_.get_time());
+      return on_reply(reply);
+    }
+    default:
+      SUBSPACE_CHECK(request.has_get_universe_status());
+      return read_universe_status(std::move(on_reply));
+  }
+}
+
+void OperatorReads::read_universe_status(ReplyCallback on_reply) {
+  const ReplyCollector collector(settings_.shard_count(),
+                                 [on_reply = std::move(on_reply)](const auto& replies) mutable {
+                                   on_reply(sum_shard_statuses(replies));
+                                 });
+  for (uint32_t index = 0; index < settings_.shard_count(); ++index) {
+    shards_.read_shard_status(ShardId(index), collector.make_callback(index));
+  }
+}
+
+void OperatorReads::export_account(PlayerId player, ReplyCallback on_reply) {
+  const uint32_t shard_count = settings_.shard_count();
+  const ReplyCollector collector(shard_count + 2,
+                                 [on_reply = std::move(on_reply)](const auto& replies) mutable {
+                                   on_reply(merge_replies(replies));
+                                 });
+  shards_.read_account(player, collector.make_callback(0));
+  v1::ListVessels listing;
+  listing.set_owner_id(player.value);
+  collect_vessels(std::move(listing), {}, collector.make_callback(1));
+  for (uint32_t index = 0; index < shard_count; ++index) {
+    collect_messages(ShardId(index), player, 0, {}, collector.make_callback(index + 2));
+  }
+}
+
+void OperatorReads::collect_vessels(v1::ListVessels listing, v1::Reply collected,
+                                    ReplyCallback on_reply) {
+  auto on_page = [this, listing, collected = std::move(collected),
+                  on_reply = std::move(on_reply)](const v1::Reply& reply) mutable {
+    if (reply.has_error()) return on_reply(reply);
+    const v1::VesselPage& page = reply.vessels();
+    collected.mutable_operator_result()->mutable_vessels()->mutable_vessels()->MergeFrom(
+        page.vessels());
+    if (page.next_after_vessel_id() == 0) return on_reply(collected);
+    listing.set_after_vessel_id(page.next_after_vessel_id());
+    collect_vessels(std::move(listing), std::move(collected), std::move(on_reply));
+  };
+  views_.list_vessels(listing, kMaxUniverseTime, std::move(on_page));
+}
+
+void OperatorReads::collect_messages(ShardId shard, PlayerId sender, uint64_t cursor,
+                                     v1::Reply collected, ReplyCallback on_reply) {
+  auto on_page = [this, shard, sender, collected = std::move(collected),
+                  on_reply = std::move(on_reply)](const v1::Reply& reply) mutable {
+    if (reply.has_error()) return on_reply(reply);
+    const v1::ChatResult& page = reply.chat();
+    collected.mutable_operator_result()->mutable_chat()->mutable_messages()->MergeFrom(
+        page.messages());
+    if (page.sequence() == 0) return on_reply(collected);
+    collect_messages(shard, sender, page.sequence(), std::move(collected), std::move(on_reply));
+  };
+  shards_.read_sent_messages(shard, sender, cursor, std::move(on_page));
+}
+
+}  // namespace subspace

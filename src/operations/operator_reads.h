@@ -1,0 +1,35 @@
+#pragma once
+
+#include "cluster/cluster_clock.h"
+#include "shard_link/shard_client.h"
+#include "shard_link/subspace_directory.h"
+#include "view/view_service.h"
+
+namespace subspace {
+
+// The operator requests that change nothing.
+class OperatorReads {
+ public:
+  OperatorReads(const v1::Settings& settings, const ClusterClock& clock, ShardClient& shards,
+                ViewService& views, const SubspaceDirectory& directory)
+      : settings_(settings), clock_(clock), shards_(shards), views_(views), directory_(directory) {}
+
+  static bool is_read(const v1::OperatorRequest& request);
+  void execute_read(const v1::OperatorRequest& request, ReplyCallback on_reply);
+
+ private:
+  void read_universe_status(ReplyCallback on_reply);
+  void export_account(PlayerId player, ReplyCallback on_reply);
+  // Both add every remaining page to `collected`.
+  void collect_vessels(v1::ListVessels listing, v1::Reply collected, ReplyCallback on_reply);
+  void collect_messages(ShardId shard, PlayerId sender, uint64_t cursor, v1::Reply collected,
+                        ReplyCallback on_reply);
+
+  const v1::Settings& settings_;
+  const ClusterClock& clock_;
+  ShardClient& shards_;
+  ViewService& views_;
+  const SubspaceDirectory& directory_;
+};
+
+}  // namespace subspace

@@ -1,0 +1,52 @@
+#include "operations/operator_service.h"
+
+#include "common/log.h"
+#include "model/reply.h"
+
+namespace subspace {
+namespace {
+
+// The text format escapes strings, so a name cannot forge a log line.
+std::string describe_request(const v1::OperatorRequest& request) {
+  if (request.has_create_accounts()) {
+    return fmt::format("create_accounts ({})", request.create_accounts().accounts_size());
+  }
+  if (request.has_create_vessels()) {
+    return fmt::format("create_vessels ({})", request.create_vessels().vessels_size());
+  }
+  return request.ShortDebugString();
+}
+
+}  // namespace
+
+OperatorService::OperatorService(const v1::Settings& settings, const RequestValidator& validator,
+                                 const ClusterClock& clock, ShardClient& shards, ViewService& views,
+                                 const SubspaceDirectory& directory)
+    : validator_(validator),
+      clock_(clock),
+      reads_(settings, clock, shards, views, directory),
+      writes_(settings, shards, views) {}
+
+void OperatorService::execute_request(uint64_t client_id, uint64_t request_id,
+                                      const v1::OperatorRequest& request, ReplyCallback on_reply) {
+  if (const Refusal refusal = validator_.check_operator_request(request)) {
+    return on_reply(make_error_reply(*refusal));
+  }
+  if (OperatorReads::is_read(request)) {
+    if (request.has_export_account()) log_info("operator: {}", describe_request(request));
+    return reads_.execute_read(request, std::move(on_reply));
+  }
+  writes_.execute_write(
+      {.client_id = client_id,
+       .request_id = request_id,
+       .receive_time = clock_.get_time(),
+       .request = request},
+      [action = describe_request(request),
+       on_reply = std::move(on_reply)](const v1::Reply& reply) mutable {
+        log_info("operator: {}: {}", action,
+                 reply.has_error() ? v1::ErrorCode_Name(reply.error().code()) : "done");
+        on_reply(reply);
+      });
+}
+
+}  // namespace subspace

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstdint>
+
+#include "cluster/cluster_clock.h"
+#include "model/validation.h"
+#include "operations/operator_reads.h"
+#include "operations/operator_writes.h"
+
+namespace subspace {
+
+// Serves operator requests from any node, for the client protocol and the HTTP API alike. The
+// caller has checked the operator's token. The constructor's arguments outlive it, and none of them
+// may run a callback after it is destroyed.
+class OperatorService {
+ public:
+  OperatorService(const v1::Settings& settings, const RequestValidator& validator,
+                  const ClusterClock& clock, ShardClient& shards, ViewService& views,
+                  const SubspaceDirectory& directory);
+
+  // A repeated (client_id, request_id) has one effect. `on_reply` gets operator_result or error,
+  // possibly before this returns.
+  void execute_request(uint64_t client_id, uint64_t request_id, const v1::OperatorRequest& request,
+                       ReplyCallback on_reply);
+
+ private:
+  const RequestValidator& validator_;
+  const ClusterClock& clock_;
+  OperatorReads reads_;
+  OperatorWrites writes_;
+};
+
+}  // namespace subspace

@@ -1,0 +1,218 @@
+#include "operations/operator_writes.h"
+
+#include <algorithm>
+
+#include "model/reply.h"
+
+namespace subspace {
+namespace {
+
+bool is_refusal(const v1::Reply& reply) {
+  return reply.has_error() && reply.error().code() != v1::OUTCOME_UNKNOWN;
+}
+
+// The request as a whole is refused only if no shard applied its part.
+v1::Reply combine_outcomes(const std::vector<v1::Reply>& replies) {
+  uint64_t account_count = 0;
+  for (const v1::Reply& reply : replies) {
+    account_count += reply.operator_result().account_count();
+    if (!reply.has_error()) continue;
+    if (std::all_of(replies.begin(), replies.end(), is_refusal)) return reply;
+    return make_error_reply(make_error(
+        v1::OUTCOME_UNKNOWN, "the request may be applied in part: {}", reply.error().message()));
+  }
+  v1::Reply combined;
+  combined.mutable_operator_result()->set_account_count(account_count);
+  return combined;
+}
+
+ReplyCollector::DoneCallback reply_with_combined_outcome(ReplyCallback on_reply) {
+  return [on_reply = std::move(on_reply)](const auto& replies) mutable {
+    on_reply(combine_outcomes(replies));
+  };
+}
+
+Refusal check_floor(const OperatorCommand& command, UniverseTime floor) {
+  for (const v1::NewAccount& account : command.request.create_accounts().accounts()) {
+    const UniverseTime time =
+        account.has_subspace_id()
+            ? get_subspace_time(SubspaceId(account.subspace_id()), command.receive_time)
+            : UniverseTime(account.time());
+    if (time < floor) {
+      return make_error(v1::TARGET_IN_PAST, "time {} of player {} is before the cleanup floor {}",
+                        time, account.player_id(), floor);
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+void OperatorWrites::execute_write(OperatorCommand command, ReplyCallback on_reply) {
+  const v1::OperatorRequest& request = command.request;
+  const auto run_on = [&](const auto& key) {
+    run_on_slot(get_slot(key), command, std::move(on_reply));
+  };
+  switch (request.kind_case()) {
+    case v1::OperatorRequest::kCreateAccounts:
+      return create_accounts(std::move(command), std::move(on_reply));
+    case v1::OperatorRequest::kCreateVessels:
+      return create_vessels(std::move(command), std::move(on_reply));
+    case v1::OperatorRequest::kSetEvent:
+      return set_event(std::move(command), std::move(on_reply));
+    case v1::OperatorRequest::kRelaunch:
+      return relaunch_vessel(std::move(command), std::move(on_reply));
+    case v1::OperatorRequest::kGrantGoods:
+      return run_on(VesselId(request.grant_goods().vessel_id()));
+    case v1::OperatorRequest::kSetLeadLimit:
+      return run_on(VesselId(request.set_lead_limit().vessel_id()));
+    case v1::OperatorRequest::kChangeAccount:
+      return run_on(PlayerId(request.change_account().player_id()));
+    case v1::OperatorRequest::kConfigureChannel:
+      return run_on(request.configure_channel().channel());
+    case v1::OperatorRequest::kRedactChat:
+      return run_on(request.redact_chat().channel());
+    default:
+      SUBSPACE_CHECK(request.has_advance_idle_accounts() || request.has_erase_account());
+      return run_on_shards(command, copy_to_all_shards(request),
+                           reply_with_combined_outcome(std::move(on_reply)));
+  }
+}
+
+// Each shard checks the floor too. Checking first keeps one bad account from splitting the request.
+void OperatorWrites::create_accounts(OperatorCommand command, ReplyCallback on_reply) {
+  auto on_status = [this, command = std::move(command),
+                    on_reply = std::move(on_reply)](const v1::Reply& status) mutable {
+    const UniverseTime floor(status.operator_result().universe_status().cleanup_floor());
+    if (const Refusal refusal = check_floor(command, floor))
+      return on_reply(make_error_reply(*refusal));
+    RequestsByShard parts;
+    for (const v1::NewAccount& account : command.request.create_accounts().accounts()) {
+      const ShardId shard = get_shard(get_slot(PlayerId(account.player_id())), shard_count_);
+      *parts[shard].mutable_create_accounts()->add_accounts() = account;
+    }
+    run_on_shards(std::move(command), std::move(parts),
+                  reply_with_combined_outcome(std::move(on_reply)));
+  };
+  shards_.read_shard_status(ShardId(), std::move(on_status));
+}
+
+void OperatorWrites::create_vessels(OperatorCommand command, ReplyCallback on_reply) {
+  auto& vessels = *command.request.mutable_create_vessels()->mutable_vessels();
+  const int vessel_count = vessels.size();
+  RequestsByShard parts;
+  std::map<ShardId, std::vector<int>> indexes_by_shard;
+  for (int index = 0; index < vessel_count; ++index) {
+    const PlayerId owner(vessels[index].owner_id());
+    // A retry must send each ownerless vessel to the same shard.
+    const ShardId shard = owner == PlayerId() ? ShardId((command.request_id + index) % shard_count_)
+                                              : get_shard(get_slot(owner), shard_count_);
+    *parts[shard].mutable_create_vessels()->add_vessels() = std::move(vessels[index]);
+    indexes_by_shard[shard].push_back(index);
+  }
+  auto on_done = [vessel_count, indexes_by_shard = std::move(indexes_by_shard),
+                  on_reply = std::move(on_reply)](const std::vector<v1::Reply>& replies) mutable {
+    v1::Reply combined = combine_outcomes(replies);
+    if (combined.has_error()) return on_reply(combined);
+    auto& ids = *combined.mutable_operator_result()->mutable_vessel_ids();
+    ids.Resize(vessel_count, 0);
+    auto reply = replies.begin();
+    for (const auto& [shard, indexes] : indexes_by_shard) {
+      const auto& created_ids = (reply++)->operator_result().vessel_ids();
+      if (created_ids.size() != std::ssize(indexes)) {
+        return on_reply(make_error_reply(
+            make_error(v1::OUTCOME_UNKNOWN, "request_id was already used for another request")));
+      }
+      for (int position = 0; position < created_ids.size(); ++position)
+        ids[indexes[position]] = created_ids[position];
+    }
+    on_reply(combined);
+  };
+  run_on_shards(std::move(command), std::move(parts), std::move(on_done));
+}
+
+// Shard 0 turns a time into a subspace once, so that a retry gives every shard the same one.
+void OperatorWrites::set_event(OperatorCommand command, ReplyCallback on_reply) {
+  auto on_decided = [this, command,
+                     on_reply = std::move(on_reply)](const v1::Reply& decision) mutable {
+    if (decision.has_error()) return on_reply(decision);
+    const auto& subspaces = decision.operator_result().subspaces().subspaces();
+    if (command.request.set_event().has_time() && !subspaces.empty()) {
+      command.request.mutable_set_event()->set_subspace_id(subspaces[0].subspace_id());
+    }
+    run_on_shards(command, copy_to_all_shards(command.request),
+                  [decision, on_reply = std::move(on_reply)](const auto& replies) mutable {
+                    const v1::Reply combined = combine_outcomes(replies);
+                    on_reply(combined.has_error() ? combined : decision);
+                  });
+  };
+  shards_.run_operator_command(ShardId(), command, std::move(on_decided));
+}
+
+void OperatorWrites::relaunch_vessel(OperatorCommand command, ReplyCallback on_reply) {
+  const v1::Relaunch relaunch = command.request.relaunch();
+  v1::ListVersions listing;
+  listing.set_vessel_id(relaunch.vessel_id());
+  listing.set_after_sequence(relaunch.sequence() - 1);
+  listing.set_limit(1);
+  views_.list_versions(listing, [this, relaunch, command = std::move(command),
+                                 on_reply = std::move(on_reply)](const v1::Reply& reply) mutable {
+    if (reply.has_error()) return on_reply(reply);
+    const auto& versions = reply.operator_result().versions();
+    if (versions.empty() || versions[0].sequence() != relaunch.sequence() ||
+        versions[0].write_kind() == v1::WRITE_KIND_REMOVE) {
+      return on_reply(make_error_reply(
+          make_error(v1::NOT_FOUND, "version {} of vessel {} is a removal or is not retained",
+                     relaunch.sequence(), relaunch.vessel_id())));
+    }
+    command.retained_version = versions[0];
+    relaunch_with_definition(std::move(command), std::move(on_reply));
+  });
+}
+
+void OperatorWrites::relaunch_with_definition(OperatorCommand command, ReplyCallback on_reply) {
+  const VesselId vessel(command.retained_version.vessel_id());
+  const UniverseTime stamp(command.retained_version.stamp());
+  const PlayerId owner(command.retained_version.attributes().owner_id());
+  const std::string hash = command.retained_version.attributes().definition_hash();
+  const Slot slot = owner == PlayerId() ? get_slot(vessel) : get_slot(owner);
+  if (hash.empty()) return run_on_slot(slot, command, std::move(on_reply));
+
+  views_.get_definition(
+      vessel, stamp,
+      [this, slot, hash, command = std::move(command),
+       on_reply = std::move(on_reply)](const v1::Reply& reply) mutable {
+        if (reply.has_error()) return on_reply(reply);
+        if (reply.definition().hash() != hash) {
+          return on_reply(make_error_reply(make_error(
+              v1::NOT_FOUND,
+              "a later version with the same stamp replaced this version's definition")));
+        }
+        command.retained_definition = reply.definition().content();
+        run_on_slot(slot, command, std::move(on_reply));
+      });
+}
+
+void OperatorWrites::run_on_slot(Slot slot, const OperatorCommand& command,
+                                 ReplyCallback on_reply) {
+  shards_.run_operator_command(get_shard(slot, shard_count_), command, std::move(on_reply));
+}
+
+void OperatorWrites::run_on_shards(OperatorCommand command, RequestsByShard parts,
+                                   ReplyCollector::DoneCallback on_done) {
+  const ReplyCollector collector(parts.size(), std::move(on_done));
+  size_t index = 0;
+  for (auto& [shard, request] : parts) {
+    command.request = std::move(request);
+    shards_.run_operator_command(shard, command, collector.make_callback(index++));
+  }
+}
+
+OperatorWrites::RequestsByShard OperatorWrites::copy_to_all_shards(
+    const v1::OperatorRequest& request) const {
+  RequestsByShard parts;
+  for (uint32_t index = 0; index < shard_count_; ++index) parts[ShardId(index)] = request;
+  return parts;
+}
+
+}  // namespace subspace

@@ -1,0 +1,101 @@
+#include "shard_link/subspace_directory.h"
+
+#include "model/clock.h"
+
+namespace subspace {
+
+SubspaceDirectory::SubspaceDirectory(EventLoop& loop, Duration retention)
+    : loop_(loop),
+      retention_(retention),
+      expiry_timer_(loop, [this] { remove_expired_entries(); }) {
+  expiry_timer_.start_periodic(500ms);
+}
+
+void SubspaceDirectory::on_population_changed(SubspaceId subspace, int64_t change) {
+  Entry& entry = entries_[subspace];
+  by_population_.erase({entry.online_count, subspace});
+  entry.online_count += change;
+  total_population_ += change;
+  if (entry.online_count > 0) {
+    by_population_.emplace(entry.online_count, subspace);
+  } else {
+    schedule_expiry(subspace, entry);
+  }
+}
+
+void SubspaceDirectory::on_events_changed(const EventsByName& events) {
+  for (const auto& [name, event] : events_) {
+    const auto position = entries_.find(event.subspace);
+    if (position == entries_.end()) continue;
+    Entry& entry = position->second;
+    entry.event = nullptr;
+    if (entry.online_count == 0 && entry.expiry_time <= loop_.get_time()) entries_.erase(position);
+  }
+  events_ = events;
+  for (const auto& named_event : events_)
+    entries_[named_event.second.subspace].event = &named_event;
+}
+
+std::optional<SubspaceId> SubspaceDirectory::find_event(const std::string& name) const {
+  const auto position = events_.find(name);
+  if (position == events_.end()) return std::nullopt;
+  return position->second.subspace;
+}
+
+std::optional<SubspaceId> SubspaceDirectory::find_latest() const {
+  if (entries_.empty()) return std::nullopt;
+  return entries_.rbegin()->first;
+}
+
+std::optional<SubspaceId> SubspaceDirectory::find_at_or_after(SubspaceId subspace) const {
+  const auto position = entries_.lower_bound(subspace);
+  if (position == entries_.end()) return std::nullopt;
+  return position->first;
+}
+
+SubspaceId SubspaceDirectory::get_most_populated() const {
+  return by_population_.empty() ? SubspaceId() : by_population_.rbegin()->second;
+}
+
+v1::SubspacePage SubspaceDirectory::list_subspaces(const v1::ListSubspaces& request,
+                                                   uint32_t max_page_size, ClusterTime now) const {
+  const int64_t limit = request.limit() == 0 ? max_page_size : request.limit();
+  auto position = std::make_reverse_iterator(
+      request.has_before_subspace_id()
+          ? entries_.lower_bound(SubspaceId(request.before_subspace_id()))
+          : entries_.end());
+  v1::SubspacePage page;
+  for (; position != entries_.rend() && page.subspaces_size() < limit; ++position) {
+    const auto& [id, entry] = *position;
+    v1::Subspace& subspace = *page.add_subspaces();
+    subspace.set_subspace_id(id.value);
+    subspace.set_time(get_subspace_time(id, now).value);
+    subspace.set_online_count(entry.online_count);
+    if (entry.event != nullptr) {
+      subspace.set_name(entry.event->first);
+      subspace.set_is_ceiling(entry.event->second.is_ceiling);
+    }
+  }
+  page.set_has_more(position != entries_.rend());
+  page.set_total_count(entries_.size());
+  return page;
+}
+
+void SubspaceDirectory::schedule_expiry(SubspaceId subspace, Entry& entry) {
+  entry.expiry_time = loop_.get_time() + retention_;
+  expiry_queue_.emplace_back(entry.expiry_time, subspace);
+}
+
+void SubspaceDirectory::remove_expired_entries() {
+  const MonotonicTime now = loop_.get_time();
+  for (; !expiry_queue_.empty() && expiry_queue_.front().first <= now; expiry_queue_.pop_front()) {
+    const auto position = entries_.find(expiry_queue_.front().second);
+    if (position == entries_.end()) continue;
+    const Entry& entry = position->second;
+    if (entry.online_count == 0 && entry.event == nullptr && entry.expiry_time <= now) {
+      entries_.erase(position);
+    }
+  }
+}
+
+}  // namespace subspace

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <utility>
+
+#include "common/timer.h"
+#include "shard_link/listeners.h"
+
+namespace subspace {
+
+// A node's copy of the valid sync targets: subspaces with online members, those that had one within
+// `retention`, and events. It is soft state, summed from the shard links.
+class SubspaceDirectory final : public DirectoryListener {
+ public:
+  SubspaceDirectory(EventLoop& loop, Duration retention);
+
+  void on_population_changed(SubspaceId subspace, int64_t change) override;
+  void on_events_changed(const EventsByName& events) override;
+
+  bool contains(SubspaceId subspace) const { return entries_.contains(subspace); }
+  std::optional<SubspaceId> find_event(const std::string& name) const;
+  std::optional<SubspaceId> find_latest() const;
+  std::optional<SubspaceId> find_at_or_after(SubspaceId subspace) const;
+  // Subspace 0 if nobody is online.
+  SubspaceId get_most_populated() const;
+
+  v1::SubspacePage list_subspaces(const v1::ListSubspaces& request, uint32_t max_page_size,
+                                  ClusterTime now) const;
+
+  size_t get_populated_count() const { return by_population_.size(); }
+  // Players who are warping are in no subspace, and are not counted.
+  int64_t get_total_population() const { return total_population_; }
+
+ private:
+  struct Entry {
+    int64_t online_count = 0;
+    MonotonicTime expiry_time;
+    // Points into events_.
+    const EventsByName::value_type* event = nullptr;
+  };
+
+  void schedule_expiry(SubspaceId subspace, Entry& entry);
+  void remove_expired_entries();
+
+  EventLoop& loop_;
+  const Duration retention_;
+  std::map<SubspaceId, Entry> entries_;
+  std::set<std::pair<int64_t, SubspaceId>> by_population_;
+  int64_t total_population_ = 0;
+  EventsByName events_;
+  std::deque<std::pair<MonotonicTime, SubspaceId>> expiry_queue_;
+  Timer expiry_timer_;
+};
+
+}  // namespace subspace
