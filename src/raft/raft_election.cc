@@ -116,6 +116,10 @@ void Raft::handle(NodeId sender, Term term, const VoteRequest& request) {
     const bool is_granted = is_up_to_date && term > term_ && !has_live_leader();
     output_.messages.push_back({sender, is_granted ? term : term_,
                                 VoteResponse{request.kind, request.incarnation, is_granted}});
+    // The sender has lost the leader too, and cannot succeed it, so there is no reason to wait.
+    if (!is_up_to_date && leader_node_ == NodeId() && role_ != RaftRole::kCandidate) {
+      election_timeout_ticks_ = 0;
+    }
   } else if (is_up_to_date && (voted_for_ == NodeId() || voted_for_ == sender)) {
     set_term_and_vote(term_, sender);
     candidate_incarnation_ = request.incarnation;

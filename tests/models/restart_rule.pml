@@ -12,9 +12,13 @@
 #ifndef MAX_TERM
 #define MAX_TERM 2
 #endif
+#ifndef MAX_CAMPAIGNS
+#define MAX_CAMPAIGNS 2
+#endif
 #define NODE_COUNT 4
 #define LOG_CAPACITY (4 + MAX_TERM)
 #define NONE 255
+#define CAUGHT_UP 254
 #define BIT(node) (1 << (node))
 #define COUNT(set) (((set) & 1) + ((set) >> 1 & 1) + ((set) >> 2 & 1) + ((set) >> 3 & 1))
 
@@ -67,7 +71,8 @@ byte victim = NONE;
 bool is_recovered;
 byte answered, highest_term, vote_floor, committed_reported, latest_reported;
 
-byte terms_with_leader = 2;
+byte campaign_count;
+byte terms_with_leader = BIT(1);
 byte committed_index = 1, committed_entry = 8;
 hidden byte cursor;
 
@@ -94,12 +99,20 @@ inline append_entry(node, configuration) {
   nodes[node].supporters = BIT(node)
 }
 
+inline finish_if_caught_up(node) {
+  if
+  :: node == victim && LAST_POSITION(node) >= vote_floor -> victim = CAUGHT_UP; vote_floor = 0
+  :: else
+  fi
+}
+
 proctype run_node(byte self) {
 end:
   do
   :: d_step {  /* Campaign. */
        IS_ACTIVE(self) && MAY_CAMPAIGN(self) && LAST_POSITION(self) >= FLOOR(self) &&
-       nodes[self].term < MAX_TERM ->
+       nodes[self].term < MAX_TERM && campaign_count < MAX_CAMPAIGNS ->
+       campaign_count++;
        enter_term(self, nodes[self].term + 1);
        nodes[self].role = candidate;
        nodes[self].has_voted = true;
@@ -155,6 +168,7 @@ end:
        for (cursor : 1 .. LOG_CAPACITY) { ENTRY(target, cursor) = ENTRY(source, cursor) }
        nodes[target].last_index = nodes[source].last_index;
        RAISE_TO(nodes[target].commit_index, nodes[source].commit_index);
+       finish_if_caught_up(target);
        nodes[source].supporters = nodes[source].supporters | BIT(target)
      }
   :: d_step {  /* `target` answers the victim. */
@@ -177,6 +191,7 @@ end:
           nodes[source].has_voted = true;
 #endif
           is_recovered = true;
+          finish_if_caught_up(source);
           answered = 0; highest_term = 0; committed_reported = 0; latest_reported = 0
        :: else
        fi

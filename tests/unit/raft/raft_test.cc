@@ -113,6 +113,18 @@ TEST_F(RaftTest, LinkDownElectsTheBestFollowerWithinThreeTicks) {
   }
 }
 
+TEST_F(RaftTest, BestFollowerRetriesWhenTheOtherNoticesTheLinkDownLater) {
+  group.isolate({3});
+  group.propose(1, "a");
+  group.settle();
+  group.isolate({1});
+  for (int id : {2, 3}) {
+    group[id].on_link_down(NodeId(1));
+    group.run_ticks(4);
+  }
+  EXPECT_EQ(group.find_leader(), 2);
+}
+
 TEST_F(RaftTest, FollowerReadsShareOneRequestAndNeedNoHeartbeat) {
   group.is_blocked = &Packet::holds<AppendRequest>;
   for (int step = 0; step < 10; ++step) group.request_read(2);

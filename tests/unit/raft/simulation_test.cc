@@ -40,7 +40,8 @@ class RandomSchedule {
                                                  {&RandomSchedule::change_links, 1},
                                                  {&RandomSchedule::change_placement, 0.5},
                                                  {&RandomSchedule::change_leader, 4},
-                                                 {&RandomSchedule::compact_log, 2}};
+                                                 {&RandomSchedule::compact_log, 2},
+                                                 {&RandomSchedule::delete_replica, 5}};
     // Each seed has its own mix, because some bugs need one fault often and the others rarely.
     std::vector<double> weights;
     for (const auto& [action, weight] : actions) {
@@ -106,7 +107,11 @@ class RandomSchedule {
   void request_read(int id) { group_.request_read(id); }
   void reconfigure(int id) { group_.reconfigure(prefer_leader(id)); }
   void compact_log(int id) { group_.compact_log(id); }
-  void restart(int id) { group_.restart(id); }
+  void delete_replica(int id) { group_.delete_replica_if_removed(id); }
+
+  void restart(int id) {
+    if (!group_.get_node(id).is_replica_deleted) group_.restart(id);
+  }
 
   Packet take_packet() {
     const auto position = group_.packets.begin() + (pick(8) == 0 ? pick(group_.packets.size()) : 0);
@@ -161,7 +166,8 @@ class RandomSchedule {
   void replace_disk(int id) {
     if (pick(3) == 0) {
       disk_copies_[id] = group_.get_node(id).disk;
-    } else if (victim_ == 0 || victim_ == id || is_serving(victim_)) {
+    } else if (victim_ == 0 || victim_ == id || is_serving(victim_) ||
+               group_.get_node(victim_).is_replica_deleted) {
       victim_ = id;
       ++disk_loss_count_;
       group_.restart_with_disk(id, pick(2) ? disk_copies_[id] : TestDisk());

@@ -37,11 +37,20 @@ void TestGroup::restart_with_disk(int id, TestDisk disk) {
   start(id, /*is_founder=*/false);
 }
 
+void TestGroup::delete_replica_if_removed(int id) {
+  const int leader = find_leader();
+  if (leader == 0 || (*this)[leader].get_term() != leaders_.rbegin()->first) return;
+  if (std::ranges::count(placement_, NodeId(id)) == 0 && reconfigure(leader)) {
+    nodes_[id] = TestNode{.is_replica_deleted = true};
+  }
+}
+
 void TestGroup::set_placement(const std::vector<int>& ids) {
   placement_.clear();
   for (const int id : ids) placement_.emplace_back(id);
   for (auto& [id, node] : nodes_) {
     if (node.raft) node.raft->set_member_hint(placement_);
+    if (node.is_replica_deleted && std::ranges::count(ids, id) > 0) restart(id);
   }
 }
 
@@ -178,7 +187,11 @@ void TestGroup::sync_write(int id) {
 
 void TestGroup::deliver(const Packet& packet) {
   TestNode& node = nodes_[packet.recipient];
-  if (node.raft && !packet.snapshot) {
+  if (node.is_replica_deleted && packet.holds<RecoveryRequest>()) {
+    const RecoveryResponse response{std::get<RecoveryRequest>(packet.message.body).nonce};
+    packets.push_back(
+        {packet.recipient, packet.sender, {NodeId(packet.recipient), Term(), response}});
+  } else if (node.raft && !packet.snapshot) {
     node.raft->step(packet.message, get_time(packet.recipient));
     check_leader(packet.recipient, *node.raft);
     check_committed_entries(node);

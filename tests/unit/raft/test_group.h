@@ -27,6 +27,7 @@ struct TestNode {
   std::map<uint64_t, LogIndex> pending_reads;
   std::vector<RaftReadResult> read_results;
   bool is_disk_stalled = false;
+  bool is_replica_deleted = false;
 };
 
 struct Packet {
@@ -61,6 +62,8 @@ class TestGroup {
   void crash(int id);
   void restart(int id);
   void restart_with_disk(int id, TestDisk disk);
+  // Does nothing unless `id` is outside the placement and its removal is committed.
+  void delete_replica_if_removed(int id);
   void set_placement(const std::vector<int>& ids);
 
   void tick(int id);
