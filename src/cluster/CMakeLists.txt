@@ -1,1 +1,1 @@
-subspace_add_library(cluster subspace_common subspace_internal_proto subspace_net)
+subspace_add_library(cluster subspace_common subspace_internal_proto subspace_net subspace_storage)

@@ -25,11 +25,10 @@ inline constexpr size_t kPeerFrameFlushBytes = size_t{256} << 10;
 inline constexpr size_t kMaxPeerFrameBytes = 2 * kPeerFrameFlushBytes + kMaxPeerMessageBytes;
 
 struct PeerIdentity {
-  // Zero, like `topology_version`, for a node without a topology.
+  // Zero for a node without a topology.
   uint64_t cluster_id = 0;
   NodeId node;
   uint64_t boot_id = 0;
-  uint64_t topology_version = 0;
 };
 
 std::string encode_peer_hello(const PeerIdentity& identity);

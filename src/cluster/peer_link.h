@@ -20,7 +20,7 @@ struct PeerLinkOptions {
   Duration silence_timeout = 800ms;
   // From the start of the connection to the peer's hello. A connect into a partition is retried
   // after this time, rather than after TCP's exponential backoff.
-  Duration hello_timeout = 1s;
+  Duration hello_timeout = 2s;
   size_t max_queued_bytes = size_t{64} << 20;
 };
 

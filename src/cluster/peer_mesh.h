@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "cluster/cluster_clock.h"
+#include "cluster/dial_schedule.h"
 #include "cluster/peer_frame.h"
 #include "cluster/peer_link.h"
 #include "cluster/peer_network.h"
@@ -18,10 +19,6 @@
 
 namespace subspace {
 
-namespace internal {
-class Topology;
-}
-
 struct PeerMeshOptions {
   NodeId local_node;
   // Random, and different for each run of the process.
@@ -29,13 +26,14 @@ struct PeerMeshOptions {
   std::string listen_address;
   // Dialed while the node is in no topology that it knows.
   std::vector<std::string> seed_addresses;
-  // Replaces the topology's peer_address, so that a proxy can be put on each link.
+  // Replaces the topology's peer_address, so that a proxy can be put on each link. Either end of a
+  // link may dial, so both need an override.
   std::map<NodeId, std::string> address_overrides;
   PeerLinkOptions link;
 };
 
-// The PeerNetwork over a Network. Data nodes form a full mesh in which the higher id dials, and
-// gateway-only nodes dial every data node. A node without a topology accepts any peer.
+// The PeerNetwork over a Network. It dials the peers that its DialSchedule names, and accepts any
+// node of the same cluster or without a topology. Authentication is the Network's job.
 //
 //   PeerMesh mesh(loop, network, clock, options);
 //   PeerRouter router(loop, mesh);
@@ -59,7 +57,8 @@ class PeerMesh final : public PeerNetwork, private PeerLink::Owner {
   std::vector<NodeId> get_connected_peers() const;
 
   NodeId get_local_node() const override { return options_.local_node; }
-  // on_link_up() is called neither for the local node nor for links that are already up.
+  // Links that are already up may have dropped messages for `service`, so they are reset and come
+  // up again. on_link_up() is never called for the local node.
   void set_handler(Service service, PeerHandler* handler) override;
   void send(NodeId peer, Service service, const google::protobuf::MessageLite& message) override;
   void send_bytes(NodeId peer, Service service, std::string_view message) override;
@@ -67,15 +66,6 @@ class PeerMesh final : public PeerNetwork, private PeerLink::Owner {
   size_t get_queued_bytes(NodeId peer) const override;
 
  private:
-  struct DialTarget {
-    std::string address;
-    // Zero for a seed that has not answered yet.
-    NodeId node;
-    bool is_seed = false;
-    MonotonicTime next_attempt_time;
-    const PeerLink* link = nullptr;
-  };
-
   void on_link_hello(PeerLink& link) override;
   bool on_link_message(NodeId sender, const PeerMessage& message) override;
   void on_link_failure(PeerLink& link, const Status& reason) override;
@@ -88,7 +78,8 @@ class PeerMesh final : public PeerNetwork, private PeerLink::Owner {
   void log_failure(const Status& reason);
 
   void run_maintenance();
-  void dial_targets();
+  void dial_peers();
+  void close_obsolete_links();
 
   template <typename Message>
   void enqueue_message(NodeId peer, Service service, const Message& message);
@@ -99,8 +90,7 @@ class PeerMesh final : public PeerNetwork, private PeerLink::Owner {
   PeerLink::Context context_;
   std::array<PeerHandler*, kServiceCount> handlers_{};
 
-  HashSet<NodeId> members_;
-  std::vector<DialTarget> dial_targets_;
+  DialSchedule dial_schedule_;
   // Includes links that await their hello, and closed ones until the next maintenance.
   std::vector<std::unique_ptr<PeerLink>> links_;
   HashMap<NodeId, PeerLink*> up_links_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <list>
 #include <map>
 #include <optional>
 #include <set>
@@ -65,7 +66,8 @@ class PeerRouter final : public Router, private PeerHandler {
   std::vector<Route> routes_;
   std::map<NodeId, std::string> client_addresses_;
   std::set<NodeId> connected_peers_;
-  std::vector<Callback<void(ShardId)>> listeners_;
+  // A list, because a listener may add another.
+  std::list<Callback<void(ShardId)>> listeners_;
 
   std::map<ShardId, Claim> local_claims_;
   std::map<ShardId, Claim> unsent_claims_;

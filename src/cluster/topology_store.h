@@ -1,10 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <list>
 #include <map>
 #include <optional>
-#include <string>
-#include <vector>
 
 #include "cluster/peer_network.h"
 #include "cluster/topology_format.h"
@@ -21,9 +20,8 @@ namespace subspace {
 // has acted on.
 class TopologyStore final : private PeerHandler {
  public:
-  // `directory` must exist, and `file_system` must outlive the loop's background work.
-  TopologyStore(EventLoop& loop, FileSystem& file_system, PeerNetwork& peers,
-                std::string_view directory);
+  // `file_system` must outlive the loop's background work.
+  TopologyStore(EventLoop& loop, FileSystem& file_system, PeerNetwork& peers);
   ~TopologyStore() override;
 
   // Blocks on the disk, so it is for startup only. A missing file is not an error.
@@ -47,18 +45,18 @@ class TopologyStore final : private PeerHandler {
 
   void start_write();
   void publish_topology(internal::Topology topology);
-  void send_update(NodeId peer);
+  void send_announcement(NodeId peer);
 
   FileSystem& file_system_;
   PeerNetwork& peers_;
-  const std::string path_;
   std::optional<internal::Topology> current_;
   // The highest version offered, durable or not.
   internal::Topology newest_;
   bool is_writing_ = false;
   // For each connected peer, the version that it stated or was sent, once there is one.
   std::map<NodeId, std::optional<uint64_t>> peer_versions_;
-  std::vector<Callback<void(const internal::Topology&)>> listeners_;
+  // A list, because a listener may add another.
+  std::list<Callback<void(const internal::Topology&)>> listeners_;
   Timer retry_timer_;
   TaskScope scope_;
 };

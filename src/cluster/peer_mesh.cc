@@ -1,0 +1,234 @@
+#include "cluster/peer_mesh.h"
+
+#include <algorithm>
+
+#include "common/check.h"
+#include "common/log.h"
+#include "common/path_counter.h"
+#include "subspace/internal/topology.pb.h"
+
+namespace subspace {
+namespace {
+
+constexpr size_t kMaxLinks = 16384;
+constexpr size_t kMaxLoggedFailures = 256;
+
+}  // namespace
+
+PeerMesh::PeerMesh(EventLoop& loop, Network& network, ClusterClock& clock, PeerMeshOptions options)
+    : network_(network),
+      options_(std::move(options)),
+      context_{.loop = loop,
+               .clock = clock,
+               .owner = *this,
+               .options = options_.link,
+               .identity = {.node = options_.local_node, .boot_id = options_.boot_id}},
+      dial_schedule_(loop, options_.local_node, options_.seed_addresses,
+                     options_.address_overrides),
+      maintenance_timer_(loop, [this] { run_maintenance(); }),
+      scope_(loop) {
+  SUBSPACE_CHECK(options_.local_node != NodeId());
+}
+
+PeerMesh::~PeerMesh() = default;
+
+Status PeerMesh::start() {
+  auto on_accept = [this](std::unique_ptr<Connection> connection) {
+    if (links_.size() < kMaxLinks) add_link(std::move(connection), /*is_outgoing=*/false);
+  };
+  SUBSPACE_ASSIGN_OR_RETURN(listener_, network_.listen(options_.listen_address, on_accept));
+  maintenance_timer_.start_periodic(kPeerTickPeriod);
+  dial_peers();
+  return absl::OkStatus();
+}
+
+void PeerMesh::set_topology(const internal::Topology& topology) {
+  context_.identity.cluster_id = topology.cluster_id();
+  dial_schedule_.set_topology(topology);
+  if (listener_ == nullptr) return;
+  scope_.post([this] {
+    close_obsolete_links();
+    dial_peers();
+  });
+}
+
+std::vector<NodeId> PeerMesh::get_connected_peers() const {
+  std::vector<NodeId> peers;
+  for (const auto& [peer, link] : up_links_) peers.push_back(peer);
+  std::ranges::sort(peers);
+  return peers;
+}
+
+void PeerMesh::set_handler(Service service, PeerHandler* handler) {
+  handlers_.at(static_cast<size_t>(service)) = handler;
+  if (handler == nullptr || up_links_.empty()) return;
+  scope_.post([this] {
+    for (const NodeId peer : get_connected_peers()) {
+      close_link(*find_link(peer), absl::CancelledError("a local service has started"));
+    }
+  });
+}
+
+void PeerMesh::send(NodeId peer, Service service, const google::protobuf::MessageLite& message) {
+  enqueue_message(peer, service, message);
+}
+
+void PeerMesh::send_bytes(NodeId peer, Service service, std::string_view message) {
+  enqueue_message(peer, service, message);
+}
+
+bool PeerMesh::is_link_up(NodeId peer) const {
+  return peer == options_.local_node || up_links_.contains(peer);
+}
+
+size_t PeerMesh::get_queued_bytes(NodeId peer) const {
+  if (peer == options_.local_node) return local_frame_.get_message_bytes();
+  const PeerLink* link = find_link(peer);
+  return link == nullptr ? 0 : link->get_queued_bytes();
+}
+
+void PeerMesh::on_link_hello(PeerLink& link) {
+  const NodeId peer = link.get_peer().node;
+  const bool is_expected = !link.is_outgoing() || dial_schedule_.confirm_target(link, peer);
+  if (const Status status = check_peer(link); !status.ok()) return close_link(link, status);
+  if (!is_expected) {
+    return close_link(link, absl::FailedPreconditionError(fmt::format(
+                                "node {} answered at the peer_address of another node", peer)));
+  }
+  if (PeerLink* current = find_link(peer)) {
+    SUBSPACE_COUNT_PATH("peer_link_duplicated");
+    const Status reason = absl::CancelledError("superseded by another connection");
+    if (!should_replace(*current, link)) return close_link(link, reason);
+    close_link(*current, reason);
+  }
+
+  log_info("node {}: link to node {} is up", options_.local_node, peer);
+  up_links_[peer] = &link;
+  for (PeerHandler* handler : handlers_) {
+    if (handler != nullptr) handler->on_link_up(peer);
+  }
+}
+
+bool PeerMesh::on_link_message(NodeId sender, const PeerMessage& message) {
+  PeerHandler* handler = handlers_[static_cast<size_t>(message.service)];
+  return handler == nullptr || handler->on_message(sender, message.bytes);
+}
+
+void PeerMesh::on_link_failure(PeerLink& link, const Status& reason) { close_link(link, reason); }
+
+PeerLink& PeerMesh::add_link(std::unique_ptr<Connection> connection, bool is_outgoing) {
+  links_.push_back(std::make_unique<PeerLink>(context_, std::move(connection), is_outgoing));
+  return *links_.back();
+}
+
+void PeerMesh::close_link(PeerLink& link, const Status& reason) {
+  const NodeId peer = link.get_peer().node;
+  const bool was_up = find_link(peer) == &link;
+  if (was_up) {
+    log_info("node {}: link to node {} is down: {}", options_.local_node, peer, reason.message());
+  } else {
+    log_failure(reason);
+  }
+  link.close();
+  dial_schedule_.on_link_closed(link, was_up ? peer : NodeId());
+  if (!was_up) return;
+
+  up_links_.erase(peer);
+  ++context_.counters.link_resets;
+  for (PeerHandler* handler : handlers_) {
+    if (handler != nullptr) handler->on_link_down(peer);
+  }
+}
+
+Status PeerMesh::check_peer(const PeerLink& link) const {
+  const PeerIdentity& local = context_.identity;
+  const PeerIdentity& peer = link.get_peer();
+  if (local.cluster_id != 0 && peer.cluster_id != 0 && peer.cluster_id != local.cluster_id) {
+    return absl::FailedPreconditionError(
+        fmt::format("node {} has cluster_id {:016x}, expected {:016x}", peer.node, peer.cluster_id,
+                    local.cluster_id));
+  }
+  if (peer.node != local.node) return absl::OkStatus();
+  if (peer.boot_id == local.boot_id) return absl::CancelledError("the node dialed itself");
+  return absl::FailedPreconditionError(fmt::format("another process has node id {}", peer.node));
+}
+
+// Both ends must keep the same connection when they dial each other at once.
+bool PeerMesh::should_replace(const PeerLink& current, const PeerLink& candidate) const {
+  if (candidate.get_peer().boot_id != current.get_peer().boot_id) return true;
+  // A node dials again only after it has closed its previous connection.
+  if (candidate.is_outgoing() == current.is_outgoing()) return true;
+  return candidate.is_outgoing() == (options_.local_node > candidate.get_peer().node);
+}
+
+PeerLink* PeerMesh::find_link(NodeId peer) const {
+  const auto entry = up_links_.find(peer);
+  return entry == up_links_.end() ? nullptr : entry->second;
+}
+
+// Attempts repeat several times a second, so each distinct failure is logged once.
+void PeerMesh::log_failure(const Status& reason) {
+  if (logged_failures_.size() >= kMaxLoggedFailures) logged_failures_.clear();
+  if (absl::IsCancelled(reason) || !logged_failures_.emplace(reason.message()).second) return;
+  if (absl::IsUnavailable(reason)) {
+    log_info("node {}: peer connection failed: {}", options_.local_node, reason.message());
+  } else {
+    log_warning("node {}: peer connection refused: {}", options_.local_node, reason.message());
+  }
+}
+
+void PeerMesh::run_maintenance() {
+  for (const auto& link : links_) {
+    if (!link->is_closed()) link->tick();
+  }
+  std::erase_if(links_, [](const auto& link) { return link->is_closed(); });
+  dial_peers();
+}
+
+void PeerMesh::dial_peers() {
+  const MonotonicTime now = context_.loop.get_time();
+  for (DialTarget& target : dial_schedule_.get_targets()) {
+    if (target.link != nullptr || now < target.next_attempt_time || is_link_up(target.node)) {
+      continue;
+    }
+    target.link = &add_link(network_.connect(target.address), /*is_outgoing=*/true);
+  }
+}
+
+// Only the end that dialed closes a link for membership, so a removed node learns of its removal.
+void PeerMesh::close_obsolete_links() {
+  for (const NodeId peer : get_connected_peers()) {
+    PeerLink& link = *find_link(peer);
+    if (const Status status = check_peer(link); !status.ok()) {
+      close_link(link, status);
+    } else if (link.is_outgoing() && !dial_schedule_.has_target(peer)) {
+      close_link(link, absl::CancelledError("the topology has no such link"));
+    }
+  }
+}
+
+template <typename Message>
+void PeerMesh::enqueue_message(NodeId peer, Service service, const Message& message) {
+  if (peer == options_.local_node) {
+    if (local_frame_.get_message_bytes() == 0) scope_.post([this] { deliver_local_messages(); });
+    local_frame_.append(service, message);
+  } else if (PeerLink* link = find_link(peer)) {
+    link->send(service, message);
+  }
+}
+
+void PeerMesh::deliver_local_messages() {
+  // Handlers append to `local_frame_` while this one is read.
+  std::swap(local_frame_, delivered_local_frame_);
+  PeerFrame& frame = context_.decoded_frame;
+  SUBSPACE_CHECK(decode_peer_frame(delivered_local_frame_.finish(1, ClusterTime()), frame));
+  for (const PeerMessage& message : frame.messages) {
+    if (!on_link_message(options_.local_node, message)) {
+      log_error("node {}: malformed local message for service {}", options_.local_node,
+                static_cast<int>(message.service));
+    }
+  }
+  delivered_local_frame_.clear();
+}
+
+}  // namespace subspace

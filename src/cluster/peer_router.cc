@@ -1,0 +1,121 @@
+#include "cluster/peer_router.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "subspace/internal/peer.pb.h"
+
+namespace subspace {
+
+PeerRouter::PeerRouter(EventLoop& loop, PeerNetwork& peers) : peers_(peers), scope_(loop) {
+  peers_.set_handler(Service::kRouting, this);
+}
+
+PeerRouter::~PeerRouter() { peers_.set_handler(Service::kRouting, nullptr); }
+
+void PeerRouter::set_topology(const internal::Topology& topology) {
+  client_addresses_.clear();
+  for (const internal::NodeRecord& node : topology.nodes()) {
+    if (!node.is_draining()) client_addresses_[NodeId(node.id())] = node.client_address();
+  }
+}
+
+std::optional<NodeId> PeerRouter::find_leader(ShardId shard) const {
+  return shard.value < routes_.size() ? routes_[shard.value].leader : std::nullopt;
+}
+
+std::span<const NodeId> PeerRouter::get_serving_nodes(ShardId shard) const {
+  if (shard.value >= routes_.size()) return {};
+  return routes_[shard.value].serving_nodes;
+}
+
+std::string_view PeerRouter::get_client_address(NodeId node) const {
+  const auto entry = client_addresses_.find(node);
+  return entry == client_addresses_.end() ? std::string_view() : entry->second;
+}
+
+void PeerRouter::add_listener(Callback<void(ShardId)> on_change) {
+  listeners_.push_back(std::move(on_change));
+}
+
+void PeerRouter::announce_replica(ShardId shard, Term term, bool is_leader, bool is_serving) {
+  const Claim claim{term, is_leader, is_serving};
+  if (std::exchange(local_claims_[shard], claim) == claim) return;
+  unsent_claims_[shard] = claim;
+  set_claim(shard, peers_.get_local_node(), claim);
+  schedule_flush();
+}
+
+bool PeerRouter::on_message(NodeId sender, std::string_view message) {
+  internal::RouteAnnouncement announcement;
+  if (!announcement.ParseFromArray(message.data(), static_cast<int>(message.size()))) return false;
+  for (const internal::ReplicaClaim& claim : announcement.claims()) {
+    if (!std::in_range<uint16_t>(claim.shard())) return false;
+    set_claim(ShardId(claim.shard()), sender,
+              {Term(claim.term()), claim.is_leader(), claim.is_serving()});
+  }
+  return true;
+}
+
+void PeerRouter::on_link_up(NodeId peer) {
+  connected_peers_.insert(peer);
+  if (local_claims_.empty()) return;
+  peers_.send_bytes(peer, Service::kRouting, encode_claims(local_claims_));
+}
+
+void PeerRouter::on_link_down(NodeId peer) {
+  connected_peers_.erase(peer);
+  for (size_t index = 0; index < routes_.size(); ++index) {
+    if (routes_[index].claims.erase(peer) > 0) update_route(ShardId(index));
+  }
+}
+
+void PeerRouter::set_claim(ShardId shard, NodeId node, Claim claim) {
+  if (shard.value >= routes_.size()) routes_.resize(shard.value + 1);
+  routes_[shard.value].claims[node] = claim;
+  update_route(shard);
+}
+
+void PeerRouter::update_route(ShardId shard) {
+  Route& route = routes_[shard.value];
+  std::optional<NodeId> leader;
+  std::vector<NodeId> serving_nodes;
+  for (const auto& [node, claim] : route.claims) {
+    if (claim.is_serving) serving_nodes.push_back(node);
+    if (claim.is_leader && (!leader || claim.term > route.claims.at(*leader).term)) leader = node;
+  }
+  if (leader == route.leader && serving_nodes == route.serving_nodes) return;
+  route.leader = leader;
+  route.serving_nodes = std::move(serving_nodes);
+  changed_shards_.insert(shard);
+  schedule_flush();
+}
+
+void PeerRouter::schedule_flush() {
+  if (!std::exchange(is_flush_posted_, true)) scope_.post([this] { flush_changes(); });
+}
+
+void PeerRouter::flush_changes() {
+  is_flush_posted_ = false;
+  if (!unsent_claims_.empty()) {
+    const std::string message = encode_claims(std::exchange(unsent_claims_, {}));
+    for (const NodeId peer : connected_peers_) peers_.send_bytes(peer, Service::kRouting, message);
+  }
+  for (const ShardId shard : std::exchange(changed_shards_, {})) {
+    for (auto& listener : listeners_) listener(shard);
+  }
+}
+
+std::string PeerRouter::encode_claims(const std::map<ShardId, Claim>& claims) {
+  internal::RouteAnnouncement announcement;
+  for (const auto& [shard, claim] : claims) {
+    internal::ReplicaClaim& encoded = *announcement.add_claims();
+    encoded.set_shard(shard.value);
+    encoded.set_term(claim.term.value);
+    encoded.set_is_leader(claim.is_leader);
+    encoded.set_is_serving(claim.is_serving);
+  }
+  return announcement.SerializeAsString();
+}
+
+}  // namespace subspace

@@ -1,0 +1,148 @@
+#include "cluster/placement.h"
+
+#include <algorithm>
+#include <map>
+#include <numeric>
+#include <string>
+#include <tuple>
+
+#include <fmt/core.h>
+
+#include "cluster/topology_format.h"
+
+namespace subspace {
+namespace {
+
+// The metadata group's id is shard_count, which must fit in a ShardId.
+constexpr uint32_t kMaxShardCount = 65535;
+
+struct DataNode {
+  uint32_t id = 0;
+  std::string machine;
+  size_t copyset_count = 0;
+  size_t leader_count = 0;
+};
+
+using Copyset = std::vector<DataNode*>;
+
+// Takes one node from each machine in turn, and marks those beyond `max_count` gateway-only.
+std::vector<DataNode> select_data_nodes(internal::Topology& topology, size_t max_count) {
+  std::map<std::string, size_t> machine_sizes;
+  std::multimap<size_t, internal::NodeRecord*> records_by_rank;
+  for (internal::NodeRecord& record : *topology.mutable_nodes()) {
+    if (record.is_gateway_only() || record.is_draining()) continue;
+    records_by_rank.emplace(machine_sizes[record.machine()]++, &record);
+  }
+  std::vector<DataNode> nodes;
+  for (const auto& [rank, record] : records_by_rank) {
+    if (nodes.size() < max_count) {
+      nodes.push_back({record->id(), record->machine()});
+    } else {
+      record->set_is_gateway_only(true);
+    }
+  }
+  return nodes;
+}
+
+// Prefers a machine that `copyset` lacks, then the machine with the most unused memberships: left
+// for last, its nodes could share copysets only with each other.
+DataNode& choose_member(std::vector<DataNode>& nodes, const Copyset& copyset,
+                        size_t copysets_per_node) {
+  std::map<std::string_view, std::ptrdiff_t> unused_memberships;
+  for (const DataNode& node : nodes) {
+    unused_memberships[node.machine] +=
+        static_cast<std::ptrdiff_t>(copysets_per_node - node.copyset_count);
+  }
+  return *std::ranges::min_element(nodes, {}, [&](const DataNode& node) {
+    return std::tuple(std::ranges::count(copyset, &node),
+                      std::ranges::count(copyset, node.machine, &DataNode::machine),
+                      -unused_memberships[node.machine], node.copyset_count);
+  });
+}
+
+// Builds the fewest copysets that can hold every node equally often: n / 3 disjoint ones if 3
+// divides the node count n, and otherwise n, of which each node is in 3.
+std::vector<Copyset> build_copysets(std::vector<DataNode>& nodes) {
+  const size_t replica_count = std::min(kReplicationFactor, nodes.size());
+  const size_t divisor = std::gcd(nodes.size(), replica_count);
+  std::vector<Copyset> copysets(nodes.size() / divisor);
+  for (Copyset& copyset : copysets) {
+    while (copyset.size() < replica_count) {
+      DataNode& member = choose_member(nodes, copyset, replica_count / divisor);
+      ++member.copyset_count;
+      copyset.push_back(&member);
+    }
+  }
+  return copysets;
+}
+
+// Moves leadership to less loaded members until no move reduces the imbalance.
+void balance_leaders(std::vector<Copyset>& shards) {
+  for (const Copyset& replicas : shards) ++replicas.front()->leader_count;
+  for (bool has_moved = true; std::exchange(has_moved, false);) {
+    for (Copyset& replicas : shards) {
+      DataNode*& candidate = *std::ranges::min_element(replicas, {}, &DataNode::leader_count);
+      if (candidate->leader_count + 1 >= replicas.front()->leader_count) continue;
+      ++candidate->leader_count;
+      --replicas.front()->leader_count;
+      std::swap(candidate, replicas.front());
+      has_moved = true;
+    }
+  }
+}
+
+}  // namespace
+
+StatusOr<internal::Topology> place_shards(internal::Topology topology, uint32_t shard_count,
+                                          size_t max_data_nodes) {
+  if (shard_count == 0 || shard_count > kMaxShardCount) {
+    return absl::InvalidArgumentError(
+        fmt::format("shard_count {} is outside 1 to {}", shard_count, kMaxShardCount));
+  }
+  std::vector<DataNode> nodes = select_data_nodes(topology, max_data_nodes);
+  if (nodes.empty()) {
+    return absl::InvalidArgumentError(
+        fmt::format("none of the {} nodes is a data node", topology.nodes_size()));
+  }
+
+  const std::vector<Copyset> copysets = build_copysets(nodes);
+  std::vector<Copyset> groups;
+  for (size_t shard = 0; shard < shard_count; ++shard) {
+    Copyset& replicas = groups.emplace_back(copysets[shard % copysets.size()]);
+    std::swap(replicas.front(), replicas[shard / copysets.size() % replicas.size()]);
+  }
+  // The metadata group carries no load, so it does not count toward the balance.
+  balance_leaders(groups);
+  groups.push_back(copysets[shard_count % copysets.size()]);
+
+  topology.clear_placements();
+  for (const Copyset& replicas : groups) {
+    internal::Placement& placement = *topology.add_placements();
+    for (const DataNode* node : replicas) placement.add_nodes(node->id);
+  }
+  return topology;
+}
+
+Status check_survives_machine_loss(const internal::Topology& topology) {
+  if (topology.placements().empty()) {
+    return absl::FailedPreconditionError("the topology has no placements");
+  }
+  for (int group = 0; group < topology.placements_size(); ++group) {
+    const auto& replicas = topology.placements(group).nodes();
+    std::map<std::string, int> replica_counts;
+    for (const uint32_t node : replicas) {
+      const internal::NodeRecord* record = find_node_record(topology, NodeId(node));
+      if (record == nullptr) return validate_topology(topology);
+      ++replica_counts[record->machine()];
+    }
+    for (const auto& [machine, replica_count] : replica_counts) {
+      if (2 * replica_count < replicas.size()) continue;
+      return absl::FailedPreconditionError(fmt::format(
+          "group {} has {} of its {} replicas on machine \"{}\" and no majority without it", group,
+          replica_count, replicas.size(), machine));
+    }
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace subspace

@@ -1,0 +1,67 @@
+#include "cluster/topology_format.h"
+
+#include <fmt/core.h>
+#include <xxhash.h>
+
+#include "common/bytes.h"
+#include "common/hash_map.h"
+
+namespace subspace {
+
+Status validate_topology(const internal::Topology& topology) {
+  if (topology.format_version() != kTopologyFormatVersion) {
+    return absl::FailedPreconditionError(
+        fmt::format("topology format_version {} is not the supported version {}",
+                    topology.format_version(), kTopologyFormatVersion));
+  }
+  if (topology.cluster_id() == 0 || topology.version() == 0) {
+    return absl::InvalidArgumentError(
+        fmt::format("topology cluster_id {:x} and version {} must be nonzero",
+                    topology.cluster_id(), topology.version()));
+  }
+  HashSet<uint32_t> node_ids;
+  for (const internal::NodeRecord& node : topology.nodes()) {
+    if (node.id() == 0 || !node_ids.insert(node.id()).second) {
+      return absl::InvalidArgumentError(
+          fmt::format("topology node id {} must be nonzero and unique", node.id()));
+    }
+  }
+  for (int group = 0; group < topology.placements_size(); ++group) {
+    for (const uint32_t node : topology.placements(group).nodes()) {
+      if (node_ids.contains(node)) continue;
+      return absl::InvalidArgumentError(
+          fmt::format("topology places group {} on unknown node {}", group, node));
+    }
+  }
+  return absl::OkStatus();
+}
+
+const internal::NodeRecord* find_node_record(const internal::Topology& topology, NodeId node) {
+  for (const internal::NodeRecord& record : topology.nodes()) {
+    if (record.id() == node.value) return &record;
+  }
+  return nullptr;
+}
+
+std::string encode_topology_file(const internal::Topology& topology) {
+  const std::string payload = topology.SerializeAsString();
+  std::string bytes;
+  append_big_endian<uint64_t>(bytes, XXH3_64bits(payload.data(), payload.size()));
+  return bytes + payload;
+}
+
+StatusOr<internal::Topology> decode_topology_file(std::string_view bytes) {
+  ByteReader reader(bytes);
+  const auto checksum = reader.read_big_endian<uint64_t>();
+  const std::string_view payload = reader.get_remainder();
+  internal::Topology topology;
+  if (reader.has_failed() || checksum != XXH3_64bits(payload.data(), payload.size()) ||
+      !topology.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) {
+    return absl::DataLossError(
+        fmt::format("topology file of {} bytes does not match its checksum", bytes.size()));
+  }
+  SUBSPACE_RETURN_IF_ERROR(validate_topology(topology));
+  return topology;
+}
+
+}  // namespace subspace

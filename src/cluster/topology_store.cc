@@ -1,0 +1,139 @@
+#include "cluster/topology_store.h"
+
+#include <algorithm>
+
+#include "common/log.h"
+#include "common/path_counter.h"
+#include "subspace/internal/peer.pb.h"
+
+namespace subspace {
+namespace {
+
+constexpr std::string_view kFileName = "topology";
+constexpr std::string_view kTemporaryFileName = "topology.tmp";
+constexpr Duration kWriteRetryDelay = 1s;
+
+StatusOr<bool> has_file(FileSystem& file_system, std::string_view name) {
+  SUBSPACE_ASSIGN_OR_RETURN(const auto names, file_system.list_files());
+  return std::ranges::find(names, name) != names.end();
+}
+
+Status replace_topology_file(FileSystem& file_system, std::string_view bytes) {
+  // An interrupted write may have left a longer file.
+  SUBSPACE_ASSIGN_OR_RETURN(const bool has_stale_file, has_file(file_system, kTemporaryFileName));
+  if (has_stale_file) SUBSPACE_RETURN_IF_ERROR(file_system.remove_file(kTemporaryFileName));
+  SUBSPACE_ASSIGN_OR_RETURN(const auto file, file_system.open_file(kTemporaryFileName));
+  SUBSPACE_RETURN_IF_ERROR(file->write(0, bytes));
+  SUBSPACE_RETURN_IF_ERROR(file->sync());
+  SUBSPACE_RETURN_IF_ERROR(file_system.rename_file(kTemporaryFileName, kFileName));
+  return file_system.sync_directory();
+}
+
+Status check_cluster_id(uint64_t actual, uint64_t expected) {
+  if (actual == 0 || expected == 0 || actual == expected) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("topology has cluster_id {:016x}, expected {:016x}", actual, expected));
+}
+
+}  // namespace
+
+TopologyStore::TopologyStore(EventLoop& loop, FileSystem& file_system, PeerNetwork& peers)
+    : file_system_(file_system),
+      peers_(peers),
+      retry_timer_(loop, [this] { start_write(); }),
+      scope_(loop) {
+  peers_.set_handler(Service::kTopology, this);
+}
+
+TopologyStore::~TopologyStore() { peers_.set_handler(Service::kTopology, nullptr); }
+
+Status TopologyStore::load() {
+  SUBSPACE_ASSIGN_OR_RETURN(const bool is_present, has_file(file_system_, kFileName));
+  if (!is_present) return absl::OkStatus();
+  // The previous process may have ended between the rename and the sync.
+  SUBSPACE_RETURN_IF_ERROR(file_system_.sync_directory());
+  SUBSPACE_ASSIGN_OR_RETURN(const auto file, file_system_.open_file(kFileName));
+  SUBSPACE_ASSIGN_OR_RETURN(const uint64_t size, file->get_size());
+  SUBSPACE_ASSIGN_OR_RETURN(const std::string bytes, file->read(0, size));
+  SUBSPACE_ASSIGN_OR_RETURN(newest_, decode_topology_file(bytes));
+  publish_topology(newest_);
+  return absl::OkStatus();
+}
+
+void TopologyStore::add_listener(Callback<void(const internal::Topology&)> on_change) {
+  auto& listener = listeners_.emplace_back(std::move(on_change));
+  if (current_) listener(*current_);
+}
+
+Status TopologyStore::offer_topology(const internal::Topology& topology) {
+  SUBSPACE_RETURN_IF_ERROR(validate_topology(topology));
+  SUBSPACE_RETURN_IF_ERROR(check_cluster_id(topology.cluster_id(), newest_.cluster_id()));
+  if (topology.version() <= newest_.version()) return absl::OkStatus();
+  newest_ = topology;
+  if (!is_writing_) start_write();
+  return absl::OkStatus();
+}
+
+bool TopologyStore::on_message(NodeId sender, std::string_view message) {
+  internal::TopologyAnnouncement announcement;
+  if (!announcement.ParseFromArray(message.data(), static_cast<int>(message.size()))) return false;
+  Status status = check_cluster_id(announcement.cluster_id(), newest_.cluster_id());
+  if (status.ok() && announcement.has_topology()) status = offer_topology(announcement.topology());
+  if (!status.ok()) {
+    log_warning("topology from node {} refused: {}", sender, status.message());
+    return false;
+  }
+  std::optional<uint64_t>& peer_version = peer_versions_[sender];
+  peer_version = std::max(peer_version.value_or(0), announcement.version());
+  if (current_ && *peer_version < current_->version()) send_announcement(sender);
+  return true;
+}
+
+void TopologyStore::on_link_up(NodeId peer) { send_announcement(peer); }
+
+void TopologyStore::on_link_down(NodeId peer) { peer_versions_.erase(peer); }
+
+void TopologyStore::start_write() {
+  is_writing_ = true;
+  scope_.run_in_background(
+      BackgroundQueue::kLog,
+      [&file_system = file_system_, bytes = encode_topology_file(newest_)] {
+        return replace_topology_file(file_system, bytes);
+      },
+      [this, topology = newest_](const Status& status) mutable {
+        if (!status.ok()) {
+          SUBSPACE_COUNT_PATH("topology_write_failed");
+          log_error("cannot store topology version {}: {}", topology.version(), status.message());
+          retry_timer_.start(kWriteRetryDelay);
+          return;
+        }
+        is_writing_ = false;
+        if (newest_.version() > topology.version()) start_write();
+        publish_topology(std::move(topology));
+      });
+}
+
+void TopologyStore::publish_topology(internal::Topology topology) {
+  current_ = std::move(topology);
+  // Peers come first, because a listener closes the links to removed nodes.
+  for (const auto& [peer, version] : peer_versions_) send_announcement(peer);
+  // add_listener() has already called any listener that is added during this loop.
+  std::for_each_n(listeners_.begin(), listeners_.size(),
+                  [this](auto& listener) { listener(*current_); });
+}
+
+void TopologyStore::send_announcement(NodeId peer) {
+  std::optional<uint64_t>& peer_version = peer_versions_[peer];
+  internal::TopologyAnnouncement announcement;
+  if (current_) {
+    announcement.set_cluster_id(current_->cluster_id());
+    announcement.set_version(current_->version());
+    if (peer_version && *peer_version < current_->version()) {
+      *announcement.mutable_topology() = *current_;
+      peer_version = current_->version();
+    }
+  }
+  peers_.send(peer, Service::kTopology, announcement);
+}
+
+}  // namespace subspace
