@@ -125,7 +125,8 @@ void PeerMesh::close_link(PeerLink& link, const Status& reason) {
   const NodeId peer = link.get_peer().node;
   const bool was_up = find_link(peer) == &link;
   if (was_up) {
-    log_info("node {}: link to node {} is down: {}", options_.local_node, peer, reason.message());
+    log_info("node {}: link to node {} is down: {}", options_.local_node, peer,
+             std::string(reason.message()));
   } else {
     log_failure(reason);
   }
@@ -169,11 +170,14 @@ PeerLink* PeerMesh::find_link(NodeId peer) const {
 // Attempts repeat several times a second, so each distinct failure is logged once.
 void PeerMesh::log_failure(const Status& reason) {
   if (logged_failures_.size() >= kMaxLoggedFailures) logged_failures_.clear();
-  if (absl::IsCancelled(reason) || !logged_failures_.emplace(reason.message()).second) return;
+  if (absl::IsCancelled(reason) || !logged_failures_.emplace(std::string(reason.message())).second)
+    return;
   if (absl::IsUnavailable(reason)) {
-    log_info("node {}: peer connection failed: {}", options_.local_node, reason.message());
+    log_info("node {}: peer connection failed: {}", options_.local_node,
+             std::string(reason.message()));
   } else {
-    log_warning("node {}: peer connection refused: {}", options_.local_node, reason.message());
+    log_warning("node {}: peer connection refused: {}", options_.local_node,
+                std::string(reason.message()));
   }
 }
 

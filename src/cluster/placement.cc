@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <map>
-#include <numeric>
 #include <string>
 #include <tuple>
 
@@ -60,20 +59,26 @@ DataNode& choose_member(std::vector<DataNode>& nodes, const Copyset& copyset,
   });
 }
 
-// Builds the fewest copysets that can hold every node equally often: n / 3 disjoint ones if 3
-// divides the node count n, and otherwise n, of which each node is in 3.
-std::vector<Copyset> build_copysets(std::vector<DataNode>& nodes) {
-  const size_t replica_count = std::min(kReplicationFactor, nodes.size());
-  const size_t divisor = std::gcd(nodes.size(), replica_count);
-  std::vector<Copyset> copysets(nodes.size() / divisor);
+std::vector<Copyset> fill_copysets(std::vector<DataNode>& nodes, size_t replica_count,
+                                   size_t copysets_per_node) {
+  for (DataNode& node : nodes) node.copyset_count = 0;
+  std::vector<Copyset> copysets(nodes.size() * copysets_per_node / replica_count);
   for (Copyset& copyset : copysets) {
     while (copyset.size() < replica_count) {
-      DataNode& member = choose_member(nodes, copyset, replica_count / divisor);
+      DataNode& member = choose_member(nodes, copyset, copysets_per_node);
       ++member.copyset_count;
       copyset.push_back(&member);
     }
   }
   return copysets;
+}
+
+// For n nodes: n / 3 disjoint copysets if those include every node, and otherwise n copysets.
+std::vector<Copyset> build_copysets(std::vector<DataNode>& nodes) {
+  const size_t replica_count = std::min(kReplicationFactor, nodes.size());
+  std::vector<Copyset> disjoint = fill_copysets(nodes, replica_count, 1);
+  if (std::ranges::all_of(nodes, &DataNode::copyset_count)) return disjoint;
+  return fill_copysets(nodes, replica_count, replica_count);
 }
 
 // Moves leadership to less loaded members until no move reduces the imbalance.

@@ -80,7 +80,7 @@ bool TopologyStore::on_message(NodeId sender, std::string_view message) {
   Status status = check_cluster_id(announcement.cluster_id(), newest_.cluster_id());
   if (status.ok() && announcement.has_topology()) status = offer_topology(announcement.topology());
   if (!status.ok()) {
-    log_warning("topology from node {} refused: {}", sender, status.message());
+    log_warning("topology from node {} refused: {}", sender, std::string(status.message()));
     return false;
   }
   std::optional<uint64_t>& peer_version = peer_versions_[sender];
@@ -103,7 +103,8 @@ void TopologyStore::start_write() {
       [this, topology = newest_](const Status& status) mutable {
         if (!status.ok()) {
           SUBSPACE_COUNT_PATH("topology_write_failed");
-          log_error("cannot store topology version {}: {}", topology.version(), status.message());
+          log_error("cannot store topology version {}: {}", topology.version(),
+                    std::string(status.message()));
           retry_timer_.start(kWriteRetryDelay);
           return;
         }

@@ -1,1 +1,2 @@
-subspace_add_library(net subspace_common)
+subspace_add_library(net subspace_common OpenSSL::SSL)
+add_subdirectory(websocket)

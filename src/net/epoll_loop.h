@@ -3,9 +3,9 @@
 #include <array>
 #include <atomic>
 #include <cstdint>
+#include <deque>
 #include <memory>
 #include <mutex>
-#include <optional>
 #include <random>
 #include <vector>
 
@@ -44,15 +44,21 @@ class EpollLoop final : public EventLoop {
   void post_from_any_thread(Task task);
 
   // Runs `on_signal` on the loop whenever the process receives `signal_number`. It blocks the
-  // signal in the calling thread, so call it before starting any thread.
+  // signal in the calling thread, so call it before starting any thread. Child processes inherit
+  // the signal mask.
   void handle_signal(int signal_number, Task on_signal);
 
   // Total time spent outside the wait. Its rate of increase is the loop's utilization.
   Duration get_busy_time() const { return busy_time_; }
 
-  // `events` holds EPOLLIN and EPOLLOUT. A descriptor is removed before it is closed.
+  // Queues CPU-heavy work such as a TLS handshake step. Each iteration spends only a fraction of
+  // its time on this queue.
+  void post_low_priority(Task task) { low_priority_tasks_.push_back(std::move(task)); }
+  // Like run_in_background(), on a thread where a slow name server delays no disk work.
+  void run_name_lookup(Task work, Task on_done);
+
+  // `events` holds EPOLLIN and EPOLLOUT. Zero ends the watch, which must precede close().
   void watch_descriptor(int descriptor, uint32_t events, DescriptorHandler& handler);
-  void unwatch_descriptor(int descriptor);
 
   MonotonicTime get_time() const override { return std::chrono::steady_clock::now(); }
   uint64_t generate_random() override { return random_(); }
@@ -72,8 +78,9 @@ class EpollLoop final : public EventLoop {
   Duration get_wait_time(Duration max_wait);
   void run_expired_timers();
   void run_posted_tasks();
+  void run_low_priority_tasks(MonotonicTime iteration_start);
   void collect_foreign_tasks();
-  void discard_pending_tasks();
+  void run_on_thread(size_t thread_index, Task work, Task on_done);
 
   UniqueDescriptor epoll_;
   // Indexed by descriptor, so an event for a handler destroyed earlier in its batch finds null.
@@ -81,6 +88,7 @@ class EpollLoop final : public EventLoop {
   TimerQueue timers_;
   std::vector<Task> posted_;
   std::vector<Task> running_;
+  std::deque<Task> low_priority_tasks_;
   std::mt19937_64 random_;
   Duration busy_time_{};
 
@@ -89,7 +97,7 @@ class EpollLoop final : public EventLoop {
   std::vector<Task> foreign_tasks_;
   std::unique_ptr<Notifier> wakeup_;
   std::vector<std::unique_ptr<Notifier>> signal_notifiers_;
-  std::array<std::unique_ptr<BackgroundThread>, 4> background_threads_;
+  std::array<std::unique_ptr<BackgroundThread>, 5> background_threads_;
 };
 
 }  // namespace subspace

@@ -15,10 +15,9 @@ class TimerQueue {
   TimerId add(MonotonicTime deadline, Task task);
   void cancel(TimerId timer);
 
-  TimerId get_last_id() const { return last_id_; }
   std::optional<MonotonicTime> find_next_deadline();
-  // Returns the first task if it is due at `now` and its id is at most `max_id`, and else null.
-  Task pop_expired(MonotonicTime now, TimerId max_id);
+  // Returns the first task if its deadline is before `now`, and else null.
+  Task pop_expired(MonotonicTime now);
 
  private:
   struct Entry {
@@ -27,6 +26,8 @@ class TimerQueue {
     MonotonicTime deadline;
     TimerId id;
   };
+
+  Task take_task(TimerId timer);
 
   // A cancelled timer leaves `tasks_` at once and `heap_` lazily.
   std::vector<Entry> heap_;

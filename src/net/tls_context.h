@@ -31,6 +31,7 @@ class TlsContext {
   // Applies to later handshakes; established connections continue. A failure changes nothing.
   Status reload(const TlsOptions& options);
 
+  bool has_identity() const;
   std::shared_ptr<ssl_ctx_st> get_native_context() const;
 
  private:

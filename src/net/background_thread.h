@@ -1,0 +1,31 @@
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <thread>
+
+#include "common/callback.h"
+
+namespace subspace {
+
+// Runs tasks in submission order, and receives no signals. The destructor finishes the queue.
+class BackgroundThread {
+ public:
+  // `name` has at most 15 characters.
+  explicit BackgroundThread(const char* name);
+  ~BackgroundThread();
+
+  void submit(Task task);
+
+ private:
+  // Returns null once the thread should exit.
+  Task wait_for_task();
+
+  std::mutex mutex_;
+  std::condition_variable has_task_;
+  std::deque<Task> tasks_;
+  std::thread thread_;
+};
+
+}  // namespace subspace

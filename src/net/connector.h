@@ -1,0 +1,40 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/task_scope.h"
+#include "net/epoll_loop.h"
+#include "net/socket.h"
+
+namespace subspace {
+
+// Resolves an address off the loop, and connects to each result in turn until one accepts.
+class Connector final : private DescriptorHandler {
+ public:
+  using DoneHandler = Callback<void(StatusOr<UniqueDescriptor>)>;
+
+  // `on_done` runs later, unless the connector is destroyed first. It may destroy the connector.
+  Connector(EpollLoop& loop, Address address, std::string source_host, DoneHandler on_done);
+  ~Connector() override;
+
+ private:
+  void on_resolved(StatusOr<std::vector<SocketAddress>> candidates);
+  void connect_to_next_candidate(Status last_failure);
+  void on_ready(uint32_t events) override;
+  UniqueDescriptor take_socket();
+  void finish(StatusOr<UniqueDescriptor> result);
+
+  EpollLoop& loop_;
+  // Shared with the lookup thread, which skips the lookup if the connector no longer exists.
+  const std::shared_ptr<const Address> address_;
+  const std::string source_host_;
+  DoneHandler on_done_;
+  std::vector<SocketAddress> candidates_;
+  size_t next_candidate_index_ = 0;
+  UniqueDescriptor socket_;
+  TaskScope scope_;
+};
+
+}  // namespace subspace

@@ -1,0 +1,188 @@
+#include "net/epoll_loop.h"
+
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+#include <sys/signalfd.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "common/check.h"
+#include "net/background_thread.h"
+
+namespace subspace {
+namespace {
+
+constexpr int kMaxEventsPerIteration = 512;
+// Tasks that keep posting tasks yield to I/O after this many generations.
+constexpr int kMaxPostGenerations = 32;
+constexpr Duration kMinLowPriorityBudget = 1ms;
+// Keeps deadlines from overflowing.
+constexpr Duration kMaxTimerDelay = std::chrono::years(100);
+// Indexed by BackgroundQueue, followed by the name lookup thread.
+constexpr std::array kThreadNames = {"log", "store", "read", "maintenance", "name-lookup"};
+
+}  // namespace
+
+// Runs a task whenever an eventfd or a signalfd becomes readable.
+class EpollLoop::Notifier final : private DescriptorHandler {
+ public:
+  Notifier(EpollLoop& loop, int descriptor, Task task)
+      : descriptor_(descriptor), task_(std::move(task)) {
+    SUBSPACE_CHECK(descriptor_.is_open());
+    loop.watch_descriptor(descriptor, EPOLLIN, *this);
+  }
+
+  void notify() { eventfd_write(descriptor_.get(), 1); }
+
+ private:
+  void on_ready(uint32_t /*events*/) override {
+    signalfd_siginfo buffer;
+    if (read(descriptor_.get(), &buffer, sizeof(buffer)) > 0) task_();
+  }
+
+  UniqueDescriptor descriptor_;
+  Task task_;
+};
+
+EpollLoop::EpollLoop() : epoll_(epoll_create1(EPOLL_CLOEXEC)) {
+  SUBSPACE_CHECK(epoll_.is_open());
+  std::random_device device;
+  std::seed_seq seed{device(), device(), device(), device()};
+  random_.seed(seed);
+  wakeup_ = std::make_unique<Notifier>(*this, eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK),
+                                       [this] { collect_foreign_tasks(); });
+}
+
+EpollLoop::~EpollLoop() {
+  for (auto& thread : background_threads_) thread.reset();
+  collect_foreign_tasks();
+  // A task may own an object whose destructor queues another task.
+  while (!posted_.empty() || !low_priority_tasks_.empty() || timers_.find_next_deadline()) {
+    std::exchange(posted_, {}).clear();
+    std::exchange(low_priority_tasks_, {}).clear();
+    timers_.pop_expired(MonotonicTime::max());
+  }
+}
+
+void EpollLoop::run() {
+  while (!is_stop_requested_.exchange(false)) run_once(kMaxTimerDelay);
+}
+
+void EpollLoop::run_once(Duration max_wait) {
+  const Duration wait_time = get_wait_time(max_wait);
+  const timespec timeout{.tv_sec = wait_time / 1s, .tv_nsec = (wait_time % 1s).count()};
+  std::array<epoll_event, kMaxEventsPerIteration> events;
+  const int event_count =
+      epoll_pwait2(epoll_.get(), events.data(), kMaxEventsPerIteration, &timeout, nullptr);
+  SUBSPACE_CHECK(event_count >= 0 || errno == EINTR);
+
+  const MonotonicTime start_time = get_time();
+  for (int index = 0; index < event_count; ++index) {
+    DescriptorHandler* handler = watches_[events[index].data.fd].handler;
+    if (handler != nullptr) handler->on_ready(events[index].events);
+  }
+  run_expired_timers();
+  run_posted_tasks();
+  run_low_priority_tasks(start_time);
+  busy_time_ += get_time() - start_time;
+}
+
+void EpollLoop::stop() {
+  is_stop_requested_ = true;
+  wakeup_->notify();
+}
+
+void EpollLoop::post_from_any_thread(Task task) {
+  std::unique_lock lock(foreign_mutex_);
+  const bool needs_wakeup = foreign_tasks_.empty();
+  foreign_tasks_.push_back(std::move(task));
+  lock.unlock();
+  if (needs_wakeup) wakeup_->notify();
+}
+
+void EpollLoop::handle_signal(int signal_number, Task on_signal) {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, signal_number);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  signal_notifiers_.push_back(std::make_unique<Notifier>(
+      *this, signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK), std::move(on_signal)));
+}
+
+void EpollLoop::run_name_lookup(Task work, Task on_done) {
+  run_on_thread(kThreadNames.size() - 1, std::move(work), std::move(on_done));
+}
+
+void EpollLoop::watch_descriptor(int descriptor, uint32_t events, DescriptorHandler& handler) {
+  if (std::cmp_greater_equal(descriptor, watches_.size())) watches_.resize(descriptor + 1);
+  const Watch previous =
+      std::exchange(watches_[descriptor], {events == 0 ? nullptr : &handler, events});
+  if (events == previous.events) return;
+  int operation = EPOLL_CTL_MOD;
+  if (previous.events == 0) operation = EPOLL_CTL_ADD;
+  if (events == 0) operation = EPOLL_CTL_DEL;
+  epoll_event event{.events = events, .data = {.fd = descriptor}};
+  SUBSPACE_CHECK(epoll_ctl(epoll_.get(), operation, descriptor, &event) == 0);
+}
+
+TimerId EpollLoop::start_timer(Duration delay, Task task) {
+  return timers_.add(get_time() + std::clamp(delay, Duration(), kMaxTimerDelay), std::move(task));
+}
+
+void EpollLoop::run_in_background(BackgroundQueue queue, Task work, Task on_done) {
+  run_on_thread(static_cast<size_t>(queue), std::move(work), std::move(on_done));
+}
+
+Duration EpollLoop::get_wait_time(Duration max_wait) {
+  if (!posted_.empty() || !low_priority_tasks_.empty()) return {};
+  if (const auto deadline = timers_.find_next_deadline()) {
+    max_wait = std::min(max_wait, *deadline - get_time());
+  }
+  return std::max(max_wait, Duration());
+}
+
+// Timers that these tasks start have deadlines of `now` or later, so they wait for the next poll.
+void EpollLoop::run_expired_timers() {
+  const MonotonicTime now = get_time();
+  while (Task task = timers_.pop_expired(now)) task();
+}
+
+void EpollLoop::run_posted_tasks() {
+  for (int generation = 0; generation < kMaxPostGenerations && !posted_.empty(); ++generation) {
+    std::swap(posted_, running_);
+    for (Task& task : running_) std::exchange(task, nullptr)();
+    running_.clear();
+  }
+}
+
+// The budget grows with the iteration, so a saturated loop still gives this work a fifth.
+void EpollLoop::run_low_priority_tasks(MonotonicTime iteration_start) {
+  if (low_priority_tasks_.empty()) return;
+  const MonotonicTime now = get_time();
+  const MonotonicTime deadline = now + std::max(kMinLowPriorityBudget, (now - iteration_start) / 4);
+  do {
+    Task task = std::move(low_priority_tasks_.front());
+    low_priority_tasks_.pop_front();
+    task();
+  } while (!low_priority_tasks_.empty() && get_time() < deadline);
+  run_posted_tasks();
+}
+
+void EpollLoop::collect_foreign_tasks() {
+  const std::scoped_lock lock(foreign_mutex_);
+  std::ranges::move(foreign_tasks_, std::back_inserter(posted_));
+  foreign_tasks_.clear();
+}
+
+void EpollLoop::run_on_thread(size_t thread_index, Task work, Task on_done) {
+  auto& thread = background_threads_.at(thread_index);
+  if (thread == nullptr) thread = std::make_unique<BackgroundThread>(kThreadNames[thread_index]);
+  thread->submit([this, work = std::move(work), on_done = std::move(on_done)]() mutable {
+    // What `work` captured is released before `on_done` can run.
+    std::exchange(work, nullptr)();
+    if (on_done) post_from_any_thread(std::move(on_done));
+  });
+}
+
+}  // namespace subspace

@@ -1,0 +1,122 @@
+#include "net/framed_connection.h"
+
+#include <fmt/core.h>
+
+namespace subspace {
+
+FramedConnection::FramedConnection(const std::shared_ptr<TransportContext>& context,
+                                   const FrameCodecFactory& make_codec)
+    : stream_(std::make_shared<SocketStream>(context, static_cast<Handler&>(*this))),
+      codec_(make_codec(*context, *stream_)),
+      handshake_timer_(context->loop,
+                       [this, timeout = context->options.handshake_timeout] {
+                         on_end(absl::DeadlineExceededError(fmt::format(
+                             "no connection within handshake_timeout {} ms", timeout / 1ms)));
+                       }),
+      delivery_timer_(context->loop, [this] { on_bytes({}); }) {
+  handshake_timer_.start(context->options.handshake_timeout);
+}
+
+FramedConnection::~FramedConnection() {
+  if (is_destroyed_ != nullptr) *is_destroyed_ = true;
+  codec_->send_close();
+  stream_->close();
+}
+
+void FramedConnection::start_as_server(UniqueDescriptor socket,
+                                       Callback<void(const Status&)> on_handshake) {
+  on_handshake_ = std::move(on_handshake);
+  stream_->start_as_server(std::move(socket));
+}
+
+void FramedConnection::start_as_client(const StatusOr<Address>& address) {
+  if (address.ok()) {
+    stream_->start_as_client(*address);
+  } else {
+    on_end(address.status());
+  }
+}
+
+void FramedConnection::set_handler(ConnectionHandler& handler, size_t max_frame_bytes) {
+  handler_ = &handler;
+  max_frame_bytes_ = max_frame_bytes;
+  update_delivery();
+}
+
+void FramedConnection::set_reading_paused(bool is_paused) {
+  if (std::exchange(is_paused_, is_paused) != is_paused) update_delivery();
+}
+
+void FramedConnection::on_bytes(std::string_view bytes) {
+  // As a local, the buffer outlives a callback that destroys the connection.
+  std::string buffer;
+  if (!input_.empty()) {
+    buffer.swap(input_);
+    bytes = buffer.append(bytes);
+  }
+  if (is_handshaking_ && !advance_handshake(bytes)) return;
+  if (!is_handshaking_ && !deliver_frames(bytes)) return;
+  if (bytes.empty() || is_closed_) return;
+  if (bytes.size() == buffer.size()) {
+    input_.swap(buffer);
+  } else {
+    input_ = bytes;
+  }
+}
+
+void FramedConnection::on_end(const Status& reason) {
+  end_reason_.Update(reason);
+  on_bytes({});
+}
+
+void FramedConnection::update_delivery() {
+  if (is_handshaking_) return;
+  stream_->set_reading_enabled(can_deliver());
+  // Within a callback, on_bytes() is about to deliver what is buffered.
+  if (can_deliver() && is_destroyed_ == nullptr) delivery_timer_.start(Duration());
+}
+
+bool FramedConnection::advance_handshake(std::string_view& input) {
+  const StatusOr<bool> is_complete =
+      end_reason_.ok() ? codec_->advance_handshake(input) : end_reason_;
+  if (is_complete.ok() && !*is_complete) return true;
+  end_reason_ = is_complete.status();
+  is_handshaking_ = false;
+  handshake_timer_.stop();
+  if (!is_complete.ok()) stream_->close();
+  if (on_handshake_ &&
+      !run_callback([&] { std::exchange(on_handshake_, nullptr)(is_complete.status()); })) {
+    return false;
+  }
+  stream_->set_reading_enabled(can_deliver());
+  return true;
+}
+
+bool FramedConnection::deliver_frames(std::string_view& input) {
+  std::string storage;
+  while (can_deliver()) {
+    FrameCodec::DecodeResult result = codec_->decode_frame(input, max_frame_bytes_, storage);
+    if (result.frame) {
+      if (!run_callback([&] { handler_->on_frame(*result.frame); })) return false;
+      continue;
+    }
+    result.status.Update(end_reason_);
+    if (result.status.ok()) break;
+    is_closed_ = true;
+    stream_->set_reading_enabled(false);
+    return run_callback([&] { handler_->on_close(result.status); });
+  }
+  return true;
+}
+
+template <typename Function>
+bool FramedConnection::run_callback(Function function) {
+  bool is_destroyed = false;
+  is_destroyed_ = &is_destroyed;
+  function();
+  if (is_destroyed) return false;
+  is_destroyed_ = nullptr;
+  return true;
+}
+
+}  // namespace subspace

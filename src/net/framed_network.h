@@ -1,0 +1,28 @@
+#pragma once
+
+#include <memory>
+
+#include "net/frame_codec.h"
+#include "net/network.h"
+
+namespace subspace {
+
+// The Network over TCP sockets, for any FrameCodec.
+class FramedNetwork : public Network {
+ public:
+  FramedNetwork(EpollLoop& loop, TcpOptions options, FrameCodecFactory make_codec);
+
+  // Blocks while it resolves a host name, so it belongs in startup.
+  StatusOr<std::unique_ptr<Listener>> listen(std::string_view address,
+                                             AcceptHandler on_accept) override;
+  std::unique_ptr<Connection> connect(std::string_view address) override;
+
+ protected:
+  std::unique_ptr<Connection> open_connection(const StatusOr<Address>& address);
+
+ private:
+  const std::shared_ptr<TransportContext> context_;
+  const FrameCodecFactory make_codec_;
+};
+
+}  // namespace subspace

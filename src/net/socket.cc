@@ -1,0 +1,110 @@
+#include "net/socket.h"
+
+#include <netdb.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+
+#include <algorithm>
+#include <cstring>
+#include <system_error>
+
+#include <fmt/core.h>
+
+namespace subspace {
+namespace {
+
+// The kernel lowers this to net.core.somaxconn.
+constexpr int kListenBacklog = 65535;
+
+void enable_option(const UniqueDescriptor& socket, int level, int option) {
+  const int is_enabled = 1;
+  setsockopt(socket.get(), level, option, &is_enabled, sizeof(is_enabled));
+}
+
+StatusOr<UniqueDescriptor> open_socket(const SocketAddress& address) {
+  UniqueDescriptor descriptor(
+      socket(address.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!descriptor.is_open()) return make_socket_error("socket", errno);
+  enable_option(descriptor, IPPROTO_TCP, TCP_NODELAY);
+  return descriptor;
+}
+
+Status bind_source_host(const UniqueDescriptor& socket, const std::string& host) {
+  if (!is_ip_address(host)) {
+    return absl::InvalidArgumentError(fmt::format("source_host \"{}\" is not an IP address", host));
+  }
+  SUBSPACE_ASSIGN_OR_RETURN(const auto sources, resolve_address({host, 0}));
+  // The port is then chosen by connect(), and need be unique only per destination.
+  enable_option(socket, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT);
+  if (bind(socket.get(), sources[0].get_pointer(), sources[0].size) == 0) return absl::OkStatus();
+  const int error_number = errno;
+  return make_socket_error("bind to source_host " + host, error_number);
+}
+
+}  // namespace
+
+Status make_socket_error(std::string_view operation, int error_number) {
+  return absl::UnavailableError(
+      fmt::format("{}: {}", operation, std::generic_category().message(error_number)));
+}
+
+StatusOr<std::vector<SocketAddress>> resolve_address(const Address& address) {
+  const addrinfo hints{.ai_flags = AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
+  addrinfo* list = nullptr;
+  const std::string port = std::to_string(address.port);
+  if (const int error = getaddrinfo(address.host.c_str(), port.c_str(), &hints, &list)) {
+    return absl::UnavailableError(
+        fmt::format("cannot resolve host \"{}\": {}", address.host, gai_strerror(error)));
+  }
+  std::vector<SocketAddress> results;
+  for (const addrinfo* entry = list; entry != nullptr; entry = entry->ai_next) {
+    SocketAddress& result = results.emplace_back();
+    std::memcpy(&result.storage, entry->ai_addr, entry->ai_addrlen);
+    result.size = entry->ai_addrlen;
+  }
+  freeaddrinfo(list);
+  std::ranges::stable_partition(
+      results, [](const SocketAddress& result) { return result.storage.ss_family == AF_INET; });
+  return results;
+}
+
+StatusOr<UniqueDescriptor> open_listening_socket(const Address& address) {
+  SUBSPACE_ASSIGN_OR_RETURN(const auto candidates, resolve_address(address));
+  const SocketAddress& local = candidates.front();
+  SUBSPACE_ASSIGN_OR_RETURN(UniqueDescriptor socket, open_socket(local));
+  enable_option(socket, SOL_SOCKET, SO_REUSEADDR);
+  if (bind(socket.get(), local.get_pointer(), local.size) != 0 ||
+      listen(socket.get(), kListenBacklog) != 0) {
+    const int error_number = errno;
+    return make_socket_error("cannot listen on " + format_address(address), error_number);
+  }
+  return socket;
+}
+
+StatusOr<UniqueDescriptor> start_connect(const SocketAddress& destination,
+                                         const std::string& source_host) {
+  SUBSPACE_ASSIGN_OR_RETURN(UniqueDescriptor socket, open_socket(destination));
+  if (!source_host.empty()) SUBSPACE_RETURN_IF_ERROR(bind_source_host(socket, source_host));
+  if (connect(socket.get(), destination.get_pointer(), destination.size) != 0 &&
+      errno != EINPROGRESS) {
+    return make_socket_error("connect", errno);
+  }
+  return socket;
+}
+
+Status get_connect_status(int socket) {
+  int error_number = 0;
+  socklen_t size = sizeof(error_number);
+  getsockopt(socket, SOL_SOCKET, SO_ERROR, &error_number, &size);
+  return error_number == 0 ? absl::OkStatus() : make_socket_error("connect", error_number);
+}
+
+uint16_t get_local_port(int socket) {
+  static_assert(offsetof(sockaddr_in, sin_port) == offsetof(sockaddr_in6, sin6_port));
+  sockaddr_in6 address{};
+  socklen_t size = sizeof(address);
+  getsockname(socket, reinterpret_cast<sockaddr*>(&address), &size);
+  return ntohs(address.sin6_port);
+}
+
+}  // namespace subspace

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <sys/socket.h>
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/status.h"
+#include "net/address.h"
+#include "net/unique_descriptor.h"
+
+namespace subspace {
+
+struct SocketAddress {
+  const sockaddr* get_pointer() const { return reinterpret_cast<const sockaddr*>(&storage); }
+
+  sockaddr_storage storage{};
+  socklen_t size = sizeof(storage);
+};
+
+// kUnavailable, with the text of `error_number`.
+Status make_socket_error(std::string_view operation, int error_number);
+
+// Returns at least one address, IPv4 first. It blocks unless the host is an IP address.
+StatusOr<std::vector<SocketAddress>> resolve_address(const Address& address);
+
+// Both return non-blocking sockets with TCP_NODELAY, which accepted sockets inherit.
+StatusOr<UniqueDescriptor> open_listening_socket(const Address& address);
+StatusOr<UniqueDescriptor> start_connect(const SocketAddress& destination,
+                                         const std::string& source_host);
+
+// Call it once the socket from start_connect() is writable.
+Status get_connect_status(int socket);
+uint16_t get_local_port(int socket);
+
+}  // namespace subspace

@@ -1,0 +1,98 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "net/connector.h"
+#include "net/tcp_network.h"
+#include "net/tls_session.h"
+
+namespace subspace {
+
+// Shared by the connections of one network, so that an idle connection owns no buffer.
+struct TransportContext {
+  static constexpr size_t kReceiveBytes = size_t{256} << 10;
+  static constexpr size_t kPlaintextBytes = kReceiveBytes + TlsSession::kMaxRecordBytes;
+
+  EpollLoop& loop;
+  const TcpOptions options;
+  const std::unique_ptr<char[]> received = std::make_unique_for_overwrite<char[]>(kReceiveBytes);
+  const std::unique_ptr<char[]> plaintext = std::make_unique_for_overwrite<char[]>(kPlaintextBytes);
+  std::string outgoing_frame;
+  std::string outgoing_records;
+};
+
+// A byte stream over TCP, with or without TLS. A write costs one send() and a readiness event one
+// recv(). It is shared, because it outlives its owner while it lingers after close().
+class SocketStream final : public std::enable_shared_from_this<SocketStream>,
+                           private DescriptorHandler {
+ public:
+  // Callbacks never run from within a SocketStream method, and may call close().
+  class Handler {
+   public:
+    // The first call, which may pass no bytes, means that the stream is established.
+    virtual void on_bytes(std::string_view bytes) = 0;
+    virtual void on_end(const Status& reason) = 0;
+
+   protected:
+    ~Handler() = default;
+  };
+
+  SocketStream(std::shared_ptr<TransportContext> context, Handler& handler);
+  ~SocketStream() override;
+
+  void start_as_server(UniqueDescriptor socket);
+  void start_as_client(const Address& address);
+
+  // A failed write is not reported: reading reports the failure, after any bytes that preceded it.
+  void write(std::string_view bytes);
+  size_t get_queued_bytes() const { return early_output_.size() + output_.size() - output_offset_; }
+  uint64_t get_received_bytes() const { return received_bytes_; }
+  void set_reading_enabled(bool is_enabled);
+
+  // No callback follows. An established stream sends its queue and then discards input until the
+  // peer closes too, because closing with unread input would reset the connection and lose output.
+  void close();
+
+ private:
+  enum class State { kConnecting, kHandshaking, kEstablished, kLingering, kClosed };
+
+  void on_ready(uint32_t events) override;
+  void schedule_handshake_step();
+  void run_handshake_step();
+  void receive_bytes();
+  void end_input(const Status& reason);
+
+  void flush_records();
+  void send_or_queue(std::string_view bytes);
+  void drain_output();
+  size_t send_some(std::string_view bytes);
+
+  void continue_lingering();
+  void update_watch();
+  void release_socket();
+
+  const std::shared_ptr<TransportContext> context_;
+  Handler* handler_;
+  UniqueDescriptor socket_;
+  State state_ = State::kConnecting;
+  bool is_reading_enabled_ = true;
+  bool is_handshake_step_pending_ = false;
+  bool has_input_ended_ = false;
+  std::unique_ptr<TlsSession> tls_;
+  uint64_t received_bytes_ = 0;
+
+  // Bytes that the socket has not accepted, from `output_offset_` on.
+  std::string output_;
+  size_t output_offset_ = 0;
+  // Plaintext written before the stream was established.
+  std::string early_output_;
+
+  std::unique_ptr<Connector> connector_;
+  std::string server_host_;
+  std::optional<TimerId> linger_timer_;
+};
+
+}  // namespace subspace

@@ -1,0 +1,11 @@
+#include "net/tcp_network.h"
+
+#include "net/framed_network.h"
+
+namespace subspace {
+
+std::unique_ptr<Network> make_tcp_network(EpollLoop& loop, TcpOptions options) {
+  return std::make_unique<FramedNetwork>(loop, std::move(options), make_length_prefix_codec);
+}
+
+}  // namespace subspace

@@ -1,0 +1,45 @@
+#include "net/timer_queue.h"
+
+#include <algorithm>
+#include <functional>
+
+namespace subspace {
+
+TimerId TimerQueue::add(MonotonicTime deadline, Task task) {
+  ++last_id_.value;
+  tasks_.emplace(last_id_, std::move(task));
+  heap_.push_back({deadline, last_id_});
+  std::ranges::push_heap(heap_, std::greater());
+  return last_id_;
+}
+
+void TimerQueue::cancel(TimerId timer) {
+  // The task's destructor may cancel other timers, so it runs after the queue is consistent.
+  const Task task = take_task(timer);
+  // Rebuilding once half of the heap is cancelled bounds memory at amortized constant cost.
+  if (heap_.size() <= 2 * tasks_.size()) return;
+  std::erase_if(heap_, [this](const Entry& entry) { return !tasks_.contains(entry.id); });
+  std::ranges::make_heap(heap_, std::greater());
+}
+
+std::optional<MonotonicTime> TimerQueue::find_next_deadline() {
+  while (!heap_.empty() && !tasks_.contains(heap_.front().id)) {
+    std::ranges::pop_heap(heap_, std::greater());
+    heap_.pop_back();
+  }
+  return heap_.empty() ? std::nullopt : std::optional(heap_.front().deadline);
+}
+
+Task TimerQueue::pop_expired(MonotonicTime now) {
+  return find_next_deadline().value_or(now) < now ? take_task(heap_.front().id) : nullptr;
+}
+
+Task TimerQueue::take_task(TimerId timer) {
+  const auto entry = tasks_.find(timer);
+  if (entry == tasks_.end()) return nullptr;
+  Task task = std::move(entry->second);
+  tasks_.erase(entry);
+  return task;
+}
+
+}  // namespace subspace

@@ -1,0 +1,150 @@
+#include "net/websocket/websocket_network.h"
+
+#include <array>
+
+#include <fmt/core.h>
+#include <boost/beast/websocket/stream.hpp>
+
+#include "net/framed_network.h"
+#include "net/websocket/beast_adapter.h"
+
+namespace subspace {
+namespace {
+
+namespace websocket = boost::beast::websocket;
+
+constexpr size_t kMaxQueuedPongBytes = size_t{64} << 10;
+
+// Shared by the connections of one network. A read fills `read_buffer` and completes in one step.
+struct WebSocketContext {
+  CompletionQueue completions;
+  std::array<char, size_t{64} << 10> read_buffer;
+};
+
+class WebSocketCodec final : public FrameCodec {
+ public:
+  WebSocketCodec(std::shared_ptr<WebSocketContext> context, SocketStream& stream,
+                 std::string& write_buffer)
+      : context_(std::move(context)),
+        stream_(stream),
+        websocket_(context_->completions, stream, write_buffer) {
+    websocket_.binary(true);
+    websocket_.auto_fragment(false);
+    // Beast's own limit would close the connection before the owner can state the reason.
+    websocket_.read_message_max(0);
+    websocket_.async_accept([this](BoostError error) { is_open_ = check_error(error); });
+    context_->completions.run_tasks();
+  }
+
+  StatusOr<bool> advance_handshake(std::string_view& input) override {
+    while (!is_open_ && supply_input(input)) continue;
+    SUBSPACE_RETURN_IF_ERROR(status_);
+    return is_open_;
+  }
+
+  DecodeResult decode_frame(std::string_view& input, size_t max_frame_bytes,
+                            std::string& storage) override {
+    if (!is_open_) return {};
+    max_frame_bytes_ = max_frame_bytes;
+    const size_t queued_bytes = stream_.get_queued_bytes();
+    while (status_.ok() && !is_message_complete_) {
+      if (!is_reading_) {
+        start_read();
+      } else if (!supply_input(input)) {
+        break;
+      }
+    }
+    limit_queued_pongs(queued_bytes);
+    if (!std::exchange(is_message_complete_, false)) return {.status = status_};
+    storage = std::string(std::move(message_));
+    message_.clear();
+    return {.frame = storage};
+  }
+
+  void send_frame(std::string_view frame) override {
+    if (!websocket_.is_open()) return;
+    websocket_.async_write(asio::buffer(frame), [](BoostError, size_t) {});
+    context_->completions.run_tasks();
+  }
+
+  void send_close() override {
+    if (!websocket_.is_open()) return;
+    websocket_.async_close(absl::IsResourceExhausted(status_) ? websocket::close_code::too_big
+                                                              : websocket::close_code::normal,
+                           [](BoostError) {});
+    context_->completions.run_tasks();
+  }
+
+ private:
+  bool supply_input(std::string_view& input) {
+    if (!websocket_.next_layer().supply_input(input)) return false;
+    context_->completions.run_tasks();
+    return true;
+  }
+
+  void start_read() {
+    is_reading_ = true;
+    websocket_.async_read_some(asio::buffer(context_->read_buffer),
+                               [this](BoostError error, size_t size) { on_read(error, size); });
+    context_->completions.run_tasks();
+  }
+
+  void on_read(BoostError error, size_t size) {
+    is_reading_ = false;
+    if (!check_error(error)) return;
+    if (message_.size() + size > max_frame_bytes_) {
+      status_ = absl::ResourceExhaustedError(
+          fmt::format("frame of at least {} bytes exceeds max_frame_bytes {}",
+                      message_.size() + size, max_frame_bytes_));
+      return;
+    }
+    message_.append(context_->read_buffer.data(), size);
+    is_message_complete_ = websocket_.is_message_done();
+  }
+
+  // Beast answers each ping, whether or not the client reads the answers.
+  void limit_queued_pongs(size_t previous_queued_bytes) {
+    if (previous_queued_bytes == 0) queued_pong_bytes_ = 0;
+    queued_pong_bytes_ += stream_.get_queued_bytes() - previous_queued_bytes;
+    if (queued_pong_bytes_ <= kMaxQueuedPongBytes) return;
+    status_ = absl::UnavailableError(fmt::format("{} bytes of unread pongs exceed the limit {}",
+                                                 queued_pong_bytes_, kMaxQueuedPongBytes));
+  }
+
+  bool check_error(BoostError error) {
+    if (error) status_.Update(absl::UnavailableError("WebSocket: " + error.message()));
+    return !error;
+  }
+
+  const std::shared_ptr<WebSocketContext> context_;
+  SocketStream& stream_;
+  websocket::stream<BeastAdapter, /*deflateSupported=*/false> websocket_;
+  bool is_open_ = false;
+  bool is_reading_ = false;
+  bool is_message_complete_ = false;
+  size_t max_frame_bytes_ = 0;
+  size_t queued_pong_bytes_ = 0;
+  std::string message_;
+  Status status_;
+};
+
+class WebSocketNetwork final : public FramedNetwork {
+ public:
+  using FramedNetwork::FramedNetwork;
+
+  std::unique_ptr<Connection> connect(std::string_view /*address*/) override {
+    return open_connection(absl::UnimplementedError("the WebSocket transport only listens"));
+  }
+};
+
+}  // namespace
+
+std::unique_ptr<Network> make_websocket_network(EpollLoop& loop, TcpOptions options) {
+  auto make_codec = [context = std::make_shared<WebSocketContext>()](TransportContext& transport,
+                                                                     SocketStream& stream) {
+    return std::make_unique<WebSocketCodec>(context, stream, transport.outgoing_frame);
+  };
+  return std::make_unique<WebSocketNetwork>(loop, std::move(options), make_codec);
+}
+
+}  // namespace subspace

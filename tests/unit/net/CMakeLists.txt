@@ -1,0 +1,1 @@
+subspace_add_test(net subspace_net subspace_websocket)

@@ -1,0 +1,123 @@
+#include "net/epoll_loop.h"
+
+#include <csignal>
+#include <future>
+#include <map>
+#include <thread>
+
+#include <gtest/gtest.h>
+
+namespace subspace {
+namespace {
+
+TEST(TimerQueueTest, MatchesAnOrderedMap) {
+  std::mt19937 random(1);
+  TimerQueue queue;
+  std::map<std::pair<MonotonicTime, int>, TimerId> expected;
+  int fired_index = -1;
+  for (int index = 0; index < 20'000; ++index) {
+    const MonotonicTime deadline(Duration(random() % 1000));
+    expected[{deadline, index}] = queue.add(deadline, [&, index] { fired_index = index; });
+    const auto cancelled = expected.lower_bound({MonotonicTime(Duration(random() % 1300)), 0});
+    if (cancelled == expected.end()) continue;
+    queue.cancel(cancelled->second);
+    expected.erase(cancelled);
+  }
+  for (const auto& [key, id] : expected) {
+    ASSERT_FALSE(queue.pop_expired(key.first));
+    queue.pop_expired(key.first + 1ns)();
+    ASSERT_EQ(fired_index, key.second);
+  }
+  EXPECT_FALSE(queue.find_next_deadline());
+}
+
+TEST(EpollLoopTest, TimerFiresAfterItsDelayUnlessCancelled) {
+  EpollLoop loop;
+  const MonotonicTime start_time = loop.get_time();
+  loop.cancel_timer(loop.start_timer(100us, [] { ADD_FAILURE(); }));
+  loop.start_timer(Duration::max(), [] { ADD_FAILURE(); });
+  loop.start_timer(300us, [&] { loop.stop(); });
+  loop.run();
+  EXPECT_GE(loop.get_time() - start_time, 300us);
+}
+
+TEST(EpollLoopTest, PostedTasksRunInThisIterationAndZeroDelayTimersInTheNext) {
+  EpollLoop loop;
+  std::string order;
+  loop.start_timer(0s, [&] {
+    loop.start_timer(0s, [&] { order += 't'; });
+    loop.post([&] { loop.post([&] { order += 'p'; }); });
+  });
+  loop.run_once(0s);
+  EXPECT_EQ(order, "p");
+  loop.run_once(0s);
+  EXPECT_EQ(order, "pt");
+}
+
+TEST(EpollLoopTest, RepostingTaskDoesNotStarveTimers) {
+  EpollLoop loop;
+  int run_count = 0;
+  std::function<void()> repost = [&] {
+    ++run_count;
+    loop.post(repost);
+  };
+  loop.post(repost);
+  loop.start_timer(1ms, [&] { loop.stop(); });
+  loop.run();
+  EXPECT_GT(run_count, 1);
+}
+
+TEST(EpollLoopTest, BackgroundQueuesAreOrderedAndIndependent) {
+  std::promise<void> unblocked;
+  std::string order;
+  EpollLoop loop;
+  loop.run_in_background(
+      BackgroundQueue::kLog, [future = unblocked.get_future()] { future.wait(); },
+      [&] { order += 'a'; });
+  loop.run_in_background(BackgroundQueue::kLog, [] {}, [&] { loop.stop(); });
+  loop.run_in_background(
+      BackgroundQueue::kRead, [] {},
+      [&] {
+        order += 'b';
+        unblocked.set_value();
+      });
+  loop.run();
+  EXPECT_EQ(order, "ba");
+}
+
+TEST(EpollLoopTest, DestructorFinishesBackgroundWork) {
+  int work_count = 0;
+  {
+    EpollLoop loop;
+    for (int index = 0; index < 100; ++index) {
+      loop.run_in_background(BackgroundQueue::kStore, [&] { ++work_count; }, [] { ADD_FAILURE(); });
+    }
+  }
+  EXPECT_EQ(work_count, 100);
+}
+
+TEST(EpollLoopTest, RunsTasksFromAnotherThreadInOrder) {
+  EpollLoop loop;
+  int run_count = 0;
+  const std::jthread thread([&] {
+    for (int index = 0; index < 10'000; ++index) {
+      loop.post_from_any_thread([&, index] { EXPECT_EQ(run_count++, index); });
+    }
+    loop.post_from_any_thread([&] { loop.stop(); });
+  });
+  loop.run();
+  EXPECT_EQ(run_count, 10'000);
+}
+
+TEST(EpollLoopTest, RunsSignalHandlersOnTheLoop) {
+  EpollLoop loop;
+  int signal_count = 0;
+  loop.handle_signal(SIGUSR1, [&] { ++signal_count; });
+  raise(SIGUSR1);
+  EXPECT_EQ(signal_count, 0);
+  loop.run_once(60s);
+  EXPECT_EQ(signal_count, 1);
+}
+
+}  // namespace
+}  // namespace subspace
