@@ -16,12 +16,9 @@ StatusOr<VersionRange> VersionReader::read_range(ClusterTime detail_cutoff) {
   const std::span detail(std::ranges::upper_bound(record->detail_chunks, detail_cutoff, {},
                                                   &DetailChunkEntry::write_time),
                          record->detail_chunks.end());
-  if (detail.empty() || query_.events_only) {
-    SUBSPACE_RETURN_IF_ERROR(read_keyframes(recent_.stored_end_sequence));
-    return collector_.finish(recent_.range);
-  }
-  if (const VersionPosition first = detail.front().first; !can_start_at(query_, first)) {
-    SUBSPACE_RETURN_IF_ERROR(read_keyframes(std::min(first.sequence, recent_.stored_end_sequence)));
+  if (detail.empty() || !can_start_at(query_, detail.front().first)) {
+    const uint64_t first_exact = detail.empty() ? ~uint64_t{0} : detail.front().first.sequence;
+    SUBSPACE_RETURN_IF_ERROR(read_keyframes(std::min(first_exact, recent_.stored_end_sequence)));
   }
   SUBSPACE_RETURN_IF_ERROR(read_detail(detail));
   return collector_.finish(recent_.range);

@@ -10,3 +10,4 @@ foreach(source IN LISTS sources)
   set_target_properties(${program} PROPERTIES
     RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/microbench)
 endforeach()
+target_link_libraries(history_benchmark PRIVATE subspace_test_support mimalloc)

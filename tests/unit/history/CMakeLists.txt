@@ -1,0 +1,1 @@
+subspace_add_test(history subspace_history subspace_test_support)

@@ -1,0 +1,115 @@
+#include "history/chunk.h"
+
+#include <gmock/gmock.h>
+
+#include "unit/history/version_generator.h"
+
+namespace subspace {
+namespace {
+
+std::vector<Version> generate_versions(VersionGenerator& generator, size_t count) {
+  std::vector<Version> versions = {
+      generator.make_launch(VesselId(7), generator.generate_orbit(kEarth, UniverseTime(1000)), {})};
+  while (versions.size() < count) {
+    const Version& head = versions.back();
+    if (generator.generate_bool(0.8)) {
+      versions.push_back(generator.make_update(head, generator.generate_next_motion(head)));
+      continue;
+    }
+    v1::VesselAttributes attributes = head.attributes->decode();
+    attributes.set_definition_hash(generator.generate_bytes(32 * generator.generate_below(2)));
+    attributes.set_owner_id(generator.generate_below(300));
+    const ClusterTime time(static_cast<int64_t>(generator.generate_below(1 << 30)));
+    Version event = VersionGenerator::make_event(head, v1::WRITE_KIND_TRADE, head.stamp + 7ms, time,
+                                                 attributes);
+    event.pair_time = time;
+    event.partner = VesselId(generator.generate_bits());
+    event.partner_sequence = generator.generate_below(1000);
+    event.payload.resize(24 + generator.generate_below(1000), 'p');
+    versions.push_back(event);
+  }
+  return versions;
+}
+
+std::string encode_versions(const std::vector<Version>& versions) {
+  ChunkEncoder encoder(SolarSystem::get_built_in());
+  for (const Version& version : versions) encoder.append(version);
+  return encoder.finish();
+}
+
+void expect_round_trip(const std::vector<Version>& versions) {
+  const auto decoded = decode_chunk(encode_versions(versions), VesselId(7));
+  ASSERT_TRUE(decoded.ok()) << decoded.status();
+  ASSERT_EQ(decoded->size(), versions.size());
+  for (size_t index = 0; index < versions.size(); ++index) {
+    ASSERT_EQ(serialize_version(*(*decoded)[index]), serialize_version(versions[index])) << index;
+  }
+}
+
+TEST(ChunkTest, RoundTripsFlightsAndEvents) {
+  VersionGenerator generator(1);
+  for (size_t count = 1; count < 200; ++count)
+    expect_round_trip(generate_versions(generator, count));
+}
+
+TEST(ChunkTest, RoundTripsExtremeFieldsAndScatteredPayloadChanges) {
+  VersionGenerator generator(2);
+  std::vector<Version> versions = generate_versions(generator, 2000);
+  const auto generate_integer = [&] {
+    return static_cast<int64_t>(generator.generate_bits()) >> generator.generate_below(64);
+  };
+  for (Version& version : versions) {
+    version.sequence = generate_integer();
+    version.attitude = generator.generate_bits();
+    for (int64_t& component : version.motion.position_mm) component = generate_integer();
+    for (int64_t& component : version.motion.velocity_um_s) component = generate_integer();
+    version.motion.thrust_um_s2[1] = static_cast<int32_t>(generate_integer());
+    for (int count = 0; count < 10; ++count) ++generator.choose_element(version.payload);
+    if (generator.generate_bool(0.1)) version.payload.clear();
+  }
+  expect_round_trip(versions);
+}
+
+TEST(ChunkTest, SteadyBurnCostsLittleMoreThanItsChangedBytes) {
+  VersionGenerator generator(3);
+  std::vector<Version> versions = generate_versions(generator, 1);
+  const size_t first_version_bytes = encode_versions(versions).size();
+  for (int count = 0; count < 100; ++count) {
+    const Version& head = versions.back();
+    versions.push_back(generator.make_update(
+        head, generator.continue_motion(head.motion, head.stamp + 200ms, {3, 4, 5})));
+  }
+  // The payload and the attitude have 11.5 random bytes.
+  EXPECT_LT(encode_versions(versions).size() - first_version_bytes, 100 * 17);
+}
+
+TEST(ChunkTest, RefusesUnknownFormatVersion) {
+  VersionGenerator generator(4);
+  std::string chunk = encode_versions(generate_versions(generator, 3));
+  chunk[0] = 9;
+  EXPECT_THAT(decode_chunk(chunk, VesselId(7)).status().ToString(),
+              testing::HasSubstr("format version 9"));
+}
+
+TEST(ChunkTest, RefusesEveryTruncation) {
+  VersionGenerator generator(5);
+  const std::string chunk = encode_versions(generate_versions(generator, 20));
+  for (size_t size = 0; size < chunk.size(); ++size) {
+    EXPECT_TRUE(absl::IsDataLoss(decode_chunk(chunk.substr(0, size), VesselId(7)).status()))
+        << size;
+  }
+}
+
+TEST(ChunkTest, MutatedChunkDecodesOrReportsDataLoss) {
+  VersionGenerator generator(6);
+  const std::string original = encode_versions(generate_versions(generator, 20));
+  for (int round = 0; round < 20000; ++round) {
+    std::string chunk = original;
+    generator.choose_element(chunk) = static_cast<char>(generator.generate_bits());
+    const auto decoded = decode_chunk(chunk, VesselId(7));
+    ASSERT_TRUE(decoded.ok() ? !decoded->empty() : absl::IsDataLoss(decoded.status()));
+  }
+}
+
+}  // namespace
+}  // namespace subspace

@@ -1,0 +1,124 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include "history/shard_history.h"
+#include "support/simulated_machine.h"
+
+namespace subspace {
+
+// A History with all shards attached, on a simulated machine.
+class HistoryNode {
+ public:
+  HistoryNode(uint64_t seed, const HistoryOptions& history_options)
+      : simulation(seed), machine(simulation, "node"), options(history_options) {
+    start_history();
+  }
+
+  void restart_process() {
+    machine.kill_process();
+    shards.clear();
+    history.reset();
+    machine.start_process();
+    start_history();
+  }
+
+  // Does nothing while another checkpoint is in flight.
+  void start_checkpoint(size_t shard_index) {
+    if (std::exchange(is_checkpointing, true)) return;
+    Checkpoint checkpoint = shards[shard_index]->begin_checkpoint();
+    machine.get_loop().run_in_background(
+        BackgroundQueue::kStore,
+        [&store = machine.get_store(), encode = std::move(checkpoint.encode)]() mutable {
+          WriteBatch batch;
+          EXPECT_EQ(encode(store, batch), absl::OkStatus());
+          EXPECT_EQ(store.write(batch), absl::OkStatus());
+        },
+        [this, on_written = std::move(checkpoint.on_written)]() mutable {
+          on_written();
+          is_checkpointing = false;
+        });
+  }
+
+  void wait_for_checkpoint() {
+    EXPECT_TRUE(simulation.run_until([&] { return !is_checkpointing; }));
+  }
+
+  void checkpoint_all() {
+    wait_for_checkpoint();
+    for (size_t index = 0; index < shards.size(); ++index) {
+      start_checkpoint(index);
+      wait_for_checkpoint();
+    }
+    EXPECT_EQ(machine.get_store().flush(), absl::OkStatus());
+  }
+
+  void set_log_time(ClusterTime time) {
+    for (const auto& shard : shards) shard->set_log_time(time);
+  }
+
+  // `start_read` passes its argument to one of History's methods as the callback.
+  template <typename Result>
+  StatusOr<Result> wait_for_result(const auto& start_read) {
+    std::optional<StatusOr<Result>> result;
+    start_read([&](StatusOr<Result> value) { result = std::move(value); });
+    EXPECT_FALSE(result) << "the callback ran before the call returned";
+    SUBSPACE_CHECK(simulation.run_until([&] { return result.has_value(); }));
+    return *std::move(result);
+  }
+
+  StatusOr<VersionRange> read_versions(const VersionQuery& query) {
+    const auto start_read = [&](auto on_done) { history->read_versions({query}, on_done); };
+    SUBSPACE_ASSIGN_OR_RETURN(auto ranges, wait_for_result<std::vector<VersionRange>>(start_read));
+    return ranges.at(0);
+  }
+
+  StatusOr<std::string> read_definition(VesselId vessel, const std::string& hash) {
+    return wait_for_result<std::string>(
+        [&](auto on_done) { history->read_definition(vessel, hash, on_done); });
+  }
+
+  StatusOr<std::vector<VesselContact>> find_vessels(const Tube& scene,
+                                                    const std::vector<ShardId>& selected_shards) {
+    return wait_for_result<std::vector<VesselContact>>(
+        [&](auto on_done) { history->find_vessels(scene, selected_shards, on_done); });
+  }
+
+  StatusOr<ListingPage> list_vessels(const ListingQuery& query) {
+    return wait_for_result<ListingPage>(
+        [&](auto on_done) { history->list_vessels(query, shard_ids, on_done); });
+  }
+
+  std::vector<std::string> list_keys(Table table) {
+    std::vector<std::string> keys;
+    const auto cursor = machine.get_store().create_cursor(table);
+    for (cursor->seek_at_or_after({}); cursor->is_valid(); cursor->move_next()) {
+      keys.emplace_back(cursor->get_key());
+    }
+    return keys;
+  }
+
+  const SolarSystem& system = SolarSystem::get_built_in();
+  Simulation simulation;
+  SimulatedMachine machine;
+  HistoryOptions options;
+  std::unique_ptr<History> history;
+  std::vector<std::unique_ptr<ShardHistory>> shards;
+  std::vector<ShardId> shard_ids;
+  bool is_checkpointing = false;
+
+ private:
+  void start_history() {
+    is_checkpointing = false;
+    shard_ids.clear();
+    history = std::make_unique<History>(machine.get_loop(), machine.get_store(),
+                                        machine.get_file_system(), system, options);
+    for (uint16_t index = 0; index < options.shard_count; ++index) {
+      const ShardId shard = shard_ids.emplace_back(index);
+      shards.push_back(ShardHistory::load(system, options, shard, machine.get_store()).value());
+      shards.back()->attach(*history);
+    }
+  }
+};
+
+}  // namespace subspace

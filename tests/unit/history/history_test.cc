@@ -1,0 +1,204 @@
+#include <gtest/gtest.h>
+
+#include "common/slot.h"
+#include "unit/history/history_node.h"
+#include "unit/history/version_generator.h"
+
+namespace subspace {
+namespace {
+
+constexpr VesselId kVessel{1};
+
+class HistoryTest : public testing::Test {
+ protected:
+  ShardHistory& get_shard() { return *node.shards[0]; }
+
+  void launch_vessel(VesselId vessel, UniverseTime stamp, const std::string& definition = {}) {
+    v1::VesselAttributes attributes;
+    if (!definition.empty()) {
+      attributes.set_definition_hash(hash);
+      get_shard().store_definition(hash, definition);
+    }
+    get_shard().append(std::make_shared<Version>(
+        generator.make_launch(vessel, generator.generate_orbit(kEarth, stamp), attributes)));
+  }
+
+  void append_burn(VesselId vessel, int update_count) {
+    for (; update_count > 0; --update_count) {
+      const VersionPtr head = get_shard().find_head(vessel);
+      get_shard().append(std::make_shared<Version>(generator.make_update(
+          *head, generator.continue_motion(head->motion, head->stamp + 200ms, {0, 0, 1}))));
+    }
+  }
+
+  void append_event(VesselId vessel, v1::WriteKind kind, UniverseTime stamp, uint64_t host_id = 0) {
+    const VersionPtr head = get_shard().find_head(vessel);
+    v1::VesselAttributes attributes = head->attributes->decode();
+    attributes.set_host_id(host_id);
+    get_shard().append(std::make_shared<Version>(
+        VersionGenerator::make_event(*head, kind, stamp, {}, attributes)));
+  }
+
+  size_t count_contacts(const Motion& reference, int64_t time_ms) {
+    const Tube scene{reference, 1000, {UniverseTime(time_ms), UniverseTime(time_ms + 1)}};
+    return node.find_vessels(scene, node.shard_ids).value().size();
+  }
+
+  HistoryNode node{1, {.shard_count = 1}};
+  VersionGenerator generator{1};
+  const std::string hash = std::string(32, 'h');
+};
+
+TEST_F(HistoryTest, DetailIsExactUntilRetentionEndsAndThenLeavesTheDisk) {
+  launch_vessel(kVessel, UniverseTime(0));
+  append_burn(kVessel, 999);
+  node.checkpoint_all();
+  node.set_log_time(ClusterTime() + 10min - 1ms);
+  node.simulation.run_for(1min);
+  EXPECT_EQ(node.read_versions({kVessel}).value().versions.size(), 1000);
+  EXPECT_GT(node.history->get_statistics().disk_bytes.detail, 0);
+
+  node.set_log_time(ClusterTime() + 10min);
+  const VersionRange thinned = node.read_versions({kVessel}).value();
+  EXPECT_LT(thinned.versions.size(), 50);
+  EXPECT_EQ(thinned.versions.back()->sequence, 1000);
+  node.set_log_time(ClusterTime() + 11min);
+  node.simulation.run_for(10min);
+  EXPECT_EQ(node.history->get_statistics().disk_bytes.detail, 0);
+}
+
+TEST_F(HistoryTest, MemoryAnswersFromTheStoredHeadOn) {
+  launch_vessel(kVessel, UniverseTime(0));
+  append_burn(kVessel, 10);
+  node.checkpoint_all();
+  append_burn(kVessel, 5);
+  const auto find_from = [&](int64_t time_ms) {
+    return node.history->find_versions_in_memory({kVessel, {UniverseTime(time_ms), kEndOfTime}});
+  };
+  EXPECT_EQ(find_from(2000).value().versions.size(), 6);
+  EXPECT_FALSE(find_from(1999));
+  EXPECT_TRUE(node.history->find_versions_in_memory({VesselId(2)}).value().versions.empty());
+}
+
+TEST_F(HistoryTest, ReadExcludesVersionsStoredAfterTheCall) {
+  launch_vessel(kVessel, UniverseTime(0));
+  append_burn(kVessel, 9);
+  node.checkpoint_all();
+  append_burn(kVessel, 10);
+  const auto ranges = node.wait_for_result<std::vector<VersionRange>>([&](auto on_done) {
+    node.history->read_versions({{kVessel}}, on_done);
+    append_burn(kVessel, 10);
+    Checkpoint checkpoint = get_shard().begin_checkpoint();
+    WriteBatch batch;
+    ASSERT_TRUE(checkpoint.encode(node.machine.get_store(), batch).ok());
+    ASSERT_TRUE(node.machine.get_store().write(batch).ok());
+    checkpoint.on_written();
+  });
+  EXPECT_EQ(ranges.value().at(0).versions.size(), 20);
+  EXPECT_FALSE(ranges.value().at(0).has_next());
+}
+
+TEST_F(HistoryTest, DockedAndRemovedVesselsMeetNoScene) {
+  launch_vessel(kVessel, UniverseTime(1000));
+  const Motion orbit = get_shard().find_head(kVessel)->motion;
+  append_event(kVessel, v1::WRITE_KIND_DOCK, UniverseTime(2000), /*host_id=*/9);
+  append_event(kVessel, v1::WRITE_KIND_UNDOCK, UniverseTime(3000));
+  append_event(kVessel, v1::WRITE_KIND_REMOVE, UniverseTime(4000));
+  for (int restart_count = 0; restart_count < 2; ++restart_count) {
+    for (const int64_t time_ms : {1000, 1999, 3000, 3999})
+      EXPECT_EQ(count_contacts(orbit, time_ms), 1);
+    for (const int64_t time_ms : {999, 2000, 2999, 4000})
+      EXPECT_EQ(count_contacts(orbit, time_ms), 0);
+    node.checkpoint_all();
+    node.restart_process();
+  }
+}
+
+TEST_F(HistoryTest, SharedDefinitionIsStoredOnceAndKeptUntilItsLastReference) {
+  const std::string definition(100000, 'd');
+  launch_vessel(kVessel, UniverseTime(0), definition);
+  EXPECT_EQ(node.read_definition(kVessel, hash).value(), definition);
+  node.checkpoint_all();
+  launch_vessel(VesselId(2), UniverseTime(0), definition);
+  append_event(kVessel, v1::WRITE_KIND_REMOVE, UniverseTime(10));
+  append_event(VesselId(2), v1::WRITE_KIND_REMOVE, UniverseTime(20));
+  node.checkpoint_all();
+  EXPECT_EQ(node.list_keys(Table::kDefinitions).size(), 1);
+  EXPECT_LT(node.machine.get_store().get_disk_bytes(Table::kDefinitions), 1000);
+
+  get_shard().set_cleanup_floor(UniverseTime(15));
+  node.checkpoint_all();
+  EXPECT_EQ(node.read_definition(VesselId(2), hash).value(), definition);
+  get_shard().set_cleanup_floor(UniverseTime(21));
+  node.checkpoint_all();
+  EXPECT_TRUE(absl::IsNotFound(node.read_definition(VesselId(2), hash).status()));
+}
+
+TEST_F(HistoryTest, CleanupKeepsTheVersionInEffectAtTheFloor) {
+  launch_vessel(kVessel, UniverseTime(0));
+  for (int64_t time_ms = 10; time_ms <= 10000; time_ms += 10) {
+    append_event(kVessel, v1::WRITE_KIND_TRADE, UniverseTime(time_ms));
+  }
+  node.checkpoint_all();
+  get_shard().set_cleanup_floor(UniverseTime(6005));
+  node.checkpoint_all();
+  const VersionRange range = node.read_versions({kVessel}).value();
+  EXPECT_EQ(range.versions.size(), 401);
+  EXPECT_EQ(range.versions.front()->stamp, UniverseTime(6000));
+}
+
+TEST_F(HistoryTest, ShortListingPageDoesNotNameAFutureVessel) {
+  for (uint16_t slot = 0; slot < 10000; ++slot) {
+    launch_vessel(make_vessel_id(Slot(slot), 1), UniverseTime(slot == 9999 ? 0 : 100));
+  }
+  node.checkpoint_all();
+  const ListingPage first = node.list_vessels({kEarth, UniverseTime(50), {}, 10}).value();
+  EXPECT_TRUE(first.versions.empty());
+  ASSERT_NE(first.next_after_vessel, VesselId());
+  EXPECT_EQ(node.history->find_head(first.next_after_vessel), nullptr);
+  const ListingPage second =
+      node.list_vessels({kEarth, UniverseTime(50), first.next_after_vessel, 10}).value();
+  EXPECT_EQ(second.versions.size(), 1);
+  EXPECT_EQ(second.next_after_vessel, VesselId());
+}
+
+TEST_F(HistoryTest, CorruptRecordsAreReported) {
+  launch_vessel(kVessel, UniverseTime(0), "definition");
+  append_burn(kVessel, 10);
+  node.checkpoint_all();
+  const auto corrupt_table = [&](Table table) {
+    for (const std::string& key : node.list_keys(table)) {
+      node.machine.get_disk().corrupt_record(table, key);
+    }
+  };
+  corrupt_table(Table::kDetail);
+  EXPECT_TRUE(absl::IsDataLoss(node.read_versions({kVessel}).status()));
+  corrupt_table(Table::kKeyframes);
+  node.set_log_time(ClusterTime() + 1h);
+  EXPECT_TRUE(absl::IsDataLoss(node.read_versions({kVessel}).status()));
+  corrupt_table(Table::kDefinitions);
+  EXPECT_TRUE(absl::IsDataLoss(node.read_definition(kVessel, hash).status()));
+  corrupt_table(Table::kHeads);
+  EXPECT_TRUE(absl::IsDataLoss(
+      ShardHistory::load(node.system, node.options, ShardId(), node.machine.get_store()).status()));
+  corrupt_table(Table::kTubes);
+  EXPECT_TRUE(absl::IsDataLoss(node.list_vessels({kEarth, kMaxUniverseTime}).status()));
+}
+
+TEST_F(HistoryTest, ReadOfADetachedShardIsUnavailable) {
+  launch_vessel(kVessel, UniverseTime(0));
+  append_burn(kVessel, 10);
+  node.checkpoint_all();
+  const auto in_flight = node.wait_for_result<std::vector<VersionRange>>([&](auto on_done) {
+    node.history->read_versions({{kVessel}}, on_done);
+    node.shards.clear();
+  });
+  EXPECT_TRUE(absl::IsUnavailable(in_flight.status()));
+  EXPECT_TRUE(absl::IsUnavailable(node.read_versions({kVessel}).status()));
+  EXPECT_TRUE(absl::IsUnavailable(node.list_vessels({kEarth}).status()));
+  EXPECT_TRUE(absl::IsUnavailable(node.find_vessels({}, {ShardId(7)}).status()));
+  EXPECT_FALSE(node.history->find_versions_in_memory({kVessel}));
+}
+
+}  // namespace
+}  // namespace subspace
