@@ -24,6 +24,9 @@ constexpr std::array<const char*, kTableCount> kColumnFamilyNames = {
     "default", "state", "chat", "heads", "keyframes", "detail", "tubes", "definitions"};
 static_assert(kColumnFamilyNames.back() != nullptr, "every Table needs a column family");
 constexpr char kMaxTimeProperty[] = "subspace.max_cluster_time";
+// RocksDB refuses all writes once a compaction has read a corrupt block, and would do so again soon
+// after each restart. This file records that.
+constexpr char kCorruptionMarkerName[] = "CORRUPT";
 
 Status convert_status(const rocksdb::Status& status) {
   if (status.ok()) return absl::OkStatus();
@@ -80,6 +83,7 @@ struct Database {
     return families[static_cast<size_t>(table)];
   }
 
+  std::unique_ptr<FileSystem> files;
   std::unique_ptr<rocksdb::DB> db;
   std::vector<rocksdb::ColumnFamilyHandle*> families;
 };
@@ -155,13 +159,13 @@ class RocksDbStore final : public KeyValueStore {
     }
     rocksdb::WriteOptions options;
     options.disableWAL = true;
-    return convert_status(database_->db->Write(options, &changes));
+    return check_write(database_->db->Write(options, &changes));
   }
 
   Status flush() override {
     rocksdb::FlushOptions options;
     options.allow_write_stall = true;  // otherwise the flush waits for low-priority compactions
-    return convert_status(database_->db->Flush(options, database_->families));
+    return check_write(database_->db->Flush(options, database_->families));
   }
 
   Status expire_detail(ClusterTime time) override {
@@ -199,6 +203,11 @@ class RocksDbStore final : public KeyValueStore {
   }
 
  private:
+  Status check_write(const rocksdb::Status& status) {
+    if (status.IsCorruption()) database_->files->open_file(kCorruptionMarkerName).IgnoreError();
+    return convert_status(status);
+  }
+
   rocksdb::Status add_operation(rocksdb::WriteBatch& changes,
                                 const WriteBatch::Operation& operation) const {
     const auto& [kind, table, key, value] = operation;
@@ -287,19 +296,31 @@ rocksdb::ColumnFamilyOptions make_table_options(Table table, const RocksDbOption
 
 StatusOr<std::unique_ptr<KeyValueStore>> open_database(const std::string& directory,
                                                        const RocksDbOptions& options) {
-  SUBSPACE_RETURN_IF_ERROR(open_posix_file_system(directory).status());
+  auto database = std::make_shared<Database>();
+  SUBSPACE_ASSIGN_OR_RETURN(database->files, open_posix_file_system(directory));
+  SUBSPACE_ASSIGN_OR_RETURN(const auto names, database->files->list_files());
+  if (std::ranges::count(names, kCorruptionMarkerName) > 0) {
+    return absl::DataLossError(fmt::format("{}/{} exists: a compaction has read a corrupt block",
+                                           directory, kCorruptionMarkerName));
+  }
+
   const auto cache = rocksdb::NewLRUCache(options.memory_bytes, /*num_shard_bits=*/2);
   std::vector<rocksdb::ColumnFamilyDescriptor> descriptors;
   for (size_t index = 0; index < kTableCount; ++index) {
     descriptors.emplace_back(kColumnFamilyNames[index],
                              make_table_options(static_cast<Table>(index), options, cache));
   }
-  auto database = std::make_shared<Database>();
   rocksdb::DB* db = nullptr;
   SUBSPACE_RETURN_IF_ERROR(convert_status(rocksdb::DB::Open(
       make_database_options(options, cache), directory, descriptors, &database->families, &db)));
   database->db.reset(db);
-  return std::make_unique<RocksDbStore>(std::move(database));
+  auto store = std::make_unique<RocksDbStore>(std::move(database));
+
+  // Nothing in the store is usable without this table.
+  const auto cursor = store->create_cursor(Table::kReplica);
+  for (cursor->seek_at_or_after(""); cursor->is_valid();) cursor->move_next();
+  SUBSPACE_RETURN_IF_ERROR(cursor->get_status());
+  return store;
 }
 
 StatusOr<std::string> quarantine_directory(std::string directory) {

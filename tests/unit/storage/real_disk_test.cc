@@ -182,6 +182,23 @@ TEST_F(RocksDbStoreTest, CorruptStoreIsQuarantinedOnlyOnRequest) {
   EXPECT_TRUE(std::filesystem::exists(directory + ".damaged-1/CURRENT"));
 }
 
+TEST_F(RocksDbStoreTest, CorruptReplicaTableFailsTheOpen) {
+  put_and_flush(Table::kReplica, "shard", "stored value");
+  store.reset();
+  ASSERT_TRUE(corrupt_bytes("stored value"));
+  EXPECT_TRUE(absl::IsDataLoss(open_rocksdb_store(directory).status()));
+}
+
+TEST_F(RocksDbStoreTest, CorruptionFoundByACompactionFailsWritesAndTheNextOpen) {
+  put_and_flush(Table::kHeads, "vessel", "stored value");
+  put_and_flush(Table::kHeads, "vessel", "newer");
+  ASSERT_TRUE(corrupt_bytes("stored value"));
+  EXPECT_TRUE(absl::IsDataLoss(store->compact_range(Table::kHeads, "a", "z")));
+  EXPECT_TRUE(absl::IsDataLoss(store->write({})));
+  store.reset();
+  EXPECT_THAT(open_rocksdb_store(directory).status().ToString(), HasSubstr("CORRUPT exists"));
+}
+
 TEST_F(RocksDbStoreTest, StoreCannotBeOpenedTwice) {
   EXPECT_THAT(open_rocksdb_store(directory, {.replace_if_corrupt = true}).status().ToString(),
               HasSubstr("LOCK"));

@@ -1,0 +1,1 @@
+subspace_add_test(replication subspace_replication subspace_test_support)
