@@ -80,7 +80,8 @@ void Raft::tick(ClusterTime now) {
     SUBSPACE_COUNT_PATH("raft_quorum_lost");
     step_down();
   } else if (++elapsed_ticks_ >= election_timeout_ticks_) {
-    campaign(VoteKind::kPreVote);
+    // A replica whose disk has stalled cannot lead, and its higher term would depose one that can.
+    if (writes_.is_idle()) campaign(VoteKind::kPreVote);
   }
 }
 

@@ -15,6 +15,7 @@ class RaftWriteTracker {
 
   LogIndex get_written_index() const { return written_index_; }
   LogIndex get_durable_index() const { return durable_index_; }
+  bool is_idle() const { return pending_writes_.empty(); }
   bool is_hard_state_durable() const { return hard_state_write_id_ <= durable_write_id_; }
 
   void on_hard_state_changed() { hard_state_write_id_ = next_write_id_; }

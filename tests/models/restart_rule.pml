@@ -12,8 +12,9 @@
 #ifndef MAX_TERM
 #define MAX_TERM 2
 #endif
-#ifndef MAX_CAMPAIGNS
-#define MAX_CAMPAIGNS 2
+/* Leaders of later terms do not continue the move. 2 takes 40 s; see journal/restart-rule.md. */
+#ifndef MAX_MOVE_TERM
+#define MAX_MOVE_TERM 1
 #endif
 #define NODE_COUNT 4
 #define LOG_CAPACITY (4 + MAX_TERM)
@@ -71,7 +72,6 @@ byte victim = NONE;
 bool is_recovered;
 byte answered, highest_term, vote_floor, committed_reported, latest_reported;
 
-byte campaign_count;
 byte terms_with_leader = BIT(1);
 byte committed_index = 1, committed_entry = 8;
 hidden byte cursor;
@@ -111,8 +111,7 @@ end:
   do
   :: d_step {  /* Campaign. */
        IS_ACTIVE(self) && MAY_CAMPAIGN(self) && LAST_POSITION(self) >= FLOOR(self) &&
-       nodes[self].term < MAX_TERM && campaign_count < MAX_CAMPAIGNS ->
-       campaign_count++;
+       nodes[self].term < MAX_TERM ->
        enter_term(self, nodes[self].term + 1);
        nodes[self].role = candidate;
        nodes[self].has_voted = true;
@@ -141,7 +140,8 @@ end:
      }
   :: d_step {  /* Propose the next configuration. A leader never demotes or removes itself. */
        nodes[self].role == leader && nodes[self].commit_index == nodes[self].last_index &&
-       LATEST(self) < LAST_CONFIGURATION && (VOTERS(LATEST(self) + 1) & BIT(self)) ->
+       nodes[self].term <= MAX_MOVE_TERM && LATEST(self) < LAST_CONFIGURATION &&
+       (VOTERS(LATEST(self) + 1) & BIT(self)) ->
        append_entry(self, LATEST(self) + 1)
      }
   :: d_step { victim == NONE -> victim = self; answered = BIT(self); reset_disk(self, 0) }

@@ -54,6 +54,31 @@ TEST_F(RaftTest, StalledFollowerDisksDelayCommitsButNotReads) {
   EXPECT_EQ(group.get_node(1).read_results.at(0).index, group.get_commit_index());
 }
 
+TEST(RaftWriteTracker, WriteOfAReplacedEntryDoesNotMakeItsReplacementDurable) {
+  RaftLog log({});
+  RaftWriteTracker writes;
+  RaftOutput first_write;
+  log.append({Term(1), LogIndex(1)});
+  writes.flush(log, {}, first_write);
+  log.truncate_from(LogIndex(1));
+  writes.on_log_truncated(LogIndex(0));
+  RaftOutput second_write;
+  log.append({Term(2), LogIndex(1)});
+  writes.flush(log, {}, second_write);
+
+  writes.on_persisted(first_write.write_id);
+  EXPECT_EQ(writes.get_durable_index(), LogIndex(0));
+  writes.on_persisted(second_write.write_id);
+  EXPECT_EQ(writes.get_durable_index(), LogIndex(1));
+}
+
+TEST_F(RaftTest, ReplicaWithAStalledDiskDoesNotCampaign) {
+  group.get_node(1).is_disk_stalled = true;
+  group.propose(1, "a");
+  EXPECT_FALSE(group.elect(1));
+  EXPECT_EQ(group[1].get_term(), group[2].get_term());
+}
+
 TEST_F(RaftTest, VotesWaitForTheDisk) {
   for (int id : {1, 3}) group.get_node(id).is_disk_stalled = true;
   EXPECT_FALSE(group.elect(2));

@@ -163,6 +163,24 @@ TEST_F(RestartRuleTest, MemberWithoutAReplicaDoesNotCountAsAnAnswer) {
   EXPECT_TRUE(group[2].is_recovering());
 }
 
+TEST(RestartRule, WaitsForALearnerThatAloneKnowsOfItsPromotion) {
+  TestGroup group(3, 4);
+  ASSERT_TRUE(group.elect(1));
+  group.set_placement({1, 2, 4});
+  group.reconfigure(1);
+  group.settle();
+  group.isolate({1, 4});
+  group.get_node(1).is_disk_stalled = true;
+  group.reconfigure(1);
+  group.settle();
+  ASSERT_TRUE(group[4].get_log().get_configuration().is_voter(NodeId(4)));
+  group.isolate({4});
+  group.set_placement({1, 2, 3});
+  for (int id : {1, 2}) group.restart(id);
+  group.run_ticks(4);
+  EXPECT_EQ(group[2].get_awaited_nodes(), std::vector{NodeId(4)});
+}
+
 TEST(RestartRule, SingleVoterRestartsAloneUnlessTheGroupHasGrown) {
   TestGroup group(1, 3);
   group.restart(1);
