@@ -125,6 +125,10 @@ void Raft::handle(NodeId sender, Term term, const VoteRequest& request) {
     candidate_incarnation_ = request.incarnation;
     is_vote_unsent_ = true;
     reset_election_timer();
+  } else if (role_ == RaftRole::kCandidate && std::pair(log_.get_last_position(), local_node_) >
+                                                  std::pair(request.last_position, sender)) {
+    // The vote may be split. Only the better of the two candidates retries early, so it then wins.
+    election_timeout_ticks_ = elapsed_ticks_ + options_.heartbeat_ticks;
   }
 }
 

@@ -14,6 +14,7 @@ constexpr Term kFoundingTerm{1};
 RaftOptions make_raft_options(const ReplicaHostContext& host) {
   return {.heartbeat_ticks = host.convert_to_ticks(host.options.heartbeat_interval),
           .election_ticks = host.convert_to_ticks(host.options.election_timeout),
+          .max_inflight_bytes = host.options.max_inflight_bytes,
           .max_uncommitted_bytes = host.options.max_uncommitted_bytes};
 }
 

@@ -26,6 +26,8 @@ struct ReplicationOptions {
   // Per group. A single command may exceed max_entry_bytes, up to kMaxCommandBytes.
   size_t max_entry_bytes = size_t{1} << 20;
   size_t max_uncommitted_bytes = size_t{16} << 20;
+  // Per group and follower. The sum over one link must stay below the bound of its queue.
+  size_t max_inflight_bytes = size_t{512} << 10;
   // Checkpointed entries that each group keeps in memory, so that a slow follower needs no
   // snapshot.
   size_t retained_log_bytes = size_t{16} << 20;

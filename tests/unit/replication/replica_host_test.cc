@@ -33,6 +33,17 @@ TEST(ReplicaHostFoundingTest, PreferredLeadersAreElectedBeforeAnElectionTimeout)
   }
 }
 
+TEST(ReplicaHostFoundingTest, RestoredRecordsReachAReplicaAddedBeforeTheFirstCheckpoint) {
+  ReplicationTestCluster cluster(1, 0, {.checkpoint_interval = 1h});
+  cluster.histories[kShard].commands = {"restored"};
+  WriteBatch backup;
+  backup.put(TestStateMachine::get_table(0), TestStateMachine::make_key(kShard, 0), "restored");
+  ASSERT_TRUE(cluster.get_machine(kNode1).get_store().write(backup).ok());
+  cluster.get_host(kNode1).add_founding_group(kShard, {kNode1});
+  cluster.set_placement(kShard, {kNode1, kNode2});
+  EXPECT_TRUE(cluster.wait_until_converged());
+}
+
 TEST_F(ReplicaHostTest, CommandsOfOneIterationShareOneEntry) {
   const LogIndex last_index = cluster.get_status(kNode1).last_index;
   for (int count = 0; count < 100; ++count) ASSERT_TRUE(get_leader().propose_command());
