@@ -1,0 +1,1 @@
+subspace_add_test(gateway subspace_gateway subspace_test_support)

@@ -1,0 +1,90 @@
+#include <gtest/gtest.h>
+
+#include "gateway/frame_codec.h"
+#include "gateway/frame_scheduler.h"
+#include "support/simulated_machine.h"
+
+namespace subspace {
+namespace {
+
+TEST(FrameCodec, AssemblesFieldsIntoOneServerFrame) {
+  v1::Reply reply;
+  reply.mutable_write()->set_sequence(4);
+  std::string bytes;
+  append_reply_field(300, reply, bytes);
+  append_time_field(kMaxUniverseTime, bytes);
+  append_reply_field(301, {}, bytes);
+
+  v1::ServerFrame frame;
+  ASSERT_TRUE(frame.ParseFromString(bytes));
+  EXPECT_EQ(frame.universe_time(), kMaxUniverseTime.value);
+  ASSERT_EQ(frame.replies_size(), 2);
+  EXPECT_EQ(frame.replies(0).request_id(), 300U);
+  EXPECT_EQ(frame.replies(0).write().sequence(), 4U);
+  EXPECT_EQ(frame.replies(1).request_id(), 301U);
+}
+
+TEST(FrameCodec, DropsNestedUnknownFields) {
+  v1::ClientFrame sent;
+  v1::AccessPolicy& access = *sent.add_requests()->mutable_set_access()->mutable_access();
+  // Field 1 is a message, so a varint with that number is unknown too.
+  access.GetReflection()->MutableUnknownFields(&access)->AddVarint(1, 5);
+  v1::ClientFrame parsed;
+  EXPECT_FALSE(parse_client_frame(sent.SerializeAsString(), 100, parsed));
+  EXPECT_EQ(parsed.requests(0).set_access().access().ByteSizeLong(), 0U);
+}
+
+TEST(FrameCodec, CountsNestedFieldsAgainstTheLimit) {
+  v1::ClientFrame sent;
+  v1::SetOffers& offers = *sent.add_requests()->mutable_set_offers();
+  for (int index = 0; index < 98; ++index) offers.add_offers();
+  v1::ClientFrame parsed;
+  EXPECT_FALSE(parse_client_frame(sent.SerializeAsString(), 100, parsed));
+  EXPECT_EQ(parse_client_frame(sent.SerializeAsString(), 99, parsed)->code(), v1::LIMIT_EXCEEDED);
+  EXPECT_EQ(parse_client_frame(sent.SerializeAsString().substr(0, 50), 100, parsed)->code(), v1::MALFORMED_FRAME);
+}
+
+struct CountingSender : FrameSender {
+  void send_frame() override { ++frame_count; }
+  int frame_count = 0;
+};
+
+class FrameSchedulerTest : public testing::Test {
+ protected:
+  Simulation simulation{1};
+  SimulatedMachine machine{simulation, "node1"};
+  FrameScheduler scheduler{machine.get_loop(), 50ms, 350ms};
+  CountingSender sender;
+};
+
+TEST_F(FrameSchedulerTest, DeliveriesShareOneFrameAtTheFirstDeadline) {
+  scheduler.schedule_frame(sender, Urgency::kDelivery);
+  simulation.run_for(40ms);
+  scheduler.schedule_frame(sender, Urgency::kDelivery);
+  scheduler.schedule_frame(sender, Urgency::kBroadcast);
+  EXPECT_EQ(sender.frame_count, 0);
+  simulation.run_for(12ms);
+  EXPECT_EQ(sender.frame_count, 1);
+  simulation.run_for(1s);
+  EXPECT_EQ(sender.frame_count, 1);
+}
+
+TEST_F(FrameSchedulerTest, AcknowledgementCarriesPendingOutput) {
+  scheduler.schedule_frame(sender, Urgency::kDelivery);
+  scheduler.schedule_frame(sender, Urgency::kImmediate);
+  simulation.run_for(1ms);
+  EXPECT_EQ(sender.frame_count, 1);
+  simulation.run_for(1s);
+  EXPECT_EQ(sender.frame_count, 1);
+}
+
+TEST_F(FrameSchedulerTest, DeliveryNeverPostponesAnEarlierDeadline) {
+  scheduler.schedule_frame(sender, Urgency::kBroadcast);
+  simulation.run_for(340ms);
+  scheduler.schedule_frame(sender, Urgency::kDelivery);
+  simulation.run_for(12ms);
+  EXPECT_EQ(sender.frame_count, 1);
+}
+
+}  // namespace
+}  // namespace subspace

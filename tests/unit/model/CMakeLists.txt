@@ -1,0 +1,1 @@
+subspace_add_test(model subspace_model)
