@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 #include <string>
 #include <tuple>
 
@@ -73,9 +74,35 @@ std::vector<Copyset> fill_copysets(std::vector<DataNode>& nodes, size_t replica_
   return copysets;
 }
 
-// For n nodes: n / 3 disjoint copysets if those include every node, and otherwise n copysets.
+// Cuts the cyclic node list into consecutive runs. For n nodes that gives n / 3 disjoint copysets
+// if 3 divides n, and otherwise n. Either way every third node covers them all.
+std::vector<Copyset> build_ring_copysets(std::vector<DataNode>& nodes, size_t replica_count) {
+  std::vector<Copyset> copysets;
+  size_t index = 0;
+  do {
+    Copyset& copyset = copysets.emplace_back();
+    while (copyset.size() < replica_count) copyset.push_back(&nodes[index++ % nodes.size()]);
+  } while (index % nodes.size() != 0);
+  return copysets;
+}
+
+size_t count_machines(const Copyset& copyset) {
+  std::set<std::string_view> machines;
+  for (const DataNode* node : copyset) machines.insert(node->machine);
+  return machines.size();
+}
+
 std::vector<Copyset> build_copysets(std::vector<DataNode>& nodes) {
   const size_t replica_count = std::min(kReplicationFactor, nodes.size());
+  Copyset all_nodes;
+  for (DataNode& node : nodes) all_nodes.push_back(&node);
+  const size_t machines_per_copyset = std::min(replica_count, count_machines(all_nodes));
+  std::vector<Copyset> ring = build_ring_copysets(nodes, replica_count);
+  if (count_machines(*std::ranges::min_element(ring, {}, count_machines)) == machines_per_copyset) {
+    return ring;
+  }
+
+  // The machines differ in size.
   std::vector<Copyset> disjoint = fill_copysets(nodes, replica_count, 1);
   if (std::ranges::all_of(nodes, &DataNode::copyset_count)) return disjoint;
   return fill_copysets(nodes, replica_count, replica_count);

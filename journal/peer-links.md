@@ -1,0 +1,44 @@
+# Peer links and placement
+
+Services keep soft state per peer, so a link must deliver a prefix of what was sent, and both ends
+must learn within a second that it has ended. Times below are bounds that the tests assert in
+simulated time.
+
+## Who dials
+
+The first design let only the higher id dial, which needs no tie-break. It cannot repair a node that
+has the highest id, an empty disk and no seed addresses, because nobody dials it. So the other end
+dials too, as a fallback every 300 to 900 ms, and both ends keep the connection that the higher id
+dialed. A wiped node has the topology again within 2 s. The price is that data nodes also dial
+absent gateways, and a proxy needs an address override at both ends.
+
+Refusing nodes that the topology does not list was dropped as well: a removed node would never learn
+of its removal. Only another cluster id or protocol version is refused; mutual TLS does the rest.
+
+## Failure detection
+
+Keepalives go out after 150 ms without a frame, and 800 ms of silence closes a link. Silence is
+counted in 50 ms ticks, not read from the clock: a stalled loop ticks once when it resumes, so two
+ends that both pause for 10 s keep their link. A node that alone stalls for over 800 ms is silent,
+and its peers close the link. Bytes of an incomplete frame count as traffic, since a 16 MiB message
+may take longer than the timeout.
+
+| fault | bound |
+|---|---|
+| connection reset | up again in 210 ms |
+| half-open connection | up again in 1.1 s |
+| one-way partition | down at both ends in 1 s |
+
+If the close is lost too, the second end needs its own timeout, 1.6 s in all by calculation.
+
+A service that starts after a link came up has missed messages. Registering it resets the links,
+which reuses the recovery that every service already has.
+
+## Placement
+
+Greedy copysets came first. A test that measured the cover greedily needed up to half of the nodes
+(16 of 32 on 4 machines), so copysets became consecutive runs on a ring. The figures did not change:
+the greedy measurement was at fault, because it takes every fourth node and leaves single copysets
+between them. A backtracking search shows that the ring has a cover of ceil(n / 3) nodes for 3 to 50
+equal machines of 1 to 8 nodes. A gateway that picks replicas greedily can still end up with half.
+Greedy copysets remain for machines of unequal size, where a ring would repeat a machine.

@@ -1,0 +1,1 @@
+subspace_add_test(cluster subspace_cluster subspace_test_support)
