@@ -41,7 +41,8 @@ TEST(FrameCodec, CountsNestedFieldsAgainstTheLimit) {
   v1::ClientFrame parsed;
   EXPECT_FALSE(parse_client_frame(sent.SerializeAsString(), 100, parsed));
   EXPECT_EQ(parse_client_frame(sent.SerializeAsString(), 99, parsed)->code(), v1::LIMIT_EXCEEDED);
-  EXPECT_EQ(parse_client_frame(sent.SerializeAsString().substr(0, 50), 100, parsed)->code(), v1::MALFORMED_FRAME);
+  EXPECT_EQ(parse_client_frame(sent.SerializeAsString().substr(0, 50), 100, parsed)->code(),
+            v1::MALFORMED_FRAME);
 }
 
 struct CountingSender : FrameSender {
