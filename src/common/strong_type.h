@@ -25,6 +25,9 @@ template <typename Tag, typename Integer>
 struct fmt::formatter<subspace::StrongType<Tag, Integer>> {
   constexpr auto parse(format_parse_context& context) { return context.begin(); }
   auto format(subspace::StrongType<Tag, Integer> number, format_context& context) const {
-    return fmt::format_to(context.out(), "{}", number.value);
+    // With only <fmt/core.h>, Clang cannot link fmt::format_to() against Debian's libfmt.
+    auto output = context.out();
+    for (const char character : fmt::format("{}", number.value)) *output++ = character;
+    return output;
   }
 };
