@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "common/callback.h"
+#include "common/time.h"
+#include "subspace/v1/clock.pb.h"
+
+namespace subspace {
+
+class ClientObserver;
+
+using TokenCallback = Callback<void(std::string token)>;
+
+struct ClientOptions {
+  // "host:port" of at least one node.
+  std::vector<std::string> addresses;
+  // A player's or an operator's.
+  std::string token;
+  // Called when the server refuses the token. It passes a new token, or an empty one to give up, to
+  // its argument, at once or later on the loop. Without it a refused token closes the client.
+  std::function<void(TokenCallback)> refresh_token;
+  v1::Focus focus;
+  // Maintains Client::get_view(), at the cost of one copy of every version received.
+  bool mirrors_view = false;
+
+  // With both false the client connects only to `addresses`, as it must behind a load balancer.
+  bool follows_redirects = true;
+  bool uses_advertised_addresses = true;
+
+  // How long a request is retried. At most half of Settings.request_retention_ms is used.
+  Duration request_timeout = 30s;
+  // A node that owes an answer and sends nothing for this long is abandoned.
+  Duration silence_timeout = 750ms;
+  // With this many unanswered requests, another is refused with LIMIT_EXCEEDED.
+  size_t max_queued_requests = 65'536;
+
+  // Zero selects a random one. Two Client objects must never use the same.
+  uint64_t client_id = 0;
+  // Optional. It must outlive the client.
+  ClientObserver* observer = nullptr;
+};
+
+}  // namespace subspace

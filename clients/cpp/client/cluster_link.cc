@@ -1,0 +1,189 @@
+#include "client/cluster_link.h"
+
+#include "common/path_counter.h"
+#include "model/protocol.h"
+#include "model/refusal.h"
+
+namespace subspace {
+namespace {
+
+// A connection that lasts this long ends a series of failures.
+constexpr Duration kStableConnectionAge = 5s;
+
+bool is_transient(v1::ErrorCode code) {
+  return code == v1::UNAVAILABLE || code == v1::OUTCOME_UNKNOWN || code == v1::OVERLOADED ||
+         code == v1::SLOW_READER || code == v1::LOGIN_TIMED_OUT;
+}
+
+}  // namespace
+
+ClusterLink::ClusterLink(EventLoop& loop, Network& network, const ClientOptions& options,
+                         Owner& owner)
+    : loop_(loop),
+      network_(network),
+      options_(options),
+      owner_(owner),
+      policy_(options),
+      client_id_(options.client_id != 0 ? options.client_id : loop.generate_random() | 1),
+      timer_(loop, [this](Duration lateness) { check_deadlines(lateness); }),
+      tasks_(loop) {
+  tasks_.post([this] {
+    if (is_closed_) return;
+    if (options_.addresses.empty()) {
+      return owner_.on_terminal_error(
+          make_error(v1::INVALID_ARGUMENT, "ClientOptions.addresses is empty"));
+    }
+    start_login(policy_.choose_address(loop_.generate_random()), !options_.follows_redirects);
+  });
+}
+
+std::string_view ClusterLink::get_address() const {
+  return active_ ? std::string_view(active_->get_address()) : std::string_view();
+}
+
+void ClusterLink::set_awaiting_answer(bool is_awaiting) {
+  active_->set_awaiting_answer(is_awaiting);
+  if (is_awaiting) schedule_check();
+}
+
+void ClusterLink::close() {
+  is_closed_ = true;
+  active_.reset();
+  candidate_.reset();
+  reconnect_time_ = kNoDeadline;
+}
+
+void ClusterLink::start_login(const std::string& address, bool declines_redirect) {
+  v1::ClientFrame frame;
+  v1::Login& login = *frame.mutable_login();
+  login.set_protocol_version(kProtocolVersion);
+  login.set_token(refreshed_token_.empty() ? options_.token : refreshed_token_);
+  login.set_client_id(client_id_);
+  *login.mutable_focus() = owner_.prepare_login_focus();
+  login.set_declines_redirect(declines_redirect);
+  login.set_previous_login_id(login_id_);
+
+  has_declined_redirect_ = declines_redirect;
+  reconnect_time_ = kNoDeadline;
+  NodeConnection::Owner& owner = *this;
+  candidate_.reset();
+  candidate_ = std::make_unique<NodeConnection>(loop_, network_, address, ++connection_count_,
+                                                options_.observer, owner);
+  candidate_->send_frame(frame.SerializeAsString());
+  schedule_check();
+}
+
+void ClusterLink::on_frame(NodeConnection& connection, const v1::ServerFrame& frame) {
+  const MonotonicTime now = connection.get_receive_time();
+  if (&connection == candidate_.get() && frame.has_welcome()) {
+    active_ = std::move(candidate_);
+    welcome_time_ = now;
+    login_id_ = frame.welcome().login_id();
+    is_token_unproven_ = false;
+    policy_.record_welcome(frame.welcome());
+  }
+  if (&connection == active_.get()) {
+    if (policy_.has_recent_failure() && now - *welcome_time_ >= kStableConnectionAge) {
+      policy_.forget_failures();
+    }
+    owner_.on_frame(frame, now);
+    if (is_closed_) return;
+    schedule_check();
+  }
+  if (frame.has_disconnect()) return on_failure(connection, frame.disconnect());
+  if (frame.redirect_address().empty()) return;
+  if (&connection == candidate_.get()) return follow_login_redirect(frame.redirect_address());
+  if (options_.follows_redirects && candidate_ == nullptr) {
+    // Requests keep using the active connection until the new one is welcomed.
+    SUBSPACE_COUNT_PATH("client_followed_redirect_hint");
+    start_login(frame.redirect_address(), /*declines_redirect=*/true);
+  }
+}
+
+void ClusterLink::follow_login_redirect(const std::string& address) {
+  if (!has_declined_redirect_) return start_login(address, /*declines_redirect=*/true);
+  on_failure(*candidate_,
+             make_error(v1::UNAVAILABLE, "{} redirected a login with declines_redirect",
+                        candidate_->get_address()));
+}
+
+void ClusterLink::on_failure(NodeConnection& connection, const v1::Error& reason) {
+  const bool was_active = &connection == active_.get();
+  // During a move the other connection decides: the new login itself ends the old connection.
+  const bool is_moving = active_ && candidate_;
+  if (!is_moving) policy_.record_failure(connection.get_address());
+  connection.report_close(reason);
+  (was_active ? active_ : candidate_).reset();
+  if (is_moving) {
+    // Without a valid token the client could never leave a draining node.
+    if (reason.code() == v1::UNAUTHENTICATED && options_.refresh_token) refresh_token();
+    return;
+  }
+  last_error_ = reason;
+  recover_from_failure(reason);
+  if (was_active && !is_closed_) owner_.on_connection_lost(reason);
+}
+
+void ClusterLink::recover_from_failure(const v1::Error& reason) {
+  if (is_transient(reason.code())) {
+    reconnect_time_ =
+        loop_.get_time() + policy_.choose_backoff(reason.code(), loop_.generate_random());
+    return schedule_check();
+  }
+  if (reason.code() == v1::UNAUTHENTICATED && options_.refresh_token &&
+      !std::exchange(is_token_unproven_, true)) {
+    return refresh_token();
+  }
+  owner_.on_terminal_error(reason);
+}
+
+void ClusterLink::refresh_token() {
+  options_.refresh_token(tasks_.guard([this](std::string token) {
+    const bool has_token = !token.empty();
+    if (has_token) refreshed_token_ = std::move(token);
+    if (is_closed_ || active_ || candidate_ || reconnect_time_ != kNoDeadline) return;
+    if (!has_token) return owner_.on_terminal_error(last_error_);
+    reconnect_time_ = loop_.get_time();
+    schedule_check();
+  }));
+}
+
+void ClusterLink::check_deadlines(Duration lateness) {
+  check_silence(candidate_.get(), lateness);
+  check_silence(active_.get(), lateness);
+  const MonotonicTime now = loop_.get_time();
+  if (active_ && now >= active_->get_send_time() + kClientKeepaliveInterval) send_frame("");
+  if (now >= reconnect_time_) {
+    // A redirect would probably name the node that has just failed.
+    start_login(policy_.choose_address(loop_.generate_random()), /*declines_redirect=*/true);
+  }
+  schedule_check();
+}
+
+void ClusterLink::check_silence(NodeConnection* connection, Duration lateness) {
+  if (connection == nullptr || !connection->confirm_silence(get_silence_timeout(), lateness))
+    return;
+  SUBSPACE_COUNT_PATH("client_abandoned_silent_node");
+  policy_.record_timeout();
+  on_failure(*connection,
+             make_error(v1::UNAVAILABLE, "{} sent no frame for {} ms", connection->get_address(),
+                        (loop_.get_time() - connection->get_receive_time()) / 1ms));
+}
+
+// The first login interrupts no play, and may be one of thousands that arrive together.
+Duration ClusterLink::get_silence_timeout() const {
+  return policy_.get_silence_timeout() * (welcome_time_ ? 1 : 2);
+}
+
+void ClusterLink::schedule_check() {
+  const Duration timeout = get_silence_timeout();
+  MonotonicTime deadline = reconnect_time_;
+  if (candidate_) deadline = std::min(deadline, candidate_->get_silence_deadline(timeout));
+  if (active_) {
+    deadline = std::min({deadline, active_->get_silence_deadline(timeout),
+                         active_->get_send_time() + kClientKeepaliveInterval});
+  }
+  timer_.expire_by(deadline);
+}
+
+}  // namespace subspace

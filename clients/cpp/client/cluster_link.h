@@ -1,0 +1,79 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "client/failover_policy.h"
+#include "client/node_connection.h"
+#include "common/task_scope.h"
+
+namespace subspace {
+
+// Keeps a client logged in at some node: logins, redirects, keepalives and reconnection.
+class ClusterLink final : private NodeConnection::Owner {
+ public:
+  class Owner {
+   public:
+    virtual ~Owner() = default;
+    // The focus for a Login that is about to be sent.
+    virtual const v1::Focus& prepare_login_focus() = 0;
+    // A frame with a Welcome starts a new connection; no frame of an earlier one follows it.
+    virtual void on_frame(const v1::ServerFrame& frame, MonotonicTime now) = 0;
+    virtual void on_connection_lost(const v1::Error& reason) = 0;
+    virtual void on_terminal_error(const v1::Error& error) = 0;
+  };
+
+  // Starts connecting in a posted task.
+  ClusterLink(EventLoop& loop, Network& network, const ClientOptions& options, Owner& owner);
+
+  bool is_connected() const { return active_ != nullptr; }
+  std::string_view get_address() const;
+  const v1::Error& get_last_error() const { return last_error_; }
+
+  // Both require is_connected().
+  void send_frame(std::string_view bytes) { active_->send_frame(bytes); }
+  void set_awaiting_answer(bool is_awaiting);
+
+  void close();
+
+ private:
+  void on_frame(NodeConnection& connection, const v1::ServerFrame& frame) override;
+  void on_failure(NodeConnection& connection, const v1::Error& reason) override;
+
+  void start_login(const std::string& address, bool declines_redirect);
+  void follow_login_redirect(const std::string& address);
+  void recover_from_failure(const v1::Error& reason);
+  void refresh_token();
+  void check_deadlines(Duration lateness);
+  void check_silence(NodeConnection* connection, Duration lateness);
+  Duration get_silence_timeout() const;
+  void schedule_check();
+
+  EventLoop& loop_;
+  Network& network_;
+  const ClientOptions& options_;
+  Owner& owner_;
+  FailoverPolicy policy_;
+
+  uint64_t client_id_;
+  uint64_t login_id_ = 0;
+  uint64_t connection_count_ = 0;
+  // Empty until ClientOptions::token has been replaced.
+  std::string refreshed_token_;
+  // No Welcome has followed the last refresh, so another refusal of the token is final.
+  bool is_token_unproven_ = false;
+  bool has_declined_redirect_ = false;
+  bool is_closed_ = false;
+  v1::Error last_error_;
+
+  // `active_` has received its Welcome and `candidate_` is waiting for one. Both exist during a
+  // move.
+  std::unique_ptr<NodeConnection> active_;
+  std::unique_ptr<NodeConnection> candidate_;
+  std::optional<MonotonicTime> welcome_time_;
+  MonotonicTime reconnect_time_ = kNoDeadline;
+  DeadlineTimer timer_;
+  TaskScope tasks_;
+};
+
+}  // namespace subspace

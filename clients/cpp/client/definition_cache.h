@@ -1,0 +1,38 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "client/client.h"
+
+namespace subspace {
+
+// The craft files of the vessels in a client's view, which must be mirrored. Vessels with equal
+// definitions share one download. It must not outlive the client.
+class DefinitionCache {
+ public:
+  DefinitionCache(EventLoop& loop, Client& client) : client_(client), tasks_(loop) {}
+
+  // Downloads what the view lacks, nearest vessel first, and evicts what it no longer needs. Call
+  // it after a landing and then about once a second; each call also retries failed downloads.
+  void fetch_missing();
+  bool is_fetching() const { return is_fetching_; }
+
+  // Null if the vessel is not in view, or its definition is empty or has not arrived. Valid until
+  // the next fetch_missing().
+  const std::string* find_definition(VesselId vessel) const;
+
+ private:
+  void fetch_next();
+
+  Client& client_;
+  std::map<std::string, std::string> contents_by_hash_;
+  // Farthest first.
+  std::vector<VesselId> waiting_vessels_;
+  // One download at a time, so that states and replies queue behind at most one definition.
+  bool is_fetching_ = false;
+  TaskScope tasks_;
+};
+
+}  // namespace subspace

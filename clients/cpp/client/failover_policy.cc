@@ -1,0 +1,86 @@
+#include "client/failover_policy.h"
+
+#include <algorithm>
+#include <limits>
+#include <string_view>
+
+namespace subspace {
+namespace {
+
+// Linear, because doubling would sleep through the end of a one-second election.
+constexpr Duration kBackoffStep = 50ms;
+constexpr Duration kMaxBackoff = 1s;
+constexpr Duration kOverloadBackoff = 3s;
+constexpr int kMaxTimeoutFactor = 4;
+constexpr size_t kMaxFailedAddresses = 16;
+
+std::string_view get_host(std::string_view address) {
+  return address.substr(0, address.rfind(':'));
+}
+
+}  // namespace
+
+void FailoverPolicy::record_welcome(const v1::Welcome& welcome) {
+  // A node that welcomes and then disconnects must not cause a loop without backoff.
+  failure_count_ = std::min(failure_count_, 2);
+  if (!options_.uses_advertised_addresses) return;
+  advertised_addresses_.clear();
+  for (const std::string& address : welcome.addresses()) {
+    if (std::ranges::count(options_.addresses, address) == 0) {
+      advertised_addresses_.push_back(address);
+    }
+  }
+}
+
+void FailoverPolicy::record_failure(const std::string& address) {
+  ++failure_count_;
+  std::erase(failed_addresses_, address);
+  if (failed_addresses_.size() == kMaxFailedAddresses) {
+    failed_addresses_.erase(failed_addresses_.begin());
+  }
+  failed_addresses_.push_back(address);
+}
+
+void FailoverPolicy::forget_failures() {
+  failure_count_ = 0;
+  timeout_count_ = 0;
+  failed_addresses_.clear();
+}
+
+const std::string& FailoverPolicy::choose_address(uint64_t random) const {
+  std::vector<const std::string*> candidates;
+  size_t lowest_penalty = std::numeric_limits<size_t>::max();
+  for (const auto* addresses : {&options_.addresses, &advertised_addresses_}) {
+    for (const std::string& address : *addresses) {
+      const size_t penalty = get_penalty(address);
+      if (penalty > lowest_penalty) continue;
+      if (penalty < lowest_penalty) candidates.clear();
+      lowest_penalty = penalty;
+      candidates.push_back(&address);
+    }
+  }
+  return *candidates[random % candidates.size()];
+}
+
+size_t FailoverPolicy::get_penalty(const std::string& address) const {
+  size_t penalty = 0;
+  for (size_t index = 0; index < failed_addresses_.size(); ++index) {
+    if (failed_addresses_[index] == address) return 2 + index;
+    if (get_host(failed_addresses_[index]) == get_host(address)) penalty = 1;
+  }
+  return penalty;
+}
+
+Duration FailoverPolicy::choose_backoff(v1::ErrorCode reason, uint64_t random) const {
+  const Duration limit = reason == v1::OVERLOADED
+                             ? kOverloadBackoff
+                             : std::min(kMaxBackoff, kBackoffStep * (failure_count_ - 1));
+  return limit - Duration(random % (limit.count() / 2 + 1));
+}
+
+// One timeout suggests a dead node. Several suggest overload, which reconnecting makes worse.
+Duration FailoverPolicy::get_silence_timeout() const {
+  return options_.silence_timeout * std::clamp(timeout_count_, 1, kMaxTimeoutFactor);
+}
+
+}  // namespace subspace

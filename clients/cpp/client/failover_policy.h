@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "client/client_options.h"
+#include "subspace/v1/frame.pb.h"
+
+namespace subspace {
+
+// Decides where and when a client connects next, and how long it waits for a silent node.
+class FailoverPolicy {
+ public:
+  explicit FailoverPolicy(const ClientOptions& options) : options_(options) {}
+
+  void record_welcome(const v1::Welcome& welcome);
+  void record_failure(const std::string& address);
+  void record_timeout() { ++timeout_count_; }
+  // Call once a connection has proved stable.
+  void forget_failures();
+
+  bool has_recent_failure() const { return failure_count_ > 0; }
+  // A random node, preferably one that has not failed and shares no host with one that has.
+  const std::string& choose_address(uint64_t random) const;
+  Duration choose_backoff(v1::ErrorCode reason, uint64_t random) const;
+  Duration get_silence_timeout() const;
+
+ private:
+  size_t get_penalty(const std::string& address) const;
+
+  const ClientOptions& options_;
+  std::vector<std::string> advertised_addresses_;
+  // Oldest failure first.
+  std::vector<std::string> failed_addresses_;
+  int failure_count_ = 0;
+  int timeout_count_ = 0;
+};
+
+}  // namespace subspace

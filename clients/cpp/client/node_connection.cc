@@ -1,0 +1,107 @@
+#include "client/node_connection.h"
+
+#include <array>
+
+#include "model/protocol.h"
+#include "model/refusal.h"
+
+namespace subspace {
+namespace {
+
+constexpr Duration kMinGracePeriod = 50ms;
+constexpr int kMaxGraceCount = 4;
+
+// A message whose first 16 KiB of allocations are on the stack.
+template <typename Message>
+class StackMessage {
+ public:
+  Message* parse_bytes(std::string_view bytes) {
+    auto* message = google::protobuf::Arena::CreateMessage<Message>(&arena_);
+    return message->ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) ? message
+                                                                                 : nullptr;
+  }
+
+ private:
+  alignas(8) std::array<char, 16'384> block_;
+  google::protobuf::Arena arena_{block_.data(), block_.size()};
+};
+
+}  // namespace
+
+NodeConnection::NodeConnection(EventLoop& loop, Network& network, std::string address,
+                               uint64_t number, ClientObserver* observer, Owner& owner)
+    : loop_(loop),
+      address_(std::move(address)),
+      number_(number),
+      observer_(observer),
+      owner_(owner),
+      transport_(network.connect(address_)),
+      send_time_(loop.get_time()),
+      receive_time_(send_time_),
+      await_start_time_(send_time_) {
+  transport_->set_handler(*this, kMaxServerFrameBytes);
+  if (observer_ != nullptr) observer_->on_connection_open(number_, address_);
+}
+
+void NodeConnection::send_frame(std::string_view bytes) {
+  if (observer_ != nullptr) {
+    StackMessage<v1::ClientFrame> storage;
+    const v1::ClientFrame* frame = storage.parse_bytes(bytes);
+    observer_->on_frame_sent(number_, frame ? *frame : v1::ClientFrame::default_instance(), bytes);
+  }
+  transport_->send(bytes);
+  send_time_ = loop_.get_time();
+}
+
+void NodeConnection::report_close(const v1::Error& reason) {
+  if (observer_ != nullptr) std::exchange(observer_, nullptr)->on_connection_close(number_, reason);
+}
+
+void NodeConnection::set_awaiting_answer(bool is_awaiting) {
+  if (!is_awaiting) {
+    await_start_time_.reset();
+  } else if (!await_start_time_) {
+    await_start_time_ = send_time_;
+  }
+}
+
+MonotonicTime NodeConnection::get_silence_deadline(Duration timeout) const {
+  const MonotonicTime keepalive_time = receive_time_ + kServerKeepaliveInterval;
+  const MonotonicTime start_time =
+      std::clamp(await_start_time_.value_or(keepalive_time), receive_time_, keepalive_time);
+  return std::max(start_time + timeout, grace_end_time_);
+}
+
+bool NodeConnection::confirm_silence(Duration timeout, Duration lateness) {
+  if (transport_->get_received_bytes() != received_bytes_) record_progress();
+  const MonotonicTime now = loop_.get_time();
+  if (now < get_silence_deadline(timeout)) return false;
+  // After a stall of this loop, the node's frames may be waiting in the socket. The verdict needs
+  // one more period in which the loop polled and was on time.
+  if (grace_count_ >= (lateness > kMinGracePeriod ? kMaxGraceCount : 1)) return true;
+  ++grace_count_;
+  grace_end_time_ = now + std::max(kMinGracePeriod, std::min(lateness, timeout));
+  return false;
+}
+
+void NodeConnection::on_frame(std::string_view bytes) {
+  record_progress();
+  StackMessage<v1::ServerFrame> storage;
+  const v1::ServerFrame* frame = storage.parse_bytes(bytes);
+  if (frame == nullptr) return on_close(absl::DataLossError("a frame is not a ServerFrame"));
+  if (observer_ != nullptr) observer_->on_frame_received(number_, *frame, bytes);
+  owner_.on_frame(*this, *frame);
+}
+
+void NodeConnection::on_close(const Status& reason) {
+  owner_.on_failure(*this, make_error(v1::UNAVAILABLE, "the connection to {} failed: {}", address_,
+                                      std::string(reason.message())));
+}
+
+void NodeConnection::record_progress() {
+  receive_time_ = loop_.get_time();
+  received_bytes_ = transport_->get_received_bytes();
+  grace_count_ = 0;
+}
+
+}  // namespace subspace

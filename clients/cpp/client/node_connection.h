@@ -1,0 +1,62 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "client/client_listener.h"
+#include "client/deadline_timer.h"
+#include "net/network.h"
+
+namespace subspace {
+
+// One connection of a client: parses frames, reports them to the observer and measures silence.
+class NodeConnection final : private ConnectionHandler {
+ public:
+  // Both methods may destroy the connection.
+  class Owner {
+   public:
+    virtual ~Owner() = default;
+    virtual void on_frame(NodeConnection& connection, const v1::ServerFrame& frame) = 0;
+    virtual void on_failure(NodeConnection& connection, const v1::Error& reason) = 0;
+  };
+
+  NodeConnection(EventLoop& loop, Network& network, std::string address, uint64_t number,
+                 ClientObserver* observer, Owner& owner);
+  ~NodeConnection() override { report_close({}); }
+
+  const std::string& get_address() const { return address_; }
+  MonotonicTime get_send_time() const { return send_time_; }
+  MonotonicTime get_receive_time() const { return receive_time_; }
+
+  void send_frame(std::string_view bytes);
+  // Tells the observer why the connection is about to be destroyed.
+  void report_close(const v1::Error& reason);
+
+  // While a node owes an answer it sends frames more often, so its silence is noticed sooner.
+  void set_awaiting_answer(bool is_awaiting);
+  MonotonicTime get_silence_deadline(Duration timeout) const;
+  // Call at the deadline, from a timer that expired `lateness` late. If the result is false, the
+  // deadline is in the future again.
+  bool confirm_silence(Duration timeout, Duration lateness);
+
+ private:
+  void on_frame(std::string_view bytes) override;
+  void on_close(const Status& reason) override;
+  void record_progress();
+
+  EventLoop& loop_;
+  std::string address_;
+  uint64_t number_;
+  ClientObserver* observer_;
+  Owner& owner_;
+  std::unique_ptr<Connection> transport_;
+
+  MonotonicTime send_time_;
+  MonotonicTime receive_time_;
+  std::optional<MonotonicTime> await_start_time_;
+  uint64_t received_bytes_ = 0;
+  MonotonicTime grace_end_time_;
+  int grace_count_ = 0;
+};
+
+}  // namespace subspace

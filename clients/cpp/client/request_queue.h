@@ -1,0 +1,67 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "client/frame_batcher.h"
+#include "client/player_clock.h"
+#include "client/requests.h"
+
+namespace subspace {
+
+struct QueuedRequest {
+  // Empty if a string field is not valid UTF-8.
+  std::optional<v1::Request> decode_request() const;
+
+  uint64_t id = 0;
+  v1::Request::KindCase kind = v1::Request::KIND_NOT_SET;
+  // Every attempt sends these same bytes.
+  std::string field;
+  std::optional<UniverseTime> stamp;
+  MonotonicTime submit_time;
+  ReplyHandler on_reply;
+  int attempt_count = 0;
+  bool is_in_flight = false;
+};
+
+// A client's unanswered requests, in the order of their ids.
+class RequestQueue {
+ public:
+  size_t get_size() const { return requests_.size(); }
+  // Both return null if there is no such request.
+  const QueuedRequest* find_oldest() const;
+  const QueuedRequest* find_in_flight(uint64_t id) const;
+  bool has_request_in_flight() const { return in_flight_count_ > 0; }
+  // The server owes no answer to a request that it is still receiving.
+  bool may_be_uploading() const { return large_in_flight_count_ > 0; }
+  bool has_clock_change() const;
+
+  void add_request(QueuedRequest request);
+  QueuedRequest take_request(uint64_t id);
+  // Sends the request again on the same connection, after a delay that grows with its attempts.
+  void schedule_retry(uint64_t id, MonotonicTime now);
+  // For a new connection: every request is to be sent again.
+  void rewind();
+
+  bool has_unsent_request() const;
+  // Returns when to call it again, unless a reply or a request comes first.
+  MonotonicTime send_requests(FrameBatcher& batcher, size_t max_in_flight_count,
+                              const PlayerClock& clock, MonotonicTime now);
+
+ private:
+  void send_request(QueuedRequest& request, FrameBatcher& batcher);
+  void clear_in_flight(QueuedRequest& request);
+
+  std::map<uint64_t, QueuedRequest> requests_;
+  // Requests below this id are in flight or in `retry_ids_`.
+  uint64_t first_unsent_id_ = 0;
+  // They are sent together at `retry_time_`, which keeps them in order.
+  std::set<uint64_t> retry_ids_;
+  MonotonicTime retry_time_;
+  size_t in_flight_count_ = 0;
+  size_t large_in_flight_count_ = 0;
+};
+
+}  // namespace subspace

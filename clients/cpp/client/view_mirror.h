@@ -1,0 +1,63 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "orbit/trajectory.h"
+#include "subspace/v1/frame.pb.h"
+
+namespace subspace {
+
+// The player's view and tracked vessels, rebuilt from server frames. Every version in it has its
+// attributes. Pointers into it are valid until the next frame.
+class ViewMirror {
+ public:
+  using Versions = std::map<VesselId, v1::VesselVersion>;
+
+  // Across a reconnection the view is incomplete, and keeps its vessels until the next landing.
+  v1::ViewStatus get_status() const { return status_; }
+  bool is_complete() const { return status_ == v1::VIEW_STATUS_COMPLETE; }
+  std::optional<uint32_t> get_cut_distance_m() const { return cut_distance_m_; }
+  uint64_t get_landing_count() const { return landing_count_; }
+  // Of the newest landing.
+  const v1::Focus& get_focus() const { return focus_; }
+
+  const Versions& get_vessels() const { return vessels_; }
+  // The newest version of each tracked vessel, which may be its removal.
+  const Versions& get_tracked_vessels() const { return tracked_vessels_; }
+  // Both return null if there is no such vessel.
+  const v1::VesselVersion* find_vessel(VesselId vessel) const;
+  const v1::VesselVersion* find_tracked_vessel(VesselId vessel) const;
+
+  // Null if this SDK cannot parse the universe's bodies file.
+  const SolarSystem* find_solar_system() const;
+  // Where a visible or tracked vessel is at `time`. Empty if it is unknown, removed, or docked to
+  // an unknown host.
+  std::optional<Location> locate_vessel(VesselId vessel, UniverseTime time) const;
+  // The vessels in view, by their distance from the focus at `time`.
+  std::vector<VesselId> list_nearest_first(UniverseTime time) const;
+
+  void apply_frame(const v1::ServerFrame& frame);
+  void mark_incomplete() { status_ = v1::VIEW_STATUS_INCOMPLETE; }
+  void retain_tracked_vessels(const v1::Track& tracking);
+
+ private:
+  void apply_welcome(const v1::Welcome& welcome);
+  void apply_update(const v1::ViewUpdate& update);
+  const v1::VesselVersion* find_newest_version(VesselId vessel) const;
+  std::optional<Location> locate_motion(const Motion& motion, UniverseTime time) const;
+  std::optional<Location> locate_focus(UniverseTime time) const;
+
+  std::optional<uint64_t> epoch_;
+  // Empty for the built-in system.
+  std::optional<StatusOr<SolarSystem>> custom_system_;
+  v1::ViewStatus status_ = v1::VIEW_STATUS_INCOMPLETE;
+  std::optional<uint32_t> cut_distance_m_;
+  uint64_t landing_count_ = 0;
+  v1::Focus focus_;
+  Versions vessels_;
+  Versions tracked_vessels_;
+};
+
+}  // namespace subspace
