@@ -1,1 +1,1 @@
-subspace_add_library(shard subspace_history subspace_model subspace_storage)
+subspace_add_library(shard subspace_history subspace_model subspace_storage OpenSSL::Crypto)

@@ -14,6 +14,8 @@
 
 namespace subspace {
 
+struct ShardClientContext;
+
 // A node's end of the shard links. It attaches to the leader of every shard, and after a failure
 // attaches again and resends what is unanswered, in order. One per node, used on the event loop; it
 // registers Service::kShardClient. The arguments of the constructor outlive it. Callbacks that are
@@ -31,7 +33,7 @@ class ShardClient : private PeerHandler {
   void unsubscribe(const v1::Channel& channel);
 
   // Set it before the loop runs again after construction. Null unregisters it.
-  void set_directory_listener(DirectoryListener* listener) { directory_listener_ = listener; }
+  void set_directory_listener(DirectoryListener* listener);
 
   // Queries reflect everything acknowledged before the call, and check no permission. They are
   // retried for request_timeout_ms and then answer UNAVAILABLE. Reply.request_id is zero.
@@ -67,10 +69,11 @@ class ShardClient : private PeerHandler {
   void on_link_up(NodeId peer) override;
   void on_link_down(NodeId peer) override;
 
-  ShardConnection& get_connection(Slot slot);
+  void tick_connections();
+  ShardConnection& get_connection(ShardId shard) const;
+  ShardConnection& get_connection(Slot slot) const;
 
-  PeerNetwork& network_;
-  DirectoryListener* directory_listener_ = nullptr;
+  std::unique_ptr<ShardClientContext> context_;
   std::vector<std::unique_ptr<ShardConnection>> connections_;
   Timer tick_timer_;
   TaskScope tasks_;

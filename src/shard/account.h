@@ -1,0 +1,59 @@
+#pragma once
+
+#include <memory>
+#include <set>
+#include <vector>
+
+#include "model/clock.h"
+#include "model/refusal.h"
+#include "subspace/v1/operator.pb.h"
+#include "subspace/v1/settings.pb.h"
+
+namespace subspace {
+
+// The variable-size part of an account.
+struct AccountLists {
+  std::set<GroupId> groups;
+  std::set<PlayerId> blocked_players;
+  // The stamps at which other players removed vessels of this account's quota. Each counts until
+  // the account's time reaches it, or a refused launch would reveal a removal in the future.
+  std::vector<UniverseTime> future_removals;
+};
+
+// The permanent state of a player. Every replica holds all its accounts in memory.
+struct Account {
+  const AccountLists& get_lists() const;
+  AccountLists& get_mutable_lists();
+
+  Clock clock;
+  // The time of the last sync or advance, or the promised cleanup floor at creation.
+  UniverseTime min_stamp;
+  // Of the newest login, current or ended.
+  uint64_t login_id = 0;
+  uint64_t client_id = 0;
+  ClusterTime logout_time;
+  // Units launched on `launch_day`, which counts days of cluster time.
+  uint64_t launched_goods = 0;
+  uint32_t launch_day = 0;
+  // Live vessels with this account as launcher, and separations in flight.
+  uint32_t vessel_count = 0;
+  // Null until a list is first changed.
+  std::shared_ptr<AccountLists> lists;
+  bool is_online = false;
+  bool is_banned = false;
+  bool is_muted = false;
+  bool stops_offline = false;
+  bool was_advanced = false;
+};
+
+// Charges one new vessel with `goods_count` new units of goods to the quota and the allowance.
+Refusal charge_launch(Account& account, uint64_t goods_count, const v1::Settings& settings,
+                      ClusterTime now);
+void refund_vessel(Account& account, UniverseTime removal_stamp, ClusterTime now);
+
+Refusal set_player_blocked(Account& account, const v1::BlockPlayer& request,
+                           const v1::Settings& settings);
+
+v1::Account describe_account(PlayerId player, const Account& account, ClusterTime now);
+
+}  // namespace subspace

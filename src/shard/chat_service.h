@@ -1,0 +1,63 @@
+#pragma once
+
+#include "shard/chat_archive.h"
+#include "shard/mailboxes.h"
+#include "shard/session_state.h"
+
+namespace subspace {
+
+struct ChannelState {
+  struct RedactionNotice {
+    uint64_t sequence = 0;
+    ClusterTime time;
+  };
+
+  uint64_t newest_sequence = 0;
+  uint32_t slow_mode_ms = 0;
+  // In slow mode only.
+  std::map<PlayerId, ClusterTime> last_send_times;
+  // The newest few, for gateways that were not attached at the time.
+  std::vector<RedactionNotice> recent_redactions;
+};
+
+// Orders the messages of the channels of one shard.
+class ChatService {
+ public:
+  ChatService(const ShardContext& context, RecordSet& records, const PlayerTables& players,
+              Mailboxes& mailboxes);
+
+  void accept_request(const ChatRequest& message);
+  void configure_channel(const v1::ConfigureChannel& request);
+  Refusal redact_message(const v1::RedactChat& request);
+  // Redacts what `player` has sent to this shard's channels, and their inbox if it is here.
+  void redact_player(PlayerId player);
+
+  const ChannelState& get_channel(const v1::Channel& channel) const;
+  ChannelRead prepare_channel_read(const v1::ReadChat& request) const;
+  SenderRead prepare_sender_read(PlayerId sender, uint64_t after_serial) const;
+  uint64_t get_redaction_count() const { return counters_.get().redaction_count; }
+
+  Checkpoint begin_checkpoint() { return archive_.begin_checkpoint(); }
+
+ private:
+  struct Counters {
+    uint64_t newest_serial = 0;
+    uint64_t redaction_count = 0;
+  };
+
+  Refusal check_recipient(const v1::Channel& channel, PlayerId sender) const;
+  Refusal check_slow_mode(const ChannelState& channel, PlayerId sender) const;
+  uint64_t append_message(const v1::SendChat& request, PlayerId sender);
+  void apply_redaction(Redaction redaction);
+
+  const ShardContext& context_;
+  const PlayerTables& players_;
+  Mailboxes& mailboxes_;
+  RecordMap<std::string, ChannelState> channels_;
+  RecordValue<Counters> counters_;
+  ChatArchive archive_;
+};
+
+v1::ChatMessage make_redaction_notice(const v1::Channel& channel, uint64_t sequence);
+
+}  // namespace subspace

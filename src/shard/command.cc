@@ -1,0 +1,57 @@
+#include "shard/command.h"
+
+#include <boost/container_hash/hash.hpp>
+
+#include "model/version.h"
+#include "shard/record_codec.h"
+
+namespace subspace {
+namespace {
+
+// An update with a typical payload fits, so encoding it allocates once.
+constexpr size_t kInitialCommandCapacity = 300;
+
+}  // namespace
+
+size_t hash_value(const RequestKey& key) {
+  size_t hash = key.client_id;
+  boost::hash_combine(hash, key.player.value);
+  boost::hash_combine(hash, key.request_id);
+  return hash;
+}
+
+VesselUpdate decode_update(const v1::Update& message) {
+  return {.vessel = VesselId(message.vessel_id()),
+          .update_number = message.update_number(),
+          .expected_sequence = message.expected_sequence(),
+          .motion = decode_motion(message.state().motion(), UniverseTime(message.stamp())),
+          .attitude = message.state().attitude(),
+          .payload = message.state().payload()};
+}
+
+void encode_update(const VesselUpdate& update, v1::Update& message) {
+  message.set_vessel_id(update.vessel.value);
+  message.set_stamp(update.motion.epoch.value);
+  message.set_update_number(update.update_number);
+  message.set_expected_sequence(update.expected_sequence);
+  v1::VesselState& state = *message.mutable_state();
+  encode_motion(update.motion, *state.mutable_motion());
+  state.set_attitude(update.attitude);
+  state.set_payload(std::string(update.payload));
+}
+
+std::string encode_command(const Origin& origin, const Command& command) {
+  std::string output;
+  output.reserve(kInitialCommandCapacity);
+  append_record(output, kShardFormatVersion);
+  append_record(output, origin);
+  append_record(output, command);
+  return output;
+}
+
+bool decode_command(std::string_view input, Origin& origin, Command& command) {
+  return input.starts_with(static_cast<char>(kShardFormatVersion)) &&
+         decode_record(input.substr(1), origin, command);
+}
+
+}  // namespace subspace

@@ -1,0 +1,115 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <variant>
+#include <vector>
+
+#include "model/clock.h"
+#include "model/refusal.h"
+#include "orbit/motion.h"
+#include "shard/operator_command.h"
+#include "subspace/v1/request.pb.h"
+
+// The commands of a shard's log.
+
+namespace subspace {
+
+// Where the reply to a command goes. A zero `call_number` asks for none.
+struct Origin {
+  friend bool operator==(const Origin&, const Origin&) = default;
+
+  // Random, and new in each process.
+  uint64_t gateway_id = 0;
+  uint64_t call_number = 0;
+};
+
+// Identifies a request in all its attempts. The operator is player zero.
+struct RequestKey {
+  friend auto operator<=>(const RequestKey&, const RequestKey&) = default;
+  friend size_t hash_value(const RequestKey& key);
+
+  PlayerId player;
+  uint64_t client_id = 0;
+  uint64_t request_id = 0;
+};
+
+// A v1::Update that is decoded without allocation. The epoch of `motion` is the stamp.
+struct VesselUpdate {
+  VesselId vessel;
+  uint64_t update_number = 0;
+  uint64_t expected_sequence = 0;
+  Motion motion;
+  uint64_t attitude = 0;
+  std::string_view payload;
+};
+
+// The result refers to the payload of `message`.
+VesselUpdate decode_update(const v1::Update& message);
+void encode_update(const VesselUpdate& update, v1::Update& message);
+
+struct UpdateCommand {
+  RequestKey key;
+  uint64_t login_id = 0;
+  VesselUpdate update;
+};
+
+struct RequestCommand {
+  RequestKey key;
+  uint64_t login_id = 0;
+  v1::Request request;
+  // Sync only.
+  Clock sync_target;
+  // Decided by the gateway; it is the outcome unless the request has been seen before.
+  Refusal refusal;
+};
+
+struct LoginCommand {
+  PlayerId player;
+  uint64_t client_id = 0;
+  uint64_t previous_login_id = 0;
+  SubspaceId initial_subspace;
+};
+
+// Client activity, which extends an open-ended warp.
+struct KeepaliveCommand {
+  PlayerId player;
+  uint64_t login_id = 0;
+};
+
+struct LoginTimeoutCommand {
+  PlayerId player;
+  uint64_t login_id = 0;
+};
+
+// Consecutive messages from the outbox of `source`; none if it only confirms.
+struct DeliveryCommand {
+  ShardId source;
+  // The log time of `source`.
+  ClusterTime send_time;
+  // `source` has applied the receiver's messages up to this sequence.
+  uint64_t confirmed_sequence = 0;
+  uint64_t first_sequence = 0;
+  std::vector<std::string_view> messages;
+};
+
+struct PromiseFloorCommand {
+  UniverseTime floor;
+};
+
+struct CommitFloorCommand {
+  UniverseTime floor;
+};
+
+// Applying any command a second time has no further effect, so a sender may always resend.
+using Command =
+    std::variant<UpdateCommand, RequestCommand, LoginCommand, KeepaliveCommand, LoginTimeoutCommand,
+                 DeliveryCommand, OperatorCommand, PromiseFloorCommand, CommitFloorCommand>;
+
+std::string encode_command(const Origin& origin, const Command& command);
+
+// `command` may refer to `input`. Returns false if `input` is malformed or of another version.
+[[nodiscard]] bool decode_command(std::string_view input, Origin& origin, Command& command);
+
+}  // namespace subspace

@@ -1,0 +1,97 @@
+#include "shard/event_draft.h"
+
+#include <openssl/sha.h>
+
+#include "common/check.h"
+#include "shard/goods.h"
+
+namespace subspace {
+namespace {
+
+std::string hash_definition(const std::string& content) {
+  if (content.empty()) return {};
+  std::string hash(SHA256_DIGEST_LENGTH, '\0');
+  SUBSPACE_CHECK(SHA256(reinterpret_cast<const unsigned char*>(content.data()), content.size(),
+                        reinterpret_cast<unsigned char*>(hash.data())) != nullptr);
+  return hash;
+}
+
+void stamp_event(const WriteContext& write, v1::WriteKind kind, EventDraft& draft) {
+  draft.version.stamp = write.stamp;
+  draft.version.write_kind = kind;
+  draft.version.actor = write.actor.player;
+  draft.version.cluster_time = write.now;
+  if (write.actor.player != PlayerId() && write.actor.player.value == draft.attributes.owner_id()) {
+    draft.attributes.set_owner_subspace_id(write.get_actor_subspace().value);
+  }
+}
+
+void set_partner(Version& version, const Version& partner) {
+  version.partner = partner.vessel;
+  version.partner_sequence = partner.sequence;
+  version.pair_time = version.cluster_time;
+}
+
+}  // namespace
+
+EventDraft EventDraft::follow_head(const WriteContext& write, const Version& head,
+                                   v1::WriteKind kind) {
+  EventDraft draft{.version = {.vessel = head.vessel,
+                               .sequence = head.sequence + 1,
+                               .motion = head.motion,
+                               .attitude = head.attitude,
+                               .payload = head.payload,
+                               .pair_time = head.pair_time},
+                   .attributes = head.attributes->decode()};
+  stamp_event(write, kind, draft);
+  return draft;
+}
+
+EventDraft EventDraft::create_vessel(const WriteContext& write, const v1::NewVessel& vessel,
+                                     PlayerId owner, v1::WriteKind kind) {
+  EventDraft draft{.version = {.sequence = 1}};
+  v1::VesselAttributes& attributes = draft.attributes;
+  attributes.set_name(vessel.name());
+  attributes.set_kind(vessel.kind());
+  attributes.set_owner_id(owner.value);
+  attributes.set_launcher_id(write.actor.player.value);
+  attributes.set_port_count(vessel.port_count());
+  *attributes.mutable_cargo() = sort_goods(vessel.cargo());
+  if (vessel.has_access()) *attributes.mutable_access() = vessel.access();
+  stamp_event(write, kind, draft);
+  draft.set_state(vessel.state());
+  draft.set_definition(vessel.definition());
+  draft.set_offers(vessel.offers(), write.get_actor_subspace());
+  return draft;
+}
+
+void EventDraft::set_state(const v1::VesselState& state) {
+  version.motion = decode_motion(state.motion(), version.stamp);
+  version.attitude = state.attitude();
+  version.payload = state.payload();
+}
+
+void EventDraft::set_definition(const std::string& content) {
+  std::string hash = hash_definition(content);
+  if (!hash.empty() && hash != attributes.definition_hash()) new_definition = &content;
+  attributes.set_definition_hash(std::move(hash));
+  attributes.set_definition_size(content.size());
+}
+
+void EventDraft::set_offers(const google::protobuf::RepeatedPtrField<v1::Offer>& offers,
+                            SubspaceId subspace) {
+  *attributes.mutable_offers() = offers;
+  for (v1::Offer& offer : *attributes.mutable_offers()) offer.set_subspace_id(subspace.value);
+}
+
+VersionPtr EventDraft::make_version() && {
+  version.attributes = std::make_shared<const Attributes>(attributes);
+  return std::make_shared<const Version>(std::move(version));
+}
+
+void pair_drafts(EventDraft& first, EventDraft& second) {
+  set_partner(first.version, second.version);
+  set_partner(second.version, first.version);
+}
+
+}  // namespace subspace

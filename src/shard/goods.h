@@ -1,0 +1,26 @@
+#pragma once
+
+#include <cstdint>
+
+#include "common/ids.h"
+#include "model/refusal.h"
+#include "subspace/v1/settings.pb.h"
+
+// Arithmetic on lists of goods. Cargo is sorted by good_id. A refusal may leave `cargo` partly
+// changed, so callers work on a draft.
+
+namespace subspace {
+
+using GoodsList = google::protobuf::RepeatedPtrField<v1::Goods>;
+
+// Saturates.
+uint64_t count_units(const GoodsList& goods);
+GoodsList sort_goods(GoodsList goods);
+// Ignores order.
+bool are_goods_equal(const GoodsList& left, const GoodsList& right);
+
+Refusal remove_goods(GoodsList& cargo, const GoodsList& lot, uint32_t lot_count);
+Refusal add_goods(GoodsList& cargo, const GoodsList& lot, uint32_t lot_count,
+                  const v1::Settings& settings);
+
+}  // namespace subspace

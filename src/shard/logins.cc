@@ -1,0 +1,154 @@
+#include "shard/logins.h"
+
+#include "common/path_counter.h"
+#include "shard/replies.h"
+
+namespace subspace {
+namespace {
+
+v1::Error make_replaced_error() {
+  return make_error(v1::LOGIN_REPLACED, "another client or the operator has ended this login");
+}
+
+// Not LOGIN_REPLACED: the cause may be a delayed attempt that the client has given up on, so the
+// client must be free to reconnect.
+v1::Error make_resumed_error() {
+  return make_error(v1::UNAVAILABLE,
+                    "another connection with this client_id has resumed the login");
+}
+
+}  // namespace
+
+v1::Error explain_fence(const Account* account, uint64_t client_id, const v1::Settings& settings) {
+  if (account == nullptr || account->client_id != client_id) return make_replaced_error();
+  if (account->is_online) return make_resumed_error();
+  return make_login_timeout_error(settings);
+}
+
+Logins::Logins(const ShardContext& context, RecordSet& records, PlayerTables& players,
+               PlayerClocks& clocks, const FloorPromise& floor, Mailboxes& mailboxes)
+    : context_(context),
+      players_(players),
+      clocks_(clocks),
+      floor_(floor),
+      mailboxes_(mailboxes),
+      last_login_id_(records, RecordKind::kLastLoginId) {}
+
+void Logins::log_in(const Origin& origin, const LoginCommand& command) {
+  Account& account = find_or_create_account(command);
+  SessionState& session = players_.sessions.get_mutable(command.player);
+  std::erase_if(session.past_clients,
+                [&](const auto& entry) { return has_expired(entry.second.end_time); });
+  if (session.login && session.login->origin == origin) {
+    SUBSPACE_COUNT_PATH("login_command_repeated");
+  } else if (const Refusal refusal = check_login(origin, command, account, session)) {
+    context_.send_reply(origin, make_error_reply(*refusal));
+    return;
+  } else {
+    begin_connection(origin, command, account, session);
+  }
+  if (context_.listener != nullptr) {
+    context_.listener->on_login_granted(command.player, *session.login, account);
+  }
+}
+
+Refusal Logins::check_login(const Origin& origin, const LoginCommand& command,
+                            const Account& account, const SessionState& session) const {
+  if (account.is_banned) {
+    return make_error(v1::PERMISSION_DENIED, "player_id {} is banned", command.player);
+  }
+  if (session.login && session.login->origin.gateway_id == origin.gateway_id &&
+      session.login->origin.call_number > origin.call_number) {
+    return explain_fence(&account, command.client_id, context_.settings);
+  }
+  if (command.client_id == account.client_id) return std::nullopt;
+  if (command.previous_login_id != 0 && command.previous_login_id < account.login_id) {
+    return make_replaced_error();
+  }
+  if (session.past_clients.size() + 1 >= kMaxClientCount) {
+    return make_error(v1::RATE_LIMITED,
+                      "player_id {} has used the limit of {} client ids within "
+                      "request_retention_ms {}",
+                      command.player, kMaxClientCount, context_.settings.request_retention_ms());
+  }
+  return std::nullopt;
+}
+
+Account& Logins::find_or_create_account(const LoginCommand& command) {
+  if (Account* account = players_.accounts.find_mutable(command.player)) return *account;
+  const UniverseTime floor = floor_.get_floor();
+  const SubspaceId subspace =
+      std::max(command.initial_subspace, get_subspace_at(floor, context_.now));
+  return players_.accounts.get_mutable(command.player) = {
+             .clock = Clock::make_running(subspace, context_.now), .min_stamp = floor};
+}
+
+void Logins::begin_connection(const Origin& origin, const LoginCommand& command, Account& account,
+                              SessionState& session) {
+  const uint64_t login_id = ++last_login_id_.get_mutable();
+  if (session.login && account.client_id == command.client_id) {
+    if (context_.listener != nullptr) {
+      context_.listener->on_connection_fenced(*session.login, make_resumed_error());
+    }
+    // The notice is repeated until the client shows that it has received a Welcome of this login.
+    session.login->was_advanced &= command.previous_login_id < session.login->first_login_id;
+  } else {
+    end_login(command.player, make_replaced_error());
+    clocks_.apply_login(command.player, session);
+    switch_client(session, command.client_id);
+    session.login = Login{.first_login_id = login_id,
+                          .was_advanced = std::exchange(account.was_advanced, false)};
+  }
+  session.login->login_id = login_id;
+  session.login->origin = origin;
+  account.login_id = login_id;
+  account.client_id = command.client_id;
+  account.is_online = true;
+}
+
+void Logins::switch_client(SessionState& session, uint64_t client_id) const {
+  if (session.updates.highest_number != 0) {
+    session.past_clients[session.client_id] = {std::move(session.updates), context_.now};
+  }
+  auto past = session.past_clients.extract(client_id);
+  session.updates = past ? std::move(past.mapped().updates) : UpdateWindow();
+  session.client_id = client_id;
+}
+
+void Logins::end_login(PlayerId player, const v1::Error& reason) {
+  SessionState* session = players_.sessions.find_mutable(player);
+  if (session == nullptr || !session->login) return;
+  const Login login = *std::exchange(session->login, std::nullopt);
+  if (context_.listener != nullptr) context_.listener->on_connection_fenced(login, reason);
+  for (const ShardId shard : login.control_shards) {
+    mailboxes_.send(shard, PilotLogout{{player}, login.first_login_id});
+  }
+  Account& account = players_.accounts.get_mutable(player);
+  account.is_online = false;
+  account.logout_time = context_.now;
+  clocks_.apply_logout(player, *session);
+}
+
+void Logins::revoke_login(PlayerId player) {
+  end_login(player, make_error(v1::LOGIN_REPLACED, "the operator has ended this login"));
+  Account& account = players_.accounts.get_mutable(player);
+  account.login_id = ++last_login_id_.get_mutable();
+  account.client_id = 0;
+}
+
+void Logins::erase_expired_sessions() {
+  const auto is_expired = [&](PlayerId player, const SessionState& session) {
+    if (session.login || !session.pending_requests.empty()) return false;
+    const Account* account = players_.accounts.find(player);
+    return account == nullptr || has_expired(account->logout_time);
+  };
+  for (const PlayerId player : players_.sessions.select_keys(is_expired)) {
+    players_.sessions.erase(player);
+  }
+}
+
+bool Logins::has_expired(ClusterTime end_time) const {
+  return context_.now - end_time > Milliseconds(context_.settings.request_retention_ms());
+}
+
+}  // namespace subspace

@@ -1,0 +1,45 @@
+#pragma once
+
+#include "shard/floor_promise.h"
+
+namespace subspace {
+
+// Why a connection of `client_id` is no longer the player's current one. `account` may be null.
+v1::Error explain_fence(const Account* account, uint64_t client_id, const v1::Settings& settings);
+
+// Begins, resumes and ends logins.
+class Logins {
+ public:
+  // Distinct client ids of one player within request_retention_ms.
+  static constexpr size_t kMaxClientCount = 1000;
+
+  Logins(const ShardContext& context, RecordSet& records, PlayerTables& players,
+         PlayerClocks& clocks, const FloorPromise& floor, Mailboxes& mailboxes);
+
+  void log_in(const Origin& origin, const LoginCommand& command);
+  // Does nothing for an offline player.
+  void end_login(PlayerId player, const v1::Error& reason);
+  // Also refuses the client's automatic reconnection.
+  void revoke_login(PlayerId player);
+
+  void erase_expired_sessions();
+
+ private:
+  Refusal check_login(const Origin& origin, const LoginCommand& command, const Account& account,
+                      const SessionState& session) const;
+  Account& find_or_create_account(const LoginCommand& command);
+  void begin_connection(const Origin& origin, const LoginCommand& command, Account& account,
+                        SessionState& session);
+  void switch_client(SessionState& session, uint64_t client_id) const;
+  bool has_expired(ClusterTime end_time) const;
+
+  const ShardContext& context_;
+  PlayerTables& players_;
+  PlayerClocks& clocks_;
+  const FloorPromise& floor_;
+  Mailboxes& mailboxes_;
+  // Login ids are unique within the shard, so they also rise across the erasure of an account.
+  RecordValue<uint64_t> last_login_id_;
+};
+
+}  // namespace subspace

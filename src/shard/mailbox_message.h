@@ -1,0 +1,86 @@
+#pragma once
+
+#include <optional>
+#include <variant>
+
+#include "shard/vessel_rules.h"
+#include "subspace/v1/request.pb.h"
+
+// What shards send each other, and themselves.
+
+namespace subspace {
+
+// The PendingRequest that an answer belongs to. A zero `ticket` asks for no answer.
+struct ReplyAddress {
+  PlayerId player;
+  uint64_t ticket = 0;
+};
+
+// From the actor's shard to that of the vessel, or of the visitor.
+struct VesselRequest {
+  ReplyAddress get_reply_address() const { return {actor.player, ticket}; }
+
+  Actor actor;
+  uint64_t ticket = 0;
+  v1::Request request;
+};
+
+// From the visitor's shard to the host's.
+struct DecisionRequest {
+  VesselRequest write;
+  VesselSnapshot visitor;
+  // If set, the visitor holds no intent. The host still has to be asked, because its PARADOX would
+  // take precedence.
+  Refusal visitor_refusal;
+};
+
+// From the host's shard to that of a visitor that holds an intent.
+struct Decision {
+  VesselId visitor;
+  // Null unless the write took effect.
+  VersionPtr visitor_version;
+  std::optional<v1::Reply> reply;
+};
+
+// To the actor's shard. Without a `reply`, the attempt had no effect and is to be repeated.
+struct Answer {
+  ReplyAddress address;
+  std::optional<v1::Reply> reply;
+};
+
+// From a pilot's shard to those of the vessels.
+struct PilotClockChange {
+  ReplyAddress address;
+  Clock clock;
+};
+
+// Releases the controls of this login and of all earlier ones.
+struct PilotLogout {
+  ReplyAddress address;
+  uint64_t first_login_id = 0;
+};
+
+// The answer to the two messages above.
+struct PilotConfirmation {
+  ReplyAddress address;
+  ShardId shard;
+  bool has_controls = false;
+};
+
+// From a removed vessel's shard to its launcher's.
+struct QuotaRefund {
+  PlayerId launcher;
+  UniverseTime removal_stamp;
+};
+
+// From the sender's shard to the channel's.
+struct ChatRequest {
+  ReplyAddress address;
+  v1::SendChat request;
+};
+
+using MailboxMessage =
+    std::variant<VesselRequest, DecisionRequest, Decision, Answer, PilotClockChange, PilotLogout,
+                 PilotConfirmation, QuotaRefund, ChatRequest>;
+
+}  // namespace subspace

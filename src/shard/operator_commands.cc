@@ -1,0 +1,71 @@
+#include "shard/operator_commands.h"
+
+#include "shard/replies.h"
+
+namespace subspace {
+
+v1::Reply OperatorCommands::apply_command(const OperatorCommand& command) {
+  const RequestKey key{PlayerId(), command.client_id, command.request_id};
+  if (std::optional<v1::Reply> outcome = outcomes_.find_outcome(key)) return *std::move(outcome);
+
+  const v1::OperatorRequest& request = command.request;
+  const VesselId vessel(request.has_grant_goods() ? request.grant_goods().vessel_id()
+                                                  : request.set_lead_limit().vessel_id());
+  // No outcome is recorded, so the sender's retry is decided afresh.
+  if (pair_writes_.has_intent(vessel)) {
+    return make_error_reply(
+        *refuse_vessel(vessel, v1::OUTCOME_UNKNOWN, "a two-vessel write is in progress"));
+  }
+
+  v1::Reply reply;
+  if (Refusal refusal = apply_request(command, *reply.mutable_operator_result())) {
+    reply = make_error_reply(*std::move(refusal));
+  }
+  outcomes_.record_outcome(key, reply);
+  return reply;
+}
+
+Refusal OperatorCommands::apply_request(const OperatorCommand& command,
+                                        v1::OperatorResult& result) {
+  const v1::OperatorRequest& request = command.request;
+  switch (request.kind_case()) {
+    case v1::OperatorRequest::kCreateAccounts:
+      return accounts_.create_accounts(request.create_accounts(), command.receive_time, result);
+    case v1::OperatorRequest::kChangeAccount:
+      return accounts_.change_account(request.change_account(), command.receive_time, result);
+    case v1::OperatorRequest::kAdvanceIdleAccounts:
+      result.set_account_count(
+          accounts_.advance_idle_accounts(request.advance_idle_accounts(), command.receive_time));
+      return std::nullopt;
+    case v1::OperatorRequest::kEraseAccount: {
+      const PlayerId player(request.erase_account().player_id());
+      result.set_account_count(accounts_.erase_account(player));
+      chat_.redact_player(player);
+      return std::nullopt;
+    }
+    case v1::OperatorRequest::kCreateVessels:
+      vessels_.create_vessels(request.create_vessels(), result);
+      return std::nullopt;
+    case v1::OperatorRequest::kRelaunch:
+      result.add_vessel_ids(
+          vessels_.relaunch_vessel(command.retained_version, command.retained_definition).value);
+      return std::nullopt;
+    case v1::OperatorRequest::kGrantGoods:
+      return vessels_.grant_goods(request.grant_goods(), result);
+    case v1::OperatorRequest::kSetLeadLimit:
+      return vessels_.set_lead_limit(request.set_lead_limit(), result);
+    case v1::OperatorRequest::kSetEvent:
+      return events_.set_event(request.set_event(), command.receive_time, result);
+    case v1::OperatorRequest::kConfigureChannel:
+      chat_.configure_channel(request.configure_channel());
+      return std::nullopt;
+    case v1::OperatorRequest::kRedactChat:
+      return chat_.redact_message(request.redact_chat());
+    default:
+      return make_error(v1::INVALID_ARGUMENT,
+                        "operator request of kind {} changes nothing on shard {}",
+                        static_cast<int>(request.kind_case()), context_.shard);
+  }
+}
+
+}  // namespace subspace

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "shard/account_operations.h"
+#include "shard/chat_service.h"
+#include "shard/event_table.h"
+#include "shard/outcome_table.h"
+#include "shard/pair_writes.h"
+#include "shard/vessel_operations.h"
+
+namespace subspace {
+
+// Deduplicates operator commands and passes each to the component that applies it.
+class OperatorCommands {
+ public:
+  OperatorCommands(const ShardContext& context, OutcomeTable& outcomes, AccountOperations accounts,
+                   VesselOperations vessels, const PairWrites& pair_writes, EventTable& events,
+                   ChatService& chat)
+      : context_(context),
+        outcomes_(outcomes),
+        accounts_(accounts),
+        vessels_(vessels),
+        pair_writes_(pair_writes),
+        events_(events),
+        chat_(chat) {}
+
+  v1::Reply apply_command(const OperatorCommand& command);
+
+ private:
+  Refusal apply_request(const OperatorCommand& command, v1::OperatorResult& result);
+
+  const ShardContext& context_;
+  OutcomeTable& outcomes_;
+  AccountOperations accounts_;
+  VesselOperations vessels_;
+  const PairWrites& pair_writes_;
+  EventTable& events_;
+  ChatService& chat_;
+};
+
+}  // namespace subspace

@@ -1,0 +1,39 @@
+#include "shard/outcome_table.h"
+
+#include <algorithm>
+
+namespace subspace {
+
+OutcomeTable::OutcomeTable(const ShardContext& context, RecordSet& records)
+    : context_(context), outcomes_(records, RecordKind::kOutcome) {}
+
+void OutcomeTable::rebuild_index() {
+  outcomes_.visit_records([&](const RequestKey& key, const Outcome& outcome) {
+    keys_by_time_.emplace_back(outcome.time, key);
+  });
+  std::ranges::sort(keys_by_time_);
+}
+
+std::optional<v1::Reply> OutcomeTable::find_outcome(const RequestKey& key) const {
+  const Outcome* outcome = outcomes_.find(key);
+  if (outcome == nullptr) return std::nullopt;
+  v1::Reply reply;
+  SUBSPACE_CHECK(reply.ParseFromString(outcome->encoded_reply));
+  return reply;
+}
+
+void OutcomeTable::record_outcome(const RequestKey& key, const v1::Reply& reply) {
+  outcomes_.get_mutable(key) = {context_.now, reply.SerializeAsString()};
+  keys_by_time_.emplace_back(context_.now, key);
+}
+
+void OutcomeTable::erase_expired_outcomes() {
+  const ClusterTime oldest_time =
+      context_.now - Milliseconds(context_.settings.request_retention_ms());
+  while (!keys_by_time_.empty() && keys_by_time_.front().first < oldest_time) {
+    outcomes_.erase(keys_by_time_.front().second);
+    keys_by_time_.pop_front();
+  }
+}
+
+}  // namespace subspace

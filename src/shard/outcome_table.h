@@ -1,0 +1,35 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "shard/record_map.h"
+#include "shard/shard_context.h"
+
+namespace subspace {
+
+// The replies to the requests of the last request_retention_ms, updates aside.
+class OutcomeTable {
+ public:
+  OutcomeTable(const ShardContext& context, RecordSet& records);
+
+  // Call once, after the records are loaded.
+  void rebuild_index();
+
+  std::optional<v1::Reply> find_outcome(const RequestKey& key) const;
+  // `key` has no outcome.
+  void record_outcome(const RequestKey& key, const v1::Reply& reply);
+  void erase_expired_outcomes();
+
+ private:
+  struct Outcome {
+    ClusterTime time;
+    std::string encoded_reply;
+  };
+
+  const ShardContext& context_;
+  RecordMap<RequestKey, Outcome> outcomes_;
+  std::deque<std::pair<ClusterTime, RequestKey>> keys_by_time_;
+};
+
+}  // namespace subspace

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "shard/event_draft.h"
+#include "shard/mailbox_message.h"
+
+// Decides Dock, Undock and Trade, in pure functions.
+
+namespace subspace {
+
+struct PairDecision {
+  EventDraft visitor;
+  EventDraft host;
+};
+
+// The checks that precede an intent, so that a player cannot hold back another player's vessel.
+Refusal check_visitor(const WriteContext& write, const VesselSnapshot& visitor,
+                      const v1::Request& request);
+
+Refusal decide_pair_write(const WriteContext& write, const DecisionRequest& message,
+                          const VesselSnapshot& host, PairDecision& decision);
+
+}  // namespace subspace

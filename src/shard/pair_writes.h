@@ -1,0 +1,56 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "shard/mailboxes.h"
+#include "shard/vessel_table.h"
+
+namespace subspace {
+
+// The three steps of a two-vessel write, as docs/architecture.md describes them. Between prepare
+// and resolve the visitor holds an intent, and nothing else changes it. The steps are the same when
+// both vessels are on one shard; they then run within one command.
+class PairWrites {
+ public:
+  static constexpr size_t kMaxHeldRequestCount = 1024;
+
+  PairWrites(const ShardContext& context, RecordSet& records, VesselTable& vessels,
+             Mailboxes& mailboxes);
+
+  // Call once, after the records are loaded.
+  void rebuild_index();
+
+  // The visitor holds no intent.
+  void prepare_write(VesselRequest message);
+  void decide_write(const DecisionRequest& message);
+  // Returns the requests that the intent held back, in order of arrival.
+  std::vector<VesselRequest> resolve_write(Decision decision);
+
+  bool has_intent(VesselId vessel) const;
+  // `vessel` holds an intent.
+  void hold_request(VesselId vessel, VesselRequest message);
+
+  size_t get_intent_count() const { return intents_.get_size(); }
+  // As ReadableShard::get_resolved_time().
+  ClusterTime get_resolved_time() const {
+    return prepare_times_.empty() ? context_.now : *prepare_times_.begin();
+  }
+
+ private:
+  struct Intent {
+    ClusterTime prepare_time;
+    ReplyAddress address;
+    std::vector<VesselRequest> held_requests;
+  };
+
+  Decision make_decision(const DecisionRequest& message);
+
+  const ShardContext& context_;
+  VesselTable& vessels_;
+  Mailboxes& mailboxes_;
+  RecordMap<VesselId, Intent> intents_;
+  std::multiset<ClusterTime> prepare_times_;
+};
+
+}  // namespace subspace

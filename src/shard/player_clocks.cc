@@ -1,0 +1,125 @@
+#include "shard/player_clocks.h"
+
+#include <algorithm>
+
+namespace subspace {
+
+void PlayerClocks::rebuild_index() {
+  players_.accounts.visit_records(
+      [&](PlayerId player, const Account& account) { schedule_stop(player, account); });
+}
+
+Refusal PlayerClocks::change_clock(const RequestCommand& command, SessionState& session,
+                                   uint64_t ticket) {
+  const PlayerId player = command.key.player;
+  Account& account = players_.accounts.get_mutable(player);
+  Clock clock = account.clock;
+  if (command.request.has_warp()) {
+    SUBSPACE_RETURN_IF_REFUSED(get_rules().start_warp(clock, command.request.warp()));
+  } else if (command.request.has_sync()) {
+    SUBSPACE_RETURN_IF_REFUSED(
+        get_rules().sync_clock(clock, command.request.sync(), command.sync_target));
+    if (clock != account.clock) account.min_stamp = clock.get_time(context_.now);
+  } else {
+    get_rules().stop_warp(clock);
+  }
+  replace_clock(account, session, clock);
+  for (const ShardId shard : session.login->control_shards) {
+    mailboxes_.send(shard, PilotClockChange{{player, ticket}, clock});
+  }
+  return std::nullopt;
+}
+
+void PlayerClocks::extend_warp(PlayerId player, const Account& account,
+                               const SessionState& session) {
+  if (!account.clock.is_open_ended) return;
+  Clock clock = account.clock;
+  get_rules().extend_warp(clock);
+  if (clock == account.clock) return;
+  // The extended clock agrees with the old one up to now, so no past clock is needed.
+  players_.accounts.get_mutable(player).clock = clock;
+  notify_gateway(account, session);
+  for (const ShardId shard : session.login->control_shards) {
+    if (!mailboxes_.check_capacity(shard))
+      mailboxes_.send(shard, PilotClockChange{{player}, clock});
+  }
+}
+
+void PlayerClocks::apply_login(PlayerId player, SessionState& session) {
+  Account& account = players_.accounts.get_mutable(player);
+  Clock clock = account.clock;
+  get_rules().apply_login(clock);
+  replace_clock(account, session, clock);
+}
+
+void PlayerClocks::apply_logout(PlayerId player, SessionState& session) {
+  Account* account = players_.accounts.find_mutable(player);
+  if (account == nullptr || !session.pending_requests.empty()) return;
+  Clock clock = account->clock;
+  get_rules().apply_logout(clock, account->stops_offline);
+  replace_clock(*account, session, clock);
+  schedule_stop(player, *account);
+}
+
+void PlayerClocks::schedule_stop(PlayerId player, const Account& account) {
+  if (!account.is_online && account.stops_offline && account.clock.is_warping(context_.now)) {
+    scheduled_stops_.emplace(account.clock.get_warp_end(), player);
+  }
+}
+
+void PlayerClocks::stop_offline_clocks() {
+  while (!scheduled_stops_.empty() && scheduled_stops_.begin()->first <= context_.now) {
+    const auto [warp_end, player] = scheduled_stops_.extract(scheduled_stops_.begin()).value();
+    Account* account = players_.accounts.find_mutable(player);
+    if (account == nullptr || !account->stops_offline || !players_.is_idle(player)) continue;
+    Clock& clock = account->clock;
+    if (clock.rate > 1 && clock.get_warp_end() == warp_end) {
+      clock = {.start_cluster_time = warp_end, .start_time = clock.stop_time, .rate = 0};
+    }
+  }
+}
+
+UniverseTime PlayerClocks::get_earliest_stamp(const Account& account,
+                                              const SessionState* session) const {
+  const ClusterTime oldest_time = context_.now - Milliseconds(context_.settings.max_stamp_age_ms());
+  const Clock* clock = &account.clock;
+  if (session != nullptr) {
+    const auto past =
+        std::ranges::upper_bound(session->past_clocks, oldest_time, {}, &PastClock::end_time);
+    if (past != session->past_clocks.end()) clock = &past->clock;
+  }
+  return std::max(account.min_stamp, clock->get_time(oldest_time));
+}
+
+Refusal PlayerClocks::check_stamp(const Account& account, const SessionState& session,
+                                  UniverseTime stamp) const {
+  if (const UniverseTime time = account.clock.get_time(context_.now); stamp > time) {
+    return make_error(v1::INVALID_STAMP, "stamp {} is later than the player's time {}", stamp,
+                      time);
+  }
+  if (const UniverseTime earliest = get_earliest_stamp(account, &session); stamp < earliest) {
+    return make_error(v1::INVALID_STAMP,
+                      "stamp {} is earlier than {}, the limit set by the player's last sync and "
+                      "max_stamp_age_ms {}",
+                      stamp, earliest, context_.settings.max_stamp_age_ms());
+  }
+  return std::nullopt;
+}
+
+void PlayerClocks::replace_clock(Account& account, SessionState& session,
+                                 const Clock& clock) const {
+  if (clock == account.clock) return;
+  std::erase_if(session.past_clocks, [&](const PastClock& past) {
+    return context_.now - past.end_time >= Milliseconds(context_.settings.max_stamp_age_ms());
+  });
+  session.past_clocks.push_back({std::exchange(account.clock, clock), context_.now});
+  notify_gateway(account, session);
+}
+
+void PlayerClocks::notify_gateway(const Account& account, const SessionState& session) const {
+  if (context_.listener != nullptr && session.login) {
+    context_.listener->on_account_changed(*session.login, account);
+  }
+}
+
+}  // namespace subspace

@@ -1,0 +1,52 @@
+#pragma once
+
+#include "shard/clock_rules.h"
+#include "shard/mailboxes.h"
+#include "shard/session_state.h"
+
+namespace subspace {
+
+// Changes players' clocks, and tells everybody who holds a copy: the player's gateway and the
+// shards on which they pilot vessels.
+class PlayerClocks {
+ public:
+  PlayerClocks(const ShardContext& context, PlayerTables& players, const EventsByName& events,
+               Mailboxes& mailboxes)
+      : context_(context), players_(players), events_(events), mailboxes_(mailboxes) {}
+
+  // Call once, after the records are loaded.
+  void rebuild_index();
+
+  // Applies a Warp, StopWarp or Sync of a player with no write in flight. Unless it is refused,
+  // each of the login's control_shards confirms it to `ticket`.
+  Refusal change_clock(const RequestCommand& command, SessionState& session, uint64_t ticket);
+  void extend_warp(PlayerId player, const Account& account, const SessionState& session);
+
+  void apply_login(PlayerId player, SessionState& session);
+  // Does nothing while requests are pending, because other shards may still stamp writes with the
+  // current clock. Call it again when the last one has finished.
+  void apply_logout(PlayerId player, SessionState& session);
+  // Call before the commands of each entry. A clock that stops offline, but was in a warp at the
+  // logout, stops at the warp's stop_time.
+  void stop_offline_clocks();
+
+  // The lowest stamp that the player may give a new write. It never decreases.
+  UniverseTime get_earliest_stamp(const Account& account, const SessionState* session) const;
+  Refusal check_stamp(const Account& account, const SessionState& session,
+                      UniverseTime stamp) const;
+
+ private:
+  ClockRules get_rules() const { return {context_.settings, events_, context_.now}; }
+  void schedule_stop(PlayerId player, const Account& account);
+  void replace_clock(Account& account, SessionState& session, const Clock& clock) const;
+  void notify_gateway(const Account& account, const SessionState& session) const;
+
+  const ShardContext& context_;
+  PlayerTables& players_;
+  const EventsByName& events_;
+  Mailboxes& mailboxes_;
+  // By warp end. An entry may be out of date.
+  std::set<std::pair<ClusterTime, PlayerId>> scheduled_stops_;
+};
+
+}  // namespace subspace

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <string_view>
+
+#include "storage/key_value_store.h"
+
+namespace subspace {
+
+// The byte after the shard prefix in a key of Table::kState.
+enum class RecordKind : uint8_t {
+  kFormatVersion = 0,
+  kAccount = 1,
+  kSession = 2,
+  kLastLoginId = 3,
+  kOutcome = 4,
+  kEvents = 5,
+  kPromisedFloor = 6,
+  kMailboxPosition = 7,
+  kOutboxMessage = 8,
+  kControl = 9,
+  kPilot = 10,
+  kIntent = 11,
+  kVesselSerial = 12,
+  kOwnerSubspace = 13,
+  kChannel = 14,
+  kChatCounters = 15,
+};
+
+// The in-memory records of one kind.
+class RecordTable {
+ public:
+  virtual ~RecordTable() = default;
+
+  // Returns false if `key` or `value` is malformed.
+  virtual bool load_record(std::string_view key, std::string_view value) = 0;
+  // Adds the changes since the previous call to `batch`, under keys that start with `prefix`.
+  virtual void collect_changes(const std::string& prefix, WriteBatch& batch) = 0;
+};
+
+// Loads and checkpoints all record tables of one shard.
+class RecordSet {
+ public:
+  explicit RecordSet(ShardId shard) : shard_(shard) {}
+
+  void add_table(RecordKind kind, RecordTable& table) { tables_[kind] = &table; }
+
+  Status load_records(const KeyValueReader& store);
+  WriteBatch collect_changes();
+
+ private:
+  Status load_record(RecordKind kind, std::string_view key, std::string_view value);
+  std::string make_prefix(RecordKind kind) const;
+
+  ShardId shard_;
+  std::map<RecordKind, RecordTable*> tables_;
+};
+
+}  // namespace subspace

@@ -1,0 +1,149 @@
+#include "shard/shard.h"
+
+#include "common/log.h"
+#include "common/overloaded.h"
+#include "shard/replies.h"
+
+namespace subspace {
+namespace {
+
+constexpr int64_t kSessionSweepIntervalMs = 10'000;
+
+}  // namespace
+
+StatusOr<std::unique_ptr<Shard>> Shard::load(ShardId shard, const v1::Settings& settings,
+                                             const SolarSystem& solar_system,
+                                             const HistoryOptions& history_options,
+                                             const KeyValueReader& store) {
+  SUBSPACE_ASSIGN_OR_RETURN(auto history,
+                            ShardHistory::load(solar_system, history_options, shard, store));
+  std::unique_ptr<Shard> loaded(new Shard({shard, settings, solar_system}, std::move(history)));
+  SUBSPACE_RETURN_IF_ERROR(loaded->records_.load_records(store));
+  loaded->outcomes_.rebuild_index();
+  loaded->scheduler_.rebuild_index();
+  loaded->pair_writes_.rebuild_index();
+  return loaded;
+}
+
+Shard::Shard(const ShardContext& context, std::unique_ptr<ShardHistory> history)
+    : context_(context),
+      records_(context.shard),
+      history_(std::move(history)),
+      mailboxes_(context_, records_),
+      events_(context_, records_),
+      controls_(records_),
+      vessel_table_(context_, records_, *history_, controls_),
+      pair_writes_(context_, records_, vessel_table_, mailboxes_),
+      vessels_(context_, vessel_table_, controls_, pair_writes_, mailboxes_),
+      players_(records_),
+      clocks_(context_, players_, events_.get_events(), mailboxes_),
+      floor_promise_(records_, players_, clocks_),
+      logins_(context_, records_, players_, clocks_, floor_promise_, mailboxes_),
+      outcomes_(context_, records_),
+      scheduler_(context_, players_, clocks_, logins_, outcomes_, mailboxes_),
+      admission_(context_, players_, clocks_, outcomes_, scheduler_, vessels_),
+      chat_(context_, records_, players_, mailboxes_),
+      operator_commands_(context_, outcomes_, {context_, players_, logins_, floor_promise_},
+                         {context_, vessel_table_}, pair_writes_, events_, chat_) {}
+
+Shard::~Shard() = default;
+
+void Shard::start(History& history, ClusterTime time) {
+  context_.now = time;
+  history_->attach(history);
+  history_->set_log_time(time);
+  clocks_.rebuild_index();
+}
+
+void Shard::apply_entry(ClusterTime time, std::span<const std::string_view> commands) {
+  advance_time(time);
+  for (const std::string_view encoded : commands) {
+    Origin origin;
+    Command command;
+    if (!decode_command(encoded, origin, command)) {
+      log_error("shard {} skips a command of {} bytes that is not in format version {}",
+                context_.shard, encoded.size(), kShardFormatVersion);
+      continue;
+    }
+    apply_command(origin, command);
+    apply_received_messages();
+  }
+}
+
+void Shard::advance_time(ClusterTime time) {
+  const ClusterTime previous_time = std::exchange(context_.now, time);
+  history_->set_log_time(time);
+  clocks_.stop_offline_clocks();
+  outcomes_.erase_expired_outcomes();
+  if (time.value / kSessionSweepIntervalMs != previous_time.value / kSessionSweepIntervalMs) {
+    logins_.erase_expired_sessions();
+  }
+  scheduler_.poll_queued_requests();
+  apply_received_messages();
+}
+
+void Shard::apply_command(const Origin& origin, Command& command) {
+  const Overloaded handlers{
+      [&](UpdateCommand& update) { admission_.admit_update(origin, update); },
+      [&](RequestCommand& request) { admission_.admit_request(origin, std::move(request)); },
+      [&](KeepaliveCommand& keepalive) { admission_.admit_keepalive(keepalive); },
+      [&](LoginCommand& login) { logins_.log_in(origin, login); },
+      [&](LoginTimeoutCommand& timeout) {
+        if (players_.has_connection(timeout.player, timeout.login_id)) {
+          logins_.end_login(timeout.player, make_login_timeout_error(context_.settings));
+        }
+        context_.send_reply(origin, {});
+      },
+      [&](DeliveryCommand& delivery) { mailboxes_.accept_delivery(delivery); },
+      [&](OperatorCommand& request) {
+        context_.send_reply(origin, operator_commands_.apply_command(request));
+      },
+      [&](PromiseFloorCommand& promise) {
+        context_.send_reply(origin, make_floor_reply(floor_promise_.raise_floor(promise.floor)));
+      },
+      [&](CommitFloorCommand& commit) {
+        history_->set_cleanup_floor(std::min(commit.floor, floor_promise_.get_floor()));
+        context_.send_reply(origin, make_floor_reply(history_->get_cleanup_floor()));
+      }};
+  std::visit(handlers, command);
+}
+
+void Shard::apply_received_messages() {
+  const Overloaded handlers{
+      [&](VesselRequest& request) { vessels_.accept_request(std::move(request)); },
+      [&](DecisionRequest& request) { pair_writes_.decide_write(request); },
+      [&](Decision& decision) { vessels_.accept_decision(std::move(decision)); },
+      [&](Answer& answer) { scheduler_.accept_answer(std::move(answer)); },
+      [&](PilotClockChange& change) { vessels_.accept_clock_change(change); },
+      [&](PilotLogout& logout) { vessels_.accept_logout(logout); },
+      [&](PilotConfirmation& confirmation) { scheduler_.accept_confirmation(confirmation); },
+      [&](QuotaRefund& refund) {
+        if (Account* account = players_.accounts.find_mutable(refund.launcher)) {
+          refund_vessel(*account, refund.removal_stamp, context_.now);
+        }
+      },
+      [&](ChatRequest& request) { chat_.accept_request(request); }};
+  while (std::optional<MailboxMessage> message = mailboxes_.take_received_message()) {
+    std::visit(handlers, *message);
+  }
+}
+
+Checkpoint Shard::begin_checkpoint() {
+  Checkpoint history = history_->begin_checkpoint();
+  Checkpoint chat = chat_.begin_checkpoint();
+  auto encode = [records = records_.collect_changes(), encode_history = std::move(history.encode),
+                 encode_chat = std::move(chat.encode)](const KeyValueReader& store,
+                                                       WriteBatch& batch) mutable {
+    std::ranges::move(records.operations, std::back_inserter(batch.operations));
+    SUBSPACE_RETURN_IF_ERROR(encode_history(store, batch));
+    return encode_chat(store, batch);
+  };
+  auto on_written = [on_history_written = std::move(history.on_written),
+                     on_chat_written = std::move(chat.on_written)]() mutable {
+    on_history_written();
+    on_chat_written();
+  };
+  return {std::move(encode), std::move(on_written)};
+}
+
+}  // namespace subspace

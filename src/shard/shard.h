@@ -1,0 +1,74 @@
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "shard/operator_commands.h"
+#include "shard/request_admission.h"
+
+namespace subspace {
+
+// The deterministic state machine of one shard. It only wires its components together, and passes
+// each command and mailbox message to one of them. After load() it belongs to the event loop.
+class Shard {
+ public:
+  // Reads the last checkpoint, on any thread. `settings` and `solar_system` outlive the shard.
+  static StatusOr<std::unique_ptr<Shard>> load(ShardId shard, const v1::Settings& settings,
+                                               const SolarSystem& solar_system,
+                                               const HistoryOptions& history_options,
+                                               const KeyValueReader& store);
+  ~Shard();
+
+  // The first call on the loop. `time` is the log time of the checkpoint.
+  void start(History& history, ClusterTime time);
+  void apply_entry(ClusterTime time, std::span<const std::string_view> commands);
+  // As StateMachine::begin_checkpoint().
+  Checkpoint begin_checkpoint();
+
+  // Either may be null.
+  void set_listener(ShardListener* listener) { context_.listener = listener; }
+  void set_observer(ShardObserver* observer) { context_.observer = observer; }
+
+  const ShardContext& get_context() const { return context_; }
+  const ShardHistory& get_history() const { return *history_; }
+  const PlayerTables& get_players() const { return players_; }
+  const EventsByName& get_events() const { return events_.get_events(); }
+  const Controls& get_controls() const { return controls_; }
+  const PairWrites& get_pair_writes() const { return pair_writes_; }
+  const ChatService& get_chat() const { return chat_; }
+  const Mailboxes& get_mailboxes() const { return mailboxes_; }
+  Mailboxes& get_mailboxes() { return mailboxes_; }
+
+ private:
+  Shard(const ShardContext& context, std::unique_ptr<ShardHistory> history);
+
+  void advance_time(ClusterTime time);
+  void apply_command(const Origin& origin, Command& command);
+  void apply_received_messages();
+
+  ShardContext context_;
+  RecordSet records_;
+  std::unique_ptr<ShardHistory> history_;
+  Mailboxes mailboxes_;
+  EventTable events_;
+
+  // The side of a request's vessel.
+  Controls controls_;
+  VesselTable vessel_table_;
+  PairWrites pair_writes_;
+  VesselService vessels_;
+
+  // The side of a request's actor.
+  PlayerTables players_;
+  PlayerClocks clocks_;
+  FloorPromise floor_promise_;
+  Logins logins_;
+  OutcomeTable outcomes_;
+  RequestScheduler scheduler_;
+  RequestAdmission admission_;
+
+  ChatService chat_;
+  OperatorCommands operator_commands_;
+};
+
+}  // namespace subspace

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "common/slot.h"
+#include "history/shard_observer.h"
+#include "shard/shard_listener.h"
+#include "subspace/v1/settings.pb.h"
+
+namespace subspace {
+
+class SolarSystem;
+
+// What all parts of one shard's state machine share. No decision depends on the last two fields.
+struct ShardContext {
+  ShardId get_shard(Slot slot) const { return subspace::get_shard(slot, settings.shard_count()); }
+
+  void send_reply(const Origin& origin, const v1::Reply& reply) const {
+    if (listener != nullptr) listener->on_reply(origin, reply);
+  }
+
+  ShardId shard;
+  const v1::Settings& settings;
+  const SolarSystem& solar_system;
+  // The log time of the newest entry.
+  ClusterTime now;
+  // Null unless this replica leads.
+  ShardListener* listener = nullptr;
+  // Null unless this replica serves.
+  ShardObserver* observer = nullptr;
+};
+
+}  // namespace subspace

@@ -1,0 +1,42 @@
+#include "shard/shard_status.h"
+
+#include <algorithm>
+
+namespace subspace {
+namespace {
+
+constexpr size_t kMaxFloorHolderCount = 20;
+
+void add_floor_holders(const PlayerTables& players, ClusterTime now, v1::UniverseStatus& status) {
+  std::vector<std::pair<UniverseTime, PlayerId>> times;
+  players.accounts.visit_records([&](PlayerId player, const Account& account) {
+    times.emplace_back(account.clock.get_time(now), player);
+  });
+  const size_t count = std::min(times.size(), kMaxFloorHolderCount);
+  std::ranges::partial_sort(times, times.begin() + count);
+  for (const auto& [time, player] : std::span(times).first(count)) {
+    *status.add_floor_holders() = describe_account(player, players.accounts.get(player), now);
+  }
+}
+
+}  // namespace
+
+v1::UniverseStatus describe_shard(const Shard& shard) {
+  const PlayerTables& players = shard.get_players();
+  const auto is_online = [](PlayerId, const SessionState& session) {
+    return session.login.has_value();
+  };
+  v1::UniverseStatus status;
+  status.set_cluster_time(shard.get_context().now.value);
+  status.set_account_count(players.accounts.get_size());
+  status.set_online_count(players.sessions.select_keys(is_online).size());
+  status.set_vessel_count(shard.get_history().get_live_vessel_count());
+  status.set_piloted_vessel_count(shard.get_controls().get_piloted_vessel_count());
+  status.set_intent_count(shard.get_pair_writes().get_intent_count());
+  status.set_unconfirmed_message_count(shard.get_mailboxes().count_unconfirmed_messages());
+  status.set_cleanup_floor(shard.get_history().get_cleanup_floor().value);
+  add_floor_holders(players, shard.get_context().now, status);
+  return status;
+}
+
+}  // namespace subspace

@@ -1,0 +1,102 @@
+#include "shard/vessel_operations.h"
+
+#include "shard/goods.h"
+
+namespace subspace {
+namespace {
+
+// A vessel that no owner has written to has no lead limit unless its policy states one, which then
+// counts from the subspace of the draft's stamp.
+void anchor_lead_limit(EventDraft& draft) {
+  v1::VesselAttributes& attributes = draft.attributes;
+  if (attributes.has_owner_subspace_id() || !attributes.access().has_lead_limit_ms() ||
+      attributes.access().lead_limit_ms() < 0) {
+    return;
+  }
+  attributes.set_owner_subspace_id(
+      get_subspace_at(draft.version.stamp, draft.version.cluster_time).value);
+}
+
+Slot get_first_slot(ShardId shard, uint32_t shard_count) {
+  return Slot(((uint32_t{shard.value} << kSlotBits) + shard_count - 1) / shard_count);
+}
+
+}  // namespace
+
+void VesselOperations::create_vessels(const v1::CreateVessels& request,
+                                      v1::OperatorResult& result) {
+  for (const v1::ImportedVessel& imported : request.vessels()) {
+    const Actor actor = make_actor(UniverseTime(imported.stamp()));
+    EventDraft draft =
+        EventDraft::create_vessel(vessels_.begin_write(actor), imported.vessel(),
+                                  PlayerId(imported.owner_id()), v1::WRITE_KIND_LAUNCH);
+    anchor_lead_limit(draft);
+    result.add_vessel_ids(append_new_vessel(std::move(draft)).value);
+  }
+}
+
+VesselId VesselOperations::relaunch_vessel(const v1::VesselVersion& retained,
+                                           const std::string& definition) {
+  EventDraft draft{.version = {.sequence = 1,
+                               .stamp = UniverseTime(retained.stamp()),
+                               .write_kind = v1::WRITE_KIND_LAUNCH,
+                               .cluster_time = context_.now},
+                   .attributes = retained.attributes()};
+  draft.set_state(retained.state());
+  draft.version.motion.epoch = draft.version.stamp - Milliseconds(retained.state_age_ms());
+  draft.attributes.clear_host_id();
+  draft.attributes.clear_occupied_ports();
+  draft.attributes.clear_launcher_id();
+  draft.attributes.clear_definition_hash();
+  draft.set_definition(definition);
+  return append_new_vessel(std::move(draft));
+}
+
+Refusal VesselOperations::grant_goods(const v1::GrantGoods& request, v1::OperatorResult& result) {
+  const VesselId vessel(request.vessel_id());
+  EventDraft draft;
+  SUBSPACE_RETURN_IF_REFUSED(begin_event(vessel, v1::WRITE_KIND_GRANT_GOODS, draft));
+  SUBSPACE_RETURN_IF_REFUSED(attribute_refusal(
+      vessel, add_goods(*draft.attributes.mutable_cargo(), request.goods(), 1, context_.settings)));
+  encode_version(*vessels_.append_draft(std::move(draft)), *result.add_versions());
+  return std::nullopt;
+}
+
+Refusal VesselOperations::set_lead_limit(const v1::SetLeadLimit& request,
+                                         v1::OperatorResult& result) {
+  EventDraft draft;
+  SUBSPACE_RETURN_IF_REFUSED(
+      begin_event(VesselId(request.vessel_id()), v1::WRITE_KIND_SET_ACCESS, draft));
+  v1::AccessPolicy& access = *draft.attributes.mutable_access();
+  access.clear_lead_limit_ms();
+  if (request.has_lead_limit_ms()) access.set_lead_limit_ms(request.lead_limit_ms());
+  anchor_lead_limit(draft);
+  encode_version(*vessels_.append_draft(std::move(draft)), *result.add_versions());
+  return std::nullopt;
+}
+
+Actor VesselOperations::make_actor(UniverseTime stamp) const {
+  return {.clock = {.start_cluster_time = context_.now, .start_time = stamp}};
+}
+
+Refusal VesselOperations::begin_event(VesselId vessel, v1::WriteKind kind,
+                                      EventDraft& draft) const {
+  const VersionPtr head = vessels_.read_vessel(vessel, PlayerId()).head;
+  if (head == nullptr || head->is_removal()) {
+    return refuse_vessel(vessel, v1::NOT_FOUND, "the vessel does not exist or has been removed");
+  }
+  const Actor actor = make_actor(head->stamp);
+  draft = EventDraft::follow_head(vessels_.begin_write(actor), *head, kind);
+  return std::nullopt;
+}
+
+VesselId VesselOperations::append_new_vessel(EventDraft draft) {
+  Slot slot = get_slot(PlayerId(draft.attributes.owner_id()));
+  if (context_.get_shard(slot) != context_.shard) {
+    slot = get_first_slot(context_.shard, context_.settings.shard_count());
+  }
+  draft.version.vessel = vessels_.allocate_vessel_id(slot);
+  return vessels_.append_draft(std::move(draft))->vessel;
+}
+
+}  // namespace subspace

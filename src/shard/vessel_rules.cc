@@ -1,0 +1,143 @@
+#include "shard/vessel_rules.h"
+
+#include <algorithm>
+
+namespace subspace {
+namespace {
+
+Refusal add_current_version(const Version& head, Refusal refusal) {
+  if (head.attributes != nullptr) {
+    encode_version(head, *refusal->mutable_current_version());
+  } else {
+    encode_version_without_attributes(head, *refusal->mutable_current_version());
+  }
+  return refusal;
+}
+
+bool is_granted(const Actor& actor, const v1::Grant& grant) {
+  const auto is_actor = [&](uint64_t player) { return player == actor.player.value; };
+  const auto has_actor = [&](uint64_t group) {
+    return std::ranges::binary_search(actor.groups, GroupId(group));
+  };
+  return grant.everyone() ||
+         std::any_of(grant.player_ids().begin(), grant.player_ids().end(), is_actor) ||
+         std::any_of(grant.group_ids().begin(), grant.group_ids().end(), has_actor);
+}
+
+Refusal check_pilot_subspace(const WriteContext& write, const VesselSnapshot& vessel) {
+  if (vessel.pilot == PlayerId() || vessel.pilot == write.actor.player) return std::nullopt;
+  // The members of a group warp share a subspace throughout.
+  if (vessel.pilot_clock.get_time(write.now) == write.get_actor_time() &&
+      vessel.pilot_clock.get_rate(write.now) == write.actor.clock.get_rate(write.now)) {
+    return std::nullopt;
+  }
+  return refuse_vessel(vessel.id, v1::PILOTED, "the vessel has a pilot in another subspace");
+}
+
+Refusal check_lead_limit(const WriteContext& write, const VesselSnapshot& vessel,
+                         const v1::VesselAttributes& attributes) {
+  const std::optional<SubspaceId> owner_subspace = find_owner_subspace(vessel, attributes);
+  if (!owner_subspace || has_right(write.actor, attributes, Right::kOwnership)) return std::nullopt;
+  const v1::AccessPolicy& access = attributes.access();
+  const Milliseconds limit(access.has_lead_limit_ms() ? access.lead_limit_ms()
+                                                      : write.settings.lead_limit_ms());
+  const Milliseconds lead = write.stamp - get_subspace_time(*owner_subspace, write.now);
+  if (limit < 0ms || lead <= limit) return std::nullopt;
+  return refuse_vessel(vessel.id, v1::TOO_FAR_AHEAD,
+                       "a lead of {} ms over the owner's subspace exceeds lead_limit_ms {}",
+                       lead.count(), limit.count());
+}
+
+}  // namespace
+
+Refusal attribute_refusal(VesselId vessel, Refusal refusal) {
+  if (refusal) {
+    refusal->set_vessel_id(vessel.value);
+    refusal->set_message(fmt::format("vessel_id {}: {}", vessel, refusal->message()));
+  }
+  return refusal;
+}
+
+Refusal check_paradox(const WriteContext& write, const VesselSnapshot& vessel) {
+  if (vessel.head == nullptr || vessel.head->stamp <= write.get_actor_time()) return std::nullopt;
+  Refusal refusal =
+      refuse_vessel(vessel.id, v1::PARADOX, "a write at time {} is later than the player's time {}",
+                    vessel.head->stamp, write.get_actor_time());
+  refusal->set_earliest_time(vessel.head->stamp.value);
+  return refusal;
+}
+
+Refusal check_history(const WriteContext& write, const VesselSnapshot& vessel,
+                      uint64_t expected_sequence) {
+  SUBSPACE_RETURN_IF_REFUSED(check_paradox(write, vessel));
+  const Version* head = vessel.head.get();
+  if (head != nullptr && head->stamp > write.stamp) {
+    return add_current_version(
+        *head, refuse_vessel(vessel.id, v1::STALE, "stamp {} is earlier than the newest stamp {}",
+                             write.stamp, head->stamp));
+  }
+  if (head == nullptr || head->is_removal()) {
+    return refuse_vessel(vessel.id, v1::NOT_FOUND, "no such vessel exists at time {}", write.stamp);
+  }
+  if (expected_sequence != 0 && expected_sequence != head->sequence) {
+    return add_current_version(
+        *head, refuse_vessel(vessel.id, v1::STALE, "expected_sequence {} differs from sequence {}",
+                             expected_sequence, head->sequence));
+  }
+  return std::nullopt;
+}
+
+bool has_right(const Actor& actor, const v1::VesselAttributes& attributes, Right right) {
+  if (attributes.owner_id() == actor.player.value) return true;
+  switch (right) {
+    case Right::kPiloting:
+      return is_granted(actor, attributes.access().piloting());
+    case Right::kDocking:
+      return is_granted(actor, attributes.access().docking());
+    case Right::kTrading:
+      return is_granted(actor, attributes.access().trading());
+    case Right::kOwnership:
+      break;
+  }
+  return false;
+}
+
+Refusal check_right(const Actor& actor, VesselId vessel, const v1::VesselAttributes& attributes,
+                    Right right) {
+  if (has_right(actor, attributes, right)) return std::nullopt;
+  constexpr std::array kNames = {"ownership", "piloting", "docking", "trading"};
+  return refuse_vessel(vessel, v1::PERMISSION_DENIED, "player_id {} lacks the {} right",
+                       actor.player, kNames[static_cast<size_t>(right)]);
+}
+
+Refusal check_is_pilot(const Actor& actor, const VesselSnapshot& vessel) {
+  if (vessel.pilot == actor.player) return std::nullopt;
+  return refuse_vessel(vessel.id, v1::NOT_PILOT, "player_id {} is not the pilot", actor.player);
+}
+
+Refusal check_not_docked(const VesselSnapshot& vessel) {
+  const Attributes& attributes = *vessel.head->attributes;
+  if (!attributes.is_docked()) return std::nullopt;
+  return refuse_vessel(vessel.id, v1::DOCKED, "docked to host_id {}", attributes.get_host());
+}
+
+Refusal check_no_visitors(const VesselSnapshot& vessel) {
+  if (!vessel.head->attributes->has_visitors()) return std::nullopt;
+  return refuse_vessel(vessel.id, v1::DOCKED, "a visitor is docked to the vessel");
+}
+
+Refusal check_subspace(const WriteContext& write, const VesselSnapshot& vessel,
+                       const v1::VesselAttributes& attributes) {
+  SUBSPACE_RETURN_IF_REFUSED(check_pilot_subspace(write, vessel));
+  return check_lead_limit(write, vessel, attributes);
+}
+
+std::optional<SubspaceId> find_owner_subspace(const VesselSnapshot& vessel,
+                                              const v1::VesselAttributes& attributes) {
+  if (vessel.owner_update_subspace || !attributes.has_owner_subspace_id()) {
+    return vessel.owner_update_subspace;
+  }
+  return SubspaceId(attributes.owner_subspace_id());
+}
+
+}  // namespace subspace

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "model/clock.h"
+#include "model/refusal.h"
+#include "model/version.h"
+#include "subspace/v1/settings.pb.h"
+
+// The checks that vessel writes share, as pure functions.
+
+namespace subspace {
+
+class SolarSystem;
+
+// A player who makes a request, as the shard of a vessel knows them.
+struct Actor {
+  PlayerId player;
+  uint64_t first_login_id = 0;
+  Clock clock;
+  // Sorted.
+  std::vector<GroupId> groups;
+};
+
+// Everything about one vessel that a decision depends on.
+struct VesselSnapshot {
+  VesselId id;
+  // Null for an unknown vessel. A removal has no attributes.
+  VersionPtr head;
+  // Zero if there is none.
+  PlayerId pilot;
+  Clock pilot_clock;
+  // The owner's subspace at their last update, if that followed their last event on the vessel.
+  std::optional<SubspaceId> owner_update_subspace;
+};
+
+// One write, at the log time of the shard that decides it.
+struct WriteContext {
+  UniverseTime get_actor_time() const { return actor.clock.get_time(now); }
+  SubspaceId get_actor_subspace() const { return get_subspace_at(get_actor_time(), now); }
+
+  const v1::Settings& settings;
+  const SolarSystem& solar_system;
+  const Actor& actor;
+  ClusterTime now;
+  UniverseTime stamp;
+};
+
+enum class Right { kOwnership, kPiloting, kDocking, kTrading };
+
+// Sets `vessel` as the cause of `refusal`, if there is one.
+Refusal attribute_refusal(VesselId vessel, Refusal refusal);
+
+// Until check_paradox() has passed, anything else about a vessel may be from the actor's future.
+Refusal check_paradox(const WriteContext& write, const VesselSnapshot& vessel);
+// PARADOX, STALE or NOT_FOUND. Once it has passed, the head is a live version in the actor's past.
+Refusal check_history(const WriteContext& write, const VesselSnapshot& vessel,
+                      uint64_t expected_sequence);
+
+bool has_right(const Actor& actor, const v1::VesselAttributes& attributes, Right right);
+Refusal check_right(const Actor& actor, VesselId vessel, const v1::VesselAttributes& attributes,
+                    Right right);
+
+Refusal check_is_pilot(const Actor& actor, const VesselSnapshot& vessel);
+Refusal check_not_docked(const VesselSnapshot& vessel);
+Refusal check_no_visitors(const VesselSnapshot& vessel);
+
+// Whether the actor's subspace may write to the vessel: PILOTED or TOO_FAR_AHEAD.
+Refusal check_subspace(const WriteContext& write, const VesselSnapshot& vessel,
+                       const v1::VesselAttributes& attributes);
+std::optional<SubspaceId> find_owner_subspace(const VesselSnapshot& vessel,
+                                              const v1::VesselAttributes& attributes);
+
+template <typename... Arguments>
+Refusal refuse_vessel(VesselId vessel, v1::ErrorCode code, fmt::format_string<Arguments...> format,
+                      Arguments&&... arguments) {
+  return attribute_refusal(vessel, make_error(code, format, std::forward<Arguments>(arguments)...));
+}
+
+}  // namespace subspace

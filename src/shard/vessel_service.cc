@@ -1,0 +1,119 @@
+#include "shard/vessel_service.h"
+
+#include "shard/replies.h"
+#include "shard/request_kinds.h"
+#include "shard/write_rules.h"
+
+namespace subspace {
+
+bool VesselService::can_write_now(VesselId vessel) const {
+  return context_.get_shard(get_slot(vessel)) == context_.shard && !pair_writes_.has_intent(vessel);
+}
+
+Refusal VesselService::apply_update(const Actor& actor, const VesselUpdate& update,
+                                    uint64_t& sequence) {
+  const WriteContext write = vessels_.begin_write(actor, update.motion.epoch);
+  const VesselSnapshot vessel = vessels_.read_vessel(update.vessel, actor.player);
+  VersionPtr version;
+  SUBSPACE_RETURN_IF_REFUSED(decide_update(write, vessel, update, version));
+  vessels_.append_update(write, vessel, version);
+  sequence = version->sequence;
+  return std::nullopt;
+}
+
+void VesselService::accept_request(VesselRequest message) {
+  const VesselId vessel = get_named_vessels(message.request).vessel.id;
+  if (pair_writes_.has_intent(vessel)) {
+    pair_writes_.hold_request(vessel, std::move(message));
+  } else if (is_pair_write(message.request)) {
+    pair_writes_.prepare_write(std::move(message));
+  } else {
+    v1::Reply reply;
+    if (Refusal refusal = apply_request(message.actor, message.request, reply)) {
+      reply = make_error_reply(*std::move(refusal));
+    }
+    mailboxes_.send_answer(message.get_reply_address(), std::move(reply));
+  }
+}
+
+void VesselService::accept_decision(Decision decision) {
+  for (VesselRequest& held : pair_writes_.resolve_write(std::move(decision))) {
+    accept_request(std::move(held));
+  }
+}
+
+Refusal VesselService::apply_request(const Actor& actor, const v1::Request& request,
+                                     v1::Reply& reply) {
+  if (request.has_launch()) {
+    reply = apply_launch(actor, request.launch());
+    return std::nullopt;
+  }
+  if (request.has_update()) {
+    uint64_t sequence = 0;
+    SUBSPACE_RETURN_IF_REFUSED(apply_update(actor, decode_update(request.update()), sequence));
+    reply = make_update_reply(sequence);
+    return std::nullopt;
+  }
+  const WriteContext write = vessels_.begin_write(actor, get_client_stamp(request));
+  const VesselSnapshot vessel =
+      vessels_.read_vessel(get_named_vessels(request).vessel.id, actor.player);
+  if (request.has_take_control()) {
+    SUBSPACE_RETURN_IF_REFUSED(check_take_control(write, vessel));
+    controls_.grant_control(vessel.id, actor);
+    return std::nullopt;
+  }
+  if (request.has_release_control()) {
+    SUBSPACE_RETURN_IF_REFUSED(check_release_control(write, vessel));
+    controls_.release_control(vessel.id);
+    return std::nullopt;
+  }
+  return apply_event(write, vessel, request, reply);
+}
+
+v1::Reply VesselService::apply_launch(const Actor& actor, const v1::Launch& launch) {
+  const WriteContext write = vessels_.begin_write(actor, UniverseTime(launch.stamp()));
+  EventDraft draft =
+      EventDraft::create_vessel(write, launch.vessel(), actor.player, v1::WRITE_KIND_LAUNCH);
+  draft.version.vessel = vessels_.allocate_vessel_id(get_slot(actor.player));
+  controls_.grant_control(draft.version.vessel, actor);
+  return make_write_reply(*vessels_.append_draft(std::move(draft)));
+}
+
+Refusal VesselService::apply_event(const WriteContext& write, const VesselSnapshot& vessel,
+                                   const v1::Request& request, v1::Reply& reply) {
+  EventDecision decision;
+  SUBSPACE_RETURN_IF_REFUSED(decide_event(write, vessel, request, decision));
+  if (decision.ends_control) controls_.release_control(vessel.id);
+  if (const PlayerId launcher(decision.draft.attributes.launcher_id());
+      request.has_remove() && launcher != PlayerId()) {
+    mailboxes_.send(context_.get_shard(get_slot(launcher)), QuotaRefund{launcher, write.stamp});
+  }
+  if (decision.part) {
+    decision.part->version.vessel = vessels_.allocate_vessel_id(get_slot(vessel.id));
+    pair_drafts(decision.draft, *decision.part);
+    controls_.grant_control(decision.part->version.vessel, write.actor);
+  }
+  VersionPtr version = vessels_.append_draft(std::move(decision.draft));
+  if (decision.part) version = vessels_.append_draft(*std::move(decision.part));
+  reply = make_write_reply(*version);
+  return std::nullopt;
+}
+
+void VesselService::accept_clock_change(const PilotClockChange& message) {
+  controls_.set_pilot_clock(message.address.player, message.clock);
+  send_confirmation(message.address);
+}
+
+void VesselService::accept_logout(const PilotLogout& message) {
+  controls_.release_login(message.address.player, message.first_login_id);
+  send_confirmation(message.address);
+}
+
+void VesselService::send_confirmation(const ReplyAddress& address) {
+  if (address.ticket == 0) return;
+  mailboxes_.send(
+      context_.get_shard(get_slot(address.player)),
+      PilotConfirmation{address, context_.shard, controls_.has_controls(address.player)});
+}
+
+}  // namespace subspace

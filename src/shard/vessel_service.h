@@ -1,0 +1,43 @@
+#pragma once
+
+#include "shard/pair_writes.h"
+
+namespace subspace {
+
+// Serves the requests to the vessels of one shard, whichever shard their actors are on: it reads
+// the vessel, calls the rules, and applies their decision.
+class VesselService {
+ public:
+  VesselService(const ShardContext& context, VesselTable& vessels, Controls& controls,
+                PairWrites& pair_writes, Mailboxes& mailboxes)
+      : context_(context),
+        vessels_(vessels),
+        controls_(controls),
+        pair_writes_(pair_writes),
+        mailboxes_(mailboxes) {}
+
+  // True if `vessel` belongs to this shard and holds no intent.
+  bool can_write_now(VesselId vessel) const;
+  // Requires can_write_now(). Sets `sequence` to that of the new version.
+  Refusal apply_update(const Actor& actor, const VesselUpdate& update, uint64_t& sequence);
+
+  void accept_request(VesselRequest message);
+  void accept_decision(Decision decision);
+  void accept_clock_change(const PilotClockChange& message);
+  void accept_logout(const PilotLogout& message);
+
+ private:
+  Refusal apply_request(const Actor& actor, const v1::Request& request, v1::Reply& reply);
+  v1::Reply apply_launch(const Actor& actor, const v1::Launch& launch);
+  Refusal apply_event(const WriteContext& write, const VesselSnapshot& vessel,
+                      const v1::Request& request, v1::Reply& reply);
+  void send_confirmation(const ReplyAddress& address);
+
+  const ShardContext& context_;
+  VesselTable& vessels_;
+  Controls& controls_;
+  PairWrites& pair_writes_;
+  Mailboxes& mailboxes_;
+};
+
+}  // namespace subspace

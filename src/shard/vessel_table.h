@@ -1,0 +1,39 @@
+#pragma once
+
+#include "history/shard_history.h"
+#include "shard/controls.h"
+#include "shard/event_draft.h"
+#include "shard/shard_context.h"
+
+namespace subspace {
+
+// Reads and writes the vessels of one shard. Every version is appended here.
+class VesselTable {
+ public:
+  VesselTable(const ShardContext& context, RecordSet& records, ShardHistory& history,
+              const Controls& controls);
+
+  // The stamp is the actor's time unless `client_stamp` is given.
+  WriteContext begin_write(const Actor& actor,
+                           std::optional<UniverseTime> client_stamp = std::nullopt) const;
+  VesselSnapshot read_vessel(VesselId vessel, PlayerId actor) const;
+
+  // The serial follows log time, so an id does not tell a player in the past how many vessels have
+  // been launched in their future.
+  VesselId allocate_vessel_id(Slot slot);
+
+  void append_version(const VersionPtr& version);
+  VersionPtr append_draft(EventDraft draft);
+  void append_update(const WriteContext& write, const VesselSnapshot& vessel,
+                     const VersionPtr& version);
+
+ private:
+  const ShardContext& context_;
+  ShardHistory& history_;
+  const Controls& controls_;
+  RecordMap<Slot, uint64_t> last_serials_;
+  // VesselSnapshot::owner_update_subspace.
+  RecordMap<VesselId, SubspaceId> owner_subspaces_;
+};
+
+}  // namespace subspace

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <optional>
+
+#include "shard/command.h"
+#include "shard/event_draft.h"
+
+// Decides requests that name one vessel. The functions are pure; after a refusal, their output
+// parameters are meaningless.
+
+namespace subspace {
+
+struct EventDecision {
+  EventDraft draft;
+  // Separate only.
+  std::optional<EventDraft> part;
+  bool ends_control = false;
+};
+
+Refusal decide_update(const WriteContext& write, const VesselSnapshot& vessel,
+                      const VesselUpdate& update, VersionPtr& version);
+
+// ChangeDefinition, Separate, Remove, SetOffers, TransferOwnership or SetAccess.
+Refusal decide_event(const WriteContext& write, const VesselSnapshot& vessel,
+                     const v1::Request& request, EventDecision& decision);
+
+Refusal check_take_control(const WriteContext& write, const VesselSnapshot& vessel);
+Refusal check_release_control(const WriteContext& write, const VesselSnapshot& vessel);
+
+}  // namespace subspace

@@ -1,0 +1,161 @@
+#include "shard_link/attachment_set.h"
+
+#include "shard/channel_key.h"
+#include "shard_link/population.h"
+
+namespace subspace {
+namespace {
+
+link::PlayerState make_player_state(uint64_t login_id, const Account& account) {
+  const std::set<GroupId>& groups = account.get_lists().groups;
+  return {login_id, account.clock, {groups.begin(), groups.end()}};
+}
+
+}  // namespace
+
+void send_detach(PeerNetwork& network, NodeId node, const link::Header& header) {
+  link::FrameWriter writer(network, node, Service::kShardClient, header);
+  writer.append_leader_message(link::Detach{});
+  writer.send_frame();
+}
+
+void AttachmentSet::attach_gateway(NodeId node, const link::Header& header,
+                                   const link::Attach& request) {
+  Attachment attachment{{network_, node, Service::kShardClient, header}, progress_.index};
+  link::Attached snapshot{
+      .progress = progress_, .population = population_, .events = shard_.get_events()};
+  const PlayerTables& players = shard_.get_players();
+  for (const link::Claim& claim : request.claims) {
+    const Account* account = players.accounts.find(claim.player);
+    if (players.has_connection(claim.player, claim.login_id)) {
+      attachment.claimed_login_ids.insert(claim.login_id);
+      snapshot.players.push_back(make_player_state(claim.login_id, *account));
+    } else {
+      snapshot.fences.push_back(
+          {claim.login_id, explain_fence(account, claim.client_id, shard_.get_context().settings)});
+    }
+  }
+  attachment.writer.append_leader_message(std::move(snapshot));
+  attachments_by_gateway_.erase(header.gateway_id);
+  attachments_by_gateway_.emplace(header.gateway_id, std::move(attachment));
+}
+
+Attachment* AttachmentSet::find_attachment(const link::Header& header) {
+  const auto entry = attachments_by_gateway_.find(header.gateway_id);
+  const bool is_current =
+      entry != attachments_by_gateway_.end() && entry->second.writer.get_header() == header;
+  return is_current ? &entry->second : nullptr;
+}
+
+void AttachmentSet::detach_gateway(uint64_t gateway_id) {
+  if (auto entry = attachments_by_gateway_.extract(gateway_id)) {
+    entry.mapped().writer.append_leader_message(link::Detach{});
+    entry.mapped().writer.send_frame();
+  }
+}
+
+void AttachmentSet::detach_all_gateways() {
+  while (!attachments_by_gateway_.empty()) detach_gateway(attachments_by_gateway_.begin()->first);
+}
+
+void AttachmentSet::forget_node(NodeId node) {
+  std::erase_if(attachments_by_gateway_,
+                [&](const auto& entry) { return entry.second.writer.get_peer() == node; });
+}
+
+void AttachmentSet::subscribe(Attachment& attachment, const link::Subscribe& request) {
+  attachment.channel_keys.insert(make_channel_key(request.channel));
+  const ChannelState& channel = shard_.get_chat().get_channel(request.channel);
+  append_message(attachment, link::Subscribed{request.channel, channel.newest_sequence});
+  for (const ChannelState::RedactionNotice& notice : channel.recent_redactions) {
+    if (request.resume_time && notice.time >= *request.resume_time) {
+      append_message(attachment, make_redaction_notice(request.channel, notice.sequence));
+    }
+  }
+}
+
+bool AttachmentSet::is_claimed(const Login& login) const {
+  const auto entry = attachments_by_gateway_.find(login.origin.gateway_id);
+  return entry != attachments_by_gateway_.end() &&
+         entry->second.claimed_login_ids.contains(login.login_id);
+}
+
+void AttachmentSet::publish_population(link::Population population) {
+  if (population == population_) return;
+  broadcast_message(link::compare_populations(population_, population));
+  population_ = std::move(population);
+}
+
+void AttachmentSet::send_frames(bool includes_idle_gateways) {
+  for (auto& [gateway_id, attachment] : attachments_by_gateway_) {
+    if (includes_idle_gateways || !attachment.claimed_login_ids.empty())
+      report_progress(attachment);
+    attachment.writer.send_frame();
+  }
+}
+
+void AttachmentSet::on_reply(const Origin& origin, const v1::Reply& reply) {
+  append_message(origin, link::CallReply{origin.call_number, reply});
+}
+
+void AttachmentSet::on_update_applied(const Origin& origin, uint64_t sequence) {
+  append_message(origin, link::UpdateApplied{origin.call_number, sequence});
+}
+
+void AttachmentSet::on_login_granted(PlayerId player, const Login& login, const Account& account) {
+  link::LoginGranted grant{login.origin.call_number, make_player_state(login.login_id, account)};
+  grant.welcome.set_player_id(player.value);
+  grant.welcome.set_login_id(login.login_id);
+  grant.welcome.set_is_resumed(login.login_id != login.first_login_id);
+  grant.welcome.set_was_advanced(login.was_advanced);
+  if (Attachment* attachment = append_message(login.origin, std::move(grant))) {
+    attachment->claimed_login_ids.insert(login.login_id);
+  }
+}
+
+void AttachmentSet::on_connection_fenced(const Login& login, const v1::Error& error) {
+  if (Attachment* attachment = append_message(login.origin, link::Fence{login.login_id, error})) {
+    attachment->claimed_login_ids.erase(login.login_id);
+  }
+}
+
+void AttachmentSet::on_account_changed(const Login& login, const Account& account) {
+  append_message(login.origin, make_player_state(login.login_id, account));
+}
+
+void AttachmentSet::on_chat_message(const v1::ChatMessage& message) {
+  const std::string channel_key = make_channel_key(message.channel());
+  const link::LeaderMessage link_message = message;
+  for (auto& [gateway_id, attachment] : attachments_by_gateway_) {
+    if (attachment.channel_keys.contains(channel_key)) append_message(attachment, link_message);
+  }
+}
+
+void AttachmentSet::on_events_changed() { broadcast_message(shard_.get_events()); }
+
+void AttachmentSet::report_progress(Attachment& attachment) const {
+  if (std::exchange(attachment.reported_index, progress_.index) != progress_.index) {
+    attachment.writer.append_leader_message(progress_);
+  }
+}
+
+void AttachmentSet::append_message(Attachment& attachment,
+                                   const link::LeaderMessage& message) const {
+  report_progress(attachment);
+  attachment.writer.append_leader_message(message);
+}
+
+Attachment* AttachmentSet::append_message(const Origin& origin,
+                                          const link::LeaderMessage& message) {
+  const auto entry = attachments_by_gateway_.find(origin.gateway_id);
+  if (entry == attachments_by_gateway_.end()) return nullptr;
+  append_message(entry->second, message);
+  return &entry->second;
+}
+
+void AttachmentSet::broadcast_message(const link::LeaderMessage& message) {
+  for (auto& [gateway_id, attachment] : attachments_by_gateway_)
+    append_message(attachment, message);
+}
+
+}  // namespace subspace

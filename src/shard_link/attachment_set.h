@@ -1,0 +1,69 @@
+#pragma once
+
+#include <map>
+
+#include "shard/shard.h"
+#include "shard_link/link_frame.h"
+
+namespace subspace {
+
+// The leader's end of one gateway's link. It is soft state.
+struct Attachment {
+  link::FrameWriter writer;
+  // Of the last Progress message.
+  LogIndex reported_index;
+  HashSet<uint64_t> claimed_login_ids;
+  HashSet<std::string> channel_keys;
+};
+
+// The gateways attached to a leader. It turns the effects of applied entries into their streams.
+class AttachmentSet final : public ShardListener {
+ public:
+  // `progress` is the replica's position, which moves before an entry is applied.
+  AttachmentSet(PeerNetwork& network, const Shard& shard, const link::Progress& progress)
+      : network_(network), shard_(shard), progress_(progress) {}
+
+  // Replaces any earlier attachment of the gateway.
+  void attach_gateway(NodeId node, const link::Header& header, const link::Attach& request);
+  Attachment* find_attachment(const link::Header& header);
+  void detach_gateway(uint64_t gateway_id);
+  void detach_all_gateways();
+  void forget_node(NodeId node);
+
+  void subscribe(Attachment& attachment, const link::Subscribe& request);
+  bool is_claimed(const Login& login) const;
+  void publish_population(link::Population population);
+  // The senders whose messages have been redacted since the previous call.
+  std::vector<PlayerId> take_redacted_senders() { return std::exchange(redacted_senders_, {}); }
+
+  // A gateway without players is told the log time only if `includes_idle_gateways`.
+  void send_frames(bool includes_idle_gateways);
+
+  void on_reply(const Origin& origin, const v1::Reply& reply) override;
+  void on_update_applied(const Origin& origin, uint64_t sequence) override;
+  void on_login_granted(PlayerId player, const Login& login, const Account& account) override;
+  void on_connection_fenced(const Login& login, const v1::Error& error) override;
+  void on_account_changed(const Login& login, const Account& account) override;
+  void on_chat_message(const v1::ChatMessage& message) override;
+  void on_sender_redacted(PlayerId sender) override { redacted_senders_.push_back(sender); }
+  void on_events_changed() override;
+
+ private:
+  void report_progress(Attachment& attachment) const;
+  void append_message(Attachment& attachment, const link::LeaderMessage& message) const;
+  // Returns null, and drops `message`, if the gateway is not attached.
+  Attachment* append_message(const Origin& origin, const link::LeaderMessage& message);
+  void broadcast_message(const link::LeaderMessage& message);
+
+  PeerNetwork& network_;
+  const Shard& shard_;
+  const link::Progress& progress_;
+  std::map<uint64_t, Attachment> attachments_by_gateway_;
+  link::Population population_;
+  std::vector<PlayerId> redacted_senders_;
+};
+
+// Tells a gateway that the attachment named in `header` does not exist.
+void send_detach(PeerNetwork& network, NodeId node, const link::Header& header);
+
+}  // namespace subspace

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "shard_link/link_frame.h"
+#include "shard_link/listeners.h"
+
+namespace subspace {
+
+// A command or query that has no reply yet.
+struct ShardCall {
+  enum class Kind { kPlayerCommand, kLogin, kOperatorCommand, kQuery };
+
+  Kind kind = Kind::kPlayerCommand;
+  // kPlayerCommand only.
+  uint64_t login_id = 0;
+  uint64_t request_id = 0;
+  // kOperatorCommand and kQuery only.
+  ReplyCallback on_reply;
+  std::string encoded;
+  MonotonicTime deadline;
+};
+
+// The unanswered calls to one shard. Every attachment is sent all of them in the order of their
+// numbers, and a leader commits a prefix of what it receives, so they take effect in that order.
+class ShardCallQueue {
+ public:
+  // No further call is sent while this many bytes are unanswered.
+  static constexpr size_t kWindowBytes = size_t{2} << 20;
+
+  uint64_t get_next_number() const { return next_number_; }
+  // Deadlines do not decrease.
+  CallId add_call(ShardCall call);
+  const ShardCall* find_call(CallId id) const;
+  std::optional<ShardCall> take_call(CallId id);
+  std::optional<CallId> find_expired_call(MonotonicTime now) const;
+
+  bool has_unsent_calls() const {
+    return !calls_.empty() && calls_.rbegin()->first > last_sent_number_;
+  }
+  void write_unsent_calls(link::FrameWriter& writer);
+  // Does nothing unless the call has been sent on the current attachment.
+  void rewrite_call(CallId id, link::FrameWriter& writer) const;
+  void mark_all_unsent();
+
+ private:
+  std::map<uint64_t, ShardCall> calls_;
+  uint64_t next_number_ = 1;
+  uint64_t last_sent_number_ = 0;
+  size_t sent_bytes_ = 0;
+};
+
+}  // namespace subspace

@@ -1,0 +1,118 @@
+#include "shard_link/query_service.h"
+
+#include "common/log.h"
+#include "common/overloaded.h"
+#include "common/path_counter.h"
+#include "shard/replies.h"
+#include "shard/shard_status.h"
+
+namespace subspace {
+
+QueryService::QueryService(const ShardServerContext& context, const Shard& shard, Replica& replica,
+                           AttachmentSet& attachments, Task on_output)
+    : context_(context),
+      shard_(shard),
+      replica_(replica),
+      attachments_(attachments),
+      on_output_(std::move(on_output)),
+      tasks_(context.loop) {}
+
+void QueryService::start_query(const Origin& origin, link::Query query) {
+  replica_.pass_read_barrier(
+      tasks_.guard([this, origin, query = std::move(query)](bool has_passed) {
+        if (has_passed) {
+          answer_query(origin, query);
+        } else {
+          request_retry(origin);
+        }
+      }));
+}
+
+void QueryService::answer_query(const Origin& origin, const link::Query& query) {
+  const ChatService& chat = shard_.get_chat();
+  const Overloaded handlers{
+      [&](const link::PlayerClockQuery& clock) {
+        send_reply(origin, read_account(clock.player, true));
+      },
+      [&](const link::AccountQuery& account) {
+        send_reply(origin, read_account(account.player, false));
+      },
+      [&](const v1::ReadChat& request) {
+        answer_chat_query(origin, chat.prepare_channel_read(request));
+      },
+      [&](const link::SentMessagesQuery& sent) {
+        answer_chat_query(origin, chat.prepare_sender_read(sent.sender, sent.cursor));
+      },
+      [&](const v1::GetUniverseStatus&) {
+        v1::Reply reply;
+        *reply.mutable_operator_result()->mutable_universe_status() = describe_shard(shard_);
+        send_reply(origin, reply);
+      }};
+  std::visit(handlers, query);
+}
+
+v1::Reply QueryService::read_account(PlayerId player, bool is_clock_only) const {
+  const Account* account = shard_.get_players().accounts.find(player);
+  if (account == nullptr) return make_error_reply(make_unknown_player_error(player));
+  const ClusterTime now = shard_.get_context().now;
+  v1::Reply reply;
+  if (is_clock_only) {
+    *reply.mutable_clock() = make_clock_result(account->clock, now, account->is_online);
+  } else {
+    *reply.mutable_operator_result()->mutable_account() = describe_account(player, *account, now);
+  }
+  return reply;
+}
+
+template <typename Read>
+void QueryService::answer_chat_query(const Origin& origin, Read read) {
+  if (read.needs_store() && store_read_count_ >= kMaxStoreReadCount) return request_retry(origin);
+  finish_chat_read(std::move(read), [this, origin](StatusOr<v1::ChatResult> result) {
+    if (!result.ok()) return request_retry(origin);
+    v1::Reply reply;
+    *reply.mutable_chat() = *std::move(result);
+    send_reply(origin, reply);
+  });
+}
+
+template <typename Read>
+void QueryService::finish_chat_read(Read read, ChatCallback on_done) {
+  const ChatStore store(shard_.get_context().shard, context_.store);
+  if (!read.needs_store()) return on_done(std::move(read).finish_read(store));
+  ++store_read_count_;
+  tasks_.run_in_background(
+      BackgroundQueue::kRead,
+      [store, read = std::move(read)]() mutable { return std::move(read).finish_read(store); },
+      [this, on_done = std::move(on_done)](StatusOr<v1::ChatResult> result) mutable {
+        --store_read_count_;
+        if (!result.ok()) {
+          log_warning("shard {} cannot read chat: {}", shard_.get_context().shard,
+                      result.status().ToString());
+        }
+        on_done(std::move(result));
+      });
+}
+
+void QueryService::announce_redactions(PlayerId sender, uint64_t cursor) {
+  const auto announce_page = [this, sender](StatusOr<v1::ChatResult> page) {
+    if (!page.ok()) return;
+    for (const v1::ChatMessage& message : page->messages()) {
+      if (message.is_redacted()) attachments_.on_chat_message(message);
+    }
+    on_output_();
+    if (page->sequence() != 0) announce_redactions(sender, page->sequence());
+  };
+  finish_chat_read(shard_.get_chat().prepare_sender_read(sender, cursor), announce_page);
+}
+
+void QueryService::send_reply(const Origin& origin, const v1::Reply& reply) {
+  attachments_.on_reply(origin, reply);
+  on_output_();
+}
+
+void QueryService::request_retry(const Origin& origin) {
+  SUBSPACE_COUNT_PATH("shard_query_retried");
+  send_reply(origin, make_error_reply(make_error(v1::OUTCOME_UNKNOWN, "the query was not served")));
+}
+
+}  // namespace subspace

@@ -1,0 +1,125 @@
+#include "shard_link/shard_client.h"
+
+#include "shard_link/shard_connection.h"
+
+namespace subspace {
+namespace {
+
+constexpr Duration kTickInterval = 50ms;
+
+ShardCall make_operator_call(ReplyCallback on_reply) {
+  return {.kind = ShardCall::Kind::kOperatorCommand, .on_reply = std::move(on_reply)};
+}
+
+}  // namespace
+
+ShardClient::ShardClient(EventLoop& loop, PeerNetwork& network, Router& router,
+                         const v1::Settings& settings)
+    : context_(new ShardClientContext{loop, network, router, settings, loop.generate_random() | 1}),
+      tick_timer_(loop, [this] { tick_connections(); }),
+      tasks_(loop) {
+  for (uint32_t shard = 0; shard < settings.shard_count(); ++shard) {
+    connections_.push_back(std::make_unique<ShardConnection>(*context_, ShardId(shard)));
+  }
+  network.set_handler(Service::kShardClient, this);
+  router.add_listener(tasks_.guard([this](ShardId shard) {
+    if (shard.value < connections_.size()) connections_[shard.value]->follow_leader();
+  }));
+  tick_timer_.start_periodic(kTickInterval);
+  tasks_.post([this] { tick_connections(); });
+}
+
+ShardClient::~ShardClient() { context_->network.set_handler(Service::kShardClient, nullptr); }
+
+std::unique_ptr<PlayerLink> ShardClient::log_in(const LoginParameters& login,
+                                                PlayerListener& listener) {
+  return std::make_unique<PlayerLink>(get_connection(get_slot(login.player)), login, listener);
+}
+
+void ShardClient::subscribe(const v1::Channel& channel, ChannelListener& listener) {
+  get_connection(get_slot(channel)).subscribe(channel, listener);
+}
+
+void ShardClient::unsubscribe(const v1::Channel& channel) {
+  get_connection(get_slot(channel)).unsubscribe(channel);
+}
+
+void ShardClient::set_directory_listener(DirectoryListener* listener) {
+  context_->directory_listener = listener;
+}
+
+void ShardClient::read_player_clock(PlayerId player, ReplyCallback on_reply) {
+  get_connection(get_slot(player))
+      .submit_query(link::PlayerClockQuery{player}, std::move(on_reply));
+}
+
+void ShardClient::read_account(PlayerId player, ReplyCallback on_reply) {
+  get_connection(get_slot(player)).submit_query(link::AccountQuery{player}, std::move(on_reply));
+}
+
+void ShardClient::read_chat(const v1::ReadChat& request, ReplyCallback on_reply) {
+  get_connection(get_slot(request.channel())).submit_query(request, std::move(on_reply));
+}
+
+void ShardClient::read_sent_messages(ShardId shard, PlayerId sender, uint64_t cursor,
+                                     ReplyCallback on_reply) {
+  get_connection(shard).submit_query(link::SentMessagesQuery{sender, cursor}, std::move(on_reply));
+}
+
+void ShardClient::read_shard_status(ShardId shard, ReplyCallback on_reply) {
+  get_connection(shard).submit_query(v1::GetUniverseStatus(), std::move(on_reply));
+}
+
+void ShardClient::run_operator_command(ShardId shard, const OperatorCommand& command,
+                                       ReplyCallback on_reply) {
+  get_connection(shard).submit_command(command, make_operator_call(std::move(on_reply)));
+}
+
+void ShardClient::promise_floor(ShardId shard, UniverseTime floor, ReplyCallback on_reply) {
+  get_connection(shard).submit_command(PromiseFloorCommand{floor},
+                                       make_operator_call(std::move(on_reply)));
+}
+
+void ShardClient::commit_floor(ShardId shard, UniverseTime floor, ReplyCallback on_reply) {
+  get_connection(shard).submit_command(CommitFloorCommand{floor},
+                                       make_operator_call(std::move(on_reply)));
+}
+
+ClusterTime ShardClient::get_log_time(ShardId shard) const {
+  return get_connection(shard).get_players().get_progress().time;
+}
+
+Duration ShardClient::get_time_since_progress(ShardId shard) const {
+  return get_connection(shard).get_time_since_progress();
+}
+
+bool ShardClient::is_attached(ShardId shard) const { return get_connection(shard).is_attached(); }
+
+bool ShardClient::on_message(NodeId sender, std::string_view message) {
+  link::FrameReader frame(message);
+  if (frame.has_failed() || frame.get_header().shard.value >= connections_.size()) return false;
+  get_connection(frame.get_header().shard).handle_frame(sender, frame);
+  return !frame.has_failed();
+}
+
+void ShardClient::on_link_up(NodeId /*peer*/) {
+  for (const auto& connection : connections_) connection->follow_leader();
+}
+
+void ShardClient::on_link_down(NodeId peer) {
+  for (const auto& connection : connections_) connection->handle_link_down(peer);
+}
+
+void ShardClient::tick_connections() {
+  for (const auto& connection : connections_) connection->tick();
+}
+
+ShardConnection& ShardClient::get_connection(ShardId shard) const {
+  return *connections_.at(shard.value);
+}
+
+ShardConnection& ShardClient::get_connection(Slot slot) const {
+  return get_connection(get_shard(slot, connections_.size()));
+}
+
+}  // namespace subspace

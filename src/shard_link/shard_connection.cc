@@ -1,0 +1,211 @@
+#include "shard_link/shard_connection.h"
+
+#include "common/overloaded.h"
+#include "common/path_counter.h"
+#include "shard/replies.h"
+#include "shard_link/population.h"
+
+namespace subspace {
+namespace {
+
+// A node answers every Attach, unless it is still starting.
+constexpr Duration kAttachTimeout = 2s;
+
+}  // namespace
+
+ShardConnection::ShardConnection(const ShardClientContext& context, ShardId shard)
+    : context_(context),
+      shard_(shard),
+      progress_time_(context.loop.get_time()),
+      tasks_(context.loop) {}
+
+CallId ShardConnection::submit_command(const Command& command, ShardCall call) {
+  call.encoded = encode_command({context_.gateway_id, calls_.get_next_number()}, command);
+  return add_call(std::move(call));
+}
+
+void ShardConnection::submit_query(const link::Query& query, ReplyCallback on_reply) {
+  add_call({.kind = ShardCall::Kind::kQuery,
+            .on_reply = std::move(on_reply),
+            .encoded = encode_record(query)});
+}
+
+CallId ShardConnection::add_call(ShardCall call) {
+  call.deadline = context_.loop.get_time() + Milliseconds(context_.settings.request_timeout_ms());
+  schedule_flush();
+  return calls_.add_call(std::move(call));
+}
+
+void ShardConnection::abandon_call(CallId call) { calls_.take_call(call); }
+
+bool ShardConnection::send_if_attached(const link::GatewayMessage& message) {
+  if (!is_attached_) return false;
+  writer_->append_gateway_message(message);
+  schedule_flush();
+  return true;
+}
+
+void ShardConnection::schedule_flush() {
+  if (std::exchange(is_flush_scheduled_, true)) return;
+  tasks_.post([this] {
+    is_flush_scheduled_ = false;
+    if (!is_attached_) return;
+    calls_.write_unsent_calls(*writer_);
+    writer_->send_frame();
+  });
+}
+
+void ShardConnection::subscribe(const v1::Channel& channel, ChannelListener& listener) {
+  subscriptions_.add_subscription(channel, listener);
+  send_if_attached(link::Subscribe{channel});
+}
+
+void ShardConnection::unsubscribe(const v1::Channel& channel) {
+  send_if_attached(link::Unsubscribe{channel});
+  subscriptions_.remove_subscription(channel);
+}
+
+void ShardConnection::follow_leader() {
+  const std::optional<NodeId> leader = context_.router.find_leader(shard_);
+  if (!leader || (writer_ && writer_->get_peer() == *leader)) return;
+  if (!context_.network.is_link_up(*leader)) return;
+  if (writer_) {
+    writer_->append_gateway_message(link::Detach{});
+    writer_->send_frame();
+    drop_attachment();
+  }
+  writer_.emplace(context_.network, *leader, Service::kShardServer,
+                  link::Header{shard_, context_.gateway_id, ++attachment_number_});
+  writer_->append_gateway_message(
+      link::Attach{players_.get_progress().index, players_.list_claims()});
+  writer_->send_frame();
+  attach_deadline_ = context_.loop.get_time() + kAttachTimeout;
+}
+
+void ShardConnection::handle_link_down(NodeId peer) {
+  if (writer_ && writer_->get_peer() == peer) drop_attachment();
+}
+
+void ShardConnection::drop_attachment() {
+  if (std::exchange(is_attached_, false)) SUBSPACE_COUNT_PATH("shard_attachment_lost");
+  writer_.reset();
+  calls_.mark_all_unsent();
+  calls_to_retry_.clear();
+  subscriptions_.suspend_subscriptions(players_.get_progress().time);
+}
+
+void ShardConnection::tick() {
+  const MonotonicTime now = context_.loop.get_time();
+  if (writer_ && !is_attached_ && now >= attach_deadline_) drop_attachment();
+  if (!writer_) follow_leader();
+  for (const CallId id : std::exchange(calls_to_retry_, {})) {
+    calls_.rewrite_call(id, *writer_);
+    schedule_flush();
+  }
+  while (const std::optional<CallId> id = calls_.find_expired_call(now)) expire_call(*id);
+}
+
+void ShardConnection::handle_frame(NodeId sender, link::FrameReader& frame) {
+  link::LeaderMessage message;
+  while (writer_ && writer_->get_peer() == sender && writer_->get_header() == frame.get_header() &&
+         frame.read_message(message)) {
+    handle_message(message);
+  }
+  if (calls_.has_unsent_calls()) schedule_flush();
+}
+
+void ShardConnection::handle_message(link::LeaderMessage& message) {
+  const Overloaded handlers{
+      [&](link::Progress& progress) {
+        note_progress(progress);
+        players_.set_progress(progress);
+      },
+      [&](link::UpdateApplied& applied) {
+        update_reply_.mutable_write()->set_sequence(applied.sequence);
+        finish_call(CallId(applied.call_number), update_reply_);
+      },
+      [&](link::CallReply& reply) { accept_reply(CallId(reply.call_number), reply.reply); },
+      [&](link::LoginGranted& grant) {
+        calls_.take_call(CallId(grant.call_number));
+        if (!players_.grant_login(grant))
+          send_if_attached(link::ReleaseClaim{grant.player.login_id});
+      },
+      [&](link::PlayerState& state) { players_.update_player(state); },
+      [&](link::Fence& fence) { players_.fence_player(fence); },
+      [&](v1::ChatMessage& chat) { subscriptions_.deliver_message(chat); },
+      [&](link::Subscribed& subscribed) { subscriptions_.confirm_subscription(subscribed); },
+      [&](link::PopulationChange& change) { apply_population_change(change); },
+      [&](EventsByName& events) { report_events(events); },
+      [&](link::Attached& snapshot) { complete_attachment(snapshot); },
+      [&](link::Detach&) { drop_attachment(); }};
+  std::visit(handlers, message);
+}
+
+void ShardConnection::complete_attachment(const link::Attached& snapshot) {
+  is_attached_ = true;
+  subscriptions_.write_subscriptions(*writer_);
+  schedule_flush();
+  for (const link::PlayerState& player : snapshot.players) {
+    if (!players_.has_player(player.login_id))
+      send_if_attached(link::ReleaseClaim{player.login_id});
+  }
+  note_progress(snapshot.progress);
+  players_.apply_snapshot(snapshot);
+  apply_population_change(link::compare_populations(population_, snapshot.population));
+  report_events(snapshot.events);
+}
+
+void ShardConnection::note_progress(const link::Progress& progress) {
+  if (progress.time > players_.get_progress().time) progress_time_ = context_.loop.get_time();
+}
+
+void ShardConnection::accept_reply(CallId id, v1::Reply& reply) {
+  const ShardCall* call = calls_.find_call(id);
+  if (call != nullptr && call->on_reply && reply.error().code() == v1::OUTCOME_UNKNOWN) {
+    calls_to_retry_.push_back(id);
+  } else {
+    finish_call(id, reply);
+  }
+}
+
+void ShardConnection::finish_call(CallId id, v1::Reply& reply) {
+  std::optional<ShardCall> call = calls_.take_call(id);
+  if (!call) return;
+  reply.set_request_id(call->request_id);
+  if (call->on_reply) {
+    call->on_reply(reply);
+  } else if (call->kind == ShardCall::Kind::kLogin) {
+    players_.refuse_login(id, reply.error());
+  } else {
+    players_.deliver_reply(call->login_id, id, reply);
+  }
+}
+
+void ShardConnection::expire_call(CallId id) {
+  SUBSPACE_COUNT_PATH("shard_call_timed_out");
+  const ShardCall::Kind kind = calls_.find_call(id)->kind;
+  const bool is_refusable = kind == ShardCall::Kind::kQuery || kind == ShardCall::Kind::kLogin;
+  v1::Reply reply =
+      make_error_reply(make_error(is_refusable ? v1::UNAVAILABLE : v1::OUTCOME_UNKNOWN,
+                                  "shard {} did not answer within request_timeout_ms {}", shard_,
+                                  context_.settings.request_timeout_ms()));
+  finish_call(id, reply);
+}
+
+void ShardConnection::apply_population_change(const link::PopulationChange& change) {
+  for (const auto& [subspace, count] : change.counts) {
+    const int64_t difference = int64_t{count} - std::exchange(population_[subspace], count);
+    if (count == 0) population_.erase(subspace);
+    if (context_.directory_listener != nullptr) {
+      context_.directory_listener->on_population_changed(subspace, difference);
+    }
+  }
+}
+
+void ShardConnection::report_events(const EventsByName& events) const {
+  if (shard_ == ShardId(0) && context_.directory_listener != nullptr) {
+    context_.directory_listener->on_events_changed(events);
+  }
+}
+
+}  // namespace subspace

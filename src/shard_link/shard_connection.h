@@ -1,0 +1,87 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "cluster/router.h"
+#include "common/task_scope.h"
+#include "shard/command.h"
+#include "shard_link/call_queue.h"
+#include "shard_link/channel_subscriptions.h"
+#include "shard_link/player_registry.h"
+
+namespace subspace {
+
+// What the connections of one ShardClient share.
+struct ShardClientContext {
+  EventLoop& loop;
+  PeerNetwork& network;
+  Router& router;
+  const v1::Settings& settings;
+  uint64_t gateway_id = 0;
+  DirectoryListener* directory_listener = nullptr;
+};
+
+// A gateway's link to one shard, over a succession of attachments to its leaders.
+class ShardConnection {
+ public:
+  ShardConnection(const ShardClientContext& context, ShardId shard);
+
+  ShardId get_shard() const { return shard_; }
+  const v1::Settings& get_settings() const { return context_.settings; }
+  PlayerRegistry& get_players() { return players_; }
+  bool is_attached() const { return is_attached_; }
+  Duration get_time_since_progress() const { return context_.loop.get_time() - progress_time_; }
+
+  // Fills in the encoding and the deadline of `call`.
+  CallId submit_command(const Command& command, ShardCall call);
+  void submit_query(const link::Query& query, ReplyCallback on_reply);
+  void abandon_call(CallId call);
+  bool send_if_attached(const link::GatewayMessage& message);
+
+  void subscribe(const v1::Channel& channel, ChannelListener& listener);
+  void unsubscribe(const v1::Channel& channel);
+
+  void handle_frame(NodeId sender, link::FrameReader& frame);
+  void handle_link_down(NodeId peer);
+  // Attaches to the node that the router names, unless it is the current one.
+  void follow_leader();
+  // Drives timeouts and retries.
+  void tick();
+
+ private:
+  CallId add_call(ShardCall call);
+  void schedule_flush();
+  void drop_attachment();
+
+  void handle_message(link::LeaderMessage& message);
+  void complete_attachment(const link::Attached& snapshot);
+  void note_progress(const link::Progress& progress);
+  void accept_reply(CallId id, v1::Reply& reply);
+  void finish_call(CallId id, v1::Reply& reply);
+  void expire_call(CallId id);
+  void apply_population_change(const link::PopulationChange& change);
+  void report_events(const EventsByName& events) const;
+
+  const ShardClientContext& context_;
+  ShardId shard_;
+
+  // Present from the Attach message on.
+  std::optional<link::FrameWriter> writer_;
+  bool is_attached_ = false;
+  bool is_flush_scheduled_ = false;
+  uint64_t attachment_number_ = 0;
+  MonotonicTime attach_deadline_;
+  MonotonicTime progress_time_;
+
+  ShardCallQueue calls_;
+  std::vector<CallId> calls_to_retry_;
+  PlayerRegistry players_;
+  ChannelSubscriptions subscriptions_;
+  link::Population population_;
+  // Reused, so that acknowledging an update allocates nothing.
+  v1::Reply update_reply_;
+  TaskScope tasks_;
+};
+
+}  // namespace subspace

@@ -1,0 +1,128 @@
+#include "shard_link/shard_leader.h"
+
+#include "common/overloaded.h"
+#include "common/path_counter.h"
+#include "shard/channel_key.h"
+
+namespace subspace {
+namespace {
+
+constexpr uint64_t kTicksPerMailboxTick = 100ms / ShardLeader::kTickInterval;
+constexpr uint64_t kTicksPerLoginScan = 250ms / ShardLeader::kTickInterval;
+
+}  // namespace
+
+ShardLeader::ShardLeader(const ShardServerContext& context, Shard& shard, Replica& replica,
+                         const link::Progress& progress)
+    : context_(context),
+      shard_(shard),
+      replica_(replica),
+      progress_(progress),
+      proposals_(replica),
+      attachments_(context.network, shard, progress),
+      login_monitor_(shard, attachments_, proposals_),
+      queries_(context, shard, replica, attachments_, [this] { schedule_flush(); }),
+      mailbox_transport_(context, shard.get_mailboxes(), proposals_),
+      tasks_(context.loop) {
+  shard.set_listener(&attachments_);
+  if (shard.get_context().shard == ShardId(0)) floor_coordinator_.emplace(context);
+  scan_logins();
+  mailbox_transport_.tick();
+}
+
+ShardLeader::~ShardLeader() {
+  shard_.set_listener(nullptr);
+  attachments_.detach_all_gateways();
+}
+
+bool ShardLeader::handle_frame(NodeId sender, link::FrameReader& frame) {
+  link::GatewayMessage message;
+  while (frame.read_message(message)) {
+    if (const auto* attach = std::get_if<link::Attach>(&message)) {
+      attach_gateway(sender, frame.get_header(), *attach);
+    } else if (Attachment* attachment = attachments_.find_attachment(frame.get_header())) {
+      if (!handle_message(*attachment, message)) return false;
+    } else {
+      // An earlier command of this attachment may have been dropped, so none may follow it.
+      send_detach(context_.network, sender, frame.get_header());
+      break;
+    }
+  }
+  return !frame.has_failed();
+}
+
+void ShardLeader::attach_gateway(NodeId sender, const link::Header& header,
+                                 const link::Attach& request) {
+  if (progress_.index < request.min_index) {
+    SUBSPACE_COUNT_PATH("attachment_to_stale_leader_refused");
+    send_detach(context_.network, sender, header);
+    return;
+  }
+  attachments_.attach_gateway(sender, header, request);
+  schedule_flush();
+}
+
+bool ShardLeader::handle_message(Attachment& attachment, const link::GatewayMessage& message) {
+  const uint64_t gateway_id = attachment.writer.get_header().gateway_id;
+  bool is_well_formed = true;
+  const Overloaded handlers{[&](const link::Propose& propose) {
+                              if (proposals_.propose_command(propose.encoded_command)) return;
+                              SUBSPACE_COUNT_PATH("proposal_queue_full");
+                              attachments_.detach_gateway(gateway_id);
+                            },
+                            [&](const link::QueryCall& call) {
+                              link::Query query;
+                              is_well_formed = decode_record(call.encoded_query, query);
+                              if (is_well_formed)
+                                queries_.start_query({gateway_id, call.call_number},
+                                                     std::move(query));
+                            },
+                            [&](const link::ReleaseClaim& release) {
+                              attachment.claimed_login_ids.erase(release.login_id);
+                            },
+                            [&](const link::Subscribe& request) {
+                              attachments_.subscribe(attachment, request);
+                              schedule_flush();
+                            },
+                            [&](const link::Unsubscribe& request) {
+                              attachment.channel_keys.erase(make_channel_key(request.channel));
+                            },
+                            [&](const link::Detach&) { attachments_.detach_gateway(gateway_id); },
+                            [&](const link::Attach&) { is_well_formed = false; }};
+  std::visit(handlers, message);
+  return is_well_formed;
+}
+
+bool ShardLeader::handle_delivery(std::string_view encoded_command) {
+  return mailbox_transport_.receive_delivery(encoded_command);
+}
+
+void ShardLeader::schedule_flush() {
+  if (std::exchange(is_flush_scheduled_, true)) return;
+  tasks_.post([this] {
+    is_flush_scheduled_ = false;
+    for (const PlayerId sender : attachments_.take_redacted_senders()) {
+      queries_.announce_redactions(sender);
+    }
+    attachments_.send_frames(false);
+    mailbox_transport_.send_new_messages();
+    proposals_.propose_queued_commands();
+  });
+}
+
+void ShardLeader::tick(uint64_t tick_count) {
+  proposals_.propose_queued_commands();
+  if (tick_count % kTicksPerMailboxTick == 0) mailbox_transport_.tick();
+  if (tick_count % kTicksPerLoginScan == 0) {
+    scan_logins();
+    attachments_.send_frames(true);
+  }
+}
+
+void ShardLeader::scan_logins() {
+  replica_.set_idle_interval(login_monitor_.scan_logins() > 0
+                                 ? context_.options.idle_interval_with_players
+                                 : context_.options.idle_interval);
+}
+
+}  // namespace subspace

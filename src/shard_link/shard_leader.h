@@ -1,0 +1,53 @@
+#pragma once
+
+#include <optional>
+
+#include "shard_link/floor_coordinator.h"
+#include "shard_link/login_monitor.h"
+#include "shard_link/mailbox_transport.h"
+#include "shard_link/query_service.h"
+
+namespace subspace {
+
+// Everything that a replica does only as leader. It exists for one term, and holds only soft state:
+// destroying it detaches the gateways, which resend to the next leader.
+class ShardLeader {
+ public:
+  static constexpr Duration kTickInterval = 50ms;
+
+  ShardLeader(const ShardServerContext& context, Shard& shard, Replica& replica,
+              const link::Progress& progress);
+  ShardLeader(const ShardLeader&) = delete;
+  ShardLeader& operator=(const ShardLeader&) = delete;
+  ~ShardLeader();
+
+  // Both return false for malformed input.
+  bool handle_frame(NodeId sender, link::FrameReader& frame);
+  bool handle_delivery(std::string_view encoded_command);
+
+  void handle_link_down(NodeId peer) { attachments_.forget_node(peer); }
+  // Sends the output of all entries and queries of this loop iteration, at its end.
+  void schedule_flush();
+  // All leaders of a node get the same `tick_count`, so their periodic messages share frames.
+  void tick(uint64_t tick_count);
+
+ private:
+  void attach_gateway(NodeId sender, const link::Header& header, const link::Attach& request);
+  bool handle_message(Attachment& attachment, const link::GatewayMessage& message);
+  void scan_logins();
+
+  const ShardServerContext& context_;
+  Shard& shard_;
+  Replica& replica_;
+  const link::Progress& progress_;
+  ProposalQueue proposals_;
+  AttachmentSet attachments_;
+  LoginMonitor login_monitor_;
+  QueryService queries_;
+  MailboxTransport mailbox_transport_;
+  std::optional<FloorCoordinator> floor_coordinator_;
+  bool is_flush_scheduled_ = false;
+  TaskScope tasks_;
+};
+
+}  // namespace subspace

@@ -1,0 +1,45 @@
+#pragma once
+
+#include "cluster/peer_network.h"
+#include "cluster/router.h"
+#include "history/history.h"
+#include "history/shard_observer.h"
+#include "subspace/v1/settings.pb.h"
+
+namespace subspace {
+
+class ShardClient;
+
+// All of these outlive the server. `store` and the solar system of `history` also outlive the
+// loop's background work.
+struct ShardServerDependencies {
+  EventLoop& loop;
+  PeerNetwork& network;
+  Router& router;
+  KeyValueStore& store;
+  History& history;
+  ShardObserver& observer;
+  // The node's own; the leader of shard 0 raises the cleanup floor through it.
+  ShardClient& client;
+  const v1::Settings& settings;
+};
+
+struct ShardServerOptions {
+  // How often an idle leader commits an empty entry, with and without online players.
+  Duration idle_interval_with_players = 20ms;
+  Duration idle_interval = 100ms;
+
+  // The cleanup floor follows the earliest account by this much real time, which is how long an
+  // operator has to import earlier accounts into a new universe.
+  Duration floor_delay = 10min;
+  Duration floor_interval = 30s;
+
+  // How often each replica rewrites the files that may hold redacted or erased data.
+  Duration purge_interval = 6h;
+};
+
+struct ShardServerContext : ShardServerDependencies {
+  ShardServerOptions options;
+};
+
+}  // namespace subspace
