@@ -5,6 +5,8 @@
 #include <string>
 #include <string_view>
 
+#include <boost/endian/conversion.hpp>
+
 namespace subspace {
 
 // Bits fill each byte from its least significant bit.
@@ -12,10 +14,12 @@ class BitWriter {
  public:
   // `value` must fit in `width` bits, at most 64.
   void write_bits(uint64_t value, int width) {
-    buffer_ |= static_cast<__uint128_t>(value) << bit_count_;
-    for (bit_count_ += width; bit_count_ >= 8; bit_count_ -= 8, buffer_ >>= 8) {
-      bytes_.push_back(static_cast<char>(buffer_));
-    }
+    buffer_ |= value << bit_count_;
+    bit_count_ += width;
+    if (bit_count_ < 64) return;
+    append_buffer(bytes_, sizeof(buffer_));
+    bit_count_ -= 64;
+    buffer_ = bit_count_ == 0 ? 0 : value >> (width - bit_count_);
   }
 
   // The exponential-Golomb code of a value below 2^32: one bit for zero.
@@ -25,16 +29,21 @@ class BitWriter {
     write_bits(value + 1 - (uint64_t{1} << width), width);
   }
 
-  size_t get_byte_count() const { return bytes_.size() + (bit_count_ > 0 ? 1 : 0); }
+  size_t get_byte_count() const { return bytes_.size() + (bit_count_ + 7) / 8; }
 
   void append_to(std::string& output) const {
     output += bytes_;
-    if (bit_count_ > 0) output.push_back(static_cast<char>(buffer_));
+    append_buffer(output, (bit_count_ + 7) / 8);
   }
 
  private:
+  void append_buffer(std::string& output, size_t byte_count) const {
+    const uint64_t word = boost::endian::native_to_little(buffer_);
+    output.append(reinterpret_cast<const char*>(&word), byte_count);
+  }
+
   std::string bytes_;
-  __uint128_t buffer_ = 0;
+  uint64_t buffer_ = 0;
   int bit_count_ = 0;
 };
 

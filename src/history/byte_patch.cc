@@ -1,6 +1,7 @@
 #include "history/byte_patch.h"
 
 #include <algorithm>
+#include <cstring>
 
 namespace subspace {
 namespace {
@@ -9,7 +10,14 @@ namespace {
 constexpr size_t kMaxRepeatedBytes = 2;
 
 size_t count_common_prefix(std::string_view left, std::string_view right) {
-  return std::ranges::mismatch(left, right).in1 - left.begin();
+  constexpr size_t kWordBytes = 8;
+  const size_t size = std::min(left.size(), right.size());
+  size_t count = 0;
+  while (count + kWordBytes <= size && std::memcmp(&left[count], &right[count], kWordBytes) == 0) {
+    count += kWordBytes;
+  }
+  while (count < size && left[count] == right[count]) ++count;
+  return count;
 }
 
 size_t count_common_suffix(std::string_view left, std::string_view right) {

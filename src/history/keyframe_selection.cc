@@ -3,7 +3,7 @@
 #include <utility>
 
 #include "history/deviation.h"
-#include "orbit/trajectory.h"
+#include "history/fate_checks.h"
 
 namespace subspace {
 namespace {
@@ -16,8 +16,8 @@ bool can_substitute(const SolarSystem& system, const HistoryOptions& options,
   // Nearby orbits crash or escape at different times, which no tolerance covers.
   return bound_deviation(system, exact, keyframe, interval,
                          {options.position_tolerance_m, options.velocity_tolerance_m_s}) &&
-         predict_fate(system, exact).time >= interval.end &&
-         predict_fate(system, keyframe).time >= interval.end;
+         !has_fate_before(system, exact, interval.end) &&
+         !has_fate_before(system, keyframe, interval.end);
 }
 
 }  // namespace

@@ -1,12 +1,13 @@
 #include "history/memberships.h"
 
+#include <algorithm>
 #include <map>
 #include <set>
 
 #include "common/slot.h"
 #include "history/definitions.h"
+#include "history/fate_checks.h"
 #include "history/record_format.h"
-#include "orbit/trajectory.h"
 
 namespace subspace {
 namespace {
@@ -109,7 +110,7 @@ Membership get_membership(const ListingQuery& query) {
 bool may_add_listing(const SolarSystem& system, const Version* previous, const Version& version) {
   return previous == nullptr || previous->motion.body != version.motion.body ||
          previous->attributes->get_owner() != version.attributes->get_owner() ||
-         predict_fate(system, version.motion).kind == Fate::Kind::kEscape;
+         may_escape(system, version.motion);
 }
 
 bool is_listed(const SolarSystem& system, const ListingQuery& query, const Version& version) {
@@ -123,6 +124,13 @@ bool is_listed(const SolarSystem& system, const ListingQuery& query, const Versi
 Status update_memberships(ArchiveContext& context, std::span<const VersionPtr> versions,
                           bool is_new_vessel) {
   const Version& first = *versions.front();
+  const auto keeps_memberships = [&](const VersionPtr& version) {
+    return !version->is_removal() && version->motion.body == first.motion.body &&
+           version->attributes->get_encoded() == first.attributes->get_encoded() &&
+           !may_escape(context.system, version->motion);
+  };
+  if (!is_new_vessel && std::ranges::all_of(versions, keeps_memberships)) return absl::OkStatus();
+
   MembershipCollector stored(context.system);
   if (!is_new_vessel) stored.add_version(first, kEndOfTime);
   MembershipCollector current(context.system);

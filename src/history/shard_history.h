@@ -26,7 +26,7 @@ class ShardHistory {
   void attach(History& history);
 
   // Null if the vessel is unknown or removed. A vessel without recent writes is decoded on each
-  // call, which takes about 1 us.
+  // call, which takes about 2 us.
   VersionPtr find_head(VesselId vessel) const { return heads_.find_head(vessel); }
   // Nothing once the removal is stamped before the cleanup floor: the vessel is then unknown.
   std::optional<Tombstone> find_tombstone(VesselId vessel) const;

@@ -4,25 +4,24 @@
 #include <limits>
 
 #include "history/deviation.h"
-#include "orbit/trajectory.h"
+#include "history/fate_checks.h"
 
 namespace subspace {
 namespace {
 
-// Wide tubes are few, but each one causes false matches in every scene that overlaps it in time.
-// So a tube may be wide only while it is short.
-double get_max_radius_m(Milliseconds duration) { return duration <= 30min ? 25000 : 2000; }
+// Wider tubes are fewer, but cause more false matches. This is about the radius of a scene, and
+// lets one tube hold a long coast together with the burn that ends it.
+constexpr double kMaxRadiusM = 25000;
 
 bool has_tubes(const Version& version) {
   return !version.is_removal() && !version.attributes->is_docked();
 }
 
 bool try_extend_tube(const SolarSystem& system, Tube& tube, const Tube& segment) {
-  const double max_radius_m = get_max_radius_m(segment.interval.end - tube.interval.start);
-  if (tube.interval.end != segment.interval.start || tube.radius_m > max_radius_m) return false;
+  if (tube.interval.end != segment.interval.start) return false;
   const std::optional<Deviation> deviation =
       bound_deviation(system, segment.reference, tube.reference, segment.interval,
-                      {max_radius_m, std::numeric_limits<double>::infinity()});
+                      {kMaxRadiusM, std::numeric_limits<double>::infinity()});
   if (!deviation) return false;
   tube.radius_m = std::max(tube.radius_m, deviation->position_m + segment.radius_m);
   tube.interval.end = segment.interval.end;
@@ -46,7 +45,7 @@ bool advance_tubes(const SolarSystem& system, const Version& head, const Version
 
   const TimeInterval interval{state.head_start, successor.stamp};
   if (has_tubes(head) && !interval.is_empty()) {
-    if (predict_fate(system, head.motion).time >= interval.end) {
+    if (!has_fate_before(system, head.motion, interval.end)) {
       cover_segment({head.motion, 0, interval});  // the common case, without an allocation
     } else {
       for (const Tube& tube : make_tubes(system, head.motion, 0, interval)) cover_segment(tube);

@@ -1,5 +1,6 @@
 #include "history/chunk.h"
 
+#include <absl/strings/escaping.h>
 #include <gmock/gmock.h>
 
 #include "unit/history/version_generator.h"
@@ -81,6 +82,25 @@ TEST(ChunkTest, SteadyBurnCostsLittleMoreThanItsChangedBytes) {
   }
   // The payload and the attitude have 11.5 random bytes.
   EXPECT_LT(encode_versions(versions).size() - first_version_bytes, 100 * 17);
+}
+
+// Any change to the predictor's rounding changes these bytes, and would corrupt stored history.
+TEST(ChunkTest, FormatVersionOneIsStable) {
+  std::vector<Version> versions;
+  for (int64_t index = 0; index < 3; ++index) {
+    const UniverseTime stamp(index * index * 4321);
+    versions.push_back({.vessel = VesselId(7),
+                        .sequence = static_cast<uint64_t>(index + 1),
+                        .stamp = stamp,
+                        .motion = {stamp,
+                                   {6800000000, stamp.value * 7600, 123456789},
+                                   {stamp.value * -8600, 7600000000, 42},
+                                   {1000000, 0, -5},
+                                   kEarth},
+                        .payload = "payload " + std::to_string(index),
+                        .attributes = Attributes::parse("")});
+  }
+  EXPECT_EQ(absl::BytesToHexString(encode_versions(versions)), "GOLDEN");
 }
 
 TEST(ChunkTest, RefusesUnknownFormatVersion) {
