@@ -100,7 +100,10 @@ TEST(ChunkTest, FormatVersionOneIsStable) {
                         .payload = "payload " + std::to_string(index),
                         .attributes = Attributes::parse("")});
   }
-  EXPECT_EQ(absl::BytesToHexString(encode_versions(versions)), "GOLDEN");
+  EXPECT_EQ(absl::BytesToHexString(encode_versions(versions)),
+            "01035f8bc1c0c0cc50edf50b2e40420f0000120000b0000000000000b33f712a000000800500e2a7"
+            "ca00000000a868de3af0a3842d1c165490228603a97c0590412940c03367200000003c46d284c326"
+            "9ef98592490a0dde633c81c9d306000000187061796c6f616420303132");
 }
 
 TEST(ChunkTest, RefusesUnknownFormatVersion) {
