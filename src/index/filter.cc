@@ -20,6 +20,7 @@ namespace simd = hwy::HWY_NAMESPACE;
 using FloatTag = simd::CappedTag<float, kBlockRowCount>;
 using DoubleTag = simd::CappedTag<double, kBlockRowCount>;
 using Floats = simd::Vec<FloatTag>;
+using Doubles = simd::Vec<DoubleTag>;
 using Mask = simd::Mask<FloatTag>;
 
 struct Vectors {
@@ -29,6 +30,15 @@ struct Vectors {
 };
 
 HWY_INLINE Floats broadcast(float value) { return simd::Set(FloatTag(), value); }
+
+HWY_INLINE Floats to_floats(Doubles lower, [[maybe_unused]] Doubles upper) {
+  const simd::Rebind<float, DoubleTag> half_tag;
+#if HWY_TARGET == HWY_SCALAR
+  return DemoteTo(half_tag, lower);
+#else
+  return Combine(FloatTag(), DemoteTo(half_tag, upper), DemoteTo(half_tag, lower));
+#endif
+}
 
 HWY_INLINE Floats dot(const Vectors& left, const Vectors& right) {
   return MulAdd(left.x, right.x, MulAdd(left.y, right.y, left.z * right.z));
@@ -120,20 +130,16 @@ struct MeanMotion {
 
 template <typename Keys, typename Probes>
 HWY_INLINE MeanMotion compute_mean_motion(const Keys& keys, const Probes& probes) {
-  const simd::Rebind<float, DoubleTag> narrow_tag;
-  HWY_ALIGN float fractions[kBlockRowCount];
-  HWY_ALIGN float turn_counts[kBlockRowCount];
-  HWY_ALIGN float frequencies[kBlockRowCount];
-  for (size_t lane = 0; lane < Lanes(FloatTag()); lane += Lanes(DoubleTag())) {
-    const auto frequency = keys.load_phase_factors(lane);
-    const auto turns = frequency * probes.load_phase_factors(lane);
-    Store(DemoteTo(narrow_tag, turns - Round(turns)), narrow_tag, fractions + lane);
-    Store(DemoteTo(narrow_tag, turns), narrow_tag, turn_counts + lane);
-    Store(DemoteTo(narrow_tag, frequency), narrow_tag, frequencies + lane);
-  }
-  return {(Load(FloatTag(), fractions) + keys.load(KeyColumn::kMeanLongitude)) * broadcast(kTwoPi),
-          Abs(Load(FloatTag(), turn_counts)) * broadcast(kPhaseErrorPerTurn),
-          Load(FloatTag(), frequencies) * broadcast(1e3 * kTwoPi)};
+  const size_t upper_lane = Lanes(FloatTag()) / 2;
+  const Doubles lower_frequency = keys.load_phase_factors(0);
+  const Doubles upper_frequency = keys.load_phase_factors(upper_lane);
+  const Doubles lower_turns = lower_frequency * probes.load_phase_factors(0);
+  const Doubles upper_turns = upper_frequency * probes.load_phase_factors(upper_lane);
+  const Floats fraction =
+      to_floats(lower_turns - Round(lower_turns), upper_turns - Round(upper_turns));
+  return {(fraction + keys.load(KeyColumn::kMeanLongitude)) * broadcast(kTwoPi),
+          Abs(to_floats(lower_turns, upper_turns)) * broadcast(kPhaseErrorPerTurn),
+          to_floats(lower_frequency, upper_frequency) * broadcast(1e3 * kTwoPi)};
 }
 
 // At the middle time, the orbit's mean direction must be close to the query's direction. The angle
@@ -166,9 +172,26 @@ HWY_INLINE Mask filter_by_phase(const Keys& keys, const Probes& probes) {
   return dot(offset, offset) <= limit * limit;
 }
 
+// Equatorial orbits pass the plane filter together, and their phase is a single angle, which needs
+// a third of the columns and no sine.
+template <typename Keys, typename Probes>
+HWY_INLINE Mask filter_by_azimuth(const Keys& keys, const Probes& probes) {
+  const MeanMotion mean = compute_mean_motion(keys, probes);
+  const Floats angle = mean.longitude_rad - probes.load(ProbeColumn::kAzimuth);
+  const Floats drift = Abs(mean.rate_rad_s - probes.load(ProbeColumn::kAzimuthRate));
+  return Abs(NegMulAdd(Round(angle * broadcast(1 / kTwoPi)), broadcast(kTwoPi), angle)) <=
+         drift * probes.load(ProbeColumn::kHalfDuration) +
+             probes.load(ProbeColumn::kAzimuthMargin) + keys.load(KeyColumn::kAzimuthMargin) +
+             mean.error_rad;
+}
+
 // Cheapest first: a later filter's columns are not loaded once no lane is left.
 template <typename Keys, typename Probes>
 HWY_INLINE Mask filter_orbits(const Keys& keys, const Probes& probes) {
+  if (AllTrue(FloatTag(), probes.load(ProbeColumn::kAzimuthMargin) < broadcast(kUnbounded))) {
+    const Mask mask = filter_by_azimuth(keys, probes);
+    if (AllFalse(FloatTag(), mask)) return mask;
+  }
   Mask mask = filter_by_plane(keys, probes);
   if (AllFalse(FloatTag(), mask)) return mask;
   mask = And(mask, filter_by_radius(keys, probes));

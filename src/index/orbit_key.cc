@@ -56,7 +56,7 @@ OrbitKey make_orbit_key(const SolarSystem& system, const Tube& tube) {
     return key;
   }
 
-  key[kLongitudeMargin] = kTwoPi;
+  key[kLongitudeMargin] = key[kAzimuthMargin] = kTwoPi;
   const Vector3 eccentricity_vector = conic.get_eccentricity_vector();
   const double eccentricity = norm(eccentricity_vector);
   if (eccentricity > kMaxFilteredEccentricity) {
@@ -71,8 +71,11 @@ OrbitKey make_orbit_key(const SolarSystem& system, const Tube& tube) {
   key.set_vector(kEccentricityX, eccentricity_vector);
   key[kEccentricity] = eccentricity;
   key[kSemiLatusRectum] = dot(momentum, momentum) / body.mu;
-  if (eccentricity < kMaxPhasedEccentricity)
-    set_phase(key, conic, body.mu, eccentricity, tube.reference.epoch);
+  if (eccentricity > kMaxPhasedEccentricity) return key;
+  set_phase(key, conic, body.mu, eccentricity, tube.reference.epoch);
+  const double periapsis = key[kSemiLatusRectum] / (1 + eccentricity);
+  key[kAzimuthMargin] =
+      key[kLongitudeMargin] + compute_azimuth_margin(key[kAxisZ], key[kTubeRadius], periapsis);
   return key;
 }
 

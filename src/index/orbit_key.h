@@ -22,10 +22,13 @@ enum class KeyColumn {
   kEccentricityZ,
   kEccentricity,
   kSemiLatusRectum,
-  // In turns at universe time 0, from the first axis of the plane.
-  kMeanLongitude,
+
   // Bounds the angle between the true and the mean longitude, in radians.
   kLongitudeMargin,
+  // In turns at universe time 0, from the first axis of the plane.
+  kMeanLongitude,
+  // See compute_azimuth_margin(). It includes kLongitudeMargin.
+  kAzimuthMargin,
   kCount,
 };
 
@@ -38,6 +41,15 @@ using KeyBlock = Block<KeyColumn>;
 inline constexpr double kPhaseErrorPerTurn = 3e-13;
 
 OrbitKey make_orbit_key(const SolarSystem& system, const Tube& tube);
+
+// Bounds the angle between the longitude of a reference in its orbital plane and the azimuth, about
+// the z axis, of the points of its tube. It is kUnbounded unless the orbit is nearly equatorial
+// and prograde.
+inline double compute_azimuth_margin(double normal_z, double tube_radius, double min_distance) {
+  if (!(normal_z > 0.95 && 2 * tube_radius < min_distance)) return kUnbounded;
+  const double sine = tube_radius / (min_distance * normal_z);
+  return (1 - normal_z) + sine * (1 + sine * sine);
+}
 
 // Distances from the centre of a body, in metres. Empty by default.
 struct RadialRange {

@@ -39,7 +39,7 @@ struct PastIndexOptions {
   size_t max_segment_entry_count = 524288;
 };
 
-// The closed tubes of a node, in memory-mapped k-d segments of 166 bytes per entry, which are
+// The closed tubes of a node, in memory-mapped k-d segments of 170 bytes per entry, which are
 // built on BackgroundQueue::kMaintenance. The files ("orbit-index-*") are derived data: the index
 // starts empty and removes those of an earlier process. All methods belong to the loop's thread.
 // `system` and `files` must outlive the loop's background work.

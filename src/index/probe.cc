@@ -8,7 +8,8 @@ namespace {
 
 using enum ProbeColumn;
 
-constexpr int kMaxBisectionDepth = 7;
+// Enough for a flyby at the highest valid speed.
+constexpr size_t kMaxProbeCount = 256;
 // In radians. The margin around the chord grows with the square of the arc.
 constexpr double kMaxHalfArc = 0.2;
 // Cover the rounding of the filters' float arithmetic: relative to a distance, and in radians.
@@ -32,6 +33,16 @@ RadialRange bound_distance(const PreparedTube& tube, const Arc& arc) {
   const double speed = std::abs(dot(arc.state.position, arc.state.velocity)) / distance;
   const double change = (speed + acceleration * arc.half_duration_s / 2) * arc.half_duration_s;
   return {std::max(distance - change, arc.bounds.min_distance_m), distance + change};
+}
+
+void set_azimuth(Probe& probe, const Vector3& position, double min_distance) {
+  const Vector3 angular_velocity = probe.get_vector(kAngularVelocityX);
+  const double normal_z = angular_velocity.z / norm(angular_velocity);
+  probe[kAzimuth] = std::atan2(position.y, position.x);
+  probe[kAzimuthRate] = norm(angular_velocity);
+  // The last term is the difference between the azimuth and the longitude at the middle time.
+  probe[kAzimuthMargin] = compute_azimuth_margin(normal_z, probe[kTubeRadius], min_distance) +
+                          probe[kAngleMargin] + (1 - normal_z);
 }
 
 Probe make_probe(const PreparedTube& tube, const Arc& arc, double tube_radius) {
@@ -60,6 +71,8 @@ Probe make_probe(const PreparedTube& tube, const Arc& arc, double tube_radius) {
   probe.set_vector(kAngularVelocityX,
                    tube.get_tube().reference.is_landed ? spin : (fastest + slowest) * 0.5);
   probe[kAngleMargin] = norm(fastest - slowest) / 2 * arc.half_duration_s + kAngleRounding;
+  probe[kAzimuthMargin] = kUnbounded;
+  if (!tube.get_tube().reference.is_landed) set_azimuth(probe, position, distance.low);
 
   // Measured from the point that rotates with the body and meets the reference at the middle time.
   probe.set_vector(kSurfaceX, to_body_fixed(tube.get_body(), arc.middle_time, position));
@@ -69,9 +82,8 @@ Probe make_probe(const PreparedTube& tube, const Arc& arc, double tube_radius) {
   return probe;
 }
 
-// Returns false if `interval` needs more than `depth` further bisections.
-bool append_probes(const PreparedTube& tube, TimeInterval interval, int depth,
-                   std::vector<Probe>& probes) {
+// Returns false if `interval` cannot be covered within kMaxProbeCount.
+bool append_probes(const PreparedTube& tube, TimeInterval interval, std::vector<Probe>& probes) {
   Arc arc{.middle_time = UniverseTime(std::midpoint(interval.start.value, interval.end.value))};
   arc.half_duration_s = to_seconds(arc.middle_time - interval.start);
   arc.state = tube.get_state(arc.middle_time);
@@ -79,10 +91,11 @@ bool append_probes(const PreparedTube& tube, TimeInterval interval, int depth,
   if (arc.half_duration_s <= arc.bounds.horizon_s &&
       norm(arc.state.velocity) * arc.half_duration_s < kMaxHalfArc * norm(arc.state.position)) {
     probes.push_back(make_probe(tube, arc, get_effective_radius(tube.get_tube(), interval.start)));
-    return true;
+    return probes.size() <= kMaxProbeCount;
   }
-  return depth > 0 && append_probes(tube, {interval.start, arc.middle_time}, depth - 1, probes) &&
-         append_probes(tube, {arc.middle_time, interval.end}, depth - 1, probes);
+  return arc.middle_time > interval.start &&
+         append_probes(tube, {interval.start, arc.middle_time}, probes) &&
+         append_probes(tube, {arc.middle_time, interval.end}, probes);
 }
 
 }  // namespace
@@ -90,10 +103,10 @@ bool append_probes(const PreparedTube& tube, TimeInterval interval, int depth,
 std::vector<Probe> make_probes(const PreparedTube& tube) {
   const TimeInterval interval = tube.get_tube().interval;
   std::vector<Probe> probes;
-  if (interval.is_empty() || append_probes(tube, interval, kMaxBisectionDepth, probes))
-    return probes;
+  if (interval.is_empty() || append_probes(tube, interval, probes)) return probes;
   Probe unbounded;
-  for (const ProbeColumn margin : {kChordMargin, kDistanceMargin, kAngleMargin, kSurfaceRadius}) {
+  for (const ProbeColumn margin :
+       {kChordMargin, kDistanceMargin, kAngleMargin, kSurfaceRadius, kAzimuthMargin}) {
     unbounded[margin] = kUnbounded;
   }
   return {unbounded};

@@ -37,6 +37,10 @@ enum class ProbeColumn {
   kSurfaceY,
   kSurfaceZ,
   kSurfaceRadius,
+  // The tube's azimuth is within kAzimuthMargin of a uniform rotation through kAzimuth. Radians.
+  kAzimuth,
+  kAzimuthRate,
+  kAzimuthMargin,
   kCount,
 };
 
@@ -48,6 +52,10 @@ using ProbeBlock = Block<ProbeColumn>;
 // Probes that together cover `tube`: one for up to about five minutes of low orbit. A tube of many
 // orbits gets a single probe that passes every filter.
 std::vector<Probe> make_probes(const PreparedTube& tube);
+
+inline bool is_equatorial(const Probe& probe) {
+  return probe[ProbeColumn::kAzimuthMargin] < kUnbounded;
+}
 
 inline RadialRange get_radial_range(const Probe& probe) {
   const double distance = probe[ProbeColumn::kDistance];

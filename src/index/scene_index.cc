@@ -31,9 +31,10 @@ namespace {
 
 // The leading bits of a float are a logarithmic scale: 128 shells per doubling of the distance, or
 // 33 km each in low orbit. Margins are classified by powers of 16, so that one wide probe does not
-// widen a shell of narrow ones.
+// widen a shell of narrow ones. Equatorial probes are kept apart for the azimuth filter.
 int32_t get_shell_number(const Probe& probe) {
   return (std::bit_cast<int32_t>(probe[ProbeColumn::kDistance]) & ~0xffff) |
+         (is_equatorial(probe) ? 0x100 : 0) |
          std::bit_cast<int32_t>(probe[ProbeColumn::kDistanceMargin]) >> 25;
 }
 

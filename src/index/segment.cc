@@ -147,9 +147,11 @@ void Segment::append_candidates(const Tube& query, const Probe& probe,
         LeafSearch(nodes_, tree.is_landed, query.interval, probe).find_leaves(tree.root);
     for (size_t leaf_index = 0; leaf_index < leaves.size(); ++leaf_index) {
       const KdNode& leaf = *leaves[leaf_index];
+      const KdNode& upcoming = *leaves[std::min(leaf_index + 2, leaves.size() - 1)];
       visit_selected_rows(
           leaf.entry_count,
           [&](size_t index) {
+            prefetch_keys(blocks_[std::min(upcoming.link + index, blocks_.size() - 1)], probe);
             return filter_keys(blocks_[leaf.link + index], tree.is_landed, probe);
           },
           [&](size_t index) { output.push_back(&entries_[leaf.first_entry + index]); });

@@ -11,7 +11,7 @@ constexpr size_t kLeafSize = 4 * kBlockRowCount;
 
 // The extent of a typical query in each dimension. A node is split where it is widest by
 // comparison.
-constexpr float kQueryNormalExtent = 0.04F;
+constexpr float kQueryNormalExtent = 0.015F;
 constexpr float kQueryRelativeDistanceExtent = 0.01F;
 constexpr float kQuerySurfaceExtentM = 60e3F;
 constexpr float kQueryDurationMs = 60e3F;

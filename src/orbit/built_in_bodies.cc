@@ -1,11 +1,11 @@
 #include "orbit/solar_system.h"
 
 namespace subspace {
+namespace {
 
 // Rounded values for a game, not an ephemeris. Stored histories depend on every number and on the
 // order of the bodies. docs/orbits.md repeats the table.
-std::string_view SolarSystem::get_built_in_toml() {
-  return R"(format_version = 1
+constexpr std::string_view kBuiltInToml = R"(format_version = 1
 
 [[body]]
 name = "Sun"
@@ -251,7 +251,10 @@ ascending_node_deg = 216
 periapsis_argument_deg = 0
 mean_anomaly_deg = 352
 )";
-}
+
+}  // namespace
+
+std::string_view SolarSystem::get_built_in_toml() { return kBuiltInToml; }
 
 const SolarSystem& SolarSystem::get_built_in() {
   static const SolarSystem system = parse_toml(get_built_in_toml(), "built-in").value();

@@ -17,11 +17,6 @@ inline DoubleDouble add_exactly(double left, double right) {
   return {sum, (left - (sum - rounded_right)) + (right - rounded_right)};
 }
 
-inline DoubleDouble to_double_double(int64_t value) {
-  const int64_t low_bits = value & 0xffffffff;
-  return add_exactly(static_cast<double>(value - low_bits), static_cast<double>(low_bits));
-}
-
 inline DoubleDouble operator+(DoubleDouble left, DoubleDouble right) {
   const DoubleDouble sum = add_exactly(left.high, right.high);
   return add_exactly(sum.high, sum.low + (left.low + right.low));
@@ -40,6 +35,13 @@ inline DoubleDouble operator*(DoubleDouble left, DoubleDouble right) {
 inline DoubleDouble operator/(DoubleDouble left, DoubleDouble right) {
   const DoubleDouble estimate{left.high / right.high};
   return add_exactly(estimate.high, (left - estimate * right).high / right.high);
+}
+
+inline DoubleDouble to_double_double(__uint128_t value) {
+  const auto get_limb = [value](int shift) {
+    return static_cast<double>(static_cast<int64_t>(value >> shift & 0xffff'ffff'ffff));
+  };
+  return add_exactly(get_limb(96) * 0x1p96, get_limb(48) * 0x1p48) + DoubleDouble{get_limb(0)};
 }
 
 // `value` must be positive.

@@ -8,12 +8,9 @@ namespace {
 constexpr DoubleDouble kPreciseTwoPi{0x1.921fb54442d18p+2, 0x1.1a62633145c07p-52};
 
 DoubleDouble sum_squares(const std::array<int64_t, 3>& components) {
-  DoubleDouble sum;
-  for (const int64_t component : components) {
-    const DoubleDouble value = to_double_double(component);
-    sum = sum + value * value;
-  }
-  return sum;
+  __uint128_t sum = 0;
+  for (const int64_t component : components) sum += static_cast<__int128_t>(component) * component;
+  return to_double_double(sum);
 }
 
 __uint128_t to_binary_fraction(double turns) {

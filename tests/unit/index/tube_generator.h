@@ -55,7 +55,8 @@ class TubeGenerator {
     const UniverseTime start =
         UniverseTime() + draw_duration(draw_integer(2) ? 1h : 900'000 * kYear, 1'000'000 * kYear);
     const double distance_m = body.radius_m * (1 + draw_log_uniform(0.01, 100));
-    const double inclination_deg = draw_integer(2) ? 90. * draw_integer(3) : draw_uniform(0, 180);
+    const double inclination_deg =
+        draw_integer(3) == 0 ? 90. * draw_integer(3) : draw_log_uniform(0.5, 180);
     Motion motion = draw_orbit(body.id, start - draw_duration(1ms, start - UniverseTime()),
                                distance_m, draw_log_uniform(1e-5, 0.99), inclination_deg);
     if (const uint64_t kind = draw_integer(6); kind == 0) {

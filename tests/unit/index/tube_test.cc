@@ -88,6 +88,15 @@ TEST(Tubes, FollowEscapesAndEndAtImpact) {
   EXPECT_TRUE(make_tubes(solar_system, falling, 5, {UniverseTime(20'000), kEndOfTime}).empty());
 }
 
+// One unbounded probe would turn the query into a full scan.
+TEST(Probes, StayBoundedAtTheHighestValidSpeed) {
+  const Motion motion = make_motion(kEarth, {}, {{7e6, -3e8, 0}, {0, kMaxSpeedMS, 0}});
+  const Tube tube{motion, 30e3, {{}, UniverseTime() + 10min}};
+  const std::vector<Probe> probes = make_probes(PreparedTube(solar_system, tube));
+  EXPECT_GT(probes.size(), 1);
+  EXPECT_LT(probes.size(), 64);
+}
+
 void expect_filters_pass_every_contact(uint64_t seed) {
   TubeGenerator generator(seed);
   int rejected_count = 0;
