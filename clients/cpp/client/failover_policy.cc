@@ -21,8 +21,6 @@ std::string_view get_host(std::string_view address) {
 }  // namespace
 
 void FailoverPolicy::record_welcome(const v1::Welcome& welcome) {
-  // A node that welcomes and then disconnects must not cause a loop without backoff.
-  failure_count_ = std::min(failure_count_, 2);
   if (!options_.uses_advertised_addresses) return;
   advertised_addresses_.clear();
   for (const std::string& address : welcome.addresses()) {

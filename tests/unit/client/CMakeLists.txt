@@ -1,0 +1,1 @@
+subspace_add_test(client subspace_client subspace_test_support)

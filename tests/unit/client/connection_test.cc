@@ -1,0 +1,228 @@
+#include "scripted_cluster.h"
+
+namespace subspace {
+namespace {
+
+using testing::ElementsAre;
+
+class ClientConnectionTest : public ScriptedClusterTest {
+ protected:
+  Duration measure_write_gap() {
+    send_update();
+    const Duration gap = wait_for_outcomes(1);
+    EXPECT_THAT(outcomes_, ElementsAre(kOk));
+    RecordProperty("write_gap_ms", static_cast<int>(gap / 1ms));
+    return gap;
+  }
+};
+
+TEST_F(ClientConnectionTest, FollowsRedirectAtLogin) {
+  handle_login_ = [this](ScriptedSession& session) {
+    if (session.get_login().declines_redirect()) return send_welcome(session);
+    session.send_redirect("node3:1");
+    session.transport.reset();
+  };
+  connect_client();
+  EXPECT_EQ(client_->get_address(), "node3:1");
+  EXPECT_EQ(sessions_.size(), 2);
+}
+
+TEST_F(ClientConnectionTest, IdleClientSendsKeepalivesAndStays) {
+  connect_client();
+  simulation_.run_for(31s);
+  ASSERT_EQ(sessions_.size(), 1);
+  EXPECT_EQ(sessions_[0].frames.size(), 11);
+}
+
+TEST_F(ClientConnectionTest, ResumesAtOnceAfterKill) {
+  connect_client();
+  nodes_[0].kill_process();
+  EXPECT_LT(measure_write_gap(), 10ms);
+  const v1::Login& login = sessions_.back().get_login();
+  EXPECT_TRUE(login.declines_redirect());
+  EXPECT_EQ(login.previous_login_id(), 1);
+  EXPECT_EQ(login.client_id(), sessions_[0].get_login().client_id());
+}
+
+TEST_F(ClientConnectionTest, ResumesAfterPause) {
+  connect_client();
+  nodes_[0].pause_process();
+  EXPECT_LT(measure_write_gap(), 850ms);
+}
+
+TEST_F(ClientConnectionTest, ResumesWhenTheNextNodeIsSilentToo) {
+  connect_client();
+  simulation_.get_network().isolate_host("node1");
+  handle_login_ = [this](ScriptedSession& session) {
+    if (sessions_.size() > 2) send_welcome(session);
+  };
+  EXPECT_LT(measure_write_gap(), 1700ms);
+  EXPECT_NE(&sessions_.at(1).machine, &sessions_.at(2).machine);
+}
+
+TEST_F(ClientConnectionTest, IdleClientLeavesSilentNodeWithinThreeSeconds) {
+  connect_client();
+  nodes_[0].cut_power();
+  simulation_.run_for(3s);
+  EXPECT_TRUE(client_->is_connected());
+  EXPECT_NE(client_->get_address(), "node1:1");
+}
+
+TEST_F(ClientConnectionTest, OwnStallsAndSlowRepliesCauseNoReconnection) {
+  connect_client();
+  ignore_requests();
+  send_update();
+  for (int stall = 0; stall < 5; ++stall) {
+    simulation_.run_for(1s);
+    // The partition makes the client's timer expire before the delayed frames arrive.
+    simulation_.get_network().isolate_host("client");
+    machine_.pause_process();
+    simulation_.run_for(4s);
+    machine_.resume_process();
+    simulation_.get_network().heal();
+  }
+  simulation_.run_for(1s);
+  EXPECT_EQ(sessions_.size(), 1);
+}
+
+TEST_F(ClientConnectionTest, TimeoutWidensUntilAnOverloadedClusterAnswers) {
+  connect_client();
+  handle_login_ = [this](ScriptedSession& session) {
+    simulation_.schedule(2s, [this, &session] { send_welcome(session); });
+  };
+  sessions_[0].disconnect(v1::UNAVAILABLE);
+  EXPECT_LT(measure_write_gap(), 6s);
+  EXPECT_EQ(sessions_.size(), 5);
+}
+
+TEST_F(ClientConnectionTest, BacksOffFromNodesThatWelcomeAndDisconnect) {
+  handle_login_ = [this](ScriptedSession& session) {
+    send_welcome(session);
+    session.disconnect(v1::UNAVAILABLE);
+  };
+  create_client();
+  simulation_.run_for(10s);
+  EXPECT_GT(sessions_.size(), 10);
+  EXPECT_LT(sessions_.size(), 30);
+}
+
+TEST_F(ClientConnectionTest, RequestsUseTheOldNodeUntilAMoveCompletes) {
+  connect_client();
+  handle_login_ = [](ScriptedSession&) {};
+  sessions_[0].send_redirect("node2:1");
+  simulation_.run_for(10ms);
+  v1::SetFocus set_focus;
+  set_focus.mutable_focus()->set_vessel_id(5);
+  send_request(set_focus);
+  EXPECT_LT(wait_for_outcomes(1), 1ms);
+
+  sessions_[0].disconnect(v1::UNAVAILABLE);
+  send_update();
+  send_welcome(sessions_.at(1));
+  EXPECT_LT(wait_for_outcomes(2), 2ms);
+  EXPECT_THAT(outcomes_, ElementsAre(kOk, kOk));
+  EXPECT_EQ(sessions_[1].requests.at(0).set_focus().focus().vessel_id(), 5);
+  EXPECT_EQ(sessions_.size(), 2);
+}
+
+TEST_F(ClientConnectionTest, HintToAPausedNodeChangesNothing) {
+  connect_client();
+  nodes_[1].pause_process();
+  sessions_[0].send_redirect("node2:1");
+  EXPECT_FALSE(simulation_.run_until([&] { return client_->get_address() != "node1:1"; }, 5s));
+}
+
+TEST_F(ClientConnectionTest, ClientBehindALoadBalancerUsesOnlyItsAddress) {
+  options_.follows_redirects = false;
+  options_.uses_advertised_addresses = false;
+  connect_client();
+  sessions_[0].send_redirect("node2:1");
+  force_reconnection();
+  EXPECT_TRUE(sessions_[0].get_login().declines_redirect());
+  EXPECT_EQ(client_->get_address(), "node1:1");
+  EXPECT_EQ(sessions_.size(), 2);
+}
+
+TEST_F(ClientConnectionTest, RefreshesARefusedTokenOncePerLogin) {
+  std::string valid_token = "second";
+  int refresh_count = 0;
+  options_.refresh_token = [&](TokenCallback on_token) {
+    ++refresh_count;
+    on_token("second");
+  };
+  handle_login_ = [&](ScriptedSession& session) {
+    if (session.get_login().token() == valid_token) return send_welcome(session);
+    session.disconnect(v1::UNAUTHENTICATED);
+  };
+  connect_client();
+  valid_token = "third";
+  sessions_.back().disconnect(v1::UNAVAILABLE);
+  simulation_.run_for(5s);
+  EXPECT_EQ(refresh_count, 2);
+  EXPECT_THAT(close_codes_, ElementsAre(v1::UNAUTHENTICATED));
+}
+
+TEST_F(ClientConnectionTest, TerminalErrorRefusesOnlyUnsentRequests) {
+  welcome_.mutable_settings()->set_max_pending_requests(1);
+  connect_client();
+  ignore_requests();
+  send_update();
+  send_update();
+  simulation_.run_for(10ms);
+  sessions_[0].disconnect(v1::LOGIN_REPLACED);
+  simulation_.run_for(5s);
+  send_update();
+  wait_for_outcomes(3);
+  EXPECT_THAT(outcomes_, ElementsAre(v1::OUTCOME_UNKNOWN, v1::LOGIN_REPLACED, v1::LOGIN_REPLACED));
+  EXPECT_THAT(close_codes_, ElementsAre(v1::LOGIN_REPLACED));
+  EXPECT_EQ(sessions_.size(), 1);
+}
+
+TEST_F(ClientConnectionTest, LogoutClosesWithoutError) {
+  connect_client();
+  send_request(v1::Logout());
+  simulation_.run_for(5s);
+  EXPECT_THAT(close_codes_, ElementsAre(kOk));
+  EXPECT_EQ(sessions_.back().transport, nullptr);
+}
+
+TEST_F(ClientConnectionTest, EmptyAddressListIsATerminalError) {
+  options_.addresses.clear();
+  create_client();
+  simulation_.run_for(1s);
+  EXPECT_THAT(close_codes_, ElementsAre(v1::INVALID_ARGUMENT));
+}
+
+struct TrafficLog final : ClientObserver {
+  void on_connection_open(uint64_t number, std::string_view) override { add_event("open", number); }
+  void on_frame_sent(uint64_t number, const v1::ClientFrame& frame,
+                     std::string_view bytes) override {
+    EXPECT_EQ(frame.SerializeAsString(), bytes);
+    add_event(frame.has_login() ? "login" : "request", number);
+  }
+  void on_frame_received(uint64_t number, const v1::ServerFrame& frame, std::string_view) override {
+    add_event(frame.has_welcome() ? "welcome" : "reply", number);
+  }
+  void on_connection_close(uint64_t number, const v1::Error&) override {
+    add_event("close", number);
+  }
+  void add_event(const char* event, uint64_t number) {
+    text += fmt::format("{}{} ", event, number);
+  }
+
+  std::string text;
+};
+
+TEST_F(ClientConnectionTest, ObserverSeesEveryAttempt) {
+  TrafficLog log;
+  options_.observer = &log;
+  connect_client();
+  nodes_[0].pause_process();
+  measure_write_gap();
+  client_.reset();
+  EXPECT_EQ(log.text,
+            "open1 login1 welcome1 request1 close1 open2 login2 welcome2 request2 reply2 close2 ");
+}
+
+}  // namespace
+}  // namespace subspace
