@@ -113,7 +113,7 @@ class HistoryNode {
     shard_ids.clear();
     history = std::make_unique<History>(machine.get_loop(), machine.get_store(),
                                         machine.get_file_system(), system, options);
-    for (uint16_t index = 0; index < options.shard_count; ++index) {
+    for (uint32_t index = 0; index < options.shard_count; ++index) {
       const ShardId shard = shard_ids.emplace_back(index);
       shards.push_back(ShardHistory::load(system, options, shard, machine.get_store()).value());
       shards.back()->attach(*history);
