@@ -14,14 +14,21 @@ constexpr Milliseconds kRefusalBurst = 100s;
 constexpr size_t kMaxOriginCount = 4;
 
 // Adds `origin` to the pending request that `is_same_request` selects, if there is one.
-bool join_pending_request(SessionState& session, const Origin& origin, auto is_same_request) {
+bool join_pending_request(const ShardContext& context, SessionState& session, const Origin& origin,
+                          auto is_same_request) {
   const auto pending =
       std::ranges::find_if(session.pending_requests, is_same_request, &PendingRequest::command);
   if (pending == session.pending_requests.end()) return false;
   SUBSPACE_COUNT_PATH("retry_joined_pending_request");
   std::vector<Origin>& origins = pending->origins;
   std::erase(origins, origin);
-  if (origins.size() == kMaxOriginCount) origins.erase(origins.begin());
+  if (origins.size() == kMaxOriginCount) {
+    const v1::Error error =
+        make_error(v1::OUTCOME_UNKNOWN, "{} later attempts of request_id {} await its outcome",
+                   kMaxOriginCount, pending->command.key.request_id);
+    context.send_reply(origins.front(), make_error_reply(error));
+    origins.erase(origins.begin());
+  }
   origins.push_back(origin);
   return true;
 }
@@ -109,7 +116,7 @@ bool RequestAdmission::answer_update_retry(const Origin& origin, SessionState& s
     return command.key.client_id == session.client_id && command.request.has_update() &&
            command.request.update().update_number() == update_number;
   };
-  if (join_pending_request(session, origin, is_same_update)) return true;
+  if (join_pending_request(context_, session, origin, is_same_update)) return true;
   if (context_.listener == nullptr) return true;
   if (Refusal error = session.updates.find_error(update_number)) {
     context_.listener->on_reply(origin, make_error_reply(*std::move(error)));
@@ -126,7 +133,7 @@ bool RequestAdmission::answer_request_retry(const Origin& origin, SessionState& 
     context_.send_reply(origin, *outcome);
     return true;
   }
-  return join_pending_request(session, origin,
+  return join_pending_request(context_, session, origin,
                               [&](const RequestCommand& command) { return command.key == key; });
 }
 

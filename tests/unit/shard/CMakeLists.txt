@@ -1,0 +1,1 @@
+subspace_add_test(shard subspace_shard subspace_test_support)

@@ -1,0 +1,1 @@
+subspace_add_test(shard_link subspace_shard_link subspace_test_support)
