@@ -155,6 +155,30 @@ StatusOr<internal::Topology> place_shards(internal::Topology topology, uint32_t 
   return topology;
 }
 
+StatusOr<internal::Topology> make_founding_topology(
+    uint64_t cluster_id, const v1::Settings& settings,
+    const std::vector<internal::NodeRecord>& nodes) {
+  internal::Topology topology;
+  topology.set_format_version(kTopologyFormatVersion);
+  topology.set_cluster_id(cluster_id);
+  topology.set_version(1);
+  topology.set_epoch(1);
+  *topology.mutable_settings() = settings;
+  topology.mutable_nodes()->Assign(nodes.begin(), nodes.end());
+  SUBSPACE_RETURN_IF_ERROR(validate_topology(topology));
+  return place_shards(std::move(topology), settings.shard_count());
+}
+
+std::vector<NodeId> list_voters(const internal::Placement& placement) {
+  return std::vector<NodeId>(placement.nodes().begin(), placement.nodes().end());
+}
+
+std::vector<NodeId> list_holders(const internal::Placement& placement) {
+  std::vector<NodeId> nodes = list_voters(placement);
+  for (const uint32_t node : placement.departing_nodes()) nodes.emplace_back(node);
+  return nodes;
+}
+
 Status check_survives_machine_loss(const internal::Topology& topology) {
   if (topology.placements().empty()) {
     return absl::FailedPreconditionError("the topology has no placements");

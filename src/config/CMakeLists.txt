@@ -1,0 +1,1 @@
+subspace_add_library(config subspace_common protobuf::libprotobuf tomlplusplus::tomlplusplus)

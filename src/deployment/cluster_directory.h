@@ -1,0 +1,70 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "auth/token.h"
+#include "deployment/admin_client.h"
+#include "net/certificates.h"
+#include "subspace/internal/manifest.pb.h"
+
+namespace subspace {
+
+// Client, peer, admin and WebSocket, in this order.
+inline constexpr uint16_t kPortsPerNode = 4;
+
+struct NodePlan {
+  std::string host;
+  uint16_t first_port = 0;
+  std::string machine;
+  bool is_gateway_only = false;
+  // As the node's configuration file states it.
+  std::filesystem::path data_directory = "data";
+};
+
+// The files that describe one cluster:
+//
+//   cluster.json                       the manifest
+//   ca.crt, ca.key, token.key          the certificate authority and the token secret
+//   node<id>/node.toml, node.crt, ...  everything that one node needs
+class ClusterDirectory {
+ public:
+  static bool has_manifest(const std::filesystem::path& directory);
+  // Generates the keys of a cluster without nodes. Fails if `directory` has a manifest.
+  static StatusOr<ClusterDirectory> create(const std::filesystem::path& directory,
+                                           bool has_client_tls);
+  // `path` is the directory or its manifest.
+  static StatusOr<ClusterDirectory> open(const std::filesystem::path& path);
+
+  // Writes the files of one node per plan, with the next ids, and then the manifest.
+  Status add_nodes(const std::vector<NodePlan>& plans);
+
+  const internal::ClusterManifest& get_manifest() const { return manifest_; }
+  std::filesystem::path get_manifest_file() const;
+  // client_address, websocket_address, peer_address, admin_url, data_directory and config_file.
+  const internal::NodeManifest& get_node(NodeId node) const;
+  std::filesystem::path get_log_file(NodeId node) const;
+  std::vector<std::string> list_client_addresses() const;
+  const std::string& get_ca_certificate_pem() const { return ca_certificate_pem_; }
+
+  const TokenKey& get_token_key() const { return token_key_; }
+  std::string sign_token(const Identity& identity, std::chrono::seconds lifetime = 24h) const;
+  // With an operator token.
+  AdminClient make_admin_client(NodeId node) const;
+  std::vector<AdminClient> make_admin_clients() const;
+
+ private:
+  ClusterDirectory(const std::filesystem::path& directory, internal::ClusterManifest manifest,
+                   std::string ca_certificate_pem, TokenKey token_key);
+
+  Status write_node_files(const NodePlan& plan, internal::NodeManifest& node) const;
+  Status write_manifest() const;
+
+  std::filesystem::path directory_;
+  internal::ClusterManifest manifest_;
+  std::string ca_certificate_pem_;
+  TokenKey token_key_;
+};
+
+}  // namespace subspace

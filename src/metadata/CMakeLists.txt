@@ -1,0 +1,1 @@
+subspace_add_library(metadata subspace_cluster subspace_replication)

@@ -1,0 +1,39 @@
+#include "node/data_services.h"
+
+namespace subspace {
+namespace {
+
+// A process that first sees a later version may have missed replica moves, so it recovers instead.
+bool is_founder(const NodeContext& node, const internal::Topology& topology) {
+  return topology.version() == 1 &&
+         find_node_record(topology, node.id)->founding_boot_id() == node.options.mesh.boot_id;
+}
+
+}  // namespace
+
+DataServices::DataServices(NodeContext& node, const UniverseRules& rules, ShardClient& shards)
+    : history(node.loop, node.store, node.files, rules.solar_system,
+              make_history_options(rules.settings)),
+      feeds(node.loop, node.mesh, history, rules.settings),
+      shard_server(
+          {node.loop, node.mesh, node.router, node.store, history, feeds, shards, rules.settings},
+          node.options.shard_server),
+      metadata(node.topologies) {}
+
+Status DataServices::open_replicas(NodeContext& node) {
+  const internal::Topology& topology = *node.topologies.find_topology();
+  const auto load_state_machine =
+      [metadata_id = get_metadata_group_id(topology), load_metadata = metadata.make_loader(),
+       load_shard = shard_server.make_loader()](ShardId id, const KeyValueReader& store) {
+        return id == metadata_id ? load_metadata(id, store) : load_shard(id, store);
+      };
+  const auto on_fatal_error = [&node](const Status& error) { node.on_fatal_error(error); };
+  SUBSPACE_ASSIGN_OR_RETURN(
+      replicas, open_replica_host({node.loop, node.mesh, node.router, node.clock, node.files,
+                                   node.store, load_state_machine, on_fatal_error},
+                                  node.options.replication));
+  reconciler.emplace(node.loop, node.id, topology, *replicas, is_founder(node, topology));
+  return absl::OkStatus();
+}
+
+}  // namespace subspace

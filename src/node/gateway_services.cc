@@ -1,0 +1,38 @@
+#include "node/gateway_services.h"
+
+namespace subspace {
+namespace {
+
+GatewayOptions make_gateway_options(const NodeContext& node) {
+  const internal::Topology& topology = *node.topologies.find_topology();
+  GatewayOptions options = node.options.gateway;
+  options.epoch = topology.epoch();
+  if (find_node_record(topology, node.id)->is_gateway_only()) options.redirects_players = false;
+  return options;
+}
+
+}  // namespace
+
+GatewayServices::GatewayServices(NodeContext& node, const UniverseRules& rules)
+    : validator(rules.settings, rules.solar_system),
+      directory(node.loop, Milliseconds(rules.settings.subspace_retention_ms())),
+      shards(node.loop, node.mesh, node.router, rules.settings),
+      views(node.loop, node.mesh, node.router, node.clock, rules.settings, rules.solar_system),
+      operations(rules.settings, validator, node.clock, shards, views, directory),
+      gateway({node.loop, rules.settings, validator, node.tokens, node.router, shards, directory,
+               views, operations},
+              node.id, make_gateway_options(node), [&node] { return node.is_overloaded(); }) {
+  shards.set_directory_listener(&directory);
+}
+
+void GatewayServices::apply_topology(const internal::Topology& topology, NodeId local_node) {
+  std::vector<std::string> addresses;
+  for (const internal::NodeRecord& record : topology.nodes()) {
+    if (!record.is_draining()) addresses.push_back(record.client_address());
+  }
+  gateway.set_cluster_addresses(std::move(addresses));
+  const internal::NodeRecord* record = find_node_record(topology, local_node);
+  gateway.set_draining(record == nullptr || record->is_draining());
+}
+
+}  // namespace subspace

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "gateway/gateway.h"
+#include "model/validation.h"
+#include "node/node_context.h"
+#include "node/universe_rules.h"
+#include "operations/operator_service.h"
+#include "shard_link/shard_client.h"
+#include "shard_link/subspace_directory.h"
+#include "view/view_service.h"
+
+namespace subspace {
+
+// What every member of a cluster runs. Each member uses only those declared before it.
+struct GatewayServices {
+  GatewayServices(NodeContext& node, const UniverseRules& rules);
+
+  void apply_topology(const internal::Topology& topology, NodeId local_node);
+
+  RequestValidator validator;
+  SubspaceDirectory directory;
+  ShardClient shards;
+  ViewService views;
+  OperatorService operations;
+  Gateway gateway;
+};
+
+}  // namespace subspace

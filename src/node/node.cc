@@ -1,0 +1,99 @@
+#include "node/node.h"
+
+#include "common/log.h"
+
+namespace subspace {
+
+StatusOr<std::unique_ptr<Node>> Node::open(NodeDependencies dependencies, NodeOptions options) {
+  std::unique_ptr<Node> node(new Node(std::move(dependencies), std::move(options)));
+  NodeContext& context = node->context_;
+  SUBSPACE_RETURN_IF_ERROR(context.topologies.load());
+  if (const internal::Topology* topology = node->find_topology()) {
+    SUBSPACE_RETURN_IF_ERROR(node->start_services(*topology));
+  }
+  context.topologies.add_listener(
+      [&node = *node](const internal::Topology& topology) { node.on_topology_changed(topology); });
+  SUBSPACE_RETURN_IF_ERROR(context.mesh.start());
+  return node;
+}
+
+Node::Node(NodeDependencies dependencies, NodeOptions options)
+    : context_(std::move(dependencies), std::move(options)) {}
+
+Node::~Node() {
+  client_listeners_.clear();
+  data_services_.reset();
+  gateway_services_.reset();
+  // Queued background work refers to the rules, so a last job on each queue keeps them alive.
+  for (const BackgroundQueue queue : {BackgroundQueue::kLog, BackgroundQueue::kStore,
+                                      BackgroundQueue::kRead, BackgroundQueue::kMaintenance}) {
+    context_.loop.run_in_background(queue, [rules = rules_] {}, [] {});
+  }
+}
+
+Status Node::listen_for_clients(Network& network, std::string_view address) {
+  const auto on_accept = [this](std::unique_ptr<Connection> connection) {
+    if (gateway_services_) gateway_services_->gateway.accept_connection(std::move(connection));
+  };
+  SUBSPACE_ASSIGN_OR_RETURN(auto listener, network.listen(address, on_accept));
+  client_listeners_.push_back(std::move(listener));
+  return absl::OkStatus();
+}
+
+Status Node::initialize(const internal::Topology& topology) {
+  SUBSPACE_RETURN_IF_ERROR(make_universe_rules(topology.settings()).status());
+  if (topology.version() != 1 || find_node_record(topology, context_.id) == nullptr ||
+      topology.placements_size() != get_metadata_group_id(topology).value + 1) {
+    return absl::InvalidArgumentError(fmt::format(
+        "a founding topology has version 1, lists node {} and places shard_count + 1 groups",
+        context_.id));
+  }
+  return context_.topologies.offer_topology(topology);
+}
+
+Status Node::check_readiness() const {
+  if (!gateway_services_ || find_node_record(*find_topology(), context_.id) == nullptr) {
+    return absl::UnavailableError(fmt::format("node {} is in no cluster", context_.id));
+  }
+  for (uint32_t index = 0; index < rules_->settings.shard_count(); ++index) {
+    if (gateway_services_->shards.is_attached(ShardId(index))) continue;
+    return absl::UnavailableError(fmt::format("shard {} has no reachable leader", index));
+  }
+  if (!gateway_services_->views.is_complete()) {
+    return absl::UnavailableError("some shard has no current feed");
+  }
+  if (!data_services_) return absl::OkStatus();
+  const ReplicaHost& replicas = *data_services_->replicas;
+  for (int index = 0; index < find_topology()->placements_size(); ++index) {
+    const std::optional<GroupStatus> status = replicas.get_group_status(ShardId(index));
+    if (!status || status->is_serving || find_topology()->placements(index).is_moving()) continue;
+    return absl::UnavailableError(fmt::format("the replica of group {} has not caught up", index));
+  }
+  return absl::OkStatus();
+}
+
+void Node::on_topology_changed(const internal::Topology& topology) {
+  log_info("node {}: topology version {} has {} nodes", context_.id, topology.version(),
+           topology.nodes_size());
+  context_.mesh.set_topology(topology);
+  context_.router.set_topology(topology);
+  if (const Status status = start_services(topology); !status.ok()) {
+    return context_.on_fatal_error(status);
+  }
+  if (gateway_services_) gateway_services_->apply_topology(topology, context_.id);
+  if (data_services_) data_services_->reconciler->on_topology_changed();
+}
+
+Status Node::start_services(const internal::Topology& topology) {
+  const internal::NodeRecord* record = find_node_record(topology, context_.id);
+  if (record == nullptr || gateway_services_) return absl::OkStatus();
+  SUBSPACE_ASSIGN_OR_RETURN(rules_, make_universe_rules(topology.settings()));
+  gateway_services_ = std::make_unique<GatewayServices>(context_, *rules_);
+  if (record->is_gateway_only()) return absl::OkStatus();
+  auto data_services = std::make_unique<DataServices>(context_, *rules_, gateway_services_->shards);
+  SUBSPACE_RETURN_IF_ERROR(data_services->open_replicas(context_));
+  data_services_ = std::move(data_services);
+  return absl::OkStatus();
+}
+
+}  // namespace subspace

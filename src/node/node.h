@@ -1,0 +1,51 @@
+#pragma once
+
+#include <memory>
+#include <string_view>
+#include <vector>
+
+#include "node/data_services.h"
+#include "node/gateway_services.h"
+#include "node/node_context.h"
+
+namespace subspace {
+
+// One member of a cluster, built on interfaces alone, so that the real process and the simulator
+// run the same code. Until a topology lists it, it only listens to peers. It is used on the event
+// loop, and may be destroyed between any two events, which equals a crash.
+class Node {
+ public:
+  // Reads the disk, so it blocks.
+  static StatusOr<std::unique_ptr<Node>> open(NodeDependencies dependencies, NodeOptions options);
+  ~Node();
+
+  // Call it once per transport. Connections are closed while the node is in no cluster.
+  Status listen_for_clients(Network& network, std::string_view address);
+
+  // Founds a cluster from the result of make_founding_topology(). Call it on one of the listed
+  // nodes, which passes it to the others. Fails if this node already belongs to another cluster.
+  Status initialize(const internal::Topology& topology);
+
+  // OK if the node reaches every shard and its own replicas serve; otherwise says what is missing.
+  Status check_readiness() const;
+
+  NodeContext& get_context() { return context_; }
+  // These are null until a topology lists the node; the last one also on a gateway-only node.
+  const internal::Topology* find_topology() const { return context_.topologies.find_topology(); }
+  GatewayServices* find_gateway_services() { return gateway_services_.get(); }
+  DataServices* find_data_services() { return data_services_.get(); }
+
+ private:
+  Node(NodeDependencies dependencies, NodeOptions options);
+
+  void on_topology_changed(const internal::Topology& topology);
+  Status start_services(const internal::Topology& topology);
+
+  NodeContext context_;
+  std::shared_ptr<const UniverseRules> rules_;
+  std::unique_ptr<GatewayServices> gateway_services_;
+  std::unique_ptr<DataServices> data_services_;
+  std::vector<std::unique_ptr<Listener>> client_listeners_;
+};
+
+}  // namespace subspace

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <utility>
+
+#include "cluster/cluster_clock.h"
+#include "cluster/peer_router.h"
+#include "cluster/topology_store.h"
+#include "node/node_options.h"
+
+namespace subspace {
+
+// The parts of a node that exist before it belongs to a cluster.
+struct NodeContext : NodeDependencies {
+  NodeContext(NodeDependencies dependencies, NodeOptions node_options)
+      : NodeDependencies(std::move(dependencies)), options(std::move(node_options)) {}
+
+  const NodeOptions options;
+  const NodeId id = options.mesh.local_node;
+  ClusterClock clock{loop};
+  PeerMesh mesh{loop, peer_network, clock, options.mesh};
+  PeerRouter router{loop, mesh};
+  TopologyStore topologies{loop, files, mesh};
+};
+
+}  // namespace subspace

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "auth/token.h"
+#include "cluster/peer_mesh.h"
+#include "gateway/gateway_context.h"
+#include "replication/replication_options.h"
+#include "shard_link/shard_server_context.h"
+#include "storage/file_system.h"
+#include "storage/key_value_store.h"
+
+namespace subspace {
+
+// All of these outlive the node. `files` and `store` also outlive the loop's background work.
+struct NodeDependencies {
+  EventLoop& loop;
+  Network& peer_network;
+  FileSystem& files;
+  KeyValueStore& store;
+  // Its keys may be replaced at any time, on the loop.
+  const TokenVerifier& tokens;
+  // While it returns true, new logins are refused.
+  Callback<bool()> is_overloaded = [] { return false; };
+  // Called when the node can no longer hold replicas, because its disk has failed or is full. The
+  // owner should restart it, but must not destroy it within the call.
+  Callback<void(Status)> on_fatal_error = [](const Status& /*error*/) {};
+};
+
+struct NodeOptions {
+  // local_node, boot_id and listen_address are required.
+  PeerMeshOptions mesh;
+  ReplicationOptions replication;
+  ShardServerOptions shard_server;
+  // `epoch` is taken from the topology, and a gateway-only node never redirects players.
+  GatewayOptions gateway;
+};
+
+}  // namespace subspace

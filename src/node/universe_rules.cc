@@ -1,0 +1,67 @@
+#include "node/universe_rules.h"
+
+#include <cstdint>
+#include <string_view>
+
+#include "model/protocol.h"
+
+namespace subspace {
+namespace {
+
+struct SettingRange {
+  std::string_view name;
+  int64_t value;
+  int64_t minimum;
+  int64_t maximum;
+};
+
+Status check_ranges(const v1::Settings& settings) {
+  constexpr int64_t kDayMs = kDay.count();
+  constexpr int64_t kMaxIntervalMs = kMaxUniverseTime.value / 2;
+#define SUBSPACE_RANGE(name, minimum, maximum) {#name, settings.name(), minimum, maximum}
+  const SettingRange ranges[] = {
+      SUBSPACE_RANGE(shard_count, 1, 4096),
+      SUBSPACE_RANGE(max_warp_rate, 2, 10'000'000),
+      SUBSPACE_RANGE(warp_timeout_ms, 100, kDayMs),
+      SUBSPACE_RANGE(login_timeout_ms, 100, kDayMs),
+      SUBSPACE_RANGE(max_stamp_age_ms, 1, kDayMs),
+      SUBSPACE_RANGE(request_timeout_ms, 100, kDayMs),
+      SUBSPACE_RANGE(request_retention_ms, settings.request_timeout_ms(), kDayMs),
+      SUBSPACE_RANGE(max_updates_per_second, 1, 1'000'000),
+      SUBSPACE_RANGE(max_commands_per_second, 1, 1'000'000),
+      SUBSPACE_RANGE(max_reads_per_second, 1, 1'000'000),
+      SUBSPACE_RANGE(max_pending_requests, 1, 1'000'000),
+      SUBSPACE_RANGE(max_payload_bytes, 0, 16'384),
+      SUBSPACE_RANGE(max_definition_bytes, 0, kMaxClientFrameBytes * 3 / 4),
+      SUBSPACE_RANGE(max_name_bytes, 1, 1024),
+      SUBSPACE_RANGE(lead_limit_ms, -1, kMaxIntervalMs),
+      SUBSPACE_RANGE(view_radius_m, 1, 100'000'000),
+      SUBSPACE_RANGE(max_view_size, 1, 4096),
+      SUBSPACE_RANGE(max_view_warp_rate, 1, 1000),
+      SUBSPACE_RANGE(max_page_size, 1, 10'000),
+      SUBSPACE_RANGE(exact_retention_ms, -1, kMaxIntervalMs),
+      SUBSPACE_RANGE(max_chat_bytes, 1, 16'384),
+      SUBSPACE_RANGE(chat_retention_ms, -1, kMaxIntervalMs),
+  };
+#undef SUBSPACE_RANGE
+  for (const auto& [name, value, minimum, maximum] : ranges) {
+    if (value >= minimum && value <= maximum) continue;
+    return absl::InvalidArgumentError(
+        fmt::format("setting {} {} is outside {} to {}", name, value, minimum, maximum));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+StatusOr<std::shared_ptr<const UniverseRules>> make_universe_rules(const v1::Settings& settings) {
+  SUBSPACE_RETURN_IF_ERROR(check_ranges(settings));
+  if (settings.bodies_toml().empty()) {
+    return std::make_shared<const UniverseRules>(settings, SolarSystem::get_built_in());
+  }
+  SUBSPACE_ASSIGN_OR_RETURN(SolarSystem solar_system,
+                            SolarSystem::parse_toml(settings.bodies_toml(), "bodies_toml"));
+  return std::make_shared<const UniverseRules>(settings, std::move(solar_system));
+}
+
+}  // namespace subspace

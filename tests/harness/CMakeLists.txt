@@ -1,0 +1,1 @@
+subspace_add_library(test_harness subspace_client subspace_node subspace_test_support)

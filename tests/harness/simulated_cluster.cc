@@ -1,0 +1,139 @@
+#include "harness/simulated_cluster.h"
+
+#include "cluster/placement.h"
+#include "common/check.h"
+
+namespace subspace {
+
+SimulatedCluster::SimulatedCluster(Simulation& simulation, SimulatedClusterOptions options)
+    : simulation_(simulation),
+      options_(std::move(options)),
+      tokens_{.keys = {TokenKey::parse("a-secret-for-simulated-clusters-only").value()}},
+      client_machine_(simulation, "clients") {
+  for (size_t index = 0; index < options_.data_node_count + options_.gateway_node_count; ++index) {
+    const size_t label_count = options_.machine_label_count;
+    create_node(label_count == 0 ? "" : fmt::format("machine{}", index % label_count + 1),
+                /*is_gateway_only=*/index >= options_.data_node_count);
+  }
+}
+
+StatusOr<internal::Topology> SimulatedCluster::make_topology() const {
+  std::vector<internal::NodeRecord> records;
+  for (const Member& member : members_) records.push_back(member.record);
+  return make_founding_topology(records.front().founding_boot_id(), options_.settings, records);
+}
+
+Status SimulatedCluster::initialize() {
+  SUBSPACE_ASSIGN_OR_RETURN(const internal::Topology topology, make_topology());
+  return members_.front().node->initialize(topology);
+}
+
+Status SimulatedCluster::check_readiness() {
+  for (const NodeId id : list_nodes()) {
+    const Node* node = find_node(id);
+    const Status status = node != nullptr ? node->check_readiness() : absl::OkStatus();
+    if (status.ok()) continue;
+    return absl::UnavailableError(fmt::format("node {}: {}", id, std::string(status.message())));
+  }
+  return absl::OkStatus();
+}
+
+Status SimulatedCluster::wait_until_ready(Duration timeout) {
+  constexpr Duration kPollInterval = 20ms;
+  for (Duration waited{}; waited < timeout && !check_readiness().ok(); waited += kPollInterval) {
+    simulation_.run_for(kPollInterval);
+  }
+  return check_readiness();
+}
+
+NodeId SimulatedCluster::create_node(std::string machine_label, bool is_gateway_only) {
+  const NodeId id(members_.size() + 1);
+  const std::string host_name = fmt::format("node{}", id);
+  Member& member = members_.emplace_back(simulation_, host_name, options_.loop);
+  member.record.set_id(id.value);
+  member.record.set_machine(machine_label.empty() ? host_name : std::move(machine_label));
+  member.record.set_client_address(host_name + ":7400");
+  member.record.set_peer_address(host_name + ":7401");
+  member.record.set_is_gateway_only(is_gateway_only);
+  SUBSPACE_CHECK(open_node(member).ok());
+  return id;
+}
+
+void SimulatedCluster::kill_node(NodeId id) {
+  Member& member = get_member(id);
+  if (member.machine.is_running()) member.machine.kill_process();
+  member.node.reset();
+}
+
+void SimulatedCluster::cut_power(NodeId id) {
+  Member& member = get_member(id);
+  member.machine.cut_power();
+  member.node.reset();
+}
+
+Status SimulatedCluster::restart_node(NodeId id) {
+  kill_node(id);
+  get_machine(id).start_process();
+  const Status status = open_node(get_member(id));
+  if (!status.ok()) kill_node(id);
+  return status;
+}
+
+Status SimulatedCluster::open_node(Member& member) {
+  SimulatedMachine& machine = member.machine;
+  NodeOptions options = options_.node;
+  options.mesh.local_node = NodeId(member.record.id());
+  options.mesh.boot_id = machine.get_loop().generate_random() | 1;
+  options.mesh.listen_address = member.record.peer_address();
+  member.record.set_founding_boot_id(options.mesh.boot_id);
+  member.fatal_error = absl::OkStatus();
+
+  NodeDependencies dependencies{machine.get_loop(), machine.get_network(),
+                                machine.get_file_system(), machine.get_store(), tokens_};
+  dependencies.on_fatal_error = [&member](const Status& error) {
+    member.fatal_error = error;
+    if (member.machine.is_running()) member.machine.kill_process();
+  };
+  SUBSPACE_ASSIGN_OR_RETURN(member.node, Node::open(std::move(dependencies), std::move(options)));
+  return member.node->listen_for_clients(machine.get_network(), member.record.client_address());
+}
+
+std::vector<NodeId> SimulatedCluster::list_nodes() const {
+  std::vector<NodeId> ids;
+  for (const Member& member : members_) ids.emplace_back(member.record.id());
+  return ids;
+}
+
+Node* SimulatedCluster::find_node(NodeId id) {
+  Member& member = get_member(id);
+  return member.machine.is_running() ? member.node.get() : nullptr;
+}
+
+std::string SimulatedCluster::sign_token(const Identity& identity) const {
+  return tokens_.keys.front().sign_token(identity, 30 * 24h).value();
+}
+
+ClientOptions SimulatedCluster::make_client_options(const Identity& identity) const {
+  ClientOptions options;
+  for (const Member& member : members_) options.addresses.push_back(member.record.client_address());
+  options.token = sign_token(identity);
+  return options;
+}
+
+ClientRuntime SimulatedCluster::make_client_runtime() {
+  return {client_machine_.get_loop(), client_machine_.get_network(),
+          [this](Callback<bool()> predicate, Duration timeout) {
+            return simulation_.run_until(std::move(predicate), timeout);
+          }};
+}
+
+std::unique_ptr<BlockingClient> SimulatedCluster::connect_player(PlayerId player) {
+  return std::make_unique<BlockingClient>(make_client_runtime(), make_client_options({player}));
+}
+
+std::unique_ptr<BlockingClient> SimulatedCluster::connect_operator() {
+  return std::make_unique<BlockingClient>(make_client_runtime(),
+                                          make_client_options(Identity::make_operator()));
+}
+
+}  // namespace subspace
