@@ -6,6 +6,7 @@
 #include "common/callback.h"
 #include "common/ids.h"
 #include "orbit/motion.h"
+#include "orbit/vector.h"
 #include "subspace/v1/request.pb.h"
 
 namespace subspace {
@@ -20,6 +21,18 @@ v1::Channel make_channel(PlayerId recipient);
 v1::Goods make_goods(uint32_t good_id, uint64_t quantity);
 // Drops the epoch of `motion`: a state holds at the stamp of the write that carries it.
 v1::VesselState make_vessel_state(const Motion& motion);
+// A coasting vessel.
+v1::VesselState make_vessel_state(BodyId body, const StateVector& state);
+
+// Reads a literal in protobuf's text format. Both throw std::invalid_argument if it is malformed.
+void parse_message(const std::string& text, google::protobuf::Message& message);
+
+template <typename Message>
+Message parse_message(const std::string& text) {
+  Message message;
+  parse_message(text, message);
+  return message;
+}
 
 // make_request(message) wraps any kind of v1::Request or v1::OperatorRequest. ReadChat and
 // ListSubspaces are both: an operator passes them inside a v1::OperatorRequest.

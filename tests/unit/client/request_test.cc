@@ -1,5 +1,3 @@
-#include <google/protobuf/text_format.h>
-
 #include "client/blocking_client.h"
 #include "client/definition_cache.h"
 #include "scripted_cluster.h"
@@ -9,13 +7,6 @@ namespace {
 
 using testing::ElementsAre;
 using ClientRequestTest = ScriptedClusterTest;
-
-template <typename Message>
-Message parse_text(const std::string& text) {
-  Message message;
-  EXPECT_TRUE(google::protobuf::TextFormat::ParseFromString(text, &message));
-  return message;
-}
 
 std::vector<std::string> format_requests(const ScriptedSession& session) {
   std::vector<std::string> texts;
@@ -89,15 +80,15 @@ TEST_F(ClientRequestTest, RefusesLocallyWhatWouldEndTheConnection) {
 
 TEST_F(ClientRequestTest, RestoresFocusTrackingAndChannels) {
   connect_client();
-  send_request(parse_text<v1::Sync>("latest: true focus { vessel_id: 9 }"));
-  send_request(parse_text<v1::Track>("vessel_ids: 4"));
-  send_request(parse_text<v1::JoinChannel>("channel { name: 'a' }"));
-  send_request(parse_text<v1::JoinChannel>("channel { group_id: 2 } after_sequence: 6"));
-  send_request(parse_text<v1::JoinChannel>("channel { name: 'left' }"));
-  send_request(parse_text<v1::LeaveChannel>("channel { name: 'left' }"));
+  send_request(parse_message<v1::Sync>("latest: true focus { vessel_id: 9 }"));
+  send_request(parse_message<v1::Track>("vessel_ids: 4"));
+  send_request(parse_message<v1::JoinChannel>("channel { name: 'a' }"));
+  send_request(parse_message<v1::JoinChannel>("channel { group_id: 2 } after_sequence: 6"));
+  send_request(parse_message<v1::JoinChannel>("channel { name: 'left' }"));
+  send_request(parse_message<v1::LeaveChannel>("channel { name: 'left' }"));
   wait_for_outcomes(6);
   sessions_[0].send_frame(
-      parse_text<v1::ServerFrame>("chat_messages { channel { name: 'a' } sequence: 1 }"));
+      parse_message<v1::ServerFrame>("chat_messages { channel { name: 'a' } sequence: 1 }"));
   force_reconnection();
   EXPECT_EQ(sessions_[1].get_login().focus().vessel_id(), 9);
   EXPECT_THAT(format_requests(sessions_[1]),
@@ -108,7 +99,7 @@ TEST_F(ClientRequestTest, RestoresFocusTrackingAndChannels) {
 
 TEST_F(ClientRequestTest, RetriesARejoinUntilItIsDenied) {
   connect_client();
-  send_request(parse_text<v1::JoinChannel>("channel { group_id: 2 }"));
+  send_request(parse_message<v1::JoinChannel>("channel { group_id: 2 }"));
   wait_for_outcomes(1);
   handle_request_ = [](ScriptedSession& session, const v1::Request& request) {
     session.send_error(request,
@@ -124,7 +115,7 @@ TEST_F(ClientRequestTest, RetriesARejoinUntilItIsDenied) {
 
 TEST_F(ClientRequestTest, NewEpochResendsNothingAndResetsTime) {
   connect_client();
-  send_request(parse_text<v1::JoinChannel>("channel { group_id: 2 } after_sequence: 6"));
+  send_request(parse_message<v1::JoinChannel>("channel { group_id: 2 } after_sequence: 6"));
   wait_for_outcomes(1);
   const UniverseTime old_stamp = client_->get_stamp();
   send_update();
@@ -188,30 +179,30 @@ constexpr const char* kLanding = R"(view {
 
 TEST(ViewMirrorTest, CarriesAttributesOverAndLocatesVisitorsAtTheirHost) {
   ViewMirror view;
-  view.apply_frame(parse_text<v1::ServerFrame>(kLanding));
+  view.apply_frame(parse_message<v1::ServerFrame>(kLanding));
   const UniverseTime time(5000);
   EXPECT_EQ(view.locate_vessel(VesselId(2), time).value(), view.locate_vessel(VesselId(1), time));
-  view.apply_frame(parse_text<v1::ServerFrame>(
+  view.apply_frame(parse_message<v1::ServerFrame>(
       "view { versions { vessel_id: 1 sequence: 2 } left_vessel_ids: 3 cut_distance_m: 8 }"));
   EXPECT_EQ(view.find_vessel(VesselId(1))->sequence(), 2);
   EXPECT_EQ(view.find_vessel(VesselId(3)), nullptr);
   EXPECT_EQ(view.get_cut_distance_m(), 8);
   view.apply_frame(
-      parse_text<v1::ServerFrame>("view { is_landing: true versions { vessel_id: 1 } }"));
+      parse_message<v1::ServerFrame>("view { is_landing: true versions { vessel_id: 1 } }"));
   EXPECT_EQ(view.get_vessels().size(), 1);
   EXPECT_EQ(view.find_vessel(VesselId(1))->attributes().name(), "far");
-  view.apply_frame(parse_text<v1::ServerFrame>("view { status: VIEW_STATUS_SUSPENDED }"));
+  view.apply_frame(parse_message<v1::ServerFrame>("view { status: VIEW_STATUS_SUSPENDED }"));
   EXPECT_TRUE(view.get_vessels().empty());
 }
 
 TEST_F(ClientRequestTest, FetchesEachDefinitionOnceNearestFirst) {
   connect_client();
   handle_request_ = [](ScriptedSession& session, const v1::Request& request) {
-    session.send_reply(request, parse_text<v1::Reply>(
+    session.send_reply(request, parse_message<v1::Reply>(
                                     fmt::format("definition {{ hash: '{0}' content: 'craft {0}' }}",
                                                 request.get_definition().vessel_id())));
   };
-  sessions_[0].send_frame(parse_text<v1::ServerFrame>(kLanding));
+  sessions_[0].send_frame(parse_message<v1::ServerFrame>(kLanding));
   simulation_.run_for(10ms);
   DefinitionCache definitions(machine_.get_loop(), *client_);
   definitions.fetch_missing();
@@ -229,7 +220,7 @@ TEST_F(ClientRequestTest, BlockingClientRunsInTheSimulator) {
   handle_request_ = [this](ScriptedSession& session, const v1::Request& request) {
     if (!request.has_launch()) return session.send_error(request, v1::PARADOX);
     EXPECT_NEAR(request.launch().stamp(), get_true_time(), 5);
-    session.send_reply(request, parse_text<v1::Reply>("write { vessel_id: 12 }"));
+    session.send_reply(request, parse_message<v1::Reply>("write { vessel_id: 12 }"));
   };
   BlockingClient player(runtime, options_);
   EXPECT_EQ(player.launch({}).value(), VesselId(12));

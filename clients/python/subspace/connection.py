@@ -1,0 +1,86 @@
+"""One connection of a client."""
+
+import asyncio
+import time
+from collections.abc import Callable
+from typing import Protocol
+
+from google.protobuf.message import DecodeError
+
+from . import messages as v1
+from .options import Options
+from .protocol import CLIENT_KEEPALIVE_INTERVAL_S, SERVER_KEEPALIVE_INTERVAL_S
+from .transport import TRANSPORT_ERRORS, run_transport
+
+
+class ConnectionOwner(Protocol):
+    def on_frame(self, connection: "NodeConnection", frame: v1.ServerFrame) -> None:
+        """Never called after close()."""
+
+    def on_failure(self, connection: "NodeConnection", reason: v1.Error) -> None:
+        """Never called after close()."""
+
+
+class NodeConnection:
+    """Sends `login`, parses frames, reports them to the observer and measures silence."""
+
+    def __init__(
+        self, address: str, number: int, login: v1.Login, options: Options, owner: ConnectionOwner
+    ) -> None:
+        self.address = address
+        self.login = login
+        # While a node owes an answer it sends frames more often, so its silence is noticed sooner.
+        self.is_awaiting_answer = True
+        self._number = number
+        self._options = options
+        self._owner = owner
+        self._is_closed = False
+        self._send_time = time.monotonic()
+        self._silence_s = 0.0
+        self._overdue_s = 0.0
+        options.observer.on_connection_open(number, address)
+        self._task = asyncio.create_task(self._run_transport())
+
+    def send_frame(self, data: bytes) -> None:
+        self._options.observer.on_frame_sent(self._number, data)
+        self._send_time = time.monotonic()
+        self._write_frame(data)
+
+    def send_keepalive_if_due(self) -> None:
+        if time.monotonic() - self._send_time >= CLIENT_KEEPALIVE_INTERVAL_S:
+            self.send_frame(b"")
+
+    def add_silence(self, elapsed_s: float) -> float:
+        """Returns for how many seconds a frame has been expected."""
+        if self.is_awaiting_answer or self._silence_s >= SERVER_KEEPALIVE_INTERVAL_S:
+            self._overdue_s += elapsed_s
+        self._silence_s += elapsed_s
+        return self._overdue_s
+
+    def close(self, reason: v1.Error) -> None:
+        self._is_closed = True
+        self._task.cancel()
+        self._options.observer.on_connection_close(self._number, reason)
+
+    def on_open(self, send_frame: Callable[[bytes], None]) -> None:
+        self._write_frame: Callable[[bytes], None] = send_frame
+        self.send_frame(v1.ClientFrame(login=self.login).SerializeToString())
+
+    def on_progress(self) -> None:
+        self._silence_s = self._overdue_s = 0.0
+
+    def on_frame(self, data: bytes) -> None:
+        if self._is_closed:
+            return
+        self.on_progress()
+        frame = v1.ServerFrame.FromString(data)
+        self._options.observer.on_frame_received(self._number, frame, data)
+        self._owner.on_frame(self, frame)
+
+    async def _run_transport(self) -> None:
+        try:
+            await run_transport(self.address, self._options.ssl_context, self)
+        except TRANSPORT_ERRORS + (DecodeError,) as error:
+            if not self._is_closed:
+                message = f"the connection to {self.address} failed: {error}"
+                self._owner.on_failure(self, v1.Error(code=v1.UNAVAILABLE, message=message))

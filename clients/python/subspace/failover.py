@@ -1,0 +1,57 @@
+"""Where and when a client connects next, and how long it waits for a silent node."""
+
+import random
+from collections import deque
+from urllib.parse import urlsplit
+
+from . import messages as v1
+
+# Linear, because doubling would sleep through the end of a one-second election.
+_BACKOFF_STEP_S = 0.05
+_MAX_BACKOFF_S = 1.0
+_OVERLOAD_BACKOFF_S = 3.0
+_MAX_TIMEOUT_FACTOR = 4
+_MAX_FAILED_ADDRESSES = 16
+
+
+class FailoverPolicy:
+    def __init__(self, addresses: list[str]) -> None:
+        self.advertised_addresses: list[str] = []
+        self._given_addresses = addresses
+        self._failed_addresses: deque[str] = deque(maxlen=_MAX_FAILED_ADDRESSES)
+        self._failure_count = 0
+        self._timeout_count = 0
+
+    def record_failure(self, address: str) -> None:
+        self._failure_count += 1
+        if address in self._failed_addresses:
+            self._failed_addresses.remove(address)
+        self._failed_addresses.append(address)
+
+    def record_timeout(self) -> None:
+        self._timeout_count += 1
+
+    def forget_failures(self) -> None:
+        self._failure_count = self._timeout_count = 0
+        self._failed_addresses.clear()
+
+    def choose_address(self) -> str:
+        """A random node, preferably one that has not failed and shares no host with such a one."""
+        return min({*self._given_addresses, *self.advertised_addresses},
+                   key=lambda address: (self._get_penalty(address), random.random()))
+
+    def choose_backoff_s(self, reason: v1.Error) -> float:
+        limit_s = min(_MAX_BACKOFF_S, _BACKOFF_STEP_S * (self._failure_count - 1))
+        if reason.code == v1.OVERLOADED:
+            limit_s = _OVERLOAD_BACKOFF_S
+        return random.uniform(limit_s / 2, limit_s)
+
+    def get_timeout_factor(self) -> int:
+        """One timeout suggests a dead node. Several suggest overload, which reconnecting feeds."""
+        return min(max(self._timeout_count, 1), _MAX_TIMEOUT_FACTOR)
+
+    def _get_penalty(self, address: str) -> int:
+        if address in self._failed_addresses:
+            return 2 + self._failed_addresses.index(address)
+        host = urlsplit(address).hostname
+        return any(urlsplit(failed).hostname == host for failed in self._failed_addresses)

@@ -1,0 +1,78 @@
+"""What an application passes to a client."""
+
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass, field
+from ssl import SSLContext
+
+from . import messages as v1
+
+
+class Listener:
+    """Receives a client's events, in the order of the fields of ServerFrame."""
+
+    def on_welcome(self, welcome: v1.Welcome) -> None:
+        """Once per connection. Unless is_resumed is set, the player pilots no vessel."""
+
+    def on_epoch_change(self) -> None:
+        """The universe was restored from a backup: discard all that is known about it."""
+
+    def on_clock_change(self, clock: v1.Clock) -> None:
+        """With each Welcome, and after a warp or a sync."""
+
+    def on_view_update(self, update: v1.ViewUpdate) -> None:
+        """Client.view already reflects `update`."""
+
+    def on_tracked_version(self, version: v1.VesselVersion) -> None:
+        """Client.view already reflects `version`."""
+
+    def on_chat_message(self, message: v1.ChatMessage) -> None:
+        """Each message of a joined channel once and in order, across reconnections too."""
+
+    def on_chat_redaction(self, message: v1.ChatMessage) -> None:
+        """The operator removed the text of `message`."""
+
+    def on_channel_error(self, channel: v1.Channel, error: v1.Error) -> None:
+        """A reconnection skipped expired messages (NOT_FOUND), or could not rejoin `channel`."""
+
+    def on_connection_lost(self, reason: v1.Error) -> None:
+        """The client is reconnecting by itself."""
+
+    def on_close(self, reason: v1.Error) -> None:
+        """The last call. The code is ERROR_CODE_UNSPECIFIED after a logout or close()."""
+
+
+class Observer:
+    """Sees a client's traffic, retries included. Connections are numbered from 1."""
+
+    def on_connection_open(self, number: int, address: str) -> None:
+        """Two connections overlap while the client moves to another node."""
+
+    def on_frame_sent(self, number: int, data: bytes) -> None:
+        """`data` is an encoded ClientFrame."""
+
+    def on_frame_received(self, number: int, frame: v1.ServerFrame, data: bytes) -> None:
+        """Before the client acts on `frame`."""
+
+    def on_connection_close(self, number: int, reason: v1.Error) -> None:
+        """The code is ERROR_CODE_UNSPECIFIED if nothing failed."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class Options:
+    # Awaited when the server refuses the token. Without it a refused token closes the client.
+    refresh_token: Callable[[], Awaitable[str]] | None = None
+    # For tls:// and wss:// addresses. None trusts the system's certificate authorities.
+    ssl_context: SSLContext | None = None
+    focus: v1.Focus = field(default_factory=v1.Focus)
+    listener: Listener = field(default_factory=Listener)
+    observer: Observer = field(default_factory=Observer)
+    # With both false the client connects only to its given addresses, as it must behind a load
+    # balancer. A WebSocket client always does, because nodes advertise only their TCP addresses.
+    follows_redirects: bool = True
+    uses_advertised_addresses: bool = True
+    # How long a request is retried. At most half of Settings.request_retention_ms is used.
+    request_timeout_s: float = 30.0
+    # A node that owes an answer and sends nothing for this long is abandoned.
+    silence_timeout_s: float = 0.8
+    # With this many unanswered requests, another is refused with LIMIT_EXCEEDED.
+    max_queued_requests: int = 65_536

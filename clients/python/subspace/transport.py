@@ -1,0 +1,90 @@
+"""Frames over TCP, TLS and WebSocket."""
+
+import asyncio
+from collections.abc import Callable
+from ssl import SSLContext
+from typing import Protocol
+from urllib.parse import urlsplit
+
+import websockets
+from websockets.exceptions import WebSocketException
+
+from .protocol import MAX_SERVER_FRAME_BYTES
+
+TRANSPORT_ERRORS = (OSError, EOFError, WebSocketException)
+
+
+class TransportHandler(Protocol):
+    def on_open(self, send_frame: Callable[[bytes], None]) -> None:
+        """The handshake is complete."""
+
+    def on_progress(self) -> None:
+        """Part of a frame has arrived."""
+
+    def on_frame(self, data: bytes) -> None:
+        """A whole frame has arrived."""
+
+
+def normalize_address(address: str) -> str:
+    """Returns `address` as a URL; a plain "host:port" means TCP."""
+    url = address if "://" in address else f"tcp://{address}"
+    parts = urlsplit(url)
+    is_stream = parts.scheme in ("tcp", "tls") and parts.port is not None
+    if not parts.hostname or not (is_stream or is_websocket(url)):
+        raise ValueError(
+            f"address {address!r} is not host:port, tls://host:port, or a ws:// or wss:// URL")
+    return url
+
+
+def is_websocket(url: str) -> bool:
+    return url.startswith(("ws://", "wss://"))
+
+
+async def run_transport(url: str, context: SSLContext | None, handler: TransportHandler) -> None:
+    """Connects, and delivers frames until it is cancelled or raises one of TRANSPORT_ERRORS."""
+    tls = (context or True) if url.startswith(("tls://", "wss://")) else None
+    await (_run_websocket if is_websocket(url) else _run_stream)(url, tls, handler)
+
+
+async def _run_stream(url: str, tls: SSLContext | bool | None, handler: TransportHandler) -> None:
+    parts = urlsplit(url)
+    reader, writer = await asyncio.open_connection(parts.hostname, parts.port, ssl=tls)
+    try:
+        handler.on_open(lambda data: writer.write(len(data).to_bytes(4, "big") + data))
+        while True:
+            size = int.from_bytes(await reader.readexactly(4), "big")
+            if size > MAX_SERVER_FRAME_BYTES:
+                raise ConnectionError(f"frame size {size} exceeds {MAX_SERVER_FRAME_BYTES}")
+            data = bytearray()
+            while len(data) < size:
+                data += await reader.readexactly(min(size - len(data), 16 << 10))
+                handler.on_progress()
+            handler.on_frame(bytes(data))
+    finally:
+        writer.transport.abort()
+
+
+async def _run_websocket(
+    url: str, tls: SSLContext | bool | None, handler: TransportHandler
+) -> None:
+    socket = await websockets.connect(  # type: ignore[attr-defined]
+        url, ssl=tls, max_size=MAX_SERVER_FRAME_BYTES, compression=None, ping_interval=None)
+    # Bounded by the requests in flight.
+    outgoing: asyncio.Queue[bytes] = asyncio.Queue()
+
+    async def send_frames() -> None:
+        try:
+            while True:
+                await socket.send(await outgoing.get())
+        except TRANSPORT_ERRORS:
+            return  # recv() reports the same failure.
+
+    sender = asyncio.create_task(send_frames())
+    try:
+        handler.on_open(outgoing.put_nowait)
+        while isinstance(data := await socket.recv(), bytes):
+            handler.on_frame(data)
+        raise ConnectionError("the server sent a text message")
+    finally:
+        sender.cancel()
+        socket.transport.abort()
