@@ -37,6 +37,15 @@ Status check_cluster_id(uint64_t actual, uint64_t expected) {
 
 }  // namespace
 
+StatusOr<std::optional<internal::Topology>> read_stored_topology(FileSystem& file_system) {
+  SUBSPACE_ASSIGN_OR_RETURN(const bool is_present, has_file(file_system, kFileName));
+  if (!is_present) return std::nullopt;
+  SUBSPACE_ASSIGN_OR_RETURN(const auto file, file_system.open_file(kFileName));
+  SUBSPACE_ASSIGN_OR_RETURN(const uint64_t size, file->get_size());
+  SUBSPACE_ASSIGN_OR_RETURN(const std::string bytes, file->read(0, size));
+  return decode_topology_file(bytes);
+}
+
 TopologyStore::TopologyStore(EventLoop& loop, FileSystem& file_system, PeerNetwork& peers)
     : file_system_(file_system),
       peers_(peers),
@@ -48,14 +57,11 @@ TopologyStore::TopologyStore(EventLoop& loop, FileSystem& file_system, PeerNetwo
 TopologyStore::~TopologyStore() { peers_.set_handler(Service::kTopology, nullptr); }
 
 Status TopologyStore::load() {
-  SUBSPACE_ASSIGN_OR_RETURN(const bool is_present, has_file(file_system_, kFileName));
-  if (!is_present) return absl::OkStatus();
+  SUBSPACE_ASSIGN_OR_RETURN(const auto topology, read_stored_topology(file_system_));
+  if (!topology) return absl::OkStatus();
   // The previous process may have ended between the rename and the sync.
   SUBSPACE_RETURN_IF_ERROR(file_system_.sync_directory());
-  SUBSPACE_ASSIGN_OR_RETURN(const auto file, file_system_.open_file(kFileName));
-  SUBSPACE_ASSIGN_OR_RETURN(const uint64_t size, file->get_size());
-  SUBSPACE_ASSIGN_OR_RETURN(const std::string bytes, file->read(0, size));
-  SUBSPACE_ASSIGN_OR_RETURN(newest_, decode_topology_file(bytes));
+  newest_ = *topology;
   publish_topology(newest_);
   return absl::OkStatus();
 }

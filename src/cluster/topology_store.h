@@ -13,6 +13,9 @@
 
 namespace subspace {
 
+// Empty if the disk has no topology. Blocks.
+StatusOr<std::optional<internal::Topology>> read_stored_topology(FileSystem& file_system);
+
 // Holds the highest topology version that this node has seen, keeps it on disk, and exchanges it
 // with peers on Service::kTopology. Construct and load() it before any link is up.
 //

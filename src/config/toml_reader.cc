@@ -133,6 +133,17 @@ StatusOr<TomlReader> TomlReader::parse_file(const std::filesystem::path& path) {
   return parse_text(text, path.string());
 }
 
+StatusOr<TomlReader> TomlReader::parse_with_overrides(const std::filesystem::path& path,
+                                                      const std::vector<std::string>& overrides) {
+  SUBSPACE_ASSIGN_OR_RETURN(TomlReader root, path.empty()
+                                                 ? parse_text("", std::string(kOverrideSource))
+                                                 : parse_file(path));
+  for (const std::string& assignment : overrides) {
+    SUBSPACE_RETURN_IF_ERROR(root.apply_override(assignment));
+  }
+  return root;
+}
+
 Status TomlReader::apply_override(std::string_view assignment) {
   const size_t value_start = assignment.find('=') + 1;
   StatusOr<toml::table> parsed = parse_table(assignment, kOverrideSource);

@@ -30,6 +30,9 @@ class TomlReader {
  public:
   static StatusOr<TomlReader> parse_text(std::string_view text, const std::string& file_name);
   static StatusOr<TomlReader> parse_file(const std::filesystem::path& path);
+  // Applies each of `overrides` to the file, or to an empty document if `path` is empty.
+  static StatusOr<TomlReader> parse_with_overrides(const std::filesystem::path& path,
+                                                   const std::vector<std::string>& overrides);
 
   // Applies a command line's "dotted.key=value" before any read. A value that is not valid TOML is
   // taken as a string.

@@ -39,6 +39,7 @@ class ClusterDirectory {
 
   // Writes the files of one node per plan, with the next ids, and then the manifest.
   Status add_nodes(const std::vector<NodePlan>& plans);
+  Status record_pid(NodeId node, int pid);
 
   const internal::ClusterManifest& get_manifest() const { return manifest_; }
   std::filesystem::path get_manifest_file() const;
@@ -58,7 +59,9 @@ class ClusterDirectory {
   ClusterDirectory(const std::filesystem::path& directory, internal::ClusterManifest manifest,
                    std::string ca_certificate_pem, TokenKey token_key);
 
-  Status write_node_files(const NodePlan& plan, internal::NodeManifest& node) const;
+  std::filesystem::path get_node_directory(NodeId node) const;
+  internal::NodeManifest make_node_manifest(NodeId node, const NodePlan& plan) const;
+  Status write_node_files(const NodePlan& plan, const internal::NodeManifest& node) const;
   Status write_manifest() const;
 
   std::filesystem::path directory_;

@@ -61,7 +61,7 @@ class LocalCluster {
   Status start();
   // Only the first of those steps.
   Status start_nodes();
-  // Waits until every node that was started and not killed or paused is ready.
+  // Waits until every member of the topology is ready, unless it is killed, paused or draining.
   Status wait_until_ready();
   // Sends SIGTERM to all nodes and waits. The destructor sends SIGKILL instead.
   void stop();
@@ -99,7 +99,9 @@ class LocalCluster {
   LocalCluster(LocalClusterOptions options, UniqueDescriptor lock, ClusterDirectory directory);
 
   std::vector<std::string> make_arguments(NodeId node) const;
-  Status wait_for_endpoint(const std::string& path);
+  bool is_running(NodeId node) const;
+  Status wait_until_listening(const std::vector<NodeId>& nodes);
+  Status check_endpoint(NodeId node, const std::string& path);
 
   const LocalClusterOptions options_;
   const UniqueDescriptor lock_;

@@ -22,6 +22,7 @@ Node::Node(NodeDependencies dependencies, NodeOptions options)
 
 Node::~Node() {
   client_listeners_.clear();
+  shutdown_.reset();
   data_services_.reset();
   gateway_services_.reset();
   // Queued background work refers to the rules, so a last job on each queue keeps them alive.
@@ -70,6 +71,12 @@ Status Node::check_readiness() const {
     return absl::UnavailableError(fmt::format("the replica of group {} has not caught up", index));
   }
   return absl::OkStatus();
+}
+
+void Node::prepare_shutdown(Task on_done) {
+  if (!data_services_) return on_done();
+  shutdown_ =
+      std::make_unique<GracefulShutdown>(context_, *data_services_->replicas, std::move(on_done));
 }
 
 void Node::on_topology_changed(const internal::Topology& topology) {

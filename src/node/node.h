@@ -6,6 +6,7 @@
 
 #include "node/data_services.h"
 #include "node/gateway_services.h"
+#include "node/graceful_shutdown.h"
 #include "node/node_context.h"
 
 namespace subspace {
@@ -29,6 +30,10 @@ class Node {
   // OK if the node reaches every shard and its own replicas serve; otherwise says what is missing.
   Status check_readiness() const;
 
+  // Transfers the node's leaderships and writes a checkpoint, so that its exit causes no election
+  // and its next start replays little. `on_done` never runs if the disk fails.
+  void prepare_shutdown(Task on_done);
+
   NodeContext& get_context() { return context_; }
   // These are null until a topology lists the node; the last one also on a gateway-only node.
   const internal::Topology* find_topology() const { return context_.topologies.find_topology(); }
@@ -45,6 +50,7 @@ class Node {
   std::shared_ptr<const UniverseRules> rules_;
   std::unique_ptr<GatewayServices> gateway_services_;
   std::unique_ptr<DataServices> data_services_;
+  std::unique_ptr<GracefulShutdown> shutdown_;
   std::vector<std::unique_ptr<Listener>> client_listeners_;
 };
 

@@ -1,0 +1,1 @@
+subspace_add_library(admin subspace_http subspace_node)

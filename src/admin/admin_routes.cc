@@ -1,0 +1,65 @@
+#include "admin/admin_routes.h"
+
+#include "subspace/internal/control.pb.h"
+
+namespace subspace {
+namespace {
+
+void add_probe_route(RouteTable& routes, std::string path, std::string summary,
+                     std::function<Status()> check) {
+  const auto handler = [check](const HttpRequest& /*request*/, const HttpResponder& respond) {
+    const Status status = check();
+    respond(status.ok() ? HttpResponse{kHttpOk, "ok\n", "text/plain"}
+                        : make_error_response(status));
+  };
+  routes.add_route(std::move(path),
+                   {.summary = std::move(summary), .is_public = true, .handler = handler});
+}
+
+Status check_accepts_players(const AdminContext& context) {
+  SUBSPACE_RETURN_IF_ERROR(context.node.check_readiness());
+  const NodeId id(context.record.id());
+  if (!find_node_record(*context.node.find_topology(), id)->is_draining()) return absl::OkStatus();
+  return absl::UnavailableError(fmt::format("node {} is draining", id));
+}
+
+internal::NodeIdentity get_identity(const AdminContext& context) {
+  internal::NodeIdentity identity;
+  *identity.mutable_record() = context.record;
+  if (const internal::Topology* topology = context.node.find_topology()) {
+    identity.set_cluster_id(topology->cluster_id());
+    identity.set_is_member(find_node_record(*topology, NodeId(context.record.id())) != nullptr);
+  }
+  return identity;
+}
+
+void add_node_routes(RouteTable& routes, const AdminContext& context) {
+  add_probe_route(routes, "/healthz", "Succeeds while the event loop runs", absl::OkStatus);
+  add_probe_route(routes, "/readyz", "Succeeds while the node should receive players",
+                  [&] { return check_accepts_players(context); });
+  routes.add_json_route<NoBody, internal::NodeIdentity>(
+      "/v1/node", "This process's id, addresses and cluster",
+      [&](const NoBody& /*request*/, const auto& respond) { respond(get_identity(context)); });
+  routes.add_json_route<NoBody, internal::Topology>(
+      "/v1/cluster/topology", "The settings, nodes and placements that this node knows",
+      [&](const NoBody& /*request*/, const auto& respond) {
+        const internal::Topology* topology = context.node.find_topology();
+        if (topology == nullptr) return respond(context.node.check_readiness());
+        respond(*topology);
+      });
+  routes.add_json_route<internal::Topology, NoBody>(
+      "/v1/cluster/init", "Founds a cluster",
+      [&](const internal::Topology& topology, const auto& respond) {
+        const Status status = context.node.initialize(topology);
+        if (!status.ok()) return respond(status);
+        respond(NoBody());
+      });
+}
+
+}  // namespace
+
+void add_admin_routes(RouteTable& routes, const AdminContext& context) {
+  add_node_routes(routes, context);
+}
+
+}  // namespace subspace

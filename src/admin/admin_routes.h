@@ -1,0 +1,22 @@
+#pragma once
+
+#include <functional>
+
+#include "admin/route_table.h"
+#include "node/node.h"
+
+namespace subspace {
+
+// It outlives the routes.
+struct AdminContext {
+  Node& node;
+  // How a topology should list this process.
+  internal::NodeRecord record;
+  // The total time that the event loop has been busy.
+  std::function<Duration()> get_busy_time;
+};
+
+// Adds every endpoint of the HTTP API.
+void add_admin_routes(RouteTable& routes, const AdminContext& context);
+
+}  // namespace subspace

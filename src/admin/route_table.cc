@@ -1,0 +1,53 @@
+#include "admin/route_table.h"
+
+#include "common/check.h"
+
+namespace subspace {
+namespace {
+
+constexpr int kHttpMethodNotAllowed = 405;
+
+}  // namespace
+
+Status decode_request_body(const HttpRequest& request, google::protobuf::Message& message) {
+  return request.body.empty() ? absl::OkStatus() : decode_json(request.body, message);
+}
+
+void RouteTable::add_route(std::string path, Route route) {
+  SUBSPACE_CHECK(routes_.emplace(std::move(path), std::move(route)).second);
+}
+
+void RouteTable::handle_request(HttpRequest request, HttpResponder respond) const {
+  const auto entry = routes_.find(request.path);
+  if (entry == routes_.end()) {
+    return respond(make_error_response(absl::NotFoundError("no such path; see /openapi.json")));
+  }
+  const auto& [path, route] = *entry;
+  if (const Status status = route.is_public ? Status() : check_operator_token(request.bearer_token);
+      !status.ok()) {
+    return respond(make_error_response(status));
+  }
+  if (request.method != route.method) {
+    HttpResponse response = make_error_response(
+        absl::InvalidArgumentError(fmt::format("{} requires the method {}", path, route.method)));
+    response.status_code = kHttpMethodNotAllowed;
+    return respond(std::move(response));
+  }
+  if (request.is_body_pending && route.method == "GET") {
+    return respond(make_error_response(absl::InvalidArgumentError("a GET request has no body")));
+  }
+  if (request.is_body_pending) return respond({.status_code = kHttpContinue});
+  route.handler(std::move(request), std::move(respond));
+}
+
+Status RouteTable::check_operator_token(const std::string& token) const {
+  if (token.empty()) {
+    return absl::UnauthenticatedError("the header \"Authorization: Bearer <token>\" is missing");
+  }
+  const StatusOr<Identity> identity = tokens_.verify_token(token);
+  if (!identity.ok()) return absl::UnauthenticatedError(identity.status().message());
+  if (!identity->is_operator) return absl::PermissionDeniedError("the token is not an operator's");
+  return absl::OkStatus();
+}
+
+}  // namespace subspace

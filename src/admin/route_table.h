@@ -1,0 +1,76 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+#include <type_traits>
+
+#include <google/protobuf/empty.pb.h>
+
+#include "auth/token.h"
+#include "http/http_transport.h"
+
+namespace subspace {
+
+struct Route {
+  std::string method = "GET";
+  // For the OpenAPI description, which omits a route without one.
+  std::string summary;
+  // Served without an operator token.
+  bool is_public = false;
+  HttpHandler handler;
+  // Set if the body is this message in JSON.
+  const google::protobuf::Descriptor* request_type = nullptr;
+  const google::protobuf::Descriptor* response_type = nullptr;
+};
+
+template <typename Response>
+using MessageResponder = std::function<void(const StatusOr<Response>&)>;
+using NoBody = google::protobuf::Empty;
+
+// An empty body is an empty message.
+Status decode_request_body(const HttpRequest& request, google::protobuf::Message& message);
+
+// The endpoints of a node's HTTP API, and the one place that checks their tokens. It is used on the
+// event loop.
+class RouteTable {
+ public:
+  explicit RouteTable(const TokenVerifier& tokens) : tokens_(tokens) {}
+
+  void add_route(std::string path, Route route);
+
+  // A GET route if `Request` is NoBody, and otherwise a POST route.
+  template <typename Request, typename Response>
+  void add_json_route(std::string path, std::string summary,
+                      std::function<void(const Request&, MessageResponder<Response>)> handler) {
+    constexpr bool kHasBody = !std::is_same_v<Request, NoBody>;
+    const auto decode_and_handle = [handler](const HttpRequest& request, HttpResponder respond) {
+      Request message;
+      if (const Status status = decode_request_body(request, message); !status.ok()) {
+        return respond(make_error_response(status));
+      }
+      handler(message, [respond](const StatusOr<Response>& response) {
+        respond(response.ok() ? HttpResponse{.body = encode_json(*response)}
+                              : make_error_response(response.status()));
+      });
+    };
+    add_route(std::move(path), {.method = kHasBody ? "POST" : "GET",
+                                .summary = std::move(summary),
+                                .handler = decode_and_handle,
+                                .request_type = kHasBody ? Request::descriptor() : nullptr,
+                                .response_type = Response::descriptor()});
+  }
+
+  void handle_request(HttpRequest request, HttpResponder respond) const;
+
+  // By path.
+  const std::map<std::string, Route>& get_routes() const { return routes_; }
+
+ private:
+  Status check_operator_token(const std::string& token) const;
+
+  const TokenVerifier& tokens_;
+  std::map<std::string, Route> routes_;
+};
+
+}  // namespace subspace

@@ -1,0 +1,115 @@
+#include <csignal>
+
+#include "cli/commands.h"
+#include "cli/shared_arguments.h"
+#include "cli/text_table.h"
+#include "deployment/local_cluster.h"
+
+namespace subspace {
+namespace {
+
+constexpr auto kTokenLifetime = 30 * 24h;
+
+struct UpArguments {
+  std::string directory = kDefaultClusterDirectory;
+  uint64_t node_count = 0;
+  uint64_t gateway_count = 0;
+  uint64_t first_port = 0;
+  bool is_plaintext = false;
+  bool prints_json = false;
+  SettingsArguments settings;
+  std::vector<std::string> config_overrides;
+};
+
+StatusOr<std::unique_ptr<LocalCluster>> open_cluster(const UpArguments& arguments) {
+  LocalClusterOptions options{.directory = arguments.directory,
+                              .program = std::filesystem::read_symlink("/proc/self/exe"),
+                              .config_overrides = arguments.config_overrides,
+                              .has_client_tls = !arguments.is_plaintext,
+                              .first_port = static_cast<uint16_t>(arguments.first_port)};
+  if (arguments.node_count != 0) options.nodes.resize(arguments.node_count);
+  options.nodes.insert(options.nodes.end(), arguments.gateway_count, {.is_gateway_only = true});
+  SUBSPACE_ASSIGN_OR_RETURN(options.settings, arguments.settings.load_settings());
+  if (ClusterDirectory::has_manifest(options.directory)) {
+    fmt::print(stderr, "Restarting the cluster in {} with its own nodes, ports and settings...\n",
+               arguments.directory);
+  } else {
+    fmt::print(stderr, "Creating a cluster in {}...\n", arguments.directory);
+  }
+  return LocalCluster::open(std::move(options));
+}
+
+void print_summary(const ClusterDirectory& directory) {
+  const internal::ClusterManifest& manifest = directory.get_manifest();
+  TextTable table({"node", "pid", "client", "websocket", "HTTP API"});
+  for (const internal::NodeManifest& node : manifest.nodes()) {
+    table.add_row(node.id(), node.pid(), node.client_address(), node.websocket_address(),
+                  node.admin_url());
+  }
+  fmt::print("\n{}\n", table.format());
+  fmt::print("client TLS:      {}\n", manifest.has_client_tls()
+                                          ? "on, with the CA " + manifest.ca_certificate_file()
+                                          : "off");
+  fmt::print("manifest:        {}\n", directory.get_manifest_file().string());
+  fmt::print("player 1 token:  {}\n", directory.sign_token({PlayerId(1)}, kTokenLifetime));
+  fmt::print("operator token:  {}\n",
+             directory.sign_token(Identity::make_operator(), kTokenLifetime));
+  fmt::print("\nAll nodes run on this machine, so the cluster cannot survive its loss.\n");
+  fmt::print("The cluster is ready. Press Ctrl-C to stop it.\n");
+}
+
+// Returns when one of `stop_signals` arrives. A node that exits is reported, and left stopped.
+void supervise_nodes(LocalCluster& cluster, const sigset_t& stop_signals) {
+  constexpr timespec kPollInterval{.tv_nsec = Duration(200ms).count()};
+  while (sigtimedwait(&stop_signals, nullptr, &kPollInterval) < 0) {
+    for (const NodeId node : cluster.list_nodes()) {
+      const Status status = cluster.check_process(node);
+      if (status.ok()) continue;
+      cluster.kill_node(node);
+      fmt::print(stderr, "{}Restart it with: subspace node --config {}\n",
+                 std::string(status.message()),
+                 cluster.get_directory().get_node(node).config_file());
+    }
+  }
+}
+
+Status run_local_cluster(const UpArguments& arguments) {
+  SUBSPACE_ASSIGN_OR_RETURN(const auto cluster, open_cluster(arguments));
+  SUBSPACE_RETURN_IF_ERROR(cluster->start());
+
+  // Until here a signal ends this process at once, and the nodes with it.
+  sigset_t stop_signals;
+  sigemptyset(&stop_signals);
+  for (const int signal_number : {SIGINT, SIGTERM}) sigaddset(&stop_signals, signal_number);
+  sigprocmask(SIG_BLOCK, &stop_signals, nullptr);
+
+  if (arguments.prints_json) {
+    fmt::print("{}", encode_json(cluster->get_directory().get_manifest()));
+  } else {
+    print_summary(cluster->get_directory());
+  }
+  std::fflush(stdout);
+  supervise_nodes(*cluster, stop_signals);
+  cluster->stop();
+  fmt::print(stderr, "The cluster has stopped. Its data remains in {}.\n", arguments.directory);
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+void add_cluster_up_command(CommandLine& cluster) {
+  CommandLine command = cluster.add_command("up", "Run a development cluster on this machine");
+  UpArguments& arguments = command.set_action(run_local_cluster);
+  add_cluster_directory_option(command, arguments.directory);
+  command.add_option("--nodes", arguments.node_count, {1, 200}, "Data nodes; by default 3");
+  command.add_option("--gateways", arguments.gateway_count, {0, 200}, "Gateway-only nodes");
+  command.add_option("--first-port", arguments.first_port, {1, 65535},
+                     "Give each node four ports from here; by default free ones");
+  command.add_flag("--no-tls", arguments.is_plaintext, "Serve clients without TLS");
+  arguments.settings.add_options(command);
+  command.add_option("--set", arguments.config_overrides,
+                     "A configuration key for every node, as dotted.key=value");
+  command.add_flag("--json", arguments.prints_json, "Print the manifest once the cluster is ready");
+}
+
+}  // namespace subspace

@@ -1,0 +1,16 @@
+#include <google/protobuf/stubs/logging.h>
+
+#include "cli/command_line.h"
+#include "cli/commands.h"
+
+int main(int argument_count, char** arguments) {
+  // Otherwise a client could fill the log by sending invalid UTF-8.
+  google::protobuf::SetLogHandler(nullptr);
+
+  subspace::CommandLine program("subspace", "A multiplayer universe in which each player may warp");
+  subspace::add_node_command(program);
+  subspace::add_token_command(program);
+  subspace::CommandLine cluster = program.add_group("cluster", "Create and change a cluster");
+  subspace::add_cluster_up_command(cluster);
+  return program.run(argument_count, arguments);
+}

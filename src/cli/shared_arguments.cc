@@ -1,0 +1,75 @@
+#include "cli/shared_arguments.h"
+
+#include "config/text_file.h"
+#include "config/toml_reader.h"
+#include "deployment/cluster_calls.h"
+#include "deployment/cluster_directory.h"
+#include "node/universe_rules.h"
+
+namespace subspace {
+
+void add_cluster_directory_option(CommandLine& command, std::string& directory) {
+  command.add_option("--cluster,--data-directory", directory,
+                     "The directory that holds cluster.json and the cluster's keys");
+  command.set_environment_variable("--cluster", "SUBSPACE_CLUSTER");
+}
+
+void ConnectionArguments::add_options(CommandLine& command) {
+  add_cluster_directory_option(command, directory);
+  command.add_option("--url", urls, "A node's HTTP API, in place of those in cluster.json");
+  command.add_option("--token", token, "An operator token; with --url, no directory is needed");
+  command.set_environment_variable("--token", "SUBSPACE_TOKEN");
+  command.add_option("--ca-file", ca_file, "The CA certificates that verify https URLs");
+  command.add_flag("--json", prints_json, "Print the result as JSON");
+}
+
+StatusOr<std::vector<AdminClient>> ConnectionArguments::list_nodes() const {
+  AdminClient client{.token = token};
+  std::vector<std::string> node_urls = urls;
+  if (urls.empty() || token.empty()) {
+    if (directory == kDefaultClusterDirectory && !ClusterDirectory::has_manifest(directory)) {
+      return absl::InvalidArgumentError(fmt::format(
+          "there is no cluster in ./{}; pass --cluster, or --url and --token", directory));
+    }
+    SUBSPACE_ASSIGN_OR_RETURN(const auto cluster, ClusterDirectory::open(directory));
+    if (token.empty()) client.token = cluster.sign_token(Identity::make_operator());
+    client.trusted_certificates_pem = cluster.get_ca_certificate_pem();
+    for (const internal::NodeManifest& node : cluster.get_manifest().nodes()) {
+      if (urls.empty()) node_urls.push_back(node.admin_url());
+    }
+  }
+  if (!ca_file.empty()) {
+    SUBSPACE_ASSIGN_OR_RETURN(client.trusted_certificates_pem, read_text_file(ca_file));
+  }
+  std::vector<AdminClient> nodes;
+  for (const std::string& url : node_urls) nodes.emplace_back(client).url = url;
+  return nodes;
+}
+
+StatusOr<AdminClient> ConnectionArguments::find_member() const {
+  SUBSPACE_ASSIGN_OR_RETURN(const std::vector<AdminClient> nodes, list_nodes());
+  return find_cluster_member(nodes);
+}
+
+void SettingsArguments::add_options(CommandLine& command) {
+  command.add_option("--settings", file, "A TOML file with the settings of the new universe");
+  command.add_option("--setting", overrides, "One such setting, as key=value");
+}
+
+StatusOr<v1::Settings> SettingsArguments::load_settings() const {
+  SUBSPACE_ASSIGN_OR_RETURN(TomlReader root, TomlReader::parse_with_overrides(file, overrides));
+  v1::Settings settings;
+  std::filesystem::path bodies_file;
+  root.read_message(settings);
+  root.read_path("bodies_file", bodies_file);
+  SUBSPACE_RETURN_IF_ERROR(root.finish());
+  if (!bodies_file.empty()) {
+    SUBSPACE_ASSIGN_OR_RETURN(*settings.mutable_bodies_toml(), read_text_file(bodies_file));
+    SUBSPACE_RETURN_IF_ERROR(
+        SolarSystem::parse_toml(settings.bodies_toml(), bodies_file.string()).status());
+  }
+  SUBSPACE_RETURN_IF_ERROR(make_universe_rules(settings).status());
+  return settings;
+}
+
+}  // namespace subspace

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "cli/command_line.h"
+#include "deployment/admin_client.h"
+#include "subspace/v1/settings.pb.h"
+
+namespace subspace {
+
+inline constexpr char kDefaultClusterDirectory[] = "subspace-cluster";
+
+// Also reads the environment variable SUBSPACE_CLUSTER.
+void add_cluster_directory_option(CommandLine& command, std::string& directory);
+
+// How a command reaches a cluster: through its directory, or through URLs and a token.
+struct ConnectionArguments {
+  void add_options(CommandLine& command);
+  StatusOr<std::vector<AdminClient>> list_nodes() const;
+  // A reachable node that belongs to the cluster.
+  StatusOr<AdminClient> find_member() const;
+
+  std::string directory = kDefaultClusterDirectory;
+  std::vector<std::string> urls;
+  std::string token;
+  std::string ca_file;
+  bool prints_json = false;
+};
+
+// The settings of a new universe.
+struct SettingsArguments {
+  void add_options(CommandLine& command);
+  bool is_empty() const { return file.empty() && overrides.empty(); }
+  StatusOr<v1::Settings> load_settings() const;
+
+  std::string file;
+  std::vector<std::string> overrides;
+};
+
+}  // namespace subspace

@@ -1,0 +1,61 @@
+#include "cli/commands.h"
+#include "cli/shared_arguments.h"
+#include "deployment/cluster_directory.h"
+#include "server/credentials.h"
+
+namespace subspace {
+namespace {
+
+constexpr uint64_t kMaxLifetimeSeconds = 3650 * kDay / 1s;
+
+struct TokenArguments {
+  std::string directory = kDefaultClusterDirectory;
+  std::string key_file;
+  uint64_t player_id = 0;
+  bool is_operator = false;
+  bool generates_secret = false;
+  uint64_t lifetime_seconds = kDay / 1s;
+  std::string audience;
+};
+
+StatusOr<TokenKey> load_key(const TokenArguments& arguments) {
+  if (!arguments.key_file.empty()) return read_token_key(arguments.key_file);
+  SUBSPACE_ASSIGN_OR_RETURN(const auto cluster, ClusterDirectory::open(arguments.directory));
+  return cluster.get_token_key();
+}
+
+Status print_token(const TokenArguments& arguments) {
+  if ((arguments.player_id != 0) + arguments.is_operator + arguments.generates_secret != 1) {
+    return absl::InvalidArgumentError("pass one of --player, --operator and --generate-secret");
+  }
+  if (arguments.generates_secret) {
+    fmt::print("{}\n", TokenKey::generate_secret());
+    return absl::OkStatus();
+  }
+  SUBSPACE_ASSIGN_OR_RETURN(const TokenKey key, load_key(arguments));
+  SUBSPACE_ASSIGN_OR_RETURN(
+      const std::string token,
+      key.sign_token({PlayerId(arguments.player_id), arguments.is_operator},
+                     std::chrono::seconds(arguments.lifetime_seconds), arguments.audience));
+  fmt::print("{}\n", token);
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+void add_token_command(CommandLine& program) {
+  CommandLine command = program.add_command("token", "Sign a login token");
+  TokenArguments& arguments = command.set_action(print_token);
+  command.add_option("--player", arguments.player_id, {1}, "Sign for this player id");
+  command.add_flag("--operator", arguments.is_operator, "Sign for the operator");
+  command.add_flag("--generate-secret", arguments.generates_secret,
+                   "Print a new secret for a key file instead");
+  add_cluster_directory_option(command, arguments.directory);
+  command.add_option("--key-file", arguments.key_file,
+                     "A secret or a private key, in place of the cluster directory's");
+  command.add_option("--lifetime", arguments.lifetime_seconds, {1, kMaxLifetimeSeconds},
+                     "Seconds until the token expires");
+  command.add_option("--audience", arguments.audience, "The aud claim");
+}
+
+}  // namespace subspace

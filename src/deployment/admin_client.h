@@ -1,0 +1,46 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "common/time.h"
+#include "http/http_message.h"
+#include "subspace/internal/control.pb.h"
+
+namespace subspace {
+
+// A blocking client of one node's HTTP API.
+struct AdminClient {
+  // Returns the body of a successful response.
+  StatusOr<std::string> send_request(const std::string& method, const std::string& path,
+                                     std::string body = {}) const;
+
+  template <typename Response>
+  StatusOr<Response> get_message(const std::string& path) const {
+    return decode_response<Response>(send_request("GET", path));
+  }
+
+  template <typename Response = internal::ControlResult>
+  StatusOr<Response> post_message(const std::string& path,
+                                  const google::protobuf::Message& request) const {
+    return decode_response<Response>(
+        send_request("POST", path, encode_json(request, JsonDefaults::kOmit)));
+  }
+
+  template <typename Response>
+  static StatusOr<Response> decode_response(const StatusOr<std::string>& body) {
+    SUBSPACE_RETURN_IF_ERROR(body.status());
+    Response response;
+    SUBSPACE_RETURN_IF_ERROR(decode_json(*body, response));
+    return response;
+  }
+
+  // "http://host:port" or "https://host:port".
+  std::string url;
+  std::string token;
+  // Empty selects the system's.
+  std::string trusted_certificates_pem;
+  Duration timeout = 60s;
+};
+
+}  // namespace subspace

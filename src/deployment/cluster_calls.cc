@@ -1,0 +1,83 @@
+#include "deployment/cluster_calls.h"
+
+#include <algorithm>
+#include <random>
+#include <thread>
+
+#include "cluster/placement.h"
+
+namespace subspace {
+namespace {
+
+constexpr Duration kProbeTimeout = 3s;
+constexpr Duration kElectionTimeout = 30s;
+
+StatusOr<internal::NodeIdentity> get_identity(AdminClient node) {
+  node.timeout = kProbeTimeout;
+  return node.get_message<internal::NodeIdentity>("/v1/node");
+}
+
+}  // namespace
+
+Status retry_until_available(Duration timeout, const std::function<Status()>& attempt) {
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  for (Duration delay = 10ms;; delay = std::min<Duration>(delay * 3 / 2, 250ms)) {
+    const Status status = attempt();
+    const bool is_transient = absl::IsUnavailable(status) || absl::IsDeadlineExceeded(status);
+    if (!is_transient || std::chrono::steady_clock::now() >= deadline) return status;
+    std::this_thread::sleep_for(delay);
+  }
+}
+
+StatusOr<AdminClient> find_cluster_member(const std::vector<AdminClient>& nodes) {
+  Status first_failure;
+  bool has_answer = false;
+  for (const AdminClient& node : nodes) {
+    const StatusOr<internal::NodeIdentity> identity = get_identity(node);
+    if (identity.ok() && identity->is_member()) return node;
+    has_answer |= identity.ok();
+    first_failure.Update(identity.status());
+  }
+  if (!has_answer && !first_failure.ok()) return first_failure;
+  return absl::FailedPreconditionError(
+      "no reachable node belongs to a cluster; run `subspace cluster init`");
+}
+
+StatusOr<internal::Topology> plan_cluster(const std::vector<AdminClient>& nodes,
+                                          const v1::Settings& settings) {
+  std::vector<internal::NodeRecord> records;
+  for (const AdminClient& node : nodes) {
+    SUBSPACE_ASSIGN_OR_RETURN(const auto identity,
+                              node.get_message<internal::NodeIdentity>("/v1/node"));
+    if (identity.cluster_id() != 0) {
+      return absl::AlreadyExistsError(fmt::format("node {} already belongs to cluster {:016x}",
+                                                  identity.record().id(), identity.cluster_id()));
+    }
+    records.push_back(identity.record());
+  }
+  std::random_device random;
+  const uint64_t cluster_id = std::uniform_int_distribution<uint64_t>(1)(random);
+  return make_founding_topology(cluster_id, settings, records);
+}
+
+Status initialize_cluster(const AdminClient& node, const internal::Topology& topology) {
+  return node.post_message("/v1/cluster/init", topology).status();
+}
+
+Status add_cluster_nodes(const AdminClient& member, const std::vector<AdminClient>& new_nodes) {
+  return retry_until_available(kElectionTimeout, [&] {
+    SUBSPACE_ASSIGN_OR_RETURN(const internal::NodeIdentity cluster, get_identity(member));
+    internal::AddNodes request;
+    for (const AdminClient& node : new_nodes) {
+      SUBSPACE_ASSIGN_OR_RETURN(const internal::NodeIdentity identity, get_identity(node));
+      if (identity.cluster_id() != 0 && identity.cluster_id() != cluster.cluster_id()) {
+        return absl::FailedPreconditionError(
+            fmt::format("{} belongs to another cluster, {:016x}", node.url, identity.cluster_id()));
+      }
+      *request.add_nodes() = identity.record();
+    }
+    return member.post_message("/v1/cluster/add", request).status();
+  });
+}
+
+}  // namespace subspace

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "deployment/admin_client.h"
+
+// Blocking steps over the HTTP APIs of several nodes.
+
+namespace subspace {
+
+// Repeats `attempt` while it fails with kUnavailable or kDeadlineExceeded, for at most `timeout`.
+Status retry_until_available(Duration timeout, const std::function<Status()>& attempt);
+
+// The first of `nodes` that answers and belongs to a cluster.
+StatusOr<AdminClient> find_cluster_member(const std::vector<AdminClient>& nodes);
+
+// The topology that would found a cluster from `nodes`. Fails with kAlreadyExists if one of them
+// belongs to a cluster.
+StatusOr<internal::Topology> plan_cluster(const std::vector<AdminClient>& nodes,
+                                          const v1::Settings& settings);
+Status initialize_cluster(const AdminClient& node, const internal::Topology& topology);
+
+// Adds running nodes to the cluster of `member`.
+Status add_cluster_nodes(const AdminClient& member, const std::vector<AdminClient>& new_nodes);
+
+}  // namespace subspace

@@ -1,0 +1,228 @@
+#include "deployment/cluster_directory.h"
+
+#include "common/check.h"
+#include "config/text_file.h"
+#include "config/toml_reader.h"
+#include "net/address.h"
+
+namespace subspace {
+namespace {
+
+constexpr uint32_t kManifestFormatVersion = 1;
+constexpr char kManifestFile[] = "cluster.json";
+constexpr char kCaCertificateFile[] = "ca.crt";
+constexpr char kCaKeyFile[] = "ca.key";
+constexpr char kTokenKeyFile[] = "token.key";
+constexpr char kConfigFile[] = "node.toml";
+
+constexpr char kCertificateKeys[] = R"(certificate_file = "node.crt"
+private_key_file = "node.key"
+)";
+
+constexpr char kConfigTemplate[] = R"(# Relative paths start at the directory of this file.
+node_id = {id}
+machine = {machine}
+gateway_only = {gateway_only}
+data_directory = {data_directory}
+
+[client]
+listen = "{client_address}"
+websocket_listen = "{websocket_address}"
+{client_tls}
+[peer]
+listen = "{peer_address}"
+{peer_tls}ca_file = "ca.crt"
+
+[admin]
+listen = "{admin_address}"
+{admin_tls}
+[tokens]
+key_files = ["token.key"]
+)";
+
+std::string format_config(const NodePlan& plan, const internal::NodeManifest& node,
+                          bool has_client_tls) {
+  const std::string& url = node.admin_url();
+  return fmt::format(kConfigTemplate, fmt::arg("id", node.id()),
+                     fmt::arg("machine", quote_toml_string(node.machine())),
+                     fmt::arg("gateway_only", node.is_gateway_only()),
+                     fmt::arg("data_directory", quote_toml_string(plan.data_directory.string())),
+                     fmt::arg("client_address", node.client_address()),
+                     fmt::arg("websocket_address", node.websocket_address()),
+                     fmt::arg("client_tls", has_client_tls ? kCertificateKeys : ""),
+                     fmt::arg("peer_address", node.peer_address()),
+                     fmt::arg("peer_tls", kCertificateKeys),
+                     fmt::arg("admin_address", url.substr(url.rfind('/') + 1)),
+                     fmt::arg("admin_tls", url.starts_with("https") ? kCertificateKeys : ""));
+}
+
+}  // namespace
+
+bool ClusterDirectory::has_manifest(const std::filesystem::path& directory) {
+  std::error_code ignored;
+  return std::filesystem::exists(directory / kManifestFile, ignored);
+}
+
+StatusOr<ClusterDirectory> ClusterDirectory::create(const std::filesystem::path& directory,
+                                                    bool has_client_tls) {
+  for (const char* name : {kManifestFile, kCaCertificateFile, kCaKeyFile, kTokenKeyFile}) {
+    std::error_code ignored;
+    if (std::filesystem::exists(directory / name, ignored)) {
+      return make_file_error("create", directory / name, EEXIST);
+    }
+  }
+  SUBSPACE_ASSIGN_OR_RETURN(const CertifiedKey authority,
+                            generate_certificate_authority("subspace cluster"));
+  const std::string secret = TokenKey::generate_secret() + "\n";
+  SUBSPACE_RETURN_IF_ERROR(
+      write_text_file(directory / kCaCertificateFile, authority.certificate_pem));
+  SUBSPACE_RETURN_IF_ERROR(
+      write_text_file(directory / kCaKeyFile, authority.private_key_pem, FileAccess::kOwnerOnly));
+  SUBSPACE_RETURN_IF_ERROR(
+      write_text_file(directory / kTokenKeyFile, secret, FileAccess::kOwnerOnly));
+  internal::ClusterManifest manifest;
+  manifest.set_format_version(kManifestFormatVersion);
+  manifest.set_has_client_tls(has_client_tls);
+  SUBSPACE_RETURN_IF_ERROR(write_text_file(directory / kManifestFile, encode_json(manifest)));
+  return open(directory);
+}
+
+StatusOr<ClusterDirectory> ClusterDirectory::open(const std::filesystem::path& path) {
+  std::filesystem::path directory = std::filesystem::absolute(path).lexically_normal();
+  if (directory.filename() == kManifestFile) directory = directory.parent_path();
+  SUBSPACE_ASSIGN_OR_RETURN(const std::string text, read_text_file(directory / kManifestFile));
+  internal::ClusterManifest manifest;
+  Status status = decode_json(text, manifest);
+  if (status.ok() && manifest.format_version() != kManifestFormatVersion) {
+    status =
+        absl::InvalidArgumentError(fmt::format("format_version {} is not the supported {}",
+                                               manifest.format_version(), kManifestFormatVersion));
+  }
+  for (int index = 0; status.ok() && index < manifest.nodes_size(); ++index) {
+    if (manifest.nodes(index).id() == index + 1U) continue;
+    status = absl::InvalidArgumentError("node ids must count from 1");
+  }
+  if (!status.ok()) {
+    return absl::InvalidArgumentError(
+        fmt::format("{}: {}", (directory / kManifestFile).string(), std::string(status.message())));
+  }
+  SUBSPACE_ASSIGN_OR_RETURN(std::string authority, read_text_file(directory / kCaCertificateFile));
+  SUBSPACE_ASSIGN_OR_RETURN(const std::string secret, read_text_file(directory / kTokenKeyFile));
+  SUBSPACE_ASSIGN_OR_RETURN(TokenKey key, TokenKey::parse(secret));
+  SUBSPACE_RETURN_IF_ERROR(key.sign_token(Identity::make_operator(), 1s).status());
+  return ClusterDirectory(directory, std::move(manifest), std::move(authority), std::move(key));
+}
+
+ClusterDirectory::ClusterDirectory(const std::filesystem::path& directory,
+                                   internal::ClusterManifest manifest,
+                                   std::string ca_certificate_pem, TokenKey token_key)
+    : directory_(directory),
+      manifest_(std::move(manifest)),
+      ca_certificate_pem_(std::move(ca_certificate_pem)),
+      token_key_(std::move(token_key)) {
+  // The directory may have been moved or copied since the manifest was written.
+  manifest_.set_ca_certificate_file(directory_ / kCaCertificateFile);
+  manifest_.set_token_key_file(directory_ / kTokenKeyFile);
+  for (internal::NodeManifest& node : *manifest_.mutable_nodes()) {
+    const std::filesystem::path node_directory = get_node_directory(NodeId(node.id()));
+    const std::filesystem::path data_directory = node.data_directory();
+    if (data_directory.parent_path() == std::filesystem::path(node.config_file()).parent_path()) {
+      node.set_data_directory(node_directory / data_directory.filename());
+    }
+    node.set_config_file(node_directory / kConfigFile);
+  }
+}
+
+Status ClusterDirectory::add_nodes(const std::vector<NodePlan>& plans) {
+  for (const NodePlan& plan : plans) {
+    internal::NodeManifest node = make_node_manifest(NodeId(manifest_.nodes_size() + 1), plan);
+    SUBSPACE_RETURN_IF_ERROR(write_node_files(plan, node));
+    *manifest_.add_nodes() = std::move(node);
+  }
+  return write_manifest();
+}
+
+Status ClusterDirectory::record_pid(NodeId node, int pid) {
+  manifest_.mutable_nodes(static_cast<int>(get_node(node).id() - 1))->set_pid(pid);
+  return write_manifest();
+}
+
+internal::NodeManifest ClusterDirectory::make_node_manifest(NodeId id, const NodePlan& plan) const {
+  const auto make_address = [&](int offset) {
+    return format_address({plan.host, static_cast<uint16_t>(plan.first_port + offset)});
+  };
+  internal::NodeManifest node;
+  node.set_id(id.value);
+  node.set_machine(plan.machine.empty() ? fmt::format("local{}", id) : plan.machine);
+  node.set_is_gateway_only(plan.is_gateway_only);
+  node.set_client_address(make_address(0));
+  node.set_peer_address(make_address(1));
+  node.set_admin_url((is_loopback({plan.host}) ? "http://" : "https://") + make_address(2));
+  node.set_websocket_address(make_address(3));
+  node.set_config_file(get_node_directory(id) / kConfigFile);
+  node.set_data_directory(get_node_directory(id) / plan.data_directory);
+  return node;
+}
+
+Status ClusterDirectory::write_node_files(const NodePlan& plan,
+                                          const internal::NodeManifest& node) const {
+  SUBSPACE_ASSIGN_OR_RETURN(const std::string ca_key, read_text_file(directory_ / kCaKeyFile));
+  SUBSPACE_ASSIGN_OR_RETURN(const std::string secret, read_text_file(directory_ / kTokenKeyFile));
+  SUBSPACE_ASSIGN_OR_RETURN(
+      const CertifiedKey identity,
+      issue_certificate({ca_certificate_pem_, ca_key}, fmt::format("subspace node {}", node.id()),
+                        std::span(&plan.host, 1)));
+  const std::filesystem::path directory = get_node_directory(NodeId(node.id()));
+  SUBSPACE_RETURN_IF_ERROR(write_text_file(directory / kCaCertificateFile, ca_certificate_pem_));
+  SUBSPACE_RETURN_IF_ERROR(write_text_file(directory / "node.crt", identity.certificate_pem));
+  SUBSPACE_RETURN_IF_ERROR(
+      write_text_file(directory / "node.key", identity.private_key_pem, FileAccess::kOwnerOnly));
+  SUBSPACE_RETURN_IF_ERROR(
+      write_text_file(directory / kTokenKeyFile, secret, FileAccess::kOwnerOnly));
+  return write_text_file(node.config_file(), format_config(plan, node, manifest_.has_client_tls()));
+}
+
+Status ClusterDirectory::write_manifest() const {
+  return write_text_file(get_manifest_file(), encode_json(manifest_));
+}
+
+std::filesystem::path ClusterDirectory::get_manifest_file() const {
+  return directory_ / kManifestFile;
+}
+
+std::filesystem::path ClusterDirectory::get_node_directory(NodeId node) const {
+  return directory_ / fmt::format("node{}", node);
+}
+
+std::filesystem::path ClusterDirectory::get_log_file(NodeId node) const {
+  return get_node_directory(node) / "node.log";
+}
+
+const internal::NodeManifest& ClusterDirectory::get_node(NodeId node) const {
+  SUBSPACE_CHECK(node.value - 1 < static_cast<uint32_t>(manifest_.nodes_size()));
+  return manifest_.nodes(static_cast<int>(node.value - 1));
+}
+
+std::vector<std::string> ClusterDirectory::list_client_addresses() const {
+  std::vector<std::string> addresses;
+  for (const auto& node : manifest_.nodes()) addresses.push_back(node.client_address());
+  return addresses;
+}
+
+std::string ClusterDirectory::sign_token(const Identity& identity,
+                                         std::chrono::seconds lifetime) const {
+  return token_key_.sign_token(identity, lifetime).value();
+}
+
+AdminClient ClusterDirectory::make_admin_client(NodeId node) const {
+  return {get_node(node).admin_url(), sign_token(Identity::make_operator()), ca_certificate_pem_};
+}
+
+std::vector<AdminClient> ClusterDirectory::make_admin_clients() const {
+  std::vector<AdminClient> clients;
+  for (const auto& node : manifest_.nodes())
+    clients.push_back(make_admin_client(NodeId(node.id())));
+  return clients;
+}
+
+}  // namespace subspace

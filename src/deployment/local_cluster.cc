@@ -1,0 +1,255 @@
+#include "deployment/local_cluster.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <csignal>
+#include <random>
+
+#include <absl/strings/str_join.h>
+
+#include "config/text_file.h"
+#include "deployment/cluster_calls.h"
+#include "net/socket.h"
+
+namespace subspace {
+namespace {
+
+constexpr char kHost[] = "127.0.0.1";
+// Below the kernel's ephemeral range, so no outgoing connection takes the port of a stopped node.
+constexpr int kMinPort = 10'000;
+constexpr int kMaxPort = 32'000;
+constexpr Duration kStopTimeout = 20s;
+constexpr size_t kLogTailBytes = 1500;
+
+StatusOr<UniqueDescriptor> lock_directory(const std::filesystem::path& directory) {
+  std::error_code error;
+  std::filesystem::create_directories(directory, error);
+  if (error) return make_file_error("create", directory, error.value());
+  UniqueDescriptor lock(::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!lock.is_open()) return make_file_error("open", directory, errno);
+  if (::flock(lock.get(), LOCK_EX | LOCK_NB) == 0) return lock;
+  return absl::FailedPreconditionError(
+      fmt::format("the cluster in {} is already running", directory.string()));
+}
+
+Status check_ports_free(const internal::ClusterManifest& manifest, int first_port) {
+  if (first_port + kPortsPerNode > 65536) {
+    return absl::InvalidArgumentError(
+        fmt::format("the {} ports from {} exceed 65535", kPortsPerNode, first_port));
+  }
+  for (int port = first_port; port < first_port + kPortsPerNode; ++port) {
+    const Address address{kHost, static_cast<uint16_t>(port)};
+    for (const internal::NodeManifest& node : manifest.nodes()) {
+      if (node.client_address() != format_address(address)) continue;
+      return absl::AlreadyExistsError(fmt::format("port {} belongs to node {}", port, node.id()));
+    }
+    SUBSPACE_RETURN_IF_ERROR(open_listening_socket(address).status());
+  }
+  return absl::OkStatus();
+}
+
+StatusOr<uint16_t> choose_first_port(const internal::ClusterManifest& manifest,
+                                     uint16_t cluster_first_port) {
+  std::random_device random;
+  std::uniform_int_distribution<int> blocks(kMinPort / kPortsPerNode, kMaxPort / kPortsPerNode);
+  for (int remaining_attempts = cluster_first_port == 0 ? 100 : 1;;) {
+    const int port = cluster_first_port == 0
+                         ? blocks(random) * kPortsPerNode
+                         : cluster_first_port + manifest.nodes_size() * kPortsPerNode;
+    const Status status = check_ports_free(manifest, port);
+    if (status.ok()) return port;
+    if (--remaining_attempts == 0) return status;
+  }
+}
+
+}  // namespace
+
+StatusOr<std::unique_ptr<LocalCluster>> LocalCluster::open(LocalClusterOptions options) {
+  if (options.program.empty()) {
+    options.program = std::filesystem::read_symlink("/proc/self/exe").replace_filename("subspace");
+  }
+  SUBSPACE_ASSIGN_OR_RETURN(UniqueDescriptor lock, lock_directory(options.directory));
+  SUBSPACE_ASSIGN_OR_RETURN(
+      ClusterDirectory directory,
+      ClusterDirectory::has_manifest(options.directory)
+          ? ClusterDirectory::open(options.directory)
+          : ClusterDirectory::create(options.directory, options.has_client_tls));
+  std::unique_ptr<LocalCluster> cluster(
+      new LocalCluster(std::move(options), std::move(lock), std::move(directory)));
+  if (!cluster->members_.empty()) return cluster;
+  for (const LocalNodeOptions& node : cluster->options_.nodes) {
+    SUBSPACE_RETURN_IF_ERROR(cluster->create_node(node).status());
+  }
+  return cluster;
+}
+
+LocalCluster::LocalCluster(LocalClusterOptions options, UniqueDescriptor lock,
+                           ClusterDirectory directory)
+    : options_(std::move(options)), lock_(std::move(lock)), directory_(std::move(directory)) {
+  for (const internal::NodeManifest& node : directory_.get_manifest().nodes()) {
+    Member& member = members_[NodeId(node.id())];
+    if (node.id() <= options_.nodes.size()) member.options = options_.nodes[node.id() - 1];
+  }
+}
+
+Status LocalCluster::start() {
+  SUBSPACE_RETURN_IF_ERROR(start_nodes());
+  const std::vector<AdminClient> nodes = directory_.make_admin_clients();
+  const StatusOr<internal::Topology> topology = plan_cluster(nodes, options_.settings);
+  if (!absl::IsAlreadyExists(topology.status())) {
+    SUBSPACE_RETURN_IF_ERROR(topology.status());
+    SUBSPACE_RETURN_IF_ERROR(initialize_cluster(nodes.front(), *topology));
+  }
+  return wait_until_ready();
+}
+
+Status LocalCluster::start_nodes() {
+  for (const auto& [node, member] : members_) {
+    if (!member.process) SUBSPACE_RETURN_IF_ERROR(restart_node(node));
+  }
+  return wait_until_listening(list_nodes());
+}
+
+Status LocalCluster::wait_until_listening(const std::vector<NodeId>& nodes) {
+  return retry_until_available(options_.ready_timeout, [&] {
+    for (const NodeId node : nodes) SUBSPACE_RETURN_IF_ERROR(check_endpoint(node, "/healthz"));
+    return absl::OkStatus();
+  });
+}
+
+Status LocalCluster::wait_until_ready() {
+  return retry_until_available(options_.ready_timeout, [&] {
+    std::vector<AdminClient> running_nodes;
+    for (const NodeId node : list_nodes()) {
+      SUBSPACE_RETURN_IF_ERROR(check_process(node));
+      if (is_running(node)) running_nodes.push_back(directory_.make_admin_client(node));
+    }
+    const StatusOr<AdminClient> member = find_cluster_member(running_nodes);
+    if (!member.ok()) return absl::UnavailableError(member.status().message());
+    SUBSPACE_ASSIGN_OR_RETURN(const auto topology,
+                              member->get_message<internal::Topology>("/v1/cluster/topology"));
+    for (const internal::NodeRecord& record : topology.nodes()) {
+      const NodeId node(record.id());
+      if (is_running(node) && !record.is_draining()) {
+        SUBSPACE_RETURN_IF_ERROR(check_endpoint(node, "/readyz"));
+      }
+    }
+    return absl::OkStatus();
+  });
+}
+
+Status LocalCluster::check_endpoint(NodeId node, const std::string& path) {
+  SUBSPACE_RETURN_IF_ERROR(check_process(node));
+  const Status status = directory_.make_admin_client(node).send_request("GET", path).status();
+  if (status.ok()) return status;
+  return Status(status.code(), fmt::format("node {}: {}", node, std::string(status.message())));
+}
+
+void LocalCluster::stop() {
+  for (const auto& [node, member] : members_) {
+    if (member.process) member.process->send_signal(SIGTERM);
+  }
+  for (const NodeId node : list_nodes()) stop_node(node);
+}
+
+void LocalCluster::kill_node(NodeId node) {
+  Member& member = members_.at(node);
+  member.process.reset();
+  member.is_paused = false;
+}
+
+void LocalCluster::stop_node(NodeId node) {
+  if (const auto& process = members_.at(node).process) {
+    process->send_signal(SIGTERM);
+    process->send_signal(SIGCONT);
+    process->wait_for_exit(kStopTimeout);
+  }
+  kill_node(node);
+}
+
+void LocalCluster::pause_node(NodeId node) {
+  Member& member = members_.at(node);
+  if (member.process) member.process->send_signal(SIGSTOP);
+  member.is_paused = true;
+}
+
+void LocalCluster::resume_node(NodeId node) {
+  Member& member = members_.at(node);
+  if (member.process) member.process->send_signal(SIGCONT);
+  member.is_paused = false;
+}
+
+Status LocalCluster::restart_node(NodeId node) {
+  kill_node(node);
+  SUBSPACE_ASSIGN_OR_RETURN(
+      members_.at(node).process,
+      ChildProcess::spawn(make_arguments(node), directory_.get_log_file(node)));
+  return directory_.record_pid(node, get_pid(node));
+}
+
+std::vector<std::string> LocalCluster::make_arguments(NodeId node) const {
+  const LocalNodeOptions& options = members_.at(node).options;
+  std::vector<std::string> overrides = options_.config_overrides;
+  overrides.insert(overrides.end(), options.config_overrides.begin(),
+                   options.config_overrides.end());
+  if (!options.cpus.empty()) overrides.push_back("cpus=[" + absl::StrJoin(options.cpus, ",") + "]");
+  for (const auto& [peer, address] : options.peer_address_overrides) {
+    overrides.push_back(fmt::format("peer.address_overrides.{}={}", peer, address));
+  }
+  std::vector<std::string> arguments = {options_.program, "node", "--exit-on-stdin-close",
+                                        "--config", directory_.get_node(node).config_file()};
+  for (const std::string& assignment : overrides) arguments.push_back("--set=" + assignment);
+  return arguments;
+}
+
+StatusOr<NodeId> LocalCluster::create_node(const LocalNodeOptions& options) {
+  SUBSPACE_ASSIGN_OR_RETURN(const uint16_t first_port,
+                            choose_first_port(directory_.get_manifest(), options_.first_port));
+  SUBSPACE_RETURN_IF_ERROR(
+      directory_.add_nodes({{kHost, first_port, options.machine, options.is_gateway_only}}));
+  const NodeId node(directory_.get_manifest().nodes_size());
+  members_[node].options = options;
+  return node;
+}
+
+Status LocalCluster::add_nodes(const std::vector<NodeId>& nodes) {
+  std::vector<AdminClient> new_nodes;
+  for (const NodeId node : nodes) {
+    if (get_pid(node) == 0) SUBSPACE_RETURN_IF_ERROR(restart_node(node));
+    new_nodes.push_back(directory_.make_admin_client(node));
+  }
+  SUBSPACE_RETURN_IF_ERROR(wait_until_listening(nodes));
+  SUBSPACE_ASSIGN_OR_RETURN(const AdminClient member,
+                            find_cluster_member(directory_.make_admin_clients()));
+  return add_cluster_nodes(member, new_nodes);
+}
+
+std::vector<NodeId> LocalCluster::list_nodes() const {
+  std::vector<NodeId> nodes;
+  for (const auto& [node, member] : members_) nodes.push_back(node);
+  return nodes;
+}
+
+bool LocalCluster::is_running(NodeId node) const {
+  const auto entry = members_.find(node);
+  return entry != members_.end() && entry->second.process && !entry->second.is_paused;
+}
+
+pid_t LocalCluster::get_pid(NodeId node) const {
+  const auto& process = members_.at(node).process;
+  return process ? process->get_pid() : 0;
+}
+
+Status LocalCluster::check_process(NodeId node) {
+  const auto& process = members_.at(node).process;
+  const std::optional<int> exit_code = process ? process->wait_for_exit(0s) : std::nullopt;
+  if (!exit_code) return absl::OkStatus();
+  const std::filesystem::path log_file = directory_.get_log_file(node);
+  std::string log = read_text_file(log_file).value_or("");
+  if (log.size() > kLogTailBytes) log.erase(0, log.find('\n', log.size() - kLogTailBytes) + 1);
+  return absl::AbortedError(fmt::format("node {} exited with status {}; {} ends with:\n{}", node,
+                                        *exit_code, log_file.string(), log));
+}
+
+}  // namespace subspace

@@ -1,0 +1,83 @@
+#include "http/http_message.h"
+
+#include <algorithm>
+#include <array>
+
+#include <fmt/core.h>
+#include <google/protobuf/util/json_util.h>
+
+#include "common/log.h"
+
+namespace subspace {
+namespace {
+
+struct ErrorMapping {
+  int http_code;
+  absl::StatusCode status_code;
+  v1::ErrorCode error_code;
+};
+
+constexpr int kHttpConflict = 409;
+
+// A lookup takes the first match, and otherwise the last row.
+constexpr auto kErrorMappings = std::to_array<ErrorMapping>({
+    {400, absl::StatusCode::kInvalidArgument, v1::INVALID_ARGUMENT},
+    {401, absl::StatusCode::kUnauthenticated, v1::UNAUTHENTICATED},
+    {403, absl::StatusCode::kPermissionDenied, v1::PERMISSION_DENIED},
+    {404, absl::StatusCode::kNotFound, v1::NOT_FOUND},
+    {413, absl::StatusCode::kResourceExhausted, v1::LIMIT_EXCEEDED},
+    {503, absl::StatusCode::kUnavailable, v1::UNAVAILABLE},
+    {504, absl::StatusCode::kDeadlineExceeded, v1::OUTCOME_UNKNOWN},
+    {kHttpConflict, absl::StatusCode::kFailedPrecondition, v1::INVALID_ARGUMENT},
+});
+
+template <typename Code>
+const ErrorMapping& get_mapping(Code code, Code ErrorMapping::* column) {
+  return *std::ranges::find(kErrorMappings.begin(), kErrorMappings.end() - 1, code, column);
+}
+
+}  // namespace
+
+std::string encode_json(const google::protobuf::Message& message, JsonDefaults defaults) {
+  google::protobuf::util::JsonPrintOptions options;
+  options.add_whitespace = true;
+  options.preserve_proto_field_names = true;
+  options.always_print_primitive_fields = defaults == JsonDefaults::kInclude;
+  std::string text;
+  const auto status = google::protobuf::util::MessageToJsonString(message, &text, options);
+  if (!status.ok())
+    log_error("cannot encode {} as JSON: {}", message.GetTypeName(), status.ToString());
+  return text;
+}
+
+Status decode_json(const std::string& text, google::protobuf::Message& message) {
+  const auto status = google::protobuf::util::JsonStringToMessage(text, &message);
+  if (status.ok()) return absl::OkStatus();
+  return absl::InvalidArgumentError(fmt::format(
+      "invalid JSON for {}: {}", message.GetDescriptor()->name(), status.message().ToString()));
+}
+
+HttpResponse make_error_response(const v1::Error& error) {
+  return {get_mapping(error.code(), &ErrorMapping::error_code).http_code,
+          encode_json(error, JsonDefaults::kOmit)};
+}
+
+HttpResponse make_error_response(const Status& status) {
+  const ErrorMapping& mapping = get_mapping(status.code(), &ErrorMapping::status_code);
+  v1::Error error;
+  error.set_code(mapping.error_code);
+  error.set_message(std::string(status.message()));
+  return {mapping.http_code, encode_json(error, JsonDefaults::kOmit)};
+}
+
+Status get_response_status(const HttpResponse& response) {
+  if (response.status_code == kHttpOk) return absl::OkStatus();
+  const ErrorMapping& mapping = get_mapping(response.status_code, &ErrorMapping::http_code);
+  v1::Error error;
+  if (!decode_json(response.body, error).ok()) {
+    return Status(mapping.status_code, fmt::format("HTTP status {}", response.status_code));
+  }
+  return Status(mapping.status_code, error.message());
+}
+
+}  // namespace subspace

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <string>
+
+#include "common/status.h"
+#include "subspace/v1/error.pb.h"
+
+namespace subspace {
+
+inline constexpr size_t kMaxHttpBodyBytes = size_t{32} << 20;
+inline constexpr int kHttpContinue = 100;
+inline constexpr int kHttpOk = 200;
+
+struct HttpRequest {
+  std::string method;
+  // Without the query string.
+  std::string path;
+  std::string bearer_token;
+  std::string body;
+  // The server reads a long body only if the handler first answers kHttpContinue to this request.
+  bool is_body_pending = false;
+};
+
+struct HttpResponse {
+  int status_code = kHttpOk;
+  std::string body;
+  std::string content_type = "application/json";
+};
+
+enum class JsonDefaults { kOmit, kInclude };
+
+// Both use the field names of the .proto files. An unknown field is an error.
+std::string encode_json(const google::protobuf::Message& message,
+                        JsonDefaults defaults = JsonDefaults::kInclude);
+Status decode_json(const std::string& text, google::protobuf::Message& message);
+
+// The body of every failure is a v1::Error in JSON.
+HttpResponse make_error_response(const v1::Error& error);
+HttpResponse make_error_response(const Status& status);
+// The inverse of those two; OK for kHttpOk.
+Status get_response_status(const HttpResponse& response);
+
+}  // namespace subspace

@@ -1,0 +1,1 @@
+subspace_add_library(server subspace_admin subspace_config subspace_websocket)

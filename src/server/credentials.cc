@@ -1,0 +1,73 @@
+#include "server/credentials.h"
+
+#include "config/text_file.h"
+
+namespace subspace {
+namespace {
+
+struct EndpointUpdate {
+  const EndpointConfig& config;
+  std::shared_ptr<TlsContext>& current;
+  TlsOptions options;
+  std::shared_ptr<TlsContext> created;
+};
+
+Status add_file_name(const std::filesystem::path& file, const Status& status) {
+  return Status(status.code(), fmt::format("{}: {}", file.string(), std::string(status.message())));
+}
+
+Status prepare_update(EndpointUpdate& update, const std::string& groups) {
+  const EndpointConfig& config = update.config;
+  TlsOptions& options = update.options;
+  options.groups = groups;
+  options.is_mutual = !config.ca_file.empty();
+  SUBSPACE_ASSIGN_OR_RETURN(options.identity.certificate_pem,
+                            read_text_file(config.certificate_file));
+  SUBSPACE_ASSIGN_OR_RETURN(options.identity.private_key_pem,
+                            read_text_file(config.private_key_file));
+  if (options.is_mutual) {
+    SUBSPACE_ASSIGN_OR_RETURN(options.trusted_certificates_pem, read_text_file(config.ca_file));
+  }
+  const auto created = TlsContext::create(options);
+  update.created = created.value_or(nullptr);
+  return add_file_name(config.certificate_file, created.status());
+}
+
+}  // namespace
+
+StatusOr<TokenKey> read_token_key(const std::filesystem::path& file) {
+  SUBSPACE_ASSIGN_OR_RETURN(const std::string text, read_text_file(file));
+  StatusOr<TokenKey> key = TokenKey::parse(text);
+  SUBSPACE_RETURN_IF_ERROR(add_file_name(file, key.status()));
+  return key;
+}
+
+Status Credentials::load_files(const NodeConfig& config) {
+  TokenVerifier new_tokens{.audience = config.token_audience};
+  for (const std::filesystem::path& file : config.token_key_files) {
+    SUBSPACE_ASSIGN_OR_RETURN(TokenKey key, read_token_key(file));
+    new_tokens.keys.push_back(std::move(key));
+  }
+  const bool is_reload = !tokens.keys.empty();
+  EndpointUpdate updates[] = {
+      {config.client, client_tls}, {config.peer, peer_tls}, {config.admin, admin_tls}};
+  for (EndpointUpdate& update : updates) {
+    if (is_reload && update.config.has_tls() != (update.current != nullptr)) {
+      return absl::FailedPreconditionError(fmt::format(
+          "turning TLS on or off for {} requires a restart", update.config.listen_address));
+    }
+    if (update.config.has_tls())
+      SUBSPACE_RETURN_IF_ERROR(prepare_update(update, config.tls_groups));
+  }
+  for (EndpointUpdate& update : updates) {
+    if (update.current) {
+      SUBSPACE_RETURN_IF_ERROR(update.current->reload(update.options));
+    } else {
+      update.current = update.created;
+    }
+  }
+  tokens = std::move(new_tokens);
+  return absl::OkStatus();
+}
+
+}  // namespace subspace

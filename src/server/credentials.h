@@ -1,0 +1,25 @@
+#pragma once
+
+#include <memory>
+
+#include "auth/token.h"
+#include "net/tls_context.h"
+#include "server/node_config.h"
+
+namespace subspace {
+
+// A node's certificates and token keys. A context is null if its endpoint has no TLS.
+struct Credentials {
+  // The first call creates the contexts. Later calls update them in place, for new connections
+  // only. A failure changes nothing.
+  Status load_files(const NodeConfig& config);
+
+  std::shared_ptr<TlsContext> client_tls;
+  std::shared_ptr<TlsContext> peer_tls;
+  std::shared_ptr<TlsContext> admin_tls;
+  TokenVerifier tokens;
+};
+
+StatusOr<TokenKey> read_token_key(const std::filesystem::path& file);
+
+}  // namespace subspace

@@ -1,0 +1,147 @@
+#include "server/node_config.h"
+
+#include <sched.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <climits>
+
+#include <absl/strings/numbers.h>
+
+#include "config/toml_reader.h"
+#include "net/address.h"
+
+namespace subspace {
+namespace {
+
+std::string get_host_name() {
+  char name[HOST_NAME_MAX + 1] = {};
+  ::gethostname(name, HOST_NAME_MAX);
+  return name;
+}
+
+std::optional<Address> read_address(TomlReader& table, std::string_view key, std::string& text) {
+  table.read_string(key, text);
+  const StatusOr<Address> address = parse_address(text);
+  if (address.ok() && address->port != 0) return *address;
+  table.add_error(key, fmt::format("{} must be host:port, with a port from 1 to 65535",
+                                   quote_toml_string(text)));
+  return std::nullopt;
+}
+
+void read_listen_address(TomlReader& table, std::string_view key, const EndpointConfig& endpoint,
+                         std::string& text) {
+  const std::optional<Address> address = read_address(table, key, text);
+  if (!address || is_loopback(*address) || endpoint.has_tls() || endpoint.is_behind_tls_proxy) {
+    return;
+  }
+  table.add_error(key, fmt::format("\"{}\" is not a loopback address, so it requires "
+                                   "certificate_file or behind_tls_proxy = true",
+                                   text));
+}
+
+void read_endpoint(TomlReader table, EndpointConfig& endpoint) {
+  table.read_path("certificate_file", endpoint.certificate_file);
+  table.read_path("private_key_file", endpoint.private_key_file);
+  table.read_boolean("behind_tls_proxy", endpoint.is_behind_tls_proxy);
+  if (table.has_key("certificate_file")) table.require_key("private_key_file");
+  if (table.has_key("private_key_file")) table.require_key("certificate_file");
+
+  read_listen_address(table, "listen", endpoint, endpoint.listen_address);
+  endpoint.advertised_address = endpoint.listen_address;
+  const auto advertised = read_address(table, "advertise", endpoint.advertised_address);
+  if (advertised && (advertised->host == "0.0.0.0" || advertised->host == "::")) {
+    table.add_error("advertise", fmt::format("must be an address that others can reach, not \"{}\"",
+                                             endpoint.advertised_address));
+  }
+}
+
+void read_client_table(TomlReader table, NodeConfig& config) {
+  read_endpoint(table, config.client);
+  if (table.has_key("websocket_listen")) {
+    read_listen_address(table, "websocket_listen", config.client, config.websocket_address);
+  }
+  GatewayOptions& gateway = config.node.gateway;
+  table.read_integer("max_connections", gateway.max_connections, 1, 1'000'000);
+  table.read_boolean("redirect_players", gateway.redirects_players);
+  table.read_duration("delivery_delay_ms", gateway.delivery_delay, 1ms, 10ms);
+  table.read_number("overload_utilization", config.overload_utilization, 0.01, 1);
+}
+
+void read_peer_table(TomlReader table, NodeConfig& config) {
+  read_endpoint(table, config.peer);
+  table.read_path("ca_file", config.peer.ca_file);
+  if (config.peer.has_tls()) table.require_key("ca_file");
+  if (table.has_key("ca_file")) table.require_key("certificate_file");
+  config.node.mesh.listen_address = config.peer.listen_address;
+
+  TomlReader overrides = table.get_table("address_overrides");
+  for (const std::string& key : overrides.list_keys()) {
+    NodeId peer;
+    if (!absl::SimpleAtoi(key, &peer.value)) overrides.add_error(key, "is not a node id");
+    read_address(overrides, key, config.node.mesh.address_overrides[peer]);
+  }
+}
+
+void read_replication_table(TomlReader table, NodeOptions& options) {
+  ReplicationOptions& replication = options.replication;
+  table.read_duration("election_timeout_ms", replication.election_timeout, 1ms,
+                      2 * replication.heartbeat_interval);
+  table.read_duration("slow_disk_timeout_ms", replication.slow_disk_timeout, 1ms, 10ms);
+  table.read_duration("checkpoint_interval_s", replication.checkpoint_interval, 1s, 100ms);
+  size_t snapshot_mib = replication.snapshot_bytes_per_second >> 20;
+  table.read_integer("snapshot_mib_per_second", snapshot_mib, 1, 100'000);
+  replication.snapshot_bytes_per_second = snapshot_mib << 20;
+}
+
+void read_storage_table(TomlReader table, NodeConfig& config) {
+  table.read_integer("memory_mib", config.store_memory_mib, 16, 1 << 20);
+  table.read_duration("floor_delay_s", config.node.shard_server.floor_delay, 1s);
+  table.read_duration("floor_interval_s", config.node.shard_server.floor_interval, 1s, 100ms);
+}
+
+void read_tokens_table(TomlReader table, NodeConfig& config) {
+  table.read_paths("key_files", config.token_key_files);
+  table.read_string("audience", config.token_audience);
+  if (config.token_key_files.empty()) {
+    table.add_error("key_files", "must name at least one file: there is no default secret");
+  }
+}
+
+void read_log_level(TomlReader& table, LogLevel& level) {
+  constexpr std::array<std::string_view, 4> kNames = {"debug", "info", "warning", "error"};
+  std::string name(kNames[static_cast<size_t>(level)]);
+  table.read_string("log_level", name);
+  const auto position = std::ranges::find(kNames, name);
+  if (position == kNames.end())
+    table.add_error("log_level", "must be debug, info, warning or error");
+  level = static_cast<LogLevel>(position - kNames.begin());
+}
+
+}  // namespace
+
+StatusOr<NodeConfig> load_node_config(const NodeConfigSource& source) {
+  SUBSPACE_ASSIGN_OR_RETURN(TomlReader root,
+                            TomlReader::parse_with_overrides(source.file, source.overrides));
+  NodeConfig config{.machine = get_host_name()};
+  root.require_key("node_id");
+  root.require_key("data_directory");
+  root.read_integer("node_id", config.node.mesh.local_node.value, 1);
+  root.read_path("data_directory", config.data_directory);
+  root.read_string("machine", config.machine);
+  root.read_boolean("gateway_only", config.is_gateway_only);
+  root.read_integers("cpus", config.cpus, 0, CPU_SETSIZE - 1);
+  root.read_string("tls_groups", config.tls_groups);
+  read_log_level(root, config.log_level);
+  read_client_table(root.get_table("client"), config);
+  read_peer_table(root.get_table("peer"), config);
+  read_endpoint(root.get_table("admin"), config.admin);
+  read_tokens_table(root.get_table("tokens"), config);
+  read_storage_table(root.get_table("storage"), config);
+  read_replication_table(root.get_table("replication"), config.node);
+  SUBSPACE_RETURN_IF_ERROR(root.finish());
+  return config;
+}
+
+}  // namespace subspace

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "common/log.h"
+#include "node/node_options.h"
+
+// docs/configuration.md describes each key.
+
+namespace subspace {
+
+struct EndpointConfig {
+  bool has_tls() const { return !certificate_file.empty(); }
+
+  std::string listen_address;
+  // Where others reach the listener.
+  std::string advertised_address;
+  std::filesystem::path certificate_file;
+  std::filesystem::path private_key_file;
+  // Peers only, where it makes TLS mutual.
+  std::filesystem::path ca_file;
+  bool is_behind_tls_proxy = false;
+};
+
+struct NodeConfig {
+  // Without its boot id.
+  NodeOptions node;
+  std::string machine;
+  bool is_gateway_only = false;
+  std::filesystem::path data_directory;
+  std::vector<int> cpus;
+  LogLevel log_level = LogLevel::kInfo;
+  size_t store_memory_mib = 128;
+
+  EndpointConfig client{.listen_address = "127.0.0.1:7400"};
+  EndpointConfig peer{.listen_address = "127.0.0.1:7401"};
+  EndpointConfig admin{.listen_address = "127.0.0.1:7402"};
+  // Empty for no WebSocket listener. It shares the client endpoint's certificate.
+  std::string websocket_address;
+  std::string tls_groups = "X25519:P-256";
+  double overload_utilization = 0.95;
+
+  std::vector<std::filesystem::path> token_key_files;
+  std::string token_audience;
+};
+
+struct NodeConfigSource {
+  // Optional.
+  std::filesystem::path file;
+  // Each is "dotted.key=value".
+  std::vector<std::string> overrides;
+};
+
+StatusOr<NodeConfig> load_node_config(const NodeConfigSource& source);
+
+}  // namespace subspace

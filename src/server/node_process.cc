@@ -1,0 +1,186 @@
+#include "server/node_process.h"
+
+#include <sched.h>
+#include <sys/epoll.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+
+#include <csignal>
+
+#include "admin/admin_routes.h"
+#include "net/epoll_loop.h"
+#include "net/tcp_network.h"
+#include "net/websocket/websocket_network.h"
+#include "server/credentials.h"
+#include "server/load_monitor.h"
+#include "storage/posix_file_system.h"
+#include "storage/rocksdb_store.h"
+
+namespace subspace {
+namespace {
+
+// For the store's files, peer links and HTTP connections.
+constexpr size_t kReservedDescriptors = 2048;
+constexpr Duration kShutdownTimeout = 10s;
+
+Status configure_process(const NodeConfig& config) {
+  set_log_level(config.log_level);
+  std::signal(SIGPIPE, SIG_IGN);
+  ::umask(S_IRWXG | S_IRWXO);
+
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  ::setrlimit(RLIMIT_NOFILE, &limit);
+  if (limit.rlim_cur < config.node.gateway.max_connections + kReservedDescriptors) {
+    log_warning("the descriptor limit {} is too low for client.max_connections {}", limit.rlim_cur,
+                config.node.gateway.max_connections);
+  }
+
+  cpu_set_t cpus;
+  CPU_ZERO(&cpus);
+  for (const int cpu : config.cpus) CPU_SET(cpu, &cpus);
+  if (config.cpus.empty() || ::sched_setaffinity(0, sizeof(cpus), &cpus) == 0) return {};
+  return absl::ErrnoToStatus(errno, "cannot run on the configured cpus");
+}
+
+class NodeProcess final : private DescriptorHandler {
+ public:
+  NodeProcess(NodeConfigSource source, NodeConfig config)
+      : source_(std::move(source)), config_(std::move(config)) {
+    config_.node.mesh.boot_id = loop_.generate_random() | 1;
+    loop_.handle_signal(SIGHUP, [this] { reload_config(); });
+    loop_.handle_signal(SIGINT, [this] { start_shutdown(); });
+    loop_.handle_signal(SIGTERM, [this] { start_shutdown(); });
+  }
+
+  void watch_stdin() { loop_.watch_descriptor(STDIN_FILENO, EPOLLIN, *this); }
+
+  Status run() {
+    SUBSPACE_RETURN_IF_ERROR(credentials_.load_files(config_));
+    SUBSPACE_RETURN_IF_ERROR(open_node());
+    SUBSPACE_RETURN_IF_ERROR(listen_for_clients());
+    SUBSPACE_RETURN_IF_ERROR(start_admin_server());
+    log_info("node {}: clients on {}, peers on {}, HTTP API on {}", config_.node.mesh.local_node,
+             config_.client.listen_address, config_.peer.listen_address,
+             config_.admin.listen_address);
+    if (node_->find_topology() == nullptr) {
+      log_info("waiting for `subspace cluster init`, `subspace cluster add` or a peer");
+    }
+    loop_.run();
+    return exit_status_;
+  }
+
+ private:
+  Status open_node() {
+    SUBSPACE_ASSIGN_OR_RETURN(files_, open_posix_file_system(config_.data_directory));
+    SUBSPACE_ASSIGN_OR_RETURN(const auto topology, read_stored_topology(*files_));
+    const RocksDbOptions store_options{
+        .memory_bytes = config_.store_memory_mib << 20,
+        .replace_if_corrupt = topology && topology->placements(0).nodes_size() > 2};
+    SUBSPACE_ASSIGN_OR_RETURN(store_,
+                              open_rocksdb_store(config_.data_directory / "store", store_options));
+
+    peer_network_ = make_tcp_network(loop_, {.tls = credentials_.peer_tls});
+    NodeDependencies dependencies{loop_, *peer_network_, *files_, *store_, credentials_.tokens};
+    dependencies.is_overloaded = [this] {
+      return load_.get_utilization() > config_.overload_utilization;
+    };
+    dependencies.on_fatal_error = [this](const Status& error) {
+      exit_status_.Update(error);
+      loop_.stop();
+    };
+    SUBSPACE_ASSIGN_OR_RETURN(node_, Node::open(std::move(dependencies), config_.node));
+    return absl::OkStatus();
+  }
+
+  Status listen_for_clients() {
+    const TcpOptions options{.tls = credentials_.client_tls};
+    SUBSPACE_RETURN_IF_ERROR(node_->listen_for_clients(*make_tcp_network(loop_, options),
+                                                       config_.client.listen_address));
+    if (config_.websocket_address.empty()) return absl::OkStatus();
+    return node_->listen_for_clients(*make_websocket_network(loop_, options),
+                                     config_.websocket_address);
+  }
+
+  internal::NodeRecord make_record() const {
+    const bool is_https = config_.admin.has_tls() || config_.admin.is_behind_tls_proxy;
+    internal::NodeRecord record;
+    record.set_id(config_.node.mesh.local_node.value);
+    record.set_machine(config_.machine);
+    record.set_peer_address(config_.peer.advertised_address);
+    record.set_client_address(config_.client.advertised_address);
+    record.set_admin_url((is_https ? "https://" : "http://") + config_.admin.advertised_address);
+    record.set_is_gateway_only(config_.is_gateway_only);
+    record.set_founding_boot_id(config_.node.mesh.boot_id);
+    return record;
+  }
+
+  Status start_admin_server() {
+    admin_context_.emplace(*node_, make_record(), [this] { return loop_.get_busy_time(); });
+    add_admin_routes(routes_, *admin_context_);
+    const auto post_to_loop = [this](HttpRequest request, HttpResponder respond) {
+      loop_.post_from_any_thread([this, request = std::move(request), respond]() mutable {
+        routes_.handle_request(std::move(request), std::move(respond));
+      });
+    };
+    SUBSPACE_ASSIGN_OR_RETURN(
+        admin_server_,
+        HttpServer::start(config_.admin.listen_address, credentials_.admin_tls, post_to_loop));
+    return absl::OkStatus();
+  }
+
+  void reload_config() {
+    const StatusOr<NodeConfig> config = load_node_config(source_);
+    const Status status = config.ok() ? credentials_.load_files(*config) : config.status();
+    if (!status.ok()) {
+      return log_error("the reload changed nothing: {}", std::string(status.message()));
+    }
+    set_log_level(config->log_level);
+    log_info("reloaded the certificates and {} token keys", credentials_.tokens.keys.size());
+  }
+
+  void start_shutdown() {
+    if (shutdown_timer_.is_running()) return;
+    log_info("shutting down");
+    shutdown_timer_.start(kShutdownTimeout);
+    node_->prepare_shutdown([this] { loop_.stop(); });
+  }
+
+  void on_ready(uint32_t /*events*/) override {
+    char buffer[256];
+    if (::read(STDIN_FILENO, buffer, sizeof(buffer)) <= 0) loop_.stop();
+  }
+
+  const NodeConfigSource source_;
+  NodeConfig config_;
+  Status exit_status_;
+  Credentials credentials_;
+  // The loop's destructor finishes background work, which uses these two.
+  std::unique_ptr<FileSystem> files_;
+  std::unique_ptr<KeyValueStore> store_;
+  EpollLoop loop_;
+  LoadMonitor load_{loop_, [this] { return loop_.get_busy_time(); }};
+  Timer shutdown_timer_{loop_, [this] { loop_.stop(); }};
+  std::unique_ptr<Network> peer_network_;
+  std::unique_ptr<Node> node_;
+  std::optional<AdminContext> admin_context_;
+  RouteTable routes_{credentials_.tokens};
+  std::unique_ptr<HttpServer> admin_server_;
+};
+
+}  // namespace
+
+Status run_node_process(const NodeConfigSource& source, bool exits_on_stdin_close) {
+  struct stat input{};
+  if (exits_on_stdin_close && (::fstat(STDIN_FILENO, &input) != 0 || !S_ISFIFO(input.st_mode))) {
+    return absl::InvalidArgumentError("--exit-on-stdin-close requires a pipe as standard input");
+  }
+  SUBSPACE_ASSIGN_OR_RETURN(NodeConfig config, load_node_config(source));
+  SUBSPACE_RETURN_IF_ERROR(configure_process(config));
+  NodeProcess process(source, std::move(config));
+  if (exits_on_stdin_close) process.watch_stdin();
+  return process.run();
+}
+
+}  // namespace subspace
