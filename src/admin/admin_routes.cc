@@ -26,6 +26,8 @@ Status check_accepts_players(const AdminContext& context) {
 internal::NodeIdentity get_identity(const AdminContext& context) {
   internal::NodeIdentity identity;
   *identity.mutable_record() = context.record;
+  identity.set_has_orphaned_records(
+      context.node.get_context().restore_target.has_orphaned_records());
   if (const internal::Topology* topology = context.node.find_topology()) {
     identity.set_cluster_id(topology->cluster_id());
     identity.set_is_member(find_node_record(*topology, NodeId(context.record.id())) != nullptr);

@@ -20,7 +20,7 @@ enum class Service : uint8_t {
   kMailbox = 4,
   kFeedServer = 5,
   kFeedClient = 6,
-  kOperations = 7,
+  kControl = 7,
   kTopology = 8,
 };
 inline constexpr size_t kServiceCount = 9;

@@ -166,7 +166,11 @@ StatusOr<internal::Topology> make_founding_topology(
   *topology.mutable_settings() = settings;
   topology.mutable_nodes()->Assign(nodes.begin(), nodes.end());
   SUBSPACE_RETURN_IF_ERROR(validate_topology(topology));
-  return place_shards(std::move(topology), settings.shard_count());
+  SUBSPACE_ASSIGN_OR_RETURN(topology, place_shards(std::move(topology), settings.shard_count()));
+  for (const internal::NodeRecord& record : topology.nodes()) {
+    if (!record.is_gateway_only()) topology.add_planned_node_ids(record.id());
+  }
+  return topology;
 }
 
 std::vector<NodeId> list_voters(const internal::Placement& placement) {
@@ -177,6 +181,18 @@ std::vector<NodeId> list_holders(const internal::Placement& placement) {
   std::vector<NodeId> nodes = list_voters(placement);
   for (const uint32_t node : placement.departing_nodes()) nodes.emplace_back(node);
   return nodes;
+}
+
+size_t get_replica_count(const internal::Topology& topology) {
+  int count = 0;
+  for (const internal::Placement& placement : topology.placements()) {
+    count = std::max({count, placement.nodes_size(), placement.target_nodes_size()});
+  }
+  return count;
+}
+
+bool is_moving(const internal::Placement& placement) {
+  return !placement.arriving_nodes().empty() || !placement.departing_nodes().empty();
 }
 
 Status check_survives_machine_loss(const internal::Topology& topology) {

@@ -29,6 +29,10 @@ std::vector<NodeId> list_voters(const internal::Placement& placement);
 // Those, followed by the departing nodes.
 std::vector<NodeId> list_holders(const internal::Placement& placement);
 
+// The most replicas that any group has or is due to get.
+size_t get_replica_count(const internal::Topology& topology);
+bool is_moving(const internal::Placement& placement);
+
 // Fails, naming a group and a machine, unless each group keeps a majority without any one machine.
 Status check_survives_machine_loss(const internal::Topology& topology);
 

@@ -27,7 +27,11 @@ Status validate_topology(const internal::Topology& topology) {
     }
   }
   for (int group = 0; group < topology.placements_size(); ++group) {
-    for (const uint32_t node : topology.placements(group).nodes()) {
+    const internal::Placement& placement = topology.placements(group);
+    auto nodes = placement.nodes();
+    nodes.MergeFrom(placement.departing_nodes());
+    nodes.MergeFrom(placement.target_nodes());
+    for (const uint32_t node : nodes) {
       if (node_ids.contains(node)) continue;
       return absl::InvalidArgumentError(
           fmt::format("topology places group {} on unknown node {}", group, node));

@@ -53,6 +53,12 @@ StatusOr<internal::Topology> plan_cluster(const std::vector<AdminClient>& nodes,
       return absl::AlreadyExistsError(fmt::format("node {} already belongs to cluster {:016x}",
                                                   identity.record().id(), identity.cluster_id()));
     }
+    if (identity.has_orphaned_records()) {
+      return absl::FailedPreconditionError(
+          fmt::format("node {} holds records but no topology, as after an interrupted restore; "
+                      "restart it with an empty data_directory",
+                      identity.record().id()));
+    }
     records.push_back(identity.record());
   }
   std::random_device random;

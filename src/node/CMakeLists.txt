@@ -1,1 +1,1 @@
-subspace_add_library(node subspace_gateway subspace_metadata subspace_scene)
+subspace_add_library(node subspace_backup subspace_gateway subspace_metadata subspace_scene)

@@ -3,6 +3,8 @@
 namespace subspace {
 namespace {
 
+constexpr Duration kCorruptionCheckInterval = 200ms;
+
 // A process that first sees a later version may have missed replica moves, so it recovers instead.
 bool is_founder(const NodeContext& node, const internal::Topology& topology) {
   return topology.version() == 1 &&
@@ -11,14 +13,17 @@ bool is_founder(const NodeContext& node, const internal::Topology& topology) {
 
 }  // namespace
 
-DataServices::DataServices(NodeContext& node, const UniverseRules& rules, ShardClient& shards)
-    : history(node.loop, node.store, node.files, rules.solar_system,
+DataServices::DataServices(NodeContext& node, const UniverseRules& rules, ShardClient& shards,
+                           ControlChannel& channel)
+    : history(node.loop, *node.tracking_store, node.files, rules.solar_system,
               make_history_options(rules.settings)),
       feeds(node.loop, node.mesh, history, rules.settings),
-      shard_server(
-          {node.loop, node.mesh, node.router, node.store, history, feeds, shards, rules.settings},
-          node.options.shard_server),
-      metadata(node.topologies) {}
+      shard_server({node.loop, node.mesh, node.router, *node.tracking_store, history, feeds, shards,
+                    rules.settings},
+                   node.options.shard_server),
+      metadata(node.topologies),
+      controller(node.loop, metadata, channel, node.options.control),
+      storage_monitor(node.loop, node.store) {}
 
 Status DataServices::open_replicas(NodeContext& node) {
   const internal::Topology& topology = *node.topologies.find_topology();
@@ -33,6 +38,12 @@ Status DataServices::open_replicas(NodeContext& node) {
                                    node.store, load_state_machine, on_fatal_error},
                                   node.options.replication));
   reconciler.emplace(node.loop, node.id, topology, *replicas, is_founder(node, topology));
+  leader_balancer.emplace(node.loop, topology, node.router, *replicas, node.options.control);
+  backup_source.emplace(node.loop, node.clock, node.store, *replicas);
+  corruption_timer.emplace(node.loop, [this, &store = *node.tracking_store] {
+    for (const ShardId shard : store.take_corrupt_shards()) replicas->rebuild_group(shard);
+  });
+  corruption_timer->start_periodic(kCorruptionCheckInterval);
   return absl::OkStatus();
 }
 

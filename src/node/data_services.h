@@ -3,10 +3,14 @@
 #include <memory>
 #include <optional>
 
+#include "backup/backup_source.h"
 #include "history/history.h"
+#include "metadata/controller.h"
+#include "metadata/leader_balancer.h"
 #include "metadata/metadata_group.h"
 #include "metadata/replica_reconciler.h"
 #include "node/node_context.h"
+#include "node/storage_monitor.h"
 #include "node/universe_rules.h"
 #include "replication/replica_host.h"
 #include "scene/feed_server.h"
@@ -16,17 +20,23 @@ namespace subspace {
 
 // What only a data node runs. Each member uses only those declared before it.
 struct DataServices {
-  DataServices(NodeContext& node, const UniverseRules& rules, ShardClient& shards);
+  DataServices(NodeContext& node, const UniverseRules& rules, ShardClient& shards,
+               ControlChannel& channel);
 
-  // Reads the log, so it blocks. `replicas` and `reconciler` exist once it has succeeded.
+  // Reads the log, so it blocks. The members from `replicas` on exist once it has succeeded.
   Status open_replicas(NodeContext& node);
 
   History history;
   FeedServer feeds;
   ShardServer shard_server;
   MetadataGroup metadata;
+  Controller controller;
+  StorageMonitor storage_monitor;
   std::unique_ptr<ReplicaHost> replicas;
   std::optional<ReplicaReconciler> reconciler;
+  std::optional<LeaderBalancer> leader_balancer;
+  std::optional<BackupSource> backup_source;
+  std::optional<Timer> corruption_timer;
 };
 
 }  // namespace subspace

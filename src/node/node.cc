@@ -1,5 +1,8 @@
 #include "node/node.h"
 
+#include <algorithm>
+
+#include "cluster/placement.h"
 #include "common/log.h"
 
 namespace subspace {
@@ -25,10 +28,11 @@ Node::~Node() {
   shutdown_.reset();
   data_services_.reset();
   gateway_services_.reset();
-  // Queued background work refers to the rules, so a last job on each queue keeps them alive.
+  // Queued background work refers to these two, so a last job on each queue keeps them alive.
   for (const BackgroundQueue queue : {BackgroundQueue::kLog, BackgroundQueue::kStore,
                                       BackgroundQueue::kRead, BackgroundQueue::kMaintenance}) {
-    context_.loop.run_in_background(queue, [rules = rules_] {}, [] {});
+    context_.loop.run_in_background(
+        queue, [rules = rules_, store = context_.tracking_store] {}, [] {});
   }
 }
 
@@ -44,7 +48,8 @@ Status Node::listen_for_clients(Network& network, std::string_view address) {
 Status Node::initialize(const internal::Topology& topology) {
   SUBSPACE_RETURN_IF_ERROR(make_universe_rules(topology.settings()).status());
   if (topology.version() != 1 || find_node_record(topology, context_.id) == nullptr ||
-      topology.placements_size() != get_metadata_group_id(topology).value + 1) {
+      topology.placements_size() != get_metadata_group_id(topology).value + 1 ||
+      std::ranges::count(topology.placements(), 0, &internal::Placement::nodes_size) != 0) {
     return absl::InvalidArgumentError(fmt::format(
         "a founding topology has version 1, lists node {} and places shard_count + 1 groups",
         context_.id));
@@ -52,10 +57,15 @@ Status Node::initialize(const internal::Topology& topology) {
   return context_.topologies.offer_topology(topology);
 }
 
-Status Node::check_readiness() const {
-  if (!gateway_services_ || find_node_record(*find_topology(), context_.id) == nullptr) {
-    return absl::UnavailableError(fmt::format("node {} is in no cluster", context_.id));
+Status Node::check_membership() const {
+  if (gateway_services_ && find_node_record(*find_topology(), context_.id) != nullptr) {
+    return absl::OkStatus();
   }
+  return absl::UnavailableError(fmt::format("node {} is in no cluster", context_.id));
+}
+
+Status Node::check_readiness() const {
+  SUBSPACE_RETURN_IF_ERROR(check_membership());
   for (uint32_t index = 0; index < rules_->settings.shard_count(); ++index) {
     if (gateway_services_->shards.is_attached(ShardId(index))) continue;
     return absl::UnavailableError(fmt::format("shard {} has no reachable leader", index));
@@ -67,7 +77,7 @@ Status Node::check_readiness() const {
   const ReplicaHost& replicas = *data_services_->replicas;
   for (int index = 0; index < find_topology()->placements_size(); ++index) {
     const std::optional<GroupStatus> status = replicas.get_group_status(ShardId(index));
-    if (!status || status->is_serving || find_topology()->placements(index).is_moving()) continue;
+    if (!status || status->is_serving || is_moving(find_topology()->placements(index))) continue;
     return absl::UnavailableError(fmt::format("the replica of group {} has not caught up", index));
   }
   return absl::OkStatus();
@@ -95,9 +105,11 @@ Status Node::start_services(const internal::Topology& topology) {
   const internal::NodeRecord* record = find_node_record(topology, context_.id);
   if (record == nullptr || gateway_services_) return absl::OkStatus();
   SUBSPACE_ASSIGN_OR_RETURN(rules_, make_universe_rules(topology.settings()));
+  context_.clock.raise_to(ClusterTime(topology.start_time()));
   gateway_services_ = std::make_unique<GatewayServices>(context_, *rules_);
   if (record->is_gateway_only()) return absl::OkStatus();
-  auto data_services = std::make_unique<DataServices>(context_, *rules_, gateway_services_->shards);
+  auto data_services = std::make_unique<DataServices>(context_, *rules_, gateway_services_->shards,
+                                                      control_.get_channel());
   SUBSPACE_RETURN_IF_ERROR(data_services->open_replicas(context_));
   data_services_ = std::move(data_services);
   return absl::OkStatus();

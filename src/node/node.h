@@ -4,6 +4,7 @@
 #include <string_view>
 #include <vector>
 
+#include "node/control_service.h"
 #include "node/data_services.h"
 #include "node/gateway_services.h"
 #include "node/graceful_shutdown.h"
@@ -27,6 +28,8 @@ class Node {
   // nodes, which passes it to the others. Fails if this node already belongs to another cluster.
   Status initialize(const internal::Topology& topology);
 
+  // OK while the topology lists this node.
+  Status check_membership() const;
   // OK if the node reaches every shard and its own replicas serve; otherwise says what is missing.
   Status check_readiness() const;
 
@@ -35,6 +38,8 @@ class Node {
   void prepare_shutdown(Task on_done);
 
   NodeContext& get_context() { return context_; }
+  // Status, add, drain, remove and recover.
+  ControlService& get_control() { return control_; }
   // These are null until a topology lists the node; the last one also on a gateway-only node.
   const internal::Topology* find_topology() const { return context_.topologies.find_topology(); }
   GatewayServices* find_gateway_services() { return gateway_services_.get(); }
@@ -47,6 +52,7 @@ class Node {
   Status start_services(const internal::Topology& topology);
 
   NodeContext context_;
+  ControlService control_{*this};
   std::shared_ptr<const UniverseRules> rules_;
   std::unique_ptr<GatewayServices> gateway_services_;
   std::unique_ptr<DataServices> data_services_;

@@ -2,9 +2,11 @@
 
 #include <utility>
 
+#include "backup/restore_target.h"
 #include "cluster/cluster_clock.h"
 #include "cluster/peer_router.h"
 #include "cluster/topology_store.h"
+#include "node/corruption_tracking_store.h"
 #include "node/node_options.h"
 
 namespace subspace {
@@ -20,6 +22,10 @@ struct NodeContext : NodeDependencies {
   PeerMesh mesh{loop, peer_network, clock, options.mesh};
   PeerRouter router{loop, mesh};
   TopologyStore topologies{loop, files, mesh};
+  RestoreTarget restore_target{loop, store, topologies};
+  // Shared with background work, which may outlive the node.
+  const std::shared_ptr<CorruptionTrackingStore> tracking_store =
+      std::make_shared<CorruptionTrackingStore>(store);
 };
 
 }  // namespace subspace

@@ -3,6 +3,7 @@
 #include "auth/token.h"
 #include "cluster/peer_mesh.h"
 #include "gateway/gateway_context.h"
+#include "metadata/control_options.h"
 #include "replication/replication_options.h"
 #include "shard_link/shard_server_context.h"
 #include "storage/file_system.h"
@@ -30,6 +31,7 @@ struct NodeOptions {
   PeerMeshOptions mesh;
   ReplicationOptions replication;
   ShardServerOptions shard_server;
+  ControlOptions control;
   // `epoch` is taken from the topology, and a gateway-only node never redirects players.
   GatewayOptions gateway;
 };

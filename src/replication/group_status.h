@@ -1,11 +1,14 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string_view>
 #include <vector>
 
+#include "common/callback.h"
 #include "common/ids.h"
+#include "common/status.h"
 #include "common/time.h"
 
 namespace subspace {
@@ -53,6 +56,9 @@ struct GroupStatus {
   // On the leader only; includes learners.
   std::vector<FollowerStatus> followers;
 };
+
+class KeyValueReader;
+using CaptureCallback = Callback<void(StatusOr<std::unique_ptr<KeyValueReader>>)>;
 
 // Totals since the host was opened.
 struct ReplicationCounters {

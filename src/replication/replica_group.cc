@@ -90,11 +90,12 @@ size_t ReplicaGroup::run_round(size_t max_apply_bytes) {
   if (!is_created_) return 0;
   size_t applied_bytes = 0;
   if (driver_) {
-    applied_bytes = driver_->apply_entries(max_apply_bytes);
+    applied_bytes = driver_->apply_entries(max_apply_bytes, capture_time_);
     if (driver_->get_applied_index() < raft_.get_applicable_index()) host_.schedule_round(shard_);
     driver_->propose_entry();
   }
   execute_output();
+  if (capture_time_) advance_capture();
   return applied_bytes;
 }
 

@@ -31,6 +31,8 @@ class ReplicaGroup {
   void start_checkpoint();
   // Frees old entries. The last checkpoint must have been flushed.
   void compact_log();
+  // See ReplicaHost::capture_state().
+  void request_capture(ClusterTime time, CaptureCallback on_done);
 
   bool needs_snapshot(const SnapshotMetadata& snapshot) const;
   // False while background work reads or writes the replica's records.
@@ -50,6 +52,7 @@ class ReplicaGroup {
   void flush_new_record();
   void load_state_machine();
   void finish_checkpoint(const Status& status, const SnapshotMetadata& checkpoint, Task on_written);
+  void advance_capture();
   void rewrite_log_after(LogIndex index);
   void execute_output();
   bool is_disk_slow() const;
@@ -86,6 +89,9 @@ class ReplicaGroup {
   bool is_damaged_ = false;
   bool is_preferred_founder_ = false;
   std::optional<Term> resignation_term_;
+  // While set, no entry with a later time is applied.
+  std::optional<ClusterTime> capture_time_;
+  CaptureCallback on_captured_;
 
   std::unique_ptr<StateMachineDriver> driver_;  // null until the state machine is loaded
   TaskScope scope_;

@@ -103,6 +103,29 @@ void ReplicaGroup::finish_checkpoint(const Status& status, const SnapshotMetadat
   }
 }
 
+void ReplicaGroup::request_capture(ClusterTime time, CaptureCallback on_done) {
+  capture_time_ = time;
+  on_captured_ = std::move(on_done);
+}
+
+void ReplicaGroup::advance_capture() {
+  if (!driver_ || is_store_busy_ || !driver_->is_next_entry_after(*capture_time_)) return;
+  const ClusterTime time = *std::exchange(capture_time_, std::nullopt);
+  start_checkpoint();
+  scope_.run_in_background(
+      BackgroundQueue::kStore,
+      [&store = host_.store, shard = shard_, time,
+       index = driver_->get_applied_index()]() -> StatusOr<std::unique_ptr<KeyValueReader>> {
+        std::unique_ptr<KeyValueReader> view = store.create_snapshot();
+        SUBSPACE_ASSIGN_OR_RETURN(const ReplicaRecord record, read_replica_record(*view, shard));
+        if (record.checkpoint.position.index == index && record.checkpoint.time <= time)
+          return view;
+        return absl::AbortedError(fmt::format(
+            "the replica of shard {} is damaged or was already past cluster time {}", shard, time));
+      },
+      std::move(on_captured_));
+}
+
 void ReplicaGroup::rewrite_log_after(LogIndex index) {
   const RaftLog& log = raft_.get_log();
   log_writer_.append_base(record_.replica_id, index);

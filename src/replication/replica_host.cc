@@ -118,6 +118,12 @@ class MultiRaftHost final : public ReplicaHost, ReplicaHostContext, PeerHandler 
 
   void checkpoint_groups(Task on_done) override { checkpoints_.request_cycle(std::move(on_done)); }
 
+  Status capture_state(ShardId shard, ClusterTime time, CaptureCallback on_done) override {
+    SUBSPACE_ASSIGN_OR_RETURN(ReplicaGroup * group, get_group(shard));
+    group->request_capture(time, std::move(on_done));
+    return absl::OkStatus();
+  }
+
  private:
   ReplicaGroup* find_group(ShardId shard) const override {
     const auto found = groups_.find(shard);

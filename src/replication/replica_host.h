@@ -73,6 +73,11 @@ class ReplicaHost {
   // Checkpoints every group without the usual pauses and flushes the store. `on_done` runs once
   // everything that was applied before this call is durable in the store.
   virtual void checkpoint_groups(Task on_done) = 0;
+
+  // Checkpoints the replica after its last entry at or before `time`, and passes a view of the
+  // store with exactly that state. Replaces any earlier request for `shard`. `on_done` never runs
+  // if the replica is removed first, or no later entry is committed.
+  virtual Status capture_state(ShardId shard, ClusterTime time, CaptureCallback on_done) = 0;
 };
 
 // Reads the log, raises the clock to the newest stored time, and reopens every replica on the disk

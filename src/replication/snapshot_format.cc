@@ -28,7 +28,9 @@ StatusOr<std::string> read_staged_block(File& file, uint64_t& offset) {
   return std::string(payload);
 }
 
-StatusOr<WriteBatch> decode_records(ShardId shard, std::string_view payload) {
+}  // namespace
+
+StatusOr<WriteBatch> decode_snapshot_records(ShardId shard, std::string_view payload) {
   WriteBatch batch;
   for (ByteReader reader(payload); !reader.is_empty();) {
     const auto table = reader.read_big_endian<uint8_t>();
@@ -41,8 +43,6 @@ StatusOr<WriteBatch> decode_records(ShardId shard, std::string_view payload) {
   }
   return batch;
 }
-
-}  // namespace
 
 std::string make_staged_snapshot_name(ShardId shard) {
   return fmt::format("{}{}", kStagedSnapshotPrefix, shard);
@@ -72,13 +72,15 @@ StatusOr<SnapshotMetadata> decode_snapshot_header(std::string_view payload) {
 
 StatusOr<std::string> SnapshotReader::read_block(size_t max_bytes) {
   std::string payload;
-  SUBSPACE_RETURN_IF_ERROR(view_ ? read_records(payload, max_bytes) : read_header(payload));
+  SUBSPACE_RETURN_IF_ERROR(has_read_header_ ? read_records(payload, max_bytes)
+                                            : read_header(payload));
   is_finished_ = payload.empty();
   return encode_snapshot_block(payload);
 }
 
 Status SnapshotReader::read_header(std::string& payload) {
-  view_ = store_.create_snapshot();
+  if (!view_) view_ = store_.create_snapshot();
+  has_read_header_ = true;
   SUBSPACE_ASSIGN_OR_RETURN(const ReplicaRecord record, read_replica_record(*view_, shard_));
   if (record.is_installing) return absl::UnavailableError("the replica is installing a snapshot");
   append_big_endian(payload, kSnapshotFormatVersion);
@@ -128,7 +130,7 @@ Status install_staged_snapshot(FileSystem& files, KeyValueStore& store, ShardId 
   while (true) {
     SUBSPACE_ASSIGN_OR_RETURN(const std::string payload, read_staged_block(*file, offset));
     if (payload.empty()) break;
-    SUBSPACE_ASSIGN_OR_RETURN(const WriteBatch batch, decode_records(shard, payload));
+    SUBSPACE_ASSIGN_OR_RETURN(const WriteBatch batch, decode_snapshot_records(shard, payload));
     SUBSPACE_RETURN_IF_ERROR(store.write(batch));
   }
   WriteBatch last_batch;

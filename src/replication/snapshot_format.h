@@ -18,11 +18,14 @@ std::string make_staged_snapshot_name(ShardId shard);
 // Returns the payload of the next block, or kDataLoss.
 StatusOr<std::string_view> decode_snapshot_block(ByteReader& reader);
 StatusOr<SnapshotMetadata> decode_snapshot_header(std::string_view payload);
+StatusOr<WriteBatch> decode_snapshot_records(ShardId shard, std::string_view payload);
 
 // Produces the snapshot of a shard's last written checkpoint. Blocks.
 class SnapshotReader {
  public:
-  SnapshotReader(KeyValueStore& store, ShardId shard) : store_(store), shard_(shard) {}
+  // Without `view`, the first read takes one of `store`.
+  SnapshotReader(KeyValueStore& store, ShardId shard, std::unique_ptr<KeyValueReader> view = {})
+      : store_(store), shard_(shard), view_(std::move(view)) {}
 
   // The block exceeds `max_bytes` by at most one record.
   StatusOr<std::string> read_block(size_t max_bytes);
@@ -38,6 +41,7 @@ class SnapshotReader {
   std::unique_ptr<KeyValueReader> view_;
   size_t table_index_ = static_cast<size_t>(Table::kReplica) + 1;
   std::unique_ptr<Cursor> cursor_;
+  bool has_read_header_ = false;
   bool is_finished_ = false;
 };
 

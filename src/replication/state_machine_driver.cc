@@ -83,11 +83,12 @@ void StateMachineDriver::propose_entry() {
   ++host_.counters.proposed_entries;
 }
 
-size_t StateMachineDriver::apply_entries(size_t max_bytes) {
+size_t StateMachineDriver::apply_entries(size_t max_bytes, std::optional<ClusterTime> max_time) {
   // A deposed leader must learn that before it applies its successor's entries.
   update_role();
   size_t applied_bytes = 0;
   while (applied_position_.index < raft_.get_applicable_index() && applied_bytes <= max_bytes) {
+    if (max_time && is_next_entry_after(*max_time)) break;
     // A copy, because the state machine may append to the log.
     const RaftEntry entry(raft_.get_log().get_entry(applied_position_.index + 1));
     apply_entry(entry);
@@ -95,6 +96,11 @@ size_t StateMachineDriver::apply_entries(size_t max_bytes) {
     update_role();
   }
   return applied_bytes;
+}
+
+bool StateMachineDriver::is_next_entry_after(ClusterTime time) const {
+  return applied_position_.index < raft_.get_applicable_index() &&
+         raft_.get_log().get_entry(applied_position_.index + 1).time > time;
 }
 
 void StateMachineDriver::complete_read_barriers(std::span<const RaftReadResult> results) {

@@ -30,7 +30,9 @@ class StateMachineDriver final : public Replica {
   // Makes one entry of the commands accepted so far.
   void propose_entry();
   // Returns the bytes applied, which exceed `max_bytes` by at most one entry.
-  size_t apply_entries(size_t max_bytes);
+  size_t apply_entries(size_t max_bytes, std::optional<ClusterTime> max_time);
+  // False while no entry awaits its application.
+  bool is_next_entry_after(ClusterTime time) const;
   void complete_read_barriers(std::span<const RaftReadResult> results);
   Checkpoint begin_checkpoint();
 

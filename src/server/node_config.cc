@@ -90,6 +90,9 @@ void read_replication_table(TomlReader table, NodeOptions& options) {
                       2 * replication.heartbeat_interval);
   table.read_duration("slow_disk_timeout_ms", replication.slow_disk_timeout, 1ms, 10ms);
   table.read_duration("checkpoint_interval_s", replication.checkpoint_interval, 1s, 100ms);
+  table.read_duration("rebuild_delay_s", options.control.rebuild_delay, 1s, 1s);
+  table.read_duration("leader_return_delay_s", options.control.leader_return_delay, 1s);
+  table.read_integer("max_incoming_moves", options.control.max_incoming_moves, 1, 1024);
   size_t snapshot_mib = replication.snapshot_bytes_per_second >> 20;
   table.read_integer("snapshot_mib_per_second", snapshot_mib, 1, 100'000);
   replication.snapshot_bytes_per_second = snapshot_mib << 20;

@@ -1,0 +1,1 @@
+subspace_add_library(backup subspace_replication)

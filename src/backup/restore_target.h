@@ -1,0 +1,32 @@
+#pragma once
+
+#include "cluster/topology_store.h"
+#include "common/task_scope.h"
+#include "storage/key_value_store.h"
+#include "subspace/internal/backup.pb.h"
+
+namespace subspace {
+
+// Writes a backup's records into the store of a node that is in no cluster yet. They become the
+// initial state of the replicas that the same process then founds.
+class RestoreTarget {
+ public:
+  // Reads the store, so it blocks.
+  RestoreTarget(EventLoop& loop, KeyValueStore& store, const TopologyStore& topologies);
+
+  // Such a node must not found a cluster: its replicas would differ from the others.
+  bool has_orphaned_records() const {
+    return has_records_ && topologies_.find_topology() == nullptr;
+  }
+
+  // The block is any but the first of a snapshot. `on_done` may run before this returns.
+  void write_block(internal::RestoreBlock request, Callback<void(Status)> on_done);
+
+ private:
+  KeyValueStore& store_;
+  const TopologyStore& topologies_;
+  bool has_records_ = false;
+  TaskScope scope_;
+};
+
+}  // namespace subspace

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <cstddef>
+
+#include "common/time.h"
+
+namespace subspace {
+
+struct ControlOptions {
+  // How often the metadata group's leader collects reports and plans.
+  Duration planning_interval = 500ms;
+  // The replicas of a node that has been unreachable for this long are rebuilt elsewhere.
+  Duration rebuild_delay = 5min;
+  // Replicas that one node receives at a time.
+  size_t max_incoming_moves = 4;
+
+  // A group's preferred leader gets the leadership once it has kept up for this long.
+  Duration leader_return_delay = 10s;
+  // Each node starts at most one such transfer in this time, because players follow leaders.
+  Duration leader_transfer_interval = 1s;
+};
+
+}  // namespace subspace

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <map>
+
+#include "cluster/router.h"
+#include "common/timer.h"
+#include "metadata/control_options.h"
+#include "replication/replica_host.h"
+#include "subspace/internal/topology.pb.h"
+
+namespace subspace {
+
+// Returns the groups that one node leads to their preferred leaders, one at a time. A node that has
+// just restarted, or whose disk is slow, gets none until it has kept up for leader_return_delay.
+class LeaderBalancer {
+ public:
+  // `topology` is the TopologyStore's current one.
+  LeaderBalancer(EventLoop& loop, const internal::Topology& topology, const Router& router,
+                 ReplicaHost& replicas, const ControlOptions& options);
+
+ private:
+  struct Candidate {
+    NodeId node;
+    MonotonicTime transfer_time;
+    // What it must have stored by the next sample.
+    LogIndex commit_index;
+  };
+
+  void sample_candidates();
+  void transfer_leadership();
+
+  EventLoop& loop_;
+  const internal::Topology& topology_;
+  const Router& router_;
+  ReplicaHost& replicas_;
+  const ControlOptions options_;
+  std::map<ShardId, Candidate> candidates_;
+  MonotonicTime next_transfer_time_;
+  Timer timer_;
+};
+
+}  // namespace subspace

@@ -1,0 +1,115 @@
+#include "metadata/membership_changes.h"
+
+#include <algorithm>
+#include <set>
+
+#include "cluster/placement.h"
+#include "cluster/topology_format.h"
+#include "metadata/cluster_status.h"
+#include "net/address.h"
+
+namespace subspace {
+namespace {
+
+constexpr int kMaxNodeCount = 16'384;
+
+template <typename... Arguments>
+Status make_refusal(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  return absl::FailedPreconditionError(fmt::vformat(format, fmt::make_format_args(arguments...)));
+}
+
+Status add_node(internal::Topology& topology, const internal::NodeRecord& record) {
+  SUBSPACE_RETURN_IF_ERROR(parse_address(record.peer_address()).status());
+  SUBSPACE_RETURN_IF_ERROR(parse_address(record.client_address()).status());
+  if (std::ranges::count(topology.removed_node_ids(), record.id()) != 0) {
+    return make_refusal("node id {} was removed and cannot be used again", record.id());
+  }
+  for (const internal::NodeRecord& member : topology.nodes()) {
+    const bool has_same_id = member.id() == record.id();
+    const bool has_same_address = member.peer_address() == record.peer_address();
+    if (has_same_id && has_same_address) return absl::OkStatus();
+    if (!has_same_id && !has_same_address) continue;
+    return make_refusal("node {} at {} conflicts with the member {} at {}", record.id(),
+                        record.peer_address(), member.id(), member.peer_address());
+  }
+  if (topology.nodes_size() >= kMaxNodeCount) {
+    return make_refusal("a cluster has at most {} nodes", kMaxNodeCount);
+  }
+  internal::NodeRecord& added = *topology.add_nodes() = record;
+  added.clear_founding_boot_id();
+  return absl::OkStatus();
+}
+
+Status check_remaining_nodes(const internal::Topology& topology,
+                             const internal::ClusterStatus& status) {
+  const std::set<uint32_t> reachable_nodes = get_reachable_nodes(status);
+  internal::Topology remaining;
+  for (const internal::NodeRecord& record : topology.nodes()) {
+    if (record.is_gateway_only() || record.is_draining()) continue;
+    if (reachable_nodes.contains(record.id())) *remaining.add_nodes() = record;
+  }
+  if (std::cmp_less(remaining.nodes_size(), get_replica_count(topology))) {
+    return make_refusal(
+        "draining would endanger the quorum: {} reachable data nodes would remain, but each group "
+        "has {} replicas; add a node first",
+        remaining.nodes_size(), get_replica_count(topology));
+  }
+  SUBSPACE_ASSIGN_OR_RETURN(remaining, place_shards(remaining, topology.settings().shard_count()));
+  const Status survival = check_survives_machine_loss(remaining);
+  if (survival.ok() || !status.survives_machine_loss()) return absl::OkStatus();
+  return make_refusal("after draining, the cluster would not survive the loss of a machine: {}",
+                      std::string(survival.message()));
+}
+
+Status drain_nodes(internal::Topology& topology, const internal::ClusterStatus& status,
+                   const internal::DrainNodes& request) {
+  for (const uint32_t id : request.node_ids())
+    SUBSPACE_RETURN_IF_ERROR(check_is_member(topology, id));
+  bool loses_data_node = false;
+  for (internal::NodeRecord& record : *topology.mutable_nodes()) {
+    if (std::ranges::count(request.node_ids(), record.id()) == 0) continue;
+    loses_data_node |= !request.cancel() && !record.is_draining() && !record.is_gateway_only();
+    record.set_is_draining(!request.cancel());
+  }
+  return loses_data_node ? check_remaining_nodes(topology, status) : absl::OkStatus();
+}
+
+Status remove_node(internal::Topology& topology, const internal::ClusterStatus& status,
+                   uint32_t id) {
+  if (std::ranges::count(topology.removed_node_ids(), id) != 0) return absl::OkStatus();
+  SUBSPACE_RETURN_IF_ERROR(check_is_member(topology, id));
+  for (const internal::NodeStatus& node : status.nodes()) {
+    if (node.record().id() != id || node.state() == kDrainedState) continue;
+    return make_refusal("node {} is not drained, and holds {} replicas", id, node.replica_count());
+  }
+  auto& records = *topology.mutable_nodes();
+  records.erase(std::ranges::find(records, id, &internal::NodeRecord::id));
+  topology.add_removed_node_ids(id);
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+bool is_membership_change(const internal::ControlRequest& request) {
+  return request.has_add_nodes() || request.has_drain_nodes() || request.has_remove_nodes();
+}
+
+StatusOr<internal::Topology> apply_membership_change(internal::Topology topology,
+                                                     const internal::ClusterStatus& status,
+                                                     const internal::ControlRequest& request) {
+  for (const internal::NodeRecord& record : request.add_nodes().nodes()) {
+    SUBSPACE_RETURN_IF_ERROR(add_node(topology, record));
+  }
+  SUBSPACE_RETURN_IF_ERROR(drain_nodes(topology, status, request.drain_nodes()));
+  for (const uint32_t id : request.remove_nodes().node_ids()) {
+    SUBSPACE_RETURN_IF_ERROR(remove_node(topology, status, id));
+  }
+  return topology;
+}
+
+Status check_is_member(const internal::Topology& topology, uint32_t node_id) {
+  if (find_node_record(topology, NodeId(node_id)) != nullptr) return absl::OkStatus();
+  return absl::NotFoundError(fmt::format("the cluster has no node {}", node_id));
+}
+
+}  // namespace subspace

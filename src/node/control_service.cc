@@ -1,0 +1,149 @@
+#include "node/control_service.h"
+
+#include <algorithm>
+
+#include "common/log.h"
+#include "metadata/cluster_status.h"
+#include "metadata/membership_changes.h"
+#include "node/node.h"
+
+namespace subspace {
+namespace {
+
+constexpr Duration kForwardingTimeout = 8s;
+
+internal::ReplicaReport make_replica_report(const GroupStatus& group, bool has_converged) {
+  internal::ReplicaReport report;
+  report.set_group(group.shard.value);
+  report.set_role(std::string(get_role_name(group.role)));
+  report.set_is_leader(group.role == ReplicaRole::kLeader);
+  report.set_is_serving(group.is_serving && !group.is_damaged);
+  report.set_term(group.term.value);
+  report.set_has_converged(has_converged);
+  for (const NodeId node : group.voters) report.add_voters(node.value);
+  for (const NodeId node : group.awaited_nodes) report.add_awaited_nodes(node.value);
+  for (const FollowerStatus& follower : group.followers) {
+    report.set_max_lag_entries(std::max(report.max_lag_entries(), follower.lag_entries));
+  }
+  return report;
+}
+
+// Only a replica that waits for nothing but lost nodes is overridden.
+internal::ControlResult recover_replicas(ReplicaHost& replicas,
+                                         const internal::RecoverCluster& request) {
+  const auto is_lost = [&](NodeId node) {
+    return std::ranges::count(request.lost_node_ids(), node.value) != 0;
+  };
+  internal::ControlResult result;
+  for (const ShardId group : replicas.list_groups()) {
+    const std::vector<NodeId> awaited_nodes = replicas.get_group_status(group)->awaited_nodes;
+    if (!awaited_nodes.empty() && std::ranges::all_of(awaited_nodes, is_lost) &&
+        replicas.override_restart_rule(group).ok()) {
+      result.set_recovered_replica_count(result.recovered_replica_count() + 1);
+    }
+  }
+  return result;
+}
+
+}  // namespace
+
+ControlService::ControlService(Node& node)
+    : node_(node),
+      start_time_(node.get_context().loop.get_time()),
+      channel_(node.get_context().loop, node.get_context().mesh,
+               [this](const internal::ControlRequest& request, ControlCallback on_done) {
+                 execute_locally(request, std::move(on_done));
+               }) {}
+
+void ControlService::execute_request(const internal::ControlRequest& request,
+                                     ControlCallback on_done) {
+  if (const Status status = node_.check_membership(); !status.ok()) return on_done(status);
+  NodeContext& context = node_.get_context();
+  std::optional<NodeId> executor = context.id;
+  if (is_membership_change(request)) {
+    executor = context.router.find_leader(get_metadata_group_id(*node_.find_topology()));
+  } else if (request.has_get_cluster_status() && node_.find_data_services() == nullptr) {
+    // Gateway-only nodes have no links to each other.
+    const std::vector<NodeId> peers = context.mesh.get_connected_peers();
+    if (!peers.empty()) executor = peers[context.loop.generate_random() % peers.size()];
+  }
+  if (!executor) return on_done(absl::UnavailableError("the metadata group has no leader"));
+  channel_.call_node(*executor, request, kForwardingTimeout, std::move(on_done));
+}
+
+void ControlService::execute_locally(const internal::ControlRequest& request,
+                                     ControlCallback on_done) {
+  if (const Status status = node_.check_membership(); !status.ok()) return on_done(status);
+  DataServices* data = node_.find_data_services();
+  if (request.has_get_node_report()) {
+    internal::ControlResult result;
+    *result.mutable_node_report() = make_report();
+    on_done(std::move(result));
+  } else if (request.has_get_cluster_status()) {
+    collect_status(std::move(on_done));
+  } else if (request.has_recover_cluster()) {
+    recover_cluster(request.recover_cluster(), std::move(on_done));
+  } else if (data != nullptr && request.has_recover_replicas()) {
+    on_done(recover_replicas(*data->replicas, request.recover_replicas()));
+  } else if (data != nullptr && is_membership_change(request)) {
+    data->controller.submit_change(request, std::move(on_done));
+  } else {
+    on_done(absl::InvalidArgumentError("the node does not serve this kind of ControlRequest"));
+  }
+}
+
+internal::NodeReport ControlService::make_report() const {
+  internal::NodeReport report;
+  report.set_node(node_.get_context().id.value);
+  report.set_uptime_ms((node_.get_context().loop.get_time() - start_time_) / 1ms);
+  report.set_readiness_error(std::string(node_.check_readiness().message()));
+  if (const GatewayServices* services = node_.find_gateway_services()) {
+    report.set_topology_version(node_.find_topology()->version());
+    report.set_player_count(services->gateway.get_statistics().player_count);
+  }
+  if (const DataServices* data = node_.find_data_services()) {
+    *report.mutable_disk_bytes() = data->storage_monitor.get_disk_bytes();
+    *report.mutable_growth_bytes_per_hour() = data->storage_monitor.get_growth_per_hour();
+    for (const ShardId group : data->replicas->list_groups()) {
+      *report.add_replicas() = make_replica_report(*data->replicas->get_group_status(group),
+                                                   data->reconciler->has_converged(group));
+    }
+  }
+  return report;
+}
+
+void ControlService::collect_status(ControlCallback on_done) {
+  std::vector<NodeId> nodes;
+  for (const auto& record : node_.find_topology()->nodes()) nodes.emplace_back(record.id());
+  auto summarize = [this, on_done = std::move(on_done)](const ControlResults& reports) mutable {
+    internal::ControlResult result;
+    internal::ClusterStatus& status = *result.mutable_cluster_status();
+    status = summarize_cluster(*node_.find_topology(), reports);
+    status.set_cluster_time(node_.get_context().clock.get_time().value);
+    on_done(std::move(result));
+  };
+  channel_.call_nodes(nodes, make_report_request(), std::move(summarize));
+}
+
+void ControlService::recover_cluster(const internal::RecoverCluster& request,
+                                     ControlCallback on_done) {
+  const internal::Topology& topology = *node_.find_topology();
+  for (const uint32_t id : request.lost_node_ids()) {
+    if (const Status status = check_is_member(topology, id); !status.ok()) return on_done(status);
+    if (!node_.get_context().mesh.is_link_up(NodeId(id))) continue;
+    return on_done(absl::FailedPreconditionError(fmt::format("node {} is reachable", id)));
+  }
+  log_warning("operator: recover_cluster {{ {} }}", request.ShortDebugString());
+  internal::ControlRequest broadcast;
+  *broadcast.mutable_recover_replicas() = request;
+  auto add_counts = [on_done = std::move(on_done)](const ControlResults& results) mutable {
+    uint32_t replica_count = 0;
+    for (const auto& [node, result] : results) replica_count += result.recovered_replica_count();
+    internal::ControlResult total;
+    total.set_recovered_replica_count(replica_count);
+    on_done(total);
+  };
+  channel_.call_nodes(list_data_nodes(topology), broadcast, std::move(add_counts));
+}
+
+}  // namespace subspace
