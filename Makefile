@@ -1,11 +1,14 @@
 JOBS ?= $(shell nproc)
 export JOBS
 
-.PHONY: build packages test test-release test-asan lint format clean
+.PHONY: build demo packages test test-release test-asan lint format clean
 
 build: packages
 	cmake --preset release
 	cmake --build build/release -j $(JOBS) --target subspace subspace-bench
+
+demo: build
+	build/release/bin/subspace-bench run scenarios/demo.toml --report build/demo.json
 
 packages:
 	scripts/install-packages

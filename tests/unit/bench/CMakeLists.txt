@@ -1,0 +1,1 @@
+subspace_add_test(bench subspace_bench)

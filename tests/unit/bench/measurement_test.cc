@@ -1,0 +1,146 @@
+#include <cmath>
+
+#include <gtest/gtest.h>
+#include <nlohmann/json.hpp>
+
+#include "bench/report.h"
+#include "bench/update_tag.h"
+#include "bench/view_meter.h"
+#include "client/requests.h"
+
+namespace subspace::bench {
+namespace {
+
+TEST(HistogramTest, QuantileIsAnUpperBoundWithinFourPercent) {
+  for (uint64_t value = 0; value < Histogram::kInfinity; value += value / 7 + 1) {
+    Histogram histogram;
+    histogram.add_sample(value);
+    ASSERT_GE(histogram.get_quantile(0.5), value);
+    ASSERT_LE(histogram.get_quantile(0.5), value * 1.04);
+  }
+}
+
+TEST(HistogramTest, InfiniteSamplesDetermineTheTail) {
+  Histogram histogram;
+  for (int index = 0; index < 100; ++index) histogram.add_sample(index < 98 ? 10 : UINT64_MAX);
+  EXPECT_EQ(histogram.get_quantile(0.98), 10);
+  EXPECT_EQ(histogram.get_quantile(0.99), INFINITY);
+}
+
+TEST(ClusterTimeEstimatorTest, UsesTheFastestRecentFrame) {
+  const MonotonicTime origin(1h);
+  ClusterTimeEstimator estimator;
+  estimator.add_sample(ClusterTime(100), origin + 101ms);
+  estimator.add_sample(ClusterTime(200), origin + 280ms);
+  EXPECT_EQ(estimator.to_monotonic_time(ClusterTime(500)), origin + 501ms);
+  estimator.add_sample(ClusterTime(300), origin + 10s + 300ms);
+  EXPECT_EQ(estimator.to_monotonic_time(ClusterTime(500)), origin + 10s + 500ms);
+}
+
+class ViewMeterTest : public testing::Test {
+ protected:
+  static constexpr MonotonicTime kOrigin{1h};
+  static constexpr SubspaceId kViewerSubspace{1'000'000};
+
+  ViewMeterTest() {
+    cluster_time_.add_sample(ClusterTime(0), kOrigin);
+    deliver_version(1, 0s, 0s, 0s);
+  }
+
+  // `send_time` and `receive_time` are cluster times. The writer is `lead` ahead of the viewer.
+  void deliver_version(uint64_t sequence, Milliseconds lead, Milliseconds send_time,
+                       Milliseconds receive_time) {
+    const SubspaceId writer_subspace(kViewerSubspace.value + lead.count());
+    const Motion motion = make_landed_motion(kEarth, UniverseTime(), {6'371'000, 0, 0});
+    v1::ViewUpdate update;
+    v1::VesselVersion& version = *update.add_versions();
+    version.set_vessel_id(7);
+    version.set_sequence(sequence);
+    version.set_stamp(writer_subspace.value + send_time.count());
+    if (sequence == 1) version.mutable_attributes();
+    *version.mutable_state() = make_vessel_state(motion);
+    version.mutable_state()->mutable_payload()->resize(128);
+    UpdateTag(kOrigin + send_time, 50ms, writer_subspace)
+        .write_to(*version.mutable_state()->mutable_payload());
+    view_meter_.measure_update(
+        update, {kOrigin + receive_time, UniverseTime(kViewerSubspace.value) + receive_time,
+                 kViewerSubspace, VesselId(1), motion, 32});
+  }
+
+  void expect_wait(Wait wait, uint64_t expected_count, double expected_max_ms) const {
+    const Histogram& histogram =
+        shared_.get_statistics(0, shared_.get_warmup_index())[0].waits[wait];
+    EXPECT_EQ(histogram.get_count(), expected_count);
+    EXPECT_NEAR(histogram.get_quantile(1) / 1e3, expected_max_ms, expected_max_ms * 0.04);
+  }
+
+ private:
+  SharedState shared_{Scenario{.cohorts = {Cohort()}}, 1, 1};
+  Meter meter_{shared_, 0, 0};
+  ClusterTimeEstimator cluster_time_;
+  ViewMeter view_meter_{meter_, cluster_time_};
+};
+
+TEST_F(ViewMeterTest, CoalescedUpdatesWaitForTheNewerOne) {
+  deliver_version(2, 0s, 1000ms, 1020ms);
+  deliver_version(5, 0s, 1150ms, 1170ms);
+  expect_wait(Wait::kUpdateDelivery, 4, 120);
+}
+
+TEST_F(ViewMeterTest, ReplayCountsFromWhenTheViewerPassesTheStamp) {
+  deliver_version(2, 10s, 1s, 11s + 30ms);
+  expect_wait(Wait::kReplay, 1, 30);
+  expect_wait(Wait::kCorrection, 0, 0);
+}
+
+TEST_F(ViewMeterTest, CorrectionCountsFromTheSend) {
+  deliver_version(2, -10s, 1s, 1s + 70ms);
+  expect_wait(Wait::kCorrection, 1, 70);
+  expect_wait(Wait::kReplay, 0, 0);
+}
+
+struct ReportTest : testing::Test {
+  nlohmann::json make_json() const {
+    return nlohmann::json::parse(make_report(plan, shared, result).json);
+  }
+
+  // The segments are [0, 30), [30, 35) after the fault, and [35, 60).
+  Plan plan{
+      .scenario = {.cohorts = {{.name = "players"}, {.name = "flooders", .is_measured = false}},
+                   .faults = {{.at_s = 30}}}};
+  SharedState shared{plan.scenario, 1, 1};
+  Meter meter{shared, 0, 0};
+  RunResult result{.samples = std::vector<Sample>(61), .check = CheckSummary()};
+};
+
+TEST_F(ReportTest, WorstWindowExcludesFaultsAndUnmeasuredCohorts) {
+  Meter flooder_meter(shared, 0, 1);
+  flooder_meter.select_segment(2);
+  flooder_meter.record_infinite_wait(Wait::kUpdateAck);
+  meter.select_segment(0);
+  for (int index = 0; index < 10'000; ++index) meter.record_wait(Wait::kUpdateAck, 2ms);
+  meter.select_segment(1);
+  meter.record_wait(Wait::kUpdateAck, 2s);
+  EXPECT_EQ(make_json()["latency_ms"]["update_ack"]["is_met"], true);
+
+  meter.select_segment(2);
+  meter.record_wait(Wait::kUpdateAck, 40ms);
+  const nlohmann::json wait = make_json()["latency_ms"]["update_ack"];
+  EXPECT_NEAR(wait["p99"], 2, 0.1);
+  EXPECT_NEAR(wait["worst_window_p99"], 40, 2);
+  EXPECT_EQ(wait["is_met"], false);
+}
+
+TEST_F(ReportTest, VerdictFailsOnViolationOrBotLag) {
+  EXPECT_TRUE(make_report(plan, shared, result).verdict.ok());
+  result.check->violation_count = 1;
+  EXPECT_FALSE(make_report(plan, shared, result).verdict.ok());
+  result.check.reset();
+  EXPECT_TRUE(make_json()["violation_count"].is_null());
+  meter.select_segment(0);
+  meter.record_lag(1s);
+  EXPECT_FALSE(make_report(plan, shared, result).verdict.ok());
+}
+
+}  // namespace
+}  // namespace subspace::bench

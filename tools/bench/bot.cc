@@ -1,0 +1,249 @@
+#include "bench/bot.h"
+
+#include <numeric>
+
+#include "bench/chat_actions.h"
+
+namespace subspace::bench {
+namespace {
+
+constexpr Duration kOfflineDuration = 1s;
+constexpr Duration kLogoutPollInterval = 50ms;
+constexpr Milliseconds kMinSyncJump = 1min;
+
+bool has_stall_step(const Cohort& cohort) {
+  return std::ranges::count(cohort.steps, StepKind::kStall, &Step::kind) > 0;
+}
+
+}  // namespace
+
+Bot::Bot(BotEnvironment& environment, const BotPlan& plan, Meter& meter, Network& network,
+         ClientOptions options)
+    : network_(network),
+      options_(std::move(options)),
+      session_(environment, plan, meter),
+      view_meter_(meter, environment.cluster_time) {
+  if (session_.get_cohort().pipeline_depth > 0) {
+    writer_ = std::make_unique<PipelinedWriter>(session_);
+  }
+}
+
+void Bot::schedule_ramp_login(MonotonicTime ramp_start_time) {
+  if (session_.get_cohort().login_at_s) return;
+  const double rate = session_.get_plan().scenario.ramp_logins_per_second;
+  schedule_login(ramp_start_time + to_duration(session_.get_bot().index / rate));
+}
+
+void Bot::schedule_login(MonotonicTime time) {
+  session_.schedule_task(time, std::bind_front(&Bot::log_in, this));
+}
+
+void Bot::schedule_scenario(MonotonicTime start_time) {
+  const Cohort& cohort = session_.get_cohort();
+  if (cohort.login_at_s) {
+    schedule_login(start_time +
+                   to_duration(session_.get_random().draw_uniform(*cohort.login_at_s)));
+  }
+  if (const std::optional<double> first_move_s = session_.get_bot().first_move_s) {
+    group_moves_.schedule_periodic_moves(start_time + to_duration(*first_move_s));
+  }
+  for (const Step& step : cohort.steps) schedule_step(step, start_time + to_duration(step.at_s));
+}
+
+void Bot::sample_view_size() {
+  if (!landing_meter_.is_view_complete()) return;
+  session_.get_meter().record_view_size(view_meter_.get_view_size());
+}
+
+bool Bot::is_waiting(MonotonicTime end_time) const {
+  return session_.has_client() && session_.get_cohort().is_measured &&
+         (session_.get_client().get_unanswered_count() > 0 ||
+          landing_meter_.is_waiting_since(end_time));
+}
+
+void Bot::finish_run(MonotonicTime end_time) {
+  landing_meter_.abandon_waits(end_time);
+  if (session_.has_client()) session_.get_client().close();
+  session_.close_write_gap();
+}
+
+void Bot::log_in(MonotonicTime time) {
+  ClientOptions options = options_;
+  options.observer = this;
+  if (!writer_) options.focus = pilot_.get_focus();
+  // A stalled reader must not rescue itself by reconnecting.
+  if (has_stall_step(session_.get_cohort())) options.silence_timeout = 24h;
+  landing_meter_.on_login_start(time);
+  ClientListener* listener = this;
+  session_.set_client(std::make_unique<Client>(session_.get_environment().loop, network_,
+                                               std::move(options), listener));
+}
+
+void Bot::log_out(MonotonicTime time) {
+  pilot_.stop_activity(time);
+  session_.set_online(false);
+  send_logout_when_idle();
+}
+
+// A logout would leave the outcome of unanswered requests unknown.
+void Bot::send_logout_when_idle() {
+  Client& client = session_.get_client();
+  is_logging_out_ = !client.is_closed();
+  if (client.get_unanswered_count() == 0) {
+    client.send(v1::Logout());
+    return;
+  }
+  session_.schedule_task(session_.get_time() + kLogoutPollInterval,
+                         [this](MonotonicTime) { send_logout_when_idle(); });
+}
+
+void Bot::start_playing() {
+  if (!session_.is_online()) {
+    session_.set_online(true);
+    if (!writer_) join_channels(session_);
+  }
+  if (!std::exchange(has_started_, true)) {
+    ++session_.get_meter().get_progress().started_count;
+    schedule_action(session_.get_time());
+  }
+  if (writer_) return writer_->start_writing();
+  pilot_.start_flying();
+}
+
+// The actions of all kinds together form one Poisson process.
+void Bot::schedule_action(MonotonicTime previous_time) {
+  const auto& rates = session_.get_cohort().actions_per_hour.values;
+  const double total_rate = std::reduce(rates.begin(), rates.end());
+  if (total_rate == 0) return;
+  const double delay_s = std::min(session_.get_random().draw_exponential(3600 / total_rate), 1e8);
+  session_.schedule_task(previous_time + to_duration(delay_s), [this, &rates](MonotonicTime time) {
+    schedule_action(time);
+    const auto action = static_cast<Action>(session_.get_random().draw_weighted_index(rates));
+    if (action == Action::kChat) return run_action(action, time);
+    pilot_.run_when_ready(time, std::bind_front(&Bot::run_action, this, action));
+  });
+}
+
+void Bot::run_action(Action action, MonotonicTime time) {
+  switch (action) {
+    case Action::kLaunch:
+      return vessel_actions_.launch_vessel(time);
+    case Action::kRemove:
+      return vessel_actions_.remove_oldest_vessel(time);
+    case Action::kDock:
+      return vessel_actions_.dock_at_station(time);
+    case Action::kTrade:
+      return vessel_actions_.trade_at_station(time);
+    case Action::kChangeDefinition:
+      return vessel_actions_.change_definition(time);
+    case Action::kGetDefinition:
+      return vessel_actions_.fetch_definition(time);
+    case Action::kChangeFocus:
+      return pilot_.toggle_focus(time);
+    case Action::kChat:
+      return send_chat_message(session_, time);
+    case Action::kLogin:
+      return log_out(time);
+    case Action::kSync: {
+      v1::Sync sync;
+      sync.set_at_or_after_time((session_.get_client().get_stamp() + kMinSyncJump).value);
+      return pilot_.start_sync(std::move(sync), time);
+    }
+    case Action::kCount:
+      return;
+  }
+}
+
+void Bot::schedule_step(const Step& step, MonotonicTime time) {
+  if (step.kind == StepKind::kSplit) group_moves_.schedule_split(step, time);
+  if (step.kind == StepKind::kGather) group_moves_.schedule_gather(step, time);
+  time += to_duration(session_.get_random().draw_fraction() * step.spread_s);
+  pilot_.schedule_when_ready(time, std::bind_front(&Bot::run_step, this, std::cref(step)));
+}
+
+void Bot::run_step(const Step& step, MonotonicTime time) {
+  if (step.activity) pilot_.set_activity_mix(*step.activity);
+  if (step.kind == StepKind::kSetActivity) {
+    pilot_.start_next_activity(time);
+  } else if (step.kind == StepKind::kStall) {
+    network_.stall_connections();
+  } else if (step.kind == StepKind::kLogout) {
+    stays_offline_ = true;
+    log_out(time);
+  } else if (step.kind == StepKind::kSync) {
+    v1::Sync sync;
+    sync.set_subspace_name(step.event);
+    std::optional<uint32_t> site_index;
+    if (step.moves_to_hot_station) site_index = session_.get_plan().get_hot_site_index();
+    pilot_.start_sync(std::move(sync), time, site_index);
+  }
+}
+
+void Bot::on_welcome(const v1::Welcome& welcome) {
+  if (!is_logging_out_ && (!welcome.is_resumed() || !session_.is_online())) start_playing();
+}
+
+void Bot::on_clock_change(const Clock&) {
+  session_.get_meter().publish_subspace(session_.get_bot().index,
+                                        session_.get_client().get_subspace());
+}
+
+void Bot::on_view_update(const v1::ViewUpdate& update) {
+  const Client& client = session_.get_client();
+  const SubspaceId subspace = client.get_subspace();
+  if (!client.is_warping()) {
+    const ClusterTime stated_time(client.get_time().value - subspace.value);
+    session_.get_environment().cluster_time.add_sample(stated_time, frame_time_);
+  }
+  view_meter_.measure_update(update, {.now = frame_time_,
+                                      .time = client.get_time(),
+                                      .subspace = subspace,
+                                      .own_ship = session_.get_ship(),
+                                      .focus_motion = pilot_.get_focus_motion(),
+                                      .near_set_size = client.get_settings().near_set_size()});
+  landing_meter_.on_view_update(update, frame_time_);
+  if (landing_meter_.is_view_complete() && !client.is_warping()) pilot_.on_landing();
+}
+
+void Bot::on_chat_message(const v1::ChatMessage& message) {
+  measure_chat_message(session_, message);
+}
+
+void Bot::on_connection_lost(const v1::Error& reason) {
+  session_.get_meter().add_count(Counter::kLostConnections);
+  if (reason.code() != v1::UNAVAILABLE) session_.get_meter().record_refusal(reason.code());
+  landing_meter_.on_connection_lost(frame_time_);
+}
+
+void Bot::on_close(const v1::Error& reason) {
+  const MonotonicTime now = session_.get_time();
+  if (reason.code() != v1::ERROR_CODE_UNSPECIFIED)
+    session_.get_meter().record_refusal(reason.code());
+  is_logging_out_ = false;
+  session_.get_meter().publish_subspace(session_.get_bot().index, SubspaceId());
+  session_.set_online(false);
+  pilot_.stop_activity(now);
+  landing_meter_.abandon_waits(now);
+  if (!stays_offline_) schedule_login(now + kOfflineDuration);
+}
+
+void Bot::on_connection_open(uint64_t number, std::string_view address) {
+  if (options_.observer != nullptr) options_.observer->on_connection_open(number, address);
+}
+
+void Bot::on_frame_sent(uint64_t number, const v1::ClientFrame& frame, std::string_view bytes) {
+  if (options_.observer != nullptr) options_.observer->on_frame_sent(number, frame, bytes);
+}
+
+void Bot::on_frame_received(uint64_t number, const v1::ServerFrame& frame, std::string_view bytes) {
+  frame_time_ = session_.get_time();
+  session_.get_meter().add_count(Counter::kFrames);
+  session_.get_meter().add_count(Counter::kReceivedBytes, bytes.size());
+  if (options_.observer != nullptr) options_.observer->on_frame_received(number, frame, bytes);
+}
+
+void Bot::on_connection_close(uint64_t number, const v1::Error& reason) {
+  if (options_.observer != nullptr) options_.observer->on_connection_close(number, reason);
+}
+
+}  // namespace subspace::bench

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <memory>
+
+#include "bench/group_moves.h"
+#include "bench/landing_meter.h"
+#include "bench/pipelined_writer.h"
+#include "bench/stallable_network.h"
+#include "bench/vessel_actions.h"
+#include "bench/view_meter.h"
+
+namespace subspace::bench {
+
+// One simulated player. It logs in and out, schedules its cohort's actions and steps, and passes
+// what its client receives to the meters.
+class Bot final : private ClientListener, private ClientObserver {
+ public:
+  // All traffic is also passed to options.observer, if there is one.
+  Bot(BotEnvironment& environment, const BotPlan& plan, Meter& meter, Network& network,
+      ClientOptions options);
+
+  // Does nothing if the cohort has its own login time.
+  void schedule_ramp_login(MonotonicTime ramp_start_time);
+  // Schedules everything that the scenario times relative to the start of the measurement.
+  void schedule_scenario(MonotonicTime start_time);
+  void sample_view_size();
+
+  // True if a reply, or a view that was due by `end_time`, is outstanding.
+  bool is_waiting(MonotonicTime end_time) const;
+  // Disconnects, and counts what is outstanding as infinite waits.
+  void finish_run(MonotonicTime end_time);
+
+ private:
+  void schedule_login(MonotonicTime time);
+  void log_in(MonotonicTime time);
+  void log_out(MonotonicTime time);
+  void send_logout_when_idle();
+  void start_playing();
+  void schedule_action(MonotonicTime previous_time);
+  void run_action(Action action, MonotonicTime time);
+  void schedule_step(const Step& step, MonotonicTime time);
+  void run_step(const Step& step, MonotonicTime time);
+
+  void on_welcome(const v1::Welcome& welcome) override;
+  void on_clock_change(const Clock& clock) override;
+  void on_view_update(const v1::ViewUpdate& update) override;
+  void on_chat_message(const v1::ChatMessage& message) override;
+  void on_connection_lost(const v1::Error& reason) override;
+  void on_close(const v1::Error& reason) override;
+
+  void on_connection_open(uint64_t number, std::string_view address) override;
+  void on_frame_sent(uint64_t number, const v1::ClientFrame& frame,
+                     std::string_view bytes) override;
+  void on_frame_received(uint64_t number, const v1::ServerFrame& frame,
+                         std::string_view bytes) override;
+  void on_connection_close(uint64_t number, const v1::Error& reason) override;
+
+  StallableNetwork network_;
+  ClientOptions options_;
+  Session session_;
+  Pilot pilot_{session_};
+  VesselActions vessel_actions_{session_, pilot_};
+  GroupMoves group_moves_{session_, pilot_};
+  LandingMeter landing_meter_{session_};
+  ViewMeter view_meter_;
+  std::unique_ptr<PipelinedWriter> writer_;
+  MonotonicTime frame_time_;
+  bool has_started_ = false;
+  bool is_logging_out_ = false;
+  bool stays_offline_ = false;
+};
+
+}  // namespace subspace::bench

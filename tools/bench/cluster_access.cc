@@ -1,0 +1,32 @@
+#include "bench/cluster_access.h"
+
+#include "config/text_file.h"
+
+namespace subspace::bench {
+
+StatusOr<ClusterAccess> ClusterAccess::read_from_options(const RunOptions& options) {
+  SUBSPACE_ASSIGN_OR_RETURN(const std::string key_text, read_text_file(options.token_key_file));
+  SUBSPACE_ASSIGN_OR_RETURN(TokenKey key, TokenKey::parse(key_text));
+  ClusterAccess access{options.addresses, !options.uses_plain_tcp, {}, std::move(key)};
+  if (!options.ca_file.empty()) {
+    SUBSPACE_ASSIGN_OR_RETURN(access.ca_certificate_pem, read_text_file(options.ca_file));
+  }
+  return access;
+}
+
+StatusOr<ClientOptions> ClusterAccess::make_client_options(const Identity& identity) const {
+  SUBSPACE_ASSIGN_OR_RETURN(std::string token, token_key.sign_token(identity, 72h));
+  return ClientOptions{.addresses = addresses, .token = std::move(token)};
+}
+
+StatusOr<ClientRuntime> ClusterAccess::make_runtime() const {
+  if (uses_tls) return make_tls_runtime(ca_certificate_pem);
+  return make_tcp_runtime();
+}
+
+StatusOr<std::shared_ptr<TlsContext>> ClusterAccess::make_tls_context() const {
+  if (!uses_tls) return std::shared_ptr<TlsContext>();
+  return TlsContext::create({.trusted_certificates_pem = ca_certificate_pem});
+}
+
+}  // namespace subspace::bench

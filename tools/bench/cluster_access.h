@@ -1,0 +1,28 @@
+#pragma once
+
+#include <memory>
+
+#include "auth/token.h"
+#include "bench/run_options.h"
+#include "client/client_options.h"
+#include "client/client_runtime.h"
+#include "net/tls_context.h"
+
+namespace subspace::bench {
+
+// What a client needs to log in to the cluster under test.
+struct ClusterAccess {
+  static StatusOr<ClusterAccess> read_from_options(const RunOptions& options);
+
+  StatusOr<ClientOptions> make_client_options(const Identity& identity) const;
+  StatusOr<ClientRuntime> make_runtime() const;
+  // Null for plain TCP.
+  StatusOr<std::shared_ptr<TlsContext>> make_tls_context() const;
+
+  std::vector<std::string> addresses;
+  bool uses_tls = true;
+  std::string ca_certificate_pem;
+  TokenKey token_key;
+};
+
+}  // namespace subspace::bench

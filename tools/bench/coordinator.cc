@@ -1,0 +1,228 @@
+#include "bench/coordinator.h"
+
+#include <fstream>
+#include <thread>
+
+#include <absl/cleanup/cleanup.h>
+
+#include "bench/fault_injector.h"
+#include "bench/population.h"
+#include "bench/recording.h"
+#include "bench/report.h"
+#include "bench/sampler.h"
+#include "config/text_file.h"
+
+namespace subspace::bench {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kBotsPerWorker = 5000;
+constexpr Duration kOperatorRequestTimeout = 2min;
+// The ramp fails if no further bot logs in for this long.
+constexpr Duration kRampStallTimeout = 60s;
+constexpr Duration kProgressInterval = 5s;
+
+MonotonicTime get_time() { return std::chrono::steady_clock::now(); }
+
+StatusOr<Plan> load_plan(const RunOptions& options) {
+  SUBSPACE_ASSIGN_OR_RETURN(Scenario scenario, read_scenario(options.scenario_file));
+  scale_scenario(options.scale, scenario);
+  scenario.duration_s = options.duration_s.value_or(scenario.duration_s);
+  scenario.node_count = options.node_count.value_or(scenario.node_count);
+  scenario.universe.vessel_count = options.vessel_count.value_or(scenario.universe.vessel_count);
+  const size_t late_count = std::erase_if(
+      scenario.faults, [&](const Fault& fault) { return fault.at_s >= scenario.duration_s; });
+  if (late_count > 0)
+    fmt::print("Skipping {} faults scheduled after the {} s duration\n", late_count,
+               scenario.duration_s);
+  if (!scenario.faults.empty() && !options.addresses.empty()) {
+    return absl::InvalidArgumentError("--connect cannot run a scenario with faults");
+  }
+
+  std::vector<CatalogEntry> catalog;
+  if (!options.catalog_file.empty()) {
+    SUBSPACE_ASSIGN_OR_RETURN(
+        catalog, read_catalog(options.catalog_file, SolarSystem::get_built_in().get_body(kEarth)));
+  }
+  Plan plan = make_plan(std::move(scenario), options.seed, std::move(catalog));
+  plan.first_player_id = options.first_player_id;
+  return plan;
+}
+
+size_t select_worker_count(const RunOptions& options, size_t bot_count) {
+  const size_t default_count = std::max({options.bot_cpus.empty() ? 2 : options.bot_cpus.size(),
+                                         (bot_count + kBotsPerWorker - 1) / kBotsPerWorker});
+  return std::min<size_t>(options.worker_count.value_or(default_count), bot_count);
+}
+
+// The files of an earlier run would be taken for part of this one.
+Status create_empty_directory(std::string_view option_name, const fs::path& directory) {
+  std::error_code error;
+  fs::create_directories(directory, error);
+  if (error) return make_file_error("create", directory, error.value());
+  if (fs::is_empty(directory, error)) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      fmt::format("{} {} is not empty", option_name, directory.string()));
+}
+
+class Coordinator {
+ public:
+  Coordinator(const RunOptions& options, const Plan& plan, const std::atomic<bool>& is_interrupted)
+      : options_(options),
+        plan_(plan),
+        is_interrupted_(is_interrupted),
+        shared_(plan.scenario, plan.bots.size(), select_worker_count(options, plan.bots.size())) {}
+
+  StatusOr<Report> run_scenario() {
+    SUBSPACE_ASSIGN_OR_RETURN(const ClusterAccess access, open_cluster());
+    SUBSPACE_ASSIGN_OR_RETURN(const ImportedIds ids, populate_cluster(access));
+    sampler_.emplace(cluster_.get(), workers_, shared_);
+    SUBSPACE_RETURN_IF_ERROR(workers_.start_workers(
+        {plan_, ids, access, shared_, options_.record_directory}, options_.bot_cpus));
+    SUBSPACE_RETURN_IF_ERROR(wait_for_ramp());
+    SUBSPACE_RETURN_IF_ERROR(measure_scenario(ids));
+    if (!options_.skips_check) {
+      fmt::print("Reading everything back and checking the record\n");
+      SUBSPACE_RETURN_IF_ERROR(read_back_universe(options_.record_directory, access));
+      cluster_.reset();
+      SUBSPACE_ASSIGN_OR_RETURN(result_.check, check_recording(options_.record_directory));
+    }
+    return make_report(plan_, shared_, result_);
+  }
+
+ private:
+  StatusOr<ClusterAccess> open_cluster() {
+    if (!options_.addresses.empty()) return ClusterAccess::read_from_options(options_);
+    fmt::print("Starting {} nodes in {}\n", plan_.scenario.node_count, options_.data_directory);
+    SUBSPACE_ASSIGN_OR_RETURN(
+        cluster_, ManagedCluster::start_cluster(plan_.scenario, options_, options_.data_directory));
+    result_.has_server_usage = true;
+    const AdminClient admin = cluster_->get_nodes().get_directory().make_admin_client(NodeId(1));
+    fmt::print("Dashboard: {}/#token={}\n", admin.url, admin.token);
+    return cluster_->get_access();
+  }
+
+  StatusOr<ImportedIds> populate_cluster(const ClusterAccess& access) {
+    const MonotonicTime start_time = get_time();
+    SUBSPACE_ASSIGN_OR_RETURN(const auto recording,
+                              Recording::open(options_.record_directory, "population"));
+    SUBSPACE_ASSIGN_OR_RETURN(ClientRuntime runtime, access.make_runtime());
+    SUBSPACE_ASSIGN_OR_RETURN(ClientOptions options,
+                              access.make_client_options(Identity::make_operator()));
+    options.observer = recording->add_observer();
+    options.request_timeout = kOperatorRequestTimeout;
+    // A bulk request can occupy a node for longer than the default allows.
+    options.silence_timeout = 10s;
+    BlockingClient client(std::move(runtime), std::move(options));
+    const StatusOr<ImportedIds> ids = populate_universe(plan_, client);
+    if (cluster_) SUBSPACE_RETURN_IF_ERROR(cluster_->check_processes());
+    SUBSPACE_RETURN_IF_ERROR(ids.status());
+    client.get_client().close();
+    SUBSPACE_RETURN_IF_ERROR(recording->finish());
+    result_.vessel_count = ids->total_count;
+    result_.population_s = (get_time() - start_time) / kSecond;
+    fmt::print("Created the accounts and {} vessels in {:.1f} s\n", result_.vessel_count,
+               result_.population_s);
+    return ids;
+  }
+
+  Status wait_for_ramp() {
+    uint64_t ramp_count = 0;
+    for (const Cohort& cohort : plan_.scenario.cohorts)
+      ramp_count += cohort.login_at_s ? 0 : cohort.count;
+    Sample last_increase = printed_sample_ = sampler_->take_sample();
+    while (last_increase.started_count < ramp_count) {
+      SUBSPACE_ASSIGN_OR_RETURN(const Sample sample, take_sample_at(get_time() + 250ms, "login"));
+      if (cluster_) SUBSPACE_RETURN_IF_ERROR(cluster_->check_processes());
+      if (sample.started_count > last_increase.started_count) last_increase = sample;
+      if (sample.time - last_increase.time < kRampStallTimeout) continue;
+      return absl::UnavailableError(
+          fmt::format("the bots could not offer the load: only {} of {} logged in",
+                      sample.started_count, ramp_count));
+    }
+    return absl::OkStatus();
+  }
+
+  Status measure_scenario(const ImportedIds& ids) {
+    const MonotonicTime start_time = get_time() + to_duration(plan_.scenario.warmup_s);
+    shared_.get_control().start_time = start_time;
+    std::optional<FaultInjector> injector;
+    if (cluster_)
+      injector.emplace(plan_, ids.stations[plan_.get_hot_site_index()], *cluster_,
+                       shared_.get_control());
+    for (uint32_t second = 0; second <= plan_.scenario.duration_s; ++second) {
+      SUBSPACE_ASSIGN_OR_RETURN(
+          result_.samples.emplace_back(),
+          take_sample_at(start_time + second * 1s, fmt::format("{} s", second)));
+    }
+    while (!workers_.get_pids().empty()) SUBSPACE_RETURN_IF_ERROR(wait_until(get_time() + 100ms));
+    if (!cluster_) return absl::OkStatus();
+    SUBSPACE_ASSIGN_OR_RETURN(result_.faults, injector->finish_schedule());
+    SUBSPACE_RETURN_IF_ERROR(cluster_->check_processes());
+    return cluster_->get_nodes().wait_until_ready();
+  }
+
+  StatusOr<Sample> take_sample_at(MonotonicTime time, std::string_view label) {
+    SUBSPACE_RETURN_IF_ERROR(wait_until(time));
+    const Sample sample = sampler_->take_sample();
+    if (time >= next_progress_time_) {
+      fmt::print("{:>6}: {}\n", label, format_progress(printed_sample_, sample));
+      printed_sample_ = sample;
+      next_progress_time_ = time + kProgressInterval;
+    }
+    return sample;
+  }
+
+  Status wait_until(MonotonicTime time) {
+    std::this_thread::sleep_until(time);
+    return is_interrupted_ ? absl::CancelledError("interrupted") : workers_.reap_workers();
+  }
+
+  const RunOptions& options_;
+  const Plan& plan_;
+  const std::atomic<bool>& is_interrupted_;
+  SharedState shared_;
+  std::unique_ptr<ManagedCluster> cluster_;
+  WorkerPool workers_;
+  std::optional<Sampler> sampler_;
+  Sample printed_sample_;
+  MonotonicTime next_progress_time_;
+  RunResult result_;
+};
+
+}  // namespace
+
+Status run_benchmark(RunOptions options, const std::atomic<bool>& is_interrupted) {
+  SUBSPACE_ASSIGN_OR_RETURN(const Plan plan, load_plan(options));
+  // Opened first, so that a bad path does not cost a whole run.
+  std::ofstream report_stream(options.report_file.empty() ? "/dev/null" : options.report_file);
+  if (!report_stream) return make_file_error("write", options.report_file, errno);
+
+  // /tmp may be a memory file system, on which fdatasync costs nothing.
+  const char* temporary_root = std::getenv("TMPDIR");
+  std::string temporary_directory =
+      fs::path(temporary_root != nullptr ? temporary_root : "/var/tmp") / "subspace-bench-XXXXXX";
+  if (::mkdtemp(temporary_directory.data()) == nullptr)
+    return make_file_error("create", temporary_directory, errno);
+  const absl::Cleanup directory_removal = [&] {
+    std::error_code ignored_error;
+    fs::remove_all(temporary_directory, ignored_error);
+  };
+  if (options.data_directory.empty()) options.data_directory = temporary_directory + "/cluster";
+  SUBSPACE_RETURN_IF_ERROR(create_empty_directory("--data-directory", options.data_directory));
+  if (!options.skips_check) {
+    if (options.record_directory.empty())
+      options.record_directory = temporary_directory + "/record";
+    SUBSPACE_RETURN_IF_ERROR(create_empty_directory("--record", options.record_directory));
+  }
+
+  SUBSPACE_ASSIGN_OR_RETURN(const Report report,
+                            Coordinator(options, plan, is_interrupted).run_scenario());
+  fmt::print("\n{}", report.summary);
+  if (!(report_stream << report.json << std::flush))
+    return make_file_error("write", options.report_file, errno);
+  return report.verdict;
+}
+
+}  // namespace subspace::bench

@@ -1,0 +1,191 @@
+#include "bench/fault_injector.h"
+
+#include "bench/partition.h"
+#include "bench/resource_monitor.h"
+#include "config/text_file.h"
+
+namespace subspace::bench {
+namespace {
+
+constexpr uint64_t kFaultStream = uint64_t{5} << 32;
+constexpr Range kFlapIntervalS{0.2, 1.2};
+
+Status to_status(const std::error_code& error, std::string_view operation,
+                 const std::filesystem::path& path) {
+  return error ? make_file_error(operation, path, error.value()) : absl::OkStatus();
+}
+
+}  // namespace
+
+FaultInjector::FaultInjector(const Plan& plan, VesselId hot_station, ManagedCluster& cluster,
+                             RunControl& control)
+    : hot_station_(hot_station),
+      cluster_(cluster),
+      nodes_(cluster.get_nodes()),
+      control_(control),
+      random_(plan.seed, kFaultStream) {
+  for (const Fault& fault : plan.scenario.faults) {
+    schedule_.emplace(control.start_time.load() + fault.at_s * 1s,
+                      [this, &fault] { return start_fault(fault); });
+  }
+  thread_ = std::jthread(std::bind_front(&FaultInjector::run_schedule, this));
+}
+
+StatusOr<std::vector<InjectedFault>> FaultInjector::finish_schedule() {
+  thread_ = {};
+  SUBSPACE_RETURN_IF_ERROR(status_);
+  return injected_faults_;
+}
+
+void FaultInjector::run_schedule(const std::stop_token& stop_token) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any interruptible_sleep;
+  while (!schedule_.empty() && status_.ok()) {
+    const auto step = schedule_.extract(schedule_.begin());
+    interruptible_sleep.wait_until(lock, stop_token, step.key(), [] { return false; });
+    is_finishing_ = stop_token.stop_requested();
+    // A restart would otherwise hide a crash.
+    status_ = cluster_.check_processes();
+    if (status_.ok()) status_ = step.mapped()();
+    cluster_.refresh_footprint();
+  }
+  if (!status_.ok())
+    fmt::print("The fault schedule has stopped: {}\n", std::string(status_.message()));
+}
+
+Status FaultInjector::start_fault(const Fault& fault) {
+  if (is_finishing_) return absl::OkStatus();
+  NodeId target;
+  if (fault.kind != FaultKind::kRestartAll && fault.kind != FaultKind::kAddMachine) {
+    SUBSPACE_ASSIGN_OR_RETURN(target, select_target(fault));
+  }
+  const MonotonicTime now = std::chrono::steady_clock::now();
+  injected_faults_.push_back({target, (now - control_.start_time.load()) / kSecond});
+  fmt::print("Injecting {}{}\n", describe_fault(fault),
+             target == NodeId() ? "" : fmt::format(" on node {}", target));
+  control_.fault_time = now;
+  ++control_.fault_index;
+  return apply_fault(fault, target);
+}
+
+StatusOr<NodeId> FaultInjector::select_target(const Fault& fault) {
+  const std::vector<NodeId> running = cluster_.list_running_nodes();
+  if (running.empty() ||
+      (fault.node != 0 && std::ranges::count(running, NodeId(fault.node)) == 0)) {
+    return absl::FailedPreconditionError(
+        fmt::format("the target of the fault with at_s {} is not running", fault.at_s));
+  }
+  if (fault.node != 0) return NodeId(fault.node);
+  if (fault.target == FaultTarget::kStationLeader) return cluster_.find_leader(hot_station_);
+  if (fault.target == FaultTarget::kNewest) return running.back();
+  if (fault.target == FaultTarget::kRandom) return running[random_.draw_index(running.size())];
+  return std::ranges::max(running, {}, [this](NodeId node) {
+    return ProcessMonitor().sample_usage({nodes_.get_pid(node)}).cpu_s;
+  });
+}
+
+Status FaultInjector::apply_fault(const Fault& fault, NodeId target) {
+  const MonotonicTime end_time = control_.fault_time.load() + fault.duration_s * 1s;
+  switch (fault.kind) {
+    case FaultKind::kKill:
+    case FaultKind::kEmptyDisk:
+      nodes_.kill_node(target);
+      schedule_restart(target, end_time);
+      return fault.kind == FaultKind::kEmptyDisk ? erase_disk(target) : absl::OkStatus();
+    case FaultKind::kPause:
+      nodes_.pause_node(target);
+      schedule_.emplace(end_time, [this, target] {
+        nodes_.resume_node(target);
+        return absl::OkStatus();
+      });
+      break;
+    case FaultKind::kPartition:
+      start_partition(fault, target, end_time);
+      break;
+    case FaultKind::kOldDisk:
+      return restart_with_old_disk(target, end_time);
+    case FaultKind::kRestartAll:
+      for (const NodeId node : cluster_.list_running_nodes()) {
+        nodes_.kill_node(node);
+        schedule_restart(node, end_time);
+      }
+      break;
+    case FaultKind::kKillMachine:
+    case FaultKind::kRestartMachine:
+      for (const NodeId node : cluster_.list_machine_nodes(target)) {
+        fault.kind == FaultKind::kKillMachine ? nodes_.kill_node(node) : nodes_.stop_node(node);
+        schedule_restart(node, end_time);
+      }
+      break;
+    case FaultKind::kDestroyMachine:
+      for (const NodeId node : cluster_.list_machine_nodes(target)) nodes_.kill_node(node);
+      for (const NodeId node : cluster_.list_machine_nodes(target)) {
+        SUBSPACE_RETURN_IF_ERROR(erase_disk(node));
+      }
+      break;
+    case FaultKind::kAddMachine:
+      return cluster_.add_machine();
+    case FaultKind::kDrainMachine:
+      schedule_.emplace(end_time, [this, target] {
+        return cluster_.finish_drain(cluster_.list_machine_nodes(target));
+      });
+      return cluster_.start_drain(cluster_.list_machine_nodes(target));
+    case FaultKind::kCount:
+      break;
+  }
+  return absl::OkStatus();
+}
+
+void FaultInjector::start_partition(const Fault& fault, NodeId target, MonotonicTime end_time) {
+  const auto blocked = list_blocked_directions(fault.shape, target, nodes_.list_nodes());
+  const auto schedule_state = [&](MonotonicTime time, bool is_blocked) {
+    schedule_.emplace(time, [=, this] {
+      cluster_.set_blocked_directions(is_blocked ? blocked : std::set<Direction>());
+      return absl::OkStatus();
+    });
+  };
+  MonotonicTime time = control_.fault_time;
+  for (bool is_blocked = true; time < end_time; is_blocked = !is_blocked) {
+    schedule_state(time, is_blocked);
+    if (fault.shape != PartitionShape::kFlapping) break;
+    time += to_duration(random_.draw_uniform(kFlapIntervalS));
+  }
+  schedule_state(end_time, false);
+}
+
+// The node is killed twice: now, to copy its disk, and at `end_time`, to put the copy back.
+Status FaultInjector::restart_with_old_disk(NodeId node, MonotonicTime end_time) {
+  const std::filesystem::path directory = get_data_directory(node);
+  const std::filesystem::path old_directory = directory.string() + ".old";
+  nodes_.kill_node(node);
+  std::error_code copy_error;
+  std::filesystem::copy(directory, old_directory, std::filesystem::copy_options::recursive,
+                        copy_error);
+  SUBSPACE_RETURN_IF_ERROR(to_status(copy_error, "copy", directory));
+  schedule_.emplace(end_time, [=, this] {
+    nodes_.kill_node(node);
+    SUBSPACE_RETURN_IF_ERROR(erase_disk(node));
+    std::error_code rename_error;
+    std::filesystem::rename(old_directory, directory, rename_error);
+    SUBSPACE_RETURN_IF_ERROR(to_status(rename_error, "rename", old_directory));
+    return nodes_.restart_node(node);
+  });
+  return nodes_.restart_node(node);
+}
+
+Status FaultInjector::erase_disk(NodeId node) {
+  std::error_code error;
+  std::filesystem::remove_all(get_data_directory(node), error);
+  return to_status(error, "remove", get_data_directory(node));
+}
+
+void FaultInjector::schedule_restart(NodeId node, MonotonicTime time) {
+  schedule_.emplace(time, [this, node] { return nodes_.restart_node(node); });
+}
+
+std::filesystem::path FaultInjector::get_data_directory(NodeId node) const {
+  return nodes_.get_directory().get_node(node).data_directory();
+}
+
+}  // namespace subspace::bench

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <optional>
+
+#include "bench/session.h"
+
+namespace subspace::bench {
+
+// Measures how long one bot is without a complete view: after a login, after a warp, and during
+// a fault. The landing of a sync is timed by its reply instead.
+class LandingMeter {
+ public:
+  explicit LandingMeter(Session& session) : session_(session) {}
+
+  bool is_view_complete() const { return is_view_complete_; }
+  // True if a complete view was due by `time` and has not arrived.
+  bool is_waiting_since(MonotonicTime time) const;
+
+  void on_login_start(MonotonicTime scheduled_time) { login_time_ = scheduled_time; }
+  void on_view_update(const v1::ViewUpdate& update, MonotonicTime now);
+  void on_connection_lost(MonotonicTime last_frame_time);
+  // Counts each wait that was due by `time` as infinite, and forgets the others.
+  void abandon_waits(MonotonicTime time);
+
+ private:
+  MonotonicTime get_warp_end_time() const;
+  void close_view_gap(MonotonicTime now);
+
+  Session& session_;
+  bool is_view_complete_ = false;
+  MonotonicTime login_time_ = kNever;
+  MonotonicTime gap_start_ = kNever;
+  // Of the warp for which the view is suspended.
+  std::optional<ClusterTime> warp_end_;
+};
+
+}  // namespace subspace::bench

@@ -1,0 +1,116 @@
+#include <sched.h>
+
+#include <csignal>
+
+#include <absl/strings/numbers.h>
+#include <fmt/core.h>
+#include <CLI/CLI.hpp>
+
+#include "bench/coordinator.h"
+
+namespace subspace::bench {
+namespace {
+
+std::atomic<bool> is_interrupted = false;
+
+// A second signal ends the process without cleanup.
+void handle_interrupt(int signal_number) {
+  is_interrupted = true;
+  std::signal(signal_number, SIG_DFL);
+}
+
+CLI::Option* add_cpu_option(CLI::App& command, const std::string& name, std::vector<int>& cpus,
+                            const std::string& description) {
+  const auto parse_ranges = [name, &cpus](const std::vector<std::string>& ranges) {
+    for (const std::string& range : ranges) {
+      const size_t dash = range.find('-');
+      int first = 0;
+      int last = 0;
+      if (!absl::SimpleAtoi(range.substr(0, dash), &first) ||
+          !absl::SimpleAtoi(dash == std::string::npos ? range : range.substr(dash + 1), &last) ||
+          first > last || last >= CPU_SETSIZE) {
+        throw CLI::ValidationError(
+            name, fmt::format("\"{}\" is not a CPU number or a range such as 0-15", range));
+      }
+      for (int cpu = first; cpu <= last; ++cpu) cpus.push_back(cpu);
+    }
+  };
+  return command.add_option_function<std::vector<std::string>>(name, parse_ranges, description)
+      ->delimiter(',')
+      ->allow_extra_args(false);
+}
+
+void add_workload_options(CLI::App& command, RunOptions& options) {
+  command.add_option("scenario", options.scenario_file, "Scenario file")->required();
+  command.add_option("--scale", options.scale, "Factor for all populations")
+      ->check(CLI::Range(1e-6, 100.0));
+  command.add_option("--seed", options.seed, "Seed of the universe, the bots and the faults");
+  command.add_option("--duration", options.duration_s, "Seconds to measure")
+      ->check(CLI::Range(1, 86'400));
+  command
+      .add_option("--vessel-count", options.vessel_count, "Vessels to create, whatever --scale is")
+      ->check(CLI::Range(0, 100'000'000));
+  command.add_option("--catalog", options.catalog_file,
+                     "Two- or three-line element file to import");
+  command.add_option("--report", options.report_file, "File for the JSON report");
+  CLI::Option* record = command.add_option("--record", options.record_directory,
+                                           "Directory that keeps the record of all traffic");
+  command.add_flag("--no-check", options.skips_check, "Neither record nor check the traffic")
+      ->excludes(record);
+  command.add_option("--workers", options.worker_count, "Bot processes")
+      ->check(CLI::Range(1, 1000));
+  add_cpu_option(command, "--bot-cpus", options.bot_cpus, "CPUs for the bots, such as 16-31");
+}
+
+void add_cluster_options(CLI::App& command, RunOptions& options) {
+  CLI::Option* connect = command
+                             .add_option("--connect", options.addresses,
+                                         "Comma-separated client addresses of a running cluster")
+                             ->delimiter(',')
+                             ->allow_extra_args(false);
+  connect->needs(
+      command.add_option("--token-key", options.token_key_file, "File with its token signing key")
+          ->needs(connect));
+  command.add_option("--ca", options.ca_file, "File with its CA certificate")->needs(connect);
+  command.add_flag("--no-tls", options.uses_plain_tcp, "Connect over plain TCP")->needs(connect);
+  command.add_option("--first-player-id", options.first_player_id, "Lowest account id to create")
+      ->check(CLI::Range(uint64_t{1}, uint64_t{1} << 62));
+
+  command.add_option("--nodes", options.node_count, "Nodes to start")
+      ->check(CLI::Range(1, 1000))
+      ->excludes(connect);
+  command
+      .add_option("--data-directory", options.data_directory,
+                  "Directory that keeps their data and logs")
+      ->excludes(connect);
+  command.add_option("--server", options.server_program, "The subspace program to start")
+      ->excludes(connect);
+  command
+      .add_option("--node-config", options.node_config,
+                  "A key of their configuration, as KEY=VALUE")
+      ->allow_extra_args(false)
+      ->excludes(connect);
+  add_cpu_option(command, "--server-cpus", options.server_cpus, "CPUs for the nodes, such as 0-15")
+      ->excludes(connect);
+}
+
+}  // namespace
+}  // namespace subspace::bench
+
+int main(int argument_count, char** arguments) {
+  namespace bench = subspace::bench;
+  bench::RunOptions options;
+  CLI::App program("Load generator for a subspace cluster", "subspace-bench");
+  CLI::App& command =
+      *program.require_subcommand(1)->add_subcommand("run", "Run and check a scenario");
+  bench::add_workload_options(command, options);
+  bench::add_cluster_options(command, options);
+  CLI11_PARSE(program, argument_count, arguments);
+
+  std::setvbuf(stdout, nullptr, _IOLBF, 0);
+  std::signal(SIGINT, bench::handle_interrupt);
+  std::signal(SIGTERM, bench::handle_interrupt);
+  const subspace::Status status = bench::run_benchmark(options, bench::is_interrupted);
+  if (!status.ok()) fmt::print(stderr, "error: {}\n", std::string(status.message()));
+  return status.ok() ? 0 : 1;
+}

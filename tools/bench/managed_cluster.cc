@@ -1,0 +1,155 @@
+#include "bench/managed_cluster.h"
+
+#include <algorithm>
+
+#include "common/slot.h"
+#include "deployment/cluster_calls.h"
+
+namespace subspace::bench {
+namespace {
+
+constexpr Duration kDrainTimeout = 10min;
+
+template <typename Request>
+Request make_node_request(const std::vector<NodeId>& nodes) {
+  Request request;
+  for (const NodeId node : nodes) request.add_node_ids(node.value);
+  return request;
+}
+
+}  // namespace
+
+StatusOr<std::unique_ptr<ManagedCluster>> ManagedCluster::start_cluster(
+    const Scenario& scenario, const RunOptions& options, const std::filesystem::path& directory) {
+  std::unique_ptr<ManagedCluster> cluster(new ManagedCluster(scenario, options));
+  LocalClusterOptions local{.directory = directory,
+                            .program = options.server_program,
+                            .nodes = {},
+                            .config_overrides = scenario.node_config,
+                            .settings = scenario.settings};
+  std::ranges::copy(options.node_config, std::back_inserter(local.config_overrides));
+  for (size_t index = 0; index < scenario.node_count; ++index) {
+    local.nodes.push_back(cluster->make_node_options(index));
+  }
+  SUBSPACE_ASSIGN_OR_RETURN(cluster->nodes_, LocalCluster::open(std::move(local)));
+  if (scenario.has_fault(FaultKind::kPartition)) {
+    cluster->proxy_ = std::make_unique<PeerProxy>();
+  }
+  for (const NodeId node : cluster->nodes_->list_nodes()) {
+    SUBSPACE_RETURN_IF_ERROR(cluster->add_proxy_routes(node));
+  }
+  SUBSPACE_RETURN_IF_ERROR(cluster->nodes_->start());
+  cluster->refresh_footprint();
+  return cluster;
+}
+
+ClusterAccess ManagedCluster::get_access() const {
+  const ClusterDirectory& directory = nodes_->get_directory();
+  return {directory.list_client_addresses(), true, directory.get_ca_certificate_pem(),
+          directory.get_token_key()};
+}
+
+ManagedCluster::Footprint ManagedCluster::get_footprint() const {
+  const std::lock_guard lock(footprint_mutex_);
+  return footprint_;
+}
+
+void ManagedCluster::refresh_footprint() {
+  const std::lock_guard lock(footprint_mutex_);
+  footprint_ = {};
+  for (const NodeId node : list_running_nodes()) footprint_.pids.push_back(nodes_->get_pid(node));
+  for (const NodeId node : nodes_->list_nodes()) {
+    footprint_.data_directories.emplace_back(
+        nodes_->get_directory().get_node(node).data_directory());
+  }
+}
+
+Status ManagedCluster::check_processes() {
+  for (const NodeId node : list_running_nodes())
+    SUBSPACE_RETURN_IF_ERROR(nodes_->check_process(node));
+  return absl::OkStatus();
+}
+
+std::vector<NodeId> ManagedCluster::list_running_nodes() const {
+  std::vector<NodeId> nodes = nodes_->list_nodes();
+  std::erase_if(nodes, [this](NodeId node) { return nodes_->get_pid(node) == 0; });
+  return nodes;
+}
+
+std::vector<NodeId> ManagedCluster::list_machine_nodes(NodeId node) const {
+  const ClusterDirectory& directory = nodes_->get_directory();
+  std::vector<NodeId> nodes = nodes_->list_nodes();
+  std::erase_if(nodes, [&](NodeId other) {
+    return directory.get_node(other).machine() != directory.get_node(node).machine();
+  });
+  return nodes;
+}
+
+StatusOr<NodeId> ManagedCluster::find_leader(VesselId vessel) const {
+  SUBSPACE_ASSIGN_OR_RETURN(const internal::ClusterStatus status, read_status());
+  const internal::GroupHealth& group =
+      status.groups(get_shard(get_slot(vessel), status.groups_size() - 1).value);
+  return NodeId(group.leader() != 0 ? group.leader() : group.placement().nodes(0));
+}
+
+void ManagedCluster::set_blocked_directions(std::set<Direction> directions) {
+  proxy_->set_blocked_directions(std::move(directions));
+}
+
+Status ManagedCluster::add_machine() {
+  std::vector<NodeId> new_nodes;
+  for (uint32_t index = 0; index < nodes_per_machine_; ++index) {
+    SUBSPACE_ASSIGN_OR_RETURN(new_nodes.emplace_back(),
+                              nodes_->create_node(make_node_options(nodes_->list_nodes().size())));
+  }
+  return nodes_->add_nodes(new_nodes);
+}
+
+Status ManagedCluster::start_drain(const std::vector<NodeId>& nodes) {
+  SUBSPACE_ASSIGN_OR_RETURN(const AdminClient member, find_member());
+  return member.post_message("/v1/cluster/drain", make_node_request<internal::DrainNodes>(nodes))
+      .status();
+}
+
+Status ManagedCluster::finish_drain(const std::vector<NodeId>& nodes) {
+  SUBSPACE_RETURN_IF_ERROR(retry_until_available(kDrainTimeout, [&]() -> Status {
+    SUBSPACE_ASSIGN_OR_RETURN(const internal::ClusterStatus status, read_status());
+    for (const internal::NodeStatus& node : status.nodes()) {
+      const NodeId id(node.record().id());
+      if (std::ranges::count(nodes, id) == 0 || node.state() == "drained") continue;
+      return absl::UnavailableError(fmt::format("node {} is {}, not drained", id, node.state()));
+    }
+    return absl::OkStatus();
+  }));
+  SUBSPACE_ASSIGN_OR_RETURN(const AdminClient member, find_member());
+  SUBSPACE_RETURN_IF_ERROR(
+      member.post_message("/v1/cluster/remove", make_node_request<internal::RemoveNodes>(nodes))
+          .status());
+  for (const NodeId node : nodes) nodes_->stop_node(node);
+  return absl::OkStatus();
+}
+
+LocalNodeOptions ManagedCluster::make_node_options(size_t node_index) const {
+  return {.machine = fmt::format("machine{}", node_index / nodes_per_machine_ + 1), .cpus = cpus_};
+}
+
+Status ManagedCluster::add_proxy_routes(NodeId node) {
+  for (const NodeId peer : nodes_->list_nodes()) {
+    if (!proxy_ || peer == node) continue;
+    const std::string& address = nodes_->get_directory().get_node(peer).peer_address();
+    SUBSPACE_ASSIGN_OR_RETURN(nodes_->get_node_options(node).peer_address_overrides[peer],
+                              proxy_->add_route({node, peer}, address));
+  }
+  return absl::OkStatus();
+}
+
+StatusOr<AdminClient> ManagedCluster::find_member() const {
+  return find_cluster_member(nodes_->get_directory().make_admin_clients());
+}
+
+StatusOr<internal::ClusterStatus> ManagedCluster::read_status() const {
+  SUBSPACE_ASSIGN_OR_RETURN(const AdminClient member, find_member());
+  return member.get_message<internal::ClusterStatus>("/v1/cluster/status");
+}
+
+}  // namespace subspace::bench

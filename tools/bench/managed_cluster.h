@@ -1,0 +1,60 @@
+#pragma once
+
+#include <mutex>
+
+#include "bench/cluster_access.h"
+#include "bench/peer_proxy.h"
+#include "bench/scenario.h"
+#include "deployment/local_cluster.h"
+
+namespace subspace::bench {
+
+// The cluster that the benchmark starts itself. One thread at a time may operate it, while any
+// thread calls get_footprint().
+class ManagedCluster {
+ public:
+  struct Footprint {
+    std::vector<pid_t> pids;
+    std::vector<std::filesystem::path> data_directories;
+  };
+
+  // Peer links go through a proxy only if `scenario` has a partition.
+  static StatusOr<std::unique_ptr<ManagedCluster>> start_cluster(
+      const Scenario& scenario, const RunOptions& options, const std::filesystem::path& directory);
+
+  LocalCluster& get_nodes() { return *nodes_; }
+  ClusterAccess get_access() const;
+  Footprint get_footprint() const;
+  // Call it after a process has started.
+  void refresh_footprint();
+  // Fails if a node has exited by itself.
+  Status check_processes();
+
+  std::vector<NodeId> list_running_nodes() const;
+  std::vector<NodeId> list_machine_nodes(NodeId node) const;
+  StatusOr<NodeId> find_leader(VesselId vessel) const;
+  void set_blocked_directions(std::set<Direction> directions);
+
+  Status add_machine();
+  Status start_drain(const std::vector<NodeId>& nodes);
+  // Waits until `nodes` are drained, then removes and stops them.
+  Status finish_drain(const std::vector<NodeId>& nodes);
+
+ private:
+  ManagedCluster(const Scenario& scenario, const RunOptions& options)
+      : nodes_per_machine_(scenario.nodes_per_machine), cpus_(options.server_cpus) {}
+
+  LocalNodeOptions make_node_options(size_t node_index) const;
+  Status add_proxy_routes(NodeId node);
+  StatusOr<AdminClient> find_member() const;
+  StatusOr<internal::ClusterStatus> read_status() const;
+
+  uint32_t nodes_per_machine_;
+  std::vector<int> cpus_;
+  std::unique_ptr<PeerProxy> proxy_;
+  std::unique_ptr<LocalCluster> nodes_;
+  mutable std::mutex footprint_mutex_;
+  Footprint footprint_;
+};
+
+}  // namespace subspace::bench

@@ -1,0 +1,61 @@
+#pragma once
+
+#include "bench/shared_state.h"
+
+namespace subspace::bench {
+
+// Where one worker's bots of one cohort record samples. A sample belongs to the segment in which it
+// ends, and those that end after the measurement belong to the last.
+class Meter {
+ public:
+  Meter(const SharedState& shared, size_t worker_index, size_t cohort_index)
+      : shared_(shared), worker_index_(worker_index), cohort_index_(cohort_index) {
+    select_segment(shared.get_warmup_index());
+  }
+
+  void select_segment(size_t segment_index) {
+    statistics_ = &shared_.get_statistics(worker_index_, segment_index)[cohort_index_];
+  }
+
+  WorkerProgress& get_progress() const { return shared_.get_progress()[worker_index_]; }
+
+  void add_count(Counter counter, uint64_t amount = 1) {
+    statistics_->counts[counter] += amount;
+    std::atomic<uint64_t>& total = get_progress().counts[counter];
+    total.store(total.load(std::memory_order_relaxed) + amount, std::memory_order_relaxed);
+  }
+  void record_wait(Wait wait, Duration duration) {
+    add_duration(statistics_->waits[wait], duration);
+  }
+  void record_infinite_wait(Wait wait) { record_wait(wait, Duration::max()); }
+  void publish_subspace(size_t bot_index, SubspaceId subspace) {
+    shared_.get_subspaces()[bot_index] = subspace.value;
+  }
+  void record_lag(Duration lag) { add_duration(statistics_->bot_lag, lag); }
+  void record_view_size(size_t size) { statistics_->view_size.add_sample(size); }
+  void record_refusal(v1::ErrorCode code) {
+    ++statistics_->refusals[v1::ErrorCode_IsValid(code) ? code : v1::ERROR_CODE_UNSPECIFIED];
+  }
+
+  // Attributes an interval without service to the most recent fault.
+  void record_gap(Duration FaultGaps::* kind, MonotonicTime start, MonotonicTime end) {
+    const RunControl& control = shared_.get_control();
+    const int fault_index = control.fault_index;
+    if (fault_index < 0) return;
+    Duration& gap = shared_.get_gaps(worker_index_, fault_index).*kind;
+    if (end - start > gap) gap = end - start;
+  }
+  MonotonicTime get_fault_time() const { return shared_.get_control().fault_time; }
+
+ private:
+  static void add_duration(Histogram& histogram, Duration duration) {
+    histogram.add_sample(std::max<int64_t>(duration / 1us, 0));
+  }
+
+  const SharedState& shared_;
+  size_t worker_index_;
+  size_t cohort_index_;
+  Statistics* statistics_ = nullptr;
+};
+
+}  // namespace subspace::bench

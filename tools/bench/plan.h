@@ -1,0 +1,61 @@
+#pragma once
+
+#include <vector>
+
+#include "bench/scenario.h"
+#include "bench/site.h"
+#include "orbit/catalog.h"
+
+namespace subspace::bench {
+
+// A group is the bots that start in one subspace. A crew is the part of a group at one site.
+struct BotPlan {
+  uint32_t index = 0;
+  uint32_t cohort_index = 0;
+  uint32_t site_index = 0;
+  uint32_t group_leader_index = 0;
+  uint32_t crew_leader_index = 0;
+  // Into ImportedIds::owned_vessels.
+  uint32_t first_owned_vessel_index = 0;
+  SubspaceId subspace;
+  // Seconds into the measurement. Empty if the group never moves.
+  std::optional<double> first_move_s;
+};
+
+// Everything that follows from a scenario and a seed. Workers share it instead of communicating.
+struct Plan {
+  // The hot station is the last site. No bot starts there.
+  uint32_t get_hot_site_index() const { return sites.size() - 1; }
+  SubspaceId get_subspace_at_lag(double lag_s) const;
+  SubspaceId draw_subspace(Random& random) const;
+  PlayerId get_player_id(size_t account_index) const {
+    return PlayerId(first_player_id + account_index);
+  }
+  GroupId get_chat_group(size_t bot_index) const {
+    return GroupId(first_player_id + bot_index * scenario.chat.group_channel_count / bots.size());
+  }
+
+  Scenario scenario;
+  uint64_t seed = 0;
+  uint64_t first_player_id = 1;
+  std::vector<CatalogEntry> catalog;
+  std::vector<Site> sites;
+  // Parallel to `sites`.
+  std::vector<uint32_t> site_region_indexes;
+  std::vector<BotPlan> bots;
+};
+
+// The ids that the cluster gave to the imported vessels which bots use.
+struct ImportedIds {
+  // By site index.
+  std::vector<VesselId> stations;
+  // By bot index.
+  std::vector<VesselId> ships;
+  std::vector<VesselId> owned_vessels;
+  // Of all imported vessels.
+  size_t total_count = 0;
+};
+
+Plan make_plan(Scenario scenario, uint64_t seed, std::vector<CatalogEntry> catalog = {});
+
+}  // namespace subspace::bench

@@ -1,0 +1,313 @@
+#include "bench/report.h"
+
+#include <cmath>
+
+#include <nlohmann/json.hpp>
+
+namespace subspace::bench {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+// JSON has no infinity.
+constexpr double kInfiniteMs = 1e9;
+
+// Seconds [start_s, end_s) of the measurement, for one cohort or else for all measured ones.
+struct Selection {
+  uint32_t start_s = 0;
+  uint32_t end_s = 0;
+  std::optional<size_t> cohort_index;
+  bool includes_faults = true;
+};
+
+double round_value(double value) { return std::round(value * 1e3) / 1e3; }
+
+double compute_ratio(auto numerator, auto denominator) {
+  return denominator == 0
+             ? 0
+             : round_value(static_cast<double>(numerator) / static_cast<double>(denominator));
+}
+
+double get_quantile_ms(const Histogram& histogram, double fraction) {
+  return std::min(histogram.get_quantile(fraction) / 1e3, kInfiniteMs);
+}
+
+Json describe_wait(const Histogram& histogram) {
+  return {{"count", histogram.get_count()},
+          {"infinite_count", histogram.get_infinite_count()},
+          {"p50", get_quantile_ms(histogram, 0.5)},
+          {"p99", get_quantile_ms(histogram, 0.99)},
+          {"p999", get_quantile_ms(histogram, 0.999)},
+          {"max", get_quantile_ms(histogram, 1)}};
+}
+
+// A least-squares slope, because log truncation and compaction make the size a sawtooth.
+double compute_disk_growth_per_hour(std::span<const Sample> samples) {
+  double covariance = 0;
+  double variance = 0;
+  for (size_t index = 0; index < samples.size(); ++index) {
+    const double offset_s =
+        static_cast<double>(index) - static_cast<double>(samples.size() - 1) / 2;
+    covariance += offset_s * static_cast<double>(samples[index].disk_bytes_per_replica);
+    variance += offset_s * offset_s;
+  }
+  return std::round(3600 * compute_ratio(covariance, variance));
+}
+
+Json describe_usage(std::span<const Sample> samples, ProcessUsage Sample::* usage) {
+  uint64_t peak_bytes = 0;
+  for (const Sample& sample : samples)
+    peak_bytes = std::max(peak_bytes, (sample.*usage).memory_bytes);
+  const double cpu_s = (samples.back().*usage).cpu_s - (samples.front().*usage).cpu_s;
+  const uint64_t update_count =
+      samples.back().counts[Counter::kUpdates] - samples.front().counts[Counter::kUpdates];
+  return {
+      {"cpu_cores", compute_ratio(cpu_s, (samples.back().time - samples.front().time) / kSecond)},
+      {"cpu_us_per_update", compute_ratio(cpu_s * 1e6, update_count)},
+      {"peak_memory_bytes", peak_bytes},
+      {"final_memory_bytes", (samples.back().*usage).memory_bytes}};
+}
+
+class ReportBuilder {
+ public:
+  ReportBuilder(const Plan& plan, const SharedState& shared, const RunResult& result)
+      : plan_(plan), scenario_(plan.scenario), shared_(shared), result_(result) {}
+
+  Json build_report() const {
+    const Selection whole_run{.end_s = scenario_.duration_s};
+    Json report{{"violation_count", nullptr}, {"checked", Json::object()}};
+    if (result_.check) {
+      report["violation_count"] = result_.check->violation_count;
+      report["checked"] = result_.check->checked_counts;
+      report["violations"] = result_.check->violations;
+    }
+    report.update({{"seed", plan_.seed},
+                   {"duration_s", scenario_.duration_s},
+                   {"player_count", plan_.bots.size()},
+                   {"vessel_count", result_.vessel_count},
+                   {"population_s", round_value(result_.population_s)}});
+    report.update(describe_interval(whole_run));
+    report["is_load_offered"] = report["bot_lag_p99_ms"] <= scenario_.max_bot_lag_ms;
+    report["bots"] = describe_usage(result_.samples, &Sample::bots);
+    report["bots"]["worker_count"] = shared_.get_worker_count();
+    if (result_.has_server_usage) report["server"].update(describe_disk());
+    report["faults"] = describe_faults();
+    report["phases"] = describe_phases();
+    return report;
+  }
+
+ private:
+  std::unique_ptr<Statistics> sum_statistics(const Selection& selection) const {
+    auto sum = std::make_unique<Statistics>();
+    for (size_t segment_index = 0; segment_index < shared_.get_segments().size(); ++segment_index) {
+      const Segment& segment = shared_.get_segments()[segment_index];
+      if (segment.start_s < selection.start_s || segment.end_s > selection.end_s) continue;
+      if (segment.is_after_fault && !selection.includes_faults) continue;
+      for (size_t cohort = 0; cohort < scenario_.cohorts.size(); ++cohort) {
+        const bool is_selected = selection.cohort_index ? selection.cohort_index == cohort
+                                                        : scenario_.cohorts[cohort].is_measured;
+        for (size_t worker = 0; is_selected && worker < shared_.get_worker_count(); ++worker) {
+          sum->add_statistics(shared_.get_statistics(worker, segment_index)[cohort]);
+        }
+      }
+    }
+    return sum;
+  }
+
+  Json describe_waits(const Selection& selection, const Statistics& total) const {
+    Json waits;
+    for (const Wait wait : list_enumerators<Wait>())
+      waits[kWaitNames[wait]] = describe_wait(total.waits[wait]);
+    for (uint32_t start_s = selection.start_s; start_s < selection.end_s;) {
+      const uint32_t end_s = std::min((start_s / kWindowS + 1) * kWindowS, selection.end_s);
+      const auto window = sum_statistics({start_s, end_s, selection.cohort_index, false});
+      for (const Wait wait : list_enumerators<Wait>()) {
+        waits[kWaitNames[wait]]["window_p99"].push_back(get_quantile_ms(window->waits[wait], 0.99));
+      }
+      start_s = end_s;
+    }
+    const auto fault_free =
+        sum_statistics({selection.start_s, selection.end_s, selection.cohort_index, false});
+    for (const Wait wait : list_enumerators<Wait>()) {
+      Json& entry = waits[kWaitNames[wait]];
+      const double worst_p99_ms = std::ranges::max(entry["window_p99"].get<std::vector<double>>());
+      entry["worst_window_p99"] = worst_p99_ms;
+      const double limit_ms = kP99LimitsMs[wait];
+      if (limit_ms == 0) continue;
+      entry["p99_limit"] = limit_ms;
+      entry["is_met"] = worst_p99_ms <= limit_ms &&
+                        get_quantile_ms(fault_free->waits[wait], 0.999) <= 4 * limit_ms;
+    }
+    return waits;
+  }
+
+  Json describe_traffic(const Selection& selection) const {
+    const auto total = sum_statistics(selection);
+    const auto& counts = total->counts;
+    Json traffic;
+    for (const Counter counter : list_enumerators<Counter>()) {
+      traffic[fmt::format("{}_per_second", kCounterNames[counter])] =
+          compute_ratio(counts[counter], selection.end_s - selection.start_s);
+    }
+    traffic["live_viewers_per_update"] =
+        compute_ratio(counts[Counter::kLiveDeliveries], counts[Counter::kUpdates]);
+    traffic["crossing_entry_share"] =
+        compute_ratio(counts[Counter::kCrossingEntries], counts[Counter::kViewEntries]);
+    traffic["view_size"] = {{"p50", total->view_size.get_quantile(0.5)},
+                            {"p90", total->view_size.get_quantile(0.9)},
+                            {"p99", total->view_size.get_quantile(0.99)}};
+    traffic["latency_ms"] = describe_waits(selection, *total);
+    traffic["refusals"] = Json::object();
+    for (int code = 0; code < v1::ErrorCode_ARRAYSIZE; ++code) {
+      if (total->refusals[code] > 0)
+        traffic["refusals"][v1::ErrorCode_Name(code)] = total->refusals[code];
+    }
+    traffic["bot_lag_p99_ms"] = get_quantile_ms(total->bot_lag, 0.99);
+    return traffic;
+  }
+
+  Json describe_interval(Selection selection) const {
+    const auto samples = std::span(result_.samples)
+                             .subspan(selection.start_s, selection.end_s - selection.start_s + 1);
+    Json interval{
+        {"peak_online_count", std::ranges::max(samples, {}, &Sample::online_count).online_count},
+        {"peak_subspace_count",
+         std::ranges::max(samples, {}, &Sample::subspace_count).subspace_count}};
+    interval.update(describe_traffic(selection));
+    interval["server"] =
+        result_.has_server_usage ? describe_usage(samples, &Sample::server) : Json();
+    for (size_t index = 0; index < scenario_.cohorts.size(); ++index) {
+      selection.cohort_index = index;
+      interval["cohorts"][scenario_.cohorts[index].name] = describe_traffic(selection);
+    }
+    return interval;
+  }
+
+  Json describe_disk() const {
+    const int64_t retention_s =
+        std::max<int64_t>(scenario_.settings.exact_retention_ms() / 1000, 0);
+    const bool is_past_retention = retention_s + kWindowS <= scenario_.duration_s;
+    const auto samples = std::span(result_.samples).subspan(is_past_retention ? retention_s : 0);
+    return {{"node_count", scenario_.node_count},
+            {"disk_bytes", samples.back().disk_bytes_per_replica},
+            {"disk_growth_bytes_per_hour", compute_disk_growth_per_hour(samples)},
+            {"is_disk_growth_past_retention", is_past_retention}};
+  }
+
+  Json describe_faults() const {
+    Json faults = Json::array();
+    for (size_t index = 0; index < result_.faults.size(); ++index) {
+      FaultGaps longest;
+      for (size_t worker = 0; worker < shared_.get_worker_count(); ++worker) {
+        const FaultGaps& gaps = shared_.get_gaps(worker, index);
+        longest = {std::max(longest.write_gap, gaps.write_gap),
+                   std::max(longest.view_gap, gaps.view_gap)};
+      }
+      faults.push_back({{"kind", kFaultKindNames[scenario_.faults[index].kind]},
+                        {"description", describe_fault(scenario_.faults[index])},
+                        {"node", result_.faults[index].node.value},
+                        {"started_at_s", round_value(result_.faults[index].started_at_s)},
+                        {"write_gap_ms", round_value(longest.write_gap / kSecond * 1e3)},
+                        {"view_gap_ms", round_value(longest.view_gap / kSecond * 1e3)}});
+    }
+    return faults;
+  }
+
+  Json describe_phases() const {
+    Json phases = Json::object();
+    for (auto phase = scenario_.phases.begin(); phase != scenario_.phases.end(); ++phase) {
+      uint32_t end_s = scenario_.duration_s;
+      if (phase + 1 != scenario_.phases.end()) end_s = std::min(end_s, phase[1].at_s);
+      if (phase->at_s < end_s) phases[phase->name] = describe_interval({phase->at_s, end_s});
+    }
+    return phases;
+  }
+
+  const Plan& plan_;
+  const Scenario& scenario_;
+  const SharedState& shared_;
+  const RunResult& result_;
+};
+
+double get_number(const Json& object, const char* key) { return object.value(key, 0.0); }
+
+std::string format_wait_table(const Json& waits) {
+  std::string text = fmt::format("{:<16}{:>10}{:>9}{:>9}{:>9}{:>18}{:>7}\n", "wait (ms)", "count",
+                                 "p50", "p99", "p99.9", "worst window p99", "limit");
+  for (const auto& item : waits.items()) {
+    const Json& wait = item.value();
+    const auto get_ms = [&](const char* key) {
+      return get_number(wait, key) < kInfiniteMs ? get_number(wait, key) : INFINITY;
+    };
+    text += fmt::format("{:<16}{:>10.0f}{:>9.1f}{:>9.1f}{:>9.1f}{:>18.1f}", item.key(),
+                        get_number(wait, "count"), get_ms("p50"), get_ms("p99"), get_ms("p999"),
+                        get_ms("worst_window_p99"));
+    if (wait.contains("p99_limit")) text += fmt::format("{:>7.0f}", get_ms("p99_limit"));
+    text += wait.value("is_met", true) ? "\n" : "  missed\n";
+  }
+  return text;
+}
+
+std::string format_counts(const Json& counts) {
+  std::string text;
+  for (const auto& item : counts.items()) {
+    text += fmt::format("{}{} {}", text.empty() ? "" : ", ", item.value().dump(), item.key());
+  }
+  return text.empty() ? "none" : text;
+}
+
+std::string format_summary(const Json& report) {
+  std::string text = format_wait_table(report["latency_ms"]);
+  text += fmt::format("\n{:.0f} players, {:.0f} vessels, up to {:.0f} subspaces\n",
+                      get_number(report, "player_count"), get_number(report, "vessel_count"),
+                      get_number(report, "peak_subspace_count"));
+  text += fmt::format(
+      "Per second: {:.0f} updates, {:.0f} deliveries, {:.0f} frames, {:.1f} warp ends, {:.1f} "
+      "syncs\n",
+      get_number(report, "updates_per_second"), get_number(report, "deliveries_per_second"),
+      get_number(report, "frames_per_second"), get_number(report, "warp_ends_per_second"),
+      get_number(report, "syncs_per_second"));
+  text += fmt::format(
+      "Views: p50 {:.0f} and p90 {:.0f} vessels, {:.0f}% of entries crossing, {:.1f} live viewers "
+      "per update\n",
+      get_number(report["view_size"], "p50"), get_number(report["view_size"], "p90"),
+      100 * get_number(report, "crossing_entry_share"),
+      get_number(report, "live_viewers_per_update"));
+  text += fmt::format("Refusals: {}\nBots: {:.2f} cores, p99 lag {:.1f} ms\n",
+                      format_counts(report["refusals"]), get_number(report["bots"], "cpu_cores"),
+                      get_number(report, "bot_lag_p99_ms"));
+  if (const Json& server = report["server"]; !server.is_null()) {
+    text += fmt::format("Server: {:.2f} cores, {:.1f} us per update, peak memory {:.0f} MiB\n",
+                        get_number(server, "cpu_cores"), get_number(server, "cpu_us_per_update"),
+                        get_number(server, "peak_memory_bytes") / (1 << 20));
+  }
+  for (const Json& fault : report["faults"]) {
+    text += fmt::format("After {}: longest write gap {:.0f} ms, longest view gap {:.0f} ms\n",
+                        fault["description"].get<std::string>(), get_number(fault, "write_gap_ms"),
+                        get_number(fault, "view_gap_ms"));
+  }
+  if (report["violation_count"].is_null()) return text + "The run was not checked.\n";
+  for (const Json& violation : report["violations"])
+    text += "Violation: " + violation.get<std::string>() + "\n";
+  return text + fmt::format("Checked: {}\nViolations: {:.0f}\n", format_counts(report["checked"]),
+                            get_number(report, "violation_count"));
+}
+
+}  // namespace
+
+Report make_report(const Plan& plan, const SharedState& shared, const RunResult& result) {
+  const Json json = ReportBuilder(plan, shared, result).build_report();
+  Report report{json.dump(2, ' ', false, Json::error_handler_t::replace) + "\n",
+                format_summary(json)};
+  if (result.check && result.check->violation_count > 0) {
+    report.verdict = absl::InternalError(
+        fmt::format("the record has {} violations", result.check->violation_count));
+  } else if (!json["is_load_offered"]) {
+    report.verdict = absl::ResourceExhaustedError(fmt::format(
+        "the bots could not offer the load: bot_lag_p99_ms {} exceeds max_bot_lag_ms {}",
+        get_number(json, "bot_lag_p99_ms"), plan.scenario.max_bot_lag_ms));
+  }
+  return report;
+}
+
+}  // namespace subspace::bench

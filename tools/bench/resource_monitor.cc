@@ -1,0 +1,51 @@
+#include "bench/resource_monitor.h"
+
+#include <sys/stat.h>
+
+#include <ctime>
+#include <fstream>
+
+#include <fmt/core.h>
+
+namespace subspace::bench {
+namespace {
+
+uint64_t read_memory_bytes(pid_t pid) {
+  std::ifstream status(fmt::format("/proc/{}/status", pid));
+  uint64_t total_kib = 0;
+  for (std::string word; status >> word;) {
+    uint64_t kib = 0;
+    if (word == "RssAnon:" || word == "RssShmem:" || word == "VmSwap:") status >> kib;
+    total_kib += kib;
+  }
+  return total_kib << 10;
+}
+
+}  // namespace
+
+ProcessUsage ProcessMonitor::sample_usage(const std::vector<pid_t>& pids) {
+  ProcessUsage usage;
+  for (const pid_t pid : pids) {
+    clockid_t clock{};
+    timespec time{};
+    if (::clock_getcpuclockid(pid, &clock) != 0 || ::clock_gettime(clock, &time) != 0) continue;
+    cpu_s_by_pid_[pid] =
+        static_cast<double>(time.tv_sec) + 1e-9 * static_cast<double>(time.tv_nsec);
+    usage.memory_bytes += read_memory_bytes(pid);
+  }
+  for (const auto& [pid, cpu_s] : cpu_s_by_pid_) usage.cpu_s += cpu_s;
+  return usage;
+}
+
+uint64_t measure_disk_bytes(const std::filesystem::path& directory) {
+  uint64_t bytes = 0;
+  std::error_code error;
+  for (std::filesystem::recursive_directory_iterator entry(directory, error);
+       !error && entry != end(entry); entry.increment(error)) {
+    struct stat status{};
+    if (::stat(entry->path().c_str(), &status) == 0) bytes += status.st_blocks * S_BLKSIZE;
+  }
+  return bytes;
+}
+
+}  // namespace subspace::bench

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+#include <filesystem>
+#include <map>
+#include <vector>
+
+namespace subspace::bench {
+
+struct ProcessUsage {
+  // User and system time of all threads, including that of processes which have ended.
+  double cpu_s = 0;
+  // Resident anonymous and shared memory, plus swap: everything but file-backed pages.
+  uint64_t memory_bytes = 0;
+};
+
+// Sums the usage of a changing set of processes.
+class ProcessMonitor {
+ public:
+  ProcessUsage sample_usage(const std::vector<pid_t>& pids);
+
+ private:
+  std::map<pid_t, double> cpu_s_by_pid_;
+};
+
+// The allocated size of the files under `directory`, which may change meanwhile.
+uint64_t measure_disk_bytes(const std::filesystem::path& directory);
+
+}  // namespace subspace::bench

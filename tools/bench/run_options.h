@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace subspace::bench {
+
+// The command line of `subspace-bench run`.
+struct RunOptions {
+  std::string scenario_file;
+  double scale = 1;
+  uint64_t seed = 1;
+  std::optional<uint32_t> duration_s;
+  std::optional<uint32_t> vessel_count;
+  std::string catalog_file;
+  std::string record_directory;
+  std::string report_file;
+  bool skips_check = false;
+
+  std::optional<uint32_t> node_count;
+  std::string data_directory;
+  std::string server_program;
+  std::vector<std::string> node_config;
+  std::vector<int> server_cpus;
+
+  std::vector<std::string> addresses;
+  std::string ca_file;
+  std::string token_key_file;
+  bool uses_plain_tcp = false;
+  uint64_t first_player_id = 1;
+
+  std::optional<uint32_t> worker_count;
+  std::vector<int> bot_cpus;
+};
+
+}  // namespace subspace::bench

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "bench/resource_monitor.h"
+#include "bench/statistics.h"
+#include "common/ids.h"
+#include "common/time.h"
+
+namespace subspace::bench {
+
+struct Sample {
+  MonotonicTime time;
+  int64_t online_count = 0;
+  // Distinct subspaces of online bots.
+  size_t subspace_count = 0;
+  // Totals since the workers started.
+  uint64_t started_count = 0;
+  EnumArray<Counter, uint64_t> counts{};
+  ProcessUsage bots;
+  ProcessUsage server;
+  uint64_t disk_bytes_per_replica = 0;
+};
+
+struct InjectedFault {
+  // Zero if the fault has no single target.
+  NodeId node;
+  // Later than Fault::at_s if an earlier operation was still running.
+  double started_at_s = 0;
+};
+
+struct CheckSummary {
+  uint64_t violation_count = 0;
+  // Descriptions of the first few.
+  std::vector<std::string> violations;
+  std::map<std::string, uint64_t> checked_counts;
+};
+
+// What the coordinator observed. The workers' observations are in SharedState.
+struct RunResult {
+  bool has_server_usage = false;
+  uint64_t vessel_count = 0;
+  double population_s = 0;
+  // One for each second of the measurement, and one for its end.
+  std::vector<Sample> samples;
+  std::vector<InjectedFault> faults;
+  // Empty if the run was not checked.
+  std::optional<CheckSummary> check;
+};
+
+}  // namespace subspace::bench

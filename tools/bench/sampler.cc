@@ -1,0 +1,50 @@
+#include "bench/sampler.h"
+
+#include "common/hash_map.h"
+
+namespace subspace::bench {
+namespace {
+
+constexpr size_t kReplicaCount = 3;
+
+}  // namespace
+
+Sample Sampler::take_sample() {
+  Sample sample{.time = std::chrono::steady_clock::now(),
+                .bots = bot_monitor_.sample_usage(workers_.get_pids())};
+  for (const WorkerProgress& progress : shared_.get_progress()) {
+    sample.online_count += progress.online_count;
+    sample.started_count += progress.started_count;
+    for (const Counter counter : list_enumerators<Counter>())
+      sample.counts[counter] += progress.counts[counter];
+  }
+  if (cluster_ != nullptr) {
+    const auto [pids, directories] = cluster_->get_footprint();
+    sample.server = server_monitor_.sample_usage(pids);
+    for (const auto& directory : directories) {
+      sample.disk_bytes_per_replica +=
+          measure_disk_bytes(directory) / std::min(kReplicaCount, directories.size());
+    }
+  }
+  HashSet<int64_t> subspaces;
+  for (const int64_t subspace : shared_.get_subspaces()) subspaces.insert(subspace);
+  sample.subspace_count = subspaces.size() - subspaces.count(0);
+  return sample;
+}
+
+std::string format_progress(const Sample& previous, const Sample& current) {
+  const double elapsed_s = (current.time - previous.time) / kSecond;
+  const auto get_rate = [&](Counter counter) {
+    return static_cast<double>(current.counts[counter] - previous.counts[counter]) / elapsed_s;
+  };
+  std::string line = fmt::format(
+      "{} players, {} subspaces, {:.0f} updates/s, {:.0f} deliveries/s, bots {:.2f} cores",
+      current.online_count, current.subspace_count, get_rate(Counter::kUpdates),
+      get_rate(Counter::kDeliveries), (current.bots.cpu_s - previous.bots.cpu_s) / elapsed_s);
+  if (current.server.cpu_s == 0) return line;
+  return line + fmt::format(", server {:.2f} cores, {} MiB",
+                            (current.server.cpu_s - previous.server.cpu_s) / elapsed_s,
+                            current.server.memory_bytes >> 20);
+}
+
+}  // namespace subspace::bench

@@ -1,0 +1,29 @@
+#pragma once
+
+#include "bench/managed_cluster.h"
+#include "bench/run_result.h"
+#include "bench/worker_pool.h"
+
+namespace subspace::bench {
+
+// Takes samples of the cluster's processes and of the workers.
+class Sampler {
+ public:
+  // `cluster` is null if the benchmark did not start it.
+  Sampler(const ManagedCluster* cluster, const WorkerPool& workers, const SharedState& shared)
+      : cluster_(cluster), workers_(workers), shared_(shared) {}
+
+  Sample take_sample();
+
+ private:
+  const ManagedCluster* cluster_;
+  const WorkerPool& workers_;
+  const SharedState& shared_;
+  ProcessMonitor server_monitor_;
+  ProcessMonitor bot_monitor_;
+};
+
+// One line with the rates between two samples.
+std::string format_progress(const Sample& previous, const Sample& current);
+
+}  // namespace subspace::bench

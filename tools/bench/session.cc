@@ -1,0 +1,118 @@
+#include "bench/session.h"
+
+#include "bench/update_tag.h"
+#include "model/version.h"
+
+namespace subspace::bench {
+namespace {
+
+constexpr uint64_t kFirstSessionStream = uint64_t{4} << 32;
+
+Wait get_wait(v1::Request::KindCase kind, const v1::Reply& reply) {
+  switch (kind) {
+    case v1::Request::kLaunch:
+    case v1::Request::kDock:
+    case v1::Request::kUndock:
+    case v1::Request::kTrade:
+    case v1::Request::kWarp:
+      return Wait::kCommand;
+    case v1::Request::kSync:
+      // Following a warp is a warp request. Its landing is timed when the warp ends.
+      return reply.clock().is_warping() ? Wait::kCommand : Wait::kLanding;
+    default:
+      return Wait::kOtherRequest;
+  }
+}
+
+std::optional<Counter> find_success_counter(v1::Request::KindCase kind) {
+  if (kind == v1::Request::kLaunch) return Counter::kLaunches;
+  if (kind == v1::Request::kDock) return Counter::kDocks;
+  if (kind == v1::Request::kTrade) return Counter::kTrades;
+  if (kind == v1::Request::kSync) return Counter::kSyncs;
+  if (kind == v1::Request::kSendChat) return Counter::kChatMessages;
+  return std::nullopt;
+}
+
+}  // namespace
+
+bool is_server_failure(const v1::Reply& reply) {
+  if (!reply.has_error()) return false;
+  const v1::ErrorCode code = reply.error().code();
+  return code == v1::OUTCOME_UNKNOWN || code == v1::UNAVAILABLE || code == v1::OVERLOADED ||
+         code == v1::RATE_LIMITED || code == v1::LIMIT_EXCEEDED;
+}
+
+Session::Session(BotEnvironment& environment, const BotPlan& bot, Meter& meter)
+    : environment_(environment),
+      bot_(bot),
+      meter_(meter),
+      random_(environment.plan.seed, kFirstSessionStream + bot.index),
+      payload_(environment.plan.scenario.universe.payload_bytes, '\0') {
+  for (char& byte : payload_) byte = static_cast<char>(random_.draw_bits());
+}
+
+std::span<const VesselId> Session::get_imported_vessels() const {
+  return std::span(environment_.ids.owned_vessels)
+      .subspan(bot_.first_owned_vessel_index, get_cohort().owned_vessel_count);
+}
+
+void Session::set_online(bool is_online) {
+  if (std::exchange(is_online_, is_online) == is_online) return;
+  meter_.get_progress().online_count += is_online ? 1 : -1;
+}
+
+v1::Request& Session::prepare_update(VesselId vessel, const Motion& motion, uint64_t attitude,
+                                     MonotonicTime scheduled_time) {
+  const Duration interval = scheduled_time - std::exchange(previous_update_time_, scheduled_time);
+  UpdateTag(scheduled_time, interval, client_->get_subspace()).write_to(payload_);
+  v1::Update& update = *environment_.update_request.mutable_update();
+  update.set_vessel_id(vessel.value);
+  update.set_stamp(motion.epoch.value);
+  v1::VesselState& state = *update.mutable_state();
+  encode_motion(motion, *state.mutable_motion());
+  state.set_attitude(attitude);
+  state.mutable_payload()->assign(payload_);
+  meter_.add_count(Counter::kOfferedUpdates);
+  return environment_.update_request;
+}
+
+// A bot's update breaks no rule, so any refusal, such as NOT_PILOT after an outage, is a failure.
+void Session::record_update_reply(const v1::Reply& reply, MonotonicTime scheduled_time) {
+  if (reply.has_error()) {
+    meter_.record_refusal(reply.error().code());
+    meter_.record_infinite_wait(Wait::kUpdateAck);
+    write_gap_start_ = std::min(write_gap_start_, scheduled_time);
+    return;
+  }
+  meter_.add_count(Counter::kUpdates);
+  record_reply(reply, Wait::kUpdateAck, scheduled_time);
+  close_write_gap();
+}
+
+void Session::close_write_gap() {
+  if (write_gap_start_ == kNever || !get_cohort().is_measured) return;
+  meter_.record_gap(&FaultGaps::write_gap, std::exchange(write_gap_start_, kNever), get_time());
+}
+
+void Session::send_timed_request(v1::Request request, MonotonicTime scheduled_time,
+                                 ReplyHandler on_reply) {
+  if (!is_online_ || environment_.is_stopping) return;
+  client_->send_in_place(request, [this, kind = request.kind_case(), scheduled_time,
+                                   on_reply = std::move(on_reply)](const v1::Reply& reply) mutable {
+    record_reply(reply, get_wait(kind, reply), scheduled_time);
+    const std::optional<Counter> counter = find_success_counter(kind);
+    if (counter && !reply.has_error()) meter_.add_count(*counter);
+    if (on_reply) on_reply(reply);
+  });
+}
+
+void Session::record_reply(const v1::Reply& reply, Wait wait, MonotonicTime scheduled_time) {
+  const MonotonicTime now = get_time();
+  if (reply.has_error()) meter_.record_refusal(reply.error().code());
+  meter_.record_wait(wait, is_server_failure(reply) ? Duration::max() : now - scheduled_time);
+  if ((wait == Wait::kUpdateAck || wait == Wait::kCommand) && get_cohort().is_measured) {
+    meter_.record_gap(&FaultGaps::write_gap, scheduled_time, now);
+  }
+}
+
+}  // namespace subspace::bench

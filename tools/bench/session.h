@@ -1,0 +1,92 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "bench/cluster_time_estimator.h"
+#include "bench/meter.h"
+#include "bench/plan.h"
+#include "client/client.h"
+
+namespace subspace::bench {
+
+// What the bots of one worker share.
+struct BotEnvironment {
+  EventLoop& loop;
+  const Plan& plan;
+  const ImportedIds& ids;
+  ZipfDistribution station_distribution;
+  ClusterTimeEstimator cluster_time;
+  // Reused, so that building an update allocates nothing.
+  v1::Request update_request;
+  // Set when the measurement ends. Bots then only wait for what is outstanding.
+  bool is_stopping = false;
+};
+
+// One bot's identity and client, and the timing of its requests. It outlives each login, and the
+// loop must not run after its destruction.
+class Session {
+ public:
+  Session(BotEnvironment& environment, const BotPlan& bot, Meter& meter);
+
+  BotEnvironment& get_environment() const { return environment_; }
+  const Plan& get_plan() const { return environment_.plan; }
+  const BotPlan& get_bot() const { return bot_; }
+  const Cohort& get_cohort() const { return get_plan().scenario.cohorts[bot_.cohort_index]; }
+  VesselId get_ship() const { return environment_.ids.ships[bot_.index]; }
+  std::span<const VesselId> get_imported_vessels() const;
+  Meter& get_meter() const { return meter_; }
+  Random& get_random() { return random_; }
+  MonotonicTime get_time() const { return environment_.loop.get_time(); }
+
+  void set_client(std::unique_ptr<Client> client) { client_ = std::move(client); }
+  bool has_client() const { return client_ != nullptr; }
+  Client& get_client() const { return *client_; }
+  // From a login's first complete view until its logout, reconnections included.
+  bool is_online() const { return is_online_; }
+  void set_online(bool is_online);
+
+  // Runs task(time) at `time` unless the run is stopping, and records how late it ran.
+  template <typename Function>
+  void schedule_task(MonotonicTime time, Function task) {
+    const Duration delay = std::max<Duration>(time - get_time(), 0s);
+    environment_.loop.start_timer(delay, [this, time, task = std::move(task)]() mutable {
+      if (environment_.is_stopping) return;
+      meter_.record_lag(get_time() - time);
+      task(time);
+    });
+  }
+
+  // Sends a request, and times its reply from `scheduled_time`. Does nothing while offline.
+  template <typename Message>
+  void send_request(Message message, MonotonicTime scheduled_time,
+                    ReplyHandler on_reply = nullptr) {
+    send_timed_request(make_request(std::move(message)), scheduled_time, std::move(on_reply));
+  }
+  // Fills BotEnvironment::update_request. The caller sends it, and calls record_update_reply().
+  v1::Request& prepare_update(VesselId vessel, const Motion& motion, uint64_t attitude,
+                              MonotonicTime scheduled_time);
+  void record_update_reply(const v1::Reply& reply, MonotonicTime scheduled_time);
+  // Records the write gap that is open, if any.
+  void close_write_gap();
+
+ private:
+  void send_timed_request(v1::Request request, MonotonicTime scheduled_time, ReplyHandler on_reply);
+  void record_reply(const v1::Reply& reply, Wait wait, MonotonicTime scheduled_time);
+
+  BotEnvironment& environment_;
+  const BotPlan& bot_;
+  Meter& meter_;
+  Random random_;
+  std::unique_ptr<Client> client_;
+  bool is_online_ = false;
+  std::string payload_;
+  MonotonicTime previous_update_time_;
+  // The scheduled time of the oldest update that failed since the last one was decided.
+  MonotonicTime write_gap_start_ = kNever;
+};
+
+// True if the request failed for a reason of the server's own, as opposed to a rule of the game.
+bool is_server_failure(const v1::Reply& reply);
+
+}  // namespace subspace::bench

@@ -1,0 +1,74 @@
+#pragma once
+
+#include "bench/enum_array.h"
+#include "bench/histogram.h"
+#include "subspace/v1/error.pb.h"
+
+namespace subspace::bench {
+
+enum class Wait {
+  kUpdateAck,
+  kUpdateDelivery,
+  kLanding,
+  kCommand,
+  kChat,
+  kChatBroadcast,
+  kReplay,
+  kCorrection,
+  kLogin,
+  kOtherRequest,
+  kCount
+};
+inline constexpr EnumNames<Wait> kWaitNames{
+    "update_ack",     "update_delivery", "landing",    "command", "chat",
+    "chat_broadcast", "replay",          "correction", "login",   "other_request"};
+// Zero means no limit.
+inline constexpr EnumArray<Wait, double> kP99LimitsMs{25,  100, 250,  100,  100,
+                                                      500, 100, 1000, 2000, 0};
+
+enum class Counter {
+  kOfferedUpdates,
+  kSkippedUpdates,
+  kUpdates,
+  kDeliveries,
+  kLiveDeliveries,
+  kFrames,
+  kReceivedBytes,
+  kViewEntries,
+  kCrossingEntries,
+  kWarpEnds,
+  kSyncs,
+  kLogins,
+  kLaunches,
+  kDocks,
+  kTrades,
+  kChatMessages,
+  kLostConnections,
+  kCount
+};
+inline constexpr EnumNames<Counter> kCounterNames{
+    "offered_updates",  "skipped_updates", "updates",        "deliveries",
+    "live_deliveries",  "frames",          "received_bytes", "view_entries",
+    "crossing_entries", "warp_ends",       "syncs",          "logins",
+    "launches",         "docks",           "trades",         "chat_messages",
+    "lost_connections"};
+
+// What some bots observed during some interval. Durations are in microseconds.
+struct Statistics {
+  void add_statistics(const Statistics& other) {
+    for (const Wait wait : list_enumerators<Wait>()) waits[wait].add_samples(other.waits[wait]);
+    for (const Counter counter : list_enumerators<Counter>())
+      counts[counter] += other.counts[counter];
+    for (size_t code = 0; code < refusals.size(); ++code) refusals[code] += other.refusals[code];
+    bot_lag.add_samples(other.bot_lag);
+    view_size.add_samples(other.view_size);
+  }
+
+  EnumArray<Wait, Histogram> waits{};
+  EnumArray<Counter, uint64_t> counts{};
+  std::array<uint64_t, v1::ErrorCode_ARRAYSIZE> refusals{};
+  Histogram bot_lag;
+  Histogram view_size;
+};
+
+}  // namespace subspace::bench

@@ -1,0 +1,157 @@
+#include "bench/vessel_actions.h"
+
+#include "bench/vessels.h"
+
+namespace subspace::bench {
+namespace {
+
+constexpr Duration kSeparationInterval = 2s;
+constexpr Duration kDockedDuration = 1s;
+constexpr double kMaxLaunchOffsetM = 2000;
+constexpr double kMaxSeparationSpeedUmS = 5e6;
+
+Motion add_random_impulse(Motion motion, Random& random) {
+  if (motion.is_landed) return motion;
+  for (int64_t& component : motion.velocity_um_s) {
+    component += static_cast<int64_t>(random.draw_symmetric(kMaxSeparationSpeedUmS));
+  }
+  return motion;
+}
+
+template <typename Message>
+Message make_pair_request(VesselId visitor, VesselId host) {
+  Message request;
+  request.set_visitor_id(visitor.value);
+  request.set_host_id(host.value);
+  return request;
+}
+
+}  // namespace
+
+VesselActions::VesselActions(Session& session, Pilot& pilot) : session_(session), pilot_(pilot) {
+  const std::span<const VesselId> imported = session.get_imported_vessels();
+  removable_vessels_.assign(imported.begin(), imported.end());
+}
+
+void VesselActions::launch_vessel(MonotonicTime time) {
+  Random& random = session_.get_random();
+  const Motion parked = pilot_.get_site().make_parked_motion(
+      session_.get_client().get_stamp(), random.draw_vector(kMaxLaunchOffsetM), 0);
+  const Motion motion = add_random_impulse(parked, random);
+  session_.send_request(draw_launch(motion), time, [this, motion](const v1::Reply& reply) {
+    if (reply.has_error()) return;
+    schedule_separation(VesselId(reply.write().vessel_id()), motion,
+                        session_.get_cohort().debris_per_launch);
+  });
+}
+
+v1::Launch VesselActions::draw_launch(const Motion& motion) {
+  Random& random = session_.get_random();
+  v1::Launch launch;
+  launch.set_stamp(motion.epoch.value);
+  *launch.mutable_vessel() = draw_vessel(get_universe(), v1::VESSEL_KIND_SHIP, motion, random);
+  launch.mutable_vessel()->set_definition(draw_definition(get_universe(), random));
+  return launch;
+}
+
+void VesselActions::schedule_separation(VesselId parent, const Motion& motion,
+                                        uint32_t debris_count) {
+  if (debris_count == 0) return removable_vessels_.push_back(parent);
+  pilot_.schedule_when_ready(
+      session_.get_time() + kSeparationInterval,
+      std::bind_front(&VesselActions::shed_debris, this, parent, motion, debris_count));
+}
+
+void VesselActions::shed_debris(VesselId parent, Motion motion, uint32_t debris_count,
+                                MonotonicTime time) {
+  Random& random = session_.get_random();
+  motion = advance_motion(motion, session_.get_client().get_stamp());
+  v1::Separate request;
+  request.set_vessel_id(parent.value);
+  request.set_stamp(motion.epoch.value);
+  *request.mutable_state() = make_vessel_state(motion);
+  *request.mutable_part() = draw_launch(add_random_impulse(motion, random)).vessel();
+  request.mutable_part()->set_kind(v1::VESSEL_KIND_DEBRIS);
+  session_.send_request(std::move(request), time, [=, this](const v1::Reply& reply) {
+    if (reply.has_error()) return removable_vessels_.push_back(parent);
+    removable_vessels_.emplace_back(reply.write().vessel_id());
+    schedule_separation(parent, motion, debris_count - 1);
+  });
+}
+
+void VesselActions::remove_oldest_vessel(MonotonicTime time) {
+  if (removable_vessels_.empty()) return;
+  remove_vessel(removable_vessels_.front(), time);
+  removable_vessels_.erase(removable_vessels_.begin());
+}
+
+void VesselActions::remove_vessel(VesselId vessel, MonotonicTime time) {
+  v1::Remove request;
+  request.set_vessel_id(vessel.value);
+  session_.send_request(request, time);
+}
+
+void VesselActions::change_definition(MonotonicTime time) {
+  v1::ChangeDefinition request;
+  request.set_vessel_id(session_.get_ship().value);
+  request.set_definition(draw_definition(get_universe(), session_.get_random()));
+  session_.send_request(std::move(request), time);
+}
+
+void VesselActions::fetch_definition(MonotonicTime time) {
+  v1::GetDefinition request;
+  request.set_vessel_id(session_.get_environment().ids.stations[draw_station_index()].value);
+  session_.send_request(request, time);
+}
+
+size_t VesselActions::draw_station_index() {
+  if (session_.get_cohort().visits_hot_station) return session_.get_plan().get_hot_site_index();
+  return session_.get_environment().station_distribution.draw_index(session_.get_random());
+}
+
+void VesselActions::visit_station(VisitStep first_step, MonotonicTime time) {
+  const size_t site_index = draw_station_index();
+  const VesselId station = session_.get_environment().ids.stations[site_index];
+  const uint32_t trade_count = session_.get_cohort().trades_per_visit;
+  const Site& site = session_.get_plan().sites[site_index];
+  v1::Launch launch = draw_launch(site.make_motion_at(session_.get_client().get_stamp()));
+  *launch.mutable_vessel()->add_cargo() =
+      make_goods(make_station_offer().takes(0).good_id(), trade_count);
+  session_.send_request(std::move(launch), time, [=, this](const v1::Reply& reply) {
+    if (reply.has_error()) return;
+    schedule_step(first_step, {VesselId(reply.write().vessel_id()), station, trade_count}, 0s);
+  });
+}
+
+void VesselActions::schedule_step(VisitStep step, Visit visit, Duration delay) {
+  pilot_.schedule_when_ready(session_.get_time() + delay, std::bind_front(step, this, visit));
+}
+
+void VesselActions::dock_visitor(Visit visit, MonotonicTime time) {
+  const auto request = make_pair_request<v1::Dock>(visit.visitor, visit.station);
+  session_.send_request(request, time, [this, visit](const v1::Reply& reply) {
+    if (reply.has_error()) return remove_vessel(visit.visitor, session_.get_time());
+    schedule_step(&VesselActions::undock_visitor, visit, kDockedDuration);
+  });
+}
+
+// A visitor stays docked if a later subspace has written to the station meanwhile.
+void VesselActions::undock_visitor(Visit visit, MonotonicTime time) {
+  const auto request = make_pair_request<v1::Undock>(visit.visitor, visit.station);
+  session_.send_request(request, time, [this, visit](const v1::Reply& reply) {
+    if (!reply.has_error()) remove_vessel(visit.visitor, session_.get_time());
+  });
+}
+
+void VesselActions::trade_goods(Visit visit, MonotonicTime time) {
+  if (visit.remaining_trade_count == 0) return remove_vessel(visit.visitor, time);
+  --visit.remaining_trade_count;
+  auto request = make_pair_request<v1::Trade>(visit.visitor, visit.station);
+  *request.mutable_offer() = make_station_offer();
+  request.set_lot_count(1);
+  session_.send_request(std::move(request), time, [this, visit](const v1::Reply&) {
+    schedule_step(&VesselActions::trade_goods, visit, 0s);
+  });
+}
+
+}  // namespace subspace::bench

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <vector>
+
+#include "bench/pilot.h"
+
+namespace subspace::bench {
+
+// One bot's requests about vessels, other than the updates of its ship. Each `time` is the
+// scheduled time of the action.
+class VesselActions {
+ public:
+  VesselActions(Session& session, Pilot& pilot);
+
+  // The new vessel sheds debris while it drifts away from the pilot's site.
+  void launch_vessel(MonotonicTime time);
+  // Removes the oldest vessel that the bot owns besides its ship.
+  void remove_oldest_vessel(MonotonicTime time);
+  // Both launch a visitor beside a station, and remove it afterwards.
+  void dock_at_station(MonotonicTime time) { visit_station(&VesselActions::dock_visitor, time); }
+  void trade_at_station(MonotonicTime time) { visit_station(&VesselActions::trade_goods, time); }
+  void change_definition(MonotonicTime time);
+  void fetch_definition(MonotonicTime time);
+
+ private:
+  struct Visit {
+    VesselId visitor;
+    VesselId station;
+    uint32_t remaining_trade_count = 0;
+  };
+
+  using VisitStep = void (VesselActions::*)(Visit, MonotonicTime);
+
+  const UniverseSpec& get_universe() const { return session_.get_plan().scenario.universe; }
+  size_t draw_station_index();
+  v1::Launch draw_launch(const Motion& motion);
+  void schedule_separation(VesselId parent, const Motion& motion, uint32_t debris_count);
+  void shed_debris(VesselId parent, Motion motion, uint32_t debris_count, MonotonicTime time);
+  void remove_vessel(VesselId vessel, MonotonicTime time);
+  void visit_station(VisitStep first_step, MonotonicTime time);
+  void schedule_step(VisitStep step, Visit visit, Duration delay);
+  void dock_visitor(Visit visit, MonotonicTime time);
+  void undock_visitor(Visit visit, MonotonicTime time);
+  void trade_goods(Visit visit, MonotonicTime time);
+
+  Session& session_;
+  Pilot& pilot_;
+  std::vector<VesselId> removable_vessels_;
+};
+
+}  // namespace subspace::bench

@@ -1,0 +1,116 @@
+#include "bench/worker.h"
+
+#include <deque>
+
+#include "bench/bot.h"
+#include "bench/recording.h"
+#include "net/tcp_network.h"
+
+namespace subspace::bench {
+namespace {
+
+constexpr Duration kPollInterval = 10ms;
+constexpr Duration kViewSampleInterval = 1s;
+constexpr Duration kDrainTimeout = 10s;
+
+// One pair of addresses has only about 28,000 ports, so each worker uses its own source address.
+std::string select_source_host(const ClusterAccess& access, size_t worker_index) {
+  const bool is_local = std::ranges::all_of(
+      access.addresses, [](const std::string& address) { return address.starts_with("127."); });
+  return is_local ? fmt::format("127.1.{}.{}", worker_index / 250, worker_index % 250 + 1) : "";
+}
+
+class Worker {
+ public:
+  Worker(const WorkerInput& input, size_t index)
+      : input_(input),
+        index_(index),
+        environment_{loop_, input.plan, input.ids,
+                     ZipfDistribution(input.plan.get_hot_site_index(),
+                                      input.plan.scenario.universe.station_zipf_exponent)} {
+    for (size_t cohort_index = 0; cohort_index < input.plan.scenario.cohorts.size();
+         ++cohort_index) {
+      meters_.emplace_back(input.shared, index, cohort_index);
+    }
+  }
+
+  Status run_bots() {
+    SUBSPACE_ASSIGN_OR_RETURN(
+        recording_, Recording::open(input_.record_directory, fmt::format("worker{}", index_)));
+    SUBSPACE_RETURN_IF_ERROR(create_bots());
+    const RunControl& control = input_.shared.get_control();
+    while (control.start_time.load() == kNever) run_until(loop_.get_time() + kPollInterval);
+
+    const MonotonicTime start_time = control.start_time;
+    for (Bot& bot : bots_) bot.schedule_scenario(start_time);
+    run_until(start_time);
+    const std::vector<Segment>& segments = input_.shared.get_segments();
+    for (size_t segment_index = 0; segment_index < segments.size(); ++segment_index) {
+      for (Meter& meter : meters_) meter.select_segment(segment_index);
+      run_until(start_time + segments[segment_index].end_s * 1s);
+    }
+    stop_bots();
+    return recording_->finish();
+  }
+
+ private:
+  Status create_bots() {
+    const Plan& plan = input_.plan;
+    SUBSPACE_ASSIGN_OR_RETURN(auto tls, input_.access.make_tls_context());
+    network_ = make_tcp_network(
+        loop_, {.tls = std::move(tls), .source_host = select_source_host(input_.access, index_)});
+    const size_t stride = input_.shared.get_worker_count();
+    for (size_t bot_index = index_; bot_index < plan.bots.size(); bot_index += stride) {
+      const BotPlan& bot = plan.bots[bot_index];
+      SUBSPACE_ASSIGN_OR_RETURN(ClientOptions options,
+                                input_.access.make_client_options({plan.get_player_id(bot_index)}));
+      options.observer = recording_->add_observer();
+      bots_.emplace_back(environment_, bot, meters_[bot.cohort_index], *network_,
+                         std::move(options));
+    }
+    const MonotonicTime ramp_start_time = loop_.get_time();
+    for (Bot& bot : bots_) bot.schedule_ramp_login(ramp_start_time);
+    return absl::OkStatus();
+  }
+
+  // Samples views one at a time, evenly spread, so that sampling delays no bot.
+  void run_until(MonotonicTime deadline) {
+    for (MonotonicTime now = loop_.get_time(); now < deadline; now = loop_.get_time()) {
+      for (; next_sample_time_ <= now;
+           next_sample_time_ += kViewSampleInterval / std::ssize(bots_)) {
+        bots_[sample_count_++ % bots_.size()].sample_view_size();
+      }
+      loop_.run_once(std::min(deadline - now, kPollInterval));
+    }
+  }
+
+  void stop_bots() {
+    environment_.is_stopping = true;
+    const MonotonicTime end_time = loop_.get_time();
+    const auto is_waiting = [end_time](const Bot& bot) { return bot.is_waiting(end_time); };
+    do {
+      // The first wait also lets the last writes of other workers reach these bots.
+      run_until(loop_.get_time() + 500ms);
+    } while (loop_.get_time() < end_time + kDrainTimeout && std::ranges::any_of(bots_, is_waiting));
+    for (Bot& bot : bots_) bot.finish_run(end_time);
+  }
+
+  const WorkerInput& input_;
+  size_t index_;
+  EpollLoop loop_;
+  std::unique_ptr<Network> network_;
+  std::unique_ptr<Recording> recording_;
+  BotEnvironment environment_;
+  std::vector<Meter> meters_;
+  std::deque<Bot> bots_;
+  MonotonicTime next_sample_time_ = loop_.get_time();
+  size_t sample_count_ = 0;
+};
+
+}  // namespace
+
+Status run_worker(const WorkerInput& input, size_t worker_index) {
+  return Worker(input, worker_index).run_bots();
+}
+
+}  // namespace subspace::bench
