@@ -1,6 +1,5 @@
 """Installs each SDK outside the repository, and runs its example against real nodes."""
 
-import os
 import shutil
 import subprocess
 import sys
@@ -8,12 +7,11 @@ import sys
 from paths import BUILD_DIRECTORY, REPOSITORY
 
 
-def check_example(command, cluster, **environment):
+def check_example(command, cluster):
     address = cluster.manifest["nodes"][0]["client_address"]
     arguments = [address, cluster.sign_player_token(), cluster.sign_player_token()]
     for _ in range(2):
-        output = subprocess.check_output(
-            command + arguments, env=os.environ | environment, text=True, timeout=120)
+        output = subprocess.check_output(command + arguments, text=True, timeout=120)
         assert output == "Bought 10 fuel\n"
 
 
@@ -34,8 +32,8 @@ def test_python_example(plaintext_cluster, tmp_path):
     for directory in ("clients/python", "proto", "src/orbit"):
         shutil.copytree(REPOSITORY / directory, tmp_path / directory)
     shutil.rmtree(tmp_path / "clients/python/subspace/v1")
-    subprocess.check_call([
-        sys.executable, "-m", "pip", "install", "--no-index", "--no-deps", "--no-build-isolation",
-        "--target", tmp_path / "installed", tmp_path / "clients/python"])
-    check_example([sys.executable, REPOSITORY / "examples/python/first_flight.py"],
-                  plaintext_cluster, PYTHONPATH=str(tmp_path / "installed"))
+    subprocess.check_call([sys.executable, "-m", "venv", "--system-site-packages", tmp_path])
+    subprocess.check_call([tmp_path / "bin/pip", "install", "--no-index", "--no-build-isolation",
+                           tmp_path / "clients/python"])
+    check_example([tmp_path / "bin/python", REPOSITORY / "examples/python/first_flight.py"],
+                  plaintext_cluster)
