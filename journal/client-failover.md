@@ -1,0 +1,74 @@
+# Client failover
+
+## Problem
+
+Writes must resume within 2 s of a node's failure. A killed process resets its connections, but a paused
+or isolated one says nothing, and TCP takes minutes to notice. So the client has to judge silence. If it
+judges too readily, 60,000 clients answer a short overload with 60,000 TLS handshakes and landings.
+
+## Detecting silence
+
+Options, compared on paper:
+
+| option | why not |
+|---|---|
+| A timeout per request | A sync may rightly take 10 s, and an election delays replies on healthy nodes too. |
+| Client pings every 250 ms | 240,000 more frames a second each way, above the whole update load. |
+| **Server frames every 250 ms, only while it owes an answer** | Chosen. It costs nothing when replies are prompt. |
+
+The timeout is three missed frames, 750 ms, plus 50 ms in which the client's loop polls once more. If that
+timer fires late, the client itself was stalled and the node's frames may be in the socket, so the period
+repeats, up to four times. The Python SDK gets the same effect by counting 50 ms ticks, each as at most 100 ms.
+
+The timeout widens after the second consecutive timeout, not the first. A machine holds several nodes, so
+the next node may be silent too, and 0.8 s + 1.6 s would miss the target.
+
+Scripted nodes in the simulator (`client_test`, one seed, no election):
+
+| fault | update sent to acknowledged |
+|---|---|
+| node killed | under 1 ms |
+| node paused | 800 ms |
+| node isolated, and the next one silent too | 1,632 ms |
+| every node silent for 2 s before each Welcome | 5,376 ms and 4 attempts; a fixed timeout would never connect |
+
+## Backoff
+
+It is linear, 50 ms a failure up to 1 s. Doubling from 25 ms would be asleep for up to 800 ms just when a
+one-second election ends.
+
+A wrong guess: the first version lowered the failure count at each Welcome, so that a second fault soon
+after a long outage would be handled quickly. Against nodes that welcome and then disconnect, one client made
+134 connections in 10 s. Now only a connection that lasts 5 s clears the count, and the same test sees
+fewer than 30. The price is up to 1 s of backoff for a fault within those 5 s.
+
+## Moving to another node
+
+Closing first would stall requests for a handshake and a login, or for 0.8 s if the hint names a dead node.
+Waiting for an idle moment may never end for a pilot. So the client logs in at the new node while it uses the
+old one, and resends what is unanswered at the new Welcome. The focus may change between that Login and its
+Welcome, so it is compared and set again.
+
+## Stamps
+
+| option | result |
+|---|---|
+| The last stated time | Always safe, but up to 2 s old, and successive updates share one stamp. |
+| Extrapolate at the clock's rate | At 100,000x, 1 ms of error is 100 s in the future, and a monotonic stamp stays invalid for that long. |
+| **Extrapolate at 0.98x, whatever the rate** | Chosen. No online clock is slower than 1x, so pending warps and stops need no handling. |
+
+One case remains. Time stands still while the whole cluster is down, and a client extrapolates for up to
+2.8 s before it notices. Those writes cannot be stamped again, because their states belong to their stamps.
+After reconnecting, the queue waits until each stamp has been reached again.
+
+## Cost
+
+`client_benchmark`, on a busy 8-core machine, three runs, without sockets: 3.0 KB per connected client. An
+update and its acknowledgement take 0.57, 0.77 and 0.79 µs with 1,000 clients, and 2.27, 1.21 and 1.31 µs with
+15,000. Each client has two timers, which a frame restarts only if it brings their deadline forward.
+
+## Python propagation
+
+Comparing 5,000 random states with the server's code found one bug, in Python: for a vessel released at rest
+with all coordinates negative, position times velocity is negative zero, `atan2` gave -π for π, and the
+impact came a whole period late.
