@@ -11,6 +11,9 @@ foreach(source IN ITEMS locate_motions.cc ${PROJECT_SOURCE_DIR}/examples/cpp/fir
 endforeach()
 
 file(GLOB test_files CONFIGURE_DEPENDS test_*.py)
+if(NOT TARGET subspace)
+  list(FILTER test_files EXCLUDE REGEX "test_(cluster|examples|failover)\\.py$")
+endif()
 foreach(test_file IN LISTS test_files)
   cmake_path(GET test_file STEM name)
   add_test(NAME python.${name} COMMAND /usr/bin/python3 -m pytest -q ${test_file})
