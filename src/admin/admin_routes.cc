@@ -1,5 +1,6 @@
 #include "admin/admin_routes.h"
 
+#include "admin/cluster_routes.h"
 #include "subspace/internal/control.pb.h"
 
 namespace subspace {
@@ -62,6 +63,7 @@ void add_node_routes(RouteTable& routes, const AdminContext& context) {
 
 void add_admin_routes(RouteTable& routes, const AdminContext& context) {
   add_node_routes(routes, context);
+  add_cluster_routes(routes, context.node);
 }
 
 }  // namespace subspace

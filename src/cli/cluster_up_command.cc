@@ -18,6 +18,7 @@ struct UpArguments {
   bool is_plaintext = false;
   bool prints_json = false;
   SettingsArguments settings;
+  std::string backup_directory;
   std::vector<std::string> config_overrides;
 };
 
@@ -27,6 +28,7 @@ StatusOr<std::unique_ptr<LocalCluster>> open_cluster(const UpArguments& argument
                               .config_overrides = arguments.config_overrides,
                               .has_client_tls = !arguments.is_plaintext,
                               .first_port = static_cast<uint16_t>(arguments.first_port)};
+  options.backup_directory = arguments.backup_directory;
   if (arguments.node_count != 0) options.nodes.resize(arguments.node_count);
   options.nodes.insert(options.nodes.end(), arguments.gateway_count, {.is_gateway_only = true});
   SUBSPACE_ASSIGN_OR_RETURN(options.settings, arguments.settings.load_settings());
@@ -107,6 +109,7 @@ void add_cluster_up_command(CommandLine& cluster) {
                      "Give each node four ports from here; by default free ones");
   command.add_flag("--no-tls", arguments.is_plaintext, "Serve clients without TLS");
   arguments.settings.add_options(command);
+  command.add_option("--restore", arguments.backup_directory, "Found the cluster from this backup");
   command.add_option("--set", arguments.config_overrides,
                      "A configuration key for every node, as dotted.key=value");
   command.add_flag("--json", arguments.prints_json, "Print the manifest once the cluster is ready");

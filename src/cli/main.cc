@@ -12,5 +12,9 @@ int main(int argument_count, char** arguments) {
   subspace::add_token_command(program);
   subspace::CommandLine cluster = program.add_group("cluster", "Create and change a cluster");
   subspace::add_cluster_up_command(cluster);
+  subspace::add_cluster_configure_command(cluster);
+  subspace::add_cluster_init_command(cluster);
+  subspace::add_cluster_operation_commands(cluster);
+  subspace::add_backup_commands(program);
   return program.run(argument_count, arguments);
 }

@@ -1,5 +1,6 @@
 #include "cli/shared_arguments.h"
 
+#include "cluster/placement.h"
 #include "config/text_file.h"
 #include "config/toml_reader.h"
 #include "deployment/cluster_calls.h"
@@ -49,6 +50,20 @@ StatusOr<std::vector<AdminClient>> ConnectionArguments::list_nodes() const {
 StatusOr<AdminClient> ConnectionArguments::find_member() const {
   SUBSPACE_ASSIGN_OR_RETURN(const std::vector<AdminClient> nodes, list_nodes());
   return find_cluster_member(nodes);
+}
+
+void PlacementArguments::add_options(CommandLine& command) {
+  command.add_flag("--allow-unsafe-placement", allows_unsafe_placement,
+                   "Accept a cluster that cannot survive the loss of a machine");
+}
+
+Status PlacementArguments::check_placement(const internal::Topology& topology) const {
+  const Status status = check_survives_machine_loss(topology);
+  if (status.ok() || allows_unsafe_placement) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("the cluster would not survive the loss of a machine: {}; use at least three "
+                  "machines of similar size, or pass --allow-unsafe-placement",
+                  std::string(status.message())));
 }
 
 void SettingsArguments::add_options(CommandLine& command) {

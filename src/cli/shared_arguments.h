@@ -28,10 +28,16 @@ struct ConnectionArguments {
   bool prints_json = false;
 };
 
+struct PlacementArguments {
+  void add_options(CommandLine& command);
+  Status check_placement(const internal::Topology& topology) const;
+
+  bool allows_unsafe_placement = false;
+};
+
 // The settings of a new universe.
 struct SettingsArguments {
   void add_options(CommandLine& command);
-  bool is_empty() const { return file.empty() && overrides.empty(); }
   StatusOr<v1::Settings> load_settings() const;
 
   std::string file;

@@ -21,7 +21,12 @@ using FileHandle = std::unique_ptr<std::FILE, int (*)(std::FILE*)>;
 
 Status make_file_error(std::string_view operation, const std::filesystem::path& path,
                        int error_number) {
-  return absl::ErrnoToStatus(error_number, fmt::format("cannot {} {}", operation, path.string()));
+  return absl::ErrnoToStatus(error_number != 0 ? error_number : EIO,
+                             fmt::format("cannot {} {}", operation, path.string()));
+}
+
+Status add_file_name(const std::filesystem::path& file, const Status& status) {
+  return Status(status.code(), fmt::format("{}: {}", file.string(), std::string(status.message())));
 }
 
 StatusOr<std::string> read_text_file(const std::filesystem::path& path) {

@@ -16,6 +16,9 @@ enum class FileAccess { kPublic, kOwnerOnly };
 Status make_file_error(std::string_view operation, const std::filesystem::path& path,
                        int error_number);
 
+// Prefixes the message of a failure.
+Status add_file_name(const std::filesystem::path& file, const Status& status);
+
 // Drops a UTF-8 byte order mark.
 StatusOr<std::string> read_text_file(const std::filesystem::path& path);
 

@@ -1,1 +1,1 @@
-subspace_add_library(deployment subspace_auth subspace_cluster subspace_config subspace_http)
+subspace_add_library(deployment subspace_auth subspace_backup subspace_config subspace_http)

@@ -12,8 +12,7 @@ namespace {
 constexpr Duration kProbeTimeout = 3s;
 constexpr Duration kElectionTimeout = 30s;
 
-StatusOr<internal::NodeIdentity> get_identity(AdminClient node) {
-  node.timeout = kProbeTimeout;
+StatusOr<internal::NodeIdentity> get_identity(const AdminClient& node) {
   return node.get_message<internal::NodeIdentity>("/v1/node");
 }
 
@@ -33,7 +32,9 @@ StatusOr<AdminClient> find_cluster_member(const std::vector<AdminClient>& nodes)
   Status first_failure;
   bool has_answer = false;
   for (const AdminClient& node : nodes) {
-    const StatusOr<internal::NodeIdentity> identity = get_identity(node);
+    AdminClient probe = node;
+    probe.timeout = kProbeTimeout;
+    const StatusOr<internal::NodeIdentity> identity = get_identity(probe);
     if (identity.ok() && identity->is_member()) return node;
     has_answer |= identity.ok();
     first_failure.Update(identity.status());
@@ -47,8 +48,7 @@ StatusOr<internal::Topology> plan_cluster(const std::vector<AdminClient>& nodes,
                                           const v1::Settings& settings) {
   std::vector<internal::NodeRecord> records;
   for (const AdminClient& node : nodes) {
-    SUBSPACE_ASSIGN_OR_RETURN(const auto identity,
-                              node.get_message<internal::NodeIdentity>("/v1/node"));
+    SUBSPACE_ASSIGN_OR_RETURN(const auto identity, get_identity(node));
     if (identity.cluster_id() != 0) {
       return absl::AlreadyExistsError(fmt::format("node {} already belongs to cluster {:016x}",
                                                   identity.record().id(), identity.cluster_id()));
@@ -70,20 +70,34 @@ Status initialize_cluster(const AdminClient& node, const internal::Topology& top
   return node.post_message("/v1/cluster/init", topology).status();
 }
 
-Status add_cluster_nodes(const AdminClient& member, const std::vector<AdminClient>& new_nodes) {
-  return retry_until_available(kElectionTimeout, [&] {
-    SUBSPACE_ASSIGN_OR_RETURN(const internal::NodeIdentity cluster, get_identity(member));
-    internal::AddNodes request;
-    for (const AdminClient& node : new_nodes) {
-      SUBSPACE_ASSIGN_OR_RETURN(const internal::NodeIdentity identity, get_identity(node));
-      if (identity.cluster_id() != 0 && identity.cluster_id() != cluster.cluster_id()) {
-        return absl::FailedPreconditionError(
-            fmt::format("{} belongs to another cluster, {:016x}", node.url, identity.cluster_id()));
-      }
-      *request.add_nodes() = identity.record();
+StatusOr<internal::ClusterStatus> get_cluster_status(const AdminClient& member) {
+  return member.get_message<internal::ClusterStatus>("/v1/cluster/status");
+}
+
+StatusOr<internal::AddNodes> make_add_request(const AdminClient& member,
+                                              const std::vector<AdminClient>& new_nodes) {
+  SUBSPACE_ASSIGN_OR_RETURN(const internal::NodeIdentity cluster, get_identity(member));
+  internal::AddNodes request;
+  for (const AdminClient& node : new_nodes) {
+    SUBSPACE_ASSIGN_OR_RETURN(const internal::NodeIdentity identity, get_identity(node));
+    if (identity.has_orphaned_records() ||
+        (identity.cluster_id() != 0 && identity.cluster_id() != cluster.cluster_id())) {
+      return absl::FailedPreconditionError(
+          fmt::format("the node at {} holds the data of another cluster", node.url));
     }
-    return member.post_message("/v1/cluster/add", request).status();
-  });
+    *request.add_nodes() = identity.record();
+  }
+  return request;
+}
+
+StatusOr<uint64_t> change_membership(const AdminClient& member, const std::string& action,
+                                     const google::protobuf::Message& request) {
+  StatusOr<internal::ControlResult> result;
+  SUBSPACE_RETURN_IF_ERROR(retry_until_available(kElectionTimeout, [&] {
+    result = member.post_message("/v1/cluster/" + action, request);
+    return result.status();
+  }));
+  return result->topology_version();
 }
 
 }  // namespace subspace

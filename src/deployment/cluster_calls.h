@@ -21,7 +21,15 @@ StatusOr<internal::Topology> plan_cluster(const std::vector<AdminClient>& nodes,
                                           const v1::Settings& settings);
 Status initialize_cluster(const AdminClient& node, const internal::Topology& topology);
 
-// Adds running nodes to the cluster of `member`.
-Status add_cluster_nodes(const AdminClient& member, const std::vector<AdminClient>& new_nodes);
+StatusOr<internal::ClusterStatus> get_cluster_status(const AdminClient& member);
+
+// Fails if one of the running `new_nodes` belongs to another cluster than `member`.
+StatusOr<internal::AddNodes> make_add_request(const AdminClient& member,
+                                              const std::vector<AdminClient>& new_nodes);
+
+// Posts `request` to /v1/cluster/<action>, retrying through an election of the metadata group.
+// Returns the topology version that has the change.
+StatusOr<uint64_t> change_membership(const AdminClient& member, const std::string& action,
+                                     const google::protobuf::Message& request);
 
 }  // namespace subspace

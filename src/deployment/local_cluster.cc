@@ -9,6 +9,8 @@
 #include <absl/strings/str_join.h>
 
 #include "config/text_file.h"
+#include "deployment/backup_files.h"
+#include "deployment/backup_transfer.h"
 #include "deployment/cluster_calls.h"
 #include "net/socket.h"
 
@@ -95,13 +97,22 @@ LocalCluster::LocalCluster(LocalClusterOptions options, UniqueDescriptor lock,
 
 Status LocalCluster::start() {
   SUBSPACE_RETURN_IF_ERROR(start_nodes());
-  const std::vector<AdminClient> nodes = directory_.make_admin_clients();
-  const StatusOr<internal::Topology> topology = plan_cluster(nodes, options_.settings);
-  if (!absl::IsAlreadyExists(topology.status())) {
-    SUBSPACE_RETURN_IF_ERROR(topology.status());
-    SUBSPACE_RETURN_IF_ERROR(initialize_cluster(nodes.front(), *topology));
-  }
+  SUBSPACE_RETURN_IF_ERROR(found_cluster());
   return wait_until_ready();
+}
+
+Status LocalCluster::found_cluster() {
+  const std::vector<AdminClient> nodes = directory_.make_admin_clients();
+  if (!options_.backup_directory.empty()) {
+    SUBSPACE_ASSIGN_OR_RETURN(const auto manifest, read_backup_manifest(options_.backup_directory));
+    SUBSPACE_ASSIGN_OR_RETURN(const auto topology, plan_cluster(nodes, manifest.settings()));
+    return restore_backup(nodes, topology, options_.backup_directory,
+                          [](const TransferProgress& /*progress*/) {});
+  }
+  const StatusOr<internal::Topology> topology = plan_cluster(nodes, options_.settings);
+  if (absl::IsAlreadyExists(topology.status())) return absl::OkStatus();
+  SUBSPACE_RETURN_IF_ERROR(topology.status());
+  return initialize_cluster(nodes.front(), *topology);
 }
 
 Status LocalCluster::start_nodes() {
@@ -222,7 +233,8 @@ Status LocalCluster::add_nodes(const std::vector<NodeId>& nodes) {
   SUBSPACE_RETURN_IF_ERROR(wait_until_listening(nodes));
   SUBSPACE_ASSIGN_OR_RETURN(const AdminClient member,
                             find_cluster_member(directory_.make_admin_clients()));
-  return add_cluster_nodes(member, new_nodes);
+  SUBSPACE_ASSIGN_OR_RETURN(const auto request, make_add_request(member, new_nodes));
+  return change_membership(member, "add", request).status();
 }
 
 std::vector<NodeId> LocalCluster::list_nodes() const {

@@ -43,6 +43,9 @@ struct LocalClusterOptions {
   // Each node takes kPortsPerNode consecutive ports from here. Zero selects free ones.
   uint16_t first_port = 0;
 
+  // If set, the cluster must be new, and takes its data and settings from this backup.
+  std::filesystem::path backup_directory;
+
   Duration ready_timeout = 300s;
 };
 
@@ -99,6 +102,7 @@ class LocalCluster {
   LocalCluster(LocalClusterOptions options, UniqueDescriptor lock, ClusterDirectory directory);
 
   std::vector<std::string> make_arguments(NodeId node) const;
+  Status found_cluster();
   bool is_running(NodeId node) const;
   Status wait_until_listening(const std::vector<NodeId>& nodes);
   Status check_endpoint(NodeId node, const std::string& path);

@@ -6,7 +6,6 @@ namespace subspace {
 namespace {
 
 constexpr uint8_t kSnapshotFormatVersion = 1;
-constexpr size_t kBlockHeaderBytes = sizeof(uint32_t) + sizeof(uint64_t);
 
 std::string encode_snapshot_block(std::string_view payload) {
   std::string block;
@@ -19,8 +18,9 @@ std::string encode_snapshot_block(std::string_view payload) {
 // Returns the payload of the block at `offset`, and advances `offset` past it.
 StatusOr<std::string> read_staged_block(File& file, uint64_t& offset) {
   SUBSPACE_ASSIGN_OR_RETURN(const uint64_t file_size, file.get_size());
-  SUBSPACE_ASSIGN_OR_RETURN(const std::string header, file.read(offset, kBlockHeaderBytes));
-  const uint64_t block_size = kBlockHeaderBytes + ByteReader(header).read_big_endian<uint32_t>();
+  SUBSPACE_ASSIGN_OR_RETURN(const std::string header, file.read(offset, kSnapshotBlockHeaderBytes));
+  const uint64_t block_size =
+      kSnapshotBlockHeaderBytes + ByteReader(header).read_big_endian<uint32_t>();
   SUBSPACE_ASSIGN_OR_RETURN(const auto block, file.read(offset, std::min(block_size, file_size)));
   offset += block_size;
   ByteReader reader(block);

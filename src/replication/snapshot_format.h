@@ -12,6 +12,8 @@
 namespace subspace {
 
 inline constexpr std::string_view kStagedSnapshotPrefix = "snapshot-";
+// The payload's size and checksum, big-endian.
+inline constexpr size_t kSnapshotBlockHeaderBytes = sizeof(uint32_t) + sizeof(uint64_t);
 
 std::string make_staged_snapshot_name(ShardId shard);
 

@@ -12,10 +12,6 @@ struct EndpointUpdate {
   std::shared_ptr<TlsContext> created;
 };
 
-Status add_file_name(const std::filesystem::path& file, const Status& status) {
-  return Status(status.code(), fmt::format("{}: {}", file.string(), std::string(status.message())));
-}
-
 Status prepare_update(EndpointUpdate& update, const std::string& groups) {
   const EndpointConfig& config = update.config;
   TlsOptions& options = update.options;

@@ -59,6 +59,54 @@ NodeId SimulatedCluster::create_node(std::string machine_label, bool is_gateway_
   return id;
 }
 
+StatusOr<internal::ControlResult> SimulatedCluster::execute_request(
+    const internal::ControlRequest& request, std::optional<NodeId> node) {
+  using Answer = StatusOr<internal::ControlResult>;
+  for (int attempt = 1;; ++attempt) {
+    const auto answer = std::make_shared<std::optional<Answer>>();
+    if (Node* executor = node ? find_node(*node) : find_running_member()) {
+      executor->get_control().execute_request(
+          request, [answer](Answer result) { *answer = std::move(result); });
+      simulation_.run_until([&] { return answer->has_value(); }, 10s);
+    }
+    Answer result = answer->value_or(absl::UnavailableError("no node answered"));
+    if (!absl::IsUnavailable(result.status()) || attempt == 20) return result;
+    simulation_.run_for(250ms);
+  }
+}
+
+Node* SimulatedCluster::find_running_member() {
+  for (const NodeId id : list_nodes()) {
+    if (Node* node = find_node(id); node != nullptr && node->check_membership().ok()) return node;
+  }
+  return nullptr;
+}
+
+StatusOr<internal::ClusterStatus> SimulatedCluster::get_status() {
+  internal::ControlRequest request;
+  request.mutable_get_cluster_status();
+  SUBSPACE_ASSIGN_OR_RETURN(const internal::ControlResult result, execute_request(request));
+  return result.cluster_status();
+}
+
+Status SimulatedCluster::add_nodes(const std::vector<NodeId>& ids) {
+  internal::ControlRequest request;
+  for (const NodeId id : ids) *request.mutable_add_nodes()->add_nodes() = get_record(id);
+  return execute_request(request).status();
+}
+
+Status SimulatedCluster::drain_nodes(const std::vector<NodeId>& ids) {
+  internal::ControlRequest request;
+  for (const NodeId id : ids) request.mutable_drain_nodes()->add_node_ids(id.value);
+  return execute_request(request).status();
+}
+
+Status SimulatedCluster::remove_nodes(const std::vector<NodeId>& ids) {
+  internal::ControlRequest request;
+  for (const NodeId id : ids) request.mutable_remove_nodes()->add_node_ids(id.value);
+  return execute_request(request).status();
+}
+
 void SimulatedCluster::kill_node(NodeId id) {
   Member& member = get_member(id);
   if (member.machine.is_running()) member.machine.kill_process();

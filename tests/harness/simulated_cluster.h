@@ -51,6 +51,15 @@ class SimulatedCluster {
   // Starts a node with the next id, which no topology lists yet.
   NodeId create_node(std::string machine_label = {}, bool is_gateway_only = false);
 
+  // These run the simulation until they are answered, by `node` or else the first running member,
+  // and retry for a while after kUnavailable.
+  StatusOr<internal::ControlResult> execute_request(const internal::ControlRequest& request,
+                                                    std::optional<NodeId> node = {});
+  StatusOr<internal::ClusterStatus> get_status();
+  Status add_nodes(const std::vector<NodeId>& ids);
+  Status drain_nodes(const std::vector<NodeId>& ids);
+  Status remove_nodes(const std::vector<NodeId>& ids);
+
   // Both destroy the Node, even if its machine has crashed already.
   void kill_node(NodeId id);
   void cut_power(NodeId id);
@@ -87,6 +96,7 @@ class SimulatedCluster {
 
   Member& get_member(NodeId id) { return members_.at(id.value - 1); }
   Status open_node(Member& member);
+  Node* find_running_member();
 
   Simulation& simulation_;
   const SimulatedClusterOptions options_;

@@ -1,0 +1,98 @@
+#include "cli/cluster_output.h"
+
+#include <set>
+#include <thread>
+
+#include <absl/strings/str_join.h>
+
+#include "cli/progress_line.h"
+#include "cli/text_table.h"
+#include "deployment/cluster_calls.h"
+
+namespace subspace {
+namespace {
+
+constexpr Duration kPollInterval = 200ms;
+
+int64_t sum_bytes(const internal::StorageBytes& bytes) {
+  return bytes.heads() + bytes.keyframes() + bytes.detail() + bytes.indexes() +
+         bytes.definitions() + bytes.chat() + bytes.state();
+}
+
+void print_warnings(const internal::ClusterStatus& status) {
+  std::set<uint32_t> awaited_nodes;
+  for (const internal::GroupHealth& group : status.groups()) {
+    if (group.leader() != 0) continue;
+    awaited_nodes.insert(group.awaited_nodes().begin(), group.awaited_nodes().end());
+  }
+  for (const internal::NodeStatus& node : status.nodes()) {
+    const std::string& error = node.report().readiness_error();
+    if (!error.empty()) fmt::print("Node {} is not ready: {}.\n", node.record().id(), error);
+  }
+  if (!awaited_nodes.empty()) {
+    fmt::print(
+        "Restarted replicas are waiting for these nodes: {0}. Start them, with empty data "
+        "directories if need be, or see `subspace cluster recover {0}`.\n",
+        absl::StrJoin(awaited_nodes, " "));
+  }
+  if (!status.survives_machine_loss()) {
+    fmt::print("This placement cannot survive the loss of a machine.\n");
+  }
+}
+
+}  // namespace
+
+Status wait_and_print_status(const ConnectionArguments& connection, Duration stall_timeout,
+                             const StatusCondition& describe_wait) {
+  SUBSPACE_ASSIGN_OR_RETURN(const std::vector<AdminClient> nodes, connection.list_nodes());
+  StatusOr<internal::ClusterStatus> status;
+  std::string description;
+  MonotonicTime deadline;
+  for (ProgressLine progress;; std::this_thread::sleep_for(kPollInterval)) {
+    const StatusOr<AdminClient> member = find_cluster_member(nodes);
+    status = member.ok() ? get_cluster_status(*member) : member.status();
+    const std::string previous = std::exchange(
+        description, status.ok() ? describe_wait(*status) : std::string(status.status().message()));
+    if (status.ok() && description.empty()) break;
+    const MonotonicTime now = std::chrono::steady_clock::now();
+    if (description != previous) deadline = now + stall_timeout;
+    if (now > deadline) {
+      return absl::DeadlineExceededError(
+          fmt::format("no progress for {} s, though the cluster keeps trying: {}",
+                      stall_timeout / 1s, description));
+    }
+    progress.show_text(description);
+  }
+  print_cluster_status(*status, connection.prints_json);
+  return absl::OkStatus();
+}
+
+std::string describe_unready_node(const internal::ClusterStatus& status) {
+  for (const internal::NodeStatus& node : status.nodes()) {
+    const std::string& error = node.has_report() ? node.report().readiness_error() : node.state();
+    if (!error.empty()) return fmt::format("node {}: {}", node.record().id(), error);
+  }
+  return {};
+}
+
+void print_cluster_status(const internal::ClusterStatus& status, bool prints_json) {
+  if (prints_json) return fmt::print("{}", encode_json(status));
+  TextTable table(
+      {"node", "machine", "client", "state", "replicas", "leaders", "players", "store"});
+  for (const internal::NodeStatus& node : status.nodes()) {
+    const internal::NodeRecord& record = node.record();
+    table.add_row(record.id(), record.machine(), record.client_address(), node.state(),
+                  node.replica_count(), node.leader_count(), node.report().player_count(),
+                  record.is_gateway_only()
+                      ? "gateway only"
+                      : format_byte_count(sum_bytes(node.report().disk_bytes())));
+  }
+  fmt::print("cluster {:016x}, epoch {}, topology version {}\n\n{}\n", status.cluster_id(),
+             status.epoch(), status.topology_version(), table.format());
+  fmt::print("{} groups: {} without a leader, {} under-replicated, {} moving\n",
+             status.groups_size(), status.leaderless_group_count(),
+             status.under_replicated_group_count(), status.moving_group_count());
+  print_warnings(status);
+}
+
+}  // namespace subspace

@@ -1,0 +1,133 @@
+#include <algorithm>
+#include <set>
+
+#include "cli/cluster_output.h"
+#include "cli/commands.h"
+#include "cli/text_table.h"
+#include "cluster/placement.h"
+#include "deployment/cluster_calls.h"
+#include "deployment/cluster_directory.h"
+#include "net/address.h"
+
+namespace subspace {
+namespace {
+
+struct ConfigureArguments {
+  std::string directory = kDefaultClusterDirectory;
+  std::vector<std::string> hosts;
+  uint64_t nodes_per_host = 1;
+  uint64_t first_port = 7400;
+  std::string data_root = "/var/lib/subspace";
+  bool is_gateway_only = false;
+  bool prints_json = false;
+  PlacementArguments placement;
+};
+
+struct InitArguments {
+  ConnectionArguments connection;
+  SettingsArguments settings;
+  PlacementArguments placement;
+};
+
+// `manifest` has the nodes that exist already.
+StatusOr<std::vector<NodePlan>> plan_nodes(const ConfigureArguments& arguments,
+                                           const internal::ClusterManifest& manifest) {
+  std::set<std::string> addresses;
+  for (const auto& node : manifest.nodes()) addresses.insert(node.client_address());
+  std::vector<NodePlan> plans;
+  for (const std::string& entry : arguments.hosts) {
+    const std::string host = entry.substr(0, entry.find('='));
+    const std::string machine = entry.substr(entry.find('=') + 1);
+    if (machine.empty() || (!is_ip_address(host) && !is_host_name(host))) {
+      return absl::InvalidArgumentError(fmt::format("\"{}\" is not HOST or HOST=MACHINE", entry));
+    }
+    for (uint64_t index = 0; index < arguments.nodes_per_host; ++index) {
+      const auto port = static_cast<uint16_t>(arguments.first_port + index * kPortsPerNode);
+      if (!addresses.insert(format_address({host, port})).second) {
+        return absl::InvalidArgumentError(
+            fmt::format("{} already has a node at port {}; pass another --first-port", host, port));
+      }
+      const size_t id = manifest.nodes_size() + plans.size() + 1;
+      plans.push_back({host, port, machine, arguments.is_gateway_only,
+                       std::filesystem::path(arguments.data_root) / fmt::format("node{}", id)});
+    }
+  }
+  return plans;
+}
+
+StatusOr<ClusterDirectory> create_directory(const ConfigureArguments& arguments) {
+  SUBSPACE_ASSIGN_OR_RETURN(const std::vector<NodePlan> plans, plan_nodes(arguments, {}));
+  std::vector<internal::NodeRecord> records(plans.size());
+  for (size_t index = 0; index < plans.size(); ++index) {
+    records[index].set_id(index + 1);
+    records[index].set_machine(plans[index].machine);
+    records[index].set_is_gateway_only(plans[index].is_gateway_only);
+  }
+  SUBSPACE_ASSIGN_OR_RETURN(const auto topology, make_founding_topology(1, {}, records));
+  SUBSPACE_RETURN_IF_ERROR(arguments.placement.check_placement(topology));
+  return ClusterDirectory::create(arguments.directory, /*has_client_tls=*/true);
+}
+
+Status configure_cluster(const ConfigureArguments& arguments) {
+  const bool is_new = !ClusterDirectory::has_manifest(arguments.directory);
+  SUBSPACE_ASSIGN_OR_RETURN(
+      ClusterDirectory directory,
+      is_new ? create_directory(arguments) : ClusterDirectory::open(arguments.directory));
+  const internal::ClusterManifest& manifest = directory.get_manifest();
+  const int old_node_count = manifest.nodes_size();
+  SUBSPACE_ASSIGN_OR_RETURN(const std::vector<NodePlan> plans, plan_nodes(arguments, manifest));
+  SUBSPACE_RETURN_IF_ERROR(directory.add_nodes(plans));
+  if (arguments.prints_json) {
+    fmt::print("{}", encode_json(manifest));
+    return absl::OkStatus();
+  }
+  TextTable table({"node", "machine", "client", "configuration"});
+  for (int index = old_node_count; index < manifest.nodes_size(); ++index) {
+    const internal::NodeManifest& node = manifest.nodes(index);
+    table.add_row(node.id(), node.machine(), node.client_address(), node.config_file());
+  }
+  fmt::print(
+      "{}\nCopy each node's directory to its host and run `subspace node --config node.toml`.\n"
+      "Then run `subspace cluster {} --cluster {}` here.\n",
+      table.format(), is_new ? "init" : "add", arguments.directory);
+  return absl::OkStatus();
+}
+
+Status init_cluster(const InitArguments& arguments) {
+  SUBSPACE_ASSIGN_OR_RETURN(const v1::Settings settings, arguments.settings.load_settings());
+  SUBSPACE_ASSIGN_OR_RETURN(const auto nodes, arguments.connection.list_nodes());
+  SUBSPACE_ASSIGN_OR_RETURN(const internal::Topology topology, plan_cluster(nodes, settings));
+  SUBSPACE_RETURN_IF_ERROR(arguments.placement.check_placement(topology));
+  SUBSPACE_RETURN_IF_ERROR(initialize_cluster(nodes.front(), topology));
+  return wait_and_print_status(arguments.connection, 60s, describe_unready_node);
+}
+
+}  // namespace
+
+void add_cluster_configure_command(CommandLine& cluster) {
+  CommandLine command = cluster.add_command(
+      "configure",
+      "Write configuration and certificates for the hosts of a cluster, or more hosts");
+  ConfigureArguments& arguments = command.set_action(configure_cluster);
+  command.add_option("hosts", arguments.hosts,
+                     "Each is HOST, or HOST=MACHINE if several hosts fail together",
+                     Presence::kRequired);
+  add_cluster_directory_option(command, arguments.directory);
+  command.add_option("--nodes-per-host", arguments.nodes_per_host, {1, 256}, "About one per core");
+  command.add_option("--first-port", arguments.first_port, {1, 64'000},
+                     "Each node of a host takes four ports from here");
+  command.add_option("--data-root", arguments.data_root, "The parent of the data directories");
+  command.add_flag("--gateway-only", arguments.is_gateway_only, "These nodes hold no replicas");
+  arguments.placement.add_options(command);
+  command.add_flag("--json", arguments.prints_json, "Print the manifest");
+}
+
+void add_cluster_init_command(CommandLine& cluster) {
+  CommandLine command = cluster.add_command("init", "Found a cluster from running, empty nodes");
+  InitArguments& arguments = command.set_action(init_cluster);
+  arguments.connection.add_options(command);
+  arguments.settings.add_options(command);
+  arguments.placement.add_options(command);
+}
+
+}  // namespace subspace

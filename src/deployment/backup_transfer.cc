@@ -1,0 +1,172 @@
+#include "deployment/backup_transfer.h"
+
+#include <algorithm>
+#include <mutex>
+#include <thread>
+
+#include "backup/backup_plan.h"
+#include "cluster/topology_format.h"
+#include "deployment/backup_files.h"
+#include "deployment/cluster_calls.h"
+
+namespace subspace {
+namespace {
+
+constexpr Milliseconds kLeadTime = 2s;
+constexpr Duration kBlockTimeout = 30s;
+
+// Threads that share a progress count, and all stop after the first failure.
+class ParallelTransfer {
+ public:
+  ParallelTransfer(size_t file_count, const ProgressCallback& on_progress)
+      : on_progress_(on_progress), progress_{.file_count = file_count} {}
+
+  void start_thread(std::function<Status()> work) {
+    threads_.emplace_back([this, work = std::move(work)] {
+      const Status status = work();
+      const std::lock_guard lock(mutex_);
+      status_.Update(status);
+    });
+  }
+
+  // Fails if any thread has.
+  Status add_progress(size_t byte_count, size_t file_count) {
+    const std::lock_guard lock(mutex_);
+    progress_.byte_count += byte_count;
+    progress_.finished_file_count += file_count;
+    on_progress_(progress_);
+    return status_;
+  }
+
+  Status join_threads() {
+    threads_.clear();
+    return status_;
+  }
+
+ private:
+  const ProgressCallback& on_progress_;
+  std::mutex mutex_;
+  TransferProgress progress_;
+  Status status_;
+  std::vector<std::jthread> threads_;
+};
+
+StatusOr<std::string> post_with_retries(const AdminClient& node, const std::string& path,
+                                        const std::string& body) {
+  StatusOr<std::string> response;
+  SUBSPACE_RETURN_IF_ERROR(retry_until_available(kBlockTimeout, [&] {
+    response = node.send_request("POST", path, body);
+    return response.status();
+  }));
+  return response;
+}
+
+StatusOr<internal::BackupFile> download_shard(const AdminClient& node,
+                                              internal::ReadBackupBlock request,
+                                              const std::filesystem::path& directory,
+                                              ParallelTransfer& transfer) {
+  BackupFileWriter writer(directory, request.shard());
+  for (bool is_last = false; !is_last; request.set_block_index(request.block_index() + 1)) {
+    SUBSPACE_ASSIGN_OR_RETURN(const std::string block,
+                              post_with_retries(node, "/v1/backup/read", encode_json(request)));
+    SUBSPACE_ASSIGN_OR_RETURN(is_last, check_is_last_block(block));
+    SUBSPACE_RETURN_IF_ERROR(writer.append_block(block));
+    SUBSPACE_RETURN_IF_ERROR(transfer.add_progress(block.size(), is_last ? 1 : 0));
+  }
+  return writer.finish();
+}
+
+Status download_shards(const AdminClient& node, const internal::StartBackup& request,
+                       const std::filesystem::path& directory, ParallelTransfer& transfer,
+                       std::vector<internal::BackupFile>& files) {
+  SUBSPACE_RETURN_IF_ERROR(node.post_message("/v1/backup/start", request).status());
+  internal::ReadBackupBlock read;
+  read.set_cluster_time(request.cluster_time());
+  for (const uint32_t shard : request.shards()) {
+    read.set_shard(shard);
+    SUBSPACE_ASSIGN_OR_RETURN(files.at(shard), download_shard(node, read, directory, transfer));
+  }
+  return absl::OkStatus();
+}
+
+Status upload_shard(const AdminClient& node, const std::filesystem::path& directory,
+                    const internal::BackupManifest& manifest, uint32_t shard,
+                    ParallelTransfer& transfer) {
+  const auto upload_block = [&](const std::string& block) {
+    internal::RestoreBlock request;
+    request.set_shard(shard);
+    request.set_block(block);
+    SUBSPACE_RETURN_IF_ERROR(
+        node.send_request("POST", "/v1/backup/restore", request.SerializeAsString()).status());
+    return transfer.add_progress(block.size(), 0);
+  };
+  SUBSPACE_RETURN_IF_ERROR(read_backup_file(directory, manifest, shard, upload_block));
+  return transfer.add_progress(0, 1);
+}
+
+// Two restores of one backup must not share an epoch, and only the wall clock tells them apart.
+uint64_t choose_epoch(const internal::BackupManifest& manifest) {
+  const int64_t unix_seconds = std::chrono::system_clock::now().time_since_epoch() / 1s;
+  return std::max<uint64_t>(manifest.epoch() + 1, unix_seconds);
+}
+
+}  // namespace
+
+Status create_backup(const AdminClient& member, const std::filesystem::path& directory,
+                     const ProgressCallback& on_progress) {
+  SUBSPACE_RETURN_IF_ERROR(create_backup_directory(directory));
+  SUBSPACE_ASSIGN_OR_RETURN(const auto topology,
+                            member.get_message<internal::Topology>("/v1/cluster/topology"));
+  SUBSPACE_ASSIGN_OR_RETURN(const internal::ClusterStatus status, get_cluster_status(member));
+  SUBSPACE_ASSIGN_OR_RETURN(const auto requests, plan_backup(status, kLeadTime));
+
+  std::vector<internal::BackupFile> files(topology.settings().shard_count());
+  ParallelTransfer transfer(files.size(), on_progress);
+  for (const internal::NodeStatus& node_status : status.nodes()) {
+    const auto request = requests.find(NodeId(node_status.record().id()));
+    if (request == requests.end()) continue;
+    AdminClient node = member;
+    node.url = node_status.record().admin_url();
+    transfer.start_thread([&, node, request] {
+      return download_shards(node, request->second, directory, transfer, files);
+    });
+  }
+  SUBSPACE_RETURN_IF_ERROR(transfer.join_threads());
+
+  internal::BackupManifest manifest;
+  manifest.set_cluster_id(topology.cluster_id());
+  manifest.set_epoch(topology.epoch());
+  manifest.set_cluster_time(requests.begin()->second.cluster_time());
+  *manifest.mutable_settings() = topology.settings();
+  manifest.mutable_files()->Assign(files.begin(), files.end());
+  return write_backup_manifest(directory, std::move(manifest));
+}
+
+Status restore_backup(const std::vector<AdminClient>& nodes, internal::Topology topology,
+                      const std::filesystem::path& directory, const ProgressCallback& on_progress) {
+  SUBSPACE_ASSIGN_OR_RETURN(const auto manifest, read_backup_manifest(directory));
+  size_t replica_count = 0;
+  for (int shard = 0; shard < manifest.files_size(); ++shard) {
+    const auto skip_block = [](const std::string& /*block*/) { return absl::OkStatus(); };
+    SUBSPACE_RETURN_IF_ERROR(read_backup_file(directory, manifest, shard, skip_block));
+    replica_count += topology.placements(shard).nodes_size();
+  }
+
+  ParallelTransfer transfer(replica_count, on_progress);
+  for (int index = 0; index < topology.nodes_size(); ++index) {
+    transfer.start_thread([&, &node = nodes.at(index), id = topology.nodes(index).id()] {
+      for (int shard = 0; shard < manifest.files_size(); ++shard) {
+        if (std::ranges::count(topology.placements(shard).nodes(), id) == 0) continue;
+        SUBSPACE_RETURN_IF_ERROR(upload_shard(node, directory, manifest, shard, transfer));
+      }
+      return absl::OkStatus();
+    });
+  }
+  SUBSPACE_RETURN_IF_ERROR(transfer.join_threads());
+
+  topology.set_epoch(choose_epoch(manifest));
+  topology.set_start_time(manifest.cluster_time());
+  return initialize_cluster(nodes.front(), topology);
+}
+
+}  // namespace subspace

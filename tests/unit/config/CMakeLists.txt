@@ -1,0 +1,1 @@
+subspace_add_test(config subspace_config subspace_proto subspace_test_support)

@@ -1,0 +1,1 @@
+subspace_add_test(http subspace_http subspace_test_support)

@@ -1,0 +1,1 @@
+subspace_add_test(metadata subspace_metadata subspace_test_support)

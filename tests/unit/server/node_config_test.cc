@@ -1,0 +1,81 @@
+#include "server/node_config.h"
+
+#include "config/text_file.h"
+#include "server/credentials.h"
+#include "server/load_monitor.h"
+#include "support/simulated_machine.h"
+#include "support/status_matchers.h"
+#include "support/temporary_directory.h"
+
+namespace subspace {
+namespace {
+
+StatusOr<NodeConfig> load_config(std::vector<std::string> overrides) {
+  overrides.insert(overrides.begin(),
+                   {"node_id=1", "data_directory=data", "tokens.key_files=['token.key']"});
+  return load_node_config({.overrides = overrides});
+}
+
+TEST(NodeConfig, DefaultsToLoopback) {
+  const NodeConfig config = load_config({}).value();
+  EXPECT_EQ(config.client.advertised_address, "127.0.0.1:7400");
+  EXPECT_EQ(config.node.mesh.listen_address, "127.0.0.1:7401");
+  EXPECT_EQ(config.admin.listen_address, "127.0.0.1:7402");
+}
+
+TEST(NodeConfig, HasNoDefaultSecret) {
+  EXPECT_THAT(load_node_config({.overrides = {"node_id=1", "data_directory=data"}}).status(),
+              FailsWith("there is no default secret"));
+}
+
+TEST(NodeConfig, OtherAddressesRequireTlsOrProxy) {
+  for (const std::string key :
+       {"client.listen", "client.websocket_listen", "peer.listen", "admin.listen"}) {
+    const std::string listen = key + "=192.0.2.1:7000";
+    const std::string table = key.substr(0, key.find('.'));
+    EXPECT_THAT(load_config({listen}).status(), FailsWith("is not a loopback address")) << key;
+    SUBSPACE_EXPECT_OK(load_config({listen, table + ".behind_tls_proxy=true"}).status());
+  }
+}
+
+TEST(NodeConfig, RejectsInconsistentKeys) {
+  const std::pair<std::vector<std::string>, const char*> cases[] = {
+      {{"peer.certificate_file=a", "peer.private_key_file=b"}, "peer.ca_file is required"},
+      {{"client.certificate_file=a"}, "client.private_key_file is required"},
+      {{"client.listen=0.0.0.0:1", "client.behind_tls_proxy=true"}, "client.advertise must be"},
+      {{"admin.listen=localhost"}, "must be host:port"},
+      {{"peer.address_overrides.two=127.0.0.1:1"}, "two is not a node id"},
+      {{"log_level=verbose"}, "log_level must be"},
+      {{"node_id=0"}, "node_id 0 is outside"}};
+  for (const auto& [overrides, expected] : cases) {
+    EXPECT_THAT(load_config(overrides).status(), FailsWith(expected));
+  }
+}
+
+TEST(Credentials, FailedReloadChangesNothing) {
+  const TemporaryDirectory directory;
+  NodeConfig config{.token_key_files = {directory.get_path() / "old.key"}};
+  SUBSPACE_ASSERT_OK(write_text_file(config.token_key_files[0], TokenKey::generate_secret()));
+  Credentials credentials;
+  SUBSPACE_ASSERT_OK(credentials.load_files(config));
+  const std::string token = credentials.tokens.keys[0].sign_token({PlayerId(1)}, 1h).value();
+
+  config.token_key_files = {directory.get_path() / "new.key"};
+  SUBSPACE_ASSERT_OK(write_text_file(config.token_key_files[0], "short"));
+  EXPECT_THAT(credentials.load_files(config), FailsWith("new.key: a token key is"));
+  SUBSPACE_EXPECT_OK(credentials.tokens.verify_token(token).status());
+}
+
+TEST(LoadMonitor, ReportsSustainedLoadButNotBursts) {
+  Simulation simulation;
+  SimulatedMachine machine(simulation, "node1");
+  EventLoop& loop = machine.get_loop();
+  const LoadMonitor monitor(loop, [&] { return loop.get_time().time_since_epoch(); });
+  simulation.run_for(1s);
+  EXPECT_LT(monitor.get_utilization(), NodeConfig().overload_utilization);
+  simulation.run_for(4s);
+  EXPECT_GT(monitor.get_utilization(), NodeConfig().overload_utilization);
+}
+
+}  // namespace
+}  // namespace subspace
