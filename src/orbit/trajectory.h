@@ -42,6 +42,7 @@ class Trajectory {
   Trajectory(const SolarSystem& system, const Motion& motion);
 
   Location locate(UniverseTime time) const;
+  const Fate& get_fate() const { return fate_; }
 
  private:
   const SolarSystem* system_;

@@ -19,7 +19,9 @@ class ViewerHost {
  public:
   virtual ~ViewerHost() = default;
 
-  // The player's time is get_clock().get_time(get_log_time()), and never decreases.
+  // The player's time, which never decreases.
+  UniverseTime get_time() const { return get_clock().get_time(get_log_time()); }
+
   virtual const Clock& get_clock() const = 0;
   // The newest committed log time of the player's shard. Its changes need no notification.
   virtual ClusterTime get_log_time() const = 0;

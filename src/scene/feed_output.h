@@ -1,0 +1,42 @@
+#pragma once
+
+#include <span>
+
+#include "scene/server_context.h"
+
+namespace subspace {
+
+// Collects the next FeedUpdate of one feed.
+class FeedOutput {
+ public:
+  // `on_flush_due` completes the update and calls send(). It never runs within a log entry.
+  FeedOutput(FeedServerContext& context, NodeId gateway, uint64_t feed_id, Task on_flush_due);
+
+  // Both references are valid until the next call of add_run() or send().
+  internal::FeedUpdate& get_update();
+  internal::VersionRun& add_run(internal::VersionRun::Cause cause, VesselId vessel,
+                                UniverseTime time, std::span<const VersionPtr> versions);
+
+  // At the end of this loop iteration, for what a landing may be waiting for.
+  void request_flush();
+  // Within a few milliseconds, so that writes share a send.
+  void request_batched_flush();
+
+  bool is_empty() const { return message_.updates().empty(); }
+  // While true, bulk work should wait.
+  bool is_congested() const;
+  void send();
+
+ private:
+  FeedServerContext& context_;
+  NodeId gateway_;
+  uint64_t feed_id_;
+  Task on_flush_due_;
+  internal::FeedClientMessage message_;
+  size_t version_bytes_ = 0;
+  bool is_flush_posted_ = false;
+  Timer batch_timer_;
+  TaskScope scope_;
+};
+
+}  // namespace subspace

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "scene/feed_output.h"
+
+namespace subspace {
+
+// A read of recorded versions: for a new member of a scene, or with no subscription for a Fetch.
+struct MemberRead {
+  VesselId vessel;
+  TimeInterval interval;
+  uint64_t subscription_id = 0;
+};
+
+// The vessels that one feed streams. Invariant: once the gateway has been sent a version without a
+// next_stamp, it is told of the vessel's next write. All else it can fetch.
+class MemberTable {
+ public:
+  MemberTable(FeedServerContext& context, FeedOutput& output)
+      : context_(context), output_(output), scope_(context.loop) {}
+
+  enum class Change { kNone, kAdded, kEarlierContact };
+  Change add_membership(VesselId vessel, uint64_t subscription_id, TimeInterval window,
+                        UniverseTime first_contact);
+  void remove_membership(VesselId vessel, uint64_t subscription_id);
+
+  // Reports a contact without a read, if the gateway probably has the versions or `head` is given.
+  bool send_contact(VesselId vessel, uint64_t subscription_id, UniverseTime first_contact,
+                    const VersionPtr& head);
+  // Sends one run per read. `on_done` may run before the call returns.
+  void send_versions(std::span<const MemberRead> reads, Callback<void(Status)> on_done);
+
+  // Does nothing unless the vessel is a member.
+  void add_write(const VersionPtr& version);
+  // Events, and updates stamped within a window.
+  void send_urgent_writes();
+  // Updates stamped before a window; only the newest of each vessel is sent.
+  void send_corrections();
+  void send_corrections(const HashSet<uint64_t>& subscription_ids);
+
+ private:
+  struct Membership {
+    uint64_t subscription_id;
+    TimeInterval window;
+    UniverseTime first_contact;
+  };
+
+  struct WritePosition {
+    uint64_t sequence = 0;
+    UniverseTime stamp;
+  };
+
+  struct Member {
+    std::vector<Membership> memberships;
+    // Set while the gateway takes a version that it was sent for the head.
+    std::optional<UniverseTime> sent_head_stamp;
+    VersionPtr unsent_version;
+    // The first write that was coalesced into `unsent_version`.
+    WritePosition first_unsent;
+    bool is_unsent_urgent = false;
+    // A background read misses later writes, so they are recorded to correct its next_stamp.
+    uint32_t read_count = 0;
+    std::vector<WritePosition> writes_during_reads;
+  };
+
+  void send_unsent_write(Member& member);
+  void send_unsent_writes(std::vector<VesselId>& vessels);
+  void send_range(const MemberRead& read, VersionRange range);
+  void erase_if_unused(VesselId vessel);
+
+  FeedServerContext& context_;
+  FeedOutput& output_;
+  HashMap<VesselId, Member> members_;
+  std::vector<VesselId> urgent_vessels_;
+  std::vector<VesselId> corrected_vessels_;
+  TaskScope scope_;
+};
+
+}  // namespace subspace

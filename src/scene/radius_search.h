@@ -1,0 +1,35 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "history/queries.h"
+
+namespace subspace {
+
+// Searches for the radius at which a scene has about `member_limit` members. The result never has
+// far fewer, unless it has the full radius.
+class RadiusSearch {
+ public:
+  RadiusSearch(double radius_m, size_t member_limit)
+      : member_limit_(static_cast<double>(member_limit)), next_radius_m_(radius_m) {}
+
+  // The radius to query; nothing once the search has ended.
+  std::optional<double> get_next_radius() const { return next_radius_m_; }
+  void add_result(std::vector<VesselContact> contacts);
+
+  // The best result so far.
+  double get_radius() const { return radius_m_; }
+  const std::vector<VesselContact>& get_contacts() const { return contacts_; }
+
+ private:
+  double member_limit_;
+  std::optional<double> next_radius_m_;
+  int query_count_ = 0;
+  // The largest radius that had too few members.
+  double sparse_radius_m_ = 0;
+  double radius_m_ = 0;
+  std::vector<VesselContact> contacts_;
+};
+
+}  // namespace subspace

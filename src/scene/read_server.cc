@@ -1,0 +1,197 @@
+#include "scene/read_server.h"
+
+#include <functional>
+
+#include "common/path_counter.h"
+
+namespace subspace {
+namespace {
+
+using internal::ReadRequest;
+
+constexpr size_t kMaxPendingReads = 16384;
+constexpr size_t kMaxQueuedDefinitions = kMaxPendingReads / 2;
+constexpr size_t kMaxAnswerBytes = size_t{2} << 20;
+constexpr Duration kReadTimeout = 5s;
+constexpr Duration kResumeDelay = 5ms;
+// Definitions leave the read queue and the links to everything else.
+constexpr size_t kMaxRunningDefinitions = 2;
+constexpr size_t kIdleLinkBytes = size_t{256} << 10;
+
+VersionQuery make_state_query(uint64_t vessel_id, int64_t time) {
+  return {.vessel = VesselId(vessel_id), .interval = {UniverseTime(time), UniverseTime(time)}};
+}
+
+}  // namespace
+
+ReadServer::ReadServer(FeedServerContext& context)
+    : context_(context),
+      resume_timer_(context.loop, [this] { resume_waiting_reads(); }),
+      scope_(context.loop) {}
+
+bool ReadServer::handle_request(NodeId gateway, const ReadRequest& request) {
+  if (request.shards().empty() || request.kind_case() == ReadRequest::KIND_NOT_SET) return false;
+  auto read = std::make_unique<Read>(
+      Read{gateway, link_generations_[gateway], request, context_.loop.get_time() + kReadTimeout});
+  ++context_.statistics.read_count;
+  if (++pending_read_count_ > kMaxPendingReads) {
+    finish_read(std::move(read), absl::UnavailableError("too many reads are pending"));
+    return true;
+  }
+  const std::vector<ShardId> shards(request.shards().begin(), request.shards().end());
+  context_.replicas.pass_read_barrier(
+      shards, scope_.guard([this, read = std::move(read)](bool has_passed) mutable {
+        if (has_passed) return start_read(std::move(read));
+        finish_read(std::move(read), absl::UnavailableError("the read barrier failed"));
+      }));
+  return true;
+}
+
+void ReadServer::start_read(ReadPtr read) {
+  const ReadRequest& request = read->request;
+  if (request.has_get_vessel()) return look_up_vessel(std::move(read));
+  if (request.has_list_vessels()) return list_vessels(std::move(read));
+  if (request.has_list_versions()) return list_versions(std::move(read));
+  read_range(std::move(read),
+             make_state_query(request.get_definition().vessel_id(), request.time()),
+             std::bind_front(&ReadServer::queue_definition, this));
+}
+
+// An intent may belong to a write that the host already shows, so the answer waits for it. Intents
+// recorded after the barrier are concurrent with the read.
+void ReadServer::look_up_vessel(ReadPtr read) {
+  const VersionQuery query =
+      make_state_query(read->request.get_vessel().vessel_id(), read->request.time());
+  const ReadableShard* replica =
+      context_.replicas.find_replica(context_.replicas.get_vessel_shard(query.vessel));
+  if (replica == nullptr) {
+    return finish_read(std::move(read), absl::UnavailableError("the replica has closed"));
+  }
+  if (read->barrier_time == ClusterTime()) read->barrier_time = replica->get_log_time();
+  if (replica->has_intent(query.vessel) && replica->get_resolved_time() <= read->barrier_time) {
+    if (context_.loop.get_time() > read->deadline) {
+      return finish_read(std::move(read), absl::UnavailableError("the read timed out"));
+    }
+    SUBSPACE_COUNT_PATH("look_up_awaited_intent");
+    reads_awaiting_intents_.push_back(std::move(read));
+    if (!resume_timer_.is_running()) resume_timer_.start(kResumeDelay);
+    return;
+  }
+  read_range(std::move(read), query, [this](ReadPtr finished, const VersionRange& range) {
+    add_versions(*finished, range.versions);
+    finish_read(std::move(finished));
+  });
+}
+
+void ReadServer::list_vessels(ReadPtr read) {
+  const v1::ListVessels& request = read->request.list_vessels();
+  ListingQuery query{.filter = BodyId(request.body_id()),
+                     .time = UniverseTime(read->request.time()),
+                     .after_vessel = VesselId(request.after_vessel_id()),
+                     .limit = std::max(request.limit(), 1U)};
+  if (request.has_owner_id()) query.filter = PlayerId(request.owner_id());
+  std::vector<ShardId> shards(read->request.shards().begin(), read->request.shards().end());
+  auto on_done = [this, read = std::move(read)](const StatusOr<ListingPage>& page) mutable {
+    if (page.ok()) {
+      const size_t count = add_versions(*read, page->versions);
+      const VesselId next = count < page->versions.size() ? page->versions[count - 1]->vessel
+                                                          : page->next_after_vessel;
+      read->answer.mutable_read()->set_next_after_vessel_id(next.value);
+    }
+    finish_read(std::move(read), page.status());
+  };
+  context_.history.list_vessels(query, std::move(shards), scope_.guard(std::move(on_done)));
+}
+
+void ReadServer::list_versions(ReadPtr read) {
+  const v1::ListVersions& request = read->request.list_versions();
+  const VersionQuery query{.vessel = VesselId(request.vessel_id()),
+                           .after_sequence = request.after_sequence(),
+                           .limit = request.limit(),
+                           .events_only = request.events_only()};
+  read_range(std::move(read), query, [this](ReadPtr finished, const VersionRange& range) {
+    const bool is_truncated = add_versions(*finished, range.versions) < range.versions.size();
+    finished->answer.mutable_read()->set_has_more_versions(is_truncated || range.has_next());
+    finish_read(std::move(finished));
+  });
+}
+
+void ReadServer::read_range(ReadPtr read, const VersionQuery& query,
+                            Callback<void(ReadPtr, const VersionRange&)> on_done) {
+  if (const auto range = context_.history.find_versions_in_memory(query)) {
+    return on_done(std::move(read), *range);
+  }
+  auto on_read = [this, read = std::move(read), on_done = std::move(on_done)](
+                     const StatusOr<std::vector<VersionRange>>& ranges) mutable {
+    if (!ranges.ok()) return finish_read(std::move(read), ranges.status());
+    on_done(std::move(read), ranges->front());
+  };
+  context_.history.read_versions({query}, scope_.guard(std::move(on_read)));
+}
+
+void ReadServer::queue_definition(ReadPtr read, const VersionRange& range) {
+  add_versions(*read, range.versions);
+  if (range.versions.empty() || range.versions[0]->is_removal())
+    return finish_read(std::move(read));
+  std::string hash = range.versions[0]->attributes->decode().definition_hash();
+  if (hash.empty()) return finish_read(std::move(read));
+  if (definition_reads_.size() >= kMaxQueuedDefinitions) {
+    return finish_read(std::move(read), absl::UnavailableError("too many definitions are queued"));
+  }
+  definition_reads_.emplace_back(std::move(read), std::move(hash));
+  start_definition_reads();
+}
+
+void ReadServer::start_definition_reads() {
+  while (!definition_reads_.empty() && running_definition_count_ < kMaxRunningDefinitions) {
+    ReadPtr read = std::move(definition_reads_.front().first);
+    std::string hash = std::move(definition_reads_.front().second);
+    definition_reads_.pop_front();
+    if (context_.loop.get_time() > read->deadline) {
+      finish_read(std::move(read), absl::UnavailableError("the read timed out"));
+      continue;
+    }
+    if (context_.network.get_queued_bytes(read->gateway) > kIdleLinkBytes) {
+      definition_reads_.emplace_back(std::move(read), std::move(hash));
+      if (!resume_timer_.is_running()) resume_timer_.start(kResumeDelay);
+      return;
+    }
+    ++running_definition_count_;
+    const VesselId vessel(read->request.get_definition().vessel_id());
+    auto on_done = [this, read = std::move(read)](StatusOr<std::string> content) mutable {
+      --running_definition_count_;
+      if (content.ok()) read->answer.mutable_read()->set_definition(std::move(*content));
+      finish_read(std::move(read), content.status());
+      start_definition_reads();
+    };
+    context_.history.read_definition(vessel, std::move(hash), scope_.guard(std::move(on_done)));
+  }
+}
+
+void ReadServer::resume_waiting_reads() {
+  for (ReadPtr& read : std::exchange(reads_awaiting_intents_, {})) look_up_vessel(std::move(read));
+  start_definition_reads();
+}
+
+size_t ReadServer::add_versions(Read& read, const std::vector<VersionPtr>& versions) {
+  size_t count = 0;
+  for (size_t bytes = 0; count < versions.size() && bytes < kMaxAnswerBytes; ++count) {
+    bytes += context_.encoder.encode(*versions[count], *read.answer.mutable_read()->add_versions());
+  }
+  return count;
+}
+
+void ReadServer::finish_read(ReadPtr read, const Status& status) {
+  --pending_read_count_;
+  // A restarted gateway reuses read ids.
+  if (read->link_generation != link_generations_[read->gateway]) return;
+  internal::ReadResponse& response = *read->answer.mutable_read();
+  if (!status.ok()) {
+    response.Clear();
+    response.set_failure(status.ToString());
+  }
+  response.set_read_id(read->request.read_id());
+  context_.network.send(read->gateway, Service::kFeedClient, read->answer);
+}
+
+}  // namespace subspace

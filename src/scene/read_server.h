@@ -1,0 +1,56 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <vector>
+
+#include "scene/server_context.h"
+
+namespace subspace {
+
+// Answers one-shot reads after a read barrier.
+class ReadServer {
+ public:
+  explicit ReadServer(FeedServerContext& context);
+
+  // Returns false if `request` is malformed.
+  bool handle_request(NodeId gateway, const internal::ReadRequest& request);
+  void on_link_down(NodeId gateway) { ++link_generations_[gateway]; }
+
+ private:
+  struct Read {
+    NodeId gateway;
+    uint64_t link_generation = 0;
+    internal::ReadRequest request;
+    MonotonicTime deadline;
+    // Look-ups: the shard's log time after the barrier.
+    ClusterTime barrier_time;
+    internal::FeedClientMessage answer;
+  };
+  using ReadPtr = std::unique_ptr<Read>;
+
+  void start_read(ReadPtr read);
+  void look_up_vessel(ReadPtr read);
+  void list_vessels(ReadPtr read);
+  void list_versions(ReadPtr read);
+  void read_range(ReadPtr read, const VersionQuery& query,
+                  Callback<void(ReadPtr, const VersionRange&)> on_done);
+  void queue_definition(ReadPtr read, const VersionRange& range);
+  void start_definition_reads();
+  void resume_waiting_reads();
+  // Returns how many of `versions` fit into the answer.
+  size_t add_versions(Read& read, const std::vector<VersionPtr>& versions);
+  void finish_read(ReadPtr read, const Status& status = Status());
+
+  FeedServerContext& context_;
+  HashMap<NodeId, uint64_t> link_generations_;
+  size_t pending_read_count_ = 0;
+  std::vector<ReadPtr> reads_awaiting_intents_;
+  // Each with the hash of its definition.
+  std::deque<std::pair<ReadPtr, std::string>> definition_reads_;
+  size_t running_definition_count_ = 0;
+  Timer resume_timer_;
+  TaskScope scope_;
+};
+
+}  // namespace subspace

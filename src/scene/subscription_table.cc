@@ -1,0 +1,210 @@
+#include "scene/subscription_table.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace subspace {
+namespace {
+
+constexpr size_t kMaxRunningJobs = 32;
+constexpr size_t kScenesPerSlice = 8;
+constexpr size_t kFetchesPerSlice = 128;
+constexpr Duration kCongestionDelay = 2ms;
+// A scene comes with the recorded versions of this much of its window, which a landing needs.
+constexpr Milliseconds kInitialReplay = 1s;
+
+}  // namespace
+
+SubscriptionTable::SubscriptionTable(FeedServerContext& context, const std::vector<ShardId>& shards,
+                                     FeedOutput& output, MemberTable& members,
+                                     Callback<void(Status)> on_failure)
+    : context_(context),
+      shards_(shards),
+      output_(output),
+      members_(members),
+      on_failure_(std::move(on_failure)),
+      slice_timer_(context.loop, [this] { run_slice(); }),
+      scope_(context.loop) {}
+
+SubscriptionTable::~SubscriptionTable() {
+  for (const auto& [id, subscription] : subscriptions_) release_subscription(subscription);
+}
+
+bool SubscriptionTable::open_subscription(const internal::OpenSubscription& request,
+                                          bool is_urgent) {
+  const uint64_t id = request.subscription_id();
+  const bool is_scene = request.has_centre();
+  const Tube tube{decode_motion(request.centre(), UniverseTime(request.centre_epoch())),
+                  request.radius_m(),
+                  {UniverseTime(request.start_time()), UniverseTime(request.end_time())}};
+  if (id == 0 || subscriptions_.contains(id) || tube.interval.is_empty()) return false;
+  if (is_scene &&
+      (!context_.history.get_solar_system().find_body(tube.reference.body) ||
+       !std::isfinite(tube.radius_m) || tube.radius_m < 0 || request.member_limit() == 0)) {
+    return false;
+  }
+
+  Subscription& subscription = subscriptions_[id] = {.tube = tube, .is_scene = is_scene};
+  ++(is_scene ? context_.statistics.scene_count : context_.statistics.watch_count);
+  for (const uint64_t vessel : request.vessel_ids()) {
+    add_member(id, subscription, VesselId(vessel), kEndOfTime);
+  }
+  if (is_scene) {
+    subscription.search = std::make_unique<RadiusSearch>(tube.radius_m, request.member_limit());
+    (is_urgent ? urgent_loads_ : background_loads_).push_back(id);
+    schedule_slice();
+  } else {
+    report_loaded(id, 0);
+  }
+  return true;
+}
+
+void SubscriptionTable::close_subscription(uint64_t id) {
+  const auto found = subscriptions_.find(id);
+  if (found == subscriptions_.end()) return;
+  for (const VesselId vessel : found->second.members) members_.remove_membership(vessel, id);
+  release_subscription(found->second);
+  subscriptions_.erase(found);
+}
+
+void SubscriptionTable::add_fetch(const internal::Fetch& fetch) {
+  fetches_.push_back({VesselId(fetch.vessel_id()),
+                      {UniverseTime(fetch.start_time()), UniverseTime(fetch.end_time())}});
+  schedule_slice();
+}
+
+void SubscriptionTable::start_loading() {
+  is_loading_started_ = true;
+  schedule_slice();
+}
+
+void SubscriptionTable::match_deferred_writes(const HashSet<uint64_t>& ids) {
+  std::vector<uint64_t> keys;
+  for (const uint64_t id : ids) {
+    const auto found = subscriptions_.find(id);
+    if (found != subscriptions_.end() && found->second.matcher_key != 0) {
+      keys.push_back(found->second.matcher_key);
+    }
+  }
+  context_.matcher.match_deferred_writes(keys);
+}
+
+bool SubscriptionTable::is_served(VesselId vessel) const {
+  return std::ranges::binary_search(shards_, context_.replicas.get_vessel_shard(vessel));
+}
+
+void SubscriptionTable::release_subscription(const Subscription& subscription) {
+  if (subscription.matcher_key != 0) context_.matcher.remove_scene(subscription.matcher_key);
+  --(subscription.is_scene ? context_.statistics.scene_count : context_.statistics.watch_count);
+  context_.statistics.member_count -= subscription.members.size();
+}
+
+bool SubscriptionTable::add_member(uint64_t id, Subscription& subscription, VesselId vessel,
+                                   UniverseTime contact) {
+  const auto change = members_.add_membership(vessel, id, subscription.tube.interval, contact);
+  if (change == MemberTable::Change::kAdded) {
+    subscription.members.push_back(vessel);
+    ++context_.statistics.member_count;
+  }
+  return change != MemberTable::Change::kNone;
+}
+
+void SubscriptionTable::on_contact(uint64_t id, const VersionPtr& head,
+                                   UniverseTime first_contact) {
+  if (!is_served(head->vessel)) return;
+  if (!add_member(id, subscriptions_.at(id), head->vessel, first_contact)) return;
+  members_.send_contact(head->vessel, id, first_contact, head);
+  output_.request_batched_flush();
+}
+
+void SubscriptionTable::schedule_slice() {
+  const bool has_work = !fetches_.empty() || !urgent_loads_.empty() || !background_loads_.empty();
+  if (has_work && is_loading_started_ && running_job_count_ < kMaxRunningJobs &&
+      !slice_timer_.is_running()) {
+    slice_timer_.start(0ms);
+  }
+}
+
+void SubscriptionTable::run_slice() {
+  if (output_.is_congested()) return slice_timer_.start(kCongestionDelay);
+  if (!fetches_.empty()) start_fetches();
+  for (size_t count = 0; count < kScenesPerSlice; ++count) {
+    std::deque<uint64_t>& loads = urgent_loads_.empty() ? background_loads_ : urgent_loads_;
+    if (loads.empty()) break;
+    if (subscriptions_.contains(loads.front())) start_load(loads.front());
+    loads.pop_front();
+  }
+  schedule_slice();
+}
+
+void SubscriptionTable::start_fetches() {
+  std::vector<MemberRead> reads;
+  for (; !fetches_.empty() && reads.size() < kFetchesPerSlice; fetches_.pop_front()) {
+    if (is_served(fetches_.front().vessel)) reads.push_back(fetches_.front());
+  }
+  ++running_job_count_;
+  members_.send_versions(reads, [this](const Status& status) { finish_job(status); });
+  output_.request_flush();
+}
+
+// The scene enters the matcher before the history is queried, so no write falls between the two.
+void SubscriptionTable::start_load(uint64_t id) {
+  Subscription& subscription = subscriptions_.at(id);
+  subscription.matcher_key = context_.matcher.add_scene(
+      subscription.tube, [this, id](const VersionPtr& head, UniverseTime first_contact) {
+        on_contact(id, head, first_contact);
+      });
+  ++running_job_count_;
+  query_scene(id);
+}
+
+void SubscriptionTable::query_scene(uint64_t id) {
+  const Subscription& subscription = subscriptions_.at(id);
+  Tube tube = subscription.tube;
+  tube.radius_m = *subscription.search->get_next_radius();
+  ++context_.statistics.scene_query_count;
+  context_.history.find_vessels(tube, shards_, scope_.guard([this, id](auto contacts) {
+    on_scene_queried(id, std::move(contacts));
+  }));
+}
+
+void SubscriptionTable::on_scene_queried(uint64_t id,
+                                         StatusOr<std::vector<VesselContact>> contacts) {
+  const auto found = subscriptions_.find(id);
+  if (!contacts.ok() || found == subscriptions_.end()) return finish_job(contacts.status());
+  Subscription& subscription = found->second;
+  subscription.search->add_result(*std::move(contacts));
+  const double radius_m = subscription.search->get_radius();
+  context_.matcher.set_scene_radius(subscription.matcher_key, radius_m);
+  if (subscription.search->get_next_radius()) return query_scene(id);
+
+  const UniverseTime replay_end = subscription.tube.interval.start + kInitialReplay;
+  std::vector<MemberRead> reads;
+  for (const auto& [vessel, contact] : subscription.search->get_contacts()) {
+    if (is_served(vessel) && add_member(id, subscription, vessel, contact) &&
+        !members_.send_contact(vessel, id, contact, nullptr)) {
+      reads.push_back({vessel, {contact, std::max(contact, replay_end)}, id});
+    }
+  }
+  subscription.search.reset();
+  members_.send_versions(reads, [this, id, radius_m](const Status& status) {
+    if (status.ok()) report_loaded(id, radius_m);
+    finish_job(status);
+  });
+}
+
+void SubscriptionTable::report_loaded(uint64_t id, double radius_m) {
+  internal::LoadedSubscription& loaded = *output_.get_update().add_loaded_subscriptions();
+  loaded.set_subscription_id(id);
+  loaded.set_radius_m(radius_m);
+  output_.request_flush();
+}
+
+void SubscriptionTable::finish_job(const Status& status) {
+  --running_job_count_;
+  if (!status.ok()) return on_failure_(status);
+  output_.request_flush();
+  schedule_slice();
+}
+
+}  // namespace subspace

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "scene/member_table.h"
+#include "scene/radius_search.h"
+
+namespace subspace {
+
+// The scenes, watches and fetches of one feed. It loads them in slices, paced by the link.
+class SubscriptionTable {
+ public:
+  // `shards` is the feed's current, sorted list. `on_failure` must not destroy the table.
+  SubscriptionTable(FeedServerContext& context, const std::vector<ShardId>& shards,
+                    FeedOutput& output, MemberTable& members, Callback<void(Status)> on_failure);
+  ~SubscriptionTable();
+
+  // Returns false if `request` is malformed. Urgent subscriptions are loaded first.
+  bool open_subscription(const internal::OpenSubscription& request, bool is_urgent);
+  void close_subscription(uint64_t id);
+  void add_fetch(const internal::Fetch& fetch);
+
+  // Nothing is read before this call.
+  void start_loading();
+  void match_deferred_writes(const HashSet<uint64_t>& ids);
+
+ private:
+  struct Subscription {
+    // A watch uses only the interval.
+    Tube tube;
+    bool is_scene = false;
+    uint64_t matcher_key = 0;
+    // Membership ends only with the subscription.
+    std::vector<VesselId> members;
+    std::unique_ptr<RadiusSearch> search;
+  };
+
+  bool is_served(VesselId vessel) const;
+  void release_subscription(const Subscription& subscription);
+  // Returns false if the gateway already knows of this contact or an earlier one.
+  bool add_member(uint64_t id, Subscription& subscription, VesselId vessel, UniverseTime contact);
+  void on_contact(uint64_t id, const VersionPtr& head, UniverseTime first_contact);
+
+  void schedule_slice();
+  void run_slice();
+  void start_fetches();
+  void start_load(uint64_t id);
+  void query_scene(uint64_t id);
+  void on_scene_queried(uint64_t id, StatusOr<std::vector<VesselContact>> contacts);
+  void report_loaded(uint64_t id, double radius_m);
+  void finish_job(const Status& status);
+
+  FeedServerContext& context_;
+  const std::vector<ShardId>& shards_;
+  FeedOutput& output_;
+  MemberTable& members_;
+  Callback<void(Status)> on_failure_;
+  HashMap<uint64_t, Subscription> subscriptions_;
+  // The gateway's viewers bound these queues: none repeats a request that is unanswered.
+  std::deque<uint64_t> urgent_loads_;
+  std::deque<uint64_t> background_loads_;
+  std::deque<MemberRead> fetches_;
+  bool is_loading_started_ = false;
+  size_t running_job_count_ = 0;
+  Timer slice_timer_;
+  TaskScope scope_;
+};
+
+}  // namespace subspace

@@ -1,0 +1,38 @@
+#include "view/feed_plan.h"
+
+#include <algorithm>
+#include <map>
+#include <tuple>
+
+#include <boost/container_hash/hash.hpp>
+
+namespace subspace {
+
+std::vector<PlannedFeed> plan_feeds(const Router& router, std::span<const ShardId> shards,
+                                    const FeedPreferences& preferences) {
+  const auto get_rank = [&](const std::pair<const NodeId, std::vector<ShardId>>& offer) {
+    size_t tie_breaker = preferences.seed;
+    boost::hash_combine(tie_breaker, offer.first);
+    return std::tuple(offer.first == preferences.local_node, offer.second.size(), tie_breaker);
+  };
+
+  std::vector<PlannedFeed> plan;
+  std::vector<ShardId> uncovered(shards.begin(), shards.end());
+  while (true) {
+    std::map<NodeId, std::vector<ShardId>> offers;
+    for (const ShardId shard : uncovered) {
+      const std::span<const NodeId> nodes = router.get_serving_nodes(shard);
+      for (const NodeId node : nodes) {
+        if (nodes.size() == 1 || node != preferences.avoided_nodes[shard.value]) {
+          offers[node].push_back(shard);
+        }
+      }
+    }
+    if (offers.empty()) return plan;
+    const auto best = std::ranges::max_element(offers, {}, get_rank);
+    for (const ShardId shard : best->second) std::erase(uncovered, shard);
+    plan.push_back({best->first, std::move(best->second)});
+  }
+}
+
+}  // namespace subspace

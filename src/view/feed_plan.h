@@ -1,0 +1,31 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "cluster/router.h"
+
+namespace subspace {
+
+struct PlannedFeed {
+  friend bool operator==(const PlannedFeed&, const PlannedFeed&) = default;
+
+  NodeId node;
+  // In the order in which they were given.
+  std::vector<ShardId> shards;
+};
+
+struct FeedPreferences {
+  NodeId local_node;
+  // Breaks ties, so that gateways spread over the data nodes.
+  uint64_t seed = 0;
+  // By shard id: a node that is used only if no other serves the shard. May be zero.
+  std::vector<NodeId> avoided_nodes;
+};
+
+// Covers `shards` with few nodes, greedily, starting with the local one. Shards that no node serves
+// are left out.
+std::vector<PlannedFeed> plan_feeds(const Router& router, std::span<const ShardId> shards,
+                                    const FeedPreferences& preferences);
+
+}  // namespace subspace

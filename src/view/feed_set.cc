@@ -1,0 +1,232 @@
+#include "view/feed_set.h"
+
+#include <algorithm>
+
+#include "common/path_counter.h"
+
+namespace subspace {
+namespace {
+
+constexpr Duration kCheckInterval = 100ms;
+constexpr Milliseconds kMaxLag = 1s;
+
+// A move reloads every scene, so it must not follow from a short stall or feed on its own load.
+constexpr int kLagCountBeforeMove = 5;
+constexpr Duration kMinFeedAge = 1s;
+constexpr Duration kMinLagMoveInterval = 3s;
+constexpr Duration kAvoidDuration = 10s;
+
+// With few scenes, replacing the feeds costs nothing. Otherwise it waits for a long calm, and for
+// failures to have left half as many feeds again as are needed.
+constexpr size_t kCheapSceneCount = 64;
+constexpr Duration kCheapConsolidationDelay = 1s;
+constexpr Duration kConsolidationDelay = 60s;
+
+}  // namespace
+
+FeedSet::FeedSet(EventLoop& loop, PeerNetwork& network, Router& router, const ClusterClock& clock,
+                 uint32_t shard_count, Observer& observer)
+    : loop_(loop),
+      network_(network),
+      router_(router),
+      clock_(clock),
+      observer_(observer),
+      preferences_{network.get_local_node(), loop.generate_random(),
+                   std::vector<NodeId>(shard_count)},
+      shards_(shard_count),
+      unassigned_shard_count_(shard_count),
+      routes_changed_at_(loop.get_time()),
+      check_timer_(loop, [this] { check_feeds(); }),
+      scope_(loop) {
+  router.add_listener(scope_.guard([this](ShardId) {
+    routes_changed_at_ = loop_.get_time();
+    is_consolidated_ = false;
+  }));
+  check_timer_.start_periodic(kCheckInterval);
+}
+
+Feed* FeedSet::find_feed(uint64_t feed_id) {
+  const auto found = feeds_.find(feed_id);
+  return found == feeds_.end() ? nullptr : &found->second;
+}
+
+internal::FeedRequest& FeedSet::get_request(Feed& feed) {
+  if (!std::exchange(is_send_posted_, true)) {
+    scope_.post([this] {
+      is_send_posted_ = false;
+      for (auto& [id, pending] : feeds_) send_request(pending);
+    });
+  }
+  return *feed.unsent.mutable_feed();
+}
+
+bool FeedSet::apply_progress(Feed& feed, const internal::FeedUpdate& update) {
+  const auto is_shard = [&](uint32_t shard) { return shard < shards_.size(); };
+  if (update.shards_size() != update.log_times_size() ||
+      !std::ranges::all_of(update.shards(), is_shard) ||
+      !std::ranges::all_of(update.lost_shards(), is_shard)) {
+    return false;
+  }
+  for (int index = 0; index < update.shards_size(); ++index) {
+    ShardState& shard = shards_[update.shards(index)];
+    if (shard.feed == &feed) shard.log_time = ClusterTime(update.log_times(index));
+    max_log_time_ = std::max(max_log_time_, shard.log_time);
+  }
+  for (const ShardId shard : feed.shards) {
+    ClusterTime& resolved_time = shards_[shard.value].resolved_time;
+    resolved_time = std::max(resolved_time, ClusterTime(update.resolved_time()));
+  }
+  const ClusterTime horizon =
+      std::ranges::min_element(shards_, {}, &ShardState::resolved_time)->resolved_time;
+  if (std::exchange(horizon_, horizon) != horizon) horizon_signal_.notify_all();
+  feed.passed_barrier_id = std::max(feed.passed_barrier_id, update.passed_barrier_id());
+
+  for (const uint32_t shard : update.lost_shards()) {
+    const Feed* current = shards_[shard].feed;
+    if (current == nullptr || current->id != update.feed_id()) continue;
+    preferences_.avoided_nodes[shard] = current->node;
+    shards_[shard].avoid_until = loop_.get_time() + kAvoidDuration;
+    release_shard(ShardId(shard));
+  }
+  if (!update.shards().empty() && !is_complete_) update_completeness();
+  return true;
+}
+
+void FeedSet::on_link_down(NodeId node) {
+  for (auto next = feeds_.begin(); next != feeds_.end();) {
+    const Feed& feed = (next++)->second;
+    if (feed.node != node) continue;
+    SUBSPACE_COUNT_PATH("feed_lost_with_link");
+    release_feed(feed);
+  }
+}
+
+uint64_t FeedSet::get_passed_barrier_id() const {
+  if (!covers_all_shards()) return 0;
+  uint64_t barrier_id = std::numeric_limits<uint64_t>::max();
+  for (const auto& [id, feed] : feeds_) barrier_id = std::min(barrier_id, feed.passed_barrier_id);
+  return barrier_id;
+}
+
+void FeedSet::await_horizon(ClusterTime pair_time, Waiter& waiter) {
+  horizon_signal_.add_waiter(waiter);
+  if (pair_time <= awaited_pair_time_) return;
+  awaited_pair_time_ = pair_time;
+  for (auto& [id, feed] : feeds_) get_request(feed).set_awaited_pair_time(pair_time.value);
+}
+
+void FeedSet::check_feeds() {
+  release_lagging_shards();
+  if (!covers_all_shards()) {
+    assign_shards();
+  } else if (!is_consolidated_ && is_complete_) {
+    consolidate_feeds();
+  }
+  update_completeness();
+}
+
+void FeedSet::release_lagging_shards() {
+  const MonotonicTime now = loop_.get_time();
+  const ClusterTime min_log_time = clock_.get_time() - kMaxLag;
+  bool is_move_due = false;
+  for (size_t index = 0; index < shards_.size(); ++index) {
+    ShardState& shard = shards_[index];
+    if (now >= shard.avoid_until) preferences_.avoided_nodes[index] = NodeId();
+    // Without a leader, every other replica lags too.
+    const bool is_lagging = shard.feed && now - shard.feed->opened_at >= kMinFeedAge &&
+                            shard.log_time < min_log_time && router_.find_leader(ShardId(index));
+    shard.lag_count = is_lagging ? shard.lag_count + 1 : 0;
+    is_move_due |= shard.lag_count >= kLagCountBeforeMove;
+  }
+  if (!is_move_due || now < next_lag_move_) return;
+
+  next_lag_move_ = now + kMinLagMoveInterval;
+  for (size_t index = 0; index < shards_.size(); ++index) {
+    ShardState& shard = shards_[index];
+    const auto is_other_node = [&](NodeId node) { return node != shard.feed->node; };
+    if (shard.lag_count == 0 ||
+        std::ranges::none_of(router_.get_serving_nodes(ShardId(index)), is_other_node)) {
+      continue;
+    }
+    SUBSPACE_COUNT_PATH("feed_shard_moved_for_lag");
+    preferences_.avoided_nodes[index] = shard.feed->node;
+    shard.avoid_until = now + kAvoidDuration;
+    release_shard(ShardId(index));
+  }
+}
+
+void FeedSet::consolidate_feeds() {
+  const bool is_cheap = observer_.get_scene_count() <= kCheapSceneCount;
+  // The jitter keeps gateways from reloading at the same moment.
+  const Duration jitter(preferences_.seed % kConsolidationDelay.count());
+  const Duration delay = is_cheap ? kCheapConsolidationDelay : kConsolidationDelay + jitter;
+  if (loop_.get_time() - routes_changed_at_ < delay) return;
+  is_consolidated_ = true;
+
+  std::vector<ShardId> all_shards;
+  for (size_t index = 0; index < shards_.size(); ++index) all_shards.emplace_back(index);
+  std::vector<PlannedFeed> plan = plan_feeds(router_, all_shards, preferences_);
+  if (!is_cheap && 2 * feeds_.size() < 3 * plan.size()) return;
+  for (auto next = feeds_.begin(); next != feeds_.end();) {
+    const Feed& feed = (next++)->second;
+    if (std::erase(plan, PlannedFeed{feed.node, feed.shards}) == 0) release_feed(feed);
+  }
+  for (const PlannedFeed& planned : plan) open_feed(planned);
+}
+
+void FeedSet::release_shard(ShardId shard) {
+  Feed& feed = *std::exchange(shards_[shard.value].feed, nullptr);
+  ++unassigned_shard_count_;
+  std::erase(feed.shards, shard);
+  get_request(feed).add_closed_shards(shard.value);
+  if (!feed.shards.empty()) return;
+  const uint64_t feed_id = feed.id;
+  send_request(feed);
+  feeds_.erase(feed_id);
+  observer_.on_feed_closed(feed_id);
+}
+
+void FeedSet::release_feed(const Feed& feed) {
+  for (const ShardId shard : std::vector(feed.shards)) release_shard(shard);
+}
+
+void FeedSet::assign_shards() {
+  std::vector<ShardId> unassigned;
+  for (size_t index = 0; index < shards_.size(); ++index) {
+    if (shards_[index].feed == nullptr) unassigned.emplace_back(index);
+  }
+  for (const PlannedFeed& planned : plan_feeds(router_, unassigned, preferences_)) {
+    open_feed(planned);
+  }
+}
+
+void FeedSet::open_feed(const PlannedFeed& planned) {
+  if (!network_.is_link_up(planned.node)) return;
+  const uint64_t id = ++last_feed_id_;
+  Feed& feed = feeds_[id] = {id, planned.node, planned.shards, loop_.get_time()};
+  internal::FeedRequest& request = get_request(feed);
+  request.set_awaited_pair_time(awaited_pair_time_.value);
+  for (const ShardId shard : feed.shards) {
+    shards_[shard.value].feed = &feed;
+    request.add_opened_shards(shard.value);
+  }
+  unassigned_shard_count_ -= feed.shards.size();
+  observer_.on_feed_opened(feed);
+}
+
+void FeedSet::update_completeness() {
+  const ClusterTime min_log_time = clock_.get_time() - kMaxLag;
+  const bool is_complete = std::ranges::all_of(shards_, [&](const ShardState& shard) {
+    return shard.feed && shard.log_time > ClusterTime() && shard.log_time >= min_log_time;
+  });
+  if (std::exchange(is_complete_, is_complete) != is_complete) observer_.on_completeness_changed();
+}
+
+void FeedSet::send_request(Feed& feed) {
+  if (!feed.unsent.has_feed()) return;
+  feed.unsent.mutable_feed()->set_feed_id(feed.id);
+  network_.send(feed.node, Service::kFeedServer, feed.unsent);
+  feed.unsent.Clear();
+}
+
+}  // namespace subspace

@@ -1,0 +1,121 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "cluster/cluster_clock.h"
+#include "cluster/peer_network.h"
+#include "common/slot.h"
+#include "common/task_scope.h"
+#include "common/timer.h"
+#include "subspace/internal/feed.pb.h"
+#include "view/feed_plan.h"
+#include "view/signal.h"
+
+namespace subspace {
+
+// The gateway's end of one feed.
+struct Feed {
+  uint64_t id = 0;
+  NodeId node;
+  // Sorted, and never empty.
+  std::vector<ShardId> shards;
+  MonotonicTime opened_at;
+  uint64_t passed_barrier_id = 0;
+  internal::FeedServerMessage unsent;
+};
+
+// Assigns every shard to at most one feed, moves shards whose feed fails or lags, and derives the
+// horizon from the feeds' progress.
+class FeedSet {
+ public:
+  class Observer {
+   public:
+    virtual ~Observer() = default;
+
+    // Writes to the feed's shards may have been missed since their previous feed.
+    virtual void on_feed_opened(Feed& feed) = 0;
+    virtual void on_feed_closed(uint64_t feed_id) = 0;
+    virtual void on_completeness_changed() = 0;
+    // The number of scenes that a new feed would have to load.
+    virtual size_t get_scene_count() const = 0;
+  };
+
+  FeedSet(EventLoop& loop, PeerNetwork& network, Router& router, const ClusterClock& clock,
+          uint32_t shard_count, Observer& observer);
+
+  std::map<uint64_t, Feed>& get_feeds() { return feeds_; }
+  // Each returns null if there is no such feed now.
+  Feed* find_feed(uint64_t feed_id);
+  Feed* find_feed(ShardId shard) { return shards_[shard.value].feed; }
+  Feed* find_feed(VesselId vessel) { return find_feed(get_vessel_shard(vessel)); }
+  ShardId get_vessel_shard(VesselId vessel) const {
+    return get_shard(get_slot(vessel), shards_.size());
+  }
+  uint64_t get_opened_feed_count() const { return last_feed_id_; }
+
+  // The request is sent at the end of the loop iteration.
+  internal::FeedRequest& get_request(Feed& feed);
+
+  // Call it after the update's versions have been applied. It may destroy `feed`, and returns false
+  // if `update` is malformed.
+  bool apply_progress(Feed& feed, const internal::FeedUpdate& update);
+  void on_link_down(NodeId node);
+
+  bool covers_all_shards() const { return unassigned_shard_count_ == 0; }
+  // Every shard has a feed, and none lags.
+  bool is_complete() const { return is_complete_; }
+  // The newest barrier that has passed on the current feeds of all shards.
+  uint64_t get_passed_barrier_id() const;
+
+  // Both versions of every two-vessel write with a lower pair time have been reported.
+  ClusterTime get_horizon() const { return horizon_; }
+  // Notifies `waiter` when the horizon advances, and asks for prompt progress up to `pair_time`.
+  void await_horizon(ClusterTime pair_time, Waiter& waiter);
+  // No reported entry, and so no write acknowledged before a passed barrier, is later.
+  ClusterTime get_max_log_time() const { return max_log_time_; }
+
+ private:
+  struct ShardState {
+    Feed* feed = nullptr;
+    ClusterTime log_time;
+    ClusterTime resolved_time;
+    // The number of consecutive checks at which the shard lagged although it had a leader.
+    int lag_count = 0;
+    MonotonicTime avoid_until;
+  };
+
+  void check_feeds();
+  void release_lagging_shards();
+  void consolidate_feeds();
+  void release_shard(ShardId shard);
+  void release_feed(const Feed& feed);
+  void assign_shards();
+  void open_feed(const PlannedFeed& planned);
+  void update_completeness();
+  void send_request(Feed& feed);
+
+  EventLoop& loop_;
+  PeerNetwork& network_;
+  const Router& router_;
+  const ClusterClock& clock_;
+  Observer& observer_;
+  FeedPreferences preferences_;
+  std::vector<ShardState> shards_;
+  size_t unassigned_shard_count_;
+  std::map<uint64_t, Feed> feeds_;
+  uint64_t last_feed_id_ = 0;
+  bool is_complete_ = false;
+  ClusterTime horizon_;
+  ClusterTime awaited_pair_time_;
+  ClusterTime max_log_time_;
+  Signal horizon_signal_;
+  MonotonicTime next_lag_move_;
+  MonotonicTime routes_changed_at_;
+  bool is_consolidated_ = false;
+  bool is_send_posted_ = false;
+  Timer check_timer_;
+  TaskScope scope_;
+};
+
+}  // namespace subspace

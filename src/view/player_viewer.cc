@@ -1,0 +1,226 @@
+#include "view/player_viewer.h"
+
+#include <algorithm>
+
+namespace subspace {
+namespace {
+
+// The scene of a warp's end is opened this long before it.
+constexpr Milliseconds kPreloadLead = 300ms;
+// A view is late rather than incomplete while it waits this long for a version.
+constexpr Milliseconds kMaxFetchDelay = 350ms;
+// Log time advances in steps and without notice, so a viewer that is due polls for it.
+constexpr Milliseconds kPollInterval = 5ms;
+constexpr Milliseconds kMaxPollInterval = 100ms;
+constexpr Milliseconds kMaxSleep = 1min;
+
+// When `clock` reaches `time`, if its rate stays as it is at `now`.
+ClusterTime estimate_arrival(const Clock& clock, ClusterTime now, UniverseTime time) {
+  const UniverseTime current = clock.get_time(now);
+  if (time <= current) return now;
+  const int64_t rate = std::max(clock.get_rate(now), 1U);
+  return now + (std::min(time - current, kMaxSleep) + Milliseconds(rate - 1)) / rate;
+}
+
+}  // namespace
+
+PlayerViewer::PlayerViewer(ViewContext& context, ViewerHost& host)
+    : context_(context),
+      host_(host),
+      clock_(host.get_clock()),
+      is_warping_(clock_.is_warping(host.get_log_time())),
+      tracked_(context, host, writer_),
+      wake_timer_(context.loop, [this] { context_.refresh_queue.add_waiter(refresh_waiter_); }),
+      refresh_waiter_([this] { on_wake(); }),
+      completeness_waiter_([this] { context_.refresh_queue.add_waiter(refresh_waiter_); }) {
+  ++context_.statistics.viewer_count;
+}
+
+PlayerViewer::~PlayerViewer() { --context_.statistics.viewer_count; }
+
+void PlayerViewer::set_focus(const v1::Focus& focus) {
+  focus_ = focus;
+  start_landing();
+}
+
+void PlayerViewer::on_clock_changed() {
+  const ClusterTime now = host_.get_log_time();
+  const Clock previous = std::exchange(clock_, host_.get_clock());
+  is_warping_ |= clock_.is_warping(now);
+  if (previous.get_time(now) != clock_.get_time(now) &&
+      clock_.get_rate(now) <= context_.settings.max_view_warp_rate()) {
+    start_landing();
+  }
+  context_.refresh_queue.add_waiter(refresh_waiter_);
+}
+
+void PlayerViewer::prepare_landing(const Clock& clock, const v1::Focus& focus, Task on_assembled) {
+  prepared_.reset(new PreparedLanding{clock, focus, create_assembly(focus), std::move(on_assembled),
+                                      TaskScope(context_.loop)});
+  prepared_->assembly->begin_landing();
+  context_.refresh_queue.add_waiter(refresh_waiter_);
+}
+
+void PlayerViewer::adopt_prepared_landing() {
+  const std::unique_ptr<PreparedLanding> prepared = std::move(prepared_);
+  const ClusterTime now = host_.get_log_time();
+  clock_ = host_.get_clock();
+  is_warping_ = clock_.is_warping(now);
+  set_focus(prepared->focus);
+  if (prepared->clock.get_time(now) == clock_.get_time(now))
+    assembly_ = std::move(prepared->assembly);
+}
+
+std::unique_ptr<ViewAssembly> PlayerViewer::create_assembly(const v1::Focus& focus) {
+  return std::make_unique<ViewAssembly>(context_, focus, [this] { schedule_wake(); });
+}
+
+void PlayerViewer::start_landing() {
+  if (assembly_) preloaded_ = std::move(assembly_);
+  is_landing_pending_ = true;
+  context_.refresh_queue.add_waiter(refresh_waiter_);
+}
+
+bool PlayerViewer::is_ready_to_land(const ViewAssembly& assembly) const {
+  return assembly.is_assembled() && (!assembly.has_focus() || context_.feeds.is_complete());
+}
+
+void PlayerViewer::append_output(UniverseTime time, std::string& frame) {
+  update_view();
+  if (is_landing_pending_) stage_landing(time);
+  context_.statistics.delivery_count += writer_.append_output(time, frame);
+  is_frame_requested_ = false;
+  schedule_wake();
+}
+
+void PlayerViewer::update_view() {
+  const ClusterTime now = host_.get_log_time();
+  if (is_warping_ && !clock_.is_warping(now)) {
+    is_warping_ = false;
+    start_landing();
+  }
+  if (clock_.get_rate(now) > context_.settings.max_view_warp_rate()) return suspend_view();
+  if (is_landing_pending_) return assemble_landing(clock_.get_time(now));
+  if (assembly_) return stage_changes(clock_.get_time(now));
+  // The warp has slowed down.
+  start_landing();
+  assemble_landing(clock_.get_time(now));
+}
+
+void PlayerViewer::suspend_view() {
+  if (writer_.get_status() != v1::VIEW_STATUS_SUSPENDED) {
+    if (assembly_) assembly_->stage_empty_view(writer_);
+    preloaded_.reset();
+    writer_.set_status(v1::VIEW_STATUS_SUSPENDED);
+    writer_.set_cut_distance(std::nullopt);
+  }
+  assembly_.reset();
+  if (preloaded_ && preloaded_->get_time() != clock_.stop_time) preloaded_.reset();
+  if (host_.get_log_time() + kPreloadLead < clock_.get_warp_end()) return;
+  if (!preloaded_) preloaded_ = create_assembly(focus_);
+  preloaded_->refresh(clock_.stop_time);
+}
+
+void PlayerViewer::assemble_landing(UniverseTime time) {
+  writer_.set_status(v1::VIEW_STATUS_INCOMPLETE);
+  if (!assembly_) {
+    assembly_ = create_assembly(focus_);
+    assembly_->begin_landing();
+  }
+  assembly_->refresh(time);
+}
+
+// A suspended view has no assembly, and lands empty.
+void PlayerViewer::stage_landing(UniverseTime time) {
+  if (assembly_) {
+    if (is_ready_to_land(*assembly_)) assembly_->survey_vessels(time);
+    if (!is_ready_to_land(*assembly_)) return;
+  }
+  writer_.begin_landing(focus_);
+  is_landing_pending_ = false;
+  ++context_.statistics.landing_count;
+  if (!assembly_) return;
+  preloaded_.reset();
+  stage_changes(time);
+}
+
+void PlayerViewer::stage_changes(UniverseTime time) {
+  assembly_->refresh(time);
+  // One version of a two-vessel write is shown only if the other is certain to be shown with it.
+  if (assembly_->has_pair_change()) assembly_->apply_events(time);
+  const bool is_exact = assembly_->get_summary().is_exact;
+  assembly_->stage_changes(writer_, is_exact);
+  fetch_deadline_ = is_exact ? kEndOfTime : std::min(fetch_deadline_, time + kMaxFetchDelay);
+  writer_.set_status(get_status(time));
+}
+
+v1::ViewStatus PlayerViewer::get_status(UniverseTime time) const {
+  if (focus_.centre_case() == v1::Focus::CENTRE_NOT_SET) return v1::VIEW_STATUS_NO_FOCUS;
+  if (!context_.feeds.is_complete() && assembly_->has_focus()) return v1::VIEW_STATUS_INCOMPLETE;
+  if (!assembly_->is_covered() || time >= fetch_deadline_) return v1::VIEW_STATUS_INCOMPLETE;
+  return assembly_->has_focus() ? v1::VIEW_STATUS_COMPLETE : v1::VIEW_STATUS_NO_FOCUS;
+}
+
+void PlayerViewer::update_prepared_landing() {
+  if (!prepared_ || !prepared_->on_assembled) return;
+  prepared_->assembly->refresh(prepared_->clock.get_time(host_.get_log_time()));
+  if (is_ready_to_land(*prepared_->assembly)) {
+    prepared_->tasks.post(std::move(prepared_->on_assembled));
+    prepared_->on_assembled = nullptr;
+  }
+}
+
+void PlayerViewer::on_wake() {
+  if (!completeness_waiter_.is_linked())
+    context_.completeness_signal.add_waiter(completeness_waiter_);
+  update_prepared_landing();
+  update_view();
+  if (is_landing_pending_) {
+    if (!assembly_ || is_ready_to_land(*assembly_)) host_.on_view_output(OutputPriority::kUrgent);
+  } else if (writer_.has_output() && !std::exchange(is_frame_requested_, true)) {
+    host_.on_view_output(OutputPriority::kOrdinary);
+  }
+  schedule_wake();
+}
+
+void PlayerViewer::schedule_wake() {
+  const std::optional<ClusterTime> wake_time = get_wake_time();
+  if (!wake_time) return;
+  if (*wake_time <= host_.get_log_time()) return context_.refresh_queue.add_waiter(refresh_waiter_);
+  if (wake_timer_.is_running() && wake_time_ <= wake_time) return;
+  wake_time_ = wake_time;
+  // The longer the log has stalled, the less often it is polled.
+  const Milliseconds delay = *wake_time - context_.clock.get_time();
+  wake_timer_.start(delay >= 0ms ? std::min(delay, kMaxSleep) + kPollInterval
+                                 : std::clamp(-delay / 4, kPollInterval, kMaxPollInterval));
+}
+
+std::optional<ClusterTime> PlayerViewer::get_wake_time() const {
+  const ClusterTime now = host_.get_log_time();
+  std::optional<ClusterTime> earliest;
+  const auto include = [&](ClusterTime time) {
+    earliest = std::min(time, earliest.value_or(time));
+  };
+
+  if (prepared_ && prepared_->on_assembled) {
+    include(estimate_arrival(prepared_->clock, now, prepared_->assembly->get_due_time()));
+  }
+  // A requested frame refreshes the view anyway.
+  if (assembly_ && (is_landing_pending_ || !is_frame_requested_)) {
+    include(estimate_arrival(clock_, now, assembly_->get_due_time()));
+    if (fetch_deadline_ > clock_.get_time(now))
+      include(estimate_arrival(clock_, now, fetch_deadline_));
+  }
+  if (is_warping_) {
+    const ClusterTime warp_end = clock_.rate > 1 ? clock_.get_warp_end() : now;
+    for (const ClusterTime time : {clock_.start_cluster_time, warp_end - kPreloadLead}) {
+      if (time > now) include(time);
+    }
+    include(warp_end);
+    const bool is_preloading = preloaded_ && !assembly_ && now + kPreloadLead >= warp_end;
+    if (is_preloading && preloaded_->get_due_time() <= clock_.stop_time) include(now);
+  }
+  return earliest;
+}
+
+}  // namespace subspace

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "view/tracked_vessels.h"
+#include "view/view_assembly.h"
+
+namespace subspace {
+
+// Runs one player's view along their clock: landings, suspension during fast warps, the status, and
+// when to wake. What is in the view is the ViewAssembly's concern.
+class PlayerViewer final : public Viewer {
+ public:
+  PlayerViewer(ViewContext& context, ViewerHost& host);
+  ~PlayerViewer() override;
+
+  void set_focus(const v1::Focus& focus) override;
+  const v1::Focus& get_focus() const override { return focus_; }
+  void on_clock_changed() override;
+  void set_tracked_vessels(std::span<const VesselId> vessels) override {
+    tracked_.set_vessels(vessels);
+  }
+  void prepare_landing(const Clock& clock, const v1::Focus& focus, Task on_assembled) override;
+  void cancel_prepared_landing() override { prepared_.reset(); }
+  void adopt_prepared_landing() override;
+  bool is_landing_pending() const override { return is_landing_pending_; }
+  void append_output(UniverseTime time, std::string& frame) override;
+
+ private:
+  struct PreparedLanding {
+    Clock clock;
+    v1::Focus focus;
+    std::unique_ptr<ViewAssembly> assembly;
+    // Null once it has been posted.
+    Task on_assembled;
+    TaskScope tasks;
+  };
+
+  std::unique_ptr<ViewAssembly> create_assembly(const v1::Focus& focus);
+  void start_landing();
+  bool is_ready_to_land(const ViewAssembly& assembly) const;
+
+  void update_view();
+  void suspend_view();
+  void assemble_landing(UniverseTime time);
+  void stage_landing(UniverseTime time);
+  void stage_changes(UniverseTime time);
+  v1::ViewStatus get_status(UniverseTime time) const;
+  void update_prepared_landing();
+
+  void on_wake();
+  void schedule_wake();
+  std::optional<ClusterTime> get_wake_time() const;
+
+  ViewContext& context_;
+  ViewerHost& host_;
+  v1::Focus focus_;
+  // The host's clock, and whether it was warping, when they were last looked at.
+  Clock clock_;
+  bool is_warping_;
+
+  ViewWriter writer_;
+  // Null while suspended, and from the start of a landing until the next update.
+  std::unique_ptr<ViewAssembly> assembly_;
+  // Holds scenes and versions that the next landing can share: the previous view, or one that was
+  // opened ahead of a warp's end.
+  std::unique_ptr<ViewAssembly> preloaded_;
+  std::unique_ptr<PreparedLanding> prepared_;
+  bool is_landing_pending_ = true;
+  // The view is reported incomplete from this time on, unless the missing versions arrive.
+  UniverseTime fetch_deadline_ = kEndOfTime;
+  bool is_frame_requested_ = false;
+  TrackedVessels tracked_;
+
+  std::optional<ClusterTime> wake_time_;
+  Timer wake_timer_;
+  Waiter refresh_waiter_;
+  Waiter completeness_waiter_;
+};
+
+}  // namespace subspace

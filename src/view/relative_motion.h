@@ -1,0 +1,50 @@
+#pragma once
+
+#include <algorithm>
+#include <limits>
+
+#include "orbit/trajectory.h"
+
+namespace subspace {
+
+inline constexpr double kInfiniteDistance = std::numeric_limits<double>::infinity();
+
+// A Motion evaluated at one time.
+struct MotionSample {
+  UniverseTime time;
+  Location location;
+  bool is_landed = false;
+  // Until then the motion has no thrust, impact or escape.
+  UniverseTime steady_until;
+};
+
+MotionSample sample_motion(const Motion& motion, const Trajectory& trajectory, UniverseTime time);
+
+// The distance between two motions at one time, and a bound on how fast it can change.
+class Separation {
+ public:
+  Separation() = default;
+  Separation(const SolarSystem& system, const MotionSample& first, const MotionSample& second);
+
+  // Infinite if either has crashed, or if they are at different bodies.
+  double get_distance() const { return distance_m_; }
+  double get_speed() const { return speed_m_s_; }
+
+  // The distance changes by less than `margin_m` before the returned time.
+  UniverseTime get_expiry(double margin_m) const {
+    return std::min(steady_until_, get_coasting_expiry(margin_m));
+  }
+  // The same, if there were no thrust, impact or escape.
+  UniverseTime get_coasting_expiry(double margin_m) const;
+
+ private:
+  UniverseTime time_;
+  UniverseTime steady_until_ = kEndOfTime;
+  double distance_m_ = kInfiniteDistance;
+  double speed_m_s_ = 0;
+  // The relative acceleration is at most `acceleration`, and at most `gradient` times the distance.
+  float acceleration_m_s2_ = 0;
+  float gradient_per_s2_ = 0;
+};
+
+}  // namespace subspace

@@ -1,0 +1,154 @@
+#include "view/scene_lease.h"
+
+#include <cmath>
+
+#include "common/path_counter.h"
+
+namespace subspace {
+namespace {
+
+struct SceneShape {
+  // A multiple of the view radius.
+  double radius_factor;
+  // The window is up to half as long again, so that renewals spread out.
+  Milliseconds min_window;
+};
+constexpr SceneShape kCoastingShape{1.16, 100s};
+constexpr SceneShape kThrustingShape{1.4, 40s};
+
+// Players of one subspace differ by the log times of their shards.
+constexpr Milliseconds kWindowLookBack = 250ms;
+// A successor is requested this long before the sphere would leave the scene, or once it comes
+// within kReachMargin of its edge.
+constexpr Milliseconds kRenewalLead = 3s;
+constexpr double kReachMargin = 1.02;
+// A scene is shared only if it will last.
+constexpr Milliseconds kMinSharedDuration = 10s;
+constexpr double kSharedSlackFraction = 0.7;
+constexpr Milliseconds kMinCrowdedDuration = 4s;
+constexpr uint32_t kMaxMemberLimit = 1 << 20;
+// Limits the queries that a focus can cause by jumping with every update.
+constexpr Milliseconds kAcquisitionCost = 250ms;
+constexpr Milliseconds kMaxAcquisitionDebt = 4s;
+
+}  // namespace
+
+SceneLease::SceneLease(ViewContext& context, RefreshSchedule& schedule)
+    : context_(context),
+      scene_waiter_([this, &schedule] {
+        due_time_ = kDistantPast;
+        schedule.request_refresh();
+      }),
+      successor_waiter_([&schedule] { schedule.request_refresh(); }),
+      member_limit_(2 * context.settings.max_view_size()) {}
+
+bool SceneLease::adopt_successor() {
+  if (!successor_ || !context_.subscriptions.is_loaded(*successor_)) return false;
+  scene_ = std::exchange(successor_, nullptr);
+  due_time_ = kDistantPast;
+  return true;
+}
+
+void SceneLease::follow_focus(const MotionSample& focus, double reach_m) {
+  covers_focus_ = false;
+  due_time_ = kEndOfTime;
+  if (scene_) {
+    const Separation offset = measure_offset(*scene_, focus);
+    const double available_m = scene_->covered_radius_m - offset.get_distance();
+    const auto get_exit_time = [&](double needed_m) {
+      if (available_m < needed_m) return focus.time;
+      // Under thrust there is no bound, but a new measurement follows at each survey.
+      return std::min(scene_->tube.interval.end,
+                      offset.get_coasting_expiry(available_m - needed_m));
+    };
+    covers_focus_ = available_m >= reach_m && scene_->tube.interval.contains(focus.time);
+    const UniverseTime renewal_time = get_exit_time(reach_m * kReachMargin) - kRenewalLead;
+    if (covers_focus_) {
+      due_time_ = std::min(focus.steady_until,
+                           focus.time < renewal_time ? renewal_time : get_exit_time(reach_m));
+      if (focus.time < renewal_time) return;
+    }
+  }
+  if (!successor_) acquire_successor(focus);
+}
+
+void SceneLease::release_scenes() {
+  scene_.reset();
+  successor_.reset();
+  covers_focus_ = false;
+  due_time_ = kEndOfTime;
+}
+
+void SceneLease::await_changes() {
+  if (scene_) scene_->change_signal.add_waiter(scene_waiter_);
+  if (successor_) successor_->change_signal.add_waiter(successor_waiter_);
+}
+
+Separation SceneLease::measure_offset(const Subscription& scene, const MotionSample& focus) const {
+  const Motion& reference = scene.tube.reference;
+  const MotionSample centre{focus.time,
+                            {reference.body, propagate(context_.system, reference, focus.time)},
+                            reference.is_landed,
+                            kEndOfTime};
+  return {context_.system, focus, centre};
+}
+
+void SceneLease::acquire_successor(const MotionSample& focus) {
+  if (acquisition_debt_ > focus.time + kMaxAcquisitionDebt) {
+    SUBSPACE_COUNT_PATH("scene_acquisition_delayed");
+    due_time_ = focus.time;
+    return;
+  }
+  acquisition_debt_ = std::max(acquisition_debt_, focus.time) + kAcquisitionCost;
+
+  const Milliseconds duration = focus.time - std::exchange(acquired_at_, focus.time);
+  if (scene_ && scene_->is_crowded() && duration < kMinCrowdedDuration) {
+    SUBSPACE_COUNT_PATH("crowded_scene_enlarged");
+    member_limit_ = std::min(2 * member_limit_, kMaxMemberLimit);
+  } else if (duration > 8 * kMinCrowdedDuration) {
+    member_limit_ = std::max(member_limit_ / 2, 2 * context_.settings.max_view_size());
+  }
+
+  const Body& body = context_.system.get_body(focus.location.body);
+  const StateVector& state = focus.location.state;
+  const Motion centre =
+      focus.is_landed
+          ? make_landed_motion(body.id, focus.time, to_body_fixed(body, focus.time, state.position))
+          : make_motion(body.id, focus.time, state);
+  successor_ = find_shared_scene(centre, focus);
+  if (successor_) return;
+
+  const SceneShape shape = focus.steady_until > focus.time ? kCoastingShape : kThrustingShape;
+  const Milliseconds jitter(context_.loop.generate_random() % (shape.min_window.count() / 2));
+  successor_ = context_.subscriptions.open_scene(
+      {centre,
+       shape.radius_factor * context_.settings.view_radius_m(),
+       {focus.time - kWindowLookBack, focus.time + shape.min_window + jitter}},
+      member_limit_);
+}
+
+SubscriptionPtr SceneLease::find_shared_scene(const Motion& centre,
+                                              const MotionSample& focus) const {
+  Subscription* best = nullptr;
+  for (Subscription* scene : context_.subscriptions.find_scenes(centre, focus.time)) {
+    if (scene == scene_.get() || scene->member_limit < member_limit_ ||
+        scene->tube.interval.end < focus.time + kMinSharedDuration) {
+      continue;
+    }
+    // In a crowded scene, the view's share of the members gives its share of the volume.
+    const double view_share = double(context_.settings.max_view_size()) / scene->member_limit;
+    double reach_m = context_.settings.view_radius_m();
+    if (scene->is_crowded()) {
+      reach_m = std::min(reach_m, scene->covered_radius_m * std::cbrt(view_share));
+    }
+    const Separation offset = measure_offset(*scene, focus);
+    const double drift_m = offset.get_speed() * to_seconds(kMinSharedDuration);
+    const double slack_m = scene->covered_radius_m - reach_m;
+    if (offset.get_distance() + drift_m > kSharedSlackFraction * slack_m) continue;
+    // Scenes are in the order of their opening, so this prefers the newest of the smallest.
+    if (best == nullptr || scene->member_limit <= best->member_limit) best = scene;
+  }
+  return best ? best->shared_from_this() : nullptr;
+}
+
+}  // namespace subspace

@@ -1,0 +1,50 @@
+#pragma once
+
+#include "view/view_context.h"
+
+namespace subspace {
+
+// Keeps one view's sphere inside a scene: shares one that fits or opens one, and loads its
+// successor before the focus or the time leaves it.
+class SceneLease {
+ public:
+  SceneLease(ViewContext& context, RefreshSchedule& schedule);
+
+  // Null until the first scene has loaded.
+  const SubscriptionPtr& get_scene() const { return scene_; }
+  // The scene that is loading, or else the current one.
+  const SubscriptionPtr& get_newest_scene() const { return successor_ ? successor_ : scene_; }
+
+  // Switches to the successor if it has loaded, and returns whether it did.
+  bool adopt_successor();
+  // `reach_m` is how far from `focus` the view extends.
+  void follow_focus(const MotionSample& focus, double reach_m);
+  void release_scenes();
+
+  // Whether the scene held the whole sphere at the last follow_focus().
+  bool covers_focus() const { return covers_focus_; }
+  // When follow_focus() is needed again, if the focus and the reach stay as they are.
+  UniverseTime get_due_time() const { return due_time_; }
+  // Makes the next change of either scene request a refresh.
+  void await_changes();
+
+ private:
+  Separation measure_offset(const Subscription& scene, const MotionSample& focus) const;
+  void acquire_successor(const MotionSample& focus);
+  SubscriptionPtr find_shared_scene(const Motion& centre, const MotionSample& focus) const;
+
+  ViewContext& context_;
+  SubscriptionPtr scene_;
+  SubscriptionPtr successor_;
+  Waiter scene_waiter_;
+  Waiter successor_waiter_;
+  // Doubles whenever a crowded scene proves too small.
+  uint32_t member_limit_;
+  UniverseTime acquired_at_;
+  // A token bucket: the time at which it is full again.
+  UniverseTime acquisition_debt_ = kDistantPast;
+  bool covers_focus_ = false;
+  UniverseTime due_time_ = kDistantPast;
+};
+
+}  // namespace subspace

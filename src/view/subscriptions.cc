@@ -1,0 +1,152 @@
+#include "view/subscriptions.h"
+
+#include "model/version.h"
+
+namespace subspace {
+namespace {
+
+constexpr Milliseconds kWatchStep = 2min;
+// With fewer members, a feed's estimate of the radius is mostly noise.
+constexpr uint32_t kMinMemberLimitDivisor = 8;
+
+}  // namespace
+
+Subscriptions::Subscriptions(FeedSet& feeds, VesselCache& cache, const SolarSystem& system,
+                             uint32_t shard_count, ViewStatistics& statistics)
+    : feeds_(feeds),
+      cache_(cache),
+      shard_count_(shard_count),
+      statistics_(statistics),
+      scene_index_(system) {}
+
+SubscriptionPtr Subscriptions::open_scene(const Tube& tube, uint32_t member_limit) {
+  SubscriptionPtr scene = create_subscription(tube, member_limit);
+  scene_index_.insert_scene(scene->id, tube);
+  for (auto& [id, feed] : feeds_.get_feeds()) open_on_feed(*scene, feed);
+  ++statistics_.scene_count;
+  ++statistics_.opened_scene_count;
+  return scene;
+}
+
+std::vector<Subscription*> Subscriptions::find_scenes(const Motion& position,
+                                                      UniverseTime time) const {
+  std::vector<Subscription*> scenes;
+  for (const SceneMatch& match : scene_index_.find_matches({position, 0, {time, time + 1ms}})) {
+    scenes.push_back(subscriptions_.at(match.key));
+  }
+  return scenes;
+}
+
+SubscriptionPtr Subscriptions::watch_vessel(VesselId vessel, UniverseTime time) {
+  // The offset spreads the renewals of one subspace over the step.
+  const int64_t offset_ms = int64_t{get_slot(vessel).value} * 2;
+  const UniverseTime start = time - Milliseconds(time.value + offset_ms) % kWatchStep;
+  Subscription*& entry = watches_[{vessel, start}];
+  if (entry != nullptr) return entry->shared_from_this();
+
+  SubscriptionPtr watch = create_subscription({.interval = {start, start + 2 * kWatchStep}}, 0);
+  entry = watch.get();
+  watch->members.push_back({&cache_.add_membership(vessel), start});
+  if (Feed* feed = feeds_.find_feed(vessel)) open_on_feed(*watch, *feed);
+  ++statistics_.watch_count;
+  return watch;
+}
+
+Subscription* Subscriptions::find_subscription(uint64_t id) const {
+  const auto found = subscriptions_.find(id);
+  return found == subscriptions_.end() ? nullptr : found->second;
+}
+
+bool Subscriptions::apply_update(const Feed& feed, const internal::FeedUpdate& update) {
+  for (const internal::VersionRun& run : update.runs()) {
+    const VesselId vessel(run.vessel_id());
+    if (feeds_.find_feed(vessel) != &feed) continue;
+    if (Subscription* scene = find_subscription(run.subscription_id())) {
+      scene->members.push_back({&cache_.add_membership(vessel), UniverseTime(run.time())});
+      scene->change_signal.notify_all();
+    }
+    if (!cache_.apply_run(run)) return false;
+  }
+  for (const internal::LoadedSubscription& loaded : update.loaded_subscriptions()) {
+    Subscription* subscription = find_subscription(loaded.subscription_id());
+    if (subscription == nullptr) continue;
+    std::erase(subscription->loading_feed_ids, feed.id);
+    subscription->covered_radius_m = std::min(subscription->covered_radius_m, loaded.radius_m());
+    if (is_loaded(*subscription)) subscription->change_signal.notify_all();
+  }
+  return true;
+}
+
+void Subscriptions::on_feed_opened(Feed& feed) {
+  for (const auto& [id, subscription] : subscriptions_) {
+    if (subscription->is_scene() ||
+        feeds_.find_feed(subscription->members[0].vessel->id) == &feed) {
+      open_on_feed(*subscription, feed);
+      subscription->change_signal.notify_all();
+    }
+  }
+}
+
+void Subscriptions::on_feed_closed(uint64_t feed_id) {
+  for (const auto& [id, subscription] : subscriptions_) {
+    std::erase(subscription->loading_feed_ids, feed_id);
+  }
+}
+
+SubscriptionPtr Subscriptions::create_subscription(const Tube& tube, uint32_t member_limit) {
+  SubscriptionPtr subscription(new Subscription, [this](Subscription* closed) {
+    close_subscription(*closed);
+    delete closed;
+  });
+  subscription->id = ++last_subscription_id_;
+  subscription->tube = tube;
+  subscription->member_limit = member_limit;
+  subscription->covered_radius_m = tube.radius_m;
+  // Loading it reads everything that the feeds have applied by now.
+  subscription->confirmed_barrier_id = feeds_.get_passed_barrier_id();
+  subscriptions_[subscription->id] = subscription.get();
+  return subscription;
+}
+
+void Subscriptions::close_subscription(Subscription& subscription) {
+  subscriptions_.erase(subscription.id);
+  if (subscription.is_scene()) {
+    scene_index_.erase_scene(subscription.id);
+    for (auto& [id, feed] : feeds_.get_feeds()) {
+      feeds_.get_request(feed).add_closed_subscription_ids(subscription.id);
+    }
+    --statistics_.scene_count;
+  } else {
+    const VesselId vessel = subscription.members[0].vessel->id;
+    watches_.erase({vessel, subscription.tube.interval.start});
+    if (Feed* feed = feeds_.find_feed(vessel)) {
+      feeds_.get_request(*feed).add_closed_subscription_ids(subscription.id);
+    }
+    --statistics_.watch_count;
+  }
+  for (const Subscription::Member& member : subscription.members) {
+    cache_.remove_membership(*member.vessel);
+  }
+}
+
+void Subscriptions::open_on_feed(Subscription& subscription, Feed& feed) {
+  subscription.loading_feed_ids.push_back(feed.id);
+  internal::OpenSubscription& request = *feeds_.get_request(feed).add_opened_subscriptions();
+  request.set_subscription_id(subscription.id);
+  request.set_start_time(subscription.tube.interval.start.value);
+  request.set_end_time(subscription.tube.interval.end.value);
+  for (const Subscription::Member& member : subscription.members) {
+    if (feeds_.find_feed(member.vessel->id) == &feed)
+      request.add_vessel_ids(member.vessel->id.value);
+  }
+  if (!subscription.is_scene()) return;
+
+  encode_motion(subscription.tube.reference, *request.mutable_centre());
+  request.set_centre_epoch(subscription.tube.reference.epoch.value);
+  request.set_radius_m(subscription.covered_radius_m);
+  const uint64_t share = subscription.member_limit * feed.shards.size() / shard_count_;
+  request.set_member_limit(
+      std::max<uint64_t>(share, subscription.member_limit / kMinMemberLimitDivisor + 1));
+}
+
+}  // namespace subspace

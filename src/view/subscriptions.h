@@ -1,0 +1,80 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "index/scene_index.h"
+#include "view/vessel_cache.h"
+
+namespace subspace {
+
+// A scene or a watch. It is open on the feeds for as long as a SubscriptionPtr refers to it.
+struct Subscription : std::enable_shared_from_this<Subscription> {
+  struct Member {
+    HeldVessel* vessel;
+    UniverseTime first_contact;
+  };
+
+  bool is_scene() const { return member_limit > 0; }
+  bool is_crowded() const { return covered_radius_m < tube.radius_m; }
+
+  uint64_t id = 0;
+  // A watch uses only the interval.
+  Tube tube;
+  uint32_t member_limit = 0;
+  // Every vessel that comes this close to the centre is a member. It only shrinks.
+  double covered_radius_m = 0;
+  // Append-only. A vessel is repeated when its first contact becomes earlier.
+  std::vector<Member> members;
+  std::vector<uint64_t> loading_feed_ids;
+  // The newest barrier that named this subscription, and the newest that it is known to reflect.
+  uint64_t named_barrier_id = 0;
+  uint64_t confirmed_barrier_id = 0;
+  // Notified when any of the above changes, in scenes only.
+  Signal change_signal;
+};
+
+using SubscriptionPtr = std::shared_ptr<Subscription>;
+
+// The scenes and watches of one gateway, which it keeps open on whatever feeds there are.
+class Subscriptions {
+ public:
+  Subscriptions(FeedSet& feeds, VesselCache& cache, const SolarSystem& system, uint32_t shard_count,
+                ViewStatistics& statistics);
+
+  SubscriptionPtr open_scene(const Tube& tube, uint32_t member_limit);
+  // The open scenes that contain `position` at `time`.
+  std::vector<Subscription*> find_scenes(const Motion& position, UniverseTime time) const;
+
+  // A shared watch whose window contains `time` and at least the next two minutes. After its window
+  // it is still correct, but every new version costs a fetch.
+  SubscriptionPtr watch_vessel(VesselId vessel, UniverseTime time);
+
+  Subscription* find_subscription(uint64_t id) const;
+  bool is_loaded(const Subscription& subscription) const {
+    return subscription.loading_feed_ids.empty() && feeds_.covers_all_shards();
+  }
+
+  // Returns false if `update` is malformed.
+  bool apply_update(const Feed& feed, const internal::FeedUpdate& update);
+  void on_feed_opened(Feed& feed);
+  void on_feed_closed(uint64_t feed_id);
+
+ private:
+  SubscriptionPtr create_subscription(const Tube& tube, uint32_t member_limit);
+  void close_subscription(Subscription& subscription);
+  void open_on_feed(Subscription& subscription, Feed& feed);
+
+  FeedSet& feeds_;
+  VesselCache& cache_;
+  uint32_t shard_count_;
+  ViewStatistics& statistics_;
+  HashMap<uint64_t, Subscription*> subscriptions_;
+  uint64_t last_subscription_id_ = 0;
+  SceneIndex scene_index_;
+  // By vessel and start of the window.
+  HashMap<std::pair<VesselId, UniverseTime>, Subscription*> watches_;
+};
+
+}  // namespace subspace

@@ -1,0 +1,124 @@
+#include "view/timeline.h"
+
+#include <algorithm>
+
+namespace subspace {
+
+Timeline::Selection Timeline::select_version(UniverseTime time, ClusterTime horizon) const {
+  size_t count = count_entries_until(time);
+  Selection selection{.next_stamp = count == 0 ? absent_until_ : entries_[count - 1].next_stamp};
+  if (selection.next_stamp <= time) return selection;
+  for (; count > 0; --count) {
+    const HeldVersionPtr& version = entries_[count - 1].version;
+    if (version->pair_time == ClusterTime() || version->pair_time < horizon) {
+      selection.version = &version;
+      break;
+    }
+    selection.blocked_pair_time = version->pair_time;
+    if (!follows_previous_entry(count - 1)) return selection;
+  }
+  selection.is_exact = true;
+  return selection;
+}
+
+std::optional<UniverseTime> Timeline::find_gap(UniverseTime time) const {
+  const size_t count = count_entries_until(time);
+  const UniverseTime known_until = count == 0 ? absent_until_ : entries_[count - 1].next_stamp;
+  return time < known_until ? std::nullopt : std::optional(known_until);
+}
+
+bool Timeline::may_have_event(uint64_t sequence, UniverseTime time) const {
+  if (find_gap(time)) return true;
+  for (size_t count = count_entries_until(time);
+       count > 0 && entries_[count - 1].sequence > sequence; --count) {
+    const Entry& entry = entries_[count - 1];
+    if (entry.version->is_event || entry.first_sequence != entry.sequence ||
+        !follows_previous_entry(count - 1)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+void Timeline::add_successor(uint64_t sequence, UniverseTime stamp) {
+  absent_until_ = std::min(absent_until_, stamp);
+  const auto successor = std::ranges::lower_bound(entries_, sequence, {}, &Entry::sequence);
+  if (successor == entries_.begin()) return;
+  Entry& predecessor = *std::prev(successor);
+  predecessor.next_stamp = std::min(predecessor.next_stamp, stamp);
+}
+
+void Timeline::add_head(HeldVersionPtr version, uint64_t first_sequence, MonotonicTime expiry) {
+  set_next_stamp(insert_entry(std::move(version), first_sequence, expiry), kEndOfTime);
+}
+
+void Timeline::add_run(std::span<const HeldVersionPtr> versions, UniverseTime next_stamp,
+                       MonotonicTime expiry) {
+  if (versions.empty()) {
+    // Versions are held here only if cleanup has deleted the vessel since.
+    std::erase_if(entries_, [&](const Entry& entry) { return entry.stamp < next_stamp; });
+    absent_until_ = next_stamp;
+    return;
+  }
+  const size_t first = insert_entry(versions[0], versions[0]->sequence, expiry);
+  size_t last = first;
+  for (const HeldVersionPtr& version : versions.subspan(1)) {
+    last = insert_entry(version, version->sequence, expiry);
+  }
+  // Held versions that cleanup has since dropped are extended too, or their gaps would never close.
+  for (size_t index = first;
+       index < entries_.size() && (index <= last || entries_[index].stamp < next_stamp); ++index) {
+    set_next_stamp(index, next_stamp);
+  }
+}
+
+void Timeline::invalidate_head() {
+  UniverseTime& known_until = entries_.empty() ? absent_until_ : entries_.back().next_stamp;
+  if (known_until != kEndOfTime) return;
+  known_until = entries_.empty() ? kDistantPast : entries_.back().stamp;
+}
+
+void Timeline::evict_versions(MonotonicTime now) {
+  if (entries_.empty()) return;
+  const uint64_t newest_sequence = entries_.back().sequence;
+  std::erase_if(entries_, [&](const Entry& entry) {
+    return entry.expiry <= now && entry.sequence != newest_sequence &&
+           entry.version.use_count() == 1;
+  });
+  if (entries_.capacity() > 4 * entries_.size()) entries_.shrink_to_fit();
+}
+
+AttributesPtr Timeline::get_newest_attributes() const {
+  return entries_.empty() ? nullptr : entries_.back().version->attributes;
+}
+
+size_t Timeline::count_entries_until(UniverseTime time) const {
+  if (!entries_.empty() && entries_.back().stamp <= time) return entries_.size();
+  return std::ranges::upper_bound(entries_, time, {}, &Entry::stamp) - entries_.begin();
+}
+
+bool Timeline::follows_previous_entry(size_t index) const {
+  return entries_[index].first_sequence <= (index == 0 ? 0 : entries_[index - 1].sequence) + 1;
+}
+
+size_t Timeline::insert_entry(HeldVersionPtr version, uint64_t first_sequence,
+                              MonotonicTime expiry) {
+  const uint64_t sequence = version->sequence;
+  const UniverseTime stamp = version->stamp;
+  add_successor(sequence, stamp);
+  auto entry = std::ranges::lower_bound(entries_, sequence, {}, &Entry::sequence);
+  if (entry == entries_.end() || entry->sequence != sequence) {
+    entry = entries_.insert(entry, {stamp, stamp, sequence, sequence, expiry, std::move(version)});
+  }
+  entry->first_sequence = std::min(entry->first_sequence, first_sequence);
+  entry->expiry = std::max(entry->expiry, expiry);
+  return entry - entries_.begin();
+}
+
+void Timeline::set_next_stamp(size_t index, UniverseTime next_stamp) {
+  const bool is_last = index + 1 == entries_.size();
+  entries_[index].next_stamp =
+      is_last ? next_stamp : std::min(next_stamp, entries_[index + 1].stamp);
+}
+
+}  // namespace subspace

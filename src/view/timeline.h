@@ -1,0 +1,73 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "view/held_version.h"
+#include "view/refresh_schedule.h"
+
+namespace subspace {
+
+// The versions of one vessel that a gateway holds, for viewers at any number of times. Each is
+// known to be in effect from its stamp up to a next stamp; the times in between are gaps.
+class Timeline {
+ public:
+  struct Selection {
+    // False in a gap, or if the version that the horizon allows is not held.
+    bool is_exact = false;
+    // Null if the vessel does not exist yet. Valid until the timeline changes.
+    const HeldVersionPtr* version = nullptr;
+    // The selection is unchanged until then, unless the horizon advances. Not later than the
+    // selected time in a gap.
+    UniverseTime next_stamp;
+    // The lowest pair time that the horizon holds back.
+    std::optional<ClusterTime> blocked_pair_time;
+  };
+
+  // The newest version stamped at or before `time` whose pair time is below `horizon`.
+  Selection select_version(UniverseTime time, ClusterTime horizon) const;
+  // The start of the gap that contains `time`, if there is one.
+  std::optional<UniverseTime> find_gap(UniverseTime time) const;
+  // Whether an event may lie after `sequence` and at or before `time`.
+  bool may_have_event(uint64_t sequence, UniverseTime time) const;
+
+  // The version before `sequence` is in effect only until `stamp`.
+  void add_successor(uint64_t sequence, UniverseTime stamp);
+  // `version` stands for all those from `first_sequence` on.
+  void add_head(HeldVersionPtr version, uint64_t first_sequence, MonotonicTime expiry);
+  // Successive retained versions. With none, the vessel does not exist before `next_stamp`.
+  void add_run(std::span<const HeldVersionPtr> versions, UniverseTime next_stamp,
+               MonotonicTime expiry);
+  // Writes may have been missed.
+  void invalidate_head();
+
+  // Drops the expired versions that nothing else refers to, but never the newest.
+  void evict_versions(MonotonicTime now);
+
+  size_t get_version_count() const { return entries_.size(); }
+  AttributesPtr get_newest_attributes() const;
+
+ private:
+  struct Entry {
+    UniverseTime stamp;
+    UniverseTime next_stamp;
+    uint64_t sequence = 0;
+    // No time and horizon select a version from this sequence up to, but excluding, `sequence`.
+    uint64_t first_sequence = 0;
+    MonotonicTime expiry;
+    HeldVersionPtr version;
+  };
+
+  size_t count_entries_until(UniverseTime time) const;
+  bool follows_previous_entry(size_t index) const;
+  size_t insert_entry(HeldVersionPtr version, uint64_t first_sequence, MonotonicTime expiry);
+  void set_next_stamp(size_t index, UniverseTime next_stamp);
+
+  // In sequence order.
+  std::vector<Entry> entries_;
+  // The vessel is known not to exist before this time.
+  UniverseTime absent_until_ = kDistantPast;
+};
+
+}  // namespace subspace

@@ -1,0 +1,148 @@
+#include "view/vessel_reads.h"
+
+#include <algorithm>
+
+#include "model/reply.h"
+#include "model/version.h"
+#include "view/release.h"
+
+namespace subspace {
+namespace {
+
+// A vessel that was removed, or is launched later, reads exactly like one that never existed.
+Refusal check_exists(const std::vector<HeldVersionPtr>& versions, VesselId vessel) {
+  if (!versions.empty() && !versions[0]->is_removal) return {};
+  v1::Error error = make_error(v1::NOT_FOUND, "vessel {} does not exist at this time", vessel);
+  error.set_vessel_id(vessel.value);
+  return error;
+}
+
+}  // namespace
+
+void VesselReads::get_vessel(VesselId vessel, UniverseTime time, ReplyCallback on_done) {
+  internal::ReadRequest request;
+  request.set_time(time.value);
+  request.mutable_get_vessel()->set_vessel_id(vessel.value);
+  const auto make_reply = [this, vessel, time](Answer& answer) {
+    if (const Refusal refusal = check_exists(answer.versions, vessel))
+      return make_error_reply(*refusal);
+    v1::Reply reply;
+    *reply.mutable_vessel() = make_record(*answer.versions[0], time);
+    return reply;
+  };
+  run_read({context_.feeds.get_vessel_shard(vessel)}, std::move(request), make_reply,
+           std::move(on_done));
+}
+
+void VesselReads::list_vessels(const v1::ListVessels& listing, UniverseTime time,
+                               ReplyCallback on_done) {
+  const uint32_t limit = get_page_size(listing.limit());
+  internal::ReadRequest request;
+  request.set_time(time.value);
+  *request.mutable_list_vessels() = listing;
+  request.mutable_list_vessels()->set_limit(limit);
+  std::vector<ShardId> shards;
+  for (uint32_t index = context_.feeds.get_vessel_shard(VesselId(listing.after_vessel_id())).value;
+       index < context_.settings.shard_count(); ++index) {
+    shards.emplace_back(index);
+  }
+  const auto make_reply = [this, time, limit](Answer& answer) {
+    return merge_pages(answer, time, limit);
+  };
+  run_read(std::move(shards), std::move(request), make_reply, std::move(on_done));
+}
+
+void VesselReads::get_definition(VesselId vessel, UniverseTime time, ReplyCallback on_done) {
+  internal::ReadRequest request;
+  request.set_time(time.value);
+  request.mutable_get_definition()->set_vessel_id(vessel.value);
+  const auto make_reply = [vessel, time](Answer& answer) {
+    if (const Refusal refusal = check_exists(answer.versions, vessel))
+      return make_error_reply(*refusal);
+    v1::Reply reply;
+    v1::Definition& definition = *reply.mutable_definition();
+    definition.set_hash(release_message(*answer.versions[0], time).attributes().definition_hash());
+    definition.set_content(std::move(*answer.responses[0].mutable_definition()));
+    return reply;
+  };
+  run_read({context_.feeds.get_vessel_shard(vessel)}, std::move(request), make_reply,
+           std::move(on_done));
+}
+
+void VesselReads::list_versions(const v1::ListVersions& listing, ReplyCallback on_done) {
+  internal::ReadRequest request;
+  *request.mutable_list_versions() = listing;
+  request.mutable_list_versions()->set_limit(get_page_size(listing.limit()));
+  const auto make_reply = [](Answer& answer) {
+    v1::Reply reply;
+    v1::OperatorResult& result = *reply.mutable_operator_result();
+    for (const HeldVersionPtr& version : answer.versions)
+      *result.add_versions() = release_message(*version, kEndOfTime);
+    result.set_has_more_versions(answer.responses[0].has_more_versions());
+    return reply;
+  };
+  run_read({context_.feeds.get_vessel_shard(VesselId(listing.vessel_id()))}, std::move(request),
+           make_reply, std::move(on_done));
+}
+
+void VesselReads::run_read(std::vector<ShardId> shards, internal::ReadRequest request,
+                           Callback<v1::Reply(Answer&)> make_reply, ReplyCallback on_done) {
+  ++context_.statistics.read_count;
+  auto on_responses = [this, make_reply = std::move(make_reply), on_done = std::move(on_done)](
+                          std::vector<internal::ReadResponse> responses) mutable {
+    Answer answer{.responses = std::move(responses)};
+    for (const internal::ReadResponse& response : answer.responses) {
+      for (const internal::EncodedVersion& encoded : response.versions())
+        answer.versions.push_back(decoder_.decode(encoded));
+    }
+    if (answer.responses.empty() || std::ranges::count(answer.versions, nullptr) > 0) {
+      return on_done(make_error_reply(
+          make_error(v1::UNAVAILABLE, "no replica gave a valid answer within request_timeout_ms {}",
+                     context_.settings.request_timeout_ms())));
+    }
+    on_done(make_reply(answer));
+  };
+  client_.start_read(std::move(shards), std::move(request), std::move(on_responses));
+}
+
+// Each node's page is complete up to its own cursor, so the merged page ends at the lowest of them.
+v1::Reply VesselReads::merge_pages(Answer& answer, UniverseTime time, uint32_t limit) const {
+  uint64_t cursor = 0;
+  for (const internal::ReadResponse& response : answer.responses) {
+    const uint64_t end = response.next_after_vessel_id();
+    if (end != 0 && (cursor == 0 || end < cursor)) cursor = end;
+  }
+  std::erase_if(answer.versions, [&](const HeldVersionPtr& version) {
+    return cursor != 0 && version->vessel.value > cursor;
+  });
+  std::ranges::sort(answer.versions, {}, &HeldVersion::vessel);
+  if (answer.versions.size() > limit) {
+    answer.versions.resize(limit);
+    cursor = answer.versions.back()->vessel.value;
+  }
+  v1::Reply reply;
+  reply.mutable_vessels()->set_next_after_vessel_id(cursor);
+  for (const HeldVersionPtr& version : answer.versions)
+    *reply.mutable_vessels()->add_vessels() = make_record(*version, time);
+  return reply;
+}
+
+v1::VesselRecord VesselReads::make_record(const HeldVersion& version, UniverseTime time) const {
+  v1::VesselRecord record;
+  *record.mutable_version() = release_message(version, time);
+  record.set_time(time.value);
+  if (version.attributes->is_docked()) {
+    record.set_status(v1::VESSEL_STATUS_DOCKED);
+  } else if (version.motion.is_landed) {
+    record.set_status(v1::VESSEL_STATUS_LANDED);
+    encode_motion(version.motion, *record.mutable_motion());
+  } else if (const Location location = locate(context_.system, version.motion, time);
+             location.is_crashed) {
+    record.set_status(v1::VESSEL_STATUS_CRASHED);
+  } else {
+    encode_motion(make_motion(location.body, time, location.state), *record.mutable_motion());
+  }
+  return record;
+}
+
+}  // namespace subspace

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "view/read_client.h"
+#include "view/view_service.h"
+
+namespace subspace {
+
+// Turns one-shot reads into replies; ViewService has the contract.
+class VesselReads {
+ public:
+  using ReplyCallback = ViewService::ReplyCallback;
+
+  VesselReads(ViewContext& context, ReadClient& client)
+      : context_(context), client_(client), decoder_(context.system) {}
+
+  void get_vessel(VesselId vessel, UniverseTime time, ReplyCallback on_done);
+  void list_vessels(const v1::ListVessels& listing, UniverseTime time, ReplyCallback on_done);
+  void get_definition(VesselId vessel, UniverseTime time, ReplyCallback on_done);
+  void list_versions(const v1::ListVersions& listing, ReplyCallback on_done);
+
+ private:
+  struct Answer {
+    std::vector<internal::ReadResponse> responses;
+    // Those of all responses.
+    std::vector<HeldVersionPtr> versions;
+  };
+
+  void run_read(std::vector<ShardId> shards, internal::ReadRequest request,
+                Callback<v1::Reply(Answer&)> make_reply, ReplyCallback on_done);
+  v1::Reply merge_pages(Answer& answer, UniverseTime time, uint32_t limit) const;
+  v1::VesselRecord make_record(const HeldVersion& version, UniverseTime time) const;
+  uint32_t get_page_size(uint32_t limit) const {
+    return limit == 0 ? context_.settings.max_page_size() : limit;
+  }
+
+  ViewContext& context_;
+  ReadClient& client_;
+  VersionDecoder decoder_;
+};
+
+}  // namespace subspace

@@ -1,0 +1,270 @@
+#include "view/view_assembly.h"
+
+namespace subspace {
+namespace {
+
+// A new version that moves the focus by more than this fraction of the view's reach changes the
+// view at once.
+constexpr double kJumpFraction = 0.005;
+
+HeldVersionPtr make_surface_version(const v1::SurfacePoint& point) {
+  return std::make_shared<const HeldVersion>(
+      HeldVersion{.motion = {.position_mm = {point.x_mm(), point.y_mm(), point.z_mm()},
+                             .body = BodyId(point.body_id()),
+                             .is_landed = true}});
+}
+
+}  // namespace
+
+ViewAssembly::ViewAssembly(ViewContext& context, const v1::Focus& focus, Task on_due_earlier)
+    : context_(context),
+      focus_vessel_(focus.vessel_id()),
+      target_vessel_(focus.target_id()),
+      schedule_(context.loop.generate_random(), std::move(on_due_earlier)),
+      lease_(context, schedule_),
+      candidates_(context, schedule_),
+      focus_version_(focus.has_surface_point() ? make_surface_version(focus.surface_point())
+                                               : nullptr),
+      bounds_{.radius_m = static_cast<double>(context.settings.view_radius_m())},
+      horizon_waiter_([this] { schedule_.request_refresh(); }),
+      barrier_waiter_([this] { schedule_.request_refresh(); }) {}
+
+void ViewAssembly::begin_landing() {
+  landing_ = Landing{.barrier_id = context_.barriers.get_next_barrier_id()};
+  schedule_.set_due_time(kDistantPast);
+}
+
+void ViewAssembly::apply_events(UniverseTime time) {
+  for (auto& [vessel, candidate] : candidates_.get_candidates()) {
+    if (!candidate->is_dormant(time) && candidate->cursor.may_pass_event(time)) {
+      candidate->motion_due_time = kDistantPast;
+      schedule_.set_due_time(kDistantPast);
+    }
+  }
+  refresh(time);
+}
+
+void ViewAssembly::survey_vessels(UniverseTime time) {
+  full_survey_time_ = selection_time_ = kDistantPast;
+  run_refresh(time);
+}
+
+void ViewAssembly::stage_changes(ViewWriter& writer, bool allows_pair_changes) {
+  if (!has_changes_) return;
+  has_changes_ = !candidates_.stage_changes(writer, allows_pair_changes);
+  writer.set_cut_distance(bounds_.cut_distance_m);
+}
+
+void ViewAssembly::run_refresh(UniverseTime time) {
+  SUBSPACE_CHECK(time >= time_);
+  time_ = time;
+  locate_focus();
+  if (!has_focus()) lease_.release_scenes();
+  lease_.adopt_successor();
+  // A pass repeats only if it acquired a scene that is already loaded.
+  do {
+    if (candidates_.follow_scene(lease_.get_scene()) || lease_.get_due_time() <= kDistantPast ||
+        schedule_.get_survey_time(lease_.get_due_time()) <= time) {
+      selection_time_ = kDistantPast;
+    }
+    evaluate_due_candidates();
+    if (selection_time_ > time) break;
+    // New bounds can make more distances due. Each is measured at most once, so this ends.
+    while (selection_time_ != kEndOfTime) {
+      select_view();
+      evaluate_due_candidates();
+    }
+    if (has_focus()) lease_.follow_focus(*focus_sample_, bounds_.get_reach());
+  } while (lease_.adopt_successor());
+
+  summarize_candidates();
+  if (landing_) check_landing();
+  lease_.await_changes();
+  if (summary_.blocked_pair_time) {
+    context_.feeds.await_horizon(*summary_.blocked_pair_time, horizon_waiter_);
+  }
+  schedule_.set_due_time(std::min({summary_.due_time, full_survey_time_, selection_time_,
+                                   schedule_.get_survey_time(lease_.get_due_time())}));
+}
+
+void ViewAssembly::locate_focus() {
+  const HeldVersionPtr previous = focus_version_;
+  if (focus_vessel_ != VesselId()) {
+    const Candidate& anchor = require_anchor(focus_vessel_);
+    const HeldVersionPtr& version = anchor.cursor.get_version();
+    // While a new host is being fetched, the focus keeps its last motion.
+    if (version && version->has_position()) {
+      focus_version_ = version;
+    } else if (anchor.cursor.is_exact()) {
+      focus_version_ = nullptr;
+    }
+  }
+
+  const bool had_focus = has_focus();
+  focus_sample_.reset();
+  if (focus_version_) focus_sample_ = focus_version_->get_sample(context_.system, time_);
+  if (has_focus() && focus_sample_->location.is_crashed) focus_sample_.reset();
+
+  bool has_jumped = had_focus != has_focus();
+  if (had_focus && has_focus() && previous->motion != focus_version_->motion) {
+    const Separation step(context_.system, previous->get_sample(context_.system, time_),
+                          *focus_sample_);
+    has_jumped = step.get_distance() > kJumpFraction * bounds_.get_reach();
+    full_survey_time_ = std::min(full_survey_time_, schedule_.get_survey_time(time_));
+  }
+  if (has_jumped) full_survey_time_ = kDistantPast;
+}
+
+Candidate& ViewAssembly::require_anchor(VesselId vessel) {
+  Candidate* anchor = &candidates_.require_vessel(vessel, time_, true);
+  advance_cursor(*anchor);
+  if (const VesselId host = anchor->get_host(); host != VesselId()) {
+    anchor = &candidates_.require_vessel(host, time_, true);
+    advance_cursor(*anchor);
+  }
+  return *anchor;
+}
+
+void ViewAssembly::advance_cursor(Candidate& candidate) {
+  VesselCursor& cursor = candidate.cursor;
+  const ClusterTime horizon = context_.feeds.get_horizon();
+  if (!cursor.is_due(time_, horizon) && !cursor.is_outdated(time_)) return;
+  const HeldVersionPtr previous = cursor.get_version();
+  const bool has_changed = cursor.advance(context_.cache, time_, horizon);
+  cursor.prefetch_versions(context_.cache);
+  if (!has_changed) return;
+  candidate.motion_due_time = kDistantPast;
+  if (!have_equal_attributes(previous, cursor.get_version())) selection_time_ = kDistantPast;
+}
+
+void ViewAssembly::evaluate_due_candidates() {
+  const bool is_full_survey = full_survey_time_ <= time_;
+  if (is_full_survey) {
+    full_survey_time_ = kEndOfTime;
+    selection_time_ = kDistantPast;
+  }
+  const ClusterTime horizon = context_.feeds.get_horizon();
+  for (auto& [vessel, candidate] : candidates_.get_candidates()) {
+    if (!candidate->is_dormant(time_) && (is_full_survey || candidate->motion_due_time <= time_ ||
+                                          candidate->cursor.is_due(time_, horizon))) {
+      evaluate_candidate(*candidate);
+    }
+  }
+}
+
+void ViewAssembly::evaluate_candidate(Candidate& candidate) {
+  advance_cursor(candidate);
+  const HeldVersionPtr& version = candidate.cursor.get_version();
+  candidate.separation = {};
+  if (has_focus() && version && version->has_position()) {
+    candidate.separation = {context_.system, *focus_sample_,
+                            version->get_sample(context_.system, time_)};
+    ++context_.statistics.propagation_count;
+  }
+  if (candidate.get_host() == VesselId()) {
+    const double distance_m = candidate.separation.get_distance();
+    const double previous_m = std::exchange(candidate.distance_m, distance_m);
+    const auto has_crossed = [&](double boundary_m) {
+      return (previous_m < boundary_m) != (distance_m < boundary_m);
+    };
+    if (has_crossed(bounds_.get_reach()) || has_crossed(bounds_.radius_m)) {
+      selection_time_ = kDistantPast;
+    }
+  }
+  schedule_candidate(candidate);
+  has_changes_ = true;
+}
+
+void ViewAssembly::schedule_candidate(Candidate& candidate) {
+  const UniverseTime expiry =
+      candidate.separation.get_expiry(bounds_.get_margin(candidate.separation.get_distance()));
+  candidate.motion_due_time = schedule_.get_survey_time(expiry);
+  candidate.cursor.set_prompt(bounds_.is_near(candidate, time_));
+}
+
+void ViewAssembly::select_view() {
+  require_dependents();
+  candidates_.prune_candidates();
+  bounds_ = select_vessels(candidates_.get_candidates(), context_.settings, time_);
+  for (auto& [vessel, candidate] : candidates_.get_candidates()) {
+    if (candidate->motion_due_time != kDistantPast) schedule_candidate(*candidate);
+  }
+  selection_time_ = kEndOfTime;
+  has_changes_ = true;
+}
+
+void ViewAssembly::require_dependents() {
+  std::vector<Candidate*> hosts;
+  for (auto& [vessel, candidate] : candidates_.get_candidates()) {
+    candidate->is_required = candidate->is_pinned = false;
+  }
+  const Candidate* focus_anchor = nullptr;
+  if (focus_vessel_ != VesselId()) {
+    Candidate& anchor = require_anchor(focus_vessel_);
+    anchor.is_pinned = true;
+    focus_anchor = &anchor;
+  }
+  if (target_vessel_ != VesselId() && has_focus()) {
+    require_anchor(target_vessel_);
+    candidates_.find_candidate(target_vessel_)->is_pinned = true;
+  }
+
+  for (auto& [vessel, candidate] : candidates_.get_candidates()) {
+    if (candidate->is_dormant(time_) && candidate->get_host() == VesselId()) {
+      candidate->separation = {};
+      candidate->motion_due_time = kDistantPast;
+    }
+    candidate->distance_m = candidate->separation.get_distance();
+    if (candidate->distance_m <= bounds_.radius_m &&
+        candidate->cursor.get_version()->attributes->has_visitors()) {
+      hosts.push_back(candidate.get());
+    }
+  }
+  for (const Candidate* host : hosts) require_visitors(*host, host == focus_anchor);
+}
+
+void ViewAssembly::require_visitors(const Candidate& host, bool is_pinned) {
+  const v1::VesselAttributes attributes = host.cursor.get_version()->attributes->decode();
+  for (const v1::OccupiedPort& port : attributes.occupied_ports()) {
+    Candidate& visitor = candidates_.require_vessel(VesselId(port.visitor_id()), time_, false);
+    if (visitor.motion_due_time <= time_) evaluate_candidate(visitor);
+    if (visitor.get_host() != host.cursor.get_vessel()) continue;
+    visitor.distance_m = host.distance_m;
+    visitor.is_pinned |= is_pinned;
+  }
+}
+
+bool ViewAssembly::is_covered() const {
+  return !has_focus() ||
+         (lease_.covers_focus() && context_.subscriptions.is_loaded(*lease_.get_scene()));
+}
+
+void ViewAssembly::summarize_candidates() {
+  summary_ = {.is_exact = is_covered()};
+  for (const auto& [vessel, candidate] : candidates_.get_candidates()) {
+    const bool is_dormant = candidate->is_dormant(time_);
+    if (!is_dormant) summary_.add_cursor(candidate->cursor);
+    summary_.due_time = std::min(
+        summary_.due_time, is_dormant ? candidate->first_contact : candidate->motion_due_time);
+  }
+}
+
+void ViewAssembly::check_landing() {
+  const auto confirm = [this](const SubscriptionPtr& subscription) {
+    return !subscription || context_.barriers.confirm_subscription(
+                                *subscription, landing_->barrier_id, barrier_waiter_);
+  };
+  // A scene that is still loading passes its barrier meanwhile.
+  confirm(lease_.get_newest_scene());
+  bool is_confirmed = confirm(lease_.get_scene());
+  for (const auto& [vessel, candidate] : candidates_.get_candidates())
+    is_confirmed &= confirm(candidate->watch);
+
+  if (is_confirmed && !landing_->barrier_time)
+    landing_->barrier_time = context_.feeds.get_max_log_time();
+  landing_->is_assembled =
+      is_confirmed && summary_.is_exact &&
+      (!summary_.blocked_pair_time || summary_.blocked_pair_time > landing_->barrier_time);
+}
+
+}  // namespace subspace

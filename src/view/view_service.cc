@@ -1,0 +1,94 @@
+#include "view/view_service.h"
+
+#include "view/player_viewer.h"
+#include "view/vessel_reads.h"
+
+namespace subspace {
+
+// Routes what arrives from the feeds to the parts of the context.
+struct ViewService::Components final : PeerHandler, FeedSet::Observer {
+  Components(EventLoop& loop, PeerNetwork& peers, Router& router, const ClusterClock& clock,
+             const v1::Settings& settings, const SolarSystem& system)
+      : network(peers),
+        context(loop, peers, router, clock, settings, system, *this),
+        read_client(context, peers),
+        reads(context, read_client) {
+    network.set_handler(Service::kFeedClient, this);
+  }
+  ~Components() override { network.set_handler(Service::kFeedClient, nullptr); }
+
+  bool on_message(NodeId sender, std::string_view bytes) override {
+    if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) return false;
+    for (const internal::FeedUpdate& update : message.updates()) {
+      Feed* feed = context.feeds.find_feed(update.feed_id());
+      if (feed == nullptr || feed->node != sender) continue;
+      if (!context.subscriptions.apply_update(*feed, update) ||
+          !context.feeds.apply_progress(*feed, update))
+        return false;
+      if (update.passed_barrier_id() != 0 || !update.loaded_subscriptions().empty())
+        context.barriers.on_feed_progress();
+    }
+    if (message.has_read()) read_client.accept_response(std::move(*message.mutable_read()));
+    return true;
+  }
+
+  void on_link_down(NodeId peer) override { context.feeds.on_link_down(peer); }
+
+  void on_feed_opened(Feed& feed) override {
+    context.subscriptions.on_feed_opened(feed);
+    context.barriers.on_feed_opened(feed);
+    context.cache.invalidate_vessels(feed);
+    // A watch that is loaded may have been waiting only for these shards to get a feed.
+    context.barriers.on_feed_progress();
+  }
+  void on_feed_closed(uint64_t feed_id) override { context.subscriptions.on_feed_closed(feed_id); }
+  void on_completeness_changed() override { context.completeness_signal.notify_all(); }
+  size_t get_scene_count() const override { return context.statistics.scene_count; }
+
+  PeerNetwork& network;
+  ViewContext context;
+  ReadClient read_client;
+  VesselReads reads;
+  // Reused, to keep its memory.
+  internal::FeedClientMessage message;
+};
+
+ViewService::ViewService(EventLoop& loop, PeerNetwork& network, Router& router,
+                         const ClusterClock& clock, const v1::Settings& settings,
+                         const SolarSystem& system)
+    : components_(std::make_unique<Components>(loop, network, router, clock, settings, system)) {}
+
+ViewService::~ViewService() = default;
+
+std::unique_ptr<Viewer> ViewService::create_viewer(ViewerHost& host) {
+  return std::make_unique<PlayerViewer>(components_->context, host);
+}
+
+void ViewService::get_vessel(VesselId vessel, UniverseTime time, ReplyCallback on_done) {
+  components_->reads.get_vessel(vessel, time, std::move(on_done));
+}
+
+void ViewService::list_vessels(const v1::ListVessels& request, UniverseTime time,
+                               ReplyCallback on_done) {
+  components_->reads.list_vessels(request, time, std::move(on_done));
+}
+
+void ViewService::get_definition(VesselId vessel, UniverseTime time, ReplyCallback on_done) {
+  components_->reads.get_definition(vessel, time, std::move(on_done));
+}
+
+void ViewService::list_versions(const v1::ListVersions& request, ReplyCallback on_done) {
+  components_->reads.list_versions(request, std::move(on_done));
+}
+
+bool ViewService::is_complete() const { return components_->context.feeds.is_complete(); }
+
+ViewStatistics ViewService::get_statistics() const {
+  ViewContext& context = components_->context;
+  ViewStatistics statistics = context.statistics;
+  statistics.feed_count = context.feeds.get_feeds().size();
+  statistics.opened_feed_count = context.feeds.get_opened_feed_count();
+  return statistics;
+}
+
+}  // namespace subspace
