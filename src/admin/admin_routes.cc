@@ -1,6 +1,10 @@
 #include "admin/admin_routes.h"
 
 #include "admin/cluster_routes.h"
+#include "admin/dashboard_routes.h"
+#include "admin/metrics_route.h"
+#include "admin/openapi_route.h"
+#include "admin/operator_routes.h"
 #include "subspace/internal/control.pb.h"
 
 namespace subspace {
@@ -64,6 +68,10 @@ void add_node_routes(RouteTable& routes, const AdminContext& context) {
 void add_admin_routes(RouteTable& routes, const AdminContext& context) {
   add_node_routes(routes, context);
   add_cluster_routes(routes, context.node);
+  add_metrics_route(routes, context);
+  add_operator_routes(routes, context.node);
+  add_dashboard_routes(routes);
+  add_openapi_route(routes);
 }
 
 }  // namespace subspace

@@ -22,6 +22,7 @@ struct Route {
   // Set if the body is this message in JSON.
   const google::protobuf::Descriptor* request_type = nullptr;
   const google::protobuf::Descriptor* response_type = nullptr;
+  bool reads_idempotency_key = false;
 };
 
 template <typename Response>

@@ -4,6 +4,7 @@
 
 namespace subspace {
 
+void add_admin_commands(CommandLine& program);
 void add_node_command(CommandLine& program);
 void add_token_command(CommandLine& program);
 void add_cluster_up_command(CommandLine& cluster);

@@ -10,6 +10,7 @@ int main(int argument_count, char** arguments) {
   subspace::CommandLine program("subspace", "A multiplayer universe in which each player may warp");
   subspace::add_node_command(program);
   subspace::add_token_command(program);
+  subspace::add_admin_commands(program);
   subspace::CommandLine cluster = program.add_group("cluster", "Create and change a cluster");
   subspace::add_cluster_up_command(cluster);
   subspace::add_cluster_configure_command(cluster);

@@ -20,7 +20,8 @@ StatusOr<std::string> AdminClient::send_request(const std::string& method, const
   SUBSPACE_ASSIGN_OR_RETURN(const Address server, parse_address(std::string(authority)));
   SUBSPACE_ASSIGN_OR_RETURN(
       HttpResponse response,
-      send_http_request(server, tls.get(), {method, path, token, std::move(body)}, timeout));
+      send_http_request(server, tls.get(), {method, path, token, std::move(body), idempotency_key},
+                        timeout));
   SUBSPACE_RETURN_IF_ERROR(get_response_status(response));
   return std::move(response.body);
 }

@@ -41,6 +41,7 @@ struct AdminClient {
   // Empty selects the system's.
   std::string trusted_certificates_pem;
   Duration timeout = 60s;
+  std::string idempotency_key;
 };
 
 }  // namespace subspace

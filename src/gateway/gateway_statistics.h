@@ -24,6 +24,15 @@ struct WaitHistogram {
 };
 
 struct GatewayStatistics {
+  std::array<std::pair<const char*, const WaitHistogram*>, 6> list_waits() const {
+    return {{{"update_ack", &update_ack},
+             {"command", &command},
+             {"chat", &chat},
+             {"read", &read},
+             {"landing", &landing},
+             {"login", &login}}};
+  }
+
   // Current values.
   uint64_t connection_count = 0;
   uint64_t player_count = 0;

@@ -17,6 +17,7 @@ struct HttpRequest {
   std::string path;
   std::string bearer_token;
   std::string body;
+  std::string idempotency_key;
   // The server reads a long body only if the handler first answers kHttpContinue to this request.
   bool is_body_pending = false;
 };

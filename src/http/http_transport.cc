@@ -34,6 +34,7 @@ constexpr Duration kHeaderTimeout = 10s;
 constexpr Duration kExchangeTimeout = 120s;
 constexpr Duration kAcceptRetryDelay = 100ms;
 constexpr char kBearerPrefix[] = "Bearer ";
+constexpr char kIdempotencyKeyHeader[] = "Idempotency-Key";
 
 // One connection, with or without TLS. Failures are thrown as boost::system::system_error.
 class HttpStream : public std::enable_shared_from_this<HttpStream> {
@@ -122,7 +123,9 @@ std::string encode_response(HttpResponse response, bool is_keep_alive) {
   message.set(http::field::content_type, response.content_type);
   message.set(http::field::cache_control, "no-store");
   message.set("X-Content-Type-Options", "nosniff");
-  message.set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'");
+  message.set("Content-Security-Policy",
+              "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; "
+              "object-src 'none'; require-trusted-types-for 'script'");
   if (message.result() == http::status::unauthorized) {
     message.set(http::field::www_authenticate, "Bearer");
   }
@@ -137,6 +140,7 @@ std::string encode_request(const Address& server, const HttpRequest& request) {
   message.target(request.path);
   message.set(http::field::host, format_address(server));
   message.set(http::field::authorization, kBearerPrefix + request.bearer_token);
+  if (!request.idempotency_key.empty()) message.set(kIdempotencyKeyHeader, request.idempotency_key);
   message.body() = request.body;
   return serialize_message(message);
 }
@@ -144,6 +148,7 @@ std::string encode_request(const Address& server, const HttpRequest& request) {
 HttpRequest convert_header(const http::request<http::string_body>& message) {
   const std::string target(message.target());
   HttpRequest request{std::string(message.method_string()), target.substr(0, target.find('?'))};
+  request.idempotency_key = std::string(message[kIdempotencyKeyHeader]);
   const std::string authorization(message[http::field::authorization]);
   if (absl::StartsWithIgnoreCase(authorization, kBearerPrefix)) {
     request.bearer_token = authorization.substr(sizeof(kBearerPrefix) - 1);

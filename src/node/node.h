@@ -42,6 +42,7 @@ class Node {
   ControlService& get_control() { return control_; }
   // These are null until a topology lists the node; the last one also on a gateway-only node.
   const internal::Topology* find_topology() const { return context_.topologies.find_topology(); }
+  const UniverseRules* find_rules() const { return rules_.get(); }
   GatewayServices* find_gateway_services() { return gateway_services_.get(); }
   DataServices* find_data_services() { return data_services_.get(); }
 

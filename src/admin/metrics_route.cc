@@ -1,0 +1,182 @@
+#include "admin/metrics_route.h"
+
+#include <sys/resource.h>
+
+#include "admin/metric_set.h"
+#include "common/path_counter.h"
+
+namespace subspace {
+namespace {
+
+Duration to_duration(const timeval& time) { return time.tv_sec * 1s + time.tv_usec * 1us; }
+
+void add_process_metrics(MetricSet& metrics, const AdminContext& context) {
+  metrics.add_gauge(
+      "node_info", "Always 1", 1,
+      {{"node", std::to_string(context.record.id())}, {"machine", context.record.machine()}});
+  metrics.add_gauge("ready", "1 if the node reaches every shard and its replicas serve",
+                    context.node.check_readiness().ok());
+  metrics.add_counter("loop_busy_seconds", "Time that the event loop spent outside its wait",
+                      context.get_busy_time());
+
+  rusage usage{};
+  ::getrusage(RUSAGE_SELF, &usage);
+  for (const auto& [mode, time] : {std::pair("user", usage.ru_utime), {"system", usage.ru_stime}}) {
+    metrics.add_counter("cpu_seconds", "CPU time of all threads", to_duration(time),
+                        {{"mode", mode}});
+  }
+  metrics.add_gauge("peak_resident_bytes", "Peak resident set size", usage.ru_maxrss * 1024);
+  for (const PathCounter* path : get_path_counters()) {
+    metrics.add_counter("rare_paths", "Executions of recovery and retry paths", path->get_count(),
+                        {{"path", std::string(path->get_name())}});
+  }
+}
+
+void add_peer_metrics(MetricSet& metrics, const PeerMesh& mesh) {
+  const PeerCounters& peers = mesh.get_counters();
+  const std::vector<NodeId> connected_peers = mesh.get_connected_peers();
+  size_t queued_bytes = 0;
+  for (const NodeId peer : connected_peers) queued_bytes += mesh.get_queued_bytes(peer);
+  metrics.add_gauge("peer_links", "Connected peers", connected_peers.size());
+  metrics.add_gauge("peer_queued_bytes", "Bytes waiting to be sent to peers", queued_bytes);
+  metrics.add_counter("peer_sent_frames", "Frames to peers", peers.frames_sent);
+  metrics.add_counter("peer_received_frames", "Frames from peers", peers.frames_received);
+  metrics.add_counter("peer_sent_messages", "Messages to peers", peers.messages_sent);
+  metrics.add_counter("peer_received_messages", "Messages from peers", peers.messages_received);
+  metrics.add_counter("peer_sent_bytes", "Bytes to peers", peers.bytes_sent);
+  metrics.add_counter("peer_received_bytes", "Bytes from peers", peers.bytes_received);
+  metrics.add_counter("peer_link_resets", "Peer links that were reset", peers.link_resets);
+}
+
+void add_gateway_metrics(MetricSet& metrics, const GatewayStatistics& gateway) {
+  metrics.add_gauge("client_connections", "Open client connections", gateway.connection_count);
+  metrics.add_gauge("players", "Players logged in on this node", gateway.player_count);
+  metrics.add_counter("client_received_frames", "Frames from clients",
+                      gateway.received_frame_count);
+  metrics.add_counter("client_sent_frames", "Frames to clients", gateway.sent_frame_count);
+  metrics.add_counter("client_sent_bytes", "Bytes to clients", gateway.sent_bytes);
+  metrics.add_counter("client_redirects", "Redirects to other nodes", gateway.redirect_count);
+  for (int code = 1; code < v1::ErrorCode_ARRAYSIZE; ++code) {
+    const MetricSet::Labels labels = {{"code", v1::ErrorCode_Name(code)}};
+    metrics.add_counter("refusals", "Replies with an error", gateway.refusal_counts[code], labels);
+    metrics.add_counter("disconnects", "Connections closed with an error",
+                        gateway.disconnect_counts[code], labels);
+  }
+  for (const auto& [name, histogram] : gateway.list_waits()) {
+    metrics.add_histogram("wait_seconds", "Time from a request's arrival to its reply or view",
+                          *histogram, {{"wait", name}});
+  }
+}
+
+void add_view_metrics(MetricSet& metrics, const ViewService& service) {
+  const ViewStatistics views = service.get_statistics();
+  metrics.add_gauge("view_complete", "1 if every shard has a current feed", service.is_complete());
+  metrics.add_gauge("view_viewers", "Viewers on this gateway", views.viewer_count);
+  metrics.add_gauge("view_feeds", "Feeds that this gateway reads", views.feed_count);
+  metrics.add_gauge("view_scenes", "Scenes that this gateway has open", views.scene_count);
+  metrics.add_gauge("view_watches", "Watches that this gateway has open", views.watch_count);
+  metrics.add_gauge("view_held_vessels", "Vessels held for views", views.held_vessel_count);
+  metrics.add_gauge("view_held_versions", "Versions held for views", views.held_version_count);
+  metrics.add_counter("view_opened_feeds", "Feeds opened", views.opened_feed_count);
+  metrics.add_counter("view_opened_scenes", "Scenes opened", views.opened_scene_count);
+  metrics.add_counter("view_received_versions", "Versions from feeds",
+                      views.received_version_count);
+  metrics.add_counter("view_deliveries", "Versions sent to players", views.delivery_count);
+  metrics.add_counter("view_landings", "Landing views sent", views.landing_count);
+  metrics.add_counter("view_propagations", "Orbit propagations", views.propagation_count);
+  metrics.add_counter("view_reads", "One-shot reads requested", views.read_count);
+}
+
+void add_scene_metrics(MetricSet& metrics, const SceneStatistics& scenes) {
+  metrics.add_gauge("scene_feeds", "Feeds that this node serves", scenes.feed_count);
+  metrics.add_gauge("scene_scenes", "Scenes that this node serves", scenes.scene_count);
+  metrics.add_gauge("scene_watches", "Watches that this node serves", scenes.watch_count);
+  metrics.add_gauge("scene_members", "Pairs of a vessel and a scene or watch", scenes.member_count);
+  metrics.add_counter("scene_queries", "Orbit index queries", scenes.scene_query_count);
+  metrics.add_counter("scene_match_queries", "Look-ups of a written vessel among open scenes",
+                      scenes.match_query_count);
+  metrics.add_counter("scene_sent_versions", "Versions sent on feeds", scenes.sent_version_count);
+  metrics.add_counter("scene_barriers", "Barriers served", scenes.barrier_count);
+  metrics.add_counter("scene_reads", "One-shot reads served", scenes.read_count);
+}
+
+void add_history_metrics(MetricSet& metrics, const HistoryStatistics& history) {
+  metrics.add_gauge("vessels", "Live vessels in local replicas", history.live_vessel_count);
+  metrics.add_gauge("tombstones", "Removed vessels in local replicas", history.tombstone_count);
+  const ArchiveCounters& archived = history.archived;
+  metrics.add_counter("history_versions", "Versions sealed into chunks", archived.version_count);
+  metrics.add_counter("history_keyframes", "Versions kept as keyframes", archived.keyframe_count);
+  metrics.add_counter("history_closed_tubes", "Tubes closed", archived.closed_tube_count);
+  const HistoryDiskBytes& disk = history.disk_bytes;
+  for (const auto& [kind, byte_count] : {std::pair("heads", disk.heads),
+                                         {"keyframes", disk.keyframes},
+                                         {"detail", disk.detail},
+                                         {"indexes", disk.indexes},
+                                         {"definitions", disk.definitions}}) {
+    metrics.add_gauge("history_bytes", "Disk space in the store", byte_count, {{"kind", kind}});
+  }
+}
+
+void add_replication_metrics(MetricSet& metrics, const ReplicationCounters& counters) {
+  metrics.add_counter("raft_proposed_commands", "Commands proposed", counters.proposed_commands);
+  metrics.add_counter("raft_proposed_entries", "Log entries proposed", counters.proposed_entries);
+  metrics.add_counter("raft_applied_entries", "Log entries applied", counters.applied_entries);
+  metrics.add_counter("raft_sent_batches", "Message batches sent", counters.sent_batches);
+  metrics.add_counter("raft_elections_won", "Elections won", counters.elections_won);
+  metrics.add_counter("checkpoint_rounds", "Checkpoint rounds", counters.checkpoint_rounds);
+  metrics.add_counter("snapshots_sent", "Snapshots sent", counters.snapshots_sent);
+  metrics.add_counter("snapshots_installed", "Snapshots installed", counters.snapshots_installed);
+  metrics.add_counter("replicas_damaged", "Replicas found corrupt", counters.replicas_damaged);
+  metrics.add_counter("log_syncs", "Syncs of the write-ahead log", counters.log_syncs);
+  metrics.add_counter("log_bytes", "Bytes written to the write-ahead log", counters.log_bytes);
+  metrics.add_counter("log_sync_seconds", "Time spent in log syncs", counters.log_sync_time);
+}
+
+void add_replica_metrics(MetricSet& metrics, const GroupStatus& group) {
+  const MetricSet::Labels labels = {{"shard", fmt::format("{}", group.shard)}};
+  uint64_t lag_entries = 0;
+  for (const FollowerStatus& follower : group.followers) {
+    lag_entries = std::max(lag_entries, follower.lag_entries);
+  }
+  metrics.add_gauge("replica_serving", "1 if the local replica serves", group.is_serving, labels);
+  metrics.add_gauge("replica_leader", "1 if the local replica leads",
+                    group.role == ReplicaRole::kLeader, labels);
+  metrics.add_gauge("replication_lag_entries",
+                    "Committed entries that the slowest follower lacks; 0 except on the leader",
+                    lag_entries, labels);
+}
+
+std::string format_metrics(const AdminContext& context) {
+  MetricSet metrics;
+  add_process_metrics(metrics, context);
+  add_peer_metrics(metrics, context.node.get_context().mesh);
+  if (const GatewayServices* services = context.node.find_gateway_services()) {
+    metrics.add_gauge("subspaces", "Subspaces with online players, in the whole cluster",
+                      services->directory.get_populated_count());
+    add_gateway_metrics(metrics, services->gateway.get_statistics());
+    add_view_metrics(metrics, services->views);
+  }
+  if (const DataServices* data = context.node.find_data_services(); data && data->replicas) {
+    add_scene_metrics(metrics, data->feeds.get_statistics());
+    add_history_metrics(metrics, data->history.get_statistics());
+    add_replication_metrics(metrics, data->replicas->get_counters());
+    for (const ShardId shard : data->replicas->list_groups()) {
+      if (const auto group = data->replicas->get_group_status(shard)) {
+        add_replica_metrics(metrics, *group);
+      }
+    }
+  }
+  return std::move(metrics).serialize();
+}
+
+}  // namespace
+
+void add_metrics_route(RouteTable& routes, const AdminContext& context) {
+  const auto handler = [&context](const HttpRequest& /*request*/, const HttpResponder& respond) {
+    respond({kHttpOk, format_metrics(context), "text/plain; version=0.0.4"});
+  };
+  routes.add_route("/metrics", {.summary = "This node's metrics in the Prometheus text format",
+                                .handler = handler});
+}
+
+}  // namespace subspace

@@ -1,0 +1,94 @@
+#include "cli/admin_session.h"
+
+#include <cstdio>
+
+#include <absl/strings/escaping.h>
+
+#include "auth/token.h"
+#include "cli/commands.h"
+#include "deployment/cluster_calls.h"
+
+namespace subspace {
+namespace {
+
+constexpr Duration kRetryTimeout = 30s;
+
+struct Invocation {
+  ConnectionArguments connection;
+  AdminArguments arguments;
+  std::function<Status(const AdminSession&)> action;
+};
+
+Status run_invocation(const Invocation& invocation) {
+  SUBSPACE_ASSIGN_OR_RETURN(const AdminClient client, invocation.connection.find_member());
+  return invocation.action({invocation.arguments, client, invocation.connection.prints_json});
+}
+
+}  // namespace
+
+StatusOr<v1::OperatorResult> AdminSession::send_request(const v1::OperatorRequest& request) const {
+  const auto* kind = v1::OperatorRequest::descriptor()->FindFieldByNumber(request.kind_case());
+  const auto& body = v1::OperatorRequest::GetReflection()->GetMessage(request, kind);
+  AdminClient keyed_client = client;
+  keyed_client.idempotency_key = TokenKey::generate_secret();
+  StatusOr<v1::OperatorResult> result;
+  SUBSPACE_RETURN_IF_ERROR(retry_until_available(kRetryTimeout, [&] {
+    result = keyed_client.post_message<v1::OperatorResult>("/v1/operator/" + kind->name(), body);
+    return result.status();
+  }));
+  return result;
+}
+
+Status AdminSession::run_request(const v1::OperatorRequest& request, ResultFormatter format) const {
+  SUBSPACE_ASSIGN_OR_RETURN(const v1::OperatorResult result, send_request(request));
+  return print_result(result, format != nullptr ? format(result) : "done\n");
+}
+
+Status AdminSession::print_result(const google::protobuf::Message& message,
+                                  const std::string& text) const {
+  const std::string output = prints_json ? encode_json(message) : text;
+  if (std::fputs(output.c_str(), stdout) >= 0 && std::fflush(stdout) == 0) return absl::OkStatus();
+  return absl::ErrnoToStatus(errno, "cannot write to standard output");
+}
+
+AdminCommand& AdminCommand::add_player() {
+  add_option("player", arguments.player_id, {1}, "The player id", Presence::kRequired);
+  return *this;
+}
+
+AdminCommand& AdminCommand::add_vessel() {
+  add_option("vessel", arguments.vessel_id, {1}, "The vessel id", Presence::kRequired);
+  return *this;
+}
+
+AdminCommand add_admin_command(CommandLine& group, const std::string& name,
+                               const std::string& description,
+                               std::function<Status(const AdminSession&)> action) {
+  CommandLine command = group.add_command(name, description);
+  Invocation& invocation = command.set_action(run_invocation);
+  invocation.action = std::move(action);
+  invocation.connection.add_options(command);
+  return {command, invocation.arguments};
+}
+
+std::string escape_text(const std::string& text) {
+  std::string escaped = absl::Utf8SafeCEscape(text);
+  // That leaves the C1 controls, U+0080 to U+009F.
+  for (size_t index = 0; index + 1 < escaped.size(); ++index) {
+    const auto next = static_cast<uint8_t>(escaped[index + 1]);
+    if (escaped[index] == '\xC2' && next < 0xA0)
+      escaped.replace(index, 2, fmt::format("\\u{:04x}", next));
+  }
+  return escaped;
+}
+
+void add_admin_commands(CommandLine& program) {
+  CommandLine admin = program.add_group("admin", "Manage accounts, vessels, events and chat");
+  add_universe_commands(admin);
+  add_account_commands(admin);
+  add_vessel_commands(admin);
+  add_chat_commands(admin);
+  add_import_commands(admin);
+}
+
+}  // namespace subspace

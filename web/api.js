@@ -1,0 +1,28 @@
+// The node's HTTP API. 64-bit integers are decimal strings in both directions.
+
+const TIMEOUT_MS = 15_000;
+
+export class Api {
+  #token;
+  #onRejected;
+
+  // `onRejected` receives the message when the node refuses the token.
+  constructor(token, onRejected) {
+    this.#token = token;
+    this.#onRejected = onRejected;
+  }
+
+  // A POST if there is a body, and otherwise a GET.
+  async sendRequest(path, body) {
+    const response = await fetch(`v1/${path}`, {
+      method: body ? "POST" : "GET",
+      headers: { Authorization: `Bearer ${encodeURIComponent(this.#token)}` },
+      body: JSON.stringify(body),
+      signal: AbortSignal.timeout(TIMEOUT_MS),
+    });
+    const result = await response.json();
+    if (response.ok) return result;
+    if (response.status === 401 || response.status === 403) this.#onRejected(result.message);
+    throw new Error(result.message);
+  }
+}

@@ -1,0 +1,74 @@
+import { createElement, fillTable, setText } from "./dom.js";
+import { formatCount } from "./format.js";
+
+const WINDOW_MS = 30_000;
+
+function formatBucket(bounds, index) {
+  return index < bounds.length ? `≤ ${formatCount(bounds[index])} ms` : `> ${formatCount(bounds.at(-1))} ms`;
+}
+
+function formatQuantile({ bounds, rates, totalRate }, quantile) {
+  if (totalRate === 0) return "–";
+  let cumulativeRate = 0;
+  return formatBucket(bounds, rates.findIndex((rate) => (cumulativeRate += rate) >= quantile * totalRate));
+}
+
+function createHistogram({ bounds, rates }) {
+  const peakRate = Math.max(...rates) || 1;
+  return createElement("div", { className: "histogram" }, ...rates.map((rate, index) => {
+    const bar = createElement("span", { title: `${formatBucket(bounds, index)}: ${formatCount(rate)}/s` });
+    bar.style.height = `${100 * rate / peakRate}%`;
+    bar.style.opacity = rate > 0 ? 1 : 0.25;
+    return bar;
+  }));
+}
+
+// Turns the nodes' cumulative histograms into rates over a sliding window.
+export class WaitsPanel {
+  #table;
+  // Each node's reports within the window, oldest first.
+  #reportsByNode = new Map();
+
+  constructor(panel) {
+    this.#table = panel.querySelector("table");
+  }
+
+  addReports(reports) {
+    this.#reportsByNode = new Map(reports.map((report) => [report.node, this.#advanceWindow(report)]));
+    const waits = this.#sumRates();
+    setText("update-rate", waits.has("update_ack") ? formatCount(waits.get("update_ack").totalRate) : "–");
+    fillTable(this.#table, ["wait", "per second", "median", "p99", "distribution"],
+      [...waits].map(([name, wait]) => [
+        name.replace("_", " "), formatCount(wait.totalRate), formatQuantile(wait, 0.5),
+        formatQuantile(wait, 0.99), createHistogram(wait),
+      ]));
+  }
+
+  // A restart resets a node's counters, and so its window.
+  #advanceWindow(report) {
+    const previous = this.#reportsByNode.get(report.node) ?? [];
+    const hasRestarted = previous.at(-1)?.uptime_ms - report.uptime_ms > 0;
+    const receiveTime = performance.now();
+    const retained = previous.filter((old) => !hasRestarted && receiveTime - old.receiveTime <= WINDOW_MS);
+    return [...retained, { ...report, receiveTime }];
+  }
+
+  #sumRates() {
+    const waits = new Map();
+    for (const reports of this.#reportsByNode.values()) {
+      const [first, last] = [reports[0], reports.at(-1)];
+      const seconds = (last.uptime_ms - first.uptime_ms) / 1000;
+      if (seconds === 0) continue;
+      last.waits.forEach(({ name, bounds_ms: bounds, counts }, waitIndex) => {
+        if (!waits.has(name)) waits.set(name, { bounds, rates: counts.map(() => 0), totalRate: 0 });
+        const wait = waits.get(name);
+        counts.forEach((count, index) => {
+          const rate = Math.max(0, count - first.waits[waitIndex].counts[index]) / seconds;
+          wait.rates[index] += rate;
+          wait.totalRate += rate;
+        });
+      });
+    }
+    return waits;
+  }
+}
