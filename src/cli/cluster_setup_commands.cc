@@ -98,7 +98,7 @@ Status init_cluster(const InitArguments& arguments) {
   SUBSPACE_ASSIGN_OR_RETURN(const auto nodes, arguments.connection.list_nodes());
   SUBSPACE_ASSIGN_OR_RETURN(const internal::Topology topology, plan_cluster(nodes, settings));
   SUBSPACE_RETURN_IF_ERROR(arguments.placement.check_placement(topology));
-  SUBSPACE_RETURN_IF_ERROR(initialize_cluster(nodes.front(), topology));
+  SUBSPACE_RETURN_IF_ERROR(initialize_cluster(nodes, topology));
   return wait_and_print_status(arguments.connection, 60s, describe_unready_node);
 }
 

@@ -166,7 +166,7 @@ Status restore_backup(const std::vector<AdminClient>& nodes, internal::Topology 
 
   topology.set_epoch(choose_epoch(manifest));
   topology.set_start_time(manifest.cluster_time());
-  return initialize_cluster(nodes.front(), topology);
+  return initialize_cluster(nodes, topology);
 }
 
 }  // namespace subspace

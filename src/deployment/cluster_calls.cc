@@ -66,8 +66,14 @@ StatusOr<internal::Topology> plan_cluster(const std::vector<AdminClient>& nodes,
   return make_founding_topology(cluster_id, settings, records);
 }
 
-Status initialize_cluster(const AdminClient& node, const internal::Topology& topology) {
-  return node.post_message("/v1/cluster/init", topology).status();
+Status initialize_cluster(const std::vector<AdminClient>& nodes,
+                          const internal::Topology& topology) {
+  for (const AdminClient& node : nodes) {
+    // The others would also learn the topology from the first, only later.
+    const Status status = node.post_message("/v1/cluster/init", topology).status();
+    if (&node == &nodes.front()) SUBSPACE_RETURN_IF_ERROR(status);
+  }
+  return absl::OkStatus();
 }
 
 StatusOr<internal::ClusterStatus> get_cluster_status(const AdminClient& member) {

@@ -19,7 +19,8 @@ StatusOr<AdminClient> find_cluster_member(const std::vector<AdminClient>& nodes)
 // belongs to a cluster.
 StatusOr<internal::Topology> plan_cluster(const std::vector<AdminClient>& nodes,
                                           const v1::Settings& settings);
-Status initialize_cluster(const AdminClient& node, const internal::Topology& topology);
+Status initialize_cluster(const std::vector<AdminClient>& nodes,
+                          const internal::Topology& topology);
 
 StatusOr<internal::ClusterStatus> get_cluster_status(const AdminClient& member);
 

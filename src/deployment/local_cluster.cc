@@ -112,7 +112,7 @@ Status LocalCluster::found_cluster() {
   const StatusOr<internal::Topology> topology = plan_cluster(nodes, options_.settings);
   if (absl::IsAlreadyExists(topology.status())) return absl::OkStatus();
   SUBSPACE_RETURN_IF_ERROR(topology.status());
-  return initialize_cluster(nodes.front(), *topology);
+  return initialize_cluster(nodes, *topology);
 }
 
 Status LocalCluster::start_nodes() {

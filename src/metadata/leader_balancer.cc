@@ -9,6 +9,9 @@ namespace subspace {
 namespace {
 
 constexpr Duration kSampleInterval = 200ms;
+// A node leads this soon after its own start only if the whole cluster has started. Few players
+// have logged in by then, so transfers need no pacing.
+constexpr Duration kColdStartPeriod = 3s;
 
 }  // namespace
 
@@ -20,6 +23,7 @@ LeaderBalancer::LeaderBalancer(EventLoop& loop, const internal::Topology& topolo
       router_(router),
       replicas_(replicas),
       options_(options),
+      start_time_(loop.get_time()),
       timer_(loop, [this] {
         sample_candidates();
         transfer_leadership();
@@ -46,21 +50,23 @@ void LeaderBalancer::sample_candidates() {
     const auto previous = candidates_.find(shard);
     const bool has_kept_up = previous != candidates_.end() && previous->second.node == preferred &&
                              follower->match_index >= previous->second.commit_index;
-    const MonotonicTime transfer_time = has_kept_up
-                                            ? previous->second.transfer_time
-                                            : loop_.get_time() + options_.leader_return_delay;
-    candidates[shard] = {preferred, transfer_time, group->commit_index};
+    const MonotonicTime start_time = has_kept_up ? previous->second.start_time : loop_.get_time();
+    candidates[shard] = {preferred, start_time, group->commit_index};
   }
   candidates_ = std::move(candidates);
 }
 
 void LeaderBalancer::transfer_leadership() {
   const MonotonicTime now = loop_.get_time();
+  const bool is_cold_start = now < start_time_ + kColdStartPeriod;
   for (auto& [shard, candidate] : candidates_) {
-    if (now < std::max(next_transfer_time_, candidate.transfer_time)) continue;
-    if (!replicas_.transfer_leadership(shard, candidate.node).ok()) continue;
+    const MonotonicTime due_time =
+        is_cold_start
+            ? candidate.start_time + kSampleInterval / 2
+            : std::max(candidate.start_time + options_.leader_return_delay, next_transfer_time_);
+    if (now < due_time || !replicas_.transfer_leadership(shard, candidate.node).ok()) continue;
     SUBSPACE_COUNT_PATH("leadership_returned_to_preferred_node");
-    candidate.transfer_time = now + options_.leader_return_delay;
+    candidate.start_time = now;
     next_transfer_time_ = now + options_.leader_transfer_interval;
   }
 }

@@ -21,7 +21,8 @@ class LeaderBalancer {
  private:
   struct Candidate {
     NodeId node;
-    MonotonicTime transfer_time;
+    // It has kept up since then.
+    MonotonicTime start_time;
     // What it must have stored by the next sample.
     LogIndex commit_index;
   };
@@ -35,6 +36,7 @@ class LeaderBalancer {
   ReplicaHost& replicas_;
   const ControlOptions options_;
   std::map<ShardId, Candidate> candidates_;
+  const MonotonicTime start_time_;
   MonotonicTime next_transfer_time_;
   Timer timer_;
 };

@@ -6,6 +6,7 @@
 #include "cluster/placement.h"
 #include "cluster/topology_format.h"
 #include "metadata/cluster_status.h"
+#include "metadata/target_placement.h"
 #include "net/address.h"
 
 namespace subspace {
@@ -37,6 +38,20 @@ Status add_node(internal::Topology& topology, const internal::NodeRecord& record
   }
   internal::NodeRecord& added = *topology.add_nodes() = record;
   added.clear_founding_boot_id();
+  added.clear_is_draining();
+  if (!added.is_gateway_only()) topology.add_planned_node_ids(added.id());
+  return absl::OkStatus();
+}
+
+// New nodes join the plan together. One at a time, as their links came up, they would waste moves.
+Status add_nodes(internal::Topology& topology, const internal::AddNodes& request) {
+  const int old_planned_count = topology.planned_node_ids_size();
+  for (const internal::NodeRecord& record : request.nodes()) {
+    SUBSPACE_RETURN_IF_ERROR(add_node(topology, record));
+  }
+  if (topology.planned_node_ids_size() == old_planned_count) return absl::OkStatus();
+  set_target_placement(topology,
+                       {topology.planned_node_ids().begin(), topology.planned_node_ids().end()});
   return absl::OkStatus();
 }
 
@@ -97,9 +112,7 @@ bool is_membership_change(const internal::ControlRequest& request) {
 StatusOr<internal::Topology> apply_membership_change(internal::Topology topology,
                                                      const internal::ClusterStatus& status,
                                                      const internal::ControlRequest& request) {
-  for (const internal::NodeRecord& record : request.add_nodes().nodes()) {
-    SUBSPACE_RETURN_IF_ERROR(add_node(topology, record));
-  }
+  SUBSPACE_RETURN_IF_ERROR(add_nodes(topology, request.add_nodes()));
   SUBSPACE_RETURN_IF_ERROR(drain_nodes(topology, status, request.drain_nodes()));
   for (const uint32_t id : request.remove_nodes().node_ids()) {
     SUBSPACE_RETURN_IF_ERROR(remove_node(topology, status, id));

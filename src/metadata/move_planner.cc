@@ -71,7 +71,7 @@ class MovePlanner {
   }
 
  private:
-  // A node joins the plan when it is reachable, and leaves it when it is lost. Lost nodes stay as
+  // A node leaves the plan when it is lost, and rejoins when it is reachable. Lost nodes stay as
   // long as the groups would otherwise get fewer replicas.
   std::vector<uint32_t> choose_nodes(const std::set<uint32_t>& lost_nodes) const {
     std::vector<uint32_t> nodes;
