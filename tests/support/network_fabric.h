@@ -34,6 +34,8 @@ struct FrameFaults {
   double loss_probability = 0;
   double duplication_probability = 0;
   DurationRange extra_latency{0ns, 0ns};
+  // If nonzero, frames are lost and duplicated only on connections to this port.
+  uint16_t port = 0;
 };
 
 struct TrafficCounts {

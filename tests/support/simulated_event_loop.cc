@@ -26,6 +26,11 @@ MonotonicTime SimulatedEventLoop::get_time() const {
   return clock_origin_ + Duration(static_cast<int64_t>(true_time * clock_rate_ppm_ / kMillion));
 }
 
+void SimulatedEventLoop::step_clock(Duration step) {
+  scheduler_.count_fault("clock_stepped");
+  clock_origin_ += step;
+}
+
 TimerId SimulatedEventLoop::start_timer(Duration delay, Task task) {
   const __int128_t local_delay = std::clamp(delay, kMinTimerDelay, kMaxTimerDelay).count();
   // Rounded up, so that a timer never fires early by the local clock.

@@ -45,6 +45,9 @@ class SimulatedEventLoop final : public EventLoop {
   // Crashes and frees all pending tasks. Must not be called from a task of this loop.
   void discard_tasks();
 
+  // Moves the clock forward. Pending timers keep their delay, so by this clock they fire late.
+  void step_clock(Duration step);
+
   void set_disk_slow(bool is_slow) { is_disk_slow_ = is_slow; }
 
  private:

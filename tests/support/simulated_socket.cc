@@ -58,12 +58,12 @@ SimulatedSocket::SimulatedSocket(NetworkFabric& fabric, SimulatedHost& host,
 void SimulatedSocket::connect(uint16_t port) {
   open();
   if (!remote_host_) return end_stream(absl::UnavailableError("address names no simulated host"));
-  remote_port_ = port;
+  listener_port_ = port;
   enqueue_segment(Segment::Kind::kHandshake);
   fabric_.events_.schedule(fabric_.options_.connect_timeout, [weak_self = weak_from_this()] {
     if (const auto self = weak_self.lock(); self && self->is_connecting()) {
       self->end_stream(absl::DeadlineExceededError(fmt::format(
-          "connection to {}:{} timed out", self->remote_host_->name, self->remote_port_)));
+          "connection to {}:{} timed out", self->remote_host_->name, self->listener_port_)));
     }
   });
 }
@@ -145,8 +145,11 @@ void SimulatedSocket::send_frame(std::string_view frame) {
   fabric_.scheduler_.add_to_trace(frame);
 
   const auto inject_fault = [this](double FrameFaults::* probability, std::string_view name) {
+    const auto get_probability = [&](const FrameFaults& faults) {
+      return faults.port == 0 || faults.port == listener_port_ ? faults.*probability : 0;
+    };
     const bool is_injected = get_random().generate_bool(
-        std::max(host_.frame_faults.*probability, remote_host_->frame_faults.*probability));
+        std::max(get_probability(host_.frame_faults), get_probability(remote_host_->frame_faults)));
     if (is_injected) fabric_.scheduler_.count_fault(name);
     return is_injected;
   };
@@ -226,14 +229,15 @@ bool SimulatedSocket::transmit_first_segment() {
 
 void SimulatedSocket::complete_handshake() {
   output_.pop_front();
-  const auto listener = remote_host_->listeners.find(remote_port_);
+  const auto listener = remote_host_->listeners.find(listener_port_);
   if (listener == remote_host_->listeners.end() || listener->second.expired()) {
     return end_stream(absl::UnavailableError(
-        fmt::format("connection to {}:{} refused", remote_host_->name, remote_port_)));
+        fmt::format("connection to {}:{} refused", remote_host_->name, listener_port_)));
   }
   ++host_.traffic.connection_count;
   const auto peer = std::make_shared<SimulatedSocket>(fabric_, *remote_host_, &host_);
   peer->open();
+  peer->listener_port_ = listener_port_;
   peer->peer_ = weak_from_this();
   peer_ = peer;
   peer->loop_->post([handler = listener->second, connection = peer->create_connection()]() mutable {

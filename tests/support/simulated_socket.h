@@ -75,7 +75,7 @@ class SimulatedSocket : public std::enable_shared_from_this<SimulatedSocket> {
   SimulatedHost* remote_host_;
   uint64_t id_;
   uint64_t host_power_loss_count_;
-  uint16_t remote_port_ = 0;
+  uint16_t listener_port_ = 0;
   EventLoop* loop_ = nullptr;
   std::weak_ptr<SimulatedSocket> peer_;
 

@@ -1,0 +1,117 @@
+#include "simulation/liveness.h"
+
+namespace subspace {
+namespace {
+
+constexpr Duration kPollInterval = 100ms;
+constexpr Duration kRecoveryTimeout = 60s;
+// Below the SDK's request_timeout, so that a request which the server never answers is noticed.
+constexpr Duration kClientTimeout = 15s;
+// Longer than the 1 s by which a view may lag, so the checker sees every view at rest.
+constexpr Duration kSettlingTime = 1500ms;
+
+Status check_client(ClientSession& session) {
+  const Client& client = session.get_client();
+  const auto make_error = [&](std::string_view problem) {
+    return absl::UnavailableError(
+        fmt::format("player {} at '{}' {}", session.get_player(), client.get_address(), problem));
+  };
+  if (!client.is_connected())
+    return make_error("is not connected: " + client.get_last_error().ShortDebugString());
+  if (client.get_unanswered_count() > 0) return make_error("has an unanswered request");
+  if (session.get_player() != PlayerId() &&
+      client.get_view().get_status() == v1::VIEW_STATUS_INCOMPLETE) {
+    return make_error("has an incomplete view");
+  }
+  return absl::OkStatus();
+}
+
+Status check_clients(Workload& workload) {
+  for (ClientSession* session : workload.list_player_sessions())
+    SUBSPACE_RETURN_IF_ERROR(check_client(*session));
+  return check_client(workload.get_operator_session());
+}
+
+// A refusal is a valid answer to these requests, unless it reports an outage.
+void send_probes(RunContext& context, Workload& workload, ClientSession& session) {
+  v1::SetFocus set_focus;
+  *set_focus.mutable_focus() = workload.get_world().generate_focus();
+  v1::TakeControl take_control;
+  take_control.set_vessel_id(workload.get_world().choose_vessel().id.value);
+  for (const v1::Request& request :
+       {make_request(v1::StopWarp()), make_request(set_focus), make_request(take_control)}) {
+    session.send_request(request, [&context, &session, request](const v1::Reply& reply) {
+      const v1::ErrorCode code = reply.error().code();
+      if (session.get_client().is_closed() ||
+          (code != v1::UNAVAILABLE && code != v1::OUTCOME_UNKNOWN))
+        return;
+      context.add_failure(fmt::format("liveness: after healing, player {} sent {} and got {}",
+                                      session.get_player(), request.ShortDebugString(),
+                                      reply.ShortDebugString()));
+    });
+  }
+}
+
+Status check_idle_universe(Workload& workload) {
+  v1::Reply reply =
+      workload.call_request(workload.get_operator_session(), make_request(v1::GetUniverseStatus()));
+  if (reply.has_error()) return absl::UnavailableError(reply.ShortDebugString());
+  v1::UniverseStatus& status = *reply.mutable_operator_result()->mutable_universe_status();
+  if (status.online_count() == 0 && status.piloted_vessel_count() == 0 &&
+      status.intent_count() == 0 && status.unconfirmed_message_count() == 0) {
+    return absl::OkStatus();
+  }
+  status.clear_floor_holders();
+  return absl::UnavailableError("after all logouts, the status is " + status.ShortDebugString());
+}
+
+void trace_replicas(RunContext& context) {
+  for (const NodeId id : context.cluster.list_nodes()) {
+    Node* node = context.cluster.find_node(id);
+    if (node == nullptr || node->find_data_services() == nullptr) continue;
+    const ReplicaHost& replicas = *node->find_data_services()->replicas;
+    for (const ShardId group : replicas.list_groups()) {
+      const GroupStatus status = replicas.get_group_status(group).value_or(GroupStatus());
+      context.write_trace(
+          "node {} group {}: {} serving={} damaged={} term={} last={} commit={} applied={} "
+          "voters={} learners={} awaited={}",
+          id, group, get_role_name(status.role), status.is_serving, status.is_damaged, status.term,
+          status.last_index, status.commit_index, status.applied_index, status.voters.size(),
+          status.learners.size(), status.awaited_nodes.size());
+    }
+  }
+}
+
+}  // namespace
+
+bool wait_until_ok(RunContext& context, Duration timeout, Callback<Status()> check) {
+  const Duration deadline = context.simulation.get_time() + timeout;
+  for (Status status = check(); !status.ok(); status = check()) {
+    if (context.simulation.get_time() >= deadline) {
+      trace_replicas(context);
+      context.add_failure(
+          fmt::format("liveness: after {} s, {}", timeout / 1s, std::string(status.message())));
+      return false;
+    }
+    context.simulation.run_for(kPollInterval);
+  }
+  return true;
+}
+
+bool check_liveness(RunContext& context, Workload& workload) {
+  const auto wait_for_clients = [&] {
+    return wait_until_ok(context, kClientTimeout, [&] { return check_clients(workload); });
+  };
+  if (!wait_until_ok(context, kRecoveryTimeout, [&] { return context.cluster.check_readiness(); }))
+    return false;
+  if (!wait_for_clients()) return false;
+  context.simulation.run_for(kSettlingTime);
+  for (ClientSession* session : workload.list_player_sessions())
+    send_probes(context, workload, *session);
+  if (!wait_for_clients()) return false;
+  for (ClientSession* session : workload.list_player_sessions())
+    session->send_request(make_request(v1::Logout()));
+  return wait_until_ok(context, kRecoveryTimeout, [&] { return check_idle_universe(workload); });
+}
+
+}  // namespace subspace

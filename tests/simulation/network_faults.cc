@@ -1,0 +1,82 @@
+#include <array>
+
+#include "simulation/fault_injector.h"
+
+namespace subspace {
+namespace {
+
+constexpr uint16_t kPeerPort = 7401;
+
+// The first side holds `host_name`. A host on neither side reaches both.
+std::array<std::vector<std::string>, 2> generate_sides(RunContext& context,
+                                                       const std::string& host_name) {
+  std::array<std::vector<std::string>, 2> sides = {{{host_name}, {}}};
+  SeededRandom& random = context.get_random();
+  for (const std::string& name : context.list_host_names()) {
+    if (name == host_name || random.generate_bool(name.starts_with("node") ? 0.1 : 0.5)) continue;
+    sides[random.generate_bool(0.3) ? 0 : 1].push_back(name);
+  }
+  return sides;
+}
+
+}  // namespace
+
+void FaultInjector::schedule_network_repair() {
+  schedule_repair([this] { network_.heal(choose_value(random_, {0.0, 0.3, 1.0})); });
+}
+
+void FaultInjector::isolate_node(NodeId node) {
+  network_.isolate_host(get_host_name(node));
+  schedule_network_repair();
+}
+
+void FaultInjector::split_network(NodeId node) {
+  const auto [side, other_side] = generate_sides(context_, get_host_name(node));
+  network_.partition(side, other_side);
+  schedule_network_repair();
+}
+
+void FaultInjector::split_network_one_way(NodeId node) {
+  auto [sources, destinations] = generate_sides(context_, get_host_name(node));
+  if (random_.generate_bool(0.5)) sources.swap(destinations);
+  network_.partition_one_way(sources, destinations);
+  schedule_network_repair();
+}
+
+// Produces the partitions that are not transitive, such as bridges and rings.
+void FaultInjector::cut_random_links(NodeId /*node*/) {
+  context_.simulation.count_fault("random_links_cut");
+  const std::vector<NodeId> nodes = supervisor_.list_active_nodes();
+  for (int64_t count = generate_between(random_, 1, std::ssize(nodes)); count > 0; --count) {
+    const NodeId first = random_.choose_element(nodes);
+    const NodeId second = random_.choose_element(nodes);
+    if (first != second) network_.partition({get_host_name(first)}, {get_host_name(second)});
+  }
+  schedule_network_repair();
+}
+
+void FaultInjector::reset_connections(NodeId node) {
+  network_.reset_connections(get_host_name(node));
+}
+
+void FaultInjector::make_connections_half_open(NodeId node) {
+  network_.make_connections_half_open(get_host_name(node));
+}
+
+void FaultInjector::break_client_connections(NodeId /*node*/) {
+  const std::string& host_name = random_.choose_element(context_.client_machines).get_host_name();
+  if (random_.generate_bool(0.7)) return network_.reset_connections(host_name);
+  network_.make_connections_half_open(host_name);
+}
+
+void FaultInjector::disturb_peer_frames(NodeId node) {
+  network_.set_frame_faults(
+      get_host_name(node),
+      {.loss_probability = choose_value(random_, {0.0, 0.002, 0.05}),
+       .duplication_probability = choose_value(random_, {0.0, 0.01, 0.2}),
+       .extra_latency = {0ms, choose_value<Duration>(random_, {0ms, 30ms, 400ms})},
+       .port = kPeerPort});
+  schedule_repair([this, node] { network_.set_frame_faults(get_host_name(node), {}); });
+}
+
+}  // namespace subspace

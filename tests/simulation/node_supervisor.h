@@ -1,0 +1,50 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+
+#include "simulation/run_context.h"
+
+namespace subspace {
+
+// The process manager and the operator of the simulated machines. It restarts every node that is
+// down, and keeps disk losses within what the restart rule tolerates: one node at a time, until
+// that node has caught up.
+class NodeSupervisor {
+ public:
+  explicit NodeSupervisor(RunContext& context);
+
+  // Nodes that are down restart after a random delay of up to `max_downtime`.
+  void set_max_downtime(Duration max_downtime);
+
+  // The node whose disk may be lost now: `preferred_node`, unless another has not recovered yet.
+  NodeId choose_disk_loss_target(NodeId preferred_node) const;
+  // The disk of `node` has become empty or old.
+  void record_disk_loss(NodeId node);
+  // Corruption can stay undetected, so the node counts as unrecovered until its disk is replaced.
+  void record_corruption(NodeId node);
+  bool is_corrupt(NodeId node) const { return is_corrupt_ && unrecovered_node_ == node; }
+  bool has_unrecovered_disk() const { return unrecovered_node_.has_value(); }
+
+  // The node is never restarted again.
+  void retire_node(NodeId node);
+  bool is_retired(NodeId node) const { return retired_nodes_.contains(node); }
+  std::vector<NodeId> list_active_nodes() const;
+
+ private:
+  void poll_nodes();
+  void restart_node(NodeId node);
+  void check_recovery();
+
+  RunContext& context_;
+  Duration max_downtime_{};
+  std::map<NodeId, Duration> restart_times_;
+  std::set<NodeId> retired_nodes_;
+  std::optional<NodeId> unrecovered_node_;
+  bool is_corrupt_ = false;
+  // Distinguishes the checkpoint that ends the newest disk loss from those of earlier ones.
+  uint64_t disk_loss_count_ = 0;
+};
+
+}  // namespace subspace

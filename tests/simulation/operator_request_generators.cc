@@ -1,0 +1,182 @@
+#include "orbit/solar_system.h"
+#include "simulation/request_generators.h"
+
+namespace subspace {
+namespace {
+
+// Close to the time of some player.
+UniverseTime generate_time(const RequestSource& source) {
+  return std::max(source.other_client.get_time(), source.config.start_time) +
+         Milliseconds(generate_between(source.random, -2'000, 6'000));
+}
+
+template <typename Request>
+Request make_account_request(const RequestSource& source) {
+  Request request;
+  request.set_player_id(source.world.choose_player().value);
+  return request;
+}
+
+template <typename Request>
+Request make_vessel_request(const RequestSource& source) {
+  Request request;
+  request.set_vessel_id(source.world.choose_vessel().id.value);
+  return request;
+}
+
+template <typename Request>
+v1::Request generate_account_request(const RequestSource& source) {
+  return make_request(make_account_request<Request>(source));
+}
+
+v1::Request generate_create_accounts(const RequestSource& source) {
+  v1::CreateAccounts request;
+  for (const uint64_t id_offset : {0, 1'000'000}) {
+    v1::NewAccount& account = *request.add_accounts();
+    account.set_player_id(source.world.choose_player().value + id_offset);
+    account.set_time(generate_time(source).value);
+  }
+  return make_request(request);
+}
+
+v1::Request generate_create_vessels(const RequestSource& source) {
+  v1::CreateVessels request;
+  for (int count = source.world.is_crowded() ? 1 : 3; count > 0; --count) {
+    v1::ImportedVessel& vessel = *request.add_vessels();
+    const UniverseTime stamp = generate_time(source);
+    vessel.set_stamp(stamp.value);
+    if (source.random.generate_bool(0.7)) vessel.set_owner_id(source.world.choose_player().value);
+    *vessel.mutable_vessel() = source.world.generate_vessel(source.world.choose_site(), stamp);
+  }
+  return make_request(request);
+}
+
+v1::Request generate_grant_goods(const RequestSource& source) {
+  auto request = make_vessel_request<v1::GrantGoods>(source);
+  *request.add_goods() = make_goods(generate_between(source.random, 1, kGoodCount), 10);
+  return make_request(request);
+}
+
+v1::Request generate_set_lead_limit(const RequestSource& source) {
+  auto request = make_vessel_request<v1::SetLeadLimit>(source);
+  if (source.random.generate_bool(0.8))
+    request.set_lead_limit_ms(choose_value(source.random, {-1, 0, 3'000}));
+  return make_request(request);
+}
+
+v1::Request generate_list_versions(const RequestSource& source) {
+  auto request = make_vessel_request<v1::ListVersions>(source);
+  request.set_after_sequence(source.random.generate_below(5));
+  request.set_events_only(source.random.generate_bool(0.3));
+  return make_request(request);
+}
+
+v1::Request generate_list_vessels(const RequestSource& source) {
+  v1::ListVesselsAtTime request;
+  request.mutable_listing()->set_body_id(kEarth.value);
+  request.set_time(generate_time(source).value);
+  return make_request(request);
+}
+
+v1::Request generate_relaunch(const RequestSource& source) {
+  auto request = make_vessel_request<v1::Relaunch>(source);
+  request.set_sequence(generate_between(source.random, 1, 6));
+  return make_request(request);
+}
+
+v1::Request generate_set_event(const RequestSource& source) {
+  v1::SetEvent request;
+  request.set_name(source.world.choose_event_name());
+  if (source.random.generate_bool(0.2)) return make_request(request);
+  if (source.random.generate_bool(0.6)) {
+    request.set_time(generate_time(source).value);
+  } else {
+    request.set_subspace_id(source.other_client.get_subspace().value);
+  }
+  request.set_is_ceiling(source.random.generate_bool(0.5));
+  return make_request(request);
+}
+
+v1::Request generate_change_account(const RequestSource& source) {
+  SeededRandom& random = source.random;
+  auto request = make_account_request<v1::ChangeAccount>(source);
+  switch (random.generate_below(6)) {
+    case 0:
+      request.add_add_group_ids(generate_between(random, 1, kGroupCount));
+      break;
+    case 1:
+      request.add_remove_group_ids(generate_between(random, 1, kGroupCount));
+      break;
+    case 2:
+      request.set_is_banned(random.generate_bool(0.2));
+      break;
+    case 3:
+      request.set_is_muted(random.generate_bool(0.3));
+      break;
+    case 4:
+      request.set_kick(true);
+      break;
+    default:
+      request.set_advance_to_time(generate_time(source).value);
+  }
+  return make_request(request);
+}
+
+v1::Request generate_advance_idle_accounts(const RequestSource& source) {
+  v1::AdvanceIdleAccounts request;
+  request.set_time(generate_time(source).value);
+  request.set_min_idle_ms(choose_value(source.random, {0, 3'000}));
+  return make_request(request);
+}
+
+v1::Request generate_configure_channel(const RequestSource& source) {
+  v1::ConfigureChannel request;
+  *request.mutable_channel() = source.world.choose_channel();
+  request.set_slow_mode_ms(choose_value(source.random, {0, 1'000}));
+  return make_request(request);
+}
+
+v1::Request generate_redact_chat(const RequestSource& source) {
+  v1::RedactChat request;
+  *request.mutable_channel() = source.world.choose_channel();
+  request.set_sequence(generate_between(source.random, 1, 8));
+  return make_request(request);
+}
+
+v1::Request generate_other_read(const RequestSource& source) {
+  v1::OperatorRequest request;
+  switch (source.random.generate_below(3)) {
+    case 0:
+      *request.mutable_read_chat()->mutable_channel() = source.world.choose_channel();
+      break;
+    case 1:
+      request.mutable_list_subspaces();
+      break;
+    default:
+      request.mutable_get_universe_status();
+  }
+  return make_request(request);
+}
+
+}  // namespace
+
+void add_operator_requests(RequestMix& mix, SeededRandom& random) {
+  mix.add_fixed(6, generate_other_read);
+  mix.add_varied(random, 2, generate_create_accounts);
+  mix.add_varied(random, 2, generate_create_vessels);
+  mix.add_varied(random, 4, generate_grant_goods);
+  mix.add_varied(random, 3, generate_set_lead_limit);
+  mix.add_varied(random, 4, generate_list_versions);
+  mix.add_varied(random, 2, generate_list_vessels);
+  mix.add_varied(random, 2, generate_relaunch);
+  mix.add_varied(random, 6, generate_set_event);
+  mix.add_varied(random, 2, generate_account_request<v1::GetAccount>);
+  mix.add_varied(random, 2, generate_account_request<v1::ExportAccount>);
+  mix.add_varied(random, random.generate_below(2), generate_account_request<v1::EraseAccount>);
+  mix.add_varied(random, 6, generate_change_account);
+  mix.add_varied(random, 3, generate_advance_idle_accounts);
+  mix.add_varied(random, 2, generate_configure_channel);
+  mix.add_varied(random, 3, generate_redact_chat);
+}
+
+}  // namespace subspace

@@ -1,0 +1,41 @@
+#include "simulation/fault_injector.h"
+
+namespace subspace {
+
+void FaultInjector::kill_process(NodeId node) { context_.cluster.kill_node(node); }
+
+void FaultInjector::cut_power(NodeId node) { context_.cluster.cut_power(node); }
+
+void FaultInjector::crash_in_disk_operation(NodeId node) {
+  SimulatedMachine& machine = get_machine(node);
+  if (!machine.is_running()) return;
+  const uint64_t operation_count = random_.generate_below(choose_value(random_, {4, 100}));
+  if (random_.generate_bool(0.3))
+    return machine.kill_process_after_disk_operations(operation_count);
+  machine.cut_power_after_disk_operations(operation_count);
+}
+
+void FaultInjector::crash_all_nodes(NodeId /*node*/) {
+  context_.simulation.count_fault("all_nodes_crashed");
+  const bool is_power_loss = random_.generate_bool(0.7);
+  for (const NodeId node : supervisor_.list_active_nodes()) {
+    is_power_loss ? cut_power(node) : kill_process(node);
+  }
+}
+
+void FaultInjector::pause_process(NodeId node) {
+  SimulatedMachine& machine = get_machine(node);
+  if (!machine.is_running() || machine.get_loop().is_paused()) return;
+  machine.pause_process();
+  schedule_repair([&loop = machine.get_loop()] { loop.resume(); });
+}
+
+void FaultInjector::step_clock(NodeId node) {
+  const Duration step =
+      random_.generate_duration({1ms, choose_value<Duration>(random_, {500ms, 15s})});
+  context_.write_trace("fault steps the clock by {} ms", step / 1ms);
+  context_.total_clock_step += step;
+  get_machine(node).get_loop().step_clock(step);
+}
+
+}  // namespace subspace

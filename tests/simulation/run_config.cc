@@ -1,0 +1,123 @@
+#include "simulation/run_config.h"
+
+#include "simulation/random_choice.h"
+
+namespace subspace {
+namespace {
+
+constexpr size_t kMaxDataNodeCount = 48;
+
+// Small enough that expiry, thinning and every cap take effect within seconds.
+v1::Settings generate_settings(SeededRandom& random) {
+  v1::Settings settings;
+  settings.set_shard_count(generate_between(random, 1, 8));
+  settings.set_warp_timeout_ms(choose_value(random, {4'000, 10'000}));
+  settings.set_login_timeout_ms(choose_value(random, {5'000, 10'000}));
+  settings.set_subspace_retention_ms(choose_value(random, {2'000, 60'000}));
+  settings.set_max_stamp_age_ms(choose_value(random, {1'000, 10'000}));
+  settings.set_request_retention_ms(choose_value(random, {12'000, 600'000, 600'000}));
+  settings.set_request_timeout_ms(choose_value(random, {1'000, 3'000, 10'000}));
+  settings.set_max_commands_per_second(choose_value(random, {3, 50, 50, 50, 50, 50}));
+  settings.set_max_pending_requests(choose_value(random, {4, 1024, 1024}));
+  settings.set_max_vessels_per_account(choose_value(random, {3, 10'000, 10'000}));
+  settings.set_daily_goods_allowance(choose_value(random, {100, 100'000, 100'000}));
+  settings.set_lead_limit_ms(choose_value<int64_t>(random, {5'000, 30 * kDay.count()}));
+  settings.set_max_view_size(choose_value(random, {3, 8, 256, 256}));
+  settings.set_near_set_size(std::min(settings.max_view_size(), choose_value(random, {2U, 32U})));
+  settings.set_max_page_size(choose_value(random, {7, 1000}));
+  settings.set_exact_retention_ms(choose_value(random, {-1, -1, 1'000, 5'000}));
+  settings.set_chat_retention_ms(choose_value(random, {-1, -1, -1, 4'000}));
+  return settings;
+}
+
+NodeOptions generate_node_options(SeededRandom& random) {
+  NodeOptions options;
+  ReplicationOptions& replication = options.replication;
+  const auto shrink_size = [&random](size_t& size, size_t small_size, double probability) {
+    if (random.generate_bool(probability)) size = small_size;
+  };
+  replication.checkpoint_interval = choose_value<Duration>(random, {300ms, 1s, 3s, 10s});
+  replication.snapshot_timeout = choose_value<Duration>(random, {2s, 20s});
+  replication.log.segment_bytes = choose_value(random, {4 << 10, 32 << 10, 256 << 10});
+  replication.log.prewrite_bytes = 4 << 10;
+  replication.log.max_spare_segments = choose_value(random, {0, 2, 16});
+  shrink_size(replication.retained_log_bytes, 1 << 10, 0.6);
+  shrink_size(replication.snapshot_chunk_bytes, 1 << 10, 0.6);
+  shrink_size(replication.snapshot_bytes_per_second, 256 << 10, 0.3);
+  shrink_size(replication.max_outgoing_snapshots, 1, 0.3);
+  shrink_size(replication.max_entry_bytes, 256, 0.2);
+  shrink_size(replication.max_inflight_bytes, 1 << 10, 0.2);
+  shrink_size(replication.max_uncommitted_bytes, 2 << 10, 0.2);
+  shrink_size(replication.apply_slice_bytes, 128, 0.2);
+  shrink_size(replication.max_unsynced_bytes, 4 << 10, 0.1);
+  shrink_size(options.mesh.link.max_queued_bytes, 48 << 10, 0.1);
+
+  options.shard_server.floor_delay = choose_value<Duration>(random, {2s, 10min});
+  options.shard_server.floor_interval = choose_value<Duration>(random, {500ms, 2s});
+  options.shard_server.purge_interval = choose_value<Duration>(random, {3s, 6h});
+  options.gateway.redirects_players = random.generate_bool(0.7);
+  shrink_size(options.gateway.broadcast_reader_count, 2, 0.2);
+  return options;
+}
+
+void generate_small_cluster(SeededRandom& random, RunConfig& config) {
+  SimulatedClusterOptions& cluster = config.cluster;
+  cluster.data_node_count = choose_value(random, {3, 3, 3, 4, 4, 5});
+  cluster.gateway_node_count = choose_value(random, {0, 0, 1, 2});
+  config.player_count = generate_between(random, 3, 9);
+}
+
+// Production queue sizes: the small ones are below what this many peers need.
+void configure_large_cluster(size_t node_count, RunConfig& config) {
+  SimulatedClusterOptions& cluster = config.cluster;
+  cluster.data_node_count = std::min(node_count, kMaxDataNodeCount);
+  cluster.gateway_node_count = node_count - cluster.data_node_count;
+  cluster.settings = {};
+  cluster.settings.set_exact_retention_ms(-1);
+  cluster.node = {};
+  cluster.node.replication.log = {.segment_bytes = 256 << 10, .prewrite_bytes = 4 << 10};
+  config.network = {};
+  config.fault_phase_duration = 10s;
+  config.player_count = node_count;
+  config.target_vessel_count = node_count;
+  config.mean_action_interval = 500ms;
+}
+
+}  // namespace
+
+RunConfig generate_run_config(uint64_t seed, const RunOptions& options) {
+  // Complemented, so that this stream differs from the scheduler's.
+  SeededRandom random(~seed);
+  RunConfig config{.seed = seed, .options = options};
+  config.cluster.settings = generate_settings(random);
+  config.cluster.node = generate_node_options(random);
+  config.cluster.loop.max_clock_drift_ppm = choose_value(random, {0, 200, 20'000});
+  config.cluster.loop.background_latency.max = choose_value<Duration>(random, {300us, 300us, 5ms});
+  config.cluster.loop.slow_disk_latency.max = choose_value<Duration>(random, {100ms, 1500ms});
+  config.network.latency.max = choose_value<Duration>(random, {250us, 2ms, 15ms});
+  config.network.send_buffer_bytes = choose_value(random, {2 << 10, 64 << 10});
+  config.network.receive_window_bytes = config.network.send_buffer_bytes * 4;
+
+  config.fault_phase_duration = random.generate_duration({10s, 25s});
+  config.mean_fault_interval = choose_value<Duration>(random, {400ms, 1s, 2s, 3s});
+  config.max_fault_duration = config.mean_fault_interval * choose_value(random, {1, 2, 4});
+  config.target_vessel_count = choose_value(random, {6, 12, 30});
+  config.site_count = choose_value(random, {1, 1, 2, 3});
+  config.mean_action_interval = choose_value<Duration>(random, {50ms, 100ms, 200ms});
+  const int64_t start_year = choose_value(random, {1, 30, 1'000'000});
+  config.start_time =
+      UniverseTime(generate_between(random, 0, kDay.count())) + start_year * 365 * kDay;
+
+  generate_small_cluster(random, config);
+  if (options.node_count > 0) configure_large_cluster(options.node_count, config);
+  return config;
+}
+
+std::string describe_run_config(const RunConfig& config) {
+  return fmt::format("seed {}: {} data nodes, {} gateway-only nodes, {} players, drift {} ppm, {}",
+                     config.seed, config.cluster.data_node_count, config.cluster.gateway_node_count,
+                     config.player_count, config.cluster.loop.max_clock_drift_ppm,
+                     config.cluster.settings.ShortDebugString());
+}
+
+}  // namespace subspace

@@ -1,0 +1,33 @@
+#include "simulation/run_context.h"
+
+namespace subspace {
+
+RunContext::RunContext(RunConfig run_config)
+    : config(std::move(run_config)),
+      simulation(config.seed, config.network),
+      cluster(simulation, config.cluster) {
+  for (const char* name : {"clients1", "clients2", "clients3"}) {
+    client_machines.emplace_back(simulation, name, config.cluster.loop);
+  }
+}
+
+std::vector<std::string> RunContext::list_host_names() {
+  std::vector<std::string> names;
+  for (const NodeId id : cluster.list_nodes()) {
+    names.push_back(cluster.get_machine(id).get_host_name());
+  }
+  for (const SimulatedMachine& machine : client_machines) names.push_back(machine.get_host_name());
+  return names;
+}
+
+void RunContext::print_line(std::string_view text) const {
+  fmt::print(stderr, "{:11.6f} {}\n", std::chrono::duration<double>(simulation.get_time()).count(),
+             text);
+}
+
+void RunContext::add_failure(std::string description) {
+  write_trace("FAILURE {}", description);
+  result.failures.push_back(std::move(description));
+}
+
+}  // namespace subspace

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <cstddef>
+
+namespace subspace {
+
+// The inputs of a run other than its seed.
+struct RunOptions {
+  // Zero lets the seed choose from 3 to 7.
+  size_t node_count = 0;
+  bool has_faults = true;
+  // Prints faults, client frames and node logs to stderr. It does not change the run.
+  bool is_traced = false;
+};
+
+}  // namespace subspace

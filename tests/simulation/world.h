@@ -1,0 +1,67 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "orbit/motion.h"
+#include "simulation/run_config.h"
+#include "subspace/v1/frame.pb.h"
+
+namespace subspace {
+
+inline constexpr int64_t kGroupCount = 2;
+inline constexpr int64_t kGoodCount = 3;
+
+// What all players together have seen. It only aims requests, so that many succeed and many race;
+// it may be out of date, and no check relies on it.
+class World {
+ public:
+  struct Vessel {
+    VesselId id;
+    uint64_t sequence = 0;
+    size_t site_index = 0;
+    bool is_removed = false;
+    v1::VesselAttributes attributes;
+  };
+  using VesselFilter = Callback<bool(const Vessel&)>;
+
+  World(const RunConfig& config, SeededRandom& random);
+
+  void record_version(const v1::VesselVersion& version);
+  void record_new_vessel(VesselId id, PlayerId owner, const v1::NewVessel& vessel);
+  void record_write(const v1::Request& request, const v1::WriteResult& result, PlayerId actor);
+
+  // Usually a live vessel that passes `filter`; sometimes any, or one that never existed.
+  const Vessel& choose_vessel(VesselFilter filter = nullptr);
+  const Vessel& get_vessel(VesselId id) const;
+  bool is_crowded() const;
+
+  PlayerId choose_player();
+  // An account 300 days in the past, which holds the cleanup floor and rarely logs in.
+  PlayerId get_sleeper() const { return PlayerId(config_.player_count + 1); }
+  size_t choose_site() { return random_.generate_below(sites_.size()); }
+  std::string choose_event_name();
+  v1::Channel choose_channel();
+
+  v1::Focus generate_focus();
+  // Usually within docking range of the site; sometimes far off, burning, falling or escaping.
+  v1::VesselState generate_state(size_t site_index, UniverseTime stamp);
+  v1::NewVessel generate_vessel(size_t site_index, UniverseTime stamp);
+  v1::AccessPolicy generate_access();
+  v1::Offer generate_offer(uint32_t offer_id, bool is_station);
+  std::string generate_definition();
+
+ private:
+  size_t find_site(const v1::Motion& motion) const;
+  Vessel& find_or_add_vessel(VesselId id);
+  v1::Grant generate_grant();
+
+  const RunConfig& config_;
+  SeededRandom& random_;
+  // Each is an orbit or a surface point. No two have the same body and is_landed.
+  std::vector<Motion> sites_;
+  std::map<VesselId, Vessel> vessels_;
+  const Vessel unknown_vessel_{.id = VesselId(0x1234'0000'0001)};
+};
+
+}  // namespace subspace
