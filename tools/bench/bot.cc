@@ -30,7 +30,8 @@ Bot::Bot(BotEnvironment& environment, const BotPlan& plan, Meter& meter, Network
 
 void Bot::schedule_ramp_login(MonotonicTime ramp_start_time) {
   if (session_.get_cohort().login_at_s) return;
-  const double rate = session_.get_plan().scenario.ramp_logins_per_second;
+  const Scenario& scenario = session_.get_plan().scenario;
+  const double rate = scenario.ramp_logins_per_node_second * scenario.node_count;
   schedule_login(ramp_start_time + to_duration(session_.get_bot().index / rate));
 }
 
@@ -209,16 +210,13 @@ void Bot::on_chat_message(const v1::ChatMessage& message) {
   measure_chat_message(session_, message);
 }
 
-void Bot::on_connection_lost(const v1::Error& reason) {
+void Bot::on_connection_lost(const v1::Error&) {
   session_.get_meter().add_count(Counter::kLostConnections);
-  if (reason.code() != v1::UNAVAILABLE) session_.get_meter().record_refusal(reason.code());
   landing_meter_.on_connection_lost(frame_time_);
 }
 
-void Bot::on_close(const v1::Error& reason) {
+void Bot::on_close(const v1::Error&) {
   const MonotonicTime now = session_.get_time();
-  if (reason.code() != v1::ERROR_CODE_UNSPECIFIED)
-    session_.get_meter().record_refusal(reason.code());
   is_logging_out_ = false;
   session_.get_meter().publish_subspace(session_.get_bot().index, SubspaceId());
   session_.set_online(false);
@@ -239,6 +237,10 @@ void Bot::on_frame_received(uint64_t number, const v1::ServerFrame& frame, std::
   frame_time_ = session_.get_time();
   session_.get_meter().add_count(Counter::kFrames);
   session_.get_meter().add_count(Counter::kReceivedBytes, bytes.size());
+  if (frame.has_disconnect() && !is_logging_out_) {
+    session_.get_meter().record_refusal(frame.disconnect().code());
+    if (frame.disconnect().code() == v1::OVERLOADED) landing_meter_.on_login_refused();
+  }
   if (options_.observer != nullptr) options_.observer->on_frame_received(number, frame, bytes);
 }
 

@@ -6,6 +6,11 @@ bool LandingMeter::is_waiting_since(MonotonicTime time) const {
   return std::min({login_time_, gap_start_, get_warp_end_time()}) <= time;
 }
 
+void LandingMeter::on_login_refused() {
+  if (std::exchange(login_time_, kNever) == kNever) return;
+  session_.get_meter().record_infinite_wait(Wait::kLogin);
+}
+
 void LandingMeter::on_view_update(const v1::ViewUpdate& update, MonotonicTime now) {
   Meter& meter = session_.get_meter();
   const Client& client = session_.get_client();

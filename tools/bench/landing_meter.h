@@ -17,6 +17,7 @@ class LandingMeter {
   bool is_waiting_since(MonotonicTime time) const;
 
   void on_login_start(MonotonicTime scheduled_time) { login_time_ = scheduled_time; }
+  void on_login_refused();
   void on_view_update(const v1::ViewUpdate& update, MonotonicTime now);
   void on_connection_lost(MonotonicTime last_frame_time);
   // Counts each wait that was due by `time` as infinite, and forgets the others.

@@ -150,7 +150,8 @@ class ReportBuilder {
           compute_ratio(counts[counter], selection.end_s - selection.start_s);
     }
     traffic["live_viewers_per_update"] =
-        compute_ratio(counts[Counter::kLiveDeliveries], counts[Counter::kUpdates]);
+        compute_ratio(counts[Counter::kLiveDeliveries] + counts[Counter::kCoalescedLiveDeliveries],
+                      counts[Counter::kUpdates]);
     traffic["crossing_entry_share"] =
         compute_ratio(counts[Counter::kCrossingEntries], counts[Counter::kViewEntries]);
     traffic["view_size"] = {{"p50", total->view_size.get_quantile(0.5)},

@@ -233,7 +233,7 @@ Status apply_file(const std::filesystem::path& path, int depth, Scenario& scenar
 
   root.read_integer("duration_s", scenario.duration_s, 1, kMaxRunTimeS);
   root.read_number("warmup_s", scenario.warmup_s, 0, kMaxRunTimeS);
-  root.read_number("ramp_logins_per_second", scenario.ramp_logins_per_second, 1, 1e6);
+  root.read_number("ramp_logins_per_node_second", scenario.ramp_logins_per_node_second, 1, 1e6);
   root.read_number("max_bot_lag_ms", scenario.max_bot_lag_ms, 0, 1e6);
   read_cluster(root.get_table("cluster"), scenario);
   read_universe(root.get_table("universe"), scenario.universe);

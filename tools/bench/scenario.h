@@ -186,7 +186,7 @@ struct Scenario {
 
   uint32_t duration_s = 60;
   double warmup_s = 5;
-  double ramp_logins_per_second = 1000;
+  double ramp_logins_per_node_second = 100;
   double max_bot_lag_ms = 100;
   uint32_t node_count = 3;
   uint32_t nodes_per_machine = 1;

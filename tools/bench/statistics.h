@@ -32,6 +32,7 @@ enum class Counter {
   kUpdates,
   kDeliveries,
   kLiveDeliveries,
+  kCoalescedLiveDeliveries,
   kFrames,
   kReceivedBytes,
   kViewEntries,
@@ -47,11 +48,12 @@ enum class Counter {
   kCount
 };
 inline constexpr EnumNames<Counter> kCounterNames{
-    "offered_updates",  "skipped_updates", "updates",        "deliveries",
-    "live_deliveries",  "frames",          "received_bytes", "view_entries",
-    "crossing_entries", "warp_ends",       "syncs",          "logins",
-    "launches",         "docks",           "trades",         "chat_messages",
-    "lost_connections"};
+    "offered_updates",  "skipped_updates", "updates",
+    "deliveries",       "live_deliveries", "coalesced_live_deliveries",
+    "frames",           "received_bytes",  "view_entries",
+    "crossing_entries", "warp_ends",       "syncs",
+    "logins",           "launches",        "docks",
+    "trades",           "chat_messages",   "lost_connections"};
 
 // What some bots observed during some interval. Durations are in microseconds.
 struct Statistics {

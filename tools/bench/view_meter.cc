@@ -68,10 +68,13 @@ void ViewMeter::measure_delivery(const v1::VesselVersion& version, const ViewerS
     is_near = vessel.is_near && previous.is_near;
   }
 
+  const bool has_previous = previous.sequence != 0 && previous.sequence < version.sequence();
+  const uint64_t coalesced_count = has_previous ? version.sequence() - previous.sequence - 1 : 0;
   Wait wait = Wait::kUpdateDelivery;
   Duration delay = tag->get_age(viewer.now);
   if (tag->is_from_subspace(viewer.subspace)) {
     meter_.add_count(Counter::kLiveDeliveries);
+    meter_.add_count(Counter::kCoalescedLiveDeliveries, coalesced_count);
   } else {
     const ClusterTime due_time(version.stamp() - viewer.subspace.value);
     const Duration time_since_due = viewer.now - cluster_time_.to_monotonic_time(due_time);
@@ -80,9 +83,8 @@ void ViewMeter::measure_delivery(const v1::VesselVersion& version, const ViewerS
   }
   if (!is_near && wait != Wait::kCorrection) return;
   meter_.record_wait(wait, delay);
-  if (previous.sequence == 0) return;
   // An update that the server coalesced has waited for this newer one.
-  for (uint64_t sequence = previous.sequence + 1; sequence < version.sequence(); ++sequence) {
+  for (uint64_t index = 0; index < coalesced_count; ++index) {
     meter_.record_wait(wait, delay += tag->get_interval());
   }
 }
