@@ -1,0 +1,60 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "checker/record.h"
+#include "common/time.h"
+
+// Checks a record against the guarantees of docs/guarantees.md. It shares no rule, clock formula or
+// propagation code with the server.
+
+namespace subspace::checker {
+
+struct CheckOptions {
+  // How much faster than the TimeSource any node's monotonic clock may run.
+  int64_t max_clock_drift_ppm = 1000;
+  // The sum of all forward steps of the nodes' monotonic clocks.
+  Milliseconds total_clock_steps = 0ms;
+
+  // Checks views between landings, which may lag by `max_view_lag` of real time. Turn it off if
+  // faults or overload can delay a node for longer.
+  bool checks_view_lag = false;
+  Milliseconds max_view_lag = 3s;
+  // The number of vessel positions that full scans may compute. Views are sampled to fit.
+  uint64_t scan_budget = 200'000'000;
+
+  // False if the universe has vessels or chat messages from before the record.
+  bool is_record_complete = true;
+  // Every write and chat message must have been acknowledged or refused.
+  bool expects_all_outcomes = false;
+  // Every login has ended before the read-back, so no vessel may have a pilot.
+  bool expects_no_pilots = false;
+
+  // With 1, the check runs on the calling thread and its result is deterministic.
+  size_t thread_count = 1;
+  size_t max_violations_per_promise = 20;
+};
+
+struct Violation {
+  // An id from docs/guarantees.md, such as "no-future".
+  std::string promise;
+  std::string message;
+
+  std::string to_string() const { return promise + ": " + message; }
+};
+
+struct CheckResult {
+  uint64_t violation_count = 0;
+  // The first max_violations_per_promise of each promise.
+  std::vector<Violation> violations;
+  // What was checked. It always has "writes", "views", "chat_messages" and "refusals".
+  std::map<std::string, uint64_t> counts;
+};
+
+// Fails if the record is malformed or has no read-back.
+StatusOr<CheckResult> check_record(const Record& record, const CheckOptions& options);
+
+}  // namespace subspace::checker

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "checker/recorder.h"
+#include "client/client_options.h"
+#include "client/client_runtime.h"
+
+namespace subspace::checker {
+
+struct ReadBackOptions {
+  // How long to wait for intents and unconfirmed messages to drain. The check reports any left.
+  Duration idle_timeout = 30s;
+  // Also waits until no vessel has a pilot. See CheckOptions::expects_no_pilots.
+  bool waits_for_no_pilots = false;
+  size_t max_pending_requests = 256;
+};
+
+// Reads the final state of every vessel and chat channel of `record` into `recorder`, through a new
+// client with `operator_options`. Call it once, after the last write has been answered or abandoned
+// and all faults have ended. It runs the loop of `runtime`.
+Status read_back(const Record& record, Recorder& recorder, const ClientRuntime& runtime,
+                 ClientOptions operator_options, const ReadBackOptions& options = {});
+
+// The same for the flushed record in `directory`, to which it adds a stream.
+Status read_back(const std::filesystem::path& directory, const ClientRuntime& runtime,
+                 ClientOptions operator_options, const ReadBackOptions& options = {});
+
+}  // namespace subspace::checker

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "checker/record.h"
+#include "client/client_listener.h"
+#include "common/time.h"
+
+namespace subspace::checker {
+
+class StreamWriter;
+
+// Real time. All recorders of one record must read the same clock.
+using TimeSource = std::function<MonotonicTime()>;
+
+// Records the traffic of any number of clients, players and operators, that run on one thread.
+//
+//   Recorder recorder([&] { return simulation.get_time(); });
+//   options.observer = recorder.add_observer();  // For each client.
+//   ...
+//   read_back(recorder.get_record(), recorder, runtime, operator_options);
+//   StatusOr<CheckResult> result = check_record(recorder.get_record(), {});
+class Recorder {
+ public:
+  // Records to memory.
+  explicit Recorder(TimeSource time_source);
+  // Records to the new file `directory`/`name`.record, and creates `directory` if necessary.
+  static StatusOr<std::unique_ptr<Recorder>> open(
+      const std::filesystem::path& directory, const std::string& name,
+      TimeSource time_source = std::chrono::steady_clock::now);
+  ~Recorder();
+
+  // For one Client at a time; a later Client may reuse it. It lives as long as the recorder.
+  ClientObserver* add_observer();
+  // For read_back(): the replies that this observer sees are the final state of the universe.
+  ClientObserver* add_read_back_observer();
+
+  // A copy of what has been recorded to memory so far.
+  Record get_record() const;
+  // Writes buffered entries to the file, and returns the first write error, if any.
+  Status flush();
+
+ private:
+  std::unique_ptr<StreamWriter> writer_;
+  std::vector<std::unique_ptr<ClientObserver>> observers_;
+};
+
+}  // namespace subspace::checker
