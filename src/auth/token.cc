@@ -101,8 +101,14 @@ std::string TokenKey::generate_secret() {
 
 StatusOr<std::string> TokenKey::sign_token(const Identity& identity, std::chrono::seconds lifetime,
                                            const std::string& audience) const {
+  return sign_token(identity, std::chrono::system_clock::now() + lifetime, audience);
+}
+
+StatusOr<std::string> TokenKey::sign_token(const Identity& identity,
+                                           std::chrono::system_clock::time_point expiry_time,
+                                           const std::string& audience) const {
   jwt::jwt_object token{jwt::params::algorithm(algorithm_), jwt::params::secret(material_)};
-  token.add_claim("exp", std::chrono::system_clock::now() + lifetime);
+  token.add_claim("exp", expiry_time);
   if (!audience.empty()) token.add_claim("aud", audience);
   if (identity.is_operator) {
     token.add_claim("role", "operator");

@@ -30,6 +30,9 @@ class TokenKey {
   // An empty `audience` omits the `aud` claim.
   StatusOr<std::string> sign_token(const Identity& identity, std::chrono::seconds lifetime,
                                    const std::string& audience = {}) const;
+  StatusOr<std::string> sign_token(const Identity& identity,
+                                   std::chrono::system_clock::time_point expiry_time,
+                                   const std::string& audience = {}) const;
   // kUnauthenticated if this key did not sign `token`; kInvalidArgument if its claims are bad.
   StatusOr<Identity> verify_token(std::string_view token, const std::string& audience) const;
 

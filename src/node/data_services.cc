@@ -11,6 +11,15 @@ bool is_founder(const NodeContext& node, const internal::Topology& topology) {
          find_node_record(topology, node.id)->founding_boot_id() == node.options.mesh.boot_id;
 }
 
+// If the windows of all groups could overflow a link's queue, a follower that is far behind would
+// reset the link with every attempt to catch up.
+ReplicationOptions fit_to_link_queue(const NodeOptions& options, size_t group_count) {
+  ReplicationOptions replication = options.replication;
+  replication.max_inflight_bytes = std::min(
+      replication.max_inflight_bytes, options.mesh.link.max_queued_bytes * 3 / 4 / group_count);
+  return replication;
+}
+
 }  // namespace
 
 DataServices::DataServices(NodeContext& node, const UniverseRules& rules, ShardClient& shards,
@@ -36,7 +45,7 @@ Status DataServices::open_replicas(NodeContext& node) {
   SUBSPACE_ASSIGN_OR_RETURN(
       replicas, open_replica_host({node.loop, node.mesh, node.router, node.clock, node.files,
                                    node.store, load_state_machine, on_fatal_error},
-                                  node.options.replication));
+                                  fit_to_link_queue(node.options, topology.placements_size())));
   reconciler.emplace(node.loop, node.id, topology, *replicas, is_founder(node, topology));
   leader_balancer.emplace(node.loop, topology, node.router, *replicas, node.options.control);
   backup_source.emplace(node.loop, node.clock, node.store, *replicas);

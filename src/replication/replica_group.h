@@ -50,7 +50,7 @@ class ReplicaGroup {
  private:
   void create_record();
   void flush_new_record();
-  void load_state_machine();
+  void load_state_machine(bool is_after_snapshot = false);
   void finish_checkpoint(const Status& status, const SnapshotMetadata& checkpoint, Task on_written);
   void advance_capture();
   void rewrite_log_after(LogIndex index);

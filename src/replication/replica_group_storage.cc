@@ -37,14 +37,17 @@ void ReplicaGroup::flush_new_record() {
       });
 }
 
-void ReplicaGroup::load_state_machine() {
+void ReplicaGroup::load_state_machine(bool is_after_snapshot) {
   run_store_work(
       BackgroundQueue::kMaintenance,
       [load = host_.load_state_machine, &store = host_.store, shard = shard_] {
         return load(shard, store);
       },
-      [this](StatusOr<std::unique_ptr<StateMachine>> state_machine) {
-        if (absl::IsDataLoss(state_machine.status())) return mark_damaged(state_machine.status());
+      [this, is_after_snapshot](StatusOr<std::unique_ptr<StateMachine>> state_machine) {
+        // Corruption that outlasts a snapshot is in data that no further snapshot would replace.
+        if (absl::IsDataLoss(state_machine.status()) && !is_after_snapshot) {
+          return mark_damaged(state_machine.status());
+        }
         if (!state_machine.ok()) return host_.report_fatal_error(state_machine.status());
         driver_ = std::make_unique<StateMachineDriver>(
             host_, shard_, raft_, *std::move(state_machine), record_.checkpoint);
@@ -182,7 +185,7 @@ void ReplicaGroup::install_snapshot(const SnapshotMetadata& snapshot, Task on_in
         execute_output();
         host_.schedule_round(shard_);
         host_.log->commit(std::move(on_installed));
-        load_state_machine();
+        load_state_machine(/*is_after_snapshot=*/true);
       });
 }
 

@@ -158,7 +158,9 @@ Node* SimulatedCluster::find_node(NodeId id) {
 }
 
 std::string SimulatedCluster::sign_token(const Identity& identity) const {
-  return tokens_.keys.front().sign_token(identity, 30 * 24h).value();
+  // A fixed date, so that the bytes of a login do not depend on the wall clock.
+  constexpr std::chrono::sys_days kExpiryTime = 2200y / 1 / 1;
+  return tokens_.keys.front().sign_token(identity, kExpiryTime).value();
 }
 
 ClientOptions SimulatedCluster::make_client_options(const Identity& identity) const {
