@@ -1,7 +1,7 @@
 JOBS ?= $(shell nproc)
 export JOBS
 
-.PHONY: build demo packages test test-release test-asan lint format clean
+.PHONY: build package demo packages test test-release test-asan lint format clean
 
 build: packages
 	cmake --preset release
@@ -9,6 +9,9 @@ build: packages
 
 demo: build
 	build/release/bin/subspace-bench run scenarios/demo.toml --report build/demo.json
+
+package: build
+	packaging/build-packages build/release/bin dist
 
 packages:
 	scripts/install-packages

@@ -28,7 +28,7 @@ function takeFragmentToken() {
   return true;
 }
 
-// Refreshes never overlap, and a hidden tab sends no requests. Resolves after the first one.
+// Refreshes never overlap, and a hidden tab sends no requests.
 async function startPolling(panel, intervalMs, refresh, onFailure) {
   await new Promise(requestAnimationFrame);
   if (!await reportErrors(panel, () => refresh(panel))) onFailure?.();
@@ -45,7 +45,7 @@ function showSignIn() {
   });
 }
 
-async function showDashboard(token) {
+function showDashboard(token) {
   document.querySelector("main").hidden = getElement("sign-out").hidden = false;
   getElement("sign-out").addEventListener("click", () => restartSession(""));
 
@@ -62,8 +62,10 @@ async function showDashboard(token) {
   }, () => showHealth("bad", "no status from this node; the data below is stale"));
   startPolling(getElement("history"), UNIVERSE_INTERVAL_MS,
     async (panel) => showHistoryStatus(panel, await api.sendRequest("history")));
-  await startPolling(getElement("timeline"), UNIVERSE_INTERVAL_MS, () => timeline.loadSubspaces());
-  map.showTime(timeline.findMostPopulated()?.time ?? 0);
+  startPolling(getElement("timeline"), UNIVERSE_INTERVAL_MS, async () => {
+    await timeline.loadSubspaces();
+    map.suggestTime(timeline.findMostPopulated()?.time ?? 0);
+  });
 }
 
 addEventListener("hashchange", () => takeFragmentToken() && location.reload());

@@ -15,6 +15,7 @@ export class MapPanel {
   #view;
   #bodies = [];
   #generation = 0;
+  #hasLoaded = false;
 
   constructor(panel, api, onSelectVessel) {
     this.#panel = panel;
@@ -32,6 +33,11 @@ export class MapPanel {
   showTime(time) {
     this.#fields.time.value = formatTime(time);
     this.#fields.time.form.requestSubmit();
+  }
+
+  // Applies until one page has loaded, so the map recovers from a failed first request.
+  suggestTime(time) {
+    if (!this.#hasLoaded) this.showTime(time);
   }
 
   async #loadBodies() {
@@ -55,6 +61,7 @@ export class MapPanel {
       showProgress(" so far");
       const page = await this.#api.sendRequest("map", request);
       if (generation !== this.#generation) return;
+      this.#hasLoaded = true;
       page.vessel_ids.forEach((id, index) => {
         const [x, y, z] = page.positions_km.slice(3 * index, 3 * index + 3);
         vessels.push({ id, kind: page.kinds[index], x, y, z });

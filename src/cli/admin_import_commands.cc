@@ -1,10 +1,9 @@
 #include <map>
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/str_split.h>
 
 #include "cli/admin_session.h"
-#include "config/text_file.h"
+#include "cli/json_lines.h"
 #include "model/validation.h"
 #include "model/version.h"
 #include "node/universe_rules.h"
@@ -77,32 +76,28 @@ class Importer {
   size_t batch_bytes_ = 0;
 };
 
-// Passes each line that is not blank to `parse_line`, and adds the location to its error.
-Status parse_json_lines(const std::string& file,
-                        const std::function<Status(const std::string&)>& parse_line) {
-  SUBSPACE_ASSIGN_OR_RETURN(const std::string text, read_text_file(file));
-  size_t line_number = 0;
-  for (absl::string_view line : absl::StrSplit(text, '\n')) {
-    ++line_number;
-    line = absl::StripAsciiWhitespace(line);
-    if (line.empty()) continue;
-    const Status status =
-        line.front() == '{' && line.back() == '}'
-            ? parse_line(std::string(line))
-            : absl::InvalidArgumentError("each line must be one complete JSON object in UTF-8");
-    if (status.ok()) continue;
-    return Status(status.code(),
-                  fmt::format("{}:{}: {}", file, line_number, std::string(status.message())));
+// Batches arrive at different cluster times, so equal times would not give one subspace.
+Status resolve_start(const v1::UniverseStatus& universe, v1::NewAccount& account) {
+  if (account.has_subspace_id()) return absl::OkStatus();
+  if (!account.has_time()) return absl::InvalidArgumentError("time or subspace_id is required");
+  if (account.time() < universe.cleanup_floor()) {
+    return absl::InvalidArgumentError(fmt::format("time {} is before the cleanup floor {}",
+                                                  account.time(), universe.cleanup_floor()));
   }
+  if (!account.stops_offline()) account.set_subspace_id(account.time() - universe.cluster_time());
   return absl::OkStatus();
 }
 
-Status read_accounts(const AdminArguments& arguments, Importer& importer) {
+Status read_accounts(const AdminSession& session, Importer& importer) {
+  v1::OperatorRequest status_request;
+  status_request.mutable_get_universe_status();
+  SUBSPACE_ASSIGN_OR_RETURN(const v1::OperatorResult status, session.send_request(status_request));
   std::map<uint64_t, std::string> records_by_player;
-  return parse_json_lines(arguments.file, [&](const std::string& line) {
+  return read_json_lines(session.file, [&](const std::string& line) {
     v1::OperatorRequest record;
     v1::NewAccount& account = *record.mutable_create_accounts()->add_accounts();
     SUBSPACE_RETURN_IF_ERROR(decode_json(line, account));
+    SUBSPACE_RETURN_IF_ERROR(resolve_start(status.universe_status(), account));
     const auto [entry, is_new] =
         records_by_player.emplace(account.player_id(), account.SerializeAsString());
     if (is_new) return importer.add_record(record);
@@ -112,36 +107,36 @@ Status read_accounts(const AdminArguments& arguments, Importer& importer) {
   });
 }
 
-Status read_vessels(const AdminArguments& arguments, Importer& importer) {
-  return parse_json_lines(arguments.file, [&](const std::string& line) {
+Status read_vessels(const AdminSession& session, Importer& importer) {
+  return read_json_lines(session.file, [&](const std::string& line) {
     v1::OperatorRequest record;
     SUBSPACE_RETURN_IF_ERROR(decode_json(line, *record.mutable_create_vessels()->add_vessels()));
     return importer.add_record(record);
   });
 }
 
-Status read_element_sets(const AdminArguments& arguments, Importer& importer) {
-  const Body* body = importer.get_solar_system().find_body(arguments.name);
+Status read_element_sets(const AdminSession& session, Importer& importer) {
+  const Body* body = importer.get_solar_system().find_body(session.name);
   if (body == nullptr) {
     return absl::InvalidArgumentError(
-        fmt::format("--body \"{}\" is not in the universe", arguments.name));
+        fmt::format("--body \"{}\" is not in the universe", session.name));
   }
   v1::VesselKind kind{};
-  if (!v1::VesselKind_Parse("VESSEL_KIND_" + absl::AsciiStrToUpper(arguments.kind), &kind)) {
+  if (!v1::VesselKind_Parse("VESSEL_KIND_" + absl::AsciiStrToUpper(session.kind), &kind)) {
     return absl::InvalidArgumentError(
-        fmt::format("--kind \"{}\" must be ship, debris or station", arguments.kind));
+        fmt::format("--kind \"{}\" must be ship, debris or station", session.kind));
   }
-  SUBSPACE_ASSIGN_OR_RETURN(const auto entries, read_catalog(arguments.file, *body));
+  SUBSPACE_ASSIGN_OR_RETURN(const auto entries, read_catalog(session.file, *body));
   for (const CatalogEntry& entry : entries) {
     v1::OperatorRequest record;
     v1::ImportedVessel& imported = *record.mutable_create_vessels()->add_vessels();
-    imported.set_owner_id(arguments.player_id);
+    imported.set_owner_id(session.player_id);
     imported.mutable_vessel()->set_name(entry.name);
     imported.mutable_vessel()->set_kind(kind);
     encode_motion(entry.motion, *imported.mutable_vessel()->mutable_state()->mutable_motion());
     if (const Status status = importer.add_record(record); !status.ok()) {
       return Status(status.code(),
-                    fmt::format("{}: catalog number {}: {}", arguments.file, entry.catalog_number,
+                    fmt::format("{}: catalog number {}: {}", session.file, entry.catalog_number,
                                 std::string(status.message())));
     }
   }
@@ -150,7 +145,7 @@ Status read_element_sets(const AdminArguments& arguments, Importer& importer) {
 
 AdminCommand add_import_command(CommandLine& group, const std::string& name,
                                 const std::string& description,
-                                Status (*read_records)(const AdminArguments&, Importer&)) {
+                                Status (*read_records)(const AdminSession&, Importer&)) {
   const auto import_file = [read_records](const AdminSession& session) {
     SUBSPACE_ASSIGN_OR_RETURN(const auto topology, session.client.get_message<internal::Topology>(
                                                        "/v1/cluster/topology"));

@@ -54,8 +54,9 @@ void print_summary(const ClusterDirectory& directory) {
                                           : "off");
   fmt::print("manifest:        {}\n", directory.get_manifest_file().string());
   fmt::print("player 1 token:  {}\n", directory.sign_token({PlayerId(1)}, kTokenLifetime));
-  fmt::print("operator token:  {}\n",
-             directory.sign_token(Identity::make_operator(), kTokenLifetime));
+  const std::string token = directory.sign_token(Identity::make_operator(), kTokenLifetime);
+  fmt::print("operator token:  {}\n", token);
+  fmt::print("dashboard:       {}/#token={}\n", manifest.nodes(0).admin_url(), token);
   fmt::print("\nAll nodes run on this machine, so the cluster cannot survive its loss.\n");
   fmt::print("The cluster is ready. Press Ctrl-C to stop it.\n");
 }

@@ -3,6 +3,7 @@ import inspect
 
 import pytest
 
+from admin_api import AdminApi
 from local_cluster import SCHEMES, TLS_SCHEMES, Endpoint, run_cluster
 
 
@@ -32,3 +33,9 @@ def tls_cluster():
 def endpoint(request):
     fixture_name = "tls_cluster" if request.param in TLS_SCHEMES else "plaintext_cluster"
     return Endpoint(request.getfixturevalue(fixture_name), request.param)
+
+
+@pytest.fixture(scope="module")
+def admin():
+    with run_cluster(has_tls=False) as cluster:
+        yield AdminApi(cluster)

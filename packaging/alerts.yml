@@ -1,0 +1,69 @@
+# Example Prometheus rules for one cluster that is scraped as the job "subspace".
+groups:
+  - name: subspace
+    rules:
+      - record: wait:subspace_wait_seconds:p99
+        expr: histogram_quantile(0.99, sum by (wait, le) (rate(subspace_wait_seconds_bucket[2m])))
+
+      - alert: SubspaceShardWithoutLeader
+        expr: sum by (shard) (subspace_replica_leader) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "Shard {{ $labels.shard }} accepts no writes."}
+
+      - alert: SubspaceViewsIncomplete
+        expr: subspace_view_complete == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} has no current feed for some shard."}
+
+      - alert: SubspaceNodeDown
+        expr: up{job="subspace"} == 0 or subspace_ready == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} is unreachable or not ready."}
+
+      - alert: SubspaceShardUnderReplicated
+        expr: sum by (shard) (subspace_replica_serving) < 3
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "Shard {{ $labels.shard }} has {{ $value }} serving replicas."}
+
+      - alert: SubspaceReplicationLag
+        expr: subspace_replication_lag_entries > 5000
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "A follower of shard {{ $labels.shard }} lacks {{ $value }} entries."}
+
+      - alert: SubspaceWaitTooLong
+        expr: >
+          wait:subspace_wait_seconds:p99{wait="update_ack"} > 0.025
+          or wait:subspace_wait_seconds:p99{wait=~"command|chat"} > 0.1
+          or wait:subspace_wait_seconds:p99{wait="landing"} > 0.25
+          or wait:subspace_wait_seconds:p99{wait="login"} > 2
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The p99 of {{ $labels.wait }} is {{ $value | humanizeDuration }}."}
+
+      - alert: SubspaceLoopSaturated
+        expr: rate(subspace_loop_busy_seconds_total[2m]) > 0.85
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} is close to refusing logins; add nodes."}
+
+      - alert: SubspaceSlowDisk
+        expr: rate(subspace_log_sync_seconds_total[2m]) / rate(subspace_log_syncs_total[2m]) > 0.01
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Log syncs on {{ $labels.instance }} take over 10 ms on average."}
+
+      - alert: SubspaceServerErrors
+        expr: sum by (code) (rate(subspace_refusals_total{code=~"UNAVAILABLE|OUTCOME_UNKNOWN"}[2m])) > 1
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "Requests fail with {{ $labels.code }}."}
+
+      - alert: SubspaceReplicaCorrupt
+        expr: increase(subspace_replicas_damaged_total[1h]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "A replica on {{ $labels.instance }} failed a checksum; check the disk."}
