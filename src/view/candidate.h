@@ -35,6 +35,9 @@ struct Candidate {
   // Never cut.
   bool is_pinned = false;
   bool is_in_view = false;
+  // Whether the CandidateSet has it in these lists.
+  bool is_listed_unsettled = false;
+  bool is_listed_changed = false;
   VesselCursor cursor;
   // From the focus, at the last measurement. Infinite for a docked visitor.
   Separation separation;

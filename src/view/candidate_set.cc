@@ -8,7 +8,23 @@ bool is_pair_change(const Candidate& candidate) {
          reveals_pair_write(candidate.staged, candidate.cursor.get_version());
 }
 
+bool is_unsettled(const Candidate& candidate, UniverseTime time) {
+  return !candidate.is_dormant(time) &&
+         (!candidate.cursor.is_exact() || candidate.cursor.get_blocked_pair_time());
+}
+
+bool is_unneeded(const Candidate* candidate) {
+  return !candidate->is_required && !candidate->is_scene_member();
+}
+
 }  // namespace
+
+std::unique_ptr<Candidate> CandidateSet::create_candidate(HeldVessel& vessel) {
+  auto candidate = std::make_unique<Candidate>(vessel, schedule_);
+  by_schedule_index_.resize(schedule_.get_entries().size());
+  by_schedule_index_[candidate->cursor.get_schedule_index()] = candidate.get();
+  return candidate;
+}
 
 Candidate* CandidateSet::find_candidate(VesselId vessel) {
   const auto found = candidates_.find(vessel);
@@ -26,7 +42,7 @@ bool CandidateSet::follow_scene(const SubscriptionPtr& scene) {
   for (; member_count_ < scene->members.size(); ++member_count_) {
     const Subscription::Member& member = scene->members[member_count_];
     std::unique_ptr<Candidate>& candidate = candidates_[member.vessel->id];
-    if (!candidate) candidate = std::make_unique<Candidate>(*member.vessel, schedule_);
+    if (!candidate) candidate = create_candidate(*member.vessel);
     candidate->first_contact = std::min(candidate->first_contact, member.first_contact);
   }
   return true;
@@ -40,7 +56,7 @@ Candidate& CandidateSet::require_vessel(VesselId vessel, UniverseTime time, bool
     if (!is_watched) candidate->watch.reset();
   } else if (!is_watched) {
     SubscriptionPtr watch = context_.subscriptions.watch_vessel(vessel, time);
-    if (!candidate) candidate = std::make_unique<Candidate>(*watch->members[0].vessel, schedule_);
+    if (!candidate) candidate = create_candidate(*watch->members[0].vessel);
     candidate->watch = std::move(watch);
   }
   candidate->is_required = true;
@@ -48,11 +64,12 @@ Candidate& CandidateSet::require_vessel(VesselId vessel, UniverseTime time, bool
 }
 
 void CandidateSet::prune_candidates() {
+  std::erase_if(unsettled_, is_unneeded);
+  std::erase_if(changed_, is_unneeded);
   erase_if(candidates_, [&](const auto& entry) {
     Candidate& candidate = *entry.second;
-    if (candidate.is_required) return false;
-    if (candidate.is_scene_member()) {
-      candidate.watch.reset();
+    if (!is_unneeded(&candidate)) {
+      if (!candidate.is_required) candidate.watch.reset();
       return false;
     }
     if (candidate.staged) departed_.push_back(candidate.staged);
@@ -61,31 +78,64 @@ void CandidateSet::prune_candidates() {
   previous_scenes_.clear();
 }
 
-bool CandidateSet::has_pair_change() const {
-  return std::ranges::any_of(candidates_,
-                             [](const auto& entry) { return is_pair_change(*entry.second); });
+void CandidateSet::note_candidate(Candidate& candidate, UniverseTime time) {
+  schedule_.get_entries()[candidate.cursor.get_schedule_index()] =
+      candidate.is_dormant(time)
+          ? candidate.first_contact
+          : std::min(candidate.cursor.get_due_time(), candidate.motion_due_time);
+  candidate.cursor.set_shown(candidate.is_in_view);
+  if (is_unsettled(candidate, time) && !std::exchange(candidate.is_listed_unsettled, true)) {
+    unsettled_.push_back(&candidate);
+  }
+  note_change(candidate);
 }
 
-bool CandidateSet::stage_changes(ViewWriter& writer, bool allows_pair_changes) {
+void CandidateSet::note_change(Candidate& candidate) {
+  if (candidate.has_change() && !std::exchange(candidate.is_listed_changed, true)) {
+    changed_.push_back(&candidate);
+  }
+}
+
+CursorSummary CandidateSet::summarize_cursors(UniverseTime time) {
+  CursorSummary summary;
+  std::erase_if(unsettled_, [&](Candidate* candidate) {
+    candidate->is_listed_unsettled = is_unsettled(*candidate, time);
+    if (candidate->is_listed_unsettled) summary.add_cursor(candidate->cursor);
+    return !candidate->is_listed_unsettled;
+  });
+  return summary;
+}
+
+UniverseTime CandidateSet::get_due_time() const {
+  return schedule_.get_entries().empty() ? kEndOfTime : std::ranges::min(schedule_.get_entries());
+}
+
+bool CandidateSet::has_pair_change() const {
+  return std::ranges::any_of(changed_,
+                             [](const Candidate* candidate) { return is_pair_change(*candidate); });
+}
+
+void CandidateSet::stage_changes(ViewWriter& writer, bool allows_pair_changes) {
   for (const HeldVersionPtr& version : departed_) {
     writer.change_version(version->vessel, version, nullptr);
   }
   departed_.clear();
-  bool is_complete = true;
-  for (auto& [vessel, candidate] : candidates_) {
-    if (!candidate->has_change()) continue;
-    if (!allows_pair_changes && is_pair_change(*candidate)) {
-      is_complete = false;
-      continue;
-    }
-    const HeldVersionPtr next = candidate->is_in_view ? candidate->cursor.get_version() : nullptr;
-    writer.change_version(vessel, std::exchange(candidate->staged, next), next);
-  }
-  return is_complete;
+  std::erase_if(changed_, [&](Candidate* candidate) {
+    if (!allows_pair_changes && is_pair_change(*candidate)) return false;
+    candidate->is_listed_changed = false;
+    if (!candidate->has_change()) return true;
+    HeldVersionPtr next = candidate->is_in_view ? candidate->cursor.get_version() : nullptr;
+    HeldVersionPtr previous = std::exchange(candidate->staged, next);
+    writer.change_version(candidate->cursor.get_vessel(), std::move(previous), std::move(next));
+    return true;
+  });
 }
 
 void CandidateSet::stage_empty_view(ViewWriter& writer) {
-  for (auto& [vessel, candidate] : candidates_) candidate->is_in_view = false;
+  for (auto& [vessel, candidate] : candidates_) {
+    candidate->is_in_view = false;
+    note_change(*candidate);
+  }
   stage_changes(writer, false);
 }
 

@@ -26,13 +26,35 @@ class CandidateSet {
   // Drops the candidates and watches that are no longer needed.
   void prune_candidates();
 
+  // Call it after any change of `candidate`. The methods below look only at what it has noted.
+  void note_candidate(Candidate& candidate, UniverseTime time);
+
+  // `visit` may not add or remove a candidate.
+  template <typename Visitor>
+  void visit_due_candidates(UniverseTime time, Visitor visit) {
+    const ClusterTime horizon = context_.feeds.get_horizon();
+    std::vector<UniverseTime>& due_times = schedule_.get_entries();
+    for (const Candidate* candidate : unsettled_) {
+      if (candidate->cursor.is_due(time, horizon))
+        due_times[candidate->cursor.get_schedule_index()] = time;
+    }
+    for (size_t index = 0; index < due_times.size(); ++index) {
+      if (due_times[index] <= time) visit(*by_schedule_index_[index]);
+    }
+  }
+
+  CursorSummary summarize_cursors(UniverseTime time);
+  UniverseTime get_due_time() const;
+
   bool has_pair_change() const;
-  // Unless `allows_pair_changes`, versions that may reveal a two-vessel write stay behind. Returns
-  // false if any did.
-  bool stage_changes(ViewWriter& writer, bool allows_pair_changes);
+  // Unless `allows_pair_changes`, versions that may reveal a two-vessel write stay behind.
+  void stage_changes(ViewWriter& writer, bool allows_pair_changes);
   void stage_empty_view(ViewWriter& writer);
 
  private:
+  std::unique_ptr<Candidate> create_candidate(HeldVessel& vessel);
+  void note_change(Candidate& candidate);
+
   ViewContext& context_;
   RefreshSchedule& schedule_;
   // The scenes hold the candidates' vessels, so they are declared first.
@@ -40,6 +62,10 @@ class CandidateSet {
   std::vector<SubscriptionPtr> previous_scenes_;
   size_t member_count_ = 0;
   CandidateMap candidates_;
+  std::vector<Candidate*> by_schedule_index_;
+  // Those whose cursors await a fetch or the horizon, and those that the writer may lack.
+  std::vector<Candidate*> unsettled_;
+  std::vector<Candidate*> changed_;
   // The staged versions of pruned candidates.
   std::vector<HeldVersionPtr> departed_;
 };

@@ -13,6 +13,8 @@ constexpr Milliseconds kMaxFetchDelay = 350ms;
 constexpr Milliseconds kPollInterval = 5ms;
 constexpr Milliseconds kMaxPollInterval = 100ms;
 constexpr Milliseconds kMaxSleep = 1min;
+// Log time gains at least this much while a frame waits to be sent.
+constexpr Milliseconds kLiveLead = 30ms;
 
 // When `clock` reaches `time`, if its rate stays as it is at `now`.
 ClusterTime estimate_arrival(const Clock& clock, ClusterTime now, UniverseTime time) {
@@ -72,7 +74,8 @@ void PlayerViewer::adopt_prepared_landing() {
 }
 
 std::unique_ptr<ViewAssembly> PlayerViewer::create_assembly(const v1::Focus& focus) {
-  return std::make_unique<ViewAssembly>(context_, focus, [this] { schedule_wake(); });
+  return std::make_unique<ViewAssembly>(
+      context_, focus, [this](bool yields_output) { on_due_earlier(yields_output); });
 }
 
 void PlayerViewer::start_landing() {
@@ -168,6 +171,17 @@ void PlayerViewer::update_prepared_landing() {
     prepared_->tasks.post(std::move(prepared_->on_assembled));
     prepared_->on_assembled = nullptr;
   }
+}
+
+// A live version is releasable by the time that its frame is sent, so the frame's own refresh is
+// the only one that it needs.
+void PlayerViewer::on_due_earlier(bool yields_output) {
+  if (!yields_output || is_landing_pending_ || prepared_ || !assembly_) return schedule_wake();
+  if (is_frame_requested_) return;
+  if (assembly_->get_due_time() > clock_.get_time(host_.get_log_time() + kLiveLead))
+    return schedule_wake();
+  is_frame_requested_ = true;
+  host_.on_view_output(OutputPriority::kOrdinary);
 }
 
 void PlayerViewer::on_wake() {

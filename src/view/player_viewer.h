@@ -49,6 +49,7 @@ class PlayerViewer final : public Viewer {
   v1::ViewStatus get_status(UniverseTime time) const;
   void update_prepared_landing();
 
+  void on_due_earlier(bool yields_output);
   void on_wake();
   void schedule_wake();
   std::optional<ClusterTime> get_wake_time() const;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <vector>
+
 #include "common/callback.h"
 #include "common/time.h"
 
@@ -12,18 +14,41 @@ inline constexpr UniverseTime kDistantPast{-kMaxUniverseTime.value};
 // costs nothing.
 class RefreshSchedule {
  public:
-  // `on_earlier` runs when the due time is lowered from outside a refresh.
-  RefreshSchedule(uint64_t random, Task on_earlier)
+  // Runs when the due time is lowered from outside a refresh. `yields_output` means that the
+  // refresh will almost certainly have something to send.
+  using EarlierCallback = Callback<void(bool yields_output)>;
+
+  RefreshSchedule(uint64_t random, EarlierCallback on_earlier)
       : phase_ms_(static_cast<int64_t>(random % kSurveyIntervalMs)),
         on_earlier_(std::move(on_earlier)) {}
 
   UniverseTime get_due_time() const { return due_time_; }
   void set_due_time(UniverseTime time) { due_time_ = time; }
 
-  void request_refresh(UniverseTime time = kDistantPast) {
+  void request_refresh(UniverseTime time = kDistantPast, bool yields_output = false) {
     if (time >= due_time_) return;
     due_time_ = time;
-    on_earlier_();
+    on_earlier_(yields_output);
+  }
+
+  // Each cursor has one entry, which is no later than its vessel next needs work. They are
+  // contiguous, so a refresh finds the few vessels that are due without touching the others.
+  std::vector<UniverseTime>& get_entries() { return entries_; }
+
+  uint32_t add_entry() {
+    if (free_entries_.empty()) {
+      entries_.push_back(kDistantPast);
+      return entries_.size() - 1;
+    }
+    const uint32_t index = free_entries_.back();
+    free_entries_.pop_back();
+    entries_[index] = kDistantPast;
+    return index;
+  }
+
+  void remove_entry(uint32_t index) {
+    entries_[index] = kEndOfTime;
+    free_entries_.push_back(index);
   }
 
   // The first survey after `time`. All work that may lag 1 s waits for a survey, so that it shares
@@ -39,7 +64,9 @@ class RefreshSchedule {
 
   int64_t phase_ms_;
   UniverseTime due_time_ = kDistantPast;
-  Task on_earlier_;
+  EarlierCallback on_earlier_;
+  std::vector<UniverseTime> entries_;
+  std::vector<uint32_t> free_entries_;
 };
 
 }  // namespace subspace

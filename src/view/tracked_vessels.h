@@ -36,7 +36,7 @@ class TrackedVessels {
   ViewerHost& host_;
   ViewWriter& writer_;
   // Unused but for the cursors' sake: sampling is periodic.
-  RefreshSchedule schedule_{0, [] {}};
+  RefreshSchedule schedule_{0, [](bool) {}};
   std::map<VesselId, Tracked> vessels_;
   std::optional<UniverseTime> sample_time_;
   Timer sample_timer_;

@@ -8,7 +8,10 @@ constexpr Milliseconds kPrefetchLead = 2s;
 }  // namespace
 
 VesselCursor::VesselCursor(HeldVessel& vessel, RefreshSchedule& schedule)
-    : cursor_index_(vessel.cursors.size()), vessel_(vessel), schedule_(schedule) {
+    : cursor_index_(vessel.cursors.size()),
+      schedule_index_(schedule.add_entry()),
+      vessel_(vessel),
+      schedule_(schedule) {
   vessel.cursors.push_back(this);
 }
 
@@ -17,6 +20,7 @@ VesselCursor::~VesselCursor() {
   last->cursor_index_ = cursor_index_;
   vessel_.cursors[cursor_index_] = last;
   vessel_.cursors.pop_back();
+  schedule_.remove_entry(schedule_index_);
 }
 
 bool VesselCursor::advance(VesselCache& cache, UniverseTime time, ClusterTime horizon) {
@@ -68,7 +72,9 @@ void VesselCursor::lower_change_time(UniverseTime stamp, bool is_urgent) {
   const UniverseTime due_time = is_urgent || !is_exact_ ? time : delay_unless_prompt(time);
   if (due_time >= due_time_) return;
   due_time_ = due_time;
-  schedule_.request_refresh(due_time);
+  UniverseTime& entry = schedule_.get_entries()[schedule_index_];
+  entry = std::min(entry, due_time);
+  schedule_.request_refresh(due_time, is_shown_ && !is_urgent);
 }
 
 }  // namespace subspace

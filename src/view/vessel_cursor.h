@@ -21,7 +21,9 @@ class VesselCursor {
   void prefetch_versions(VesselCache& cache);
   // A prompt cursor is due at each version; any other only at events and surveys.
   void set_prompt(bool is_prompt);
+  void set_shown(bool is_shown) { is_shown_ = is_shown; }
 
+  uint32_t get_schedule_index() const { return schedule_index_; }
   VesselId get_vessel() const { return vessel_.id; }
   // Null while the vessel does not exist, or is not known to.
   const HeldVersionPtr& get_version() const { return version_; }
@@ -53,7 +55,9 @@ class VesselCursor {
   UniverseTime change_time_ = kDistantPast;
   bool is_exact_ = false;
   bool is_prompt_ = true;
+  bool is_shown_ = false;
   uint32_t cursor_index_;
+  uint32_t schedule_index_;
   std::optional<ClusterTime> blocked_pair_time_;
   UniverseTime time_ = kDistantPast;
   HeldVersionPtr version_;
@@ -64,14 +68,12 @@ class VesselCursor {
 // The state of a set of cursors after a refresh.
 struct CursorSummary {
   void add_cursor(const VesselCursor& cursor) {
-    due_time = std::min(due_time, cursor.get_due_time());
     is_exact &= cursor.is_exact();
     if (const std::optional<ClusterTime> blocked = cursor.get_blocked_pair_time()) {
       blocked_pair_time = std::min(*blocked, blocked_pair_time.value_or(*blocked));
     }
   }
 
-  UniverseTime due_time = kEndOfTime;
   bool is_exact = true;
   std::optional<ClusterTime> blocked_pair_time;
 };

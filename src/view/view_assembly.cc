@@ -16,7 +16,8 @@ HeldVersionPtr make_surface_version(const v1::SurfacePoint& point) {
 
 }  // namespace
 
-ViewAssembly::ViewAssembly(ViewContext& context, const v1::Focus& focus, Task on_due_earlier)
+ViewAssembly::ViewAssembly(ViewContext& context, const v1::Focus& focus,
+                           RefreshSchedule::EarlierCallback on_due_earlier)
     : context_(context),
       focus_vessel_(focus.vessel_id()),
       target_vessel_(focus.target_id()),
@@ -38,6 +39,7 @@ void ViewAssembly::apply_events(UniverseTime time) {
   for (auto& [vessel, candidate] : candidates_.get_candidates()) {
     if (!candidate->is_dormant(time) && candidate->cursor.may_pass_event(time)) {
       candidate->motion_due_time = kDistantPast;
+      candidates_.note_candidate(*candidate, time);
       schedule_.set_due_time(kDistantPast);
     }
   }
@@ -50,8 +52,7 @@ void ViewAssembly::survey_vessels(UniverseTime time) {
 }
 
 void ViewAssembly::stage_changes(ViewWriter& writer, bool allows_pair_changes) {
-  if (!has_changes_) return;
-  has_changes_ = !candidates_.stage_changes(writer, allows_pair_changes);
+  candidates_.stage_changes(writer, allows_pair_changes);
   writer.set_cut_distance(bounds_.cut_distance_m);
 }
 
@@ -77,13 +78,14 @@ void ViewAssembly::run_refresh(UniverseTime time) {
     if (has_focus()) lease_.follow_focus(*focus_sample_, bounds_.get_reach());
   } while (lease_.adopt_successor());
 
-  summarize_candidates();
+  summary_ = candidates_.summarize_cursors(time);
+  summary_.is_exact &= is_covered();
   if (landing_) check_landing();
   lease_.await_changes();
   if (summary_.blocked_pair_time) {
     context_.feeds.await_horizon(*summary_.blocked_pair_time, horizon_waiter_);
   }
-  schedule_.set_due_time(std::min({summary_.due_time, full_survey_time_, selection_time_,
+  schedule_.set_due_time(std::min({candidates_.get_due_time(), full_survey_time_, selection_time_,
                                    schedule_.get_survey_time(lease_.get_due_time())}));
 }
 
@@ -132,24 +134,22 @@ void ViewAssembly::advance_cursor(Candidate& candidate) {
   const HeldVersionPtr previous = cursor.get_version();
   const bool has_changed = cursor.advance(context_.cache, time_, horizon);
   cursor.prefetch_versions(context_.cache);
-  if (!has_changed) return;
-  candidate.motion_due_time = kDistantPast;
-  if (!have_equal_attributes(previous, cursor.get_version())) selection_time_ = kDistantPast;
+  if (has_changed) {
+    candidate.motion_due_time = kDistantPast;
+    if (!have_equal_attributes(previous, cursor.get_version())) selection_time_ = kDistantPast;
+  }
+  candidates_.note_candidate(candidate, time_);
 }
 
 void ViewAssembly::evaluate_due_candidates() {
-  const bool is_full_survey = full_survey_time_ <= time_;
-  if (is_full_survey) {
-    full_survey_time_ = kEndOfTime;
-    selection_time_ = kDistantPast;
-  }
-  const ClusterTime horizon = context_.feeds.get_horizon();
-  for (auto& [vessel, candidate] : candidates_.get_candidates()) {
-    if (!candidate->is_dormant(time_) && (is_full_survey || candidate->motion_due_time <= time_ ||
-                                          candidate->cursor.is_due(time_, horizon))) {
-      evaluate_candidate(*candidate);
-    }
-  }
+  const auto evaluate = [this](Candidate& candidate) {
+    if (candidate.is_dormant(time_)) return candidates_.note_candidate(candidate, time_);
+    evaluate_candidate(candidate);
+  };
+  if (full_survey_time_ > time_) return candidates_.visit_due_candidates(time_, evaluate);
+  full_survey_time_ = kEndOfTime;
+  selection_time_ = kDistantPast;
+  for (auto& [vessel, candidate] : candidates_.get_candidates()) evaluate(*candidate);
 }
 
 void ViewAssembly::evaluate_candidate(Candidate& candidate) {
@@ -172,7 +172,6 @@ void ViewAssembly::evaluate_candidate(Candidate& candidate) {
     }
   }
   schedule_candidate(candidate);
-  has_changes_ = true;
 }
 
 void ViewAssembly::schedule_candidate(Candidate& candidate) {
@@ -180,6 +179,7 @@ void ViewAssembly::schedule_candidate(Candidate& candidate) {
       candidate.separation.get_expiry(bounds_.get_margin(candidate.separation.get_distance()));
   candidate.motion_due_time = schedule_.get_survey_time(expiry);
   candidate.cursor.set_prompt(bounds_.is_near(candidate, time_));
+  candidates_.note_candidate(candidate, time_);
 }
 
 void ViewAssembly::select_view() {
@@ -187,10 +187,13 @@ void ViewAssembly::select_view() {
   candidates_.prune_candidates();
   bounds_ = select_vessels(candidates_.get_candidates(), context_.settings, time_);
   for (auto& [vessel, candidate] : candidates_.get_candidates()) {
-    if (candidate->motion_due_time != kDistantPast) schedule_candidate(*candidate);
+    if (candidate->motion_due_time == kDistantPast) {
+      candidates_.note_candidate(*candidate, time_);
+    } else {
+      schedule_candidate(*candidate);
+    }
   }
   selection_time_ = kEndOfTime;
-  has_changes_ = true;
 }
 
 void ViewAssembly::require_dependents() {
@@ -237,16 +240,6 @@ void ViewAssembly::require_visitors(const Candidate& host, bool is_pinned) {
 bool ViewAssembly::is_covered() const {
   return !has_focus() ||
          (lease_.covers_focus() && context_.subscriptions.is_loaded(*lease_.get_scene()));
-}
-
-void ViewAssembly::summarize_candidates() {
-  summary_ = {.is_exact = is_covered()};
-  for (const auto& [vessel, candidate] : candidates_.get_candidates()) {
-    const bool is_dormant = candidate->is_dormant(time_);
-    if (!is_dormant) summary_.add_cursor(candidate->cursor);
-    summary_.due_time = std::min(
-        summary_.due_time, is_dormant ? candidate->first_contact : candidate->motion_due_time);
-  }
 }
 
 void ViewAssembly::check_landing() {

@@ -12,7 +12,8 @@ namespace subspace {
 class ViewAssembly {
  public:
   // `on_due_earlier` runs when get_due_time() is lowered from outside a refresh.
-  ViewAssembly(ViewContext& context, const v1::Focus& focus, Task on_due_earlier);
+  ViewAssembly(ViewContext& context, const v1::Focus& focus,
+               RefreshSchedule::EarlierCallback on_due_earlier);
 
   // From now on, is_assembled() requires every write acknowledged before this call.
   void begin_landing();
@@ -37,7 +38,7 @@ class ViewAssembly {
   const CursorSummary& get_summary() const { return summary_; }
   bool is_assembled() const { return landing_ && landing_->is_assembled; }
 
-  bool has_pair_change() const { return has_changes_ && candidates_.has_pair_change(); }
+  bool has_pair_change() const { return candidates_.has_pair_change(); }
   void stage_changes(ViewWriter& writer, bool allows_pair_changes);
   void stage_empty_view(ViewWriter& writer) { candidates_.stage_empty_view(writer); }
 
@@ -60,7 +61,7 @@ class ViewAssembly {
   void select_view();
   void require_dependents();
   void require_visitors(const Candidate& host, bool is_pinned);
-  void summarize_candidates();
+
   void check_landing();
 
   ViewContext& context_;
@@ -79,7 +80,7 @@ class ViewAssembly {
   // When the bounds have to be recomputed, because distances have changed.
   UniverseTime selection_time_ = kDistantPast;
   CursorSummary summary_{.is_exact = false};
-  bool has_changes_ = false;
+
   std::optional<Landing> landing_;
   Waiter horizon_waiter_;
   Waiter barrier_waiter_;

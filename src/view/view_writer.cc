@@ -20,9 +20,8 @@ void ViewWriter::begin_landing(const v1::Focus& focus) {
   landing_focus_ = focus;
 }
 
-void ViewWriter::change_version(VesselId vessel, const HeldVersionPtr& previous,
-                                HeldVersionPtr next) {
-  const auto change = changes_.try_emplace(vessel, Change{.sent = previous}).first;
+void ViewWriter::change_version(VesselId vessel, HeldVersionPtr previous, HeldVersionPtr next) {
+  const auto change = changes_.try_emplace(vessel, Change{.sent = std::move(previous)}).first;
   change->second.next = std::move(next);
   if (change->second.next == change->second.sent) changes_.erase(change);
 }

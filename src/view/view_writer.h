@@ -16,7 +16,7 @@ class ViewWriter {
   // Discards the pending changes of the view; the following ones replace it.
   void begin_landing(const v1::Focus& focus);
   // `previous` is the version last given here since the landing. Null means "not in the view".
-  void change_version(VesselId vessel, const HeldVersionPtr& previous, HeldVersionPtr next);
+  void change_version(VesselId vessel, HeldVersionPtr previous, HeldVersionPtr next);
   void set_status(v1::ViewStatus status) { status_ = status; }
   v1::ViewStatus get_status() const { return status_; }
   void set_cut_distance(std::optional<double> distance_m);
