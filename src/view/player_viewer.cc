@@ -143,6 +143,7 @@ void PlayerViewer::stage_landing(UniverseTime time) {
   is_landing_pending_ = false;
   ++context_.statistics.landing_count;
   if (!assembly_) return;
+  assembly_->end_landing();
   preloaded_.reset();
   stage_changes(time);
 }
