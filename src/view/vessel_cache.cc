@@ -73,6 +73,9 @@ bool VesselCache::apply_run(const VersionRun& run) {
     if (run.cause() == VersionRun::CAUSE_FETCH) {
       std::erase_if(vessel.pending_fetches,
                     [&](TimeInterval fetch) { return fetch.start == time; });
+      // The vessel is launched within the fetched interval, so it is absent until then.
+      if (!decoded_.empty() && decoded_[0]->stamp > time)
+        timeline.add_run({}, decoded_[0]->stamp, {});
     }
     timeline.add_run(decoded_, run.has_next_stamp() ? UniverseTime(run.next_stamp()) : kEndOfTime,
                      loop_.get_time() + kFetchedRetention);

@@ -41,6 +41,7 @@ class FaultInjector {
   void cut_power(NodeId node);
   void crash_in_disk_operation(NodeId node);
   void crash_all_nodes(NodeId node);
+  void shut_down_gracefully(NodeId node);
   void pause_process(NodeId node);
   void step_clock(NodeId node);
 

@@ -4,7 +4,9 @@ namespace subspace {
 namespace {
 
 constexpr Duration kPollInterval = 100ms;
-constexpr Duration kRecoveryTimeout = 60s;
+constexpr Duration kIdleTimeout = 60s;
+// Far above the few round trips that a healthy cluster needs.
+constexpr Duration kMaxProbeLatency = 900ms;
 // Below the SDK's request_timeout, so that a request which the server never answers is noticed.
 constexpr Duration kClientTimeout = 15s;
 // Longer than the 1 s by which a view may lag, so the checker sees every view at rest.
@@ -40,29 +42,18 @@ void send_probes(RunContext& context, Workload& workload, ClientSession& session
   take_control.set_vessel_id(workload.get_world().choose_vessel().id.value);
   for (const v1::Request& request :
        {make_request(v1::StopWarp()), make_request(set_focus), make_request(take_control)}) {
-    session.send_request(request, [&context, &session, request](const v1::Reply& reply) {
+    const auto check_reply = [&context, &session, request,
+                              send_time = context.simulation.get_time()](const v1::Reply& reply) {
       const v1::ErrorCode code = reply.error().code();
-      if (session.get_client().is_closed() ||
-          (code != v1::UNAVAILABLE && code != v1::OUTCOME_UNKNOWN))
-        return;
-      context.add_failure(fmt::format("liveness: after healing, player {} sent {} and got {}",
-                                      session.get_player(), request.ShortDebugString(),
-                                      reply.ShortDebugString()));
-    });
+      const Duration latency = context.simulation.get_time() - send_time;
+      const bool is_served = code != v1::UNAVAILABLE && code != v1::OUTCOME_UNKNOWN;
+      if (session.get_client().is_closed() || (is_served && latency <= kMaxProbeLatency)) return;
+      context.add_failure(fmt::format("liveness: after healing, player {} waited {} ms for {}: {}",
+                                      session.get_player(), latency / 1ms,
+                                      request.ShortDebugString(), reply.ShortDebugString()));
+    };
+    session.send_request(request, check_reply);
   }
-}
-
-Status check_idle_universe(Workload& workload) {
-  v1::Reply reply =
-      workload.call_request(workload.get_operator_session(), make_request(v1::GetUniverseStatus()));
-  if (reply.has_error()) return absl::UnavailableError(reply.ShortDebugString());
-  v1::UniverseStatus& status = *reply.mutable_operator_result()->mutable_universe_status();
-  if (status.online_count() == 0 && status.piloted_vessel_count() == 0 &&
-      status.intent_count() == 0 && status.unconfirmed_message_count() == 0) {
-    return absl::OkStatus();
-  }
-  status.clear_floor_holders();
-  return absl::UnavailableError("after all logouts, the status is " + status.ShortDebugString());
 }
 
 void trace_replicas(RunContext& context) {
@@ -84,6 +75,17 @@ void trace_replicas(RunContext& context) {
 
 }  // namespace
 
+Status check_idle_universe(v1::Reply reply) {
+  if (reply.has_error()) return absl::UnavailableError(reply.ShortDebugString());
+  v1::UniverseStatus& status = *reply.mutable_operator_result()->mutable_universe_status();
+  if (status.online_count() == 0 && status.piloted_vessel_count() == 0 &&
+      status.intent_count() == 0 && status.unconfirmed_message_count() == 0) {
+    return absl::OkStatus();
+  }
+  status.clear_floor_holders();
+  return absl::UnavailableError("after all logouts, the status is " + status.ShortDebugString());
+}
+
 bool wait_until_ok(RunContext& context, Duration timeout, Callback<Status()> check) {
   const Duration deadline = context.simulation.get_time() + timeout;
   for (Status status = check(); !status.ok(); status = check()) {
@@ -102,8 +104,7 @@ bool check_liveness(RunContext& context, Workload& workload) {
   const auto wait_for_clients = [&] {
     return wait_until_ok(context, kClientTimeout, [&] { return check_clients(workload); });
   };
-  if (!wait_until_ok(context, kRecoveryTimeout, [&] { return context.cluster.check_readiness(); }))
-    return false;
+
   if (!wait_for_clients()) return false;
   context.simulation.run_for(kSettlingTime);
   for (ClientSession* session : workload.list_player_sessions())
@@ -111,7 +112,10 @@ bool check_liveness(RunContext& context, Workload& workload) {
   if (!wait_for_clients()) return false;
   for (ClientSession* session : workload.list_player_sessions())
     session->send_request(make_request(v1::Logout()));
-  return wait_until_ok(context, kRecoveryTimeout, [&] { return check_idle_universe(workload); });
+  return wait_until_ok(context, kIdleTimeout, [&] {
+    return check_idle_universe(workload.call_request(workload.get_operator_session(),
+                                                     make_request(v1::GetUniverseStatus())));
+  });
 }
 
 }  // namespace subspace

@@ -8,9 +8,12 @@ namespace subspace {
 // returns false.
 bool wait_until_ok(RunContext& context, Duration timeout, Callback<Status()> check);
 
-// Call it once all faults are healed and the workload has stopped. Requires that all nodes become
-// ready, requests get outcomes, views become complete and current, and every player can write.
-// Then it logs everybody out, and requires that no login, control, intent or message is left.
+// OK if this reply to GetUniverseStatus shows no login, control, intent or unconfirmed message.
+Status check_idle_universe(v1::Reply reply);
+
+// Call it once the cluster has recovered and the workload has stopped. Requires that requests get
+// outcomes, that views become complete, and that new requests are answered promptly.
+// Then it logs everybody out, and requires an idle universe.
 bool check_liveness(RunContext& context, Workload& workload);
 
 }  // namespace subspace

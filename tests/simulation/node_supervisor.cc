@@ -43,7 +43,13 @@ std::vector<NodeId> NodeSupervisor::list_active_nodes() const {
 void NodeSupervisor::poll_nodes() {
   const Duration now = context_.simulation.get_time();
   for (const NodeId node : list_active_nodes()) {
-    if (context_.cluster.find_node(node) != nullptr) continue;
+    if (const Node* running_node = context_.cluster.find_node(node)) {
+      const internal::Topology* topology = running_node->find_topology();
+      if (topology != nullptr && topology->version() > newest_topology_.version()) {
+        newest_topology_ = *topology;
+      }
+      continue;
+    }
     if (!restart_times_.contains(node)) {
       const Duration max_delay = context_.get_random().generate_bool(0.4) ? 0ms : max_downtime_;
       restart_times_[node] = now + context_.get_random().generate_duration({0ms, max_delay});
@@ -75,10 +81,18 @@ void NodeSupervisor::restart_node(NodeId node) {
 // A node has recovered once all its replicas serve and what they have applied is durable.
 void NodeSupervisor::check_recovery() {
   if (!unrecovered_node_ || is_corrupt_) return;
-  Node* node = context_.cluster.find_node(*unrecovered_node_);
+  Node* node = context_.find_responsive_node(*unrecovered_node_);
   if (node == nullptr || !node->check_readiness().ok()) return;
   if (node->find_data_services() == nullptr) return unrecovered_node_.reset();
-  node->find_data_services()->replicas->checkpoint_groups([this, count = disk_loss_count_] {
+  ReplicaHost& replicas = *node->find_data_services()->replicas;
+  const auto is_serving = [&](ShardId group) {
+    return replicas.get_group_status(group)->is_serving;
+  };
+  if (node->find_topology()->version() < newest_topology_.version() ||
+      !std::ranges::all_of(replicas.list_groups(), is_serving)) {
+    return;
+  }
+  replicas.checkpoint_groups([this, count = disk_loss_count_] {
     if (count == disk_loss_count_) unrecovered_node_.reset();
   });
 }

@@ -8,7 +8,7 @@
 
 namespace subspace {
 
-// The process manager and the operator of the simulated machines. It restarts every node that is
+// The process manager of the simulated machines. It restarts every node that is
 // down, and keeps disk losses within what the restart rule tolerates: one node at a time, until
 // that node has caught up.
 class NodeSupervisor {
@@ -25,12 +25,13 @@ class NodeSupervisor {
   // Corruption can stay undetected, so the node counts as unrecovered until its disk is replaced.
   void record_corruption(NodeId node);
   bool is_corrupt(NodeId node) const { return is_corrupt_ && unrecovered_node_ == node; }
-  bool has_unrecovered_disk() const { return unrecovered_node_.has_value(); }
 
   // The node is never restarted again.
   void retire_node(NodeId node);
   bool is_retired(NodeId node) const { return retired_nodes_.contains(node); }
   std::vector<NodeId> list_active_nodes() const;
+  // The highest version that any node has been seen to hold.
+  const internal::Topology& get_newest_topology() const { return newest_topology_; }
 
  private:
   void poll_nodes();
@@ -38,6 +39,7 @@ class NodeSupervisor {
   void check_recovery();
 
   RunContext& context_;
+  internal::Topology newest_topology_;
   Duration max_downtime_{};
   std::map<NodeId, Duration> restart_times_;
   std::set<NodeId> retired_nodes_;

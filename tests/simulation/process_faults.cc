@@ -23,6 +23,15 @@ void FaultInjector::crash_all_nodes(NodeId /*node*/) {
   }
 }
 
+void FaultInjector::shut_down_gracefully(NodeId node) {
+  Node* running_node = context_.find_responsive_node(node);
+  if (running_node == nullptr) return;
+  running_node->prepare_shutdown([this, node] {
+    context_.simulation.count_fault("graceful_shutdown");
+    if (get_machine(node).is_running()) get_machine(node).kill_process();
+  });
+}
+
 void FaultInjector::pause_process(NodeId node) {
   SimulatedMachine& machine = get_machine(node);
   if (!machine.is_running() || machine.get_loop().is_paused()) return;

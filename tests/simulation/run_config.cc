@@ -57,6 +57,10 @@ NodeOptions generate_node_options(SeededRandom& random) {
   options.shard_server.floor_delay = choose_value<Duration>(random, {2s, 10min});
   options.shard_server.floor_interval = choose_value<Duration>(random, {500ms, 2s});
   options.shard_server.purge_interval = choose_value<Duration>(random, {3s, 6h});
+  options.control.planning_interval = choose_value<Duration>(random, {100ms, 500ms});
+  options.control.rebuild_delay = choose_value<Duration>(random, {500ms, 2s, 10s});
+  options.control.max_incoming_moves = choose_value(random, {1, 4});
+  options.control.leader_return_delay = choose_value<Duration>(random, {500ms, 10s});
   options.gateway.redirects_players = random.generate_bool(0.7);
   shrink_size(options.gateway.broadcast_reader_count, 2, 0.2);
   return options;
@@ -79,6 +83,7 @@ void configure_large_cluster(size_t node_count, RunConfig& config) {
   cluster.node = {};
   cluster.node.replication.log = {.segment_bytes = 256 << 10, .prewrite_bytes = 4 << 10};
   config.network = {};
+  config.takes_backup = false;
   config.fault_phase_duration = 10s;
   config.player_count = node_count;
   config.target_vessel_count = node_count;
@@ -103,6 +108,8 @@ RunConfig generate_run_config(uint64_t seed, const RunOptions& options) {
   config.fault_phase_duration = random.generate_duration({10s, 25s});
   config.mean_fault_interval = choose_value<Duration>(random, {400ms, 1s, 2s, 3s});
   config.max_fault_duration = config.mean_fault_interval * choose_value(random, {1, 2, 4});
+  config.changes_membership = random.generate_bool(0.35);
+  config.takes_backup = random.generate_bool(0.25);
   config.target_vessel_count = choose_value(random, {6, 12, 30});
   config.site_count = choose_value(random, {1, 1, 2, 3});
   config.mean_action_interval = choose_value<Duration>(random, {50ms, 100ms, 200ms});

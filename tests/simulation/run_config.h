@@ -17,6 +17,8 @@ struct RunConfig {
   Duration fault_phase_duration{};
   Duration mean_fault_interval{};
   Duration max_fault_duration{};
+  bool changes_membership = false;
+  bool takes_backup = false;
 
   size_t player_count = 0;
   // Launches and separations become rare once this many vessels exist.

@@ -20,6 +20,10 @@ std::vector<std::string> RunContext::list_host_names() {
   return names;
 }
 
+Node* RunContext::find_responsive_node(NodeId id) {
+  return cluster.get_machine(id).get_loop().is_paused() ? nullptr : cluster.find_node(id);
+}
+
 void RunContext::print_line(std::string_view text) const {
   fmt::print(stderr, "{:11.6f} {}\n", std::chrono::duration<double>(simulation.get_time()).count(),
              text);

@@ -19,6 +19,8 @@ struct RunContext {
 
   SeededRandom& get_random() { return simulation.get_random(); }
   std::vector<std::string> list_host_names();
+  // Null if the node is down or paused.
+  Node* find_responsive_node(NodeId id);
 
   // Prints one line with the virtual time, if RunOptions::is_traced.
   template <typename... Arguments>

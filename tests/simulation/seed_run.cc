@@ -2,6 +2,8 @@
 
 #include "common/log.h"
 #include "common/path_counter.h"
+#include "simulation/backup_check.h"
+#include "simulation/cluster_operator.h"
 #include "simulation/liveness.h"
 
 namespace subspace {
@@ -15,6 +17,21 @@ Counts read_path_counters() {
   return counts;
 }
 
+std::optional<SimulatedBackup> run_fault_phase(RunContext& context, const World& world) {
+  Simulation& simulation = context.simulation;
+  const Duration end_time = simulation.get_time() + context.config.fault_phase_duration;
+  std::optional<SimulatedBackup> newest_backup;
+  while (context.config.takes_backup && simulation.get_time() + 3s < end_time) {
+    simulation.run_for(context.get_random().generate_duration({0s, 3s}));
+    StatusOr<SimulatedBackup> backup = take_backup(context, world);
+    context.write_trace("backup: {}", backup.status().ToString());
+    ++context.result.counts[backup.ok() ? "operation.backup" : "operation.backup_interrupted"];
+    if (backup.ok()) newest_backup = *std::move(backup);
+  }
+  simulation.run_for(std::max(end_time - simulation.get_time(), 0ns));
+  return newest_backup;
+}
+
 void run_phases(RunContext& context) {
   SUBSPACE_CHECK(context.cluster.initialize().ok());
   if (!wait_until_ok(context, 30s, [&] { return context.cluster.check_readiness(); })) return;
@@ -22,18 +39,28 @@ void run_phases(RunContext& context) {
   RunRecord record(context);
   NodeSupervisor supervisor(context);
   FaultInjector faults(context, supervisor);
+  ClusterOperator cluster_operator(context, supervisor);
   Workload workload(context, record, faults);
   workload.populate_universe();
 
   workload.start_requests();
   faults.start_faults();
-  context.simulation.run_for(context.config.fault_phase_duration);
+  cluster_operator.start_changes();
+  const std::optional<SimulatedBackup> backup = run_fault_phase(context, workload.get_world());
   faults.heal_all();
+  cluster_operator.stop_changes();
   // The workload continues into the recovery, which is where retries meet new requests.
   context.simulation.run_for(2s);
   workload.stop_requests();
 
-  if (check_liveness(context, workload)) record.read_back_and_check();
+  if (!wait_until_ok(context, 60s, [&] { return cluster_operator.check_balance(); })) return;
+  if (!check_liveness(context, workload)) return;
+  record.read_back_and_check();
+  if (!backup) return;
+  ++context.result.counts["operation.restore"];
+  if (const Status status = check_restore(context, *backup); !status.ok()) {
+    context.add_failure("restore: " + status.ToString());
+  }
 }
 
 }  // namespace

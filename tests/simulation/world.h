@@ -13,7 +13,7 @@ inline constexpr int64_t kGroupCount = 2;
 inline constexpr int64_t kGoodCount = 3;
 
 // What all players together have seen. It only aims requests, so that many succeed and many race;
-// it may be out of date, and no check relies on it.
+// it may be out of date.
 class World {
  public:
   struct Vessel {
@@ -34,6 +34,7 @@ class World {
   // Usually a live vessel that passes `filter`; sometimes any, or one that never existed.
   const Vessel& choose_vessel(VesselFilter filter = nullptr);
   const Vessel& get_vessel(VesselId id) const;
+  const std::map<VesselId, Vessel>& get_vessels() const { return vessels_; }
   bool is_crowded() const;
 
   PlayerId choose_player();
