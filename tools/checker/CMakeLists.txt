@@ -1,2 +1,5 @@
 subspace_add_library(checker subspace_client OpenSSL::Crypto tomlplusplus::tomlplusplus)
-target_include_directories(subspace_checker INTERFACE ${PROJECT_SOURCE_DIR}/tools)
+target_include_directories(subspace_checker PUBLIC ${PROJECT_SOURCE_DIR}/tools)
+
+add_executable(subspace-check main.cc)
+target_link_libraries(subspace-check PRIVATE subspace_checker CLI11::CLI11)

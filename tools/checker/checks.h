@@ -1,0 +1,21 @@
+#pragma once
+
+#include "checker/run.h"
+
+// The stages of check_record(), in order.
+
+namespace subspace::checker {
+
+// Links each version to the write that made it, and adds the acknowledged versions that cleanup has
+// dropped. Reports versions without a write, and writes with a wrong version.
+void match_writes(Run& run, Findings& findings);
+// Order of stamps, lost versions, and the error of thinned history.
+void check_history(const Run& run, const Vessel& vessel, Findings& findings);
+// What each event changed, goods and ports, and the other half of two-vessel writes.
+void check_events(const Run& run, const Vessel& vessel, Findings& findings);
+// Control, access and expected_sequence of accepted writes.
+void check_permissions(const Run& run, const Vessel& vessel, Findings& findings);
+// The second pass, over everything that players received.
+void check_frames(const Run& run, const Record& record, Findings& findings);
+
+}  // namespace subspace::checker

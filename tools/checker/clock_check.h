@@ -1,0 +1,31 @@
+#pragma once
+
+#include "checker/run.h"
+
+namespace subspace::checker {
+
+// Checks that each granted warp and sync did what it asked, and that nothing else moved the player.
+void check_clocks(const Run& run, uint64_t player_id, const Player& player, Findings& findings);
+
+// An upper bound on the subspace of any write that the player made before `real_time`.
+int64_t get_max_subspace(const Player& player, MonotonicTime real_time);
+
+// Checks the times that one connection is told.
+class TimeCheck {
+ public:
+  TimeCheck(const Run& run, const Connection& connection, Findings& findings);
+
+  void on_frame(MonotonicTime received_at, const RecordedFrame& frame);
+
+ private:
+  const Run& run_;
+  uint64_t player_id_;
+  Findings& findings_;
+  // The player's connections that have not begun yet, each with a lower first time than all that
+  // begin after it. The next to begin is last.
+  std::vector<const Connection*> later_connections_;
+  int64_t time_;
+  v1::Clock clock_;
+};
+
+}  // namespace subspace::checker

@@ -1,0 +1,110 @@
+#include <algorithm>
+
+#include "checker/checks.h"
+
+namespace subspace::checker {
+namespace {
+
+void check_stamp_order(const Vessel& vessel, Findings& findings) {
+  for (size_t index = 1; index < vessel.versions.size(); ++index) {
+    const Version& previous = vessel.versions[index - 1];
+    const Version& version = vessel.versions[index];
+    if (version.stamp < previous.stamp || previous.is_removal()) {
+      findings.report(kNoRewrite, "{} follows {}", describe(version), describe(previous));
+    }
+  }
+}
+
+void check_error_bound(const Run& run, const Version& keyframe, const Version& dropped,
+                       int64_t end_time, Findings& findings) {
+  if (keyframe.motion == nullptr || dropped.motion == nullptr) return;
+  const int64_t duration = end_time - dropped.stamp;
+  // The state jumps when thrust lapses, after 5,000 ms.
+  for (const int64_t offset : std::array<int64_t, 5>{0, 5000, 5001, duration / 2, duration - 1}) {
+    const int64_t time = dropped.stamp + offset;
+    if (offset < 0 || offset >= duration || time < run.cleanup_floor) continue;
+    const Location exact = run.propagator.locate(*dropped.motion, dropped.state_time, time);
+    const Location thinned = run.propagator.locate(*keyframe.motion, keyframe.state_time, time);
+    if (exact.is_ambiguous || thinned.is_ambiguous) continue;
+    findings.add_count("thinned_states");
+    const double margin = exact.error_m + thinned.error_m;
+    const double distance = (exact.state.position - thinned.state.position).get_length();
+    const double speed = (exact.state.velocity - thinned.state.velocity).get_length();
+    if (exact.body_id != thinned.body_id || exact.is_crashed != thinned.is_crashed ||
+        distance > run.settings.position_tolerance_mm() / 1e3 + margin ||
+        speed > run.settings.velocity_tolerance_mm_s() / 1e3 + margin / 100) {
+      findings.report(kHistoryBound,
+                      "{} was dropped, but at time {} keyframe {} is {:.2f} m and {:.3f} m/s off",
+                      describe(dropped), time, keyframe.sequence, distance, speed);
+      return;
+    }
+  }
+}
+
+// `keyframe` is the last retained version before vessel.versions[index], if any.
+void check_dropped_version(const Run& run, const Vessel& vessel, size_t index,
+                           const Version* keyframe, Findings& findings) {
+  const Version& version = vessel.versions[index];
+  const bool is_last = index + 1 == vessel.versions.size();
+  const Version* next =
+      is_last || vessel.has_gap_before(index + 1) ? nullptr : &vessel.versions[index + 1];
+  // An unknown successor may have the same stamp.
+  const int64_t end_time = next != nullptr ? next->stamp : version.stamp;
+  findings.add_count("dropped_versions");
+  if (!is_last && end_time <= run.cleanup_floor) return;
+  if (is_last || keyframe == nullptr || !run.can_be_thinned(version, run.read_back_end)) {
+    findings.report(kDurable, "{} does not read back; its write is {} and the cleanup floor is {}",
+                    describe(version), describe(*version.write), run.cleanup_floor);
+    return;
+  }
+  if (end_time > version.stamp && version.motion->has_thrust() && next->motion != nullptr &&
+      !next->motion->has_thrust()) {
+    findings.report(kHistoryBound, "{} ends a burn, but was dropped", describe(version));
+  }
+  check_error_bound(run, *keyframe, version, end_time, findings);
+}
+
+// An acknowledgement without a sequence needs a gap in the history where its version could be.
+void check_unmatched_writes(const Vessel& vessel, Findings& findings) {
+  for (const SentUpdate* update : vessel.updates) {
+    if (!update->is_acknowledged() || update->sequence != 0) continue;
+    size_t index = vessel.count_versions_until(update->content.stamp - 1);
+    const size_t end =
+        std::min(vessel.count_versions_until(update->content.stamp) + 1, vessel.versions.size());
+    while (index < end && !vessel.has_gap_before(index)) ++index;
+    if (index >= end) findings.report(kDurable, "{} does not read back", describe(*update));
+  }
+  const auto acknowledged_count = std::ranges::count_if(vessel.requests, [](const auto* sent) {
+    return sent->player_id == 0 && sent->is_acknowledged();
+  });
+  const auto other_count = std::ranges::count_if(vessel.versions, [](const Version& version) {
+    return version.sequence == 1 || (version.write != nullptr && version.write->player_id != 0);
+  });
+  const uint64_t version_count = vessel.versions.empty() ? 0 : vessel.versions.back().sequence;
+  if (std::cmp_greater(acknowledged_count + other_count, version_count)) {
+    findings.report(kDurable, "vessel {} lacks some of its {} acknowledged operator writes",
+                    vessel.id, acknowledged_count);
+  }
+}
+
+}  // namespace
+
+void check_history(const Run& run, const Vessel& vessel, Findings& findings) {
+  findings.add_count("writes", vessel.versions.size());
+  check_stamp_order(vessel, findings);
+  if (run.can_be_deleted(vessel)) return;
+  if (vessel.versions.empty() && vessel.creation != nullptr) {
+    findings.report(kDurable, "{} does not read back", describe(*vessel.creation));
+  }
+  const Version* keyframe = nullptr;
+  for (size_t index = 0; index < vessel.versions.size(); ++index) {
+    if (vessel.versions[index].is_retained) {
+      keyframe = &vessel.versions[index];
+    } else {
+      check_dropped_version(run, vessel, index, keyframe, findings);
+    }
+  }
+  check_unmatched_writes(vessel, findings);
+}
+
+}  // namespace subspace::checker

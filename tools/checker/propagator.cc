@@ -1,0 +1,121 @@
+#include "checker/propagator.h"
+
+#include <algorithm>
+#include <limits>
+#include <numbers>
+
+namespace subspace::checker {
+namespace {
+
+constexpr double kThrustSeconds = 5;
+constexpr double kInfinity = std::numeric_limits<double>::infinity();
+// Generous multiples of the differences between implementations that docs/orbits.md allows.
+constexpr double kRoundingErrorMetres = 0.01;
+constexpr double kRelativeDrift = 2e-14;
+constexpr double kDriftAfterEscapeMetresPerSecond = 2e-5;
+
+template <typename Integer>
+Vector to_vector(const std::array<Integer, 3>& values, double divisor) {
+  return {static_cast<double>(values[0]) / divisor, static_cast<double>(values[1]) / divisor,
+          static_cast<double>(values[2]) / divisor};
+}
+
+StateVector to_state(const Motion& motion) {
+  return {to_vector(motion.position, 1e3), to_vector(motion.velocity, 1e6)};
+}
+
+Motion round_to_motion(const StateVector& state, uint16_t body_id) {
+  const auto round_vector = [](const Vector& vector) {
+    return std::array<int64_t, 3>{std::llround(vector.x), std::llround(vector.y),
+                                  std::llround(vector.z)};
+  };
+  return {.position = round_vector(state.position * 1e3),
+          .velocity = round_vector(state.velocity * 1e6),
+          .body_id = body_id};
+}
+
+double to_seconds(int64_t milliseconds) { return static_cast<double>(milliseconds) / 1000; }
+
+StateVector rotate_with_body(const Vector& body_fixed, const Body& body, int64_t time) {
+  if (body.rotation_period_s == 0) return {body_fixed, {}};
+  const double rate = 2 * std::numbers::pi / body.rotation_period_s;
+  const long double phase_ms =
+      std::fmod(static_cast<long double>(time), 1000.0L * body.rotation_period_s);
+  const Vector position = rotate_about_z(body_fixed, rate * static_cast<double>(phase_ms) / 1000);
+  return {position, Vector{-position.y, position.x, 0} * rate};
+}
+
+}  // namespace
+
+Location Propagator::locate(const Motion& motion, int64_t state_time, int64_t time) const {
+  if (!has_body(motion.body_id) || time < state_time) return {.is_ambiguous = true};
+  const Body& body = get_body(motion.body_id);
+  const StateVector initial = to_state(motion);
+  Location location{.body_id = motion.body_id, .error_m = kRoundingErrorMetres};
+  if (motion.is_landed) {
+    location.state = rotate_with_body(initial.position, body, time);
+    return location;
+  }
+
+  const Conic conic(initial, body.mu);
+  const double impact = conic.find_descent(body.radius_m).value_or(kInfinity);
+  const double escape = body.parent_id == 0
+                            ? kInfinity
+                            : conic.find_ascent(body.sphere_of_influence_m).value_or(kInfinity);
+  const double earliest = motion.has_thrust() ? kThrustSeconds : 0;
+  const double event_ms = std::floor(1000 * std::max(std::min(impact, escape), earliest)) + 1;
+  const auto elapsed_ms = static_cast<double>(time - state_time);
+  const double seconds = std::min(elapsed_ms, event_ms) / 1000;
+  location.state = conic.propagate(seconds);
+  location.error_m += kRelativeDrift * (seconds * location.state.velocity.get_length() +
+                                        100 * location.state.position.get_length());
+  if (elapsed_ms >= event_ms && impact <= escape) {
+    location.is_crashed = true;
+  } else if (elapsed_ms >= event_ms) {
+    const int64_t escape_time = std::min(state_time + static_cast<int64_t>(event_ms), time);
+    location = locate_after_escape(body, location.state, escape_time, time);
+  } else if (seconds <= kThrustSeconds) {
+    const Vector thrust = to_vector(motion.thrust, 1e6);
+    location.state.position = location.state.position + thrust * (seconds * seconds / 2);
+    location.state.velocity = location.state.velocity + thrust * seconds;
+  }
+  location.is_ambiguous |= std::abs(elapsed_ms - event_ms) <= 2;
+  return location;
+}
+
+Location Propagator::locate_after_escape(const Body& body, const StateVector& state,
+                                         int64_t escape_time, int64_t time) const {
+  const double parent_mu = get_body(body.parent_id).mu;
+  const Motion body_motion = round_to_motion(body.compute_initial_state(parent_mu), body.parent_id);
+  const StateVector origin =
+      Conic(to_state(body_motion), parent_mu).propagate(to_seconds(escape_time));
+  const Motion motion = round_to_motion(
+      {origin.position + state.position, origin.velocity + state.velocity}, body.parent_id);
+  Location location = locate(motion, escape_time, time);
+  // The body's own state is rounded too. Its phase error at the escape changes the new orbit.
+  const double phase_error_m = kDriftAfterEscapeMetresPerSecond * to_seconds(escape_time);
+  const double angular_rate = origin.velocity.get_length() / origin.position.get_length();
+  location.error_m += 1 + phase_error_m +
+                      (kDriftAfterEscapeMetresPerSecond + 3 * phase_error_m * angular_rate) *
+                          to_seconds(time - escape_time);
+  return location;
+}
+
+bool Propagator::can_approach(const Motion& motion, const Location& centre,
+                              double distance_m) const {
+  if (!has_body(motion.body_id)) return true;
+  const StateVector state = to_state(motion);
+  const double radius = centre.state.position.get_length();
+  if (motion.is_landed) {
+    return motion.body_id == centre.body_id &&
+           std::abs(state.position.get_length() - radius) <= distance_m;
+  }
+  const Body& body = get_body(motion.body_id);
+  const Conic conic(state, body.mu);
+  if (body.parent_id != 0 && conic.get_apoapsis() >= body.sphere_of_influence_m) return true;
+  return motion.body_id == centre.body_id &&
+         (motion.has_thrust() || (conic.get_periapsis() - distance_m <= radius &&
+                                  radius <= conic.get_apoapsis() + distance_m));
+}
+
+}  // namespace subspace::checker

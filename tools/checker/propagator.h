@@ -1,0 +1,40 @@
+#pragma once
+
+#include <vector>
+
+#include "checker/bodies.h"
+#include "checker/digest.h"
+
+namespace subspace::checker {
+
+// Where a vessel is at one universe time, on the inertial axes of its central body.
+struct Location {
+  uint16_t body_id = 0;
+  StateVector state;
+  bool is_crashed = false;
+  // The time is so close to an impact or escape that rounding decides whether it has happened.
+  bool is_ambiguous = false;
+  // How far another correct implementation's position may be from this one.
+  double error_m = 0;
+};
+
+// The propagation rules of docs/orbits.md.
+class Propagator {
+ public:
+  explicit Propagator(std::vector<Body> bodies = {}) : bodies_(std::move(bodies)) {}
+
+  // `motion` is the state at `state_time`, which is at most `time`.
+  Location locate(const Motion& motion, int64_t state_time, int64_t time) const;
+  // A cheap filter: false only if `motion` never comes within `distance_m` of `centre`.
+  bool can_approach(const Motion& motion, const Location& centre, double distance_m) const;
+
+ private:
+  bool has_body(uint16_t body_id) const { return body_id >= 1 && body_id <= bodies_.size(); }
+  const Body& get_body(uint16_t body_id) const { return bodies_[body_id - 1]; }
+  Location locate_after_escape(const Body& body, const StateVector& state, int64_t escape_time,
+                               int64_t time) const;
+
+  std::vector<Body> bodies_;
+};
+
+}  // namespace subspace::checker

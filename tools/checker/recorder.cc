@@ -1,0 +1,71 @@
+#include "checker/recorder.h"
+
+#include <boost/container/flat_map.hpp>
+
+#include "checker/stream_writer.h"
+
+namespace subspace::checker {
+namespace {
+
+class RecordingObserver final : public ClientObserver {
+ public:
+  RecordingObserver(StreamWriter& writer, bool is_read_back)
+      : writer_(writer), is_read_back_(is_read_back) {}
+
+  // A connection enters the record with its Login.
+  void on_connection_open(uint64_t, std::string_view) override {}
+
+  void on_frame_sent(uint64_t number, const v1::ClientFrame& frame, std::string_view) override {
+    if (frame.has_login()) connections_[number] = writer_.write_login(frame.login(), is_read_back_);
+    if (!frame.requests().empty()) writer_.write_requests(connections_.at(number), frame);
+  }
+
+  void on_frame_received(uint64_t number, const v1::ServerFrame& frame, std::string_view) override {
+    writer_.write_frame(connections_.at(number), frame);
+  }
+
+  void on_connection_close(uint64_t number, const v1::Error&) override {
+    connections_.erase(number);
+  }
+
+ private:
+  StreamWriter& writer_;
+  bool is_read_back_;
+  boost::container::flat_map<uint64_t, StreamWriter::Connection> connections_;
+};
+
+}  // namespace
+
+Recorder::Recorder(TimeSource time_source)
+    : writer_(std::make_unique<StreamWriter>(std::move(time_source))) {}
+
+Recorder::~Recorder() = default;
+
+StatusOr<std::unique_ptr<Recorder>> Recorder::open(const std::filesystem::path& directory,
+                                                   const std::string& name,
+                                                   TimeSource time_source) {
+  std::error_code error;
+  std::filesystem::create_directories(directory, error);
+  if (error) return absl::ErrnoToStatus(error.value(), "cannot create " + directory.string());
+  auto recorder = std::make_unique<Recorder>(std::move(time_source));
+  SUBSPACE_RETURN_IF_ERROR(
+      recorder->writer_->open_file(directory / (name + std::string(kStreamExtension))));
+  return recorder;
+}
+
+ClientObserver* Recorder::add_observer() {
+  return observers_.emplace_back(std::make_unique<RecordingObserver>(*writer_, false)).get();
+}
+
+ClientObserver* Recorder::add_read_back_observer() {
+  return observers_.emplace_back(std::make_unique<RecordingObserver>(*writer_, true)).get();
+}
+
+Record Recorder::get_record() const {
+  const auto bytes = std::make_shared<const std::string>(writer_->get_buffer());
+  return {Stream{"memory", *bytes, bytes}};
+}
+
+Status Recorder::flush() { return writer_->flush(); }
+
+}  // namespace subspace::checker

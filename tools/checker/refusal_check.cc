@@ -1,0 +1,104 @@
+#include <algorithm>
+
+#include "checker/clock_check.h"
+#include "checker/reply_check.h"
+
+namespace subspace::checker {
+namespace {
+
+bool names_vessel(const Outcome& request, uint64_t vessel_id) {
+  if (request.is_update)
+    return static_cast<const SentUpdate&>(request).content.vessel_id == vessel_id;
+  return std::ranges::count(get_named_vessels(static_cast<const SentRequest&>(request).content),
+                            vessel_id) > 0;
+}
+
+// The client's stamp, or a lower bound on the server's.
+int64_t get_earliest_stamp(const Outcome& request) {
+  if (request.is_update) return static_cast<const SentUpdate&>(request).content.stamp;
+  const v1::Request& content = static_cast<const SentRequest&>(request).content;
+  return content.has_separate() ? content.separate().stamp() : request.time_when_sent;
+}
+
+// These return what is untrue about a refusal, or an empty string.
+
+std::string refute_paradox(const Run& run, const Connection& connection, const Outcome& request,
+                           const v1::Error& error, const Read& frame) {
+  const int64_t stamp = error.earliest_time();
+  if (!names_vessel(request, error.vessel_id())) return "the request does not name that vessel";
+  if (stamp <= request.time_when_sent) {
+    return fmt::format("the player had reached time {}", request.time_when_sent);
+  }
+  const Vessel& vessel = *run.find_vessel(error.vessel_id());
+  const size_t index = vessel.count_versions_until(stamp - 1);
+  if (vessel.has_gap_before(index)) return {};
+  if (index == vessel.versions.size() || vessel.versions[index].stamp != stamp) {
+    return "the vessel has no version with that stamp";
+  }
+  const Outcome* witness = vessel.versions[index].write;
+  if (witness == nullptr) return {};
+  if (witness->sent_at > frame.received_at) return describe(*witness) + " came later";
+  // Between logins, a clock that stops offline falls behind its subspace.
+  if (witness->player_id != 0 && request.sent_at >= connection.login_sent_at &&
+      get_max_subspace(run.players.at(witness->player_id),
+                       std::min(witness->acknowledged_at, frame.received_at)) <=
+          request.offset_when_sent) {
+    return describe(*witness) + " came from the same subspace or an earlier one";
+  }
+  return {};
+}
+
+std::string refute_stale(const Outcome& request, const v1::VesselVersion& current) {
+  if (!names_vessel(request, current.vessel_id())) return "the request does not name that vessel";
+  const uint64_t expected = get_expected_sequence(request, current.vessel_id());
+  if (expected != 0 && expected != current.sequence()) return {};
+  if (current.stamp() > get_earliest_stamp(request)) return {};
+  return "that version does not overtake the request";
+}
+
+std::string refute_not_found(const Run& run, const Outcome& request, Read read) {
+  const Vessel* vessel = run.find_vessel(
+      request.is_update
+          ? static_cast<const SentUpdate&>(request).content.vessel_id
+          : static_cast<const SentRequest&>(request).content.get_vessel().vessel_id());
+  if (vessel == nullptr) return {};
+  read.barrier = request.sent_at;
+  read.lag_ms = read.time - request.time_when_sent;
+  const Candidates candidates = find_candidates(run, *vessel, read);
+  if (candidates.can_be_absent || candidates.has_gap || candidates.versions.back().is_removal()) {
+    return {};
+  }
+  return describe(candidates.versions.front()) + " exists";
+}
+
+}  // namespace
+
+void check_refusal(const Run& run, const Connection& connection, const Outcome& request,
+                   const v1::Error& error, const Read& frame, Findings& findings) {
+  if (error.code() == v1::OUTCOME_UNKNOWN) return;
+  findings.add_count("refusals");
+  if (error.has_current_version()) {
+    check_seen_version(run, make_digest(error.current_version(), Form::kCompact), frame, findings);
+  }
+  std::string refutation;
+  switch (error.code()) {
+    case v1::PARADOX:
+      refutation = refute_paradox(run, connection, request, error, frame);
+      break;
+    case v1::STALE:
+      refutation = refute_stale(request, error.current_version());
+      break;
+    case v1::NOT_FOUND:
+      refutation = refute_not_found(run, request, frame);
+      break;
+    default:
+      return;
+  }
+  findings.add_count("refusal_reasons");
+  if (!refutation.empty()) {
+    findings.report(kTrueRefusal, "{} refuses {} with {{{}}}, but {}", describe(frame),
+                    describe(request), error.ShortDebugString(), refutation);
+  }
+}
+
+}  // namespace subspace::checker

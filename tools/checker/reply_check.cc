@@ -1,0 +1,95 @@
+#include "checker/reply_check.h"
+
+#include <algorithm>
+
+namespace subspace::checker {
+namespace {
+
+void check_derived_state(const Run& run, const v1::VesselRecord& record, const Read& read,
+                         Findings& findings) {
+  const v1::VesselVersion& version = record.version();
+  if (version.attributes().host_id() != 0) return;
+  const Motion written = to_motion(version.state().motion());
+  const Location expected =
+      run.propagator.locate(written, version.stamp() - version.state_age_ms(), record.time());
+  if (expected.is_ambiguous) return;
+  bool is_valid = expected.is_crashed == (record.status() == v1::VESSEL_STATUS_CRASHED) &&
+                  version.write_kind() != v1::WRITE_KIND_REMOVE;
+  double distance = 0;
+  if (is_valid && !expected.is_crashed) {
+    const Location stated =
+        run.propagator.locate(to_motion(record.motion()), record.time(), record.time());
+    distance = (stated.state.position - expected.state.position).get_length();
+    is_valid = stated.body_id == expected.body_id && distance <= expected.error_m + 1;
+  }
+  if (!is_valid) {
+    findings.report(kCompleteView, "{} has a wrong status or is {:.1f} m off: {{{}}}",
+                    describe(read), distance, record.ShortDebugString());
+  }
+}
+
+void check_vessel_record(const Run& run, const SentRequest& sent, const v1::VesselRecord& record,
+                         const Read& frame, Findings& findings) {
+  findings.add_count("vessel_records");
+  if (record.time() > frame.time) {
+    findings.report(kNoFuture, "{} was read at time {}", describe(frame), record.time());
+  } else if (record.time() < sent.time_when_sent) {
+    findings.report(kMonotonic, "{} was sent at time {} and read at time {}", describe(sent),
+                    sent.time_when_sent, record.time());
+  }
+  const Read read{sent.content.has_get_vessel() ? "look-up" : "listing", frame.player_id,
+                  record.time(), frame.received_at, sent.sent_at};
+  const VersionDigest seen = make_digest(record.version(), Form::kCompact);
+  check_seen_version(run, seen, read, findings);
+  check_freshness(run, seen, read, findings);
+  check_derived_state(run, record, read, findings);
+}
+
+void check_definition(const Run& run, const SentRequest& sent, const v1::Definition& definition,
+                      Read read, Findings& findings) {
+  const Vessel* vessel = run.find_vessel(sent.content.get_definition().vessel_id());
+  if (vessel == nullptr) return;
+  findings.add_count("definitions");
+  if (definition.hash() != definition.content()) {
+    findings.report(kDurable, "{} returned content that does not match its hash", describe(sent));
+  }
+  read.barrier = sent.sent_at;
+  read.lag_ms = read.time - sent.time_when_sent;
+  const Candidates candidates = find_candidates(run, *vessel, read);
+  if (!candidates.has_gap && std::ranges::none_of(candidates.versions, [&](const Version& version) {
+        return version.message == nullptr ||
+               version.message->attributes().definition_hash() == definition.hash();
+      })) {
+    findings.report(kNoFuture, "{} returned a definition that the vessel lacks from time {} to {}",
+                    describe(sent), sent.time_when_sent, read.time);
+  }
+}
+
+void check_stamp(const SentRequest& sent, int64_t stamp, const Read& frame, Findings& findings) {
+  if (stamp > frame.time) {
+    findings.report(kNoFuture, "{} gives {} the stamp {}", describe(frame), describe(sent), stamp);
+  }
+  if (stamp < sent.time_when_sent && !sent.content.has_launch() && !sent.content.has_separate()) {
+    findings.report(kWriteRules, "{} was sent at time {} and stamped {}", describe(sent),
+                    sent.time_when_sent, stamp);
+  }
+}
+
+}  // namespace
+
+void check_reply(const Run& run, const Connection& connection, const Outcome& request,
+                 const v1::Reply& reply, const Read& frame, Findings& findings) {
+  if (reply.has_error()) check_refusal(run, connection, request, reply.error(), frame, findings);
+  if (request.is_update) return;
+  const auto& sent = static_cast<const SentRequest&>(request);
+  if (reply.has_write() && get_write_kind(sent.content)) {
+    check_stamp(sent, reply.write().stamp(), frame, findings);
+  }
+  if (reply.has_vessel()) check_vessel_record(run, sent, reply.vessel(), frame, findings);
+  for (const v1::VesselRecord& record : reply.vessels().vessels()) {
+    check_vessel_record(run, sent, record, frame, findings);
+  }
+  if (reply.has_definition()) check_definition(run, sent, reply.definition(), frame, findings);
+}
+
+}  // namespace subspace::checker

@@ -1,0 +1,188 @@
+#include "checker/run.h"
+
+#include <algorithm>
+
+namespace subspace::checker {
+
+const Version* Vessel::find_version(uint64_t sequence) const {
+  if (sequence - 1 < versions.size() && versions[sequence - 1].sequence == sequence) {
+    return &versions[sequence - 1];
+  }
+  const auto found = std::ranges::lower_bound(versions, sequence, {}, &Version::sequence);
+  return found != versions.end() && found->sequence == sequence ? &*found : nullptr;
+}
+
+size_t Vessel::count_versions_until(int64_t time) const {
+  return std::ranges::upper_bound(versions, time, {}, &Version::stamp) - versions.begin();
+}
+
+bool Vessel::has_gap_before(size_t index) const {
+  if (index == versions.size()) {
+    return versions.empty() || !(versions.back().is_retained || versions.back().is_removal());
+  }
+  return versions[index].sequence != (index == 0 ? 1 : versions[index - 1].sequence + 1);
+}
+
+Vessel& Run::get_or_add_vessel(uint64_t vessel_id) {
+  Vessel*& vessel = vessels_by_id[vessel_id];
+  if (vessel == nullptr) vessel = &vessels.emplace_back(Vessel{.id = vessel_id});
+  return *vessel;
+}
+
+const Vessel* Run::find_vessel(uint64_t vessel_id) const {
+  const auto found = vessels_by_id.find(vessel_id);
+  return found == vessels_by_id.end() ? nullptr : found->second;
+}
+
+const Outcome* Run::find_outcome(const Connection& connection, uint64_t request_id) const {
+  const auto client = outcomes.find({connection.player_id, connection.client_id});
+  if (client == outcomes.end()) return nullptr;
+  const auto found = client->second.find(request_id);
+  return found == client->second.end() ? nullptr : found->second;
+}
+
+const SentRequest* Run::find_request(const Connection& connection, uint64_t request_id) const {
+  const Outcome* outcome = find_outcome(connection, request_id);
+  return outcome == nullptr || outcome->is_update ? nullptr
+                                                  : static_cast<const SentRequest*>(outcome);
+}
+
+const v1::VesselAttributes* Run::find_previous_attributes(const Vessel& vessel,
+                                                          const Version& version) const {
+  if (version.sequence == 1) return &v1::VesselAttributes::default_instance();
+  const size_t index = &version - vessel.versions.data();
+  if (index == 0) return nullptr;
+  const Version& previous = vessel.versions[index - 1];
+  // After the cleanup floor, a gap holds only updates.
+  const bool can_miss_event = vessel.has_gap_before(index) && previous.stamp <= cleanup_floor;
+  return previous.message == nullptr || can_miss_event ? nullptr : &previous.message->attributes();
+}
+
+int64_t Run::get_max_cluster_ms(Duration real_duration) const {
+  constexpr int64_t kRoundingMs = 5;
+  const int64_t real_ms = std::chrono::ceil<Milliseconds>(real_duration).count();
+  return real_ms + real_ms * options.max_clock_drift_ppm / 1'000'000 +
+         options.total_clock_steps.count() + kRoundingMs;
+}
+
+bool Run::can_be_thinned(const Version& version, MonotonicTime real_time) const {
+  if (version.is_event() || settings.exact_retention_ms() < 0) return false;
+  return version.write == nullptr ||
+         get_max_cluster_ms(real_time - version.write->sent_at) >= settings.exact_retention_ms();
+}
+
+bool Run::can_be_deleted(const Vessel& vessel) const {
+  if (std::ranges::any_of(vessel.versions, &Version::is_retained)) return false;
+  return std::ranges::any_of(vessel.requests, [&](const SentRequest* sent) {
+    return sent->content.has_remove() && !sent->is_refused &&
+           std::max(sent->time_when_sent, sent->reply.write().stamp()) <= cleanup_floor;
+  });
+}
+
+std::vector<uint64_t> get_named_vessels(const v1::Request& request) {
+  const v1::OperatorRequest& operation = request.operator_request();
+  if (operation.has_grant_goods()) return {operation.grant_goods().vessel_id()};
+  if (operation.has_set_lead_limit()) return {operation.set_lead_limit().vessel_id()};
+  switch (request.kind_case()) {
+    case v1::Request::kChangeDefinition:
+      return {request.change_definition().vessel_id()};
+    case v1::Request::kSeparate:
+      return {request.separate().vessel_id()};
+    case v1::Request::kRemove:
+      return {request.remove().vessel_id()};
+    case v1::Request::kDock:
+      return {request.dock().visitor_id(), request.dock().host_id()};
+    case v1::Request::kUndock:
+      return {request.undock().visitor_id(), request.undock().host_id()};
+    case v1::Request::kTrade:
+      return {request.trade().visitor_id(), request.trade().host_id()};
+    case v1::Request::kSetOffers:
+      return {request.set_offers().vessel_id()};
+    case v1::Request::kTransferOwnership:
+      return {request.transfer_ownership().vessel_id()};
+    case v1::Request::kSetAccess:
+      return {request.set_access().vessel_id()};
+    case v1::Request::kTakeControl:
+      return {request.take_control().vessel_id()};
+    case v1::Request::kReleaseControl:
+      return {request.release_control().vessel_id()};
+    default:
+      return {};
+  }
+}
+
+std::optional<v1::WriteKind> get_write_kind(const v1::Request& request) {
+  const v1::OperatorRequest& operation = request.operator_request();
+  if (operation.has_create_vessels() || operation.has_relaunch()) return v1::WRITE_KIND_LAUNCH;
+  if (operation.has_grant_goods()) return v1::WRITE_KIND_GRANT_GOODS;
+  if (operation.has_set_lead_limit()) return v1::WRITE_KIND_SET_ACCESS;
+  switch (request.kind_case()) {
+    case v1::Request::kLaunch:
+      return v1::WRITE_KIND_LAUNCH;
+    case v1::Request::kChangeDefinition:
+      return v1::WRITE_KIND_CHANGE_DEFINITION;
+    case v1::Request::kSeparate:
+      return v1::WRITE_KIND_SEPARATE;
+    case v1::Request::kRemove:
+      return v1::WRITE_KIND_REMOVE;
+    case v1::Request::kDock:
+      return v1::WRITE_KIND_DOCK;
+    case v1::Request::kUndock:
+      return v1::WRITE_KIND_UNDOCK;
+    case v1::Request::kTrade:
+      return v1::WRITE_KIND_TRADE;
+    case v1::Request::kSetOffers:
+      return v1::WRITE_KIND_SET_OFFERS;
+    case v1::Request::kTransferOwnership:
+      return v1::WRITE_KIND_TRANSFER_OWNERSHIP;
+    case v1::Request::kSetAccess:
+      return v1::WRITE_KIND_SET_ACCESS;
+    default:
+      return std::nullopt;
+  }
+}
+
+uint64_t get_expected_sequence(const Outcome& outcome, uint64_t vessel_id) {
+  if (outcome.is_update) {
+    return static_cast<const SentUpdate&>(outcome).content.expected_sequence;
+  }
+  const v1::Request& request = static_cast<const SentRequest&>(outcome).content;
+  const auto get_for_role = [&](const auto& write) {
+    return write.visitor_id() == vessel_id ? write.expected_visitor_sequence()
+                                           : write.expected_host_sequence();
+  };
+  return std::max({request.change_definition().expected_sequence(),
+                   request.separate().expected_sequence(), request.remove().expected_sequence(),
+                   request.set_offers().expected_sequence(),
+                   request.transfer_ownership().expected_sequence(),
+                   request.set_access().expected_sequence(), get_for_role(request.dock()),
+                   get_for_role(request.undock()), get_for_role(request.trade())});
+}
+
+std::string describe(const VersionDigest& version) {
+  return fmt::format("vessel {} sequence {} ({}, stamp {})", version.vessel_id, version.sequence,
+                     v1::WriteKind_Name(version.kind), version.stamp);
+}
+
+std::string describe(const Outcome& outcome) {
+  constexpr size_t kMaxContentSize = 300;
+  std::string content;
+  if (outcome.is_update) {
+    const RecordedUpdate& update = static_cast<const SentUpdate&>(outcome).content;
+    content = fmt::format("request_id: {} update {{ vessel_id: {} stamp: {} }}", update.request_id,
+                          update.vessel_id, update.stamp);
+  } else {
+    content = static_cast<const SentRequest&>(outcome).content.ShortDebugString();
+  }
+  std::string result = outcome.is_refused ? "refused" : "outcome unknown";
+  if (outcome.is_acknowledged()) result = "acknowledged at " + describe(outcome.acknowledged_at);
+  return fmt::format("[player {} {}; sent at {}, {}]", outcome.player_id,
+                     content.substr(0, kMaxContentSize), describe(outcome.sent_at), result);
+}
+
+std::string describe(MonotonicTime real_time) {
+  return fmt::format("{:.6f} s",
+                     std::chrono::duration<double>(real_time.time_since_epoch()).count());
+}
+
+}  // namespace subspace::checker

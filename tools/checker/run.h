@@ -1,0 +1,191 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <vector>
+
+#include "checker/findings.h"
+#include "checker/propagator.h"
+#include "checker/stream_reader.h"
+#include "common/hash_map.h"
+
+// The requests, outcomes and final state of a recorded run. Deliveries are too many to hold in
+// memory, so a second pass over the record compares them with this.
+
+namespace subspace::checker {
+
+inline constexpr MonotonicTime kNever = MonotonicTime::max();
+
+// What a client knows about one request id, over all its attempts.
+struct Outcome {
+  bool is_acknowledged() const { return acknowledged_at != kNever; }
+  bool is_unknown() const { return !is_acknowledged() && !is_refused; }
+
+  // Zero for an operator.
+  uint64_t player_id = 0;
+  MonotonicTime sent_at;
+  MonotonicTime acknowledged_at = kNever;
+  // The newest time that had been stated to the client when it first sent the request.
+  int64_t time_when_sent = 0;
+  // That time minus cluster time.
+  int64_t offset_when_sent = 0;
+  bool is_refused = false;
+  bool is_update = false;
+};
+
+struct SentUpdate : Outcome {
+  RecordedUpdate content;
+  // Zero until an acknowledgement or the read-back reveals it.
+  uint64_t sequence = 0;
+};
+
+struct SentRequest : Outcome {
+  v1::Request content;
+  // The first acknowledgement, unless the request is a read.
+  v1::Reply reply;
+};
+
+struct Version : VersionDigest {
+  bool is_event() const { return kind != v1::WRITE_KIND_UPDATE; }
+  bool is_removal() const { return kind == v1::WRITE_KIND_REMOVE; }
+  bool is_paired() const {
+    return kind == v1::WRITE_KIND_DOCK || kind == v1::WRITE_KIND_UNDOCK ||
+           kind == v1::WRITE_KIND_TRADE || kind == v1::WRITE_KIND_SEPARATE;
+  }
+
+  // The read-back returned it. Other versions are reconstructed from acknowledgements, and their
+  // hashes may be zero, for unknown.
+  bool is_retained = false;
+  int64_t state_time = 0;
+  uint64_t host_id = 0;
+  // Each of these is null if it is unknown.
+  const Outcome* write = nullptr;
+  const Motion* motion = nullptr;
+  // This version if it is a retained event, or else the last one before it that was read whole.
+  const v1::VesselVersion* message = nullptr;
+};
+
+struct Vessel {
+  const Version* find_version(uint64_t sequence) const;
+  // The number of versions that are stamped at or before `time`.
+  size_t count_versions_until(int64_t time) const;
+  // Whether unknown versions may lie just before versions[index], or after the last one.
+  bool has_gap_before(size_t index) const;
+
+  uint64_t id = 0;
+  // In sequence order.
+  std::vector<Version> versions;
+  std::vector<SentUpdate*> updates;
+  // The other requests that name the vessel, in the order sent.
+  std::vector<const SentRequest*> requests;
+  // The partner id and partner sequence of each version of a two-vessel write, by sequence.
+  std::map<uint64_t, std::pair<uint64_t, uint64_t>> pairs;
+  // What created it, if known. A Relaunch has no `initial`.
+  const SentRequest* creation = nullptr;
+  const v1::NewVessel* initial = nullptr;
+  const v1::ImportedVessel* imported = nullptr;
+};
+
+struct Connection {
+  uint64_t player_id = 0;
+  uint64_t client_id = 0;
+  bool is_read_back = false;
+  MonotonicTime login_sent_at;
+  // The Welcome's.
+  int64_t first_time = 0;
+  int64_t last_time = 0;
+  v1::Clock last_clock;
+};
+
+struct ObservedClock {
+  MonotonicTime received_at;
+  v1::Clock clock;
+};
+
+struct Player {
+  std::vector<const Connection*> connections;
+  // Warp, StopWarp and Sync.
+  std::vector<const SentRequest*> clock_requests;
+  // In the order received.
+  std::vector<ObservedClock> clocks;
+};
+
+struct Channel {
+  std::string name;
+  std::vector<const SentRequest*> sends;
+  HashSet<uint64_t> redaction_requests;
+  // From the read-back.
+  uint64_t newest_sequence = 0;
+  uint64_t expired_sequence = 0;
+  std::map<uint64_t, ChatDigest> messages;
+};
+
+struct Run {
+  explicit Run(const CheckOptions& check_options) : options(check_options) {}
+
+  Vessel& get_or_add_vessel(uint64_t vessel_id);
+  const Vessel* find_vessel(uint64_t vessel_id) const;
+  const Outcome* find_outcome(const Connection& connection, uint64_t request_id) const;
+  const SentRequest* find_request(const Connection& connection, uint64_t request_id) const;
+  // The attributes just before `version`, an element of vessel.versions. Null if they are unknown.
+  const v1::VesselAttributes* find_previous_attributes(const Vessel& vessel,
+                                                       const Version& version) const;
+  // The most cluster time, in milliseconds, that can pass in `real_duration`.
+  int64_t get_max_cluster_ms(Duration real_duration) const;
+  // Whether exact_retention_ms may have passed for `version` by `real_time`.
+  bool can_be_thinned(const Version& version, MonotonicTime real_time) const;
+  // Whether a removal before the cleanup floor may have deleted all of `vessel`.
+  bool can_be_deleted(const Vessel& vessel) const;
+
+  const CheckOptions& options;
+  v1::Settings settings;
+  Propagator propagator;
+  // By stream and connection index.
+  std::vector<std::deque<Connection>> connections;
+  std::map<uint64_t, Player> players;
+  std::deque<Vessel> vessels;
+  HashMap<uint64_t, Vessel*> vessels_by_id;
+  std::map<uint64_t, Channel> channels;
+  HashSet<uint64_t> erased_player_ids;
+  // Operator requests that advance accounts, and that set events.
+  std::vector<const SentRequest*> advances;
+  std::vector<const SentRequest*> events;
+  // Pairs of a player id and a group id that an operator has asked for.
+  HashSet<std::pair<uint64_t, uint64_t>> group_memberships;
+
+  std::deque<SentUpdate> updates;
+  std::deque<SentRequest> requests;
+  // By player id and client id, and then by request id.
+  HashMap<std::pair<uint64_t, uint64_t>, HashMap<uint64_t, Outcome*>> outcomes;
+  // Storage for the pointers of Version.
+  std::deque<SentRequest> inferred_requests;
+  std::deque<v1::VesselVersion> messages;
+  std::deque<Motion> motions;
+
+  // The first login of a player, and the cluster time of its Welcome.
+  MonotonicTime origin_real_time = kNever;
+  int64_t origin_cluster_time = 0;
+  uint64_t frame_count = 0;
+  uint64_t landing_count = 0;
+  uint64_t focus_request_count = 0;
+  v1::UniverseStatus final_status;
+  MonotonicTime read_back_end = kNever;
+  // No shard's cleanup floor was later than this.
+  int64_t cleanup_floor = 0;
+};
+
+// The first pass over `record`. It reports replies that contradict each other.
+Status load_run(const Record& record, Run& run, Findings& findings);
+
+// The existing vessels that a write or control request names: the visitor first, if there are two.
+std::vector<uint64_t> get_named_vessels(const v1::Request& request);
+// The kind of the versions that `request` writes, if it writes any.
+std::optional<v1::WriteKind> get_write_kind(const v1::Request& request);
+// Zero if the write is unconditional.
+uint64_t get_expected_sequence(const Outcome& outcome, uint64_t vessel_id);
+
+std::string describe(const VersionDigest& version);
+std::string describe(const Outcome& outcome);
+std::string describe(MonotonicTime real_time);
+
+}  // namespace subspace::checker

@@ -1,0 +1,205 @@
+#include "checker/stream_reader.h"
+
+#include <fmt/format.h>
+
+#include "checker/stream_format.h"
+#include "common/bytes.h"
+
+namespace subspace::checker {
+namespace {
+
+class EntryDecoder {
+ public:
+  EntryDecoder(ByteReader& input, StreamVisitor& visitor) : input_(input), visitor_(visitor) {}
+
+  // False if the entry is malformed.
+  bool visit_entry() {
+    const auto type = static_cast<EntryType>(input_.read_big_endian<uint8_t>());
+    header_.connection_index = static_cast<uint32_t>(input_.read_varint());
+    header_.real_time += Duration(input_.read_signed_varint());
+    if (type == EntryType::kLogin || type == EntryType::kReadBackLogin) {
+      const auto login = read_message<v1::Login>();
+      if (!is_valid() || header_.connection_index != universe_times_.size()) return false;
+      universe_times_.push_back(0);
+      visitor_.on_login(header_, login, type == EntryType::kReadBackLogin);
+      return true;
+    }
+    if (header_.connection_index >= universe_times_.size()) return false;
+    if (type == EntryType::kUpdate) {
+      const RecordedUpdate update = read_update();
+      if (is_valid()) visitor_.on_update(header_, update);
+    } else if (type == EntryType::kRequest) {
+      const auto request = read_message<v1::Request>();
+      if (is_valid()) visitor_.on_request(header_, request);
+    } else if (type == EntryType::kFrame) {
+      read_frame();
+      if (is_valid()) visitor_.on_frame(header_, frame_);
+    } else {
+      is_malformed_ = true;
+    }
+    return is_valid();
+  }
+
+ private:
+  bool is_valid() const { return !is_malformed_ && !input_.has_failed(); }
+
+  template <typename Message>
+  Message read_message() {
+    Message message;
+    const std::string_view bytes = input_.read_length_prefixed();
+    if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) is_malformed_ = true;
+    return message;
+  }
+
+  int64_t read_time() {
+    return subtract_wrapping(universe_times_[header_.connection_index],
+                             input_.read_signed_varint());
+  }
+
+  RecordedUpdate read_update() {
+    RecordedUpdate update{.request_id = input_.read_varint(),
+                          .vessel_id = input_.read_big_endian<uint64_t>(),
+                          .stamp = read_time(),
+                          .expected_sequence = input_.read_varint(),
+                          .state_hash = input_.read_big_endian<uint32_t>()};
+    update.motion.body_id = static_cast<uint16_t>(input_.read_varint());
+    update.motion.is_landed = input_.read_varint() != 0;
+    for (int64_t& value : update.motion.position) value = input_.read_signed_varint();
+    for (int64_t& value : update.motion.velocity) value = input_.read_signed_varint();
+    for (int32_t& value : update.motion.thrust) {
+      value = static_cast<int32_t>(input_.read_signed_varint());
+    }
+    return update;
+  }
+
+  VersionDigest read_version() {
+    const uint64_t flags = input_.read_varint();
+    VersionDigest digest{.vessel_id = input_.read_big_endian<uint64_t>(),
+                         .sequence = input_.read_varint(),
+                         .stamp = read_time(),
+                         .kind = static_cast<v1::WriteKind>(flags >> kVersionKindShift),
+                         .state_hash = input_.read_big_endian<uint32_t>()};
+    if ((flags & kVersionHasAttributes) != 0) {
+      digest.attributes_hash = input_.read_big_endian<uint32_t>();
+    }
+    if ((flags & kVersionHasEventHash) != 0) digest.event_hash = input_.read_big_endian<uint32_t>();
+    return digest;
+  }
+
+  void read_view() {
+    RecordedView& view = frame_.view;
+    const uint64_t flags = input_.read_varint();
+    frame_.has_view = true;
+    view.status = static_cast<v1::ViewStatus>(flags >> kViewStatusShift);
+    view.is_landing = (flags & kViewIsLanding) != 0;
+    if (view.is_landing) view.focus = read_message<v1::Focus>();
+    view.cut_distance_m.reset();
+    if ((flags & kViewIsCut) != 0) view.cut_distance_m = input_.read_varint();
+    view.versions.clear();
+    for (uint64_t count = input_.read_varint(); count > 0 && is_valid(); --count) {
+      view.versions.push_back(read_version());
+    }
+    view.left_vessel_ids.clear();
+    for (uint64_t count = input_.read_varint(); count > 0 && is_valid(); --count) {
+      view.left_vessel_ids.push_back(input_.read_big_endian<uint64_t>());
+    }
+  }
+
+  ChatDigest read_chat() {
+    return {.channel_hash = input_.read_big_endian<uint64_t>(),
+            .sequence = input_.read_varint(),
+            .sender_id = input_.read_varint(),
+            .text_hash = input_.read_big_endian<uint32_t>(),
+            .is_redacted = input_.read_varint() != 0};
+  }
+
+  void read_field(FrameField field) {
+    switch (field) {
+      case FrameField::kWelcome:
+        frame_.welcome = read_message<v1::Welcome>();
+        break;
+      case FrameField::kClock:
+        frame_.clock = read_message<v1::Clock>();
+        break;
+      case FrameField::kView:
+        read_view();
+        break;
+      case FrameField::kTrackedVersion:
+        frame_.tracked_versions.push_back(read_version());
+        break;
+      case FrameField::kRetainedUpdate:
+        frame_.retained_updates.push_back(read_version());
+        break;
+      case FrameField::kUpdateAcknowledgement:
+        frame_.acknowledgements.push_back({input_.read_varint(), input_.read_varint()});
+        break;
+      case FrameField::kReply:
+        frame_.replies.push_back(read_message<v1::Reply>());
+        break;
+      case FrameField::kChatMessage:
+        frame_.chat_messages.push_back(read_chat());
+        break;
+      case FrameField::kChatRedaction:
+        frame_.chat_redactions.push_back(read_chat());
+        break;
+      case FrameField::kDisconnect:
+        frame_.disconnect = read_message<v1::Error>();
+        break;
+      default:
+        is_malformed_ = true;
+    }
+  }
+
+  void read_frame() {
+    frame_.universe_time = read_time();
+    universe_times_[header_.connection_index] = frame_.universe_time;
+    frame_.welcome.reset();
+    frame_.clock.reset();
+    frame_.has_view = false;
+    frame_.tracked_versions.clear();
+    frame_.retained_updates.clear();
+    frame_.acknowledgements.clear();
+    frame_.replies.clear();
+    frame_.chat_messages.clear();
+    frame_.chat_redactions.clear();
+    frame_.disconnect.reset();
+    while (is_valid()) {
+      const auto field = static_cast<FrameField>(input_.read_big_endian<uint8_t>());
+      if (field == FrameField::kEnd) break;
+      read_field(field);
+    }
+  }
+
+  ByteReader& input_;
+  StreamVisitor& visitor_;
+  bool is_malformed_ = false;
+  EntryHeader header_;
+  // The last stated time of each connection, against which its times are encoded.
+  std::vector<int64_t> universe_times_;
+  RecordedFrame frame_;
+};
+
+}  // namespace
+
+Status read_stream(const Stream& stream, StreamVisitor& visitor) {
+  ByteReader input(stream.bytes);
+  if (input.read_bytes(kStreamMagic.size()) != kStreamMagic) {
+    return absl::InvalidArgumentError(fmt::format("{} is not a record stream", stream.name));
+  }
+  if (const uint64_t version = input.read_varint(); version != kStreamFormatVersion) {
+    return absl::InvalidArgumentError(
+        fmt::format("{} has format version {}, but this program reads version {}", stream.name,
+                    version, kStreamFormatVersion));
+  }
+  EntryDecoder decoder(input, visitor);
+  while (!input.is_empty()) {
+    const size_t offset = stream.bytes.size() - input.get_remainder().size();
+    if (!decoder.visit_entry()) {
+      return absl::DataLossError(
+          fmt::format("{} has a malformed or truncated entry at byte {}", stream.name, offset));
+    }
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace subspace::checker

@@ -1,0 +1,182 @@
+#include "checker/stream_writer.h"
+
+#include <cerrno>
+
+#include "common/bytes.h"
+
+namespace subspace::checker {
+namespace {
+
+constexpr size_t kFlushThreshold = size_t{256} * 1024;
+
+bool is_update_acknowledgement(const v1::Reply& reply) {
+  const v1::WriteResult& result = reply.write();
+  return reply.has_write() && result.vessel_id() == 0 && result.stamp() == 0 &&
+         result.partner_sequence() == 0;
+}
+
+}  // namespace
+
+StreamWriter::StreamWriter(TimeSource time_source)
+    : time_source_(std::move(time_source)), buffer_(kStreamMagic) {
+  append_varint(buffer_, kStreamFormatVersion);
+}
+
+Status StreamWriter::open_file(const std::filesystem::path& path) {
+  path_ = path;
+  file_.open(path, std::ios::binary);
+  if (!file_) return absl::ErrnoToStatus(errno, "cannot create " + path.string());
+  return flush();
+}
+
+Status StreamWriter::flush() {
+  if (!file_.is_open()) return status_;
+  file_ << buffer_ << std::flush;
+  if (!file_) status_.Update(absl::ErrnoToStatus(errno, "cannot write " + path_.string()));
+  buffer_.clear();
+  return status_;
+}
+
+StreamWriter::Connection StreamWriter::write_login(v1::Login login, bool is_read_back) {
+  const Connection connection{.index = connection_count_++, .is_read_back = is_read_back};
+  begin_entry(is_read_back ? EntryType::kReadBackLogin : EntryType::kLogin, connection,
+              time_source_());
+  login.clear_token();
+  append_message(login);
+  return connection;
+}
+
+void StreamWriter::write_requests(const Connection& connection, const v1::ClientFrame& frame) {
+  const MonotonicTime now = time_source_();
+  for (const v1::Request& request : frame.requests()) {
+    if (request.has_update()) {
+      begin_entry(EntryType::kUpdate, connection, now);
+      append_update(request.request_id(), request.update(), connection.universe_time);
+    } else {
+      begin_entry(EntryType::kRequest, connection, now);
+      v1::Request copy = request;
+      compact_request(copy);
+      append_message(copy);
+    }
+  }
+}
+
+void StreamWriter::write_frame(Connection& connection, const v1::ServerFrame& frame) {
+  const int64_t time = frame.universe_time();
+  begin_entry(EntryType::kFrame, connection, time_source_());
+  append_signed_varint(buffer_, subtract_wrapping(connection.universe_time, time));
+  connection.universe_time = time;
+
+  if (frame.has_welcome()) append_message(FrameField::kWelcome, frame.welcome());
+  if (frame.has_clock()) append_message(FrameField::kClock, frame.clock());
+  if (frame.has_view()) append_view(frame.view(), time);
+  for (const v1::VesselVersion& version : frame.tracked_versions()) {
+    begin_field(FrameField::kTrackedVersion);
+    append_version(version, time);
+  }
+  for (const v1::Reply& reply : frame.replies()) append_reply(reply, connection);
+  for (const auto& message : frame.chat_messages()) append_chat(FrameField::kChatMessage, message);
+  for (const auto& message : frame.chat_redactions()) {
+    append_chat(FrameField::kChatRedaction, message);
+  }
+  if (frame.has_disconnect()) append_message(FrameField::kDisconnect, frame.disconnect());
+  begin_field(FrameField::kEnd);
+}
+
+void StreamWriter::begin_entry(EntryType type, const Connection& connection, MonotonicTime now) {
+  // A write error stays in status_ for the final flush().
+  if (buffer_.size() >= kFlushThreshold) flush().IgnoreError();
+  buffer_.push_back(static_cast<char>(type));
+  append_varint(buffer_, connection.index);
+  append_signed_varint(buffer_, (now - previous_time_).count());
+  previous_time_ = now;
+}
+
+void StreamWriter::append_message(const google::protobuf::MessageLite& message) {
+  append_varint(buffer_, message.ByteSizeLong());
+  message.AppendToString(&buffer_);
+}
+
+void StreamWriter::append_message(FrameField field, const google::protobuf::MessageLite& message) {
+  begin_field(field);
+  append_message(message);
+}
+
+void StreamWriter::append_update(uint64_t request_id, const v1::Update& update,
+                                 int64_t universe_time) {
+  append_varint(buffer_, request_id);
+  append_big_endian(buffer_, update.vessel_id());
+  append_signed_varint(buffer_, subtract_wrapping(universe_time, update.stamp()));
+  append_varint(buffer_, update.expected_sequence());
+  append_big_endian(buffer_, hash_state(update.state(), Form::kOriginal));
+  const Motion motion = to_motion(update.state().motion());
+  append_varint(buffer_, motion.body_id);
+  append_varint(buffer_, motion.is_landed ? 1 : 0);
+  for (const int64_t value : motion.position) append_signed_varint(buffer_, value);
+  for (const int64_t value : motion.velocity) append_signed_varint(buffer_, value);
+  for (const int32_t value : motion.thrust) append_signed_varint(buffer_, value);
+}
+
+void StreamWriter::append_version(const v1::VesselVersion& version, int64_t universe_time) {
+  const VersionDigest digest = make_digest(version, Form::kOriginal);
+  append_varint(buffer_, static_cast<uint64_t>(digest.kind) << kVersionKindShift |
+                             (digest.attributes_hash != 0 ? kVersionHasAttributes : 0) |
+                             (digest.event_hash != 0 ? kVersionHasEventHash : 0));
+  append_big_endian(buffer_, digest.vessel_id);
+  append_varint(buffer_, digest.sequence);
+  append_signed_varint(buffer_, subtract_wrapping(universe_time, digest.stamp));
+  append_big_endian(buffer_, digest.state_hash);
+  if (digest.attributes_hash != 0) append_big_endian(buffer_, digest.attributes_hash);
+  if (digest.event_hash != 0) append_big_endian(buffer_, digest.event_hash);
+}
+
+void StreamWriter::append_view(const v1::ViewUpdate& view, int64_t universe_time) {
+  begin_field(FrameField::kView);
+  append_varint(buffer_, static_cast<uint64_t>(view.status()) << kViewStatusShift |
+                             (view.is_landing() ? kViewIsLanding : 0) |
+                             (view.has_cut_distance_m() ? kViewIsCut : 0));
+  if (view.is_landing()) append_message(view.focus());
+  if (view.has_cut_distance_m()) append_varint(buffer_, view.cut_distance_m());
+  append_varint(buffer_, view.versions().size());
+  for (const v1::VesselVersion& version : view.versions()) append_version(version, universe_time);
+  append_varint(buffer_, view.left_vessel_ids().size());
+  for (const uint64_t vessel_id : view.left_vessel_ids()) append_big_endian(buffer_, vessel_id);
+}
+
+void StreamWriter::append_reply(const v1::Reply& reply, const Connection& connection) {
+  if (is_update_acknowledgement(reply)) {
+    begin_field(FrameField::kUpdateAcknowledgement);
+    append_varint(buffer_, reply.request_id());
+    append_varint(buffer_, reply.write().sequence());
+    return;
+  }
+  v1::Reply copy;
+  if (connection.is_read_back && !reply.operator_result().versions().empty()) {
+    copy.set_request_id(reply.request_id());
+    for (const v1::VesselVersion& version : reply.operator_result().versions()) {
+      // The first version of a page stays whole: the event that set its attributes may be gone.
+      if (version.write_kind() == v1::WRITE_KIND_UPDATE && copy.has_operator_result()) {
+        begin_field(FrameField::kRetainedUpdate);
+        append_version(version, connection.universe_time);
+      } else {
+        *copy.mutable_operator_result()->add_versions() = version;
+      }
+    }
+  } else {
+    copy = reply;
+  }
+  compact_reply(copy);
+  append_message(FrameField::kReply, copy);
+}
+
+void StreamWriter::append_chat(FrameField field, const v1::ChatMessage& message) {
+  const ChatDigest digest = make_digest(message);
+  begin_field(field);
+  append_big_endian(buffer_, digest.channel_hash);
+  append_varint(buffer_, digest.sequence);
+  append_varint(buffer_, digest.sender_id);
+  append_big_endian(buffer_, digest.text_hash);
+  append_varint(buffer_, digest.is_redacted ? 1 : 0);
+}
+
+}  // namespace subspace::checker

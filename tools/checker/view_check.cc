@@ -1,0 +1,154 @@
+#include "checker/view_check.h"
+
+#include <algorithm>
+
+#include <boost/container/small_vector.hpp>
+
+namespace subspace::checker {
+namespace {
+
+// Bounds the memory for samples.
+constexpr uint64_t kMaxSampleCount = 20'000;
+
+uint64_t get_stride(const Run& run, uint64_t view_count) {
+  const uint64_t budget = run.options.scan_budget / (run.options.checks_view_lag ? 2 : 1);
+  return view_count / std::clamp<uint64_t>(budget / (run.vessels.size() + 1), 1, kMaxSampleCount) +
+         1;
+}
+
+}  // namespace
+
+ViewSampler::ViewSampler(const Run& run)
+    : landing_stride_(get_stride(run, run.landing_count)),
+      frame_stride_(get_stride(run, run.frame_count)) {}
+
+void ViewCheck::on_frame(MonotonicTime received_at, const RecordedFrame& frame) {
+  received_at_ = received_at;
+  time_ = frame.universe_time;
+  for (const VersionDigest& seen : frame.tracked_versions) {
+    store_version(seen, make_read("tracking"), tracked_versions_);
+  }
+  if (frame.has_view && frame.view.is_landing) {
+    Read read = make_read("landing");
+    read.barrier = find_landing_barrier(frame);
+    apply_update(frame.view);
+    check_whole_view(read, sampler_.select_landing());
+    return;
+  }
+  if (frame.has_view) apply_update(frame.view);
+  if (run_.options.checks_view_lag && sampler_.select_frame()) {
+    Read read = make_read("view");
+    read.barrier = received_at - run_.options.max_view_lag;
+    read.lag_ms = run_.get_max_cluster_ms(run_.options.max_view_lag) *
+                  std::max(run_.settings.max_view_warp_rate(), 1U);
+    check_whole_view(read, true);
+  }
+}
+
+Read ViewCheck::make_read(std::string_view kind) const {
+  return {kind, connection_.player_id, time_, received_at_};
+}
+
+// A real time that is certainly not after the cause of the landing in `frame`.
+MonotonicTime ViewCheck::find_landing_barrier(const RecordedFrame& frame) const {
+  MonotonicTime barrier = connection_.login_sent_at;
+  for (const v1::Reply& reply : frame.replies) {
+    const SentRequest* sent = run_.find_request(connection_, reply.request_id());
+    if (sent != nullptr && !reply.has_error() &&
+        (sent->content.has_sync() || sent->content.has_set_focus())) {
+      barrier = std::max(barrier, sent->sent_at);
+    }
+  }
+  if (view_.status != v1::VIEW_STATUS_SUSPENDED) return barrier;
+  for (const SentRequest* sent : run_.players.at(connection_.player_id).clock_requests) {
+    const v1::Clock& clock = sent->reply.clock().clock();
+    if (clock.rate() > run_.settings.max_view_warp_rate() && clock.start_time() < time_) {
+      barrier = std::max(barrier, sent->sent_at);
+    }
+  }
+  return barrier;
+}
+
+void ViewCheck::apply_update(const RecordedView& update) {
+  view_.status = update.status;
+  view_.cut_distance_m = update.cut_distance_m;
+  const Read read = make_read(update.is_landing ? "landing" : "view");
+  boost::container::small_vector<uint64_t, 32> previous_sequences;
+  for (const VersionDigest& seen : update.versions) {
+    previous_sequences.push_back(store_version(seen, read, view_.versions));
+  }
+  if (update.is_landing) {
+    view_.focus = update.focus;
+    HashMap<uint64_t, VersionDigest> versions;
+    for (const auto& seen : update.versions)
+      versions[seen.vessel_id] = view_.versions[seen.vessel_id];
+    view_.versions = std::move(versions);
+  }
+  for (const uint64_t vessel_id : update.left_vessel_ids) view_.versions.erase(vessel_id);
+  if (update.status == v1::VIEW_STATUS_SUSPENDED || update.status == v1::VIEW_STATUS_NO_FOCUS) {
+    view_.versions.clear();
+  }
+  for (size_t index = 0; index < update.versions.size(); ++index) {
+    check_pairs(update.versions[index], previous_sequences[index]);
+  }
+}
+
+uint64_t ViewCheck::store_version(VersionDigest seen, const Read& read,
+                                  HashMap<uint64_t, VersionDigest>& versions) {
+  check_seen_version(run_, seen, read, findings_);
+  VersionDigest& entry = versions[seen.vessel_id];
+  const Vessel* vessel = run_.find_vessel(seen.vessel_id);
+  if (vessel != nullptr && seen.sequence < entry.sequence) {
+    // A landing or a new Track reads history again, and cleanup may have thinned it meanwhile.
+    const Version* newer = vessel->find_version(entry.sequence);
+    if (read.kind == "view" || (newer != nullptr && !run_.can_be_thinned(*newer, received_at_))) {
+      findings_.report(kCompleteView, "{} steps back from sequence {} to {}", describe(read),
+                       entry.sequence, describe(seen));
+    }
+  }
+  if (vessel != nullptr && seen.attributes_hash == 0) {
+    seen.attributes_hash = entry.attributes_hash;
+    const Version* known = vessel->find_version(seen.sequence);
+    if (entry.sequence == 0 || (known != nullptr && known->is_retained &&
+                                known->attributes_hash != seen.attributes_hash)) {
+      findings_.report(kCompleteView, "{} omits the new attributes of {}", describe(read),
+                       describe(seen));
+    }
+  }
+  return std::exchange(entry, seen).sequence;
+}
+
+void ViewCheck::check_pairs(const VersionDigest& seen, uint64_t previous_sequence) {
+  const Vessel* vessel = run_.find_vessel(seen.vessel_id);
+  if (vessel == nullptr || vessel->pairs.empty() || !view_.versions.contains(seen.vessel_id))
+    return;
+  for (auto pair = vessel->pairs.upper_bound(previous_sequence); pair != vessel->pairs.end();
+       ++pair) {
+    const auto& [partner_id, partner_sequence] = pair->second;
+    const bool is_shown = pair->first <= seen.sequence;
+    // The later pairs of a vessel that stays in view are checked when their partners change.
+    if (!is_shown && previous_sequence != 0) return;
+    const auto partner = view_.versions.find(partner_id);
+    if (partner == view_.versions.end()) continue;
+    findings_.add_count("pairs_in_views");
+    if (is_shown != (partner_sequence <= partner->second.sequence)) {
+      findings_.report(kCompleteView,
+                       "{} has {} and {}, but one write made their sequences {} and {}",
+                       describe(make_read("view")), describe(seen), describe(partner->second),
+                       pair->first, partner_sequence);
+    }
+  }
+}
+
+void ViewCheck::check_whole_view(const Read& read, bool is_sampled) {
+  if (view_.status == v1::VIEW_STATUS_COMPLETE) {
+    findings_.add_count("views");
+    for (const auto& [id, seen] : view_.versions) check_freshness(run_, seen, read, findings_);
+  } else if (view_.status != v1::VIEW_STATUS_NO_FOCUS) {
+    return;
+  }
+  view_.read = read;
+  if (is_sampled) sampler_.add_sample(view_);
+}
+
+}  // namespace subspace::checker

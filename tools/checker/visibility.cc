@@ -1,0 +1,106 @@
+#include "checker/visibility.h"
+
+#include <algorithm>
+
+namespace subspace::checker {
+namespace {
+
+bool matches_version(const VersionDigest& seen, const Version& known) {
+  const auto is_compatible = [](uint32_t left, uint32_t right) {
+    return left == right || left == 0 || right == 0;
+  };
+  return seen.stamp == known.stamp && seen.kind == known.kind &&
+         is_compatible(seen.state_hash, known.state_hash) &&
+         is_compatible(seen.attributes_hash, known.attributes_hash) &&
+         (!known.is_retained || seen.event_hash == known.event_hash);
+}
+
+// Whether `seen` may be a version of unknown sequence that cleanup has dropped since.
+bool matches_dropped_write(const Run& run, const Vessel& vessel, const VersionDigest& seen) {
+  const auto next =
+      std::ranges::upper_bound(vessel.versions, seen.sequence, {}, &Version::sequence);
+  if (next == vessel.versions.end() ? !run.can_be_deleted(vessel) : next->stamp < seen.stamp) {
+    return false;
+  }
+  const bool is_before_floor = seen.stamp <= run.cleanup_floor;
+  if (seen.kind != v1::WRITE_KIND_UPDATE) return is_before_floor;
+  if (!run.options.is_record_complete && vessel.creation == nullptr) return true;
+  return std::ranges::any_of(vessel.updates, [&](const SentUpdate* update) {
+    Version version{seen};
+    version.write = update;
+    return update->sequence == 0 && !update->is_refused && update->content.stamp == seen.stamp &&
+           update->content.state_hash == seen.state_hash &&
+           (is_before_floor || run.can_be_thinned(version, run.read_back_end));
+  });
+}
+
+}  // namespace
+
+Candidates find_candidates(const Run& run, const Vessel& vessel, const Read& read) {
+  const std::vector<Version>& versions = vessel.versions;
+  size_t end = vessel.count_versions_until(read.time);
+  while (end > 0 && versions[end - 1].write != nullptr &&
+         versions[end - 1].write->sent_at > read.received_at) {
+    --end;
+  }
+  Candidates candidates{.can_be_absent = true, .has_gap = vessel.has_gap_before(end)};
+  size_t first = end;
+  while (first > 0 && candidates.can_be_absent) {
+    const Version& version = versions[--first];
+    candidates.can_be_absent = version.write == nullptr ||
+                               version.write->acknowledged_at >= read.barrier ||
+                               version.stamp > read.time - read.lag_ms;
+    candidates.has_gap |= candidates.can_be_absent && vessel.has_gap_before(first);
+    candidates.can_be_thinned |=
+        first + 1 < versions.size() && run.can_be_thinned(version, read.received_at);
+  }
+  candidates.versions = std::span(versions).subspan(first, end - first);
+  return candidates;
+}
+
+void check_seen_version(const Run& run, const VersionDigest& seen, const Read& read,
+                        Findings& findings) {
+  if (seen.stamp > read.time) {
+    findings.report(kNoFuture, "{} has {}", describe(read), describe(seen));
+  }
+  const Vessel* vessel = run.find_vessel(seen.vessel_id);
+  const Version* known = vessel == nullptr ? nullptr : vessel->find_version(seen.sequence);
+  if (known == nullptr && (vessel == nullptr || !matches_dropped_write(run, *vessel, seen))) {
+    findings.report(kDurable, "{} has {}, which does not read back", describe(read),
+                    describe(seen));
+  } else if (known != nullptr && !matches_version(seen, *known)) {
+    findings.report(kDurable,
+                    "{} has {} with state, attribute and event hashes {:x} {:x} {:x}, but the "
+                    "history has {} with {:x} {:x} {:x}",
+                    describe(read), describe(seen), seen.state_hash, seen.attributes_hash,
+                    seen.event_hash, describe(*known), known->state_hash, known->attributes_hash,
+                    known->event_hash);
+  }
+}
+
+void check_freshness(const Run& run, const VersionDigest& seen, const Read& read,
+                     Findings& findings) {
+  const Vessel* vessel = run.find_vessel(seen.vessel_id);
+  if (vessel == nullptr) return;
+  const Candidates candidates = find_candidates(run, *vessel, read);
+  if (candidates.can_be_absent) return;
+  const Version* oldest = &candidates.versions.front();
+  while (candidates.can_be_thinned && !oldest->is_event() && oldest->sequence > seen.sequence) {
+    if (oldest == vessel->versions.data()) return;
+    --oldest;
+  }
+  if (seen.sequence < oldest->sequence) {
+    const Version& required = candidates.versions.front();
+    findings.report(kCompleteView, "{} has sequence {} instead of {}, written by {}",
+                    describe(read), seen.sequence, describe(required), describe(*required.write));
+  }
+}
+
+std::string describe(const Read& read) {
+  const bool has_barrier = read.barrier != MonotonicTime::min();
+  return fmt::format("the {} of player {} at time {} ({}received at {})", read.kind, read.player_id,
+                     read.time, has_barrier ? "as of " + describe(read.barrier) + ", " : "",
+                     describe(read.received_at));
+}
+
+}  // namespace subspace::checker

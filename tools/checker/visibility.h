@@ -1,0 +1,44 @@
+#pragma once
+
+#include <span>
+
+#include "checker/run.h"
+
+// Which versions a read may return.
+
+namespace subspace::checker {
+
+struct Read {
+  // Names the read in messages, such as "landing".
+  std::string_view kind;
+  uint64_t player_id = 0;
+  int64_t time = 0;
+  MonotonicTime received_at;
+  // The read must reflect each write that was acknowledged before `barrier` and is stamped at least
+  // `lag_ms` before `time`.
+  MonotonicTime barrier = MonotonicTime::min();
+  int64_t lag_ms = 0;
+};
+
+struct Candidates {
+  std::span<const Version> versions;
+  // The read need not reflect even the first version.
+  bool can_be_absent = false;
+  // Versions that the checker does not know are candidates too.
+  bool has_gap = false;
+  // An earlier keyframe may stand in for a candidate.
+  bool can_be_thinned = false;
+};
+
+Candidates find_candidates(const Run& run, const Vessel& vessel, const Read& read);
+
+// Checks that `seen` is part of its vessel's history, and not from the reader's future.
+void check_seen_version(const Run& run, const VersionDigest& seen, const Read& read,
+                        Findings& findings);
+// Checks that `seen` is not older than a write that `read` must reflect.
+void check_freshness(const Run& run, const VersionDigest& seen, const Read& read,
+                     Findings& findings);
+
+std::string describe(const Read& read);
+
+}  // namespace subspace::checker
