@@ -9,21 +9,20 @@ namespace subspace {
 namespace {
 
 constexpr Duration kSampleInterval = 200ms;
-// A node leads this soon after its own start only if the whole cluster has started. Few players
-// have logged in by then, so transfers need no pacing.
-constexpr Duration kColdStartPeriod = 3s;
+// A new cluster has few players, so its first transfers need no pacing.
+constexpr Duration kFoundingPeriod = 3s;
 
 }  // namespace
 
 LeaderBalancer::LeaderBalancer(EventLoop& loop, const internal::Topology& topology,
                                const Router& router, ReplicaHost& replicas,
-                               const ControlOptions& options)
+                               const ControlOptions& options, bool is_founder)
     : loop_(loop),
       topology_(topology),
       router_(router),
       replicas_(replicas),
       options_(options),
-      start_time_(loop.get_time()),
+      pacing_start_time_(loop.get_time() + (is_founder ? kFoundingPeriod : 0s)),
       timer_(loop, [this] {
         sample_candidates();
         transfer_leadership();
@@ -37,8 +36,9 @@ void LeaderBalancer::sample_candidates() {
     const ShardId shard(index);
     const internal::Placement& placement = topology_.placements(index);
     const NodeId preferred(placement.nodes(0));
-    if (router_.find_leader(shard) == preferred || is_moving(placement) ||
-        !placement.target_nodes().empty() ||
+    const bool is_balanced = router_.find_leader(shard) == preferred;
+    if (is_balanced) once_balanced_groups_.insert(shard);
+    if (is_balanced || is_moving(placement) || !placement.target_nodes().empty() ||
         std::ranges::count(router_.get_serving_nodes(shard), preferred) == 0) {
       continue;
     }
@@ -58,10 +58,10 @@ void LeaderBalancer::sample_candidates() {
 
 void LeaderBalancer::transfer_leadership() {
   const MonotonicTime now = loop_.get_time();
-  const bool is_cold_start = now < start_time_ + kColdStartPeriod;
   for (auto& [shard, candidate] : candidates_) {
+    const bool is_founding = now < pacing_start_time_ && !once_balanced_groups_.contains(shard);
     const MonotonicTime due_time =
-        is_cold_start
+        is_founding
             ? candidate.start_time + kSampleInterval / 2
             : std::max(candidate.start_time + options_.leader_return_delay, next_transfer_time_);
     if (now < due_time || !replicas_.transfer_leadership(shard, candidate.node).ok()) continue;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "cluster/router.h"
 #include "common/timer.h"
@@ -16,7 +17,7 @@ class LeaderBalancer {
  public:
   // `topology` is the TopologyStore's current one.
   LeaderBalancer(EventLoop& loop, const internal::Topology& topology, const Router& router,
-                 ReplicaHost& replicas, const ControlOptions& options);
+                 ReplicaHost& replicas, const ControlOptions& options, bool is_founder);
 
  private:
   struct Candidate {
@@ -36,7 +37,9 @@ class LeaderBalancer {
   ReplicaHost& replicas_;
   const ControlOptions options_;
   std::map<ShardId, Candidate> candidates_;
-  const MonotonicTime start_time_;
+  // Until then, only groups that their preferred leader has led before are paced.
+  const MonotonicTime pacing_start_time_;
+  std::set<ShardId> once_balanced_groups_;
   MonotonicTime next_transfer_time_;
   Timer timer_;
 };

@@ -47,7 +47,8 @@ Status DataServices::open_replicas(NodeContext& node) {
                                    node.store, load_state_machine, on_fatal_error},
                                   fit_to_link_queue(node.options, topology.placements_size())));
   reconciler.emplace(node.loop, node.id, topology, *replicas, is_founder(node, topology));
-  leader_balancer.emplace(node.loop, topology, node.router, *replicas, node.options.control);
+  leader_balancer.emplace(node.loop, topology, node.router, *replicas, node.options.control,
+                          is_founder(node, topology));
   backup_source.emplace(node.loop, node.clock, node.store, *replicas);
   corruption_timer.emplace(node.loop, [this, &store = *node.tracking_store] {
     for (const ShardId shard : store.take_corrupt_shards()) replicas->rebuild_group(shard);

@@ -1,6 +1,6 @@
 #include "node/graceful_shutdown.h"
 
-#include <algorithm>
+#include <vector>
 
 namespace subspace {
 namespace {
@@ -16,31 +16,29 @@ GracefulShutdown::GracefulShutdown(NodeContext& node, ReplicaHost& replicas, Tas
       on_done_(std::move(on_done)),
       deadline_(node.loop.get_time() + kTransferTimeout),
       timer_(node.loop, [this] { advance_transfers(); }) {
-  for (const ShardId shard : replicas_.list_groups()) {
-    GroupStatus group = *replicas_.get_group_status(shard);
-    if (group.role == ReplicaRole::kLeader && start_transfer(group)) {
-      led_groups_.push_back(std::move(group));
-    }
-  }
   timer_.start_periodic(kPollInterval);
 }
 
-bool GracefulShutdown::start_transfer(const GroupStatus& group) {
-  std::vector<NodeId> candidates;
-  for (const NodeId node : node_.router.get_serving_nodes(group.shard)) {
-    if (node != node_.id && std::ranges::count(group.voters, node) != 0) candidates.push_back(node);
+// A repeated call picks the same successor unless it lags, and so continues the same transfer.
+void GracefulShutdown::start_transfer(const GroupStatus& group) {
+  const std::span<const NodeId> serving_nodes = node_.router.get_serving_nodes(group.shard);
+  std::vector<NodeId> candidates(serving_nodes.begin(), serving_nodes.end());
+  std::erase(candidates, node_.id);
+  for (size_t index = 0; index < candidates.size(); ++index) {
+    const NodeId successor = candidates[(group.shard.value + index) % candidates.size()];
+    if (replicas_.transfer_leadership(group.shard, successor).ok()) return;
   }
-  if (candidates.empty()) return false;
-  const NodeId successor = candidates[node_.loop.generate_random() % candidates.size()];
-  return replicas_.transfer_leadership(group.shard, successor).ok();
 }
 
 void GracefulShutdown::advance_transfers() {
-  std::erase_if(led_groups_, [this](const GroupStatus& group) {
-    const std::optional<GroupStatus> current = replicas_.get_group_status(group.shard);
-    return !current || current->term != group.term;
-  });
-  if (!led_groups_.empty() && node_.loop.get_time() < deadline_) return;
+  bool is_leading = false;
+  for (const ShardId shard : replicas_.list_groups()) {
+    const GroupStatus group = *replicas_.get_group_status(shard);
+    if (group.role != ReplicaRole::kLeader || group.voters.size() == 1) continue;
+    is_leading = true;
+    start_transfer(group);
+  }
+  if (is_leading && node_.loop.get_time() < deadline_) return;
   timer_.stop();
   replicas_.checkpoint_groups(std::move(on_done_));
 }

@@ -34,7 +34,7 @@ class Node {
   Status check_readiness() const;
 
   // Transfers the node's leaderships and writes a checkpoint, so that its exit causes no election
-  // and its next start replays little. `on_done` never runs if the disk fails.
+  // and its next start replays little. Call it once. `on_done` never runs if the disk fails.
   void prepare_shutdown(Task on_done);
 
   NodeContext& get_context() { return context_; }

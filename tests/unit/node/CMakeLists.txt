@@ -1,0 +1,1 @@
+subspace_add_test(node subspace_test_harness)

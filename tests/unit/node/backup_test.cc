@@ -1,0 +1,167 @@
+#include <numeric>
+
+#include "backup/backup_plan.h"
+#include "common/log.h"
+#include "harness/simulated_cluster.h"
+#include "support/sample_vessel.h"
+#include "support/status_matchers.h"
+
+namespace subspace {
+namespace {
+
+constexpr uint64_t kTraderCount = 8;
+constexpr uint64_t kCargoQuantity = 50'000;
+
+struct Backup {
+  int64_t cluster_time = 0;
+  std::map<uint32_t, std::vector<std::string>> blocks_by_shard;
+};
+
+template <typename Value, typename Start>
+Value await_callback(Simulation& simulation, Start start) {
+  std::optional<Value> result;
+  start([&](Value value) { result = std::move(value); });
+  SUBSPACE_CHECK(simulation.run_until([&] { return result.has_value(); }, 60s));
+  return *std::move(result);
+}
+
+std::vector<std::string> read_blocks(Simulation& simulation, BackupSource& source,
+                                     internal::ReadBackupBlock request) {
+  std::vector<std::string> blocks;
+  while (blocks.empty() || !check_is_last_block(blocks.back()).value()) {
+    request.set_block_index(blocks.size());
+    const auto read = [&](auto on_done) { source.read_block(request, on_done); };
+    blocks.push_back(await_callback<StatusOr<std::string>>(simulation, read).value());
+  }
+  return blocks;
+}
+
+Backup create_backup(Simulation& simulation, SimulatedCluster& cluster) {
+  const auto get_source = [&](NodeId node) -> BackupSource& {
+    return *cluster.find_node(node)->find_data_services()->backup_source;
+  };
+  const auto requests = plan_backup(cluster.get_status().value(), 500ms).value();
+  for (const auto& [node, request] : requests) {
+    SUBSPACE_EXPECT_OK(get_source(node).start_backup(request));
+    simulation.run_for(100ms);
+  }
+  simulation.run_for(1s);
+  Backup backup{requests.begin()->second.cluster_time()};
+  internal::ReadBackupBlock read;
+  read.set_cluster_time(backup.cluster_time);
+  for (const auto& [node, request] : requests) {
+    EXPECT_THAT(get_source(node).start_backup(request), FailsWith("is outside"));
+    for (const uint32_t shard : request.shards()) {
+      read.set_shard(shard);
+      backup.blocks_by_shard[shard] = read_blocks(simulation, get_source(node), read);
+    }
+  }
+  return backup;
+}
+
+Status restore_backup(Simulation& simulation, SimulatedCluster& cluster, const Backup& backup) {
+  SUBSPACE_ASSIGN_OR_RETURN(internal::Topology topology, cluster.make_topology());
+  for (const auto& [shard, blocks] : backup.blocks_by_shard) {
+    for (const uint32_t node : topology.placements(static_cast<int>(shard)).nodes()) {
+      RestoreTarget& target = cluster.find_node(NodeId(node))->get_context().restore_target;
+      for (const std::string& block : std::span(blocks).subspan(1)) {
+        internal::RestoreBlock request;
+        request.set_shard(shard);
+        request.set_block(block);
+        SUBSPACE_RETURN_IF_ERROR(await_callback<Status>(
+            simulation, [&](auto on_done) { target.write_block(request, on_done); }));
+      }
+    }
+  }
+  topology.set_epoch(2);
+  topology.set_start_time(backup.cluster_time);
+  return cluster.find_node(NodeId(1))->initialize(topology);
+}
+
+v1::NewVessel make_station() {
+  v1::NewVessel station = make_landed_vessel();
+  station.set_kind(v1::VESSEL_KIND_STATION);
+  station.mutable_access()->mutable_trading()->set_everyone(true);
+  *station.add_cargo() = make_goods(1, kCargoQuantity);
+  *station.add_cargo() = make_goods(2, kCargoQuantity);
+  v1::Offer& offer = *station.add_offers();
+  offer.set_offer_id(1);
+  offer.set_is_standing(true);
+  *offer.add_gives() = make_goods(1, 1);
+  *offer.add_takes() = make_goods(2, 3);
+  return station;
+}
+
+void trade_repeatedly(Client& client, const v1::Trade& trade, uint64_t& trade_count) {
+  client.send(trade, [&client, trade, &trade_count](const v1::Reply& reply) {
+    if (reply.has_error()) return;
+    ++trade_count;
+    trade_repeatedly(client, trade, trade_count);
+  });
+}
+
+struct TradingBackup {
+  Backup backup;
+  // The first is the host of every trade.
+  std::vector<VesselId> vessels;
+  uint64_t earlier_trade_count = 0;
+};
+
+TradingBackup back_up_while_trading(uint64_t seed) {
+  Simulation simulation(seed);
+  SimulatedCluster cluster(simulation);
+  SUBSPACE_EXPECT_OK(cluster.initialize());
+  SUBSPACE_EXPECT_OK(cluster.wait_until_ready());
+  TradingBackup result;
+  uint64_t trade_count = 0;
+  std::vector<std::unique_ptr<BlockingClient>> traders;
+  for (uint64_t id = 1; id <= kTraderCount; ++id) {
+    BlockingClient& trader = *traders.emplace_back(cluster.connect_player(PlayerId(id)));
+    result.vessels.push_back(trader.launch(make_station()).value());
+    v1::Trade trade;
+    trade.set_visitor_id(result.vessels.back().value);
+    trade.set_host_id(result.vessels.front().value);
+    trade.set_lot_count(1);
+    *trade.mutable_offer() = make_station().offers(0);
+    if (id > 1) trade_repeatedly(trader.get_client(), trade, trade_count);
+  }
+  simulation.run_for(1s);
+  result.earlier_trade_count = trade_count;
+  result.backup = create_backup(simulation, cluster);
+  EXPECT_THAT(restore_backup(simulation, cluster, result.backup), FailsWith("in no cluster"));
+  return result;
+}
+
+class BackupUnderLoad : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(BackupUnderLoad, RestoresWholeTradesOnAnotherNodeCount) {
+  set_log_level(LogLevel::kOff);
+  const auto [backup, vessels, earlier_trade_count] = back_up_while_trading(GetParam());
+  Simulation simulation(GetParam());
+  SimulatedCluster cluster(simulation, {.data_node_count = 4});
+  SUBSPACE_ASSERT_OK(restore_backup(simulation, cluster, backup));
+  SUBSPACE_ASSERT_OK(cluster.wait_until_ready());
+  const auto reader = cluster.connect_player(PlayerId(1));
+  EXPECT_EQ(reader->log_in()->epoch(), 2);
+  EXPECT_GE(reader->get_time().value, backup.cluster_time);
+  simulation.run_for(2s);
+
+  std::map<uint32_t, uint64_t> totals;
+  std::vector<uint64_t> trade_counts;
+  for (const VesselId vessel : vessels) {
+    const v1::VesselVersion version = reader->get_vessel(vessel)->version();
+    for (const auto& goods : version.attributes().cargo())
+      totals[goods.good_id()] += goods.quantity();
+    trade_counts.push_back(version.sequence() - 1);
+  }
+  EXPECT_EQ(totals[1], kTraderCount * kCargoQuantity);
+  EXPECT_EQ(totals[2], kTraderCount * kCargoQuantity);
+  EXPECT_EQ(trade_counts.front(), std::reduce(trade_counts.begin() + 1, trade_counts.end()));
+  EXPECT_GT(earlier_trade_count, 50);
+  EXPECT_GT(trade_counts.front(), earlier_trade_count);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, BackupUnderLoad, testing::Range<uint64_t>(1, 9));
+
+}  // namespace
+}  // namespace subspace
