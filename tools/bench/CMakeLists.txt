@@ -1,4 +1,4 @@
-subspace_add_library(bench subspace_client subspace_deployment subspace_config subspace_orbit
+subspace_add_library(bench subspace_checker subspace_deployment subspace_config subspace_orbit
   nlohmann_json::nlohmann_json)
 target_include_directories(subspace_bench PUBLIC ${PROJECT_SOURCE_DIR}/tools)
 

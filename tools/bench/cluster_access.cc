@@ -19,6 +19,14 @@ StatusOr<ClientOptions> ClusterAccess::make_client_options(const Identity& ident
   return ClientOptions{.addresses = addresses, .token = std::move(token)};
 }
 
+// Bulk requests take longer than the default timeouts allow.
+StatusOr<ClientOptions> ClusterAccess::make_operator_options() const {
+  SUBSPACE_ASSIGN_OR_RETURN(ClientOptions options, make_client_options(Identity::make_operator()));
+  options.request_timeout = 2min;
+  options.silence_timeout = 10s;
+  return options;
+}
+
 StatusOr<ClientRuntime> ClusterAccess::make_runtime() const {
   if (uses_tls) return make_tls_runtime(ca_certificate_pem);
   return make_tcp_runtime();

@@ -15,6 +15,7 @@ struct ClusterAccess {
   static StatusOr<ClusterAccess> read_from_options(const RunOptions& options);
 
   StatusOr<ClientOptions> make_client_options(const Identity& identity) const;
+  StatusOr<ClientOptions> make_operator_options() const;
   StatusOr<ClientRuntime> make_runtime() const;
   // Null for plain TCP.
   StatusOr<std::shared_ptr<TlsContext>> make_tls_context() const;

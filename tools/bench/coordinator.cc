@@ -18,7 +18,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr size_t kBotsPerWorker = 5000;
-constexpr Duration kOperatorRequestTimeout = 2min;
 // The ramp fails if no further bot logs in for this long.
 constexpr Duration kRampStallTimeout = 60s;
 constexpr Duration kProgressInterval = 5s;
@@ -86,7 +85,8 @@ class Coordinator {
       fmt::print("Reading everything back and checking the record\n");
       SUBSPACE_RETURN_IF_ERROR(read_back_universe(options_.record_directory, access));
       cluster_.reset();
-      SUBSPACE_ASSIGN_OR_RETURN(result_.check, check_recording(options_.record_directory));
+      SUBSPACE_ASSIGN_OR_RETURN(
+          result_.check, check_recording(options_.record_directory, options_.addresses.empty()));
     }
     return make_report(plan_, shared_, result_);
   }
@@ -105,21 +105,17 @@ class Coordinator {
 
   StatusOr<ImportedIds> populate_cluster(const ClusterAccess& access) {
     const MonotonicTime start_time = get_time();
-    SUBSPACE_ASSIGN_OR_RETURN(const auto recording,
+    SUBSPACE_ASSIGN_OR_RETURN(Recording recording,
                               Recording::open(options_.record_directory, "population"));
     SUBSPACE_ASSIGN_OR_RETURN(ClientRuntime runtime, access.make_runtime());
-    SUBSPACE_ASSIGN_OR_RETURN(ClientOptions options,
-                              access.make_client_options(Identity::make_operator()));
-    options.observer = recording->add_observer();
-    options.request_timeout = kOperatorRequestTimeout;
-    // A bulk request can occupy a node for longer than the default allows.
-    options.silence_timeout = 10s;
+    SUBSPACE_ASSIGN_OR_RETURN(ClientOptions options, access.make_operator_options());
+    options.observer = recording.add_observer();
     BlockingClient client(std::move(runtime), std::move(options));
     const StatusOr<ImportedIds> ids = populate_universe(plan_, client);
     if (cluster_) SUBSPACE_RETURN_IF_ERROR(cluster_->check_processes());
     SUBSPACE_RETURN_IF_ERROR(ids.status());
     client.get_client().close();
-    SUBSPACE_RETURN_IF_ERROR(recording->finish());
+    SUBSPACE_RETURN_IF_ERROR(recording.flush());
     result_.vessel_count = ids->total_count;
     result_.population_s = (get_time() - start_time) / kSecond;
     fmt::print("Created the accounts and {} vessels in {:.1f} s\n", result_.vessel_count,

@@ -1,26 +1,32 @@
 #include "bench/recording.h"
 
+#include <thread>
+
+#include "checker/read_back.h"
+
 namespace subspace::bench {
-namespace {
 
-Status make_missing_checker_error() {
-  return absl::UnimplementedError("this build has no record checker; pass --no-check");
+StatusOr<Recording> Recording::open(const std::filesystem::path& directory,
+                                    const std::string& name) {
+  Recording recording;
+  if (!directory.empty()) {
+    SUBSPACE_ASSIGN_OR_RETURN(recording.recorder_, checker::Recorder::open(directory, name));
+  }
+  return recording;
 }
 
-}  // namespace
+Status read_back_universe(const std::filesystem::path& directory, const ClusterAccess& access) {
+  SUBSPACE_ASSIGN_OR_RETURN(const ClientRuntime runtime, access.make_runtime());
+  SUBSPACE_ASSIGN_OR_RETURN(ClientOptions options, access.make_operator_options());
+  return checker::read_back(directory, runtime, std::move(options));
+}
 
-StatusOr<std::unique_ptr<Recording>> Recording::open(const std::filesystem::path& directory,
-                                                     const std::string&) {
-  if (!directory.empty()) return make_missing_checker_error();
-  return std::make_unique<Recording>();
-}
-ClientObserver* Recording::add_observer() { return nullptr; }
-Status Recording::finish() { return {}; }
-Status read_back_universe(const std::filesystem::path&, const ClusterAccess&) {
-  return make_missing_checker_error();
-}
-StatusOr<CheckSummary> check_recording(const std::filesystem::path&) {
-  return make_missing_checker_error();
+StatusOr<checker::CheckResult> check_recording(const std::filesystem::path& directory,
+                                               bool is_record_complete) {
+  SUBSPACE_ASSIGN_OR_RETURN(const checker::Record record, checker::open_record(directory));
+  return checker::check_record(record,
+                               {.is_record_complete = is_record_complete,
+                                .thread_count = std::max(std::thread::hardware_concurrency(), 1U)});
 }
 
 }  // namespace subspace::bench

@@ -1,30 +1,27 @@
 #pragma once
 
-#include <filesystem>
-#include <memory>
-
 #include "bench/cluster_access.h"
-#include "bench/run_result.h"
-#include "client/client_listener.h"
-
-// The benchmark's use of the record checker.
+#include "checker/checker.h"
+#include "checker/recorder.h"
 
 namespace subspace::bench {
 
-// One file of a record, shared by the clients of one thread.
+// A checker::Recorder that may be turned off.
 class Recording {
  public:
   // With an empty `directory`, nothing is recorded.
-  static StatusOr<std::unique_ptr<Recording>> open(const std::filesystem::path& directory,
-                                                   const std::string& name);
+  static StatusOr<Recording> open(const std::filesystem::path& directory, const std::string& name);
 
-  // For one client at a time. It lives as long as the recording, and is null if nothing is
-  // recorded.
-  ClientObserver* add_observer();
-  Status finish();
+  ClientObserver* add_observer() { return recorder_ ? recorder_->add_observer() : nullptr; }
+  Status flush() { return recorder_ ? recorder_->flush() : absl::OkStatus(); }
+
+ private:
+  std::unique_ptr<checker::Recorder> recorder_;
 };
 
 Status read_back_universe(const std::filesystem::path& directory, const ClusterAccess& access);
-StatusOr<CheckSummary> check_recording(const std::filesystem::path& directory);
+// `is_record_complete` is false if the universe may have had contents before the record began.
+StatusOr<checker::CheckResult> check_recording(const std::filesystem::path& directory,
+                                               bool is_record_complete);
 
 }  // namespace subspace::bench

@@ -78,8 +78,11 @@ class ReportBuilder {
     Json report{{"violation_count", nullptr}, {"checked", Json::object()}};
     if (result_.check) {
       report["violation_count"] = result_.check->violation_count;
-      report["checked"] = result_.check->checked_counts;
-      report["violations"] = result_.check->violations;
+      report["checked"] = result_.check->counts;
+      report["violations"] = Json::array();
+      for (const checker::Violation& violation : result_.check->violations) {
+        report["violations"].push_back(violation.to_string());
+      }
     }
     report.update({{"seed", plan_.seed},
                    {"duration_s", scenario_.duration_s},

@@ -1,12 +1,11 @@
 #pragma once
 
-#include <map>
 #include <optional>
-#include <string>
 #include <vector>
 
 #include "bench/resource_monitor.h"
 #include "bench/statistics.h"
+#include "checker/checker.h"
 #include "common/ids.h"
 #include "common/time.h"
 
@@ -32,13 +31,6 @@ struct InjectedFault {
   double started_at_s = 0;
 };
 
-struct CheckSummary {
-  uint64_t violation_count = 0;
-  // Descriptions of the first few.
-  std::vector<std::string> violations;
-  std::map<std::string, uint64_t> checked_counts;
-};
-
 // What the coordinator observed. The workers' observations are in SharedState.
 struct RunResult {
   bool has_server_usage = false;
@@ -48,7 +40,7 @@ struct RunResult {
   std::vector<Sample> samples;
   std::vector<InjectedFault> faults;
   // Empty if the run was not checked.
-  std::optional<CheckSummary> check;
+  std::optional<checker::CheckResult> check;
 };
 
 }  // namespace subspace::bench

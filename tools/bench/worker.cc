@@ -50,7 +50,7 @@ class Worker {
       run_until(start_time + segments[segment_index].end_s * 1s);
     }
     stop_bots();
-    return recording_->finish();
+    return recording_.flush();
   }
 
  private:
@@ -64,7 +64,7 @@ class Worker {
       const BotPlan& bot = plan.bots[bot_index];
       SUBSPACE_ASSIGN_OR_RETURN(ClientOptions options,
                                 input_.access.make_client_options({plan.get_player_id(bot_index)}));
-      options.observer = recording_->add_observer();
+      options.observer = recording_.add_observer();
       bots_.emplace_back(environment_, bot, meters_[bot.cohort_index], *network_,
                          std::move(options));
     }
@@ -99,7 +99,7 @@ class Worker {
   size_t index_;
   EpollLoop loop_;
   std::unique_ptr<Network> network_;
-  std::unique_ptr<Recording> recording_;
+  Recording recording_;
   BotEnvironment environment_;
   std::vector<Meter> meters_;
   std::deque<Bot> bots_;

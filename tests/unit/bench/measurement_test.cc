@@ -110,7 +110,7 @@ struct ReportTest : testing::Test {
                    .faults = {{.at_s = 30}}}};
   SharedState shared{plan.scenario, 1, 1};
   Meter meter{shared, 0, 0};
-  RunResult result{.samples = std::vector<Sample>(61), .check = CheckSummary()};
+  RunResult result{.samples = std::vector<Sample>(61), .check = checker::CheckResult()};
 };
 
 TEST_F(ReportTest, WorstWindowExcludesFaultsAndUnmeasuredCohorts) {
