@@ -1,0 +1,1 @@
+subspace_add_test(checker subspace_checker)
