@@ -42,6 +42,7 @@ internal::ControlResult recover_replicas(ReplicaHost& replicas,
       result.set_recovered_replica_count(result.recovered_replica_count() + 1);
     }
   }
+  for (const uint32_t id : request.lost_node_ids()) replicas.replace_lost_voter(NodeId(id));
   return result;
 }
 

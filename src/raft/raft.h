@@ -98,6 +98,10 @@ class Raft {
   // The operator's override: finishes the restart rule without `node`. Committed entries are lost
   // if `node` has their only remaining copy, so it must not return with its data.
   void recover_without(NodeId node);
+  // The operator's remedy for a group of two voters whose other voter never returns. The replica
+  // asks all other members, as after a restart, and becomes the only voter if no log is better.
+  // Nothing is lost, because both voters store every committed entry.
+  void replace_lost_voter(NodeId lost_voter, std::vector<NodeId> member_hint);
 
   RaftRole get_role() const { return role_; }
   Term get_term() const { return term_; }
@@ -143,6 +147,7 @@ class Raft {
   void tick_recovery();
   void apply_recovery_round();
   void finish_recovery_if_caught_up();
+  bool depends_on_voter(NodeId node) const;
 
   const RaftOptions options_;
   const NodeId local_node_;
@@ -171,6 +176,7 @@ class Raft {
 
   // Exists from a restart until the log has reached `vote_floor_`.
   std::unique_ptr<RaftRecovery> recovery_;
+  NodeId lost_voter_;
   // The best log that the restart rule found. No vote goes to a log behind it.
   std::optional<LogPosition> vote_floor_;
   uint64_t recovery_ticks_ = 0;

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <array>
 
 #include "common/path_counter.h"
 #include "raft/raft.h"
@@ -22,6 +23,23 @@ void Raft::recover_without(NodeId node) {
   if (!recovery_) return;
   recovery_->exclude_node(node);
   apply_recovery_round();
+}
+
+void Raft::replace_lost_voter(NodeId lost_voter, std::vector<NodeId> member_hint) {
+  if (!depends_on_voter(lost_voter)) return;
+  lost_voter_ = lost_voter;
+  if (!recovery_) {
+    become_follower(term_);
+    ++recovery_ticks_;  // Gives the round a new nonce.
+    recovery_ = std::make_unique<RaftRecovery>(local_node_, std::move(member_hint));
+    start_recovery_round();
+  }
+  recover_without(lost_voter);
+}
+
+bool Raft::depends_on_voter(NodeId node) const {
+  return !has_live_leader() && std::ranges::is_permutation(log_.get_configuration().voters,
+                                                           std::array{local_node_, node});
 }
 
 RecoveryResponse Raft::describe_state(uint64_t nonce) const {
@@ -82,6 +100,11 @@ void Raft::finish_recovery_if_caught_up() {
   if (!vote_floor_ || log_.get_last_position() < *vote_floor_) return;
   recovery_.reset();
   vote_floor_.reset();
+  if (!depends_on_voter(std::exchange(lost_voter_, NodeId()))) return;
+  SUBSPACE_COUNT_PATH("raft_lost_voter_replaced");
+  set_term_and_vote(Term(term_.value + 1), local_node_);
+  append_configuration({.voters = {local_node_}, .learners = log_.get_configuration().learners});
+  campaign(VoteKind::kElection);
 }
 
 }  // namespace subspace

@@ -45,6 +45,7 @@ class ReplicaGroup {
   bool reconfigure(std::span<const NodeId> voters);
   Status transfer_leadership(NodeId node);
   void override_restart_rule();
+  void replace_lost_voter(NodeId node) { raft_.replace_lost_voter(node, record_.member_hint); }
   GroupStatus get_status() const;
 
  private:

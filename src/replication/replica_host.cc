@@ -116,6 +116,10 @@ class MultiRaftHost final : public ReplicaHost, ReplicaHostContext, PeerHandler 
     return absl::OkStatus();
   }
 
+  void replace_lost_voter(NodeId node) override {
+    for (const auto& [shard, group] : groups_) group->replace_lost_voter(node);
+  }
+
   void checkpoint_groups(Task on_done) override { checkpoints_.request_cycle(std::move(on_done)); }
 
   Status capture_state(ShardId shard, ClusterTime time, CaptureCallback on_done) override {

@@ -69,6 +69,8 @@ class ReplicaHost {
   // The operator's override: stops waiting for voters that have not answered the restart rule's
   // query. Acknowledged writes are lost if only those voters hold them.
   virtual Status override_restart_rule(ShardId shard) = 0;
+  // Applies Raft::replace_lost_voter() to every group that a move has left with two voters.
+  virtual void replace_lost_voter(NodeId node) = 0;
 
   // Checkpoints every group without the usual pauses and flushes the store. `on_done` runs once
   // everything that was applied before this call is durable in the store.

@@ -109,7 +109,8 @@ Status compare_vessels(BlockingClient& original, BlockingClient& restored,
     SUBSPACE_ASSIGN_OR_RETURN(const auto restored_versions, read_versions(restored, vessel));
     for (const auto& [sequence, version] : restored_versions) {
       const auto expected = original_versions.find(sequence);
-      if (expected != original_versions.end() &&
+      // A request that was in flight at the backup's time is decided anew after the restore.
+      if (sequence <= seen_sequence && expected != original_versions.end() &&
           expected->second.SerializeAsString() != version.SerializeAsString()) {
         return absl::InternalError(fmt::format("version {} differs from the original {}",
                                                version.ShortDebugString(),
@@ -155,7 +156,8 @@ Status check_restore(RunContext& context, const SimulatedBackup& backup) {
   simulation.run_for(Milliseconds(config.cluster.settings.login_timeout_ms()) + 2s);
   const auto restored = cluster.connect_operator();
   SUBSPACE_RETURN_IF_ERROR(check_idle_universe(restored->call(v1::GetUniverseStatus())));
-  return compare_vessels(*context.cluster.connect_operator(), *restored, backup);
+  BlockingClient original(context.cluster.make_client_runtime(), context.make_client_options());
+  return compare_vessels(original, *restored, backup);
 }
 
 }  // namespace subspace

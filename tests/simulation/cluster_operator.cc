@@ -6,6 +6,8 @@ namespace subspace {
 namespace {
 
 constexpr size_t kMaxAddedNodeCount = 3;
+// A client is stranded if every node that it knows of disappears during one connection.
+constexpr NodeId kPermanentNode{1};
 constexpr DurationRange kStepInterval{50ms, 600ms};
 
 }  // namespace
@@ -20,7 +22,7 @@ Status ClusterOperator::check_balance() {
   SUBSPACE_RETURN_IF_ERROR(context_.cluster.check_readiness());
   SUBSPACE_ASSIGN_OR_RETURN(internal::ClusterStatus status, context_.cluster.get_status());
   if (status.is_balanced() && status.under_replicated_group_count() == 0 &&
-      std::ssize(supervisor_.list_active_nodes()) <= status.nodes_size()) {
+      std::ssize(context_.list_active_nodes()) <= status.nodes_size()) {
     return absl::OkStatus();
   }
   status.clear_nodes();
@@ -55,11 +57,12 @@ void ClusterOperator::complete_changes(const internal::Topology& topology) {
     internal::ControlRequest request;
     if (std::ranges::count(topology.removed_node_ids(), node.value) != 0) {
       // A removed node keeps running for a while, as it would until somebody stops it.
-      if (!supervisor_.is_retired(node) && (!is_active_ || random_.generate_bool(0.1)))
+      if (!context_.retired_nodes.contains(node) && (!is_active_ || random_.generate_bool(0.1)))
         supervisor_.retire_node(node);
     } else if (record == nullptr) {
       *request.mutable_add_nodes()->add_nodes() = context_.cluster.get_record(node);
-    } else if (record->is_draining() && random_.generate_bool(0.5) && is_active_) {
+    } else if (is_active_ && record->is_draining() && node != kPermanentNode &&
+               random_.generate_bool(0.5)) {
       request.mutable_remove_nodes()->add_node_ids(node.value);
     } else if (node == lost_node_) {
       // This loses nothing, because all other disks are intact.
@@ -70,7 +73,8 @@ void ClusterOperator::complete_changes(const internal::Topology& topology) {
 }
 
 void ClusterOperator::lose_machine(NodeId node) {
-  if (lost_node_ || supervisor_.choose_disk_loss_target(node) != node) return;
+  if (lost_node_ || node == kPermanentNode || supervisor_.choose_disk_loss_target(node) != node)
+    return;
   context_.write_trace("fault lose_machine on node {}", node);
   context_.simulation.count_fault("machine_lost");
   lost_node_ = node;
@@ -80,7 +84,7 @@ void ClusterOperator::lose_machine(NodeId node) {
 }
 
 void ClusterOperator::send_request(const internal::ControlRequest& request) {
-  const std::vector<NodeId> nodes = supervisor_.list_active_nodes();
+  const std::vector<NodeId> nodes = context_.list_active_nodes();
   const NodeId id = random_.choose_element(nodes);
   Node* node = context_.find_responsive_node(id);
   if (node == nullptr) return;

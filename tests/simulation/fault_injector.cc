@@ -37,7 +37,7 @@ void FaultInjector::start_faults() {
   if (!context_.config.options.has_faults || faults_.is_empty()) return;
   is_active_ = true;
   supervisor_.set_max_downtime(context_.config.max_fault_duration);
-  for (const NodeId node : supervisor_.list_active_nodes()) {
+  for (const NodeId node : context_.list_active_nodes()) {
     old_images_[node] = get_machine(node).get_disk().save_image();
   }
   schedule_next_fault();
@@ -73,7 +73,7 @@ void FaultInjector::schedule_next_fault() {
 
 void FaultInjector::inject_fault() {
   if (!is_active_) return;
-  std::vector<NodeId> nodes = supervisor_.list_active_nodes();
+  std::vector<NodeId> nodes = context_.list_active_nodes();
   if (random_.generate_bool(0.5)) {
     std::erase_if(nodes,
                   [&](NodeId id) { return context_.cluster.get_record(id).is_gateway_only(); });

@@ -46,7 +46,7 @@ void FaultInjector::split_network_one_way(NodeId node) {
 // Produces the partitions that are not transitive, such as bridges and rings.
 void FaultInjector::cut_random_links(NodeId /*node*/) {
   context_.simulation.count_fault("random_links_cut");
-  const std::vector<NodeId> nodes = supervisor_.list_active_nodes();
+  const std::vector<NodeId> nodes = context_.list_active_nodes();
   for (int64_t count = generate_between(random_, 1, std::ssize(nodes)); count > 0; --count) {
     const NodeId first = random_.choose_element(nodes);
     const NodeId second = random_.choose_element(nodes);

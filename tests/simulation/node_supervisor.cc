@@ -30,19 +30,13 @@ void NodeSupervisor::record_corruption(NodeId node) {
 }
 
 void NodeSupervisor::retire_node(NodeId node) {
-  retired_nodes_.insert(node);
+  context_.retired_nodes.insert(node);
   context_.cluster.cut_power(node);
-}
-
-std::vector<NodeId> NodeSupervisor::list_active_nodes() const {
-  std::vector<NodeId> nodes = context_.cluster.list_nodes();
-  std::erase_if(nodes, [this](NodeId node) { return is_retired(node); });
-  return nodes;
 }
 
 void NodeSupervisor::poll_nodes() {
   const Duration now = context_.simulation.get_time();
-  for (const NodeId node : list_active_nodes()) {
+  for (const NodeId node : context_.list_active_nodes()) {
     if (const Node* running_node = context_.cluster.find_node(node)) {
       const internal::Topology* topology = running_node->find_topology();
       if (topology != nullptr && topology->version() > newest_topology_.version()) {

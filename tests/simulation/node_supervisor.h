@@ -2,7 +2,6 @@
 
 #include <map>
 #include <optional>
-#include <set>
 
 #include "simulation/run_context.h"
 
@@ -28,8 +27,7 @@ class NodeSupervisor {
 
   // The node is never restarted again.
   void retire_node(NodeId node);
-  bool is_retired(NodeId node) const { return retired_nodes_.contains(node); }
-  std::vector<NodeId> list_active_nodes() const;
+
   // The highest version that any node has been seen to hold.
   const internal::Topology& get_newest_topology() const { return newest_topology_; }
 
@@ -42,7 +40,6 @@ class NodeSupervisor {
   internal::Topology newest_topology_;
   Duration max_downtime_{};
   std::map<NodeId, Duration> restart_times_;
-  std::set<NodeId> retired_nodes_;
   std::optional<NodeId> unrecovered_node_;
   bool is_corrupt_ = false;
   // Distinguishes the checkpoint that ends the newest disk loss from those of earlier ones.

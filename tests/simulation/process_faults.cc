@@ -18,7 +18,7 @@ void FaultInjector::crash_in_disk_operation(NodeId node) {
 void FaultInjector::crash_all_nodes(NodeId /*node*/) {
   context_.simulation.count_fault("all_nodes_crashed");
   const bool is_power_loss = random_.generate_bool(0.7);
-  for (const NodeId node : supervisor_.list_active_nodes()) {
+  for (const NodeId node : context_.list_active_nodes()) {
     is_power_loss ? cut_power(node) : kill_process(node);
   }
 }

@@ -117,6 +117,9 @@ RunConfig generate_run_config(uint64_t seed, const RunOptions& options) {
   config.start_time =
       UniverseTime(generate_between(random, 0, kDay.count())) + start_year * 365 * kDay;
 
+  // Only without faults can the checker bound the lag of a view.
+  if (options.node_count == 0 && random.generate_bool(0.1)) config.options.has_faults = false;
+
   generate_small_cluster(random, config);
   if (options.node_count > 0) configure_large_cluster(options.node_count, config);
   return config;

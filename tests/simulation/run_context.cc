@@ -24,6 +24,22 @@ Node* RunContext::find_responsive_node(NodeId id) {
   return cluster.get_machine(id).get_loop().is_paused() ? nullptr : cluster.find_node(id);
 }
 
+std::vector<NodeId> RunContext::list_active_nodes() const {
+  std::vector<NodeId> nodes = cluster.list_nodes();
+  std::erase_if(nodes, [this](NodeId node) { return retired_nodes.contains(node); });
+  return nodes;
+}
+
+ClientOptions RunContext::make_client_options(PlayerId player) {
+  ClientOptions options;
+  for (const NodeId node : list_active_nodes()) {
+    options.addresses.push_back(cluster.get_record(node).client_address());
+  }
+  options.token =
+      cluster.sign_token(player == PlayerId() ? Identity::make_operator() : Identity{player});
+  return options;
+}
+
 void RunContext::print_line(std::string_view text) const {
   fmt::print(stderr, "{:11.6f} {}\n", std::chrono::duration<double>(simulation.get_time()).count(),
              text);

@@ -1,7 +1,8 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
+#include <deque>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -21,6 +22,10 @@ struct RunContext {
   std::vector<std::string> list_host_names();
   // Null if the node is down or paused.
   Node* find_responsive_node(NodeId id);
+  // Those that are not retired.
+  std::vector<NodeId> list_active_nodes() const;
+  // With the addresses of the active nodes. `player` is zero for the operator.
+  ClientOptions make_client_options(PlayerId player = {});
 
   // Prints one line with the virtual time, if RunOptions::is_traced.
   template <typename... Arguments>
@@ -35,6 +40,8 @@ struct RunContext {
   Simulation simulation;
   SimulatedCluster cluster;
   std::deque<SimulatedMachine> client_machines;
+  // Removed or lost, and never restarted.
+  std::set<NodeId> retired_nodes;
   // The sum of all forward steps of monotonic clocks.
   Duration total_clock_step{};
   RunResult result;

@@ -5,6 +5,7 @@
 #include "simulation/backup_check.h"
 #include "simulation/cluster_operator.h"
 #include "simulation/liveness.h"
+#include "simulation/node_costs.h"
 
 namespace subspace {
 namespace {
@@ -54,6 +55,7 @@ void run_phases(RunContext& context) {
   workload.stop_requests();
 
   if (!wait_until_ok(context, 60s, [&] { return cluster_operator.check_balance(); })) return;
+  if (context.config.options.node_count > 0) count_node_costs(context);
   if (!check_liveness(context, workload)) return;
   record.read_back_and_check();
   if (!backup) return;

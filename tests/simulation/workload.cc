@@ -47,8 +47,7 @@ void Workload::start_requests() {
 
 ClientSession& Workload::open_session(PlayerId player) {
   const bool is_operator = player == PlayerId();
-  ClientOptions options = context_.cluster.make_client_options(
-      is_operator ? Identity::make_operator() : Identity{player});
+  ClientOptions options = context_.make_client_options(player);
   options.observer = &record_.create_observer(player);
   if (!is_operator) {
     options.focus = world_.generate_focus();

@@ -226,6 +226,26 @@ TEST_F(RaftTest, KeepsAllVotersWhileTheReplacementIsDown) {
   EXPECT_TRUE(move_group({1, 2, 3}));
 }
 
+TEST_F(RaftTest, OperatorReplacesOneOfTwoVoters) {
+  group.crash(3);
+  group.crash(4);
+  EXPECT_FALSE(move_group({1, 2, 4}));
+  ASSERT_EQ(group[2].get_log().get_configuration().voters.size(), 2U);
+  group.propose(1, "a");
+  group.settle();
+  const LogIndex commit_index = group.get_commit_index();
+
+  group.crash(1);
+  group.restart_with_disk(4, {});
+  group.run_ticks(100);
+  EXPECT_NE(group[2].get_role(), RaftRole::kLeader);
+  group[2].replace_lost_voter(NodeId(1), {NodeId(1), NodeId(2), NodeId(4)});
+  group.run_ticks(100);
+  EXPECT_EQ(group[2].get_role(), RaftRole::kLeader);
+  EXPECT_GT(group[2].get_applicable_index(), commit_index);
+  EXPECT_TRUE(group.is_committed("a"));
+}
+
 TEST_F(RaftTest, LearnerJoinsNoQuorum) {
   group.set_placement({1, 2, 4});
   group.reconfigure(1);
