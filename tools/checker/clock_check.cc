@@ -20,9 +20,11 @@ bool is_sync_as_requested(const v1::Sync& sync, const v1::ClockResult& result,
          (!result.is_warping() || (sync.follow() && !result.clock().is_open_ended()));
 }
 
-bool is_warp_as_requested(const v1::Warp& warp, const v1::Clock& clock) {
-  return clock.rate() <= 1 || (clock.rate() == warp.rate() &&
-                               (!warp.has_stop_time() || clock.stop_time() <= warp.stop_time()));
+bool is_warp_as_requested(const v1::Warp& warp, const v1::ClockResult& result) {
+  const v1::Clock& clock = result.clock();
+  // A stop_time may be reached at 1x, within the start delay.
+  return !result.is_warping() || (clock.rate() == warp.rate() &&
+                                  (!warp.has_stop_time() || clock.stop_time() <= warp.stop_time()));
 }
 
 // Whether `event` was certainly in force from the sending of `sent` to its acknowledgement.
@@ -78,10 +80,16 @@ void check_granted_request(const Run& run, const SentRequest& sent, Findings& fi
   if (result.subspace_id() != get_final_subspace(result.clock()) ||
       (request.has_sync() &&
        !is_sync_as_requested(request.sync(), result, sent.offset_when_sent)) ||
-      (request.has_warp() && !is_warp_as_requested(request.warp(), result.clock())) ||
+      (request.has_warp() && !is_warp_as_requested(request.warp(), result)) ||
       (request.has_stop_warp() && result.is_warping())) {
     findings.report(kClockRules, "{} was granted as {{{}}}", describe(sent),
                     result.ShortDebugString());
+  }
+  if (const auto leader = run.players.find(request.sync().player_id());
+      result.is_warping() && leader != run.players.end() &&
+      !can_have_requested(leader->second, result.subspace_id(), sent.acknowledged_at)) {
+    findings.report(kClockRules, "{} ends in subspace {}, but no warp of its target does",
+                    describe(sent), result.subspace_id());
   }
   check_against_events(run, sent, findings);
 }

@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "checker/checks.h"
+#include "checker/clock_check.h"
 
 namespace subspace::checker {
 namespace {
@@ -51,6 +52,27 @@ void check_pilot_change(const Vessel& vessel, const Outcome& previous, const Ver
   }
 }
 
+void check_lead_limit(const Run& run, const Version& version, const v1::VesselAttributes& before,
+                      Findings& findings) {
+  const Outcome& write = *version.write;
+  const auto owner = run.players.find(before.owner_id());
+  const int64_t limit = before.access().has_lead_limit_ms() ? before.access().lead_limit_ms()
+                                                            : run.settings.lead_limit_ms();
+  if (limit < 0 || !before.has_owner_subspace_id() || owner == run.players.end() ||
+      !write.is_acknowledged() || version.kind == v1::WRITE_KIND_UNDOCK) {
+    return;
+  }
+  findings.add_count("lead_limits");
+  const int64_t owner_subspace =
+      std::max(before.owner_subspace_id(), get_max_subspace(owner->second, write.acknowledged_at));
+  if (write.offset_when_sent - limit > owner_subspace) {
+    findings.report(kWriteRules,
+                    "{} from subspace {} was accepted, but the owner's is at most {} and the lead "
+                    "limit is {} ms",
+                    describe(write), write.offset_when_sent, owner_subspace, limit);
+  }
+}
+
 }  // namespace
 
 void check_permissions(const Run& run, const Vessel& vessel, Findings& findings) {
@@ -72,8 +94,9 @@ void check_permissions(const Run& run, const Vessel& vessel, Findings& findings)
                       expected);
     }
     const v1::VesselAttributes* before = run.find_previous_attributes(vessel, version);
-    if (before != nullptr &&
-        (!has_access(run, version, *before) || (needs_control && before->host_id() != 0))) {
+    if (before == nullptr) continue;
+    if (write.player_id != before->owner_id()) check_lead_limit(run, version, *before, findings);
+    if (!has_access(run, version, *before) || (needs_control && before->host_id() != 0)) {
       findings.report(kWriteRules, "{} was accepted from player {} despite the attributes {{{}}}",
                       describe(version), write.player_id, before->ShortDebugString());
     }

@@ -45,6 +45,43 @@ void check_vessel_record(const Run& run, const SentRequest& sent, const v1::Vess
   check_derived_state(run, record, read, findings);
 }
 
+bool must_be_listed(const Run& run, const Version& version, const v1::ListVessels& listing,
+                    int64_t time) {
+  if (version.is_removal() || version.message == nullptr || version.motion == nullptr) return false;
+  if (listing.has_owner_id()) return version.message->attributes().owner_id() == listing.owner_id();
+  if (version.motion->body_id != listing.body_id()) return false;
+  const Location location = run.propagator.locate(*version.motion, version.state_time, time);
+  return !location.is_ambiguous && location.body_id == listing.body_id();
+}
+
+// Scans all vessels for one that belongs in the id range of `page` and is not there.
+void scan_listing(const Run& run, const SentRequest& sent, const v1::VesselPage& page, Read read,
+                  Findings& findings) {
+  const uint64_t stride =
+      run.listing_count * run.vessels.size() / (run.options.scan_budget + 1) + 1;
+  if ((sent.player_id + sent.content.request_id()) % stride != 0) return;
+  findings.add_count("scanned_listings");
+  const v1::ListVessels& listing = sent.content.list_vessels();
+  read.barrier = sent.sent_at;
+  read.lag_ms = read.time - sent.time_when_sent;
+  HashSet<uint64_t> listed_ids;
+  for (const auto& record : page.vessels()) listed_ids.insert(record.version().vessel_id());
+  for (const Vessel& vessel : run.vessels) {
+    const bool is_in_range =
+        vessel.id > listing.after_vessel_id() &&
+        (page.next_after_vessel_id() == 0 || vessel.id <= page.next_after_vessel_id());
+    if (!is_in_range || listed_ids.contains(vessel.id)) continue;
+    const Candidates candidates = find_candidates(run, vessel, read);
+    if (!candidates.can_be_absent && !candidates.has_gap &&
+        std::ranges::all_of(candidates.versions, [&](const Version& version) {
+          return must_be_listed(run, version, listing, read.time);
+        })) {
+      findings.report(kCompleteView, "{} does not list {}", describe(sent),
+                      describe(candidates.versions.front()));
+    }
+  }
+}
+
 void check_definition(const Run& run, const SentRequest& sent, const v1::Definition& definition,
                       Read read, Findings& findings) {
   const Vessel* vessel = run.find_vessel(sent.content.get_definition().vessel_id());
@@ -89,6 +126,7 @@ void check_reply(const Run& run, const Connection& connection, const Outcome& re
   for (const v1::VesselRecord& record : reply.vessels().vessels()) {
     check_vessel_record(run, sent, record, frame, findings);
   }
+  if (reply.has_vessels()) scan_listing(run, sent, reply.vessels(), frame, findings);
   if (reply.has_definition()) check_definition(run, sent, reply.definition(), frame, findings);
 }
 

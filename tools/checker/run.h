@@ -167,6 +167,7 @@ struct Run {
   int64_t origin_cluster_time = 0;
   uint64_t frame_count = 0;
   uint64_t landing_count = 0;
+  uint64_t listing_count = 0;
   uint64_t focus_request_count = 0;
   v1::UniverseStatus final_status;
   MonotonicTime read_back_end = kNever;

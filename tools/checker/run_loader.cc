@@ -130,6 +130,7 @@ class RunLoader final : public StreamVisitor {
     }
     if (is_clock_request(request)) run_.players[sent.player_id].clock_requests.push_back(&sent);
     if (request.has_send_chat()) get_channel(request.send_chat().channel()).sends.push_back(&sent);
+    if (request.has_list_vessels()) ++run_.listing_count;
     if (request.has_set_focus()) ++run_.focus_request_count;
     if (request.has_join_channel()) get_channel(request.join_channel().channel());
     if (request.has_read_chat()) get_channel(request.read_chat().channel());

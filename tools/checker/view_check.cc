@@ -51,18 +51,20 @@ Read ViewCheck::make_read(std::string_view kind) const {
 
 // A real time that is certainly not after the cause of the landing in `frame`.
 MonotonicTime ViewCheck::find_landing_barrier(const RecordedFrame& frame) const {
-  MonotonicTime barrier = connection_.login_sent_at;
+  MonotonicTime barrier = kNever;
   for (const v1::Reply& reply : frame.replies) {
     const SentRequest* sent = run_.find_request(connection_, reply.request_id());
     if (sent != nullptr && !reply.has_error() &&
         (sent->content.has_sync() || sent->content.has_set_focus())) {
-      barrier = std::max(barrier, sent->sent_at);
+      barrier = std::min(barrier, sent->sent_at);
     }
   }
+  if (barrier == kNever || barrier < connection_.login_sent_at) barrier = connection_.login_sent_at;
   if (view_.status != v1::VIEW_STATUS_SUSPENDED) return barrier;
   for (const SentRequest* sent : run_.players.at(connection_.player_id).clock_requests) {
     const v1::Clock& clock = sent->reply.clock().clock();
-    if (clock.rate() > run_.settings.max_view_warp_rate() && clock.start_time() < time_) {
+    if (sent->acknowledged_at <= received_at_ &&
+        clock.rate() > run_.settings.max_view_warp_rate() && clock.start_time() < time_) {
       barrier = std::max(barrier, sent->sent_at);
     }
   }

@@ -9,8 +9,10 @@ bool matches_version(const VersionDigest& seen, const Version& known) {
   const auto is_compatible = [](uint32_t left, uint32_t right) {
     return left == right || left == 0 || right == 0;
   };
-  return seen.stamp == known.stamp && seen.kind == known.kind &&
-         is_compatible(seen.state_hash, known.state_hash) &&
+  if (seen.stamp != known.stamp || seen.kind != known.kind) return false;
+  // A STALE refusal gives a removal without its state and attributes.
+  if (known.is_removal() && seen.attributes_hash == 0) return true;
+  return is_compatible(seen.state_hash, known.state_hash) &&
          is_compatible(seen.attributes_hash, known.attributes_hash) &&
          (!known.is_retained || seen.event_hash == known.event_hash);
 }

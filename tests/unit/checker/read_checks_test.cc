@@ -122,6 +122,12 @@ TEST_P(CheckerTest, ViewIsCutOnlyAtMaxViewSize) {
   expect_violations({"complete-view"}, {get_launch(), near, far});
 }
 
+TEST_P(CheckerTest, ListingHoldsEveryVesselOfOwner) {
+  log_in(2, is_faulty() ? 1000 : 999);
+  call(2, "list_vessels { owner_id: 1 }", "vessels {}");
+  expect_violations({"complete-view"}, {get_launch()});
+}
+
 TEST_P(CheckerTest, ExistingFocusHasView) {
   log_in(2, is_faulty() ? 1000 : 999);
   receive_landing(2, {}, "status: VIEW_STATUS_NO_FOCUS");

@@ -113,6 +113,25 @@ TEST_P(CheckerTest, PortHoldsOneVessel) {
        make_paired_version(8, 7, "DOCK", other_visitor + "occupied_ports { visitor_id: 7 }")});
 }
 
+TEST_P(CheckerTest, DockIsWithinRange) {
+  const TestVersion launch = launch_vessel(8, is_faulty() ? 201 : 200);
+  send(1, "dock { visitor_id: 7 host_id: 8 }");
+  TestVersion host = make_paired_version(8, 7, "DOCK", "occupied_ports { visitor_id: 7 }");
+  host.offset_m = launch.offset_m;
+  expect_violations({"write-rules"},
+                    {get_launch(), launch, host, make_paired_version(7, 8, "DOCK", "host_id: 8")});
+}
+
+TEST_P(CheckerTest, WriterIsWithinLeadLimit) {
+  TestVersion launch = get_launch();
+  launch.attributes =
+      "access { piloting { everyone: true } lead_limit_ms: 50 } owner_subspace_id: 2000";
+  log_in(2, is_faulty() ? 2051 : 2050);
+  call(2, "take_control { vessel_id: 7 }", "");
+  call(2, make_update(7, 2050, 5), "write { sequence: 2 }");
+  expect_violations({"write-rules"}, {launch, {7, 2, 2050, 5, "", launch.attributes}});
+}
+
 TEST_P(CheckerTest, TradeConservesGoods) {
   const TestVersion host = launch_vessel(8, 0);
   send(
