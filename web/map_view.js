@@ -4,9 +4,9 @@ import { formatCount } from "./format.js";
 const PICK_RADIUS_PX = 10;
 // In drawing order. `kind` is the number of a VesselKind.
 const MARKERS = [
-  { kind: 1, color: "debris", size: 1.2, opacity: 0.65 },
-  { kind: 0, color: "ship", size: 1.8, opacity: 0.9 },
-  { kind: 2, color: "station", size: 4, opacity: 1 },
+  { kind: 1, color: "debris", size: 1, alpha: 210 },
+  { kind: 0, color: "ship", size: 2, alpha: 180 },
+  { kind: 2, color: "station", size: 4, alpha: 255 },
 ];
 
 // An orthographic projection of one body and its vessels, which drags rotate. Lengths are in km.
@@ -74,21 +74,37 @@ export class MapView {
 
   #drawScene(context, width, height) {
     const scale = Math.min(width, height) / 2 / this.#viewRadius;
-    drawBody(context, width / 2, height / 2, Math.max(this.#bodyRadius * scale, 2));
     this.#projectVessels(scale, width, height);
-    for (const { kind, color, size, opacity } of MARKERS) {
-      context.fillStyle = getColor(color);
-      context.globalAlpha = opacity;
-      for (const vessel of this.#vessels) {
-        if (vessel.kind !== kind || !vessel.isVisible) continue;
-        context.fillRect(vessel.screenX - size / 2, vessel.screenY - size / 2, size, size);
-      }
-    }
+    drawMarkers(context, this.#vessels);
+    context.globalCompositeOperation = "destination-over";
+    drawBody(context, width / 2, height / 2, Math.max(this.#bodyRadius * scale, 2));
+    context.globalCompositeOperation = "source-over";
     const selected = this.#vessels.find(({ id }) => id === this.#selectedId);
     context.strokeStyle = getColor("text");
     if (selected?.isVisible) context.strokeRect(selected.screenX - 6, selected.screenY - 6, 12, 12);
     drawScaleBar(context, scale, height);
   }
+}
+
+// Writes pixels directly, because a canvas call per vessel is too slow without a GPU.
+function drawMarkers(context, vessels) {
+  const { width, height } = context.canvas;
+  const image = context.createImageData(width, height);
+  const pixels = new DataView(image.data.buffer);
+  for (const marker of MARKERS) {
+    const rgba = parseInt(getColor(marker.color).slice(1), 16) * 256 + marker.alpha;
+    const size = Math.ceil(marker.size * devicePixelRatio);
+    for (const { kind, isVisible, screenX, screenY } of vessels) {
+      if (kind !== marker.kind || !isVisible) continue;
+      const left = Math.round(screenX * devicePixelRatio - size / 2);
+      const top = Math.round(screenY * devicePixelRatio - size / 2);
+      if (left < 0 || top < 0 || left + size > width || top + size > height) continue;
+      for (let y = top; y < top + size; ++y) {
+        for (let x = left; x < left + size; ++x) pixels.setUint32(4 * (y * width + x), rgba);
+      }
+    }
+  }
+  context.putImageData(image, 0, 0);
 }
 
 function drawBody(context, x, y, radius) {

@@ -30,8 +30,15 @@ Status check_object(const std::string& line) {
     }
     return true;
   };
-  if (Json::parse(line, check_token, /*allow_exceptions=*/false).is_object()) return status;
-  return absl::InvalidArgumentError("each line must be one complete JSON object, in UTF-8");
+  try {
+    if (Json::parse(line, check_token).is_object()) return status;
+  } catch (const Json::exception& error) {
+    const std::string_view cause = error.what();
+    return absl::InvalidArgumentError(
+        fmt::format("each line must be one JSON object; {}",
+                    cause.substr(cause.find(' ', cause.find(':') + 1) + 1)));
+  }
+  return absl::InvalidArgumentError("each line must be one JSON object, not an array or a scalar");
 }
 
 }  // namespace

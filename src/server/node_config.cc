@@ -118,7 +118,8 @@ void read_log_level(TomlReader& table, LogLevel& level) {
   table.read_string("log_level", name);
   const auto position = std::ranges::find(kNames, name);
   if (position == kNames.end())
-    table.add_error("log_level", "must be debug, info, warning or error");
+    table.add_error("log_level",
+                    quote_toml_string(name) + " must be debug, info, warning or error");
   level = static_cast<LogLevel>(position - kNames.begin());
 }
 

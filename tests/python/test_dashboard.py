@@ -45,6 +45,14 @@ class Page:
         self.find_element(selector).clear()
         self.find_element(selector).send_keys(text + "\n")
 
+    def has_station_pixel(self):
+        """Stations are the map's only marks with more red than blue."""
+        return self.driver.execute_script("""
+            const canvas = document.querySelector("#map canvas");
+            const image = canvas.getContext("2d").getImageData(0, 0, canvas.width, canvas.height);
+            return image.data.some((red, index) => index % 4 === 0 && red > image.data[index + 2]);
+        """)
+
     def click_canvas(self, selector, x_offset=0, y_offset=0):
         """The offset is from the centre."""
         actions = webdriver.ActionChains(self.driver)
@@ -95,7 +103,7 @@ def test_hostile_names_stay_text_from_timeline_to_vessel(page, admin):
     admin.call_operator("set_event", name=HOSTILE_NAME, time=40 * DAY_MS)
     for day in (20, 60):
         admin.call_operator("set_event", name=f"Day {day}", time=day * DAY_MS)
-    vessel = make_imported_vessel(stamp=30 * DAY_MS, name=HOSTILE_NAME)
+    vessel = make_imported_vessel(stamp=30 * DAY_MS, name=HOSTILE_NAME, kind="VESSEL_KIND_STATION")
     admin.call_operator("create_vessels", vessels=[vessel])
     page.open_dashboard(admin)
     page.wait_for_text("#subspace-count", "^3$")
@@ -113,8 +121,10 @@ def test_hostile_names_stay_text_from_timeline_to_vessel(page, admin):
     assert page.driver.title == "subspace"
     assert page.driver.get_log("browser") == []
 
+    wait_until(page.has_station_pixel)
     page.submit_text("#map input", "29d 23h")
     page.wait_for_text("#map output", "^0 vessels$")
+    wait_until(lambda: not page.has_station_pixel())
 
 
 def test_bad_input_is_explained(page, admin):
