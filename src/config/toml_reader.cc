@@ -83,8 +83,11 @@ struct TomlReader::Table {
   }
 
   void add_error(std::string_view key, std::string_view cause) const {
+    // An absent key is reported at its table's line.
+    const bool has_line = !prefix.empty() && &values != &document->empty_table;
+    const toml::node* node = values.contains(key) || !has_line ? values.get(key) : &values;
     document->first_error.Update(
-        document->make_error(values.get(key), fmt::format("{}{} {}", prefix, key, cause)));
+        document->make_error(node, fmt::format("{}{} {}", prefix, key, cause)));
   }
 
   template <typename Value>

@@ -20,7 +20,10 @@ def prefixes(tmp_path_factory):
 
 @pytest.mark.parametrize("package", ["deb", "archive"])
 def test_demo_runs(prefixes, package, tmp_path):
-    subprocess.check_call([prefixes[package] / "bin/subspace-demo", "--scale=0.05"], cwd=tmp_path)
+    command = [prefixes[package] / "bin/subspace-demo", "--scale=0.05", "--no-check"]
+    output = subprocess.check_output(command, cwd=tmp_path, text=True)
+    assert "Dashboard: http://127.0.0.1:" in output
+    assert re.search(r"update_ack +[1-9]", output)
 
 
 def test_archive_loads_only_the_c_library_from_the_system(prefixes):
