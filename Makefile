@@ -5,7 +5,7 @@ export JOBS
 
 build: packages
 	cmake --preset release
-	cmake --build build/release -j $(JOBS) --target subspace subspace-bench
+	cmake --build build/release -j $(JOBS) --target subspace subspace-bench subspace-check
 
 demo: build
 	build/release/bin/subspace-bench run scenarios/demo.toml --report build/demo.json

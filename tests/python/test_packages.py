@@ -20,7 +20,7 @@ def prefixes(tmp_path_factory):
 
 @pytest.mark.parametrize("package", ["deb", "archive"])
 def test_demo_runs(prefixes, package, tmp_path):
-    command = [prefixes[package] / "bin/subspace-demo", "--scale=0.05", "--no-check"]
+    command = [prefixes[package] / "bin/subspace-demo", "--scale=0.05"]
     output = subprocess.check_output(command, cwd=tmp_path, text=True)
     assert "Dashboard: http://127.0.0.1:" in output
     assert re.search(r"update_ack +[1-9]", output)

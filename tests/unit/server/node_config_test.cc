@@ -45,7 +45,7 @@ TEST(NodeConfig, RejectsInconsistentKeys) {
       {{"client.listen=0.0.0.0:1", "client.behind_tls_proxy=true"}, "client.advertise must be"},
       {{"admin.listen=localhost"}, "must be host:port"},
       {{"peer.address_overrides.two=127.0.0.1:1"}, "two is not a node id"},
-      {{"log_level=verbose"}, "log_level must be"},
+      {{"log_level=verbose"}, "log_level \"verbose\" must be"},
       {{"node_id=0"}, "node_id 0 is outside"}};
   for (const auto& [overrides, expected] : cases) {
     EXPECT_THAT(load_config(overrides).status(), FailsWith(expected));
