@@ -1,4 +1,4 @@
-subspace_add_library(simulation subspace_test_harness)
+subspace_add_library(simulation subspace_checker subspace_test_harness)
 
 add_executable(subspace-simulate main.cc)
 target_link_libraries(subspace-simulate PRIVATE subspace_simulation CLI11::CLI11 absl::strings)

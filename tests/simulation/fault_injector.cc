@@ -15,6 +15,7 @@ FaultInjector::FaultInjector(RunContext& context, NodeSupervisor& supervisor)
   SUBSPACE_ADD_FAULT(1, crash_all_nodes);
   SUBSPACE_ADD_FAULT(2, shut_down_gracefully);
   SUBSPACE_ADD_FAULT(3, pause_process);
+  SUBSPACE_ADD_FAULT(1, pause_clients);
   SUBSPACE_ADD_FAULT(1, step_clock);
   SUBSPACE_ADD_FAULT(1, fail_sync);
   SUBSPACE_ADD_FAULT(1, fill_disk);
@@ -84,10 +85,10 @@ void FaultInjector::inject_fault() {
   (this->*fault.inject)(node);
 }
 
-void FaultInjector::schedule_repair(Task repair) {
+void FaultInjector::schedule_repair(Duration max_duration, Task repair) {
   const uint64_t id = ++last_repair_id_;
   pending_repairs_[id] = std::move(repair);
-  const Duration duration = random_.generate_duration({1ms, context_.config.max_fault_duration});
+  const Duration duration = random_.generate_duration({1ms, max_duration});
   context_.write_trace("fault lasts {} ms", duration / 1ms);
   context_.simulation.schedule(duration, [this, id] {
     if (auto entry = pending_repairs_.extract(id)) entry.mapped()();

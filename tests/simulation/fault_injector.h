@@ -31,7 +31,10 @@ class FaultInjector {
   void schedule_next_fault();
   void inject_fault();
   // `repair` runs after a random duration, or in heal_all().
-  void schedule_repair(Task repair);
+  void schedule_repair(Task repair) {
+    schedule_repair(context_.config.max_fault_duration, std::move(repair));
+  }
+  void schedule_repair(Duration max_duration, Task repair);
   void schedule_network_repair();
   SimulatedMachine& get_machine(NodeId node) { return context_.cluster.get_machine(node); }
   const std::string& get_host_name(NodeId node) { return get_machine(node).get_host_name(); }
@@ -43,6 +46,7 @@ class FaultInjector {
   void crash_all_nodes(NodeId node);
   void shut_down_gracefully(NodeId node);
   void pause_process(NodeId node);
+  void pause_clients(NodeId node);
   void step_clock(NodeId node);
 
   // disk_faults.cc
@@ -61,6 +65,7 @@ class FaultInjector {
   void reset_connections(NodeId node);
   void make_connections_half_open(NodeId node);
   void break_client_connections(NodeId node);
+
   void disturb_peer_frames(NodeId node);
 
   RunContext& context_;

@@ -39,6 +39,15 @@ void FaultInjector::pause_process(NodeId node) {
   schedule_repair([&loop = machine.get_loop()] { loop.resume(); });
 }
 
+// Often for longer than login_timeout_ms and warp_timeout_ms.
+void FaultInjector::pause_clients(NodeId /*node*/) {
+  SimulatedEventLoop& loop = random_.choose_element(context_.client_machines).get_loop();
+  if (loop.is_paused()) return;
+  context_.simulation.count_fault("clients_paused");
+  loop.pause();
+  schedule_repair(14s, [&loop] { loop.resume(); });
+}
+
 void FaultInjector::step_clock(NodeId node) {
   const Duration step =
       random_.generate_duration({1ms, choose_value<Duration>(random_, {500ms, 15s})});

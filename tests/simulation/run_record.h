@@ -3,6 +3,7 @@
 #include <memory>
 #include <vector>
 
+#include "checker/recorder.h"
 #include "simulation/run_context.h"
 
 namespace subspace {
@@ -10,7 +11,7 @@ namespace subspace {
 // Everything that clients sent and received, for the independent checker.
 class RunRecord {
  public:
-  explicit RunRecord(RunContext& context) : context_(context) {}
+  explicit RunRecord(RunContext& context);
 
   // For one Client, which must not outlive this object.
   ClientObserver& create_observer(PlayerId player);
@@ -20,6 +21,7 @@ class RunRecord {
 
  private:
   RunContext& context_;
+  checker::Recorder recorder_;
   std::vector<std::unique_ptr<ClientObserver>> observers_;
 };
 

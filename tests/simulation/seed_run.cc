@@ -6,6 +6,7 @@
 #include "simulation/cluster_operator.h"
 #include "simulation/liveness.h"
 #include "simulation/node_costs.h"
+#include "simulation/replica_comparison.h"
 
 namespace subspace {
 namespace {
@@ -56,6 +57,7 @@ void run_phases(RunContext& context) {
 
   if (!wait_until_ok(context, 60s, [&] { return cluster_operator.check_balance(); })) return;
   if (context.config.options.node_count > 0) count_node_costs(context);
+  compare_replicas(context);
   if (!check_liveness(context, workload)) return;
   record.read_back_and_check();
   if (!backup) return;
