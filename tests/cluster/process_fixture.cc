@@ -1,0 +1,30 @@
+#include "process_fixture.h"
+
+namespace subspace {
+
+void ProcessClusterTest::SetUp() {
+  LocalClusterOptions options{.directory = directory_.get_path() / "cluster",
+                              .program = SUBSPACE_PROGRAM};
+  options.settings.set_shard_count(3);
+  options.settings.set_login_timeout_ms(kLoginTimeout.count());
+  options.settings.set_warp_timeout_ms(kLoginTimeout.count());
+  cluster_ = LocalCluster::open(std::move(options)).value();
+  SUBSPACE_ASSERT_OK(cluster_->start());
+  runtime_.emplace(make_tls_runtime(cluster_->get_directory().get_ca_certificate_pem()).value());
+}
+
+void ProcessClusterTest::TearDown() {
+  EndToEndTest::TearDown();
+  if (cluster_ == nullptr) return;
+  for (const NodeId node : cluster_->list_nodes()) {
+    SUBSPACE_EXPECT_OK(cluster_->check_process(node));
+  }
+}
+
+ClientOptions ProcessClusterTest::make_client_options(const Identity& identity) {
+  return {.addresses = cluster_->get_directory().list_client_addresses(),
+          .token = cluster_->get_directory().sign_token(identity),
+          .request_timeout = 120s};
+}
+
+}  // namespace subspace
