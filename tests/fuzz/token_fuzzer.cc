@@ -1,0 +1,42 @@
+#include <openssl/hmac.h>
+
+#include <absl/strings/escaping.h>
+
+#include "auth/token.h"
+#include "fuzz_target.h"
+
+namespace subspace {
+namespace {
+
+constexpr std::string_view kSecret = "a-secret-that-only-this-fuzzer-uses";
+
+// Mutations never produce a valid signature, so the input is also tried as signed claims.
+std::string sign_claims(std::string_view claims) {
+  const std::string content = absl::WebSafeBase64Escape(R"({"alg":"HS256","typ":"JWT"})") + "." +
+                              absl::WebSafeBase64Escape(std::string(claims));
+  std::string signature(32, '\0');
+  HMAC(EVP_sha256(), kSecret.data(), kSecret.size(),
+       reinterpret_cast<const uint8_t*>(content.data()), content.size(),
+       reinterpret_cast<uint8_t*>(signature.data()), nullptr);
+  return content + "." + absl::WebSafeBase64Escape(signature);
+}
+
+StatusOr<Identity> verify_token(std::string_view secret, std::string_view token) {
+  return TokenKey::parse(secret)->verify_token(token, "game");
+}
+
+}  // namespace
+
+std::vector<std::string> make_seed_inputs() {
+  const std::string claims = R"({"sub":"7","exp":4000000000,"nbf":5,"aud":"game"})";
+  SUBSPACE_CHECK(verify_token(kSecret, sign_claims(claims)).ok());
+  return {claims, sign_claims(claims), R"({"role":"operator","exp":4e9,"aud":["game"]})"};
+}
+
+void check_input(std::string_view input) {
+  SUBSPACE_CHECK(!verify_token("another-secret-that-has-signed-nothing", input).ok());
+  const StatusOr<Identity> identity = verify_token(kSecret, sign_claims(input));
+  SUBSPACE_CHECK(!identity.ok() || identity->is_operator || identity->player != PlayerId());
+}
+
+}  // namespace subspace
