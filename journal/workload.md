@@ -52,7 +52,8 @@ At 3,000 players the bots took 0.96 cores for 23,000 frames/s on a loaded 8-core
 1%. Their cost follows the number of frames that the server sends, not the number of deliveries.
 
 A ramp of 1,000 logins/s on three nodes took about 45 s to get 3,000 bots in, most of it for the last
-few hundred. At 100 per node and second it takes the expected 10 s.
+few hundred. At 100 per node and second 1,000 bots log in without delay, but 3,000 still took 35 s or more
+while the machine was overloaded.
 
 ## Where the bots are lighter than a real game
 
