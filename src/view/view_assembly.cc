@@ -253,7 +253,8 @@ void ViewAssembly::check_landing() {
   for (const auto& [vessel, candidate] : candidates_.get_candidates())
     is_confirmed &= confirm(candidate->watch);
 
-  if (is_confirmed && !landing_->barrier_time)
+  // Before its scene has loaded, a view of a surface point has nothing to confirm.
+if (is_confirmed && is_covered() && !landing_->barrier_time)
     landing_->barrier_time = context_.feeds.get_max_log_time();
   landing_->is_assembled =
       is_confirmed && summary_.is_exact &&
