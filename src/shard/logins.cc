@@ -36,10 +36,11 @@ Logins::Logins(const ShardContext& context, RecordSet& records, PlayerTables& pl
 
 void Logins::log_in(const Origin& origin, const LoginCommand& command) {
   // A reconnection must not create an erased account again, at another time.
-if (command.previous_login_id != 0 && command.previous_login_id < last_login_id_.get() && players_.accounts.find(command.player) == nullptr) {
-return context_.send_reply(origin, make_error_reply(make_replaced_error()));
-}
-Account& account = find_or_create_account(command);
+  if (command.previous_login_id != 0 && command.previous_login_id < last_login_id_.get() &&
+      players_.accounts.find(command.player) == nullptr) {
+    return context_.send_reply(origin, make_error_reply(make_replaced_error()));
+  }
+  Account& account = find_or_create_account(command);
   SessionState& session = players_.sessions.get_mutable(command.player);
   std::erase_if(session.past_clients,
                 [&](const auto& entry) { return has_expired(entry.second.end_time); });

@@ -254,7 +254,7 @@ void ViewAssembly::check_landing() {
     is_confirmed &= confirm(candidate->watch);
 
   // Before its scene has loaded, a view of a surface point has nothing to confirm.
-if (is_confirmed && is_covered() && !landing_->barrier_time)
+  if (is_confirmed && is_covered() && !landing_->barrier_time)
     landing_->barrier_time = context_.feeds.get_max_log_time();
   landing_->is_assembled =
       is_confirmed && summary_.is_exact &&

@@ -36,7 +36,7 @@ void ViewCheck::on_frame(MonotonicTime received_at, const RecordedFrame& frame) 
     return;
   }
   if (frame.has_view) apply_update(frame.view);
-  if (run_.options.checks_view_lag && sampler_.select_frame()) {
+  if (run_.options.checks_view_lag && !frame.disconnect && sampler_.select_frame()) {
     Read read = make_read("view");
     read.barrier = received_at - run_.options.max_view_lag;
     read.lag_ms = run_.get_max_cluster_ms(run_.options.max_view_lag) *

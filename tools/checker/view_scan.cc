@@ -93,8 +93,11 @@ class ViewScan {
   void add_location(const Version& version, bool can_be_thinned, Presence& presence) const {
     const double tolerance_m = can_be_thinned ? run_.settings.position_tolerance_mm() / 1e3 : 0;
     const double reach_m = 2.0 * run_.settings.view_radius_m() + focus_spread_m_ + tolerance_m;
+    const auto can_approach = [&](const Location& centre) {
+      return run_.propagator.can_approach(*version.motion, centre, reach_m);
+    };
     if (&presence != &focus_ && view_.read.lag_ms == 0 &&
-        !run_.propagator.can_approach(*version.motion, focus_.locations.front(), reach_m)) {
+        std::ranges::none_of(focus_.locations, can_approach)) {
       presence.can_be_absent = true;
       return;
     }
@@ -104,6 +107,9 @@ class ViewScan {
     Location location = locate_at(view_.read.time);
     location.error_m += tolerance_m;
     presence.is_unknown |= location.is_ambiguous;
+    // The position jumps when thrust ends, and a view may lag behind that.
+    presence.is_unknown |= view_.read.lag_ms > 0 && version.motion->has_thrust() &&
+                           view_.read.time - view_.read.lag_ms <= version.state_time + 5'000;
     if (view_.read.lag_ms > 0 &&
         (location.is_crashed || location.body_id != version.motion->body_id)) {
       const Location earlier = locate_at(view_.read.time - view_.read.lag_ms);

@@ -275,7 +275,8 @@ class WriteMatcher {
       for (auto [entry, last] = unknown_creations_.equal_range(key); entry != last; ++entry) {
         if (!matches_creation(version, entry->second)) continue;
         set_creation(vessel, entry->second);
-        version.write = vessel.creation;
+        // Any unknown relaunch matches, so its send time proves nothing.
+        if (vessel.initial != nullptr) version.write = vessel.creation;
         unknown_creations_.erase(entry);
         return;
       }

@@ -109,6 +109,7 @@ TEST_F(ChatTest, ErasureRedactsSentAndReceivedMessagesOnly) {
   send(local_, lobby_, "secret");
   run_operator(shard_, fmt::format("erase_account < player_id: {} >", local_.id));
   EXPECT_TRUE(read(inbox_).messages(0).is_redacted());
+  EXPECT_EQ(log_in(local_, /*previous_login_id=*/local_.login_id), v1::LOGIN_REPLACED);
   ASSERT_EQ(log_in(local_), kAccepted);
   send(local_, lobby_, "new account");
   EXPECT_FALSE(is_text_stored("secret"));
