@@ -1,7 +1,7 @@
 JOBS ?= $(shell nproc)
 export JOBS
 
-.PHONY: build package demo packages test test-release test-asan lint format clean
+.PHONY: build package demo bench-peers packages test test-release test-asan lint format clean
 
 build: packages
 	cmake --preset release
@@ -9,6 +9,13 @@ build: packages
 
 demo: build
 	build/release/bin/subspace-bench run scenarios/demo.toml --report build/demo.json
+
+bench-peers: build build/valkey/bin/valkey-server
+	scripts/install-packages tools/peers/packages.txt
+	/usr/bin/python3 tools/peers/compare.py --report build/peers.json
+
+build/valkey/bin/valkey-server:
+	micromamba create -y -p $(CURDIR)/build/valkey -c conda-forge valkey-server
 
 package: build
 	packaging/build-packages build/release/bin dist
