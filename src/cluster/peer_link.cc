@@ -15,6 +15,7 @@ PeerLink::PeerLink(Context& context, std::unique_ptr<Connection> connection, boo
     : context_(context),
       connection_(std::move(connection)),
       is_outgoing_(is_outgoing),
+      deferred_flush_timer_(context.loop, [this] { flush_messages(); }),
       scope_(context.loop) {
   connection_->set_handler(*this, kMaxHelloBytes);
   connection_->send(encode_peer_hello(context_.identity));
@@ -92,7 +93,7 @@ Status PeerLink::receive_messages(std::string_view bytes) {
   return absl::OkStatus();
 }
 
-void PeerLink::on_message_appended() {
+void PeerLink::on_message_appended(Service service) {
   ++context_.counters.messages_sent;
   if (get_queued_bytes() > context_.options.max_queued_bytes) {
     SUBSPACE_COUNT_PATH("peer_queue_overflowed");
@@ -101,6 +102,11 @@ void PeerLink::on_message_appended() {
                     context_.options.max_queued_bytes));
   } else if (frame_.get_message_bytes() >= kPeerFrameFlushBytes) {
     send_frame();
+  } else if (service == Service::kFeedServer || service == Service::kFeedClient) {
+    if (is_flush_posted_ || deferred_flush_timer_.is_running()) return;
+    const MonotonicTime flush_time = send_time_ + context_.options.feed_frame_interval;
+    const MonotonicTime now = context_.loop.get_time();
+    if (flush_time > now) return deferred_flush_timer_.start(flush_time - now);
   }
   if (!std::exchange(is_flush_posted_, true)) scope_.post([this] { flush_messages(); });
 }
@@ -121,6 +127,8 @@ void PeerLink::send_frame() {
   ++context_.counters.frames_sent;
   context_.counters.bytes_sent += bytes.size();
   frame_.clear();
+  deferred_flush_timer_.stop();
+  send_time_ = context_.loop.get_time();
   time_since_send_ = {};
 }
 

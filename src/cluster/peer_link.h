@@ -7,6 +7,7 @@
 #include "cluster/cluster_clock.h"
 #include "cluster/peer_frame.h"
 #include "common/task_scope.h"
+#include "common/timer.h"
 #include "net/network.h"
 
 namespace subspace {
@@ -21,6 +22,9 @@ struct PeerLinkOptions {
   // From the start of the connection to the peer's hello. A connect into a partition is retried
   // after this time, rather than after TCP's exponential backoff.
   Duration hello_timeout = 2s;
+  // Feed messages wait until this long after the link's previous frame, unless another message
+  // takes them along. A frame costs both ends a system call and a wake-up.
+  Duration feed_frame_interval = 8ms;
   size_t max_queued_bytes = size_t{64} << 20;
 };
 
@@ -76,7 +80,7 @@ class PeerLink final : private ConnectionHandler {
   void send(Service service, const Message& message) {
     if (!send_status_.ok()) return;
     frame_.append(service, message);
-    on_message_appended();
+    on_message_appended(service);
   }
 
   void tick();
@@ -88,7 +92,7 @@ class PeerLink final : private ConnectionHandler {
 
   Status receive_hello(std::string_view bytes);
   Status receive_messages(std::string_view bytes);
-  void on_message_appended();
+  void on_message_appended(Service service);
   void flush_messages();
   void send_frame();
 
@@ -107,6 +111,8 @@ class PeerLink final : private ConnectionHandler {
   Duration time_since_send_{};
   Duration time_since_receive_{};
   uint64_t received_bytes_at_tick_ = 0;
+  MonotonicTime send_time_ = MonotonicTime::min();
+  Timer deferred_flush_timer_;
   TaskScope scope_;
 };
 

@@ -28,7 +28,7 @@ class RefreshSchedule {
   void request_refresh(UniverseTime time = kDistantPast, bool yields_output = false) {
     if (time >= due_time_) return;
     due_time_ = time;
-    on_earlier_(yields_output);
+    if (on_earlier_) on_earlier_(yields_output);
   }
 
   // Each cursor has one entry, which is no later than its vessel next needs work. They are

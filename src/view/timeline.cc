@@ -88,10 +88,6 @@ void Timeline::evict_versions(MonotonicTime now) {
   if (entries_.capacity() > 4 * entries_.size()) entries_.shrink_to_fit();
 }
 
-AttributesPtr Timeline::get_newest_attributes() const {
-  return entries_.empty() ? nullptr : entries_.back().version->attributes;
-}
-
 size_t Timeline::count_entries_until(UniverseTime time) const {
   if (!entries_.empty() && entries_.back().stamp <= time) return entries_.size();
   return std::ranges::upper_bound(entries_, time, {}, &Entry::stamp) - entries_.begin();

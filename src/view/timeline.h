@@ -46,7 +46,6 @@ class Timeline {
   void evict_versions(MonotonicTime now);
 
   size_t get_version_count() const { return entries_.size(); }
-  AttributesPtr get_newest_attributes() const;
 
  private:
   struct Entry {

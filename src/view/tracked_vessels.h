@@ -35,8 +35,8 @@ class TrackedVessels {
   ViewContext& context_;
   ViewerHost& host_;
   ViewWriter& writer_;
-  // Unused but for the cursors' sake: sampling is periodic.
-  RefreshSchedule schedule_{0, [](bool) {}};
+  // Only the cursors use it: sampling is periodic.
+  RefreshSchedule schedule_{0, nullptr};
   std::map<VesselId, Tracked> vessels_;
   std::optional<UniverseTime> sample_time_;
   Timer sample_timer_;

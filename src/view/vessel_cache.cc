@@ -53,9 +53,11 @@ bool VesselCache::apply_run(const VersionRun& run) {
 
   decoded_.clear();
   for (const internal::EncodedVersion& encoded : run.versions()) {
-    decoded_.push_back(decoder_.decode(encoded, decoded_.empty() ? timeline.get_newest_attributes()
-                                                                 : decoded_.back()->attributes));
+    decoded_.push_back(decoder_.decode(encoded, vessel.attributes));
     if (!decoded_.back() || decoded_.back()->vessel != vessel.id) return false;
+    if (vessel.attributes != decoded_.back()->attributes) {
+      vessel.attributes = decoded_.back()->attributes;
+    }
   }
   statistics_.received_version_count += decoded_.size();
   statistics_.held_version_count -= timeline.get_version_count();

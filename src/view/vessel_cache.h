@@ -16,6 +16,8 @@ class VesselCursor;
 struct HeldVessel {
   VesselId id;
   Timeline timeline;
+  // Of the version decoded last, for the next one to share.
+  AttributesPtr attributes;
   std::vector<VesselCursor*> cursors;
   std::vector<TimeInterval> pending_fetches;
   uint32_t membership_count = 0;
