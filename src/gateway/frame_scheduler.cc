@@ -10,7 +10,7 @@ namespace {
 // Frames this close to their deadline go with those that are due, which saves wake-ups.
 constexpr Duration kDeadlineSlack = 2ms;
 // About half a millisecond of sends, after which requests and commits get their turn.
-constexpr int kFramesPerSlice = 64;
+constexpr int kFramesPerSlice = 16;
 
 }  // namespace
 

@@ -3,7 +3,7 @@
 namespace subspace {
 namespace {
 
-constexpr Duration kBatchDelay = 5ms;
+constexpr Duration kBatchDelay = 15ms;
 constexpr size_t kMaxUpdateBytes = size_t{256} << 10;
 constexpr size_t kCongestionBytes = size_t{2} << 20;
 

@@ -7,8 +7,8 @@ namespace subspace {
 namespace {
 
 constexpr size_t kMaxRunningJobs = 32;
-constexpr size_t kScenesPerSlice = 8;
-constexpr size_t kFetchesPerSlice = 128;
+constexpr size_t kScenesPerSlice = 2;
+constexpr size_t kFetchesPerSlice = 32;
 constexpr Duration kCongestionDelay = 2ms;
 // A scene comes with the recorded versions of this much of its window, which a landing needs.
 constexpr Milliseconds kInitialReplay = 1s;

@@ -18,7 +18,7 @@ class RefreshQueue {
   }
 
  private:
-  static constexpr int kSliceSize = 64;
+  static constexpr int kSliceSize = 8;
 
   void run_slice() {
     for (int count = 0; count < kSliceSize && queue_.has_waiters(); ++count) queue_.notify_first();
