@@ -88,6 +88,7 @@ void PlayerSession::handle_read(const v1::Request& request, MonotonicTime now) {
 
   switch (request.kind_case()) {
     case v1::Request::kSetFocus:
+      syncs_->discard_focuses();
       viewer_->set_focus(request.set_focus().focus());
       return send_reply_after_landing(request_id, now, {});
     case v1::Request::kTrack: {

@@ -34,6 +34,10 @@ void SyncQueue::add_request(const v1::Request& request) {
   if (syncs_.size() == 1) start_sync();
 }
 
+void SyncQueue::discard_focuses() {
+  for (PendingSync& sync : syncs_) sync.request.mutable_sync()->clear_focus();
+}
+
 void SyncQueue::start_sync() {
   failed_lookup_count_ = 0;
   preparation_.emplace(context_.loop);

@@ -19,6 +19,9 @@ class SyncQueue {
   void add_request(const v1::Request& request);
   size_t get_unanswered_count() const { return syncs_.size(); }
 
+  // A later SetFocus wins over the focus of every sync that is still unanswered.
+  void discard_focuses();
+
   bool is_awaiting(CallId call) const { return call == call_; }
   void accept_reply(const v1::Reply& reply);
 

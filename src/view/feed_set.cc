@@ -132,9 +132,10 @@ void FeedSet::release_lagging_shards() {
   for (size_t index = 0; index < shards_.size(); ++index) {
     ShardState& shard = shards_[index];
     if (now >= shard.avoid_until) preferences_.avoided_nodes[index] = NodeId();
-    // Without a leader, every other replica lags too.
-    const bool is_lagging = shard.feed && now - shard.feed->opened_at >= kMinFeedAge &&
-                            shard.log_time < min_log_time && router_.find_leader(ShardId(index));
+    // Without a leader every replica lags, unless it is only this node that cannot reach it.
+    const bool is_lagging =
+        shard.feed && now - shard.feed->opened_at >= kMinFeedAge && shard.log_time < min_log_time &&
+        (router_.find_leader(ShardId(index)) || shard.feed->node == preferences_.local_node);
     shard.lag_count = is_lagging ? shard.lag_count + 1 : 0;
     is_move_due |= shard.lag_count >= kLagCountBeforeMove;
   }
