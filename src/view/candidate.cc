@@ -59,7 +59,10 @@ ViewBounds select_vessels(CandidateMap& candidates, const v1::Settings& settings
   if (ranks.size() > view_size) {
     const auto first_cut = ranks.begin() + static_cast<ptrdiff_t>(view_size);
     std::nth_element(ranks.begin(), first_cut, ranks.end());
-    bounds.cut_distance_m = first_cut->candidate->distance_m;
+    // Halfway between the two sides, the distance stays true for longest as vessels move.
+    const Candidate& last_kept = *std::max_element(ranks.begin(), first_cut)->candidate;
+    const double outer_m = first_cut->candidate->distance_m;
+    bounds.cut_distance_m = last_kept.is_pinned ? outer_m : (last_kept.distance_m + outer_m) / 2;
     for (auto rank = first_cut; rank != ranks.end(); ++rank) rank->candidate->is_in_view = false;
     ranks.erase(first_cut, ranks.end());
   }

@@ -4,8 +4,10 @@ namespace subspace {
 namespace {
 
 bool is_pair_change(const Candidate& candidate) {
-  return candidate.is_in_view && candidate.has_change() &&
-         reveals_pair_write(candidate.staged, candidate.cursor.get_version());
+  // A departure counts too: a visitor has no position until its host shows the dock.
+  const HeldVersionPtr& version = candidate.cursor.get_version();
+  return candidate.has_change() && version && version != candidate.staged &&
+         reveals_pair_write(candidate.staged, version);
 }
 
 bool is_unsettled(const Candidate& candidate, UniverseTime time) {
@@ -120,8 +122,14 @@ void CandidateSet::stage_changes(ViewWriter& writer, bool allows_pair_changes) {
     writer.change_version(version->vessel, version, nullptr);
   }
   departed_.clear();
+  // While a departure stays behind, an arrival could exceed max_view_size.
+  const bool allows_arrivals =
+      allows_pair_changes || std::ranges::none_of(changed_, [](const Candidate* candidate) {
+        return !candidate->is_in_view && is_pair_change(*candidate);
+      });
   std::erase_if(changed_, [&](Candidate* candidate) {
     if (!allows_pair_changes && is_pair_change(*candidate)) return false;
+    if (!allows_arrivals && !candidate->staged) return false;
     candidate->is_listed_changed = false;
     if (!candidate->has_change()) return true;
     HeldVersionPtr next = candidate->is_in_view ? candidate->cursor.get_version() : nullptr;
@@ -136,7 +144,7 @@ void CandidateSet::stage_empty_view(ViewWriter& writer) {
     candidate->is_in_view = false;
     note_change(*candidate);
   }
-  stage_changes(writer, false);
+  stage_changes(writer, true);
 }
 
 }  // namespace subspace

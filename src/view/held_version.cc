@@ -10,6 +10,14 @@ MotionSample HeldVersion::get_sample(const SolarSystem& system, UniverseTime tim
   return sample_motion(motion, *trajectory, time);
 }
 
+const std::vector<VesselId>& HeldVersion::get_visitors() const {
+  if (visitors.empty() && attributes->has_visitors()) {
+    const v1::VesselAttributes decoded = attributes->decode();
+    for (const auto& port : decoded.occupied_ports()) visitors.emplace_back(port.visitor_id());
+  }
+  return visitors;
+}
+
 bool have_equal_attributes(const HeldVersionPtr& first, const HeldVersionPtr& second) {
   return first && second &&
          (first->attributes == second->attributes ||

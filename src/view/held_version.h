@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "model/attributes.h"
 #include "view/relative_motion.h"
@@ -18,6 +19,7 @@ class EncodedVersion;
 struct HeldVersion {
   bool has_position() const { return !is_removal && !attributes->is_docked(); }
   MotionSample get_sample(const SolarSystem& system, UniverseTime time) const;
+  const std::vector<VesselId>& get_visitors() const;
 
   VesselId vessel;
   uint64_t sequence = 0;
@@ -30,8 +32,9 @@ struct HeldVersion {
   // A v1::VesselVersion without attributes.
   std::string encoded;
   Motion motion;
-  // Prepared by the first viewer that needs it.
+  // Both are prepared by the first viewer that needs them.
   mutable std::optional<Trajectory> trajectory;
+  mutable std::vector<VesselId> visitors;
 };
 
 using HeldVersionPtr = std::shared_ptr<const HeldVersion>;

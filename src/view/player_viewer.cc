@@ -9,6 +9,10 @@ namespace {
 constexpr Milliseconds kPreloadLead = 300ms;
 // A view is late rather than incomplete while it waits this long for a version.
 constexpr Milliseconds kMaxFetchDelay = 350ms;
+// The same for a version that the horizon holds back.
+constexpr Milliseconds kMaxHorizonDelay = 900ms;
+// In real time, between two readings of the tracked vessels while the view is suspended.
+constexpr Milliseconds kSamplingInterval = 400ms;
 // Log time advances in steps and without notice, so a viewer that is due polls for it.
 constexpr Milliseconds kPollInterval = 5ms;
 constexpr Milliseconds kMaxPollInterval = 100ms;
@@ -21,7 +25,7 @@ ClusterTime estimate_arrival(const Clock& clock, ClusterTime now, UniverseTime t
   const UniverseTime current = clock.get_time(now);
   if (time <= current) return now;
   const int64_t rate = std::max(clock.get_rate(now), 1U);
-  return now + (std::min(time - current, kMaxSleep) + Milliseconds(rate - 1)) / rate;
+  return now + (std::min(time - current, kMaxSleep * rate) + Milliseconds(rate - 1)) / rate;
 }
 
 }  // namespace
@@ -31,7 +35,7 @@ PlayerViewer::PlayerViewer(ViewContext& context, ViewerHost& host)
       host_(host),
       clock_(host.get_clock()),
       is_warping_(clock_.is_warping(host.get_log_time())),
-      tracked_(context, host, writer_),
+      tracker_(context, [this](bool) { schedule_wake(); }),
       wake_timer_(context.loop, [this] { context_.refresh_queue.add_waiter(refresh_waiter_); }),
       refresh_waiter_([this] { on_wake(); }),
       completeness_waiter_([this] { context_.refresh_queue.add_waiter(refresh_waiter_); }) {
@@ -54,6 +58,11 @@ void PlayerViewer::on_clock_changed() {
     start_landing();
   }
   context_.refresh_queue.add_waiter(refresh_waiter_);
+}
+
+void PlayerViewer::set_tracked_vessels(std::span<const VesselId> vessels) {
+  tracker_.set_vessels(vessels, host_.get_time(), writer_);
+  schedule_wake();
 }
 
 void PlayerViewer::prepare_landing(const Clock& clock, const v1::Focus& focus, Task on_assembled) {
@@ -88,6 +97,10 @@ bool PlayerViewer::is_ready_to_land(const ViewAssembly& assembly) const {
   return assembly.is_assembled() && (!assembly.has_focus() || context_.feeds.is_complete());
 }
 
+bool PlayerViewer::can_stage_landing() const {
+  return !assembly_ || (is_ready_to_land(*assembly_) && tracker_.is_exact());
+}
+
 void PlayerViewer::append_output(UniverseTime time, std::string& frame) {
   update_view();
   if (is_landing_pending_) stage_landing(time);
@@ -102,12 +115,21 @@ void PlayerViewer::update_view() {
     is_warping_ = false;
     start_landing();
   }
-  if (clock_.get_rate(now) > context_.settings.max_view_warp_rate()) return suspend_view();
-  if (is_landing_pending_) return assemble_landing(clock_.get_time(now));
-  if (assembly_) return stage_changes(clock_.get_time(now));
-  // The warp has slowed down.
-  start_landing();
-  assemble_landing(clock_.get_time(now));
+  const UniverseTime time = clock_.get_time(now);
+  const bool is_suspended = clock_.get_rate(now) > context_.settings.max_view_warp_rate();
+  tracker_.set_sampling_interval(is_suspended ? kSamplingInterval * int64_t{clock_.rate} : 0ms);
+  tracker_.refresh(time);
+  if (is_suspended) {
+    suspend_view();
+  } else if (assembly_ && !is_landing_pending_) {
+    return stage_changes(time);
+  } else {
+    // With no landing pending, the warp has slowed down.
+    if (!is_landing_pending_) start_landing();
+    assemble_landing(time);
+  }
+  // Until a landing, the client keeps its old view, which cannot follow a two-vessel write.
+  tracker_.stage_changes(writer_, !is_landing_pending_ && tracker_.is_exact());
 }
 
 void PlayerViewer::suspend_view() {
@@ -136,8 +158,10 @@ void PlayerViewer::assemble_landing(UniverseTime time) {
 // A suspended view has no assembly, and lands empty.
 void PlayerViewer::stage_landing(UniverseTime time) {
   if (assembly_) {
-    if (is_ready_to_land(*assembly_)) assembly_->survey_vessels(time);
-    if (!is_ready_to_land(*assembly_)) return;
+    if (!can_stage_landing()) return;
+    assembly_->survey_vessels(time);
+    tracker_.survey_vessels(time);
+    if (!can_stage_landing()) return;
   }
   writer_.begin_landing(focus_);
   is_landing_pending_ = false;
@@ -151,9 +175,15 @@ void PlayerViewer::stage_landing(UniverseTime time) {
 void PlayerViewer::stage_changes(UniverseTime time) {
   assembly_->refresh(time);
   // One version of a two-vessel write is shown only if the other is certain to be shown with it.
-  if (assembly_->has_pair_change()) assembly_->apply_events(time);
-  const bool is_exact = assembly_->get_summary().is_exact;
+  const bool has_pair_change = assembly_->has_pair_change() || tracker_.has_pair_change();
+  if (has_pair_change) {
+    assembly_->apply_events(time);
+    tracker_.survey_vessels(time);
+  }
+  const bool is_exact =
+      assembly_->get_summary().is_exact && (!has_pair_change || tracker_.is_exact());
   assembly_->stage_changes(writer_, is_exact);
+  tracker_.stage_changes(writer_, is_exact);
   fetch_deadline_ = is_exact ? kEndOfTime : std::min(fetch_deadline_, time + kMaxFetchDelay);
   writer_.set_status(get_status(time));
 }
@@ -162,7 +192,14 @@ v1::ViewStatus PlayerViewer::get_status(UniverseTime time) const {
   if (focus_.centre_case() == v1::Focus::CENTRE_NOT_SET) return v1::VIEW_STATUS_NO_FOCUS;
   if (!context_.feeds.is_complete() && assembly_->has_focus()) return v1::VIEW_STATUS_INCOMPLETE;
   if (!assembly_->is_covered() || time >= fetch_deadline_) return v1::VIEW_STATUS_INCOMPLETE;
-  return assembly_->has_focus() ? v1::VIEW_STATUS_COMPLETE : v1::VIEW_STATUS_NO_FOCUS;
+  const CursorSummary& summary = assembly_->get_summary();
+  if (summary.blocked_pair_time &&
+      host_.get_log_time() >= *summary.blocked_pair_time + kMaxHorizonDelay) {
+    return v1::VIEW_STATUS_INCOMPLETE;
+  }
+  // A view that lacks versions may keep its status for a moment, but not gain it.
+  const auto status = assembly_->has_focus() ? v1::VIEW_STATUS_COMPLETE : v1::VIEW_STATUS_NO_FOCUS;
+  return summary.is_exact || writer_.get_status() == status ? status : v1::VIEW_STATUS_INCOMPLETE;
 }
 
 void PlayerViewer::update_prepared_landing() {
@@ -190,9 +227,11 @@ void PlayerViewer::on_wake() {
     context_.completeness_signal.add_waiter(completeness_waiter_);
   update_prepared_landing();
   update_view();
-  if (is_landing_pending_) {
-    if (!assembly_ || is_ready_to_land(*assembly_)) host_.on_view_output(OutputPriority::kUrgent);
-  } else if (writer_.has_output() && !std::exchange(is_frame_requested_, true)) {
+  // The mere start of a landing is not worth a frame.
+  const bool has_output = is_landing_pending_ ? writer_.has_versions() : writer_.has_output();
+  if (is_landing_pending_ && can_stage_landing()) {
+    host_.on_view_output(OutputPriority::kUrgent);
+  } else if (has_output && !std::exchange(is_frame_requested_, true)) {
     host_.on_view_output(OutputPriority::kOrdinary);
   }
   schedule_wake();
@@ -221,7 +260,11 @@ std::optional<ClusterTime> PlayerViewer::get_wake_time() const {
     include(estimate_arrival(prepared_->clock, now, prepared_->assembly->get_due_time()));
   }
   // A requested frame refreshes the view anyway.
-  if (assembly_ && (is_landing_pending_ || !is_frame_requested_)) {
+  const bool needs_refresh = is_landing_pending_ || !is_frame_requested_;
+  if (needs_refresh) include(estimate_arrival(clock_, now, tracker_.get_due_time()));
+  if (needs_refresh && assembly_) {
+    const std::optional<ClusterTime> blocked = assembly_->get_summary().blocked_pair_time;
+    if (blocked && *blocked + kMaxHorizonDelay > now) include(*blocked + kMaxHorizonDelay);
     include(estimate_arrival(clock_, now, assembly_->get_due_time()));
     if (fetch_deadline_ > clock_.get_time(now))
       include(estimate_arrival(clock_, now, fetch_deadline_));

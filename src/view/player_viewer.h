@@ -3,8 +3,9 @@
 #include <memory>
 #include <optional>
 
-#include "view/tracked_vessels.h"
+#include "view/tracker.h"
 #include "view/view_assembly.h"
+#include "view/viewer.h"
 
 namespace subspace {
 
@@ -18,9 +19,7 @@ class PlayerViewer final : public Viewer {
   void set_focus(const v1::Focus& focus) override;
   const v1::Focus& get_focus() const override { return focus_; }
   void on_clock_changed() override;
-  void set_tracked_vessels(std::span<const VesselId> vessels) override {
-    tracked_.set_vessels(vessels);
-  }
+  void set_tracked_vessels(std::span<const VesselId> vessels) override;
   void prepare_landing(const Clock& clock, const v1::Focus& focus, Task on_assembled) override;
   void cancel_prepared_landing() override { prepared_.reset(); }
   void adopt_prepared_landing() override;
@@ -40,6 +39,7 @@ class PlayerViewer final : public Viewer {
   std::unique_ptr<ViewAssembly> create_assembly(const v1::Focus& focus);
   void start_landing();
   bool is_ready_to_land(const ViewAssembly& assembly) const;
+  bool can_stage_landing() const;
 
   void update_view();
   void suspend_view();
@@ -72,7 +72,7 @@ class PlayerViewer final : public Viewer {
   // The view is reported incomplete from this time on, unless the missing versions arrive.
   UniverseTime fetch_deadline_ = kEndOfTime;
   bool is_frame_requested_ = false;
-  TrackedVessels tracked_;
+  Tracker tracker_;
 
   std::optional<ClusterTime> wake_time_;
   Timer wake_timer_;

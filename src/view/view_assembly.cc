@@ -64,14 +64,14 @@ void ViewAssembly::run_refresh(UniverseTime time) {
   lease_.adopt_successor();
   // A pass repeats only if it acquired a scene that is already loaded.
   do {
-    if (candidates_.follow_scene(lease_.get_scene()) || lease_.get_due_time() <= kDistantPast ||
+    if (candidates_.follow_scene(lease_.get_scene()) ||
         schedule_.get_survey_time(lease_.get_due_time()) <= time) {
       selection_time_ = kDistantPast;
     }
     evaluate_due_candidates();
     if (selection_time_ > time) break;
     // New bounds can make more distances due. Each is measured at most once, so this ends.
-    while (selection_time_ != kEndOfTime) {
+    while (selection_time_ <= time) {
       select_view();
       evaluate_due_candidates();
     }
@@ -136,6 +136,11 @@ void ViewAssembly::advance_cursor(Candidate& candidate) {
   cursor.prefetch_versions(context_.cache);
   if (has_changed) {
     candidate.motion_due_time = kDistantPast;
+    // Updates change the near set even if no vessel enters or leaves.
+    if (++unranked_version_count_ > context_.settings.near_set_size() ||
+        bounds_.near_distance_m != kInfiniteDistance) {
+      selection_time_ = std::min(selection_time_, schedule_.get_survey_time(time_));
+    }
     if (!have_equal_attributes(previous, cursor.get_version())) selection_time_ = kDistantPast;
   }
   candidates_.note_candidate(candidate, time_);
@@ -164,10 +169,8 @@ void ViewAssembly::evaluate_candidate(Candidate& candidate) {
   if (candidate.get_host() == VesselId()) {
     const double distance_m = candidate.separation.get_distance();
     const double previous_m = std::exchange(candidate.distance_m, distance_m);
-    const auto has_crossed = [&](double boundary_m) {
-      return (previous_m < boundary_m) != (distance_m < boundary_m);
-    };
-    if (has_crossed(bounds_.get_reach()) || has_crossed(bounds_.radius_m)) {
+    if ((previous_m <= bounds_.radius_m) != (distance_m <= bounds_.radius_m) ||
+        (!candidate.is_pinned && candidate.is_in_view != (distance_m < bounds_.get_reach()))) {
       selection_time_ = kDistantPast;
     }
   }
@@ -194,6 +197,7 @@ void ViewAssembly::select_view() {
     }
   }
   selection_time_ = kEndOfTime;
+  unranked_version_count_ = 0;
 }
 
 void ViewAssembly::require_dependents() {
@@ -218,8 +222,9 @@ void ViewAssembly::require_dependents() {
       candidate->motion_due_time = kDistantPast;
     }
     candidate->distance_m = candidate->separation.get_distance();
-    if (candidate->distance_m <= bounds_.radius_m &&
-        candidate->cursor.get_version()->attributes->has_visitors()) {
+    const HeldVersionPtr& version = candidate->cursor.get_version();
+    if (candidate->distance_m <= bounds_.radius_m && version &&
+        version->attributes->has_visitors()) {
       hosts.push_back(candidate.get());
     }
   }
@@ -227,9 +232,8 @@ void ViewAssembly::require_dependents() {
 }
 
 void ViewAssembly::require_visitors(const Candidate& host, bool is_pinned) {
-  const v1::VesselAttributes attributes = host.cursor.get_version()->attributes->decode();
-  for (const v1::OccupiedPort& port : attributes.occupied_ports()) {
-    Candidate& visitor = candidates_.require_vessel(VesselId(port.visitor_id()), time_, false);
+  for (const VesselId vessel : host.cursor.get_version()->get_visitors()) {
+    Candidate& visitor = candidates_.require_vessel(vessel, time_, false);
     if (visitor.motion_due_time <= time_) evaluate_candidate(visitor);
     if (visitor.get_host() != host.cursor.get_vessel()) continue;
     visitor.distance_m = host.distance_m;

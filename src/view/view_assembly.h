@@ -79,6 +79,8 @@ class ViewAssembly {
   UniverseTime full_survey_time_ = kEndOfTime;
   // When the bounds have to be recomputed, because distances have changed.
   UniverseTime selection_time_ = kDistantPast;
+  // The versions applied since they were last computed.
+  size_t unranked_version_count_ = 0;
   CursorSummary summary_{.is_exact = false};
 
   std::optional<Landing> landing_;

@@ -1,0 +1,1 @@
+subspace_add_test(view subspace_view subspace_scene subspace_test_support)

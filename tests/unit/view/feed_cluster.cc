@@ -1,0 +1,182 @@
+#include "feed_cluster.h"
+
+#include "common/slot.h"
+
+namespace subspace {
+namespace {
+
+constexpr Milliseconds kTickInterval = 10ms;
+
+size_t get_shard_index(VesselId vessel) {
+  return get_shard(get_slot(vessel), FeedCluster::kShardCount).value;
+}
+
+}  // namespace
+
+struct FeedCluster::ScriptedReplica final : ReadableShard {
+  ScriptedReplica(ShardId shard_id, const std::vector<Entry>& entries)
+      : shard(shard_id), log(entries) {}
+
+  ClusterTime get_log_time() const override { return log[applied_count - 1].time; }
+  ClusterTime get_resolved_time() const override {
+    ClusterTime time = get_log_time();
+    for (const auto& intent : log[applied_count - 1].intents) time = std::min(time, intent.second);
+    return time;
+  }
+  bool has_intent(VesselId vessel) const override {
+    return log[applied_count - 1].intents.contains(vessel);
+  }
+  void pass_read_barrier(Callback<void(bool)> on_done) override {
+    barriers.push_back(std::move(on_done));
+  }
+
+  void apply_entries(ShardObserver& observer) {
+    while (applied_count < log.size()) {
+      const Entry& entry = log[applied_count++];
+      history->set_log_time(entry.time);
+      if (entry.version) {
+        history->append(entry.version);
+        observer.on_version_appended(shard, entry.version);
+      }
+      observer.on_entry_applied(shard);
+    }
+    for (auto& on_done : std::exchange(barriers, {})) on_done(true);
+  }
+
+  ShardId shard;
+  const std::vector<Entry>& log;
+  size_t applied_count = 1;
+  bool is_checkpointing = false;
+  std::unique_ptr<ShardHistory> history;
+  std::vector<Callback<void(bool)>> barriers;
+};
+
+struct FeedCluster::DataNode {
+  DataNode(FeedCluster& cluster, NodeId node)
+      : id(node),
+        machine(cluster.simulation, "node" + std::to_string(node.value)),
+        network(cluster.peer_hub_, machine.get_loop(), node),
+        history(machine.get_loop(), machine.get_store(), machine.get_file_system(), cluster.system,
+                make_history_options(cluster.settings)),
+        server(machine.get_loop(), network, history, cluster.settings) {}
+
+  NodeId id;
+  SimulatedMachine machine;
+  FakePeerNetwork network;
+  History history;
+  std::list<ScriptedReplica> replicas;
+  FeedServer server;
+  bool is_stalled = false;
+};
+
+FeedCluster::FeedCluster(uint64_t seed, const v1::Settings& base_settings)
+    : settings(base_settings), simulation(seed) {
+  settings.set_shard_count(kShardCount);
+  for (std::vector<Entry>& log : logs_) log.push_back({log_time_});
+  for (uint32_t index = 0; index < kShardCount; ++index) {
+    DataNode& node = *nodes_.emplace_back(std::make_unique<DataNode>(*this, NodeId(index + 1)));
+    for (const ShardId shard : {ShardId(index), ShardId((index + 1) % kShardCount)}) {
+      ScriptedReplica& replica = node.replicas.emplace_back(shard, logs_[shard.value]);
+      replica.history =
+          *ShardHistory::load(system, node.history.get_options(), shard, node.machine.get_store());
+      replica.history->attach(node.history);
+      node.server.on_shard_opened(shard, replica);
+      router_hub_.announce_replica(node.id, shard, Term(1), shard.value == index, true);
+    }
+  }
+  gateway_clock_.raise_to(log_time_);
+  views = std::make_unique<ViewService>(gateway_loop, gateway_network_, gateway_router_,
+                                        gateway_clock_, settings, system);
+  simulation.schedule(kTickInterval, [this] { run_tick(); });
+  simulation.run_for(2s);
+}
+
+FeedCluster::~FeedCluster() = default;
+
+VesselId FeedCluster::allocate_vessel_id() {
+  const uint64_t serial = ++vessel_count_;
+  return make_vessel_id(Slot(serial % kShardCount * 22000), serial);
+}
+
+void FeedCluster::commit_version(Version version) {
+  const auto shared = std::make_shared<const Version>(std::move(version));
+  std::vector<Entry>& log = logs_[get_shard_index(shared->vessel)];
+  log.push_back({log_time_, log.back().intents, shared});
+  log.back().intents.erase(shared->vessel);
+  histories[shared->vessel].emplace_back(shared, simulation.get_time());
+}
+
+void FeedCluster::commit_pair(Version host, Version visitor, Duration delay) {
+  std::vector<Entry>& log = logs_[get_shard_index(visitor.vessel)];
+  log.push_back({log_time_, log.back().intents});
+  log.back().intents[visitor.vessel] = log_time_;
+  host.pair_time = visitor.pair_time = host.cluster_time = visitor.cluster_time = log_time_;
+  std::tie(host.partner, host.partner_sequence) = std::pair(visitor.vessel, visitor.sequence);
+  std::tie(visitor.partner, visitor.partner_sequence) = std::pair(host.vessel, host.sequence);
+  commit_version(std::move(host));
+  simulation.schedule(delay, [this, visitor] { commit_version(visitor); });
+}
+
+bool FeedCluster::has_intent(VesselId vessel) const {
+  return logs_[get_shard_index(vessel)].back().intents.contains(vessel);
+}
+
+VersionPtr FeedCluster::find_version(VesselId vessel, UniverseTime time) const {
+  const auto& history = histories.at(vessel);
+  const auto found = std::find_if(history.rbegin(), history.rend(),
+                                  [&](const auto& entry) { return entry.first->stamp <= time; });
+  return found == history.rend() ? nullptr : found->first;
+}
+
+void FeedCluster::set_node_reachable(size_t index, bool is_reachable) {
+  peer_hub_.set_all_links_up(nodes_[index]->id, is_reachable);
+  router_hub_.set_reachable(nodes_[index]->id, is_reachable);
+}
+
+void FeedCluster::set_node_stalled(size_t index, bool is_stalled) {
+  nodes_[index]->is_stalled = is_stalled;
+}
+
+void FeedCluster::close_replicas(size_t index) {
+  DataNode& node = *nodes_[index];
+  node.is_stalled = true;
+  for (const ScriptedReplica& replica : node.replicas) node.server.on_shard_closed(replica.shard);
+}
+
+void FeedCluster::start_checkpoints() {
+  for (const auto& node : nodes_) {
+    for (ScriptedReplica& replica : node->replicas) {
+      if (std::exchange(replica.is_checkpointing, true)) continue;
+      Checkpoint checkpoint = replica.history->begin_checkpoint();
+      node->machine.get_loop().run_in_background(
+          BackgroundQueue::kStore,
+          [&store = node->machine.get_store(), encode = std::move(checkpoint.encode)]() mutable {
+            WriteBatch batch;
+            SUBSPACE_CHECK(encode(store, batch).ok() && store.write(batch).ok());
+          },
+          [&replica, on_written = std::move(checkpoint.on_written)]() mutable {
+            on_written();
+            replica.is_checkpointing = false;
+          });
+    }
+  }
+}
+
+SceneStatistics FeedCluster::get_scene_statistics(size_t index) const {
+  return nodes_[index]->server.get_statistics();
+}
+
+void FeedCluster::run_tick() {
+  log_time_ = log_time_ + kTickInterval;
+  for (std::vector<Entry>& log : logs_) log.push_back({log_time_, log.back().intents});
+  for (const auto& node : nodes_) {
+    for (ScriptedReplica& replica : node->replicas) {
+      if (!node->is_stalled && simulation.get_random().generate_bool(0.8)) {
+        replica.apply_entries(node->server);
+      }
+    }
+  }
+  simulation.schedule(kTickInterval, [this] { run_tick(); });
+}
+
+}  // namespace subspace

@@ -1,0 +1,102 @@
+#include "test_universe.h"
+#include "view/release.h"
+
+namespace subspace {
+namespace {
+
+class VesselReadsTest : public testing::Test, public TestUniverse {
+ protected:
+  v1::Reply wait_for_reply(auto method, const auto&... arguments) {
+    std::optional<v1::Reply> reply;
+    (*views.*method)(arguments..., [&](v1::Reply result) { reply = std::move(result); });
+    EXPECT_FALSE(reply) << "the callback ran before the call returned";
+    SUBSPACE_CHECK(simulation.run_until([&] { return reply.has_value(); },
+                                        Milliseconds(settings.request_timeout_ms())));
+    return *reply;
+  }
+
+  v1::Reply get_vessel(VesselId vessel, UniverseTime time) {
+    return wait_for_reply(&ViewService::get_vessel, vessel, time);
+  }
+};
+
+TEST_F(VesselReadsTest, LookUpAnswersAtTheGivenTime) {
+  const UniverseTime start = get_time();
+  const VesselId vessel = launch_vessel(make_motion(kEarth, start, {{6.4e6, 0, 0}, {0, 10, 0}}));
+  Version removal = make_next_version(vessel, v1::WRITE_KIND_REMOVE);
+  removal.stamp = start + 2h;
+  commit_version(removal);
+
+  EXPECT_EQ(get_vessel(vessel, start + 2h).error().code(), v1::NOT_FOUND);
+  EXPECT_EQ(get_vessel(vessel, start - 1ms).error().code(), v1::NOT_FOUND);
+  EXPECT_NEAR(get_vessel(vessel, start + 1s).vessel().motion().y_mm(), 10'000, 1);
+  EXPECT_EQ(get_vessel(vessel, start + 1h).vessel().status(), v1::VESSEL_STATUS_CRASHED);
+  EXPECT_EQ(wait_for_reply(&ViewService::get_definition, vessel, start - 1ms).error().code(),
+            v1::NOT_FOUND);
+}
+
+TEST_F(VesselReadsTest, LookUpWaitsForAnIntent) {
+  const VesselId visitor = launch_nearby({});
+  write_pair(v1::WRITE_KIND_DOCK, launch_nearby({}), visitor, 500ms);
+  EXPECT_EQ(get_vessel(visitor, get_time()).vessel().status(), v1::VESSEL_STATUS_DOCKED);
+}
+
+TEST_F(VesselReadsTest, ListingMergesTheShardsInIdOrder) {
+  std::vector<uint64_t> expected;
+  for (int index = 0; index < 50; ++index) expected.push_back(launch_nearby({}).value);
+  std::ranges::sort(expected);
+  launch_vessel(make_nearby_motion({}, get_time() + 1h));
+
+  v1::ListVessels request;
+  request.set_owner_id(7);
+  request.set_limit(7);
+  std::vector<uint64_t> listed;
+  do {
+    const v1::Reply reply = wait_for_reply(&ViewService::list_vessels, request, get_time());
+    EXPECT_LE(reply.vessels().vessels_size(), 7);
+    for (const auto& record : reply.vessels().vessels()) {
+      listed.push_back(record.version().vessel_id());
+    }
+    request.set_after_vessel_id(reply.vessels().next_after_vessel_id());
+  } while (request.after_vessel_id() != 0);
+  EXPECT_EQ(listed, expected);
+}
+
+TEST_F(VesselReadsTest, OperatorPagesThroughVersions) {
+  const VesselId vessel = launch_nearby({});
+  for (int index = 0; index < 4; ++index) apply_thrust(vessel, 1);
+  v1::ListVersions request;
+  request.set_vessel_id(vessel.value);
+  request.set_limit(3);
+  v1::OperatorResult page = wait_for_reply(&ViewService::list_versions, request).operator_result();
+  EXPECT_EQ(page.versions_size(), 3);
+  EXPECT_TRUE(page.has_more_versions());
+  request.set_after_sequence(3);
+  page = wait_for_reply(&ViewService::list_versions, request).operator_result();
+  EXPECT_EQ(page.versions_size(), 2);
+  EXPECT_FALSE(page.has_more_versions());
+}
+
+TEST_F(VesselReadsTest, ReadSurvivesOneNodeAndIsRefusedWithoutAny) {
+  const VesselId vessel = launch_nearby({});
+  for (size_t node = 0; node < kShardCount; ++node) {
+    simulation.schedule(10us, [this, node] { set_node_reachable(node, false); });
+    EXPECT_TRUE(get_vessel(vessel, get_time()).has_vessel());
+    set_node_reachable(node, true);
+    simulation.run_for(3s);
+  }
+  for (size_t node = 0; node < kShardCount; ++node) set_node_reachable(node, false);
+  EXPECT_EQ(get_vessel(vessel, get_time()).error().code(), v1::UNAVAILABLE);
+}
+
+TEST(ReleaseTest, StaleErrorLosesAVersionFromTheFuture) {
+  v1::Reply reply;
+  reply.mutable_error()->mutable_current_version()->set_stamp(100);
+  release_reply(UniverseTime(100), reply);
+  EXPECT_TRUE(reply.error().has_current_version());
+  release_reply(UniverseTime(99), reply);
+  EXPECT_FALSE(reply.error().has_current_version());
+}
+
+}  // namespace
+}  // namespace subspace

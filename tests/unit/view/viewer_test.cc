@@ -1,0 +1,259 @@
+#include <gmock/gmock.h>
+
+#include "test_universe.h"
+
+namespace subspace {
+namespace {
+
+using testing::UnorderedElementsAre;
+
+class ViewerTest : public testing::Test, public TestUniverse {
+ protected:
+  void SetUp() override { ASSERT_TRUE(player.wait_for_landing()); }
+
+  bool wait_for_status(v1::ViewStatus status, Duration timeout) {
+    return simulation.run_until([&] { return player.last_update.status() == status; }, timeout);
+  }
+  bool shows_head(const TestPlayer& viewer, VesselId vessel) {
+    return viewer.view.contains(vessel) && viewer.view.at(vessel) == find_version(vessel);
+  }
+
+  VesselId ship = launch_nearby({});
+  TestPlayer player{*this, get_time(), make_focus(ship)};
+};
+
+TEST_F(ViewerTest, LandingInASharedSceneReflectsADeferredMatch) {
+  // The second update stays close to the first, and reaches the focus 10 minutes later.
+  const UniverseTime later = get_time() + 10min;
+  const VesselId other = launch_nearby({0, 0, 100e3});
+  const Motion burn = make_nearby_motion({{0, 0, 100e3}, {0, 0, 100}}, get_time());
+  const VesselId focus = launch_vessel(make_motion(kEarth, later, propagate(system, burn, later)));
+  TestPlayer first(*this, later, make_focus(focus));
+  ASSERT_TRUE(first.wait_for_landing());
+  EXPECT_THAT(first.get_visible_vessels(), UnorderedElementsAre(focus));
+
+  commit_version(make_next_version(other, v1::WRITE_KIND_SET_ACCESS));
+  update_vessel(other, burn);
+  const uint64_t scene_count = views->get_statistics().opened_scene_count;
+  TestPlayer second(*this, first.get_time(), make_focus(focus));
+  ASSERT_TRUE(second.wait_for_landing());
+  EXPECT_TRUE(shows_head(second, other));
+  EXPECT_EQ(views->get_statistics().opened_scene_count, scene_count);
+}
+
+TEST_F(ViewerTest, ShowsAThreeSecondCrossing) {
+  const UniverseTime crossing_time = get_time() + 200s;
+  StateVector state = propagate(system, find_version(ship)->motion, crossing_time);
+  state.velocity = state.velocity * -1;
+  state = propagate(system, make_motion(kEarth, crossing_time, state), get_time());
+  const VesselId debris = launch_vessel(make_motion(kEarth, get_time(), state));
+
+  ASSERT_TRUE(simulation.run_until([&] { return player.view.contains(debris); }, 201s));
+  EXPECT_NEAR(to_seconds(get_time() - crossing_time), -1.2, 0.5);
+  ASSERT_TRUE(simulation.run_until([&] { return !player.view.contains(debris); }));
+  EXPECT_NEAR(to_seconds(get_time() - crossing_time), 2.1, 0.5);
+  EXPECT_EQ(player.frame_count, 3);
+}
+
+TEST_F(ViewerTest, CoastingViewIsRarelyPropagated) {
+  for (int index = 1; index <= 20; ++index) launch_nearby({0, 0, index * 500.0});
+  simulation.run_for(300s);
+  EXPECT_EQ(player.view.size(), 21);
+  const ViewStatistics statistics = views->get_statistics();
+  RecordProperty("propagation_count", static_cast<int>(statistics.propagation_count));
+  EXPECT_LT(statistics.propagation_count, 300);
+  EXPECT_LE(statistics.opened_scene_count, 4);
+  EXPECT_EQ(player.last_update.status(), v1::VIEW_STATUS_COMPLETE);
+}
+
+TEST_F(ViewerTest, ReplaysEachVersionOnTimeAndHoldsFew) {
+  const UniverseTime start = get_time();
+  for (int step = 0; step < 300; ++step) {
+    simulation.run_for(200ms);
+    apply_thrust(ship, 20);
+    ASSERT_EQ(player.last_update.status(), v1::VIEW_STATUS_COMPLETE);
+  }
+  start_checkpoints();
+  TestPlayer follower(*this, start + 100ms, make_focus(ship));
+  for (uint64_t sequence = 2; sequence <= 300; ++sequence) {
+    simulation.run_for(200ms);
+    ASSERT_EQ(follower.view.at(ship)->sequence, sequence);
+    ASSERT_LT(views->get_statistics().held_version_count, 80);
+  }
+}
+
+TEST_F(ViewerTest, CoalescesCorrectionsFromThePast) {
+  const VesselId remote = launch_nearby({500e3, 0, 0});
+  TestPlayer future(*this, get_time() + 24h, make_focus(remote));
+  ASSERT_TRUE(future.wait_for_landing());
+  for (int step = 0; step < 100; ++step) {
+    update_vessel(remote, find_version(remote)->motion);
+    simulation.run_for(50ms);
+  }
+  EXPECT_TRUE(simulation.run_until([&] { return shows_head(future, remote); }, 900ms));
+  EXPECT_LT(views->get_statistics().received_version_count, 30);
+}
+
+TEST_F(ViewerTest, DeliversNearVesselsPromptlyAndOthersLessOften) {
+  std::vector<VesselId> vessels;
+  for (int index = 1; index <= 200; ++index) vessels.push_back(launch_nearby({0, 0, index * 50.0}));
+  simulation.run_for(5s);
+  const uint64_t initial_count = views->get_statistics().delivery_count;
+  for (int step = 0; step < 100; ++step) {
+    // Halfway through, the order of the distances is reversed.
+    if (step == 50) std::ranges::reverse(vessels);
+    for (int index = 0; index < 200; ++index) {
+      update_vessel(vessels[index],
+                    make_nearby_motion({{0, 0, 50 + index * 50.0}, {}}, get_time()));
+    }
+    simulation.run_for(100ms);
+    if (step >= 50 && step < 60) continue;
+    for (int index = 0; index < 32; ++index)
+      ASSERT_TRUE(shows_head(player, vessels[index])) << step;
+  }
+  const uint64_t delivery_count = views->get_statistics().delivery_count - initial_count;
+  RecordProperty("delivery_count", static_cast<int>(delivery_count));
+  EXPECT_LT(delivery_count, 10'000);
+}
+
+TEST_F(ViewerTest, CrowdedSiteShowsTheNearestAndTheTarget) {
+  const Vector3 site = get_surface_position(system.get_body(kEarth), 0, 0);
+  std::vector<VesselId> vessels;
+  for (int index = 0; index < 4000; ++index) {
+    const Vector3 offset = Vector3{0, std::cos(index), std::sin(index)} * (316 * std::sqrt(index));
+    vessels.push_back(launch_vessel(make_landed_motion(kEarth, get_time(), site + offset)));
+  }
+  simulation.run_for(1s);
+  v1::Focus focus;
+  focus.mutable_surface_point()->set_body_id(kEarth.value);
+  focus.mutable_surface_point()->set_x_mm(std::llround(site.x * 1e3));
+  focus.set_target_id(vessels.back().value);
+  player.viewer->set_focus(focus);
+  ASSERT_TRUE(player.wait_for_landing());
+
+  std::set<VesselId> expected(vessels.begin(), vessels.begin() + 255);
+  expected.insert(vessels.back());
+  EXPECT_EQ(player.get_visible_vessels(), expected);
+  EXPECT_NEAR(player.last_update.cut_distance_m(), 316 * std::sqrt(255), 20);
+  RecordProperty("held_vessel_count", static_cast<int>(views->get_statistics().held_vessel_count));
+  EXPECT_LT(views->get_statistics().held_vessel_count, 800);
+}
+
+TEST_F(ViewerTest, DockedFocusStaysInViewAndFollowsItsHost) {
+  // A day later the two were far apart, so the gateway has to fetch the host after the dock.
+  player.viewer.reset();
+  const VesselId station = launch_nearby({0, 0, 100}, {0, 4, 0});
+  TestPlayer future(*this, get_time() + 24h, make_focus(ship));
+  ASSERT_TRUE(future.wait_for_landing());
+  EXPECT_THAT(future.get_visible_vessels(), UnorderedElementsAre(ship));
+  future.frame_delay = 0ms;
+  write_pair(v1::WRITE_KIND_DOCK, station, ship, 50ms);
+  EXPECT_FALSE(simulation.run_until([&] { return !future.view.contains(ship); }, 1s));
+  EXPECT_TRUE(shows_head(future, ship) && shows_head(future, station));
+}
+
+TEST_F(ViewerTest, UnresolvedWriteIsHiddenAndThenMakesTheViewIncomplete) {
+  const VesselId visitor = launch_nearby({0, 0, 100});
+  write_pair(v1::WRITE_KIND_TRADE, ship, visitor, 3s);
+  EXPECT_TRUE(wait_for_status(v1::VIEW_STATUS_INCOMPLETE, 1s));
+  EXPECT_EQ(player.view.at(ship)->sequence, 1);
+  EXPECT_TRUE(wait_for_status(v1::VIEW_STATUS_COMPLETE, 3s));
+  EXPECT_TRUE(shows_head(player, ship) && shows_head(player, visitor));
+}
+
+TEST_F(ViewerTest, FastWarpSuspendsTheViewButNotTracking) {
+  Version removal = make_next_version(launch_nearby({0, 0, 10}), v1::WRITE_KIND_REMOVE);
+  removal.stamp = get_time() + 24h;
+  commit_version(removal);
+  player.viewer->set_tracked_vessels({&removal.vessel, 1});
+  player.start_warp(100'000, 100h);
+  ASSERT_TRUE(wait_for_status(v1::VIEW_STATUS_SUSPENDED, 100ms));
+  EXPECT_TRUE(player.view.empty());
+  simulation.run_for(700ms);
+  EXPECT_EQ(player.tracked.at(removal.vessel)->sequence, 1);
+  simulation.run_for(1100ms);
+  EXPECT_TRUE(player.tracked.at(removal.vessel)->is_removal());
+
+  ASSERT_TRUE(wait_for_status(v1::VIEW_STATUS_COMPLETE, 2s));
+  EXPECT_EQ(player.landing_count, 2);
+  EXPECT_LT(get_log_time() - player.clock.get_warp_end(), 100ms);
+  EXPECT_THAT(player.get_visible_vessels(), UnorderedElementsAre(ship));
+}
+
+TEST_F(ViewerTest, SlowWarpKeepsTheViewAndEndsWithALanding) {
+  player.start_warp(4, 8s);
+  EXPECT_FALSE(simulation.run_until([&] { return player.view.empty(); }, 2250ms));
+  EXPECT_EQ(player.landing_count, 2);
+}
+
+TEST_F(ViewerTest, PreparedLandingShowsNothingAndWaitsForEveryShard) {
+  const Clock target{get_log_time(), get_time() + 1h};
+  const VesselId later = launch_vessel(make_nearby_motion({}, get_time() + 59min));
+  for (const size_t node : {0, 1}) set_node_reachable(node, false);
+  bool is_assembled = false;
+  player.viewer->prepare_landing(target, make_focus(ship), [&] { is_assembled = true; });
+  EXPECT_TRUE(wait_for_status(v1::VIEW_STATUS_INCOMPLETE, 1s));
+  EXPECT_FALSE(simulation.run_until([&] { return is_assembled; }, 3s));
+
+  set_node_reachable(0, true);
+  ASSERT_TRUE(simulation.run_until([&] { return is_assembled; }, 1s));
+  simulation.run_for(1s);
+  EXPECT_THAT(player.get_visible_vessels(), UnorderedElementsAre(ship));
+  player.clock = target;
+  player.viewer->adopt_prepared_landing();
+  ASSERT_TRUE(player.wait_for_landing(5ms));
+  EXPECT_THAT(player.get_visible_vessels(), UnorderedElementsAre(ship, later));
+}
+
+TEST_F(ViewerTest, CrashedFocusHasNoView) {
+  update_vessel(ship, make_motion(kEarth, get_time(), {{6.4e6, 0, 0}, {-1000, 10, 0}}));
+  const UniverseTime crash_time = predict_crash_time(system, find_version(ship)->motion);
+  ASSERT_TRUE(wait_for_status(v1::VIEW_STATUS_NO_FOCUS, 60s));
+  EXPECT_NEAR(to_seconds(get_time() - crash_time), 0.5, 0.5);
+  EXPECT_TRUE(player.view.empty());
+}
+
+TEST_F(ViewerTest, ViewFollowsAnEscapingFocus) {
+  const double edge_m = system.get_body(kMoon).sphere_of_influence_m;
+  update_vessel(ship, make_motion(kMoon, get_time(), {{edge_m - 10e3, 0, 0}, {2000, 10, 0}}));
+  const UniverseTime later = get_time() + 6s;
+  const Location location = locate(system, find_version(ship)->motion, later);
+  ASSERT_EQ(location.body, kEarth);
+  const VesselId neighbour = launch_vessel(make_motion(kEarth, later, location.state));
+  simulation.run_for(7s);
+  EXPECT_THAT(player.get_visible_vessels(), UnorderedElementsAre(ship, neighbour));
+  EXPECT_EQ(player.last_update.status(), v1::VIEW_STATUS_COMPLETE);
+}
+
+TEST_F(ViewerTest, SlowReaderGetsOnlyTheNewestVersion) {
+  player.frame_delay = 1h;
+  for (int step = 0; step < 50; ++step) {
+    apply_thrust(ship, 1);
+    simulation.run_for(200ms);
+  }
+  player.receive_frame();
+  EXPECT_EQ(player.last_update.versions_size(), 1);
+  EXPECT_TRUE(shows_head(player, ship));
+}
+
+TEST_F(ViewerTest, FeedsLeaveAStalledNode) {
+  for (size_t node = 0; node < kShardCount; ++node) {
+    set_node_stalled(node, true);
+    const size_t expected_size = player.view.size() + kShardCount;
+    for (size_t shard = 0; shard < kShardCount; ++shard) launch_nearby({0, 0, 100});
+    EXPECT_TRUE(simulation.run_until([&] { return player.view.size() == expected_size; }, 3s));
+    EXPECT_TRUE(wait_for_status(v1::VIEW_STATUS_COMPLETE, 500ms));
+    set_node_stalled(node, false);
+    simulation.run_for(3s);
+  }
+  EXPECT_GT(views->get_statistics().opened_feed_count, 2);
+}
+
+TEST_F(ViewerTest, FeedsLeaveAClosedReplica) {
+  close_replicas(get_scene_statistics(0).feed_count > 0 ? 0 : 1);
+  for (size_t shard = 0; shard < kShardCount; ++shard) launch_nearby({0, 0, 100});
+  EXPECT_TRUE(simulation.run_until([&] { return player.view.size() == 4; }, 500ms));
+}
+
+}  // namespace
+}  // namespace subspace
