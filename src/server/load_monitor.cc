@@ -6,8 +6,12 @@
 namespace subspace {
 namespace {
 
-constexpr Duration kSampleInterval = 250ms;
-constexpr double kSampleWeight = 0.2;
+constexpr Duration kSampleInterval = 25ms;
+constexpr double kSampleWeight = 0.022;
+// An acknowledgement waits for about five loop iterations.
+constexpr Duration kOverloadDelay = 3ms;
+// One long stall is not overload.
+constexpr Duration kMaxDelaySample = 20ms;
 
 }  // namespace
 
@@ -20,8 +24,12 @@ LoadMonitor::LoadMonitor(EventLoop& loop, std::function<Duration()> get_busy_tim
   timer_.start_periodic(kSampleInterval);
 }
 
+bool LoadMonitor::is_delaying_events() const { return timer_delay_ > kOverloadDelay; }
+
 void LoadMonitor::take_sample() {
   const MonotonicTime now = loop_.get_time();
+  const Duration delay = std::min(now - sample_time_ - kSampleInterval, kMaxDelaySample);
+  timer_delay_ += kSampleWeight * (delay - timer_delay_);
   const Duration busy_time = get_busy_time_();
   const double sample = 1.0 * (busy_time - std::exchange(sampled_busy_time_, busy_time)) /
                         (now - std::exchange(sample_time_, now));

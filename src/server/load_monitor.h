@@ -13,6 +13,9 @@ class LoadMonitor {
   LoadMonitor(EventLoop& loop, std::function<Duration()> get_busy_time);
 
   double get_utilization() const { return utilization_; }
+  // A loop that batches is busy nearly all the time long before it is slow, so overload also needs
+  // events to be waiting.
+  bool is_delaying_events() const;
 
  private:
   void take_sample();
@@ -22,6 +25,7 @@ class LoadMonitor {
   MonotonicTime sample_time_;
   Duration sampled_busy_time_;
   double utilization_ = 0;
+  std::chrono::duration<double> timer_delay_{};
   Timer timer_;
 };
 

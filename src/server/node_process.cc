@@ -84,7 +84,7 @@ class NodeProcess final : private DescriptorHandler {
     peer_network_ = make_tcp_network(loop_, {.tls = credentials_.peer_tls});
     NodeDependencies dependencies{loop_, *peer_network_, *files_, *store_, credentials_.tokens};
     dependencies.is_overloaded = [this] {
-      return load_.get_utilization() > config_.overload_utilization;
+      return load_.get_utilization() > config_.overload_utilization && load_.is_delaying_events();
     };
     dependencies.on_fatal_error = [this](const Status& error) {
       exit_status_.Update(error);
