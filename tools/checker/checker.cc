@@ -41,7 +41,7 @@ void check_progress(const Run& run, const std::deque<Sent>& requests, std::strin
     if (sent.player_id == 0 || !std::invoke(is_selected, sent.content)) continue;
     ++sent_count;
     has_acknowledgement |= sent.is_acknowledged();
-    if (!sent.is_unknown()) continue;
+    if (!sent.is_unknown() || sent.has_late_retry) continue;
     findings.add_count("unknown_outcomes");
     if (run.options.expects_all_outcomes) {
       findings.report(kLiveness, "{} has no outcome", describe(sent));

@@ -24,7 +24,7 @@ struct CheckOptions {
   bool checks_view_lag = false;
   Milliseconds max_view_lag = 3s;
   // The number of vessel positions that full scans may compute. Views are sampled to fit.
-  uint64_t scan_budget = 200'000'000;
+  uint64_t scan_budget = 100'000'000;
 
   // False if the universe has vessels or chat messages from before the record.
   bool is_record_complete = true;

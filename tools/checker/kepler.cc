@@ -48,9 +48,9 @@ Conic::Conic(const StateVector& state, double mu)
       sigma_(state.position.dot(state.velocity) / sqrt_mu_),
       alpha_(2 / distance_ - state.velocity.dot(state.velocity) / mu) {
   const auto& [r, v] = state;
-  const Vector momentum{r.y * v.z - r.z * v.y, r.z * v.x - r.x * v.z, r.x * v.y - r.y * v.x};
+  momentum_ = {r.y * v.z - r.z * v.y, r.z * v.x - r.x * v.z, r.x * v.y - r.y * v.x};
   eccentricity_ = (r * (1 / distance_ - alpha_) - v * (sigma_ / sqrt_mu_)).get_length();
-  periapsis_ = momentum.dot(momentum) / (mu * (1 + eccentricity_));
+  periapsis_ = momentum_.dot(momentum_) / (mu * (1 + eccentricity_));
 }
 
 double Conic::get_apoapsis() const {

@@ -33,6 +33,9 @@ class Conic {
   double get_periapsis() const { return periapsis_; }
   // Infinite unless the conic is an ellipse.
   double get_apoapsis() const;
+  bool is_near_plane(const Vector& point, double distance) const {
+    return std::abs(point.dot(momentum_)) <= distance * momentum_.get_length();
+  }
 
   // Requires `seconds` >= 0.
   StateVector propagate(double seconds) const;
@@ -56,6 +59,7 @@ class Conic {
   double sigma_;
   // The reciprocal of the semi-major axis.
   double alpha_;
+  Vector momentum_;
   double eccentricity_;
   double periapsis_;
 };

@@ -113,9 +113,10 @@ bool Propagator::can_approach(const Motion& motion, const Location& centre,
   const Body& body = get_body(motion.body_id);
   const Conic conic(state, body.mu);
   if (body.parent_id != 0 && conic.get_apoapsis() >= body.sphere_of_influence_m) return true;
-  return motion.body_id == centre.body_id &&
-         (motion.has_thrust() || (conic.get_periapsis() - distance_m <= radius &&
-                                  radius <= conic.get_apoapsis() + distance_m));
+  if (motion.body_id != centre.body_id) return false;
+  return motion.has_thrust() || (conic.get_periapsis() - distance_m <= radius &&
+                                 radius <= conic.get_apoapsis() + distance_m &&
+                                 conic.is_near_plane(centre.state.position, distance_m));
 }
 
 }  // namespace subspace::checker

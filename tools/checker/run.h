@@ -31,6 +31,7 @@ struct Outcome {
   int64_t offset_when_sent = 0;
   bool is_refused = false;
   bool is_update = false;
+  bool has_late_retry = false;
 };
 
 struct SentUpdate : Outcome {

@@ -87,7 +87,7 @@ class RunLoader final : public StreamVisitor {
     }
   }
 
-  // Returns null for a retry.
+  // Returns null for a retry within request_retention_ms.
   template <typename Sent>
   Sent* add_attempt(const EntryHeader& header, uint64_t request_id, std::deque<Sent>& storage) {
     const Connection& connection = connections_[header.connection_index];
@@ -96,7 +96,11 @@ class RunLoader final : public StreamVisitor {
       // A refusal covers the attempts before it, and not this one.
       outcome->is_refused = false;
       findings_.add_count("retries");
-      return nullptr;
+      // Once the server may have forgotten the id, a retry is a second request of unknown outcome.
+      outcome->has_late_retry = run_.get_max_cluster_ms(header.real_time - outcome->sent_at) >=
+                                run_.settings.request_retention_ms();
+      if (!outcome->has_late_retry) return nullptr;
+      findings_.add_count("late_retries");
     }
     Sent& sent = storage.emplace_back();
     sent.player_id = connection.player_id;
@@ -104,7 +108,12 @@ class RunLoader final : public StreamVisitor {
     sent.time_when_sent = connection.last_time;
     sent.offset_when_sent =
         connection.last_time - to_cluster_time(connection.last_clock, connection.last_time);
-    outcome = &sent;
+    if (outcome == nullptr) {
+      outcome = &sent;
+    } else {
+      static_cast<Outcome&>(sent) = *outcome;
+      sent.acknowledged_at = kNever;
+    }
     return &sent;
   }
 
@@ -183,7 +192,7 @@ class RunLoader final : public StreamVisitor {
     const bool has_effect = is_write || is_clock_request(sent->content);
     if (reply.has_error()) {
       outcome.is_refused = !outcome.is_acknowledged();
-      if (outcome.is_acknowledged() && has_effect) {
+      if (outcome.is_acknowledged() && has_effect && !outcome.has_late_retry) {
         findings_.report(kOnce, "a retry of {} was refused with {}", describe(outcome),
                          v1::ErrorCode_Name(reply.error().code()));
       }
@@ -193,7 +202,8 @@ class RunLoader final : public StreamVisitor {
       set_sequence(static_cast<SentUpdate&>(outcome), reply.write().sequence());
     } else if (!sent->is_acknowledged()) {
       if (has_effect || sent->content.operator_request().has_set_event()) sent->reply = reply;
-    } else if (is_write && sent->reply.SerializeAsString() != reply.SerializeAsString()) {
+    } else if (is_write && !sent->has_late_retry &&
+               sent->reply.SerializeAsString() != reply.SerializeAsString()) {
       findings_.report(kOnce, "{} has two results: {{{}}} and {{{}}}", describe(outcome),
                        sent->reply.ShortDebugString(), reply.ShortDebugString());
     }

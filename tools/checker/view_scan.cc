@@ -40,10 +40,7 @@ class ViewScan {
     } else if (view_.focus.has_vessel_id() && !view_.versions.contains(view_.focus.vessel_id())) {
       report("lacks its focus");
     } else {
-      for (const Location& location : focus_.locations) {
-        const Vector offset = location.state.position - focus_.locations.front().state.position;
-        focus_spread_m_ = std::max(focus_spread_m_, offset.get_length() + location.error_m);
-      }
+      focus_spread_m_ = compute_focus_spread();
       findings_.add_count("scanned_views");
       check_members();
     }
@@ -71,6 +68,21 @@ class ViewScan {
     }
   }
 
+  // How far from its first location the focus may be, or have been within the lag.
+  double compute_focus_spread() const {
+    const Location& first = focus_.locations.front();
+    double spread_m = 0;
+    for (const Location& location : focus_.locations) {
+      if (location.body_id != first.body_id) return kInfinity;
+      const double travel_m = get_lag_seconds() * location.state.velocity.get_length();
+      const double offset_m = (location.state.position - first.state.position).get_length();
+      spread_m = std::max(spread_m, offset_m + travel_m + location.error_m);
+    }
+    return spread_m;
+  }
+
+  double get_lag_seconds() const { return static_cast<double>(view_.read.lag_ms) / 1000; }
+
   void add_vessel_locations(const Vessel& vessel, bool is_host, Presence& presence) const {
     const Candidates candidates = find_candidates(run_, vessel, view_.read);
     presence.can_be_absent |= candidates.can_be_absent;
@@ -93,11 +105,8 @@ class ViewScan {
   void add_location(const Version& version, bool can_be_thinned, Presence& presence) const {
     const double tolerance_m = can_be_thinned ? run_.settings.position_tolerance_mm() / 1e3 : 0;
     const double reach_m = 2.0 * run_.settings.view_radius_m() + focus_spread_m_ + tolerance_m;
-    const auto can_approach = [&](const Location& centre) {
-      return run_.propagator.can_approach(*version.motion, centre, reach_m);
-    };
-    if (&presence != &focus_ && view_.read.lag_ms == 0 &&
-        std::ranges::none_of(focus_.locations, can_approach)) {
+    if (reach_m != kInfinity &&
+        !run_.propagator.can_approach(*version.motion, focus_.locations.front(), reach_m)) {
       presence.can_be_absent = true;
       return;
     }
@@ -126,7 +135,7 @@ class ViewScan {
     if (presence.is_unknown) return {0, kInfinity};
     DistanceRange range{.max =
                             presence.can_be_absent || presence.locations.empty() ? kInfinity : 0};
-    const double lag_s = static_cast<double>(view_.read.lag_ms) / 1000;
+    const double lag_s = get_lag_seconds();
     for (const Location& location : presence.locations) {
       for (const Location& centre : focus_.locations) {
         const double distance =
@@ -172,7 +181,7 @@ class ViewScan {
   const ViewSample& view_;
   Findings& findings_;
   Presence focus_;
-  double focus_spread_m_ = 0;
+  double focus_spread_m_ = kInfinity;
 };
 
 }  // namespace

@@ -58,6 +58,13 @@ TEST_P(CheckerTest, RetryOnAnotherConnectionHasOneEffect) {
   expect_violations({"once"}, {get_launch(), {7, 2, 1500, 5}});
 }
 
+TEST_P(CheckerTest, RequestIdIsRememberedForRequestRetention) {
+  send(1, "request_id: 90 " + make_update(7, 1500, 5));
+  advance_real_time(is_faulty() ? 9min : 10min);
+  call(1, "request_id: 90 " + make_update(7, 1500, 5), "write { sequence: 3 }");
+  expect_violations({"once"}, {get_launch(), {7, 2, 1500, 5}, {7, 3, 1500, 5}});
+}
+
 TEST_P(CheckerTest, AcknowledgementWithoutSequenceReadsBack) {
   call(1, make_update(7, 1500, 5), "write {}");
   if (!is_faulty()) read_back(TestVersion{7, 2, 1500, 5}.to_text());
