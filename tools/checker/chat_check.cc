@@ -98,15 +98,15 @@ void ChatReaderCheck::on_result(const SentRequest& sent, const v1::ChatResult& r
 void ChatReaderCheck::on_message(const ChatDigest& message) {
   check_content(message);
   auto& [last_sequence, starts] = subscriptions_[message.channel_hash];
+  const std::optional<uint64_t> previous = std::exchange(last_sequence, message.sequence);
+  if (previous == message.sequence - 1) return;
   if (const auto start = std::ranges::find(starts, message.sequence - 1); start != starts.end()) {
     starts.erase(start);
-  } else if (last_sequence != message.sequence - 1 &&
-             run_.channels.contains(message.channel_hash)) {
+  } else if (run_.channels.contains(message.channel_hash)) {
     findings_.report(kChatOrder, "player {} received message {} of {} after message {}", player_id_,
                      message.sequence, run_.channels.at(message.channel_hash).name,
-                     last_sequence.value_or(0));
+                     previous.value_or(0));
   }
-  last_sequence = message.sequence;
 }
 
 void ChatReaderCheck::check_content(const ChatDigest& message) {

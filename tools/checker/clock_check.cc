@@ -43,7 +43,7 @@ bool is_in_force(const Run& run, const SentRequest& event, const SentRequest& se
 
 void check_against_events(const Run& run, const SentRequest& sent, Findings& findings) {
   const v1::ClockResult& result = sent.reply.clock();
-  const int64_t start_offset = result.clock().start_time() - result.clock().start_cluster_time();
+  const int64_t start_offset = result.time() - to_cluster_time(result.clock(), result.time());
   for (const SentRequest* event : run.events) {
     for (const v1::Subspace& subspace : event->reply.operator_result().subspaces().subspaces()) {
       const int64_t id = subspace.subspace_id();

@@ -92,7 +92,12 @@ class RunLoader final : public StreamVisitor {
   Sent* add_attempt(const EntryHeader& header, uint64_t request_id, std::deque<Sent>& storage) {
     const Connection& connection = connections_[header.connection_index];
     Outcome*& outcome = run_.outcomes[{connection.player_id, connection.client_id}][request_id];
+    const int64_t offset =
+        connection.last_time - to_cluster_time(connection.last_clock, connection.last_time);
     if (outcome != nullptr) {
+      // Between attempts, the account may have been erased or its clock may have stopped.
+      outcome->time_when_sent = std::min(outcome->time_when_sent, connection.last_time);
+      outcome->offset_when_sent = std::min(outcome->offset_when_sent, offset);
       // A refusal covers the attempts before it, and not this one.
       outcome->is_refused = false;
       findings_.add_count("retries");
@@ -106,8 +111,7 @@ class RunLoader final : public StreamVisitor {
     sent.player_id = connection.player_id;
     sent.sent_at = header.real_time;
     sent.time_when_sent = connection.last_time;
-    sent.offset_when_sent =
-        connection.last_time - to_cluster_time(connection.last_clock, connection.last_time);
+    sent.offset_when_sent = offset;
     if (outcome == nullptr) {
       outcome = &sent;
     } else {
