@@ -46,12 +46,12 @@ Status SimulatedCluster::wait_until_ready(Duration timeout) {
   return check_readiness();
 }
 
-NodeId SimulatedCluster::create_node(std::string machine_label, bool is_gateway_only) {
+NodeId SimulatedCluster::create_node(const std::string& machine_label, bool is_gateway_only) {
   const NodeId id(members_.size() + 1);
   const std::string host_name = fmt::format("node{}", id);
   Member& member = members_.emplace_back(simulation_, host_name, options_.loop);
   member.record.set_id(id.value);
-  member.record.set_machine(machine_label.empty() ? host_name : std::move(machine_label));
+  member.record.set_machine(machine_label.empty() ? host_name : machine_label);
   member.record.set_client_address(host_name + ":7400");
   member.record.set_peer_address(host_name + ":7401");
   member.record.set_is_gateway_only(is_gateway_only);

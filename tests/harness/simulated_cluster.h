@@ -49,7 +49,7 @@ class SimulatedCluster {
   Status wait_until_ready(Duration timeout = 60s);
 
   // Starts a node with the next id, which no topology lists yet.
-  NodeId create_node(std::string machine_label = {}, bool is_gateway_only = false);
+  NodeId create_node(const std::string& machine_label = {}, bool is_gateway_only = false);
 
   // These run the simulation until they are answered, by `node` or else the first running member,
   // and retry for a while after kUnavailable.

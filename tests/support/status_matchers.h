@@ -8,6 +8,7 @@
 
 namespace subspace {
 
+// NOLINTNEXTLINE(readability-identifier-naming): GoogleMock names matchers in PascalCase.
 MATCHER_P(FailsWith, text, "") {
   return !arg.ok() && std::string(arg.message()).find(text) != std::string::npos;
 }
