@@ -22,8 +22,7 @@ void check_final_status(const Run& run, Findings& findings) {
     findings.report(kLiveness, "{} vessels still have a pilot", status.piloted_vessel_count());
   }
   const uint64_t live_count = std::ranges::count_if(run.vessels, [](const Vessel& vessel) {
-    return !vessel.versions.empty() && vessel.versions.back().is_retained &&
-           !vessel.versions.back().is_removal();
+    return vessel.has_head && !vessel.versions.back().is_removal();
   });
   if (live_count != status.vessel_count()) {
     findings.report(kDurable, "the universe counts {} vessels, but {} read back",

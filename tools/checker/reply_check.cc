@@ -12,7 +12,9 @@ void check_derived_state(const Run& run, const v1::VesselRecord& record, const R
   const Motion written = to_motion(version.state().motion());
   const Location expected =
       run.propagator.locate(written, version.stamp() - version.state_age_ms(), record.time());
-  if (expected.is_ambiguous) return;
+  // Millimetres in 64 bits cannot express a greater distance.
+  constexpr double kMaxDistanceMetres = 9e15;
+  if (expected.is_ambiguous || expected.state.position.get_length() > kMaxDistanceMetres) return;
   bool is_valid = expected.is_crashed == (record.status() == v1::VESSEL_STATUS_CRASHED) &&
                   version.write_kind() != v1::WRITE_KIND_REMOVE;
   double distance = 0;

@@ -18,7 +18,7 @@ size_t Vessel::count_versions_until(int64_t time) const {
 
 bool Vessel::has_gap_before(size_t index) const {
   if (index == versions.size()) {
-    return versions.empty() || !(versions.back().is_retained || versions.back().is_removal());
+    return versions.empty() || !(has_head || versions.back().is_removal());
   }
   return versions[index].sequence != (index == 0 ? 1 : versions[index - 1].sequence + 1);
 }
@@ -72,7 +72,7 @@ bool Run::can_be_thinned(const Version& version, MonotonicTime real_time) const 
 }
 
 bool Run::can_be_deleted(const Vessel& vessel) const {
-  if (std::ranges::any_of(vessel.versions, &Version::is_retained)) return false;
+  if (vessel.has_head) return false;
   return std::ranges::any_of(vessel.requests, [&](const SentRequest* sent) {
     return sent->content.has_remove() && !sent->is_refused &&
            std::max(sent->time_when_sent, sent->reply.write().stamp()) <= cleanup_floor;

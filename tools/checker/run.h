@@ -76,6 +76,8 @@ struct Vessel {
   uint64_t id = 0;
   // In sequence order.
   std::vector<Version> versions;
+  // The read-back reached the last page. Cleanup can delete a vessel between two pages.
+  bool has_head = false;
   std::vector<SentUpdate*> updates;
   // The other requests that name the vessel, in the order sent.
   std::vector<const SentRequest*> requests;

@@ -162,6 +162,8 @@ void StreamWriter::append_reply(const v1::Reply& reply, const Connection& connec
         *copy.mutable_operator_result()->add_versions() = version;
       }
     }
+    copy.mutable_operator_result()->set_has_more_versions(
+        reply.operator_result().has_more_versions());
   } else {
     copy = reply;
   }
