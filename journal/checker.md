@@ -39,8 +39,11 @@ The simulator exposed these false alarms:
   to another body.
 - A forward clock step can outlast `request_retention_ms`. A retry after that is now a second request.
 - A retry can cross the erasure of its account, and run at an earlier time.
+- The lead limit applies to a write's stamp, not to the writer's subspace.
+- Cleanup can delete a removed vessel between two pages of the read-back.
 - Of two overlapping joins of a channel, the first one's delivery used up the second one's start.
 
 At first, views between landings were scanned without a filter: 4,260 scans of 40,000 vessels, half of
 them such views, took 131 s of CPU. Now every scan skips orbits whose plane or radial range cannot reach
-the focus.
+the focus, and views of a thrusting focus are not scanned between landings: 3,308 scans of the same record
+took 53 s. Both were measured once, on an overloaded 8-core machine.

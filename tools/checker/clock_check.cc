@@ -8,9 +8,6 @@
 namespace subspace::checker {
 namespace {
 
-// How far the first player's shard may have trailed the other nodes' cluster time.
-constexpr int64_t kMaxOriginLagMs = 2000;
-
 bool is_sync_as_requested(const v1::Sync& sync, const v1::ClockResult& result,
                           int64_t previous_subspace) {
   const bool has_moved = result.subspace_id() != previous_subspace;
@@ -173,8 +170,7 @@ void TimeCheck::on_frame(MonotonicTime received_at, const RecordedFrame& frame) 
     }
     later_connections_.pop_back();
   }
-  const int64_t max_cluster_time = run_.origin_cluster_time + kMaxOriginLagMs +
-                                   run_.get_max_cluster_ms(received_at - run_.origin_real_time);
+  const int64_t max_cluster_time = run_.get_max_cluster_time(received_at);
   if (!is_clock_value(clock_, time) || to_cluster_time(clock_, time) > max_cluster_time) {
     findings_.report(kClockRules,
                      "player {} was told time {} at {}, which the clock {{{}}} does not give for "

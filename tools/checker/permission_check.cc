@@ -65,7 +65,9 @@ void check_lead_limit(const Run& run, const Version& version, const v1::VesselAt
   findings.add_count("lead_limits");
   const int64_t owner_subspace =
       std::max(before.owner_subspace_id(), get_max_subspace(owner->second, write.acknowledged_at));
-  if (write.offset_when_sent - limit > owner_subspace) {
+  // The limit applies to the stamp, which falls behind the writer while the write is in flight.
+  const int64_t offset = version.stamp - run.get_max_cluster_time(write.acknowledged_at);
+  if (offset - limit > owner_subspace) {
     findings.report(kWriteRules,
                     "{} from subspace {} was accepted, but the owner's is at most {} and the lead "
                     "limit is {} ms",

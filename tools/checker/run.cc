@@ -65,6 +65,12 @@ int64_t Run::get_max_cluster_ms(Duration real_duration) const {
          options.total_clock_steps.count() + kRoundingMs;
 }
 
+int64_t Run::get_max_cluster_time(MonotonicTime real_time) const {
+  // How far the first player's shard may have trailed the other nodes' cluster time.
+  constexpr int64_t kMaxOriginLagMs = 2000;
+  return origin_cluster_time + kMaxOriginLagMs + get_max_cluster_ms(real_time - origin_real_time);
+}
+
 bool Run::can_be_thinned(const Version& version, MonotonicTime real_time) const {
   if (version.is_event() || settings.exact_retention_ms() < 0) return false;
   return version.write == nullptr ||

@@ -135,6 +135,7 @@ struct Run {
                                                        const Version& version) const;
   // The most cluster time, in milliseconds, that can pass in `real_duration`.
   int64_t get_max_cluster_ms(Duration real_duration) const;
+  int64_t get_max_cluster_time(MonotonicTime real_time) const;
   // Whether exact_retention_ms may have passed for `version` by `real_time`.
   bool can_be_thinned(const Version& version, MonotonicTime real_time) const;
   // Whether a removal before the cleanup floor may have deleted all of `vessel`.

@@ -133,10 +133,11 @@ TEST_P(CheckerTest, WriterIsWithinLeadLimit) {
   TestVersion launch = get_launch();
   launch.attributes =
       "access { piloting { everyone: true } lead_limit_ms: 50 } owner_subspace_id: 2000";
-  log_in(2, is_faulty() ? 2051 : 2050);
+  const int64_t stamp = is_faulty() ? 5000 : 2050;
+  log_in(2, stamp);
   call(2, "take_control { vessel_id: 7 }", "");
-  call(2, make_update(7, 2050, 5), "write { sequence: 2 }");
-  expect_violations({"write-rules"}, {launch, {7, 2, 2050, 5, "", launch.attributes}});
+  call(2, make_update(7, stamp, 5), "write { sequence: 2 }");
+  expect_violations({"write-rules"}, {launch, {7, 2, stamp, 5, "", launch.attributes}});
 }
 
 TEST_P(CheckerTest, TradeConservesGoods) {
