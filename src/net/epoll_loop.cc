@@ -6,7 +6,6 @@
 
 #include <algorithm>
 #include <csignal>
-#include <thread>
 
 #include "common/check.h"
 #include "net/background_thread.h"
@@ -71,7 +70,6 @@ void EpollLoop::run() {
 }
 
 void EpollLoop::run_once(Duration max_wait) {
-  std::this_thread::sleep_for(get_wait_time(std::min(max_wait, next_poll_time_ - get_time())));
   const Duration wait_time = get_wait_time(max_wait);
   const timespec timeout{.tv_sec = wait_time / 1s, .tv_nsec = (wait_time % 1s).count()};
   std::array<epoll_event, kMaxEventsPerIteration> events;
@@ -80,7 +78,6 @@ void EpollLoop::run_once(Duration max_wait) {
   SUBSPACE_CHECK(event_count >= 0 || errno == EINTR);
 
   const MonotonicTime start_time = get_time();
-  next_poll_time_ = start_time + poll_interval_;
   for (int index = 0; index < event_count; ++index) {
     DescriptorHandler* handler = watches_[events[index].data.fd].handler;
     if (handler != nullptr) handler->on_ready(events[index].events);

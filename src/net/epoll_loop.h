@@ -39,10 +39,6 @@ class EpollLoop final : public EventLoop {
   // Runs one iteration, waiting at most `max_wait` for an event.
   void run_once(Duration max_wait);
 
-  // Sleeps so that polls are at least `interval` apart unless a task is due. Events that arrive
-  // meanwhile are handled together, and cost their sender no wake-up.
-  void set_poll_interval(Duration interval) { poll_interval_ = interval; }
-
   // These two are the only methods that other threads may call.
   void stop();
   void post_from_any_thread(Task task);
@@ -95,8 +91,6 @@ class EpollLoop final : public EventLoop {
   std::deque<Task> low_priority_tasks_;
   std::mt19937_64 random_;
   Duration busy_time_{};
-  Duration poll_interval_{};
-  MonotonicTime next_poll_time_;
 
   std::atomic<bool> is_stop_requested_ = false;
   std::mutex foreign_mutex_;

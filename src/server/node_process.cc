@@ -67,7 +67,6 @@ class NodeProcess final : private DescriptorHandler {
     if (node_->find_topology() == nullptr) {
       log_info("waiting for `subspace cluster init`, `subspace cluster add` or a peer");
     }
-    loop_.set_poll_interval(1ms);
     loop_.run();
     return exit_status_;
   }
