@@ -46,6 +46,11 @@ Refusal check_floor(const OperatorCommand& command, UniverseTime floor) {
   return {};
 }
 
+v1::Reply make_unknown_outcome(v1::Reply failure) {
+  failure.mutable_error()->set_code(v1::OUTCOME_UNKNOWN);
+  return failure;
+}
+
 }  // namespace
 
 void OperatorWrites::execute_write(OperatorCommand command, ReplyCallback on_reply) {
@@ -149,6 +154,7 @@ void OperatorWrites::set_event(OperatorCommand command, ReplyCallback on_reply) 
   shards_.run_operator_command(ShardId(), command, std::move(on_decided));
 }
 
+// Only the shard refuses a relaunch, because only it knows whether an earlier attempt took effect.
 void OperatorWrites::relaunch_vessel(OperatorCommand command, ReplyCallback on_reply) {
   const v1::Relaunch relaunch = command.request.relaunch();
   v1::ListVersions listing;
@@ -157,40 +163,36 @@ void OperatorWrites::relaunch_vessel(OperatorCommand command, ReplyCallback on_r
   listing.set_limit(1);
   views_.list_versions(listing, [this, relaunch, command = std::move(command),
                                  on_reply = std::move(on_reply)](const v1::Reply& reply) mutable {
-    if (reply.has_error()) return on_reply(reply);
+    if (reply.has_error()) return on_reply(make_unknown_outcome(reply));
     const auto& versions = reply.operator_result().versions();
-    if (versions.empty() || versions[0].sequence() != relaunch.sequence() ||
-        versions[0].write_kind() == v1::WRITE_KIND_REMOVE) {
-      return on_reply(make_error_reply(
-          make_error(v1::NOT_FOUND, "version {} of vessel {} is a removal or is not retained",
-                     relaunch.sequence(), relaunch.vessel_id())));
+    if (!versions.empty() && versions[0].sequence() == relaunch.sequence() &&
+        versions[0].write_kind() != v1::WRITE_KIND_REMOVE) {
+      command.retained_version = versions[0];
     }
-    command.retained_version = versions[0];
     relaunch_with_definition(std::move(command), std::move(on_reply));
   });
 }
 
 void OperatorWrites::relaunch_with_definition(OperatorCommand command, ReplyCallback on_reply) {
-  const VesselId vessel(command.retained_version.vessel_id());
+  const VesselId vessel(command.request.relaunch().vessel_id());
   const UniverseTime stamp(command.retained_version.stamp());
-  const PlayerId owner(command.retained_version.attributes().owner_id());
   const std::string hash = command.retained_version.attributes().definition_hash();
-  const Slot slot = owner == PlayerId() ? get_slot(vessel) : get_slot(owner);
+  const Slot slot = get_slot(vessel);
   if (hash.empty()) return run_on_slot(slot, command, std::move(on_reply));
 
-  views_.get_definition(
-      vessel, stamp,
-      [this, slot, hash, command = std::move(command),
-       on_reply = std::move(on_reply)](const v1::Reply& reply) mutable {
-        if (reply.has_error()) return on_reply(reply);
-        if (reply.definition().hash() != hash) {
-          return on_reply(make_error_reply(make_error(
-              v1::NOT_FOUND,
-              "a later version with the same stamp replaced this version's definition")));
-        }
-        command.retained_definition = reply.definition().content();
-        run_on_slot(slot, command, std::move(on_reply));
-      });
+  views_.get_definition(vessel, stamp,
+                        [this, slot, hash, command = std::move(command),
+                         on_reply = std::move(on_reply)](const v1::Reply& reply) mutable {
+                          if (reply.error().code() == v1::UNAVAILABLE)
+                            return on_reply(make_unknown_outcome(reply));
+                          // A later version with the same stamp may have replaced the definition.
+                          if (reply.definition().hash() == hash) {
+                            command.retained_definition = reply.definition().content();
+                          } else {
+                            command.retained_version.Clear();
+                          }
+                          run_on_slot(slot, command, std::move(on_reply));
+                        });
 }
 
 void OperatorWrites::run_on_slot(Slot slot, const OperatorCommand& command,

@@ -83,6 +83,8 @@ class ReplicaGroup {
   RaftOutput output_;
   GroupLogWriter log_writer_;
   LogIndex previous_checkpoint_index_;
+  // The followers for which the last compaction applied snapshot_retained_log_bytes.
+  std::vector<NodeId> snapshot_recipients_;
 
   // Until the record is flushed, recovery would ignore the replica's log, so Raft must not run.
   bool is_created_ = false;

@@ -144,9 +144,16 @@ void ReplicaGroup::compact_log() {
   const LogIndex checkpoint_index = get_checkpoint_index();
   LogIndex index = std::exchange(previous_checkpoint_index_, checkpoint_index);
   size_t max_bytes = host_.options.retained_log_bytes;
+  const std::vector<NodeId> previous_recipients = std::exchange(snapshot_recipients_, {});
   for (const NodeId follower : list_followers()) {
-    index = std::min(index, raft_.get_match_index(follower));
-    if (snapshot_sender_.is_sending(shard_, follower)) {
+    const LogIndex match_index = raft_.get_match_index(follower);
+    index = std::min(index, match_index);
+    // Otherwise a recipient could need the next snapshot before it has caught up, for ever.
+    const bool is_catching_up = std::ranges::count(previous_recipients, follower) > 0 &&
+                                log.get_base_index() <= match_index &&
+                                match_index < checkpoint_index;
+    if (is_catching_up || snapshot_sender_.is_sending(shard_, follower)) {
+      snapshot_recipients_.push_back(follower);
       max_bytes = host_.options.snapshot_retained_log_bytes;
     }
   }

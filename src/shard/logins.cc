@@ -35,9 +35,10 @@ Logins::Logins(const ShardContext& context, RecordSet& records, PlayerTables& pl
       last_login_id_(records, RecordKind::kLastLoginId) {}
 
 void Logins::log_in(const Origin& origin, const LoginCommand& command) {
-  // A reconnection must not create an erased account again, at another time.
+  // A login must not continue past the erasure of its account, in a new one at another time.
+  const Account* existing = players_.accounts.find(command.player);
   if (command.previous_login_id != 0 && command.previous_login_id < last_login_id_.get() &&
-      players_.accounts.find(command.player) == nullptr) {
+      (existing == nullptr || existing->login_id == 0)) {
     return context_.send_reply(origin, make_error_reply(make_replaced_error()));
   }
   Account& account = find_or_create_account(command);

@@ -47,6 +47,12 @@ Refusal OperatorCommands::apply_request(const OperatorCommand& command,
       vessels_.create_vessels(request.create_vessels(), result);
       return std::nullopt;
     case v1::OperatorRequest::kRelaunch:
+      if (command.retained_version.sequence() == 0) {
+        return make_error(
+            v1::NOT_FOUND,
+            "version {} of vessel {} is a removal, or it or its definition is not retained",
+            request.relaunch().sequence(), request.relaunch().vessel_id());
+      }
       result.add_vessel_ids(
           vessels_.relaunch_vessel(command.retained_version, command.retained_definition).value);
       return std::nullopt;

@@ -21,8 +21,11 @@ void ClusterOperator::start_changes() {
 Status ClusterOperator::check_balance() {
   SUBSPACE_RETURN_IF_ERROR(context_.cluster.check_readiness());
   SUBSPACE_ASSIGN_OR_RETURN(internal::ClusterStatus status, context_.cluster.get_status());
+  const auto is_member = [&](NodeId node) {
+    return find_node_record(supervisor_.get_newest_topology(), node) != nullptr;
+  };
   if (status.is_balanced() && status.under_replicated_group_count() == 0 &&
-      std::ssize(context_.list_active_nodes()) <= status.nodes_size()) {
+      std::ranges::all_of(context_.list_active_nodes(), is_member)) {
     return absl::OkStatus();
   }
   status.clear_nodes();

@@ -19,6 +19,9 @@ NodeId NodeSupervisor::choose_disk_loss_target(NodeId preferred_node) const {
 }
 
 void NodeSupervisor::record_disk_loss(NodeId node) {
+  if (is_corrupt_ && context_.cluster.find_node(node) == nullptr) {
+    replaced_corrupt_nodes_.insert(node);
+  }
   unrecovered_node_ = node;
   is_corrupt_ = false;
   ++disk_loss_count_;
@@ -60,7 +63,9 @@ void NodeSupervisor::restart_node(NodeId node) {
   const Status status = context_.cluster.restart_node(node);
   context_.write_trace("restart node {} after {}: {}", node, exit_status.ToString(),
                        status.ToString());
-  if (!absl::IsDataLoss(status) && !absl::IsDataLoss(exit_status)) return;
+  // A fault may have replaced the corrupt disk since the process exited.
+  const bool is_exit_outdated = replaced_corrupt_nodes_.erase(node) > 0;
+  if (!absl::IsDataLoss(status) && (is_exit_outdated || !absl::IsDataLoss(exit_status))) return;
   if (!is_corrupt(node)) {
     retire_node(node);
     return context_.add_failure(fmt::format("node {} reports data loss on an intact disk: {}, {}",

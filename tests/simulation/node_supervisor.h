@@ -42,6 +42,7 @@ class NodeSupervisor {
   std::map<NodeId, Duration> restart_times_;
   std::optional<NodeId> unrecovered_node_;
   bool is_corrupt_ = false;
+  std::set<NodeId> replaced_corrupt_nodes_;
   // Distinguishes the checkpoint that ends the newest disk loss from those of earlier ones.
   uint64_t disk_loss_count_ = 0;
 };

@@ -15,7 +15,7 @@ v1::Settings generate_settings(SeededRandom& random) {
   settings.set_login_timeout_ms(choose_value(random, {5'000, 10'000}));
   settings.set_subspace_retention_ms(choose_value(random, {2'000, 60'000}));
   settings.set_max_stamp_age_ms(choose_value(random, {1'000, 10'000}));
-  settings.set_request_retention_ms(choose_value(random, {12'000, 600'000, 600'000}));
+
   settings.set_request_timeout_ms(choose_value(random, {1'000, 3'000, 10'000}));
   settings.set_max_commands_per_second(choose_value(random, {3, 50, 50, 50, 50, 50}));
   settings.set_max_pending_requests(choose_value(random, {4, 1024, 1024}));
@@ -119,6 +119,9 @@ RunConfig generate_run_config(uint64_t seed, const RunOptions& options) {
 
   // Only without faults can the checker bound the lag of a view.
   if (options.node_count == 0 && random.generate_bool(0.1)) config.options.has_faults = false;
+
+  // A fault could delay an attempt past so short a retention, and it would then take effect again.
+  if (!config.options.has_faults) config.cluster.settings.set_request_retention_ms(12'000);
 
   generate_small_cluster(random, config);
   if (options.node_count > 0) configure_large_cluster(options.node_count, config);

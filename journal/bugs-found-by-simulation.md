@@ -1,0 +1,15 @@
+# Bugs found by simulation
+
+A rate is the share of seeds that failed in the campaign that found the bug. "Campaign" as the test
+means that only the simulator's checks cover it, at about that rate.
+
+| symptom | cause | fix | test |
+|---|---|---|---|
+| A shard had no leader for ever after one machine was lost, even after `cluster recover` (2 in 400). | During a move, the leader demotes a departing voter that is silent, which leaves two voters. The survivor had every entry but no quorum. | `cluster recover` makes the survivor the only voter, once no member has a better log. | `RaftTest.OperatorReplacesOneOfTwoVoters` |
+| A landing at a surface point lacked a dock that was acknowledged before the login (1 in 150). | With no scene or watch yet, the barrier counted as passed, so the landing compared pair times with a log time from before it. | That log time is taken once the scene has loaded. | campaign |
+| A `Relaunch` was refused and took effect. | The gateway reads the version first. It reported a failed read as a refusal, although another attempt could succeed. | A failed read is `OUTCOME_UNKNOWN`, and only the shard refuses. | campaign |
+| A player's time went back by a year across a reconnection, and the SDK then held a write for ever (1 in 100). | The account had been erased, and the reconnection created a new one. | Such a reconnection gets `LOGIN_REPLACED`. | `ChatTest.ErasureRedactsSentAndReceivedMessagesOnly` |
+| A landing took up to 2.5 s in a healthy cluster (3 in 250). | A fetch whose interval held the vessel's launch did not record that it was absent before, so the gateway fetched it in a loop until the player's time reached the launch. | Record the absence. | campaign |
+| A follower never caught up, and its link was reset again and again (7 in 380, with a small link queue). | The inflight windows of all groups together exceeded the link's queue. With the defaults, that takes 128 groups led by one node. | The window is limited to a share of the queue. | campaign |
+| A new replica installed one snapshot after another (1 in 5,700). | The leader kept extra log only during a transfer, and compacted it before the recipient had caught up. | It is kept until then. | campaign |
+| A replica was still damaged after installing a snapshot (1 in 380). | Loading failed on corruption that the snapshot had not replaced. | The node stops with the error, so that its disk gets replaced. | campaign |
