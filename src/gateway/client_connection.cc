@@ -104,6 +104,7 @@ void ClientConnection::disconnect(const v1::Error& error) {
 
 void ClientConnection::on_frame(std::string_view bytes) {
   ++context_.statistics.received_frame_count;
+  received_bytes_ = transport_->get_received_bytes();
   receive_time_ = context_.loop.get_time();
 
   alignas(8) std::array<char, 2048> arena_block;
@@ -204,6 +205,12 @@ void ClientConnection::update_backpressure(MonotonicTime now) {
 void ClientConnection::check_liveness() {
   const MonotonicTime now = context_.loop.get_time();
   const Milliseconds timeout(context_.settings.login_timeout_ms());
+  // A client cannot send keepalives in the middle of a long frame.
+  if (const uint64_t bytes = transport_->get_received_bytes();
+      is_welcomed_ && bytes != received_bytes_) {
+    received_bytes_ = bytes;
+    receive_time_ = now;
+  }
   if (now - receive_time_ >= timeout) {
     if (is_welcomed_) session_->on_login_timeout();
     return disconnect(make_error(v1::LOGIN_TIMED_OUT, "no frame arrived within login_timeout_ms {}",

@@ -75,6 +75,7 @@ class ClientConnection final : private ConnectionHandler, private FrameSender {
   bool is_reading_paused_ = false;
   TokenBucket input_budget_;
   std::optional<Congestion> congestion_;
+  uint64_t received_bytes_ = 0;
   MonotonicTime receive_time_;
   MonotonicTime send_time_;
   Timer liveness_timer_;

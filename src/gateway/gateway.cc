@@ -84,14 +84,16 @@ void Gateway::admit_player(ClientConnection& connection, PlayerId player, const 
     const std::string_view address = choose_redirect_address(shard);
     if (!address.empty()) return connection.redirect_login(address);
   }
-  if (login.previous_login_id() == 0 && is_overloaded_()) {
+  const bool is_overloaded = is_overloaded_();
+  if (login.previous_login_id() == 0 && is_overloaded) {
     return connection.disconnect(make_error(v1::OVERLOADED, "this node admits no new logins now"));
   }
   Client& client = clients_.at(connection.get_id());
   client.shard = shard;
   client.next_redirect_time = context_.loop.get_time() + kRedirectInterval;
-  connection.start_session(std::make_unique<PlayerSession>(context_, connection, player, login),
-                           /*is_operator=*/false);
+  connection.start_session(
+      std::make_unique<PlayerSession>(context_, connection, player, login, is_overloaded),
+      /*is_operator=*/false);
 }
 
 std::string_view Gateway::choose_redirect_address(ShardId shard) const {

@@ -9,7 +9,7 @@
 namespace subspace {
 
 PlayerSession::PlayerSession(GatewayContext& context, ClientConnection& connection, PlayerId player,
-                             const v1::Login& login)
+                             const v1::Login& login, bool requires_reconnection)
     : context_(context),
       connection_(connection),
       initial_focus_(login.focus()),
@@ -17,7 +17,8 @@ PlayerSession::PlayerSession(GatewayContext& context, ClientConnection& connecti
       link_(context.shards.log_in({.player = player,
                                    .client_id = login.client_id(),
                                    .previous_login_id = login.previous_login_id(),
-                                   .initial_subspace = context.directory.get_most_populated()},
+                                   .initial_subspace = context.directory.get_most_populated(),
+                                   .requires_reconnection = requires_reconnection},
                                   *this)),
       read_budget_(context.settings.max_reads_per_second(), 10s),
       reads_(

@@ -16,7 +16,7 @@ namespace subspace {
 class PlayerSession final : public Session, private PlayerListener, private ViewerHost {
  public:
   PlayerSession(GatewayContext& context, ClientConnection& connection, PlayerId player,
-                const v1::Login& login);
+                const v1::Login& login, bool requires_reconnection);
   ~PlayerSession() override;
 
   void handle_frame(const v1::ClientFrame& frame) override;

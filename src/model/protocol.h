@@ -25,6 +25,8 @@ inline constexpr size_t kMaxBulkCount = 10'000;
 inline constexpr uint64_t kMaxGoodsQuantity = uint64_t{1} << 53;
 // Keeps every product of a lot count and a quantity within 64 bits.
 inline constexpr uint32_t kMaxLotCount = 1000;
+// Over all offers of one vessel. It keeps a view of the largest vessels within one server frame.
+inline constexpr size_t kMaxOfferedGoodsCount = 256;
 // Of a version, a chat message or an update_number.
 inline constexpr uint64_t kMaxSequence = uint64_t{1} << 62;
 

@@ -279,10 +279,14 @@ Refusal RequestValidator::check_offers(
   SUBSPACE_RETURN_IF_REFUSED(check_limit("offer count", offers.size(), "max_offers_per_vessel",
                                          settings_.max_offers_per_vessel()));
   std::vector<uint64_t> ids;
+  size_t goods_count = 0;
   for (const v1::Offer& offer : offers) {
     SUBSPACE_RETURN_IF_REFUSED(check_offer(offer));
     ids.push_back(offer.offer_id());
+    goods_count += offer.gives_size() + offer.takes_size();
   }
+  SUBSPACE_RETURN_IF_REFUSED(
+      check_limit("goods count of all offers", goods_count, "the limit", kMaxOfferedGoodsCount));
   return check_distinct("offer_id", std::move(ids));
 }
 

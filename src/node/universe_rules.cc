@@ -1,5 +1,6 @@
 #include "node/universe_rules.h"
 
+#include <algorithm>
 #include <cstdint>
 #include <string_view>
 
@@ -52,10 +53,32 @@ Status check_ranges(const v1::Settings& settings) {
   return absl::OkStatus();
 }
 
+// A frame past the limit disconnects its reader, so whatever players write must stay below it.
+Status check_frame_sizes(const v1::Settings& settings) {
+  // Each term is an upper bound on the encoding of one field.
+  const double version_bytes = 400.0 + settings.max_payload_bytes() + settings.max_name_bytes() +
+                               18.0 * settings.max_goods_per_vessel() +
+                               18.0 * kMaxOfferedGoodsCount + 16.0 * settings.max_port_count() +
+                               30.0 * settings.max_access_list_size() +
+                               40.0 * settings.max_offers_per_vessel();
+  const double view_size =
+      2.0 + settings.max_view_size() + settings.max_port_count() + settings.max_tracked_vessels();
+  const double message_bytes = 64.0 + settings.max_name_bytes() + settings.max_chat_bytes();
+  const double frame_bytes = std::max(
+      view_size * version_bytes, settings.max_page_size() * std::max(version_bytes, message_bytes));
+  constexpr size_t kMaxContentBytes = kMaxServerFrameBytes - (size_t{1} << 20);
+  if (frame_bytes <= kMaxContentBytes) return absl::OkStatus();
+  return absl::InvalidArgumentError(fmt::format(
+      "the settings allow a view or page of {:.0f} bytes, which exceeds {}; lower max_view_size, "
+      "max_page_size or the limits of one vessel or message",
+      frame_bytes, kMaxContentBytes));
+}
+
 }  // namespace
 
 StatusOr<std::shared_ptr<const UniverseRules>> make_universe_rules(const v1::Settings& settings) {
   SUBSPACE_RETURN_IF_ERROR(check_ranges(settings));
+  SUBSPACE_RETURN_IF_ERROR(check_frame_sizes(settings));
   if (settings.bodies_toml().empty()) {
     return std::make_shared<const UniverseRules>(settings, SolarSystem::get_built_in());
   }

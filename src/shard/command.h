@@ -70,6 +70,8 @@ struct LoginCommand {
   uint64_t client_id = 0;
   uint64_t previous_login_id = 0;
   SubspaceId initial_subspace;
+  // The gateway is overloaded, and admits only a client that the shard knows to be reconnecting.
+  bool requires_reconnection = false;
 };
 
 // Client activity, which extends an open-ended warp.

@@ -35,6 +35,11 @@ Logins::Logins(const ShardContext& context, RecordSet& records, PlayerTables& pl
       last_login_id_(records, RecordKind::kLastLoginId) {}
 
 void Logins::log_in(const Origin& origin, const LoginCommand& command) {
+  if (command.requires_reconnection && !is_reconnection(command)) {
+    return context_.send_reply(
+        origin,
+        make_error_reply(make_error(v1::OVERLOADED, "this node admits only reconnections now")));
+  }
   // A login must not continue past the erasure of its account, in a new one at another time.
   const Account* existing = players_.accounts.find(command.player);
   if (command.previous_login_id != 0 && command.previous_login_id < last_login_id_.get() &&
@@ -56,6 +61,11 @@ void Logins::log_in(const Origin& origin, const LoginCommand& command) {
   if (context_.listener != nullptr) {
     context_.listener->on_login_granted(command.player, *session.login, account);
   }
+}
+
+bool Logins::is_reconnection(const LoginCommand& command) const {
+  const SessionState* session = players_.sessions.find(command.player);
+  return session != nullptr && session->client_id == command.client_id;
 }
 
 Refusal Logins::check_login(const Origin& origin, const LoginCommand& command,

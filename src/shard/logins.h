@@ -25,6 +25,7 @@ class Logins {
   void erase_expired_sessions();
 
  private:
+  bool is_reconnection(const LoginCommand& command) const;
   Refusal check_login(const Origin& origin, const LoginCommand& command, const Account& account,
                       const SessionState& session) const;
   Account& find_or_create_account(const LoginCommand& command);

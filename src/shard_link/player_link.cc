@@ -18,7 +18,8 @@ PlayerLink::PlayerLink(ShardConnection& connection, const LoginParameters& login
                        PlayerListener& listener)
     : connection_(connection), listener_(listener), login_(login) {
   login_call_ = connection_.submit_command(
-      LoginCommand{login.player, login.client_id, login.previous_login_id, login.initial_subspace},
+      LoginCommand{login.player, login.client_id, login.previous_login_id, login.initial_subspace,
+                   login.requires_reconnection},
       {.kind = ShardCall::Kind::kLogin});
   connection_.get_players().add_pending_login(*this);
 }

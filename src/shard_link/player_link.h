@@ -16,6 +16,8 @@ struct LoginParameters {
   uint64_t previous_login_id = 0;
   // Where a new account starts, unless that is before the cleanup floor.
   SubspaceId initial_subspace;
+  // The gateway is overloaded, and admits only a client that the shard knows to be reconnecting.
+  bool requires_reconnection = false;
 };
 
 // One connection's login at its player's shard. Destroying it releases the player: requests already

@@ -28,6 +28,8 @@ class RegressionTest : public ProcessClusterTest {
         {"LD_PRELOAD", "/usr/$LIB/faketime/libfaketimeMT.so.1"},
         {"FAKETIME_TIMESTAMP_FILE", get_offset_file(node)},
         {"FAKETIME_NO_CACHE", "1"},
+        // Otherwise the sanitizer's allocator reads the clock while libfaketime initializes.
+        {"ASAN_OPTIONS", "allocator_release_to_os_interval_ms=-1"},
         {"FAKETIME_DONT_FAKE_MONOTONIC", "1"}};
     for (const auto& [name, value] : variables) ::setenv(name, value.c_str(), 1);
     const Status status = cluster_->restart_node(node);

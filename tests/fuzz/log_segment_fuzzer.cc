@@ -1,5 +1,3 @@
-#include <algorithm>
-
 #include "fuzz_target.h"
 #include "storage/log_format.h"
 
@@ -8,24 +6,27 @@ namespace {
 
 constexpr uint64_t kSalt = 42;
 
-std::vector<std::string> make_payloads() { return {"first", std::string(600, 'x'), "third"}; }
-
 }  // namespace
 
 std::vector<std::string> make_seed_inputs() {
   std::string segment = encode_segment_header({SegmentNumber(1), kSalt});
-  for (const std::string& payload : make_payloads()) {
-    segment += encode_log_record(kSalt, segment.size(), payload);
+  for (const size_t payload_size : {5, 600, 1}) {
+    segment += encode_log_record(kSalt, segment.size(), std::string(payload_size, 'x'));
   }
   return {segment};
 }
 
-// However the segment is damaged, what is read is a prefix of what was written.
+// Each record that is read is, but for its padding, exactly what the writer stores at that offset.
 void check_input(std::string_view input) {
-  const StatusOr<SegmentHeader> header = decode_segment_header(input);
-  SUBSPACE_CHECK(!header.ok() || header->salt == kSalt);
-  const std::vector<std::string_view> payloads = decode_log_records(kSalt, input).payloads;
-  SUBSPACE_CHECK(std::ranges::mismatch(payloads, make_payloads()).in1 == payloads.end());
+  decode_segment_header(input).IgnoreError();
+  const SegmentRecords records = decode_log_records(kSalt, input);
+  uint64_t offset = kLogSectorBytes;
+  for (const std::string_view payload : records.payloads) {
+    const std::string record = encode_log_record(kSalt, offset, payload);
+    SUBSPACE_CHECK(record.starts_with(std::string_view(input.begin() + offset, payload.end())));
+    offset += record.size();
+  }
+  SUBSPACE_CHECK(records.end_offset == offset);
 }
 
 }  // namespace subspace

@@ -27,7 +27,7 @@ void check_input(std::string_view input) {
   ByteReader reader(input);
   while (decode_snapshot_block(reader).ok()) {
   }
-  // Mutations never produce a valid checksum, so the input is also tried as a block's payload.
+  // Mutations rarely produce a valid checksum, so the input is also tried as a block's payload.
   decode_snapshot_header(input).IgnoreError();
   decode_snapshot_records(ShardId(1), input).IgnoreError();
 }

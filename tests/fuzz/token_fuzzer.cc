@@ -10,10 +10,7 @@ namespace {
 
 constexpr std::string_view kSecret = "a-secret-that-only-this-fuzzer-uses";
 
-// Mutations never produce a valid signature, so the input is also tried as signed claims.
-std::string sign_claims(std::string_view claims) {
-  const std::string content = absl::WebSafeBase64Escape(R"({"alg":"HS256","typ":"JWT"})") + "." +
-                              absl::WebSafeBase64Escape(std::string(claims));
+std::string append_signature(const std::string& content) {
   std::string signature(32, '\0');
   HMAC(EVP_sha256(), kSecret.data(), kSecret.size(),
        reinterpret_cast<const uint8_t*>(content.data()), content.size(),
@@ -21,21 +18,28 @@ std::string sign_claims(std::string_view claims) {
   return content + "." + absl::WebSafeBase64Escape(signature);
 }
 
-StatusOr<Identity> verify_token(std::string_view secret, std::string_view token) {
-  return TokenKey::parse(secret)->verify_token(token, "game");
+// Mutations rarely produce a valid signature, so the input is also tried as signed claims.
+std::string sign_claims(std::string_view claims) {
+  return append_signature(absl::WebSafeBase64Escape(R"({"alg":"HS256","typ":"JWT"})") + "." +
+                          absl::WebSafeBase64Escape(std::string(claims)));
+}
+
+StatusOr<Identity> verify_token(std::string_view token) {
+  return TokenKey::parse(kSecret)->verify_token(token, "game");
 }
 
 }  // namespace
 
 std::vector<std::string> make_seed_inputs() {
   const std::string claims = R"({"sub":"7","exp":4000000000,"nbf":5,"aud":"game"})";
-  SUBSPACE_CHECK(verify_token(kSecret, sign_claims(claims)).ok());
+  SUBSPACE_CHECK(verify_token(sign_claims(claims)).ok());
   return {claims, sign_claims(claims), R"({"role":"operator","exp":4e9,"aud":["game"]})"};
 }
 
 void check_input(std::string_view input) {
-  SUBSPACE_CHECK(!verify_token("another-secret-that-has-signed-nothing", input).ok());
-  const StatusOr<Identity> identity = verify_token(kSecret, sign_claims(input));
+  SUBSPACE_CHECK(!verify_token(input).ok() ||
+                 input == append_signature(std::string(input.substr(0, input.rfind('.')))));
+  const StatusOr<Identity> identity = verify_token(sign_claims(input));
   SUBSPACE_CHECK(!identity.ok() || identity->is_operator || identity->player != PlayerId());
 }
 

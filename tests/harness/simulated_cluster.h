@@ -66,6 +66,9 @@ class SimulatedCluster {
   // Kills the node's process first, if it has one. After a failure the node is not running.
   Status restart_node(NodeId id);
 
+  // Applies to all nodes, which then refuse new logins.
+  void set_overloaded(bool is_overloaded) { is_overloaded_ = is_overloaded; }
+
   std::vector<NodeId> list_nodes() const;
   // Null unless the node's process is running.
   Node* find_node(NodeId id);
@@ -101,6 +104,7 @@ class SimulatedCluster {
   Simulation& simulation_;
   const SimulatedClusterOptions options_;
   const TokenVerifier tokens_;
+  bool is_overloaded_ = false;
   SimulatedMachine client_machine_;
   std::deque<Member> members_;
 };

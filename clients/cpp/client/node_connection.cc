@@ -10,6 +10,9 @@ namespace {
 
 constexpr Duration kMinGracePeriod = 50ms;
 constexpr int kMaxGraceCount = 4;
+// A node owes no answer before a request has arrived whole, which takes a while for a long frame.
+constexpr int64_t kLongFrameBytes = 32 << 10;
+constexpr int64_t kMinUploadBytesPerSecond = 64 << 10;
 
 // A message whose first 16 KiB of allocations are on the stack.
 template <typename Message>
@@ -51,6 +54,10 @@ void NodeConnection::send_frame(std::string_view bytes) {
   }
   transport_->send(bytes);
   send_time_ = loop_.get_time();
+  if (std::ssize(bytes) > kLongFrameBytes) {
+    upload_end_time_ = std::max(upload_end_time_, send_time_) +
+                       Duration(1s) * std::ssize(bytes) / kMinUploadBytesPerSecond;
+  }
 }
 
 void NodeConnection::report_close(const v1::Error& reason) {
@@ -60,6 +67,7 @@ void NodeConnection::report_close(const v1::Error& reason) {
 void NodeConnection::set_awaiting_answer(bool is_awaiting) {
   if (!is_awaiting) {
     await_start_time_.reset();
+    upload_end_time_ = {};
   } else if (!await_start_time_) {
     await_start_time_ = send_time_;
   }
@@ -68,7 +76,8 @@ void NodeConnection::set_awaiting_answer(bool is_awaiting) {
 MonotonicTime NodeConnection::get_silence_deadline(Duration timeout) const {
   const MonotonicTime keepalive_time = receive_time_ + kServerKeepaliveInterval;
   const MonotonicTime start_time =
-      std::clamp(await_start_time_.value_or(keepalive_time), receive_time_, keepalive_time);
+      std::clamp(std::max(await_start_time_.value_or(keepalive_time), upload_end_time_),
+                 receive_time_, keepalive_time);
   return std::max(start_time + timeout, grace_end_time_);
 }
 

@@ -55,6 +55,7 @@ class NodeConnection final : private ConnectionHandler {
   MonotonicTime receive_time_;
   std::optional<MonotonicTime> await_start_time_;
   uint64_t received_bytes_ = 0;
+  MonotonicTime upload_end_time_;
   MonotonicTime grace_end_time_;
   int grace_count_ = 0;
 };

@@ -12,6 +12,10 @@ from .options import Options
 from .protocol import CLIENT_KEEPALIVE_INTERVAL_S, SERVER_KEEPALIVE_INTERVAL_S
 from .transport import TRANSPORT_ERRORS, run_transport
 
+# A node owes no answer before a request has arrived whole, which takes a while for a long frame.
+LONG_FRAME_BYTES = 32 << 10
+MIN_UPLOAD_BYTES_PER_SECOND = 64 << 10
+
 
 class ConnectionOwner(Protocol):
     def on_frame(self, connection: "NodeConnection", frame: v1.ServerFrame) -> None:
@@ -38,12 +42,15 @@ class NodeConnection:
         self._send_time = time.monotonic()
         self._silence_s = 0.0
         self._overdue_s = 0.0
+        self._upload_s = 0.0
         options.observer.on_connection_open(number, address)
         self._task = asyncio.create_task(self._run_transport())
 
     def send_frame(self, data: bytes) -> None:
         self._options.observer.on_frame_sent(self._number, data)
         self._send_time = time.monotonic()
+        if len(data) > LONG_FRAME_BYTES:
+            self._upload_s += len(data) / MIN_UPLOAD_BYTES_PER_SECOND
         self._write_frame(data)
 
     def send_keepalive_if_due(self) -> None:
@@ -52,7 +59,9 @@ class NodeConnection:
 
     def add_silence(self, elapsed_s: float) -> float:
         """Returns for how many seconds a frame has been expected."""
-        if self.is_awaiting_answer or self._silence_s >= SERVER_KEEPALIVE_INTERVAL_S:
+        self._upload_s = max(self._upload_s - elapsed_s, 0.0) if self.is_awaiting_answer else 0.0
+        is_answer_due = self.is_awaiting_answer and self._upload_s == 0.0
+        if is_answer_due or self._silence_s >= SERVER_KEEPALIVE_INTERVAL_S:
             self._overdue_s += elapsed_s
         self._silence_s += elapsed_s
         return self._overdue_s
