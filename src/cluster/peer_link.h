@@ -18,7 +18,7 @@ inline constexpr Duration kPeerTickPeriod = 50ms;
 
 struct PeerLinkOptions {
   Duration keepalive_interval = 150ms;
-  Duration silence_timeout = 800ms;
+  Duration silence_timeout = 600ms;
   // From the start of the connection to the peer's hello. A connect into a partition is retried
   // after this time, rather than after TCP's exponential backoff.
   Duration hello_timeout = 2s;

@@ -5,7 +5,7 @@ namespace {
 
 // A link reports log time at least every 250 ms.
 constexpr Duration kStallThreshold = 300ms;
-constexpr int kSamplesInMinority = 6;
+constexpr int kSamplesInMinority = 3;
 // Longer than an election, which moving to another node would not shorten.
 constexpr int kSamplesWithoutLeader = 12;
 

@@ -16,7 +16,7 @@ namespace {
 constexpr int kMaxEventsPerIteration = 512;
 // Tasks that keep posting tasks yield to I/O after this many generations.
 constexpr int kMaxPostGenerations = 32;
-constexpr Duration kMinLowPriorityBudget = 1ms;
+constexpr Duration kMinLowPriorityBudget = 2ms;
 // Keeps deadlines from overflowing.
 constexpr Duration kMaxTimerDelay = std::chrono::years(100);
 // Indexed by BackgroundQueue, followed by the name lookup thread.
@@ -156,11 +156,12 @@ void EpollLoop::run_posted_tasks() {
   }
 }
 
-// The budget grows with the iteration, so a saturated loop still gives this work a fifth.
+// The budget grows with the iteration, so a saturated loop still gives this work half. With less,
+// the players of a failed node take over a second to reconnect.
 void EpollLoop::run_low_priority_tasks(MonotonicTime iteration_start) {
   if (low_priority_tasks_.empty()) return;
   const MonotonicTime now = get_time();
-  const MonotonicTime deadline = now + std::max(kMinLowPriorityBudget, (now - iteration_start) / 4);
+  const MonotonicTime deadline = now + std::max(kMinLowPriorityBudget, now - iteration_start);
   do {
     Task task = std::move(low_priority_tasks_.front());
     low_priority_tasks_.pop_front();
