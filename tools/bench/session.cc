@@ -76,15 +76,16 @@ v1::Request& Session::prepare_update(VesselId vessel, const Motion& motion, uint
   return environment_.update_request;
 }
 
-// A bot's update breaks no rule, so any refusal, such as NOT_PILOT after an outage, is a failure.
+// A server-stamped write may overtake a bot's update, and the STALE that follows is a committed
+// decision. Any other refusal, such as NOT_PILOT after an outage, is a failure.
 void Session::record_update_reply(const v1::Reply& reply, MonotonicTime scheduled_time) {
-  if (reply.has_error()) {
+  if (reply.has_error() && reply.error().code() != v1::STALE) {
     meter_.record_refusal(reply.error().code());
     meter_.record_infinite_wait(Wait::kUpdateAck);
     write_gap_start_ = std::min(write_gap_start_, scheduled_time);
     return;
   }
-  meter_.add_count(Counter::kUpdates);
+  if (!reply.has_error()) meter_.add_count(Counter::kUpdates);
   record_reply(reply, Wait::kUpdateAck, scheduled_time);
   close_write_gap();
 }
