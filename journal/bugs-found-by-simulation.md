@@ -9,7 +9,9 @@ means that only the simulator's checks cover it, at about that rate.
 | A landing at a surface point lacked a dock that was acknowledged before the login (1 in 150). | With no scene or watch yet, the barrier counted as passed, so the landing compared pair times with a log time from before it. | That log time is taken once the scene has loaded. | campaign |
 | A `Relaunch` was refused and took effect. | The gateway reads the version first. It reported a failed read as a refusal, although another attempt could succeed. | A failed read is `OUTCOME_UNKNOWN`, and only the shard refuses. | campaign |
 | A player's time went back by a year across a reconnection, and the SDK then held a write for ever (1 in 100). | The account had been erased, and the reconnection created a new one. | Such a reconnection gets `LOGIN_REPLACED`. | `ChatTest.ErasureRedactsSentAndReceivedMessagesOnly` |
-| A landing took up to 2.5 s in a healthy cluster (3 in 250). | A fetch whose interval held the vessel's launch did not record that it was absent before, so the gateway fetched it in a loop until the player's time reached the launch. | Record the absence. | campaign |
+| A landing took up to 2.5 s in a healthy cluster (3 in 250). | A fetch whose interval held the vessel's launch did not record that it was absent before, so the gateway fetched it in a loop until the player's time reached the launch. | Record the absence. | `ViewerTest.LandsPromptlyJustBeforeTheFocusIsLaunched` |
+| A docked focus left its own complete view for 46 ms (1 in 1,100). | Its host showed an undock while the visitor's version was still being fetched, so it had no position. | A docked vessel leaves only when all versions are known. | campaign |
+| A landing never arrived (1 in 1,100). | The focus had escaped a million years before, and was too far away for a scene's centre. | A focus beyond 10^15 m gives no view. | campaign |
 | A follower never caught up, and its link was reset again and again (7 in 380, with a small link queue). | The inflight windows of all groups together exceeded the link's queue. With the defaults, that takes 128 groups led by one node. | The window is limited to a share of the queue. | campaign |
 | A new replica installed one snapshot after another (1 in 5,700). | The leader kept extra log only during a transfer, and compacted it before the recipient had caught up. | It is kept until then. | campaign |
 | A replica was still damaged after installing a snapshot (1 in 380). | Loading failed on corruption that the snapshot had not replaced. | The node stops with the error, so that its disk gets replaced. | campaign |

@@ -6,8 +6,10 @@ namespace {
 bool is_pair_change(const Candidate& candidate) {
   // A departure counts too: a visitor has no position until its host shows the dock.
   const HeldVersionPtr& version = candidate.cursor.get_version();
-  return candidate.has_change() && version && version != candidate.staged &&
-         reveals_pair_write(candidate.staged, version);
+  if (!candidate.has_change() || !version) return false;
+  // Its host may show an undock before the visitor's own version has been fetched.
+  if (version == candidate.staged) return candidate.get_host() != VesselId();
+  return reveals_pair_write(candidate.staged, version);
 }
 
 bool is_unsettled(const Candidate& candidate, UniverseTime time) {

@@ -105,7 +105,11 @@ void ViewAssembly::locate_focus() {
   const bool had_focus = has_focus();
   focus_sample_.reset();
   if (focus_version_) focus_sample_ = focus_version_->get_sample(context_.system, time_);
-  if (has_focus() && focus_sample_->location.is_crashed) focus_sample_.reset();
+  // No scene can have its centre beyond kMaxDistanceM.
+  if (has_focus() && (focus_sample_->location.is_crashed ||
+                      norm(focus_sample_->location.state.position) > kMaxDistanceM)) {
+    focus_sample_.reset();
+  }
 
   bool has_jumped = had_focus != has_focus();
   if (had_focus && has_focus() && previous->motion != focus_version_->motion) {

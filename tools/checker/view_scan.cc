@@ -11,6 +11,7 @@ namespace {
 constexpr double kInfinity = std::numeric_limits<double>::infinity();
 // The share of a distance limit within which a vessel may be in or out.
 constexpr double kBoundaryShare = 0.01;
+constexpr double kMaxFocusDistanceMetres = 1e15;
 
 // Everywhere that a vessel may be for a read, given the writes in flight.
 struct Presence {
@@ -125,7 +126,8 @@ class ViewScan {
       presence.is_unknown |=
           earlier.is_crashed != location.is_crashed || earlier.body_id != location.body_id;
     }
-    presence.can_be_absent |= location.is_crashed;
+    presence.can_be_absent |=
+        location.is_crashed || location.state.position.get_length() > kMaxFocusDistanceMetres;
     if (!location.is_crashed) presence.locations.push_back(location);
   }
 
@@ -160,7 +162,9 @@ class ViewScan {
       const DistanceRange range = find_distance_range(vessel);
       // The cut distance is rounded to a metre.
       const bool is_eligible = range.min <= (limit + 1) * (1 + kBoundaryShare);
-      const bool is_required = range.max < (limit - 1) * (1 - kBoundaryShare);
+      // After a landing, a vessel may enter later than the cut distance grows past it.
+      const bool may_lag = view_.read.lag_ms > 0 && limit < radius_m;
+      const bool is_required = !may_lag && range.max < (limit - 1) * (1 - kBoundaryShare);
       const bool is_shown = view_.versions.contains(vessel.id);
       if (is_shown ? !is_eligible : is_required) {
         report(fmt::format("{} vessel {}, which is {:.0f} to {:.0f} m away",

@@ -41,6 +41,14 @@ TEST_F(ViewerTest, LandingInASharedSceneReflectsADeferredMatch) {
   EXPECT_EQ(views->get_statistics().opened_scene_count, scene_count);
 }
 
+TEST_F(ViewerTest, LandsPromptlyJustBeforeTheFocusIsLaunched) {
+  const UniverseTime launch_time = get_time() + 3s;
+  const VesselId focus = launch_vessel(make_nearby_motion({}, launch_time));
+  TestPlayer early_player(*this, get_time(), make_focus(focus));
+  ASSERT_TRUE(early_player.wait_for_landing());
+  EXPECT_EQ(early_player.last_update.status(), v1::VIEW_STATUS_NO_FOCUS);
+}
+
 TEST_F(ViewerTest, ShowsAThreeSecondCrossing) {
   const UniverseTime crossing_time = get_time() + 200s;
   StateVector state = propagate(system, find_version(ship)->motion, crossing_time);
