@@ -63,7 +63,13 @@ void SocketStream::on_ready(uint32_t events) {
   const auto self = shared_from_this();
   if (events != EPOLLIN && !output_.empty()) drain_output();
   if (events == EPOLLOUT || state_ == State::kClosed || has_input_ended_) return;
-  if (state_ == State::kHandshaking) {
+  // Only a server's first step is expensive. Queueing its second behind the first steps of a rush
+  // would make every client wait for the whole rush.
+  const bool is_server_finishing =
+      server_host_.empty() && tls_ != nullptr && !is_handshake_step_pending_;
+  if (state_ == State::kHandshaking && is_server_finishing) {
+    run_handshake_step();
+  } else if (state_ == State::kHandshaking) {
     schedule_handshake_step();
   } else if (is_reading_enabled_) {
     receive_bytes();
