@@ -1,7 +1,7 @@
 JOBS ?= $(shell nproc)
 export JOBS
 
-.PHONY: build package demo bench-peers packages test test-release test-asan lint format clean
+.PHONY: build package demo bench-peers bench-requests packages test test-release test-asan lint format clean
 
 build: packages
 	cmake --preset release
@@ -16,6 +16,13 @@ bench-peers: build build/valkey/bin/valkey-server
 
 build/valkey/bin/valkey-server:
 	micromamba create -y -p $(CURDIR)/build/valkey -c conda-forge valkey-server
+
+VESSEL_COUNT ?= 200000
+bench-requests: build
+	cmake --build build/release -j $(JOBS) --target subspace-requests
+	clients/python/generate
+	PYTHONPATH=clients/python /usr/bin/python3 tools/requests/time_requests.py \
+	  --vessel-count $(VESSEL_COUNT)
 
 package: build
 	packaging/build-packages build/release/bin dist
