@@ -9,9 +9,10 @@
 namespace subspace {
 namespace {
 
-// Stale vessels are refreshed in slices. The slices follow each other without delay while so many
-// are stale that a query would hold the loop for milliseconds.
+// Stale vessels are refreshed in slices. Above kMaxIdleStaleCount a query would block the loop for
+// milliseconds, so it waits for slices that are larger than what one round of the log can add.
 constexpr size_t kRefreshSliceSize = 256;
+constexpr size_t kUrgentRefreshSliceSize = 4096;
 constexpr size_t kMaxIdleStaleCount = 16384;
 constexpr Duration kRefreshInterval = 100ms;
 
@@ -54,7 +55,7 @@ TubeIndex::TubeIndex(EventLoop& loop, const KeyValueReader& store, FileSystem& f
       get_current_tubes_(std::move(get_current_tubes)),
       heads_(loop, system),
       past_(loop, system, files),
-      refresh_timer_(loop, [this] { refresh_stale(kRefreshSliceSize); }),
+      refresh_timer_(loop, [this] { refresh_slice(); }),
       load_timer_(loop, [this] { load_next_page(); }),
       scope_(loop) {}
 
@@ -78,7 +79,8 @@ void TubeIndex::erase_before(UniverseTime floor) {
   past_.erase_before(floor);
 }
 
-void TubeIndex::mark_stale(VesselId vessel) {
+void TubeIndex::mark_stale(VesselId vessel, bool is_new) {
+  is_draining_ |= is_new;
   if (!stale_vessels_.insert(vessel).second) return;
   stale_queue_.push_back(vessel);
   if (!refresh_timer_.is_running()) refresh_timer_.start(kRefreshInterval);
@@ -90,8 +92,16 @@ void TubeIndex::refresh_stale(size_t limit) {
     heads_.replace_vessel(vessel, get_current_tubes_(vessel));
     stale_vessels_.erase(vessel);
   }
-  if (stale_queue_.empty()) return;
-  refresh_timer_.start(stale_queue_.size() > kMaxIdleStaleCount ? 0ms : kRefreshInterval);
+}
+
+bool TubeIndex::has_backlog() const { return stale_queue_.size() > kMaxIdleStaleCount; }
+
+void TubeIndex::refresh_slice() {
+  const bool had_backlog = has_backlog();
+  refresh_stale(waiting_queries_.empty() ? kRefreshSliceSize : kUrgentRefreshSliceSize);
+  is_draining_ &= has_backlog();
+  if (!stale_queue_.empty()) refresh_timer_.start(is_draining_ ? 0ms : kRefreshInterval);
+  if (had_backlog && !has_backlog()) resume_queries();
 }
 
 void TubeIndex::add_page(ShardId shard, ClosedTubePage page) {
@@ -142,7 +152,12 @@ void TubeIndex::fail_query(ContactCallback on_done, Status status) {
 
 void TubeIndex::find_vessels(const Tube& scene, std::vector<ShardId> shards,
                              ContactCallback on_done) {
-  if (std::ranges::any_of(shards, [&](ShardId shard) { return loading_shards_.contains(shard); })) {
+  if (has_backlog()) {
+    is_draining_ = true;
+    refresh_timer_.start(0ms);
+  }
+  if (has_backlog() ||
+      std::ranges::any_of(shards, [&](ShardId shard) { return loading_shards_.contains(shard); })) {
     if (waiting_queries_.size() == kMaxWaitingQueryCount) {
       return fail_query(std::move(on_done), absl::UnavailableError("the orbit index is loading"));
     }

@@ -30,7 +30,7 @@ class TubeIndex {
 
   // The vessel's current tubes are fetched before the next query, so a replica that serves no scene
   // indexes only a small share of the updates.
-  void mark_stale(VesselId vessel);
+  void mark_stale(VesselId vessel, bool is_new);
   void add_closed_tube(const IndexEntry& entry) { past_.append_entry(entry); }
   void erase_before(UniverseTime floor);
 
@@ -44,6 +44,8 @@ class TubeIndex {
   };
 
   void refresh_stale(size_t limit);
+  bool has_backlog() const;
+  void refresh_slice();
   void load_next_page();
   void add_page(ShardId shard, ClosedTubePage page);
   void resume_queries();
@@ -58,6 +60,9 @@ class TubeIndex {
 
   std::deque<VesselId> stale_queue_;
   HashSet<VesselId> stale_vessels_;
+  // Whether a backlog is refreshed without delay. Only a query or a new vessel sets it: vessels
+  // that keep being updated would be stale again before anything reads them.
+  bool is_draining_ = false;
   Timer refresh_timer_;
 
   // The key of each loading shard's next page.
