@@ -1,6 +1,9 @@
 #include "history/head_table.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include "history/memberships.h"
+#include "history/prefetch.h"
 #include "history/range_collector.h"
 
 namespace subspace {
@@ -39,6 +42,26 @@ VersionPtr HeadTable::find_head(VesselId vessel) const {
   }
   std::optional<Head> head = find_packed(vessel);
   return head ? std::move(head->version) : nullptr;
+}
+
+// Each pass follows one pointer of every vessel, so that the cache misses of a pass overlap.
+void HeadTable::prefetch_heads(std::span<const VesselId> vessels) const {
+  absl::InlinedVector<const ActiveVessel*, kPrefetchBatchSize> found;
+  for (const VesselId vessel : vessels) {
+    if (const ActiveVessel* active = find_active(vessel)) {
+      prefetch_bytes(active, sizeof(ActiveVessel));
+      found.push_back(active);
+    }
+  }
+  for (const ActiveVessel* active : found) {
+    prefetch_bytes(&active->versions.back(), sizeof(VersionPtr));
+  }
+  for (const ActiveVessel* active : found) {
+    prefetch_bytes(active->versions.back().get(), sizeof(Version));
+  }
+  for (const ActiveVessel* active : found) {
+    prefetch_bytes(active->versions.back()->attributes.get(), sizeof(Attributes));
+  }
 }
 
 std::optional<Tombstone> HeadTable::find_tombstone(VesselId vessel) const {

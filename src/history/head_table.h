@@ -32,12 +32,15 @@ struct RecentVersions {
 // tombstone.
 class HeadTable {
  public:
+  static constexpr size_t kPrefetchBatchSize = 32;
+
   explicit HeadTable(const SolarSystem& system) : system_(system) {}
 
   void insert_record(VesselId vessel, const VesselRecord& record);
   void erase_tombstone(VesselId vessel) { tombstones_.erase(vessel); }
 
   VersionPtr find_head(VesselId vessel) const;
+  void prefetch_heads(std::span<const VesselId> vessels) const;
   std::optional<Tombstone> find_tombstone(VesselId vessel) const;
   std::vector<Tube> get_current_tubes(VesselId vessel) const;
   RecentVersions find_versions(const VersionQuery& query) const;

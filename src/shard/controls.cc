@@ -1,5 +1,7 @@
 #include "shard/controls.h"
 
+#include "history/prefetch.h"
+
 namespace subspace {
 
 Controls::Controls(RecordSet& records)
@@ -8,6 +10,10 @@ Controls::Controls(RecordSet& records)
 PlayerId Controls::find_pilot(VesselId vessel) const {
   const Control* control = controls_.find(vessel);
   return control != nullptr ? control->pilot : PlayerId();
+}
+
+void Controls::prefetch_control(VesselId vessel) const {
+  prefetch_bytes(controls_.find(vessel), 1);
 }
 
 const Clock& Controls::get_pilot_clock(PlayerId pilot) const { return pilots_.get(pilot).clock; }

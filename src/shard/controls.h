@@ -15,6 +15,7 @@ class Controls {
 
   // Zero if the vessel has no pilot.
   PlayerId find_pilot(VesselId vessel) const;
+  void prefetch_control(VesselId vessel) const;
   const Clock& get_pilot_clock(PlayerId pilot) const;
   bool has_controls(PlayerId player) const;
   size_t get_piloted_vessel_count() const { return controls_.get_size(); }

@@ -1,13 +1,17 @@
 #include "shard/shard.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include "common/log.h"
 #include "common/overloaded.h"
+#include "history/prefetch.h"
 #include "shard/replies.h"
 
 namespace subspace {
 namespace {
 
 constexpr int64_t kSessionSweepIntervalMs = 10'000;
+constexpr size_t kBatchSize = HeadTable::kPrefetchBatchSize;
 
 }  // namespace
 
@@ -57,14 +61,30 @@ void Shard::start(History& history, ClusterTime time) {
 
 void Shard::apply_entry(ClusterTime time, std::span<const std::string_view> commands) {
   advance_time(time);
+  while (!commands.empty()) {
+    const size_t count = std::min(commands.size(), kBatchSize);
+    apply_batch(commands.first(count));
+    commands = commands.subspan(count);
+  }
+}
+
+// Most of an update's time is cache misses on its vessel, which a batch takes in parallel.
+void Shard::apply_batch(std::span<const std::string_view> commands) {
+  absl::InlinedVector<std::pair<Origin, Command>, kBatchSize> decoded;
+  absl::InlinedVector<VesselId, kBatchSize> updated_vessels;
+  for (const std::string_view encoded : commands) prefetch_bytes(encoded.data(), encoded.size());
   for (const std::string_view encoded : commands) {
-    Origin origin;
-    Command command;
+    auto& [origin, command] = decoded.emplace_back();
     if (!decode_command(encoded, origin, command)) {
       log_error("shard {} skips a command of {} bytes that is not in format version {}",
                 context_.shard, encoded.size(), kShardFormatVersion);
-      continue;
+      decoded.pop_back();
+    } else if (const auto* update = std::get_if<UpdateCommand>(&command)) {
+      updated_vessels.push_back(update->update.vessel);
     }
+  }
+  vessel_table_.prefetch_vessels(updated_vessels);
+  for (auto& [origin, command] : decoded) {
     apply_command(origin, command);
     apply_received_messages();
   }

@@ -43,6 +43,7 @@ class Shard {
   Shard(const ShardContext& context, std::unique_ptr<ShardHistory> history);
 
   void advance_time(ClusterTime time);
+  void apply_batch(std::span<const std::string_view> commands);
   void apply_command(const Origin& origin, Command& command);
   void apply_received_messages();
 

@@ -1,5 +1,7 @@
 #include "shard/vessel_table.h"
 
+#include "history/prefetch.h"
+
 namespace subspace {
 namespace {
 
@@ -36,6 +38,14 @@ VesselSnapshot VesselTable::read_vessel(VesselId vessel, PlayerId actor) const {
         Version{vessel, tombstone->sequence, tombstone->stamp, v1::WRITE_KIND_REMOVE});
   }
   return snapshot;
+}
+
+void VesselTable::prefetch_vessels(std::span<const VesselId> vessels) const {
+  for (const VesselId vessel : vessels) {
+    controls_.prefetch_control(vessel);
+    prefetch_bytes(owner_subspaces_.find(vessel), 1);
+  }
+  history_.prefetch_heads(vessels);
 }
 
 VesselId VesselTable::allocate_vessel_id(Slot slot) {

@@ -17,6 +17,8 @@ class VesselTable {
   WriteContext begin_write(const Actor& actor,
                            std::optional<UniverseTime> client_stamp = std::nullopt) const;
   VesselSnapshot read_vessel(VesselId vessel, PlayerId actor) const;
+  // Loads into the CPU cache what read_vessel() reads for `vessels`.
+  void prefetch_vessels(std::span<const VesselId> vessels) const;
 
   // The serial follows log time, so an id does not tell a player in the past how many vessels have
   // been launched in their future.
