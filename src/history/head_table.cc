@@ -163,6 +163,7 @@ void HeadTable::finish_checkpoint() {
     std::vector<VersionPtr>& versions = active->versions;
     const auto stored_count =
         static_cast<ptrdiff_t>(active->stored_sequence - versions[0]->sequence);
+    prefetch_versions(std::span(versions).first(stored_count));
     versions.erase(versions.begin(), versions.begin() + stored_count);
   }
   erase_if(listing_changes_, [&](const auto& entry) {

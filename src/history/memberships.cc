@@ -121,10 +121,10 @@ bool is_listed(const SolarSystem& system, const ListingQuery& query, const Versi
   return locate(system, version.motion, query.time).body == *body;
 }
 
-Status update_memberships(ArchiveContext& context, std::span<const VersionPtr> versions,
+Status update_memberships(ArchiveContext& context, std::span<const Version* const> versions,
                           bool is_new_vessel) {
   const Version& first = *versions.front();
-  const auto keeps_memberships = [&](const VersionPtr& version) {
+  const auto keeps_memberships = [&](const Version* version) {
     return !version->is_removal() && version->motion.body == first.motion.body &&
            version->attributes->get_encoded() == first.attributes->get_encoded() &&
            !may_escape(context.system, version->motion);

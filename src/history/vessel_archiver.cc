@@ -2,6 +2,7 @@
 
 #include "history/chunk.h"
 #include "history/memberships.h"
+#include "history/prefetch.h"
 #include "history/record_format.h"
 
 namespace subspace {
@@ -14,7 +15,7 @@ struct EncodedChunk {
 };
 
 std::vector<EncodedChunk> encode_chunks(const SolarSystem& system,
-                                        std::span<const VersionPtr> versions) {
+                                        std::span<const Version* const> versions) {
   std::vector<EncodedChunk> chunks;
   for (auto version = versions.begin(); version != versions.end();) {
     const VersionPosition first{(*version)->stamp, (*version)->sequence};
@@ -90,31 +91,32 @@ void VesselArchiver::queue_cleanup(UniverseTime time) {
 
 Status VesselArchiver::append_versions(std::span<const VersionPtr> new_versions,
                                        const TubeState& tubes) {
-  std::vector<VersionPtr> versions;
+  prefetch_versions(new_versions);
+  std::vector<const Version*> versions;
   versions.reserve(new_versions.size() + 1);
-  if (head_) versions.push_back(head_);
+  if (head_) versions.push_back(head_.get());
   if (new_versions.front()->sequence != (head_ ? head_->sequence + 1 : 1)) {
     return make_malformed_error("record", vessel_);
   }
-  versions.insert(versions.end(), new_versions.begin(), new_versions.end());
+  for (const VersionPtr& version : new_versions) versions.push_back(version.get());
   SUBSPACE_RETURN_IF_ERROR(update_memberships(context_, versions, /*is_new_vessel=*/!head_));
   context_.counters.version_count += new_versions.size();
   if (versions.size() > 1 && !record_.is_in_cleanup_queue) queue_cleanup(versions[1]->stamp);
 
-  std::vector<VersionPtr> keyframes;
+  std::vector<const Version*> keyframes;
   for (size_t index = 0; index + 1 < versions.size(); ++index) {
     if (select_keyframe(context_.system, context_.options, *versions[index], *versions[index + 1],
                         record_.keyframes)) {
       keyframes.push_back(versions[index]);
     }
   }
-  if (const VersionPtr& last = versions.back(); last->is_removal()) {
+  if (const Version* last = versions.back(); last->is_removal()) {
     keyframes.push_back(last);
     record_.packed_head.clear();
     record_.tombstone = {last->stamp, last->sequence};
     record_.keyframes = {};
   } else {
-    record_.packed_head = pack_head(context_.system, {last, tubes});
+    record_.packed_head = pack_head(context_.system, {new_versions.back(), tubes});
     versions.pop_back();
   }
   append_detail(versions, /*are_all_keyframes=*/keyframes.size() == versions.size());
@@ -123,15 +125,16 @@ Status VesselArchiver::append_versions(std::span<const VersionPtr> new_versions,
 
 // A checkpoint adds few keyframes per vessel, so it rewrites the last chunk instead of paying for a
 // new one, whose first version is coded in full.
-Status VesselArchiver::append_keyframes(std::vector<VersionPtr> keyframes) {
+Status VesselArchiver::append_keyframes(std::vector<const Version*> keyframes) {
   if (keyframes.empty()) return absl::OkStatus();
   context_.counters.keyframe_count += keyframes.size();
+  std::vector<VersionPtr> stored;
   if (record_.open_chunk) {
     const std::string key = make_chunk_key(context_.shard, vessel_, *record_.open_chunk);
     SUBSPACE_ASSIGN_OR_RETURN(const auto chunk, context_.store.get(Table::kKeyframes, key));
     if (!chunk) return make_malformed_error("keyframe chunk", vessel_);
-    SUBSPACE_ASSIGN_OR_RETURN(const auto stored, decode_chunk(*chunk, vessel_));
-    keyframes.insert(keyframes.begin(), stored.begin(), stored.end());
+    SUBSPACE_ASSIGN_OR_RETURN(stored, decode_chunk(*chunk, vessel_));
+    std::ranges::transform(stored, std::inserter(keyframes, keyframes.begin()), &VersionPtr::get);
   }
   for (EncodedChunk& chunk : encode_chunks(context_.system, keyframes)) {
     context_.batch.put(Table::kKeyframes, make_chunk_key(context_.shard, vessel_, chunk.first),
@@ -142,7 +145,8 @@ Status VesselArchiver::append_keyframes(std::vector<VersionPtr> keyframes) {
   return absl::OkStatus();
 }
 
-void VesselArchiver::append_detail(std::span<const VersionPtr> versions, bool are_all_keyframes) {
+void VesselArchiver::append_detail(std::span<const Version* const> versions,
+                                   bool are_all_keyframes) {
   std::erase_if(record_.detail_chunks, [&](const DetailChunkEntry& entry) {
     return context_.log_time - entry.write_time >= context_.options.exact_retention;
   });

@@ -28,8 +28,8 @@ class VesselArchiver {
 
   Status trim_chunk(const std::string& key, const std::string& chunk, UniverseTime end);
   void queue_cleanup(UniverseTime time);
-  Status append_keyframes(std::vector<VersionPtr> keyframes);
-  void append_detail(std::span<const VersionPtr> versions, bool are_all_keyframes);
+  Status append_keyframes(std::vector<const Version*> keyframes);
+  void append_detail(std::span<const Version* const> versions, bool are_all_keyframes);
 
   ArchiveContext& context_;
   VesselId vessel_;
