@@ -2,6 +2,7 @@
 
 #include <bit>
 #include <cstdint>
+#include <cstring>
 #include <string>
 #include <string_view>
 
@@ -22,11 +23,11 @@ class BitWriter {
     buffer_ = bit_count_ == 0 ? 0 : value >> (width - bit_count_);
   }
 
-  // The exponential-Golomb code of a value below 2^32: one bit for zero.
+  // The exponential-Golomb code of a value below 2^32 - 1: one bit for zero.
   void write_count(uint64_t value) {
     const int width = static_cast<int>(std::bit_width(value + 1)) - 1;
-    write_bits(uint64_t{1} << width, width + 1);
-    write_bits(value + 1 - (uint64_t{1} << width), width);
+    const uint64_t marker = uint64_t{1} << width;
+    write_bits((value + 1 - marker) << (width + 1) | marker, 2 * width + 1);
   }
 
   size_t get_byte_count() const { return bytes_.size() + (bit_count_ + 7) / 8; }
@@ -55,33 +56,45 @@ class BitReader {
   bool has_failed() const { return has_failed_; }
 
   uint64_t read_bits(int width) {
-    if (width < 0 || width > 64) return mark_failed();
-    for (; bit_count_ < width; bit_count_ += 8, input_.remove_prefix(1)) {
-      if (input_.empty()) return mark_failed();
-      buffer_ |= static_cast<__uint128_t>(static_cast<uint8_t>(input_.front())) << bit_count_;
+    if (width < 0 || width > 64 || position_ + width > input_.size() * 8) return mark_failed();
+    if (width > kPeekWidth) {
+      const uint64_t low_bits = read_bits(32);
+      return low_bits | read_bits(width - 32) << 32;
     }
-    const auto value = static_cast<uint64_t>(buffer_ & ((__uint128_t{1} << width) - 1));
-    buffer_ >>= width;
-    bit_count_ -= width;
+    const uint64_t value = peek_bits() & ((uint64_t{1} << width) - 1);
+    position_ += width;
     return value;
   }
 
   uint64_t read_count() {
-    for (int width = 0; width <= 32; ++width) {
-      if (read_bits(1) != 0) return (uint64_t{1} << width) + read_bits(width) - 1;
-    }
-    return mark_failed();
+    const int width = std::countr_zero(peek_bits());
+    if (width > 32) return mark_failed();
+    position_ += width + 1;
+    return (uint64_t{1} << width) + read_bits(width) - 1;
   }
 
  private:
+  static constexpr int kPeekWidth = 57;
+
+  // At least the next kPeekWidth bits, with zeros past the end of the input.
+  uint64_t peek_bits() const {
+    const std::string_view bytes = input_.substr(position_ / 8);
+    uint64_t word = 0;
+    if (bytes.size() >= sizeof(word)) {
+      std::memcpy(&word, bytes.data(), sizeof(word));
+    } else {
+      bytes.copy(reinterpret_cast<char*>(&word), bytes.size());
+    }
+    return boost::endian::little_to_native(word) >> position_ % 8;
+  }
+
   uint64_t mark_failed() {
     has_failed_ = true;
     return 0;
   }
 
   std::string_view input_;
-  __uint128_t buffer_ = 0;
-  int bit_count_ = 0;
+  size_t position_ = 0;
   bool has_failed_ = false;
 };
 

@@ -85,7 +85,8 @@ void FieldCoder::code_fields(Stream& stream, Fields& next) {
   fields_ = next;
 }
 
-void FieldCoder::encode(const SolarSystem& system, const Version& version, BitWriter& bits) {
+[[gnu::flatten]] void FieldCoder::encode(const SolarSystem& system, const Version& version,
+                                         BitWriter& bits) {
   const Motion& motion = version.motion;
   Fields next = fields_;
   const auto set_rare = [&](RareField field, auto value) {

@@ -126,7 +126,8 @@ Status update_memberships(ArchiveContext& context, std::span<const Version* cons
   const Version& first = *versions.front();
   const auto keeps_memberships = [&](const Version* version) {
     return !version->is_removal() && version->motion.body == first.motion.body &&
-           version->attributes->get_encoded() == first.attributes->get_encoded() &&
+           (version->attributes == first.attributes ||
+            version->attributes->get_encoded() == first.attributes->get_encoded()) &&
            !may_escape(context.system, version->motion);
   };
   if (!is_new_vessel && std::ranges::all_of(versions, keeps_memberships)) return absl::OkStatus();
