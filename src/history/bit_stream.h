@@ -13,6 +13,13 @@ namespace subspace {
 // Bits fill each byte from its least significant bit.
 class BitWriter {
  public:
+  BitWriter() = default;
+  // Continues after the first `position` bits of `bytes`.
+  BitWriter(std::string_view bytes, size_t position) : bytes_(bytes.substr(0, position / 8)) {
+    const int width = static_cast<int>(position % 8);
+    if (width > 0) write_bits(static_cast<uint8_t>(bytes[position / 8]) % (1U << width), width);
+  }
+
   // `value` must fit in `width` bits, at most 64.
   void write_bits(uint64_t value, int width) {
     buffer_ |= value << bit_count_;
@@ -54,6 +61,8 @@ class BitReader {
   explicit BitReader(std::string_view input) : input_(input) {}
 
   bool has_failed() const { return has_failed_; }
+  // The number of bits read.
+  size_t get_position() const { return position_; }
 
   uint64_t read_bits(int width) {
     if (width < 0 || width > 64 || position_ + width > input_.size() * 8) return mark_failed();

@@ -10,6 +10,20 @@ constexpr size_t kTargetChunkBytes = 2048;
 constexpr size_t kMinChunkToFirstVersionRatio = 6;
 constexpr size_t kMaxChunkVersionCount = 256;
 
+struct ChunkParts {
+  uint64_t version_count;
+  std::string_view bits;
+  std::string_view literals;
+};
+
+StatusOr<ChunkParts> split_chunk(std::string_view chunk, VesselId vessel) {
+  SUBSPACE_ASSIGN_OR_RETURN(ByteReader reader, open_record(chunk, "chunk"));
+  const ChunkParts parts{reader.read_varint(), reader.read_length_prefixed(),
+                         reader.get_remainder()};
+  if (reader.has_failed() || parts.version_count == 0) return make_malformed_error("chunk", vessel);
+  return parts;
+}
+
 class ChunkDecoder {
  public:
   ChunkDecoder(std::string_view bits, std::string_view literals)
@@ -54,6 +68,30 @@ class ChunkDecoder {
 
 }  // namespace
 
+// A coder has the same state after decoding a version as after encoding it.
+Status ChunkEncoder::resume_chunk(std::string_view chunk, VesselId vessel) {
+  using enum BytePatchCoder::Result;
+  SUBSPACE_ASSIGN_OR_RETURN(const ChunkParts parts, split_chunk(chunk, vessel));
+  BitReader bits(parts.bits);
+  ByteReader literals(parts.literals);
+  const auto count_literals = [&] {
+    return parts.literals.size() - literals.get_remainder().size();
+  };
+  while (version_count_ < parts.version_count) {
+    fields_.decode(bits);
+    if (payload_.decode(bits, literals) == kMalformed ||
+        attributes_.decode(bits, literals) == kMalformed || bits.has_failed()) {
+      return make_malformed_error("chunk", vessel);
+    }
+    if (++version_count_ == 1) {
+      first_version_bytes_ = (bits.get_position() + 7) / 8 + count_literals();
+    }
+  }
+  bits_ = BitWriter(parts.bits, bits.get_position());
+  literals_ = parts.literals.substr(0, count_literals());
+  return absl::OkStatus();
+}
+
 void ChunkEncoder::append(const Version& version) {
   fields_.encode(*system_, version, bits_);
   payload_.encode(version.payload, bits_, literals_);
@@ -79,14 +117,10 @@ std::string ChunkEncoder::finish() const {
 
 Status visit_chunk(std::string_view chunk, VesselId vessel, UniverseTime start_time,
                    VersionVisitor visitor) {
-  SUBSPACE_ASSIGN_OR_RETURN(ByteReader reader, open_record(chunk, "chunk"));
-  const uint64_t version_count = reader.read_varint();
-  const std::string_view bits = reader.read_length_prefixed();
-  if (reader.has_failed() || version_count == 0) return make_malformed_error("chunk", vessel);
-
-  ChunkDecoder decoder(bits, reader.get_remainder());
+  SUBSPACE_ASSIGN_OR_RETURN(const ChunkParts parts, split_chunk(chunk, vessel));
+  ChunkDecoder decoder(parts.bits, parts.literals);
   decoder.decode_next_fields();
-  for (uint64_t remaining_count = version_count; remaining_count > 0; --remaining_count) {
+  for (uint64_t remaining_count = parts.version_count; remaining_count > 0; --remaining_count) {
     if (!decoder.decode_next_strings()) return make_malformed_error("chunk", vessel);
     if (remaining_count > 1 && decoder.decode_next_fields() <= start_time) continue;
     const VersionPtr version = decoder.make_version(vessel);

@@ -18,6 +18,8 @@ class ChunkEncoder {
  public:
   explicit ChunkEncoder(const SolarSystem& system) : system_(&system) {}
 
+  // Restores the encoder whose finish() returned `chunk`. Call it before append().
+  Status resume_chunk(std::string_view chunk, VesselId vessel);
   void append(const Version& version);
 
   // True once a reader would have to decode too much to reach a further version, and the first

@@ -14,16 +14,19 @@ struct EncodedChunk {
   bool is_full;
 };
 
-std::vector<EncodedChunk> encode_chunks(const SolarSystem& system,
-                                        std::span<const Version* const> versions) {
-  std::vector<EncodedChunk> chunks;
-  for (auto version = versions.begin(); version != versions.end();) {
-    const VersionPosition first{(*version)->stamp, (*version)->sequence};
-    ChunkEncoder encoder(system);
-    while (version != versions.end() && !encoder.is_full()) encoder.append(**version++);
-    chunks.push_back({first, encoder.finish(), encoder.is_full()});
+// Both remove the versions that they encode from the front of `versions`.
+EncodedChunk fill_chunk(ChunkEncoder& encoder, VersionPosition first,
+                        std::span<const Version* const>& versions) {
+  for (; !versions.empty() && !encoder.is_full(); versions = versions.subspan(1)) {
+    encoder.append(*versions.front());
   }
-  return chunks;
+  return {first, encoder.finish(), encoder.is_full()};
+}
+
+EncodedChunk encode_next_chunk(const SolarSystem& system,
+                               std::span<const Version* const>& versions) {
+  ChunkEncoder encoder(system);
+  return fill_chunk(encoder, {versions.front()->stamp, versions.front()->sequence}, versions);
 }
 
 }  // namespace
@@ -120,28 +123,29 @@ Status VesselArchiver::append_versions(std::span<const VersionPtr> new_versions,
     versions.pop_back();
   }
   append_detail(versions, /*are_all_keyframes=*/keyframes.size() == versions.size());
-  return append_keyframes(std::move(keyframes));
+  return append_keyframes(keyframes);
 }
 
 // A checkpoint adds few keyframes per vessel, so it rewrites the last chunk instead of paying for a
 // new one, whose first version is coded in full.
-Status VesselArchiver::append_keyframes(std::vector<const Version*> keyframes) {
+Status VesselArchiver::append_keyframes(std::span<const Version* const> keyframes) {
   if (keyframes.empty()) return absl::OkStatus();
   context_.counters.keyframe_count += keyframes.size();
-  std::vector<VersionPtr> stored;
-  if (record_.open_chunk) {
-    const std::string key = make_chunk_key(context_.shard, vessel_, *record_.open_chunk);
-    SUBSPACE_ASSIGN_OR_RETURN(const auto chunk, context_.store.get(Table::kKeyframes, key));
-    if (!chunk) return make_malformed_error("keyframe chunk", vessel_);
-    SUBSPACE_ASSIGN_OR_RETURN(stored, decode_chunk(*chunk, vessel_));
-    std::ranges::transform(stored, std::inserter(keyframes, keyframes.begin()), &VersionPtr::get);
-  }
-  for (EncodedChunk& chunk : encode_chunks(context_.system, keyframes)) {
+  const auto write_chunk = [&](EncodedChunk chunk) {
     context_.batch.put(Table::kKeyframes, make_chunk_key(context_.shard, vessel_, chunk.first),
                        std::move(chunk.bytes));
     record_.open_chunk = chunk.first;
     if (chunk.is_full || record_.is_removed()) record_.open_chunk.reset();
+  };
+  if (record_.open_chunk) {
+    const std::string key = make_chunk_key(context_.shard, vessel_, *record_.open_chunk);
+    SUBSPACE_ASSIGN_OR_RETURN(const auto chunk, context_.store.get(Table::kKeyframes, key));
+    if (!chunk) return make_malformed_error("keyframe chunk", vessel_);
+    ChunkEncoder encoder(context_.system);
+    SUBSPACE_RETURN_IF_ERROR(encoder.resume_chunk(*chunk, vessel_));
+    write_chunk(fill_chunk(encoder, *record_.open_chunk, keyframes));
   }
+  while (!keyframes.empty()) write_chunk(encode_next_chunk(context_.system, keyframes));
   return absl::OkStatus();
 }
 
@@ -152,7 +156,8 @@ void VesselArchiver::append_detail(std::span<const Version* const> versions,
   });
   // The listed chunks must have no gap, so only the first may be omitted.
   if (are_all_keyframes && record_.detail_chunks.empty()) return;
-  for (const EncodedChunk& chunk : encode_chunks(context_.system, versions)) {
+  while (!versions.empty()) {
+    const EncodedChunk chunk = encode_next_chunk(context_.system, versions);
     std::string value;
     append_big_endian(value, static_cast<uint64_t>(context_.log_time.value));
     context_.batch.put(Table::kDetail, make_chunk_key(context_.shard, vessel_, chunk.first),

@@ -53,6 +53,26 @@ TEST(ChunkTest, RoundTripsFlightsAndEvents) {
     expect_round_trip(generate_versions(generator, count));
 }
 
+TEST(ChunkTest, ResumedEncoderWritesTheSameBytes) {
+  VersionGenerator generator(4);
+  const std::vector<Version> versions = generate_versions(generator, 300);
+  ChunkEncoder expected(SolarSystem::get_built_in());
+  expected.append(versions.front());
+  for (const Version& version : std::span(versions).subspan(1)) {
+    const std::string chunk = expected.finish();
+    ChunkEncoder truncated(SolarSystem::get_built_in());
+    EXPECT_TRUE(
+        absl::IsDataLoss(truncated.resume_chunk(chunk.substr(0, chunk.size() - 1), VesselId(7))));
+
+    ChunkEncoder resumed(SolarSystem::get_built_in());
+    ASSERT_TRUE(resumed.resume_chunk(chunk, VesselId(7)).ok());
+    resumed.append(version);
+    expected.append(version);
+    ASSERT_EQ(resumed.finish(), expected.finish());
+    ASSERT_EQ(resumed.is_full(), expected.is_full());
+  }
+}
+
 TEST(ChunkTest, RoundTripsExtremeFieldsAndScatteredPayloadChanges) {
   VersionGenerator generator(2);
   std::vector<Version> versions = generate_versions(generator, 2000);

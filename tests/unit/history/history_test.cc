@@ -67,6 +67,20 @@ TEST_F(HistoryTest, DetailIsExactUntilRetentionEndsAndThenLeavesTheDisk) {
   EXPECT_EQ(node.history->get_statistics().disk_bytes.detail, 0);
 }
 
+TEST_F(HistoryTest, QueryIncludesABacklogOfUpdatedVessels) {
+  constexpr uint64_t kVesselCount = 18'000;
+  for (uint64_t id = 1; id <= kVesselCount; ++id) launch_vessel(VesselId(id), UniverseTime(0));
+  EXPECT_EQ(count_contacts(get_shard().find_head(VesselId(kVesselCount))->motion, 0), 1);
+
+  Motion last_motion;
+  for (uint64_t id = 1; id <= kVesselCount; ++id) {
+    last_motion = generator.generate_orbit(kEarth, UniverseTime(1000));
+    get_shard().append(std::make_shared<Version>(
+        generator.make_update(*get_shard().find_head(VesselId(id)), last_motion)));
+  }
+  EXPECT_EQ(count_contacts(last_motion, 1000), 1);
+}
+
 TEST_F(HistoryTest, MemoryAnswersFromTheStoredHeadOn) {
   launch_vessel(kVessel, UniverseTime(0));
   append_burn(kVessel, 10);
