@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "history/fate_checks.h"
 #include "history/memberships.h"
 #include "history/prefetch.h"
 #include "history/range_collector.h"
@@ -91,8 +92,11 @@ RecentVersions HeadTable::find_versions(const VersionQuery& query) const {
 
 void HeadTable::find_recently_listed(const ListingQuery& query,
                                      std::vector<VesselId>& vessels) const {
-  for (const auto& [vessel, sequence] : listing_changes_) {
-    if (vessel <= query.after_vessel) continue;
+  const Membership membership = get_membership(query);
+  for (auto entry = listing_changes_.upper_bound({membership, query.after_vessel});
+       entry != listing_changes_.end() && vessels.size() <= query.limit; ++entry) {
+    const auto& [entry_membership, vessel] = entry->first;
+    if (entry_membership != membership) return;
     const VersionRange range =
         select_versions({vessel, {query.time, query.time}}, find_active(vessel)->versions);
     if (!range.versions.empty() && is_listed(system_, query, *range.versions.front())) {
@@ -114,6 +118,20 @@ HeadTable::ActiveVessel& HeadTable::activate(VesselId vessel) {
   return *active;
 }
 
+void HeadTable::record_listing_changes(const Version& version) {
+  const auto record_change = [&](Membership::Kind kind, uint64_t id) {
+    listing_changes_[{{kind, id}, version.vessel}] = version.sequence;
+  };
+  record_change(Membership::Kind::kOwner, version.attributes->get_owner().value);
+  BodyId body = version.motion.body;
+  record_change(Membership::Kind::kBody, body.value);
+  if (!may_escape(system_, version.motion)) return;
+  while (system_.get_body(body).has_parent()) {
+    body = system_.get_body(body).parent;
+    record_change(Membership::Kind::kBody, body.value);
+  }
+}
+
 bool HeadTable::append(VersionPtr version, std::vector<IndexEntry>& closed_tubes) {
   ActiveVessel& active = activate(version->vessel);
   const Version* head = active.versions.empty() ? nullptr : active.versions.back().get();
@@ -132,9 +150,7 @@ bool HeadTable::append(VersionPtr version, std::vector<IndexEntry>& closed_tubes
     tombstones_[version->vessel] = {version->stamp, version->sequence};
     --live_vessel_count_;
   }
-  if (may_add_listing(system_, head, *version)) {
-    listing_changes_[version->vessel] = version->sequence;
-  }
+  if (may_add_listing(system_, head, *version)) record_listing_changes(*version);
   active.versions.push_back(std::move(version));
   return have_tubes_changed;
 }
@@ -167,7 +183,7 @@ void HeadTable::finish_checkpoint() {
     versions.erase(versions.begin(), versions.begin() + stored_count);
   }
   erase_if(listing_changes_, [&](const auto& entry) {
-    return entry.second <= find_active(entry.first)->stored_sequence;
+    return entry.second <= find_active(entry.first.second)->stored_sequence;
   });
 }
 

@@ -6,6 +6,8 @@
 #include <span>
 #include <vector>
 
+#include <absl/container/btree_map.h>
+
 #include "common/hash_map.h"
 #include "history/queries.h"
 #include "history/vessel_record.h"
@@ -44,7 +46,8 @@ class HeadTable {
   std::optional<Tombstone> find_tombstone(VesselId vessel) const;
   std::vector<Tube> get_current_tubes(VesselId vessel) const;
   RecentVersions find_versions(const VersionQuery& query) const;
-  // Appends the vessels that `query` selects and that the stored memberships may lack.
+  // Appends the vessels that `query` selects and that the stored memberships may lack, in order,
+  // until `vessels` has more than query.limit.
   void find_recently_listed(const ListingQuery& query, std::vector<VesselId>& vessels) const;
 
   uint64_t get_live_vessel_count() const { return live_vessel_count_; }
@@ -77,6 +80,7 @@ class HeadTable {
   std::optional<Head> find_packed(VesselId vessel) const;
   const ActiveVessel* find_active(VesselId vessel) const;
   ActiveVessel& activate(VesselId vessel);
+  void record_listing_changes(const Version& version);
 
   const SolarSystem& system_;
   // A vessel is in at most one of the first two.
@@ -84,7 +88,7 @@ class HeadTable {
   HashMap<VesselId, PackedHead> packed_;
   HashMap<VesselId, Tombstone> tombstones_;
   // The sequence of the last version for which may_add_listing() held, until it is stored.
-  HashMap<VesselId, uint64_t> listing_changes_;
+  absl::btree_map<std::pair<Membership, VesselId>, uint64_t> listing_changes_;
   uint64_t live_vessel_count_ = 0;
 };
 

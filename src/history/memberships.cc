@@ -98,14 +98,14 @@ StatusOr<bool> has_other_member(const ArchiveContext& context, Membership member
   return false;
 }
 
+}  // namespace
+
 Membership get_membership(const ListingQuery& query) {
   if (const auto* body = std::get_if<BodyId>(&query.filter)) {
     return {Membership::Kind::kBody, body->value};
   }
   return {Membership::Kind::kOwner, std::get<PlayerId>(query.filter).value};
 }
-
-}  // namespace
 
 bool may_add_listing(const SolarSystem& system, const Version* previous, const Version& version) {
   return previous == nullptr || previous->motion.body != version.motion.body ||

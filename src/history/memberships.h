@@ -12,6 +12,8 @@ namespace subspace {
 // The membership index maps (membership, vessel) to one interval that contains every time at which
 // the vessel is a member. It may contain other times too, so a listing verifies each candidate.
 
+Membership get_membership(const ListingQuery& query);
+
 // False only if `version` has no membership that `previous` lacks, definitions aside. `previous` is
 // null for a launch.
 bool may_add_listing(const SolarSystem& system, const Version* previous, const Version& version);
