@@ -15,3 +15,13 @@ means that only the simulator's checks cover it, at about that rate.
 | A follower never caught up, and its link was reset again and again (7 in 380, with a small link queue). | The inflight windows of all groups together exceeded the link's queue. With the defaults, that takes 128 groups led by one node. | The window is limited to a share of the queue. | campaign |
 | A new replica installed one snapshot after another (1 in 5,700). | The leader kept extra log only during a transfer, and compacted it before the recipient had caught up. | It is kept until then. | campaign |
 | A replica was still damaged after installing a snapshot (1 in 380). | Loading failed on corruption that the snapshot had not replaced. | The node stops with the error, so that its disk gets replaced. | campaign |
+
+## Unexplained
+
+These appeared in 5,700 seeds of an older view implementation, and not in 1,100 seeds of the next.
+That is too few to call them fixed.
+
+- 3 landings lacked a vessel, at least two of them within 100 ms of its dock.
+- 1 landing had its focus one update behind, just after a paused node had resumed.
+- In 2 read-backs, a dropped update was outside the error bound of the version before it. Detail may
+  have expired between two pages, so that a detail version was taken for a keyframe.

@@ -84,9 +84,9 @@ void configure_large_cluster(size_t node_count, RunConfig& config) {
   cluster.node.replication.log = {.segment_bytes = 256 << 10, .prewrite_bytes = 4 << 10};
   config.network = {};
   config.takes_backup = false;
-  config.fault_phase_duration = 10s;
-  config.player_count = node_count;
-  config.target_vessel_count = node_count;
+  config.fault_phase_duration = 5s;
+  config.player_count = 100;
+  config.target_vessel_count = 100;
   config.mean_action_interval = 500ms;
 }
 
