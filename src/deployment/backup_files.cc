@@ -10,7 +10,7 @@ namespace subspace {
 namespace {
 
 constexpr uint32_t kBackupFormatVersion = 1;
-constexpr char kManifestFile[] = "backup.json";
+constexpr char kBackupManifestFile[] = "backup.json";
 
 std::filesystem::path get_shard_file(const std::filesystem::path& directory, uint32_t shard) {
   return directory / fmt::format("shard-{:04}.snapshot", shard);
@@ -45,7 +45,8 @@ Status visit_blocks(std::ifstream& input, const internal::BackupFile& expected,
                                        : visit_block(block));
   }
   if (actual.checksum() == expected.checksum()) return absl::OkStatus();
-  return absl::DataLossError(fmt::format("the checksum differs from that in {}", kManifestFile));
+  return absl::DataLossError(
+      fmt::format("the checksum differs from that in {}", kBackupManifestFile));
 }
 
 Status decode_manifest(const std::string& text, internal::BackupManifest& manifest) {
@@ -76,14 +77,16 @@ Status write_backup_manifest(const std::filesystem::path& directory,
                              internal::BackupManifest manifest) {
   manifest.set_format_version(kBackupFormatVersion);
   SUBSPACE_RETURN_IF_ERROR(sync_path(directory));
-  return write_text_file(directory / kManifestFile, encode_json(manifest, JsonDefaults::kOmit));
+  return write_text_file(directory / kBackupManifestFile,
+                         encode_json(manifest, JsonDefaults::kOmit));
 }
 
 StatusOr<internal::BackupManifest> read_backup_manifest(const std::filesystem::path& directory) {
-  SUBSPACE_ASSIGN_OR_RETURN(const std::string text, read_text_file(directory / kManifestFile));
+  SUBSPACE_ASSIGN_OR_RETURN(const std::string text,
+                            read_text_file(directory / kBackupManifestFile));
   internal::BackupManifest manifest;
   SUBSPACE_RETURN_IF_ERROR(
-      add_file_name(directory / kManifestFile, decode_manifest(text, manifest)));
+      add_file_name(directory / kBackupManifestFile, decode_manifest(text, manifest)));
   return manifest;
 }
 

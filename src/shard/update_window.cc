@@ -36,10 +36,11 @@ bool UpdateWindow::accept_number(uint64_t number) {
   if (range == exceptions.end() || range->first > number || !range->encoded_error.empty()) {
     return false;
   }
-  const Range unseen = *range;
+  const uint64_t first_unseen = range->first;
+  const uint64_t last_unseen = range->last;
   exceptions.erase(range);
-  if (unseen.first < number) insert_range(*this, {unseen.first, number - 1});
-  if (number < unseen.last) insert_range(*this, {number + 1, unseen.last});
+  if (first_unseen < number) insert_range(*this, {first_unseen, number - 1});
+  if (number < last_unseen) insert_range(*this, {number + 1, last_unseen});
   return true;
 }
 
