@@ -1,7 +1,7 @@
 JOBS ?= $(shell nproc)
 export JOBS
 
-.PHONY: build package demo bench-peers bench-requests packages test test-release test-asan lint format clean
+.PHONY: build package demo bench-peers bench-requests packages test test-release test-asan test-mutations lint format clean
 
 build: packages
 	cmake --preset release
@@ -36,6 +36,9 @@ test-release test-asan: test-%: packages
 	cmake --preset $*
 	cmake --build build/$* -j $(JOBS)
 	ctest --test-dir build/$* -j $(JOBS) --output-on-failure
+
+test-mutations: packages
+	tests/mutations/run_mutations.py --jobs $(JOBS)
 
 lint:
 	scripts/lint

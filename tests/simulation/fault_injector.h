@@ -68,6 +68,11 @@ class FaultInjector {
 
   void disturb_peer_frames(NodeId node);
 
+  // fault_sequences.cc
+  void schedule_step(Duration delay, Task step);
+  void lose_replies_then_restart(NodeId node);
+  void roll_back_majority(NodeId node);
+
   RunContext& context_;
   NodeSupervisor& supervisor_;
   SeededRandom& random_;

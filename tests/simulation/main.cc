@@ -10,7 +10,7 @@
 namespace subspace {
 namespace {
 
-constexpr size_t kMaxPrintedFailures = 5;
+constexpr size_t kMaxPrintedFailuresPerKind = 3;
 
 void parse_seed_range(const std::string& text, CampaignOptions& campaign) {
   const size_t separator = text.find("..");
@@ -51,8 +51,11 @@ int run_command(int argument_count, char** arguments) {
   CampaignSummary summary;
   const auto report_result = [&summary](uint64_t result_seed, const RunResult& result) {
     summary.add_result(result_seed, result);
-    for (size_t index = 0; index < std::min(result.failures.size(), kMaxPrintedFailures); ++index) {
-      fmt::print("seed {}: {}\n", result_seed, result.failures[index]);
+    std::map<std::string, size_t> counts_by_kind;
+    for (const std::string& failure : result.failures) {
+      if (++counts_by_kind[failure.substr(0, failure.find(':'))] > kMaxPrintedFailuresPerKind)
+        continue;
+      fmt::print("seed {}: {}\n", result_seed, failure);
     }
     std::fflush(stdout);
   };
