@@ -8,6 +8,8 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <openssl/decoder.h>
+#include <openssl/err.h>
+#include <openssl/hmac.h>
 #include <openssl/rand.h>
 #include <jwt/jwt.hpp>
 
@@ -19,6 +21,12 @@ namespace {
 constexpr size_t kMinSecretBytes = 32;
 constexpr int kMinRsaBits = 2048;
 
+bool is_p256_key(const EVP_PKEY* key) {
+  std::array<char, 64> name{};
+  return EVP_PKEY_get_group_name(key, name.data(), name.size(), nullptr) == 1 &&
+         std::string_view(name.data()) == SN_X9_62_prime256v1;
+}
+
 StatusOr<std::string> choose_algorithm(const std::string& pem) {
   EVP_PKEY* decoded = nullptr;
   const std::unique_ptr<OSSL_DECODER_CTX, decltype(&OSSL_DECODER_CTX_free)> decoder(
@@ -27,11 +35,12 @@ StatusOr<std::string> choose_algorithm(const std::string& pem) {
   const auto* data = reinterpret_cast<const unsigned char*>(pem.data());
   size_t size = pem.size();
   OSSL_DECODER_from_data(decoder.get(), &data, &size);
+  ERR_clear_error();  // otherwise the thread's next OpenSSL failure reports this call's reason
   const std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)> key(decoded, EVP_PKEY_free);
   if (key != nullptr) {
     const int bits = EVP_PKEY_get_bits(key.get());
     if (EVP_PKEY_is_a(key.get(), "RSA") == 1 && bits >= kMinRsaBits) return "RS256";
-    if (EVP_PKEY_is_a(key.get(), "EC") == 1 && bits == 256) return "ES256";
+    if (is_p256_key(key.get())) return "ES256";
   }
   return absl::InvalidArgumentError(fmt::format(
       "the PEM text is neither a P-256 key nor an RSA key of at least {} bits", kMinRsaBits));
@@ -46,6 +55,19 @@ bool has_token_syntax(std::string_view token) {
   return std::all_of(token.begin(), token.end(), is_allowed) &&
          std::count(token.begin(), token.end(), '.') == 2 && !token.starts_with('.') &&
          !token.ends_with('.') && token.find("..") == std::string_view::npos;
+}
+
+// cpp-jwt compares an HMAC with memcmp(), whose duration depends on the matching prefix.
+bool has_valid_hmac(std::string_view token, const std::string& secret) {
+  const size_t signed_size = token.rfind('.');
+  std::string digest(EVP_MD_get_size(EVP_sha256()), '\0');
+  SUBSPACE_CHECK(HMAC(EVP_sha256(), secret.data(), static_cast<int>(secret.size()),
+                      reinterpret_cast<const unsigned char*>(token.data()), signed_size,
+                      reinterpret_cast<unsigned char*>(digest.data()), nullptr) != nullptr);
+  const std::string expected = absl::WebSafeBase64Escape(digest);
+  const std::string_view signature = token.substr(signed_size + 1);
+  return signature.size() == expected.size() &&
+         CRYPTO_memcmp(signature.data(), expected.data(), expected.size()) == 0;
 }
 
 StatusOr<Identity> read_identity(const nlohmann::json& claims, const std::string& audience) {
@@ -125,6 +147,9 @@ StatusOr<Identity> TokenKey::verify_token(std::string_view token,
                                           const std::string& audience) const {
   const Status malformed = absl::InvalidArgumentError("the token is not a signed JWT");
   if (!has_token_syntax(token)) return malformed;
+  if (algorithm_ == "HS256" && !has_valid_hmac(token, material_)) {
+    return absl::UnauthenticatedError("the token's signature does not match the key");
+  }
   try {
     std::error_code error;
     const jwt::jwt_object decoded =

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
+#include <condition_variable>
 #include <filesystem>
 #include <map>
 #include <mutex>
@@ -10,6 +12,7 @@
 #include <rocksdb/cache.h>
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
+#include <rocksdb/listener.h>
 #include <rocksdb/table.h>
 #include <rocksdb/write_buffer_manager.h>
 
@@ -73,6 +76,35 @@ class MaxTimeCollectorFactory final : public rocksdb::TablePropertiesCollectorFa
   }
 };
 
+// Before RocksDB 8.1, CompactRange() selects the tables to flush without stopping writers, so a
+// concurrent batch can become durable in only some of its tables. This blocks writes from the start
+// of that call until its first compaction, which follows the flush.
+class WriteGate final : public rocksdb::EventListener {
+ public:
+  std::unique_lock<std::mutex> lock_when_open() {
+    std::unique_lock lock(mutex_);
+    condition_.wait(lock, [this] { return is_open_.load(); });
+    return lock;
+  }
+
+  void set_open(bool is_open) {
+    const std::scoped_lock lock(mutex_);
+    is_open_ = is_open;
+    condition_.notify_all();
+  }
+
+  void OnCompactionBegin(rocksdb::DB* /*db*/, const rocksdb::CompactionJobInfo& job) override {
+    // While the gate is open, a stalled write may hold the mutex and wait for this compaction.
+    if (job.compaction_reason == rocksdb::CompactionReason::kManualCompaction && !is_open_)
+      set_open(true);
+  }
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable condition_;
+  std::atomic<bool> is_open_ = true;
+};
+
 // Shared by the store, its snapshots and its cursors. The last of them closes it.
 struct Database {
   ~Database() {
@@ -84,6 +116,7 @@ struct Database {
   }
 
   std::unique_ptr<FileSystem> files;
+  std::shared_ptr<WriteGate> write_gate = std::make_shared<WriteGate>();
   std::unique_ptr<rocksdb::DB> db;
   std::vector<rocksdb::ColumnFamilyHandle*> families;
 };
@@ -159,6 +192,7 @@ class RocksDbStore final : public KeyValueStore {
     }
     rocksdb::WriteOptions options;
     options.disableWAL = true;
+    const auto lock = database_->write_gate->lock_when_open();
     return check_write(database_->db->Write(options, &changes));
   }
 
@@ -191,8 +225,13 @@ class RocksDbStore final : public KeyValueStore {
     rocksdb::CompactRangeOptions options;
     options.exclusive_manual_compaction = false;
     options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForceOptimized;
-    return convert_status(
-        database_->db->CompactRange(options, database_->get_family(table), &start, &end));
+    options.allow_write_stall = true;
+    const std::scoped_lock lock(compaction_mutex_);
+    database_->write_gate->set_open(false);
+    const rocksdb::Status status =
+        database_->db->CompactRange(options, database_->get_family(table), &start, &end);
+    database_->write_gate->set_open(true);
+    return convert_status(status);
   }
 
   uint64_t get_disk_bytes(Table table) const override {
@@ -234,6 +273,7 @@ class RocksDbStore final : public KeyValueStore {
 
   std::shared_ptr<Database> database_;
   std::mutex expiry_mutex_;
+  std::mutex compaction_mutex_;
 };
 
 rocksdb::DBOptions make_database_options(const RocksDbOptions& limits,
@@ -310,9 +350,11 @@ StatusOr<std::unique_ptr<KeyValueStore>> open_database(const std::string& direct
     descriptors.emplace_back(kColumnFamilyNames[index],
                              make_table_options(static_cast<Table>(index), options, cache));
   }
+  rocksdb::DBOptions database_options = make_database_options(options, cache);
+  database_options.listeners = {database->write_gate};
   rocksdb::DB* db = nullptr;
-  SUBSPACE_RETURN_IF_ERROR(convert_status(rocksdb::DB::Open(
-      make_database_options(options, cache), directory, descriptors, &database->families, &db)));
+  SUBSPACE_RETURN_IF_ERROR(convert_status(
+      rocksdb::DB::Open(database_options, directory, descriptors, &database->families, &db)));
   database->db.reset(db);
   auto store = std::make_unique<RocksDbStore>(std::move(database));
 

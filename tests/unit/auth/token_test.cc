@@ -108,6 +108,7 @@ TEST(Token, ChecksAudience) {
 
 TEST(Token, RefusesWeakAndAmbiguousKeys) {
   EXPECT_FALSE(TokenKey::parse("short").ok());
+  EXPECT_FALSE(TokenKey::parse(encode_key_pair(EVP_EC_gen("secp256k1")).public_key).ok());
   EXPECT_FALSE(TokenKey::parse(R"({"kty":"EC","crv":"P-256","x":"abcdefgh","y":"ijklmnop"})").ok());
   EXPECT_FALSE(TokenKey::parse("-----BEGIN PUBLIC KEY-----\nAAAA\n-----END PUBLIC KEY-----").ok());
 }

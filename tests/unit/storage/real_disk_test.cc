@@ -1,4 +1,5 @@
 #include <filesystem>
+#include <future>
 
 #include <gmock/gmock.h>
 
@@ -161,6 +162,25 @@ TEST_F(RocksDbStoreTest, CompactionRemovesAnOverwrittenValueFromTheDisk) {
   store.reset();
   EXPECT_FALSE(corrupt_bytes("original text"));
   EXPECT_TRUE(corrupt_bytes("redacted"));
+}
+
+TEST_F(RocksDbStoreTest, BatchesStayAtomicDuringAManualCompaction) {
+  for (int round = 0; round < 5; ++round) {
+    WriteBatch first;
+    first.put(Table::kChat, "0", "");
+    ASSERT_TRUE(store->write(first).ok());
+    auto compaction = std::async(std::launch::async,
+                                 [&] { return store->compact_range(Table::kChat, "0", "z"); });
+    for (int index = 0; index < 10'000; ++index) {
+      WriteBatch batch;
+      for (const Table table : {Table::kChat, Table::kState})
+        batch.put(table, fmt::format("key {} {}", round, index), "");
+      ASSERT_TRUE(store->write(batch).ok());
+    }
+    ASSERT_TRUE(compaction.get().ok());
+    reopen_store();
+    EXPECT_EQ(list_keys(*store, Table::kChat).size(), list_keys(*store, Table::kState).size() + 1);
+  }
 }
 
 TEST_F(RocksDbStoreTest, CorruptValueIsDataLoss) {

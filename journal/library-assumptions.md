@@ -1,0 +1,58 @@
+# What the code assumes about its libraries
+
+## Problem
+
+The simulator replaces RocksDB, TLS and the file system with models that keep our interface
+contracts. It cannot show that the real ones do. So `src/storage`, `src/auth`, the TLS and socket code
+of `src/net` and the checkpoint path of `src/replication` were reviewed against them. RocksDB was
+checked in the 7.8.3 source and in the release notes of all later versions, which list the bugs that
+7.8.3 still has; cpp-jwt 1.4 in its headers. The rows on OpenSSL 3.0, protobuf 3.21 and POSIX compare
+our code with their well-known contracts; their source was not read.
+
+## Mismatches
+
+| assumption | fact | fix |
+|---|---|---|
+| `atomic_flush` keeps a batch atomic across tables without RocksDB's log. | `CompactRange()` selects the tables to flush before it stops writers (fixed in 8.1). A checkpoint written in that window could become durable in some tables only, and a crash before the next flush would leave an applied position that disagrees with the records. The purge of redacted text makes this call on another thread than checkpoints. | Writes wait from the start of the call until its first compaction begins. |
+| cpp-jwt verifies an HMAC in constant time. | It compares with `string_view`'s `==`. | The HMAC is verified first, with `CRYPTO_memcmp()`. |
+| A 256-bit EC key is a P-256 key. | secp256k1 has 256 bits too, and was accepted for ES256. | The group name is checked. |
+| A failed key decode leaves nothing behind. | It leaves entries in the thread's error queue, and the next failure would report their reason. | The queue is cleared. |
+| Any Linux has `epoll_pwait2()`. | It needs 5.11. | Stated in `docs/packages.md`. |
+
+For the first, one mutex around all of `CompactRange()` was simpler, but compactions run at the lowest
+CPU priority and would hold back checkpoints on a busy node. `CompactFiles()` never flushes, but
+fails whenever an automatic compaction has one of its files. The race was found by reading and never
+reproduced: its window is microseconds. The new test only shows that writes during a compaction
+finish and stay atomic.
+
+## Assumptions that hold
+
+| assumption | why |
+|---|---|
+| `Flush()` and flushes for memory pressure are atomic. | We pass every table, and `AtomicFlushMemTables()` filters them after it has stopped writers. The other selections run in the writer itself. |
+| A flush is durable when it returns. | It syncs the files' directory before it writes the manifest. |
+| A background error is not silent. | A waiting flush returns it. The node then stops, and releases no log segment. |
+| `DeleteFile()` can expire detail. | It accepts only the oldest file of level 0 while no deeper level has files. Detail is never compacted, and is deleted oldest first. |
+| `DeleteRange()` excludes its end key. | `db.h` says so. Its one caller erases one shard's prefix. |
+| A manual compaction rewrites overwritten values. | With `kForceOptimized`, 7.8.3 forbids a trivial move from level 0 and rewrites the last level. |
+| Short and interrupted reads and writes are handled. | `pread()` and `pwrite()` loop. Sockets are non-blocking, so they see no `EINTR`, and an unsent remainder is queued. |
+| A failed `fdatasync()` is final. | The writer keeps its first error, and recovery writes the last record again before it syncs. |
+| New names are durable. | Segments and the topology file are synced, renamed, and followed by a directory sync. A new directory's parent is synced. |
+| `SSL_get_error()` describes the last call. | The queue is cleared before reading. The output BIO takes every byte, so a write is never partial. |
+| No message nears protobuf's 2 GiB limit. | Client frames are limited to 8 MiB, commands to 12 MiB and server frames to 16 MiB. |
+
+## Remaining risks
+
+- Before 8.7, an iterator over range tombstones can return wrong results if a file read fails at the
+  same time. That needs a disk fault soon after a replica was replaced. There is no workaround here.
+- Before 8.11, a failed atomic flush can hang or crash the process. The node was stopping anyway.
+- A snapshot that is open during a purge keeps redacted text in the store until a later compaction.
+
+## Other faults fixed in this review
+
+| symptom | cause | fix | test |
+|---|---|---|---|
+| An older program skipped a command of a newer format, and would have diverged. | Applying an entry could not fail. | It can, and stops the node without a checkpoint. A leader refuses such a command from a gateway, so one node cannot stop a whole group. | `CommandOfAnUnknownVersion*`, `EntryThatFails*` |
+| Reads of a malformed chat record were retried for ever. | Only a checksum failure in the store led to a rebuild. | The chat reader requests one for any data loss. | `ChatRepairTest` |
+| A subspace left within 250 ms was never a sync target. | Reports sampled populations. | The leader also reports each subspace that was left. A leader change within those 250 ms still loses the report. | `SubspacesLeftBeforeTheNextReport*` |
+| Redacted text stayed in the log files of an idle node. | Segments were reused without being erased, and closed only when full. | All files are replaced every 6 hours and at each start. Zeroing each released segment would have doubled the log's writes. | `ReleasedTextLeavesAnIdleLog*` |
