@@ -47,5 +47,5 @@ Phase is not a tree dimension: two orbits that differ by 2 m in height drift 100
 
 - Replacing a vessel in flight takes 140-170 ns; the aim was tens. Computing its key lazily would improve only the benchmark, since at 1,200 queries a second nearly every key is needed before it is replaced again.
 - Segments of the past stop growing at 524,288 entries, and a query tests the roots of each, so its cost grows slowly with retained history. Queries on the past have no benchmark yet.
-- The contact test stops after 4,096 steps and reports a possible contact. Day-long windows against orbits through a body's centre gave matches that the filters excluded, so the long-window test leaves out orbits that impact. Real tubes end at impact.
+- The contact test stops after 4,096 steps and reports a possible contact. Day-long windows against orbits through a body's centre gave matches that the filters excluded, so the long-window test first left out orbits that impact. A review found that weaker than necessary, since it dropped their flight before the impact too. The test now ends their tubes at impact, as `make_tubes()` does, and still requires equality with the full scan.
 - Probes were first limited by bisection depth, which would have turned the query of a very fast focus into a full scan. They are now limited by count.

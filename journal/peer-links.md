@@ -40,5 +40,20 @@ Greedy copysets came first. A test that measured the cover greedily needed up to
 (16 of 32 on 4 machines), so copysets became consecutive runs on a ring. The figures did not change:
 the greedy measurement was at fault, because it takes every fourth node and leaves single copysets
 between them. A backtracking search shows that the ring has a cover of ceil(n / 3) nodes for 3 to 50
-equal machines of 1 to 8 nodes. A gateway that picks replicas greedily can still end up with half.
+equal machines of 1 to 8 nodes.
 Greedy copysets remain for machines of unequal size, where a ring would repeat a machine.
+
+A review found the backtracking test sound (its pruning can only reject) but weaker than the test that
+it replaced: it shows that a small cover exists, while gateways choose greedily. Measured with the real
+`plan_feeds()` for every gateway, on machines of one node:
+
+| nodes | optimum | greedy: mean, maximum | with the tie-break: mean, maximum |
+|---|---|---|---|
+| 8 | 3 | 4.0, 4 | 3.0, 3 |
+| 16 | 6 | 6.4, 8 | 6.0, 6 |
+| 20 | 7 | 8.0, 10 | 7.1, 8 |
+| 32 | 11 | 11.7, 13 | 11.0, 11 |
+| 47 | 16 | 17.6, 19 | 16.2, 17 |
+
+The tie-break prefers a node next to the covered part of the ring. `FeedCoverTest` now holds the real
+planner to the optimum plus one, for 3 to 48 nodes.

@@ -10,16 +10,28 @@ namespace subspace {
 
 std::vector<PlannedFeed> plan_feeds(const Router& router, std::span<const ShardId> shards,
                                     const FeedPreferences& preferences) {
+  std::map<NodeId, std::vector<ShardId>> offers;
   const auto get_rank = [&](const std::pair<const NodeId, std::vector<ShardId>>& offer) {
+    // Of equal offers, the one whose shards have the smallest other offers adjoins the part of the
+    // ring of copysets that is covered. Any other would leave a gap that needs a node of its own.
+    int64_t alternative_count = 0;
+    for (const ShardId shard : offer.second) {
+      for (const NodeId node : router.get_serving_nodes(shard)) {
+        if (const auto other = offers.find(node); other != offers.end()) {
+          alternative_count += std::ssize(other->second);
+        }
+      }
+    }
     size_t tie_breaker = preferences.seed;
     boost::hash_combine(tie_breaker, offer.first);
-    return std::tuple(offer.first == preferences.local_node, offer.second.size(), tie_breaker);
+    return std::tuple(offer.first == preferences.local_node, offer.second.size(),
+                      -alternative_count, tie_breaker);
   };
 
   std::vector<PlannedFeed> plan;
   std::vector<ShardId> uncovered(shards.begin(), shards.end());
   while (true) {
-    std::map<NodeId, std::vector<ShardId>> offers;
+    offers.clear();
     for (const ShardId shard : uncovered) {
       const std::span<const NodeId> nodes = router.get_serving_nodes(shard);
       for (const NodeId node : nodes) {

@@ -91,9 +91,15 @@ TEST_P(IndexTest, LongWindowsEqualAFullScan) {
   HeadIndex index(machine.get_loop(), system);
   const VesselRange range = erase_slot(Slot(1));
   add_entries(Slot(1), 1000);
-  // A day of passes through a body's centre would exhaust the contact test's step limit.
-  std::erase_if(entries, [&](const IndexEntry& entry) {
-    return predict_fate(system, entry.tube.reference).kind == Fate::Kind::kImpact;
+  // As in make_tubes(), a tube ends at impact. A day of passes through a body's centre would
+  // exhaust the contact test's step limit.
+  for (IndexEntry& entry : entries) {
+    const Fate fate = predict_fate(system, entry.tube.reference);
+    if (fate.kind != Fate::Kind::kImpact) continue;
+    entry.tube.interval.end = std::min(entry.tube.interval.end, fate.time);
+  }
+  std::erase_if(entries, [](const IndexEntry& entry) {
+    return entry.tube.interval.end <= entry.tube.interval.start;
   });
   index.replace_range(range, HeadIndex::build_segment(system, entries));
   for (const Tube& site : sites) {

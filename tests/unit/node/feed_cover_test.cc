@@ -1,0 +1,54 @@
+#include <gtest/gtest.h>
+
+#include "cluster/placement.h"
+#include "view/feed_plan.h"
+
+namespace subspace {
+namespace {
+
+constexpr uint16_t kShardCount = 96;
+
+// Reports every replica of a new cluster of `node_count` machines as serving.
+class PlacementRouter final : public Router {
+ public:
+  explicit PlacementRouter(uint32_t node_count) {
+    internal::Topology topology;
+    for (uint32_t id = 1; id <= node_count; ++id) {
+      internal::NodeRecord& record = *topology.add_nodes();
+      record.set_id(id);
+      record.set_machine(std::to_string(id));
+    }
+    topology = place_shards(topology, kShardCount).value();
+    for (const internal::Placement& placement : topology.placements()) {
+      serving_nodes_.emplace_back(placement.nodes().begin(), placement.nodes().end());
+    }
+  }
+
+  std::span<const NodeId> get_serving_nodes(ShardId shard) const override {
+    return serving_nodes_[shard.value];
+  }
+  std::optional<NodeId> find_leader(ShardId) const override { return std::nullopt; }
+  std::string_view get_client_address(NodeId) const override { return {}; }
+  void add_listener(Callback<void(ShardId)>) override {}
+  void announce_replica(ShardId, Term, bool, bool) override {}
+
+ private:
+  std::vector<std::vector<NodeId>> serving_nodes_;
+};
+
+TEST(FeedCoverTest, PlannerFindsASmallCoverOfTheRealPlacement) {
+  std::vector<ShardId> shards;
+  shards.reserve(kShardCount);
+  for (uint16_t shard = 0; shard < kShardCount; ++shard) shards.emplace_back(shard);
+  for (uint32_t node_count = 3; node_count <= kMaxDataNodes; ++node_count) {
+    const PlacementRouter router(node_count);
+    for (uint32_t id = 1; id <= node_count; ++id) {
+      const FeedPreferences preferences{NodeId(id), id, std::vector<NodeId>(kShardCount)};
+      const size_t feed_count = plan_feeds(router, shards, preferences).size();
+      EXPECT_LE(feed_count, (node_count + 2) / 3 + 1) << "node " << id << " of " << node_count;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace subspace
