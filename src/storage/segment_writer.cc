@@ -13,7 +13,16 @@ Status SegmentWriter::resume_log(const LogRecovery& recovery) {
     header_.number = recovery.segments.back();
     end_offset_ = recovery.end_offset;
   }
-  return start_segment();
+  return purge_segments();
+}
+
+Status SegmentWriter::purge_segments() {
+  for (const std::string& name : std::exchange(spare_files_, {})) {
+    if (status_.ok()) status_ = files_.remove_file(name);
+  }
+  if (status_.ok()) status_ = start_segment();
+  first_reusable_segment_ = header_.number;
+  return status_;
 }
 
 Status SegmentWriter::append_record(std::string_view payload) {
@@ -91,7 +100,8 @@ Status SegmentWriter::write_record(std::string_view payload) {
 // The directory is synced for each segment, so that a power loss leaves no gap in their numbers.
 Status SegmentWriter::release_first_segment() {
   const std::string name = make_segment_name(first_segment_);
-  if (spare_files_.size() < options_.max_spare_segments) {
+  if (first_segment_ >= first_reusable_segment_ &&
+      spare_files_.size() < options_.max_spare_segments) {
     spare_files_.push_back(
         fmt::format("{}{:016x}-{}", kSpareSegmentPrefix, header_.salt, first_segment_));
     SUBSPACE_RETURN_IF_ERROR(files_.rename_file(name, spare_files_.back()));

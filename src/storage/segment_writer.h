@@ -17,11 +17,14 @@ class SegmentWriter {
   SegmentWriter(FileSystem& files, const WriteAheadLogOptions& options, uint64_t salt)
       : files_(files), options_(options), header_{.salt = salt} {}
 
-  // Makes what `recovery` read durable, and starts a new segment after it.
+  // Makes what `recovery` read durable, and calls purge_segments().
   Status resume_log(const LogRecovery& recovery);
   // Writes and syncs one record.
   Status append_record(std::string_view payload);
   Status release_segments_before(SegmentNumber segment);
+  // Removes the spare files and starts a segment in a new file. No earlier segment is reused, so
+  // every byte written so far leaves the disk when those are released.
+  Status purge_segments();
 
   SegmentNumber get_current_segment() const { return header_.number; }
 
@@ -36,6 +39,7 @@ class SegmentWriter {
   const WriteAheadLogOptions options_;
   Status status_;
   SegmentNumber first_segment_{1};
+  SegmentNumber first_reusable_segment_;
   std::vector<std::string> spare_files_;
 
   SegmentHeader header_;

@@ -13,16 +13,19 @@ StatusOr<std::unique_ptr<WriteAheadLog>> WriteAheadLog::open(EventLoop& loop, Fi
   auto writer = std::make_shared<SegmentWriter>(files, options, loop.generate_random());
   SUBSPACE_RETURN_IF_ERROR(writer->resume_log(recovery));
   return std::unique_ptr<WriteAheadLog>(
-      new WriteAheadLog(loop, std::move(writer), std::move(on_failure)));
+      new WriteAheadLog(loop, std::move(writer), options.purge_interval, std::move(on_failure)));
 }
 
 WriteAheadLog::WriteAheadLog(EventLoop& loop, std::shared_ptr<SegmentWriter> writer,
-                             Callback<void(Status)> on_failure)
+                             Duration purge_interval, Callback<void(Status)> on_failure)
     : loop_(loop),
       writer_(std::move(writer)),
       on_failure_(std::move(on_failure)),
       current_segment_(writer_->get_current_segment()),
-      scope_(loop) {}
+      purge_timer_(loop, [this] { run_file_operation(&SegmentWriter::purge_segments); }),
+      scope_(loop) {
+  purge_timer_.start_periodic(purge_interval);
+}
 
 void WriteAheadLog::commit(Task on_durable) {
   if (has_failed_) return;
@@ -31,9 +34,14 @@ void WriteAheadLog::commit(Task on_durable) {
 }
 
 void WriteAheadLog::release_segments_before(SegmentNumber segment) {
+  run_file_operation(
+      [segment](SegmentWriter& writer) { return writer.release_segments_before(segment); });
+}
+
+void WriteAheadLog::run_file_operation(Callback<Status(SegmentWriter&)> operation) {
   scope_.run_in_background(
       BackgroundQueue::kLog,
-      [writer = writer_, segment] { return writer->release_segments_before(segment); },
+      [writer = writer_, operation = std::move(operation)]() mutable { return operation(*writer); },
       [this](const Status& status) {
         if (!status.ok()) report_failure(status);
       });

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/task_scope.h"
+#include "common/timer.h"
 #include "storage/file_system.h"
 #include "storage/log_recovery.h"
 
@@ -20,6 +21,8 @@ struct WriteAheadLogOptions {
   uint64_t prewrite_bytes = uint64_t{256} << 10;
   // Released segments that are kept for reuse.
   size_t max_spare_segments = 16;
+  // All files are replaced this often and at each start, because they may hold redacted text.
+  Duration purge_interval = 6h;
 };
 
 // An append-only byte log with group commit: everything appended while one sync is in progress
@@ -53,9 +56,10 @@ class WriteAheadLog {
   Duration get_total_sync_time() const { return total_sync_time_; }
 
  private:
-  WriteAheadLog(EventLoop& loop, std::shared_ptr<SegmentWriter> writer,
+  WriteAheadLog(EventLoop& loop, std::shared_ptr<SegmentWriter> writer, Duration purge_interval,
                 Callback<void(Status)> on_failure);
 
+  void run_file_operation(Callback<Status(SegmentWriter&)> operation);
   void schedule_sync();
   void start_sync();
   void finish_sync(const StatusOr<SegmentNumber>& segment, std::vector<Task> callbacks);
@@ -76,6 +80,7 @@ class WriteAheadLog {
   uint64_t sync_count_ = 0;
   uint64_t synced_bytes_ = 0;
   Duration total_sync_time_{};
+  Timer purge_timer_;
   TaskScope scope_;
 };
 

@@ -57,6 +57,7 @@ NodeOptions generate_node_options(SeededRandom& random) {
   options.shard_server.floor_delay = choose_value<Duration>(random, {2s, 10min});
   options.shard_server.floor_interval = choose_value<Duration>(random, {500ms, 2s});
   options.shard_server.purge_interval = choose_value<Duration>(random, {3s, 6h});
+  replication.log.purge_interval = options.shard_server.purge_interval;
   options.control.planning_interval = choose_value<Duration>(random, {100ms, 500ms});
   options.control.rebuild_delay = choose_value<Duration>(random, {500ms, 2s, 10s});
   options.control.max_incoming_moves = choose_value(random, {1, 4});

@@ -122,6 +122,33 @@ TEST(WriteAheadLogTest, CommitsShareOneSyncAndCompleteInOrder) {
   EXPECT_EQ(fixture.log->get_sync_count(), 1);
 }
 
+bool contains_bytes(FileSystem& files, std::string_view bytes) {
+  return std::ranges::any_of(files.list_files().value(), [&](const std::string& name) {
+    return files.open_file(name).value()->read(0, 1 << 20)->find(bytes) != std::string::npos;
+  });
+}
+
+// Depending on `later_record_count`, the text is in the current segment, a spare or a reused file.
+TEST(WriteAheadLogTest, ReleasedTextLeavesAnIdleLogAfterThePurgeIntervalOrARestart) {
+  for (int index = 0; index < 16; ++index) {
+    const int later_record_count = index / 2;
+    const bool restarts = index % 2 == 1;
+    LogFixture fixture;
+    const auto commit_and_release = [&] {
+      ASSERT_TRUE(fixture.commit_records(1));
+      fixture.log->release_segments_before(fixture.log->get_current_segment());
+      fixture.simulation.run_for(1s);
+    };
+    for (int count = 0; count < 4 + later_record_count; ++count) commit_and_release();
+    const std::string text = LogFixture::make_payload(3);
+    ASSERT_TRUE(later_record_count > 4 || contains_bytes(fixture.machine.get_file_system(), text));
+
+    restarts ? fixture.reopen_log() : fixture.simulation.run_for(6h);
+    commit_and_release();
+    EXPECT_FALSE(contains_bytes(fixture.machine.get_file_system(), text)) << "case " << index;
+  }
+}
+
 TEST(WriteAheadLogTest, PowerLossAtAnyOperationKeepsEveryCommittedRecord) {
   for (uint64_t seed = 0; seed < 1000; ++seed) {
     SCOPED_TRACE(seed);
