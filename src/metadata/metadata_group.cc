@@ -28,9 +28,15 @@ class MetadataGroup::TopologyStateMachine final : public StateMachine {
     if (decided_) publish_topology();
   }
 
-  void apply(LogIndex /*index*/, ClusterTime /*time*/,
-             std::span<const std::string_view> commands) override {
-    for (const std::string_view command : commands) group_.finish_proposal(apply_command(command));
+  Status apply(LogIndex /*index*/, ClusterTime /*time*/,
+               std::span<const std::string_view> commands) override {
+    for (const std::string_view command : commands) {
+      const Status status = apply_command(command);
+      // The format version is unknown. A replica that knows it has applied the command.
+      if (absl::IsFailedPrecondition(status)) return status;
+      group_.finish_proposal(status);
+    }
+    return absl::OkStatus();
   }
 
   void on_role_change() override {

@@ -34,6 +34,9 @@ class Replica {
   // or `on_done(false)` if that cannot be confirmed now. Concurrent barriers share one round trip.
   // Never calls back before returning, nor after the state machine is destroyed.
   virtual void pass_read_barrier(Callback<void(bool)> on_done) = 0;
+
+  // Has the stored records replaced by a peer's snapshot. `cause` describes the corrupt one.
+  virtual void request_rebuild(const Status& cause) = 0;
 };
 
 // The replicated state of one group. It is destroyed, on the loop, when the replica is removed or
@@ -45,9 +48,10 @@ class StateMachine {
   // The first call on the loop. `index` and `time` are those of the loaded checkpoint.
   virtual void start(Replica& replica, LogIndex index, ClusterTime time) = 0;
 
-  // Applies one committed entry, deterministically. `time` never decreases.
-  virtual void apply(LogIndex index, ClusterTime time,
-                     std::span<const std::string_view> commands) = 0;
+  // Applies one committed entry, deterministically. `time` never decreases. An error stops the
+  // node's replicas without a checkpoint, so the entry is applied again after a restart.
+  virtual Status apply(LogIndex index, ClusterTime time,
+                       std::span<const std::string_view> commands) = 0;
 
   // Replica::is_leader() or is_serving() has changed.
   virtual void on_role_change() = 0;

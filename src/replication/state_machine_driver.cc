@@ -2,6 +2,7 @@
 
 #include "common/check.h"
 #include "common/log.h"
+#include "replication/replica_group.h"
 
 namespace subspace {
 namespace {
@@ -58,6 +59,10 @@ void StateMachineDriver::pass_read_barrier(Callback<void(bool)> on_done) {
   host_.schedule_round(shard_);
 }
 
+void StateMachineDriver::request_rebuild(const Status& cause) {
+  if (ReplicaGroup* group = host_.find_group(shard_)) group->mark_damaged(cause);
+}
+
 // Idle entries fall on multiples of the interval, so that all groups propose in the same round.
 void StateMachineDriver::on_tick() {
   if (is_leader() && host_.tick_count % idle_ticks_ == 0 &&
@@ -91,7 +96,12 @@ size_t StateMachineDriver::apply_entries(size_t max_bytes, std::optional<Cluster
     if (max_time && is_next_entry_after(*max_time)) break;
     // A copy, because the state machine may append to the log.
     const RaftEntry entry(raft_.get_log().get_entry(applied_position_.index + 1));
-    apply_entry(entry);
+    if (const Status status = apply_entry(entry); !status.ok()) {
+      host_.report_fatal_error(
+          {status.code(), fmt::format("shard {} cannot apply log entry {}: {}", shard_, entry.index,
+                                      std::string(status.message()))});
+      break;
+    }
     applied_bytes += kEntryOverheadBytes + entry.get_data().size();
     update_role();
   }
@@ -119,17 +129,18 @@ bool StateMachineDriver::is_term_current() const {
   return raft_.get_role() == RaftRole::kLeader && leader_term_ == raft_.get_term();
 }
 
-void StateMachineDriver::apply_entry(const RaftEntry& entry) {
+Status StateMachineDriver::apply_entry(const RaftEntry& entry) {
   decoded_commands_.clear();
   if (entry.type == RaftEntryType::kCommand) {
     for (ByteReader reader(entry.get_data()); !reader.is_empty();) {
       decoded_commands_.push_back(reader.read_length_prefixed());
     }
   }
+  SUBSPACE_RETURN_IF_ERROR(state_machine_->apply(entry.index, entry.time, decoded_commands_));
   applied_position_ = entry.get_position();
   applied_time_ = entry.time;
   ++host_.counters.applied_entries;
-  state_machine_->apply(entry.index, entry.time, decoded_commands_);
+  return absl::OkStatus();
 }
 
 void StateMachineDriver::update_role() {

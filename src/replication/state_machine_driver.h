@@ -25,6 +25,7 @@ class StateMachineDriver final : public Replica {
   bool propose(std::string_view command) override;
   void set_idle_interval(Duration interval) override;
   void pass_read_barrier(Callback<void(bool)> on_done) override;
+  void request_rebuild(const Status& cause) override;
 
   void on_tick();
   // Makes one entry of the commands accepted so far.
@@ -41,7 +42,7 @@ class StateMachineDriver final : public Replica {
 
  private:
   bool is_term_current() const;
-  void apply_entry(const RaftEntry& entry);
+  Status apply_entry(const RaftEntry& entry);
   void update_role();
   void set_role(std::optional<Term> leader_term, bool is_serving);
 

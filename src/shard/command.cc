@@ -49,6 +49,14 @@ std::string encode_command(const Origin& origin, const Command& command) {
   return output;
 }
 
+Status check_command_version(std::string_view input) {
+  const uint64_t version = ByteReader(input).read_varint();
+  if (version == kShardFormatVersion) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("a command is in format version {}; this program reads version {}", version,
+                  kShardFormatVersion));
+}
+
 bool decode_command(std::string_view input, Origin& origin, Command& command) {
   return input.starts_with(static_cast<char>(kShardFormatVersion)) &&
          decode_record(input.substr(1), origin, command);

@@ -6,6 +6,7 @@
 #include <variant>
 #include <vector>
 
+#include "common/status.h"
 #include "model/clock.h"
 #include "model/refusal.h"
 #include "orbit/motion.h"
@@ -110,6 +111,7 @@ using Command =
                  DeliveryCommand, OperatorCommand, PromiseFloorCommand, CommitFloorCommand>;
 
 std::string encode_command(const Origin& origin, const Command& command);
+Status check_command_version(std::string_view input);
 
 // `command` may refer to `input`. Returns false if `input` is malformed or of another version.
 [[nodiscard]] bool decode_command(std::string_view input, Origin& origin, Command& command);

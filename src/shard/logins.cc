@@ -140,6 +140,7 @@ void Logins::end_login(PlayerId player, const v1::Error& reason) {
     mailboxes_.send(shard, PilotLogout{{player}, login.first_login_id});
   }
   Account& account = players_.accounts.get_mutable(player);
+  clocks_.report_departure(account);
   account.is_online = false;
   account.logout_time = context_.now;
   clocks_.apply_logout(player, *session);

@@ -109,11 +109,18 @@ Refusal PlayerClocks::check_stamp(const Account& account, const SessionState& se
 void PlayerClocks::replace_clock(Account& account, SessionState& session,
                                  const Clock& clock) const {
   if (clock == account.clock) return;
+  if (session.login) report_departure(account);
   std::erase_if(session.past_clocks, [&](const PastClock& past) {
     return context_.now - past.end_time >= Milliseconds(context_.settings.max_stamp_age_ms());
   });
   session.past_clocks.push_back({std::exchange(account.clock, clock), context_.now});
   notify_gateway(account, session);
+}
+
+void PlayerClocks::report_departure(const Account& account) const {
+  if (context_.listener != nullptr && !account.clock.is_warping(context_.now)) {
+    context_.listener->on_subspace_left(account.clock.get_final_subspace(context_.now));
+  }
 }
 
 void PlayerClocks::notify_gateway(const Account& account, const SessionState& session) const {

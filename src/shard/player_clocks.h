@@ -35,6 +35,9 @@ class PlayerClocks {
   Refusal check_stamp(const Account& account, const SessionState& session,
                       UniverseTime stamp) const;
 
+  // Tells the listener that the online player of `account` leaves their subspace, if any.
+  void report_departure(const Account& account) const;
+
  private:
   ClockRules get_rules() const { return {context_.settings, events_, context_.now}; }
   void schedule_stop(PlayerId player, const Account& account);

@@ -59,25 +59,27 @@ void Shard::start(History& history, ClusterTime time) {
   clocks_.rebuild_index();
 }
 
-void Shard::apply_entry(ClusterTime time, std::span<const std::string_view> commands) {
+Status Shard::apply_entry(ClusterTime time, std::span<const std::string_view> commands) {
   advance_time(time);
   while (!commands.empty()) {
     const size_t count = std::min(commands.size(), kBatchSize);
-    apply_batch(commands.first(count));
+    SUBSPACE_RETURN_IF_ERROR(apply_batch(commands.first(count)));
     commands = commands.subspan(count);
   }
+  return absl::OkStatus();
 }
 
 // Most of an update's time is cache misses on its vessel, which a batch takes in parallel.
-void Shard::apply_batch(std::span<const std::string_view> commands) {
+Status Shard::apply_batch(std::span<const std::string_view> commands) {
   absl::InlinedVector<std::pair<Origin, Command>, kBatchSize> decoded;
   absl::InlinedVector<VesselId, kBatchSize> updated_vessels;
   for (const std::string_view encoded : commands) prefetch_bytes(encoded.data(), encoded.size());
   for (const std::string_view encoded : commands) {
+    SUBSPACE_RETURN_IF_ERROR(check_command_version(encoded));
     auto& [origin, command] = decoded.emplace_back();
     if (!decode_command(encoded, origin, command)) {
-      log_error("shard {} skips a command of {} bytes that is not in format version {}",
-                context_.shard, encoded.size(), kShardFormatVersion);
+      // Every replica that knows this version skips the same command.
+      log_error("shard {} skips a malformed command of {} bytes", context_.shard, encoded.size());
       decoded.pop_back();
     } else if (const auto* update = std::get_if<UpdateCommand>(&command)) {
       updated_vessels.push_back(update->update.vessel);
@@ -88,6 +90,7 @@ void Shard::apply_batch(std::span<const std::string_view> commands) {
     apply_command(origin, command);
     apply_received_messages();
   }
+  return absl::OkStatus();
 }
 
 void Shard::advance_time(ClusterTime time) {

@@ -21,7 +21,8 @@ class Shard {
 
   // The first call on the loop. `time` is the log time of the checkpoint.
   void start(History& history, ClusterTime time);
-  void apply_entry(ClusterTime time, std::span<const std::string_view> commands);
+  // Fails on a command of another format version, after which the shard must be discarded.
+  Status apply_entry(ClusterTime time, std::span<const std::string_view> commands);
   // As StateMachine::begin_checkpoint().
   Checkpoint begin_checkpoint();
 
@@ -43,7 +44,7 @@ class Shard {
   Shard(const ShardContext& context, std::unique_ptr<ShardHistory> history);
 
   void advance_time(ClusterTime time);
-  void apply_batch(std::span<const std::string_view> commands);
+  Status apply_batch(std::span<const std::string_view> commands);
   void apply_command(const Origin& origin, Command& command);
   void apply_received_messages();
 

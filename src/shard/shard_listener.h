@@ -22,6 +22,8 @@ class ShardListener {
   // The clock or the groups of an online player have changed.
   virtual void on_account_changed(const Login& login, const Account& account) = 0;
 
+  // A player has logged out in `subspace`, or has left it by a warp or sync.
+  virtual void on_subspace_left(SubspaceId subspace) = 0;
   // A new message or, if `message` is_redacted, a redaction.
   virtual void on_chat_message(const v1::ChatMessage& message) = 0;
   // Every message that `sender` has sent so far is redacted.

@@ -81,8 +81,13 @@ bool AttachmentSet::is_claimed(const Login& login) const {
 }
 
 void AttachmentSet::publish_population(link::Population population) {
-  if (population == population_) return;
-  broadcast_message(link::compare_populations(population_, population));
+  link::PopulationChange change = link::compare_populations(population_, population);
+  // A subspace that was entered and left between two reports must become a sync target too.
+  for (const SubspaceId subspace : std::exchange(departed_subspaces_, {})) {
+    if (!population.contains(subspace)) change.counts[subspace] = 0;
+  }
+  if (change.counts.empty()) return;
+  broadcast_message(std::move(change));
   population_ = std::move(population);
 }
 

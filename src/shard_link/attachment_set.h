@@ -44,6 +44,7 @@ class AttachmentSet final : public ShardListener {
   void on_login_granted(PlayerId player, const Login& login, const Account& account) override;
   void on_connection_fenced(const Login& login, const v1::Error& error) override;
   void on_account_changed(const Login& login, const Account& account) override;
+  void on_subspace_left(SubspaceId subspace) override { departed_subspaces_.push_back(subspace); }
   void on_chat_message(const v1::ChatMessage& message) override;
   void on_sender_redacted(PlayerId sender) override { redacted_senders_.push_back(sender); }
   void on_events_changed() override;
@@ -60,6 +61,8 @@ class AttachmentSet final : public ShardListener {
   const link::Progress& progress_;
   std::map<uint64_t, Attachment> attachments_by_gateway_;
   link::Population population_;
+  // Since population_ was published.
+  std::vector<SubspaceId> departed_subspaces_;
   std::vector<PlayerId> redacted_senders_;
 };
 

@@ -89,6 +89,7 @@ void QueryService::finish_chat_read(Read read, ChatCallback on_done) {
           log_warning("shard {} cannot read chat: {}", shard_.get_context().shard,
                       result.status().ToString());
         }
+        if (absl::IsDataLoss(result.status())) replica_.request_rebuild(result.status());
         on_done(std::move(result));
       });
 }

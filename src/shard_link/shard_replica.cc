@@ -15,12 +15,13 @@ void ShardReplica::start(Replica& replica, LogIndex index, ClusterTime time) {
   on_role_change();
 }
 
-void ShardReplica::apply(LogIndex index, ClusterTime time,
-                         std::span<const std::string_view> commands) {
+Status ShardReplica::apply(LogIndex index, ClusterTime time,
+                           std::span<const std::string_view> commands) {
   progress_ = {index, time};
-  shard_->apply_entry(time, commands);
+  SUBSPACE_RETURN_IF_ERROR(shard_->apply_entry(time, commands));
   if (is_serving_) context_.observer.on_entry_applied(get_shard_id());
   if (leader_ != nullptr) leader_->schedule_flush();
+  return absl::OkStatus();
 }
 
 void ShardReplica::on_role_change() {

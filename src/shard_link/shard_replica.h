@@ -22,7 +22,8 @@ class ShardReplica final : public StateMachine, private ReadableShard {
   ~ShardReplica() override;
 
   void start(Replica& replica, LogIndex index, ClusterTime time) override;
-  void apply(LogIndex index, ClusterTime time, std::span<const std::string_view> commands) override;
+  Status apply(LogIndex index, ClusterTime time,
+               std::span<const std::string_view> commands) override;
   void on_role_change() override;
   Checkpoint begin_checkpoint() override;
 

@@ -25,7 +25,8 @@ struct BenchmarkShard {
 
   void apply_entry(const std::vector<std::string>& commands) {
     now = now + 1ms;
-    shard->apply_entry(now, std::vector<std::string_view>(commands.begin(), commands.end()));
+    const std::vector<std::string_view> views(commands.begin(), commands.end());
+    SUBSPACE_CHECK(shard->apply_entry(now, views).ok());
   }
 
   std::string encode_request(uint64_t player, const v1::Request& request) {

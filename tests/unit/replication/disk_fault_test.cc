@@ -54,6 +54,16 @@ TEST_F(DiskFaultTest, FailedSyncIsNeverAcknowledged) {
   EXPECT_FALSE(cluster.get_fatal_error(kNode2).ok());
 }
 
+TEST_F(DiskFaultTest, EntryThatFailsStopsTheNodeAndIsAppliedAfterARestart) {
+  cluster.find_state_machine(kNode1)->set_apply_error(absl::FailedPreconditionError("version 2"));
+  ASSERT_TRUE(cluster.run_until([&] { return !cluster.is_healthy(kNode1); }));
+  EXPECT_THAT(cluster.get_fatal_error(kNode1).ToString(),
+              testing::ContainsRegex("shard 0 cannot apply log entry [0-9]+: version 2"));
+  cluster.stop_node(kNode1);
+  ASSERT_TRUE(cluster.start_node(kNode1).ok());
+  EXPECT_TRUE(cluster.wait_until_converged());
+}
+
 TEST_F(DiskFaultTest, FullDiskStopsTheNodeAndOthersTakeOver) {
   cluster.get_machine(kNode1).get_disk().set_full(true);
   ASSERT_TRUE(cluster.run_until([&] { return !cluster.is_healthy(kNode1); }));

@@ -39,15 +39,17 @@ void TestStateMachine::start(Replica& replica, LogIndex index, ClusterTime time)
   checkpointed_count_ = commands_.size();
 }
 
-void TestStateMachine::apply(LogIndex index, ClusterTime time,
-                             std::span<const std::string_view> commands) {
+Status TestStateMachine::apply(LogIndex index, ClusterTime time,
+                               std::span<const std::string_view> commands) {
+  SUBSPACE_RETURN_IF_ERROR(apply_error_);
   EXPECT_EQ(index.value, std::exchange(index_, index).value + 1);
   EXPECT_GE(time.value, std::exchange(time_, time).value);
   for (const std::string_view command : commands) {
     if (commands_.size() == history_.commands.size()) record_new_command(command);
-    ASSERT_EQ(command, history_.commands[commands_.size()]) << "shard " << shard_.value;
+    EXPECT_EQ(command, history_.commands[commands_.size()]) << "shard " << shard_.value;
     commands_.emplace_back(command);
   }
+  return absl::OkStatus();
 }
 
 void TestStateMachine::record_new_command(std::string_view command) {

@@ -33,7 +33,8 @@ class TestStateMachine final : public StateMachine {
   static std::string make_key(ShardId shard, uint64_t command_index);
 
   void start(Replica& replica, LogIndex index, ClusterTime time) override;
-  void apply(LogIndex index, ClusterTime time, std::span<const std::string_view> commands) override;
+  Status apply(LogIndex index, ClusterTime time,
+               std::span<const std::string_view> commands) override;
   void on_role_change() override;
   Checkpoint begin_checkpoint() override;
 
@@ -41,6 +42,8 @@ class TestStateMachine final : public StateMachine {
   // Fails the test if the barrier passes before everything that any replica has applied by now.
   void check_read_barrier(Callback<void(bool)> on_done);
 
+  // Every later entry fails with `error`.
+  void set_apply_error(Status error) { apply_error_ = std::move(error); }
   Replica& get_replica() const { return *replica_; }
   size_t get_command_count() const { return commands_.size(); }
 
@@ -51,6 +54,7 @@ class TestStateMachine final : public StateMachine {
   ShardHistory& history_;
   TestStateMachine*& registration_;
   Replica* replica_ = nullptr;
+  Status apply_error_;
   LogIndex index_;
   ClusterTime time_;
   std::vector<std::string> commands_;

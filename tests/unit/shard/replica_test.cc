@@ -38,6 +38,15 @@ TEST_F(FormatTest, UnknownVersionAndMalformedRecordAreRefused) {
             "shard 0 is stored in format version 2; this program reads version 1");
 }
 
+TEST_F(FormatTest, CommandOfAnUnknownVersionFailsItsEntry) {
+  std::string encoded = encode_command({}, KeepaliveCommand{});
+  encoded[0] = 2;
+  const std::string_view command = encoded;
+  Shard& shard = get_replica(ShardId(0)).get_shard();
+  EXPECT_EQ(shard.apply_entry(shard.get_context().now, {&command, 1}).message(),
+            "a command is in format version 2; this program reads version 1");
+}
+
 TEST_F(MailboxTest, AppliesEachMessageOnceInOrderAndNotBeforeItWasSent) {
   TestPlayer sender = add_player(0);
   const TestPlayer recipient = add_player(1);

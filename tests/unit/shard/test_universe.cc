@@ -61,12 +61,13 @@ uint64_t TestUniverse::apply(ShardId shard, const Command& command) {
 
 void TestUniverse::apply_encoded(ShardId shard, std::string_view command) {
   for (const size_t index : {0, 1})
-    get_replica(shard, index).get_shard().apply_entry(now_, {&command, 1});
+    EXPECT_TRUE(get_replica(shard, index).get_shard().apply_entry(now_, {&command, 1}).ok());
 }
 
 void TestUniverse::advance_time(Milliseconds duration) {
   now_ = now_ + duration;
-  for (TestReplica& replica : replicas_) replica.get_shard().apply_entry(now_, {});
+  for (TestReplica& replica : replicas_)
+    EXPECT_TRUE(replica.get_shard().apply_entry(now_, {}).ok());
 }
 
 void TestUniverse::deliver(ShardId source, ShardId destination) {

@@ -109,6 +109,7 @@ class TestUniverse : public testing::Test, public ShardListener {
   void on_login_granted(PlayerId, const Login& login, const Account&) override;
   void on_connection_fenced(const Login& login, const v1::Error& error) override;
   void on_account_changed(const Login&, const Account&) override {}
+  void on_subspace_left(SubspaceId) override {}
   void on_chat_message(const v1::ChatMessage& message) override {
     chat_messages_.push_back(message);
   }

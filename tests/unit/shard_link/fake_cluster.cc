@@ -20,7 +20,7 @@ void FakeReplica::step(std::vector<FakeLogEntry>& log, ClusterTime now) {
   while (!is_isolated && applied_count < log.size()) {
     const FakeLogEntry& entry = log[applied_count++];
     const std::vector<std::string_view> commands(entry.commands.begin(), entry.commands.end());
-    state_machine->apply(LogIndex(applied_count), entry.time, commands);
+    SUBSPACE_CHECK(state_machine->apply(LogIndex(applied_count), entry.time, commands).ok());
   }
   for (auto& on_done : std::exchange(barriers, {})) on_done(!is_isolated);
 }

@@ -25,6 +25,7 @@ struct FakeReplica : Replica {
   bool propose(std::string_view command) override;
   void set_idle_interval(Duration interval) override { idle_interval = interval; }
   void pass_read_barrier(Callback<void(bool)> on_done) override;
+  void request_rebuild(const Status&) override {}
 
   // Commits the proposals if it leads, applies new entries, and ends read barriers.
   void step(std::vector<FakeLogEntry>& log, ClusterTime now);

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "shard_link/link_frame.h"
+#include "shard_link/subspace_directory.h"
 #include "unit/shard/requests.h"
 #include "unit/shard_link/fake_cluster.h"
 
@@ -288,6 +289,25 @@ TEST_F(ShardLinkTest, DirectoryCountsPlayersOutsideWarpsAcrossFailover) {
   EXPECT_EQ(directory.population, (link::Population{{SubspaceId(warp.clock().subspace_id()), 1}}));
 }
 
+TEST_F(ShardLinkTest, SubspacesLeftBeforeTheNextReportStaySyncTargetsForTheRetention) {
+  SubspaceDirectory directory(get_node(3).machine.get_loop(), 60s);
+  get_node(3).client.set_directory_listener(&directory);
+  simulation.run_for(1010ms);
+  const auto player = log_in(2);
+  const v1::Reply warp =
+      run(*player, parse_text("warp < rate: 1000 stop_time: {} >", player->link->get_time() + 10s));
+  simulation.run_for(20ms);
+  run(*player, parse_text("logout <>"));
+  ASSERT_LT(simulation.get_time(), 1250ms);
+
+  simulation.run_for(59s);
+  EXPECT_TRUE(directory.contains(kHome));
+  EXPECT_TRUE(directory.contains(SubspaceId(warp.clock().subspace_id())));
+  EXPECT_EQ(directory.get_total_population(), 0);
+  simulation.run_for(3s);
+  EXPECT_EQ(directory.find_latest(), std::nullopt);
+}
+
 TEST_F(ShardLinkTest, FloorFollowsEarliestAccountAfterDelayAndNeedsEveryShard) {
   simulation.run_for(30s);
   const auto player = log_in(1);
@@ -313,6 +333,17 @@ TEST_F(ShardLinkTest, MalformedPeerMessagesResetOnlyTheLink) {
       ++expected_malformed_count_;
     }
   }
+  EXPECT_NE(launch(*player), VesselId());
+}
+
+TEST_F(ShardLinkTest, CommandOfAnUnknownVersionNeverEntersTheLog) {
+  const auto player = log_in(2);
+  link::FrameWriter writer(get_node(3).network, NodeId(1), Service::kShardServer, {kShard, 77, 1});
+  writer.append_gateway_message(link::Attach{});
+  writer.append_gateway_message(link::Propose{"\x02"});
+  writer.send_frame();
+  ++expected_malformed_count_;
+  simulation.run_for(100ms);
   EXPECT_NE(launch(*player), VesselId());
 }
 
