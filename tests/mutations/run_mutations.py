@@ -44,7 +44,8 @@ def load_mutations(names: list[str]) -> list[Mutation]:
     for name in names or tables:
         if name not in tables:
             raise MutationError(f"mutation '{name}' is not one of: {', '.join(tables)}")
-        fields = {"expected_reports": [tables[name]["guarantee"]], **tables[name]}
+        fields = dict(tables[name])
+        fields.setdefault("expected_reports", [fields["guarantee"]])
         edits = [Edit(**edit) for edit in fields.pop("edits")]
         mutations.append(Mutation(name=name, edits=edits, **fields))
     return mutations
