@@ -66,6 +66,18 @@ bool can_have_requested(const Player& player, int64_t subspace, MonotonicTime re
   });
 }
 
+// A ceiling that is set after the target's warp began shortens only the follower's.
+bool can_be_ceiling(const Run& run, int64_t subspace_id, MonotonicTime real_time) {
+  return std::ranges::any_of(run.events, [&](const SentRequest* event) {
+    if (event->is_refused || event->sent_at > real_time) return false;
+    if (event->is_unknown()) return event->content.operator_request().set_event().is_ceiling();
+    const auto& subspaces = event->reply.operator_result().subspaces().subspaces();
+    return std::any_of(subspaces.begin(), subspaces.end(), [&](const v1::Subspace& subspace) {
+      return subspace.is_ceiling() && subspace.subspace_id() == subspace_id;
+    });
+  });
+}
+
 void check_granted_request(const Run& run, const SentRequest& sent, Findings& findings) {
   const v1::Request& request = sent.content;
   const v1::ClockResult& result = sent.reply.clock();
@@ -84,6 +96,7 @@ void check_granted_request(const Run& run, const SentRequest& sent, Findings& fi
   }
   if (const auto leader = run.players.find(request.sync().player_id());
       result.is_warping() && leader != run.players.end() &&
+      !can_be_ceiling(run, result.subspace_id(), sent.acknowledged_at) &&
       !can_have_requested(leader->second, result.subspace_id(), sent.acknowledged_at)) {
     findings.report(kClockRules, "{} ends in subspace {}, but no warp of its target does",
                     describe(sent), result.subspace_id());
