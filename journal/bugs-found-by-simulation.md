@@ -12,14 +12,15 @@ means that only the simulator's checks cover it, at about that rate.
 | A landing took up to 2.5 s in a healthy cluster (3 in 250). | A fetch whose interval held the vessel's launch did not record that it was absent before, so the gateway fetched it in a loop until the player's time reached the launch. | Record the absence. | `ViewerTest.LandsPromptlyJustBeforeTheFocusIsLaunched` |
 | A docked focus left its own complete view for 46 ms (1 in 1,100). | Its host showed an undock while the visitor's version was still being fetched, so it had no position. | A docked vessel leaves only when all versions are known. | campaign |
 | A landing never arrived (1 in 1,100). | The focus had escaped a million years before, and was too far away for a scene's centre. | A focus beyond 10^15 m gives no view. | campaign |
+| A landing had its focus from before a dock, and lacked the visitor (1 in 500). | The gateway took an old version for the head, probably from a run that was sent for a closed subscription. A later fetch corrected the cache, but woke only cursors that had a gap. | A fetch that changes the head wakes every cursor. | campaign |
 | A follower never caught up, and its link was reset again and again (7 in 380, with a small link queue). | The inflight windows of all groups together exceeded the link's queue. With the defaults, that takes 128 groups led by one node. | The window is limited to a share of the queue. | campaign |
 | A new replica installed one snapshot after another (1 in 5,700). | The leader kept extra log only during a transfer, and compacted it before the recipient had caught up. | It is kept until then. | campaign |
 | A replica was still damaged after installing a snapshot (1 in 380). | Loading failed on corruption that the snapshot had not replaced. | The node stops with the error, so that its disk gets replaced. | campaign |
 
 ## Unexplained
 
-These appeared in 5,700 seeds of an older view implementation, and not in 1,100 seeds of the next.
-That is too few to call them fixed.
+These appeared in 5,700 seeds of an older view implementation. The first two fit the stale head above,
+which is not proven. A landing could still pass its barrier before the fetch that corrects that head.
 
 - 3 landings lacked a vessel, at least two of them within 100 ms of its dock.
 - 1 landing had its focus one update behind, just after a paused node had resumed.

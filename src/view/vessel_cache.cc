@@ -15,6 +15,14 @@ constexpr Duration kLiveRetention = 1s;
 constexpr Duration kFetchedRetention = 7s;
 constexpr Duration kEvictionInterval = 500ms;
 
+// Empty if the newest version is not known. Zero if the vessel is known to have none.
+std::optional<uint64_t> find_head_sequence(const Timeline& timeline) {
+  const Timeline::Selection head =
+      timeline.select_version(kEndOfTime - 1ms, ClusterTime(kEndOfTime.value));
+  if (!head.is_exact) return std::nullopt;
+  return head.version != nullptr ? (*head.version)->sequence : 0;
+}
+
 }  // namespace
 
 VesselCache::VesselCache(EventLoop& loop, FeedSet& feeds, const SolarSystem& system,
@@ -79,9 +87,15 @@ bool VesselCache::apply_run(const VersionRun& run) {
       if (!decoded_.empty() && decoded_[0]->stamp > time)
         timeline.add_run({}, decoded_[0]->stamp, {});
     }
+    const std::optional<uint64_t> assumed_head = find_head_sequence(timeline);
     timeline.add_run(decoded_, run.has_next_stamp() ? UniverseTime(run.next_stamp()) : kEndOfTime,
                      loop_.get_time() + kFetchedRetention);
-    for (VesselCursor* cursor : vessel.cursors) cursor->on_gap_filled();
+    // A run that was sent for a closed subscription may have passed an old version off as the head.
+    const bool was_head_stale = assumed_head && assumed_head != find_head_sequence(timeline);
+    for (VesselCursor* cursor : vessel.cursors) {
+      if (was_head_stale) cursor->on_write(kDistantPast, true);
+      cursor->on_gap_filled();
+    }
   }
 
   statistics_.held_version_count += timeline.get_version_count();
