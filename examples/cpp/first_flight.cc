@@ -8,13 +8,13 @@ int main(int argc, char** argv) try {
   BlockingClient alice(runtime, {.addresses = {argv[1]}, .token = argv[2]});
   BlockingClient bob(runtime, {.addresses = {argv[1]}, .token = argv[3]});
 
+  alice.warp_to(alice.get_time() + 1h).value();
   auto depot = parse_message<v1::NewVessel>(R"(
       name: "Depot" kind: VESSEL_KIND_STATION port_count: 1 cargo { good_id: 1 quantity: 100 }
       access { docking { everyone: true } trading { everyone: true } }
       offers { offer_id: 1 gives { good_id: 1 quantity: 10 } takes { good_id: 2 quantity: 3 } })");
   *depot.mutable_state() = make_vessel_state(kEarth, {{7e6, 0, 0}, {0, 7546, 0}});
   const VesselId depot_id = alice.launch(depot).value();
-  alice.warp_to(alice.get_time() + 1h).value();
 
   bob.sync_to_player(alice.get_player_id()).value();
   bob.set_focus(depot_id).value();

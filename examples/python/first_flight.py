@@ -8,6 +8,7 @@ EARTH, FUEL, ORE = 4, 1, 2
 
 async def main(address: str, alice_token: str, bob_token: str) -> None:
     async with Client(address, alice_token) as alice, Client(address, bob_token) as bob:
+        await alice.warp_to(alice.time + 3_600_000)
         everyone, price = v1.Grant(everyone=True), [v1.Goods(good_id=ORE, quantity=3)]
         depot = await alice.launch(v1.NewVessel(
             name="Depot", kind=v1.VESSEL_KIND_STATION, port_count=1,
@@ -15,7 +16,6 @@ async def main(address: str, alice_token: str, bob_token: str) -> None:
             cargo=[v1.Goods(good_id=FUEL, quantity=100)],
             offers=[v1.Offer(offer_id=1, gives=[v1.Goods(good_id=FUEL, quantity=10)], takes=price)],
             access=v1.AccessPolicy(docking=everyone, trading=everyone)))
-        await alice.warp_to(alice.time + 3_600_000)
 
         await bob.sync(v1.Sync(player_id=alice.player_id, focus=v1.Focus(vessel_id=depot)))
         stamp = bob.clock.get_stamp()

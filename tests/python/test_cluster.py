@@ -38,7 +38,8 @@ async def test_vessel_writes_and_reads(endpoint):
         with pytest.raises(RequestError, match="NOT_FOUND"):
             await alice.get_vessel(stage)
         await bob.take_control(probe)
-        await alice.transfer_ownership(probe, bob.player_id)
+        write = await alice.transfer_ownership(probe, bob.player_id)
+        await bob.wait_until(lambda: bob.time >= write.stamp)
         assert (await bob.get_vessel(probe)).version.attributes.owner_id == bob.player_id
 
 
@@ -62,7 +63,7 @@ async def test_warp_sync_dock_and_trade(endpoint):
         await bob.dock(tug, depot)
         await bob.trade(tug, depot, bob.view.vessels[depot].attributes.offers[0])
         await bob.wait_until(lambda: bob.view.vessels.get(tug, v1.VesselVersion()).sequence == 3)
-        assert bob.view.vessels[tug].attributes.cargo == fuel
+        assert list(bob.view.vessels[tug].attributes.cargo) == fuel
         assert bob.view.locate_vessel(tug, bob.time) == bob.view.locate_vessel(depot, bob.time)
         await bob.undock(tug, depot)
 

@@ -58,10 +58,8 @@ void check_lead_limit(const Run& run, const Version& version, const v1::VesselAt
   const auto owner = run.players.find(before.owner_id());
   const int64_t limit = before.access().has_lead_limit_ms() ? before.access().lead_limit_ms()
                                                             : run.settings.lead_limit_ms();
-  // The lead of such a write shrinks while it is in flight.
-  const bool has_client_stamp = !version.is_event() || version.kind == v1::WRITE_KIND_SEPARATE;
   if (limit < 0 || !before.has_owner_subspace_id() || owner == run.players.end() ||
-      !write.is_acknowledged() || version.kind == v1::WRITE_KIND_UNDOCK || has_client_stamp) {
+      !write.is_acknowledged() || version.kind == v1::WRITE_KIND_UNDOCK) {
     return;
   }
   findings.add_count("lead_limits");
