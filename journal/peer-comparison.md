@@ -1,0 +1,36 @@
+# Comparing with PostgreSQL and Valkey
+
+## Problem
+
+A studio could keep vessel history in a general database. The target was half of the better one's
+CPU per durable, replicated update, with each given its cheapest correct design.
+
+## Designs
+
+The alternatives were rejected by reasoning, and not measured.
+
+- **Valkey.** A stream per vessel. `XADD` with the id `<stamp>-*` already refuses an older stamp, so
+  the Lua script that I expected to need is unnecessary. One `WAITAOF 1 1` ends each batch of 512.
+  Log rewrites and snapshots are off, because the data only grows. I/O threads are off, because they
+  spin. All history stays in memory, which a real deployment could not afford.
+- **PostgreSQL.** One `INSERT ... SELECT FROM unnest(...) WHERE NOT EXISTS` per batch, with binary
+  arrays. A table of heads would add an update and a dead tuple per vessel and batch; `COPY` cannot
+  refuse a row. Autovacuum is off. One checkpoint on each replica ends the run and is counted.
+- **subspace.** The first 12 s are excluded: checkpoints lag by up to 10 s, so they would flatter us.
+
+Every remaining difference favours the peers. They use no TLS, and do not parse the state, check the
+pilot, deduplicate retries, thin history or maintain an orbit index.
+
+## Results
+
+32-core AMD EPYC virtual machine, three runs of 20 s, µs of CPU per update over three replicas:
+
+| system | runs |
+|---|---|
+| subspace before [write-path.md](write-path.md) | 23.4, 18.7, 20.0 |
+| subspace | 13.8, 13.4, 13.7 |
+| Valkey 9.1 | 15.9, 15.3, 16.6 |
+| PostgreSQL 15 | 21.8, 21.2, 20.3 |
+
+The first comparison had us behind Valkey. We now use 0.86 of its CPU, and **miss the target**, which
+is 7.9 µs.
