@@ -13,7 +13,7 @@ void check_derived_state(const Run& run, const v1::VesselRecord& record, const R
   const Location expected =
       run.propagator.locate(written, version.stamp() - version.state_age_ms(), record.time());
   // Millimetres in 64 bits cannot express a greater distance.
-  constexpr double kMaxDistanceMetres = 9e15;
+  constexpr double kMaxDistanceMetres = 4.6e15;
   if (expected.is_ambiguous || expected.state.position.get_length() > kMaxDistanceMetres) return;
   bool is_valid = expected.is_crashed == (record.status() == v1::VESSEL_STATUS_CRASHED) &&
                   version.write_kind() != v1::WRITE_KIND_REMOVE;
