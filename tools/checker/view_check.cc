@@ -63,7 +63,8 @@ MonotonicTime ViewCheck::find_landing_barrier(const RecordedFrame& frame) const 
   if (view_.status != v1::VIEW_STATUS_SUSPENDED) return barrier;
   for (const SentRequest* sent : run_.players.at(connection_.player_id).clock_requests) {
     const v1::Clock& clock = sent->reply.clock().clock();
-    if (sent->acknowledged_at <= received_at_ &&
+    // A StopWarp after the warp has ended returns its clock too, but caused no earlier landing.
+    if (sent->acknowledged_at <= received_at_ && sent->reply.clock().time() <= time_ &&
         clock.rate() > run_.settings.max_view_warp_rate() && clock.start_time() < time_) {
       barrier = std::max(barrier, sent->sent_at);
     }
