@@ -12,6 +12,10 @@ bool is_pair_change(const Candidate& candidate) {
   return reveals_pair_write(candidate.staged, version);
 }
 
+bool is_membership_change(const Candidate& candidate) {
+  return candidate.is_in_view != (candidate.staged != nullptr);
+}
+
 bool is_unsettled(const Candidate& candidate, UniverseTime time) {
   return !candidate.is_dormant(time) &&
          (!candidate.cursor.is_exact() || candidate.cursor.get_blocked_pair_time());
@@ -119,19 +123,26 @@ bool CandidateSet::has_pair_change() const {
                              [](const Candidate* candidate) { return is_pair_change(*candidate); });
 }
 
-void CandidateSet::stage_changes(ViewWriter& writer, bool allows_pair_changes) {
-  for (const HeldVersionPtr& version : departed_) {
-    writer.change_version(version->vessel, version, nullptr);
-  }
-  departed_.clear();
-  // While a departure stays behind, an arrival could exceed max_view_size.
-  const bool allows_arrivals =
-      allows_pair_changes || std::ranges::none_of(changed_, [](const Candidate* candidate) {
-        return !candidate->is_in_view && is_pair_change(*candidate);
+void CandidateSet::stage_changes(ViewWriter& writer, bool allows_pair_changes,
+                                 std::optional<double> cut_distance_m) {
+  // A partial change of membership could exceed max_view_size or contradict the cut distance.
+  const bool is_cut = has_staged_cut_ || cut_distance_m.has_value();
+  const bool allows_membership_changes =
+      allows_pair_changes || std::ranges::none_of(changed_, [&](const Candidate* candidate) {
+        return is_membership_change(*candidate) && (is_cut || !candidate->is_in_view) &&
+               is_pair_change(*candidate);
       });
+  if (allows_membership_changes) {
+    for (const HeldVersionPtr& version : departed_) {
+      writer.change_version(version->vessel, version, nullptr);
+    }
+    departed_.clear();
+    writer.set_cut_distance(cut_distance_m);
+    has_staged_cut_ = cut_distance_m.has_value();
+  }
   std::erase_if(changed_, [&](Candidate* candidate) {
     if (!allows_pair_changes && is_pair_change(*candidate)) return false;
-    if (!allows_arrivals && !candidate->staged) return false;
+    if (!allows_membership_changes && is_membership_change(*candidate)) return false;
     candidate->is_listed_changed = false;
     if (!candidate->has_change()) return true;
     HeldVersionPtr next = candidate->is_in_view ? candidate->cursor.get_version() : nullptr;
@@ -146,7 +157,7 @@ void CandidateSet::stage_empty_view(ViewWriter& writer) {
     candidate->is_in_view = false;
     note_change(*candidate);
   }
-  stage_changes(writer, true);
+  stage_changes(writer, true, std::nullopt);
 }
 
 }  // namespace subspace

@@ -48,7 +48,9 @@ class CandidateSet {
 
   bool has_pair_change() const;
   // Unless `allows_pair_changes`, versions that may reveal a two-vessel write stay behind.
-  void stage_changes(ViewWriter& writer, bool allows_pair_changes);
+  // `cut_distance_m` is staged only together with the arrivals and departures that it describes.
+  void stage_changes(ViewWriter& writer, bool allows_pair_changes,
+                     std::optional<double> cut_distance_m);
   void stage_empty_view(ViewWriter& writer);
 
  private:
@@ -68,6 +70,7 @@ class CandidateSet {
   std::vector<Candidate*> changed_;
   // The staged versions of pruned candidates.
   std::vector<HeldVersionPtr> departed_;
+  bool has_staged_cut_ = false;
 };
 
 }  // namespace subspace

@@ -52,8 +52,7 @@ void ViewAssembly::survey_vessels(UniverseTime time) {
 }
 
 void ViewAssembly::stage_changes(ViewWriter& writer, bool allows_pair_changes) {
-  candidates_.stage_changes(writer, allows_pair_changes);
-  writer.set_cut_distance(bounds_.cut_distance_m);
+  candidates_.stage_changes(writer, allows_pair_changes, bounds_.cut_distance_m);
 }
 
 void ViewAssembly::run_refresh(UniverseTime time) {
@@ -208,6 +207,12 @@ void ViewAssembly::require_dependents() {
   std::vector<Candidate*> hosts;
   for (auto& [vessel, candidate] : candidates_.get_candidates()) {
     candidate->is_required = candidate->is_pinned = false;
+    // A new scene omits a docked visitor, but its host lists it only after the horizon has passed.
+    const VesselCursor& cursor = candidate->cursor;
+    if (candidate->staged && !candidate->is_scene_member() &&
+        (cursor.get_blocked_pair_time() || cursor.may_pass_event(time_))) {
+      candidates_.require_vessel(vessel, time_, false);
+    }
   }
   const Candidate* focus_anchor = nullptr;
   if (focus_vessel_ != VesselId()) {

@@ -160,6 +160,38 @@ TEST_F(ViewerTest, DockedFocusStaysInViewAndFollowsItsHost) {
   EXPECT_TRUE(shows_head(future, ship) && shows_head(future, station));
 }
 
+TEST_F(ViewerTest, NewSceneKeepsAVisitorWhoseDockIsAboveTheHorizon) {
+  const VesselId station = launch_nearby({0, 0, 100});
+  const VesselId visitor = launch_nearby({0, 0, 110});
+  const VesselId remote_host = launch_nearby({0, 0, 500e3});
+  const VesselId remote_visitor = launch_nearby({0, 0, 500e3});
+  simulation.run_for(1s);
+  // The intent of this trade keeps the horizon below the pair time of the dock.
+  write_pair(v1::WRITE_KIND_TRADE, remote_host, remote_visitor, 800ms);
+  write_pair(v1::WRITE_KIND_DOCK, station, visitor, 10ms);
+  simulation.run_for(400ms);
+  update_vessel(ship, make_nearby_motion({{0, 0, 10e3}, {}}, get_time()));
+  EXPECT_FALSE(simulation.run_until([&] { return !player.view.contains(visitor); }, 1s));
+  EXPECT_TRUE(shows_head(player, station) && shows_head(player, visitor));
+}
+
+TEST_F(ViewerTest, CutDistanceChangesTogetherWithAWithheldDeparture) {
+  const VesselId station = launch_nearby({0, 0, -100});
+  const VesselId visitor = launch_nearby({0, 0, -110});
+  write_pair(v1::WRITE_KIND_DOCK, station, visitor, 10ms);
+  for (int index = 0; index < 300; ++index) launch_nearby({0, 0, 8e3 + index * 10});
+  simulation.run_for(2s);
+  ASSERT_TRUE(player.view.contains(visitor));
+  const auto initial_cut_m = player.last_update.cut_distance_m();
+
+  // The focus leaves its scene, so the view is inexact when the visitor is cut.
+  player.frame_delay = 0ms;
+  update_vessel(ship, make_nearby_motion({{0, 0, 22e3}, {}}, get_time()));
+  ASSERT_TRUE(simulation.run_until(
+      [&] { return player.last_update.cut_distance_m() != initial_cut_m; }, 1s));
+  EXPECT_FALSE(player.view.contains(visitor));
+}
+
 TEST_F(ViewerTest, UnresolvedWriteIsHiddenAndThenMakesTheViewIncomplete) {
   const VesselId visitor = launch_nearby({0, 0, 100});
   write_pair(v1::WRITE_KIND_TRADE, ship, visitor, 3s);
