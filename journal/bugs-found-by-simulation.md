@@ -19,6 +19,19 @@ means that only the simulator's checks cover it, at about that rate.
 | A new replica installed one snapshot after another (1 in 5,700). | The leader kept extra log only during a transfer, and compacted it before the recipient had caught up. | It is kept until then. | campaign |
 | A replica was still damaged after installing a snapshot (1 in 380). | Loading failed on corruption that the snapshot had not replaced. | The node stops with the error, so that its disk gets replaced. | campaign |
 
+## False alarms from pagination
+
+The pages of `ListVersions` are separate reads, and two checks treated them as one snapshot.
+
+- **A dropped update was 27.92 m from its keyframe.** One page ended with detail version 31, and the
+  next was read without that detail and began at 35. The checker took 31 for the keyframe of 34, which
+  was 29. At a page boundary only, it now accepts an earlier retained version that bounds
+  every version up to the dropped one (`CheckerTest.*PageBoundary*`).
+- **A restored vessel lacked its removal.** Cleanup had deleted the removed vessel in the restored
+  cluster, and deleted it in the original between two pages, so the original seemed to end with an
+  update. After an empty continuation page, the check now reads the first page again, and treats the
+  vessel as deleted only if that is empty too.
+
 ## Unexplained
 
 These appeared in 5,700 seeds of an older view implementation. The first two fit the stale head above,

@@ -79,6 +79,13 @@ StatusOr<VersionsBySequence> read_versions(BlockingClient& client, VesselId vess
   while (true) {
     const auto page = client.call_operator(request);
     if (!page.ok()) return absl::InternalError(page.error().ShortDebugString());
+    if (page->versions().empty() && !versions.empty()) {
+      // Valid only if cleanup deleted the vessel between two pages, which empties the first too.
+      request.clear_after_sequence();
+      const auto first_page = client.call_operator(request);
+      if (!first_page.ok()) return absl::InternalError(first_page.error().ShortDebugString());
+      if (first_page->versions().empty()) return VersionsBySequence();
+    }
     for (const v1::VesselVersion& version : page->versions()) {
       versions[version.sequence()] = version;
       request.set_after_sequence(version.sequence());

@@ -1,4 +1,6 @@
 #include <algorithm>
+#include <optional>
+#include <span>
 
 #include "checker/checks.h"
 
@@ -15,9 +17,16 @@ void check_stamp_order(const Vessel& vessel, Findings& findings) {
   }
 }
 
-void check_error_bound(const Run& run, const Version& keyframe, const Version& dropped,
-                       int64_t end_time, Findings& findings) {
-  if (keyframe.motion == nullptr || dropped.motion == nullptr) return;
+// Null if the version after vessel.versions[index] is unknown or does not exist.
+const Version* find_successor(const Vessel& vessel, size_t index) {
+  const bool is_last = index + 1 == vessel.versions.size();
+  return is_last || vessel.has_gap_before(index + 1) ? nullptr : &vessel.versions[index + 1];
+}
+
+std::optional<std::string> find_bound_violation(const Run& run, const Version& keyframe,
+                                                const Version& dropped, int64_t end_time,
+                                                Findings& findings) {
+  if (keyframe.motion == nullptr || dropped.motion == nullptr) return std::nullopt;
   const int64_t duration = end_time - dropped.stamp;
   // The state jumps when thrust lapses, after 5,000 ms.
   for (const int64_t offset : std::array<int64_t, 5>{0, 5000, 5001, duration / 2, duration - 1}) {
@@ -33,12 +42,42 @@ void check_error_bound(const Run& run, const Version& keyframe, const Version& d
     if (exact.body_id != thinned.body_id || exact.is_crashed != thinned.is_crashed ||
         distance > run.settings.position_tolerance_mm() / 1e3 + margin ||
         speed > run.settings.velocity_tolerance_mm_s() / 1e3 + margin / 100) {
-      findings.report(kHistoryBound,
-                      "{} was dropped, but at time {} keyframe {} is {:.2f} m and {:.3f} m/s off",
-                      describe(dropped), time, keyframe.sequence, distance, speed);
-      return;
+      return fmt::format(
+          "{} was dropped, but at time {} keyframe {} is {:.2f} m and {:.3f} m/s off",
+          describe(dropped), time, keyframe.sequence, distance, speed);
     }
   }
+  return std::nullopt;
+}
+
+bool is_between_pages(const Vessel& vessel, size_t dropped_index) {
+  const auto later_versions = std::span(vessel.versions).subspan(dropped_index);
+  const auto next_retained = std::ranges::find_if(later_versions, &Version::is_retained);
+  return next_retained != later_versions.end() && next_retained->is_first_in_page;
+}
+
+// Detail can expire between two pages, so `page_end` need not be a keyframe. Returns whether an
+// earlier retained version can substitute for every version after it, up to vessel.versions[index].
+bool has_earlier_keyframe(const Run& run, const Vessel& vessel, const Version& page_end,
+                          size_t index, Findings& findings) {
+  const auto can_substitute_from = [&](size_t first_index) {
+    const Version& keyframe = vessel.versions[first_index - 1];
+    if (!keyframe.is_retained) return false;
+    for (size_t detail_index = first_index; detail_index <= index; ++detail_index) {
+      const Version* next = find_successor(vessel, detail_index);
+      if (next != nullptr && find_bound_violation(run, keyframe, vessel.versions[detail_index],
+                                                  next->stamp, findings)) {
+        return false;
+      }
+    }
+    return true;
+  };
+  for (auto first_index = static_cast<size_t>(&page_end - vessel.versions.data());
+       first_index > 0 && run.can_be_thinned(vessel.versions[first_index], run.read_back_end);
+       --first_index) {
+    if (can_substitute_from(first_index)) return true;
+  }
+  return false;
 }
 
 // `keyframe` is the last retained version before vessel.versions[index], if any.
@@ -46,8 +85,7 @@ void check_dropped_version(const Run& run, const Vessel& vessel, size_t index,
                            const Version* keyframe, Findings& findings) {
   const Version& version = vessel.versions[index];
   const bool is_last = index + 1 == vessel.versions.size();
-  const Version* next =
-      is_last || vessel.has_gap_before(index + 1) ? nullptr : &vessel.versions[index + 1];
+  const Version* next = find_successor(vessel, index);
   // An unknown successor may have the same stamp.
   const int64_t end_time = next != nullptr ? next->stamp : version.stamp;
   findings.add_count("dropped_versions");
@@ -61,7 +99,12 @@ void check_dropped_version(const Run& run, const Vessel& vessel, size_t index,
       !next->motion->has_thrust()) {
     findings.report(kHistoryBound, "{} ends a burn, but was dropped", describe(version));
   }
-  check_error_bound(run, *keyframe, version, end_time, findings);
+  const auto violation = find_bound_violation(run, *keyframe, version, end_time, findings);
+  if (!violation) return;
+  if (!is_between_pages(vessel, index) ||
+      !has_earlier_keyframe(run, vessel, *keyframe, index, findings)) {
+    findings.report(kHistoryBound, "{}", *violation);
+  }
 }
 
 // An acknowledgement without a sequence needs a gap in the history where its version could be.

@@ -59,6 +59,8 @@ struct Version : VersionDigest {
   bool is_retained = false;
   int64_t state_time = 0;
   uint64_t host_id = 0;
+  // It is the first version of a ListVersions page of the read-back.
+  bool is_first_in_page = false;
   // Each of these is null if it is unknown.
   const Outcome* write = nullptr;
   const Motion* motion = nullptr;

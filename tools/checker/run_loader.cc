@@ -226,6 +226,7 @@ class RunLoader final : public StreamVisitor {
       version.message = &run_.messages.emplace_back(message);
       version.motion = &run_.motions.emplace_back(to_motion(message.state().motion()));
       version.state_time = message.stamp() - message.state_age_ms();
+      version.is_first_in_page = &message == &result.versions(0);
       run_.get_or_add_vessel(message.vessel_id()).has_head |= !result.has_more_versions();
     }
     if (const auto read = chat_reads_.find(reply.request_id()); read != chat_reads_.end()) {

@@ -95,6 +95,35 @@ TEST_P(CheckerTest, ThinnedHistoryStaysWithinTolerance) {
   expect_violations({"history-bound"}, {get_launch(), update_vessel(3, 1500, 100)});
 }
 
+TEST_P(CheckerTest, DetailPrecedesDroppedVersionOnlyAtPageBoundary) {
+  settings = "exact_retention_ms: 0";
+  const std::string first_page = to_text({get_launch(), update_vessel(2, 1100, 20)});
+  update_vessel(3, 1200, -20);
+  const TestVersion head = update_vessel(4, 1500, 100);
+  if (is_faulty()) {
+    read_back(first_page + head.to_text());
+  } else {
+    read_back(first_page + "has_more_versions: true");
+    read_back(head.to_text());
+  }
+  expect_violations({"history-bound"}, {});
+}
+
+TEST_P(CheckerTest, KeyframeBeforePageBoundaryBoundsDroppedVersion) {
+  settings = "exact_retention_ms: 0";
+  read_back(to_text({get_launch(), update_vessel(2, 1100, 20)}) + "has_more_versions: true");
+  update_vessel(3, 1200, is_faulty() ? -26 : -24);
+  expect_violations({"history-bound"}, {update_vessel(4, 1500, 100)});
+}
+
+TEST_P(CheckerTest, KeyframeBeforePageBoundaryBoundsReturnedDetail) {
+  settings = "exact_retention_ms: 0";
+  const TestVersion page_end = update_vessel(2, 1100, is_faulty() ? 26 : 24);
+  read_back(to_text({get_launch(), page_end}) + "has_more_versions: true");
+  update_vessel(3, 1200, -20);
+  expect_violations({"history-bound"}, {update_vessel(4, 1500, 100)});
+}
+
 TEST_P(CheckerTest, VersionInEffectAtCleanupFloorIsKept) {
   expect_violations({"durable"}, {update_vessel(2, 1500, 100)},
                     is_faulty() ? "cleanup_floor: 1499" : "cleanup_floor: 1500");
