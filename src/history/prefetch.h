@@ -8,6 +8,7 @@
 namespace subspace {
 
 inline void prefetch_bytes(const void* data, size_t size) {
+  if (data == nullptr) return;
   constexpr size_t kCacheLineBytes = 64;
   const char* bytes = static_cast<const char*>(data);
   for (size_t offset = 0; offset < size; offset += kCacheLineBytes) {
