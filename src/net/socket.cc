@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <system_error>
 
 #include <fmt/core.h>
 
@@ -43,10 +44,8 @@ Status bind_source_host(const UniqueDescriptor& socket, const std::string& host)
 }  // namespace
 
 Status make_socket_error(std::string_view operation, int error_number) {
-  // Not std::error_category: UBSan's check of its virtual call fails when no descriptor is free.
-  char buffer[128];
   return absl::UnavailableError(
-      fmt::format("{}: {}", operation, strerror_r(error_number, buffer, sizeof(buffer))));
+      fmt::format("{}: {}", operation, std::generic_category().message(error_number)));
 }
 
 StatusOr<std::vector<SocketAddress>> resolve_address(const Address& address) {

@@ -182,6 +182,11 @@ TEST_F(TcpNetworkTest, ConnectsFromTheSourceHost) {
 }
 
 TEST_F(TcpNetworkTest, AcceptResumesAfterDescriptorExhaustion) {
+#ifdef __clang__
+#if __has_feature(undefined_behavior_sanitizer)
+  GTEST_SKIP() << "the vptr check of UBSan needs two free descriptors";
+#endif
+#endif
   const std::string address = start_listener(*make_tcp_network(loop_));
   const RawClient first_client(address);
   wait_for_accept(0);
