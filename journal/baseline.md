@@ -36,3 +36,17 @@ about 8 and with a median view of 30. The server took 2.93 cores and the bots 0.
 | `replay` | 257,278 | 459 | 4,850 | 57 | 119 |
 | `correction` | 366,601 | 819 | 3,867 | 61 | 176 |
 | `login` | 23 | infinite | infinite | 60 | 2,687 |
+
+## On the idle machine
+
+The tag's server and that of commit 790d1b7, alternately under the same bots (`--server`), with
+`steady --scale 0.05 --duration 15 --no-check` and seeds 1 to 3:
+
+| | server cores | `update_ack` p99, ms |
+|---|---|---|
+| `baseline` | 2.79, 2.72, 2.77 | 24.1, 17.9, 22.5 |
+| 790d1b7 | 2.67, 2.42, 2.52 | 19.5, 13.6, 16.9 |
+
+A few minutes earlier, the full command at the top of this page ran on 790d1b7 with exit status 0, no
+violation and every wait met, on 2.12 cores with an `update_ack` p99 of 8.7 ms. So this machine's speed
+varies by more than the gain.
