@@ -18,7 +18,7 @@ constexpr size_t kMaxPendingBytes = size_t{256} << 10;
 // Replies cannot coalesce, so past this many queued bytes the server stops reading requests.
 constexpr size_t kMaxQueuedReplyBytes = size_t{8} << 20;
 constexpr size_t kBytesPerInputToken = 4096;
-constexpr size_t kMaxWelcomeAddresses = 16;
+constexpr size_t kMaxAdvertisedAddresses = 16;
 constexpr Duration kIdleFrameInterval = kServerKeepaliveInterval * 9 / 10;
 
 // Twice what the rate limits admit: a client that merely exceeds one is told so by its refusals,
@@ -26,6 +26,15 @@ constexpr Duration kIdleFrameInterval = kServerKeepaliveInterval * 9 / 10;
 uint64_t get_input_rate(const v1::Settings& settings) {
   return 2 * (uint64_t{settings.max_updates_per_second()} + settings.max_commands_per_second() +
               settings.max_reads_per_second());
+}
+
+void append_address_fields(const GatewayContext& context, std::string& frame) {
+  const std::vector<std::string>& addresses = context.addresses;
+  const uint32_t first_index = context.loop.generate_random();
+  for (size_t offset = 0; offset < std::min(addresses.size(), kMaxAdvertisedAddresses); ++offset) {
+    append_bytes_field(v1::ServerFrame::kAddressesFieldNumber,
+                       addresses[(first_index + offset) % addresses.size()], frame);
+  }
 }
 
 }  // namespace
@@ -55,12 +64,8 @@ void ClientConnection::send_welcome(v1::Welcome welcome) {
   welcome.set_protocol_version(kProtocolVersion);
   welcome.set_epoch(context_.options.epoch);
   *welcome.mutable_settings() = context_.settings;
-  const std::vector<std::string>& addresses = context_.addresses;
-  const uint32_t first_index = context_.loop.generate_random();
-  for (size_t offset = 0; offset < std::min(addresses.size(), kMaxWelcomeAddresses); ++offset) {
-    welcome.add_addresses(addresses[(first_index + offset) % addresses.size()]);
-  }
   append_message_field(v1::ServerFrame::kWelcomeFieldNumber, welcome, pending_fields_);
+  advertise_addresses();
   is_welcomed_ = true;
   receive_time_ = context_.loop.get_time();
   transport_->set_handler(*this, kMaxClientFrameBytes);
@@ -169,6 +174,7 @@ void ClientConnection::write_frame(bool includes_streams) {
   pending_fields_.clear();
   if (pending_fields_.capacity() > 1024) pending_fields_.shrink_to_fit();
   if (is_welcomed_) {
+    if (std::exchange(has_unsent_addresses_, false)) append_address_fields(context_, frame);
     session_->append_clock_fields(frame);
     if (includes_streams) session_->append_stream_fields(frame);
   }

@@ -37,6 +37,8 @@ class ClientConnection final : private ConnectionHandler, private FrameSender {
   void send_reply(uint64_t request_id, const v1::Reply& reply);
   void schedule_frame(Urgency urgency) { context_.scheduler.schedule_frame(*this, urgency); }
   void suggest_redirect(std::string_view address);
+  // The next frame lists the cluster's addresses. None is scheduled, because a keepalive is due.
+  void advertise_addresses() { has_unsent_addresses_ = true; }
 
   // True while the client reads more slowly than the server writes.
   bool is_congested() const;
@@ -72,6 +74,7 @@ class ClientConnection final : private ConnectionHandler, private FrameSender {
   std::string pending_fields_;
   bool is_operator_ = false;
   bool is_welcomed_ = false;
+  bool has_unsent_addresses_ = false;
   bool is_reading_paused_ = false;
   TokenBucket input_budget_;
   std::optional<Congestion> congestion_;

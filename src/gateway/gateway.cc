@@ -47,6 +47,12 @@ void Gateway::accept_connection(std::unique_ptr<Connection> transport) {
   }
 }
 
+void Gateway::set_cluster_addresses(std::vector<std::string> addresses) {
+  if (addresses == context_.addresses) return;
+  context_.addresses = std::move(addresses);
+  for (auto& [id, client] : clients_) client.connection->advertise_addresses();
+}
+
 void Gateway::on_closed(ClientConnection& connection) {
   --context_.statistics.connection_count;
   tasks_.post([this, id = connection.get_id()] { clients_.erase(id); });

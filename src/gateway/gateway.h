@@ -22,10 +22,8 @@ class Gateway final : private ClientConnection::Owner {
   // Takes over a connection from any client listener.
   void accept_connection(std::unique_ptr<Connection> transport);
 
-  // The client addresses of all nodes that are not draining. Each Welcome lists some.
-  void set_cluster_addresses(std::vector<std::string> addresses) {
-    context_.addresses = std::move(addresses);
-  }
+  // The client addresses of all nodes that are not draining. Each client is told some.
+  void set_cluster_addresses(std::vector<std::string> addresses);
   // A draining gateway sends its players to other nodes.
   void set_draining(bool is_draining) { is_draining_ = is_draining; }
 

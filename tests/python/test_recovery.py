@@ -35,12 +35,13 @@ class ScriptedCluster:
 
     def __init__(self):
         self.welcome = v1.Welcome(protocol_version=1, player_id=7, login_id=3)
+        self.addresses = []
         self.sessions = []
         self.handle_login = self.send_welcome
         self.handle_request = ScriptedSession.send_reply
 
     def send_welcome(self, session):
-        session.send_frame(welcome=self.welcome)
+        session.send_frame(welcome=self.welcome, addresses=self.addresses)
 
     async def serve_connection(self, reader, writer):
         session = ScriptedSession(writer)
@@ -65,10 +66,10 @@ async def connect_to_script(**options):
         for _ in range(2):
             server = await asyncio.start_server(cluster.serve_connection, "127.0.0.1", 0)
             stack.callback(server.close)
-            cluster.welcome.addresses.append("%s:%d" % server.sockets[0].getsockname())
+            cluster.addresses.append("%s:%d" % server.sockets[0].getsockname())
         # A slow test machine must not look like a silent node.
         options.setdefault("silence_timeout_s", 60)
-        client = Client(cluster.welcome.addresses[0], "first", Options(**options))
+        client = Client(cluster.addresses[0], "first", Options(**options))
         stack.callback(client.close)
         await client.log_in()
         yield cluster, client
@@ -132,13 +133,25 @@ async def test_redirect_hint_restores_subscriptions():
         await client.track([4])
         await client.join_channel(CHANNEL, after_sequence=5)
         cluster.sessions[0].send_frame(chat_messages=[v1.ChatMessage(channel=CHANNEL, sequence=6)],
-                                       redirect_address=cluster.welcome.addresses[1])
-        await client.wait_until(lambda: client.address == f"tcp://{cluster.welcome.addresses[1]}")
+                                       redirect_address=cluster.addresses[1])
+        await client.wait_until(lambda: client.address == f"tcp://{cluster.addresses[1]}")
         await client.stop_warp()
         join, track, _ = cluster.sessions[1].requests
         assert cluster.sessions[1].login.focus.vessel_id == 9
         assert join.join_channel == v1.JoinChannel(channel=CHANNEL, after_sequence=6)
         assert track.track.vessel_ids == [4]
+
+
+async def test_reconnects_to_a_node_that_was_added_after_the_login():
+    async with connect_to_script() as (cluster, client):
+        server = await asyncio.start_server(cluster.serve_connection, "127.0.0.1", 0)
+        with contextlib.closing(server):
+            address = "%s:%d" % server.sockets[0].getsockname()
+            cluster.sessions[0].send_frame(addresses=[address])
+            cluster.sessions[0].disconnect()
+            await client.wait_until(lambda: len(cluster.sessions) == 2)
+            await client.stop_warp()
+            assert client.address == f"tcp://{address}"
 
 
 async def test_new_epoch_resends_nothing():

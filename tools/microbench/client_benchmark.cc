@@ -52,7 +52,7 @@ void measure_update_round_trip(benchmark::State& state) {
   loop.run_once(0ms);
   auto welcome = parse_message<v1::ServerFrame>("welcome { protocol_version: 1 settings {} }");
   for (int port = 1; port <= 16; ++port) {
-    welcome.mutable_welcome()->add_addresses(fmt::format("node:{}", port));
+    welcome.add_addresses(fmt::format("node:{}", port));
   }
   network.deliver_to_all(welcome);
   loop.run_once(0ms);

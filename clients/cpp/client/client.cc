@@ -105,8 +105,6 @@ void Client::on_frame(const v1::ServerFrame& frame, MonotonicTime now) {
 
 void Client::accept_welcome(const v1::Welcome& welcome, bool is_new_epoch) {
   welcome_ = welcome;
-  // Unlike clear_addresses(), this frees the strings.
-  welcome_.mutable_addresses()->DeleteSubrange(0, welcome.addresses_size());
   if (is_new_epoch) {
     clock_ = {};
     subscriptions_.forget_chat_positions();

@@ -50,7 +50,7 @@ class Client final : private ClusterLink::Owner {
 
   // The methods below are meaningful from the first Welcome on.
 
-  // The newest Welcome, without its addresses.
+  // The newest Welcome.
   const v1::Welcome& get_welcome() const { return welcome_; }
   const v1::Settings& get_settings() const { return welcome_.settings(); }
   PlayerId get_player_id() const { return PlayerId(welcome_.player_id()); }

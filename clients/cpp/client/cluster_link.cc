@@ -80,8 +80,8 @@ void ClusterLink::on_frame(NodeConnection& connection, const v1::ServerFrame& fr
     welcome_time_ = now;
     login_id_ = frame.welcome().login_id();
     is_token_unproven_ = false;
-    policy_.record_welcome(frame.welcome());
   }
+  if (!frame.addresses().empty()) policy_.record_addresses(frame);
   if (&connection == active_.get()) {
     if (policy_.has_recent_failure() && now - *welcome_time_ >= kStableConnectionAge) {
       policy_.forget_failures();

@@ -20,10 +20,10 @@ std::string_view get_host(std::string_view address) {
 
 }  // namespace
 
-void FailoverPolicy::record_welcome(const v1::Welcome& welcome) {
+void FailoverPolicy::record_addresses(const v1::ServerFrame& frame) {
   if (!options_.uses_advertised_addresses) return;
   advertised_addresses_.clear();
-  for (const std::string& address : welcome.addresses()) {
+  for (const std::string& address : frame.addresses()) {
     if (std::ranges::count(options_.addresses, address) == 0) {
       advertised_addresses_.push_back(address);
     }

@@ -14,7 +14,7 @@ class FailoverPolicy {
  public:
   explicit FailoverPolicy(const ClientOptions& options) : options_(options) {}
 
-  void record_welcome(const v1::Welcome& welcome);
+  void record_addresses(const v1::ServerFrame& frame);
   void record_failure(const std::string& address);
   void record_timeout() { ++timeout_count_; }
   // Call once a connection has proved stable.

@@ -82,6 +82,8 @@ class ClusterLink:
     def on_frame(self, connection: NodeConnection, frame: v1.ServerFrame) -> None:
         if connection is self._candidate and frame.HasField("welcome"):
             self._accept_welcome(connection, frame.welcome)
+        if frame.addresses:
+            self._record_addresses(connection, frame)
         if connection is self.active:
             self._owner.on_frame(frame)
             if self.active is None:
@@ -142,9 +144,11 @@ class ClusterLink:
         self._welcome_time = time.monotonic()
         self._login_id = welcome.login_id
         self._is_token_unproven = False
+
+    def _record_addresses(self, connection: NodeConnection, frame: v1.ServerFrame) -> None:
         if self._options.uses_advertised_addresses and not is_websocket(connection.address):
             self._policy.advertised_addresses = [
-                _make_url(connection, address) for address in welcome.addresses]
+                _make_url(connection, address) for address in frame.addresses]
 
     def _start_recovery(self, recovery: Coroutine[Any, Any, None]) -> None:
         if self._recovery:

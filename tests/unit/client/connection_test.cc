@@ -143,6 +143,17 @@ TEST_F(ClientConnectionTest, ClientBehindALoadBalancerUsesOnlyItsAddress) {
   EXPECT_EQ(sessions_.size(), 2);
 }
 
+TEST_F(ClientConnectionTest, ReconnectsToANodeThatWasAddedAfterTheLogin) {
+  addresses_ = {"node1:1", "node2:1"};
+  connect_client();
+  v1::ServerFrame frame;
+  frame.add_addresses("node3:1");
+  sessions_[0].send_frame(frame);
+  force_reconnection();
+  EXPECT_EQ(client_->get_address(), "node3:1");
+  EXPECT_EQ(sessions_.size(), 2);
+}
+
 TEST_F(ClientConnectionTest, RefreshesARefusedTokenOncePerLogin) {
   std::string valid_token = "second";
   int refresh_count = 0;

@@ -98,7 +98,7 @@ class ScriptedClusterTest : public testing::Test, public ClientListener {
     for (const char* host : {"node1", "node2", "node3"}) {
       SimulatedMachine& node = nodes_.emplace_back(simulation_, host);
       const std::string address = std::string(host) + ":1";
-      welcome_.add_addresses(address);
+      addresses_.push_back(address);
       listeners_.push_back(*node.get_network().listen(address, [this, &node](auto accepted) {
         sessions_.emplace_back(
             node, std::move(accepted), [this] { return get_true_time(); },
@@ -123,6 +123,7 @@ class ScriptedClusterTest : public testing::Test, public ClientListener {
     welcome_.set_login_id(welcome_.login_id() + 1);
     v1::ServerFrame frame;
     *frame.mutable_welcome() = welcome_;
+    frame.mutable_addresses()->Add(addresses_.begin(), addresses_.end());
     frame.mutable_clock()->set_rate(1);
     session.send_frame(frame);
   }
@@ -180,6 +181,8 @@ class ScriptedClusterTest : public testing::Test, public ClientListener {
   std::deque<ScriptedSession> sessions_;
 
   v1::Welcome welcome_;
+  // Sent with each Welcome.
+  std::vector<std::string> addresses_;
   int64_t time_offset_ = 1'000'000;
   std::function<void(ScriptedSession&)> handle_login_ = [this](ScriptedSession& session) {
     send_welcome(session);

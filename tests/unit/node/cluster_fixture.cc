@@ -11,13 +11,12 @@ constexpr Duration kTimeout = 120s;
 
 }  // namespace
 
-void LoadedCluster::start_cluster(SimulatedClusterOptions options, int spare_node_count) {
+void LoadedCluster::start_cluster(SimulatedClusterOptions options) {
   set_log_level(LogLevel::kOff);
   options.node.control.rebuild_delay = 15s;
   cluster_ = std::make_unique<SimulatedCluster>(simulation_, std::move(options));
   SUBSPACE_CHECK(cluster_->initialize().ok());
   SUBSPACE_EXPECT_OK(cluster_->wait_until_ready());
-  for (int index = 0; index < spare_node_count; ++index) cluster_->create_node();
   for (uint64_t id = 1; id <= kPlayerCount; ++id) {
     ClientOptions client_options = cluster_->make_client_options({PlayerId(id)});
     client_options.request_timeout = kTimeout;

@@ -12,8 +12,7 @@ namespace subspace {
 // A ready cluster on which several players keep launching vessels.
 class LoadedCluster : public testing::TestWithParam<uint64_t> {
  protected:
-  // Spare nodes run outside the cluster, but clients know their addresses.
-  void start_cluster(SimulatedClusterOptions options = {}, int spare_node_count = 0);
+  void start_cluster(SimulatedClusterOptions options = {});
 
   internal::ClusterStatus get_status() { return cluster_->get_status().value(); }
   [[nodiscard]] bool wait_for_status(bool (*predicate)(const internal::ClusterStatus&));

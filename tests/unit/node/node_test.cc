@@ -156,8 +156,8 @@ TEST_P(LoadedCluster, RebuildsReplicasOfLostMachine) {
 }
 
 TEST_P(LoadedCluster, GrowsFromOneNode) {
-  start_cluster({.data_node_count = 1}, /*spare_node_count=*/2);
-  SUBSPACE_ASSERT_OK(cluster_->add_nodes({NodeId(2), NodeId(3)}));
+  start_cluster({.data_node_count = 1});
+  SUBSPACE_ASSERT_OK(cluster_->add_nodes({cluster_->create_node(), cluster_->create_node()}));
   SUBSPACE_ASSERT_OK(cluster_->wait_until_ready());
   ASSERT_TRUE(wait_until_healthy());
   cluster_->kill_node(NodeId(1));
