@@ -16,7 +16,7 @@ inline constexpr size_t kMaxClientFrameBytes = size_t{8} << 20;
 inline constexpr size_t kMaxServerFrameBytes = size_t{16} << 20;
 
 inline constexpr Milliseconds kClientKeepaliveInterval = 3s;
-inline constexpr Milliseconds kServerKeepaliveInterval = 2s;
+inline constexpr Milliseconds kServerKeepaliveInterval = 1s;
 inline constexpr Milliseconds kPendingKeepaliveInterval = 250ms;
 
 inline constexpr Milliseconds kMaxWarpStartDelay = 10min;
