@@ -40,6 +40,7 @@ Status check_ranges(const v1::Settings& settings) {
       SUBSPACE_RANGE(max_view_size, 1, 4096),
       SUBSPACE_RANGE(max_view_warp_rate, 1, 1000),
       SUBSPACE_RANGE(max_page_size, 1, 10'000),
+      SUBSPACE_RANGE(max_outbox_bytes, 1, 1 << 30),
       SUBSPACE_RANGE(exact_retention_ms, -1, kMaxIntervalMs),
       SUBSPACE_RANGE(max_chat_bytes, 1, 16'384),
       SUBSPACE_RANGE(chat_retention_ms, -1, kMaxIntervalMs),

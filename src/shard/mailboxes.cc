@@ -27,10 +27,10 @@ void Mailboxes::send_answer(const ReplyAddress& address, std::optional<v1::Reply
 
 Refusal Mailboxes::check_capacity(ShardId destination) const {
   const uint64_t outbox_bytes = get_position(destination).outbox_bytes;
-  if (outbox_bytes < kMaxOutboxBytes) return std::nullopt;
+  if (outbox_bytes < context_.settings.max_outbox_bytes()) return std::nullopt;
   SUBSPACE_COUNT_PATH("outbox_full");
-  return make_error(v1::UNAVAILABLE, "shard {} has not confirmed {} bytes; the limit is {}",
-                    destination, outbox_bytes, kMaxOutboxBytes);
+  return make_error(v1::UNAVAILABLE, "shard {} has not confirmed {} bytes; max_outbox_bytes is {}",
+                    destination, outbox_bytes, context_.settings.max_outbox_bytes());
 }
 
 void Mailboxes::accept_delivery(const DeliveryCommand& delivery) {

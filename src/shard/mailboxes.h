@@ -25,8 +25,6 @@ struct MailboxPosition {
 // bytes. A message to the local shard is received within the same command and is never encoded.
 class Mailboxes {
  public:
-  static constexpr uint64_t kMaxOutboxBytes = uint64_t{32} << 20;
-
   Mailboxes(const ShardContext& context, RecordSet& records);
 
   void send(ShardId destination, MailboxMessage message);

@@ -77,7 +77,7 @@ TEST_F(MailboxTest, FullOutboxRefusesNewRequests) {
       parse_text("change_definition < vessel_id: {} >", launch(owner, kOpenAccess));
   v1::Request large = small;
   large.mutable_change_definition()->set_definition(
-      std::string(Mailboxes::kMaxOutboxBytes / 8, 'x'));
+      std::string(v1::Settings().max_outbox_bytes() / 8, 'x'));
   for (int index = 0; index < 8; ++index) ASSERT_FALSE(replies_.contains(submit(actor, large)));
   EXPECT_EQ(run(actor, small).error().code(), v1::UNAVAILABLE);
   EXPECT_EQ(run(actor, small).error().code(), kAccepted);
