@@ -4,8 +4,8 @@
 
 Nodes join, leave and die while players fly. Two things make this more than evening out counts.
 
-- A gateway opens every scene on a set of nodes that covers all shards. With the ring of copysets
-  that a new cluster gets, a third of the data nodes do. Arbitrary copysets need more nodes, and each
+- A gateway opens every scene on a set of nodes that covers all shards. With the cells that a new
+  cluster gets, a third of the data nodes do. Arbitrary copysets need more nodes, and each
   of them repeats the scene query.
 - Under the restart rule a new replica cannot vote while any member is silent, so a move in a group
   that already lacks a member stalls unless it replaces that member.
@@ -19,24 +19,41 @@ create a copyset, and nothing ever merges them. Rejected on that argument; not b
 where they are, so the goal could change under the moves, and there was no argument that it
 terminates. Not built.
 
-**Store the target (chosen).** When the set of usable nodes changes, compute what a new cluster of
-them would get, give each group the nearest copyset, and keep that in the topology. Each round then
+**Store the target (chosen).** When the set of usable nodes changes, compute an even placement on
+them, give each group the nearest copyset, and keep that in the topology. Each round then
 only starts and finishes single moves, at most four into one node, repairs first. A new controller
 needs no state of its own.
 
-Its cost, in replica moves for 96 shards (288 replicas), from the model in the planner's tests:
+## Ring or cells
 
-| nodes | add one | fewest possible | lose one | fewest possible | double |
-|---|---|---|---|---|---|
-| 3 | 72 | 72 | | | 144, the minimum |
-| 6 | 82 | 41 | 87 | 48 | 144 |
-| 12 | 75 | 22 | 84 | 24 | 144 |
-| 24 | 71 | 11 | 75 | 12 | |
-| 47 | 67 | 6 | 12 | 6 | |
+The first placement cut the cyclic node list into runs of three. Unless three divides the node count,
+that gives n overlapping copysets and four replication peers per node, and one node more or less
+shifts every run.
 
-So one node more or less can move a quarter of the data, up to eleven times the minimum. That is paid
-once and throttled, whereas scattered copysets would cost CPU for ever. A planner that edits the ring
-locally would be the next step.
+The nodes now form **cells**: disjoint triples, of which one takes in the one or two nodes left over.
+Shards go to cells in proportion to their size. A new plan picks the triples that already share the
+most groups, so a change stays within one or two cells, apart from the whole shards that even out
+the rest. For 16 nodes:
+
+| | replication peers per node | replication links | feeds per gateway | shards per node |
+|---|---|---|---|---|
+| ring | 4 | 32 | 6 or 7 | 18 |
+| cells | 2; 3 in one cell | 18 | 6 | 18 |
+
+Replica moves for 96 shards (288 replicas), from the model in the planner's tests:
+
+| nodes | add one: ring | cells | fewest possible | lose one: ring | cells | fewest possible |
+|---|---|---|---|---|---|---|
+| 3 | 72 | 72 | 72 | | | |
+| 6 | 82 | 55 | 41 | 87 | 87 | 48 |
+| 12 | 75 | 34 | 22 | 84 | 50 | 24 |
+| 24 | 71 | 20 | 11 | 75 | 26 | 12 |
+| 47 | 67 | 14 | 6 | 12 | 16 | 6 |
+
+Doubling moves 144, the minimum, with both. Cells stay above the minimum because a shard that changes
+cell moves all three replicas. Two leftover nodes join one cell and not two: two nodes cover a cell of
+five, as they do one of four, and that saves every gateway a feed. With exactly four machines a cell of
+five cannot be even, so there the ring needed one feed less.
 
 ## Measurements
 

@@ -2,12 +2,11 @@
 
 #include <algorithm>
 #include <map>
-#include <set>
 #include <string>
-#include <tuple>
 
 #include <fmt/core.h>
 
+#include "cluster/placement_cells.h"
 #include "cluster/topology_format.h"
 
 namespace subspace {
@@ -15,13 +14,6 @@ namespace {
 
 // The metadata group's id is shard_count, which must fit in a ShardId.
 constexpr uint32_t kMaxShardCount = 65535;
-
-struct DataNode {
-  uint32_t id = 0;
-  std::string machine;
-  size_t copyset_count = 0;
-  size_t leader_count = 0;
-};
 
 using Copyset = std::vector<DataNode*>;
 
@@ -34,9 +26,11 @@ std::vector<DataNode> select_data_nodes(internal::Topology& topology, size_t max
     records_by_rank.emplace(machine_sizes[record.machine()]++, &record);
   }
   std::vector<DataNode> nodes;
+  std::map<std::string, size_t> machine_indexes;
   for (const auto& [rank, record] : records_by_rank) {
     if (nodes.size() < max_count) {
-      nodes.push_back({record->id(), record->machine()});
+      const auto machine = machine_indexes.emplace(record->machine(), machine_indexes.size()).first;
+      nodes.push_back({record->id(), machine->second});
     } else {
       record->set_is_gateway_only(true);
     }
@@ -44,73 +38,41 @@ std::vector<DataNode> select_data_nodes(internal::Topology& topology, size_t max
   return nodes;
 }
 
-// Prefers a machine that `copyset` lacks, then the machine with the most unused memberships: left
-// for last, its nodes could share copysets only with each other.
-DataNode& choose_member(std::vector<DataNode>& nodes, const Copyset& copyset,
-                        size_t copysets_per_node) {
-  std::map<std::string_view, std::ptrdiff_t> unused_memberships;
-  for (const DataNode& node : nodes) {
-    unused_memberships[node.machine] +=
-        static_cast<std::ptrdiff_t>(copysets_per_node - node.copyset_count);
-  }
-  return *std::ranges::min_element(nodes, {}, [&](const DataNode& node) {
-    return std::tuple(std::ranges::count(copyset, &node),
-                      std::ranges::count(copyset, node.machine, &DataNode::machine),
-                      -unused_memberships[node.machine], node.copyset_count);
-  });
-}
-
-std::vector<Copyset> fill_copysets(std::vector<DataNode>& nodes, size_t replica_count,
-                                   size_t copysets_per_node) {
-  for (DataNode& node : nodes) node.copyset_count = 0;
-  std::vector<Copyset> copysets(nodes.size() * copysets_per_node / replica_count);
-  for (Copyset& copyset : copysets) {
-    while (copyset.size() < replica_count) {
-      DataNode& member = choose_member(nodes, copyset, copysets_per_node);
-      ++member.copyset_count;
-      copyset.push_back(&member);
+// The least loaded nodes that the machines allow. Ties go to the first, so the copysets of a cell
+// are consecutive runs of its cyclic node list.
+Copyset choose_copyset(Cell cell, size_t max_replicas_per_machine) {
+  std::ranges::stable_sort(cell, {}, &DataNode::replica_count);
+  Copyset copyset;
+  for (DataNode* node : cell) {
+    const size_t colocated_count =
+        std::ranges::count(copyset, node->machine_index, &DataNode::machine_index);
+    if (copyset.size() < kReplicationFactor && colocated_count < max_replicas_per_machine) {
+      copyset.push_back(node);
     }
   }
-  return copysets;
+  return copyset;
 }
 
-// Cuts the cyclic node list into consecutive runs. For n nodes that gives n / 3 disjoint copysets
-// if 3 divides n, and otherwise n. Either way every third node covers them all.
-std::vector<Copyset> build_ring_copysets(std::vector<DataNode>& nodes, size_t replica_count) {
-  std::vector<Copyset> copysets;
-  size_t index = 0;
-  do {
-    Copyset& copyset = copysets.emplace_back();
-    while (copyset.size() < replica_count) copyset.push_back(&nodes[index++ % nodes.size()]);
-  } while (index % nodes.size() != 0);
-  return copysets;
+size_t count_replicas(const Copyset& copyset) {
+  size_t replica_count = 0;
+  for (const DataNode* node : copyset) replica_count += node->replica_count;
+  return replica_count;
 }
 
-size_t count_machines(const Copyset& copyset) {
-  std::set<std::string_view> machines;
-  for (const DataNode* node : copyset) machines.insert(node->machine);
-  return machines.size();
-}
-
-std::vector<Copyset> build_copysets(std::vector<DataNode>& nodes) {
-  const size_t replica_count = std::min(kReplicationFactor, nodes.size());
-  Copyset all_nodes;
-  for (DataNode& node : nodes) all_nodes.push_back(&node);
-  const size_t machines_per_copyset = std::min(replica_count, count_machines(all_nodes));
-  std::vector<Copyset> ring = build_ring_copysets(nodes, replica_count);
-  if (count_machines(*std::ranges::min_element(ring, {}, count_machines)) == machines_per_copyset) {
-    return ring;
-  }
-
-  // The machines differ in size.
-  std::vector<Copyset> disjoint = fill_copysets(nodes, replica_count, 1);
-  if (std::ranges::all_of(nodes, &DataNode::copyset_count)) return disjoint;
-  return fill_copysets(nodes, replica_count, replica_count);
+Copyset place_group(const std::vector<Cell>& cells, size_t max_replicas_per_machine) {
+  std::vector<Copyset> candidates;
+  candidates.reserve(cells.size());
+  for (const Cell& cell : cells)
+    candidates.push_back(choose_copyset(cell, max_replicas_per_machine));
+  Copyset replicas = std::ranges::min(candidates, {}, count_replicas);
+  for (DataNode* node : replicas) ++node->replica_count;
+  std::ranges::stable_sort(replicas, {}, &DataNode::leader_count);
+  ++replicas.front()->leader_count;
+  return replicas;
 }
 
 // Moves leadership to less loaded members until no move reduces the imbalance.
 void balance_leaders(std::vector<Copyset>& shards) {
-  for (const Copyset& replicas : shards) ++replicas.front()->leader_count;
   for (bool has_moved = true; std::exchange(has_moved, false);) {
     for (Copyset& replicas : shards) {
       DataNode*& candidate = *std::ranges::min_element(replicas, {}, &DataNode::leader_count);
@@ -137,15 +99,13 @@ StatusOr<internal::Topology> place_shards(internal::Topology topology, uint32_t 
         fmt::format("none of the {} nodes is a data node", topology.nodes_size()));
   }
 
-  const std::vector<Copyset> copysets = build_copysets(nodes);
+  const std::vector<Cell> cells = form_cells(nodes, topology);
+  const size_t machine_limit = get_max_replicas_per_machine(nodes);
   std::vector<Copyset> groups;
-  for (size_t shard = 0; shard < shard_count; ++shard) {
-    Copyset& replicas = groups.emplace_back(copysets[shard % copysets.size()]);
-    std::swap(replicas.front(), replicas[shard / copysets.size() % replicas.size()]);
-  }
+  while (groups.size() < shard_count) groups.push_back(place_group(cells, machine_limit));
   // The metadata group carries no load, so it does not count toward the balance.
   balance_leaders(groups);
-  groups.push_back(copysets[shard_count % copysets.size()]);
+  groups.push_back(place_group(cells, machine_limit));
 
   topology.clear_placements();
   for (const Copyset& replicas : groups) {

@@ -15,7 +15,8 @@ inline constexpr size_t kMaxDataNodes = 48;
 
 // Returns `topology` with placements for `shard_count` shards and the metadata group. Each has
 // min(kReplicationFactor, data node count) replicas, on distinct machines where there are enough.
-// Nodes beyond `max_data_nodes`, chosen evenly from the machines, become gateway-only.
+// Nodes beyond `max_data_nodes`, chosen evenly from the machines, become gateway-only. Nodes that
+// share groups in the existing placements of `topology` keep doing so where possible.
 StatusOr<internal::Topology> place_shards(internal::Topology topology, uint32_t shard_count,
                                           size_t max_data_nodes = kMaxDataNodes);
 

@@ -24,6 +24,7 @@ int compute_affinity(const internal::Placement& placement, const Target& target)
 std::map<Target, int> count_ideal_targets(const internal::Topology& topology,
                                           const std::vector<uint32_t>& node_ids) {
   internal::Topology ideal;
+  *ideal.mutable_placements() = topology.placements();
   for (const uint32_t id : node_ids) *ideal.add_nodes() = *find_node_record(topology, NodeId(id));
   ideal = place_shards(std::move(ideal), topology.settings().shard_count()).value();
   ideal.mutable_placements()->RemoveLast();

@@ -1,6 +1,7 @@
 #include "cluster/placement.h"
 
 #include <algorithm>
+#include <map>
 #include <random>
 #include <set>
 
@@ -76,8 +77,22 @@ TEST(PlacementTest, EqualMachinesGetEvenLoadAndASmallCover) {
       EXPECT_EQ(count_replicas(topology, 3).size(), data_node_count);
       EXPECT_LE(get_spread(count_replicas(topology, 3)), 1);
       EXPECT_LE(get_spread(count_replicas(topology, 1)), 2);
-      EXPECT_TRUE(has_cover(list_copysets(topology), (data_node_count + 2) / 3));
+      // A cell of five needs five machines; with four there are two cells of four instead.
+      const int extra_count = machine_count == 4 && data_node_count % 3 == 2 ? 1 : 0;
+      EXPECT_TRUE(has_cover(list_copysets(topology), (data_node_count + 2) / 3 + extra_count));
     }
+  }
+}
+
+TEST(PlacementTest, AllNodesButThoseOfOneCellHaveTwoPeers) {
+  for (int node_count = 3; node_count <= int{kMaxDataNodes}; ++node_count) {
+    const auto topology = place_shards(make_machines(std::vector(node_count, 1)), kShardCount);
+    std::map<uint32_t, std::set<uint32_t>> cells;
+    for (const auto& copyset : list_copysets(topology.value())) {
+      for (const uint32_t node : copyset) cells[node].insert(copyset.begin(), copyset.end());
+    }
+    std::erase_if(cells, [](const auto& entry) { return entry.second.size() == 3; });
+    EXPECT_EQ(cells.size(), node_count % 3 == 0 ? 0 : 3 + node_count % 3) << node_count;
   }
 }
 

@@ -141,6 +141,23 @@ TEST(MovePlanner, DoublingMovesExactlyHalfOfTheReplicas) {
   }
 }
 
+TEST(MovePlanner, OneNodeMoreOrLessMovesAFewTimesItsShare) {
+  const auto get_move_limit = [](int node_count) { return 4 * 96 * 3 / node_count; };
+  ClusterModel cluster(3, 100);
+  for (int node_count = 4; node_count <= 48; ++node_count) {
+    SUBSPACE_ASSERT_OK(cluster.add_nodes(1));
+    const int add_count = cluster.run_until_balanced();
+    EXPECT_LE(add_count, get_move_limit(node_count)) << node_count << " nodes";
+    cluster.expect_even_load();
+
+    ClusterModel smaller = cluster;
+    smaller.down_nodes = smaller.lost_nodes = {static_cast<uint32_t>(node_count / 2)};
+    const int loss_count = smaller.run_until_balanced();
+    EXPECT_LE(loss_count, get_move_limit(node_count)) << node_count << " nodes";
+    smaller.expect_even_load();
+  }
+}
+
 TEST(MovePlanner, GrowsSingleNodeToThreeReplicas) {
   ClusterModel cluster(1, 3);
   SUBSPACE_ASSERT_OK(cluster.add_nodes(2));

@@ -45,7 +45,7 @@ TEST(FeedCoverTest, PlannerFindsASmallCoverOfTheRealPlacement) {
     for (uint32_t id = 1; id <= node_count; ++id) {
       const FeedPreferences preferences{NodeId(id), id, std::vector<NodeId>(kShardCount)};
       const size_t feed_count = plan_feeds(router, shards, preferences).size();
-      EXPECT_LE(feed_count, (node_count + 2) / 3 + 1) << "node " << id << " of " << node_count;
+      EXPECT_LE(feed_count, (node_count + 2) / 3) << "node " << id << " of " << node_count;
     }
   }
 }
