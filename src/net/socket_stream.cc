@@ -30,7 +30,7 @@ void SocketStream::start_as_client(const Address& address) {
 void SocketStream::write(std::string_view bytes) {
   if (state_ != State::kEstablished) {
     if (handler_ != nullptr) early_output_.append(bytes);
-  } else if (tls_ == nullptr) {
+  } else if (!tls_) {
     send_or_queue(bytes);
   } else {
     tls_->encrypt(bytes);
@@ -46,7 +46,7 @@ void SocketStream::set_reading_enabled(bool is_enabled) {
 void SocketStream::close() {
   if (std::exchange(handler_, nullptr) == nullptr) return;
   if (state_ != State::kEstablished) return release_socket();
-  if (tls_ != nullptr) {
+  if (tls_) {
     tls_->send_close_notify();
     flush_records();
     tls_.reset();
@@ -65,8 +65,7 @@ void SocketStream::on_ready(uint32_t events) {
   if (events == EPOLLOUT || state_ == State::kClosed || has_input_ended_) return;
   // Only a server's first step is expensive. Queueing its second behind the first steps of a rush
   // would make every client wait for the whole rush.
-  const bool is_server_finishing =
-      server_host_.empty() && tls_ != nullptr && !is_handshake_step_pending_;
+  const bool is_server_finishing = server_host_.empty() && tls_ && !is_handshake_step_pending_;
   if (state_ == State::kHandshaking && is_server_finishing) {
     run_handshake_step();
   } else if (state_ == State::kHandshaking) {
@@ -87,9 +86,8 @@ void SocketStream::schedule_handshake_step() {
 
 void SocketStream::run_handshake_step() {
   is_handshake_step_pending_ = false;
-  if (context_->options.tls != nullptr && tls_ == nullptr) {
-    tls_ = std::make_unique<TlsSession>(*context_->options.tls, server_host_,
-                                        context_->outgoing_records);
+  if (context_->options.tls != nullptr && !tls_) {
+    tls_.emplace(*context_->options.tls, server_host_, context_->tls);
   }
   receive_bytes();
   update_watch();
@@ -104,11 +102,11 @@ void SocketStream::receive_bytes() {
   received_bytes_ += bytes.size();
 
   Status status;
-  if (tls_ != nullptr) {
+  if (tls_) {
     bytes = tls_->decrypt(bytes, {context_->plaintext.get(), TransportContext::kPlaintextBytes});
     status = tls_->get_status();
   }
-  if (state_ == State::kHandshaking && (tls_ == nullptr || tls_->is_established())) {
+  if (state_ == State::kHandshaking && (!tls_ || tls_->is_established())) {
     state_ = State::kEstablished;
     // The first frames share a packet with the last handshake record.
     if (!early_output_.empty()) write(std::exchange(early_output_, {}));
@@ -126,7 +124,7 @@ void SocketStream::end_input(const Status& reason) {
 }
 
 void SocketStream::flush_records() {
-  std::string& records = context_->outgoing_records;
+  std::string& records = context_->tls.output;
   if (!records.empty()) send_or_queue(records);
   records.clear();
 }

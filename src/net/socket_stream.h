@@ -14,14 +14,14 @@ namespace subspace {
 // Shared by the connections of one network, so that an idle connection owns no buffer.
 struct TransportContext {
   static constexpr size_t kReceiveBytes = size_t{256} << 10;
-  static constexpr size_t kPlaintextBytes = kReceiveBytes + TlsSession::kMaxRecordBytes;
+  static constexpr size_t kPlaintextBytes = kReceiveBytes + kMaxTlsRecordBytes;
 
   EpollLoop& loop;
   const TcpOptions options;
   const std::unique_ptr<char[]> received = std::make_unique_for_overwrite<char[]>(kReceiveBytes);
   const std::unique_ptr<char[]> plaintext = std::make_unique_for_overwrite<char[]>(kPlaintextBytes);
   std::string outgoing_frame;
-  std::string outgoing_records;
+  TlsWorkspace tls;
 };
 
 // A byte stream over TCP, with or without TLS. A write costs one send() and a readiness event one
@@ -81,7 +81,6 @@ class SocketStream final : public std::enable_shared_from_this<SocketStream>,
   bool is_reading_enabled_ = true;
   bool is_handshake_step_pending_ = false;
   bool has_input_ended_ = false;
-  std::unique_ptr<TlsSession> tls_;
   uint64_t received_bytes_ = 0;
 
   // Bytes that the socket has not accepted, from `output_offset_` on.
@@ -89,6 +88,7 @@ class SocketStream final : public std::enable_shared_from_this<SocketStream>,
   size_t output_offset_ = 0;
   // Plaintext written before the stream was established.
   std::string early_output_;
+  std::optional<TlsSession> tls_;
 
   std::unique_ptr<Connector> connector_;
   std::string server_host_;

@@ -5,6 +5,7 @@
 
 #include "common/check.h"
 #include "net/openssl.h"
+#include "net/tls_handshake.h"
 
 namespace subspace {
 namespace {
@@ -50,9 +51,11 @@ Status configure_protocol(SSL_CTX* context, const TlsOptions& options) {
   SUBSPACE_CHECK(SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1);
   SUBSPACE_CHECK(SSL_CTX_set_ciphersuites(context, kCipherSuites) == 1);
   // Automatic chain building would verify our own certificate in every handshake.
-  SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
+  SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN);
   SSL_CTX_set_options(context, SSL_OP_CIPHER_SERVER_PREFERENCE | SSL_OP_PRIORITIZE_CHACHA);
-  // Clients reconnect to other nodes, where a session ticket would be useless.
+  SSL_CTX_set_keylog_callback(context, TlsHandshake::capture_secret);
+  // Clients reconnect to other nodes, where a session ticket would be useless. TlsSession relies on
+  // this: a ticket would have used the first nonce of the traffic key.
   SSL_CTX_set_num_tickets(context, 0);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   if (options.is_mutual) {

@@ -3,107 +3,143 @@
 #include <fmt/core.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
-#include <openssl/x509v3.h>
 
+#include "common/bytes.h"
 #include "common/check.h"
-#include "net/address.h"
-#include "net/openssl.h"
 
 namespace subspace {
+namespace {
 
-TlsSession::TlsSession(const TlsContext& context, const std::string& server_host,
-                       std::string& output)
-    : ssl_(SSL_new(context.get_native_context().get())), output_(output) {
-  BIO* bio = BIO_new(get_bio_method());
-  SUBSPACE_CHECK(ssl_ != nullptr && bio != nullptr);
-  BIO_set_data(bio, this);
-  SSL_set_bio(ssl_, bio, bio);
-  if (server_host.empty()) {
-    SSL_set_accept_state(ssl_);
-  } else {
-    SSL_set_connect_state(ssl_);
-    verify_server(server_host);
-  }
+using namespace std::string_view_literals;
+
+// RFC 8446, section 5.5, allows 2^24.5 for AES-GCM.
+constexpr uint64_t kMaxRecordsPerKey = uint64_t{1} << 24;
+// Above the longest session ticket message.
+constexpr size_t kMaxHandshakeMessageBytes = size_t{132} << 10;
+
+constexpr std::string_view kKeyUpdate = "\x18\0\0\x01\0"sv;
+constexpr std::string_view kKeyUpdateWithRequest = "\x18\0\0\x01\x01"sv;
+constexpr std::string_view kCloseNotify = "\x01\0"sv;
+
+Status make_alert_error(std::string_view direction, int description) {
+  const char* reason =
+      ERR_reason_error_string(ERR_PACK(ERR_LIB_SSL, 0, SSL_AD_REASON_OFFSET + description));
+  return absl::FailedPreconditionError(fmt::format("TLS failure: {} alert {} ({})", direction,
+                                                   description,
+                                                   reason == nullptr ? "unknown" : reason));
 }
 
-TlsSession::~TlsSession() { SSL_free(ssl_); }
+}  // namespace
+
+TlsSession::TlsSession(const TlsContext& context, const std::string& server_host,
+                       TlsWorkspace& workspace)
+    : workspace_(workspace),
+      handshake_(std::make_unique<TlsHandshake>(context, server_host, workspace.output)) {}
 
 std::string_view TlsSession::decrypt(std::string_view ciphertext, std::span<char> plaintext) {
-  input_ = ciphertext;
-  // SSL_get_error() would report an error that other code left in the thread's queue.
-  ERR_clear_error();
-  if (!is_established_) is_established_ = check_result(SSL_do_handshake(ssl_));
-  // Without read-ahead, and with room for a whole record, each read consumes exactly one record.
-  size_t size = 0;
-  while (is_established_ && !input_.empty()) {
-    size_t record_size = 0;
-    if (!check_result(SSL_read_ex(ssl_, &plaintext[size], plaintext.size() - size, &record_size))) {
-      break;
-    }
-    size += record_size;
+  SUBSPACE_CHECK(plaintext.size() >= ciphertext.size() + kMaxTlsRecordBytes);
+  if (!is_established() && status_.ok()) advance_handshake(ciphertext);
+  if (!is_established() || !status_.ok()) return {};
+
+  std::string joined;
+  if (!partial_record_.empty()) {
+    joined.swap(partial_record_);
+    ciphertext = joined.append(ciphertext);
   }
-  input_ = {};
+  size_t size = 0;
+  while (status_.ok() && ciphertext.size() >= kTlsHeaderBytes) {
+    const size_t record_size =
+        kTlsHeaderBytes + ByteReader(ciphertext.substr(3)).read_big_endian<uint16_t>();
+    if (record_size > kMaxTlsRecordBytes) send_fatal_alert(SSL_AD_RECORD_OVERFLOW);
+    if (!status_.ok() || record_size > ciphertext.size()) break;
+    size += receive_record(ciphertext.substr(0, record_size), &plaintext[size]);
+    ciphertext.remove_prefix(record_size);
+  }
+  if (status_.ok() && !ciphertext.empty()) partial_record_ = ciphertext;
   return {plaintext.data(), size};
 }
 
 void TlsSession::encrypt(std::string_view plaintext) {
-  size_t size = 0;
-  check_result(SSL_write_ex(ssl_, plaintext.data(), plaintext.size(), &size));
-}
-
-void TlsSession::send_close_notify() {
-  SSL_shutdown(ssl_);
-  ERR_clear_error();
-}
-
-const BIO_METHOD* TlsSession::get_bio_method() {
-  static const BIO_METHOD* const kMethod = [] {
-    BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "TlsSession");
-    BIO_meth_set_read_ex(method, [](BIO* bio, char* data, size_t capacity, size_t* size) {
-      std::string_view& input = static_cast<TlsSession*>(BIO_get_data(bio))->input_;
-      *size = input.copy(data, capacity);
-      input.remove_prefix(*size);
-      BIO_clear_retry_flags(bio);
-      if (*size == 0) BIO_set_retry_read(bio);
-      return *size > 0 ? 1 : 0;
-    });
-    BIO_meth_set_write_ex(method, [](BIO* bio, const char* data, size_t size, size_t* written) {
-      static_cast<TlsSession*>(BIO_get_data(bio))->output_.append(data, size);
-      *written = size;
-      return 1;
-    });
-    BIO_meth_set_ctrl(
-        method, [](BIO*, int command, long, void*) -> long { return command == BIO_CTRL_FLUSH; });
-    return method;
-  }();
-  return kMethod;
-}
-
-void TlsSession::verify_server(const std::string& host) {
-  const bool is_mutual = (SSL_get_verify_mode(ssl_) & SSL_VERIFY_FAIL_IF_NO_PEER_CERT) != 0;
-  if (is_mutual) return;
-  SSL_set_verify(ssl_, SSL_VERIFY_PEER, nullptr);
-  SSL_set_hostflags(ssl_,
-                    X509_CHECK_FLAG_NEVER_CHECK_SUBJECT | X509_CHECK_FLAG_NO_PARTIAL_WILDCARDS);
-  SUBSPACE_CHECK(SSL_set1_host(ssl_, host.c_str()) == 1);
-  if (!is_ip_address(host)) SSL_set_tlsext_host_name(ssl_, host.c_str());
-}
-
-bool TlsSession::check_result(int result) {
-  if (result == 1) return true;
-  const int ssl_error = SSL_get_error(ssl_, result);
-  if (ssl_error == SSL_ERROR_WANT_READ) return false;
-
-  if (ssl_error == SSL_ERROR_ZERO_RETURN) {
-    status_ = absl::UnavailableError("connection closed by the peer");
-  } else if (const long error = SSL_get_verify_result(ssl_); error != X509_V_OK) {
-    status_ = take_openssl_error(
-        absl::StatusCode::kUnauthenticated,
-        fmt::format("TLS certificate of the peer ({})", X509_verify_cert_error_string(error)));
-  } else {
-    status_ = take_openssl_error(absl::StatusCode::kFailedPrecondition, "TLS failure");
+  while (!plaintext.empty()) {
+    if (std::exchange(is_key_update_requested_, false) ||
+        writer_->get_record_count() >= kMaxRecordsPerKey) {
+      send_record(TlsContentType::kHandshake, kKeyUpdate);
+      writer_->update_key();
+    }
+    const std::string_view content = plaintext.substr(0, max_content_bytes_);
+    send_record(TlsContentType::kApplicationData, content);
+    plaintext.remove_prefix(content.size());
   }
-  return false;
+}
+
+void TlsSession::send_close_notify() { send_record(TlsContentType::kAlert, kCloseNotify); }
+
+void TlsSession::advance_handshake(std::string_view& input) {
+  const StatusOr<bool> is_complete = handshake_->advance(input);
+  status_ = is_complete.status();
+  if (!is_complete.value_or(false)) return;
+  reader_.emplace(handshake_->get_cipher_suite(), handshake_->get_read_secret(), workspace_);
+  writer_.emplace(handshake_->get_cipher_suite(), handshake_->get_write_secret(), workspace_);
+  max_content_bytes_ = handshake_->get_max_content_bytes();
+  handshake_.reset();
+}
+
+size_t TlsSession::receive_record(std::string_view record, char* plaintext) {
+  const auto content = reader_->open_record(record, plaintext);
+  if (!content) {
+    send_fatal_alert(SSL_AD_BAD_RECORD_MAC);
+  } else if (content->type == TlsContentType::kApplicationData &&
+             partial_handshake_message_.empty()) {
+    return content->bytes.size();
+  } else if (content->type == TlsContentType::kHandshake && !content->bytes.empty()) {
+    receive_handshake_messages(content->bytes);
+  } else if (content->type == TlsContentType::kAlert && content->bytes.size() == 2) {
+    receive_alert(content->bytes);
+  } else {
+    send_fatal_alert(SSL_AD_UNEXPECTED_MESSAGE);
+  }
+  return 0;
+}
+
+void TlsSession::receive_alert(std::string_view alert) {
+  const auto description = static_cast<uint8_t>(alert[1]);
+  status_ = description == SSL_AD_CLOSE_NOTIFY
+                ? absl::UnavailableError("connection closed by the peer")
+                : make_alert_error("received", description);
+}
+
+// Two kinds may follow the handshake: a key update, and a session ticket from a TLS proxy, which
+// is ignored.
+void TlsSession::receive_handshake_messages(std::string_view bytes) {
+  std::string_view messages = partial_handshake_message_.append(bytes);
+  while (messages.size() >= kKeyUpdate.size()) {
+    // Nothing may follow a key update under the old key.
+    if (messages == kKeyUpdate || messages == kKeyUpdateWithRequest) {
+      is_key_update_requested_ |= messages == kKeyUpdateWithRequest;
+      partial_handshake_message_.clear();
+      return reader_->update_key();
+    }
+    ByteReader reader(messages);
+    const size_t size = reader.read_big_endian<uint32_t>() & 0xff'ffffU;
+    if (messages.front() != SSL3_MT_NEWSESSION_TICKET || size > kMaxHandshakeMessageBytes) {
+      return send_fatal_alert(SSL_AD_UNEXPECTED_MESSAGE);
+    }
+    reader.read_bytes(size);
+    if (reader.has_failed()) break;
+    messages = reader.get_remainder();
+  }
+  partial_handshake_message_.erase(0, partial_handshake_message_.size() - messages.size());
+}
+
+void TlsSession::send_record(TlsContentType type, std::string_view content) {
+  // A peer that has closed its direction may still read, but nothing follows a failure.
+  if (status_.ok() || absl::IsUnavailable(status_))
+    writer_->seal_record({type, content}, workspace_.output);
+}
+
+void TlsSession::send_fatal_alert(int description) {
+  send_record(TlsContentType::kAlert, std::string{SSL3_AL_FATAL, static_cast<char>(description)});
+  status_ = make_alert_error("sent", description);
 }
 
 }  // namespace subspace

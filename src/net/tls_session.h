@@ -1,50 +1,55 @@
 #pragma once
 
+#include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
 
 #include "common/status.h"
-#include "net/tls_context.h"
-
-struct bio_method_st;
-struct ssl_st;
+#include "net/tls_handshake.h"
+#include "net/tls_record_cipher.h"
 
 namespace subspace {
 
-// The TLS state of one connection, as a filter without I/O. Each call consumes all of its input,
-// and appends the records that must be sent to `output`.
+// The TLS 1.3 state of one connection, as a filter without I/O. Each call consumes all of its
+// input, and appends the records that must be sent to the workspace. As with kernel TLS, OpenSSL's
+// connection object serves only the handshake.
 class TlsSession {
  public:
-  // An empty `server_host` selects the server side. `output` must outlive the session.
-  TlsSession(const TlsContext& context, const std::string& server_host, std::string& output);
-  TlsSession(const TlsSession&) = delete;
-  TlsSession& operator=(const TlsSession&) = delete;
-  ~TlsSession();
+  // An empty `server_host` selects the server side. `workspace` must outlive the session.
+  TlsSession(const TlsContext& context, const std::string& server_host, TlsWorkspace& workspace);
 
-  bool is_established() const { return is_established_; }
+  bool is_established() const { return writer_.has_value(); }
   // Not OK once the session has failed or the peer has closed it.
   const Status& get_status() const { return status_; }
 
   // Advances the handshake and returns the decrypted prefix of `plaintext`, which must be longer
-  // than `ciphertext` by kMaxRecordBytes.
+  // than `ciphertext` by kMaxTlsRecordBytes.
   std::string_view decrypt(std::string_view ciphertext, std::span<char> plaintext);
+
+  // These require an established session.
   void encrypt(std::string_view plaintext);
   void send_close_notify();
 
-  static constexpr size_t kMaxRecordBytes = size_t{17} << 10;
-
  private:
-  static const bio_method_st* get_bio_method();
-  void verify_server(const std::string& host);
-  // Records a failure, unless the call that returned `result` only needs more input.
-  bool check_result(int result);
+  void advance_handshake(std::string_view& input);
+  // Returns the size of the application data that it has written to `plaintext`.
+  size_t receive_record(std::string_view record, char* plaintext);
+  void receive_alert(std::string_view alert);
+  void receive_handshake_messages(std::string_view bytes);
+  void send_record(TlsContentType type, std::string_view content);
+  void send_fatal_alert(int description);
 
-  ssl_st* ssl_;
-  std::string_view input_;
-  std::string& output_;
-  bool is_established_ = false;
+  TlsWorkspace& workspace_;
   Status status_;
+  size_t max_content_bytes_ = kMaxTlsContentBytes;
+  bool is_key_update_requested_ = false;
+  std::optional<TlsRecordCipher> writer_;
+  std::optional<TlsRecordCipher> reader_;
+  std::string partial_record_;
+  std::string partial_handshake_message_;
+  std::unique_ptr<TlsHandshake> handshake_;
 };
 
 }  // namespace subspace

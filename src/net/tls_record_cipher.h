@@ -1,0 +1,72 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+struct evp_cipher_ctx_st;
+
+namespace subspace {
+
+enum class TlsContentType : uint8_t { kAlert = 21, kHandshake = 22, kApplicationData = 23 };
+
+inline constexpr size_t kTlsHeaderBytes = 5;
+inline constexpr size_t kMaxTlsContentBytes = size_t{1} << 14;
+inline constexpr size_t kMaxTlsRecordBytes = kTlsHeaderBytes + kMaxTlsContentBytes + 256;
+
+// Shared by the sessions of one thread.
+struct TlsWorkspace {
+  // Records to send.
+  std::string output;
+  // By cipher suite, created on first use.
+  std::array<std::shared_ptr<evp_cipher_ctx_st>, 3> cipher_contexts;
+};
+
+// Protects the records of one direction of a TLS 1.3 connection (RFC 8446, sections 5.2, 5.3 and
+// 7.2). It holds only the key. Each record rekeys the workspace's context, which is cheaper
+// than the cache misses of a context per connection: see journal/tls-records.md.
+class TlsRecordCipher {
+ public:
+  struct Content {
+    TlsContentType type;
+    std::string_view bytes;
+  };
+
+  // `suite` is the IANA number of one of the three cipher suites that TlsContext enables.
+  TlsRecordCipher(uint16_t suite, std::span<const uint8_t> traffic_secret, TlsWorkspace& workspace);
+  // A copy would repeat nonces.
+  TlsRecordCipher(const TlsRecordCipher&) = delete;
+  TlsRecordCipher& operator=(const TlsRecordCipher&) = delete;
+  ~TlsRecordCipher();
+
+  // Appends one record. The content has at most kMaxTlsContentBytes.
+  void seal_record(Content content, std::string& output);
+  // Decrypts `record`, header included, into `buffer`, which is at least as long. Returns nothing
+  // if the record is not authentic or not the next one.
+  std::optional<Content> open_record(std::string_view record, char* buffer);
+
+  // Under the current key.
+  uint64_t get_record_count() const { return sequence_; }
+  void update_key();
+
+ private:
+  using Nonce = std::array<uint8_t, 12>;
+
+  void derive_key();
+  void expand_secret(std::string_view label, std::span<uint8_t> output) const;
+  void start_record(const uint8_t* header, bool is_sealing);
+
+  evp_cipher_ctx_st* const context_;
+  uint64_t sequence_ = 0;
+  std::array<uint8_t, 32> key_{};
+  Nonce initial_nonce_{};
+  uint16_t suite_;
+  uint16_t secret_size_;
+  std::array<uint8_t, 48> secret_{};
+};
+
+}  // namespace subspace

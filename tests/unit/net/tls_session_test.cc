@@ -1,0 +1,182 @@
+#include "net/tls_session.h"
+
+#include <random>
+
+#include <gmock/gmock.h>
+#include <openssl/ssl.h>
+
+#include "net/openssl.h"
+
+namespace subspace {
+namespace {
+
+using testing::HasSubstr;
+
+// The other end is OpenSSL's own record layer. The parameters are the cipher suite, and whether
+// the session under test is the server.
+class TlsSessionTest : public testing::TestWithParam<std::tuple<std::string, bool>> {
+ protected:
+  void SetUp() override {
+    const auto& [suite, is_server] = GetParam();
+    const CertifiedKey authority = generate_certificate_authority("test CA").value();
+    const std::vector<std::string> hosts = {"localhost"};
+    const auto context = TlsContext::create({issue_certificate(authority, "test", hosts).value(),
+                                             authority.certificate_pem})
+                             .value();
+    session_.emplace(*context, is_server ? "" : "localhost", workspace_);
+    peer_.reset(SSL_new(context->get_native_context().get()));
+    SSL_CTX* peer_context = SSL_get_SSL_CTX(peer_.get());
+    SSL_CTX_set_keylog_callback(peer_context, [](const SSL* ssl, const char* line) {
+      if (SSL_get_app_data(ssl) == nullptr) TlsHandshake::capture_secret(ssl, line);
+    });
+    SSL_set_app_data(peer_.get(), this);
+    SSL_set_bio(peer_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
+    SSL_set_ciphersuites(peer_.get(), suite.c_str());
+    SSL_set_num_tickets(peer_.get(), 2);
+    is_server ? SSL_set_connect_state(peer_.get()) : SSL_set_accept_state(peer_.get());
+  }
+
+  void complete_handshake() {
+    for (int flight = 0; flight < 3; ++flight) {
+      EXPECT_EQ(receive_at_peer(), "");
+      EXPECT_EQ(decrypt(take_peer_output()), "");
+    }
+    ASSERT_TRUE(session_->is_established()) << session_->get_status();
+    ASSERT_EQ(SSL_get_cipher_name(peer_.get()), std::get<0>(GetParam()));
+  }
+
+  std::string take_peer_output() {
+    std::string bytes(BIO_ctrl_pending(SSL_get_wbio(peer_.get())), '\0');
+    BIO_read(SSL_get_wbio(peer_.get()), bytes.data(), static_cast<int>(bytes.size()));
+    return bytes;
+  }
+
+  std::string encrypt_at_peer(std::string_view text) {
+    SSL_write(peer_.get(), text.data(), static_cast<int>(text.size()));
+    return take_peer_output();
+  }
+
+  std::string receive_at_peer() {
+    const std::string records = std::exchange(workspace_.output, {});
+    BIO_write(SSL_get_rbio(peer_.get()), records.data(), static_cast<int>(records.size()));
+    std::string text;
+    std::array<char, 4096> buffer;
+    for (size_t size = 0; SSL_read_ex(peer_.get(), buffer.data(), buffer.size(), &size) == 1;) {
+      text.append(buffer.data(), size);
+    }
+    return text;
+  }
+
+  std::string decrypt(std::string_view ciphertext) {
+    std::vector<char> buffer(ciphertext.size() + kMaxTlsRecordBytes);
+    return std::string(session_->decrypt(ciphertext, buffer));
+  }
+
+  TlsWorkspace workspace_;
+  std::optional<TlsSession> session_;
+  std::unique_ptr<SSL, OpenSslDeleter<SSL_free>> peer_;
+};
+
+TEST_P(TlsSessionTest, ExchangesDataOfAnySizeInAnyFragments) {
+  complete_handshake();
+  std::mt19937 random(1);
+  for (const size_t size : {1, 15, 16, 300, 16'383, 16'384, 16'385, 100'000}) {
+    std::string text(size, '\0');
+    for (char& byte : text) byte = static_cast<char>(random() % 3);
+    session_->encrypt(text);
+    EXPECT_EQ(receive_at_peer(), text);
+
+    const std::string records = encrypt_at_peer(text);
+    std::string received;
+    for (std::string_view rest = records; !rest.empty();) {
+      const std::string_view fragment = rest.substr(0, 1 + random() % size);
+      received += decrypt(fragment);
+      rest.remove_prefix(fragment.size());
+    }
+    EXPECT_EQ(received, text);
+  }
+}
+
+TEST_P(TlsSessionTest, RemovesPaddingButNotTrailingZeros) {
+  SSL_set_block_padding(peer_.get(), 512);
+  complete_handshake();
+  const std::string text("text\0\0", 6);
+  EXPECT_EQ(decrypt(encrypt_at_peer(text)), text);
+}
+
+TEST_P(TlsSessionTest, RespectsTheMaximumFragmentLength) {
+  SSL_set_tlsext_max_fragment_length(peer_.get(), TLSEXT_max_fragment_length_512);
+  complete_handshake();
+  const std::string text(5000, 'x');
+  session_->encrypt(text);
+  EXPECT_EQ(receive_at_peer(), text);
+}
+
+TEST_P(TlsSessionTest, UpdatesItsOwnKeyOnlyOnRequest) {
+  complete_handshake();
+  constexpr size_t kRecordOverhead = 22;
+  for (const int type : {SSL_KEY_UPDATE_REQUESTED, SSL_KEY_UPDATE_NOT_REQUESTED}) {
+    SSL_key_update(peer_.get(), type);
+    EXPECT_EQ(decrypt(encrypt_at_peer("request")), "request");
+    session_->encrypt("reply");
+    EXPECT_EQ(workspace_.output.size() > 2 * kRecordOverhead, type == SSL_KEY_UPDATE_REQUESTED);
+    EXPECT_EQ(receive_at_peer(), "reply");
+  }
+}
+
+TEST_P(TlsSessionTest, RefusesAnAlteredRecordAndAllLaterOnes) {
+  complete_handshake();
+  const std::string first = encrypt_at_peer("first");
+  std::string second = encrypt_at_peer("second");
+  second[kTlsHeaderBytes] ^= 1;
+  EXPECT_EQ(decrypt(first + second), "first");
+  EXPECT_THAT(session_->get_status().ToString(), HasSubstr("bad record mac"));
+  EXPECT_EQ(decrypt(encrypt_at_peer("third")), "");
+}
+
+TEST_P(TlsSessionTest, RefusesAnAlteredHeader) {
+  complete_handshake();
+  std::string record = encrypt_at_peer("text");
+  record[0] ^= 1;
+  EXPECT_EQ(decrypt(record), "");
+  EXPECT_FALSE(session_->get_status().ok());
+}
+
+TEST_P(TlsSessionTest, RefusesAReplayedRecord) {
+  complete_handshake();
+  const std::string record = encrypt_at_peer("text");
+  EXPECT_EQ(decrypt(record + record), "text");
+  EXPECT_FALSE(session_->get_status().ok());
+}
+
+TEST_P(TlsSessionTest, RefusesARecordShorterThanItsTag) {
+  complete_handshake();
+  EXPECT_EQ(decrypt(std::string("\x17\x03\x03\x00\x01x", 6)), "");
+  EXPECT_FALSE(session_->get_status().ok());
+}
+
+TEST_P(TlsSessionTest, RefusesAnOversizedRecordFromItsHeader) {
+  complete_handshake();
+  EXPECT_EQ(decrypt("\x17\x03\x03\x41\x01"), "");
+  EXPECT_THAT(session_->get_status().ToString(), HasSubstr("record overflow"));
+}
+
+TEST_P(TlsSessionTest, ClosesEachDirectionSeparately) {
+  complete_handshake();
+  SSL_shutdown(peer_.get());
+  EXPECT_EQ(decrypt(take_peer_output()), "");
+  EXPECT_THAT(session_->get_status().ToString(), HasSubstr("closed by the peer"));
+  session_->encrypt("last");
+  session_->send_close_notify();
+  EXPECT_EQ(receive_at_peer(), "last");
+  EXPECT_EQ(SSL_get_shutdown(peer_.get()), SSL_SENT_SHUTDOWN | SSL_RECEIVED_SHUTDOWN);
+}
+
+INSTANTIATE_TEST_SUITE_P(Suites, TlsSessionTest,
+                         testing::Combine(testing::Values("TLS_AES_128_GCM_SHA256",
+                                                          "TLS_AES_256_GCM_SHA384",
+                                                          "TLS_CHACHA20_POLY1305_SHA256"),
+                                          testing::Bool()));
+
+}  // namespace
+}  // namespace subspace
