@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "bench/chat_actions.h"
+#include "history/prefetch.h"
 
 namespace subspace::bench {
 namespace {
@@ -73,11 +74,11 @@ void Bot::log_in(MonotonicTime time) {
   options.observer = this;
   if (!writer_) options.focus = pilot_.get_focus();
   // A stalled reader must not rescue itself by reconnecting.
-  if (has_stall_step(session_.get_cohort())) options.silence_timeout = 24h;
+  const bool may_stall = has_stall_step(session_.get_cohort());
+  if (may_stall) options.silence_timeout = 24h;
   landing_meter_.on_login_start(time);
-  ClientListener* listener = this;
-  session_.set_client(std::make_unique<Client>(session_.get_environment().loop, network_,
-                                               std::move(options), listener));
+  session_.start_client(may_stall ? network_ : network_.get_wrapped_network(), std::move(options),
+                        *this);
 }
 
 void Bot::log_out(MonotonicTime time) {
@@ -234,6 +235,8 @@ void Bot::on_frame_sent(uint64_t number, const v1::ClientFrame& frame, std::stri
 }
 
 void Bot::on_frame_received(uint64_t number, const v1::ServerFrame& frame, std::string_view bytes) {
+  // The bot has left the cache since its last frame. This overlaps the misses on all its members.
+  prefetch_bytes(this, sizeof(*this));
   frame_time_ = session_.get_time();
   session_.get_meter().add_count(Counter::kFrames);
   session_.get_meter().add_count(Counter::kReceivedBytes, bytes.size());

@@ -5,6 +5,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "bench/cpu_layout.h"
 #include "bench/fault_injector.h"
 #include "bench/population.h"
 #include "bench/recording.h"
@@ -17,7 +18,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr size_t kBotsPerWorker = 5000;
 // The ramp fails if no further bot logs in for this long.
 constexpr Duration kRampStallTimeout = 60s;
 constexpr Duration kProgressInterval = 5s;
@@ -49,10 +49,8 @@ StatusOr<Plan> load_plan(const RunOptions& options) {
   return plan;
 }
 
-size_t select_worker_count(const RunOptions& options, size_t bot_count) {
-  const size_t default_count = std::max({options.bot_cpus.empty() ? 2 : options.bot_cpus.size(),
-                                         (bot_count + kBotsPerWorker - 1) / kBotsPerWorker});
-  return std::min<size_t>(options.worker_count.value_or(default_count), bot_count);
+std::string describe_cpus(const std::vector<int>& cpus) {
+  return cpus.empty() ? "" : fmt::format(" on {} CPUs", cpus.size());
 }
 
 // The files of an earlier run would be taken for part of this one.
@@ -71,12 +69,14 @@ class Coordinator {
       : options_(options),
         plan_(plan),
         is_interrupted_(is_interrupted),
-        shared_(plan.scenario, plan.bots.size(), select_worker_count(options, plan.bots.size())) {}
+        shared_(plan.scenario, plan.bots.size(), options.worker_count.value_or(1)) {}
 
   StatusOr<Report> run_scenario() {
     SUBSPACE_ASSIGN_OR_RETURN(const ClusterAccess access, open_cluster());
     SUBSPACE_ASSIGN_OR_RETURN(const ImportedIds ids, populate_cluster(access));
     sampler_.emplace(cluster_.get(), workers_, shared_);
+    fmt::print("Starting {} bots in {} workers{}\n", plan_.bots.size(), shared_.get_worker_count(),
+               describe_cpus(options_.bot_cpus));
     SUBSPACE_RETURN_IF_ERROR(workers_.start_workers(
         {plan_, ids, access, shared_, options_.record_directory}, options_.bot_cpus));
     SUBSPACE_RETURN_IF_ERROR(wait_for_ramp());
@@ -94,7 +94,8 @@ class Coordinator {
  private:
   StatusOr<ClusterAccess> open_cluster() {
     if (!options_.addresses.empty()) return ClusterAccess::read_from_options(options_);
-    fmt::print("Starting {} nodes in {}\n", plan_.scenario.node_count, options_.data_directory);
+    fmt::print("Starting {} nodes{} in {}\n", plan_.scenario.node_count,
+               describe_cpus(options_.server_cpus), options_.data_directory);
     SUBSPACE_ASSIGN_OR_RETURN(
         cluster_, ManagedCluster::start_cluster(plan_.scenario, options_, options_.data_directory));
     result_.has_server_usage = true;
@@ -191,6 +192,8 @@ class Coordinator {
 
 Status run_benchmark(RunOptions options, const std::atomic<bool>& is_interrupted) {
   SUBSPACE_ASSIGN_OR_RETURN(const Plan plan, load_plan(options));
+  SUBSPACE_RETURN_IF_ERROR(
+      complete_cpu_layout(MachineLimits::read_current(), plan.bots.size(), options));
   // Opened first, so that a bad path does not cost a whole run.
   std::ofstream report_stream(options.report_file.empty() ? "/dev/null" : options.report_file);
   if (!report_stream) return make_file_error("write", options.report_file, errno);

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <functional>
-#include <memory>
+#include <optional>
 
 #include "bench/cluster_time_estimator.h"
 #include "bench/meter.h"
@@ -39,9 +39,12 @@ class Session {
   Random& get_random() { return random_; }
   MonotonicTime get_time() const { return environment_.loop.get_time(); }
 
-  void set_client(std::unique_ptr<Client> client) { client_ = std::move(client); }
-  bool has_client() const { return client_ != nullptr; }
-  Client& get_client() const { return *client_; }
+  void start_client(Network& network, ClientOptions options, ClientListener& listener) {
+    client_.emplace(environment_.loop, network, std::move(options), &listener);
+  }
+  bool has_client() const { return client_.has_value(); }
+  Client& get_client() { return *client_; }
+  const Client& get_client() const { return *client_; }
   // From a login's first complete view until its logout, reconnections included.
   bool is_online() const { return is_online_; }
   void set_online(bool is_online);
@@ -78,7 +81,7 @@ class Session {
   const BotPlan& bot_;
   Meter& meter_;
   Random random_;
-  std::unique_ptr<Client> client_;
+  std::optional<Client> client_;
   bool is_online_ = false;
   std::string payload_;
   MonotonicTime previous_update_time_;

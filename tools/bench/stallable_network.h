@@ -12,6 +12,7 @@ class StallableNetwork final : public Network {
  public:
   explicit StallableNetwork(Network& network) : network_(network) {}
 
+  Network& get_wrapped_network() const { return network_; }
   // The connections that exist now never read again.
   void stall_connections();
 

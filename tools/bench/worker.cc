@@ -1,6 +1,7 @@
 #include "bench/worker.h"
 
 #include <deque>
+#include <thread>
 
 #include "bench/bot.h"
 #include "bench/recording.h"
@@ -10,6 +11,9 @@ namespace subspace::bench {
 namespace {
 
 constexpr Duration kPollInterval = 10ms;
+// Waking a worker for each frame would cost both it and the sending node more than the frame
+// itself. The waits that the bots measure include this delay.
+constexpr Duration kMinIterationInterval = 500us;
 constexpr Duration kViewSampleInterval = 1s;
 constexpr Duration kDrainTimeout = 10s;
 
@@ -81,6 +85,7 @@ class Worker {
         bots_[sample_count_++ % bots_.size()].sample_view_size();
       }
       loop_.run_once(std::min(deadline - now, kPollInterval));
+      std::this_thread::sleep_until(now + kMinIterationInterval);
     }
   }
 

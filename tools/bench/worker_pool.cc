@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <thread>
 
 namespace subspace::bench {
 namespace {
@@ -40,7 +41,8 @@ Status WorkerPool::start_workers(const WorkerInput& input, const std::vector<int
     if (pid < 0) return absl::ErrnoToStatus(errno, "cannot fork a worker");
     if (pid == 0) {
       Status status = prepare_worker_process(cpus);
-      if (status.ok()) status = run_worker(input, index);
+      // A new thread has a new heap. Copy-on-write would split the huge pages of the inherited one.
+      if (status.ok()) std::thread([&] { status = run_worker(input, index); }).join();
       if (!status.ok()) fmt::print(stderr, "worker {}: {}\n", index, std::string(status.message()));
       // The coordinator's destructors must not run in this process.
       ::_exit(status.ok() ? 0 : 1);

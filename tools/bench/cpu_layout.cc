@@ -1,0 +1,77 @@
+#include "bench/cpu_layout.h"
+
+#include <sched.h>
+#include <sys/resource.h>
+
+#include <algorithm>
+
+#include <fmt/core.h>
+
+namespace subspace::bench {
+namespace {
+
+// About half a core under the reference workload.
+constexpr size_t kBotsPerWorker = 3750;
+constexpr size_t kMinWorkerCount = 2;
+// On a smaller machine, reserving whole CPUs for the bots would starve the nodes.
+constexpr size_t kMinCpuCountToDivide = 16;
+// A client has two connections while it moves to another node.
+constexpr size_t kDescriptorsPerBot = 2;
+constexpr size_t kReservedDescriptorCount = 32;
+
+size_t divide_rounding_up(size_t dividend, size_t divisor) {
+  return (dividend + divisor - 1) / divisor;
+}
+
+std::vector<int> subtract_cpus(std::vector<int> cpus, const std::vector<int>& used_cpus) {
+  std::erase_if(cpus, [&](int cpu) { return std::ranges::count(used_cpus, cpu) > 0; });
+  return cpus;
+}
+
+void divide_cpus(const std::vector<int>& cpus, size_t worker_count, RunOptions& options) {
+  if (options.bot_cpus.empty() && options.server_cpus.empty()) {
+    if (cpus.size() < kMinCpuCountToDivide) return;
+    const auto count = static_cast<ptrdiff_t>(std::min(worker_count, cpus.size() / 2));
+    options.bot_cpus.assign(cpus.end() - count, cpus.end());
+  }
+  if (options.bot_cpus.empty()) options.bot_cpus = subtract_cpus(cpus, options.server_cpus);
+  if (options.server_cpus.empty()) options.server_cpus = subtract_cpus(cpus, options.bot_cpus);
+}
+
+}  // namespace
+
+MachineLimits MachineLimits::read_current() {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  MachineLimits machine{.max_descriptor_count = limit.rlim_max};
+  cpu_set_t cpu_set;
+  CPU_ZERO(&cpu_set);
+  ::sched_getaffinity(0, sizeof(cpu_set), &cpu_set);
+  for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
+    if (CPU_ISSET(cpu, &cpu_set)) machine.cpus.push_back(cpu);
+  }
+  return machine;
+}
+
+Status complete_cpu_layout(const MachineLimits& machine, size_t bot_count, RunOptions& options) {
+  size_t worker_count = std::max(kMinWorkerCount, divide_rounding_up(bot_count, kBotsPerWorker));
+  if (!options.bot_cpus.empty()) worker_count = options.bot_cpus.size();
+  if (options.addresses.empty()) {
+    divide_cpus(machine.cpus, options.worker_count.value_or(worker_count), options);
+  }
+  if (!options.bot_cpus.empty()) worker_count = std::min(worker_count, options.bot_cpus.size());
+
+  const size_t max_bots_per_worker =
+      (std::max(machine.max_descriptor_count, 2 * kReservedDescriptorCount) -
+       kReservedDescriptorCount) /
+      kDescriptorsPerBot;
+  const size_t min_worker_count = divide_rounding_up(bot_count, max_bots_per_worker);
+  options.worker_count = std::min<size_t>(
+      options.worker_count.value_or(std::max(worker_count, min_worker_count)), bot_count);
+  if (*options.worker_count >= min_worker_count) return absl::OkStatus();
+  return absl::InvalidArgumentError(fmt::format(
+      "--workers {} is below the {} that {} bots need with a descriptor limit of {}",
+      *options.worker_count, min_worker_count, bot_count, machine.max_descriptor_count));
+}
+
+}  // namespace subspace::bench

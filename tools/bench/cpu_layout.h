@@ -1,0 +1,23 @@
+#pragma once
+
+#include <vector>
+
+#include "bench/run_options.h"
+#include "common/status.h"
+
+namespace subspace::bench {
+
+struct MachineLimits {
+  // Of this process.
+  static MachineLimits read_current();
+
+  std::vector<int> cpus;
+  // The hard limit of one process.
+  uint64_t max_descriptor_count = 0;
+};
+
+// Fills in whichever of worker_count, bot_cpus and server_cpus the command line left out. Fails if
+// a worker would exceed the descriptor limit.
+Status complete_cpu_layout(const MachineLimits& machine, size_t bot_count, RunOptions& options);
+
+}  // namespace subspace::bench
