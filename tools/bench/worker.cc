@@ -10,7 +10,7 @@
 namespace subspace::bench {
 namespace {
 
-constexpr Duration kPollInterval = 10ms;
+constexpr Duration kStartPollInterval = 10ms;
 // Waking a worker for each frame would cost both it and the sending node more than the frame
 // itself. The waits that the bots measure include this delay.
 constexpr Duration kMinIterationInterval = 500us;
@@ -43,7 +43,7 @@ class Worker {
         recording_, Recording::open(input_.record_directory, fmt::format("worker{}", index_)));
     SUBSPACE_RETURN_IF_ERROR(create_bots());
     const RunControl& control = input_.shared.get_control();
-    while (control.start_time.load() == kNever) run_until(loop_.get_time() + kPollInterval);
+    while (control.start_time.load() == kNever) run_until(loop_.get_time() + kStartPollInterval);
 
     const MonotonicTime start_time = control.start_time;
     for (Bot& bot : bots_) bot.schedule_scenario(start_time);
@@ -84,7 +84,7 @@ class Worker {
            next_sample_time_ += kViewSampleInterval / std::ssize(bots_)) {
         bots_[sample_count_++ % bots_.size()].sample_view_size();
       }
-      loop_.run_once(std::min(deadline - now, kPollInterval));
+      loop_.run_once(0s);
       std::this_thread::sleep_until(now + kMinIterationInterval);
     }
   }

@@ -40,7 +40,9 @@ Status WorkerPool::start_workers(const WorkerInput& input, const std::vector<int
     const pid_t pid = ::fork();
     if (pid < 0) return absl::ErrnoToStatus(errno, "cannot fork a worker");
     if (pid == 0) {
-      Status status = prepare_worker_process(cpus);
+      // Left to the scheduler, workers that sleep briefly end up sharing a CPU.
+      const bool has_own_cpu = cpus.size() >= input.shared.get_worker_count();
+      Status status = prepare_worker_process(has_own_cpu ? std::vector{cpus[index]} : cpus);
       // A new thread has a new heap. Copy-on-write would split the huge pages of the inherited one.
       if (status.ok()) std::thread([&] { status = run_worker(input, index); }).join();
       if (!status.ok()) fmt::print(stderr, "worker {}: {}\n", index, std::string(status.message()));
