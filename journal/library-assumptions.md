@@ -46,7 +46,6 @@ finish and stay atomic.
 - Before 8.7, an iterator over range tombstones can return wrong results if a file read fails at the
   same time. That needs a disk fault soon after a replica was replaced. There is no workaround here.
 - Before 8.11, a failed atomic flush can hang or crash the process. The node was stopping anyway.
-- A snapshot that is open during a purge keeps redacted text in the store until a later compaction.
 
 ## Other faults fixed in this review
 
@@ -56,3 +55,5 @@ finish and stay atomic.
 | Reads of a malformed chat record were retried for ever. | Only a checksum failure in the store led to a rebuild. | The chat reader requests one for any data loss. | `ChatRepairTest` |
 | A subspace left within 250 ms was never a sync target. | Reports sampled populations. | The leader also reports each subspace that was left. A leader change within those 250 ms still loses the report. | `SubspacesLeftBeforeTheNextReport*` |
 | Redacted text stayed in the log files of an idle node. | Segments were reused without being erased, and closed only when full. | All files are replaced every 6 hours and at each start. Zeroing each released segment would have doubled the log's writes. | `ReleasedTextLeavesAnIdleLog*` |
+| Redacted text stayed in the store if a backup or a replica transfer was reading it during the purge. | A compaction keeps what a snapshot can read, and the purge counted as done. | The purge is retried each minute until the snapshots from before its first attempt are closed. | `PurgeWaitsForAnOlderSnapshot*` |
+| Redacted text stayed in `damaged-*` files. | Only the operator removed them. | The node removes them after 12 hours by the files' own times. A timer alone would start again with each restart, and removal at start would leave nothing to salvage after a crash loop. | `DamagedFilesExpire*` |

@@ -25,6 +25,10 @@ class CorruptionTrackingStore final : public KeyValueStore {
   Status write(const WriteBatch& batch) override { return store_.write(batch); }
   Status flush() override { return store_.flush(); }
   Status expire_detail(ClusterTime time) override { return store_.expire_detail(time); }
+  uint64_t get_write_position() const override { return store_.get_write_position(); }
+  bool has_snapshot_before(uint64_t write_position) const override {
+    return store_.has_snapshot_before(write_position);
+  }
   Status compact_range(Table table, std::string_view start_key, std::string_view end_key) override {
     return store_.compact_range(table, start_key, end_key);
   }

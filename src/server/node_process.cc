@@ -13,6 +13,7 @@
 #include "net/websocket/websocket_network.h"
 #include "server/credentials.h"
 #include "server/load_monitor.h"
+#include "storage/damaged_files.h"
 #include "storage/posix_file_system.h"
 #include "storage/rocksdb_store.h"
 
@@ -22,6 +23,9 @@ namespace {
 // For the store's files, peer links and HTTP connections.
 constexpr size_t kReservedDescriptors = 2048;
 constexpr Duration kShutdownTimeout = 10s;
+// Together with one purge interval, these stay below the day in which redacted text must be gone.
+constexpr Duration kDamagedFileRetention = 12h;
+constexpr Duration kDamagedFileCheckInterval = 10min;
 
 Status configure_process(const NodeConfig& config) {
   set_log_level(config.log_level);
@@ -61,6 +65,7 @@ class NodeProcess final : private DescriptorHandler {
     SUBSPACE_RETURN_IF_ERROR(open_node());
     SUBSPACE_RETURN_IF_ERROR(listen_for_clients());
     SUBSPACE_RETURN_IF_ERROR(start_admin_server());
+    expire_damaged_files();
     log_info("node {}: clients on {}, peers on {}, HTTP API on {}", config_.node.mesh.local_node,
              config_.client.listen_address, config_.peer.listen_address,
              config_.admin.listen_address);
@@ -92,6 +97,16 @@ class NodeProcess final : private DescriptorHandler {
     };
     SUBSPACE_ASSIGN_OR_RETURN(node_, Node::open(std::move(dependencies), config_.node));
     return absl::OkStatus();
+  }
+
+  void expire_damaged_files() {
+    const auto remove_files = [directory = config_.data_directory] {
+      const Status status =
+          remove_damaged_files(directory, std::chrono::system_clock::now() - kDamagedFileRetention);
+      if (!status.ok()) log_error("cannot expire damaged files: {}", status.ToString());
+    };
+    loop_.run_in_background(BackgroundQueue::kMaintenance, remove_files, [] {});
+    damaged_file_timer_.start(kDamagedFileCheckInterval);
   }
 
   Status listen_for_clients() {
@@ -162,6 +177,7 @@ class NodeProcess final : private DescriptorHandler {
   EpollLoop loop_;
   LoadMonitor load_{loop_, [this] { return loop_.get_busy_time(); }};
   Timer shutdown_timer_{loop_, [this] { loop_.stop(); }};
+  Timer damaged_file_timer_{loop_, [this] { expire_damaged_files(); }};
   std::unique_ptr<Network> peer_network_;
   std::unique_ptr<Node> node_;
   std::optional<AdminContext> admin_context_;

@@ -11,7 +11,8 @@ void ShardReplica::start(Replica& replica, LogIndex index, ClusterTime time) {
   replica_ = &replica;
   progress_ = {index, time};
   shard_->start(context_.history, time);
-  purger_.emplace(context_, *shard_);
+  purger_.emplace(context_.loop, context_.store, shard_->get_context().shard,
+                  context_.options.purge_interval, shard_->get_chat().get_redaction_count());
   on_role_change();
 }
 

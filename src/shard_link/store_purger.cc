@@ -1,37 +1,57 @@
 #include "shard_link/store_purger.h"
 
 #include "common/log.h"
-#include "shard/shard.h"
 
 namespace subspace {
+namespace {
 
-StorePurger::StorePurger(const ShardServerContext& context, const Shard& shard)
-    : context_(context),
-      shard_(shard.get_context().shard),
-      stored_count_(shard.get_chat().get_redaction_count()),
-      timer_(context.loop, [this] { start_purge(); }),
-      tasks_(context.loop) {
-  // A random phase spreads the work of the node's replicas.
-  timer_.start(Duration(context.loop.generate_random() % context.options.purge_interval.count()));
+constexpr Duration kRetryDelay = 1min;
+
+// Returns false if an open snapshot would preserve values overwritten before `write_position`.
+StatusOr<bool> purge_tables(KeyValueStore& store, ShardId shard, uint64_t write_position,
+                            bool includes_chat) {
+  if (store.has_snapshot_before(write_position)) return false;
+  const std::string start_key = make_shard_prefix(shard);
+  const std::string end_key = start_key + '\xff';
+  SUBSPACE_RETURN_IF_ERROR(store.compact_range(Table::kState, start_key, end_key));
+  if (includes_chat) {
+    SUBSPACE_RETURN_IF_ERROR(store.compact_range(Table::kChat, start_key, end_key));
+  }
+  return true;
 }
 
-void StorePurger::start_purge() {
-  const auto compact_tables = [&store = context_.store, shard = shard_,
-                               includes_chat = stored_count_ != purged_count_] {
-    const std::string start_key = make_shard_prefix(shard);
-    const std::string end_key = start_key + '\xff';
-    SUBSPACE_RETURN_IF_ERROR(store.compact_range(Table::kState, start_key, end_key));
-    return includes_chat ? store.compact_range(Table::kChat, start_key, end_key) : absl::OkStatus();
-  };
-  tasks_.run_in_background(BackgroundQueue::kMaintenance, compact_tables,
-                           [this, count = stored_count_](const Status& status) {
-                             if (status.ok()) {
-                               purged_count_ = count;
-                             } else {
-                               log_warning("cannot purge shard {}: {}", shard_, status.ToString());
-                             }
-                             timer_.start(context_.options.purge_interval);
-                           });
+}  // namespace
+
+StorePurger::StorePurger(EventLoop& loop, KeyValueStore& store, ShardId shard, Duration interval,
+                         uint64_t stored_redaction_count)
+    : store_(store),
+      shard_(shard),
+      interval_(interval),
+      stored_count_(stored_redaction_count),
+      timer_(loop, [this] { attempt_purge(); }),
+      tasks_(loop) {
+  // A random phase spreads the work of the node's replicas.
+  timer_.start(Duration(loop.generate_random() % interval.count()));
+}
+
+void StorePurger::attempt_purge() {
+  if (!target_) target_ = Target{stored_count_, store_.get_write_position()};
+  const Target target = *target_;
+  tasks_.run_in_background(
+      BackgroundQueue::kMaintenance,
+      [&store = store_, shard = shard_, target,
+       includes_chat = target.redaction_count != purged_count_] {
+        return purge_tables(store, shard, target.write_position, includes_chat);
+      },
+      [this, target](const StatusOr<bool>& is_purged) {
+        if (!is_purged.ok()) {
+          log_warning("cannot purge shard {}: {}", shard_, is_purged.status().ToString());
+        }
+        if (!is_purged.value_or(false)) return timer_.start(std::min(interval_, kRetryDelay));
+        purged_count_ = target.redaction_count;
+        target_.reset();
+        timer_.start(interval_);
+      });
 }
 
 }  // namespace subspace

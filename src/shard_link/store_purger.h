@@ -2,30 +2,39 @@
 
 #include "common/task_scope.h"
 #include "common/timer.h"
-#include "shard_link/shard_server_context.h"
+#include "storage/key_value_store.h"
 
 namespace subspace {
-
-class Shard;
 
 // Overwritten values stay in the store's files until those are rewritten. This rewrites one
 // replica's chat after redactions, and always its state, where erased accounts and the outbox
 // copies of chat messages may remain.
 class StorePurger {
  public:
-  StorePurger(const ShardServerContext& context, const Shard& shard);
+  // `store` must outlive the loop's background work.
+  StorePurger(EventLoop& loop, KeyValueStore& store, ShardId shard, Duration interval,
+              uint64_t stored_redaction_count);
 
   // The store now reflects the shard's first `redaction_count` redactions.
   void set_stored_redaction_count(uint64_t redaction_count) { stored_count_ = redaction_count; }
 
  private:
-  void start_purge();
+  // What the store held when a purge became due. Retries keep it, so that snapshots that were
+  // created since then cannot postpone the purge.
+  struct Target {
+    uint64_t redaction_count = 0;
+    uint64_t write_position = 0;
+  };
 
-  const ShardServerContext& context_;
-  ShardId shard_;
+  void attempt_purge();
+
+  KeyValueStore& store_;
+  const ShardId shard_;
+  const Duration interval_;
   uint64_t stored_count_;
   // Zero after a restart, which may have interrupted a purge.
   uint64_t purged_count_ = 0;
+  std::optional<Target> target_;
   Timer timer_;
   TaskScope tasks_;
 };

@@ -94,7 +94,12 @@ class KeyValueStore : public KeyValueReader {
 
   // Frees kDetail records older than `time`, whole files at once; some may remain until later.
   virtual Status expire_detail(ClusterTime time) = 0;
-  // Rewrites [start_key, end_key) so that erased and overwritten values leave the disk.
+  // Increases with each write. It does not block.
+  virtual uint64_t get_write_position() const = 0;
+  // Whether an open snapshot lacks a write that preceded `write_position`.
+  virtual bool has_snapshot_before(uint64_t write_position) const = 0;
+  // Rewrites [start_key, end_key) so that erased and overwritten values leave the disk, except
+  // those that an open snapshot can read.
   virtual Status compact_range(Table table, std::string_view start_key,
                                std::string_view end_key) = 0;
   virtual uint64_t get_disk_bytes(Table table) const = 0;

@@ -217,6 +217,15 @@ class RocksDbStore final : public KeyValueStore {
     return absl::OkStatus();
   }
 
+  uint64_t get_write_position() const override { return database_->db->GetLatestSequenceNumber(); }
+
+  bool has_snapshot_before(uint64_t write_position) const override {
+    uint64_t oldest_position = 0;  // also if there is no snapshot
+    database_->db->GetIntProperty(rocksdb::DB::Properties::kOldestSnapshotSequence,
+                                  &oldest_position);
+    return oldest_position != 0 && oldest_position < write_position;
+  }
+
   Status compact_range(Table table, std::string_view start_key, std::string_view end_key) override {
     // Merging detail files would mix their times and delay their expiry.
     if (table == Table::kDetail) return absl::OkStatus();

@@ -19,6 +19,9 @@ class SimulatedKeyValueStore final : public KeyValueStore {
   Status flush() override;
   std::unique_ptr<KeyValueReader> create_snapshot() override;
   Status expire_detail(ClusterTime time) override;
+  // Snapshots are copies in memory, and keep nothing on the disk.
+  uint64_t get_write_position() const override { return 0; }
+  bool has_snapshot_before(uint64_t /*write_position*/) const override { return false; }
   Status compact_range(Table table, std::string_view start_key, std::string_view end_key) override;
   uint64_t get_disk_bytes(Table table) const override;
 

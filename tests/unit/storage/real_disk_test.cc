@@ -1,8 +1,10 @@
 #include <filesystem>
 #include <future>
+#include <set>
 
 #include <gmock/gmock.h>
 
+#include "storage/damaged_files.h"
 #include "storage/posix_file_system.h"
 #include "storage/rocksdb_store.h"
 
@@ -200,6 +202,31 @@ TEST_F(RocksDbStoreTest, CorruptStoreIsQuarantinedOnlyOnRequest) {
   reopen_store({.replace_if_corrupt = true});
   EXPECT_THAT(list_keys(*store, Table::kHeads), IsEmpty());
   EXPECT_TRUE(std::filesystem::exists(directory + ".damaged-1/CURRENT"));
+}
+
+TEST_F(RocksDbStoreTest, DamagedFilesExpireByTheTimeOfTheirQuarantine) {
+  put_and_flush(Table::kChat, "message", "original text");
+  ASSERT_TRUE(files->open_file("CORRUPT").ok());
+  reopen_store({.replace_if_corrupt = true});
+  const std::string data_directory = root_directory + "/data";
+  const auto data_files = open_posix_file_system(data_directory).value();
+  ASSERT_TRUE(data_files->open_file("damaged-1-log-1").ok() && data_files->open_file("log-2").ok());
+  std::filesystem::last_write_time(data_directory + "/damaged-1-log-1",
+                                   std::chrono::file_clock::now() - 24h);
+
+  const auto remove_and_list = [&](Duration cutoff_offset) {
+    EXPECT_EQ(
+        remove_damaged_files(data_directory, std::chrono::system_clock::now() + cutoff_offset),
+        absl::OkStatus());
+    std::set<std::string> names;
+    for (const auto& entry : std::filesystem::directory_iterator(data_directory)) {
+      names.insert(entry.path().filename());
+    }
+    return names;
+  };
+  EXPECT_THAT(remove_and_list(-1h),
+              ElementsAre("damaged-1-log-1", "log-2", "store", "store.damaged-1"));
+  EXPECT_THAT(remove_and_list(1h), ElementsAre("log-2", "store"));
 }
 
 TEST_F(RocksDbStoreTest, CorruptReplicaTableFailsTheOpen) {
