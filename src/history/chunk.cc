@@ -6,9 +6,9 @@
 namespace subspace {
 namespace {
 
-constexpr size_t kTargetChunkBytes = 2048;
 constexpr size_t kMinChunkToFirstVersionRatio = 6;
-constexpr size_t kMaxChunkVersionCount = 256;
+// A smaller version takes as long to decode as one of this size.
+constexpr size_t kMinVersionBytes = 8;
 
 struct ChunkParts {
   uint64_t version_count;
@@ -99,10 +99,10 @@ void ChunkEncoder::append(const Version& version) {
   if (++version_count_ == 1) first_version_bytes_ = get_byte_count();
 }
 
-bool ChunkEncoder::is_full() const {
-  return version_count_ >= kMaxChunkVersionCount ||
+bool ChunkEncoder::is_full(size_t target_bytes) const {
+  return version_count_ * kMinVersionBytes >= target_bytes ||
          get_byte_count() >=
-             std::max(kTargetChunkBytes, kMinChunkToFirstVersionRatio * first_version_bytes_);
+             std::max(target_bytes, kMinChunkToFirstVersionRatio * first_version_bytes_);
 }
 
 std::string ChunkEncoder::finish() const {

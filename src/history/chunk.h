@@ -24,7 +24,7 @@ class ChunkEncoder {
 
   // True once a reader would have to decode too much to reach a further version, and the first
   // version, which is coded in full, is a small part of the chunk.
-  bool is_full() const;
+  bool is_full(size_t target_bytes = 2048) const;
   std::string finish() const;
 
  private:

@@ -18,7 +18,7 @@ class FieldCoder {
   void decode(BitReader& bits);
 
   // Both describe the version coded last. The result lacks vessel, payload and attributes.
-  UniverseTime get_stamp() const { return UniverseTime(fields_.stamp[0]); }
+  UniverseTime get_stamp() const { return UniverseTime(fields_.stamp); }
   Version make_version() const;
 
  private:
@@ -26,7 +26,6 @@ class FieldCoder {
     kWriteKind,
     kBody,
     kIsLanded,
-    kMuBits,  // a float, so that decoding needs no SolarSystem
     kPairTime,
     kActor,
     kClusterTime,
@@ -35,34 +34,49 @@ class FieldCoder {
     kRareFieldCount
   };
 
-  // The residuals of one array share a bit width.
-  using Scalar = std::array<int64_t, 1>;
   struct Fields {
+    // A plain update with a new motion at its stamp, which neither starts nor ends a burn.
+    bool is_regular = false;
     // An update without event fields that changes no other rare field. `rare` is then carried over,
     // so that each event is predicted from the previous event.
     bool is_plain_update = false;
     bool repeats_motion = false;
-    Scalar sequence{};
-    Scalar stamp{};
-    Scalar epoch{};
+    bool has_thrust = false;
+    int64_t sequence = 0;
+    int64_t stamp = 0;
+    int64_t epoch = 0;
     FixedState state;
     FixedVector thrust{};
     std::array<int64_t, 4> attitude{};
-    std::array<Scalar, kRareFieldCount> rare{};
+    std::array<int64_t, kRareFieldCount> rare{};
   };
 
+  // The bit widths of the last residuals.
   struct Widths {
-    int sequence, stamp, epoch, position, velocity, thrust, attitude;
+    uint8_t stamp, position, velocity, thrust, attitude;
   };
+  // Residuals depend on whether a version and its predecessor have thrust, and whether versions
+  // were skipped between them. The last context is for repeated motions.
+  static constexpr size_t kContextCount = 9;
 
   template <typename Stream>
-  void code_fields(Stream& stream, Fields& next);
+  void code_fields(Stream& stream, Fields& next, double mu);
   template <typename Stream>
-  void code_motion(Stream& stream, Fields& next);
+  void code_kind(Stream& stream, Fields& next);
+  template <typename Stream>
+  void code_motion(Stream& stream, Fields& next, double mu, Widths& widths);
+  template <typename Stream>
+  double code_mu(Stream& stream, double mu, size_t word_count);
 
   Fields fields_;
-  Widths widths_{};
-  int64_t update_period_ms_ = 0;
+  std::array<Widths, kContextCount> widths_{};
+  // Of the last regular version.
+  int64_t sequence_gap_ = 1;
+  int64_t stamp_gap_ms_ = 0;
+  // The expected mean over the versions that may be skipped next.
+  FixedVector mean_thrust_{};
+  // The halves of a double, so that decoding needs no SolarSystem.
+  std::array<int64_t, 2> mu_words_{};
 };
 
 }  // namespace subspace

@@ -20,6 +20,16 @@ struct FixedState {
 FixedState predict_state(const FixedState& state, const FixedVector& thrust_um_s2, double mu,
                          double elapsed_s);
 
+// The same without thrust, over any number of orbits.
+FixedState predict_coast(const FixedState& state, double mu, double elapsed_s);
+
+// The constant thrust with which `prediction` would have had the actual velocity.
+FixedVector refine_thrust(const FixedVector& assumed_thrust_um_s2, const FixedState& prediction,
+                          const FixedVector& actual_velocity_um_s, double elapsed_s);
+
+// The mean thrust of the next interval, from that of the last interval and the sample at its end.
+FixedVector predict_mean_thrust(const FixedVector& mean_um_s2, const FixedVector& sample_um_s2);
+
 // Improves a predicted position, assuming that the velocity error grew at a constant rate.
 FixedVector refine_position(const FixedState& prediction, const FixedVector& actual_velocity_um_s,
                             double elapsed_s);

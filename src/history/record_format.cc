@@ -5,7 +5,7 @@
 namespace subspace {
 namespace {
 
-constexpr uint8_t kFormatVersion = 1;
+constexpr uint8_t kFormatVersion = 2;
 
 }  // namespace
 

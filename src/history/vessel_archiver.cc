@@ -11,22 +11,17 @@ namespace {
 struct EncodedChunk {
   VersionPosition first;
   std::string bytes;
-  bool is_full;
 };
 
-// Both remove the versions that they encode from the front of `versions`.
-EncodedChunk fill_chunk(ChunkEncoder& encoder, VersionPosition first,
-                        std::span<const Version* const>& versions) {
+// Removes the versions that it encodes from the front of `versions`.
+EncodedChunk encode_next_chunk(const SolarSystem& system,
+                               std::span<const Version* const>& versions) {
+  const VersionPosition first{versions.front()->stamp, versions.front()->sequence};
+  ChunkEncoder encoder(system);
   for (; !versions.empty() && !encoder.is_full(); versions = versions.subspan(1)) {
     encoder.append(*versions.front());
   }
-  return {first, encoder.finish(), encoder.is_full()};
-}
-
-EncodedChunk encode_next_chunk(const SolarSystem& system,
-                               std::span<const Version* const>& versions) {
-  ChunkEncoder encoder(system);
-  return fill_chunk(encoder, {versions.front()->stamp, versions.front()->sequence}, versions);
+  return {first, encoder.finish()};
 }
 
 }  // namespace
@@ -52,8 +47,9 @@ Status VesselArchiver::erase_superseded() {
     cursor->move_next();
     SUBSPACE_RETURN_IF_ERROR(cursor->get_status());
     const bool is_last = !is_at_prefix(*cursor, prefix);
-    // append_keyframes() would extend the chunk as it is in the store, and undo the cleanup.
-    if (is_last) record_.open_chunk.reset();
+    // append_keyframes() would extend a chunk as it is in the store, and undo the cleanup.
+    record_.open_chunks.large.reset();
+    if (is_last) record_.open_chunks.small.reset();
     const UniverseTime end = is_last ? get_head_stamp() : parse_chunk_key(cursor->get_key()).stamp;
     if (end >= context_.cleanup_floor) return trim_chunk(key, chunk, end);
     context_.erase_record(Table::kKeyframes, key, chunk.size());
@@ -123,30 +119,7 @@ Status VesselArchiver::append_versions(std::span<const VersionPtr> new_versions,
     versions.pop_back();
   }
   append_detail(versions, /*are_all_keyframes=*/keyframes.size() == versions.size());
-  return append_keyframes(keyframes);
-}
-
-// A checkpoint adds few keyframes per vessel, so it rewrites the last chunk instead of paying for a
-// new one, whose first version is coded in full.
-Status VesselArchiver::append_keyframes(std::span<const Version* const> keyframes) {
-  if (keyframes.empty()) return absl::OkStatus();
-  context_.counters.keyframe_count += keyframes.size();
-  const auto write_chunk = [&](EncodedChunk chunk) {
-    context_.batch.put(Table::kKeyframes, make_chunk_key(context_.shard, vessel_, chunk.first),
-                       std::move(chunk.bytes));
-    record_.open_chunk = chunk.first;
-    if (chunk.is_full || record_.is_removed()) record_.open_chunk.reset();
-  };
-  if (record_.open_chunk) {
-    const std::string key = make_chunk_key(context_.shard, vessel_, *record_.open_chunk);
-    SUBSPACE_ASSIGN_OR_RETURN(const auto chunk, context_.store.get(Table::kKeyframes, key));
-    if (!chunk) return make_malformed_error("keyframe chunk", vessel_);
-    ChunkEncoder encoder(context_.system);
-    SUBSPACE_RETURN_IF_ERROR(encoder.resume_chunk(*chunk, vessel_));
-    write_chunk(fill_chunk(encoder, *record_.open_chunk, keyframes));
-  }
-  while (!keyframes.empty()) write_chunk(encode_next_chunk(context_.system, keyframes));
-  return absl::OkStatus();
+  return append_keyframes(context_, vessel_, keyframes, record_.open_chunks);
 }
 
 void VesselArchiver::append_detail(std::span<const Version* const> versions,

@@ -28,7 +28,6 @@ class VesselArchiver {
 
   Status trim_chunk(const std::string& key, const std::string& chunk, UniverseTime end);
   void queue_cleanup(UniverseTime time);
-  Status append_keyframes(std::span<const Version* const> keyframes);
   void append_detail(std::span<const Version* const> versions, bool are_all_keyframes);
 
   ArchiveContext& context_;

@@ -8,8 +8,9 @@ namespace {
 
 constexpr uint8_t kHasLastKeyframe = 1;
 constexpr uint8_t kWasThrusting = 2;
-constexpr uint8_t kHasOpenChunk = 4;
+constexpr uint8_t kHasSmallChunk = 4;
 constexpr uint8_t kIsInCleanupQueue = 8;
+constexpr uint8_t kHasLargeChunk = 16;
 
 void append_position(std::string& output, VersionPosition position, VersionPosition base = {}) {
   append_varint(output, (position.stamp - base.stamp).count());
@@ -49,10 +50,12 @@ std::string encode_vessel_record(const VesselRecord& record) {
   if (record.is_removed()) append_position(bytes, record.tombstone);
   append_varint(bytes, (record.keyframes.last_keyframe ? kHasLastKeyframe : 0) |
                            (record.keyframes.was_thrusting ? kWasThrusting : 0) |
-                           (record.open_chunk ? kHasOpenChunk : 0) |
+                           (record.open_chunks.small ? kHasSmallChunk : 0) |
+                           (record.open_chunks.large ? kHasLargeChunk : 0) |
                            (record.is_in_cleanup_queue ? kIsInCleanupQueue : 0));
   if (record.keyframes.last_keyframe) append_motion(bytes, *record.keyframes.last_keyframe);
-  if (record.open_chunk) append_position(bytes, *record.open_chunk);
+  if (record.open_chunks.small) append_position(bytes, *record.open_chunks.small);
+  if (record.open_chunks.large) append_position(bytes, *record.open_chunks.large);
   DetailChunkEntry previous;
   for (const DetailChunkEntry& entry : record.detail_chunks) {
     append_position(bytes, entry.first, previous.first);
@@ -71,7 +74,8 @@ StatusOr<VesselRecord> decode_vessel_record(std::string_view bytes, VesselId ves
   record.keyframes.was_thrusting = (flags & kWasThrusting) != 0;
   record.is_in_cleanup_queue = (flags & kIsInCleanupQueue) != 0;
   if ((flags & kHasLastKeyframe) != 0) record.keyframes.last_keyframe = read_motion(reader);
-  if ((flags & kHasOpenChunk) != 0) record.open_chunk = read_position(reader);
+  if ((flags & kHasSmallChunk) != 0) record.open_chunks.small = read_position(reader);
+  if ((flags & kHasLargeChunk) != 0) record.open_chunks.large = read_position(reader);
   for (DetailChunkEntry entry; !reader.is_empty();) {
     entry = {read_position(reader, entry.first),
              entry.write_time + Milliseconds(reader.read_varint())};

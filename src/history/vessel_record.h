@@ -5,6 +5,7 @@
 #include <string_view>
 #include <vector>
 
+#include "history/keyframe_chunks.h"
 #include "history/keyframe_selection.h"
 #include "history/keys.h"
 #include "history/tube_fitting.h"
@@ -37,8 +38,7 @@ struct VesselRecord {
   Tombstone tombstone;
 
   KeyframeState keyframes;
-  // The keyframe chunk that is not full yet.
-  std::optional<VersionPosition> open_chunk;
+  OpenKeyframeChunks open_chunks;
   bool is_in_cleanup_queue = false;
   // In order. These chunks hold every superseded version from the first one's on, keyframes too.
   // Listing them lets readers use point lookups, which Bloom filters direct to a single file.

@@ -105,7 +105,7 @@ TEST(ChunkTest, SteadyBurnCostsLittleMoreThanItsChangedBytes) {
 }
 
 // Any change to the predictor's rounding changes these bytes, and would corrupt stored history.
-TEST(ChunkTest, FormatVersionOneIsStable) {
+TEST(ChunkTest, FormatIsStable) {
   std::vector<Version> versions;
   for (int64_t index = 0; index < 3; ++index) {
     const UniverseTime stamp(index * index * 4321);
@@ -121,9 +121,9 @@ TEST(ChunkTest, FormatVersionOneIsStable) {
                         .attributes = Attributes::parse("")});
   }
   EXPECT_EQ(absl::BytesToHexString(encode_versions(versions)),
-            "01035f8bc1c0c0cc50edf50b2e40420f0000120000b0000000000000b33f712a000000800500e2a7"
-            "ca00000000a868de3af0a3842d1c165490228603a97c0590412940c03367200000003c46d284c326"
-            "9ef98592490a0dde633c81c9d306000000187061796c6f616420303132");
+            "02036264f83db0000000000000b33f712a000000800500e2a7ca00000000a868de3a002e40420f00"
+            "001200c08f326ce1000666a8f60218478603a97c058c4129c062b7a24000680b7c8c64130ec10080"
+            "4a7b239cf98592490a0dde63109549501b80d50c387061796c6f616420303132");
 }
 
 TEST(ChunkTest, RefusesUnknownFormatVersion) {
