@@ -12,8 +12,9 @@ class ClusterClock {
   explicit ClusterClock(const EventLoop& loop) : loop_(loop), origin_(loop.get_time()) {}
 
   ClusterTime get_time() const {
-    return ClusterTime(std::chrono::floor<Milliseconds>(loop_.get_time() - origin_).count());
+    return ClusterTime(std::chrono::floor<Milliseconds>(get_precise_time()).count());
   }
+  Duration get_precise_time() const { return loop_.get_time() - origin_; }
 
   void raise_to(ClusterTime time) {
     if (time > get_time()) origin_ = loop_.get_time() - Milliseconds(time.value);

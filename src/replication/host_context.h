@@ -15,8 +15,10 @@ class ReplicaHostContext : public ReplicaHostDependencies {
   // Null if the node has no replica of `shard`.
   virtual ReplicaGroup* find_group(ShardId shard) const = 0;
   virtual std::vector<ShardId> list_groups() const = 0;
-  // The next round calls ReplicaGroup::run_round() for `shard`.
-  virtual void schedule_round(ShardId shard) = 0;
+  // Has the group's output executed and its committed entries applied, after pending I/O.
+  virtual void schedule_group(ShardId shard) = 0;
+  // The next round calls ReplicaGroup::propose_entry() and sends the outbox.
+  virtual void request_round() = 0;
   // Stops the host before the loop's next iteration.
   virtual void report_fatal_error(const Status& error) = 0;
 

@@ -2,6 +2,7 @@
 #include "replication/replica_group.h"
 
 #include "common/log.h"
+#include "common/overloaded.h"
 #include "common/path_counter.h"
 #include "replication/snapshot_sender.h"
 
@@ -24,6 +25,16 @@ ReplicaRole get_replica_role(const Raft& raft, NodeId local_node) {
   if (raft.get_role() != RaftRole::kFollower) return ReplicaRole::kCandidate;
   const bool is_voter = raft.get_log().get_configuration().is_voter(local_node);
   return is_voter ? ReplicaRole::kFollower : ReplicaRole::kLearner;
+}
+
+// Commit indexes, heartbeats and reads do not justify a frame of their own.
+bool is_urgent(const RaftMessage& message, bool follows_sync) {
+  const Overloaded rules{[](const AppendRequest& request) { return !request.entries.empty(); },
+                         [&](const AppendResponse&) { return follows_sync; },
+                         [](const ReadIndexRequest&) { return false; },
+                         [](const ReadIndexResponse&) { return false; },
+                         [](const auto&) { return true; }};
+  return std::visit(rules, message.body);
 }
 
 }  // namespace
@@ -73,7 +84,7 @@ void ReplicaGroup::on_tick() {
     if (is_damaged_ || is_disk_slow()) give_up_leadership();
     if (is_damaged_ && has_remote_leader()) request_snapshot();
   }
-  host_.schedule_round(shard_);
+  host_.schedule_group(shard_);
 }
 
 void ReplicaGroup::on_message(RaftMessage message) {
@@ -81,27 +92,35 @@ void ReplicaGroup::on_message(RaftMessage message) {
   auto* append = std::get_if<AppendRequest>(&message.body);
   if (append && host_.is_log_full()) append->entries.clear();
   raft_.step(std::move(message), host_.clock.get_time());
-  host_.schedule_round(shard_);
+  host_.schedule_group(shard_);
 }
 
 void ReplicaGroup::on_link_down(NodeId peer) { raft_.on_link_down(peer); }
 
-size_t ReplicaGroup::run_round(size_t max_apply_bytes) {
-  if (!is_created_) return 0;
-  size_t applied_bytes = 0;
-  if (driver_) {
-    applied_bytes = driver_->apply_entries(max_apply_bytes, capture_time_);
-    if (driver_->get_applied_index() < raft_.get_applicable_index()) host_.schedule_round(shard_);
-    driver_->propose_entry();
-  }
+void ReplicaGroup::propose_entry() {
+  if (!driver_ || !driver_->can_propose_entry()) return;
+  driver_->propose_entry();
   execute_output();
+}
+
+size_t ReplicaGroup::apply_entries(size_t max_bytes) {
+  if (!driver_) return 0;
+  const size_t applied_bytes = driver_->apply_entries(max_bytes, capture_time_);
+  if (driver_->get_applied_index() < raft_.get_applicable_index() &&
+      !(capture_time_ && driver_->is_next_entry_after(*capture_time_))) {
+    host_.schedule_group(shard_);
+  }
+  if (driver_->can_propose_entry()) host_.request_round();
+  // The state machine may just have removed its own replica.
+  if (host_.find_group(shard_) != this) return applied_bytes;
+  driver_->complete_read_barriers();
   if (capture_time_) advance_capture();
   return applied_bytes;
 }
 
 void ReplicaGroup::execute_output() {
   // The state machine may just have removed its own replica, and a successor owns the shard's log.
-  if (host_.find_group(shard_) != this) return;
+  if (!is_created_ || host_.find_group(shard_) != this) return;
   raft_.take_output(output_);
   if (output_.write_id != 0) {
     host_.clock.raise_to(raft_.get_log().get_last_time());
@@ -114,15 +133,19 @@ void ReplicaGroup::execute_output() {
     }
     host_.log->commit(scope_.guard([this, write_id = output_.write_id] {
       raft_.on_persisted(write_id);
-      host_.schedule_round(shard_);
+      has_unreported_sync_ = true;
+      host_.schedule_group(shard_);
     }));
   }
-  for (const RaftMessage& message : output_.messages) host_.outbox.add_message(shard_, message);
+  for (const RaftMessage& message : output_.messages) {
+    host_.outbox.add_message(shard_, message, is_urgent(message, has_unreported_sync_));
+  }
+  has_unreported_sync_ = false;
   for (const NodeId peer : output_.snapshot_recipients) {
     snapshot_sender_.send_snapshot(
         shard_, peer, scope_.guard([this, peer] { raft_.on_snapshot_finished(peer); }));
   }
-  if (driver_) driver_->complete_read_barriers(output_.reads);
+  if (driver_) driver_->record_read_results(output_.reads);
 }
 
 // If no follower has stored more than this replica, their disks are as slow and resigning is
@@ -168,7 +191,7 @@ void ReplicaGroup::set_member_hint(std::vector<NodeId> nodes) {
 
 bool ReplicaGroup::reconfigure(std::span<const NodeId> voters) {
   if (driver_) driver_->propose_entry();
-  host_.schedule_round(shard_);
+  host_.schedule_group(shard_);
   return raft_.reconfigure(voters, host_.clock.get_time());
 }
 
@@ -178,7 +201,7 @@ Status ReplicaGroup::transfer_leadership(NodeId node) {
         fmt::format("node {} does not lead shard {}", host_.network.get_local_node(), shard_));
   }
   if (driver_) driver_->propose_entry();
-  host_.schedule_round(shard_);
+  host_.schedule_group(shard_);
   if (node == raft_.get_leader() || raft_.transfer_leadership(node)) return absl::OkStatus();
   return absl::FailedPreconditionError(
       fmt::format("node {} is not an up-to-date voter of shard {}", node, shard_));

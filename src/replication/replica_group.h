@@ -23,8 +23,12 @@ class ReplicaGroup {
   void on_tick();
   void on_message(RaftMessage message);
   void on_link_down(NodeId peer);
-  // Applies, proposes, logs and sends what is due. Returns the entry bytes that it applied.
-  size_t run_round(size_t max_apply_bytes);
+  // Makes an entry of the pending commands, if one is due, and executes the output.
+  void propose_entry();
+  // Adds what Raft has to write to the log, and what it has to send to the outbox.
+  void execute_output();
+  // Returns the entry bytes that it applied.
+  size_t apply_entries(size_t max_bytes);
 
   // Queues the checkpoint on BackgroundQueue::kStore. Once the store is flushed and the log synced,
   // the replica needs nothing that it logged before this call.
@@ -55,7 +59,6 @@ class ReplicaGroup {
   void finish_checkpoint(const Status& status, const SnapshotMetadata& checkpoint, Task on_written);
   void advance_capture();
   void rewrite_log_after(LogIndex index);
-  void execute_output();
   bool is_disk_slow() const;
   void give_up_leadership();
   void request_snapshot();
@@ -90,6 +93,7 @@ class ReplicaGroup {
   bool is_created_ = false;
   bool is_store_busy_ = false;
   bool is_damaged_ = false;
+  bool has_unreported_sync_ = false;
   bool is_preferred_founder_ = false;
   std::optional<Term> resignation_term_;
   // While set, no entry with a later time is applied.

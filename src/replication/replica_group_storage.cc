@@ -32,7 +32,7 @@ void ReplicaGroup::flush_new_record() {
       [this](const Status& status) {
         if (!status.ok()) return host_.report_fatal_error(status);
         is_created_ = true;
-        host_.schedule_round(shard_);
+        host_.schedule_group(shard_);
         load_state_machine();
       });
 }
@@ -52,7 +52,7 @@ void ReplicaGroup::load_state_machine(bool is_after_snapshot) {
         driver_ = std::make_unique<StateMachineDriver>(
             host_, shard_, raft_, *std::move(state_machine), record_.checkpoint);
         driver_->start();
-        host_.schedule_round(shard_);
+        host_.schedule_group(shard_);
       });
 }
 
@@ -190,7 +190,7 @@ void ReplicaGroup::install_snapshot(const SnapshotMetadata& snapshot, Task on_in
         raft_.on_snapshot_installed(snapshot);
         // The leader should learn the new match index before it ends the transfer.
         execute_output();
-        host_.schedule_round(shard_);
+        host_.schedule_group(shard_);
         host_.log->commit(std::move(on_installed));
         load_state_machine(/*is_after_snapshot=*/true);
       });

@@ -1,6 +1,7 @@
 #include "replication/replica_host.h"
 
 #include <boost/container/flat_map.hpp>
+#include <boost/container/flat_set.hpp>
 
 #include "common/hash_map.h"
 #include "common/log.h"
@@ -24,10 +25,11 @@ class MultiRaftHost final : public ReplicaHost, ReplicaHostContext, PeerHandler 
  public:
   MultiRaftHost(ReplicaHostDependencies dependencies, const ReplicationOptions& host_options)
       : ReplicaHostContext(std::move(dependencies), host_options),
-        rounds_(loop, options, [this](std::span<const ShardId> shards) { run_round(shards); }),
+        rounds_(loop, clock, options, [this] { run_round(); }),
         checkpoints_(*this),
         snapshot_sender_(*this),
         snapshot_receiver_(*this),
+        group_timer_(loop, [this] { run_scheduled_groups(); }),
         tick_timer_(loop, [this] { on_tick(); }),
         scope_(loop) {}
 
@@ -178,18 +180,38 @@ class MultiRaftHost final : public ReplicaHost, ReplicaHostContext, PeerHandler 
     });
   }
 
-  void schedule_round(ShardId shard) override { rounds_.add_shard(shard); }
+  void request_round() override { rounds_.request_round(); }
 
-  void run_round(std::span<const ShardId> shards) {
+  void run_round() {
+    log->delay_syncs(rounds_.get_sync_delay());
+    for (const auto& [shard, group] : groups_) group->propose_entry();
+    outbox.send_batches();
+  }
+
+  void schedule_group(ShardId shard) override {
+    if (scheduled_shards_.empty()) group_timer_.start(Duration::zero());
+    scheduled_shards_.insert(shard);
+  }
+
+  // All output comes first, because other nodes are waiting for it.
+  void run_scheduled_groups() {
+    running_shards_.swap(scheduled_shards_);
+    scheduled_shards_.clear();
+    log->delay_syncs(rounds_.get_sync_delay());
+    for (const ShardId shard : running_shards_) {
+      if (ReplicaGroup* group = find_group(shard)) group->execute_output();
+    }
+    if (outbox.send_urgent_batches()) request_round();
+
     const size_t guaranteed_bytes = options.apply_slice_bytes / kGuaranteedSliceDivisor;
     size_t remaining_bytes = options.apply_slice_bytes;
-    for (const ShardId shard : shards) {
+    for (const ShardId shard : running_shards_) {
       ReplicaGroup* group = find_group(shard);
       if (!group) continue;
-      const size_t applied_bytes = group->run_round(std::max(remaining_bytes, guaranteed_bytes));
+      const size_t applied_bytes =
+          group->apply_entries(std::max(remaining_bytes, guaranteed_bytes));
       remaining_bytes -= std::min(remaining_bytes, applied_bytes);
     }
-    outbox.send_batches();
   }
 
   void on_tick() {
@@ -230,8 +252,9 @@ class MultiRaftHost final : public ReplicaHost, ReplicaHostContext, PeerHandler 
       if (ReplicaGroup* group = find_group(shard)) {
         group->on_message(std::move(message));
       } else if (const auto* request = std::get_if<RecoveryRequest>(&message.body)) {
-        outbox.add_message(shard, {sender, Term(), RecoveryResponse{request->nonce}});
-        schedule_round(shard);
+        outbox.add_message(shard, {sender, Term(), RecoveryResponse{request->nonce}},
+                           /*is_urgent=*/true);
+        schedule_group(shard);
       }
     }
     return absl::OkStatus();
@@ -259,6 +282,9 @@ class MultiRaftHost final : public ReplicaHost, ReplicaHostContext, PeerHandler 
   HashSet<ShardId> removed_shards_;
   boost::container::flat_map<ShardId, std::unique_ptr<ReplicaGroup>> groups_;
   std::vector<std::unique_ptr<ReplicaGroup>> detached_groups_;
+  boost::container::flat_set<ShardId> scheduled_shards_;
+  boost::container::flat_set<ShardId> running_shards_;
+  Timer group_timer_;
   Timer tick_timer_;
   TaskScope scope_;
 };
@@ -267,12 +293,19 @@ Status validate_options(const ReplicationOptions& options) {
   const std::pair<std::string_view, int64_t> positive_options[] = {
       {"tick_interval", options.tick_interval.count()},
       {"checkpoint_interval", options.checkpoint_interval.count()},
+      {"round_interval", options.round_interval.count()},
       {"max_round_burst", options.max_round_burst},
       {"snapshot_bytes_per_second", options.snapshot_bytes_per_second},
       {"max_outgoing_snapshots", options.max_outgoing_snapshots}};
   for (const auto& [name, value] : positive_options) {
     if (value <= 0)
       return absl::InvalidArgumentError(fmt::format("{} is {}, but must be positive", name, value));
+  }
+  if (options.sync_delay >= options.round_interval ||
+      options.round_interval > options.heartbeat_interval) {
+    return absl::InvalidArgumentError(fmt::format(
+        "round_interval {} ms must exceed sync_delay {} ms and be at most {} ms",
+        options.round_interval / 1ms, options.sync_delay / 1ms, options.heartbeat_interval / 1ms));
   }
   const Duration min_timeout = 2 * std::max(options.heartbeat_interval, options.tick_interval);
   if (options.election_timeout < min_timeout) {

@@ -16,10 +16,12 @@ struct ReplicationOptions {
   // A follower campaigns after one to two times this long without a leader.
   Duration election_timeout = 460ms;
 
-  // A round proposes, logs, sends and applies for all groups together. Under load there is one per
+  // A round proposes and sends for all groups together. Under load there is one per
   // round_interval; after an idle period, up to max_round_burst start without delay.
-  Duration round_interval = 2ms;
+  Duration round_interval = 8ms;
   int max_round_burst = 8;
+  // No sync starts this soon after a multiple of round_interval. Later entries need a second sync.
+  Duration sync_delay = 2ms;
   Duration read_barrier_timeout = 1s;
   size_t max_read_barriers = 65536;  // per group
 
@@ -33,8 +35,8 @@ struct ReplicationOptions {
   size_t retained_log_bytes = size_t{16} << 20;
   // The same bound while a follower receives a snapshot, after which it needs the entries since.
   size_t snapshot_retained_log_bytes = size_t{128} << 20;
-  // The entry bytes that one round applies before it yields to other events.
-  size_t apply_slice_bytes = size_t{256} << 10;
+  // The entry bytes that are applied before the host yields to other events.
+  size_t apply_slice_bytes = size_t{128} << 10;
 
   // Every group is checkpointed once in this time, one after another.
   Duration checkpoint_interval = 10s;

@@ -4,30 +4,34 @@
 
 namespace subspace {
 
-RoundScheduler::RoundScheduler(EventLoop& loop, const ReplicationOptions& options,
-                               Callback<void(std::span<const ShardId>)> run_round)
+RoundScheduler::RoundScheduler(EventLoop& loop, const ClusterClock& clock,
+                               const ReplicationOptions& options, Task run_round)
     : loop_(loop),
-      interval_(options.round_interval),
-      burst_duration_(options.round_interval * (options.max_round_burst - 1)),
+      clock_(clock),
+      options_(options),
       run_round_(std::move(run_round)),
-      is_scheduled_(size_t{UINT16_MAX} + 1),
       next_token_time_(loop.get_time()),
       timer_(loop, [this] { start_round(); }) {}
 
-void RoundScheduler::add_shard(ShardId shard) {
-  if (is_scheduled_[shard.value]) return;
-  is_scheduled_[shard.value] = true;
-  next_shards_.push_back(shard);
-  if (!timer_.is_running())
-    timer_.start(std::max(next_token_time_ - loop_.get_time(), Duration::zero()));
+void RoundScheduler::request_round() {
+  if (timer_.is_running()) return;
+  const bool has_token = loop_.get_time() >= next_token_time_;
+  timer_.start(has_token ? Duration::zero() : options_.round_interval - get_phase());
 }
 
+Duration RoundScheduler::get_sync_delay() const {
+  return std::max(options_.sync_delay - get_phase(), Duration::zero());
+}
+
+// An aligned round takes a token too. The debt of half a token keeps a busy node aligned when it
+// has nothing to send until just after a multiple of the interval.
 void RoundScheduler::start_round() {
-  next_token_time_ = std::max(next_token_time_, loop_.get_time() - burst_duration_) + interval_;
-  current_shards_.swap(next_shards_);
-  next_shards_.clear();
-  for (const ShardId shard : current_shards_) is_scheduled_[shard.value] = false;
-  run_round_(current_shards_);
+  const MonotonicTime now = loop_.get_time();
+  const Duration interval = options_.round_interval;
+  next_token_time_ =
+      interval + std::clamp(next_token_time_, now - interval * (options_.max_round_burst - 1),
+                            now + interval / 2);
+  run_round_();
 }
 
 }  // namespace subspace

@@ -1,34 +1,32 @@
 #pragma once
 
-#include <span>
-#include <vector>
-
-#include "common/ids.h"
+#include "cluster/cluster_clock.h"
 #include "common/timer.h"
 #include "replication/replication_options.h"
 
 namespace subspace {
 
-// Collects the groups that have work and starts rounds for them. A round costs one sync and one
-// send per peer whatever it carries, so a token bucket limits their rate.
+// Times a node's rounds and syncs, which cost the same whatever they carry. A token bucket lets an
+// idle node start a round at once. Without a token, the round waits for a multiple of
+// round_interval in cluster time, so busy nodes send together and one sync covers all leaders.
 class RoundScheduler {
  public:
-  RoundScheduler(EventLoop& loop, const ReplicationOptions& options,
-                 Callback<void(std::span<const ShardId>)> run_round);
+  RoundScheduler(EventLoop& loop, const ClusterClock& clock, const ReplicationOptions& options,
+                 Task run_round);
 
-  // Includes `shard` in the next round that has not started yet.
-  void add_shard(ShardId shard);
+  void request_round();
+
+  // How long a sync should wait for the entries that other leaders are sending in this round.
+  Duration get_sync_delay() const;
 
  private:
+  Duration get_phase() const { return clock_.get_precise_time() % options_.round_interval; }
   void start_round();
 
   EventLoop& loop_;
-  const Duration interval_;
-  const Duration burst_duration_;
-  Callback<void(std::span<const ShardId>)> run_round_;
-  std::vector<ShardId> next_shards_;
-  std::vector<ShardId> current_shards_;
-  std::vector<bool> is_scheduled_;  // indexed by ShardId
+  const ClusterClock& clock_;
+  const ReplicationOptions& options_;
+  Task run_round_;
   MonotonicTime next_token_time_;
   Timer timer_;
 };

@@ -33,14 +33,17 @@ void StateMachineDriver::start() {
 void StateMachineDriver::stop() { set_role(std::nullopt, false); }
 
 bool StateMachineDriver::propose(std::string_view command) {
-  if (pending_commands_.size() + command.size() > host_.options.max_entry_bytes) propose_entry();
+  if (pending_commands_.size() + command.size() > host_.options.max_entry_bytes) {
+    propose_entry();
+    host_.schedule_group(shard_);
+  }
   if (!is_term_current() || !raft_.can_propose() || host_.is_log_full() ||
       command.size() > kMaxCommandBytes) {
     return false;
   }
   append_length_prefixed(pending_commands_, command);
   ++host_.counters.proposed_commands;
-  if (!std::exchange(is_entry_due_, true)) host_.schedule_round(shard_);
+  if (!std::exchange(is_entry_due_, true)) host_.request_round();
   return true;
 }
 
@@ -56,7 +59,7 @@ void StateMachineDriver::pass_read_barrier(Callback<void(bool)> on_done) {
   const uint32_t timeout_ticks = host_.convert_to_ticks(host_.options.read_barrier_timeout);
   read_barriers_.add_barrier(raft_.request_read(), host_.tick_count + timeout_ticks,
                              std::move(on_done));
-  host_.schedule_round(shard_);
+  host_.schedule_group(shard_);
 }
 
 void StateMachineDriver::request_rebuild(const Status& cause) {
@@ -71,10 +74,14 @@ void StateMachineDriver::on_tick() {
   }
 }
 
+bool StateMachineDriver::can_propose_entry() const {
+  return is_entry_due_ && is_term_current() && raft_.can_propose();
+}
+
 // Commands that Raft cannot take now stay pending until the term ends. Dropping them earlier would
 // let later commands of the same term commit without them.
 void StateMachineDriver::propose_entry() {
-  if (!is_entry_due_ || !is_term_current() || !raft_.can_propose()) return;
+  if (!can_propose_entry()) return;
   std::shared_ptr<const std::string> data;
   // The copy has no spare capacity, which the log would retain for many seconds.
   if (!pending_commands_.empty()) data = std::make_shared<const std::string>(pending_commands_);
@@ -113,8 +120,11 @@ bool StateMachineDriver::is_next_entry_after(ClusterTime time) const {
          raft_.get_log().get_entry(applied_position_.index + 1).time > time;
 }
 
-void StateMachineDriver::complete_read_barriers(std::span<const RaftReadResult> results) {
+void StateMachineDriver::record_read_results(std::span<const RaftReadResult> results) {
   for (const RaftReadResult& result : results) read_barriers_.record_result(result);
+}
+
+void StateMachineDriver::complete_read_barriers() {
   read_barriers_.complete_barriers(applied_position_.index, host_.tick_count);
 }
 
@@ -124,7 +134,7 @@ Checkpoint StateMachineDriver::begin_checkpoint() {
   return checkpoint;
 }
 
-// Raft changes its role between rounds, while the state machine is told in the next round.
+// Raft changes its role at any time, while the state machine is told only by apply_entries().
 bool StateMachineDriver::is_term_current() const {
   return raft_.get_role() == RaftRole::kLeader && leader_term_ == raft_.get_term();
 }

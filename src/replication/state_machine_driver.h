@@ -28,13 +28,15 @@ class StateMachineDriver final : public Replica {
   void request_rebuild(const Status& cause) override;
 
   void on_tick();
-  // Makes one entry of the commands accepted so far.
+  bool can_propose_entry() const;
+  // Makes one entry of the commands accepted so far, if can_propose_entry().
   void propose_entry();
   // Returns the bytes applied, which exceed `max_bytes` by at most one entry.
   size_t apply_entries(size_t max_bytes, std::optional<ClusterTime> max_time);
   // False while no entry awaits its application.
   bool is_next_entry_after(ClusterTime time) const;
-  void complete_read_barriers(std::span<const RaftReadResult> results);
+  void record_read_results(std::span<const RaftReadResult> results);
+  void complete_read_barriers();
   Checkpoint begin_checkpoint();
 
   LogIndex get_applied_index() const { return applied_position_.index; }

@@ -22,6 +22,7 @@ WriteAheadLog::WriteAheadLog(EventLoop& loop, std::shared_ptr<SegmentWriter> wri
       writer_(std::move(writer)),
       on_failure_(std::move(on_failure)),
       current_segment_(writer_->get_current_segment()),
+      sync_timer_(loop, [this] { start_sync(); }),
       purge_timer_(loop, [this] { run_file_operation(&SegmentWriter::purge_segments); }),
       scope_(loop) {
   purge_timer_.start_periodic(purge_interval);
@@ -54,16 +55,20 @@ Duration WriteAheadLog::get_sync_age() const {
 void WriteAheadLog::schedule_sync() {
   if (is_sync_pending_ || next_callbacks_.empty()) return;
   is_sync_pending_ = true;
+  const Duration delay = earliest_sync_time_ - loop_.get_time();
+  if (delay > Duration::zero()) return sync_timer_.start(delay);
   scope_.post([this] { start_sync(); });
 }
 
 void WriteAheadLog::start_sync() {
   sync_start_time_ = loop_.get_time();
   syncing_bytes_ = next_record_.size();
+  syncing_record_->swap(next_record_);
+  next_record_.clear();
   scope_.run_in_background(
       BackgroundQueue::kLog,
-      [writer = writer_, record = std::exchange(next_record_, {})]() -> StatusOr<SegmentNumber> {
-        if (!record.empty()) SUBSPACE_RETURN_IF_ERROR(writer->append_record(record));
+      [writer = writer_, record = syncing_record_]() -> StatusOr<SegmentNumber> {
+        if (!record->empty()) SUBSPACE_RETURN_IF_ERROR(writer->append_record(*record));
         return writer->get_current_segment();
       },
       [this, callbacks = std::exchange(next_callbacks_, {})](

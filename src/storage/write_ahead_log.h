@@ -42,6 +42,8 @@ class WriteAheadLog {
   // Calls `on_durable` once all bytes appended so far are synced. Callbacks run in order, and never
   // before this returns.
   void commit(Task on_durable);
+  // A sync that is requested within the next `delay` starts at its end, so that it covers more.
+  void delay_syncs(Duration delay) { earliest_sync_time_ = loop_.get_time() + delay; }
 
   // Bytes appended from now on go to this segment or a later one.
   SegmentNumber get_current_segment() const { return current_segment_; }
@@ -70,9 +72,12 @@ class WriteAheadLog {
   Callback<void(Status)> on_failure_;
   SegmentNumber current_segment_;
 
+  // The two buffers alternate, so that a record needs no allocation and no fresh pages.
   std::string next_record_;
+  std::shared_ptr<std::string> syncing_record_ = std::make_shared<std::string>();
   std::vector<Task> next_callbacks_;
-  bool is_sync_pending_ = false;  // posted or in progress
+  bool is_sync_pending_ = false;  // scheduled or in progress
+  MonotonicTime earliest_sync_time_;
   std::optional<MonotonicTime> sync_start_time_;
   size_t syncing_bytes_ = 0;
   bool has_failed_ = false;
@@ -80,6 +85,7 @@ class WriteAheadLog {
   uint64_t sync_count_ = 0;
   uint64_t synced_bytes_ = 0;
   Duration total_sync_time_{};
+  Timer sync_timer_;
   Timer purge_timer_;
   TaskScope scope_;
 };

@@ -53,17 +53,22 @@ TEST_F(ReplicaHostTest, CommandsOfOneIterationShareOneEntry) {
 }
 
 TEST_F(ReplicaHostTest, RoundsBoundSyncsAndSendsUnderLoad) {
+  const auto propose_for_one_second = [&] {
+    for (int count = 0; count < 10000; ++count) {
+      ASSERT_TRUE(
+          cluster.find_state_machine(NodeId(count % 3 + 1), ShardId(count % 3))->propose_command());
+      cluster.run_for(100us);
+    }
+  };
+  propose_for_one_second();  // uses up the tokens
   const ReplicationCounters before = cluster.get_host(kNode1).get_counters();
-  for (int count = 0; count < 10000; ++count) {
-    ASSERT_TRUE(
-        cluster.find_state_machine(NodeId(count % 3 + 1), ShardId(count % 3))->propose_command());
-    cluster.run_for(100us);
-  }
+  propose_for_one_second();
   const ReplicationCounters after = cluster.get_host(kNode1).get_counters();
   const ReplicationOptions options;
-  const uint64_t max_round_count = 1s / options.round_interval + options.max_round_burst + 3;
+  const uint64_t max_round_count = 1s / options.round_interval + 3;
   EXPECT_LE(after.log_syncs - before.log_syncs, max_round_count);
-  EXPECT_LE(after.sent_batches - before.sent_batches, 2 * max_round_count);
+  // Each of the two peers gets one batch of entries and one of acknowledgements.
+  EXPECT_LE(after.sent_batches - before.sent_batches, 4 * max_round_count);
 }
 
 TEST_F(ReplicaHostTest, LargestCommandIsReplicatedAndALargerOneIsRefused) {
