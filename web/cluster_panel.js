@@ -1,7 +1,7 @@
 import { createElement, fillTable, setText } from "./dom.js";
 import { formatCount, formatTime } from "./format.js";
 
-const NODE_SEVERITIES = { ready: "good", unreachable: "bad" };
+const NODE_SEVERITIES = { ready: "good", unreachable: "bad", fenced: "bad" };
 
 export function showHealth(severity, text) {
   Object.assign(document.getElementById("health"),
@@ -13,6 +13,7 @@ function summarizeHealth(status) {
     ["bad", "groups without a leader", status.leaderless_group_count],
     ["warning", "unreachable nodes", status.nodes.filter(({ state }) => state === "unreachable").length],
     ["warning", "under-replicated groups", status.under_replicated_group_count],
+    ["warning", "fenced nodes", status.nodes.filter(({ state }) => state === "fenced").length],
     ["warning", "unready nodes", status.nodes.filter(({ state }) => state === "unready").length],
     ["good", "moving groups", status.moving_group_count],
   ];

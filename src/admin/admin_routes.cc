@@ -18,7 +18,7 @@ void add_probe_route(RouteTable& routes, std::string path, std::string summary,
                         : make_error_response(status));
   };
   routes.add_route(std::move(path),
-                   {.summary = std::move(summary), .is_public = true, .handler = handler});
+                   {.summary = std::move(summary), .access = Access::kPublic, .handler = handler});
 }
 
 Status check_accepts_players(const AdminContext& context) {

@@ -77,7 +77,8 @@ void add_binary_route(RouteTable& routes, Node& node, std::string path,
 void add_cluster_routes(RouteTable& routes, Node& node) {
   routes.add_json_route<NoBody, internal::ClusterStatus>(
       "/v1/cluster/status", "The health of every node and group",
-      [&node](const NoBody& /*request*/, const auto& respond) { serve_status(node, respond); });
+      [&node](const NoBody& /*request*/, const auto& respond) { serve_status(node, respond); },
+      Access::kMonitor);
   add_control_route(routes, node, "/v1/cluster/add", "Adds running nodes",
                     &ControlRequest::mutable_add_nodes);
   add_control_route(routes, node, "/v1/cluster/drain", "Moves replicas and players off nodes",

@@ -18,7 +18,7 @@ void add_dashboard_routes(RouteTable& routes) {
       respond({kHttpOk, std::string(contents), type});
     };
     routes.add_route(name == "index.html" ? "/" : "/web/" + std::string(name),
-                     {.is_public = true, .handler = handler});
+                     {.access = Access::kPublic, .handler = handler});
   }
 }
 

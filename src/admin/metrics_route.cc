@@ -176,6 +176,7 @@ void add_metrics_route(RouteTable& routes, const AdminContext& context) {
     respond({kHttpOk, format_metrics(context), "text/plain; version=0.0.4"});
   };
   routes.add_route("/metrics", {.summary = "This node's metrics in the Prometheus text format",
+                                .access = Access::kMonitor,
                                 .handler = handler});
 }
 

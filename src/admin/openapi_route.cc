@@ -94,7 +94,8 @@ class SchemaSet {
 Json describe_operation(const std::string& path, const Route& route, SchemaSet& schemas) {
   Json operation = {{"operationId", absl::StrReplaceAll(path.substr(1), {{"/", "_"}})},
                     {"summary", route.summary}};
-  if (route.is_public) operation["security"] = Json::array();
+  if (route.access == Access::kPublic) operation["security"] = Json::array();
+  if (route.access == Access::kMonitor) operation["description"] = "Also accepts a monitor token.";
   if (route.reads_idempotency_key) {
     operation["parameters"].push_back(
         {{"name", "Idempotency-Key"},
@@ -138,7 +139,7 @@ void add_openapi_route(RouteTable& routes) {
                                                             const HttpResponder& respond) {
     respond({.body = document});
   };
-  routes.add_route("/openapi.json", {.is_public = true, .handler = handler});
+  routes.add_route("/openapi.json", {.access = Access::kPublic, .handler = handler});
 }
 
 }  // namespace subspace

@@ -169,13 +169,15 @@ StatusOr<internal::BodyList> list_bodies(const Node& node) {
 
 StatusOr<internal::IssuedToken> issue_token(const TokenVerifier& tokens,
                                             const internal::IssueToken& request) {
-  if ((request.player_id() != 0) == request.is_operator()) {
-    return absl::InvalidArgumentError("exactly one of player_id and is_operator must be set");
+  if ((request.player_id() != 0) + request.is_operator() + request.is_monitor() != 1) {
+    return absl::InvalidArgumentError(
+        "exactly one of player_id, is_operator and is_monitor must be set");
   }
   const std::chrono::seconds lifetime = request.lifetime_s() != 0 ? request.lifetime_s() * 1s : 24h;
   for (const TokenKey& key : tokens.keys) {
-    const auto token = key.sign_token({PlayerId(request.player_id()), request.is_operator()},
-                                      lifetime, tokens.audience);
+    const auto token =
+        key.sign_token({PlayerId(request.player_id()), request.is_operator(), request.is_monitor()},
+                       lifetime, tokens.audience);
     if (!token.ok()) continue;
     log_info("operator: issue_token {{ {} }}", request.ShortDebugString());
     internal::IssuedToken issued;

@@ -23,8 +23,7 @@ void RouteTable::handle_request(HttpRequest request, HttpResponder respond) cons
     return respond(make_error_response(absl::NotFoundError("no such path; see /openapi.json")));
   }
   const auto& [path, route] = *entry;
-  if (const Status status = route.is_public ? Status() : check_operator_token(request.bearer_token);
-      !status.ok()) {
+  if (const Status status = check_access(route.access, request.bearer_token); !status.ok()) {
     return respond(make_error_response(status));
   }
   if (request.method != route.method) {
@@ -40,12 +39,14 @@ void RouteTable::handle_request(HttpRequest request, HttpResponder respond) cons
   route.handler(std::move(request), std::move(respond));
 }
 
-Status RouteTable::check_operator_token(const std::string& token) const {
+Status RouteTable::check_access(Access access, const std::string& token) const {
+  if (access == Access::kPublic) return absl::OkStatus();
   if (token.empty()) {
     return absl::UnauthenticatedError("the header \"Authorization: Bearer <token>\" is missing");
   }
   const StatusOr<Identity> identity = tokens_.verify_token(token);
   if (!identity.ok()) return absl::UnauthenticatedError(identity.status().message());
+  if (access == Access::kMonitor && identity->is_monitor) return absl::OkStatus();
   if (!identity->is_operator) return absl::PermissionDeniedError("the token is not an operator's");
   return absl::OkStatus();
 }

@@ -12,12 +12,14 @@
 
 namespace subspace {
 
+// The least privileged token that a route accepts.
+enum class Access : uint8_t { kPublic, kMonitor, kOperator };
+
 struct Route {
   std::string method = "GET";
   // For the OpenAPI description, which omits a route without one.
   std::string summary;
-  // Served without an operator token.
-  bool is_public = false;
+  Access access = Access::kOperator;
   HttpHandler handler;
   // Set if the body is this message in JSON.
   const google::protobuf::Descriptor* request_type = nullptr;
@@ -43,7 +45,8 @@ class RouteTable {
   // A GET route if `Request` is NoBody, and otherwise a POST route.
   template <typename Request, typename Response>
   void add_json_route(std::string path, std::string summary,
-                      std::function<void(const Request&, MessageResponder<Response>)> handler) {
+                      std::function<void(const Request&, MessageResponder<Response>)> handler,
+                      Access access = Access::kOperator) {
     constexpr bool kHasBody = !std::is_same_v<Request, NoBody>;
     const auto decode_and_handle = [handler](const HttpRequest& request, HttpResponder respond) {
       Request message;
@@ -57,6 +60,7 @@ class RouteTable {
     };
     add_route(std::move(path), {.method = kHasBody ? "POST" : "GET",
                                 .summary = std::move(summary),
+                                .access = access,
                                 .handler = decode_and_handle,
                                 .request_type = kHasBody ? Request::descriptor() : nullptr,
                                 .response_type = Response::descriptor()});
@@ -68,7 +72,7 @@ class RouteTable {
   const std::map<std::string, Route>& get_routes() const { return routes_; }
 
  private:
-  Status check_operator_token(const std::string& token) const;
+  Status check_access(Access access, const std::string& token) const;
 
   const TokenVerifier& tokens_;
   std::map<std::string, Route> routes_;

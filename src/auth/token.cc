@@ -78,7 +78,9 @@ StatusOr<Identity> read_identity(const nlohmann::json& claims, const std::string
       std::find(audiences.begin(), audiences.end(), audience) == audiences.end()) {
     return absl::InvalidArgumentError(fmt::format("the token's aud claim lacks \"{}\"", audience));
   }
-  if (claims.value("role", nlohmann::json()) == "operator") return Identity::make_operator();
+  const nlohmann::json role = claims.value("role", nlohmann::json());
+  if (role == "operator") return Identity::make_operator();
+  if (role == "monitor") return Identity{.is_monitor = true};
 
   const nlohmann::json subject = claims.value("sub", nlohmann::json());
   const std::string digits = subject.is_string() ? subject.get<std::string>() : subject.dump();
@@ -134,6 +136,8 @@ StatusOr<std::string> TokenKey::sign_token(const Identity& identity,
   if (!audience.empty()) token.add_claim("aud", audience);
   if (identity.is_operator) {
     token.add_claim("role", "operator");
+  } else if (identity.is_monitor) {
+    token.add_claim("role", "monitor");
   } else {
     token.add_claim("sub", std::to_string(identity.player.value));
   }

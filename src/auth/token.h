@@ -10,12 +10,14 @@
 
 namespace subspace {
 
-// Whom a token identifies: a player, or the operator.
+// Whom a token identifies: a player, the operator, or a monitor, which reads only metrics and
+// cluster health.
 struct Identity {
   static Identity make_operator() { return {.is_operator = true}; }
 
   PlayerId player;
   bool is_operator = false;
+  bool is_monitor = false;
 };
 
 // A PEM key (RS256 or ES256; public to verify, private to sign) or a shared secret (HS256). The key

@@ -29,6 +29,7 @@ struct AdminArguments {
   bool is_undo = false;
   bool is_ceiling = false;
   bool is_operator = false;
+  bool is_monitor = false;
   bool is_confirmed = false;
   bool includes_updates = false;
 };

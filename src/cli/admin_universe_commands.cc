@@ -11,12 +11,13 @@ namespace {
 enum class SubspaceFilter { kAll, kEvents };
 
 Status issue_token(const AdminSession& session) {
-  if ((session.player_id != 0) == session.is_operator) {
-    return absl::InvalidArgumentError("pass one of --player and --operator");
+  if ((session.player_id != 0) + session.is_operator + session.is_monitor != 1) {
+    return absl::InvalidArgumentError("pass one of --player, --operator and --monitor");
   }
   internal::IssueToken request;
   request.set_player_id(session.player_id);
   request.set_is_operator(session.is_operator);
+  request.set_is_monitor(session.is_monitor);
   request.set_lifetime_s(session.lifetime_s);
   SUBSPACE_ASSIGN_OR_RETURN(
       const auto issued, session.client.post_message<internal::IssuedToken>("/v1/tokens", request));
@@ -126,6 +127,8 @@ void add_universe_commands(CommandLine& admin) {
   AdminCommand token = add_admin_command(admin, "token", "Have a node sign a token", issue_token);
   token.add_option("--player", token.arguments.player_id, {1}, "Sign for this player id");
   token.add_flag("--operator", token.arguments.is_operator, "Sign for the operator");
+  token.add_flag("--monitor", token.arguments.is_monitor,
+                 "Sign for a reader of metrics and cluster status only");
   token.add_option("--lifetime", token.arguments.lifetime_s, {1, UINT32_MAX},
                    "Seconds until it expires; by default one day");
   add_event_commands(admin);

@@ -117,8 +117,8 @@ Status remove_nodes(const OperationArguments& arguments) {
 Status recover_cluster(const OperationArguments& arguments) {
   if (!arguments.accepts_data_loss) {
     return absl::FailedPreconditionError(
-        "recovery loses any acknowledged write that only the named nodes hold, and they must never "
-        "start with their old data again; pass --accept-data-loss to go on");
+        "recovery loses any acknowledged write that only the named nodes hold, and they can never "
+        "rejoin; pass --accept-data-loss to go on");
   }
   internal::RecoverCluster request;
   request.mutable_lost_node_ids()->Assign(arguments.node_ids.begin(), arguments.node_ids.end());

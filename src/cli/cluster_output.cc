@@ -8,6 +8,7 @@
 #include "cli/progress_line.h"
 #include "cli/text_table.h"
 #include "deployment/cluster_calls.h"
+#include "metadata/cluster_status.h"
 
 namespace subspace {
 namespace {
@@ -28,6 +29,9 @@ void print_warnings(const internal::ClusterStatus& status) {
   for (const internal::NodeStatus& node : status.nodes()) {
     const std::string& error = node.report().readiness_error();
     if (!error.empty()) fmt::print("Node {} is not ready: {}.\n", node.record().id(), error);
+    if (node.state() != kFencedState) continue;
+    fmt::print("Node {} cannot rejoin. Add a replacement, then drain and remove it.\n",
+               node.record().id());
   }
   if (!awaited_nodes.empty()) {
     fmt::print(

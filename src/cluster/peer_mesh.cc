@@ -52,6 +52,11 @@ void PeerMesh::set_topology(const internal::Topology& topology) {
   });
 }
 
+void PeerMesh::fence_node(NodeId node) {
+  fenced_nodes_.insert(node);
+  scope_.post([this] { close_obsolete_links(); });
+}
+
 std::vector<NodeId> PeerMesh::get_connected_peers() const {
   std::vector<NodeId> peers;
   for (const auto& [peer, link] : up_links_) peers.push_back(peer);
@@ -110,6 +115,7 @@ void PeerMesh::on_link_hello(PeerLink& link) {
 }
 
 bool PeerMesh::on_link_message(NodeId sender, const PeerMessage& message) {
+  if (!fenced_nodes_.empty() && fenced_nodes_.contains(sender)) return true;
   PeerHandler* handler = handlers_[static_cast<size_t>(message.service)];
   return handler == nullptr || handler->on_message(sender, message.bytes);
 }
@@ -148,6 +154,11 @@ Status PeerMesh::check_peer(const PeerLink& link) const {
     return absl::FailedPreconditionError(
         fmt::format("node {} has cluster_id {:016x}, expected {:016x}", peer.node, peer.cluster_id,
                     local.cluster_id));
+  }
+  if (fenced_nodes_.contains(peer.node)) {
+    SUBSPACE_COUNT_PATH("fenced_node_refused");
+    return absl::FailedPreconditionError(fmt::format(
+        "node {} was fenced by `cluster recover`; replace it with a node of a new id", peer.node));
   }
   if (peer.node != local.node) return absl::OkStatus();
   if (peer.boot_id == local.boot_id) return absl::CancelledError("the node dialed itself");

@@ -52,6 +52,9 @@ class PeerMesh final : public PeerNetwork, private PeerLink::Owner {
   // Decides which links exist. Links change later, never within this call.
   void set_topology(const internal::Topology& topology);
 
+  // Refuses all links with `node` from now on, and ignores an existing one until it has closed.
+  void fence_node(NodeId node);
+
   const PeerCounters& get_counters() const { return context_.counters; }
   // In ascending order, without the local node.
   std::vector<NodeId> get_connected_peers() const;
@@ -94,6 +97,7 @@ class PeerMesh final : public PeerNetwork, private PeerLink::Owner {
   // Includes links that await their hello, and closed ones until the next maintenance.
   std::vector<std::unique_ptr<PeerLink>> links_;
   HashMap<NodeId, PeerLink*> up_links_;
+  HashSet<NodeId> fenced_nodes_;
   HashSet<std::string> logged_failures_;
 
   PeerFrameBuilder local_frame_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 #include <string>
 
 #include <fmt/core.h>
@@ -71,16 +72,29 @@ Copyset place_group(const std::vector<Cell>& cells, size_t max_replicas_per_mach
   return replicas;
 }
 
-// Moves leadership to less loaded members until no move reduces the imbalance.
-void balance_leaders(std::vector<Copyset>& shards) {
-  for (bool has_moved = true; std::exchange(has_moved, false);) {
-    for (Copyset& replicas : shards) {
-      DataNode*& candidate = *std::ranges::min_element(replicas, {}, &DataNode::leader_count);
-      if (candidate->leader_count + 1 >= replicas.front()->leader_count) continue;
-      ++candidate->leader_count;
-      --replicas.front()->leader_count;
-      std::swap(candidate, replicas.front());
-      has_moved = true;
+// Passes one leadership of `node` along a chain of shards to a node that leads fewer than `limit`.
+bool pass_leadership(std::vector<Copyset>& shards, DataNode* node, size_t limit,
+                     std::set<uint32_t>& visited_ids) {
+  if (node->leader_count < limit) return true;
+  if (!visited_ids.insert(node->id).second) return false;
+  for (Copyset& replicas : shards) {
+    if (replicas.front() != node) continue;
+    for (DataNode*& follower : replicas) {
+      if (!pass_leadership(shards, follower, limit, visited_ids)) continue;
+      ++follower->leader_count;
+      --node->leader_count;
+      std::swap(follower, replicas.front());
+      return true;
+    }
+  }
+  return false;
+}
+
+void balance_leaders(std::vector<Copyset>& shards, std::vector<DataNode>& nodes) {
+  for (DataNode& node : nodes) {
+    while (node.leader_count > 1) {
+      std::set<uint32_t> visited_ids;
+      if (!pass_leadership(shards, &node, node.leader_count - 1, visited_ids)) break;
     }
   }
 }
@@ -104,7 +118,7 @@ StatusOr<internal::Topology> place_shards(internal::Topology topology, uint32_t 
   std::vector<Copyset> groups;
   while (groups.size() < shard_count) groups.push_back(place_group(cells, machine_limit));
   // The metadata group carries no load, so it does not count toward the balance.
-  balance_leaders(groups);
+  balance_leaders(groups, nodes);
   groups.push_back(place_group(cells, machine_limit));
 
   topology.clear_placements();

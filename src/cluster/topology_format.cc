@@ -1,5 +1,7 @@
 #include "cluster/topology_format.h"
 
+#include <algorithm>
+
 #include <fmt/core.h>
 #include <xxhash.h>
 
@@ -45,6 +47,10 @@ const internal::NodeRecord* find_node_record(const internal::Topology& topology,
     if (record.id() == node.value) return &record;
   }
   return nullptr;
+}
+
+bool is_fenced(const internal::Topology& topology, uint32_t node_id) {
+  return std::ranges::count(topology.fenced_node_ids(), node_id) != 0;
 }
 
 std::string encode_topology_file(const internal::Topology& topology) {

@@ -12,11 +12,15 @@ namespace subspace {
 
 inline constexpr uint32_t kTopologyFormatVersion = 1;
 
+using NodeIdList = google::protobuf::RepeatedField<uint32_t>;
+
 // Requires kTopologyFormatVersion, a nonzero cluster_id and version, unique nonzero node ids, and
 // placements that name only listed nodes.
 Status validate_topology(const internal::Topology& topology);
 
 const internal::NodeRecord* find_node_record(const internal::Topology& topology, NodeId node);
+
+bool is_fenced(const internal::Topology& topology, uint32_t node_id);
 
 // The file is the big-endian XXH3-64 of the encoded Topology, followed by that encoding.
 std::string encode_topology_file(const internal::Topology& topology);

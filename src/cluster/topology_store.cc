@@ -12,6 +12,7 @@ namespace {
 constexpr std::string_view kFileName = "topology";
 constexpr std::string_view kTemporaryFileName = "topology.tmp";
 constexpr Duration kWriteRetryDelay = 1s;
+constexpr size_t kMaxDurabilityWaiters = 64;
 
 StatusOr<bool> has_file(FileSystem& file_system, std::string_view name) {
   SUBSPACE_ASSIGN_OR_RETURN(const auto names, file_system.list_files());
@@ -62,6 +63,7 @@ Status TopologyStore::load() {
   // The previous process may have ended between the rename and the sync.
   SUBSPACE_RETURN_IF_ERROR(file_system_.sync_directory());
   newest_ = *topology;
+  for (const uint32_t id : newest_.fenced_node_ids()) on_fenced_(NodeId(id));
   publish_topology(newest_);
   return absl::OkStatus();
 }
@@ -75,9 +77,30 @@ Status TopologyStore::offer_topology(const internal::Topology& topology) {
   SUBSPACE_RETURN_IF_ERROR(validate_topology(topology));
   SUBSPACE_RETURN_IF_ERROR(check_cluster_id(topology.cluster_id(), newest_.cluster_id()));
   if (topology.version() <= newest_.version()) return absl::OkStatus();
-  newest_ = topology;
-  if (!is_writing_) start_write();
+  const internal::Topology previous = std::exchange(newest_, topology);
+  *newest_.mutable_fenced_node_ids() = previous.fenced_node_ids();
+  merge_fenced_nodes(topology.fenced_node_ids());
+  request_write();
   return absl::OkStatus();
+}
+
+void TopologyStore::fence_nodes(const NodeIdList& node_ids, Task on_durable) {
+  if (merge_fenced_nodes(node_ids)) request_write();
+  if (!is_writing_) return on_durable();
+  // If the disk keeps failing, callers time out and repeat the request.
+  if (durability_waiters_.size() >= kMaxDurabilityWaiters) durability_waiters_.clear();
+  durability_waiters_.push_back(std::move(on_durable));
+}
+
+bool TopologyStore::merge_fenced_nodes(const NodeIdList& node_ids) {
+  const int old_count = newest_.fenced_node_ids_size();
+  for (const uint32_t id : node_ids) {
+    if (is_fenced(newest_, id)) continue;
+    newest_.add_fenced_node_ids(id);
+    on_fenced_(NodeId(id));
+  }
+  std::ranges::sort(*newest_.mutable_fenced_node_ids());
+  return newest_.fenced_node_ids_size() != old_count;
 }
 
 bool TopologyStore::on_message(NodeId sender, std::string_view message) {
@@ -89,6 +112,8 @@ bool TopologyStore::on_message(NodeId sender, std::string_view message) {
     log_warning("topology from node {} refused: {}", sender, std::string(status.message()));
     return false;
   }
+  // A node without a topology gets the set with its first one.
+  if (newest_.version() != 0 && merge_fenced_nodes(announcement.fenced_node_ids())) request_write();
   std::optional<uint64_t>& peer_version = peer_versions_[sender];
   peer_version = std::max(peer_version.value_or(0), announcement.version());
   if (current_ && *peer_version < current_->version()) send_announcement(sender);
@@ -99,8 +124,14 @@ void TopologyStore::on_link_up(NodeId peer) { send_announcement(peer); }
 
 void TopologyStore::on_link_down(NodeId peer) { peer_versions_.erase(peer); }
 
+void TopologyStore::request_write() {
+  is_dirty_ = true;
+  if (!is_writing_) start_write();
+}
+
 void TopologyStore::start_write() {
   is_writing_ = true;
+  is_dirty_ = false;
   scope_.run_in_background(
       BackgroundQueue::kLog,
       [&file_system = file_system_, bytes = encode_topology_file(newest_)] {
@@ -115,8 +146,10 @@ void TopologyStore::start_write() {
           return;
         }
         is_writing_ = false;
-        if (newest_.version() > topology.version()) start_write();
+        if (is_dirty_) start_write();
         publish_topology(std::move(topology));
+        if (is_writing_) return;
+        for (Task& on_durable : std::exchange(durability_waiters_, {})) on_durable();
       });
 }
 
@@ -135,6 +168,7 @@ void TopologyStore::send_announcement(NodeId peer) {
   if (current_) {
     announcement.set_cluster_id(current_->cluster_id());
     announcement.set_version(current_->version());
+    *announcement.mutable_fenced_node_ids() = current_->fenced_node_ids();
     if (peer_version && *peer_version < current_->version()) {
       *announcement.mutable_topology() = *current_;
       peer_version = current_->version();

@@ -4,6 +4,7 @@
 #include <list>
 #include <map>
 #include <optional>
+#include <vector>
 
 #include "cluster/peer_network.h"
 #include "cluster/topology_format.h"
@@ -41,11 +42,18 @@ class TopologyStore final : private PeerHandler {
   // to another cluster.
   Status offer_topology(const internal::Topology& topology);
 
+  // Adds to fenced_node_ids. Requires a topology. `on_durable` may run before this returns.
+  void fence_nodes(const NodeIdList& node_ids, Task on_durable);
+  // Gets each fenced node as soon as it is known, before it is durable. Set it before load().
+  void set_fence_listener(Callback<void(NodeId)> on_fenced) { on_fenced_ = std::move(on_fenced); }
+
  private:
   bool on_message(NodeId sender, std::string_view message) override;
   void on_link_up(NodeId peer) override;
   void on_link_down(NodeId peer) override;
 
+  bool merge_fenced_nodes(const NodeIdList& node_ids);
+  void request_write();
   void start_write();
   void publish_topology(internal::Topology topology);
   void send_announcement(NodeId peer);
@@ -56,6 +64,10 @@ class TopologyStore final : private PeerHandler {
   // The highest version offered, durable or not.
   internal::Topology newest_;
   bool is_writing_ = false;
+  // `newest_` has changed since the last write started.
+  bool is_dirty_ = false;
+  std::vector<Task> durability_waiters_;
+  Callback<void(NodeId)> on_fenced_ = [](NodeId /*node*/) {};
   // For each connected peer, the version that it stated or was sent, once there is one.
   std::map<NodeId, std::optional<uint64_t>> peer_versions_;
   // A list, because a listener may add another.

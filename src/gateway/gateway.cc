@@ -65,6 +65,9 @@ void Gateway::on_login(ClientConnection& connection, const v1::Login& login) {
     return connection.disconnect(
         make_error(v1::UNAUTHENTICATED, "{}", std::string(identity.status().message())));
   }
+  if (identity->is_monitor) {
+    return connection.disconnect(make_error(v1::UNAUTHENTICATED, "a monitor token cannot log in"));
+  }
   if (!identity->is_operator) return admit_player(connection, identity->player, login);
   connection.start_session(
       std::make_unique<OperatorSession>(context_, connection, login.client_id()),
@@ -126,20 +129,30 @@ void Gateway::disconnect_unreachable_players() {
 }
 
 void Gateway::suggest_redirects() {
-  const MonotonicTime now = context_.loop.get_time();
   int remaining_visits = is_draining_ ? kDrainingVisitsPerSample : kRedirectVisitsPerSample;
   auto position = clients_.upper_bound(redirect_cursor_);
   for (; position != clients_.end() && remaining_visits > 0; ++position, --remaining_visits) {
     Client& client = position->second;
     redirect_cursor_ = position->first;
-    if (!client.shard || !client.connection->is_welcomed() || now < client.next_redirect_time)
-      continue;
-    const std::string_view address = choose_redirect_address(*client.shard);
-    if (address.empty()) continue;
-    client.connection->suggest_redirect(address);
-    client.next_redirect_time = now + kRedirectInterval;
+    if (client.shard) try_redirect(client, choose_redirect_address(*client.shard));
   }
   if (position == clients_.end()) redirect_cursor_ = 0;
+}
+
+void Gateway::redirect_players(std::string_view address, size_t player_count) {
+  for (auto& [id, client] : clients_) {
+    if (player_count == 0) return;
+    if (client.shard && try_redirect(client, address)) --player_count;
+  }
+}
+
+bool Gateway::try_redirect(Client& client, std::string_view address) {
+  const MonotonicTime now = context_.loop.get_time();
+  if (address.empty() || !client.connection->is_welcomed() || now < client.next_redirect_time)
+    return false;
+  client.connection->suggest_redirect(address);
+  client.next_redirect_time = now + kRedirectInterval;
+  return true;
 }
 
 }  // namespace subspace

@@ -27,6 +27,9 @@ class Gateway final : private ClientConnection::Owner {
   // A draining gateway sends its players to other nodes.
   void set_draining(bool is_draining) { is_draining_ = is_draining; }
 
+  // Suggests `address` to up to `player_count` players that have not moved recently.
+  void redirect_players(std::string_view address, size_t player_count);
+
   const GatewayStatistics& get_statistics() const { return context_.statistics; }
 
  private:
@@ -47,6 +50,7 @@ class Gateway final : private ClientConnection::Owner {
 
   void disconnect_unreachable_players();
   void suggest_redirects();
+  bool try_redirect(Client& client, std::string_view address);
 
   GatewayContext context_;
   const NodeId local_node_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/placement.h"
+#include "cluster/topology_format.h"
 
 namespace subspace {
 namespace {
@@ -30,6 +31,7 @@ void add_groups(const internal::Topology& topology, const ControlResults& report
       if (!replica.is_leader() || replica.term() < leader_terms[replica.group()]) continue;
       leader_terms[replica.group()] = replica.term();
       group.set_leader(node.value);
+      *group.mutable_load() = replica.load();
       group.set_max_lag_entries(replica.max_lag_entries());
       group.set_has_converged(replica.has_converged() &&
                               report.topology_version() == topology.version());
@@ -37,10 +39,13 @@ void add_groups(const internal::Topology& topology, const ControlResults& report
   }
 }
 
-const char* get_node_state(const internal::NodeStatus& node, bool is_planned) {
+const char* get_node_state(const internal::Topology& topology, const internal::NodeStatus& node) {
+  const uint32_t id = node.record().id();
+  const bool is_planned = std::ranges::count(topology.planned_node_ids(), id) != 0;
   if (node.record().is_draining()) {
     return node.replica_count() == 0 && !is_planned ? kDrainedState : "draining";
   }
+  if (is_fenced(topology, id)) return kFencedState;
   if (!node.has_report()) return "unreachable";
   return node.report().readiness_error().empty() ? "ready" : "unready";
 }
@@ -62,8 +67,7 @@ void add_nodes(const internal::Topology& topology, const ControlResults& reports
       *node.mutable_report() = report->second.node_report();
       node.mutable_report()->clear_replicas();
     }
-    node.set_state(
-        get_node_state(node, std::ranges::count(topology.planned_node_ids(), record.id()) != 0));
+    node.set_state(get_node_state(topology, node));
   }
 }
 

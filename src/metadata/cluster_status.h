@@ -8,6 +8,7 @@
 namespace subspace {
 
 inline constexpr char kDrainedState[] = "drained";
+inline constexpr char kFencedState[] = "fenced";
 
 // Combines the node reports in `reports`. A node without one is unreachable.
 internal::ClusterStatus summarize_cluster(const internal::Topology& topology,

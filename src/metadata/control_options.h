@@ -18,6 +18,11 @@ struct ControlOptions {
   Duration leader_return_delay = 10s;
   // Each node starts at most one such transfer in this time, because players follow leaders.
   Duration leader_transfer_interval = 1s;
+
+  // The time constant of the average of each shard's load.
+  Duration load_averaging_time = 60s;
+  // At most one shard moves for its load in this time.
+  Duration load_move_interval = 20s;
 };
 
 }  // namespace subspace

@@ -51,18 +51,21 @@ void Controller::start_round() {
 
 void Controller::finish_round(const ControlResults& reports) {
   is_collecting_ = false;
-  const internal::Topology* topology = metadata_.find_proposal_base();
-  if (topology == nullptr) return;
-  const internal::ClusterStatus status = summarize_cluster(*topology, reports);
+  const internal::Topology* base = metadata_.find_proposal_base();
+  if (base == nullptr) return;
+  internal::Topology topology = *base;
+  *topology.mutable_fenced_node_ids() = metadata_.get_fenced_nodes();
+  const internal::ClusterStatus status = summarize_cluster(topology, reports);
   const std::set<uint32_t> lost_nodes = update_lost_nodes(status);
   if (changes_.empty()) {
-    return propose_if_changed(
-        plan_moves(*topology, status, lost_nodes, options_.max_incoming_moves),
-        [](const StatusOr<internal::ControlResult>& /*result*/) {});
+    topology = plan_moves(std::move(topology), status, lost_nodes, options_.max_incoming_moves);
+    load_planner_.plan_round(topology, status, loop_.get_time());
+    return propose_if_changed(std::move(topology),
+                              [](const StatusOr<internal::ControlResult>& /*result*/) {});
   }
   Change change = std::move(changes_.front());
   changes_.pop_front();
-  StatusOr<internal::Topology> changed = apply_membership_change(*topology, status, change.request);
+  StatusOr<internal::Topology> changed = apply_membership_change(topology, status, change.request);
   log_info("operator: {}: {}", change.request.ShortDebugString(),
            changed.ok() ? "accepted" : "refused");
   if (!changed.ok()) return change.on_done(changed.status());
@@ -76,6 +79,8 @@ std::set<uint32_t> Controller::update_lost_nodes(const internal::ClusterStatus& 
     const uint32_t id = node.record().id();
     if (node.has_report() || node.record().is_gateway_only()) {
       absence_starts_.erase(id);
+    } else if (node.state() == kFencedState) {
+      lost_nodes.insert(id);
     } else if (now - absence_starts_.emplace(id, now).first->second >= options_.rebuild_delay) {
       SUBSPACE_COUNT_PATH("node_absent_past_rebuild_delay");
       lost_nodes.insert(id);

@@ -7,6 +7,7 @@
 #include "common/timer.h"
 #include "metadata/control_channel.h"
 #include "metadata/control_options.h"
+#include "metadata/load_planner.h"
 #include "metadata/metadata_group.h"
 
 namespace subspace {
@@ -37,6 +38,7 @@ class Controller {
   MetadataGroup& metadata_;
   ControlChannel& channel_;
   const ControlOptions options_;
+  LoadPlanner load_planner_{options_};
   bool is_collecting_ = false;
   std::deque<Change> changes_;
   // When each unreachable node was first missed by this leader.

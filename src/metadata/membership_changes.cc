@@ -19,6 +19,11 @@ Status make_refusal(fmt::format_string<Arguments...> format, Arguments&&... argu
   return absl::FailedPreconditionError(fmt::vformat(format, fmt::make_format_args(arguments...)));
 }
 
+Status check_is_member(const internal::Topology& topology, uint32_t node_id) {
+  if (find_node_record(topology, NodeId(node_id)) != nullptr) return absl::OkStatus();
+  return absl::NotFoundError(fmt::format("the cluster has no node {}", node_id));
+}
+
 Status add_node(internal::Topology& topology, const internal::NodeRecord& record) {
   SUBSPACE_RETURN_IF_ERROR(parse_address(record.peer_address()).status());
   SUBSPACE_RETURN_IF_ERROR(parse_address(record.client_address()).status());
@@ -120,9 +125,21 @@ StatusOr<internal::Topology> apply_membership_change(internal::Topology topology
   return topology;
 }
 
-Status check_is_member(const internal::Topology& topology, uint32_t node_id) {
-  if (find_node_record(topology, NodeId(node_id)) != nullptr) return absl::OkStatus();
-  return absl::NotFoundError(fmt::format("the cluster has no node {}", node_id));
+Status check_can_fence(const internal::Topology& topology, const NodeIdList& node_ids) {
+  for (const uint32_t id : node_ids) SUBSPACE_RETURN_IF_ERROR(check_is_member(topology, id));
+  for (int group = 0; group < topology.placements_size(); ++group) {
+    std::vector<NodeId> survivors = list_holders(topology.placements(group));
+    const size_t lost_count = std::erase_if(survivors, [&](NodeId node) {
+      return is_fenced(topology, node.value) || std::ranges::count(node_ids, node.value) != 0;
+    });
+    // Half may suffice, because not all holders of a moving group vote.
+    if (survivors.size() >= lost_count) continue;
+    return make_refusal(
+        "group {} would lose {} of its {} replicas for good; start one of them, or restore a "
+        "backup",
+        group, lost_count, lost_count + survivors.size());
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace subspace

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/topology_format.h"
 #include "common/status.h"
 #include "subspace/internal/control.pb.h"
 
@@ -13,7 +14,7 @@ StatusOr<internal::Topology> apply_membership_change(internal::Topology topology
                                                      const internal::ClusterStatus& status,
                                                      const internal::ControlRequest& request);
 
-// Fails with kNotFound unless `topology` lists `node_id`.
-Status check_is_member(const internal::Topology& topology, uint32_t node_id);
+// Fails unless `node_ids` are members without which every group can still form a quorum.
+Status check_can_fence(const internal::Topology& topology, const NodeIdList& node_ids);
 
 }  // namespace subspace

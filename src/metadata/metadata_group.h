@@ -21,6 +21,10 @@ class MetadataGroup {
   // The newest decided topology if this node leads and has no proposal in flight, or else null.
   const internal::Topology* find_proposal_base() const;
   bool is_leader() const;
+  // May hold more than any decided topology, because fencing needs no quorum.
+  const NodeIdList& get_fenced_nodes() const {
+    return topologies_.find_topology()->fenced_node_ids();
+  }
 
   // `topology` is an edited copy of find_proposal_base(). `on_done` gets kUnavailable if leadership
   // is lost first, in which case the proposal may still take effect.

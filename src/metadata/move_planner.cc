@@ -13,13 +13,11 @@
 namespace subspace {
 namespace {
 
-using NodeList = google::protobuf::RepeatedField<uint32_t>;
-
-bool contains_node(const NodeList& nodes, uint32_t node) {
+bool contains_node(const NodeIdList& nodes, uint32_t node) {
   return std::ranges::count(nodes, node) != 0;
 }
 
-void erase_node(NodeList& nodes, uint32_t node) {
+void erase_node(NodeIdList& nodes, uint32_t node) {
   nodes.erase(std::remove(nodes.begin(), nodes.end(), node), nodes.end());
 }
 

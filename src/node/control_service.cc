@@ -84,6 +84,10 @@ void ControlService::execute_locally(const internal::ControlRequest& request,
     collect_status(std::move(on_done));
   } else if (request.has_recover_cluster()) {
     recover_cluster(request.recover_cluster(), std::move(on_done));
+  } else if (request.has_fence_nodes()) {
+    node_.get_context().topologies.fence_nodes(
+        request.fence_nodes().lost_node_ids(),
+        [on_done = std::move(on_done)]() mutable { on_done(internal::ControlResult()); });
   } else if (data != nullptr && request.has_recover_replicas()) {
     on_done(recover_replicas(*data->replicas, request.recover_replicas()));
   } else if (data != nullptr && is_membership_change(request)) {
@@ -112,8 +116,12 @@ internal::NodeReport ControlService::make_report() const {
     *report.mutable_disk_bytes() = data->storage_monitor.get_disk_bytes();
     *report.mutable_growth_bytes_per_hour() = data->storage_monitor.get_growth_per_hour();
     for (const ShardId group : data->replicas->list_groups()) {
-      *report.add_replicas() = make_replica_report(*data->replicas->get_group_status(group),
-                                                   data->reconciler->has_converged(group));
+      internal::ReplicaReport& replica = *report.add_replicas() = make_replica_report(
+          *data->replicas->get_group_status(group), data->reconciler->has_converged(group));
+      if (const std::optional<ShardLoad> load = data->shard_server.find_load(group)) {
+        replica.mutable_load()->set_player_count(load->player_count);
+        replica.mutable_load()->set_commands_per_second(load->commands_per_second);
+      }
     }
   }
   return report;
@@ -136,11 +144,29 @@ void ControlService::recover_cluster(const internal::RecoverCluster& request,
                                      ControlCallback on_done) {
   const internal::Topology& topology = *node_.find_topology();
   for (const uint32_t id : request.lost_node_ids()) {
-    if (const Status status = check_is_member(topology, id); !status.ok()) return on_done(status);
     if (!node_.get_context().mesh.is_link_up(NodeId(id))) continue;
     return on_done(absl::FailedPreconditionError(fmt::format("node {} is reachable", id)));
   }
+  if (const Status status = check_can_fence(topology, request.lost_node_ids()); !status.ok()) {
+    return on_done(status);
+  }
   log_warning("operator: recover_cluster {{ {} }}", request.ShortDebugString());
+  internal::ControlRequest broadcast;
+  *broadcast.mutable_fence_nodes() = request;
+  channel_.call_nodes(
+      list_data_nodes(topology), broadcast,
+      [this, request, on_done = std::move(on_done)](const ControlResults& results) mutable {
+        request_replica_recovery(request, results, std::move(on_done));
+      });
+}
+
+// A lost node may hold entries and votes that contradict what the others decide without it, so only
+// nodes that have stored the fence go on.
+void ControlService::request_replica_recovery(const internal::RecoverCluster& request,
+                                              const ControlResults& fence_results,
+                                              ControlCallback on_done) {
+  std::vector<NodeId> nodes;
+  for (const auto& [node, result] : fence_results) nodes.push_back(node);
   internal::ControlRequest broadcast;
   *broadcast.mutable_recover_replicas() = request;
   auto add_counts = [on_done = std::move(on_done)](const ControlResults& results) mutable {
@@ -150,7 +176,7 @@ void ControlService::recover_cluster(const internal::RecoverCluster& request,
     total.set_recovered_replica_count(replica_count);
     on_done(total);
   };
-  channel_.call_nodes(list_data_nodes(topology), broadcast, std::move(add_counts));
+  channel_.call_nodes(nodes, broadcast, std::move(add_counts));
 }
 
 }  // namespace subspace

@@ -13,7 +13,8 @@ GatewayOptions make_gateway_options(const NodeContext& node) {
 
 }  // namespace
 
-GatewayServices::GatewayServices(NodeContext& node, const UniverseRules& rules)
+GatewayServices::GatewayServices(NodeContext& node, const UniverseRules& rules,
+                                 ControlChannel& channel)
     : validator(rules.settings, rules.solar_system),
       directory(node.loop, Milliseconds(rules.settings.subspace_retention_ms())),
       shards(node.loop, node.mesh, node.router, rules.settings),
@@ -21,7 +22,8 @@ GatewayServices::GatewayServices(NodeContext& node, const UniverseRules& rules)
       operations(rules.settings, validator, node.clock, shards, views, directory),
       gateway({node.loop, rules.settings, validator, node.tokens, node.router, shards, directory,
                views, operations},
-              node.id, make_gateway_options(node), [&node] { return node.is_overloaded(); }) {
+              node.id, make_gateway_options(node), [&node] { return node.is_overloaded(); }),
+      connection_balancer(node, channel, gateway) {
   shards.set_directory_listener(&directory);
 }
 

@@ -2,6 +2,7 @@
 
 #include "gateway/gateway.h"
 #include "model/validation.h"
+#include "node/connection_balancer.h"
 #include "node/node_context.h"
 #include "node/universe_rules.h"
 #include "operations/operator_service.h"
@@ -13,7 +14,7 @@ namespace subspace {
 
 // What every member of a cluster runs. Each member uses only those declared before it.
 struct GatewayServices {
-  GatewayServices(NodeContext& node, const UniverseRules& rules);
+  GatewayServices(NodeContext& node, const UniverseRules& rules, ControlChannel& channel);
 
   void apply_topology(const internal::Topology& topology, NodeId local_node);
 
@@ -23,6 +24,7 @@ struct GatewayServices {
   ViewService views;
   OperatorService operations;
   Gateway gateway;
+  ConnectionBalancer connection_balancer;
 };
 
 }  // namespace subspace

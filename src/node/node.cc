@@ -10,6 +10,7 @@ namespace subspace {
 StatusOr<std::unique_ptr<Node>> Node::open(NodeDependencies dependencies, NodeOptions options) {
   std::unique_ptr<Node> node(new Node(std::move(dependencies), std::move(options)));
   NodeContext& context = node->context_;
+  context.topologies.set_fence_listener([&context](NodeId id) { context.mesh.fence_node(id); });
   SUBSPACE_RETURN_IF_ERROR(context.topologies.load());
   if (const internal::Topology* topology = node->find_topology()) {
     SUBSPACE_RETURN_IF_ERROR(node->start_services(*topology));
@@ -106,7 +107,7 @@ Status Node::start_services(const internal::Topology& topology) {
   if (record == nullptr || gateway_services_) return absl::OkStatus();
   SUBSPACE_ASSIGN_OR_RETURN(rules_, make_universe_rules(topology.settings()));
   context_.clock.raise_to(ClusterTime(topology.start_time()));
-  gateway_services_ = std::make_unique<GatewayServices>(context_, *rules_);
+  gateway_services_ = std::make_unique<GatewayServices>(context_, *rules_, control_.get_channel());
   if (record->is_gateway_only()) return absl::OkStatus();
   auto data_services = std::make_unique<DataServices>(context_, *rules_, gateway_services_->shards,
                                                       control_.get_channel());

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <string>
+#include <utility>
 
 #include "replication/state_machine.h"
 
@@ -17,11 +18,14 @@ class ProposalQueue {
   // Returns false, and drops `command`, if the queue is full.
   bool propose_command(std::string_view command);
   void propose_queued_commands();
+  // The number of propose_command() calls since the last call.
+  size_t take_command_count() { return std::exchange(command_count_, 0); }
 
  private:
   Replica& replica_;
   std::deque<std::string> commands_;
   size_t queued_bytes_ = 0;
+  size_t command_count_ = 0;
 };
 
 }  // namespace subspace

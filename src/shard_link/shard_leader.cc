@@ -9,6 +9,7 @@ namespace {
 
 constexpr uint64_t kTicksPerMailboxTick = 100ms / ShardLeader::kTickInterval;
 constexpr uint64_t kTicksPerLoginScan = 250ms / ShardLeader::kTickInterval;
+constexpr size_t kLoginScansPerSecond = 1s / ShardLeader::kTickInterval / kTicksPerLoginScan;
 
 }  // namespace
 
@@ -121,9 +122,9 @@ void ShardLeader::tick(uint64_t tick_count) {
 }
 
 void ShardLeader::scan_logins() {
-  replica_.set_idle_interval(login_monitor_.scan_logins() > 0
-                                 ? context_.options.idle_interval_with_players
-                                 : context_.options.idle_interval);
+  load_ = {login_monitor_.scan_logins(), proposals_.take_command_count() * kLoginScansPerSecond};
+  replica_.set_idle_interval(load_.player_count > 0 ? context_.options.idle_interval_with_players
+                                                    : context_.options.idle_interval);
 }
 
 }  // namespace subspace

@@ -30,6 +30,7 @@ class ShardLeader {
   void schedule_flush();
   // All leaders of a node get the same `tick_count`, so their periodic messages share frames.
   void tick(uint64_t tick_count);
+  const ShardLoad& get_load() const { return load_; }
 
  private:
   void attach_gateway(NodeId sender, const link::Header& header, const link::Attach& request);
@@ -46,6 +47,7 @@ class ShardLeader {
   QueryService queries_;
   MailboxTransport mailbox_transport_;
   std::optional<FloorCoordinator> floor_coordinator_;
+  ShardLoad load_;
   bool is_flush_scheduled_ = false;
   TaskScope tasks_;
 };

@@ -29,6 +29,11 @@ StateMachineLoader ShardServer::make_loader() {
   };
 }
 
+std::optional<ShardLoad> ShardServer::find_load(ShardId shard) const {
+  const ShardLeader* leader = find_leader(shard);
+  return leader != nullptr ? std::optional(leader->get_load()) : std::nullopt;
+}
+
 bool ShardServer::on_message(NodeId sender, std::string_view message) {
   link::FrameReader frame(message);
   if (frame.has_failed()) return false;

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 
 #include "common/timer.h"
 #include "replication/state_machine.h"
@@ -22,6 +23,8 @@ class ShardServer : private PeerHandler {
 
   // For the groups below Settings.shard_count.
   StateMachineLoader make_loader();
+  // Empty unless this node leads `shard`.
+  std::optional<ShardLoad> find_load(ShardId shard) const;
 
  private:
   bool on_message(NodeId sender, std::string_view message) override;

@@ -38,6 +38,11 @@ struct ShardServerOptions {
   Duration purge_interval = 6h;
 };
 
+struct ShardLoad {
+  size_t player_count = 0;
+  size_t commands_per_second = 0;
+};
+
 struct ShardServerContext : ShardServerDependencies {
   ShardServerOptions options;
 };

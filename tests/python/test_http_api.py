@@ -36,6 +36,20 @@ def test_only_probes_are_served_without_an_operator_token(admin):
         assert statuses == [401, 401, 403], path
 
 
+async def test_monitor_token_reads_only_metrics_and_cluster_status(admin):
+    issued_token = admin.run_command("token", "--monitor").strip()
+    methods_by_path = admin.fetch_json("/openapi.json")["paths"]
+    methods_by_path |= {f"/v1/backup/{name}": ["post"] for name in ("start", "read", "restore")}
+    for token in (issued_token, admin.cluster.sign_token("--monitor")):
+        for path, methods in methods_by_path.items():
+            is_allowed = path in ("/healthz", "/readyz", "/metrics", "/v1/cluster/status")
+            status, _ = admin.send_request(path, {} if "post" in methods else None, token)
+            assert status == (200 if is_allowed else 403), path
+    with pytest.raises(RequestError, match="monitor token"):
+        async with Endpoint(admin.cluster, "tcp").make_client(issued_token):
+            pass
+
+
 def test_responses_match_the_openapi_schemas(admin):
     document = admin.fetch_json("/openapi.json")
     bodies = {"/v1/operator/create_vessels": {"vessels": [make_imported_vessel()]},

@@ -76,7 +76,7 @@ TEST(PlacementTest, EqualMachinesGetEvenLoadAndASmallCover) {
       EXPECT_EQ(check_survives_machine_loss(topology), absl::OkStatus());
       EXPECT_EQ(count_replicas(topology, 3).size(), data_node_count);
       EXPECT_LE(get_spread(count_replicas(topology, 3)), 1);
-      EXPECT_LE(get_spread(count_replicas(topology, 1)), 2);
+      EXPECT_LE(get_spread(count_replicas(topology, 1)), 1);
       // A cell of five needs five machines; with four there are two cells of four instead.
       const int extra_count = machine_count == 4 && data_node_count % 3 == 2 ? 1 : 0;
       EXPECT_TRUE(has_cover(list_copysets(topology), (data_node_count + 2) / 3 + extra_count));

@@ -1,0 +1,97 @@
+#include "common/log.h"
+#include "unit/node/cluster_fixture.h"
+
+namespace subspace {
+namespace {
+
+constexpr NodeId kLostNode{3};
+constexpr std::array kSurvivors = {NodeId(1), NodeId(2)};
+
+// The survivors recover from old disks, so the lost node has later terms than any of their entries.
+class RecoveredCluster : public testing::TestWithParam<uint64_t> {
+ protected:
+  void SetUp() override {
+    set_log_level(LogLevel::kOff);
+    SUBSPACE_ASSERT_OK(cluster_.initialize());
+    SUBSPACE_ASSERT_OK(cluster_.wait_until_ready());
+    std::map<NodeId, DiskImage> images;
+    for (const NodeId node : kSurvivors) images[node] = get_disk(node).save_image();
+    for (int count = 0; count < 5; ++count) {
+      restart_all_nodes();
+      SUBSPACE_ASSERT_OK(cluster_.wait_until_ready());
+    }
+    for (const NodeId node : cluster_.list_nodes()) cluster_.cut_power(node);
+    for (const NodeId node : kSurvivors) {
+      get_disk(node).restore_image(images[node]);
+      SUBSPACE_ASSERT_OK(cluster_.restart_node(node));
+    }
+    SUBSPACE_ASSERT_OK(recover_without(kLostNode));
+    SUBSPACE_ASSERT_OK(cluster_.wait_until_ready());
+    vessel_ = cluster_.connect_player(PlayerId(1))->launch(make_landed_vessel()).value();
+  }
+
+  SimulatedDisk& get_disk(NodeId node) { return cluster_.get_machine(node).get_disk(); }
+
+  void restart_all_nodes() {
+    for (const NodeId node : cluster_.list_nodes()) cluster_.cut_power(node);
+    for (const NodeId node : cluster_.list_nodes()) SUBSPACE_ASSERT_OK(cluster_.restart_node(node));
+  }
+
+  Status recover_without(NodeId node) {
+    simulation_.run_for(5s);
+    internal::ControlRequest request;
+    request.mutable_recover_cluster()->add_lost_node_ids(node.value);
+    return cluster_.execute_request(request, kSurvivors[0]).status();
+  }
+
+  void expect_lost_node_has_no_effect() {
+    simulation_.run_for(10s);
+    Node* node = cluster_.find_node(kLostNode);
+    ASSERT_NE(node, nullptr);
+    EXPECT_FALSE(node->check_readiness().ok());
+    EXPECT_EQ(cluster_.get_status()->nodes(2).state(), "fenced");
+    EXPECT_EQ(cluster_.connect_player(PlayerId(1))->get_vessel(vessel_).error().message(), "");
+  }
+
+  Simulation simulation_{GetParam()};
+  SimulatedCluster cluster_{simulation_};
+  VesselId vessel_;
+};
+
+TEST_P(RecoveredCluster, RefusesLostNodeThatReturnsWithItsData) {
+  SUBSPACE_ASSERT_OK(cluster_.restart_node(kLostNode));
+  expect_lost_node_has_no_effect();
+}
+
+TEST_P(RecoveredCluster, KeepsFenceThroughPowerLoss) {
+  restart_all_nodes();
+  SUBSPACE_EXPECT_OK(recover_without(kLostNode));
+  expect_lost_node_has_no_effect();
+}
+
+TEST_P(RecoveredCluster, PassesFenceToEmptyDisk) {
+  cluster_.cut_power(kSurvivors[1]);
+  get_disk(kSurvivors[1]).wipe();
+  restart_all_nodes();
+  SUBSPACE_EXPECT_OK(recover_without(kLostNode));
+  EXPECT_FALSE(cluster_.find_node(kSurvivors[1])->get_context().mesh.is_link_up(kLostNode));
+  expect_lost_node_has_no_effect();
+}
+
+TEST_P(RecoveredCluster, RebuildsOnReplacementWithoutRebuildDelay) {
+  SUBSPACE_ASSERT_OK(cluster_.restart_node(kLostNode));
+  SUBSPACE_ASSERT_OK(cluster_.add_nodes({cluster_.create_node()}));
+  simulation_.run_for(30s);
+  EXPECT_EQ(cluster_.get_status()->under_replicated_group_count(), 0);
+  expect_lost_node_has_no_effect();
+}
+
+TEST_P(RecoveredCluster, RefusesToFenceMajority) {
+  cluster_.cut_power(kSurvivors[1]);
+  EXPECT_THAT(recover_without(kSurvivors[1]), FailsWith("would lose 2 of its 3 replicas"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RecoveredCluster, testing::Range<uint64_t>(1, 5));
+
+}  // namespace
+}  // namespace subspace
