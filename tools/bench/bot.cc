@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "bench/chat_actions.h"
+#include "bench/cluster_access.h"
 #include "history/prefetch.h"
 
 namespace subspace::bench {
@@ -19,9 +20,9 @@ bool has_stall_step(const Cohort& cohort) {
 }  // namespace
 
 Bot::Bot(BotEnvironment& environment, const BotPlan& plan, Meter& meter, Network& network,
-         ClientOptions options)
+         ClientObserver* observer)
     : network_(network),
-      options_(std::move(options)),
+      observer_(observer),
       session_(environment, plan, meter),
       view_meter_(meter, environment.cluster_time) {
   if (session_.get_cohort().pipeline_depth > 0) {
@@ -70,7 +71,10 @@ void Bot::finish_run(MonotonicTime end_time) {
 }
 
 void Bot::log_in(MonotonicTime time) {
-  ClientOptions options = options_;
+  if (stays_offline_) return;
+  // The same key has signed the operator's token, so signing does not fail.
+  ClientOptions options =
+      session_.get_environment().access.make_client_options({session_.get_player_id()}).value();
   options.observer = this;
   if (!writer_) options.focus = pilot_.get_focus();
   // A stalled reader must not rescue itself by reconnecting.
@@ -85,6 +89,22 @@ void Bot::log_out(MonotonicTime time) {
   pilot_.stop_activity(time);
   session_.set_online(false);
   send_logout_when_idle();
+}
+
+void Bot::leave_game(MonotonicTime time) {
+  stays_offline_ = true;
+  if (session_.is_online())
+    return pilot_.run_when_ready(time, std::bind_front(&Bot::log_out, this));
+  if (session_.has_client() && !is_logging_out_) session_.get_client().close();
+}
+
+// The next account of a group's member starts where the group did, and catches up.
+void Bot::change_account() {
+  session_.select_next_account();
+  pilot_.on_account_change();
+  vessel_actions_.reset_removable_vessels();
+  if (session_.get_cohort().subspace_count > 0)
+    group_moves_.schedule_rejoin(session_.get_client().get_subspace());
 }
 
 // A logout would leave the outcome of unanswered requests unknown.
@@ -160,6 +180,8 @@ void Bot::schedule_step(const Step& step, MonotonicTime time) {
   if (step.kind == StepKind::kSplit) group_moves_.schedule_split(step, time);
   if (step.kind == StepKind::kGather) group_moves_.schedule_gather(step, time);
   time += to_duration(session_.get_random().draw_fraction() * step.spread_s);
+  if (step.kind == StepKind::kLogout)
+    return session_.schedule_task(time, std::bind_front(&Bot::leave_game, this));
   pilot_.schedule_when_ready(time, std::bind_front(&Bot::run_step, this, std::cref(step)));
 }
 
@@ -169,9 +191,8 @@ void Bot::run_step(const Step& step, MonotonicTime time) {
     pilot_.start_next_activity(time);
   } else if (step.kind == StepKind::kStall) {
     network_.stall_connections();
-  } else if (step.kind == StepKind::kLogout) {
-    stays_offline_ = true;
-    log_out(time);
+  } else if (step.kind == StepKind::kSetTradeRate) {
+    trader_.set_rate(step.trades_per_second, time);
   } else if (step.kind == StepKind::kSync) {
     v1::Sync sync;
     sync.set_subspace_name(step.event);
@@ -218,20 +239,21 @@ void Bot::on_connection_lost(const v1::Error&) {
 
 void Bot::on_close(const v1::Error&) {
   const MonotonicTime now = session_.get_time();
-  is_logging_out_ = false;
   session_.get_meter().publish_subspace(session_.get_bot().index, SubspaceId());
   session_.set_online(false);
   pilot_.stop_activity(now);
   landing_meter_.abandon_waits(now);
-  if (!stays_offline_) schedule_login(now + kOfflineDuration);
+  if (stays_offline_) return;
+  if (std::exchange(is_logging_out_, false)) change_account();
+  schedule_login(now + kOfflineDuration);
 }
 
 void Bot::on_connection_open(uint64_t number, std::string_view address) {
-  if (options_.observer != nullptr) options_.observer->on_connection_open(number, address);
+  if (observer_ != nullptr) observer_->on_connection_open(number, address);
 }
 
 void Bot::on_frame_sent(uint64_t number, const v1::ClientFrame& frame, std::string_view bytes) {
-  if (options_.observer != nullptr) options_.observer->on_frame_sent(number, frame, bytes);
+  if (observer_ != nullptr) observer_->on_frame_sent(number, frame, bytes);
 }
 
 void Bot::on_frame_received(uint64_t number, const v1::ServerFrame& frame, std::string_view bytes) {
@@ -244,11 +266,11 @@ void Bot::on_frame_received(uint64_t number, const v1::ServerFrame& frame, std::
     session_.get_meter().record_refusal(frame.disconnect().code());
     if (frame.disconnect().code() == v1::OVERLOADED) landing_meter_.on_login_refused();
   }
-  if (options_.observer != nullptr) options_.observer->on_frame_received(number, frame, bytes);
+  if (observer_ != nullptr) observer_->on_frame_received(number, frame, bytes);
 }
 
 void Bot::on_connection_close(uint64_t number, const v1::Error& reason) {
-  if (options_.observer != nullptr) options_.observer->on_connection_close(number, reason);
+  if (observer_ != nullptr) observer_->on_connection_close(number, reason);
 }
 
 }  // namespace subspace::bench

@@ -6,6 +6,7 @@
 #include "bench/landing_meter.h"
 #include "bench/pipelined_writer.h"
 #include "bench/stallable_network.h"
+#include "bench/trader.h"
 #include "bench/vessel_actions.h"
 #include "bench/view_meter.h"
 
@@ -15,9 +16,9 @@ namespace subspace::bench {
 // what its client receives to the meters.
 class Bot final : private ClientListener, private ClientObserver {
  public:
-  // All traffic is also passed to options.observer, if there is one.
+  // All traffic is also passed to `observer`, unless it is null.
   Bot(BotEnvironment& environment, const BotPlan& plan, Meter& meter, Network& network,
-      ClientOptions options);
+      ClientObserver* observer);
 
   // Does nothing if the cohort has its own login time.
   void schedule_ramp_login(MonotonicTime ramp_start_time);
@@ -34,7 +35,9 @@ class Bot final : private ClientListener, private ClientObserver {
   void schedule_login(MonotonicTime time);
   void log_in(MonotonicTime time);
   void log_out(MonotonicTime time);
+  void leave_game(MonotonicTime time);
   void send_logout_when_idle();
+  void change_account();
   void start_playing();
   void schedule_action(MonotonicTime previous_time);
   void run_action(Action action, MonotonicTime time);
@@ -56,11 +59,12 @@ class Bot final : private ClientListener, private ClientObserver {
   void on_connection_close(uint64_t number, const v1::Error& reason) override;
 
   StallableNetwork network_;
-  ClientOptions options_;
+  ClientObserver* observer_;
   Session session_;
   Pilot pilot_{session_};
   VesselActions vessel_actions_{session_, pilot_};
   GroupMoves group_moves_{session_, pilot_};
+  Trader trader_{session_, pilot_};
   LandingMeter landing_meter_{session_};
   ViewMeter view_meter_;
   std::unique_ptr<PipelinedWriter> writer_;

@@ -6,17 +6,32 @@ namespace subspace::bench {
 namespace {
 
 constexpr char kGlobalChannelName[] = "global";
+constexpr size_t kMaxChatReaderCount = 5000;
 
-v1::Channel get_channel(const Plan& plan, ChannelKind kind, size_t bot_index) {
+v1::Channel get_channel(const Session& session, ChannelKind kind, size_t bot_index) {
+  const Plan& plan = session.get_plan();
   if (kind == ChannelKind::kGlobal) return make_channel(kGlobalChannelName);
   if (kind == ChannelKind::kGroup) return make_channel(plan.get_chat_group(bot_index));
-  if (kind == ChannelKind::kDirect) return make_channel(plan.get_player_id(bot_index));
+  if (kind == ChannelKind::kDirect) return make_channel(session.get_player_id(bot_index));
   return make_channel(
       fmt::format("region-{}", bot_index % plan.scenario.chat.regional_channel_count));
 }
 
-Wait get_wait(const v1::Channel& channel) {
-  return channel.name() == kGlobalChannelName ? Wait::kChatBroadcast : Wait::kChat;
+size_t estimate_reader_count(const Plan& plan, const v1::Channel& channel) {
+  if (channel.has_player_id()) return 1;
+  if (channel.name() == kGlobalChannelName) return plan.bots.size();
+  const ChatSpec& chat = plan.scenario.chat;
+  return plan.bots.size() /
+         (channel.has_group_id() ? chat.group_channel_count : chat.regional_channel_count);
+}
+
+// A small global channel counts for both waits, so that a scaled-down run has samples of each.
+void record_chat_wait(const Session& session, const v1::Channel& channel, Duration duration) {
+  const bool is_large = estimate_reader_count(session.get_plan(), channel) > kMaxChatReaderCount;
+  if (!is_large) session.get_meter().record_wait(Wait::kChat, duration);
+  if (is_large || channel.name() == kGlobalChannelName) {
+    session.get_meter().record_wait(Wait::kChatBroadcast, duration);
+  }
 }
 
 }  // namespace
@@ -24,7 +39,7 @@ Wait get_wait(const v1::Channel& channel) {
 void join_channels(Session& session) {
   for (const ChannelKind kind : list_enumerators<ChannelKind>()) {
     v1::JoinChannel request;
-    *request.mutable_channel() = get_channel(session.get_plan(), kind, session.get_bot().index);
+    *request.mutable_channel() = get_channel(session, kind, session.get_bot().index);
     session.send_request(std::move(request), session.get_time());
   }
 }
@@ -37,14 +52,13 @@ void send_chat_message(Session& session, MonotonicTime scheduled_time) {
   const size_t reader_index =
       kind == ChannelKind::kDirect ? random.draw_index(plan.bots.size()) : session.get_bot().index;
   v1::SendChat request;
-  *request.mutable_channel() = get_channel(plan, kind, reader_index);
+  *request.mutable_channel() = get_channel(session, kind, reader_index);
   request.set_text(fmt::format("{} requesting a rendezvous with vessel {:x}",
                                scheduled_time.time_since_epoch().count(), random.draw_bits()));
-  const Wait wait = get_wait(request.channel());
-  session.send_request(std::move(request), scheduled_time,
-                       [&session, wait](const v1::Reply& reply) {
+  session.send_request(request, scheduled_time,
+                       [&session, channel = request.channel()](const v1::Reply& reply) {
                          if (is_server_failure(reply))
-                           session.get_meter().record_infinite_wait(wait);
+                           record_chat_wait(session, channel, Duration::max());
                        });
 }
 
@@ -53,8 +67,8 @@ void measure_chat_message(Session& session, const v1::ChatMessage& message) {
   int64_t send_time_ns = 0;
   std::from_chars(text.data(), text.data() + text.size(), send_time_ns);
   if (send_time_ns <= 0) return;
-  session.get_meter().record_wait(get_wait(message.channel()),
-                                  session.get_time() - MonotonicTime(Duration(send_time_ns)));
+  record_chat_wait(session, message.channel(),
+                   session.get_time() - MonotonicTime(Duration(send_time_ns)));
 }
 
 }  // namespace subspace::bench

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 
 #include "common/time.h"
 
@@ -21,10 +22,16 @@ class ClusterTimeEstimator {
     origin_ = std::min(origin_, origin);
   }
 
+  // Of an acknowledged write. A frame states the time of a committed entry, so even the least
+  // delayed one is late by nearly the shortest round trip.
+  void add_round_trip(Duration round_trip) {
+    min_round_trip_ = std::min(min_round_trip_.value_or(round_trip), round_trip);
+  }
+
   // Requires a sample. Times more than a century from cluster time 0 are clamped.
   MonotonicTime to_monotonic_time(ClusterTime time) const {
     constexpr Milliseconds kLimit = 36'500 * kDay;
-    return std::min(origin_, previous_origin_) +
+    return std::min(origin_, previous_origin_) - min_round_trip_.value_or(0s) +
            std::clamp(Milliseconds(time.value), -kLimit, kLimit);
   }
 
@@ -35,6 +42,7 @@ class ClusterTimeEstimator {
   MonotonicTime origin_;
   MonotonicTime previous_origin_;
   MonotonicTime period_end_;
+  std::optional<Duration> min_round_trip_;
 };
 
 }  // namespace subspace::bench

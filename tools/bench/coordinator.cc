@@ -11,6 +11,7 @@
 #include "bench/recording.h"
 #include "bench/report.h"
 #include "bench/sampler.h"
+#include "bench/worker.h"
 #include "config/text_file.h"
 
 namespace subspace::bench {
@@ -18,6 +19,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr size_t kNodesPerImporter = 2;
+constexpr size_t kMaxImporterCount = 8;
 // The ramp fails if no further bot logs in for this long.
 constexpr Duration kRampStallTimeout = 60s;
 constexpr Duration kProgressInterval = 5s;
@@ -74,11 +77,12 @@ class Coordinator {
   StatusOr<Report> run_scenario() {
     SUBSPACE_ASSIGN_OR_RETURN(const ClusterAccess access, open_cluster());
     SUBSPACE_ASSIGN_OR_RETURN(const ImportedIds ids, populate_cluster(access));
+    const WorkerInput input{plan_, ids, access, shared_, options_.record_directory};
     sampler_.emplace(cluster_.get(), workers_, shared_);
     fmt::print("Starting {} bots in {} workers{}\n", plan_.bots.size(), shared_.get_worker_count(),
                describe_cpus(options_.bot_cpus));
-    SUBSPACE_RETURN_IF_ERROR(workers_.start_workers(
-        {plan_, ids, access, shared_, options_.record_directory}, options_.bot_cpus));
+    SUBSPACE_RETURN_IF_ERROR(workers_.start_workers(shared_.get_worker_count(), options_.bot_cpus,
+                                                    std::bind_front(run_worker, input)));
     SUBSPACE_RETURN_IF_ERROR(wait_for_ramp());
     SUBSPACE_RETURN_IF_ERROR(measure_scenario(ids));
     if (!options_.skips_check) {
@@ -106,22 +110,46 @@ class Coordinator {
 
   StatusOr<ImportedIds> populate_cluster(const ClusterAccess& access) {
     const MonotonicTime start_time = get_time();
-    SUBSPACE_ASSIGN_OR_RETURN(Recording recording,
-                              Recording::open(options_.record_directory, "population"));
-    SUBSPACE_ASSIGN_OR_RETURN(ClientRuntime runtime, access.make_runtime());
-    SUBSPACE_ASSIGN_OR_RETURN(ClientOptions options, access.make_operator_options());
-    options.observer = recording.add_observer();
-    BlockingClient client(std::move(runtime), std::move(options));
-    const StatusOr<ImportedIds> ids = populate_universe(plan_, client);
-    if (cluster_) SUBSPACE_RETURN_IF_ERROR(cluster_->check_processes());
-    SUBSPACE_RETURN_IF_ERROR(ids.status());
-    client.get_client().close();
-    SUBSPACE_RETURN_IF_ERROR(recording.flush());
-    result_.vessel_count = ids->total_count;
+    SUBSPACE_RETURN_IF_ERROR(run_operators(
+        access, "accounts", 1,
+        [&](size_t, BlockingClient& client) { return create_accounts(plan_, client); }));
+    const VesselImport vessel_import(plan_);
+    const size_t part_count =
+        std::clamp<size_t>(plan_.scenario.node_count / kNodesPerImporter, 2, kMaxImporterCount);
+    const auto import_part = [&](size_t index, BlockingClient& client) {
+      return vessel_import.import_part({index, part_count}, client);
+    };
+    SUBSPACE_RETURN_IF_ERROR(run_operators(access, "population", part_count, import_part));
+    ImportedIds ids = vessel_import.get_ids();
+    result_.vessel_count = ids.total_count;
     result_.population_s = (get_time() - start_time) / kSecond;
     fmt::print("Created the accounts and {} vessels in {:.1f} s\n", result_.vessel_count,
                result_.population_s);
     return ids;
+  }
+
+  // Runs `task` in `process_count` processes, each with a recorded operator client of its own.
+  Status run_operators(const ClusterAccess& access, std::string_view record_name,
+                       size_t process_count,
+                       const std::function<Status(size_t, BlockingClient&)>& task) {
+    const auto run_operator = [&](size_t index) -> Status {
+      SUBSPACE_ASSIGN_OR_RETURN(
+          Recording recording,
+          Recording::open(options_.record_directory, fmt::format("{}{}", record_name, index)));
+      SUBSPACE_ASSIGN_OR_RETURN(ClientRuntime runtime, access.make_runtime());
+      SUBSPACE_ASSIGN_OR_RETURN(ClientOptions options, access.make_operator_options());
+      options.observer = recording.add_observer();
+      BlockingClient client(std::move(runtime), std::move(options));
+      SUBSPACE_RETURN_IF_ERROR(task(index, client));
+      client.get_client().close();
+      return recording.flush();
+    };
+    Status status = workers_.start_workers(process_count, {}, run_operator);
+    while (status.ok() && !workers_.get_pids().empty()) {
+      status = wait_until(get_time() + 20ms);
+      if (cluster_) SUBSPACE_RETURN_IF_ERROR(cluster_->check_processes());
+    }
+    return status;
   }
 
   Status wait_for_ramp() {

@@ -39,6 +39,15 @@ void GroupMoves::schedule_gather(const Step& step, MonotonicTime time) {
       std::bind_front(&GroupMoves::sync_to_leader, this, bot.group_leader_index));
 }
 
+void GroupMoves::schedule_rejoin(SubspaceId subspace) {
+  pilot_.run_when_ready(session_.get_time(), [this, subspace](MonotonicTime time) {
+    if (session_.get_client().get_subspace() >= subspace) return;
+    v1::Sync sync;
+    sync.set_subspace_id(subspace.value);
+    pilot_.start_sync(std::move(sync), time);
+  });
+}
+
 // Half of the members follow the leader's warp, and the others sync once it has ended.
 void GroupMoves::schedule_move(uint32_t leader_index, Milliseconds jump, MonotonicTime time) {
   if (session_.get_bot().index == leader_index) return schedule_jump(jump, time);
@@ -64,7 +73,7 @@ void GroupMoves::schedule_jump(Milliseconds jump, MonotonicTime time) {
 
 void GroupMoves::sync_to_leader(uint32_t leader_index, MonotonicTime time) {
   v1::Sync sync;
-  sync.set_player_id(session_.get_plan().get_player_id(leader_index).value);
+  sync.set_player_id(session_.get_player_id(leader_index).value);
   sync.set_follow(true);
   pilot_.start_sync(std::move(sync), time);
 }

@@ -16,6 +16,8 @@ class GroupMoves {
   void schedule_split(const Step& step, MonotonicTime time);
   // The group's leader jumps by step.jump_s.max, and the other members then sync to it.
   void schedule_gather(const Step& step, MonotonicTime time);
+  // After the next login, syncs to `subspace` if the account is behind it.
+  void schedule_rejoin(SubspaceId subspace);
 
  private:
   void schedule_move(uint32_t leader_index, Milliseconds jump, MonotonicTime time);

@@ -33,6 +33,11 @@ void Pilot::start_flying() {
   take_control();
 }
 
+void Pilot::on_account_change() {
+  is_ship_elsewhere_ = true;
+  is_focus_on_station_ = true;
+}
+
 void Pilot::take_control() {
   v1::TakeControl request;
   request.set_vessel_id(session_.get_ship().value);
@@ -81,7 +86,8 @@ void Pilot::start_next_activity(MonotonicTime time) {
 
   const Site& site = session_.get_plan().sites[site_index_];
   const UniverseTime stamp = session_.get_client().get_stamp();
-  if (&site != &flight_.get_site() || flight_.has_left_site(stamp)) {
+  if (std::exchange(is_ship_elsewhere_, false) || &site != &flight_.get_site() ||
+      flight_.has_left_site(stamp)) {
     flight_.move_to_site(site, stamp);
     send_update(time);
   }

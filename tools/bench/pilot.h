@@ -20,6 +20,8 @@ class Pilot {
 
   // Takes control of the ship, and starts flying. Call it once per login.
   void start_flying();
+  // The session has another ship. The next activity brings it to the site.
+  void on_account_change();
   // Ends the current activity, and with it any burn.
   void stop_activity(MonotonicTime time);
   // Ends a clock change if its warp is over.
@@ -60,6 +62,7 @@ class Pilot {
   bool is_changing_clock_ = false;
   bool is_focus_on_station_ = false;
   bool has_control_ = false;
+  bool is_ship_elsewhere_ = false;
   std::vector<Callback<void(MonotonicTime)>> deferred_tasks_;
 };
 

@@ -9,6 +9,8 @@ namespace subspace::bench {
 namespace {
 
 constexpr double kMaxLagOverP99 = 2;
+// In ten minutes of the reference workload, one login in 1,000 returns to a bot's first account.
+constexpr int kMaxAccountsPerBot = 3;
 // Leaves room for trailing groups behind the earliest drawn subspace.
 constexpr double kEarliestTimeS = 30 * 86'400;
 // A lower periapsis would let a manoeuvring bot hit the surface.
@@ -99,8 +101,6 @@ class BotPlanner {
         bot.crew_leader_index = bot.index;
         if (crew_index % cohort.crews_per_site == 0) bot.site_index = take_site_index(cohort);
       }
-      bot.first_owned_vessel_index = owned_vessel_count_;
-      owned_vessel_count_ += cohort.owned_vessel_count;
       plan_.bots.push_back(bot);
     }
   }
@@ -117,8 +117,28 @@ class BotPlanner {
   Plan& plan_;
   Random& random_;
   uint64_t site_cursor_ = 0;
-  uint32_t owned_vessel_count_ = 0;
 };
+
+void add_account(const BotPlan& bot, SubspaceId subspace, Plan& plan) {
+  const auto index = static_cast<uint32_t>(plan.accounts.size());
+  plan.accounts.push_back({bot.index, index, plan.owned_vessel_count, subspace});
+  // Inserts it into the bot's circular list.
+  std::swap(plan.accounts[bot.index].next_account_index, plan.accounts[index].next_account_index);
+  plan.owned_vessel_count += plan.scenario.cohorts[bot.cohort_index].owned_vessel_count;
+}
+
+void plan_accounts(Plan& plan, Random& random) {
+  for (const BotPlan& bot : plan.bots) add_account(bot, bot.subspace, plan);
+  for (int round = 1; round < kMaxAccountsPerBot; ++round) {
+    for (const BotPlan& bot : plan.bots) {
+      if (plan.accounts.size() == plan.get_account_count()) return;
+      const Cohort& cohort = plan.scenario.cohorts[bot.cohort_index];
+      if (cohort.actions_per_hour[Action::kLogin] == 0) continue;
+      const bool has_own_subspace = cohort.subspace_count == 0 && !cohort.lag_s;
+      add_account(bot, has_own_subspace ? plan.draw_subspace(random) : bot.subspace, plan);
+    }
+  }
+}
 
 }  // namespace
 
@@ -149,6 +169,7 @@ Plan make_plan(Scenario scenario, uint64_t seed, std::vector<CatalogEntry> catal
   }
   BotPlanner planner(plan, random);
   for (uint32_t index = 0; index < plan.scenario.cohorts.size(); ++index) planner.add_cohort(index);
+  plan_accounts(plan, random);
   return plan;
 }
 

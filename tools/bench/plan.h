@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "bench/scenario.h"
@@ -15,11 +16,18 @@ struct BotPlan {
   uint32_t site_index = 0;
   uint32_t group_leader_index = 0;
   uint32_t crew_leader_index = 0;
-  // Into ImportedIds::owned_vessels.
-  uint32_t first_owned_vessel_index = 0;
   SubspaceId subspace;
   // Seconds into the measurement. Empty if the group never moves.
   std::optional<double> first_move_s;
+};
+
+// An account that a bot plays. After a logout the bot continues with the next one.
+struct AccountPlan {
+  uint32_t bot_index = 0;
+  uint32_t next_account_index = 0;
+  // Into ImportedIds::owned_vessels.
+  uint32_t first_owned_vessel_index = 0;
+  SubspaceId subspace;
 };
 
 // Everything that follows from a scenario and a seed. Workers share it instead of communicating.
@@ -28,6 +36,9 @@ struct Plan {
   uint32_t get_hot_site_index() const { return sites.size() - 1; }
   SubspaceId get_subspace_at_lag(double lag_s) const;
   SubspaceId draw_subspace(Random& random) const;
+  size_t get_account_count() const {
+    return std::max<size_t>(scenario.universe.account_count, accounts.size());
+  }
   PlayerId get_player_id(size_t account_index) const {
     return PlayerId(first_player_id + account_index);
   }
@@ -43,13 +54,16 @@ struct Plan {
   // Parallel to `sites`.
   std::vector<uint32_t> site_region_indexes;
   std::vector<BotPlan> bots;
+  // A bot's first account has the bot's index. The accounts beyond these stay offline.
+  std::vector<AccountPlan> accounts;
+  uint32_t owned_vessel_count = 0;
 };
 
 // The ids that the cluster gave to the imported vessels which bots use.
 struct ImportedIds {
   // By site index.
   std::vector<VesselId> stations;
-  // By bot index.
+  // By account index.
   std::vector<VesselId> ships;
   std::vector<VesselId> owned_vessels;
   // Of all imported vessels.

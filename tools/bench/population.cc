@@ -1,9 +1,7 @@
 #include "bench/population.h"
 
 #include <algorithm>
-#include <memory>
-
-#include "bench/vessels.h"
+#include <utility>
 
 namespace subspace::bench {
 namespace {
@@ -11,7 +9,7 @@ namespace {
 constexpr uint64_t kAccountStream = uint64_t{3} << 32;
 constexpr int kMaxBatchSize = 10'000;
 constexpr size_t kMaxBatchBytes = 2 << 20;
-constexpr size_t kMaxInFlightCount = 4;
+constexpr size_t kMaxInFlightCount = 2;
 
 // Sends operator requests a few at a time. After a failure it drops the rest.
 class ImportPipeline {
@@ -57,27 +55,43 @@ class ImportPipeline {
   std::vector<v1::OperatorResult> results_;
 };
 
-void create_accounts(const Plan& plan, ImportPipeline& pipeline) {
+}  // namespace
+
+Status create_accounts(const Plan& plan, BlockingClient& operator_client) {
+  ImportPipeline pipeline(operator_client);
   Random random(plan.seed, kAccountStream);
-  const size_t count = std::max<size_t>(plan.scenario.universe.account_count, plan.bots.size());
+  const size_t count = plan.get_account_count();
   v1::CreateAccounts batch;
   for (size_t index = 0; index < count; ++index) {
-    const bool is_bot = index < plan.bots.size();
     v1::NewAccount& account = *batch.add_accounts();
     account.set_player_id(plan.get_player_id(index).value);
-    account.set_subspace_id(
-        (is_bot ? plan.bots[index].subspace : plan.draw_subspace(random)).value);
-    if (is_bot) account.add_group_ids(plan.get_chat_group(index).value);
+    if (index < plan.accounts.size()) {
+      account.set_subspace_id(plan.accounts[index].subspace.value);
+      account.add_group_ids(plan.get_chat_group(plan.accounts[index].bot_index).value);
+    } else {
+      account.set_subspace_id(plan.draw_subspace(random).value);
+    }
     if (batch.accounts_size() == kMaxBatchSize || index + 1 == count) {
       pipeline.send_request(std::exchange(batch, {}));
     }
   }
+  for (const EventSpec& event : plan.scenario.events) {
+    v1::SetEvent request;
+    request.set_name(event.name);
+    request.set_subspace_id(plan.get_subspace_at_lag(event.lag_s).value);
+    pipeline.send_request(std::move(request));
+  }
+  return pipeline.finish_requests().status();
 }
 
-void create_vessels(const Plan& plan, ImportPipeline& pipeline) {
+VesselImport::VesselImport(const Plan& plan)
+    : plan_(plan), ids_(plan.sites.size() + plan.accounts.size() + plan.owned_vessel_count) {}
+
+Status VesselImport::import_part(ImportPart part, BlockingClient& operator_client) const {
+  ImportPipeline pipeline(operator_client);
   v1::CreateVessels batch;
   size_t batch_bytes = 0;
-  generate_vessels(plan, [&](v1::ImportedVessel vessel) {
+  generate_vessels(plan_, part, [&](v1::ImportedVessel vessel) {
     if (batch.vessels_size() == kMaxBatchSize || batch_bytes > kMaxBatchBytes) {
       pipeline.send_request(std::exchange(batch, {}));
       batch_bytes = 0;
@@ -85,30 +99,20 @@ void create_vessels(const Plan& plan, ImportPipeline& pipeline) {
     batch_bytes += vessel.ByteSizeLong();
     *batch.add_vessels() = std::move(vessel);
   });
-  pipeline.send_request(std::move(batch));
+  if (batch_bytes > 0) pipeline.send_request(std::move(batch));
+  SUBSPACE_ASSIGN_OR_RETURN(const std::vector<VesselId> ids, pipeline.finish_requests());
+  for (size_t index = part.index; index < ids_.size(); index += part.count) {
+    ids_[index] = ids[index / part.count];
+  }
+  total_count_[0] += ids.size();
+  return absl::OkStatus();
 }
 
-}  // namespace
-
-StatusOr<ImportedIds> populate_universe(const Plan& plan, BlockingClient& operator_client) {
-  ImportPipeline pipeline(operator_client);
-  create_accounts(plan, pipeline);
-  for (const EventSpec& event : plan.scenario.events) {
-    v1::SetEvent request;
-    request.set_name(event.name);
-    request.set_subspace_id(plan.get_subspace_at_lag(event.lag_s).value);
-    pipeline.send_request(std::move(request));
-  }
-  create_vessels(plan, pipeline);
-  SUBSPACE_ASSIGN_OR_RETURN(const std::vector<VesselId> ids, pipeline.finish_requests());
-
-  const BotPlan& last_bot = plan.bots.back();
-  const auto ships = ids.begin() + std::ssize(plan.sites);
-  const auto owned_vessels = ships + std::ssize(plan.bots);
-  const auto end = owned_vessels + last_bot.first_owned_vessel_index +
-                   plan.scenario.cohorts[last_bot.cohort_index].owned_vessel_count;
-  return ImportedIds{
-      {ids.begin(), ships}, {ships, owned_vessels}, {owned_vessels, end}, ids.size()};
+ImportedIds VesselImport::get_ids() const {
+  const auto ships = ids_.begin() + std::ssize(plan_.sites);
+  const auto owned_vessels = ships + std::ssize(plan_.accounts);
+  return {
+      {ids_.begin(), ships}, {ships, owned_vessels}, {owned_vessels, ids_.end()}, total_count_[0]};
 }
 
 }  // namespace subspace::bench

@@ -1,11 +1,28 @@
 #pragma once
 
-#include "bench/plan.h"
+#include "bench/shared_state.h"
+#include "bench/vessels.h"
 #include "client/blocking_client.h"
 
 namespace subspace::bench {
 
-// Creates the plan's accounts, events and vessels through pipelined operator requests.
-StatusOr<ImportedIds> populate_universe(const Plan& plan, BlockingClient& operator_client);
+// Creates the plan's accounts and events.
+Status create_accounts(const Plan& plan, BlockingClient& operator_client);
+
+// Creates the plan's vessels from processes that are forked after its construction.
+class VesselImport {
+ public:
+  explicit VesselImport(const Plan& plan);
+
+  Status import_part(ImportPart part, BlockingClient& operator_client) const;
+  // Requires that all parts have been imported.
+  ImportedIds get_ids() const;
+
+ private:
+  const Plan& plan_;
+  // Of the first vessels, which are those that bots use.
+  SharedArray<VesselId> ids_;
+  SharedArray<std::atomic<size_t>> total_count_{1};
+};
 
 }  // namespace subspace::bench

@@ -1,23 +1,22 @@
 #include "bench/report.h"
 
 #include <cmath>
+#include <functional>
 
 #include <nlohmann/json.hpp>
+
+#include "bench/summary.h"
 
 namespace subspace::bench {
 namespace {
 
-using Json = nlohmann::ordered_json;
-
-// JSON has no infinity.
-constexpr double kInfiniteMs = 1e9;
-
-// Seconds [start_s, end_s) of the measurement, for one cohort or else for all measured ones.
+// Seconds [start_s, end_s) of the measurement, for some cohorts.
 struct Selection {
   uint32_t start_s = 0;
   uint32_t end_s = 0;
-  std::optional<size_t> cohort_index;
+  std::function<bool(const Cohort&)> is_selected = &Cohort::is_measured;
   bool includes_faults = true;
+  double wait_limit_factor = 1;
 };
 
 double round_value(double value) { return std::round(value * 1e3) / 1e3; }
@@ -107,9 +106,8 @@ class ReportBuilder {
       if (segment.start_s < selection.start_s || segment.end_s > selection.end_s) continue;
       if (segment.is_after_fault && !selection.includes_faults) continue;
       for (size_t cohort = 0; cohort < scenario_.cohorts.size(); ++cohort) {
-        const bool is_selected = selection.cohort_index ? selection.cohort_index == cohort
-                                                        : scenario_.cohorts[cohort].is_measured;
-        for (size_t worker = 0; is_selected && worker < shared_.get_worker_count(); ++worker) {
+        if (!selection.is_selected(scenario_.cohorts[cohort])) continue;
+        for (size_t worker = 0; worker < shared_.get_worker_count(); ++worker) {
           sum->add_statistics(shared_.get_statistics(worker, segment_index)[cohort]);
         }
       }
@@ -121,25 +119,26 @@ class ReportBuilder {
     Json waits;
     for (const Wait wait : list_enumerators<Wait>())
       waits[kWaitNames[wait]] = describe_wait(total.waits[wait]);
+    EnumArray<Wait, double> worst_p999_ms{};
     for (uint32_t start_s = selection.start_s; start_s < selection.end_s;) {
       const uint32_t end_s = std::min((start_s / kWindowS + 1) * kWindowS, selection.end_s);
-      const auto window = sum_statistics({start_s, end_s, selection.cohort_index, false});
+      const auto window = sum_statistics({start_s, end_s, selection.is_selected, false});
       for (const Wait wait : list_enumerators<Wait>()) {
         waits[kWaitNames[wait]]["window_p99"].push_back(get_quantile_ms(window->waits[wait], 0.99));
+        worst_p999_ms[wait] =
+            std::max(worst_p999_ms[wait], get_quantile_ms(window->waits[wait], 0.999));
       }
       start_s = end_s;
     }
-    const auto fault_free =
-        sum_statistics({selection.start_s, selection.end_s, selection.cohort_index, false});
     for (const Wait wait : list_enumerators<Wait>()) {
       Json& entry = waits[kWaitNames[wait]];
       const double worst_p99_ms = std::ranges::max(entry["window_p99"].get<std::vector<double>>());
       entry["worst_window_p99"] = worst_p99_ms;
-      const double limit_ms = kP99LimitsMs[wait];
+      entry["worst_window_p999"] = worst_p999_ms[wait];
+      const double limit_ms = kP99LimitsMs[wait] * selection.wait_limit_factor;
       if (limit_ms == 0) continue;
       entry["p99_limit"] = limit_ms;
-      entry["is_met"] = worst_p99_ms <= limit_ms &&
-                        get_quantile_ms(fault_free->waits[wait], 0.999) <= 4 * limit_ms;
+      entry["is_met"] = worst_p99_ms <= limit_ms && worst_p999_ms[wait] <= 4 * limit_ms;
     }
     return waits;
   }
@@ -180,9 +179,13 @@ class ReportBuilder {
     interval.update(describe_traffic(selection));
     interval["server"] =
         result_.has_server_usage ? describe_usage(samples, &Sample::server) : Json();
-    for (size_t index = 0; index < scenario_.cohorts.size(); ++index) {
-      selection.cohort_index = index;
-      interval["cohorts"][scenario_.cohorts[index].name] = describe_traffic(selection);
+    interval["labels"] = Json::object();
+    for (const Cohort& cohort : scenario_.cohorts) {
+      selection.is_selected = [&](const Cohort& other) { return &other == &cohort; };
+      interval["cohorts"][cohort.name] = describe_traffic(selection);
+      if (cohort.label.empty()) continue;
+      selection.is_selected = [&](const Cohort& other) { return other.label == cohort.label; };
+      interval["labels"][cohort.label] = describe_traffic(selection);
     }
     return interval;
   }
@@ -222,7 +225,9 @@ class ReportBuilder {
     for (auto phase = scenario_.phases.begin(); phase != scenario_.phases.end(); ++phase) {
       uint32_t end_s = scenario_.duration_s;
       if (phase + 1 != scenario_.phases.end()) end_s = std::min(end_s, phase[1].at_s);
-      if (phase->at_s < end_s) phases[phase->name] = describe_interval({phase->at_s, end_s});
+      if (phase->at_s >= end_s) continue;
+      phases[phase->name] = describe_interval(
+          {.start_s = phase->at_s, .end_s = end_s, .wait_limit_factor = phase->wait_limit_factor});
     }
     return phases;
   }
@@ -232,70 +237,6 @@ class ReportBuilder {
   const SharedState& shared_;
   const RunResult& result_;
 };
-
-double get_number(const Json& object, const char* key) { return object.value(key, 0.0); }
-
-std::string format_wait_table(const Json& waits) {
-  std::string text = fmt::format("{:<16}{:>10}{:>9}{:>9}{:>9}{:>18}{:>7}\n", "wait (ms)", "count",
-                                 "p50", "p99", "p99.9", "worst window p99", "limit");
-  for (const auto& item : waits.items()) {
-    const Json& wait = item.value();
-    const auto get_ms = [&](const char* key) {
-      return get_number(wait, key) < kInfiniteMs ? get_number(wait, key) : INFINITY;
-    };
-    text += fmt::format("{:<16}{:>10.0f}{:>9.1f}{:>9.1f}{:>9.1f}{:>18.1f}", item.key(),
-                        get_number(wait, "count"), get_ms("p50"), get_ms("p99"), get_ms("p999"),
-                        get_ms("worst_window_p99"));
-    if (wait.contains("p99_limit")) text += fmt::format("{:>7.0f}", get_ms("p99_limit"));
-    text += wait.value("is_met", true) ? "\n" : "  missed\n";
-  }
-  return text;
-}
-
-std::string format_counts(const Json& counts) {
-  std::string text;
-  for (const auto& item : counts.items()) {
-    text += fmt::format("{}{} {}", text.empty() ? "" : ", ", item.value().dump(), item.key());
-  }
-  return text.empty() ? "none" : text;
-}
-
-std::string format_summary(const Json& report) {
-  std::string text = format_wait_table(report["latency_ms"]);
-  text += fmt::format("\n{:.0f} players, {:.0f} vessels, up to {:.0f} subspaces\n",
-                      get_number(report, "player_count"), get_number(report, "vessel_count"),
-                      get_number(report, "peak_subspace_count"));
-  text += fmt::format(
-      "Per second: {:.0f} updates, {:.0f} deliveries, {:.0f} frames, {:.1f} warp ends, {:.1f} "
-      "syncs\n",
-      get_number(report, "updates_per_second"), get_number(report, "deliveries_per_second"),
-      get_number(report, "frames_per_second"), get_number(report, "warp_ends_per_second"),
-      get_number(report, "syncs_per_second"));
-  text += fmt::format(
-      "Views: p50 {:.0f} and p90 {:.0f} vessels, {:.0f}% of entries crossing, {:.1f} live viewers "
-      "per update\n",
-      get_number(report["view_size"], "p50"), get_number(report["view_size"], "p90"),
-      100 * get_number(report, "crossing_entry_share"),
-      get_number(report, "live_viewers_per_update"));
-  text += fmt::format("Refusals: {}\nBots: {:.2f} cores, p99 lag {:.1f} ms\n",
-                      format_counts(report["refusals"]), get_number(report["bots"], "cpu_cores"),
-                      get_number(report, "bot_lag_p99_ms"));
-  if (const Json& server = report["server"]; !server.is_null()) {
-    text += fmt::format("Server: {:.2f} cores, {:.1f} us per update, peak memory {:.0f} MiB\n",
-                        get_number(server, "cpu_cores"), get_number(server, "cpu_us_per_update"),
-                        get_number(server, "peak_memory_bytes") / (1 << 20));
-  }
-  for (const Json& fault : report["faults"]) {
-    text += fmt::format("After {}: longest write gap {:.0f} ms, longest view gap {:.0f} ms\n",
-                        fault["description"].get<std::string>(), get_number(fault, "write_gap_ms"),
-                        get_number(fault, "view_gap_ms"));
-  }
-  if (report["violation_count"].is_null()) return text + "The run was not checked.\n";
-  for (const Json& violation : report["violations"])
-    text += "Violation: " + violation.get<std::string>() + "\n";
-  return text + fmt::format("Checked: {}\nViolations: {:.0f}\n", format_counts(report["checked"]),
-                            get_number(report, "violation_count"));
-}
 
 }  // namespace
 
@@ -309,7 +250,7 @@ Report make_report(const Plan& plan, const SharedState& shared, const RunResult&
   } else if (!json["is_load_offered"]) {
     report.verdict = absl::ResourceExhaustedError(fmt::format(
         "the bots could not offer the load: bot_lag_p99_ms {} exceeds max_bot_lag_ms {}",
-        get_number(json, "bot_lag_p99_ms"), plan.scenario.max_bot_lag_ms));
+        json.value("bot_lag_p99_ms", 0.0), plan.scenario.max_bot_lag_ms));
   }
   return report;
 }

@@ -2,6 +2,7 @@
 
 #include "bench/managed_cluster.h"
 #include "bench/run_result.h"
+#include "bench/shared_state.h"
 #include "bench/worker_pool.h"
 
 namespace subspace::bench {

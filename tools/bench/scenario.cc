@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <set>
 
 #include <fmt/ranges.h>
 
@@ -52,15 +53,31 @@ void read_shares(TomlReader& table, std::string_view key, const EnumNames<Enum>&
   if (std::ranges::max(shares.values) == 0) table.add_error(key, "must have a positive share");
 }
 
-// Reads an array of named tables. One that has the name of an existing entry changes that entry.
+// Reads an array of named tables. One that has the name of an entry of the base changes that entry.
+// Beside such entries a new one must say so, or a misspelled name would go unnoticed.
 template <typename Entry, typename ReadEntry>
 void read_entries(TomlReader& root, std::string_view key, std::vector<Entry>& entries,
                   ReadEntry read_entry) {
+  std::vector<std::string> base_names;
+  std::ranges::transform(entries, std::back_inserter(base_names), &Entry::name);
+  std::set<std::string> names;
   for (TomlReader& table : root.get_tables(key)) {
     std::string name;
+    bool is_new = base_names.empty();
     table.require_key("name");
     table.read_string("name", name);
+    table.read_boolean("is_new", is_new);
     auto entry = std::ranges::find(entries, name, &Entry::name);
+    if (!names.insert(name).second) {
+      table.add_error("name", fmt::format("\"{}\" occurs twice in this file", name));
+    } else if (is_new && entry != entries.end()) {
+      table.add_error("name",
+                      fmt::format("\"{}\" has is_new = true, but the base defines it", name));
+    } else if (!is_new && entry == entries.end()) {
+      table.add_error(
+          "name", fmt::format("\"{}\" is not one of the base's ({}); set is_new = true to add it",
+                              name, fmt::join(base_names, ", ")));
+    }
     if (entry == entries.end()) entry = entries.insert(entry, Entry{.name = name});
     read_entry(table, *entry);
   }
@@ -84,7 +101,7 @@ void read_universe(TomlReader table, UniverseSpec& universe) {
   table.read_number("debris_share", universe.debris_share, 0, 1);
   table.read_number("station_zipf_exponent", universe.station_zipf_exponent, 0, 10);
   table.read_number("catalog_site_share", universe.catalog_site_share, 0, 1);
-  table.read_number("background_definition_share", universe.background_definition_share, 0, 1);
+  table.read_number("debris_definition_share", universe.debris_definition_share, 0, 1);
   const auto read_percentiles = [&](const char* median_key, double& median, const char* tail_key,
                                     double& tail, double maximum) {
     table.read_number(median_key, median, 0.01, maximum);
@@ -150,6 +167,9 @@ Step read_step(TomlReader& table, const Scenario& scenario) {
     table.require_key("event");
     read_reference(table, "event", scenario.events, step.event);
     table.read_boolean("moves_to_hot_station", step.moves_to_hot_station);
+  } else if (step.kind == StepKind::kSetTradeRate) {
+    table.require_key("trades_per_second");
+    table.read_number("trades_per_second", step.trades_per_second, 0, 1000);
   }
   return step;
 }
@@ -172,6 +192,7 @@ void read_cohort(TomlReader& table, const Scenario& scenario, Cohort& cohort) {
   if (cohort.count == 0) table.require_key("count");
   table.read_integer("count", cohort.count, 0, kMaxCount);
   table.read_boolean("is_measured", cohort.is_measured);
+  table.read_string("label", cohort.label);
   if (table.has_key("login_at_s"))
     read_range(table, "login_at_s", cohort.login_at_s.emplace(), {0, kMaxRunTimeS});
   read_cohort_placement(table, scenario, cohort);
@@ -204,6 +225,7 @@ void read_event(TomlReader& table, EventSpec& event) {
 void read_phase(TomlReader& table, Phase& phase) {
   table.require_key("at_s");
   table.read_integer("at_s", phase.at_s, 0, kMaxRunTimeS);
+  table.read_number("wait_limit_factor", phase.wait_limit_factor, 0.01, 1000);
 }
 
 Fault read_fault(TomlReader& table) {

@@ -41,9 +41,18 @@ inline constexpr EnumNames<Action> kActionNames{
 enum class ChannelKind { kGlobal, kRegional, kGroup, kDirect, kCount };
 inline constexpr EnumNames<ChannelKind> kChannelKindNames{"global", "regional", "group", "direct"};
 
-enum class StepKind { kSetActivity, kSplit, kGather, kSync, kStall, kLogout, kCount };
-inline constexpr EnumNames<StepKind> kStepKindNames{"set_activity", "split", "gather",
-                                                    "sync",         "stall", "logout"};
+enum class StepKind {
+  kSetActivity,
+  kSplit,
+  kGather,
+  kSync,
+  kStall,
+  kLogout,
+  kSetTradeRate,
+  kCount
+};
+inline constexpr EnumNames<StepKind> kStepKindNames{
+    "set_activity", "split", "gather", "sync", "stall", "logout", "set_trade_rate"};
 
 enum class FaultKind {
   kKill,
@@ -100,7 +109,7 @@ struct UniverseSpec {
   uint32_t payload_bytes = 128;
   double definition_median_bytes = 1400;
   double definition_p99_bytes = 120'000;
-  double background_definition_share = 0;
+  double debris_definition_share = 0;
   uint32_t large_station_count = 0;
 };
 
@@ -119,6 +128,7 @@ struct Step {
   std::string event;
   bool moves_to_hot_station = false;
   std::optional<ActivityMix> activity;
+  double trades_per_second = 0;
 };
 
 struct Cohort {
@@ -134,6 +144,8 @@ struct Cohort {
   std::optional<double> lag_s;
   std::optional<Range> login_at_s;
   bool is_measured = true;
+  // The report also gives the figures of all cohorts with the same label together.
+  std::string label;
 
   double trailing_share = 0;
   Range trailing_gap_s{5, 20};
@@ -166,6 +178,7 @@ struct EventSpec {
 struct Phase {
   std::string name;
   uint32_t at_s = 0;
+  double wait_limit_factor = 1;
 };
 
 struct Fault {

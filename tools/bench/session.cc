@@ -33,6 +33,10 @@ std::optional<Counter> find_success_counter(v1::Request::KindCase kind) {
   return std::nullopt;
 }
 
+bool is_station_request(v1::Request::KindCase kind) {
+  return kind == v1::Request::kDock || kind == v1::Request::kUndock || kind == v1::Request::kTrade;
+}
+
 }  // namespace
 
 bool is_server_failure(const v1::Reply& reply) {
@@ -47,13 +51,22 @@ Session::Session(BotEnvironment& environment, const BotPlan& bot, Meter& meter)
       bot_(bot),
       meter_(meter),
       random_(environment.plan.seed, kFirstSessionStream + bot.index),
+      ship_(environment.ids.ships[bot.index]),
       payload_(environment.plan.scenario.universe.payload_bytes, '\0') {
   for (char& byte : payload_) byte = static_cast<char>(random_.draw_bits());
 }
 
+void Session::select_next_account() {
+  std::atomic<uint32_t>& account_index = environment_.shared.get_account_index(bot_.index);
+  account_index = get_plan().accounts[account_index].next_account_index;
+  ship_ = environment_.ids.ships[account_index];
+}
+
 std::span<const VesselId> Session::get_imported_vessels() const {
+  const AccountPlan& account =
+      get_plan().accounts[environment_.shared.get_account_index(bot_.index)];
   return std::span(environment_.ids.owned_vessels)
-      .subspan(bot_.first_owned_vessel_index, get_cohort().owned_vessel_count);
+      .subspan(account.first_owned_vessel_index, get_cohort().owned_vessel_count);
 }
 
 void Session::set_online(bool is_online) {
@@ -103,6 +116,8 @@ void Session::send_timed_request(v1::Request request, MonotonicTime scheduled_ti
     record_reply(reply, get_wait(kind, reply), scheduled_time);
     const std::optional<Counter> counter = find_success_counter(kind);
     if (counter && !reply.has_error()) meter_.add_count(*counter);
+    if (is_station_request(kind) && !is_server_failure(reply))
+      meter_.add_count(Counter::kStationDecisions);
     if (on_reply) on_reply(reply);
   });
 }
@@ -111,6 +126,9 @@ void Session::record_reply(const v1::Reply& reply, Wait wait, MonotonicTime sche
   const MonotonicTime now = get_time();
   if (reply.has_error()) meter_.record_refusal(reply.error().code());
   meter_.record_wait(wait, is_server_failure(reply) ? Duration::max() : now - scheduled_time);
+  if (wait == Wait::kUpdateAck && !reply.has_error()) {
+    environment_.cluster_time.add_round_trip(now - scheduled_time);
+  }
   if ((wait == Wait::kUpdateAck || wait == Wait::kCommand) && get_cohort().is_measured) {
     meter_.record_gap(&FaultGaps::write_gap, scheduled_time, now);
   }

@@ -10,11 +10,15 @@
 
 namespace subspace::bench {
 
+struct ClusterAccess;
+
 // What the bots of one worker share.
 struct BotEnvironment {
   EventLoop& loop;
   const Plan& plan;
   const ImportedIds& ids;
+  const ClusterAccess& access;
+  const SharedState& shared;
   ZipfDistribution station_distribution;
   ClusterTimeEstimator cluster_time;
   // Reused, so that building an update allocates nothing.
@@ -33,7 +37,13 @@ class Session {
   const Plan& get_plan() const { return environment_.plan; }
   const BotPlan& get_bot() const { return bot_; }
   const Cohort& get_cohort() const { return get_plan().scenario.cohorts[bot_.cohort_index]; }
-  VesselId get_ship() const { return environment_.ids.ships[bot_.index]; }
+  PlayerId get_player_id() const { return get_player_id(bot_.index); }
+  // Of the account that any bot, in any worker, currently plays.
+  PlayerId get_player_id(size_t bot_index) const {
+    return get_plan().get_player_id(environment_.shared.get_account_index(bot_index));
+  }
+  void select_next_account();
+  VesselId get_ship() const { return ship_; }
   std::span<const VesselId> get_imported_vessels() const;
   Meter& get_meter() const { return meter_; }
   Random& get_random() { return random_; }
@@ -81,6 +91,7 @@ class Session {
   const BotPlan& bot_;
   Meter& meter_;
   Random random_;
+  VesselId ship_;
   std::optional<Client> client_;
   bool is_online_ = false;
   std::string payload_;

@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <memory>
+#include <numeric>
 #include <span>
 
 #include "bench/statistics.h"
@@ -65,8 +66,11 @@ class SharedState {
         cohort_count_(scenario.cohorts.size()),
         progress_(worker_count),
         subspaces_(bot_count),
+        account_indexes_(bot_count),
         gaps_(worker_count * scenario.faults.size()),
-        statistics_(worker_count * (segments_.size() + 1) * cohort_count_) {}
+        statistics_(worker_count * (segments_.size() + 1) * cohort_count_) {
+    std::iota(account_indexes_.begin(), account_indexes_.end(), 0U);
+  }
 
   const std::vector<Segment>& get_segments() const { return segments_; }
   // The segment index for samples taken before the measurement.
@@ -77,6 +81,10 @@ class SharedState {
   std::span<WorkerProgress> get_progress() const { return progress_.subspan(0); }
   // By bot index: its subspace once any warp has ended, or zero while it is offline.
   std::span<std::atomic<int64_t>> get_subspaces() const { return subspaces_.subspan(0); }
+  // Of the account that the bot currently plays.
+  std::atomic<uint32_t>& get_account_index(size_t bot_index) const {
+    return account_indexes_[bot_index];
+  }
   FaultGaps& get_gaps(size_t worker_index, size_t fault_index) const {
     return gaps_[fault_index * get_worker_count() + worker_index];
   }
@@ -92,6 +100,7 @@ class SharedState {
   SharedArray<RunControl> control_{1};
   SharedArray<WorkerProgress> progress_;
   SharedArray<std::atomic<int64_t>> subspaces_;
+  SharedArray<std::atomic<uint32_t>> account_indexes_;
   SharedArray<FaultGaps> gaps_;
   SharedArray<Statistics> statistics_;
 };

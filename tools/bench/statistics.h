@@ -43,17 +43,19 @@ enum class Counter {
   kLaunches,
   kDocks,
   kTrades,
+  kStationDecisions,
   kChatMessages,
   kLostConnections,
   kCount
 };
 inline constexpr EnumNames<Counter> kCounterNames{
-    "offered_updates",  "skipped_updates", "updates",
-    "deliveries",       "live_deliveries", "coalesced_live_deliveries",
-    "frames",           "received_bytes",  "view_entries",
-    "crossing_entries", "warp_ends",       "syncs",
-    "logins",           "launches",        "docks",
-    "trades",           "chat_messages",   "lost_connections"};
+    "offered_updates",  "skipped_updates",   "updates",
+    "deliveries",       "live_deliveries",   "coalesced_live_deliveries",
+    "frames",           "received_bytes",    "view_entries",
+    "crossing_entries", "warp_ends",         "syncs",
+    "logins",           "launches",          "docks",
+    "trades",           "station_decisions", "chat_messages",
+    "lost_connections"};
 
 // What some bots observed during some interval. Durations are in microseconds.
 struct Statistics {

@@ -29,7 +29,11 @@ Message make_pair_request(VesselId visitor, VesselId host) {
 }  // namespace
 
 VesselActions::VesselActions(Session& session, Pilot& pilot) : session_(session), pilot_(pilot) {
-  const std::span<const VesselId> imported = session.get_imported_vessels();
+  reset_removable_vessels();
+}
+
+void VesselActions::reset_removable_vessels() {
+  const std::span<const VesselId> imported = session_.get_imported_vessels();
   removable_vessels_.assign(imported.begin(), imported.end());
 }
 
@@ -114,9 +118,9 @@ void VesselActions::visit_station(VisitStep first_step, MonotonicTime time) {
   const VesselId station = session_.get_environment().ids.stations[site_index];
   const uint32_t trade_count = session_.get_cohort().trades_per_visit;
   const Site& site = session_.get_plan().sites[site_index];
-  v1::Launch launch = draw_launch(site.make_motion_at(session_.get_client().get_stamp()));
-  *launch.mutable_vessel()->add_cargo() =
-      make_goods(make_station_offer().takes(0).good_id(), trade_count);
+  v1::Launch launch =
+      draw_visitor_launch(get_universe(), site.make_motion_at(session_.get_client().get_stamp()),
+                          trade_count, session_.get_random());
   session_.send_request(std::move(launch), time, [=, this](const v1::Reply& reply) {
     if (reply.has_error()) return;
     schedule_step(first_step, {VesselId(reply.write().vessel_id()), station, trade_count}, 0s);
@@ -146,12 +150,9 @@ void VesselActions::undock_visitor(Visit visit, MonotonicTime time) {
 void VesselActions::trade_goods(Visit visit, MonotonicTime time) {
   if (visit.remaining_trade_count == 0) return remove_vessel(visit.visitor, time);
   --visit.remaining_trade_count;
-  auto request = make_pair_request<v1::Trade>(visit.visitor, visit.station);
-  *request.mutable_offer() = make_station_offer();
-  request.set_lot_count(1);
-  session_.send_request(std::move(request), time, [this, visit](const v1::Reply&) {
-    schedule_step(&VesselActions::trade_goods, visit, 0s);
-  });
+  session_.send_request(
+      make_station_trade(visit.visitor, visit.station), time,
+      [this, visit](const v1::Reply&) { schedule_step(&VesselActions::trade_goods, visit, 0s); });
 }
 
 }  // namespace subspace::bench

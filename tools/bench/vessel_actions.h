@@ -12,6 +12,9 @@ class VesselActions {
  public:
   VesselActions(Session& session, Pilot& pilot);
 
+  // To the imported vessels of the session's account.
+  void reset_removable_vessels();
+
   // The new vessel sheds debris while it drifts away from the pilot's site.
   void launch_vessel(MonotonicTime time);
   // Removes the oldest vessel that the bot owns besides its ship.

@@ -11,6 +11,7 @@ namespace {
 
 constexpr uint64_t kVesselStream = uint64_t{1} << 32;
 constexpr uint64_t kFirstFlightStream = uint64_t{2} << 32;
+constexpr uint64_t kFirstContentStream = uint64_t{5} << 32;
 constexpr size_t kLargeDefinitionBytes = 1'000'000;
 constexpr double kFormationRadiusM = 20'000;
 constexpr double kMaxFormationSize = 400;
@@ -29,10 +30,59 @@ std::string draw_bytes(size_t size, Random& random) {
   return bytes;
 }
 
+// Like the parts of a craft file: a block of random values, then text that is the same in each.
+std::string draw_definition_bytes(size_t size, Random& random) {
+  constexpr size_t kRandomBytes = 64;
+  constexpr size_t kBlockBytes = 8 * kRandomBytes;
+  constexpr std::string_view kText = "part { mass, drag, stage, fuel }";
+  std::string bytes(size + kBlockBytes, '\0');
+  for (size_t offset = 0; offset < size;) {
+    if (offset % kBlockBytes < kRandomBytes) {
+      const uint64_t word = random.draw_bits();
+      std::memcpy(&bytes[offset], &word, sizeof(word));
+      offset += sizeof(word);
+    } else {
+      offset += kText.copy(&bytes[offset], kText.size());
+    }
+  }
+  bytes.resize(size);
+  return bytes;
+}
+
+v1::Offer make_station_offer() {
+  v1::Offer offer;
+  offer.set_offer_id(1);
+  offer.set_is_standing(true);
+  *offer.add_gives() = make_goods(kSoldGoodId, 1);
+  *offer.add_takes() = make_goods(kPaymentGoodId, 1);
+  return offer;
+}
+
+void equip_station(v1::NewVessel& station) {
+  station.set_port_count(kStationPortCount);
+  *station.add_cargo() = make_goods(kSoldGoodId, kStationStock);
+  *station.add_offers() = make_station_offer();
+  station.mutable_access()->mutable_docking()->set_everyone(true);
+  station.mutable_access()->mutable_trading()->set_everyone(true);
+  station.mutable_access()->set_lead_limit_ms(-1);
+}
+
+// What every part computes of every vessel. Only one part draws the vessel's contents.
+struct VesselOutline {
+  v1::VesselKind kind = v1::VESSEL_KIND_SHIP;
+  Motion motion;
+  PlayerId owner;
+  UniverseTime stamp;
+  // Empty for a random one.
+  std::string_view name;
+};
+
 class VesselGenerator {
  public:
-  VesselGenerator(const Plan& plan, const std::function<void(v1::ImportedVessel)>& on_vessel)
+  VesselGenerator(const Plan& plan, ImportPart part,
+                  const std::function<void(v1::ImportedVessel)>& on_vessel)
       : plan_(plan),
+        part_(part),
         universe_(plan.scenario.universe),
         regions_(plan.scenario.regions),
         on_vessel_(on_vessel),
@@ -50,52 +100,42 @@ class VesselGenerator {
   }
 
   void generate_all() {
-    for (size_t index = 0; index < plan_.sites.size(); ++index) generate_station(index);
-    for (const BotPlan& bot : plan_.bots) generate_ship(bot);
-    for (const BotPlan& bot : plan_.bots) generate_owned_vessels(bot);
+    for (size_t index = 0; index < plan_.sites.size(); ++index) {
+      add_vessel({v1::VESSEL_KIND_STATION, plan_.sites[index].get_motion()},
+                 plan_.site_region_indexes[index]);
+    }
+    for (size_t index = 0; index < plan_.accounts.size(); ++index) generate_ship(index);
+    for (size_t index = 0; index < plan_.accounts.size(); ++index) generate_owned_vessels(index);
     for (size_t index = 0; index < plan_.sites.size(); ++index) generate_formation(index);
     for (size_t index = 0; index < regions_.size(); ++index) fill_region(index);
     for (const CatalogEntry& entry : plan_.catalog) {
-      v1::ImportedVessel imported;
-      *imported.mutable_vessel() =
-          draw_vessel(universe_, v1::VESSEL_KIND_SHIP, entry.motion, random_);
-      imported.mutable_vessel()->set_name(entry.name);
-      on_vessel_(std::move(imported));
+      emit_vessel({.motion = entry.motion, .name = entry.name});
     }
   }
 
  private:
-  void generate_station(size_t site_index) {
-    v1::NewVessel station = draw_vessel(universe_, v1::VESSEL_KIND_STATION,
-                                        plan_.sites[site_index].get_motion(), random_);
-    station.set_definition(site_index < universe_.large_station_count
-                               ? draw_bytes(kLargeDefinitionBytes, random_)
-                               : draw_definition(universe_, random_));
-    station.set_port_count(kStationPortCount);
-    *station.add_cargo() = make_goods(kSoldGoodId, kStationStock);
-    *station.add_offers() = make_station_offer();
-    station.mutable_access()->mutable_docking()->set_everyone(true);
-    station.mutable_access()->mutable_trading()->set_everyone(true);
-    station.mutable_access()->set_lead_limit_ms(-1);
-    emit_vessel(std::move(station), plan_.site_region_indexes[site_index], PlayerId());
-  }
-
-  void generate_ship(const BotPlan& bot) {
+  // Ships of offline accounts would crowd the sites.
+  void generate_ship(size_t account_index) {
+    if (account_index >= plan_.bots.size())
+      return add_distant_vessel(v1::VESSEL_KIND_SHIP, account_index);
+    const BotPlan& bot = plan_.bots[account_index];
     const Motion motion = make_initial_flight(plan_, bot).get_motion();
-    v1::NewVessel ship = draw_vessel(universe_, v1::VESSEL_KIND_SHIP, motion, random_);
-    ship.set_definition(draw_definition(universe_, random_));
-    emit_vessel(std::move(ship), plan_.site_region_indexes[bot.site_index],
-                plan_.get_player_id(bot.index), motion.epoch);
+    add_vessel({v1::VESSEL_KIND_SHIP, motion, plan_.get_player_id(account_index), motion.epoch},
+               plan_.site_region_indexes[bot.site_index]);
   }
 
-  void generate_owned_vessels(const BotPlan& bot) {
+  void generate_owned_vessels(size_t account_index) {
+    const BotPlan& bot = plan_.bots[plan_.accounts[account_index].bot_index];
     const Cohort& cohort = plan_.scenario.cohorts[bot.cohort_index];
     for (uint32_t index = 0; index < cohort.owned_vessel_count; ++index) {
-      const size_t region_index = random_.draw_weighted_index(shares_);
-      const Motion motion = draw_background_motion(region_index);
-      emit_vessel(draw_vessel(universe_, v1::VESSEL_KIND_DEBRIS, motion, random_), region_index,
-                  plan_.get_player_id(bot.index));
+      add_distant_vessel(v1::VESSEL_KIND_DEBRIS, account_index);
     }
+  }
+
+  void add_distant_vessel(v1::VesselKind kind, size_t account_index) {
+    const size_t region_index = random_.draw_weighted_index(shares_);
+    add_vessel({kind, draw_background_motion(region_index), plan_.get_player_id(account_index)},
+               region_index);
   }
 
   // Sizes are log-logistic. Low-discrepancy quantiles give a few sites the percentiles of many.
@@ -137,30 +177,42 @@ class VesselGenerator {
     const double missing_debris_count =
         universe_.debris_share * universe_.vessel_count - debris_count_;
     const bool is_debris = random_.draw_bernoulli(
-        missing_debris_count / std::max(universe_.vessel_count - vessel_count_, 1.0));
-    v1::NewVessel vessel = draw_vessel(
-        universe_, is_debris ? v1::VESSEL_KIND_DEBRIS : v1::VESSEL_KIND_SHIP, motion, random_);
-    if (random_.draw_bernoulli(universe_.background_definition_share)) {
-      vessel.set_definition(draw_definition(universe_, random_));
-    }
-    const size_t account_count = std::max<size_t>(universe_.account_count, plan_.bots.size());
-    emit_vessel(std::move(vessel), region_index,
-                plan_.get_player_id(random_.draw_index(account_count)));
+        missing_debris_count /
+        std::max(universe_.vessel_count - static_cast<double>(vessel_count_), 1.0));
+    add_vessel({is_debris ? v1::VESSEL_KIND_DEBRIS : v1::VESSEL_KIND_SHIP, motion,
+                plan_.get_player_id(random_.draw_index(plan_.get_account_count()))},
+               region_index);
   }
 
-  void emit_vessel(v1::NewVessel vessel, size_t region_index, PlayerId owner,
-                   UniverseTime stamp = {}) {
+  void add_vessel(const VesselOutline& outline, size_t region_index) {
     --quotas_[region_index];
-    ++vessel_count_;
-    if (vessel.kind() == v1::VESSEL_KIND_DEBRIS) ++debris_count_;
+    if (outline.kind == v1::VESSEL_KIND_DEBRIS) ++debris_count_;
+    emit_vessel(outline);
+  }
+
+  void emit_vessel(const VesselOutline& outline) {
+    const size_t index = vessel_count_++;
+    if (index % part_.count != part_.index) return;
+    Random random(plan_.seed, kFirstContentStream + index);
     v1::ImportedVessel imported;
-    imported.set_owner_id(owner.value);
-    imported.set_stamp(stamp.value);
-    *imported.mutable_vessel() = std::move(vessel);
+    imported.set_owner_id(outline.owner.value);
+    imported.set_stamp(outline.stamp.value);
+    v1::NewVessel& vessel = *imported.mutable_vessel();
+    vessel = draw_vessel(universe_, outline.kind, outline.motion, random);
+    if (!outline.name.empty()) vessel.set_name(std::string(outline.name));
+    const bool is_station = outline.kind == v1::VESSEL_KIND_STATION;
+    if (is_station) equip_station(vessel);
+    if (is_station && index < universe_.large_station_count) {
+      vessel.set_definition(draw_definition_bytes(kLargeDefinitionBytes, random));
+    } else if (outline.kind != v1::VESSEL_KIND_DEBRIS ||
+               random.draw_bernoulli(universe_.debris_definition_share)) {
+      vessel.set_definition(draw_definition(universe_, random));
+    }
     on_vessel_(std::move(imported));
   }
 
   const Plan& plan_;
+  ImportPart part_;
   const UniverseSpec& universe_;
   const std::vector<Region>& regions_;
   const std::function<void(v1::ImportedVessel)>& on_vessel_;
@@ -169,7 +221,7 @@ class VesselGenerator {
   std::vector<std::vector<const Site*>> region_sites_;
   std::vector<double> shares_;
   std::vector<int64_t> quotas_;
-  double vessel_count_ = 0;
+  size_t vessel_count_ = 0;
   double debris_count_ = 0;
 };
 
@@ -178,8 +230,8 @@ class VesselGenerator {
 std::string draw_definition(const UniverseSpec& universe, Random& random) {
   const double size =
       random.draw_lognormal(universe.definition_median_bytes, universe.definition_p99_bytes);
-  return draw_bytes(static_cast<size_t>(std::clamp<double>(size, 64, kLargeDefinitionBytes)),
-                    random);
+  return draw_definition_bytes(
+      static_cast<size_t>(std::clamp<double>(size, 64, kLargeDefinitionBytes)), random);
 }
 
 v1::NewVessel draw_vessel(const UniverseSpec& universe, v1::VesselKind kind, const Motion& motion,
@@ -192,13 +244,22 @@ v1::NewVessel draw_vessel(const UniverseSpec& universe, v1::VesselKind kind, con
   return vessel;
 }
 
-v1::Offer make_station_offer() {
-  v1::Offer offer;
-  offer.set_offer_id(1);
-  offer.set_is_standing(true);
-  *offer.add_gives() = make_goods(kSoldGoodId, 1);
-  *offer.add_takes() = make_goods(kPaymentGoodId, 1);
-  return offer;
+v1::Launch draw_visitor_launch(const UniverseSpec& universe, const Motion& motion,
+                               uint32_t trade_count, Random& random) {
+  v1::Launch launch;
+  launch.set_stamp(motion.epoch.value);
+  *launch.mutable_vessel() = draw_vessel(universe, v1::VESSEL_KIND_SHIP, motion, random);
+  *launch.mutable_vessel()->add_cargo() = make_goods(kPaymentGoodId, trade_count);
+  return launch;
+}
+
+v1::Trade make_station_trade(VesselId visitor, VesselId station) {
+  v1::Trade trade;
+  trade.set_visitor_id(visitor.value);
+  trade.set_host_id(station.value);
+  *trade.mutable_offer() = make_station_offer();
+  trade.set_lot_count(1);
+  return trade;
 }
 
 // A subspace id is the subspace's time at cluster time 0, so the ship exists at the bot's time.
@@ -207,8 +268,9 @@ Flight make_initial_flight(const Plan& plan, const BotPlan& bot) {
           Random(plan.seed, kFirstFlightStream + bot.index)};
 }
 
-void generate_vessels(const Plan& plan, const std::function<void(v1::ImportedVessel)>& on_vessel) {
-  VesselGenerator(plan, on_vessel).generate_all();
+void generate_vessels(const Plan& plan, ImportPart part,
+                      const std::function<void(v1::ImportedVessel)>& on_vessel) {
+  VesselGenerator(plan, part, on_vessel).generate_all();
 }
 
 }  // namespace subspace::bench

@@ -9,17 +9,28 @@
 
 namespace subspace::bench {
 
-// Unique, and compressible about four times.
+// The vessels whose index is `index` modulo `count`.
+struct ImportPart {
+  size_t index = 0;
+  size_t count = 1;
+};
+
+// Unique. An eighth of its bytes are random, so no compressor gains more than eight times.
 std::string draw_definition(const UniverseSpec& universe, Random& random);
 v1::NewVessel draw_vessel(const UniverseSpec& universe, v1::VesselKind kind, const Motion& motion,
                           Random& random);
-// The standing offer of every station.
-v1::Offer make_station_offer();
+// A vessel without a definition that can pay for `trade_count` station trades.
+v1::Launch draw_visitor_launch(const UniverseSpec& universe, const Motion& motion,
+                               uint32_t trade_count, Random& random);
+// One lot of the standing offer that every station has.
+v1::Trade make_station_trade(VesselId visitor, VesselId station);
 // The flight whose first state is that of the bot's imported ship.
 Flight make_initial_flight(const Plan& plan, const BotPlan& bot);
 
 // Generates the initial vessels: first those of ImportedIds, in the order of its members, then the
-// vessels around each site, the background up to vessel_count, and the catalog.
-void generate_vessels(const Plan& plan, const std::function<void(v1::ImportedVessel)>& on_vessel);
+// vessels around each site, the background up to vessel_count, and the catalog. The division into
+// parts changes no vessel.
+void generate_vessels(const Plan& plan, ImportPart part,
+                      const std::function<void(v1::ImportedVessel)>& on_vessel);
 
 }  // namespace subspace::bench

@@ -29,7 +29,11 @@ class Worker {
   Worker(const WorkerInput& input, size_t index)
       : input_(input),
         index_(index),
-        environment_{loop_, input.plan, input.ids,
+        environment_{loop_,
+                     input.plan,
+                     input.ids,
+                     input.access,
+                     input.shared,
                      ZipfDistribution(input.plan.get_hot_site_index(),
                                       input.plan.scenario.universe.station_zipf_exponent)} {
     for (size_t cohort_index = 0; cohort_index < input.plan.scenario.cohorts.size();
@@ -66,11 +70,8 @@ class Worker {
     const size_t stride = input_.shared.get_worker_count();
     for (size_t bot_index = index_; bot_index < plan.bots.size(); bot_index += stride) {
       const BotPlan& bot = plan.bots[bot_index];
-      SUBSPACE_ASSIGN_OR_RETURN(ClientOptions options,
-                                input_.access.make_client_options({plan.get_player_id(bot_index)}));
-      options.observer = recording_.add_observer();
       bots_.emplace_back(environment_, bot, meters_[bot.cohort_index], *network_,
-                         std::move(options));
+                         recording_.add_observer());
     }
     const MonotonicTime ramp_start_time = loop_.get_time();
     for (Bot& bot : bots_) bot.schedule_ramp_login(ramp_start_time);

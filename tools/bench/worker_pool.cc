@@ -9,6 +9,8 @@
 #include <csignal>
 #include <thread>
 
+#include <fmt/core.h>
+
 namespace subspace::bench {
 namespace {
 
@@ -35,16 +37,17 @@ WorkerPool::~WorkerPool() {
   for (const pid_t pid : pids_) ::waitpid(pid, nullptr, 0);
 }
 
-Status WorkerPool::start_workers(const WorkerInput& input, const std::vector<int>& cpus) {
-  for (size_t index = 0; index < input.shared.get_worker_count(); ++index) {
+Status WorkerPool::start_workers(size_t worker_count, const std::vector<int>& cpus,
+                                 const std::function<Status(size_t)>& run_worker) {
+  for (size_t index = 0; index < worker_count; ++index) {
     const pid_t pid = ::fork();
     if (pid < 0) return absl::ErrnoToStatus(errno, "cannot fork a worker");
     if (pid == 0) {
       // Left to the scheduler, workers that sleep briefly end up sharing a CPU.
-      const bool has_own_cpu = cpus.size() >= input.shared.get_worker_count();
+      const bool has_own_cpu = cpus.size() >= worker_count;
       Status status = prepare_worker_process(has_own_cpu ? std::vector{cpus[index]} : cpus);
       // A new thread has a new heap. Copy-on-write would split the huge pages of the inherited one.
-      if (status.ok()) std::thread([&] { status = run_worker(input, index); }).join();
+      if (status.ok()) std::thread([&] { status = run_worker(index); }).join();
       if (!status.ok()) fmt::print(stderr, "worker {}: {}\n", index, std::string(status.message()));
       // The coordinator's destructors must not run in this process.
       ::_exit(status.ok() ? 0 : 1);

@@ -35,6 +35,9 @@ TEST(ClusterTimeEstimatorTest, UsesTheFastestRecentFrame) {
   EXPECT_EQ(estimator.to_monotonic_time(ClusterTime(500)), origin + 501ms);
   estimator.add_sample(ClusterTime(300), origin + 10s + 300ms);
   EXPECT_EQ(estimator.to_monotonic_time(ClusterTime(500)), origin + 10s + 500ms);
+  estimator.add_round_trip(3ms);
+  estimator.add_round_trip(9ms);
+  EXPECT_EQ(estimator.to_monotonic_time(ClusterTime(500)), origin + 10s + 497ms);
 }
 
 class ViewMeterTest : public testing::Test {
@@ -129,6 +132,23 @@ TEST_F(ReportTest, WorstWindowExcludesFaultsAndUnmeasuredCohorts) {
   EXPECT_NEAR(wait["p99"], 2, 0.1);
   EXPECT_NEAR(wait["worst_window_p99"], 40, 2);
   EXPECT_EQ(wait["is_met"], false);
+}
+
+TEST_F(ReportTest, PhaseHasItsOwnLimitsAndLabelSumsItsCohorts) {
+  plan.scenario.phases = {{"before", 0}, {"overloaded", 35, 2}};
+  for (size_t cohort_index = 0; cohort_index < 2; ++cohort_index) {
+    plan.scenario.cohorts[cohort_index].label = "all";
+    Meter cohort_meter(shared, 0, cohort_index);
+    for (const size_t segment_index : {0, 2}) {
+      cohort_meter.select_segment(segment_index);
+      cohort_meter.record_wait(Wait::kUpdateAck, 40ms);
+    }
+  }
+  const nlohmann::json phases = make_json()["phases"];
+  EXPECT_EQ(phases["before"]["labels"]["all"]["latency_ms"]["update_ack"]["is_met"], false);
+  const nlohmann::json& wait = phases["overloaded"]["labels"]["all"]["latency_ms"]["update_ack"];
+  EXPECT_EQ(wait["is_met"], true);
+  EXPECT_EQ(wait["count"], 2);
 }
 
 TEST_F(ReportTest, VerdictFailsOnViolationOrBotLag) {

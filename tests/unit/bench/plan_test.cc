@@ -51,7 +51,7 @@ TEST(PlanTest, SteadyHasTheReferencePopulationAndUpdateRate) {
 TEST(PlanTest, SeedDeterminesTheVessels) {
   const auto serialize_vessels = [](uint64_t seed) {
     std::string bytes;
-    generate_vessels(make_steady_plan(0.001, seed),
+    generate_vessels(make_steady_plan(0.001, seed), {},
                      [&](const v1::ImportedVessel& vessel) { vessel.AppendToString(&bytes); });
     return bytes;
   };
@@ -59,16 +59,49 @@ TEST(PlanTest, SeedDeterminesTheVessels) {
   EXPECT_FALSE(serialize_vessels(7) == serialize_vessels(8));
 }
 
+TEST(PlanTest, ImportPartsInterleaveToTheWhole) {
+  const Plan plan = make_steady_plan(0.001);
+  const auto serialize_part = [&](ImportPart part) {
+    std::map<size_t, std::string> vessels;
+    generate_vessels(plan, part, [&](const v1::ImportedVessel& vessel) {
+      vessels.emplace(part.index + part.count * vessels.size(), vessel.SerializeAsString());
+    });
+    return vessels;
+  };
+  std::map<size_t, std::string> vessels;
+  for (size_t index = 0; index < 3; ++index) vessels.merge(serialize_part({index, 3}));
+  EXPECT_TRUE(vessels == serialize_part({}));
+}
+
+TEST(PlanTest, EachBotCyclesThroughItsOwnAccounts) {
+  const Plan plan = make_steady_plan(0.01);
+  std::set<uint32_t> account_indexes;
+  for (const BotPlan& bot : plan.bots) {
+    uint32_t index = bot.index;
+    for (int login = 0; login < 3; ++login) {
+      ASSERT_TRUE(account_indexes.insert(index).second);
+      ASSERT_EQ(plan.accounts[index].bot_index, bot.index);
+      index = plan.accounts[index].next_account_index;
+    }
+    ASSERT_EQ(index, bot.index);
+  }
+  EXPECT_EQ(plan.get_account_count(), 5000);
+}
+
 TEST(PlanTest, VesselsAreValidAndHaveTheStatedShares) {
   const SolarSystem& system = SolarSystem::get_built_in();
   int vessel_count = 0;
   int debris_count = 0;
   int landed_count = 0;
-  generate_vessels(make_steady_plan(0.02), [&](const v1::ImportedVessel& imported) {
+  size_t definition_bytes = 0;
+  generate_vessels(make_steady_plan(0.02), {}, [&](const v1::ImportedVessel& imported) {
     const Motion motion =
         decode_motion(imported.vessel().state().motion(), UniverseTime(imported.stamp()));
     ASSERT_EQ(validate_motion(system, motion), absl::OkStatus());
     ASSERT_EQ(predict_fate(system, motion).kind, Fate::Kind::kStable);
+    ASSERT_EQ(imported.vessel().definition().empty(),
+              imported.vessel().kind() == v1::VESSEL_KIND_DEBRIS);
+    definition_bytes += imported.vessel().definition().size();
     ++vessel_count;
     debris_count += imported.vessel().kind() == v1::VESSEL_KIND_DEBRIS;
     landed_count += motion.is_landed;
@@ -76,6 +109,7 @@ TEST(PlanTest, VesselsAreValidAndHaveTheStatedShares) {
   EXPECT_EQ(vessel_count, 40'000);
   EXPECT_NEAR(debris_count, 30'000, 100);
   EXPECT_EQ(landed_count, 4000);
+  EXPECT_NEAR(static_cast<double>(definition_bytes) / (vessel_count - debris_count), 9000, 1000);
 }
 
 TEST(SiteTest, FormationStaysInViewAndCrossingVesselPassesAfterDecades) {

@@ -77,12 +77,26 @@ TEST_F(ScenarioTest, MergesCohortsWithBaseByNameDespiteBomAndCrlf) {
       "\xef\xbb\xbf"
       "base = \"base.toml\"\r\n\r\n"
       "cohorts = [{ name = \"pilots\", actions_per_hour = { chat = 9 } },\r\n"
-      "           { name = \"others\", count = 2 }]\r\n");
+      "           { name = \"others\", is_new = true, count = 2 }]\r\n");
   ASSERT_EQ(scenario.status(), absl::OkStatus());
   ASSERT_EQ(scenario->cohorts.size(), 2);
   EXPECT_EQ(scenario->cohorts[0].count, 40);
   EXPECT_EQ(scenario->cohorts[0].actions_per_hour[Action::kChat], 9);
   EXPECT_EQ(scenario->cohorts[0].actions_per_hour[Action::kLaunch], 2);
+}
+
+TEST_F(ScenarioTest, RefusesMisspelledRepeatedAndRedefinedNames) {
+  ASSERT_TRUE(read_text(kMinimalScenario, "base.toml").ok());
+  const std::pair<std::string, std::string> cases[] = {
+      {R"(cohorts = [{ name = "pilot", count = 5 }])", "not one of the base's (pilots)"},
+      {R"(regions = [{ name = "orbits", share = 1, bodies = ["Mars"] }])",
+       "not one of the base's (orbit)"},
+      {R"(cohorts = [{ name = "pilots", is_new = true }])", "the base defines it"},
+      {R"(cohorts = [{ name = "pilots" }, { name = "pilots" }])", "occurs twice"}};
+  for (const auto& [line, cause] : cases) {
+    EXPECT_THAT(read_error("base = \"base.toml\"\n" + line),
+                AllOf(HasSubstr("test.toml:2:"), HasSubstr(cause)));
+  }
 }
 
 TEST_F(ScenarioTest, ScalingChangesOnlyPopulations) {

@@ -1,0 +1,45 @@
+#include "bench/cpu_layout.h"
+
+#include <numeric>
+
+#include <gmock/gmock.h>
+
+namespace subspace::bench {
+namespace {
+
+std::vector<int> list_cpus(int first, int last) {
+  std::vector<int> cpus(last - first + 1);
+  std::iota(cpus.begin(), cpus.end(), first);
+  return cpus;
+}
+
+TEST(CpuLayoutTest, FullSizeGetsHalfOfThirtyTwoCpus) {
+  for (const size_t bot_count : {60'000, 90'000}) {
+    RunOptions options;
+    ASSERT_TRUE(complete_cpu_layout({list_cpus(0, 31), 20'000}, bot_count, options).ok());
+    EXPECT_EQ(options.worker_count, 16);
+    EXPECT_EQ(options.server_cpus, list_cpus(0, 15));
+    EXPECT_EQ(options.bot_cpus, list_cpus(16, 31));
+  }
+}
+
+TEST(CpuLayoutTest, SmallMachineIsSharedUnlessOneSideIsRestricted) {
+  RunOptions options;
+  ASSERT_TRUE(complete_cpu_layout({list_cpus(0, 7), 20'000}, 3000, options).ok());
+  EXPECT_TRUE(options.server_cpus.empty() && options.bot_cpus.empty());
+  options = {.server_cpus = list_cpus(0, 5)};
+  ASSERT_TRUE(complete_cpu_layout({list_cpus(0, 7), 20'000}, 3000, options).ok());
+  EXPECT_EQ(options.bot_cpus, list_cpus(6, 7));
+}
+
+TEST(CpuLayoutTest, DescriptorLimitRaisesTheDefaultAndRefusesTooFewWorkers) {
+  RunOptions options;
+  ASSERT_TRUE(complete_cpu_layout({list_cpus(0, 7), 1024}, 3000, options).ok());
+  EXPECT_EQ(options.worker_count, 7);
+  options.worker_count = 6;
+  EXPECT_THAT(complete_cpu_layout({list_cpus(0, 7), 1024}, 3000, options).ToString(),
+              testing::HasSubstr("descriptor limit of 1024"));
+}
+
+}  // namespace
+}  // namespace subspace::bench
