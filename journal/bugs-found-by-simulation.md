@@ -15,6 +15,7 @@ means that only the simulator's checks cover it, at about that rate.
 | A landing had its focus from before a dock, and lacked the visitor (1 in 500). | The gateway took an old version for the head, probably from a run that was sent for a closed subscription. A later fetch corrected the cache, but woke only cursors that had a gap. | A fetch that changes the head wakes every cursor. | campaign |
 | A complete view showed a docked visitor beyond its cut distance, or had no cut distance and lacked a vessel, for up to 50 ms (2 seeds). | While a version was being fetched, an arrival or departure that could reveal a two-vessel write was withheld, but the new cut distance was sent. | All arrivals and departures, and the cut distance, are withheld together. | `ViewerTest.CutDistanceChangesTogetherWithAWithheldDeparture` |
 | A vessel left a complete view for 58 ms when it docked (1 seed). | The view changed scenes before the horizon had passed the dock. The new scene omitted the visitor, and the host's selected version did not list it yet. | A shown vessel with a pending event is watched when a new scene omits it. | `ViewerTest.NewSceneKeepsAVisitorWhoseDockIsAboveTheHorizon` |
+| A complete view lacked a visitor that it had not shown before (by review; both tests failed first). | A new scene omitted the docked visitor, while the host's dock was above the horizon, or had not been reported by its feed although the landing's barrier had passed. | Visitors in a host's withheld versions are watched, and a landing's barrier is sent only after its scene has loaded. | `ViewerTest.NewSceneShowsAnUnseenVisitorWhoseDockIsAboveTheHorizon`, `ConcurrentDockTest` |
 | A follower never caught up, and its link was reset again and again (7 in 380, with a small link queue). | The inflight windows of all groups together exceeded the link's queue. With the defaults, that takes 128 groups led by one node. | The window is limited to a share of the queue. | campaign |
 | A new replica installed one snapshot after another (1 in 5,700). | The leader kept extra log only during a transfer, and compacted it before the recipient had caught up. | It is kept until then. | campaign |
 | A replica was still damaged after installing a snapshot (1 in 380). | Loading failed on corruption that the snapshot had not replaced. | The node stops with the error, so that its disk gets replaced. | campaign |

@@ -18,6 +18,16 @@ BarrierBatcher::BarrierBatcher(EventLoop& loop, FeedSet& feeds, Subscriptions& s
 
 bool BarrierBatcher::confirm_subscription(Subscription& subscription, uint64_t barrier_id,
                                           Waiter& waiter) {
+  if (subscription.is_scene()) {
+    // A scene omits a visitor that docked before it loaded. Only a later barrier ensures that the
+    // host's feed has reported that dock.
+    if (subscription.loaded_barrier_id == 0 && !subscriptions_.is_loaded(subscription)) {
+      progress_signal_.add_waiter(waiter);
+      return false;
+    }
+    if (subscription.loaded_barrier_id == 0) subscription.loaded_barrier_id = next_.barrier_id();
+    barrier_id = std::max(barrier_id, subscription.loaded_barrier_id);
+  }
   if (subscription.confirmed_barrier_id >= barrier_id) {
     if (subscriptions_.is_loaded(subscription)) return true;
   } else if (subscription.named_barrier_id < barrier_id) {

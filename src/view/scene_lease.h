@@ -12,8 +12,6 @@ class SceneLease {
 
   // Null until the first scene has loaded.
   const SubscriptionPtr& get_scene() const { return scene_; }
-  // The scene that is loading, or else the current one.
-  const SubscriptionPtr& get_newest_scene() const { return successor_ ? successor_ : scene_; }
 
   // Switches to the successor if it has loaded, and returns whether it did.
   bool adopt_successor();

@@ -31,6 +31,8 @@ struct Subscription : std::enable_shared_from_this<Subscription> {
   // The newest barrier that named this subscription, and the newest that it is known to reflect.
   uint64_t named_barrier_id = 0;
   uint64_t confirmed_barrier_id = 0;
+  // Scenes: a barrier that was sent after the scene had loaded. Zero until a landing needs it.
+  uint64_t loaded_barrier_id = 0;
   // Notified when any of the above changes, in scenes only.
   Signal change_signal;
 };

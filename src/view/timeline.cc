@@ -40,6 +40,14 @@ bool Timeline::may_have_event(uint64_t sequence, UniverseTime time) const {
   return false;
 }
 
+void Timeline::append_visitors(uint64_t sequence, UniverseTime time,
+                               std::vector<VesselId>& visitors) const {
+  for (size_t count = count_entries_until(time);
+       count > 0 && entries_[count - 1].sequence > sequence; --count) {
+    std::ranges::copy(entries_[count - 1].version->get_visitors(), std::back_inserter(visitors));
+  }
+}
+
 void Timeline::add_successor(uint64_t sequence, UniverseTime stamp) {
   absent_until_ = std::min(absent_until_, stamp);
   const auto successor = std::ranges::lower_bound(entries_, sequence, {}, &Entry::sequence);

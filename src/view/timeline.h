@@ -31,6 +31,8 @@ class Timeline {
   std::optional<UniverseTime> find_gap(UniverseTime time) const;
   // Whether an event may lie after `sequence` and at or before `time`.
   bool may_have_event(uint64_t sequence, UniverseTime time) const;
+  // Appends the visitors of the held versions in the same range.
+  void append_visitors(uint64_t sequence, UniverseTime time, std::vector<VesselId>& visitors) const;
 
   // The version before `sequence` is in effect only until `stamp`.
   void add_successor(uint64_t sequence, UniverseTime stamp);

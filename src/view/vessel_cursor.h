@@ -36,6 +36,10 @@ class VesselCursor {
   // Whether advancing to `time` may pass a version, or an event.
   bool is_outdated(UniverseTime time) const { return change_time_ <= time; }
   bool may_pass_event(UniverseTime time) const;
+  // The visitors that are listed in the versions that the horizon holds back.
+  void append_withheld_visitors(std::vector<VesselId>& visitors) const {
+    vessel_.timeline.append_visitors(version_ ? version_->sequence : 0, time_, visitors);
+  }
 
   void on_write(UniverseTime stamp, bool is_event) {
     if (stamp < change_time_ || is_event || !is_exact_) lower_change_time(stamp, is_event);

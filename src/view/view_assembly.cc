@@ -146,6 +146,7 @@ void ViewAssembly::advance_cursor(Candidate& candidate) {
     }
     if (!have_equal_attributes(previous, cursor.get_version())) selection_time_ = kDistantPast;
   }
+  if (cursor.get_blocked_pair_time()) selection_time_ = kDistantPast;
   candidates_.note_candidate(candidate, time_);
 }
 
@@ -205,6 +206,7 @@ void ViewAssembly::select_view() {
 
 void ViewAssembly::require_dependents() {
   std::vector<Candidate*> hosts;
+  std::vector<VesselId> withheld_visitors;
   for (auto& [vessel, candidate] : candidates_.get_candidates()) {
     candidate->is_required = candidate->is_pinned = false;
     // A new scene omits a docked visitor, but its host lists it only after the horizon has passed.
@@ -213,7 +215,9 @@ void ViewAssembly::require_dependents() {
         (cursor.get_blocked_pair_time() || cursor.may_pass_event(time_))) {
       candidates_.require_vessel(vessel, time_, false);
     }
+    if (cursor.get_blocked_pair_time()) cursor.append_withheld_visitors(withheld_visitors);
   }
+  for (const VesselId vessel : withheld_visitors) candidates_.require_vessel(vessel, time_, false);
   const Candidate* focus_anchor = nullptr;
   if (focus_vessel_ != VesselId()) {
     Candidate& anchor = require_anchor(focus_vessel_);
@@ -260,8 +264,7 @@ void ViewAssembly::check_landing() {
     return !subscription || context_.barriers.confirm_subscription(
                                 *subscription, landing_->barrier_id, barrier_waiter_);
   };
-  // A scene that is still loading passes its barrier meanwhile.
-  confirm(lease_.get_newest_scene());
+
   bool is_confirmed = confirm(lease_.get_scene());
   for (const auto& [vessel, candidate] : candidates_.get_candidates())
     is_confirmed &= confirm(candidate->watch);

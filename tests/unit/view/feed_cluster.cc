@@ -137,6 +137,11 @@ void FeedCluster::set_node_stalled(size_t index, bool is_stalled) {
   nodes_[index]->is_stalled = is_stalled;
 }
 
+void FeedCluster::set_node_paused(size_t index, bool is_paused) {
+  SimulatedMachine& machine = nodes_[index]->machine;
+  is_paused ? machine.pause_process() : machine.resume_process();
+}
+
 void FeedCluster::close_replicas(size_t index) {
   DataNode& node = *nodes_[index];
   node.is_stalled = true;

@@ -175,6 +175,49 @@ TEST_F(ViewerTest, NewSceneKeepsAVisitorWhoseDockIsAboveTheHorizon) {
   EXPECT_TRUE(shows_head(player, station) && shows_head(player, visitor));
 }
 
+TEST_F(ViewerTest, NewSceneShowsAnUnseenVisitorWhoseDockIsAboveTheHorizon) {
+  const VesselId station = launch_nearby({0, 0, 100e3});
+  const VesselId visitor = launch_nearby({0, 0, 100e3 + 10});
+  // The gateway holds the station's version from before the dock, but not the visitor's.
+  player.viewer->set_tracked_vessels({&station, 1});
+  const VesselId remote_host = launch_nearby({0, 0, 500e3});
+  const VesselId remote_visitor = launch_nearby({0, 0, 500e3});
+  simulation.run_for(1s);
+  write_pair(v1::WRITE_KIND_TRADE, remote_host, remote_visitor, 800ms);
+  write_pair(v1::WRITE_KIND_DOCK, station, visitor, 10ms);
+  simulation.run_for(400ms);
+  update_vessel(ship, make_nearby_motion({{0, 0, 99e3}, {}}, get_time()));
+  ASSERT_TRUE(simulation.run_until([&] {
+    return player.view.contains(station) && player.last_update.status() == v1::VIEW_STATUS_COMPLETE;
+  }));
+  EXPECT_TRUE(player.view.contains(visitor));
+}
+
+// The parameter selects the slow node and the visitor's shard.
+class ConcurrentDockTest : public ViewerTest, public testing::WithParamInterface<size_t> {};
+
+TEST_P(ConcurrentDockTest, LandingShowsAVisitorThatDocksWhileItsSceneLoads) {
+  for (size_t count = 0; count < GetParam() % kShardCount; ++count) allocate_vessel_id();
+  const VesselId station = launch_nearby({});
+  const VesselId visitor = launch_nearby({});
+  simulation.run_for(100ms);
+  // One node loads the scene after the dock, which the other nodes apply late.
+  const size_t slow_node = GetParam() / kShardCount;
+  set_node_paused(slow_node, true);
+  TestPlayer future(*this, get_time() + 10min, make_focus(ship));
+  future.on_landing = [&] { EXPECT_TRUE(future.view.contains(visitor)); };
+  simulation.run_for(150ms);
+  for (size_t node = 0; node < kShardCount; ++node) set_node_stalled(node, node != slow_node);
+  write_pair(v1::WRITE_KIND_DOCK, station, visitor, 0ms);
+  simulation.run_for(50ms);
+  set_node_paused(slow_node, false);
+  simulation.run_for(150ms);
+  for (size_t node = 0; node < kShardCount; ++node) set_node_stalled(node, false);
+  ASSERT_TRUE(future.wait_for_landing(1s));
+}
+
+INSTANTIATE_TEST_SUITE_P(Placements, ConcurrentDockTest, testing::Range<size_t>(0, 9));
+
 TEST_F(ViewerTest, CutDistanceChangesTogetherWithAWithheldDeparture) {
   const VesselId station = launch_nearby({0, 0, -100});
   const VesselId visitor = launch_nearby({0, 0, -110});
