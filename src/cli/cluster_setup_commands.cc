@@ -41,6 +41,9 @@ StatusOr<std::vector<NodePlan>> plan_nodes(const ConfigureArguments& arguments,
     if (machine.empty() || (!is_ip_address(host) && !is_host_name(host))) {
       return absl::InvalidArgumentError(fmt::format("\"{}\" is not HOST or HOST=MACHINE", entry));
     }
+    const size_t old_count = std::ranges::count_if(addresses, [&](const std::string& address) {
+      return parse_address(address).value_or(Address()).host == host;
+    });
     for (uint64_t index = 0; index < arguments.nodes_per_host; ++index) {
       const auto port = static_cast<uint16_t>(arguments.first_port + index * kPortsPerNode);
       if (!addresses.insert(format_address({host, port})).second) {
@@ -49,7 +52,8 @@ StatusOr<std::vector<NodePlan>> plan_nodes(const ConfigureArguments& arguments,
       }
       const size_t id = manifest.nodes_size() + plans.size() + 1;
       plans.push_back({host, port, machine, arguments.is_gateway_only,
-                       std::filesystem::path(arguments.data_root) / fmt::format("node{}", id)});
+                       std::filesystem::path(arguments.data_root) / fmt::format("node{}", id),
+                       old_count + index});
     }
   }
   return plans;

@@ -24,7 +24,7 @@ node_id = {id}
 machine = {machine}
 gateway_only = {gateway_only}
 data_directory = {data_directory}
-
+{loop_cpu}
 [client]
 listen = "{client_address}"
 websocket_listen = "{websocket_address}"
@@ -43,7 +43,9 @@ key_files = ["token.key"]
 std::string format_config(const NodePlan& plan, const internal::NodeManifest& node,
                           bool has_client_tls) {
   const std::string& url = node.admin_url();
-  return fmt::format(kConfigTemplate, fmt::arg("id", node.id()),
+  const std::string loop_cpu =
+      plan.loop_cpu_index ? fmt::format("loop_cpu_index = {}\n", *plan.loop_cpu_index) : "";
+  return fmt::format(kConfigTemplate, fmt::arg("loop_cpu", loop_cpu), fmt::arg("id", node.id()),
                      fmt::arg("machine", quote_toml_string(node.machine())),
                      fmt::arg("gateway_only", node.is_gateway_only()),
                      fmt::arg("data_directory", quote_toml_string(plan.data_directory.string())),

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -21,6 +22,7 @@ struct NodePlan {
   bool is_gateway_only = false;
   // As the node's configuration file states it.
   std::filesystem::path data_directory = "data";
+  std::optional<size_t> loop_cpu_index;
 };
 
 // The files that describe one cluster:

@@ -13,6 +13,7 @@
 #include "deployment/backup_transfer.h"
 #include "deployment/cluster_calls.h"
 #include "net/socket.h"
+#include "net/thread_scheduling.h"
 
 namespace subspace {
 namespace {
@@ -205,6 +206,10 @@ std::vector<std::string> LocalCluster::make_arguments(NodeId node) const {
   overrides.insert(overrides.end(), options.config_overrides.begin(),
                    options.config_overrides.end());
   if (!options.cpus.empty()) overrides.push_back("cpus=[" + absl::StrJoin(options.cpus, ",") + "]");
+  // A small cluster may share the machine with others, which would all choose the same CPUs.
+  if (!options.cpus.empty() || 2 * members_.size() >= get_thread_affinity().size()) {
+    overrides.insert(overrides.begin(), fmt::format("loop_cpu_index={}", node.value - 1));
+  }
   for (const auto& [peer, address] : options.peer_address_overrides) {
     overrides.push_back(fmt::format("peer.address_overrides.{}={}", peer, address));
   }

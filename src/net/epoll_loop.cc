@@ -9,6 +9,7 @@
 
 #include "common/check.h"
 #include "net/background_thread.h"
+#include "net/thread_scheduling.h"
 
 namespace subspace {
 namespace {
@@ -110,6 +111,11 @@ void EpollLoop::handle_signal(int signal_number, Task on_signal) {
       *this, signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK), std::move(on_signal)));
 }
 
+Status EpollLoop::pin_to_cpu(int cpu) {
+  for (size_t index = 0; index < background_threads_.size(); ++index) get_background_thread(index);
+  return set_thread_affinity({&cpu, 1});
+}
+
 void EpollLoop::run_name_lookup(Task work, Task on_done) {
   run_on_thread(kThreadNames.size() - 1, std::move(work), std::move(on_done));
 }
@@ -176,14 +182,19 @@ void EpollLoop::collect_foreign_tasks() {
   foreign_tasks_.clear();
 }
 
-void EpollLoop::run_on_thread(size_t thread_index, Task work, Task on_done) {
+BackgroundThread& EpollLoop::get_background_thread(size_t thread_index) {
   auto& thread = background_threads_.at(thread_index);
   if (thread == nullptr) thread = std::make_unique<BackgroundThread>(kThreadNames[thread_index]);
-  thread->submit([this, work = std::move(work), on_done = std::move(on_done)]() mutable {
-    // What `work` captured is released before `on_done` can run.
-    std::exchange(work, nullptr)();
-    if (on_done) post_from_any_thread(std::move(on_done));
-  });
+  return *thread;
+}
+
+void EpollLoop::run_on_thread(size_t thread_index, Task work, Task on_done) {
+  get_background_thread(thread_index)
+      .submit([this, work = std::move(work), on_done = std::move(on_done)]() mutable {
+        // What `work` captured is released before `on_done` can run.
+        std::exchange(work, nullptr)();
+        if (on_done) post_from_any_thread(std::move(on_done));
+      });
 }
 
 }  // namespace subspace

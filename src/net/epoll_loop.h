@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "common/event_loop.h"
+#include "common/status.h"
 #include "net/timer_queue.h"
 #include "net/unique_descriptor.h"
 
@@ -48,6 +49,9 @@ class EpollLoop final : public EventLoop {
   // the signal mask.
   void handle_signal(int signal_number, Task on_signal);
 
+  // Binds the calling thread to `cpu`. The background threads keep its previous CPUs.
+  Status pin_to_cpu(int cpu);
+
   // Total time spent outside the wait. Its rate of increase is the loop's utilization.
   Duration get_busy_time() const { return busy_time_; }
 
@@ -80,6 +84,7 @@ class EpollLoop final : public EventLoop {
   void run_posted_tasks();
   void run_low_priority_tasks(MonotonicTime iteration_start);
   void collect_foreign_tasks();
+  BackgroundThread& get_background_thread(size_t thread_index);
   void run_on_thread(size_t thread_index, Task work, Task on_done);
 
   UniqueDescriptor epoll_;

@@ -31,6 +31,8 @@ struct NodeConfig {
   bool is_gateway_only = false;
   std::filesystem::path data_directory;
   std::vector<int> cpus;
+  // Negative if the event loop may run on any of `cpus`.
+  int loop_cpu_index = -1;
   LogLevel log_level = LogLevel::kInfo;
   size_t store_memory_mib = 128;
 

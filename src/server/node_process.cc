@@ -1,6 +1,5 @@
 #include "server/node_process.h"
 
-#include <sched.h>
 #include <sys/epoll.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
@@ -10,6 +9,7 @@
 #include "admin/admin_routes.h"
 #include "net/epoll_loop.h"
 #include "net/tcp_network.h"
+#include "net/thread_scheduling.h"
 #include "net/websocket/websocket_network.h"
 #include "server/credentials.h"
 #include "server/load_monitor.h"
@@ -26,6 +26,10 @@ constexpr Duration kShutdownTimeout = 10s;
 // Together with one purge interval, these stay below the day in which redacted text must be gone.
 constexpr Duration kDamagedFileRetention = 12h;
 constexpr Duration kDamagedFileCheckInterval = 10min;
+// A log write preempts an event loop, and both preempt a checkpoint or a compaction.
+constexpr Duration kLogTimeSlice = 100us;
+constexpr Duration kLoopTimeSlice = 400us;
+constexpr Duration kBackgroundTimeSlice = 500us;
 
 Status configure_process(const NodeConfig& config) {
   set_log_level(config.log_level);
@@ -41,11 +45,8 @@ Status configure_process(const NodeConfig& config) {
                 config.node.gateway.max_connections);
   }
 
-  cpu_set_t cpus;
-  CPU_ZERO(&cpus);
-  for (const int cpu : config.cpus) CPU_SET(cpu, &cpus);
-  if (config.cpus.empty() || ::sched_setaffinity(0, sizeof(cpus), &cpus) == 0) return {};
-  return absl::ErrnoToStatus(errno, "cannot run on the configured cpus");
+  set_thread_time_slice(kBackgroundTimeSlice);
+  return config.cpus.empty() ? Status() : set_thread_affinity(config.cpus);
 }
 
 class NodeProcess final : private DescriptorHandler {
@@ -72,11 +73,24 @@ class NodeProcess final : private DescriptorHandler {
     if (node_->find_topology() == nullptr) {
       log_info("waiting for `subspace cluster init`, `subspace cluster add` or a peer");
     }
+    SUBSPACE_RETURN_IF_ERROR(schedule_threads());
     loop_.run();
     return exit_status_;
   }
 
  private:
+  // Runs once all other threads exist, because a new thread inherits the loop's settings.
+  Status schedule_threads() {
+    loop_.run_in_background(
+        BackgroundQueue::kLog, [] { set_thread_time_slice(kLogTimeSlice); }, nullptr);
+    if (config_.loop_cpu_index >= 0) {
+      const std::vector<int> cpus = get_thread_affinity();
+      SUBSPACE_RETURN_IF_ERROR(loop_.pin_to_cpu(cpus[config_.loop_cpu_index % cpus.size()]));
+    }
+    set_thread_time_slice(kLoopTimeSlice);
+    return absl::OkStatus();
+  }
+
   Status open_node() {
     SUBSPACE_ASSIGN_OR_RETURN(files_, open_posix_file_system(config_.data_directory));
     SUBSPACE_ASSIGN_OR_RETURN(const auto topology, read_stored_topology(*files_));

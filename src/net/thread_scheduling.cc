@@ -1,0 +1,54 @@
+#include "net/thread_scheduling.h"
+
+#include <sched.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstdint>
+
+#include "common/check.h"
+
+namespace subspace {
+namespace {
+
+// The argument of sched_setattr(2), which glibc 2.36 does not declare.
+struct SchedulingAttributes {
+  uint32_t size;
+  uint32_t policy;
+  uint64_t flags;
+  int32_t nice;
+  uint32_t priority;
+  uint64_t runtime_ns;
+  uint64_t deadline_ns;
+  uint64_t period_ns;
+};
+
+}  // namespace
+
+std::vector<int> get_thread_affinity() {
+  cpu_set_t cpu_set;
+  SUBSPACE_CHECK(::sched_getaffinity(0, sizeof(cpu_set), &cpu_set) == 0);
+  std::vector<int> cpus;
+  for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
+    if (CPU_ISSET(cpu, &cpu_set)) cpus.push_back(cpu);
+  }
+  return cpus;
+}
+
+Status set_thread_affinity(std::span<const int> cpus) {
+  cpu_set_t cpu_set;
+  CPU_ZERO(&cpu_set);
+  for (const int cpu : cpus) CPU_SET(cpu, &cpu_set);
+  if (::sched_setaffinity(0, sizeof(cpu_set), &cpu_set) == 0) return {};
+  return absl::ErrnoToStatus(errno, "cannot run on the configured CPUs");
+}
+
+void set_thread_time_slice(Duration time_slice) {
+  SchedulingAttributes attributes{};
+  if (::syscall(SYS_sched_getattr, 0, &attributes, sizeof(attributes), 0) != 0) return;
+  attributes.runtime_ns = time_slice / 1ns;
+  ::syscall(SYS_sched_setattr, 0, &attributes, 0);
+}
+
+}  // namespace subspace

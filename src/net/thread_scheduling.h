@@ -1,0 +1,20 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "common/status.h"
+#include "common/time.h"
+
+// These functions concern the calling thread, and the threads that it starts later.
+
+namespace subspace {
+
+// In ascending order, and never empty.
+std::vector<int> get_thread_affinity();
+Status set_thread_affinity(std::span<const int> cpus);
+
+// A thread that wakes preempts one with a longer time slice. Linux before 6.12 ignores the slice.
+void set_thread_time_slice(Duration time_slice);
+
+}  // namespace subspace
