@@ -6,8 +6,10 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
+#include <boost/locale/encoding_utf.hpp>
 
 #include "common/hash_map.h"
 #include "orbit/elementary.h"
@@ -44,7 +46,9 @@ struct Line {
 std::vector<Line> split_lines(std::string_view text, std::string_view file_name) {
   std::vector<Line> lines;
   size_t number = 0;
-  const auto content = absl::StripPrefix({text.data(), text.size()}, "\xef\xbb\xbf");
+  const std::string content =
+      absl::StrReplaceAll(absl::StripPrefix({text.data(), text.size()}, "\xef\xbb\xbf"),
+                          {{"\r\n", "\n"}, {"\r", "\n"}});
   for (const absl::string_view raw_line : absl::StrSplit(content, '\n')) {
     Line line{file_name, ++number, std::string(absl::StripAsciiWhitespace(raw_line))};
     if (!line.text.empty()) lines.push_back(std::move(line));
@@ -114,6 +118,9 @@ StatusOr<OrbitalElements> parse_elements(const Line& line, double mu) {
 StatusOr<CatalogEntry> consume_element_set(std::span<const Line>& lines, const Body& body) {
   const std::string& heading = lines.front().text;
   const bool has_name = !heading.starts_with("1 ") && !heading.starts_with("2 ");
+  // The conversion drops invalid sequences.
+  if (boost::locale::conv::utf_to_utf<char>(heading) != heading)
+    return lines.front().make_error("the line is not valid UTF-8");
   const size_t line_count = has_name ? 3 : 2;
   if (lines.size() < line_count) return lines.back().make_error("element set is incomplete");
   const Line& first = lines[line_count - 2];

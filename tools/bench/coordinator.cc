@@ -7,6 +7,7 @@
 
 #include "bench/cpu_layout.h"
 #include "bench/fault_injector.h"
+#include "bench/plan_summary.h"
 #include "bench/population.h"
 #include "bench/recording.h"
 #include "bench/report.h"
@@ -220,6 +221,10 @@ class Coordinator {
 
 Status run_benchmark(RunOptions options, const std::atomic<bool>& is_interrupted) {
   SUBSPACE_ASSIGN_OR_RETURN(const Plan plan, load_plan(options));
+  if (options.is_dry_run) {
+    fmt::print("{}", format_plan(plan));
+    return absl::OkStatus();
+  }
   SUBSPACE_RETURN_IF_ERROR(
       complete_cpu_layout(MachineLimits::read_current(), plan.bots.size(), options));
   // Opened first, so that a bad path does not cost a whole run.

@@ -18,6 +18,7 @@ struct RunOptions {
   std::string record_directory;
   std::string report_file;
   bool skips_check = false;
+  bool is_dry_run = false;
 
   std::optional<uint32_t> node_count;
   std::string data_directory;

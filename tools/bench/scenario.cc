@@ -68,7 +68,9 @@ void read_entries(TomlReader& root, std::string_view key, std::vector<Entry>& en
     table.read_string("name", name);
     table.read_boolean("is_new", is_new);
     auto entry = std::ranges::find(entries, name, &Entry::name);
-    if (!names.insert(name).second) {
+    if (name.empty()) {
+      table.add_error("name", "must not be empty");
+    } else if (!names.insert(name).second) {
       table.add_error("name", fmt::format("\"{}\" occurs twice in this file", name));
     } else if (is_new && entry != entries.end()) {
       table.add_error("name",

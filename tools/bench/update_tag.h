@@ -34,14 +34,14 @@ class UpdateTag {
     return std::chrono::microseconds((now_us - send_time_us_) % (uint64_t{1} << kTimeBits));
   }
   // The time since the vessel's previous update, up to 1.275 s.
-  Duration get_interval() const { return static_cast<int>(interval_) * kIntervalUnit; }
+  Milliseconds get_interval() const { return static_cast<int>(interval_) * kIntervalUnit; }
   bool is_from_subspace(SubspaceId subspace) const {
     return subspace_hash_ == hash_subspace(subspace);
   }
 
  private:
   static constexpr int kTimeBits = 40;
-  static constexpr Duration kIntervalUnit = 5ms;
+  static constexpr Milliseconds kIntervalUnit = 5ms;
 
   UpdateTag() = default;
 

@@ -60,7 +60,8 @@ void ViewMeter::measure_delivery(const v1::VesselVersion& version, const ViewerS
   const std::optional<UpdateTag> tag = UpdateTag::read_from(version.state().payload());
   if (!tag) return;
   MovingVessel& vessel = moving_vessels_[version.vessel_id()];
-  const MovingVessel previous = std::exchange(vessel, {version.sequence(), viewer.now, 0, true});
+  const MovingVessel previous = std::exchange(
+      vessel, {version.sequence(), UniverseTime(version.stamp()), viewer.now, 0, true});
   bool is_near = true;
   if (moving_vessels_.size() >= viewer.near_set_size) {
     vessel.distance_m = static_cast<float>(norm(get_relative_state(version, viewer).position));
@@ -83,9 +84,13 @@ void ViewMeter::measure_delivery(const v1::VesselVersion& version, const ViewerS
   }
   if (!is_near && wait != Wait::kCorrection) return;
   meter_.record_wait(wait, delay);
-  // An update that the server coalesced has waited for this newer one.
+  if (coalesced_count == 0) return;
+  // An update that the server coalesced has waited for this newer one. All of them followed the
+  // previous version, which bounds their spacing if the writer has just slowed down.
+  const Milliseconds interval = std::min(
+      tag->get_interval(), (vessel.stamp - previous.stamp) / static_cast<int64_t>(coalesced_count));
   for (uint64_t index = 0; index < coalesced_count; ++index) {
-    meter_.record_wait(wait, delay += tag->get_interval());
+    meter_.record_wait(wait, delay += interval);
   }
 }
 

@@ -30,6 +30,7 @@ class ViewMeter {
  private:
   struct MovingVessel {
     uint64_t sequence = 0;
+    UniverseTime stamp;
     MonotonicTime receive_time;
     float distance_m = 0;
     bool is_near = false;

@@ -90,6 +90,12 @@ TEST_F(ViewMeterTest, CoalescedUpdatesWaitForTheNewerOne) {
   expect_wait(Wait::kUpdateDelivery, 4, 120);
 }
 
+TEST_F(ViewMeterTest, CoalescedUpdatesAreNoOlderThanThePreviousVersion) {
+  deliver_version(2, 0s, 1000ms, 1020ms);
+  deliver_version(13, 0s, 1100ms, 1120ms);
+  expect_wait(Wait::kUpdateDelivery, 12, 120);
+}
+
 TEST_F(ViewMeterTest, ReplayCountsFromWhenTheViewerPassesTheStamp) {
   deliver_version(2, 10s, 1s, 11s + 30ms);
   expect_wait(Wait::kReplay, 1, 30);

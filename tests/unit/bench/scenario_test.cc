@@ -92,6 +92,7 @@ TEST_F(ScenarioTest, RefusesMisspelledRepeatedAndRedefinedNames) {
       {R"(regions = [{ name = "orbits", share = 1, bodies = ["Mars"] }])",
        "not one of the base's (orbit)"},
       {R"(cohorts = [{ name = "pilots", is_new = true }])", "the base defines it"},
+      {R"(cohorts = [{ name = "", is_new = true, count = 1 }])", "must not be empty"},
       {R"(cohorts = [{ name = "pilots" }, { name = "pilots" }])", "occurs twice"}};
   for (const auto& [line, cause] : cases) {
     EXPECT_THAT(read_error("base = \"base.toml\"\n" + line),

@@ -68,7 +68,7 @@ TEST(Catalog, ParsesNamedUnnamedAndDuplicateSets) {
       "1 J0002U 26001A   27001.50000000  .00000000  00000+0  00000-0 0  9995\r\n"
       "2 J0002  45.0000  10.0000 0010000  20.0000  30.0000 15.00000000    17";
   const auto entries = parse_catalog("\xef\xbb\xbfPROBE 1   \r\n" + first_line + second_line +
-                                         "\r\nCOPY\n" + first_line + second_line + alpha5_set,
+                                         "\r\nCOPY\r" + first_line + second_line + alpha5_set,
                                      "a.tle", earth);
   ASSERT_TRUE(entries.ok()) << entries.status();
   ASSERT_EQ(entries->size(), 2);
@@ -92,6 +92,7 @@ TEST(Catalog, ReportsFileLineAndCause) {
        "a.tle:2: catalog number 90002 differs from 90001"},
       {first_line + "2 90001  45.0000  10.0000 0010000  20.0000  30.0000  0.00000000    19",
        "a.tle:2: mean motion \" 0.00000000\" is not a number from"},
+      {"\nH\xc9LIOS\n", "a.tle:2: the line is not valid UTF-8"},
   };
   for (const auto& [text, expected] : cases) {
     EXPECT_THAT(parse_catalog(text, "a.tle", earth).status().ToString(), HasSubstr(expected));
