@@ -10,7 +10,9 @@ namespace {
 // Linear, because doubling would sleep through the end of a one-second election.
 constexpr Duration kBackoffStep = 50ms;
 constexpr Duration kMaxBackoff = 1s;
-constexpr Duration kOverloadBackoff = 3s;
+// Each attempt costs an overloaded node a TLS handshake.
+constexpr Duration kOverloadBackoffStep = 3s;
+constexpr Duration kMaxOverloadBackoff = 24s;
 constexpr int kMaxTimeoutFactor = 4;
 constexpr size_t kMaxFailedAddresses = 16;
 
@@ -42,6 +44,7 @@ void FailoverPolicy::record_failure(const std::string& address) {
 void FailoverPolicy::forget_failures() {
   failure_count_ = 0;
   timeout_count_ = 0;
+  overload_count_ = 0;
   failed_addresses_.clear();
 }
 
@@ -69,10 +72,11 @@ size_t FailoverPolicy::get_penalty(const std::string& address) const {
   return penalty;
 }
 
-Duration FailoverPolicy::choose_backoff(v1::ErrorCode reason, uint64_t random) const {
-  const Duration limit = reason == v1::OVERLOADED
-                             ? kOverloadBackoff
-                             : std::min(kMaxBackoff, kBackoffStep * (failure_count_ - 1));
+Duration FailoverPolicy::choose_backoff(v1::ErrorCode reason, uint64_t random) {
+  const Duration limit =
+      reason == v1::OVERLOADED
+          ? std::min(kMaxOverloadBackoff, kOverloadBackoffStep * ++overload_count_)
+          : std::min(kMaxBackoff, kBackoffStep * (failure_count_ - 1));
   return limit - Duration(random % (limit.count() / 2 + 1));
 }
 

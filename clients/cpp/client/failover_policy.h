@@ -23,7 +23,7 @@ class FailoverPolicy {
   bool has_recent_failure() const { return failure_count_ > 0; }
   // A random node, preferably one that has not failed and shares no host with one that has.
   const std::string& choose_address(uint64_t random) const;
-  Duration choose_backoff(v1::ErrorCode reason, uint64_t random) const;
+  Duration choose_backoff(v1::ErrorCode reason, uint64_t random);
   Duration get_silence_timeout() const;
 
  private:
@@ -35,6 +35,7 @@ class FailoverPolicy {
   std::vector<std::string> failed_addresses_;
   int failure_count_ = 0;
   int timeout_count_ = 0;
+  int overload_count_ = 0;
 };
 
 }  // namespace subspace

@@ -9,7 +9,8 @@ from . import messages as v1
 # Linear, because doubling would sleep through the end of a one-second election.
 _BACKOFF_STEP_S = 0.05
 _MAX_BACKOFF_S = 1.0
-_OVERLOAD_BACKOFF_S = 3.0
+_OVERLOAD_BACKOFF_STEP_S = 3.0
+_MAX_OVERLOAD_BACKOFF_S = 24.0
 _MAX_TIMEOUT_FACTOR = 4
 _MAX_FAILED_ADDRESSES = 16
 
@@ -21,6 +22,7 @@ class FailoverPolicy:
         self._failed_addresses: deque[str] = deque(maxlen=_MAX_FAILED_ADDRESSES)
         self._failure_count = 0
         self._timeout_count = 0
+        self._overload_count = 0
 
     def record_failure(self, address: str) -> None:
         self._failure_count += 1
@@ -32,7 +34,7 @@ class FailoverPolicy:
         self._timeout_count += 1
 
     def forget_failures(self) -> None:
-        self._failure_count = self._timeout_count = 0
+        self._failure_count = self._timeout_count = self._overload_count = 0
         self._failed_addresses.clear()
 
     def choose_address(self) -> str:
@@ -43,7 +45,8 @@ class FailoverPolicy:
     def choose_backoff_s(self, reason: v1.Error) -> float:
         limit_s = min(_MAX_BACKOFF_S, _BACKOFF_STEP_S * (self._failure_count - 1))
         if reason.code == v1.OVERLOADED:
-            limit_s = _OVERLOAD_BACKOFF_S
+            self._overload_count += 1
+            limit_s = min(_MAX_OVERLOAD_BACKOFF_S, _OVERLOAD_BACKOFF_STEP_S * self._overload_count)
         return random.uniform(limit_s / 2, limit_s)
 
     def get_timeout_factor(self) -> int:

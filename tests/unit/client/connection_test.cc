@@ -106,6 +106,14 @@ TEST_F(ClientConnectionTest, BacksOffFromNodesThatWelcomeAndDisconnect) {
   EXPECT_LT(sessions_.size(), 30);
 }
 
+TEST_F(ClientConnectionTest, BackoffGrowsWhileLoginsAreRefusedAsOverloaded) {
+  handle_login_ = [](ScriptedSession& session) { session.disconnect(v1::OVERLOADED); };
+  create_client();
+  simulation_.run_for(120s);
+  EXPECT_GE(sessions_.size(), 9);
+  EXPECT_LE(sessions_.size(), 15);
+}
+
 TEST_F(ClientConnectionTest, RequestsUseTheOldNodeUntilAMoveCompletes) {
   connect_client();
   handle_login_ = [](ScriptedSession&) {};
