@@ -8,6 +8,7 @@
 #include <csignal>
 
 #include "common/check.h"
+#include "common/prefetch.h"
 #include "net/background_thread.h"
 #include "net/thread_scheduling.h"
 
@@ -18,6 +19,8 @@ constexpr int kMaxEventsPerIteration = 512;
 // Tasks that keep posting tasks yield to I/O after this many generations.
 constexpr int kMaxPostGenerations = 32;
 constexpr Duration kMinLowPriorityBudget = 2ms;
+// Covers a SocketStream up to its keys.
+constexpr size_t kPrefetchedHandlerBytes = 448;
 // Keeps deadlines from overflowing.
 constexpr Duration kMaxTimerDelay = std::chrono::years(100);
 // Indexed by BackgroundQueue, followed by the name lookup thread.
@@ -80,6 +83,8 @@ void EpollLoop::run_once(Duration max_wait) {
 
   const MonotonicTime start_time = get_time();
   for (int index = 0; index < event_count; ++index) {
+    if (index + 1 < event_count)
+      prefetch_bytes(watches_[events[index + 1].data.fd].handler, kPrefetchedHandlerBytes);
     DescriptorHandler* handler = watches_[events[index].data.fd].handler;
     if (handler != nullptr) handler->on_ready(events[index].events);
   }

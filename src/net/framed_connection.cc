@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "common/prefetch.h"
+
 namespace subspace {
 
 FramedConnection::FramedConnection(const std::shared_ptr<TransportContext>& context,
@@ -67,6 +69,11 @@ void FramedConnection::on_bytes(std::string_view bytes) {
 void FramedConnection::on_end(const Status& reason) {
   end_reason_.Update(reason);
   on_bytes({});
+}
+
+void FramedConnection::prefetch_receiver() const {
+  prefetch_bytes(codec_.get(), 32);
+  prefetch_bytes(handler_, 192);
 }
 
 void FramedConnection::update_delivery() {

@@ -32,6 +32,7 @@ class FramedConnection final : public Connection, private SocketStream::Handler 
  private:
   void on_bytes(std::string_view bytes) override;
   void on_end(const Status& reason) override;
+  void prefetch_receiver() const override;
 
   bool can_deliver() const { return handler_ != nullptr && !is_paused_ && !is_closed_; }
   void update_delivery();

@@ -2,6 +2,8 @@
 
 #include <sys/epoll.h>
 
+#include "common/prefetch.h"
+
 namespace subspace {
 
 SocketStream::SocketStream(std::shared_ptr<TransportContext> context, Handler& handler)
@@ -94,6 +96,8 @@ void SocketStream::run_handshake_step() {
 }
 
 void SocketStream::receive_bytes() {
+  // Each step of a delivery hides the cache misses of the next.
+  prefetch_bytes(handler_, 128);
   char* const buffer = context_->received.get();
   const ssize_t size = recv(socket_.get(), buffer, TransportContext::kReceiveBytes, 0);
   if (size == 0) return end_input(absl::UnavailableError("connection closed by the peer"));
@@ -101,6 +105,7 @@ void SocketStream::receive_bytes() {
   std::string_view bytes(buffer, std::max<ssize_t>(size, 0));
   received_bytes_ += bytes.size();
 
+  if (handler_ != nullptr) handler_->prefetch_receiver();
   Status status;
   if (tls_) {
     bytes = tls_->decrypt(bytes, {context_->plaintext.get(), TransportContext::kPlaintextBytes});

@@ -35,6 +35,8 @@ class SocketStream final : public std::enable_shared_from_this<SocketStream>,
     // The first call, which may pass no bytes, means that the stream is established.
     virtual void on_bytes(std::string_view bytes) = 0;
     virtual void on_end(const Status& reason) = 0;
+    // Prefetches what on_bytes() is about to use.
+    virtual void prefetch_receiver() const {}
 
    protected:
     ~Handler() = default;

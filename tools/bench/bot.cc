@@ -4,7 +4,7 @@
 
 #include "bench/chat_actions.h"
 #include "bench/cluster_access.h"
-#include "history/prefetch.h"
+#include "common/prefetch.h"
 
 namespace subspace::bench {
 namespace {
@@ -203,6 +203,7 @@ void Bot::run_step(const Step& step, MonotonicTime time) {
 }
 
 void Bot::on_welcome(const v1::Welcome& welcome) {
+  session_.get_environment().near_set_size = welcome.settings().near_set_size();
   if (!is_logging_out_ && (!welcome.is_resumed() || !session_.is_online())) start_playing();
 }
 
@@ -223,7 +224,7 @@ void Bot::on_view_update(const v1::ViewUpdate& update) {
                                       .subspace = subspace,
                                       .own_ship = session_.get_ship(),
                                       .focus_motion = pilot_.get_focus_motion(),
-                                      .near_set_size = client.get_settings().near_set_size()});
+                                      .near_set_size = session_.get_environment().near_set_size});
   landing_meter_.on_view_update(update, frame_time_);
   if (landing_meter_.is_view_complete() && !client.is_warping()) pilot_.on_landing();
 }
@@ -260,6 +261,8 @@ void Bot::on_frame_received(uint64_t number, const v1::ServerFrame& frame, std::
   // The bot has left the cache since its last frame. This overlaps the misses on all its members.
   prefetch_bytes(this, sizeof(*this));
   frame_time_ = session_.get_time();
+  prefetch_bytes(observer_, 64);
+  if (frame.has_view()) view_meter_.prefetch_vessels();
   session_.get_meter().add_count(Counter::kFrames);
   session_.get_meter().add_count(Counter::kReceivedBytes, bytes.size());
   if (frame.has_disconnect() && !is_logging_out_) {

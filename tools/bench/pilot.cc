@@ -110,6 +110,8 @@ void Pilot::schedule_update(MonotonicTime time) {
 
 void Pilot::advance_flight(MonotonicTime time) {
   if (time >= activity_end_time_) return start_next_activity(time);
+  prefetch_bytes(&flight_.get_site(), sizeof(Site));
+  prefetch_bytes(&session_.get_client().get_settings(), sizeof(v1::Settings));
   const UniverseTime stamp = session_.get_client().get_stamp();
   if (is_burning()) {
     const bool is_close = activity_ == Activity::kCloseFlying;

@@ -7,6 +7,7 @@
 #include "bench/meter.h"
 #include "bench/plan.h"
 #include "client/client.h"
+#include "common/prefetch.h"
 
 namespace subspace::bench {
 
@@ -21,6 +22,8 @@ struct BotEnvironment {
   const SharedState& shared;
   ZipfDistribution station_distribution;
   ClusterTimeEstimator cluster_time;
+  // Of the universe's settings, which each client holds in memory of its own.
+  size_t near_set_size = 0;
   // Reused, so that building an update allocates nothing.
   v1::Request update_request;
   // Set when the measurement ends. Bots then only wait for what is outstanding.
@@ -64,6 +67,7 @@ class Session {
   void schedule_task(MonotonicTime time, Function task) {
     const Duration delay = std::max<Duration>(time - get_time(), 0s);
     environment_.loop.start_timer(delay, [this, time, task = std::move(task)]() mutable {
+      prefetch_bytes(this, sizeof(*this));
       if (environment_.is_stopping) return;
       meter_.record_lag(get_time() - time);
       task(time);

@@ -1,6 +1,7 @@
 #include "bench/view_meter.h"
 
 #include "bench/update_tag.h"
+#include "common/prefetch.h"
 #include "model/version.h"
 #include "orbit/propagation.h"
 
@@ -11,6 +12,7 @@ namespace {
 constexpr double kMinCrossingSpeedMS = 150;
 constexpr Duration kRankingInterval = 500ms;
 constexpr Duration kMovingTimeout = 10s;
+constexpr size_t kMaxPrefetchedCount = 16;
 
 StateVector get_relative_state(const v1::VesselVersion& version, const ViewerState& viewer) {
   const SolarSystem& system = SolarSystem::get_built_in();
@@ -46,6 +48,12 @@ void ViewMeter::measure_update(const v1::ViewUpdate& update, const ViewerState& 
   if (moving_vessels_.size() >= viewer.near_set_size && viewer.now >= next_ranking_time_) {
     rank_moving_vessels(viewer);
   }
+}
+
+void ViewMeter::prefetch_vessels() const {
+  if (moving_vessels_.empty()) return;
+  const auto& first = *moving_vessels_.begin();
+  prefetch_bytes(&first, std::min(moving_vessels_.size(), kMaxPrefetchedCount) * sizeof(first));
 }
 
 void ViewMeter::measure_entry(const v1::VesselVersion& version, const ViewerState& viewer) {
@@ -97,9 +105,10 @@ void ViewMeter::measure_delivery(const v1::VesselVersion& version, const ViewerS
 // Only the nearer half of the near set is timed, since the server ranks at other moments.
 void ViewMeter::rank_moving_vessels(const ViewerState& viewer) {
   next_ranking_time_ = viewer.now + kRankingInterval;
-  erase_if(moving_vessels_, [&](const auto& entry) {
-    return viewer.now - entry.second.receive_time > kMovingTimeout;
-  });
+  for (auto entry = moving_vessels_.begin(); entry != moving_vessels_.end();) {
+    const bool has_stopped = viewer.now - entry->second.receive_time > kMovingTimeout;
+    entry = has_stopped ? moving_vessels_.erase(entry) : entry + 1;
+  }
   std::vector<float> distances;
   for (const auto& [id, vessel] : moving_vessels_) distances.push_back(vessel.distance_m);
   const auto rank = static_cast<ptrdiff_t>(viewer.near_set_size / 2);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <boost/container/flat_map.hpp>
+
 #include "bench/cluster_time_estimator.h"
 #include "bench/meter.h"
 #include "common/hash_map.h"
@@ -25,6 +27,7 @@ class ViewMeter {
       : meter_(meter), cluster_time_(cluster_time) {}
 
   void measure_update(const v1::ViewUpdate& update, const ViewerState& viewer);
+  void prefetch_vessels() const;
   size_t get_view_size() const { return vessel_ids_.size(); }
 
  private:
@@ -43,7 +46,8 @@ class ViewMeter {
   Meter& meter_;
   const ClusterTimeEstimator& cluster_time_;
   HashSet<uint64_t> vessel_ids_;
-  HashMap<uint64_t, MovingVessel> moving_vessels_;
+  // Contiguous, so that it can be prefetched.
+  boost::container::flat_map<uint64_t, MovingVessel> moving_vessels_;
   // Applies only while there are more moving vessels than the near set holds.
   float near_distance_m_ = 0;
   MonotonicTime next_ranking_time_;

@@ -94,6 +94,9 @@ bool NodeConnection::confirm_silence(Duration timeout, Duration lateness) {
 }
 
 void NodeConnection::on_frame(std::string_view bytes) {
+  // With many clients in a process, these two arrive while the frame is parsed.
+  __builtin_prefetch(observer_);
+  __builtin_prefetch(&owner_);
   record_progress();
   StackMessage<v1::ServerFrame> storage;
   const v1::ServerFrame* frame = storage.parse_bytes(bytes);
