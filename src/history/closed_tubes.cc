@@ -7,7 +7,7 @@ namespace subspace {
 
 void write_closed_tube(ArchiveContext& context, const IndexEntry& entry) {
   std::string value = begin_record();
-  append_tube(value, entry.tube);
+  append_tube(value, entry.tube, entry.tube.interval.end);
   context.batch.put(Table::kTubes,
                     make_closed_tube_key(context.shard, entry.tube.interval.end, entry.vessel),
                     std::move(value));
@@ -39,7 +39,7 @@ StatusOr<ClosedTubePage> read_closed_tubes(const KeyValueReader& store, ShardId 
     }
     const VesselId vessel = parse_trailing_vessel(cursor->get_key());
     SUBSPACE_ASSIGN_OR_RETURN(ByteReader reader, open_record(cursor->get_value(), "tube"));
-    page.entries.push_back({vessel, read_tube(reader)});
+    page.entries.push_back({vessel, read_tube(reader, parse_closed_tube_end(cursor->get_key()))});
     if (reader.has_failed()) return make_malformed_error("tube", vessel);
   }
   SUBSPACE_RETURN_IF_ERROR(cursor->get_status());

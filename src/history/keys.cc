@@ -60,6 +60,11 @@ std::string make_closed_tube_key(ShardId shard, UniverseTime end, VesselId vesse
   return key;
 }
 
+UniverseTime parse_closed_tube_end(std::string_view key) {
+  ByteReader reader = skip_prefix(key, kShardPrefixBytes + sizeof(IndexKind));
+  return read_ordered_time(reader);
+}
+
 std::string make_membership_prefix(ShardId shard, Membership membership) {
   std::string key = make_index_prefix(shard, IndexKind::kMembership);
   append_membership(key, membership);

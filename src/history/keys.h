@@ -32,6 +32,7 @@ std::string make_index_prefix(ShardId shard, IndexKind kind);
 
 // Ordered by end time, so that cleanup erases a prefix.
 std::string make_closed_tube_key(ShardId shard, UniverseTime end, VesselId vessel);
+UniverseTime parse_closed_tube_end(std::string_view key);
 
 // A set of vessels: those around one body, of one owner or with one definition.
 struct Membership {

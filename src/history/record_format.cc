@@ -1,7 +1,5 @@
 #include "history/record_format.h"
 
-#include <cmath>
-
 namespace subspace {
 namespace {
 
@@ -49,20 +47,6 @@ Motion read_motion(ByteReader& reader) {
     component = static_cast<int32_t>(reader.read_signed_varint());
   }
   return motion;
-}
-
-void append_tube(std::string& output, const Tube& tube) {
-  append_motion(output, tube.reference);
-  append_varint(output, static_cast<uint64_t>(std::ceil(tube.radius_m)));
-  append_signed_varint(output, (tube.interval.start - tube.reference.epoch).count());
-  append_varint(output, (tube.interval.end - tube.interval.start).count());
-}
-
-Tube read_tube(ByteReader& reader) {
-  Tube tube{read_motion(reader), static_cast<double>(reader.read_varint())};
-  tube.interval.start = tube.reference.epoch + Milliseconds(reader.read_signed_varint());
-  tube.interval.end = tube.interval.start + Milliseconds(reader.read_varint());
-  return tube;
 }
 
 }  // namespace subspace

@@ -5,7 +5,7 @@
 
 #include "common/bytes.h"
 #include "common/status.h"
-#include "index/tube.h"
+#include "index/tube_format.h"
 
 namespace subspace {
 
@@ -22,9 +22,5 @@ UniverseTime read_time(ByteReader& reader);
 
 void append_motion(std::string& output, const Motion& motion);
 Motion read_motion(ByteReader& reader);
-
-// The radius is rounded up to whole metres.
-void append_tube(std::string& output, const Tube& tube);
-Tube read_tube(ByteReader& reader);
 
 }  // namespace subspace

@@ -5,6 +5,8 @@
 
 #include "history/deviation.h"
 #include "history/fate_checks.h"
+#include "index/tube_format.h"
+#include "orbit/propagation.h"
 
 namespace subspace {
 namespace {
@@ -12,6 +14,7 @@ namespace {
 // Wider tubes are fewer, but cause more false matches. This is about the radius of a scene, and
 // lets one tube hold a long coast together with the burn that ends it.
 constexpr double kMaxRadiusM = 25000;
+constexpr double kMaxRoundingErrorM = 2000;
 
 bool has_tubes(const Version& version) {
   return !version.is_removal() && !version.attributes->is_docked();
@@ -23,9 +26,43 @@ bool try_extend_tube(const SolarSystem& system, Tube& tube, const Tube& segment)
       bound_deviation(system, segment.reference, tube.reference, segment.interval,
                       {kMaxRadiusM, std::numeric_limits<double>::infinity()});
   if (!deviation) return false;
-  tube.radius_m = std::max(tube.radius_m, deviation->position_m + segment.radius_m);
+  tube.radius_m = std::max(tube.radius_m, std::ceil(deviation->position_m + segment.radius_m));
   tube.interval.end = segment.interval.end;
   return true;
+}
+
+// Rounds all components but the largest of the velocity, which then restores the orbit's energy.
+// The period is thus unchanged, and the error does not grow with each orbit.
+Motion round_motion(const Body& body, const Motion& exact) {
+  Motion motion = exact;
+  motion.thrust_um_s2 = {};
+  for (auto* vector : {&motion.position_mm, &motion.velocity_um_s}) {
+    for (int64_t& component : *vector) {
+      component = (component + kCoarseComponentUnit / 2) & -kCoarseComponentUnit;
+    }
+  }
+  if (motion.is_landed) return motion;
+  const auto compute_double_energy = [&](const Motion& state) {
+    const auto [position, velocity] = make_conic(body, state).get_initial_state();
+    return dot(velocity, velocity) - 2 * body.mu / norm(position);
+  };
+  int64_t& largest = *std::ranges::max_element(motion.velocity_um_s, {},
+                                               [](int64_t value) { return std::abs(value); });
+  const auto speed = static_cast<double>(largest);
+  const double square =
+      speed * speed + (compute_double_energy(exact) - compute_double_energy(motion)) * 1e12;
+  if (square > 0) largest = std::llround(std::copysign(std::sqrt(square), speed));
+  return motion;
+}
+
+// Returns a slightly wider tube that contains `tube` and takes a third less space.
+Tube round_tube(const SolarSystem& system, const Tube& tube) {
+  const Motion rounded = round_motion(system.get_body(tube.reference.body), tube.reference);
+  const std::optional<Deviation> deviation =
+      bound_deviation(system, tube.reference, rounded, tube.interval,
+                      {kMaxRoundingErrorM, std::numeric_limits<double>::infinity()});
+  if (!deviation) return tube;
+  return {rounded, std::ceil(tube.radius_m + deviation->position_m), tube.interval};
 }
 
 }  // namespace
@@ -34,7 +71,8 @@ bool advance_tubes(const SolarSystem& system, const Version& head, const Version
                    TubeState& state, std::vector<IndexEntry>& closed_tubes) {
   if (head.motion == successor.motion && has_tubes(head) && has_tubes(successor)) return false;
   const auto close_open_tube = [&] {
-    if (state.open_tube) closed_tubes.push_back({head.vessel, *state.open_tube});
+    if (state.open_tube)
+      closed_tubes.push_back({head.vessel, round_tube(system, *state.open_tube)});
     state.open_tube.reset();
   };
   const auto cover_segment = [&](const Tube& segment) {

@@ -42,15 +42,15 @@ size_t ActiveTable::get_entry_count() const {
   return entry_count;
 }
 
-void ActiveTable::append_all_entries(EntryPointers& output) const {
+void ActiveTable::append_all_entries(EntryPointers& output, DecodedEntries& /*storage*/) const {
   for (const auto& partition : partitions_) {
     partition.scan_rows([](const KeyBlock&) { return ~LaneMask(); },
                         [&](const IndexEntry& entry) { output.push_back(&entry); });
   }
 }
 
-void ActiveTable::append_candidates(const Tube& query, const Probe& probe,
-                                    EntryPointers& output) const {
+void ActiveTable::append_candidates(const Tube& query, const Probe& probe, EntryPointers& output,
+                                    DecodedEntries& /*storage*/) const {
   for (const bool is_landed : {false, true}) {
     partitions_[get_partition_index(query.reference.body, is_landed)].scan_rows(
         [&](const KeyBlock& keys) { return filter_keys(keys, is_landed, probe); },

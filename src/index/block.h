@@ -45,6 +45,13 @@ struct alignas(64) Block {
     phase_factors[lane] = row.phase_factor;
   }
 
+  Row<Column> get_row(size_t lane) const {
+    Row<Column> row{.phase_factor = phase_factors[lane]};
+    for (size_t index = 0; index < columns.size(); ++index)
+      row.values[index] = columns[index][lane];
+    return row;
+  }
+
   std::array<std::array<float, kBlockRowCount>, Row<Column>::kColumnCount> columns{};
   std::array<double, kBlockRowCount> phase_factors{};
 };

@@ -17,11 +17,12 @@ class EntryBuffer final : public EntrySource {
 
   size_t get_entry_count() const override { return entries_.size(); }
 
-  void append_all_entries(EntryPointers& output) const override {
+  void append_all_entries(EntryPointers& output, DecodedEntries& /*storage*/) const override {
     for (const IndexEntry& entry : entries_) output.push_back(&entry);
   }
 
-  void append_candidates(const Tube& query, const Probe&, EntryPointers& output) const override {
+  void append_candidates(const Tube& query, const Probe&, EntryPointers& output,
+                         DecodedEntries& /*storage*/) const override {
     for (const IndexEntry& entry : entries_) {
       if (share_body_and_time(query, entry.tube)) output.push_back(&entry);
     }

@@ -49,9 +49,10 @@ struct Merge {
     const std::span<const Level> all_levels = *levels;
     const std::span<const Level> inputs = all_levels.subspan(begin, end - begin);
     EntryPointers entries;
+    std::vector<DecodedEntries> storage(inputs.size());
     for (size_t index = begin; index < end; ++index) {
       const auto earlier_count = std::ssize(entries);
-      all_levels[index].source->append_all_entries(entries);
+      all_levels[index].source->append_all_entries(entries, storage[index - begin]);
       const auto is_obsolete = [&](const IndexEntry* entry) {
         return !is_live(*entry, all_levels.subspan(index), floor);
       };

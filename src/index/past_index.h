@@ -34,12 +34,12 @@ struct PastIndexOptions {
   // Entries are scanned one by one until this many have collected.
   size_t tail_capacity = 256;
   // Smaller segments stay in memory.
-  size_t min_file_entry_count = 16384;
+  size_t min_file_entry_count = 4096;
   // Bounds the memory and the duration of one merge.
   size_t max_segment_entry_count = 524288;
 };
 
-// The closed tubes of a node, in memory-mapped k-d segments of 170 bytes per entry, which are
+// The closed tubes of a node, in memory-mapped k-d segments of about 50 bytes per entry, which are
 // built on BackgroundQueue::kMaintenance. The files ("orbit-index-*") are derived data: the index
 // starts empty and removes those of an earlier process. All methods belong to the loop's thread.
 // `system` and `files` must outlive the loop's background work.

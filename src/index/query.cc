@@ -6,9 +6,9 @@ namespace {
 constexpr size_t kPrefetchDistance = 2;
 
 EntryPointers find_candidates(const EntrySource& source, const Tube& query,
-                              std::span<const Probe> probes) {
+                              std::span<const Probe> probes, DecodedEntries& storage) {
   EntryPointers candidates;
-  for (const Probe& probe : probes) source.append_candidates(query, probe, candidates);
+  for (const Probe& probe : probes) source.append_candidates(query, probe, candidates, storage);
   if (probes.size() > 1) {
     // Not by sorting, because an order that depends on addresses would not replay in a simulation.
     HashSet<const IndexEntry*> seen;
@@ -28,7 +28,8 @@ std::vector<IndexMatch> search_levels(const SolarSystem& system, const Tube& que
   std::vector<IndexMatch> matches;
 
   const auto search_level = [&](const Level& level, const auto& is_eligible) {
-    const EntryPointers candidates = find_candidates(*level.source, query, probes);
+    DecodedEntries storage;
+    const EntryPointers candidates = find_candidates(*level.source, query, probes, storage);
     for (size_t index = 0; index < candidates.size(); ++index) {
       const IndexEntry* upcoming =
           candidates[std::min(index + kPrefetchDistance, candidates.size() - 1)];

@@ -3,26 +3,14 @@
 #include <algorithm>
 
 #include "index/filter.h"
+#include "index/packed_leaf.h"
 
 namespace subspace {
 namespace {
 
-// A file is this header and then the nodes, blocks and entries as they are in memory. Only the
-// process that wrote a file maps it.
-constexpr char kFileHeader[64] = "subspace orbit index, format 1\n";
-
-template <typename Element>
-std::string_view as_string(std::span<const Element> array) {
-  return {reinterpret_cast<const char*>(array.data()), array.size_bytes()};
-}
-
-// Points `array` at its copy at the front of `bytes`, and consumes that copy.
-template <typename Element>
-void rebind_array(std::span<const Element>& array, std::string_view& bytes) {
-  SUBSPACE_CHECK(bytes.size() >= array.size_bytes());
-  array = {reinterpret_cast<const Element*>(bytes.data()), array.size()};
-  bytes.remove_prefix(array.size_bytes());
-}
+// A file is this header, the nodes as they are in memory, and the packed leaves. Only the process
+// that wrote a file maps it.
+constexpr char kFileHeader[64] = "subspace orbit index, format 2\n";
 
 // Finds the leaves whose bounds a probe may meet.
 class LeafSearch {
@@ -59,26 +47,34 @@ class LeafSearch {
     return leaves;
   }
 
+  void append_packed_candidates(const KdNode& leaf, std::string_view bytes, EntryPointers& output,
+                                DecodedEntries& storage) const {
+    const auto may_meet_box = [&](const Vector3& low, const Vector3& high) {
+      return may_meet_axes(low, high, leaf.max_tube_radius);
+    };
+    PackedLeaf(leaf, bytes).append_candidates(interval_, distance_, may_meet_box, output, storage);
+  }
+
  private:
   static Vector3 get_absolute(const Vector3& vector) {
     return {std::abs(vector.x), std::abs(vector.y), std::abs(vector.z)};
   }
 
   bool may_meet(const KdNode& node) const {
-    if (!distance_.overlaps({node.min_distance, node.max_distance}) ||
-        !interval_.overlaps(node.interval))
-      return false;
-    const Vector3 low{node.min_axis[0], node.min_axis[1], node.min_axis[2]};
-    const Vector3 high{node.max_axis[0], node.max_axis[1], node.max_axis[2]};
+    return distance_.overlaps({node.min_distance, node.max_distance}) &&
+           interval_.overlaps(node.interval) &&
+           may_meet_axes(node.get_low_corner(), node.get_high_corner(), node.max_tube_radius);
+  }
+
+  bool may_meet_axes(const Vector3& low, const Vector3& high, double tube_radius) const {
     const Vector3 centre = (low + high) * 0.5;
     const Vector3 extent = high - centre;
     if (is_landed_) {
       const Vector3 gap = get_absolute(probe_.get_vector(ProbeColumn::kSurfaceX) - centre) - extent;
-      return std::max({gap.x, gap.y, gap.z}) <=
-             probe_[ProbeColumn::kSurfaceRadius] + node.max_tube_radius;
+      return std::max({gap.x, gap.y, gap.z}) <= probe_[ProbeColumn::kSurfaceRadius] + tube_radius;
     }
     // Both ends of the chord may not be clear of all the node's planes on the same side.
-    const double margin = probe_[ProbeColumn::kChordMargin] + node.max_tube_radius;
+    const double margin = probe_[ProbeColumn::kChordMargin] + tube_radius;
     const auto get_side = [&](const Vector3& point) {
       const double height = dot(centre, point);
       const double limit = dot(extent, get_absolute(point)) + margin;
@@ -101,12 +97,11 @@ class LeafSearch {
 Segment::Segment(const SolarSystem& system, const EntryPointers& entries)
     : arrays_(build_segment_arrays(system, entries)),
       nodes_(arrays_.nodes),
-      blocks_(arrays_.blocks),
-      entries_(arrays_.entries) {
-  if (entries_.empty()) return;
+      entry_count_(entries.size()) {
+  if (entries.empty()) return;
   std::vector<UniverseTime> ends;
-  ends.reserve(entries_.size());
-  for (const IndexEntry& entry : entries_) {
+  ends.reserve(entries.size());
+  for (const IndexEntry& entry : arrays_.entries) {
     slots_.set(get_slot(entry.vessel).value);
     ends.push_back(entry.tube.interval.end);
   }
@@ -115,46 +110,60 @@ Segment::Segment(const SolarSystem& system, const EntryPointers& entries)
 }
 
 Status Segment::move_to_file(FileSystem& files, std::string_view file_name) {
-  SUBSPACE_ASSIGN_OR_RETURN(const std::unique_ptr<File> file, files.open_file(file_name));
-  uint64_t offset = 0;
-  for (const std::string_view bytes :
-       {std::string_view(kFileHeader, sizeof(kFileHeader)), as_string(nodes_), as_string(blocks_),
-        as_string(entries_)}) {
-    SUBSPACE_RETURN_IF_ERROR(file->write(offset, bytes));
-    offset += bytes.size();
+  std::string content(kFileHeader, sizeof(kFileHeader));
+  std::string leaves;
+  for (KdNode node : nodes_) {
+    if (node.entry_count > 0) {
+      const auto offset = static_cast<uint32_t>(leaves.size());
+      append_packed_leaf(leaves, node, arrays_);
+      node.link = offset;
+    }
+    content.append(reinterpret_cast<const char*>(&node), sizeof(node));
   }
+  SUBSPACE_ASSIGN_OR_RETURN(const std::unique_ptr<File> file, files.open_file(file_name));
+  SUBSPACE_RETURN_IF_ERROR(file->write(0, content));
+  SUBSPACE_RETURN_IF_ERROR(file->write(content.size(), leaves));
   // Not for durability: a write error must surface now, while the heap copy still exists.
   SUBSPACE_RETURN_IF_ERROR(file->sync());
   SUBSPACE_ASSIGN_OR_RETURN(mapping_, file->map());
 
-  std::string_view bytes = mapping_->get_bytes().substr(sizeof(kFileHeader));
-  rebind_array(nodes_, bytes);
-  rebind_array(blocks_, bytes);
-  rebind_array(entries_, bytes);
+  const std::string_view bytes = mapping_->get_bytes();
+  nodes_ = {reinterpret_cast<const KdNode*>(&bytes[sizeof(kFileHeader)]), nodes_.size()};
+  packed_leaves_ = bytes.substr(content.size());
   arrays_ = {.trees = std::move(arrays_.trees)};
   return absl::OkStatus();
 }
 
-void Segment::append_all_entries(EntryPointers& output) const {
-  for (const IndexEntry& entry : entries_) output.push_back(&entry);
+void Segment::append_all_entries(EntryPointers& output, DecodedEntries& storage) const {
+  for (const IndexEntry& entry : arrays_.entries) output.push_back(&entry);
+  if (!mapping_) return;
+  for (const KdNode& node : nodes_) {
+    if (node.entry_count == 0) continue;
+    PackedLeaf(node, packed_leaves_.substr(node.link)).append_all_entries(output, storage);
+  }
 }
 
-void Segment::append_candidates(const Tube& query, const Probe& probe,
-                                EntryPointers& output) const {
+void Segment::append_candidates(const Tube& query, const Probe& probe, EntryPointers& output,
+                                DecodedEntries& storage) const {
   for (const KdTree& tree : arrays_.trees) {
     if (tree.body != query.reference.body) continue;
-    const auto leaves =
-        LeafSearch(nodes_, tree.is_landed, query.interval, probe).find_leaves(tree.root);
+    const LeafSearch search(nodes_, tree.is_landed, query.interval, probe);
+    const auto leaves = search.find_leaves(tree.root);
     for (size_t leaf_index = 0; leaf_index < leaves.size(); ++leaf_index) {
       const KdNode& leaf = *leaves[leaf_index];
+      if (mapping_) {
+        search.append_packed_candidates(leaf, packed_leaves_.substr(leaf.link), output, storage);
+        continue;
+      }
+      const std::vector<KeyBlock>& blocks = arrays_.blocks;
       const KdNode& upcoming = *leaves[std::min(leaf_index + 2, leaves.size() - 1)];
       visit_selected_rows(
           leaf.entry_count,
           [&](size_t index) {
-            prefetch_keys(blocks_[std::min(upcoming.link + index, blocks_.size() - 1)], probe);
-            return filter_keys(blocks_[leaf.link + index], tree.is_landed, probe);
+            prefetch_keys(blocks[std::min(upcoming.link + index, blocks.size() - 1)], probe);
+            return filter_keys(blocks[leaf.link + index], tree.is_landed, probe);
           },
-          [&](size_t index) { output.push_back(&entries_[leaf.first_entry + index]); });
+          [&](size_t index) { output.push_back(&arrays_.entries[leaf.first_entry + index]); });
     }
   }
 }

@@ -99,13 +99,11 @@ class SegmentBuilder {
     const Tube& tube = input_[input_index]->tube;
     const OrbitKey key = make_orbit_key(system_, tube);
     const RadialRange range = get_radial_range(key, tube.reference.is_landed);
-    // Opposite normals describe the same plane.
-    const float sign = !tube.reference.is_landed && key[KeyColumn::kAxisZ] < 0 ? -1 : 1;
+    const auto [x, y, z] = get_tree_axis(key, tube.reference.is_landed);
     // Differences below the surface separate no queries.
     const double surface = system_.get_body(tube.reference.body).radius_m;
     return {
-        {sign * key[KeyColumn::kAxisX], sign * key[KeyColumn::kAxisY],
-         sign * key[KeyColumn::kAxisZ], static_cast<float>(1 / std::max(range.low, surface)),
+        {x, y, z, static_cast<float>(1 / std::max(range.low, surface)),
          static_cast<float>(1 / std::max(range.high, surface)),
          static_cast<float>((tube.interval.start - input_.front()->tube.interval.start).count())},
         input_index};
@@ -161,6 +159,13 @@ class SegmentBuilder {
 };
 
 }  // namespace
+
+// Opposite normals describe the same plane.
+std::array<float, 3> get_tree_axis(const OrbitKey& key, bool is_landed) {
+  using enum KeyColumn;
+  const float sign = !is_landed && key[kAxisZ] < 0 ? -1 : 1;
+  return {sign * key[kAxisX], sign * key[kAxisY], sign * key[kAxisZ]};
+}
 
 SegmentArrays build_segment_arrays(const SolarSystem& system, const EntryPointers& entries) {
   return SegmentBuilder(system, entries).build_arrays();

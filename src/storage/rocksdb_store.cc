@@ -340,6 +340,12 @@ rocksdb::ColumnFamilyOptions make_table_options(Table table, const RocksDbOption
     options.max_bytes_for_level_base = 64 << 20;
     options.target_file_size_base = 32 << 20;
   }
+  // Most lookups in these tables name existing keys, so the last level needs no Bloom filter.
+  options.optimize_filters_for_hits =
+      table == Table::kKeyframes || table == Table::kDefinitions || table == Table::kTubes;
+  // These two grow for ever, and consist of small, redundant records.
+  if (table == Table::kTubes || table == Table::kChat)
+    options.bottommost_compression = rocksdb::kZSTD;
   return options;
 }
 

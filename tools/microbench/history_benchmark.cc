@@ -5,12 +5,15 @@
 
 #include <ctime>
 #include <filesystem>
+#include <numeric>
 
 #include <benchmark/benchmark.h>
 #include <mimalloc.h>
 
 #include "history/shard_history.h"
 #include "history_traffic.h"
+#include "index/past_index.h"
+#include "orbit/elementary.h"
 #include "storage/rocksdb_store.h"
 #include "support/simulated_machine.h"
 
@@ -22,7 +25,6 @@ constexpr double kFullSizeFactor = 60000.0 / kPlayerCount;
 constexpr Milliseconds kWarmUp = 15min;
 constexpr Milliseconds kMeasuredTime = 1h;
 constexpr Milliseconds kCheckpointInterval = 10s;
-constexpr double kIndexBytesPerTube = 160;
 constexpr std::array<std::pair<Table, const char*>, 4> kPermanentTables = {
     {{Table::kHeads, "heads"},
      {Table::kKeyframes, "keyframes"},
@@ -59,6 +61,7 @@ class TrafficRun {
     const std::map<std::string, double> initial_bytes = measure_permanent_bytes();
     const ArchiveCounters initial = history_.get_statistics().archived;
     cpu_ns_ = {{"rocksdb_threads", -get_other_threads_cpu_ns()}};
+    definition_sizes_.clear();
     run_for(kMeasuredTime);
     cpu_ns_["rocksdb_threads"] += get_other_threads_cpu_ns();
 
@@ -73,6 +76,8 @@ class TrafficRun {
       counters["bytes_per_write/" + kind] = growth / write_count;
       counters["full_size_bytes_per_h"] += growth * kFullSizeFactor * (1.0h / kMeasuredTime);
     }
+    counters["full_size_raw_definition_bytes_per_h"] =
+        std::reduce(definition_sizes_.begin(), definition_sizes_.end()) * kFullSizeFactor;
     counters["full_size_detail_bytes"] =
         static_cast<double>(store_.get_disk_bytes(Table::kDetail)) * kFullSizeFactor;
   }
@@ -104,6 +109,38 @@ class TrafficRun {
     }
   }
 
+  // Among one full-size hour of closed tubes: this shard's, rotated about the pole and shifted in
+  // time.
+  void measure_index_queries(benchmark::UserCounters& counters) {
+    std::vector<IndexEntry> entries;
+    for (IndexEntry entry : read_all_closed_tubes()) {
+      Motion& motion = entry.tube.reference;
+      for (int copy = 0; copy < kFullSizeFactor; ++copy) {
+        const auto rotation = make_rotation(simulation_.get_random().generate_fraction());
+        const auto [position, velocity] = propagate(system_, motion, motion.epoch);
+        motion =
+            make_motion(motion.body, motion.epoch + kDay,
+                        {rotate_about_z(position, rotation), rotate_about_z(velocity, rotation)});
+        entry.tube.interval = {entry.tube.interval.start + kDay, entry.tube.interval.end + kDay};
+        entries.push_back(entry);
+      }
+    }
+    for (const bool is_packed : {false, true}) {
+      PastIndex index(index_machine_.get_loop(), system_, index_machine_.get_file_system(),
+                      {.min_file_entry_count = is_packed ? 0 : SIZE_MAX});
+      index.append_entries(entries);
+      simulation_.run_until([&] { return !index.is_merging(); });
+      const double query_ns = measure_cpu_ns([&] {
+        for (const VersionPtr& sample : samples_) {
+          const Tube scene{sample->motion, 30e3, {sample->stamp, sample->stamp + 30s}};
+          benchmark::DoNotOptimize(index.get_snapshot().find_matches(scene));
+        }
+      });
+      counters[is_packed ? "ns_per_query/packed" : "ns_per_query/unpacked"] =
+          query_ns / static_cast<double>(samples_.size());
+    }
+  }
+
  private:
   void run_for(Milliseconds duration) {
     for (const ClusterTime end = time_ + duration; time_ < end;) {
@@ -119,6 +156,7 @@ class TrafficRun {
     for (HistoryWrite& write : writes) {
       if (simulation_.get_random().generate_bool(0.005)) samples_.push_back(write.version);
       if (write.definition.empty()) continue;
+      definition_sizes_.push_back(static_cast<double>(write.definition.size()));
       shard_->store_definition(write.version->attributes->decode().definition_hash(),
                                std::move(write.definition));
     }
@@ -150,20 +188,35 @@ class TrafficRun {
       SUBSPACE_CHECK(store_.compact_range(table, "", "\xff").ok());
       bytes[name] = static_cast<double>(store_.get_disk_bytes(table));
     }
-    const uint64_t tube_count = history_.get_statistics().archived.closed_tube_count;
-    bytes["orbit_index"] = static_cast<double>(tube_count) * kIndexBytesPerTube;
+    bytes["orbit_index"] = measure_index_bytes();
     return bytes;
+  }
+
+  std::vector<IndexEntry> read_all_closed_tubes() const {
+    return read_closed_tubes(store_, ShardId(), {}, SIZE_MAX).value().entries;
+  }
+
+  // Of one file with all closed tubes; the running index keeps the newest ones in memory.
+  double measure_index_bytes() {
+    FileSystem& files = index_machine_.get_file_system();
+    PastIndex index(index_machine_.get_loop(), system_, files, {.min_file_entry_count = 0});
+    index.append_entries(read_all_closed_tubes());
+    simulation_.run_until([&] { return !index.is_merging(); });
+    return static_cast<double>(
+        files.open_file(files.list_files()->at(0)).value()->get_size().value());
   }
 
   const SolarSystem& system_ = SolarSystem::get_built_in();
   KeyValueStore& store_;
   Simulation simulation_;
   SimulatedMachine machine_{simulation_, "node"};
+  SimulatedMachine index_machine_{simulation_, "index"};
   History history_;
   std::unique_ptr<ShardHistory> shard_;
   HistoryTraffic traffic_{kPlayerCount};
   ClusterTime time_;
   std::vector<VersionPtr> samples_;
+  std::vector<double> definition_sizes_;
   std::map<std::string, double> cpu_ns_;
 };
 
@@ -175,6 +228,7 @@ void benchmark_pinned_history(benchmark::State& state) {
     TrafficRun run(*store, {.shard_count = 1, .exact_retention = Milliseconds(state.range(0))});
     run.measure_writes(state.counters);
     run.measure_reads(state.counters);
+    run.measure_index_queries(state.counters);
   }
   std::filesystem::remove_all(directory);
 }

@@ -144,9 +144,10 @@ class Population {
 
   double count_mean_candidates(std::span<const Tube> queries) const {
     EntryPointers candidates;
+    DecodedEntries storage;
     for (const Tube& query : queries) {
       for (const Probe& probe : make_probes(PreparedTube(solar_system, query))) {
-        segment_->append_candidates(query, probe, candidates);
+        segment_->append_candidates(query, probe, candidates, storage);
       }
     }
     return static_cast<double>(candidates.size()) / static_cast<double>(queries.size());

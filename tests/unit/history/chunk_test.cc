@@ -104,13 +104,29 @@ TEST(ChunkTest, SteadyBurnCostsLittleMoreThanItsChangedBytes) {
   EXPECT_LT(encode_versions(versions).size() - first_version_bytes, 100 * 17);
 }
 
+TEST(ChunkTest, StateAfterALongCoastIsPredicted) {
+  VersionGenerator generator(7);
+  for (const double eccentricity : {0.001, 0.3, 0.9}) {
+    std::vector<Version> versions = {
+        generator.make_launch(VesselId(7), generator.generate_orbit(kEarth, {}, eccentricity), {})};
+    const size_t first_version_bytes = encode_versions(versions).size();
+    for (int count = 0; count < 100; ++count) {
+      const Version& head = versions.back();
+      versions.push_back(generator.make_update(
+          head, generator.continue_motion(head.motion, head.stamp + 30 * kDay)));
+    }
+    // The payload, the attitude and the stamp take 17 bytes, and an unpredicted state 26.
+    EXPECT_LT(encode_versions(versions).size() - first_version_bytes, 100 * 21);
+  }
+}
+
 // Any change to the predictor's rounding changes these bytes, and would corrupt stored history.
 TEST(ChunkTest, FormatIsStable) {
   std::vector<Version> versions;
-  for (int64_t index = 0; index < 3; ++index) {
-    const UniverseTime stamp(index * index * 4321);
+  for (int64_t index = 0; index < 5; ++index) {
+    const UniverseTime stamp(index * index * index * 1234);
     versions.push_back({.vessel = VesselId(7),
-                        .sequence = static_cast<uint64_t>(index + 1),
+                        .sequence = static_cast<uint64_t>(index * index + 1),
                         .stamp = stamp,
                         .motion = {stamp,
                                    {6800000000, stamp.value * 7600, 123456789},
@@ -121,9 +137,11 @@ TEST(ChunkTest, FormatIsStable) {
                         .attributes = Attributes::parse("")});
   }
   EXPECT_EQ(absl::BytesToHexString(encode_versions(versions)),
-            "02036264f83db0000000000000b33f712a000000800500e2a7ca00000000a868de3a002e40420f00"
-            "001200c08f326ce1000666a8f60218478603a97c058c4129c062b7a24000680b7c8c64130ec10080"
-            "4a7b239cf98592490a0dde63109549501b80d50c387061796c6f616420303132");
+            "0205a40164f83db0000000000000b33f712a000000800500e2a7ca00000000a868de3a002e40420f"
+            "00001200c08f324cd2808119aabd00b63f87122907d0202f603bb506803bf0319204d890263813e7"
+            "0652623820e4490126664b4e2000000000974e820f0e0d19c664124c6bd463a52cca031ee4fc06c6"
+            "809c30180a800000203589afc132c5c564121291c100804a7b6381cd12a051beebc8960da32d0495"
+            "b3da01757b0240357061796c6f6164203031323334");
 }
 
 TEST(ChunkTest, RefusesUnknownFormatVersion) {

@@ -10,8 +10,13 @@ namespace subspace {
 // A History with all shards attached, on a simulated machine.
 class HistoryNode {
  public:
-  HistoryNode(uint64_t seed, const HistoryOptions& history_options)
-      : simulation(seed), machine(simulation, "node"), options(history_options) {
+  // A `real_store` replaces the machine's.
+  HistoryNode(uint64_t seed, const HistoryOptions& history_options,
+              KeyValueStore* real_store = nullptr)
+      : simulation(seed),
+        machine(simulation, "node"),
+        options(history_options),
+        real_store_(real_store) {
     start_history();
   }
 
@@ -29,7 +34,7 @@ class HistoryNode {
     Checkpoint checkpoint = shards[shard_index]->begin_checkpoint();
     machine.get_loop().run_in_background(
         BackgroundQueue::kStore,
-        [&store = machine.get_store(), encode = std::move(checkpoint.encode)]() mutable {
+        [&store = get_store(), encode = std::move(checkpoint.encode)]() mutable {
           WriteBatch batch;
           EXPECT_EQ(encode(store, batch), absl::OkStatus());
           EXPECT_EQ(store.write(batch), absl::OkStatus());
@@ -50,7 +55,7 @@ class HistoryNode {
       start_checkpoint(index);
       wait_for_checkpoint();
     }
-    EXPECT_EQ(machine.get_store().flush(), absl::OkStatus());
+    EXPECT_EQ(get_store().flush(), absl::OkStatus());
   }
 
   void set_log_time(ClusterTime time) {
@@ -91,7 +96,7 @@ class HistoryNode {
 
   std::vector<std::string> list_keys(Table table) {
     std::vector<std::string> keys;
-    const auto cursor = machine.get_store().create_cursor(table);
+    const auto cursor = get_store().create_cursor(table);
     for (cursor->seek_at_or_after({}); cursor->is_valid(); cursor->move_next()) {
       keys.emplace_back(cursor->get_key());
     }
@@ -108,17 +113,21 @@ class HistoryNode {
   bool is_checkpointing = false;
 
  private:
+  KeyValueStore& get_store() { return real_store_ ? *real_store_ : machine.get_store(); }
+
   void start_history() {
     is_checkpointing = false;
     shard_ids.clear();
-    history = std::make_unique<History>(machine.get_loop(), machine.get_store(),
-                                        machine.get_file_system(), system, options);
+    history = std::make_unique<History>(machine.get_loop(), get_store(), machine.get_file_system(),
+                                        system, options);
     for (uint32_t index = 0; index < options.shard_count; ++index) {
       const ShardId shard = shard_ids.emplace_back(index);
-      shards.push_back(ShardHistory::load(system, options, shard, machine.get_store()).value());
+      shards.push_back(ShardHistory::load(system, options, shard, get_store()).value());
       shards.back()->attach(*history);
     }
   }
+
+  KeyValueStore* real_store_;
 };
 
 }  // namespace subspace

@@ -67,6 +67,31 @@ TEST_F(HistoryTest, DetailIsExactUntilRetentionEndsAndThenLeavesTheDisk) {
   EXPECT_EQ(node.history->get_statistics().disk_bytes.detail, 0);
 }
 
+TEST_F(HistoryTest, SmallKeyframeChunksAreMergedWithoutLoss) {
+  node.options.exact_retention = -1ms;
+  node.restart_process();
+  launch_vessel(kVessel, UniverseTime());
+  for (int round = 0; round < 100; ++round) {
+    append_burn(kVessel, 10);
+    node.checkpoint_all();
+  }
+  // About 15 KB: two large chunks and a small one.
+  EXPECT_LE(node.list_keys(Table::kKeyframes).size(), 3);
+  for (uint64_t sequence = 1; sequence <= 1001; ++sequence) {
+    const UniverseTime stamp(200 * static_cast<int64_t>(sequence - 1));
+    ASSERT_EQ(node.read_versions({kVessel, {stamp, stamp}})->versions.at(0)->sequence, sequence);
+  }
+}
+
+TEST_F(HistoryTest, DefinitionWithoutRepetitionIsStoredNearItsEntropy) {
+  std::string digits(80'000, '0');
+  for (char& digit : digits) digit += static_cast<char>(generator.generate_below(8));
+  launch_vessel(kVessel, UniverseTime(), digits);
+  node.checkpoint_all();
+  EXPECT_LT(node.machine.get_store().get_disk_bytes(Table::kDefinitions), 30'500);
+  EXPECT_EQ(node.read_definition(kVessel, hash).value(), digits);
+}
+
 TEST_F(HistoryTest, QueryIncludesABacklogOfUpdatedVessels) {
   constexpr uint64_t kVesselCount = 18'000;
   for (uint64_t id = 1; id <= kVesselCount; ++id) launch_vessel(VesselId(id), UniverseTime(0));

@@ -4,6 +4,7 @@
 #include <hwy/targets.h>
 
 #include "index/filter.h"
+#include "index/tube_format.h"
 #include "tube_generator.h"
 
 namespace subspace {
@@ -15,6 +16,21 @@ double compute_gap(const Tube& first, const Tube& second, UniverseTime time) {
   return norm(propagate(solar_system, first.reference, time).position -
               propagate(solar_system, second.reference, time).position) -
          first.radius_m - second.radius_m;
+}
+
+TEST(TubeFormat, RoundTripsAgainstAnyBaseTime) {
+  TubeGenerator generator(1);
+  for (size_t index = 0; index < 1000; ++index) {
+    Tube tube = generator.draw_neighbour(generator.draw_query());
+    tube.reference.position_mm[index % 3] &= -kCoarseComponentUnit;
+    if (index % 2 == 0) tube.radius_m = std::ceil(tube.radius_m);
+    if (index % 5 == 0) tube.interval.end = kEndOfTime;
+    const UniverseTime base_time = generator.draw_query().interval.start;
+    std::string bytes;
+    append_tube(bytes, tube, base_time);
+    ByteReader reader(bytes);
+    ASSERT_TRUE(read_tube(reader, base_time) == tube && reader.is_empty() && !reader.has_failed());
+  }
 }
 
 TEST(Contact, FindsABriefHeadOnCrossingInALongWindow) {
