@@ -127,6 +127,7 @@ void Bot::start_playing() {
   if (!std::exchange(has_started_, true)) {
     ++session_.get_meter().get_progress().started_count;
     schedule_action(session_.get_time());
+    tour_.start_tour();
   }
   if (writer_) return writer_->start_writing();
   pilot_.start_flying();

@@ -6,6 +6,7 @@
 #include "bench/landing_meter.h"
 #include "bench/pipelined_writer.h"
 #include "bench/stallable_network.h"
+#include "bench/tour.h"
 #include "bench/trader.h"
 #include "bench/vessel_actions.h"
 #include "bench/view_meter.h"
@@ -64,6 +65,7 @@ class Bot final : private ClientListener, private ClientObserver {
   Pilot pilot_{session_};
   VesselActions vessel_actions_{session_, pilot_};
   GroupMoves group_moves_{session_, pilot_};
+  Tour tour_{session_, pilot_};
   Trader trader_{session_, pilot_};
   LandingMeter landing_meter_{session_};
   ViewMeter view_meter_;

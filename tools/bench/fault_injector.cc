@@ -1,5 +1,8 @@
 #include "bench/fault_injector.h"
 
+#include <fcntl.h>
+#include <unistd.h>
+
 #include "bench/partition.h"
 #include "bench/resource_monitor.h"
 #include "config/text_file.h"
@@ -9,6 +12,20 @@ namespace {
 
 constexpr uint64_t kFaultStream = uint64_t{5} << 32;
 constexpr Range kFlapIntervalS{0.2, 1.2};
+
+// The kernel drops only clean pages, so each file is synced first.
+Status drop_page_cache(const std::filesystem::path& directory) {
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(directory)) {
+    const int descriptor = ::open(entry.path().c_str(), O_RDONLY | O_CLOEXEC);
+    if (descriptor < 0) return make_file_error("open", entry.path(), errno);
+    const int error = ::fdatasync(descriptor) == 0
+                          ? ::posix_fadvise(descriptor, 0, 0, POSIX_FADV_DONTNEED)
+                          : errno;
+    ::close(descriptor);
+    if (error != 0) return make_file_error("drop the cached pages of", entry.path(), error);
+  }
+  return absl::OkStatus();
+}
 
 Status to_status(const std::error_code& error, std::string_view operation,
                  const std::filesystem::path& path) {
@@ -109,6 +126,8 @@ Status FaultInjector::apply_fault(const Fault& fault, NodeId target) {
       for (const NodeId node : cluster_.list_running_nodes()) {
         nodes_.kill_node(node);
         schedule_restart(node, end_time);
+        if (fault.drops_page_cache)
+          SUBSPACE_RETURN_IF_ERROR(drop_page_cache(get_data_directory(node)));
       }
       break;
     case FaultKind::kKillMachine:

@@ -17,6 +17,7 @@ class Meter {
     statistics_ = &shared_.get_statistics(worker_index_, segment_index)[cohort_index_];
   }
 
+  RecordedWrites& get_recorded_writes() const { return shared_.get_recorded_writes(); }
   WorkerProgress& get_progress() const { return shared_.get_progress()[worker_index_]; }
 
   void add_count(Counter counter, uint64_t amount = 1) {

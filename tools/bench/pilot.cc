@@ -55,10 +55,19 @@ void Pilot::stop_activity(MonotonicTime time) {
   if (is_burning() && session_.is_online()) {
     flight_.cut_engine(session_.get_client().get_stamp());
     send_update(time);
+    record_burn_end(time);
   }
   session_.close_write_gap();
   activity_ = Activity::kIdle;
   ++activity_number_;
+}
+
+void Pilot::record_burn_end(MonotonicTime time) {
+  const Motion& motion = flight_.get_motion();
+  if (motion.is_landed || !has_control_ || time - activity_start_time_ < kMinRecordedBurn) return;
+  const VesselId station = session_.get_environment().ids.stations[site_index_];
+  session_.get_meter().get_recorded_writes().add_write(
+      RecordedWrite::Kind::kBurnEnd, {session_.get_ship(), station, motion.epoch, time});
 }
 
 void Pilot::on_landing() {
@@ -96,6 +105,7 @@ void Pilot::start_next_activity(MonotonicTime time) {
     return start_warp(rate, to_milliseconds(duration_s * rate), 0ms, time);
   }
   activity_ = activity;
+  activity_start_time_ = time;
   activity_end_time_ = time + to_duration(duration_s);
   const double rate = cohort.updates_per_second[activity];
   schedule_update(rate > 0 ? time + to_duration(random.draw_fraction() / rate) : kNever);

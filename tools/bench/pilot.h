@@ -44,6 +44,7 @@ class Pilot {
   bool is_burning() const {
     return activity_ == Activity::kThrusting || activity_ == Activity::kCloseFlying;
   }
+  void record_burn_end(MonotonicTime time);
   void take_control();
   void resume_activities();
   void schedule_update(MonotonicTime time);
@@ -57,6 +58,7 @@ class Pilot {
   Activity activity_ = Activity::kIdle;
   // Timers of earlier activities find another number here, and do nothing.
   uint32_t activity_number_ = 0;
+  MonotonicTime activity_start_time_;
   MonotonicTime activity_end_time_;
   bool is_first_activity_ = true;
   bool is_changing_clock_ = false;

@@ -148,6 +148,11 @@ class ReportBuilder {
     const auto& counts = total->counts;
     Json traffic;
     for (const Counter counter : list_enumerators<Counter>()) {
+      if (const std::string_view name = kCounterNames[counter]; name.starts_with("tour_")) {
+        if (counts[counter] > 0)
+          traffic["tour"][std::string(name.substr(name.find('_') + 1))] = counts[counter];
+        continue;
+      }
       traffic[fmt::format("{}_per_second", kCounterNames[counter])] =
           compute_ratio(counts[counter], selection.end_s - selection.start_s);
     }
@@ -247,6 +252,8 @@ Report make_report(const Plan& plan, const SharedState& shared, const RunResult&
   if (result.check && result.check->violation_count > 0) {
     report.verdict = absl::InternalError(
         fmt::format("the record has {} violations", result.check->violation_count));
+  } else if (json.contains(Json::json_pointer("/tour/unexpected_replies"))) {
+    report.verdict = absl::InternalError("a tour's write was wrongly accepted or refused");
   } else if (!json["is_load_offered"]) {
     report.verdict = absl::ResourceExhaustedError(fmt::format(
         "the bots could not offer the load: bot_lag_p99_ms {} exceeds max_bot_lag_ms {}",

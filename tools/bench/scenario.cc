@@ -176,6 +176,13 @@ Step read_step(TomlReader& table, const Scenario& scenario) {
   return step;
 }
 
+void read_tour(TomlReader table, const Scenario& scenario, TourSpec& tour) {
+  table.require_key("event");
+  read_reference(table, "event", scenario.events, tour.event);
+  table.require_key("write_count");
+  table.read_integer("write_count", tour.write_count, 0, kMaxCount);
+}
+
 void read_cohort_placement(TomlReader& table, const Scenario& scenario, Cohort& cohort) {
   table.read_integer("subspace_count", cohort.subspace_count, 0, kMaxCount);
   table.read_number("subspace_zipf_exponent", cohort.subspace_zipf_exponent, 0, 10);
@@ -218,6 +225,7 @@ void read_cohort(TomlReader& table, const Scenario& scenario, Cohort& cohort) {
   }
   for (TomlReader& step : table.get_tables("steps"))
     cohort.steps.push_back(read_step(step, scenario));
+  if (table.has_key("tour")) read_tour(table.get_table("tour"), scenario, cohort.tour);
 }
 
 void read_event(TomlReader& table, EventSpec& event) {
@@ -239,6 +247,8 @@ Fault read_fault(TomlReader& table) {
   table.read_integer("duration_s", fault.duration_s, 0, kMaxRunTimeS);
   if (fault.kind == FaultKind::kPartition)
     read_enum(table, "shape", kPartitionShapeNames, fault.shape);
+  if (fault.kind == FaultKind::kRestartAll)
+    table.read_boolean("drops_page_cache", fault.drops_page_cache);
   read_enum(table, "target", kFaultTargetNames, fault.target);
   table.read_integer("node", fault.node, 1, 1000);
   return fault;

@@ -131,6 +131,12 @@ struct Step {
   double trades_per_second = 0;
 };
 
+struct TourSpec {
+  std::string event;
+  // Of each kind.
+  uint32_t write_count = 0;
+};
+
 struct Cohort {
   std::string name;
   uint32_t count = 0;
@@ -167,6 +173,7 @@ struct Cohort {
   double pipeline_zipf_exponent = 0.99;
 
   std::vector<Step> steps;
+  TourSpec tour;
 };
 
 // A named subspace, lag_s behind the latest initial one.
@@ -189,6 +196,7 @@ struct Fault {
   FaultTarget target = FaultTarget::kRandom;
   // Counts from 1, and overrides `target` unless it is zero.
   uint32_t node = 0;
+  bool drops_page_cache = false;
 };
 
 // Such as "kill" or "partition (one_way)".

@@ -7,6 +7,7 @@
 #include <numeric>
 #include <span>
 
+#include "bench/recorded_writes.h"
 #include "bench/statistics.h"
 #include "bench/timeline.h"
 #include "common/check.h"
@@ -78,6 +79,7 @@ class SharedState {
   size_t get_worker_count() const { return progress_.size(); }
 
   RunControl& get_control() const { return control_[0]; }
+  RecordedWrites& get_recorded_writes() const { return recorded_writes_[0]; }
   std::span<WorkerProgress> get_progress() const { return progress_.subspan(0); }
   // By bot index: its subspace once any warp has ended, or zero while it is offline.
   std::span<std::atomic<int64_t>> get_subspaces() const { return subspaces_.subspan(0); }
@@ -98,6 +100,7 @@ class SharedState {
   std::vector<Segment> segments_;
   size_t cohort_count_;
   SharedArray<RunControl> control_{1};
+  SharedArray<RecordedWrites> recorded_writes_{1};
   SharedArray<WorkerProgress> progress_;
   SharedArray<std::atomic<int64_t>> subspaces_;
   SharedArray<std::atomic<uint32_t>> account_indexes_;

@@ -46,16 +46,39 @@ enum class Counter {
   kStationDecisions,
   kChatMessages,
   kLostConnections,
+  kTourBurnStops,
+  kTourDockStops,
+  kTourRemovalStops,
+  kTourAcceptedWrites,
+  kTourParadoxes,
+  kTourUnexpectedReplies,
   kCount
 };
-inline constexpr EnumNames<Counter> kCounterNames{
-    "offered_updates",  "skipped_updates",   "updates",
-    "deliveries",       "live_deliveries",   "coalesced_live_deliveries",
-    "frames",           "received_bytes",    "view_entries",
-    "crossing_entries", "warp_ends",         "syncs",
-    "logins",           "launches",          "docks",
-    "trades",           "station_decisions", "chat_messages",
-    "lost_connections"};
+inline constexpr EnumNames<Counter> kCounterNames{"offered_updates",
+                                                  "skipped_updates",
+                                                  "updates",
+                                                  "deliveries",
+                                                  "live_deliveries",
+                                                  "coalesced_live_deliveries",
+                                                  "frames",
+                                                  "received_bytes",
+                                                  "view_entries",
+                                                  "crossing_entries",
+                                                  "warp_ends",
+                                                  "syncs",
+                                                  "logins",
+                                                  "launches",
+                                                  "docks",
+                                                  "trades",
+                                                  "station_decisions",
+                                                  "chat_messages",
+                                                  "lost_connections",
+                                                  "tour_burn_stops",
+                                                  "tour_dock_stops",
+                                                  "tour_removal_stops",
+                                                  "tour_accepted_writes",
+                                                  "tour_paradoxes",
+                                                  "tour_unexpected_replies"};
 
 // What some bots observed during some interval. Durations are in microseconds.
 struct Statistics {

@@ -101,6 +101,7 @@ std::string format_summary(const Json& report) {
                         get_number(server, "cpu_cores"), get_number(server, "cpu_us_per_update"),
                         get_number(server, "peak_memory_bytes") / (1 << 20));
   }
+  if (report.contains("tour")) text += fmt::format("Tour: {}\n", format_counts(report["tour"]));
   for (const Json& fault : report["faults"]) {
     text += fmt::format("After {}: longest write gap {:.0f} ms, longest view gap {:.0f} ms\n",
                         fault["description"].get<std::string>(), get_number(fault, "write_gap_ms"),

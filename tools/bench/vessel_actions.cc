@@ -85,14 +85,24 @@ void VesselActions::shed_debris(VesselId parent, Motion motion, uint32_t debris_
 
 void VesselActions::remove_oldest_vessel(MonotonicTime time) {
   if (removable_vessels_.empty()) return;
-  remove_vessel(removable_vessels_.front(), time);
+  v1::Remove request;
+  request.set_vessel_id(removable_vessels_.front().value);
+  session_.send_request(request, time);
   removable_vessels_.erase(removable_vessels_.begin());
 }
 
-void VesselActions::remove_vessel(VesselId vessel, MonotonicTime time) {
+void VesselActions::remove_visitor(Visit visit, MonotonicTime time) {
   v1::Remove request;
-  request.set_vessel_id(vessel.value);
-  session_.send_request(request, time);
+  request.set_vessel_id(visit.visitor.value);
+  session_.send_request(request, time, [this, visit](const v1::Reply& reply) {
+    if (!reply.has_error()) record_write(RecordedWrite::Kind::kRemoval, visit, reply);
+  });
+}
+
+void VesselActions::record_write(RecordedWrite::Kind kind, Visit visit, const v1::Reply& reply) {
+  session_.get_meter().get_recorded_writes().add_write(
+      kind,
+      {visit.visitor, visit.station, UniverseTime(reply.write().stamp()), session_.get_time()});
 }
 
 void VesselActions::change_definition(MonotonicTime time) {
@@ -134,7 +144,8 @@ void VesselActions::schedule_step(VisitStep step, Visit visit, Duration delay) {
 void VesselActions::dock_visitor(Visit visit, MonotonicTime time) {
   const auto request = make_pair_request<v1::Dock>(visit.visitor, visit.station);
   session_.send_request(request, time, [this, visit](const v1::Reply& reply) {
-    if (reply.has_error()) return remove_vessel(visit.visitor, session_.get_time());
+    if (reply.has_error()) return remove_visitor(visit, session_.get_time());
+    record_write(RecordedWrite::Kind::kDock, visit, reply);
     schedule_step(&VesselActions::undock_visitor, visit, kDockedDuration);
   });
 }
@@ -143,12 +154,12 @@ void VesselActions::dock_visitor(Visit visit, MonotonicTime time) {
 void VesselActions::undock_visitor(Visit visit, MonotonicTime time) {
   const auto request = make_pair_request<v1::Undock>(visit.visitor, visit.station);
   session_.send_request(request, time, [this, visit](const v1::Reply& reply) {
-    if (!reply.has_error()) remove_vessel(visit.visitor, session_.get_time());
+    if (!reply.has_error()) remove_visitor(visit, session_.get_time());
   });
 }
 
 void VesselActions::trade_goods(Visit visit, MonotonicTime time) {
-  if (visit.remaining_trade_count == 0) return remove_vessel(visit.visitor, time);
+  if (visit.remaining_trade_count == 0) return remove_visitor(visit, time);
   --visit.remaining_trade_count;
   session_.send_request(
       make_station_trade(visit.visitor, visit.station), time,

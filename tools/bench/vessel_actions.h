@@ -39,7 +39,8 @@ class VesselActions {
   v1::Launch draw_launch(const Motion& motion);
   void schedule_separation(VesselId parent, const Motion& motion, uint32_t debris_count);
   void shed_debris(VesselId parent, Motion motion, uint32_t debris_count, MonotonicTime time);
-  void remove_vessel(VesselId vessel, MonotonicTime time);
+  void remove_visitor(Visit visit, MonotonicTime time);
+  void record_write(RecordedWrite::Kind kind, Visit visit, const v1::Reply& reply);
   void visit_station(VisitStep first_step, MonotonicTime time);
   void schedule_step(VisitStep step, Visit visit, Duration delay);
   void dock_visitor(Visit visit, MonotonicTime time);
