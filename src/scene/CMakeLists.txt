@@ -1,1 +1,1 @@
-subspace_add_library(scene subspace_cluster subspace_history subspace_internal_proto)
+subspace_add_library(scene subspace_cluster subspace_feed subspace_history subspace_internal_proto)

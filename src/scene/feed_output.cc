@@ -3,8 +3,9 @@
 namespace subspace {
 namespace {
 
-constexpr Duration kBatchDelay = 15ms;
-constexpr size_t kMaxUpdateBytes = size_t{256} << 10;
+// Just over one replication round, so that a message carries the writes of two.
+constexpr Duration kBatchDelay = 10ms;
+constexpr size_t kMaxUpdateBytes = size_t{64} << 10;
 constexpr size_t kCongestionBytes = size_t{2} << 20;
 
 }  // namespace
@@ -23,18 +24,11 @@ internal::FeedUpdate& FeedOutput::get_update() {
   return *message_.mutable_updates(0);
 }
 
-internal::VersionRun& FeedOutput::add_run(internal::VersionRun::Cause cause, VesselId vessel,
-                                          UniverseTime time, std::span<const VersionPtr> versions) {
-  if (version_bytes_ > kMaxUpdateBytes) send();
-  internal::VersionRun& run = *get_update().add_runs();
-  run.set_cause(cause);
-  run.set_vessel_id(vessel.value);
-  run.set_time(time.value);
-  for (const VersionPtr& version : versions) {
-    version_bytes_ += context_.encoder.encode(*version, *run.add_versions());
-  }
+void FeedOutput::add_run(const RunHeader& header, std::span<const VersionPtr> versions,
+                         bool has_attributes) {
+  if (get_update().runs().size() > kMaxUpdateBytes) send();
+  append_run(header, versions, has_attributes, *get_update().mutable_runs());
   context_.statistics.sent_version_count += versions.size();
-  return run;
 }
 
 void FeedOutput::request_flush() {
@@ -60,7 +54,6 @@ void FeedOutput::send() {
   if (is_empty()) return;
   context_.network.send(gateway_, Service::kFeedClient, message_);
   message_.Clear();
-  version_bytes_ = 0;
 }
 
 }  // namespace subspace

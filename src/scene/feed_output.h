@@ -2,6 +2,7 @@
 
 #include <span>
 
+#include "feed/run_format.h"
 #include "scene/server_context.h"
 
 namespace subspace {
@@ -12,10 +13,10 @@ class FeedOutput {
   // `on_flush_due` completes the update and calls send(). It never runs within a log entry.
   FeedOutput(FeedServerContext& context, NodeId gateway, uint64_t feed_id, Task on_flush_due);
 
-  // Both references are valid until the next call of add_run() or send().
+  // The reference is valid until the next call of add_run() or send().
   internal::FeedUpdate& get_update();
-  internal::VersionRun& add_run(internal::VersionRun::Cause cause, VesselId vessel,
-                                UniverseTime time, std::span<const VersionPtr> versions);
+  void add_run(const RunHeader& header, std::span<const VersionPtr> versions,
+               bool has_attributes = true);
 
   // At the end of this loop iteration, for what a landing may be waiting for.
   void request_flush();
@@ -33,7 +34,6 @@ class FeedOutput {
   uint64_t feed_id_;
   Task on_flush_due_;
   internal::FeedClientMessage message_;
-  size_t version_bytes_ = 0;
   bool is_flush_posted_ = false;
   Timer batch_timer_;
   TaskScope scope_;

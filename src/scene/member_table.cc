@@ -7,11 +7,9 @@
 namespace subspace {
 namespace {
 
-using internal::VersionRun;
-
 constexpr size_t kMaxRunLength = 128;
 // A gateway that has the head still has the live versions of about this long before it.
-constexpr Milliseconds kAssumedRetention = 1s;
+constexpr Milliseconds kAssumedRetention = 500ms;
 
 }  // namespace
 
@@ -32,7 +30,9 @@ MemberTable::Change MemberTable::add_membership(VesselId vessel, uint64_t subscr
 }
 
 void MemberTable::remove_membership(VesselId vessel, uint64_t subscription_id) {
-  std::vector<Membership>& memberships = members_.at(vessel).memberships;
+  Member& member = members_.at(vessel);
+  member.live_window = {};
+  std::vector<Membership>& memberships = member.memberships;
   memberships.erase(
       std::ranges::lower_bound(memberships, subscription_id, {}, &Membership::subscription_id));
   erase_if_unused(vessel);
@@ -42,8 +42,11 @@ bool MemberTable::send_contact(VesselId vessel, uint64_t subscription_id,
                                UniverseTime first_contact, const VersionPtr& head) {
   const std::optional<UniverseTime> head_stamp = members_.at(vessel).sent_head_stamp;
   if (head_stamp && *head_stamp <= first_contact + kAssumedRetention) {
-    output_.add_run(VersionRun::CAUSE_CONTACT, vessel, first_contact, {})
-        .set_subscription_id(subscription_id);
+    output_.add_run({.cause = RunCause::kContact,
+                     .vessel = vessel,
+                     .time = first_contact,
+                     .subscription_id = subscription_id},
+                    {});
     return true;
   }
   if (head) send_range({vessel, {first_contact, first_contact}, subscription_id}, {{head}});
@@ -85,25 +88,39 @@ void MemberTable::add_write(const VersionPtr& version) {
   const auto found = members_.find(version->vessel);
   if (found == members_.end()) return;
   Member& member = found->second;
-  const WritePosition position{version->sequence, version->stamp};
-  if (member.read_count > 0) member.writes_during_reads.push_back(position);
+  if (member.read_count > 0)
+    member.writes_during_reads.push_back({version->sequence, version->stamp});
 
-  bool is_visible = false;
-  bool is_urgent = false;
+  const Visibility visibility = classify_write(member, *version);
+  const bool is_visible = visibility != Visibility::kNone;
+  if (visibility == Visibility::kCorrection || (is_visible && version->is_event()))
+    return queue_write(member, version, visibility == Visibility::kUrgent);
+  if (!is_visible && !member.sent_head_stamp) return;
+
+  // A live update is copied now, while it is in the processor's cache.
+  send_unsent_write(member);
+  output_.add_run(
+      {.vessel = version->vessel, .time = version->stamp, .first_sequence = version->sequence},
+      {&version, is_visible ? 1U : 0U}, !member.sent_head_stamp);
+  member.sent_head_stamp = is_visible ? std::optional(version->stamp) : std::nullopt;
+  output_.request_batched_flush();
+}
+
+MemberTable::Visibility MemberTable::classify_write(Member& member, const Version& version) {
+  if (member.live_window.contains(version.stamp)) return Visibility::kUrgent;
+  Visibility visibility = Visibility::kNone;
   for (const Membership& membership : member.memberships) {
-    if (version->stamp >= membership.window.end) continue;
-    is_visible = true;
-    is_urgent = version->is_event() || version->stamp >= membership.window.start;
-    if (is_urgent) break;
+    if (membership.window.contains(version.stamp)) {
+      member.live_window = membership.window;
+      return Visibility::kUrgent;
+    }
+    if (version.stamp < membership.window.start)
+      visibility = version.is_event() ? Visibility::kUrgent : Visibility::kCorrection;
   }
-  if (!is_visible) {
-    if (!std::exchange(member.sent_head_stamp, std::nullopt)) return;
-    send_unsent_write(member);
-    output_.add_run(VersionRun::CAUSE_WRITE, version->vessel, version->stamp, {})
-        .set_first_sequence(version->sequence);
-    return output_.request_batched_flush();
-  }
+  return visibility;
+}
 
+void MemberTable::queue_write(Member& member, const VersionPtr& version, bool is_urgent) {
   // No time and horizon select a version whose successor has the same stamp and pair time.
   const VersionPtr& unsent = member.unsent_version;
   const bool replaces_unsent =
@@ -111,9 +128,10 @@ void MemberTable::add_write(const VersionPtr& version) {
                  (unsent->stamp == version->stamp && unsent->pair_time == version->pair_time));
   if (!replaces_unsent) {
     send_unsent_write(member);
-    member.first_unsent = position;
+    member.first_unsent = {version->sequence, version->stamp};
     if (!is_urgent) corrected_vessels_.push_back(version->vessel);
   }
+  member.needs_attributes |= version->is_event() || !member.sent_head_stamp;
   member.unsent_version = version;
   member.sent_head_stamp = version->stamp;
   if (is_urgent && !std::exchange(member.is_unsent_urgent, true)) {
@@ -142,9 +160,10 @@ void MemberTable::send_unsent_write(Member& member) {
   const VersionPtr version = std::exchange(member.unsent_version, nullptr);
   if (!version) return;
   member.is_unsent_urgent = false;
-  output_
-      .add_run(VersionRun::CAUSE_WRITE, version->vessel, member.first_unsent.stamp, {&version, 1})
-      .set_first_sequence(member.first_unsent.sequence);
+  output_.add_run({.vessel = version->vessel,
+                   .time = member.first_unsent.stamp,
+                   .first_sequence = member.first_unsent.sequence},
+                  {&version, 1}, std::exchange(member.needs_attributes, false));
 }
 
 void MemberTable::send_unsent_writes(std::vector<VesselId>& vessels) {
@@ -169,11 +188,12 @@ void MemberTable::send_range(const MemberRead& read, VersionRange range) {
       range.next_stamp = missed->stamp;
     }
   }
-  const auto cause =
-      read.subscription_id == 0 ? VersionRun::CAUSE_FETCH : VersionRun::CAUSE_CONTACT;
-  VersionRun& run = output_.add_run(cause, read.vessel, read.interval.start, range.versions);
-  run.set_subscription_id(read.subscription_id);
-  if (range.has_next()) run.set_next_stamp(range.next_stamp.value);
+  output_.add_run({.cause = read.subscription_id == 0 ? RunCause::kFetch : RunCause::kContact,
+                   .vessel = read.vessel,
+                   .time = read.interval.start,
+                   .next_stamp = range.next_stamp,
+                   .subscription_id = read.subscription_id},
+                  range.versions);
 }
 
 void MemberTable::erase_if_unused(VesselId vessel) {

@@ -54,18 +54,26 @@ class MemberTable {
   };
 
   struct Member {
-    std::vector<Membership> memberships;
+    // Empty, or the window of one membership. A live write then does not load `memberships`.
+    TimeInterval live_window;
     // Set while the gateway takes a version that it was sent for the head.
     std::optional<UniverseTime> sent_head_stamp;
     VersionPtr unsent_version;
     // The first write that was coalesced into `unsent_version`.
     WritePosition first_unsent;
     bool is_unsent_urgent = false;
+    // Whether the gateway may lack the attributes of `unsent_version`.
+    bool needs_attributes = false;
     // A background read misses later writes, so they are recorded to correct its next_stamp.
     uint32_t read_count = 0;
     std::vector<WritePosition> writes_during_reads;
+    // Sorted by subscription id.
+    std::vector<Membership> memberships;
   };
 
+  enum class Visibility { kNone, kCorrection, kUrgent };
+  static Visibility classify_write(Member& member, const Version& version);
+  void queue_write(Member& member, const VersionPtr& version, bool is_urgent);
   void send_unsent_write(Member& member);
   void send_unsent_writes(std::vector<VesselId>& vessels);
   void send_range(const MemberRead& read, VersionRange range);

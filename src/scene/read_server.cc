@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "common/path_counter.h"
+#include "feed/run_format.h"
 
 namespace subspace {
 namespace {
@@ -175,8 +176,9 @@ void ReadServer::resume_waiting_reads() {
 
 size_t ReadServer::add_versions(Read& read, const std::vector<VersionPtr>& versions) {
   size_t count = 0;
-  for (size_t bytes = 0; count < versions.size() && bytes < kMaxAnswerBytes; ++count) {
-    bytes += context_.encoder.encode(*versions[count], *read.answer.mutable_read()->add_versions());
+  std::string& records = *read.answer.mutable_read()->mutable_versions();
+  for (; count < versions.size() && records.size() < kMaxAnswerBytes; ++count) {
+    append_version_record(*versions[count], true, records);
   }
   return count;
 }

@@ -4,8 +4,8 @@
 #include "history/history.h"
 #include "scene/replica_table.h"
 #include "scene/scene_statistics.h"
-#include "scene/version_encoder.h"
 #include "scene/write_matcher.h"
+#include "subspace/internal/feed.pb.h"
 
 namespace subspace {
 
@@ -16,7 +16,6 @@ struct FeedServerContext {
   History& history;
   ReplicaTable replicas;
   WriteMatcher matcher;
-  VersionEncoder encoder;
   SceneStatistics statistics;
 };
 

@@ -1,1 +1,1 @@
-subspace_add_library(view subspace_cluster subspace_index subspace_model subspace_internal_proto)
+subspace_add_library(view subspace_cluster subspace_feed subspace_index subspace_model subspace_internal_proto)

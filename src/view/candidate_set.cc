@@ -3,22 +3,21 @@
 namespace subspace {
 namespace {
 
-bool is_pair_change(const Candidate& candidate) {
+bool is_pair_change(const Candidate* candidate) {
   // A departure counts too: a visitor has no position until its host shows the dock.
-  const HeldVersionPtr& version = candidate.cursor.get_version();
-  if (!candidate.has_change() || !version) return false;
+  const HeldVersionPtr& version = candidate->get_version();
+  if (!candidate->has_change() || !version) return false;
   // Its host may show an undock before the visitor's own version has been fetched.
-  if (version == candidate.staged) return candidate.get_host() != VesselId();
-  return reveals_pair_write(candidate.staged, version);
+  if (version == candidate->staged) return version->is_docked;
+  return reveals_pair_write(candidate->staged.get(), *version);
 }
 
-bool is_membership_change(const Candidate& candidate) {
-  return candidate.is_in_view != (candidate.staged != nullptr);
+bool is_membership_change(const Candidate* candidate) {
+  return candidate->is_shown() != (candidate->staged != nullptr);
 }
 
 bool is_unsettled(const Candidate& candidate, UniverseTime time) {
-  return !candidate.is_dormant(time) &&
-         (!candidate.cursor.is_exact() || candidate.cursor.get_blocked_pair_time());
+  return (!candidate.is_exact() || candidate.is_blocked()) && !candidate.is_dormant(time);
 }
 
 bool is_unneeded(const Candidate* candidate) {
@@ -27,45 +26,50 @@ bool is_unneeded(const Candidate* candidate) {
 
 }  // namespace
 
-std::unique_ptr<Candidate> CandidateSet::create_candidate(HeldVessel& vessel) {
-  auto candidate = std::make_unique<Candidate>(vessel, schedule_);
-  by_schedule_index_.resize(schedule_.get_entries().size());
-  by_schedule_index_[candidate->cursor.get_schedule_index()] = candidate.get();
+Candidate& CandidateSet::create_candidate(HeldVessel& vessel) {
+  auto owned = std::make_unique<Candidate>(vessel, schedule_);
+  Candidate& candidate = *owned;
+  candidates_.resize(schedule_.get_entries().size());
+  proximities_.get_rows().resize(candidates_.size());
+  candidates_[candidate.get_schedule_index()] = std::move(owned);
+  candidates_by_vessel_.emplace(vessel.id, &candidate);
+  mark_due(candidate);
   return candidate;
 }
 
 Candidate* CandidateSet::find_candidate(VesselId vessel) {
-  const auto found = candidates_.find(vessel);
-  return found == candidates_.end() ? nullptr : found->second.get();
+  const auto found = candidates_by_vessel_.find(vessel);
+  return found == candidates_by_vessel_.end() ? nullptr : found->second;
 }
 
-bool CandidateSet::follow_scene(const SubscriptionPtr& scene) {
-  const bool is_replaced = scene != scene_;
-  if (is_replaced) {
-    previous_scenes_.push_back(std::exchange(scene_, scene));
-    member_count_ = 0;
-    for (auto& [vessel, candidate] : candidates_) candidate->first_contact = kEndOfTime;
+void CandidateSet::reset_members(SubscriptionPtr scene) {
+  scenes_.push_back(std::move(scene));
+  for (const auto& candidate : candidates_) {
+    if (candidate) candidate->first_contact = kEndOfTime;
   }
-  if (!scene || member_count_ == scene->members.size()) return is_replaced;
-  for (; member_count_ < scene->members.size(); ++member_count_) {
-    const Subscription::Member& member = scene->members[member_count_];
-    std::unique_ptr<Candidate>& candidate = candidates_[member.vessel->id];
-    if (!candidate) candidate = create_candidate(*member.vessel);
-    candidate->first_contact = std::min(candidate->first_contact, member.first_contact);
-  }
-  return true;
 }
 
-Candidate& CandidateSet::require_vessel(VesselId vessel, UniverseTime time, bool needs_watch) {
-  std::unique_ptr<Candidate>& candidate = candidates_[vessel];
-  const bool is_watched =
-      candidate && candidate->watch && time < candidate->watch->tube.interval.end;
-  if (!needs_watch && candidate && candidate->is_scene_member()) {
-    if (!is_watched) candidate->watch.reset();
-  } else if (!is_watched) {
-    SubscriptionPtr watch = context_.subscriptions.watch_vessel(vessel, time);
-    if (!candidate) candidate = create_candidate(*watch->members[0].vessel);
-    candidate->watch = std::move(watch);
+void CandidateSet::add_members(std::span<const Subscription::Member> members) {
+  constexpr size_t kPrefetchDistance = 8;
+  if (members.size() > candidates_by_vessel_.size()) candidates_by_vessel_.reserve(members.size());
+  for (size_t index = 0; index < members.size(); ++index) {
+    if (index + kPrefetchDistance < members.size())
+      prefetch_object(members[index + kPrefetchDistance].vessel);
+    const auto [vessel, first_contact] = members[index];
+    Candidate* candidate = find_candidate(vessel->id);
+    if (candidate == nullptr) candidate = &create_candidate(*vessel);
+    candidate->first_contact = std::min(candidate->first_contact, first_contact);
+    if (candidate->was_dormant) mark_due(*candidate);
+  }
+}
+
+Candidate& CandidateSet::require_vessel(VesselId vessel, bool needs_watch) {
+  Candidate* candidate = find_candidate(vessel);
+  if (needs_watch || candidate == nullptr || !candidate->is_scene_member()) {
+    SubscriptionPtr& watch = watches_[vessel];
+    if (!watch || schedule_.get_time() >= watch->tube.interval.end)
+      watch = context_.subscriptions.watch_vessel(vessel, schedule_.get_time());
+    if (candidate == nullptr) candidate = &create_candidate(*watch->members[0].vessel);
   }
   candidate->is_required = true;
   return *candidate;
@@ -73,91 +77,134 @@ Candidate& CandidateSet::require_vessel(VesselId vessel, UniverseTime time, bool
 
 void CandidateSet::prune_candidates() {
   std::erase_if(unsettled_, is_unneeded);
-  std::erase_if(changed_, is_unneeded);
-  erase_if(candidates_, [&](const auto& entry) {
-    Candidate& candidate = *entry.second;
-    if (!is_unneeded(&candidate)) {
-      if (!candidate.is_required) candidate.watch.reset();
-      return false;
+  std::erase_if(due_, is_unneeded);
+  changed_.erase(std::remove_if(changed_.begin(), changed_.end(), is_unneeded), changed_.end());
+  for (std::unique_ptr<Candidate>& candidate : candidates_) {
+    if (!candidate) continue;
+    if (!is_unneeded(candidate.get())) {
+      if (candidate->was_dormant != candidate->is_dormant(schedule_.get_time()))
+        mark_due(*candidate);
+      continue;
     }
-    if (candidate.staged) departed_.push_back(candidate.staged);
-    return true;
+    if (candidate->staged) departed_.push_back(std::move(candidate->staged));
+    get_proximity(*candidate) = {};
+    candidates_by_vessel_.erase(candidate->get_vessel());
+    candidate.reset();
+  }
+  erase_if(watches_, [&](const auto& entry) {
+    const Candidate* candidate = find_candidate(entry.first);
+    return candidate == nullptr || !candidate->is_required;
   });
-  previous_scenes_.clear();
+  if (!scenes_.empty()) scenes_.erase(scenes_.begin(), scenes_.end() - 1);
 }
 
-void CandidateSet::note_candidate(Candidate& candidate, UniverseTime time) {
-  schedule_.get_entries()[candidate.cursor.get_schedule_index()] =
-      candidate.is_dormant(time)
-          ? candidate.first_contact
-          : std::min(candidate.cursor.get_due_time(), candidate.motion_due_time);
-  candidate.cursor.set_shown(candidate.is_in_view);
-  if (is_unsettled(candidate, time) && !std::exchange(candidate.is_listed_unsettled, true)) {
+void CandidateSet::mark_due(Candidate& candidate) {
+  if (candidate.is_listed_due) return;
+  candidate.is_listed_due = true;
+  due_.push_back(&candidate);
+}
+
+void CandidateSet::mark_surveyed_candidates() {
+  const std::vector<UniverseTime>& entries = schedule_.get_entries();
+  UniverseTime next_time = kEndOfTime;
+  for (size_t index = 0; index < entries.size(); ++index) {
+    if (entries[index] <= schedule_.get_time()) {
+      mark_due(*candidates_[index]);
+    } else {
+      next_time = std::min(next_time, entries[index]);
+    }
+  }
+  schedule_.request_survey(next_time);
+}
+
+void CandidateSet::mark_shifted_candidates(double shift_m) {
+  // Rounded like the limits, or a candidate with a tiny margin would be due for ever.
+  const auto rounded_m = static_cast<float>(shift_m);
+  if (rounded_m <= max_shift_m_) return;
+  max_shift_m_ = kInfiniteDistance;
+  const std::vector<Proximity>& rows = proximities_.get_rows();
+  for (size_t index = 0; index < rows.size(); ++index) {
+    if (rows[index].max_shift_m < rounded_m) {
+      mark_due(*candidates_[index]);
+    } else {
+      max_shift_m_ = std::min(max_shift_m_, rows[index].max_shift_m);
+    }
+  }
+}
+
+void CandidateSet::mark_unblocked_candidates() {
+  for (Candidate* candidate : unsettled_) {
+    if (candidate->is_unblocked(context_.feeds.get_horizon())) mark_due(*candidate);
+  }
+}
+
+void CandidateSet::set_max_shift(const Candidate& candidate, double shift_m) {
+  get_proximity(candidate).max_shift_m = static_cast<float>(shift_m);
+  max_shift_m_ = std::min(max_shift_m_, static_cast<float>(shift_m));
+}
+
+void CandidateSet::note_candidate(Candidate& candidate) {
+  if (!candidate.is_listed_unsettled && is_unsettled(candidate, schedule_.get_time())) {
+    candidate.is_listed_unsettled = true;
     unsettled_.push_back(&candidate);
   }
-  note_change(candidate);
-}
-
-void CandidateSet::note_change(Candidate& candidate) {
-  if (candidate.has_change() && !std::exchange(candidate.is_listed_changed, true)) {
+  if (!candidate.is_listed_changed && candidate.has_change()) {
+    candidate.is_listed_changed = true;
     changed_.push_back(&candidate);
   }
 }
 
-CursorSummary CandidateSet::summarize_cursors(UniverseTime time) {
+CursorSummary CandidateSet::summarize_cursors() {
   CursorSummary summary;
   std::erase_if(unsettled_, [&](Candidate* candidate) {
-    candidate->is_listed_unsettled = is_unsettled(*candidate, time);
-    if (candidate->is_listed_unsettled) summary.add_cursor(candidate->cursor);
+    candidate->is_listed_unsettled = is_unsettled(*candidate, schedule_.get_time());
+    if (candidate->is_listed_unsettled) summary.add_cursor(*candidate);
     return !candidate->is_listed_unsettled;
   });
   return summary;
 }
 
-UniverseTime CandidateSet::get_due_time() const {
-  return schedule_.get_entries().empty() ? kEndOfTime : std::ranges::min(schedule_.get_entries());
-}
+bool CandidateSet::has_pair_change() const { return std::ranges::any_of(changed_, is_pair_change); }
 
-bool CandidateSet::has_pair_change() const {
-  return std::ranges::any_of(changed_,
-                             [](const Candidate* candidate) { return is_pair_change(*candidate); });
-}
-
-void CandidateSet::stage_changes(ViewWriter& writer, bool allows_pair_changes,
-                                 std::optional<double> cut_distance_m) {
+void CandidateSet::stage_changes(ViewWriter& writer, bool allows_pair_changes) {
   // A partial change of membership could exceed max_view_size or contradict the cut distance.
+  const std::optional<double> cut_distance_m = proximities_.get_cut_distance();
   const bool is_cut = has_staged_cut_ || cut_distance_m.has_value();
   const bool allows_membership_changes =
       allows_pair_changes || std::ranges::none_of(changed_, [&](const Candidate* candidate) {
-        return is_membership_change(*candidate) && (is_cut || !candidate->is_in_view) &&
-               is_pair_change(*candidate);
+        return is_membership_change(candidate) && (is_cut || !candidate->is_shown()) &&
+               is_pair_change(candidate);
       });
+  const bool may_repeat_vessels = writer.has_versions() || !departed_.empty();
   if (allows_membership_changes) {
-    for (const HeldVersionPtr& version : departed_) {
-      writer.change_version(version->vessel, version, nullptr);
-    }
+    for (HeldVersionPtr& version : departed_) writer.change_version(std::move(version), nullptr);
     departed_.clear();
     writer.set_cut_distance(cut_distance_m);
     has_staged_cut_ = cut_distance_m.has_value();
   }
-  std::erase_if(changed_, [&](Candidate* candidate) {
-    if (!allows_pair_changes && is_pair_change(*candidate)) return false;
-    if (!allows_membership_changes && is_membership_change(*candidate)) return false;
+  const auto stage = [&](Candidate* candidate) {
+    if (!allows_pair_changes && is_pair_change(candidate)) return false;
+    if (!allows_membership_changes && is_membership_change(candidate)) return false;
     candidate->is_listed_changed = false;
     if (!candidate->has_change()) return true;
-    HeldVersionPtr next = candidate->is_in_view ? candidate->cursor.get_version() : nullptr;
+    HeldVersionPtr next = candidate->is_shown() ? candidate->get_version() : nullptr;
     HeldVersionPtr previous = std::exchange(candidate->staged, next);
-    writer.change_version(candidate->cursor.get_vessel(), std::move(previous), std::move(next));
+    writer.change_version(std::move(previous), std::move(next));
     return true;
-  });
+  };
+  changed_.erase(std::remove_if(changed_.begin(), changed_.end(), stage), changed_.end());
+  // Only clear() returns to the inline storage.
+  if (changed_.empty()) changed_.clear();
+  if (may_repeat_vessels) writer.coalesce_changes();
 }
 
 void CandidateSet::stage_empty_view(ViewWriter& writer) {
-  for (auto& [vessel, candidate] : candidates_) {
-    candidate->is_in_view = false;
-    note_change(*candidate);
+  for (const auto& candidate : candidates_) {
+    if (candidate && candidate->staged) departed_.push_back(std::move(candidate->staged));
   }
-  stage_changes(writer, true, std::nullopt);
+  const bool may_repeat_vessels = writer.has_versions();
+  for (HeldVersionPtr& version : departed_) writer.change_version(std::move(version), nullptr);
+  if (may_repeat_vessels) writer.coalesce_changes();
 }
 
 }  // namespace subspace

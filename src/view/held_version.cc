@@ -1,56 +1,118 @@
 #include "view/held_version.h"
 
-#include "model/version.h"
-#include "subspace/internal/feed.pb.h"
+#include <algorithm>
+
+#include "view/wire_fields.h"
 
 namespace subspace {
+namespace {
 
-MotionSample HeldVersion::get_sample(const SolarSystem& system, UniverseTime time) const {
-  if (!trajectory) trajectory.emplace(system, motion);
-  return sample_motion(motion, *trajectory, time);
+void encode_motion_fields(const VersionHeader& header, ScalarFields& fields) {
+  fields.add_varint(v1::Motion::kBodyIdFieldNumber, header.body.value);
+  fields.add_varint(v1::Motion::kIsLandedFieldNumber, header.is_landed != 0);
+  for (int axis = 0; axis < 3; ++axis)
+    fields.add_zigzag(v1::Motion::kXMmFieldNumber + axis, header.position_mm[axis]);
+  for (int axis = 0; axis < 3; ++axis)
+    fields.add_zigzag(v1::Motion::kVxUmSFieldNumber + axis, header.velocity_um_s[axis]);
+  for (int axis = 0; axis < 3; ++axis)
+    fields.add_zigzag(v1::Motion::kAxUmS2FieldNumber + axis, header.thrust_um_s2[axis]);
 }
 
-const std::vector<VesselId>& HeldVersion::get_visitors() const {
-  if (visitors.empty() && attributes->has_visitors()) {
-    const v1::VesselAttributes decoded = attributes->decode();
-    for (const auto& port : decoded.occupied_ports()) visitors.emplace_back(port.visitor_id());
+// The encoding of a v1::VesselVersion without attributes, in parts whose sizes are known before the
+// version is allocated.
+class VersionEncoding {
+ public:
+  explicit VersionEncoding(const VersionRecord& record) : payload_(record.payload) {
+    using Message = v1::VesselVersion;
+    const VersionHeader& header = record.header;
+    encode_motion_fields(header, state_);
+    ScalarFields motion_start;
+    motion_start.add_length(v1::VesselState::kMotionFieldNumber, state_.get_bytes().size());
+    const size_t motion_size = state_.get_bytes().size();
+    state_.add_fixed64(v1::VesselState::kAttitudeFieldNumber, header.attitude);
+    if (!payload_.empty()) state_.add_length(v1::VesselState::kPayloadFieldNumber, payload_.size());
+
+    leading_.add_fixed64(Message::kVesselIdFieldNumber, header.vessel.value);
+    leading_.add_varint(Message::kSequenceFieldNumber, header.sequence);
+    leading_.add_varint(Message::kStampFieldNumber, header.stamp.value);
+    leading_.add_varint(Message::kWriteKindFieldNumber, header.write_kind);
+    leading_.add_length(
+        Message::kStateFieldNumber,
+        motion_start.get_bytes().size() + state_.get_bytes().size() + payload_.size());
+    leading_.add_length(v1::VesselState::kMotionFieldNumber, motion_size);
+
+    trailing_.add_varint(Message::kStateAgeMsFieldNumber,
+                         static_cast<uint64_t>(header.stamp.value) - header.epoch.value);
+    trailing_.add_varint(Message::kActorIdFieldNumber, record.event.actor.value);
+    trailing_.add_varint(Message::kClusterTimeFieldNumber, record.event.cluster_time.value);
+    trailing_.add_fixed64(Message::kPartnerIdFieldNumber, record.event.partner.value);
+    trailing_.add_varint(Message::kPartnerSequenceFieldNumber, record.event.partner_sequence);
   }
-  return visitors;
+
+  std::array<std::string_view, 4> get_parts() const {
+    return {leading_.get_bytes(), state_.get_bytes(), payload_, trailing_.get_bytes()};
+  }
+
+ private:
+  ScalarFields leading_;
+  ScalarFields state_;
+  std::string_view payload_;
+  ScalarFields trailing_;
+};
+
+}  // namespace
+
+void HeldVersion::destroy_version(const HeldVersion* version) {
+  std::destroy_at(version);
+  ::operator delete(const_cast<HeldVersion*>(version));
 }
 
-bool have_equal_attributes(const HeldVersionPtr& first, const HeldVersionPtr& second) {
-  return first && second &&
-         (first->attributes == second->attributes ||
-          first->attributes->get_encoded() == second->attributes->get_encoded());
+bool have_equal_docking(const HeldVersion* previous, const HeldVersion* next) {
+  const auto is_alone = [](const HeldVersion* version) {
+    return version == nullptr || (!version->is_docked && !version->has_visitors);
+  };
+  if (is_alone(previous) || is_alone(next)) return is_alone(previous) == is_alone(next);
+  return previous->attributes == next->attributes ||
+         (previous->attributes->host == next->attributes->host &&
+          previous->attributes->visitors == next->attributes->visitors);
 }
 
-bool reveals_pair_write(const HeldVersionPtr& previous, const HeldVersionPtr& next) {
-  if (next->has_partner) return true;
-  if (next->pair_time == ClusterTime()) return false;
-  // One entry may decide several writes, which then have the same pair time.
-  return !have_equal_attributes(previous, next) || previous->pair_time != next->pair_time;
+HeldAttributesPtr VersionDecoder::decode_attributes(std::string_view encoded,
+                                                    const HeldAttributes* known) {
+  if (known != nullptr && known->encoded == encoded) return known;
+  if (!scratch_.ParseFromArray(encoded.data(), static_cast<int>(encoded.size()))) return nullptr;
+  boost::intrusive_ptr attributes(new HeldAttributes);
+  attributes->encoded = encoded;
+  attributes->host = VesselId(scratch_.host_id());
+  for (const auto& port : scratch_.occupied_ports())
+    attributes->visitors.emplace_back(port.visitor_id());
+  std::ranges::sort(attributes->visitors);
+  return attributes;
 }
 
-HeldVersionPtr VersionDecoder::decode(const internal::EncodedVersion& message,
-                                      const AttributesPtr& known_attributes) {
-  if (!scratch_.ParseFromString(message.version())) return nullptr;
-  const UniverseTime stamp(scratch_.stamp());
-  const bool are_attributes_known =
-      known_attributes && known_attributes->get_encoded() == message.attributes();
-  auto version = std::make_shared<const HeldVersion>(HeldVersion{
-      .vessel = VesselId(scratch_.vessel_id()),
-      .sequence = scratch_.sequence(),
-      .stamp = stamp,
-      .pair_time = ClusterTime(message.pair_time()),
-      .is_event = scratch_.write_kind() != v1::WRITE_KIND_UPDATE,
-      .is_removal = scratch_.write_kind() == v1::WRITE_KIND_REMOVE,
-      .has_partner = scratch_.partner_id() != 0,
-      .attributes =
-          are_attributes_known ? known_attributes : Attributes::parse(message.attributes()),
-      .encoded = message.version(),
-      .motion =
-          decode_motion(scratch_.state().motion(), stamp - Milliseconds(scratch_.state_age_ms()))});
-  return version->attributes && system_.find_body(version->motion.body) ? version : nullptr;
+HeldVersionPtr VersionDecoder::decode_version(const VersionRecord& record,
+                                              HeldAttributesPtr attributes) const {
+  const VersionHeader& header = record.header;
+  if (!attributes || !system_.find_body(header.body)) return nullptr;
+  const VersionEncoding encoding(record);
+  uint32_t size = 0;
+  for (const std::string_view part : encoding.get_parts()) size += part.size();
+
+  void* memory = ::operator new(sizeof(HeldVersion) + size);
+  char* output = static_cast<char*>(memory) + sizeof(HeldVersion);
+  for (const std::string_view part : encoding.get_parts()) output += part.copy(output, part.size());
+  return new (memory) HeldVersion{.encoded_size = size,
+                                  .is_event = header.write_kind != v1::WRITE_KIND_UPDATE,
+                                  .is_removal = header.write_kind == v1::WRITE_KIND_REMOVE,
+                                  .has_partner = record.event.partner != VesselId(),
+                                  .is_docked = attributes->host != VesselId(),
+                                  .has_visitors = !attributes->visitors.empty(),
+                                  .vessel = header.vessel,
+                                  .sequence = header.sequence,
+                                  .stamp = header.stamp,
+                                  .pair_time = header.pair_time,
+                                  .attributes = std::move(attributes),
+                                  .motion = header.get_motion()};
 }
 
 }  // namespace subspace

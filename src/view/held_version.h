@@ -1,61 +1,101 @@
 #pragma once
 
-#include <memory>
-#include <optional>
 #include <string>
 #include <vector>
 
-#include "model/attributes.h"
+#include <boost/smart_ptr/intrusive_ptr.hpp>
+#include <boost/smart_ptr/intrusive_ref_counter.hpp>
+
+#include "feed/run_format.h"
+#include "subspace/v1/vessel.pb.h"
 #include "view/relative_motion.h"
 
 namespace subspace {
 
-namespace internal {
-class EncodedVersion;
-}
+struct HeldAttributes : boost::intrusive_ref_counter<HeldAttributes, boost::thread_unsafe_counter> {
+  // A v1::VesselAttributes.
+  std::string encoded;
+  VesselId host;
+  // Sorted.
+  std::vector<VesselId> visitors;
+};
 
-// A version as a gateway holds it: the bytes that players are sent, and the fields that select
-// them.
+using HeldAttributesPtr = boost::intrusive_ptr<const HeldAttributes>;
+
+// A version as a gateway holds it, in one allocation: the fields that select it, and after them the
+// bytes that players are sent.
 struct HeldVersion {
-  bool has_position() const { return !is_removal && !attributes->is_docked(); }
-  MotionSample get_sample(const SolarSystem& system, UniverseTime time) const;
-  const std::vector<VesselId>& get_visitors() const;
+  // Covers the bytes of a version with a typical payload.
+  static constexpr size_t kPrefetchBytes = 384;
 
+  bool has_position() const { return !is_removal && !is_docked; }
+  // Only vessels with such a version occupy the near set. Others are delivered promptly too,
+  // because their versions are rare.
+  bool is_recent_update(UniverseTime time) const { return !is_event && time - stamp < 2s; }
+  // Zero unless the vessel is docked.
+  VesselId get_host() const { return is_docked ? attributes->host : VesselId(); }
+  // A v1::VesselVersion without attributes.
+  std::string_view get_encoded() const {
+    return {reinterpret_cast<const char*>(this + 1), encoded_size};
+  }
+
+  friend void intrusive_ptr_add_ref(const HeldVersion* version) { ++version->reference_count; }
+  friend void intrusive_ptr_release(const HeldVersion* version) {
+    if (--version->reference_count == 0) destroy_version(version);
+  }
+  static void destroy_version(const HeldVersion* version);
+
+  mutable uint32_t reference_count = 0;
+  uint32_t encoded_size = 0;
+  bool is_event = false;
+  bool is_removal = false;
+  bool has_partner = false;
+  // These two repeat `attributes`, which a delivery then does not have to load.
+  bool is_docked = false;
+  bool has_visitors = false;
   VesselId vessel;
   uint64_t sequence = 0;
   UniverseTime stamp;
   ClusterTime pair_time;
-  bool is_event = false;
-  bool is_removal = false;
-  bool has_partner = false;
-  AttributesPtr attributes;
-  // A v1::VesselVersion without attributes.
-  std::string encoded;
+  HeldAttributesPtr attributes;
   Motion motion;
-  // Both are prepared by the first viewer that needs them.
-  mutable std::optional<Trajectory> trajectory;
-  mutable std::vector<VesselId> visitors;
 };
 
-using HeldVersionPtr = std::shared_ptr<const HeldVersion>;
+using HeldVersionPtr = boost::intrusive_ptr<const HeldVersion>;
 
-// Either version may be null.
-bool have_equal_attributes(const HeldVersionPtr& first, const HeldVersionPtr& second);
+inline bool is_below_horizon(const HeldVersion& version, ClusterTime horizon) {
+  return version.pair_time == ClusterTime() || version.pair_time < horizon;
+}
 
-// Whether showing `next` after `previous`, which may be null, may reveal a two-vessel write.
-bool reveals_pair_write(const HeldVersionPtr& previous, const HeldVersionPtr& next);
+// In these functions, `previous` may be null.
+inline bool have_equal_attributes(const HeldVersion* previous, const HeldVersion& next) {
+  return previous != nullptr && (previous->attributes == next.attributes ||
+                                 previous->attributes->encoded == next.attributes->encoded);
+}
+
+// Whether showing `next` after `previous` may reveal a two-vessel write.
+inline bool reveals_pair_write(const HeldVersion* previous, const HeldVersion& next) {
+  if (next.has_partner) return true;
+  if (next.pair_time == ClusterTime()) return false;
+  // One entry may decide several writes, which then have the same pair time.
+  return !have_equal_attributes(previous, next) || previous->pair_time != next.pair_time;
+}
+
+// Whether both have the same host and the same visitors. A null version has neither.
+bool have_equal_docking(const HeldVersion* previous, const HeldVersion* next);
 
 class VersionDecoder {
  public:
   explicit VersionDecoder(const SolarSystem& system) : system_(system) {}
 
-  // Returns null if `message` is malformed. The result shares `known_attributes` if they are equal.
-  HeldVersionPtr decode(const internal::EncodedVersion& message,
-                        const AttributesPtr& known_attributes = nullptr);
+  // Both return null if their input is malformed. The result is `known` if that is equal.
+  HeldAttributesPtr decode_attributes(std::string_view encoded,
+                                      const HeldAttributes* known = nullptr);
+  HeldVersionPtr decode_version(const VersionRecord& record, HeldAttributesPtr attributes) const;
 
  private:
   const SolarSystem& system_;
-  v1::VesselVersion scratch_;
+  v1::VesselAttributes scratch_;
 };
 
 }  // namespace subspace

@@ -7,6 +7,8 @@ namespace {
 
 // The scene of a warp's end is opened this long before it.
 constexpr Milliseconds kPreloadLead = 300ms;
+// A landing any later than this after the warp's end has another cause.
+constexpr Milliseconds kMaxPreloadAge = 2s;
 // A view is late rather than incomplete while it waits this long for a version.
 constexpr Milliseconds kMaxFetchDelay = 350ms;
 // The same for a version that the horizon holds back.
@@ -16,14 +18,18 @@ constexpr Milliseconds kSamplingInterval = 400ms;
 // Log time advances in steps and without notice, so a viewer that is due polls for it.
 constexpr Milliseconds kPollInterval = 5ms;
 constexpr Milliseconds kMaxPollInterval = 100ms;
-constexpr Milliseconds kMaxSleep = 1min;
-// Log time gains at least this much while a frame waits to be sent.
-constexpr Milliseconds kLiveLead = 30ms;
+constexpr Milliseconds kMaxSleep = 10min;
+// When a frame is sent, log time is at least this far past the cluster time of its request.
+constexpr Milliseconds kLiveLead = 15ms;
+// Covers the members that every frame reads.
+constexpr size_t kFrameBytes = 448;
 
 // When `clock` reaches `time`, if its rate stays as it is at `now`.
 ClusterTime estimate_arrival(const Clock& clock, ClusterTime now, UniverseTime time) {
+  if (time == kEndOfTime) return WakeQueue::kNever;
   const UniverseTime current = clock.get_time(now);
   if (time <= current) return now;
+  if (clock.rate == 1) return now + std::min(time - current, kMaxSleep);
   const int64_t rate = std::max(clock.get_rate(now), 1U);
   return now + (std::min(time - current, kMaxSleep * rate) + Milliseconds(rate - 1)) / rate;
 }
@@ -35,10 +41,9 @@ PlayerViewer::PlayerViewer(ViewContext& context, ViewerHost& host)
       host_(host),
       clock_(host.get_clock()),
       is_warping_(clock_.is_warping(host.get_log_time())),
-      tracker_(context, [this](bool) { schedule_wake(); }),
-      wake_timer_(context.loop, [this] { context_.refresh_queue.add_waiter(refresh_waiter_); }),
-      refresh_waiter_([this] { on_wake(); }),
-      completeness_waiter_([this] { context_.refresh_queue.add_waiter(refresh_waiter_); }) {
+      alarm_(context.wake_queue, [this] { on_wake(); }),
+      tracker_(context, *this),
+      completeness_waiter_([this] { alarm_.wake_now(); }) {
   ++context_.statistics.viewer_count;
 }
 
@@ -46,6 +51,8 @@ PlayerViewer::~PlayerViewer() { --context_.statistics.viewer_count; }
 
 void PlayerViewer::set_focus(const v1::Focus& focus) {
   focus_ = focus;
+  has_centre_ = focus.centre_case() != v1::Focus::CENTRE_NOT_SET;
+  preloaded_.reset();
   start_landing();
 }
 
@@ -57,7 +64,7 @@ void PlayerViewer::on_clock_changed() {
       clock_.get_rate(now) <= context_.settings.max_view_warp_rate()) {
     start_landing();
   }
-  context_.refresh_queue.add_waiter(refresh_waiter_);
+  alarm_.wake_now();
 }
 
 void PlayerViewer::set_tracked_vessels(std::span<const VesselId> vessels) {
@@ -69,7 +76,7 @@ void PlayerViewer::prepare_landing(const Clock& clock, const v1::Focus& focus, T
   prepared_.reset(new PreparedLanding{clock, focus, create_assembly(focus), std::move(on_assembled),
                                       TaskScope(context_.loop)});
   prepared_->assembly->begin_landing();
-  context_.refresh_queue.add_waiter(refresh_waiter_);
+  alarm_.wake_now();
 }
 
 void PlayerViewer::adopt_prepared_landing() {
@@ -83,14 +90,14 @@ void PlayerViewer::adopt_prepared_landing() {
 }
 
 std::unique_ptr<ViewAssembly> PlayerViewer::create_assembly(const v1::Focus& focus) {
-  return std::make_unique<ViewAssembly>(
-      context_, focus, [this](bool yields_output) { on_due_earlier(yields_output); });
+  RefreshSchedule::Owner& owner = *this;
+  return std::make_unique<ViewAssembly>(context_, focus, owner);
 }
 
 void PlayerViewer::start_landing() {
-  if (assembly_) preloaded_ = std::move(assembly_);
+  if (assembly_) previous_ = std::move(assembly_);
   is_landing_pending_ = true;
-  context_.refresh_queue.add_waiter(refresh_waiter_);
+  alarm_.wake_now();
 }
 
 bool PlayerViewer::is_ready_to_land(const ViewAssembly& assembly) const {
@@ -102,11 +109,18 @@ bool PlayerViewer::can_stage_landing() const {
 }
 
 void PlayerViewer::append_output(UniverseTime time, std::string& frame) {
+  prefetch_bytes(this, kFrameBytes);
+  prefetch_bytes(assembly_.get(), ViewAssembly::kPrefetchBytes);
+  const ClusterTime now = host_.get_log_time();
+  // A survey shares this frame unless another one is likely to precede its deadline.
+  if (assembly_)
+    assembly_->get_schedule().advance_survey(time, time + (now - frame_log_time_) * 3 / 2);
   update_view();
   if (is_landing_pending_) stage_landing(time);
   context_.statistics.delivery_count += writer_.append_output(time, frame);
   is_frame_requested_ = false;
   schedule_wake();
+  frame_log_time_ = now;
 }
 
 void PlayerViewer::update_view() {
@@ -117,8 +131,7 @@ void PlayerViewer::update_view() {
   }
   const UniverseTime time = clock_.get_time(now);
   const bool is_suspended = clock_.get_rate(now) > context_.settings.max_view_warp_rate();
-  tracker_.set_sampling_interval(is_suspended ? kSamplingInterval * int64_t{clock_.rate} : 0ms);
-  tracker_.refresh(time);
+  tracker_.refresh(time, is_suspended ? kSamplingInterval * int64_t{clock_.rate} : 0ms);
   if (is_suspended) {
     suspend_view();
   } else if (assembly_ && !is_landing_pending_) {
@@ -135,12 +148,12 @@ void PlayerViewer::update_view() {
 void PlayerViewer::suspend_view() {
   if (writer_.get_status() != v1::VIEW_STATUS_SUSPENDED) {
     if (assembly_) assembly_->stage_empty_view(writer_);
-    preloaded_.reset();
+    previous_.reset();
     writer_.set_status(v1::VIEW_STATUS_SUSPENDED);
     writer_.set_cut_distance(std::nullopt);
   }
   assembly_.reset();
-  if (preloaded_ && preloaded_->get_time() != clock_.stop_time) preloaded_.reset();
+  if (preloaded_ && preloaded_->get_schedule().get_time() != clock_.stop_time) preloaded_.reset();
   if (host_.get_log_time() + kPreloadLead < clock_.get_warp_end()) return;
   if (!preloaded_) preloaded_ = create_assembly(focus_);
   preloaded_->refresh(clock_.stop_time);
@@ -149,7 +162,10 @@ void PlayerViewer::suspend_view() {
 void PlayerViewer::assemble_landing(UniverseTime time) {
   writer_.set_status(v1::VIEW_STATUS_INCOMPLETE);
   if (!assembly_) {
-    assembly_ = create_assembly(focus_);
+    const Milliseconds age = preloaded_ ? time - preloaded_->get_schedule().get_time() : -1ms;
+    assembly_ =
+        age >= 0ms && age < kMaxPreloadAge ? std::move(preloaded_) : create_assembly(focus_);
+    preloaded_ = nullptr;
     assembly_->begin_landing();
   }
   assembly_->refresh(time);
@@ -168,6 +184,7 @@ void PlayerViewer::stage_landing(UniverseTime time) {
   ++context_.statistics.landing_count;
   if (!assembly_) return;
   assembly_->end_landing();
+  previous_.reset();
   preloaded_.reset();
   stage_changes(time);
 }
@@ -189,7 +206,7 @@ void PlayerViewer::stage_changes(UniverseTime time) {
 }
 
 v1::ViewStatus PlayerViewer::get_status(UniverseTime time) const {
-  if (focus_.centre_case() == v1::Focus::CENTRE_NOT_SET) return v1::VIEW_STATUS_NO_FOCUS;
+  if (!has_centre_) return v1::VIEW_STATUS_NO_FOCUS;
   if (!context_.feeds.is_complete() && assembly_->has_focus()) return v1::VIEW_STATUS_INCOMPLETE;
   if (!assembly_->is_covered() || time >= fetch_deadline_) return v1::VIEW_STATUS_INCOMPLETE;
   const CursorSummary& summary = assembly_->get_summary();
@@ -211,61 +228,76 @@ void PlayerViewer::update_prepared_landing() {
   }
 }
 
-// A live version is releasable by the time that its frame is sent, so the frame's own refresh is
+void PlayerViewer::on_due_earlier() {
+  if (!is_frame_requested_ && is_output_due()) request_frame();
+  if (!is_frame_requested_ || is_landing_pending_ || prepared_) schedule_wake();
+}
+
+void PlayerViewer::request_frame() {
+  if (!std::exchange(is_frame_requested_, true)) host_.on_view_output(OutputPriority::kOrdinary);
+}
+
+// Such a version is releasable by the time that its frame is sent, so the frame's own refresh is
 // the only one that it needs.
-void PlayerViewer::on_due_earlier(bool yields_output) {
-  if (!yields_output || is_landing_pending_ || prepared_ || !assembly_) return schedule_wake();
-  if (is_frame_requested_) return;
-  if (assembly_->get_due_time() > clock_.get_time(host_.get_log_time() + kLiveLead))
-    return schedule_wake();
-  is_frame_requested_ = true;
-  host_.on_view_output(OutputPriority::kOrdinary);
+bool PlayerViewer::is_output_due() const {
+  if (is_landing_pending_ || !assembly_) return false;
+  const UniverseTime time = assembly_->get_schedule().get_output_time();
+  return time != kEndOfTime && time <= clock_.get_time(context_.clock.get_time() + kLiveLead);
 }
 
 void PlayerViewer::on_wake() {
+  prefetch_bytes(this, kFrameBytes);
   if (!completeness_waiter_.is_linked())
     context_.completeness_signal.add_waiter(completeness_waiter_);
   update_prepared_landing();
-  update_view();
+  // A requested frame refreshes the view anyway.
+  if (!is_frame_requested_ || is_landing_pending_ || is_warping_) {
+    prefetch_bytes(assembly_.get(), ViewAssembly::kPrefetchBytes);
+    update_view();
+  }
   // The mere start of a landing is not worth a frame.
   const bool has_output = is_landing_pending_ ? writer_.has_versions() : writer_.has_output();
   if (is_landing_pending_ && can_stage_landing()) {
     host_.on_view_output(OutputPriority::kUrgent);
-  } else if (has_output && !std::exchange(is_frame_requested_, true)) {
-    host_.on_view_output(OutputPriority::kOrdinary);
+  } else if (has_output) {
+    request_frame();
   }
   schedule_wake();
 }
 
 void PlayerViewer::schedule_wake() {
-  const std::optional<ClusterTime> wake_time = get_wake_time();
-  if (!wake_time) return;
-  if (*wake_time <= host_.get_log_time()) return context_.refresh_queue.add_waiter(refresh_waiter_);
-  if (wake_timer_.is_running() && wake_time_ <= wake_time) return;
-  wake_time_ = wake_time;
+  const ClusterTime now = host_.get_log_time();
+  // While the log is stalled, another frame would be empty.
+  if (now != frame_log_time_ && is_output_due()) request_frame();
+  const ClusterTime wake_time = get_wake_time(now);
+  if (wake_time <= now) return alarm_.wake_now();
+  if (wake_time == WakeQueue::kNever) return;
   // The longer the log has stalled, the less often it is polled.
-  const Milliseconds delay = *wake_time - context_.clock.get_time();
-  wake_timer_.start(delay >= 0ms ? std::min(delay, kMaxSleep) + kPollInterval
-                                 : std::clamp(-delay / 4, kPollInterval, kMaxPollInterval));
+  const ClusterTime cluster_time = context_.clock.get_time();
+  alarm_.set_time(wake_time >= cluster_time
+                      ? wake_time + kPollInterval
+                      : cluster_time + std::clamp((cluster_time - wake_time) / 4, kPollInterval,
+                                                  kMaxPollInterval));
 }
 
-std::optional<ClusterTime> PlayerViewer::get_wake_time() const {
-  const ClusterTime now = host_.get_log_time();
-  std::optional<ClusterTime> earliest;
-  const auto include = [&](ClusterTime time) {
-    earliest = std::min(time, earliest.value_or(time));
-  };
+ClusterTime PlayerViewer::get_wake_time(ClusterTime now) const {
+  ClusterTime earliest = WakeQueue::kNever;
+  const auto include = [&](ClusterTime time) { earliest = std::min(time, earliest); };
 
   if (prepared_ && prepared_->on_assembled) {
-    include(estimate_arrival(prepared_->clock, now, prepared_->assembly->get_due_time()));
+    include(estimate_arrival(prepared_->clock, now,
+                             prepared_->assembly->get_schedule().get_due_time()));
   }
-  // A requested frame refreshes the view anyway.
   const bool needs_refresh = is_landing_pending_ || !is_frame_requested_;
   if (needs_refresh) include(estimate_arrival(clock_, now, tracker_.get_due_time()));
   if (needs_refresh && assembly_) {
     const std::optional<ClusterTime> blocked = assembly_->get_summary().blocked_pair_time;
     if (blocked && *blocked + kMaxHorizonDelay > now) include(*blocked + kMaxHorizonDelay);
-    include(estimate_arrival(clock_, now, assembly_->get_due_time()));
+    const RefreshSchedule& schedule = assembly_->get_schedule();
+    include(estimate_arrival(clock_, now, schedule.get_due_time()));
+    const ClusterTime output_time = estimate_arrival(clock_, now, schedule.get_output_time());
+    if (output_time != WakeQueue::kNever && output_time - kLiveLead > now)
+      include(output_time - kLiveLead);
     if (fetch_deadline_ > clock_.get_time(now))
       include(estimate_arrival(clock_, now, fetch_deadline_));
   }
@@ -276,7 +308,8 @@ std::optional<ClusterTime> PlayerViewer::get_wake_time() const {
     }
     include(warp_end);
     const bool is_preloading = preloaded_ && !assembly_ && now + kPreloadLead >= warp_end;
-    if (is_preloading && preloaded_->get_due_time() <= clock_.stop_time) include(now);
+    if (is_preloading && preloaded_->get_schedule().get_due_time() <= clock_.stop_time)
+      include(now);
   }
   return earliest;
 }

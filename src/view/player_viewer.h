@@ -11,7 +11,7 @@ namespace subspace {
 
 // Runs one player's view along their clock: landings, suspension during fast warps, the status, and
 // when to wake. What is in the view is the ViewAssembly's concern.
-class PlayerViewer final : public Viewer {
+class PlayerViewer final : public Viewer, private RefreshSchedule::Owner {
  public:
   PlayerViewer(ViewContext& context, ViewerHost& host);
   ~PlayerViewer() override;
@@ -49,34 +49,39 @@ class PlayerViewer final : public Viewer {
   v1::ViewStatus get_status(UniverseTime time) const;
   void update_prepared_landing();
 
-  void on_due_earlier(bool yields_output);
+  void on_due_earlier() override;
+  UniverseTime get_player_time() const override { return host_.get_time(); }
+  void request_frame();
+  bool is_output_due() const;
   void on_wake();
   void schedule_wake();
-  std::optional<ClusterTime> get_wake_time() const;
+  ClusterTime get_wake_time(ClusterTime now) const;
 
+  // In the order of how often frames read them.
   ViewContext& context_;
   ViewerHost& host_;
-  v1::Focus focus_;
+  // Null while suspended, and from the start of a landing until the next update.
+  std::unique_ptr<ViewAssembly> assembly_;
+  std::unique_ptr<PreparedLanding> prepared_;
+  bool is_landing_pending_ = true;
+  bool is_frame_requested_ = false;
+  bool has_centre_ = false;
   // The host's clock, and whether it was warping, when they were last looked at.
   Clock clock_;
   bool is_warping_;
-
-  ViewWriter writer_;
-  // Null while suspended, and from the start of a landing until the next update.
-  std::unique_ptr<ViewAssembly> assembly_;
-  // Holds scenes and versions that the next landing can share: the previous view, or one that was
-  // opened ahead of a warp's end.
-  std::unique_ptr<ViewAssembly> preloaded_;
-  std::unique_ptr<PreparedLanding> prepared_;
-  bool is_landing_pending_ = true;
+  // The host's log time at the last frame.
+  ClusterTime frame_log_time_;
   // The view is reported incomplete from this time on, unless the missing versions arrive.
   UniverseTime fetch_deadline_ = kEndOfTime;
-  bool is_frame_requested_ = false;
+  ViewWriter writer_;
+  WakeQueue::Alarm alarm_;
   Tracker tracker_;
 
-  std::optional<ClusterTime> wake_time_;
-  Timer wake_timer_;
-  Waiter refresh_waiter_;
+  v1::Focus focus_;
+  // The view before the pending landing, which may share its scenes and versions.
+  std::unique_ptr<ViewAssembly> previous_;
+  // The view at the end of the current warp, opened shortly before it.
+  std::unique_ptr<ViewAssembly> preloaded_;
   Waiter completeness_waiter_;
 };
 

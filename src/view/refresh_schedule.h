@@ -1,48 +1,113 @@
 #pragma once
 
+#include <algorithm>
+#include <utility>
 #include <vector>
 
-#include "common/callback.h"
+#include <absl/container/inlined_vector.h>
+
 #include "common/time.h"
 
 namespace subspace {
+
+class VesselCursor;
 
 // Earlier than every player's time, with a margin for arithmetic.
 inline constexpr UniverseTime kDistantPast{-kMaxUniverseTime.value};
 
 // The universe time at which a view or a set of tracked vessels next needs work. Until then it
-// costs nothing.
+// costs nothing. Work that may lag 1 s waits for a survey, so that it shares one pass and one
+// frame.
 class RefreshSchedule {
  public:
-  // Runs when the due time is lowered from outside a refresh. `yields_output` means that the
-  // refresh will almost certainly have something to send.
-  using EarlierCallback = Callback<void(bool yields_output)>;
+  class Owner {
+   public:
+    // Covers what on_due_earlier() usually reads.
+    static constexpr size_t kPrefetchBytes = 80;
 
-  RefreshSchedule(uint64_t random, EarlierCallback on_earlier)
-      : phase_ms_(static_cast<int64_t>(random % kSurveyIntervalMs)),
-        on_earlier_(std::move(on_earlier)) {}
+    virtual ~Owner() = default;
 
-  UniverseTime get_due_time() const { return due_time_; }
-  void set_due_time(UniverseTime time) { due_time_ = time; }
+    // The due time or the output time has been lowered. It must not start a refresh.
+    virtual void on_due_earlier() = 0;
+    virtual UniverseTime get_player_time() const = 0;
+  };
 
-  void request_refresh(UniverseTime time = kDistantPast, bool yields_output = false) {
-    if (time >= due_time_) return;
-    due_time_ = time;
-    if (on_earlier_) on_earlier_(yields_output);
+  using CursorList = absl::InlinedVector<VesselCursor*, 6>;
+
+  explicit RefreshSchedule(Owner& owner) : owner_(owner) {}
+
+  const Owner& get_owner() const { return owner_; }
+  // The time of the last refresh.
+  UniverseTime get_time() const { return time_; }
+  UniverseTime get_due_time() const { return std::min(refresh_time_, survey_deadline_); }
+  // From then on, a refresh almost certainly has something to send.
+  UniverseTime get_output_time() const { return output_time_; }
+
+  // Returns whether request_refresh() has been called since the last refresh.
+  bool begin_refresh(UniverseTime time) {
+    time_ = time;
+    is_refreshing_ = true;
+    refresh_time_ = output_time_ = kEndOfTime;
+    return std::exchange(is_refresh_requested_, false);
+  }
+  // If it returns true, the caller has to request the next survey for everything that needs one.
+  bool begin_survey_if_due() {
+    if (time_ < survey_deadline_) return false;
+    survey_time_ = survey_deadline_ = kEndOfTime;
+    has_correction_ = false;
+    return true;
+  }
+  void end_refresh() { is_refreshing_ = false; }
+
+  // For any change other than a cursor's.
+  void request_refresh() {
+    is_refresh_requested_ = true;
+    lower_time(refresh_time_, kDistantPast);
+  }
+  // For a cursor in get_prompt_cursors().
+  void request_prompt_refresh(UniverseTime time, bool yields_output) {
+    if (!yields_output) return lower_time(refresh_time_, time);
+    refresh_time_ = std::min(refresh_time_, time);
+    lower_time(output_time_, time);
+  }
+  // Something that may lag can change at `time`.
+  void request_survey(UniverseTime time) {
+    if (time >= survey_time_) return;
+    survey_time_ = time;
+    lower_time(survey_deadline_, std::max(time, time_) + kMaxSurveyDelay);
+  }
+  // A write in the player's past, which has waited on the data node already.
+  void request_correction_survey() {
+    if (std::exchange(has_correction_, true)) return;
+    survey_time_ = std::min(survey_time_, time_);
+    lower_time(survey_deadline_, owner_.get_player_time() + kMaxCorrectionDelay);
+  }
+  // Makes the next refresh a survey, without notifying the owner.
+  void force_survey() { survey_deadline_ = kDistantPast; }
+  // Moves the survey to `time` if it has work by then and its deadline is at most `limit`.
+  void advance_survey(UniverseTime time, UniverseTime limit) {
+    if (survey_time_ <= time && survey_deadline_ <= limit) force_survey();
   }
 
-  // Each cursor has one entry, which is no later than its vessel next needs work. They are
-  // contiguous, so a refresh finds the few vessels that are due without touching the others.
+  // The cursors that are due within a few seconds, and cannot wait for a survey.
+  CursorList& get_prompt_cursors() { return prompt_cursors_; }
+  CursorList take_prompt_cursors() {
+    CursorList cursors = prompt_cursors_;
+    prompt_cursors_.clear();
+    return cursors;
+  }
+
+  // Each cursor has one entry: the time from which a survey has to examine it. They are contiguous,
+  // so a survey finds the few vessels that are due without touching the others.
   std::vector<UniverseTime>& get_entries() { return entries_; }
 
   uint32_t add_entry() {
     if (free_entries_.empty()) {
-      entries_.push_back(kDistantPast);
+      entries_.push_back(kEndOfTime);
       return entries_.size() - 1;
     }
     const uint32_t index = free_entries_.back();
     free_entries_.pop_back();
-    entries_[index] = kDistantPast;
     return index;
   }
 
@@ -51,20 +116,26 @@ class RefreshSchedule {
     free_entries_.push_back(index);
   }
 
-  // The first survey after `time`. All work that may lag 1 s waits for a survey, so that it shares
-  // one pass and one frame.
-  UniverseTime get_survey_time(UniverseTime time) const {
-    if (time == kEndOfTime) return time;
-    return UniverseTime(time.value + kSurveyIntervalMs -
-                        (time.value + phase_ms_) % kSurveyIntervalMs);
+ private:
+  static constexpr Milliseconds kMaxSurveyDelay = 750ms;
+  static constexpr Milliseconds kMaxCorrectionDelay = 400ms;
+
+  void lower_time(UniverseTime& field, UniverseTime time) {
+    if (time >= field) return;
+    field = time;
+    if (!is_refreshing_) owner_.on_due_earlier();
   }
 
- private:
-  static constexpr int64_t kSurveyIntervalMs = 600;
-
-  int64_t phase_ms_;
-  UniverseTime due_time_ = kDistantPast;
-  EarlierCallback on_earlier_;
+  Owner& owner_;
+  UniverseTime time_ = kDistantPast;
+  UniverseTime refresh_time_ = kEndOfTime;
+  UniverseTime output_time_ = kEndOfTime;
+  UniverseTime survey_time_ = kEndOfTime;
+  UniverseTime survey_deadline_ = kEndOfTime;
+  bool is_refreshing_ = false;
+  bool is_refresh_requested_ = false;
+  bool has_correction_ = false;
+  CursorList prompt_cursors_;
   std::vector<UniverseTime> entries_;
   std::vector<uint32_t> free_entries_;
 };

@@ -18,13 +18,26 @@ struct MotionSample {
   UniverseTime steady_until;
 };
 
-MotionSample sample_motion(const Motion& motion, const Trajectory& trajectory, UniverseTime time);
+MotionSample sample_motion(const SolarSystem& system, const Motion& motion, UniverseTime time);
+// For a motion without thrust that is only a reference, and so neither crashes nor escapes.
+MotionSample sample_reference(const SolarSystem& system, const Motion& motion, UniverseTime time);
+Motion make_coasting_motion(const SolarSystem& system, const MotionSample& sample);
+
+// True only if the two motions are within about `tolerance_m` of each other at `time`. It costs no
+// propagation, and is false for any state in flight that is older than a few seconds.
+bool is_continuation(const Motion& previous, const Motion& next, UniverseTime time,
+                     double tolerance_m);
 
 // The distance between two motions at one time, and a bound on how fast it can change.
 class Separation {
  public:
   Separation() = default;
-  Separation(const SolarSystem& system, const MotionSample& first, const MotionSample& second);
+  Separation(const SolarSystem& system, const MotionSample& first, const MotionSample& second)
+      : Separation(system, first, second, first.location.state.position) {}
+  // The distance of `second` from a point that keeps its offset from `first`, and is now at
+  // `origin`.
+  Separation(const SolarSystem& system, const MotionSample& first, const MotionSample& second,
+             const Vector3& origin);
 
   // Infinite if either has crashed, or if they are at different bodies.
   double get_distance() const { return distance_m_; }
@@ -42,7 +55,9 @@ class Separation {
   UniverseTime steady_until_ = kEndOfTime;
   double distance_m_ = kInfiniteDistance;
   double speed_m_s_ = 0;
-  // The relative acceleration is at most `acceleration`, and at most `gradient` times the distance.
+  // The relative acceleration is at most `acceleration`, and at most `gradient` times the distance
+  // between the two motions.
+  double motion_distance_m_ = 0;
   float acceleration_m_s2_ = 0;
   float gradient_per_s2_ = 0;
 };

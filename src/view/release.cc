@@ -12,13 +12,13 @@ namespace subspace {
 void release_version(const HeldVersion& version, UniverseTime player_time, bool has_attributes,
                      std::string& output) {
   SUBSPACE_CHECK(is_releasable(version.stamp, player_time));
-  if (!has_attributes) return append_length_prefixed(output, version.encoded);
+  if (!has_attributes) return append_length_prefixed(output, version.get_encoded());
 
-  const std::string& attributes = version.attributes->get_encoded();
+  const std::string& attributes = version.attributes->encoded;
   const size_t length_size =
       google::protobuf::io::CodedOutputStream::VarintSize64(attributes.size());
-  append_varint(output, version.encoded.size() + 1 + length_size + attributes.size());
-  output.append(version.encoded);
+  append_varint(output, version.get_encoded().size() + 1 + length_size + attributes.size());
+  output.append(version.get_encoded());
   output.push_back(kMessageTag<v1::VesselVersion::kAttributesFieldNumber>);
   append_length_prefixed(output, attributes);
 }

@@ -35,17 +35,15 @@ constexpr Milliseconds kMaxAcquisitionDebt = 4s;
 
 SceneLease::SceneLease(ViewContext& context, RefreshSchedule& schedule)
     : context_(context),
-      scene_waiter_([this, &schedule] {
-        due_time_ = kDistantPast;
-        schedule.request_refresh();
-      }),
+      scene_waiter_([&schedule] { schedule.request_refresh(); }),
       successor_waiter_([&schedule] { schedule.request_refresh(); }),
       member_limit_(2 * context.settings.max_view_size()) {}
 
 bool SceneLease::adopt_successor() {
   if (!successor_ || !context_.subscriptions.is_loaded(*successor_)) return false;
   scene_ = std::exchange(successor_, nullptr);
-  due_time_ = kDistantPast;
+  scene_waiter_.unlink();
+  successor_waiter_.unlink();
   return true;
 }
 
@@ -75,22 +73,20 @@ void SceneLease::follow_focus(const MotionSample& focus, double reach_m) {
 void SceneLease::release_scenes() {
   scene_.reset();
   successor_.reset();
+  scene_waiter_.unlink();
+  successor_waiter_.unlink();
   covers_focus_ = false;
   due_time_ = kEndOfTime;
 }
 
 void SceneLease::await_changes() {
-  if (scene_) scene_->change_signal.add_waiter(scene_waiter_);
+  if (scene_ && !scene_waiter_.is_linked()) scene_->change_signal.add_waiter(scene_waiter_);
   if (successor_) successor_->change_signal.add_waiter(successor_waiter_);
 }
 
 Separation SceneLease::measure_offset(const Subscription& scene, const MotionSample& focus) const {
-  const Motion& reference = scene.tube.reference;
-  const MotionSample centre{focus.time,
-                            {reference.body, propagate(context_.system, reference, focus.time)},
-                            reference.is_landed,
-                            kEndOfTime};
-  return {context_.system, focus, centre};
+  return {context_.system, focus,
+          sample_reference(context_.system, scene.tube.reference, focus.time)};
 }
 
 void SceneLease::acquire_successor(const MotionSample& focus) {
@@ -109,12 +105,7 @@ void SceneLease::acquire_successor(const MotionSample& focus) {
     member_limit_ = std::max(member_limit_ / 2, 2 * context_.settings.max_view_size());
   }
 
-  const Body& body = context_.system.get_body(focus.location.body);
-  const StateVector& state = focus.location.state;
-  const Motion centre =
-      focus.is_landed
-          ? make_landed_motion(body.id, focus.time, to_body_fixed(body, focus.time, state.position))
-          : make_motion(body.id, focus.time, state);
+  const Motion centre = make_coasting_motion(context_.system, focus);
   successor_ = find_shared_scene(centre, focus);
   if (successor_) return;
 

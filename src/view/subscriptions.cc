@@ -57,22 +57,37 @@ Subscription* Subscriptions::find_subscription(uint64_t id) const {
   return found == subscriptions_.end() ? nullptr : found->second;
 }
 
-bool Subscriptions::apply_update(const Feed& feed, const internal::FeedUpdate& update) {
-  for (const internal::VersionRun& run : update.runs()) {
-    const VesselId vessel(run.vessel_id());
-    if (feeds_.find_feed(vessel) != &feed) continue;
-    if (Subscription* scene = find_subscription(run.subscription_id())) {
-      scene->members.push_back({&cache_.add_membership(vessel), UniverseTime(run.time())});
-      scene->change_signal.notify_all();
-    }
-    if (!cache_.apply_run(run)) return false;
-  }
+bool Subscriptions::apply_update(const Feed& feed, const internal::FeedUpdate& update,
+                                 MonotonicTime now) {
+  if (!apply_runs(feed, update.runs(), now)) return false;
   for (const internal::LoadedSubscription& loaded : update.loaded_subscriptions()) {
     Subscription* subscription = find_subscription(loaded.subscription_id());
     if (subscription == nullptr) continue;
     std::erase(subscription->loading_feed_ids, feed.id);
     subscription->covered_radius_m = std::min(subscription->covered_radius_m, loaded.radius_m());
     if (is_loaded(*subscription)) subscription->change_signal.notify_all();
+  }
+  return true;
+}
+
+bool Subscriptions::apply_runs(const Feed& feed, std::string_view bytes, MonotonicTime now) {
+  absl::InlinedVector<VersionRun, VesselCache::kPrefetchBatchSize> runs;
+  for (ByteReader reader(bytes); !reader.is_empty(); runs.clear()) {
+    while (!reader.is_empty() && runs.size() < VesselCache::kPrefetchBatchSize)
+      runs.push_back(read_run(reader));
+    if (reader.has_failed()) return false;
+    cache_.prefetch_runs(runs);
+    for (const VersionRun& run : runs) {
+      if (feeds_.find_feed(run.header.vessel) != &feed) continue;
+      Subscription* scene = run.header.cause == RunCause::kContact
+                                ? find_subscription(run.header.subscription_id)
+                                : nullptr;
+      if (scene != nullptr) {
+        scene->members.push_back({&cache_.add_membership(run.header.vessel), run.header.time});
+        scene->change_signal.notify_all();
+      }
+      if (!cache_.apply_run(run, now)) return false;
+    }
   }
   return true;
 }

@@ -59,11 +59,12 @@ class Subscriptions {
   }
 
   // Returns false if `update` is malformed.
-  bool apply_update(const Feed& feed, const internal::FeedUpdate& update);
+  bool apply_update(const Feed& feed, const internal::FeedUpdate& update, MonotonicTime now);
   void on_feed_opened(Feed& feed);
   void on_feed_closed(uint64_t feed_id);
 
  private:
+  bool apply_runs(const Feed& feed, std::string_view bytes, MonotonicTime now);
   SubscriptionPtr create_subscription(const Tube& tube, uint32_t member_limit);
   void close_subscription(Subscription& subscription);
   void open_on_feed(Subscription& subscription, Feed& feed);

@@ -10,8 +10,8 @@ Timeline::Selection Timeline::select_version(UniverseTime time, ClusterTime hori
   if (selection.next_stamp <= time) return selection;
   for (; count > 0; --count) {
     const HeldVersionPtr& version = entries_[count - 1].version;
-    if (version->pair_time == ClusterTime() || version->pair_time < horizon) {
-      selection.version = &version;
+    if (is_below_horizon(*version, horizon)) {
+      selection.version = version.get();
       break;
     }
     selection.blocked_pair_time = version->pair_time;
@@ -32,6 +32,7 @@ bool Timeline::may_have_event(uint64_t sequence, UniverseTime time) const {
   for (size_t count = count_entries_until(time);
        count > 0 && entries_[count - 1].sequence > sequence; --count) {
     const Entry& entry = entries_[count - 1];
+    if (entry.event_sequence <= sequence) return false;
     if (entry.version->is_event || entry.first_sequence != entry.sequence ||
         !follows_previous_entry(count - 1)) {
       return true;
@@ -40,24 +41,25 @@ bool Timeline::may_have_event(uint64_t sequence, UniverseTime time) const {
   return false;
 }
 
-void Timeline::append_visitors(uint64_t sequence, UniverseTime time,
-                               std::vector<VesselId>& visitors) const {
-  for (size_t count = count_entries_until(time);
-       count > 0 && entries_[count - 1].sequence > sequence; --count) {
-    std::ranges::copy(entries_[count - 1].version->get_visitors(), std::back_inserter(visitors));
-  }
-}
-
 void Timeline::add_successor(uint64_t sequence, UniverseTime stamp) {
   absent_until_ = std::min(absent_until_, stamp);
-  const auto successor = std::ranges::lower_bound(entries_, sequence, {}, &Entry::sequence);
+  const bool is_newest = entries_.empty() || entries_.back().sequence < sequence;
+  const auto successor = is_newest
+                             ? entries_.end()
+                             : std::ranges::lower_bound(entries_, sequence, {}, &Entry::sequence);
   if (successor == entries_.begin()) return;
   Entry& predecessor = *std::prev(successor);
   predecessor.next_stamp = std::min(predecessor.next_stamp, stamp);
 }
 
 void Timeline::add_head(HeldVersionPtr version, uint64_t first_sequence, MonotonicTime expiry) {
-  set_next_stamp(insert_entry(std::move(version), first_sequence, expiry), kEndOfTime);
+  const bool is_next_update =
+      !entries_.empty() && entries_.back().sequence + 1 == version->sequence && !version->is_event;
+  if (!is_next_update)
+    return set_next_stamp(insert_entry(std::move(version), first_sequence, expiry), kEndOfTime);
+  entries_.push_back({version->stamp, kEndOfTime, version->sequence, first_sequence,
+                      entries_.back().event_sequence, expiry, nullptr});
+  entries_.back().version = std::move(version);
 }
 
 void Timeline::add_run(std::span<const HeldVersionPtr> versions, UniverseTime next_stamp,
@@ -89,11 +91,19 @@ void Timeline::invalidate_head() {
 void Timeline::evict_versions(MonotonicTime now) {
   if (entries_.empty()) return;
   const uint64_t newest_sequence = entries_.back().sequence;
+  for (const Entry& entry : entries_) {
+    if (entry.expiry <= now) __builtin_prefetch(entry.version.get());
+  }
   std::erase_if(entries_, [&](const Entry& entry) {
     return entry.expiry <= now && entry.sequence != newest_sequence &&
-           entry.version.use_count() == 1;
+           entry.version->reference_count == 1;
   });
-  if (entries_.capacity() > 4 * entries_.size()) entries_.shrink_to_fit();
+  if (entries_.back().expiry > now) {
+    // A full timeline is evicted again, so this keeps that cost constant per write.
+    entries_.reserve(entries_.size() + entries_.size() / 2 + 2);
+  } else if (entries_.capacity() > 4 * entries_.size()) {
+    entries_.shrink_to_fit();
+  }
 }
 
 size_t Timeline::count_entries_until(UniverseTime time) const {
@@ -112,7 +122,8 @@ size_t Timeline::insert_entry(HeldVersionPtr version, uint64_t first_sequence,
   add_successor(sequence, stamp);
   auto entry = std::ranges::lower_bound(entries_, sequence, {}, &Entry::sequence);
   if (entry == entries_.end() || entry->sequence != sequence) {
-    entry = entries_.insert(entry, {stamp, stamp, sequence, sequence, expiry, std::move(version)});
+    entry = entries_.insert(
+        entry, {stamp, stamp, sequence, sequence, sequence, expiry, std::move(version)});
   }
   entry->first_sequence = std::min(entry->first_sequence, first_sequence);
   entry->expiry = std::max(entry->expiry, expiry);

@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "common/prefetch.h"
 #include "view/held_version.h"
 #include "view/refresh_schedule.h"
 
@@ -17,12 +18,12 @@ class Timeline {
     // False in a gap, or if the version that the horizon allows is not held.
     bool is_exact = false;
     // Null if the vessel does not exist yet. Valid until the timeline changes.
-    const HeldVersionPtr* version = nullptr;
+    const HeldVersion* version = nullptr;
     // The selection is unchanged until then, unless the horizon advances. Not later than the
     // selected time in a gap.
     UniverseTime next_stamp;
-    // The lowest pair time that the horizon holds back.
-    std::optional<ClusterTime> blocked_pair_time;
+    // The lowest pair time that the horizon holds back, or zero.
+    ClusterTime blocked_pair_time;
   };
 
   // The newest version stamped at or before `time` whose pair time is below `horizon`.
@@ -31,12 +32,27 @@ class Timeline {
   std::optional<UniverseTime> find_gap(UniverseTime time) const;
   // Whether an event may lie after `sequence` and at or before `time`.
   bool may_have_event(uint64_t sequence, UniverseTime time) const;
-  // Appends the visitors of the held versions in the same range.
-  void append_visitors(uint64_t sequence, UniverseTime time, std::vector<VesselId>& visitors) const;
+  // Calls `visit` with each held version in the same range.
+  void visit_versions(uint64_t sequence, UniverseTime time, const auto& visit) const {
+    for (size_t count = count_entries_until(time);
+         count > 0 && entries_[count - 1].sequence > sequence; --count) {
+      visit(*entries_[count - 1].version);
+    }
+  }
+  // Null unless the newest version is held. It is not evicted while it is the head.
+  const HeldVersion* find_head() const {
+    return !entries_.empty() && entries_.back().next_stamp == kEndOfTime
+               ? entries_.back().version.get()
+               : nullptr;
+  }
+  // Requests what add_head() writes.
+  void prefetch_head() const {
+    if (!entries_.empty()) prefetch_bytes(&entries_.back(), 2 * sizeof(Entry));
+  }
 
   // The version before `sequence` is in effect only until `stamp`.
   void add_successor(uint64_t sequence, UniverseTime stamp);
-  // `version` stands for all those from `first_sequence` on.
+  // `version` stands for all those from `first_sequence` on. Call add_successor() first.
   void add_head(HeldVersionPtr version, uint64_t first_sequence, MonotonicTime expiry);
   // Successive retained versions. With none, the vessel does not exist before `next_stamp`.
   void add_run(std::span<const HeldVersionPtr> versions, UniverseTime next_stamp,
@@ -47,6 +63,7 @@ class Timeline {
   // Drops the expired versions that nothing else refers to, but never the newest.
   void evict_versions(MonotonicTime now);
 
+  bool is_full() const { return entries_.size() == entries_.capacity(); }
   size_t get_version_count() const { return entries_.size(); }
 
  private:
@@ -56,6 +73,8 @@ class Timeline {
     uint64_t sequence = 0;
     // No time and horizon select a version from this sequence up to, but excluding, `sequence`.
     uint64_t first_sequence = 0;
+    // No version after this one, up to and including `sequence`, is an event.
+    uint64_t event_sequence = 0;
     MonotonicTime expiry;
     HeldVersionPtr version;
   };

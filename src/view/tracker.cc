@@ -2,12 +2,10 @@
 
 namespace subspace {
 
-Tracker::Tracker(ViewContext& context, RefreshSchedule::EarlierCallback on_due_earlier)
+Tracker::Tracker(ViewContext& context, RefreshSchedule::Owner& owner)
     : context_(context),
-      schedule_(context.loop.generate_random(), std::move(on_due_earlier)),
-      horizon_waiter_([this] { schedule_.request_refresh(); }) {
-  schedule_.set_due_time(kEndOfTime);
-}
+      schedule_(owner),
+      horizon_waiter_([this] { schedule_.request_refresh(); }) {}
 
 void Tracker::set_vessels(std::span<const VesselId> vessels, UniverseTime time,
                           ViewWriter& writer) {
@@ -21,14 +19,15 @@ void Tracker::set_vessels(std::span<const VesselId> vessels, UniverseTime time,
     vessels_.try_emplace(vessel, context_.subscriptions.watch_vessel(vessel, time), schedule_);
   }
   time_ = time;
-  schedule_.set_due_time(kDistantPast);
+  is_empty_ = vessels_.empty();
+  is_exact_ |= is_empty_;
+  schedule_.force_survey();
 }
 
-void Tracker::set_sampling_interval(Milliseconds interval) {
-  if (std::exchange(sampling_interval_, interval) != interval) schedule_.set_due_time(kDistantPast);
-}
-
-void Tracker::refresh(UniverseTime time) {
+void Tracker::refresh(UniverseTime time, Milliseconds sampling_interval) {
+  if (is_empty_) return;
+  if (std::exchange(sampling_interval_, sampling_interval) != sampling_interval)
+    schedule_.force_survey();
   if (time >= get_due_time()) survey_vessels(time);
 }
 
@@ -38,27 +37,31 @@ void Tracker::survey_vessels(UniverseTime time) {
 
   const ClusterTime horizon = context_.feeds.get_horizon();
   CursorSummary summary;
-  UniverseTime due_time = kEndOfTime;
+  schedule_.force_survey();
+  schedule_.begin_refresh(time_);
+  schedule_.begin_survey_if_due();
+  for (VesselCursor* cursor : schedule_.take_prompt_cursors()) cursor->leave_prompt_list();
   for (auto& [id, vessel] : vessels_) {
     if (!is_sampling && time_ >= vessel.watch->tube.interval.end) {
       vessel.watch = context_.subscriptions.watch_vessel(id, time_);
     }
-    if (vessel.cursor.is_due(time_, horizon) || vessel.cursor.is_outdated(time_)) {
+    if (vessel.cursor.needs_advance(time_, horizon)) {
       vessel.cursor.set_prompt(false);
       has_changes_ |= vessel.cursor.advance(context_.cache, time_, horizon);
-      if (!is_sampling) vessel.cursor.prefetch_versions(context_.cache);
+      if (!is_sampling) vessel.cursor.fetch_ahead(context_.cache);
     }
     summary.add_cursor(vessel.cursor);
-    due_time = std::min(due_time, vessel.cursor.get_due_time());
+    vessel.cursor.update_schedule();
   }
   is_exact_ = summary.is_exact;
-  schedule_.set_due_time(due_time);
+  schedule_.end_refresh();
   if (summary.blocked_pair_time) {
     context_.feeds.await_horizon(*summary.blocked_pair_time, horizon_waiter_);
   }
 }
 
 UniverseTime Tracker::get_due_time() const {
+  if (is_empty_) return kEndOfTime;
   const UniverseTime due_time = schedule_.get_due_time();
   if (sampling_interval_ == 0ms || due_time <= time_) return due_time;
   return std::max(due_time, get_next_sample_time());

@@ -13,15 +13,13 @@ namespace subspace {
 // then reads all of them at one recent time, about twice a second.
 class Tracker {
  public:
-  // `on_due_earlier` runs when get_due_time() is lowered from outside a refresh.
-  Tracker(ViewContext& context, RefreshSchedule::EarlierCallback on_due_earlier);
+  Tracker(ViewContext& context, RefreshSchedule::Owner& owner);
 
   void set_vessels(std::span<const VesselId> vessels, UniverseTime time, ViewWriter& writer);
-  // Zero follows the player's time exactly.
-  void set_sampling_interval(Milliseconds interval);
 
-  // `time` never decreases. This does nothing before the due time.
-  void refresh(UniverseTime time);
+  // `time` never decreases. This does nothing before the due time. A `sampling_interval` of zero
+  // follows the player's time exactly.
+  void refresh(UniverseTime time, Milliseconds sampling_interval);
   // Also applies the versions that would have waited for a survey.
   void survey_vessels(UniverseTime time);
 
@@ -39,7 +37,7 @@ class Tracker {
 
     bool has_change() const { return cursor.get_version() && cursor.get_version() != staged; }
     bool has_pair_change() const {
-      return has_change() && reveals_pair_write(staged, cursor.get_version());
+      return has_change() && reveals_pair_write(staged.get(), *cursor.get_version());
     }
 
     SubscriptionPtr watch;
@@ -49,14 +47,16 @@ class Tracker {
 
   UniverseTime get_next_sample_time() const;
 
+  // Most players track nothing, and their frames read only these three members.
+  bool is_exact_ = true;
+  bool has_changes_ = false;
+  bool is_empty_ = true;
   ViewContext& context_;
   RefreshSchedule schedule_;
   std::map<VesselId, TrackedVessel> vessels_;
   Milliseconds sampling_interval_{0};
   // The time at which the cursors were last read.
   UniverseTime time_ = kDistantPast;
-  bool is_exact_ = true;
-  bool has_changes_ = false;
   Waiter horizon_waiter_;
 };
 

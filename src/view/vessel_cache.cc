@@ -7,20 +7,20 @@
 namespace subspace {
 namespace {
 
-using internal::VersionRun;
-
 constexpr Milliseconds kFetchSpan = 4s;
 // Viewers in the writer's subspace need a live version at once; any others can fetch it again.
-constexpr Duration kLiveRetention = 1s;
+constexpr Duration kLiveRetention = 300ms;
 constexpr Duration kFetchedRetention = 7s;
-constexpr Duration kEvictionInterval = 500ms;
+// Writes evict the versions of their own vessel, so the periodic pass only takes the leftovers.
+constexpr Duration kEvictionInterval = 100ms;
+constexpr size_t kEvictionSliceCount = 40;
 
 // Empty if the newest version is not known. Zero if the vessel is known to have none.
 std::optional<uint64_t> find_head_sequence(const Timeline& timeline) {
   const Timeline::Selection head =
       timeline.select_version(kEndOfTime - 1ms, ClusterTime(kEndOfTime.value));
   if (!head.is_exact) return std::nullopt;
-  return head.version != nullptr ? (*head.version)->sequence : 0;
+  return head.version != nullptr ? head.version->sequence : 0;
 }
 
 }  // namespace
@@ -31,7 +31,7 @@ VesselCache::VesselCache(EventLoop& loop, FeedSet& feeds, const SolarSystem& sys
       feeds_(feeds),
       statistics_(statistics),
       decoder_(system),
-      eviction_timer_(loop, [this] { evict_versions(); }) {
+      eviction_timer_(loop, [this] { evict_slice(); }) {
   eviction_timer_.start_periodic(kEvictionInterval);
 }
 
@@ -53,56 +53,119 @@ void VesselCache::remove_membership(HeldVessel& vessel) {
   vessels_.erase(VesselId(vessel.id));
 }
 
-bool VesselCache::apply_run(const VersionRun& run) {
-  const auto found = vessels_.find(VesselId(run.vessel_id()));
+void VesselCache::prefetch_runs(std::span<const VersionRun> runs) const {
+  absl::InlinedVector<const HeldVessel*, kPrefetchBatchSize> vessels;
+  for (const VersionRun& run : runs) {
+    const auto found = vessels_.find(run.header.vessel);
+    if (found == vessels_.end()) continue;
+    vessels.push_back(found->second.get());
+    prefetch_object(vessels.back());
+  }
+  const auto visit_cursors = [&](const auto& visit) {
+    for (const HeldVessel* vessel : vessels) {
+      for (const VesselCursor* cursor : vessel->cursors) visit(*cursor);
+    }
+  };
+  for (const HeldVessel* vessel : vessels) {
+    vessel->timeline.prefetch_head();
+    __builtin_prefetch(vessel->attributes.get());
+    prefetch_bytes(vessel->cursors.data(), vessel->cursors.size() * sizeof(void*));
+  }
+  visit_cursors(
+      [](const VesselCursor& cursor) { prefetch_bytes(&cursor, VesselCursor::kWriteBytes); });
+  visit_cursors([](const VesselCursor& cursor) {
+    if (cursor.is_prompt()) prefetch_object(&cursor.get_schedule());
+  });
+  visit_cursors([](const VesselCursor& cursor) {
+    if (cursor.is_prompt())
+      prefetch_bytes(&cursor.get_schedule().get_owner(), RefreshSchedule::Owner::kPrefetchBytes);
+  });
+}
+
+bool VesselCache::apply_run(const VersionRun& run, MonotonicTime now) {
+  const auto found = vessels_.find(run.header.vessel);
   if (found == vessels_.end()) return true;
   HeldVessel& vessel = *found->second;
   Timeline& timeline = vessel.timeline;
-
-  decoded_.clear();
-  for (const internal::EncodedVersion& encoded : run.versions()) {
-    decoded_.push_back(decoder_.decode(encoded, vessel.attributes));
-    if (!decoded_.back() || decoded_.back()->vessel != vessel.id) return false;
-    if (vessel.attributes != decoded_.back()->attributes) {
-      vessel.attributes = decoded_.back()->attributes;
-    }
-  }
+  if (run.header.cause > RunCause::kFetch || !decode_run(vessel, run)) return false;
   statistics_.received_version_count += decoded_.size();
   statistics_.held_version_count -= timeline.get_version_count();
-
-  const UniverseTime time(run.time());
-  if (run.cause() == VersionRun::CAUSE_WRITE) {
-    timeline.add_successor(run.first_sequence(), time);
-    const bool is_event = !decoded_.empty() && decoded_[0]->is_event;
-    if (!decoded_.empty()) {
-      timeline.add_head(std::move(decoded_[0]), run.first_sequence(),
-                        loop_.get_time() + kLiveRetention);
-    }
-    for (VesselCursor* cursor : vessel.cursors) cursor->on_write(time, is_event);
-  } else if (run.cause() == VersionRun::CAUSE_FETCH || !decoded_.empty()) {
-    if (run.cause() == VersionRun::CAUSE_FETCH) {
-      std::erase_if(vessel.pending_fetches,
-                    [&](TimeInterval fetch) { return fetch.start == time; });
-      // The vessel is launched within the fetched interval, so it is absent until then.
-      if (!decoded_.empty() && decoded_[0]->stamp > time)
-        timeline.add_run({}, decoded_[0]->stamp, {});
-    }
-    const std::optional<uint64_t> assumed_head = find_head_sequence(timeline);
-    timeline.add_run(decoded_, run.has_next_stamp() ? UniverseTime(run.next_stamp()) : kEndOfTime,
-                     loop_.get_time() + kFetchedRetention);
-    // A run that was sent for a closed subscription may have passed an old version off as the head.
-    const bool was_head_stale = assumed_head && assumed_head != find_head_sequence(timeline);
-    for (VesselCursor* cursor : vessel.cursors) {
-      if (was_head_stale) cursor->on_write(kDistantPast, true);
-      cursor->on_gap_filled();
-    }
+  if (run.header.cause == RunCause::kWrite) {
+    apply_write(vessel, run.header, now);
+  } else if (run.header.cause == RunCause::kFetch || !decoded_.empty()) {
+    apply_range(vessel, run.header, now);
   }
-
   statistics_.held_version_count += timeline.get_version_count();
   if (timeline.get_version_count() > 1 && !std::exchange(vessel.is_listed_for_eviction, true)) {
     eviction_list_.push_back(vessel.id);
   }
   return true;
+}
+
+bool VesselCache::decode_run(HeldVessel& vessel, const VersionRun& run) {
+  decoded_.clear();
+  for (ByteReader reader(run.records); !reader.is_empty();) {
+    const VersionRecord record = read_version_record(reader);
+    const uint64_t sequence = record.header.sequence;
+    if (reader.has_failed() || record.header.vessel != vessel.id) return false;
+    if (!record.attributes) {
+      if (run.header.cause != RunCause::kWrite) return false;
+      // The vessel was dropped and added again meanwhile. The write then only opens a gap.
+      if (vessel.attributes_sequence + 1 < run.header.first_sequence ||
+          vessel.attributes_sequence > sequence)
+        return true;
+    }
+    HeldVersionPtr version = decoder_.decode_version(
+        record, record.attributes
+                    ? decoder_.decode_attributes(*record.attributes, vessel.attributes.get())
+                    : vessel.attributes);
+    if (!version) return false;
+    if (sequence > vessel.attributes_sequence) {
+      vessel.attributes = version->attributes;
+      vessel.attributes_sequence = sequence;
+    }
+    decoded_.push_back(std::move(version));
+  }
+  return true;
+}
+
+void VesselCache::apply_write(HeldVessel& vessel, const RunHeader& run, MonotonicTime now) {
+  Timeline& timeline = vessel.timeline;
+  timeline.add_successor(run.first_sequence, run.time);
+  const bool is_event = !decoded_.empty() && decoded_[0]->is_event;
+  if (!decoded_.empty()) {
+    if (timeline.is_full()) timeline.evict_versions(now);
+    timeline.add_head(std::move(decoded_[0]), run.first_sequence,
+                      now + (now < vessel.trailed_until ? kFetchedRetention : kLiveRetention));
+  }
+  const HeldVersion* head = timeline.find_head();
+  for (VesselCursor* cursor : vessel.cursors) cursor->on_write(run.time, is_event, head);
+}
+
+void VesselCache::apply_range(HeldVessel& vessel, const RunHeader& run, MonotonicTime now) {
+  Timeline& timeline = vessel.timeline;
+  if (run.cause == RunCause::kFetch) {
+    std::erase_if(vessel.pending_fetches,
+                  [&](TimeInterval fetch) { return fetch.start == run.time; });
+    // The vessel is launched within the fetched interval, so it is absent until then.
+    if (!decoded_.empty() && decoded_[0]->stamp > run.time)
+      timeline.add_run({}, decoded_[0]->stamp, {});
+  }
+  const std::optional<uint64_t> assumed_head = find_head_sequence(timeline);
+  timeline.add_run(decoded_, run.next_stamp, now + kFetchedRetention);
+  // A run that was sent for a closed subscription may have passed an old version off as the head.
+  const bool was_head_stale = assumed_head && assumed_head != find_head_sequence(timeline);
+  for (VesselCursor* cursor : vessel.cursors) {
+    if (was_head_stale) cursor->on_write(kDistantPast, true, nullptr);
+    cursor->on_range_added();
+  }
+}
+
+void VesselCache::retain_for_replay(HeldVessel& vessel, UniverseTime time) {
+  const HeldVersion* head = vessel.timeline.find_head();
+  if (head != nullptr && head->stamp - time > kLiveRetention / 2 &&
+      head->stamp - time < kFetchedRetention)
+    vessel.trailed_until = loop_.get_time() + kFetchedRetention;
 }
 
 void VesselCache::fetch_versions(HeldVessel& vessel, UniverseTime start) {
@@ -122,22 +185,23 @@ void VesselCache::invalidate_vessels(const Feed& feed) {
     if (feeds_.find_feed(id) != &feed) continue;
     vessel->timeline.invalidate_head();
     vessel->pending_fetches.clear();
-    for (VesselCursor* cursor : vessel->cursors) cursor->on_write(kDistantPast, true);
+    for (VesselCursor* cursor : vessel->cursors) cursor->on_write(kDistantPast, true, nullptr);
   }
 }
 
-void VesselCache::evict_versions() {
+void VesselCache::evict_slice() {
   const MonotonicTime now = loop_.get_time();
-  std::erase_if(eviction_list_, [&](VesselId id) {
-    const auto found = vessels_.find(id);
-    if (found == vessels_.end()) return true;
+  for (size_t count = (eviction_list_.size() + kEvictionSliceCount - 1) / kEvictionSliceCount;
+       count > 0; --count, eviction_list_.pop_front()) {
+    const auto found = vessels_.find(eviction_list_.front());
+    if (found == vessels_.end()) continue;
     HeldVessel& vessel = *found->second;
     statistics_.held_version_count -= vessel.timeline.get_version_count();
     vessel.timeline.evict_versions(now);
     statistics_.held_version_count += vessel.timeline.get_version_count();
     vessel.is_listed_for_eviction = vessel.timeline.get_version_count() > 1;
-    return !vessel.is_listed_for_eviction;
-  });
+    if (vessel.is_listed_for_eviction) eviction_list_.push_back(vessel.id);
+  }
 }
 
 }  // namespace subspace

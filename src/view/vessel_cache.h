@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <vector>
 
@@ -16,9 +17,12 @@ class VesselCursor;
 struct HeldVessel {
   VesselId id;
   Timeline timeline;
-  // Of the version decoded last, for the next one to share.
-  AttributesPtr attributes;
-  std::vector<VesselCursor*> cursors;
+  // Of the version with the highest sequence so far, for the updates that follow it.
+  HeldAttributesPtr attributes;
+  uint64_t attributes_sequence = 0;
+  absl::InlinedVector<VesselCursor*, 2> cursors;
+  // Until then, live versions are kept for a viewer who trails the writer.
+  MonotonicTime trailed_until;
   std::vector<TimeInterval> pending_fetches;
   uint32_t membership_count = 0;
   bool is_listed_for_eviction = false;
@@ -27,6 +31,8 @@ struct HeldVessel {
 // Holds each version once, fetches the missing ones, and evicts those that no viewer needs.
 class VesselCache {
  public:
+  static constexpr size_t kPrefetchBatchSize = 24;
+
   VesselCache(EventLoop& loop, FeedSet& feeds, const SolarSystem& system,
               ViewStatistics& statistics);
 
@@ -34,15 +40,22 @@ class VesselCache {
   HeldVessel& add_membership(VesselId vessel);
   void remove_membership(HeldVessel& vessel);
 
+  // Overlaps the cache misses that applying `runs` would otherwise take one after another.
+  void prefetch_runs(std::span<const VersionRun> runs) const;
   // Returns false if `run` is malformed.
-  bool apply_run(const internal::VersionRun& run);
+  bool apply_run(const VersionRun& run, MonotonicTime now);
+  // A viewer at `time` will need the versions up to the head.
+  void retain_for_replay(HeldVessel& vessel, UniverseTime time);
   // Requests a few seconds of versions from `start` on, unless that is already under way.
   void fetch_versions(HeldVessel& vessel, UniverseTime start);
   // Makes the viewers of the feed's vessels fetch whatever they may have missed.
   void invalidate_vessels(const Feed& feed);
 
  private:
-  void evict_versions();
+  bool decode_run(HeldVessel& vessel, const VersionRun& run);
+  void apply_write(HeldVessel& vessel, const RunHeader& run, MonotonicTime now);
+  void apply_range(HeldVessel& vessel, const RunHeader& run, MonotonicTime now);
+  void evict_slice();
 
   EventLoop& loop_;
   FeedSet& feeds_;
@@ -50,7 +63,7 @@ class VesselCache {
   VersionDecoder decoder_;
   HashMap<VesselId, std::unique_ptr<HeldVessel>> vessels_;
   // The vessels with more than one version.
-  std::vector<VesselId> eviction_list_;
+  std::deque<VesselId> eviction_list_;
   std::vector<HeldVersionPtr> decoded_;
   Timer eviction_timer_;
 };

@@ -3,15 +3,16 @@
 namespace subspace {
 namespace {
 
-constexpr Milliseconds kPrefetchLead = 2s;
+// An update that arrives this long after the viewer has passed its stamp is a correction.
+constexpr Milliseconds kMinCorrectionAge = 2s;
 
 }  // namespace
 
 VesselCursor::VesselCursor(HeldVessel& vessel, RefreshSchedule& schedule)
-    : cursor_index_(vessel.cursors.size()),
+    : schedule_(schedule),
       schedule_index_(schedule.add_entry()),
       vessel_(vessel),
-      schedule_(schedule) {
+      cursor_index_(vessel.cursors.size()) {
   vessel.cursors.push_back(this);
 }
 
@@ -21,10 +22,12 @@ VesselCursor::~VesselCursor() {
   vessel_.cursors[cursor_index_] = last;
   vessel_.cursors.pop_back();
   schedule_.remove_entry(schedule_index_);
+  RefreshSchedule::CursorList& prompt_cursors = schedule_.get_prompt_cursors();
+  if (is_listed_prompt_) prompt_cursors.erase(std::ranges::find(prompt_cursors, this));
 }
 
 bool VesselCursor::advance(VesselCache& cache, UniverseTime time, ClusterTime horizon) {
-  const Timeline::Selection selection = vessel_.timeline.select_version(time, horizon);
+  const Timeline::Selection selection = select_version(time, horizon);
   time_ = time;
   is_exact_ = selection.is_exact;
   blocked_pair_time_ = selection.blocked_pair_time;
@@ -33,23 +36,26 @@ bool VesselCursor::advance(VesselCache& cache, UniverseTime time, ClusterTime ho
     cache.fetch_versions(vessel_, time);
     change_time_ = kEndOfTime;
   }
-  due_time_ = delay_unless_prompt(change_time_);
+  due_time_ = is_prompt_ ? change_time_ : kEndOfTime;
 
   if (!is_exact_) return false;
   // Only cleanup of a removed vessel takes a version away.
   if (selection.version == nullptr) return std::exchange(version_, nullptr) != nullptr;
-  if (version_ && version_->sequence >= (*selection.version)->sequence) return false;
-  version_ = *selection.version;
+  if (version_ && version_->sequence >= selection.version->sequence) return false;
+  version_ = selection.version;
   return true;
 }
 
-void VesselCursor::prefetch_versions(VesselCache& cache) {
-  if (change_time_ == kEndOfTime) return;
-  if (time_ + kPrefetchLead < change_time_) {
-    due_time_ = std::min(due_time_, schedule_.get_survey_time(change_time_ - kPrefetchLead));
-    return;
-  }
-  for (const UniverseTime time : {change_time_, time_ + kPrefetchLead}) {
+Timeline::Selection VesselCursor::select_version(UniverseTime time, ClusterTime horizon) const {
+  if (head_ != nullptr && head_->stamp <= time && is_below_horizon(*head_, horizon))
+    return {.is_exact = true, .version = head_, .next_stamp = kEndOfTime};
+  return vessel_.timeline.select_version(time, horizon);
+}
+
+void VesselCursor::fetch_ahead(VesselCache& cache) {
+  if (time_ + kFetchLead < change_time_) return;
+  cache.retain_for_replay(vessel_, time_);
+  for (const UniverseTime time : {change_time_, time_ + kFetchLead}) {
     if (const std::optional<UniverseTime> gap = vessel_.timeline.find_gap(time)) {
       return cache.fetch_versions(vessel_, *gap);
     }
@@ -61,20 +67,54 @@ void VesselCursor::set_prompt(bool is_prompt) {
   if (is_prompt) due_time_ = std::min(due_time_, change_time_);
 }
 
+void VesselCursor::update_schedule(UniverseTime survey_time) {
+  survey_time = std::min(survey_time, get_survey_time());
+  lower_survey_entry(survey_time);
+  schedule_.request_survey(survey_time);
+  // A later one is listed by the survey that precedes it by kFetchLead.
+  if (due_time_ <= schedule_.get_time() + kFetchLead) request_prompt_refresh(is_shown_);
+}
+
 bool VesselCursor::may_pass_event(UniverseTime time) const {
-  return is_outdated(time) &&
+  return change_time_ <= time &&
          vessel_.timeline.may_have_event(version_ ? version_->sequence : 0, time);
+}
+
+std::vector<VesselId> VesselCursor::get_withheld_visitors() const {
+  std::vector<VesselId> visitors;
+  std::span<const VesselId> listed;
+  if (version_) listed = version_->attributes->visitors;
+  vessel_.timeline.visit_versions(
+      version_ ? version_->sequence : 0, time_, [&](const HeldVersion& version) {
+        std::ranges::set_difference(version.attributes->visitors, listed,
+                                    std::back_inserter(visitors));
+      });
+  return visitors;
 }
 
 void VesselCursor::lower_change_time(UniverseTime stamp, bool is_urgent) {
   const UniverseTime time = std::max(stamp, time_);
-  change_time_ = std::min(change_time_, time);
-  const UniverseTime due_time = is_urgent || !is_exact_ ? time : delay_unless_prompt(time);
-  if (due_time >= due_time_) return;
-  due_time_ = due_time;
+  const bool is_earlier = time < change_time_;
+  if (is_earlier) change_time_ = time;
+  const bool is_correction = stamp + kMinCorrectionAge < schedule_.get_time();
+  if (is_urgent || !is_exact_ || (is_prompt_ && !is_correction)) {
+    if (time >= due_time_) return;
+    due_time_ = time;
+    return request_prompt_refresh(is_shown_ && !is_urgent);
+  }
+  if (!is_earlier) return;
+  lower_survey_entry(time);
+  is_correction ? schedule_.request_correction_survey() : schedule_.request_survey(time);
+}
+
+void VesselCursor::lower_survey_entry(UniverseTime time) {
   UniverseTime& entry = schedule_.get_entries()[schedule_index_];
-  entry = std::min(entry, due_time);
-  schedule_.request_refresh(due_time, is_shown_ && !is_urgent);
+  entry = std::min(entry, time);
+}
+
+void VesselCursor::request_prompt_refresh(bool yields_output) {
+  if (!std::exchange(is_listed_prompt_, true)) schedule_.get_prompt_cursors().push_back(this);
+  schedule_.request_prompt_refresh(due_time_, yields_output);
 }
 
 }  // namespace subspace

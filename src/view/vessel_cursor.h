@@ -1,7 +1,6 @@
 #pragma once
 
-#include <algorithm>
-
+#include "common/prefetch.h"
 #include "view/vessel_cache.h"
 
 namespace subspace {
@@ -10,72 +9,110 @@ namespace subspace {
 // and tells its schedule when it has to move again. `vessel` and `schedule` must outlive it.
 class VesselCursor {
  public:
+  // Covers the members that on_write() reads.
+  static constexpr size_t kWriteBytes = 48;
+
   VesselCursor(HeldVessel& vessel, RefreshSchedule& schedule);
   VesselCursor(const VesselCursor&) = delete;
   VesselCursor& operator=(const VesselCursor&) = delete;
   ~VesselCursor();
 
+  bool needs_advance(UniverseTime time, ClusterTime horizon) const {
+    return get_survey_time() <= time || is_unblocked(horizon);
+  }
   // Returns true if the version changed. If the result is not exact, the version stays as it was.
   bool advance(VesselCache& cache, UniverseTime time, ClusterTime horizon);
   // Call it after advance(), unless the viewer will skip the coming versions.
-  void prefetch_versions(VesselCache& cache);
+  void fetch_ahead(VesselCache& cache);
+
   // A prompt cursor is due at each version; any other only at events and surveys.
   void set_prompt(bool is_prompt);
   void set_shown(bool is_shown) { is_shown_ = is_shown; }
 
+  // Call it in a refresh that has advanced the cursor or made it prompt. It also requests a survey
+  // of this cursor from `survey_time` on.
+  void update_schedule(UniverseTime survey_time = kEndOfTime);
+  // For each of the schedule's prompt cursors, when a refresh empties that list. Returns true if
+  // the cursor is due. Either way, update_schedule() has to follow.
+  bool leave_prompt_list() {
+    is_listed_prompt_ = false;
+    return due_time_ <= schedule_.get_time();
+  }
+
   uint32_t get_schedule_index() const { return schedule_index_; }
+  const RefreshSchedule& get_schedule() const { return schedule_; }
   VesselId get_vessel() const { return vessel_.id; }
   // Null while the vessel does not exist, or is not known to.
   const HeldVersionPtr& get_version() const { return version_; }
+  bool is_prompt() const { return is_prompt_; }
+  bool is_shown() const { return is_shown_; }
   bool is_exact() const { return is_exact_; }
-  std::optional<ClusterTime> get_blocked_pair_time() const { return blocked_pair_time_; }
-  UniverseTime get_due_time() const { return due_time_; }
-  bool is_due(UniverseTime time, ClusterTime horizon) const {
-    return due_time_ <= time || (blocked_pair_time_ && *blocked_pair_time_ < horizon);
+  // Whether the horizon holds back a version, and the lowest pair time of those.
+  bool is_blocked() const { return blocked_pair_time_ != ClusterTime(); }
+  ClusterTime get_blocked_pair_time() const { return blocked_pair_time_; }
+  bool is_unblocked(ClusterTime horizon) const {
+    return is_blocked() && blocked_pair_time_ < horizon;
   }
-  // Whether advancing to `time` may pass a version, or an event.
-  bool is_outdated(UniverseTime time) const { return change_time_ <= time; }
+  // The selection is known to be unchanged before this time.
+  UniverseTime get_change_time() const { return change_time_; }
+  // Whether advancing to `time` may pass an event.
   bool may_pass_event(UniverseTime time) const;
-  // The visitors that are listed in the versions that the horizon holds back.
-  void append_withheld_visitors(std::vector<VesselId>& visitors) const {
-    vessel_.timeline.append_visitors(version_ ? version_->sequence : 0, time_, visitors);
+  // The visitors that only the versions that the horizon holds back list.
+  std::vector<VesselId> get_withheld_visitors() const;
+
+  void prefetch_versions() const {
+    prefetch_object(version_.get());
+    if (head_ != version_) prefetch_bytes(head_, HeldVersion::kPrefetchBytes);
   }
 
-  void on_write(UniverseTime stamp, bool is_event) {
-    if (stamp < change_time_ || is_event || !is_exact_) lower_change_time(stamp, is_event);
+  // `head` is Timeline::find_head().
+  void on_write(UniverseTime stamp, bool is_event, const HeldVersion* head) {
+    head_ = head;
+    if (is_prompt_ || is_event || !is_exact_ || stamp < change_time_)
+      lower_change_time(stamp, is_event);
   }
-  void on_gap_filled() {
+  void on_range_added() {
+    head_ = nullptr;
     if (!is_exact_) lower_change_time(kDistantPast, true);
   }
 
  private:
-  void lower_change_time(UniverseTime stamp, bool is_urgent);
-  UniverseTime delay_unless_prompt(UniverseTime time) const {
-    return is_prompt_ ? time : schedule_.get_survey_time(time);
-  }
+  static constexpr Milliseconds kFetchLead = 2s;
 
+  UniverseTime get_survey_time() const {
+    const bool is_distant = change_time_ != kEndOfTime && time_ + kFetchLead < change_time_;
+    return is_distant ? change_time_ - kFetchLead : change_time_;
+  }
+  Timeline::Selection select_version(UniverseTime time, ClusterTime horizon) const;
+  void lower_change_time(UniverseTime stamp, bool is_urgent);
+  void lower_survey_entry(UniverseTime time);
+  void request_prompt_refresh(bool yields_output);
+
+  // When a prompt refresh is needed. It is never earlier than `change_time_`.
   UniverseTime due_time_ = kDistantPast;
-  // The selection is known to be unchanged before this time.
   UniverseTime change_time_ = kDistantPast;
+  UniverseTime time_ = kDistantPast;
+  // Null, or the timeline's head: a live viewer then advances without loading the timeline.
+  const HeldVersion* head_ = nullptr;
+  RefreshSchedule& schedule_;
+  uint32_t schedule_index_;
   bool is_exact_ = false;
   bool is_prompt_ = true;
   bool is_shown_ = false;
-  uint32_t cursor_index_;
-  uint32_t schedule_index_;
-  std::optional<ClusterTime> blocked_pair_time_;
-  UniverseTime time_ = kDistantPast;
+  bool is_listed_prompt_ = false;
   HeldVersionPtr version_;
+  ClusterTime blocked_pair_time_;
   HeldVessel& vessel_;
-  RefreshSchedule& schedule_;
+  uint32_t cursor_index_;
 };
 
 // The state of a set of cursors after a refresh.
 struct CursorSummary {
   void add_cursor(const VesselCursor& cursor) {
     is_exact &= cursor.is_exact();
-    if (const std::optional<ClusterTime> blocked = cursor.get_blocked_pair_time()) {
-      blocked_pair_time = std::min(*blocked, blocked_pair_time.value_or(*blocked));
-    }
+    if (!cursor.is_blocked()) return;
+    const ClusterTime blocked = cursor.get_blocked_pair_time();
+    blocked_pair_time = std::min(blocked, blocked_pair_time.value_or(blocked));
   }
 
   bool is_exact = true;

@@ -92,10 +92,16 @@ void VesselReads::run_read(std::vector<ShardId> shards, internal::ReadRequest re
                           std::vector<internal::ReadResponse> responses) mutable {
     Answer answer{.responses = std::move(responses)};
     for (const internal::ReadResponse& response : answer.responses) {
-      for (const internal::EncodedVersion& encoded : response.versions())
-        answer.versions.push_back(decoder_.decode(encoded));
+      for (ByteReader reader(response.versions()); !reader.is_empty();) {
+        const VersionRecord record = read_version_record(reader);
+        const bool is_valid = !reader.has_failed() && record.attributes;
+        answer.versions.push_back(
+            is_valid
+                ? decoder_.decode_version(record, decoder_.decode_attributes(*record.attributes))
+                : nullptr);
+      }
     }
-    if (answer.responses.empty() || std::ranges::count(answer.versions, nullptr) > 0) {
+    if (answer.responses.empty() || std::ranges::count(answer.versions, HeldVersionPtr()) > 0) {
       return on_done(make_error_reply(
           make_error(v1::UNAVAILABLE, "no replica gave a valid answer within request_timeout_ms {}",
                      context_.settings.request_timeout_ms())));
@@ -131,7 +137,7 @@ v1::VesselRecord VesselReads::make_record(const HeldVersion& version, UniverseTi
   v1::VesselRecord record;
   *record.mutable_version() = release_message(version, time);
   record.set_time(time.value);
-  if (version.attributes->is_docked()) {
+  if (version.is_docked) {
     record.set_status(v1::VESSEL_STATUS_DOCKED);
   } else if (version.motion.is_landed) {
     record.set_status(v1::VESSEL_STATUS_LANDED);

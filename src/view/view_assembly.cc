@@ -3,260 +3,321 @@
 namespace subspace {
 namespace {
 
-// A new version that moves the focus by more than this fraction of the view's reach changes the
-// view at once.
+// An update that moves its vessel by more than this fraction of the view's reach changes the view
+// at once. Any other is motion, which is measured at the next survey.
 constexpr double kJumpFraction = 0.005;
 
-HeldVersionPtr make_surface_version(const v1::SurfacePoint& point) {
-  return std::make_shared<const HeldVersion>(
-      HeldVersion{.motion = {.position_mm = {point.x_mm(), point.y_mm(), point.z_mm()},
-                             .body = BodyId(point.body_id()),
-                             .is_landed = true}});
+Motion make_surface_motion(const v1::SurfacePoint& point) {
+  return {.position_mm = {point.x_mm(), point.y_mm(), point.z_mm()},
+          .body = BodyId(point.body_id()),
+          .is_landed = true};
 }
 
 }  // namespace
 
 ViewAssembly::ViewAssembly(ViewContext& context, const v1::Focus& focus,
-                           RefreshSchedule::EarlierCallback on_due_earlier)
-    : context_(context),
+                           RefreshSchedule::Owner& owner)
+    : schedule_(owner),
+      context_(context),
+      candidates_(context, schedule_),
+      frame_(context.system),
+      lease_(context, schedule_),
       focus_vessel_(focus.vessel_id()),
       target_vessel_(focus.target_id()),
-      schedule_(context.loop.generate_random(), std::move(on_due_earlier)),
-      lease_(context, schedule_),
-      candidates_(context, schedule_),
-      focus_version_(focus.has_surface_point() ? make_surface_version(focus.surface_point())
-                                               : nullptr),
-      bounds_{.radius_m = static_cast<double>(context.settings.view_radius_m())},
       horizon_waiter_([this] { schedule_.request_refresh(); }),
-      barrier_waiter_([this] { schedule_.request_refresh(); }) {}
+      barrier_waiter_([this] { schedule_.request_refresh(); }) {
+  if (focus.has_surface_point()) focus_motion_ = make_surface_motion(focus.surface_point());
+  schedule_.force_survey();
+}
 
 void ViewAssembly::begin_landing() {
-  landing_ = Landing{.barrier_id = context_.barriers.get_next_barrier_id()};
-  schedule_.set_due_time(kDistantPast);
+  landing_ = std::make_unique<Landing>(Landing{context_.barriers.get_next_barrier_id()});
+  schedule_.force_survey();
 }
 
 void ViewAssembly::apply_events(UniverseTime time) {
-  for (auto& [vessel, candidate] : candidates_.get_candidates()) {
-    if (!candidate->is_dormant(time) && candidate->cursor.may_pass_event(time)) {
-      candidate->motion_due_time = kDistantPast;
-      candidates_.note_candidate(*candidate, time);
-      schedule_.set_due_time(kDistantPast);
-    }
+  const std::vector<UniverseTime>& entries = schedule_.get_entries();
+  for (uint32_t index = 0; index < entries.size(); ++index) {
+    if (entries[index] > time) continue;
+    Candidate& candidate = candidates_.get_candidate(index);
+    if (!candidate.is_dormant(time) && candidate.may_pass_event(time))
+      candidates_.mark_due(candidate);
   }
-  refresh(time);
+  if (candidates_.has_due_candidates()) run_refresh(time);
 }
 
 void ViewAssembly::survey_vessels(UniverseTime time) {
-  full_survey_time_ = selection_time_ = kDistantPast;
+  schedule_.force_survey();
   run_refresh(time);
 }
 
-void ViewAssembly::stage_changes(ViewWriter& writer, bool allows_pair_changes) {
-  candidates_.stage_changes(writer, allows_pair_changes, bounds_.cut_distance_m);
-}
-
 void ViewAssembly::run_refresh(UniverseTime time) {
-  SUBSPACE_CHECK(time >= time_);
-  time_ = time;
-  locate_focus();
-  if (!has_focus()) lease_.release_scenes();
-  lease_.adopt_successor();
-  // A pass repeats only if it acquired a scene that is already loaded.
-  do {
-    if (candidates_.follow_scene(lease_.get_scene()) ||
-        schedule_.get_survey_time(lease_.get_due_time()) <= time) {
-      selection_time_ = kDistantPast;
-    }
-    evaluate_due_candidates();
-    if (selection_time_ > time) break;
-    // New bounds can make more distances due. Each is measured at most once, so this ends.
-    while (selection_time_ <= time) {
-      select_view();
-      evaluate_due_candidates();
-    }
-    if (has_focus()) lease_.follow_focus(*focus_sample_, bounds_.get_reach());
-  } while (lease_.adopt_successor());
+  SUBSPACE_CHECK(time >= get_time());
+  const bool is_requested = schedule_.begin_refresh(time);
+  advance_prompt_candidates();
+  candidates_.mark_unblocked_candidates();
+  const bool is_survey = schedule_.begin_survey_if_due();
+  if (is_requested || is_survey || are_dependents_stale_ || candidates_.has_due_candidates())
+    update_geometry(is_survey);
 
-  summary_ = candidates_.summarize_cursors(time);
-  summary_.is_exact &= is_covered();
+  summary_ = candidates_.summarize_cursors();
+  summary_.is_exact &= is_covered_;
   if (landing_) check_landing();
-  lease_.await_changes();
   if (summary_.blocked_pair_time) {
     context_.feeds.await_horizon(*summary_.blocked_pair_time, horizon_waiter_);
   }
-  schedule_.set_due_time(std::min({candidates_.get_due_time(), full_survey_time_, selection_time_,
-                                   schedule_.get_survey_time(lease_.get_due_time())}));
+  schedule_.end_refresh();
+}
+
+void ViewAssembly::advance_prompt_candidates() {
+  const RefreshSchedule::CursorList cursors = schedule_.take_prompt_cursors();
+  for (const VesselCursor* cursor : cursors) prefetch_bytes(cursor, sizeof(Candidate));
+  for (const VesselCursor* cursor : cursors) {
+    cursor->prefetch_versions();
+    prefetch_object(&schedule_.get_entries()[cursor->get_schedule_index()]);
+  }
+  for (VesselCursor* cursor : cursors) {
+    auto& candidate = static_cast<Candidate&>(*cursor);
+    const bool is_due = candidate.leave_prompt_list();
+    if (candidate.was_dormant) continue;
+    is_due ? advance_candidate(candidate) : candidate.update_schedule();
+  }
+}
+
+void ViewAssembly::advance_candidate(Candidate& candidate) {
+  const ClusterTime horizon = context_.feeds.get_horizon();
+  if (!candidate.needs_advance(get_time(), horizon)) return;
+  const HeldVersionPtr previous = candidate.get_version();
+  const bool has_changed = candidate.advance(context_.cache, get_time(), horizon);
+  candidate.fetch_ahead(context_.cache);
+
+  const HeldVersion* next = candidate.get_version().get();
+  const double max_jump_m = kJumpFraction * candidates_.get_proximities().get_reach();
+  if (has_changed &&
+      (!previous || next == nullptr || next->is_event || previous->attributes != next->attributes ||
+       !is_continuation(previous->motion, next->motion, get_time(), max_jump_m))) {
+    candidates_.mark_due(candidate);
+    are_dependents_stale_ |= !have_equal_docking(previous.get(), next);
+  }
+  if (candidate.is_blocked()) are_dependents_stale_ |= lacks_withheld_visitor(candidate);
+  if (candidate.is_listed_due) return;
+  candidate.update_schedule(has_changed ? get_time() : kEndOfTime);
+  candidates_.note_candidate(candidate);
+}
+
+bool ViewAssembly::lacks_withheld_visitor(const Candidate& host) {
+  return std::ranges::any_of(host.get_withheld_visitors(), [&](VesselId vessel) {
+    const Candidate* visitor = candidates_.find_candidate(vessel);
+    return visitor == nullptr || visitor->is_dormant(get_time());
+  });
+}
+
+void ViewAssembly::update_geometry(bool is_survey) {
+  std::vector<Proximity>& rows = candidates_.get_proximities().get_rows();
+  prefetch_object(this);
+  if (is_survey) {
+    prefetch_bytes(rows.data(), rows.size() * sizeof(Proximity));
+    candidates_.mark_surveyed_candidates();
+    for (Proximity& row : rows) row.is_active = false;
+    ++context_.statistics.survey_count;
+  }
+  prefetch_object(followed_scene_);
+  locate_focus();
+  if (!has_focus_) lease_.release_scenes();
+  lease_.adopt_successor();
+  // A pass repeats only if it acquired a scene that is already loaded.
+  do {
+    follow_scene();
+    settle_view();
+    if (has_focus_)
+      lease_.follow_focus(frame_.get_focus(), candidates_.get_proximities().get_reach());
+  } while (lease_.adopt_successor());
+  if (is_survey) select_near_set();
+
+  is_covered_ = !has_focus_ ||
+                (lease_.covers_focus() && context_.subscriptions.is_loaded(*lease_.get_scene()));
+  lease_.await_changes();
+  schedule_.request_survey(
+      std::min(lease_.get_due_time(), frame_.get_shift_expiry(candidates_.get_max_shift())));
 }
 
 void ViewAssembly::locate_focus() {
-  const HeldVersionPtr previous = focus_version_;
   if (focus_vessel_ != VesselId()) {
-    const Candidate& anchor = require_anchor(focus_vessel_);
-    const HeldVersionPtr& version = anchor.cursor.get_version();
+    if (!are_dependents_stale_) {
+      advance_candidate(*focus_candidate_);
+      advance_candidate(*focus_anchor_);
+    }
+    if (are_dependents_stale_) focus_anchor_ = &require_anchor(focus_vessel_);
+    const HeldVersionPtr& version = focus_anchor_->get_version();
     // While a new host is being fetched, the focus keeps its last motion.
     if (version && version->has_position()) {
-      focus_version_ = version;
-    } else if (anchor.cursor.is_exact()) {
-      focus_version_ = nullptr;
+      focus_motion_ = version->motion;
+    } else if (focus_anchor_->is_exact()) {
+      focus_motion_.reset();
     }
   }
-
-  const bool had_focus = has_focus();
-  focus_sample_.reset();
-  if (focus_version_) focus_sample_ = focus_version_->get_sample(context_.system, time_);
-  // No scene can have its centre beyond kMaxDistanceM.
-  if (has_focus() && (focus_sample_->location.is_crashed ||
-                      norm(focus_sample_->location.state.position) > kMaxDistanceM)) {
-    focus_sample_.reset();
+  if (frame_.move_focus(focus_motion_, get_time(), candidates_.get_proximities().get_reach())) {
+    candidates_.visit_candidates([this](Candidate& candidate) { candidates_.mark_due(candidate); });
   }
+  are_dependents_stale_ |= std::exchange(has_focus_, frame_.has_focus()) != frame_.has_focus();
+}
 
-  bool has_jumped = had_focus != has_focus();
-  if (had_focus && has_focus() && previous->motion != focus_version_->motion) {
-    const Separation step(context_.system, previous->get_sample(context_.system, time_),
-                          *focus_sample_);
-    has_jumped = step.get_distance() > kJumpFraction * bounds_.get_reach();
-    full_survey_time_ = std::min(full_survey_time_, schedule_.get_survey_time(time_));
+void ViewAssembly::follow_scene() {
+  const SubscriptionPtr& scene = lease_.get_scene();
+  if (std::exchange(followed_scene_, scene.get()) != scene.get()) {
+    candidates_.reset_members(scene);
+    // A host has to list the visitors that the new scene omits.
+    candidates_.mark_surveyed_candidates();
+    are_dependents_stale_ = true;
+    member_count_ = 0;
   }
-  if (has_jumped) full_survey_time_ = kDistantPast;
+  if (!scene) return;
+  candidates_.add_members(std::span(scene->members).subspan(member_count_));
+  member_count_ = scene->members.size();
+}
+
+// New bounds can make more distances due. No distance changes twice at one time, so this ends.
+void ViewAssembly::settle_view() {
+  while (true) {
+    candidates_.mark_shifted_candidates(frame_.get_shift());
+    candidates_.examine_due_candidates(
+        [this](Candidate& candidate) { examine_candidate(candidate); });
+    if (std::exchange(are_dependents_stale_, false)) {
+      require_dependents();
+    } else if (std::exchange(is_selection_stale_, false)) {
+      select_view();
+    } else {
+      return;
+    }
+  }
+}
+
+void ViewAssembly::examine_candidate(Candidate& candidate) {
+  candidate.was_dormant = candidate.is_dormant(get_time());
+  if (candidate.was_dormant) {
+    set_distance(candidate, kInfiniteDistance);
+    candidates_.set_max_shift(candidate, kInfiniteDistance);
+    schedule_.get_entries()[candidate.get_schedule_index()] = candidate.first_contact;
+    return schedule_.request_survey(candidate.first_contact);
+  }
+  advance_candidate(candidate);
+  const HeldVersionPtr& version = candidate.get_version();
+  Separation separation;
+  if (has_focus_ && version && version->has_position()) {
+    separation = frame_.measure_separation(version->motion);
+    ++context_.statistics.propagation_count;
+  }
+  Proximity& proximity = candidates_.get_proximity(candidate);
+  proximity.is_visitor = version && version->is_docked;
+  proximity.is_active = version && version->is_recent_update(get_time());
+  if (!proximity.is_visitor) set_distance(candidate, separation.get_distance());
+
+  // The vessel and the focus may each use up half of the margin.
+  const double margin_m = candidates_.get_proximities().get_margin(separation.get_distance()) / 2;
+  candidates_.set_max_shift(candidate, frame_.get_shift() + margin_m);
+  schedule_candidate(candidate, separation.get_expiry(margin_m));
+  candidates_.note_candidate(candidate);
+}
+
+void ViewAssembly::set_distance(Candidate& candidate, double distance_m) {
+  ProximityTable& proximities = candidates_.get_proximities();
+  const Proximity& proximity = candidates_.get_proximity(candidate);
+  const bool was_in_range = proximities.is_in_range(proximity);
+  is_selection_stale_ |= proximities.set_distance(candidate.get_schedule_index(), distance_m);
+
+  const HeldVersionPtr& version = candidate.get_version();
+  if (!version || !version->has_visitors) return;
+  are_dependents_stale_ |= was_in_range != proximities.is_in_range(proximity);
+  if (are_dependents_stale_ || !was_in_range) return;
+  for (const VesselId vessel : version->attributes->visitors) {
+    const Candidate& visitor = *candidates_.find_candidate(vessel);
+    if (visitor.get_host() != candidate.get_vessel()) continue;
+    is_selection_stale_ |= proximities.set_distance(visitor.get_schedule_index(), distance_m);
+  }
+}
+
+void ViewAssembly::schedule_candidate(Candidate& candidate, UniverseTime survey_time) {
+  const bool is_near = candidates_.get_proximities().is_near(candidates_.get_proximity(candidate));
+  candidate.set_prompt(is_near);
+  // Every survey examines a vessel outside the near set, until it is inside or inactive.
+  candidate.update_schedule(is_near ? survey_time : get_time());
+}
+
+void ViewAssembly::select_view() {
+  ProximityTable& proximities = candidates_.get_proximities();
+  const double previous_reach_m = proximities.get_reach();
+  for (const uint32_t index : proximities.select_vessels()) {
+    Candidate& candidate = candidates_.get_candidate(index);
+    candidate.set_shown(proximities.get_rows()[index].is_in_view);
+    candidates_.note_candidate(candidate);
+  }
+  frame_.add_shift(std::abs(proximities.get_reach() - previous_reach_m));
+}
+
+void ViewAssembly::select_near_set() {
+  ProximityTable& proximities = candidates_.get_proximities();
+  if (!proximities.select_near_set()) return;
+  for (uint32_t index = 0; index < proximities.get_rows().size(); ++index) {
+    if (proximities.get_rows()[index].is_active)
+      schedule_candidate(candidates_.get_candidate(index), kEndOfTime);
+  }
+}
+
+void ViewAssembly::require_dependents() {
+  std::vector<VesselId> docking_vessels;
+  std::vector<const Candidate*> hosts;
+  candidates_.visit_candidates([&](Candidate& candidate) {
+    Proximity& proximity = candidates_.get_proximity(candidate);
+    candidate.is_required = proximity.is_pinned = false;
+    if (proximity.is_visitor) proximity.distance_m = kInfiniteDistance;
+    if (candidates_.get_proximities().is_in_range(proximity) &&
+        candidate.get_version()->has_visitors)
+      hosts.push_back(&candidate);
+    // A new scene omits a docked visitor, but its host lists it only after the horizon has passed.
+    if (candidate.staged && !candidate.is_scene_member() &&
+        (candidate.is_blocked() || candidate.may_pass_event(get_time()))) {
+      docking_vessels.push_back(candidate.get_vessel());
+    }
+    if (candidate.is_blocked() && !candidate.was_dormant)
+      std::ranges::copy(candidate.get_withheld_visitors(), std::back_inserter(docking_vessels));
+  });
+  for (const VesselId vessel : docking_vessels) candidates_.require_vessel(vessel, false);
+
+  if (focus_vessel_ != VesselId()) {
+    focus_anchor_ = &require_anchor(focus_vessel_);
+    focus_candidate_ = candidates_.find_candidate(focus_vessel_);
+    candidates_.get_proximity(*focus_anchor_).is_pinned = true;
+  }
+  if (target_vessel_ != VesselId() && has_focus_) {
+    require_anchor(target_vessel_);
+    candidates_.get_proximity(*candidates_.find_candidate(target_vessel_)).is_pinned = true;
+  }
+  for (const Candidate* host : hosts) {
+    if (host->get_version() && !host->is_dormant(get_time())) require_visitors(*host);
+  }
+  candidates_.prune_candidates();
+  is_selection_stale_ = true;
 }
 
 Candidate& ViewAssembly::require_anchor(VesselId vessel) {
-  Candidate* anchor = &candidates_.require_vessel(vessel, time_, true);
-  advance_cursor(*anchor);
+  Candidate* anchor = &candidates_.require_vessel(vessel, true);
+  advance_candidate(*anchor);
   if (const VesselId host = anchor->get_host(); host != VesselId()) {
-    anchor = &candidates_.require_vessel(host, time_, true);
-    advance_cursor(*anchor);
+    anchor = &candidates_.require_vessel(host, true);
+    advance_candidate(*anchor);
   }
   return *anchor;
 }
 
-void ViewAssembly::advance_cursor(Candidate& candidate) {
-  VesselCursor& cursor = candidate.cursor;
-  const ClusterTime horizon = context_.feeds.get_horizon();
-  if (!cursor.is_due(time_, horizon) && !cursor.is_outdated(time_)) return;
-  const HeldVersionPtr previous = cursor.get_version();
-  const bool has_changed = cursor.advance(context_.cache, time_, horizon);
-  cursor.prefetch_versions(context_.cache);
-  if (has_changed) {
-    candidate.motion_due_time = kDistantPast;
-    // Updates change the near set even if no vessel enters or leaves.
-    if (++unranked_version_count_ > context_.settings.near_set_size() ||
-        bounds_.near_distance_m != kInfiniteDistance) {
-      selection_time_ = std::min(selection_time_, schedule_.get_survey_time(time_));
-    }
-    if (!have_equal_attributes(previous, cursor.get_version())) selection_time_ = kDistantPast;
+void ViewAssembly::require_visitors(const Candidate& host) {
+  for (const VesselId vessel : host.get_version()->attributes->visitors) {
+    Candidate& visitor = candidates_.require_vessel(vessel, false);
+    advance_candidate(visitor);
+    if (visitor.get_host() != host.get_vessel()) continue;
+    Proximity& proximity = candidates_.get_proximity(visitor);
+    proximity.distance_m = candidates_.get_proximity(host).distance_m;
+    proximity.is_pinned |= &host == focus_anchor_;
   }
-  if (cursor.get_blocked_pair_time()) selection_time_ = kDistantPast;
-  candidates_.note_candidate(candidate, time_);
-}
-
-void ViewAssembly::evaluate_due_candidates() {
-  const auto evaluate = [this](Candidate& candidate) {
-    if (candidate.is_dormant(time_)) return candidates_.note_candidate(candidate, time_);
-    evaluate_candidate(candidate);
-  };
-  if (full_survey_time_ > time_) return candidates_.visit_due_candidates(time_, evaluate);
-  full_survey_time_ = kEndOfTime;
-  selection_time_ = kDistantPast;
-  for (auto& [vessel, candidate] : candidates_.get_candidates()) evaluate(*candidate);
-}
-
-void ViewAssembly::evaluate_candidate(Candidate& candidate) {
-  advance_cursor(candidate);
-  const HeldVersionPtr& version = candidate.cursor.get_version();
-  candidate.separation = {};
-  if (has_focus() && version && version->has_position()) {
-    candidate.separation = {context_.system, *focus_sample_,
-                            version->get_sample(context_.system, time_)};
-    ++context_.statistics.propagation_count;
-  }
-  if (candidate.get_host() == VesselId()) {
-    const double distance_m = candidate.separation.get_distance();
-    const double previous_m = std::exchange(candidate.distance_m, distance_m);
-    if ((previous_m <= bounds_.radius_m) != (distance_m <= bounds_.radius_m) ||
-        (!candidate.is_pinned && candidate.is_in_view != (distance_m < bounds_.get_reach()))) {
-      selection_time_ = kDistantPast;
-    }
-  }
-  schedule_candidate(candidate);
-}
-
-void ViewAssembly::schedule_candidate(Candidate& candidate) {
-  const UniverseTime expiry =
-      candidate.separation.get_expiry(bounds_.get_margin(candidate.separation.get_distance()));
-  candidate.motion_due_time = schedule_.get_survey_time(expiry);
-  candidate.cursor.set_prompt(bounds_.is_near(candidate, time_));
-  candidates_.note_candidate(candidate, time_);
-}
-
-void ViewAssembly::select_view() {
-  require_dependents();
-  candidates_.prune_candidates();
-  bounds_ = select_vessels(candidates_.get_candidates(), context_.settings, time_);
-  for (auto& [vessel, candidate] : candidates_.get_candidates()) {
-    if (candidate->motion_due_time == kDistantPast) {
-      candidates_.note_candidate(*candidate, time_);
-    } else {
-      schedule_candidate(*candidate);
-    }
-  }
-  selection_time_ = kEndOfTime;
-  unranked_version_count_ = 0;
-}
-
-void ViewAssembly::require_dependents() {
-  std::vector<Candidate*> hosts;
-  std::vector<VesselId> withheld_visitors;
-  for (auto& [vessel, candidate] : candidates_.get_candidates()) {
-    candidate->is_required = candidate->is_pinned = false;
-    // A new scene omits a docked visitor, but its host lists it only after the horizon has passed.
-    const VesselCursor& cursor = candidate->cursor;
-    if (candidate->staged && !candidate->is_scene_member() &&
-        (cursor.get_blocked_pair_time() || cursor.may_pass_event(time_))) {
-      candidates_.require_vessel(vessel, time_, false);
-    }
-    if (cursor.get_blocked_pair_time()) cursor.append_withheld_visitors(withheld_visitors);
-  }
-  for (const VesselId vessel : withheld_visitors) candidates_.require_vessel(vessel, time_, false);
-  const Candidate* focus_anchor = nullptr;
-  if (focus_vessel_ != VesselId()) {
-    Candidate& anchor = require_anchor(focus_vessel_);
-    anchor.is_pinned = true;
-    focus_anchor = &anchor;
-  }
-  if (target_vessel_ != VesselId() && has_focus()) {
-    require_anchor(target_vessel_);
-    candidates_.find_candidate(target_vessel_)->is_pinned = true;
-  }
-
-  for (auto& [vessel, candidate] : candidates_.get_candidates()) {
-    if (candidate->is_dormant(time_) && candidate->get_host() == VesselId()) {
-      candidate->separation = {};
-      candidate->motion_due_time = kDistantPast;
-    }
-    candidate->distance_m = candidate->separation.get_distance();
-    const HeldVersionPtr& version = candidate->cursor.get_version();
-    if (candidate->distance_m <= bounds_.radius_m && version &&
-        version->attributes->has_visitors()) {
-      hosts.push_back(candidate.get());
-    }
-  }
-  for (const Candidate* host : hosts) require_visitors(*host, host == focus_anchor);
-}
-
-void ViewAssembly::require_visitors(const Candidate& host, bool is_pinned) {
-  for (const VesselId vessel : host.cursor.get_version()->get_visitors()) {
-    Candidate& visitor = candidates_.require_vessel(vessel, time_, false);
-    if (visitor.motion_due_time <= time_) evaluate_candidate(visitor);
-    if (visitor.get_host() != host.cursor.get_vessel()) continue;
-    visitor.distance_m = host.distance_m;
-    visitor.is_pinned |= is_pinned;
-  }
-}
-
-bool ViewAssembly::is_covered() const {
-  return !has_focus() ||
-         (lease_.covers_focus() && context_.subscriptions.is_loaded(*lease_.get_scene()));
 }
 
 void ViewAssembly::check_landing() {
@@ -264,13 +325,15 @@ void ViewAssembly::check_landing() {
     return !subscription || context_.barriers.confirm_subscription(
                                 *subscription, landing_->barrier_id, barrier_waiter_);
   };
-
-  bool is_confirmed = confirm(lease_.get_scene());
-  for (const auto& [vessel, candidate] : candidates_.get_candidates())
-    is_confirmed &= confirm(candidate->watch);
-
-  // Before its scene has loaded, a view of a surface point has nothing to confirm.
-  if (is_confirmed && is_covered() && !landing_->barrier_time)
+  // A scene passes its barrier after it has loaded, and the watches wait to share that barrier.
+  bool is_confirmed = is_covered_;
+  if (is_covered_) {
+    is_confirmed = confirm(lease_.get_scene());
+    for (const auto& [vessel, watch] : candidates_.get_watches()) {
+      is_confirmed &= (has_focus_ || summary_.is_exact) && confirm(watch);
+    }
+  }
+  if (is_confirmed && !landing_->barrier_time)
     landing_->barrier_time = context_.feeds.get_max_log_time();
   landing_->is_assembled =
       is_confirmed && summary_.is_exact &&

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "view/candidate_set.h"
+#include "view/focus_frame.h"
 #include "view/scene_lease.h"
 
 namespace subspace {
@@ -11,9 +12,10 @@ namespace subspace {
 // landing can be assembled while the player still has another view.
 class ViewAssembly {
  public:
-  // `on_due_earlier` runs when get_due_time() is lowered from outside a refresh.
-  ViewAssembly(ViewContext& context, const v1::Focus& focus,
-               RefreshSchedule::EarlierCallback on_due_earlier);
+  // Covers the members that a refresh reads if it only delivers updates.
+  static constexpr size_t kPrefetchBytes = 448;
+
+  ViewAssembly(ViewContext& context, const v1::Focus& focus, RefreshSchedule::Owner& owner);
 
   // From now on, is_assembled() requires every write acknowledged before this call.
   void begin_landing();
@@ -21,25 +23,26 @@ class ViewAssembly {
 
   // `time` never decreases. This does nothing before the due time.
   void refresh(UniverseTime time) {
-    if (time >= get_due_time()) run_refresh(time);
+    if (time >= schedule_.get_due_time()) run_refresh(time);
   }
   // Also applies every event up to `time` that would have waited for a survey.
   void apply_events(UniverseTime time);
-  // Leaves no lag at all: every version and distance is that of `time`.
+  // Leaves no lag at all: the versions and the selection are those of `time`.
   void survey_vessels(UniverseTime time);
 
-  UniverseTime get_time() const { return time_; }
-  UniverseTime get_due_time() const { return schedule_.get_due_time(); }
-
-  bool has_focus() const { return focus_sample_.has_value(); }
+  RefreshSchedule& get_schedule() { return schedule_; }
+  bool has_focus() const { return has_focus_; }
   // False if the view extends beyond its scene, so that vessels may be missing.
-  bool is_covered() const;
+  bool is_covered() const { return is_covered_; }
   // Exact means covered, with the version of every candidate known.
   const CursorSummary& get_summary() const { return summary_; }
   bool is_assembled() const { return landing_ && landing_->is_assembled; }
 
   bool has_pair_change() const { return candidates_.has_pair_change(); }
-  void stage_changes(ViewWriter& writer, bool allows_pair_changes);
+  void stage_changes(ViewWriter& writer, bool allows_pair_changes) {
+    candidates_.stage_changes(writer, allows_pair_changes);
+  }
+  // It leaves the assembly unusable.
   void stage_empty_view(ViewWriter& writer) { candidates_.stage_empty_view(writer); }
 
  private:
@@ -50,40 +53,53 @@ class ViewAssembly {
     bool is_assembled = false;
   };
 
+  UniverseTime get_time() const { return schedule_.get_time(); }
+
   void run_refresh(UniverseTime time);
+  void advance_prompt_candidates();
+  void advance_candidate(Candidate& candidate);
+  bool lacks_withheld_visitor(const Candidate& host);
+
+  void update_geometry(bool is_survey);
   void locate_focus();
-  // Advances the cursor of `vessel`, and of its host if it is docked. Returns the last of them.
-  Candidate& require_anchor(VesselId vessel);
-  void advance_cursor(Candidate& candidate);
-  void evaluate_due_candidates();
-  void evaluate_candidate(Candidate& candidate);
-  void schedule_candidate(Candidate& candidate);
+  void follow_scene();
+  void settle_view();
+  void examine_candidate(Candidate& candidate);
+  void set_distance(Candidate& candidate, double distance_m);
+  void schedule_candidate(Candidate& candidate, UniverseTime survey_time);
   void select_view();
+  void select_near_set();
+
   void require_dependents();
-  void require_visitors(const Candidate& host, bool is_pinned);
+  // Advances `vessel`, and its host if it is docked. Returns the last of them.
+  Candidate& require_anchor(VesselId vessel);
+  void require_visitors(const Candidate& host);
 
   void check_landing();
 
+  RefreshSchedule schedule_;
   ViewContext& context_;
+  CursorSummary summary_{.is_exact = false};
+  std::unique_ptr<Landing> landing_;
+  bool has_focus_ = false;
+  bool is_covered_ = true;
+  // Whether require_dependents() and select_view() may give another result than last time.
+  bool are_dependents_stale_ = true;
+  bool is_selection_stale_ = true;
+  CandidateSet candidates_;
+
+  // The focus vessel, and the vessel that gives it its position: itself or its host.
+  Candidate* focus_candidate_ = nullptr;
+  Candidate* focus_anchor_ = nullptr;
+  // That vessel's motion, or a surface point.
+  std::optional<Motion> focus_motion_;
+  FocusFrame frame_;
+  SceneLease lease_;
+  // The scene whose first `member_count_` members are candidates.
+  const Subscription* followed_scene_ = nullptr;
+  size_t member_count_ = 0;
   VesselId focus_vessel_;
   VesselId target_vessel_;
-  RefreshSchedule schedule_;
-  SceneLease lease_;
-  CandidateSet candidates_;
-  UniverseTime time_ = kDistantPast;
-  // The version that gives the focus its position: its own, its host's, or a surface point.
-  HeldVersionPtr focus_version_;
-  std::optional<MotionSample> focus_sample_;
-  ViewBounds bounds_;
-  // When every distance has to be measured again, because the focus has a new motion.
-  UniverseTime full_survey_time_ = kEndOfTime;
-  // When the bounds have to be recomputed, because distances have changed.
-  UniverseTime selection_time_ = kDistantPast;
-  // The versions applied since they were last computed.
-  size_t unranked_version_count_ = 0;
-  CursorSummary summary_{.is_exact = false};
-
-  std::optional<Landing> landing_;
   Waiter horizon_waiter_;
   Waiter barrier_waiter_;
 };

@@ -22,7 +22,7 @@ struct ViewService::Components final : PeerHandler, FeedSet::Observer {
     for (const internal::FeedUpdate& update : message.updates()) {
       Feed* feed = context.feeds.find_feed(update.feed_id());
       if (feed == nullptr || feed->node != sender) continue;
-      if (!context.subscriptions.apply_update(*feed, update) ||
+      if (!context.subscriptions.apply_update(*feed, update, context.loop.get_time()) ||
           !context.feeds.apply_progress(*feed, update))
         return false;
       if (update.passed_barrier_id() != 0 || !update.loaded_subscriptions().empty())

@@ -20,6 +20,7 @@ struct ViewStatistics {
   // Versions written to players, in views and by tracking.
   uint64_t delivery_count = 0;
   uint64_t landing_count = 0;
+  uint64_t survey_count = 0;
   uint64_t propagation_count = 0;
   uint64_t read_count = 0;
 };

@@ -1,5 +1,6 @@
 #include "view/view_writer.h"
 
+#include <algorithm>
 #include <cmath>
 
 #include "common/bytes.h"
@@ -17,13 +18,20 @@ constexpr double kCutDistanceTolerance = 0.002;
 
 void ViewWriter::begin_landing(const v1::Focus& focus) {
   changes_.clear();
-  landing_focus_ = focus;
+  landing_focus_ = std::make_unique<v1::Focus>(focus);
 }
 
-void ViewWriter::change_version(VesselId vessel, HeldVersionPtr previous, HeldVersionPtr next) {
-  const auto change = changes_.try_emplace(vessel, Change{.sent = std::move(previous)}).first;
-  change->second.next = std::move(next);
-  if (change->second.next == change->second.sent) changes_.erase(change);
+void ViewWriter::coalesce_changes() {
+  std::ranges::stable_sort(changes_, {}, &Change::get_vessel);
+  for (Change& change : std::exchange(changes_, {})) {
+    if (changes_.empty() || changes_.back().get_vessel() != change.get_vessel()) {
+      changes_.push_back(std::move(change));
+    } else if (changes_.back().sent == change.next) {
+      changes_.pop_back();
+    } else {
+      changes_.back().next = std::move(change.next);
+    }
+  }
 }
 
 void ViewWriter::set_cut_distance(std::optional<double> distance_m) {
@@ -50,34 +58,38 @@ bool ViewWriter::has_view_update() const {
          kCutDistanceTolerance * *cut_distance_m_;
 }
 
-size_t ViewWriter::append_view_update(UniverseTime time, std::string& frame) {
-  v1::ViewUpdate other_fields;
-  other_fields.set_status(status_);
-  if (cut_distance_m_) other_fields.set_cut_distance_m(*cut_distance_m_);
-  if (landing_focus_) {
-    other_fields.set_is_landing(true);
-    *other_fields.mutable_focus() = *std::exchange(landing_focus_, std::nullopt);
+void ViewWriter::append_other_fields(std::string& frame) {
+  v1::ViewUpdate update;
+  update.set_status(status_);
+  if (cut_distance_m_) update.set_cut_distance_m(*cut_distance_m_);
+  update.set_is_landing(landing_focus_ != nullptr);
+  update.set_allocated_focus(landing_focus_.release());
+  for (const auto& [sent, next] : changes_) {
+    if (!next) update.add_left_vessel_ids(sent->vessel.value);
   }
+  update.AppendToString(&frame);
+}
 
+size_t ViewWriter::append_view_update(UniverseTime time, std::string& frame) {
   frame.push_back(kMessageTag<v1::ServerFrame::kViewFieldNumber>);
   const size_t start = frame.size();
-  for (const auto& [vessel, change] : changes_) {
-    if (change.next) {
+  size_t version_count = 0;
+  for (const auto& [sent, next] : changes_) {
+    if (next) {
       frame.push_back(kMessageTag<v1::ViewUpdate::kVersionsFieldNumber>);
-      release_version(*change.next, time, !have_equal_attributes(change.sent, change.next), frame);
-    } else {
-      other_fields.add_left_vessel_ids(vessel.value);
+      release_version(*next, time, !have_equal_attributes(sent.get(), *next), frame);
+      ++version_count;
     }
   }
-  other_fields.AppendToString(&frame);
+  if (version_count < changes_.size() || landing_focus_ || cut_distance_m_ ||
+      status_ != v1::VIEW_STATUS_COMPLETE) {
+    append_other_fields(frame);
+  }
   std::string length;
   append_varint(length, frame.size() - start);
   frame.insert(start, length);
 
-  const size_t version_count = changes_.size() - other_fields.left_vessel_ids_size();
   changes_.clear();
-  // A landing's capacity would make every later pass over the table slower.
-  if (other_fields.is_landing()) changes_.rehash(0);
   sent_status_ = status_;
   sent_cut_distance_m_ = cut_distance_m_;
   return version_count;

@@ -1,7 +1,10 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <string>
+
+#include <absl/container/inlined_vector.h>
 
 #include "common/hash_map.h"
 #include "subspace/v1/view.pb.h"
@@ -16,7 +19,11 @@ class ViewWriter {
   // Discards the pending changes of the view; the following ones replace it.
   void begin_landing(const v1::Focus& focus);
   // `previous` is the version last given here since the landing. Null means "not in the view".
-  void change_version(VesselId vessel, HeldVersionPtr previous, HeldVersionPtr next);
+  void change_version(HeldVersionPtr previous, HeldVersionPtr next) {
+    changes_.push_back({std::move(previous), std::move(next)});
+  }
+  // Call it after changing a vessel that may have had a pending change.
+  void coalesce_changes();
   void set_status(v1::ViewStatus status) { status_ = status; }
   v1::ViewStatus get_status() const { return status_; }
   void set_cut_distance(std::optional<double> distance_m);
@@ -31,16 +38,19 @@ class ViewWriter {
 
  private:
   struct Change {
+    VesselId get_vessel() const { return (next ? next : sent)->vessel; }
+
     HeldVersionPtr sent;
     HeldVersionPtr next;
   };
 
   bool has_view_update() const;
+  void append_other_fields(std::string& frame);
   size_t append_view_update(UniverseTime time, std::string& frame);
 
-  HashMap<VesselId, Change> changes_;
+  absl::InlinedVector<Change, 6> changes_;
   HashMap<VesselId, HeldVersionPtr> tracked_;
-  std::optional<v1::Focus> landing_focus_;
+  std::unique_ptr<v1::Focus> landing_focus_;
   v1::ViewStatus status_ = v1::VIEW_STATUS_INCOMPLETE;
   v1::ViewStatus sent_status_ = v1::VIEW_STATUS_INCOMPLETE;
   std::optional<uint32_t> cut_distance_m_;

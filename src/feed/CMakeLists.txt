@@ -1,0 +1,1 @@
+subspace_add_library(feed subspace_model)

@@ -1,0 +1,78 @@
+#include "feed/run_format.h"
+
+#include <bit>
+#include <type_traits>
+
+namespace subspace {
+namespace {
+
+static_assert(std::endian::native == std::endian::little);
+
+template <typename Fields>
+concept Unpadded = std::has_unique_object_representations_v<Fields>;
+
+void append_fields(const Unpadded auto& fields, std::string& output) {
+  output.append(reinterpret_cast<const char*>(&fields), sizeof(fields));
+}
+
+void read_fields(ByteReader& reader, Unpadded auto& fields) {
+  const std::string_view bytes = reader.read_bytes(sizeof(fields));
+  if (!bytes.empty()) std::memcpy(&fields, bytes.data(), sizeof(fields));
+}
+
+}  // namespace
+
+void append_run(RunHeader header, std::span<const VersionPtr> versions, bool has_attributes,
+                std::string& output) {
+  const size_t start = output.size();
+  append_fields(header, output);
+  for (const VersionPtr& version : versions)
+    append_version_record(*version, has_attributes, output);
+  header.record_bytes = output.size() - start - sizeof(header);
+  std::memcpy(&output[start], &header, sizeof(header));
+}
+
+void append_version_record(const Version& version, bool has_attributes, std::string& output) {
+  const Motion& motion = version.motion;
+  const std::string_view payload = version.payload;
+  append_fields(VersionHeader{.vessel = version.vessel,
+                              .sequence = version.sequence,
+                              .stamp = version.stamp,
+                              .pair_time = version.pair_time,
+                              .attitude = version.attitude,
+                              .epoch = motion.epoch,
+                              .position_mm = motion.position_mm,
+                              .velocity_um_s = motion.velocity_um_s,
+                              .thrust_um_s2 = motion.thrust_um_s2,
+                              .body = motion.body,
+                              .payload_size = static_cast<uint32_t>(payload.size()),
+                              .write_kind = static_cast<uint16_t>(version.write_kind),
+                              .is_landed = motion.is_landed,
+                              .has_attributes = has_attributes},
+                output);
+  if (version.is_event()) {
+    append_fields(
+        EventFields{version.actor, version.cluster_time, version.partner, version.partner_sequence},
+        output);
+  }
+  output.append(payload);
+  if (has_attributes) append_length_prefixed(output, version.attributes->get_encoded());
+}
+
+VersionRun read_run(ByteReader& reader) {
+  VersionRun run;
+  read_fields(reader, run.header);
+  run.records = reader.read_bytes(run.header.record_bytes);
+  return run;
+}
+
+VersionRecord read_version_record(ByteReader& reader) {
+  VersionRecord record;
+  read_fields(reader, record.header);
+  if (record.header.write_kind != v1::WRITE_KIND_UPDATE) read_fields(reader, record.event);
+  record.payload = reader.read_bytes(record.header.payload_size);
+  if (record.header.has_attributes != 0) record.attributes = reader.read_length_prefixed();
+  return record;
+}
+
+}  // namespace subspace

@@ -1,0 +1,92 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "common/bytes.h"
+#include "model/version.h"
+
+// Versions travel from data nodes to gateways as little-endian records of fixed layout, which both
+// ends copy without parsing. The peer protocol's version covers this format.
+
+namespace subspace {
+
+enum class RunCause : uint32_t {
+  // The head was superseded. There is no version if the write is later than every window.
+  kWrite,
+  // The vessel meets a scene, or meets it earlier. There may be no versions.
+  kContact,
+  // With no versions, the vessel does not exist before next_stamp.
+  kFetch,
+};
+
+// Precedes the records of successive retained versions of one vessel.
+struct RunHeader {
+  RunCause cause = RunCause::kWrite;
+  uint32_t record_bytes = 0;
+  VesselId vessel;
+  // The stamp of first_sequence, the time of first contact, or Fetch.start_time.
+  UniverseTime time;
+  // The stamp of the version after these. If kEndOfTime, the feed will report the next write.
+  UniverseTime next_stamp = kEndOfTime;
+  // Writes: the first of the versions that were coalesced into this one.
+  uint64_t first_sequence = 0;
+  // Contacts only.
+  uint64_t subscription_id = 0;
+};
+
+struct VersionHeader {
+  Motion get_motion() const {
+    return {epoch, position_mm, velocity_um_s, thrust_um_s2, body, is_landed != 0};
+  }
+
+  VesselId vessel;
+  uint64_t sequence = 0;
+  UniverseTime stamp;
+  ClusterTime pair_time;
+  uint64_t attitude = 0;
+  UniverseTime epoch;
+  std::array<int64_t, 3> position_mm{};
+  std::array<int64_t, 3> velocity_um_s{};
+  std::array<int32_t, 3> thrust_um_s2{};
+  BodyId body;
+  uint32_t payload_size = 0;
+  // A v1::WriteKind.
+  uint16_t write_kind = 0;
+  uint8_t is_landed = 0;
+  uint8_t has_attributes = 0;
+};
+
+struct EventFields {
+  PlayerId actor;
+  ClusterTime cluster_time;
+  VesselId partner;
+  uint64_t partner_sequence = 0;
+};
+
+// The parts of a record in their order. An update has no `event`. The views point into the input.
+struct VersionRecord {
+  VersionHeader header;
+  EventFields event;
+  std::string_view payload;
+  // A v1::VesselAttributes. A write omits those that the version before first_sequence has.
+  std::optional<std::string_view> attributes;
+};
+
+struct VersionRun {
+  RunHeader header;
+  std::string_view records;
+};
+
+// It sets header.record_bytes.
+void append_run(RunHeader header, std::span<const VersionPtr> versions, bool has_attributes,
+                std::string& output);
+void append_version_record(const Version& version, bool has_attributes, std::string& output);
+
+// Both set reader.has_failed() if the input is truncated.
+VersionRun read_run(ByteReader& reader);
+VersionRecord read_version_record(ByteReader& reader);
+
+}  // namespace subspace

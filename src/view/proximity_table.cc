@@ -1,0 +1,89 @@
+#include "view/proximity_table.h"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+
+namespace subspace {
+namespace {
+
+// A vessel within this fraction of a boundary may be on either side.
+constexpr double kBoundaryTolerance = 0.004;
+
+constexpr uint32_t kIndexMask = (1U << 31) - 1;
+
+// Pinned first, then by distance, and a host before its visitors. Non-negative floats are ordered
+// like their bits.
+uint64_t get_rank(const Proximity& row, uint32_t index) {
+  return uint64_t{!row.is_pinned} << 63 | uint64_t{std::bit_cast<uint32_t>(row.distance_m)} << 32 |
+         uint64_t{row.is_visitor} << 31 | index;
+}
+
+}  // namespace
+
+double ProximityTable::get_margin(double distance_m) const {
+  // Inside a cut view the radius still matters: it decides whether the view is cut at all.
+  const double margin_m =
+      std::min(std::abs(distance_m - get_reach()), std::abs(distance_m - radius_m_));
+  return std::max(margin_m, kBoundaryTolerance * get_reach());
+}
+
+bool ProximityTable::set_distance(uint32_t index, float distance_m) {
+  Proximity& row = rows_[index];
+  const float previous_m = std::exchange(row.distance_m, distance_m);
+  return previous_m != distance_m &&
+         ((previous_m <= radius_m_) != (distance_m <= radius_m_) ||
+          (!row.is_pinned && row.is_in_view != (distance_m < get_reach())));
+}
+
+std::vector<uint32_t> ProximityTable::select_vessels() {
+  size_t count = 0;
+  size_t pinned_count = 0;
+  for (const Proximity& row : rows_) {
+    count += is_in_range(row);
+    pinned_count += row.is_pinned && is_in_range(row);
+  }
+  cut_distance_m_.reset();
+  uint64_t first_cut_rank = std::numeric_limits<uint64_t>::max();
+  if (const size_t view_size = std::max<size_t>(settings_.max_view_size(), pinned_count);
+      count > view_size) {
+    std::vector<uint64_t> ranks;
+    ranks.reserve(count);
+    for (uint32_t index = 0; index < rows_.size(); ++index) {
+      if (is_in_range(rows_[index])) ranks.push_back(get_rank(rows_[index], index));
+    }
+    const auto first_cut = ranks.begin() + static_cast<ptrdiff_t>(view_size);
+    std::nth_element(ranks.begin(), first_cut, ranks.end());
+    first_cut_rank = *first_cut;
+    // Halfway between the two sides, the distance stays true for longest as vessels move.
+    const Proximity& last_kept = rows_[*std::max_element(ranks.begin(), first_cut) & kIndexMask];
+    const double outer_m = rows_[first_cut_rank & kIndexMask].distance_m;
+    cut_distance_m_ = last_kept.is_pinned ? outer_m : (last_kept.distance_m + outer_m) / 2;
+  }
+
+  std::vector<uint32_t> changed_indexes;
+  for (uint32_t index = 0; index < rows_.size(); ++index) {
+    Proximity& row = rows_[index];
+    const bool is_in_view = is_in_range(row) && get_rank(row, index) < first_cut_rank;
+    if (std::exchange(row.is_in_view, is_in_view) != is_in_view) changed_indexes.push_back(index);
+  }
+  return changed_indexes;
+}
+
+bool ProximityTable::select_near_set() {
+  // The extra quarter covers vessels that change places between two surveys.
+  const ptrdiff_t near_count = settings_.near_set_size() + settings_.near_set_size() / 4;
+  const auto competes = [](const Proximity& row) { return row.is_active && !row.is_pinned; };
+  float distance_m = kInfiniteDistance;
+  if (std::ranges::count_if(rows_, competes) > near_count) {
+    std::vector<float> distances;
+    for (const Proximity& row : rows_) {
+      if (competes(row)) distances.push_back(row.distance_m);
+    }
+    std::ranges::nth_element(distances, distances.begin() + near_count);
+    distance_m = distances[near_count];
+  }
+  return std::exchange(near_distance_m_, distance_m) != distance_m;
+}
+
+}  // namespace subspace

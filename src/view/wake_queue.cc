@@ -1,0 +1,78 @@
+#include "view/wake_queue.h"
+
+#include <algorithm>
+
+namespace subspace {
+namespace {
+
+constexpr Milliseconds kMinTickInterval = 8ms;
+// A slice ends at whichever limit comes first; a landing costs a hundred times an idle wake-up.
+constexpr int kMaxSliceSize = 64;
+constexpr Duration kMaxSliceDuration = 300us;
+
+}  // namespace
+
+WakeQueue::Alarm::Alarm(WakeQueue& queue, Task on_wake)
+    : queue_(queue), index_(queue.alarms_.size()), waiter_(std::move(on_wake)) {
+  queue.alarms_.push_back(this);
+  queue.times_.push_back(kNever);
+}
+
+WakeQueue::Alarm::~Alarm() {
+  queue_.alarms_.back()->index_ = index_;
+  queue_.alarms_[index_] = queue_.alarms_.back();
+  queue_.times_[index_] = queue_.times_.back();
+  queue_.alarms_.pop_back();
+  queue_.times_.pop_back();
+}
+
+void WakeQueue::Alarm::set_time(ClusterTime time) {
+  if (std::exchange(time_, time) == time) return;
+  queue_.times_[index_] = time;
+  queue_.schedule_tick(time);
+}
+
+WakeQueue::WakeQueue(EventLoop& loop, const ClusterClock& clock)
+    : loop_(loop),
+      clock_(clock),
+      tick_timer_(loop, [this] { run_tick(); }),
+      slice_timer_(loop, [this] { run_slice(); }) {}
+
+void WakeQueue::enqueue_waiter(Waiter& waiter) {
+  if (waiter.is_linked()) return;
+  due_waiters_.add_waiter(waiter);
+  if (!slice_timer_.is_running()) slice_timer_.start(0ms);
+}
+
+void WakeQueue::schedule_tick(ClusterTime time) {
+  time = std::max(time, last_tick_time_ + kMinTickInterval);
+  if (time >= next_tick_time_) return;
+  next_tick_time_ = time;
+  tick_timer_.start(std::max(time - clock_.get_time(), 0ms));
+}
+
+void WakeQueue::run_tick() {
+  last_tick_time_ = clock_.get_time();
+  next_tick_time_ = kNever;
+  ClusterTime earliest = kNever;
+  for (size_t index = 0; index < times_.size(); ++index) {
+    if (times_[index] <= last_tick_time_) {
+      alarms_[index]->time_ = times_[index] = kNever;
+      enqueue_waiter(alarms_[index]->waiter_);
+    }
+    earliest = std::min(earliest, times_[index]);
+  }
+  schedule_tick(earliest);
+}
+
+void WakeQueue::run_slice() {
+  const MonotonicTime deadline = loop_.get_time() + kMaxSliceDuration;
+  for (int count = 0;
+       count < kMaxSliceSize && due_waiters_.has_waiters() && loop_.get_time() < deadline;
+       ++count) {
+    due_waiters_.notify_first();
+  }
+  if (due_waiters_.has_waiters()) slice_timer_.start(0ms);
+}
+
+}  // namespace subspace
