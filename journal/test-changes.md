@@ -11,7 +11,7 @@ ran nothing.
 | Look-ups beyond 4.6e15 m are skipped | ac81843 | Weaker: the guarantee was narrowed |
 | Client-stamped writes skip the lead limit | d3a20aa | Weaker, reverted in 28daea2 |
 | The lead limit is compared with the stamp | 17a959a | Correct rule, new tolerance of over 2 s |
-| Cut views between landings have no required members | 2d76955 | **Weaker than the guarantee; open** |
+| Cut views between landings have no required members | 2d76955 | Weaker than the guarantee; replaced, see the second review |
 | Log fuzzer | da2a70a | Records: sound replacement. Header: weaker |
 | Token fuzzer | da2a70a | Stricter |
 | Slow-disk threshold | fcc5fe5 | Sound; no predecessor to compare |
@@ -51,7 +51,7 @@ missing from a cut view between landings, however near and for however long. The
 eligible vessels, not shown ones, so it does not help. Landings, uncut views, extra members and outdated
 versions are checked as before. `tests/unit/view/full_scan_test.cc` enforces the 1 s bound on cut views,
 but not on a whole cluster. An equally strict check would require every vessel within the smallest cut
-distance of the lag interval. It is not written.
+distance of the lag interval. The second review replaced it.
 
 ## Fuzzers
 
@@ -78,3 +78,64 @@ acknowledged launches is intact. **Not caught:** a client that is stranded when 
 dies during one connection. That is a real limitation, stated in docs/operations.md: clients learn
 addresses only at login. The simulator's `kPermanentNode` avoids it too. Sending address changes to
 connected clients would remove the limitation and both workarounds.
+
+## Second review
+
+Another reviewer, who had written neither the server nor any of these changes, read the rest, and replaced
+those that were weaker than the guarantees need.
+
+| change | commit | verdict |
+|---|---|---|
+| A ceiling may shorten a follower's warp | 414a125 | Correct rule, too broad; **replaced** |
+| Cleanup may delete a vessel between two pages | 1393678 | Sound |
+| A consecutive chat message consumes no join | 6b8af86 | Weaker; **replaced** |
+| A retry takes the earliest time of its attempts; a warp starts where it was decided | 6b8af86 | Sound |
+| A retry after `request_retention_ms` is a second request | f3c0631 | Sound |
+| The scan budget was halved, which the commit message omits | f3c0631 | Weaker; **replaced** |
+| A thrusting vessel has no known position between landings | d31da5c | Weaker; **replaced** |
+| Unknown relaunches, an escaped focus, the frame with `disconnect` | d31da5c | Sound |
+| Detail may expire between two pages, in the checker and the restore check | 2961c4a | Sound |
+| The descriptor exhaustion test is skipped under UBSan | 2086cff | Accepted |
+| The SDK test waits for the stamp before `GetVessel` | 28daea2 | Allowed by the guarantees |
+| A `STALE` update counts as answered | 670ff3a | Accepted |
+
+**Ceilings.** Any ceiling that had ever been requested excused a follower: a deleted one, one beyond the
+end of the target's warp, and, for a request of unknown outcome, one in any subspace. Now it must be the
+follower's subspace, not certainly replaced, and not beyond the target. Only an unknown request that names
+a time still matches any subspace.
+
+**Deletion between pages.** The exemption needs a removal that was not refused and is at or before the
+floor, and a listing that never reached its last page. A truncated listing of any other vessel still fails,
+on its last acknowledged write and on the vessel count.
+
+**Rejoins.** A join at the reader's current position left an unused start sequence for ever, which excused
+one later replay of the channel: duplicates. Starts now expire with the first message after the frame that
+answers the last join.
+
+**Retries.** The earliest time differs from the first only if a player's time decreased, which is checked
+by itself. The `once` guarantee ends with the retention, and a unit test holds both sides of that boundary.
+
+**Thrust.** The exemption skipped the whole view of every thrusting focus. The position now has an error
+bound instead: the most that 5 s of that thrust can move the vessel.
+
+**Expiry between pages.** The substitute must be a returned version that bounds everything up to the
+dropped one, and is tried only at a page boundary. Three unit tests cover both sides.
+
+**UBSan.** Its vptr check opens a pipe, so it cannot run without descriptors. The release build runs the
+unchanged assertions. **Not caught:** a memory error on that one path.
+
+**`GetVessel`.** A look-up is answered at the reader's time, and no-future forbids showing a later stamp.
+Equal clocks do not mean that two players are told equal times at one instant, and no guarantee orders a
+look-up after another player's acknowledgement. So the old test asserted more than is promised. What is
+promised stays checked: the reply states its time, that time is not before any that the reader had been
+told, and the reply reflects every acknowledged write up to it. The test waits for the stamp, not for the
+result, so it asserts exactly that. A landing has the same property.
+
+**`STALE`.** It is a refusal by a rule, its wait is still measured, and the checker requires a witness. A
+`steady` run at scale 0.02 had 2 among 86,580 updates, too few to move a p99.9.
+
+**Cut views.** The first review proposed the smallest stated cut distance of the lag interval. That trusts
+the server's figure, and cannot tell growth by a removal from growth by motion. The checker now computes a
+lower bound on the true cut distance over the last second from its own positions, and requires every
+vessel that stayed within 99% of it. The allowed lag had also been 6 s of universe time, not 1 s: 1.5 s
+times `max_view_warp_rate`, at any rate.

@@ -66,8 +66,10 @@ void RunRecord::read_back_and_check() {
       recorder_.get_record(),
       {.max_clock_drift_ppm = config.cluster.loop.max_clock_drift_ppm,
        .total_clock_steps = std::chrono::ceil<Milliseconds>(context_.total_clock_step),
-       .checks_view_lag = !config.options.has_faults,
-       .max_view_lag = 1500ms,
+       .checks_lag = !config.options.has_faults,
+       // The limit of update_delivery at the 99.9th percentile.
+       .max_delivery_delay = 400ms,
+       .expects_immediate_delivery = !config.changes_membership,
        .expects_no_pilots = true});
   if (!result.ok()) return context_.add_failure("checker: " + result.status().ToString());
   for (const checker::Violation& violation : result->violations) {

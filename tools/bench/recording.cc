@@ -16,9 +16,14 @@ StatusOr<Recording> Recording::open(const std::filesystem::path& directory,
 }
 
 Status read_back_universe(const std::filesystem::path& directory, const ClusterAccess& access) {
-  SUBSPACE_ASSIGN_OR_RETURN(const ClientRuntime runtime, access.make_runtime());
-  SUBSPACE_ASSIGN_OR_RETURN(ClientOptions options, access.make_operator_options());
-  return checker::read_back(directory, runtime, std::move(options));
+  const auto make_connection = [&]() -> StatusOr<checker::OperatorConnection> {
+    SUBSPACE_ASSIGN_OR_RETURN(ClientRuntime runtime, access.make_runtime());
+    SUBSPACE_ASSIGN_OR_RETURN(ClientOptions options, access.make_operator_options());
+    return checker::OperatorConnection{std::move(runtime), std::move(options)};
+  };
+  // The nodes may need the other half of the cores.
+  return checker::read_back(directory, make_connection,
+                            std::max(std::thread::hardware_concurrency() / 2, 1U));
 }
 
 StatusOr<checker::CheckResult> check_recording(const std::filesystem::path& directory,

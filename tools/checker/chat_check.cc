@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "checker/stated_clock.h"
+
 namespace subspace::checker {
 namespace {
 
@@ -78,16 +80,36 @@ void check_channel(const Run& run, const Channel& channel, Findings& findings) {
   }
 }
 
-void ChatReaderCheck::on_join_sent(const v1::JoinChannel& join) {
-  if (!join.has_after_sequence()) return;
-  subscriptions_[hash_channel(join.channel())].start_sequences.push_back(join.after_sequence());
+void ChatReaderCheck::on_join_sent(uint64_t request_id, const v1::JoinChannel& join) {
+  Subscription& subscription = subscriptions_[hash_channel(join.channel())];
+  ++subscription.unanswered_join_count;
+  subscription.join_request_id = request_id;
+  subscription.joined_at = kNever;
+  if (join.has_after_sequence()) subscription.start_sequences.push_back(join.after_sequence());
 }
 
-void ChatReaderCheck::on_result(const SentRequest& sent, const v1::ChatResult& result) {
+void ChatReaderCheck::on_leave_sent(const v1::LeaveChannel& leave) {
+  Subscription& subscription = subscriptions_[hash_channel(leave.channel())];
+  subscription.join_request_id = 0;
+  subscription.joined_at = kNever;
+}
+
+void ChatReaderCheck::on_result(const SentRequest& sent, const v1::ChatResult& result,
+                                MonotonicTime received_at) {
   if (sent.content.has_read_chat()) check_page(sent, result);
   if (!sent.content.has_join_channel()) return;
   const v1::JoinChannel& join = sent.content.join_channel();
-  std::vector<uint64_t>& starts = subscriptions_[hash_channel(join.channel())].start_sequences;
+  Subscription& subscription = subscriptions_[hash_channel(join.channel())];
+  --subscription.unanswered_join_count;
+  subscription.answered_at = received_at;
+  if (subscription.join_request_id == sent.content.request_id() &&
+      !run_.group_removals.contains({player_id_, join.channel().group_id()})) {
+    subscription.joined_at = received_at;
+    subscription.position =
+        std::max(subscription.position,
+                 join.has_after_sequence() ? join.after_sequence() : result.sequence());
+  }
+  std::vector<uint64_t>& starts = subscription.start_sequences;
   if (!join.has_after_sequence() || join.after_sequence() > result.sequence()) {
     starts.push_back(result.sequence());
   } else if (join.after_sequence() < result.expired_sequence()) {
@@ -95,10 +117,21 @@ void ChatReaderCheck::on_result(const SentRequest& sent, const v1::ChatResult& r
   }
 }
 
-void ChatReaderCheck::on_message(const ChatDigest& message) {
+void ChatReaderCheck::on_message(const ChatDigest& message, MonotonicTime received_at) {
   check_content(message);
-  auto& [last_sequence, starts] = subscriptions_[message.channel_hash];
-  const std::optional<uint64_t> previous = std::exchange(last_sequence, message.sequence);
+  Subscription& subscription = subscriptions_[message.channel_hash];
+  subscription.position = std::max(subscription.position, message.sequence);
+  check_order(subscription, message);
+  // Only up to the frame of its reply can a message precede the restart that a join causes.
+  if (subscription.unanswered_join_count == 0 && received_at > subscription.answered_at) {
+    subscription.start_sequences.clear();
+  }
+}
+
+void ChatReaderCheck::check_order(Subscription& subscription, const ChatDigest& message) {
+  std::vector<uint64_t>& starts = subscription.start_sequences;
+  const std::optional<uint64_t> previous =
+      std::exchange(subscription.last_sequence, message.sequence);
   if (previous == message.sequence - 1) return;
   if (const auto start = std::ranges::find(starts, message.sequence - 1); start != starts.end()) {
     starts.erase(start);
@@ -129,6 +162,22 @@ void ChatReaderCheck::check_content(const ChatDigest& message) {
   if (!is_valid) {
     findings_.report(kChatOrder, "message {} of {} does not read back as player {} received it",
                      message.sequence, channel.name, player_id_);
+  }
+}
+
+void ChatReaderCheck::check_lag(MonotonicTime real_time) {
+  const MonotonicTime barrier = real_time - run_.options.max_delivery_delay - kMaxLag;
+  for (const auto& [hash, subscription] : subscriptions_) {
+    if (subscription.joined_at >= barrier) continue;
+    findings_.add_count("chat_subscriptions");
+    const Channel& channel = run_.channels.at(hash);
+    const auto next = channel.acknowledgement_times.find(
+        std::max(subscription.position, channel.expired_sequence) + 1);
+    if (next != channel.acknowledgement_times.end() && next->second < barrier) {
+      findings_.report(
+          kChatOrder, "player {} lacks message {} of {} at {}; it was acknowledged at {}",
+          player_id_, next->first, channel.name, describe(real_time), describe(next->second));
+    }
   }
 }
 

@@ -32,18 +32,20 @@ void check_final_status(const Run& run, Findings& findings) {
 
 // A server that refuses everything breaks no other guarantee.
 template <typename Sent, typename Predicate>
-void check_progress(const Run& run, const std::deque<Sent>& requests, std::string_view name,
-                    Predicate is_selected, Findings& findings) {
+void check_progress(const Run& run, StableVector<Sent> StreamStorage::* requests,
+                    std::string_view name, Predicate is_selected, Findings& findings) {
   uint64_t sent_count = 0;
   bool has_acknowledgement = false;
-  for (const Sent& sent : requests) {
-    if (sent.player_id == 0 || !std::invoke(is_selected, sent.content)) continue;
-    ++sent_count;
-    has_acknowledgement |= sent.is_acknowledged();
-    if (!sent.is_unknown() || sent.has_late_retry) continue;
-    findings.add_count("unknown_outcomes");
-    if (run.options.expects_all_outcomes) {
-      findings.report(kLiveness, "{} has no outcome", describe(sent));
+  for (const StreamStorage& stream : run.streams) {
+    for (const Sent& sent : stream.*requests) {
+      if (sent.player_id == 0 || !std::invoke(is_selected, sent.content)) continue;
+      ++sent_count;
+      has_acknowledgement |= sent.is_acknowledged();
+      if (!sent.is_unknown() || sent.has_late_retry) continue;
+      findings.add_count("unknown_outcomes");
+      if (run.options.expects_all_outcomes) {
+        findings.report(kLiveness, "{} has no outcome", describe(sent));
+      }
     }
   }
   if (sent_count >= kMinRequestsForProgress && !has_acknowledgement) {
@@ -52,9 +54,11 @@ void check_progress(const Run& run, const std::deque<Sent>& requests, std::strin
 }
 
 void check_liveness(const Run& run, Findings& findings) {
-  check_progress(run, run.updates, "updates", [](const auto&) { return true; }, findings);
-  check_progress(run, run.requests, "events", get_write_kind, findings);
-  check_progress(run, run.requests, "chat messages", &v1::Request::has_send_chat, findings);
+  check_progress(
+      run, &StreamStorage::updates, "updates", [](const auto&) { return true; }, findings);
+  check_progress(run, &StreamStorage::requests, "events", get_write_kind, findings);
+  check_progress(run, &StreamStorage::requests, "chat messages", &v1::Request::has_send_chat,
+                 findings);
   if (run.focus_request_count >= kMinRequestsForProgress &&
       findings.get_result().counts["views"] == 0) {
     findings.report(kLiveness, "none of {} requests for a focus led to a complete view",
@@ -71,6 +75,8 @@ StatusOr<CheckResult> check_record(const Record& record, const CheckOptions& opt
   for (const char* name : {"writes", "views", "chat_messages", "refusals"})
     findings.add_count(name, 0);
   findings.add_count("frames", run.frame_count);
+  findings.add_count("listings", run.listing_count);
+  findings.add_count("sampling_seed", options.sampling_seed);
 
   match_writes(run, findings);
   findings.run_in_parallel(run.vessels.size(), [&](size_t index, Findings& thread_findings) {

@@ -19,12 +19,18 @@ struct CheckOptions {
   // The sum of all forward steps of the nodes' monotonic clocks.
   Milliseconds total_clock_steps = 0ms;
 
-  // Checks views between landings, which may lag by `max_view_lag` of real time. Turn it off if
-  // faults or overload can delay a node for longer.
-  bool checks_view_lag = false;
-  Milliseconds max_view_lag = 3s;
-  // The number of vessel positions that full scans may compute. Views are sampled to fit.
-  uint64_t scan_budget = 100'000'000;
+  // Checks that views between landings, tracking and chat are up to date. Turn it off if faults or
+  // overload can delay a message for longer than `max_delivery_delay`.
+  bool checks_lag = false;
+  // From the acknowledgement of a write to its arrival, where the server may add no lag.
+  Milliseconds max_delivery_delay = 100ms;
+  // If false, near updates and events may lag like other writes, as they do while replicas move.
+  bool expects_immediate_delivery = true;
+
+  // About this many landings, and as many views between landings, are scanned for missing vessels.
+  uint64_t max_scan_count = 20'000;
+  // Selects the views and listings to scan, if there are too many.
+  uint64_t sampling_seed = 1;
 
   // False if the universe has vessels or chat messages from before the record.
   bool is_record_complete = true;

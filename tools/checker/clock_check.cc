@@ -66,15 +66,28 @@ bool can_have_requested(const Player& player, int64_t subspace, MonotonicTime re
   });
 }
 
+// Whether a later request had certainly replaced or deleted `event` before `sent` was sent.
+bool is_replaced(const Run& run, const SentRequest& event, const SentRequest& sent) {
+  const std::string& name = event.content.operator_request().set_event().name();
+  return std::ranges::any_of(run.events, [&](const SentRequest* other) {
+    return other->content.operator_request().set_event().name() == name &&
+           other->sent_at > event.acknowledged_at && other->acknowledged_at < sent.sent_at;
+  });
+}
+
 // A ceiling that is set after the target's warp began shortens only the follower's.
-bool can_be_ceiling(const Run& run, int64_t subspace_id, MonotonicTime real_time) {
+bool can_end_at_ceiling(const Run& run, const SentRequest& sync, const Player& target) {
+  const int64_t subspace_id = sync.reply.clock().subspace_id();
+  if (subspace_id > get_max_subspace(target, sync.acknowledged_at)) return false;
   return std::ranges::any_of(run.events, [&](const SentRequest* event) {
-    if (event->is_refused || event->sent_at > real_time) return false;
-    if (event->is_unknown()) return event->content.operator_request().set_event().is_ceiling();
-    const auto& subspaces = event->reply.operator_result().subspaces().subspaces();
-    return std::any_of(subspaces.begin(), subspaces.end(), [&](const v1::Subspace& subspace) {
-      return subspace.is_ceiling() && subspace.subspace_id() == subspace_id;
-    });
+    const v1::SetEvent& request = event->content.operator_request().set_event();
+    if (!request.is_ceiling() || event->is_refused || event->sent_at > sync.acknowledged_at ||
+        is_replaced(run, *event, sync)) {
+      return false;
+    }
+    if (event->is_unknown()) return request.has_time() || request.subspace_id() == subspace_id;
+    return std::ranges::count(event->reply.operator_result().subspaces().subspaces(), subspace_id,
+                              &v1::Subspace::subspace_id) > 0;
   });
 }
 
@@ -96,13 +109,15 @@ void check_granted_request(const Run& run, const SentRequest& sent, Findings& fi
   }
   if (const auto leader = run.players.find(request.sync().player_id());
       result.is_warping() && leader != run.players.end() &&
-      !can_be_ceiling(run, result.subspace_id(), sent.acknowledged_at) &&
+      !can_end_at_ceiling(run, sent, leader->second) &&
       !can_have_requested(leader->second, result.subspace_id(), sent.acknowledged_at)) {
     findings.report(kClockRules, "{} ends in subspace {}, but no warp of its target does",
                     describe(sent), result.subspace_id());
   }
   check_against_events(run, sent, findings);
 }
+
+}  // namespace
 
 bool can_be_moved_by_operator(const Run& run, uint64_t player_id, MonotonicTime real_time) {
   return run.erased_player_ids.contains(player_id) ||
@@ -113,8 +128,6 @@ bool can_be_moved_by_operator(const Run& run, uint64_t player_id, MonotonicTime 
                    operation.change_account().player_id() == player_id);
          });
 }
-
-}  // namespace
 
 void check_clocks(const Run& run, uint64_t player_id, const Player& player, Findings& findings) {
   for (const SentRequest* sent : player.clock_requests) {
@@ -165,9 +178,7 @@ TimeCheck::TimeCheck(const Run& run, const Connection& connection, Findings& fin
   }
 }
 
-void TimeCheck::on_frame(MonotonicTime received_at, const RecordedFrame& frame) {
-  const int64_t time = frame.universe_time;
-  if (frame.clock) clock_ = *frame.clock;
+void TimeCheck::on_frame(MonotonicTime received_at, int64_t time, const v1::Clock& clock) {
   if (time < time_) {
     findings_.report(kMonotonic, "player {} was told time {} at {}, after time {}", player_id_,
                      time, describe(received_at), time_);
@@ -184,11 +195,11 @@ void TimeCheck::on_frame(MonotonicTime received_at, const RecordedFrame& frame) 
     later_connections_.pop_back();
   }
   const int64_t max_cluster_time = run_.get_max_cluster_time(received_at);
-  if (!is_clock_value(clock_, time) || to_cluster_time(clock_, time) > max_cluster_time) {
+  if (!is_clock_value(clock, time) || to_cluster_time(clock, time) > max_cluster_time) {
     findings_.report(kClockRules,
                      "player {} was told time {} at {}, which the clock {{{}}} does not give for "
                      "any cluster time up to {}",
-                     player_id_, time, describe(received_at), clock_.ShortDebugString(),
+                     player_id_, time, describe(received_at), clock.ShortDebugString(),
                      max_cluster_time);
   }
 }

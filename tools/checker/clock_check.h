@@ -10,12 +10,14 @@ void check_clocks(const Run& run, uint64_t player_id, const Player& player, Find
 // An upper bound on the subspace of any write that the player made before `real_time`.
 int64_t get_max_subspace(const Player& player, MonotonicTime real_time);
 
+bool can_be_moved_by_operator(const Run& run, uint64_t player_id, MonotonicTime real_time);
+
 // Checks the times that one connection is told.
 class TimeCheck {
  public:
   TimeCheck(const Run& run, const Connection& connection, Findings& findings);
 
-  void on_frame(MonotonicTime received_at, const RecordedFrame& frame);
+  void on_frame(MonotonicTime received_at, int64_t time, const v1::Clock& clock);
 
  private:
   const Run& run_;
@@ -25,7 +27,6 @@ class TimeCheck {
   // begin after it. The next to begin is last.
   std::vector<const Connection*> later_connections_;
   int64_t time_;
-  v1::Clock clock_;
 };
 
 }  // namespace subspace::checker

@@ -72,6 +72,10 @@ uint64_t hash_channel(const v1::Channel& channel) {
                        channel.player_id());
 }
 
+uint64_t hash_sample(uint64_t seed, uint64_t player_id, uint64_t item) {
+  return hash_integers(seed, player_id, item);
+}
+
 std::string hash_definition(std::string_view definition) {
   if (definition.empty()) return {};
   std::string hash(SHA256_DIGEST_LENGTH, '\0');

@@ -52,6 +52,8 @@ uint32_t hash_state(const v1::VesselState& state, Form form);
 uint32_t hash_attributes(const v1::VesselAttributes& attributes);
 uint32_t hash_text(std::string_view text);
 uint64_t hash_channel(const v1::Channel& channel);
+// A pseudorandom number that decides whether one item of a player is sampled.
+uint64_t hash_sample(uint64_t seed, uint64_t player_id, uint64_t item);
 // SHA-256, or empty for an empty `definition`.
 std::string hash_definition(std::string_view definition);
 VersionDigest make_digest(const v1::VesselVersion& version, Form form);

@@ -1,22 +1,14 @@
 #include "checker/findings.h"
 
-#include <atomic>
-#include <thread>
+#include "checker/parallel.h"
 
 namespace subspace::checker {
 
 void Findings::run_in_parallel(size_t count, const std::function<void(size_t, Findings&)>& check) {
-  std::atomic<size_t> next_index = 0;
-  const auto run_checks = [&](Findings& findings) {
-    for (size_t index = next_index++; index < count; index = next_index++) check(index, findings);
-  };
   std::vector<Findings> others(std::max<size_t>(options_.thread_count, 1) - 1, Findings(options_));
-  {
-    std::vector<std::jthread> threads;
-    threads.reserve(others.size());
-    for (Findings& other : others) threads.emplace_back(run_checks, std::ref(other));
-    run_checks(*this);
-  }
+  run_on_threads(options_.thread_count, count, [&](size_t index, size_t thread_index) {
+    check(index, thread_index == 0 ? *this : others[thread_index - 1]);
+  });
   for (const Findings& other : others) {
     result_.violation_count += other.result_.violation_count;
     for (const Violation& violation : other.result_.violations) keep_violation(violation);

@@ -2,6 +2,7 @@
 #include "checker/checks.h"
 #include "checker/clock_check.h"
 #include "checker/reply_check.h"
+#include "checker/stamp_check.h"
 #include "checker/view_check.h"
 #include "common/check.h"
 
@@ -9,40 +10,60 @@ namespace subspace::checker {
 namespace {
 
 struct ConnectionChecks {
+  ConnectionChecks(const Run& run, const Connection& connection, std::vector<ViewSample>& samples,
+                   Findings& findings)
+      : time(run, connection, findings),
+        view(run, connection, clock, samples, findings),
+        chat(run, connection.player_id, findings),
+        stamp(run, connection, clock, findings) {}
+
+  StatedClock clock;
   TimeCheck time;
   ViewCheck view;
   ChatReaderCheck chat;
+  StampCheck stamp;
 };
 
 class FrameChecker final : public StreamVisitor {
  public:
-  FrameChecker(const Run& run, size_t stream_index, ViewSampler& sampler, Findings& findings)
+  FrameChecker(const Run& run, size_t stream_index, std::vector<ViewSample>& samples,
+               Findings& findings)
       : run_(run),
-        connections_(run.connections[stream_index]),
-        sampler_(sampler),
+        connections_(run.streams[stream_index].connections),
+        samples_(samples),
         findings_(findings),
         checks_(connections_.size()) {}
 
   void on_request(const EntryHeader& header, const v1::Request& request) override {
     const auto& checks = checks_[header.connection_index];
-    if (checks && request.has_join_channel()) checks->chat.on_join_sent(request.join_channel());
+    if (!checks) return;
+    if (request.has_join_channel())
+      checks->chat.on_join_sent(request.request_id(), request.join_channel());
+    if (request.has_leave_channel()) checks->chat.on_leave_sent(request.leave_channel());
+    if (request.has_track()) checks->view.on_track_sent(request.request_id(), header.real_time);
   }
 
   void on_frame(const EntryHeader& header, const RecordedFrame& frame) override {
     const Connection& connection = connections_[header.connection_index];
     auto& checks = checks_[header.connection_index];
     if (frame.welcome && connection.player_id != 0) {
-      checks = std::make_unique<ConnectionChecks>(
-          ConnectionChecks{{run_, connection, findings_},
-                           {run_, connection, sampler_, findings_},
-                           {run_, connection.player_id, findings_}});
+      checks = std::make_unique<ConnectionChecks>(run_, connection, samples_, findings_);
     }
     if (!checks) return;
-    checks->time.on_frame(header.real_time, frame);
+    checks->clock.on_frame(frame);
+    checks->time.on_frame(header.real_time, frame.universe_time, checks->clock.get_clock());
     checks->view.on_frame(header.real_time, frame);
-    check_replies(connection, header.real_time, frame, checks->chat);
-    for (const ChatDigest& message : frame.chat_messages) checks->chat.on_message(message);
+    const Read read{"reply", connection.player_id, frame.universe_time, header.real_time};
+    check_replies(connection, read, frame, *checks);
+    for (const ChatDigest& message : frame.chat_messages) {
+      checks->chat.on_message(message, header.real_time);
+    }
     for (const ChatDigest& message : frame.chat_redactions) checks->chat.check_content(message);
+    if (run_.options.checks_lag && !frame.disconnect &&
+        is_sampled(run_.options, read, run_.frame_count)) {
+      checks->view.check_lag();
+      checks->chat.check_lag(header.real_time);
+    }
     delivery_count_ +=
         frame.tracked_versions.size() + (frame.has_view ? frame.view.versions.size() : 0);
   }
@@ -50,21 +71,15 @@ class FrameChecker final : public StreamVisitor {
   uint64_t get_delivery_count() const { return delivery_count_; }
 
  private:
-  void check_replies(const Connection& connection, MonotonicTime received_at,
-                     const RecordedFrame& frame, ChatReaderCheck& chat) {
-    const Read read{"reply", connection.player_id, frame.universe_time, received_at};
-    for (const UpdateAcknowledgement& acknowledgement : frame.acknowledgements) {
-      const Outcome* request = run_.find_outcome(connection, acknowledgement.request_id);
-      if (request != nullptr && request->is_update &&
-          static_cast<const SentUpdate*>(request)->content.stamp > read.time) {
-        findings_.report(kWriteRules, "{} accepts {}", describe(read), describe(*request));
-      }
-    }
+  void check_replies(const Connection& connection, const Read& read, const RecordedFrame& frame,
+                     ConnectionChecks& checks) {
+    checks.stamp.on_frame(read, frame);
     for (const v1::Reply& reply : frame.replies) {
-      const Outcome* request = run_.find_outcome(connection, reply.request_id());
+      const Outcome* request = connection.find_outcome(reply.request_id());
       if (request == nullptr) continue;
       if (reply.has_chat() && !request->is_update) {
-        chat.on_result(static_cast<const SentRequest&>(*request), reply.chat());
+        checks.chat.on_result(static_cast<const SentRequest&>(*request), reply.chat(),
+                              read.received_at);
       } else {
         check_reply(run_, connection, *request, reply, read, findings_);
       }
@@ -73,7 +88,7 @@ class FrameChecker final : public StreamVisitor {
 
   const Run& run_;
   const std::deque<Connection>& connections_;
-  ViewSampler& sampler_;
+  std::vector<ViewSample>& samples_;
   Findings& findings_;
   // By connection index. Null for operators, and before the Welcome.
   std::vector<std::unique_ptr<ConnectionChecks>> checks_;
@@ -83,18 +98,18 @@ class FrameChecker final : public StreamVisitor {
 }  // namespace
 
 void check_frames(const Run& run, const Record& record, Findings& findings) {
-  std::vector<ViewSampler> samplers(record.size(), ViewSampler(run));
+  std::vector<std::vector<ViewSample>> stream_samples(record.size());
   findings.run_in_parallel(record.size(), [&](size_t index, Findings& thread_findings) {
-    FrameChecker checker(run, index, samplers[index], thread_findings);
+    FrameChecker checker(run, index, stream_samples[index], thread_findings);
     // The first pass has read the same bytes.
     const Status status = read_stream(record[index], checker);
     SUBSPACE_CHECK(status.ok());
     thread_findings.add_count("deliveries", checker.get_delivery_count());
   });
-  for (const ViewSampler& sampler : samplers) {
-    const std::vector<ViewSample>& samples = sampler.get_samples();
+  const ScanIndex scan_index(run);
+  for (const std::vector<ViewSample>& samples : stream_samples) {
     findings.run_in_parallel(samples.size(), [&](size_t index, Findings& thread_findings) {
-      scan_view(run, samples[index], thread_findings);
+      scan_view(run, scan_index, samples[index], thread_findings);
     });
   }
 }

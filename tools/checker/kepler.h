@@ -33,9 +33,7 @@ class Conic {
   double get_periapsis() const { return periapsis_; }
   // Infinite unless the conic is an ellipse.
   double get_apoapsis() const;
-  bool is_near_plane(const Vector& point, double distance) const {
-    return std::abs(point.dot(momentum_)) <= distance * momentum_.get_length();
-  }
+  const Vector& get_momentum() const { return momentum_; }
 
   // Requires `seconds` >= 0.
   StateVector propagate(double seconds) const;

@@ -20,9 +20,10 @@ void add_options(CLI::App& app, CheckOptions& options) {
   app.option_defaults()->always_capture_default();
   app.add_option("--threads", options.thread_count, "Number of threads")
       ->check(CLI::Range(1, 1024));
-  app.add_option("--scan-budget", options.scan_budget,
-                 "Vessel positions that view scans may compute")
+  app.add_option("--max-scans", options.max_scan_count,
+                 "Landings, and other views, to scan for missing vessels")
       ->check(CLI::PositiveNumber);
+  app.add_option("--seed", options.sampling_seed, "Selects the views to scan");
   app.add_option("--max-violations", options.max_violations_per_promise,
                  "Violations to print for each guarantee")
       ->check(CLI::NonNegativeNumber);
@@ -30,12 +31,12 @@ void add_options(CLI::App& app, CheckOptions& options) {
                  "How much faster than the recorder's a node's clock may run")
       ->check(CLI::Range(0, 1'000'000));
   app.add_option_function<uint32_t>(
-      "--max-view-lag-ms",
-      [&](uint32_t lag_ms) {
-        options.checks_view_lag = true;
-        options.max_view_lag = Milliseconds(lag_ms);
+      "--max-delivery-delay-ms",
+      [&](uint32_t delay_ms) {
+        options.checks_lag = true;
+        options.max_delivery_delay = Milliseconds(delay_ms);
       },
-      "Also check views between landings, allowing this lag");
+      "Also check the lag of views, tracking and chat, allowing this delay");
   app.add_flag_callback(
       "--partial-record", [&] { options.is_record_complete = false; },
       "The universe has vessels or messages from before the record");

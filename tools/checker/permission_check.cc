@@ -37,16 +37,28 @@ bool has_access(const Run& run, const Version& version, const v1::VesselAttribut
   }
 }
 
+bool is_player_change(const Version& version) {
+  return version.sequence != 1 && version.write != nullptr && version.write->player_id != 0;
+}
+
+bool needs_control(const Version& version) {
+  return !version.is_event() || version.kind == v1::WRITE_KIND_SEPARATE;
+}
+
+bool can_have_taken_control(const Vessel& vessel, const Outcome& previous, const Outcome& write) {
+  return std::ranges::any_of(vessel.requests, [&](const SentRequest* sent) {
+    return sent->content.has_take_control() && sent->player_id == write.player_id &&
+           !sent->is_refused && sent->acknowledged_at >= previous.sent_at &&
+           sent->sent_at <= write.acknowledged_at;
+  });
+}
+
 // Two players' writes as pilot need a TakeControl between them.
 void check_pilot_change(const Vessel& vessel, const Outcome& previous, const Version& version,
                         Findings& findings) {
   const Outcome& write = *version.write;
   findings.add_count("pilot_changes");
-  if (std::ranges::none_of(vessel.requests, [&](const SentRequest* sent) {
-        return sent->content.has_take_control() && sent->player_id == write.player_id &&
-               !sent->is_refused && sent->acknowledged_at >= previous.sent_at &&
-               sent->sent_at <= write.acknowledged_at;
-      })) {
+  if (!can_have_taken_control(vessel, previous, write)) {
     findings.report(kConservation, "{} was written by player {}, who did not take control after {}",
                     describe(version), write.player_id, describe(previous));
   }
@@ -75,21 +87,77 @@ void check_lead_limit(const Run& run, const Version& version, const v1::VesselAt
   }
 }
 
+// `update` needed control. Unless its writer took control again, they have had it since `previous`,
+// so `event` between the two had to come from their subspace.
+void check_pilot_subspace(const Run& run, const Vessel& vessel, const Outcome& previous,
+                          const Outcome& event, const Outcome& update, Findings& findings) {
+  if (!event.is_acknowledged() || can_have_taken_control(vessel, previous, update)) return;
+  findings.add_count("writes_to_piloted_vessels");
+  const auto get_max = [&](const Outcome& write) {
+    return get_max_subspace(run.players.at(write.player_id), event.acknowledged_at);
+  };
+  if (event.offset_when_sent > get_max(previous) || previous.offset_when_sent > get_max(event)) {
+    findings.report(
+        kWriteRules,
+        "{} from subspace {} was accepted while vessel {} had the pilot {} in subspace {}",
+        describe(event), event.offset_when_sent, vessel.id, previous.player_id,
+        previous.offset_when_sent);
+  }
+}
+
+void check_control(const Run& run, const Vessel& vessel, Findings& findings) {
+  const Outcome* pilot_write = vessel.creation;
+  // Other players' writes since `pilot_write`.
+  std::vector<const Outcome*> events;
+  for (const Version& version : vessel.versions) {
+    if (!is_player_change(version)) continue;
+    const Outcome& write = *version.write;
+    const bool is_other_player =
+        pilot_write != nullptr && pilot_write->player_id != write.player_id;
+    if (!needs_control(version)) {
+      if (is_other_player) events.push_back(&write);
+      continue;
+    }
+    if (is_other_player) {
+      check_pilot_change(vessel, *pilot_write, version, findings);
+    } else {
+      for (const Outcome* event : events) {
+        check_pilot_subspace(run, vessel, *pilot_write, *event, write, findings);
+      }
+    }
+    events.clear();
+    pilot_write = &write;
+  }
+}
+
+void check_offer(const Version& version, const v1::VesselAttributes& before, Findings& findings) {
+  const v1::Trade& trade = static_cast<const SentRequest*>(version.write)->content.trade();
+  if (!version.write->is_acknowledged() || trade.host_id() != version.vessel_id) return;
+  const auto to_comparable = [](const v1::Offer& offer) {
+    std::map<uint32_t, std::pair<uint64_t, uint64_t>> quantities;
+    for (const v1::Goods& goods : offer.gives())
+      quantities[goods.good_id()].first = goods.quantity();
+    for (const v1::Goods& goods : offer.takes())
+      quantities[goods.good_id()].second = goods.quantity();
+    return std::pair(offer.offer_id(), quantities);
+  };
+  if (std::ranges::none_of(before.offers(), [&](const v1::Offer& offer) {
+        return to_comparable(offer) == to_comparable(trade.offer()) &&
+               (offer.is_standing() || trade.lot_count() == 1) &&
+               (offer.player_id() == 0 || offer.player_id() == version.write->player_id);
+      })) {
+    findings.report(kWriteRules, "{} matches no offer of the attributes {{{}}}",
+                    describe(*version.write), before.ShortDebugString());
+  }
+}
+
 }  // namespace
 
 void check_permissions(const Run& run, const Vessel& vessel, Findings& findings) {
-  const Outcome* pilot_write = vessel.creation;
+  check_control(run, vessel, findings);
   for (const Version& version : vessel.versions) {
-    if (version.sequence == 1 || version.write == nullptr || version.write->player_id == 0)
-      continue;
+    if (!is_player_change(version)) continue;
     const Outcome& write = *version.write;
-    const bool needs_control = !version.is_event() || version.kind == v1::WRITE_KIND_SEPARATE;
-    if (needs_control) {
-      if (pilot_write != nullptr && pilot_write->player_id != write.player_id) {
-        check_pilot_change(vessel, *pilot_write, version, findings);
-      }
-      pilot_write = &write;
-    }
     const uint64_t expected = write.is_acknowledged() ? get_expected_sequence(write, vessel.id) : 0;
     if (expected != 0 && expected + 1 != version.sequence) {
       findings.report(kWriteRules, "{} was accepted with expected_sequence {}", describe(version),
@@ -97,8 +165,9 @@ void check_permissions(const Run& run, const Vessel& vessel, Findings& findings)
     }
     const v1::VesselAttributes* before = run.find_previous_attributes(vessel, version);
     if (before == nullptr) continue;
+    if (version.kind == v1::WRITE_KIND_TRADE) check_offer(version, *before, findings);
     if (write.player_id != before->owner_id()) check_lead_limit(run, version, *before, findings);
-    if (!has_access(run, version, *before) || (needs_control && before->host_id() != 0)) {
+    if (!has_access(run, version, *before) || (needs_control(version) && before->host_id() != 0)) {
       findings.report(kWriteRules, "{} was accepted from player {} despite the attributes {{{}}}",
                       describe(version), write.player_id, before->ShortDebugString());
     }

@@ -7,7 +7,7 @@
 namespace subspace::checker {
 namespace {
 
-constexpr double kThrustSeconds = 5;
+constexpr double kThrustSeconds = kThrustDurationMs / 1000.0;
 constexpr double kInfinity = std::numeric_limits<double>::infinity();
 // Generous multiples of the differences between implementations that docs/orbits.md allows.
 constexpr double kRoundingErrorMetres = 0.01;
@@ -46,6 +46,11 @@ StateVector rotate_with_body(const Vector& body_fixed, const Body& body, int64_t
 }
 
 }  // namespace
+
+double get_max_thrust_offset(const Motion& motion, double seconds) {
+  return to_vector(motion.thrust, 1e6).get_length() * kThrustSeconds *
+         (kThrustSeconds / 2 + seconds);
+}
 
 Location Propagator::locate(const Motion& motion, int64_t state_time, int64_t time) const {
   if (!has_body(motion.body_id) || time < state_time) return {.is_ambiguous = true};
@@ -101,22 +106,23 @@ Location Propagator::locate_after_escape(const Body& body, const StateVector& st
   return location;
 }
 
-bool Propagator::can_approach(const Motion& motion, const Location& centre,
-                              double distance_m) const {
-  if (!has_body(motion.body_id)) return true;
+std::optional<Envelope> Propagator::find_envelope(const Motion& motion) const {
+  if (!has_body(motion.body_id)) return std::nullopt;
   const StateVector state = to_state(motion);
-  const double radius = centre.state.position.get_length();
   if (motion.is_landed) {
-    return motion.body_id == centre.body_id &&
-           std::abs(state.position.get_length() - radius) <= distance_m;
+    const double radius = state.position.get_length();
+    return Envelope{motion.body_id, {0, 0, 1}, state.position.z, state.position.z, radius, radius};
   }
   const Body& body = get_body(motion.body_id);
   const Conic conic(state, body.mu);
-  if (body.parent_id != 0 && conic.get_apoapsis() >= body.sphere_of_influence_m) return true;
-  if (motion.body_id != centre.body_id) return false;
-  return motion.has_thrust() || (conic.get_periapsis() - distance_m <= radius &&
-                                 radius <= conic.get_apoapsis() + distance_m &&
-                                 conic.is_near_plane(centre.state.position, distance_m));
+  const double momentum = conic.get_momentum().get_length();
+  const bool is_bounded =
+      conic.get_apoapsis() < (body.parent_id == 0 ? kInfinity : body.sphere_of_influence_m);
+  if (!is_bounded || momentum == 0) return std::nullopt;
+  const double margin = get_max_thrust_offset(motion, 0);
+  return Envelope{
+      motion.body_id, conic.get_momentum() * (1 / momentum), -margin,
+      margin,         conic.get_periapsis() - margin,        conic.get_apoapsis() + margin};
 }
 
 }  // namespace subspace::checker

@@ -4,6 +4,7 @@
 
 #include "checker/bodies.h"
 #include "checker/digest.h"
+#include "checker/envelope.h"
 
 namespace subspace::checker {
 
@@ -18,6 +19,12 @@ struct Location {
   double error_m = 0;
 };
 
+inline constexpr int64_t kThrustDurationMs = 5'000;
+
+// Bounds how far the thrust of `motion` moves it from its coasting position, plus the effect of the
+// added velocity over `seconds`.
+double get_max_thrust_offset(const Motion& motion, double seconds);
+
 // The propagation rules of docs/orbits.md.
 class Propagator {
  public:
@@ -25,8 +32,8 @@ class Propagator {
 
   // `motion` is the state at `state_time`, which is at most `time`.
   Location locate(const Motion& motion, int64_t state_time, int64_t time) const;
-  // A cheap filter: false only if `motion` never comes within `distance_m` of `centre`.
-  bool can_approach(const Motion& motion, const Location& centre, double distance_m) const;
+  // Contains every position of `motion`. Empty if it is unbounded or may escape its body.
+  std::optional<Envelope> find_envelope(const Motion& motion) const;
 
  private:
   bool has_body(uint16_t body_id) const { return body_id >= 1 && body_id <= bodies_.size(); }

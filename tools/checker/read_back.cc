@@ -6,9 +6,9 @@
 #include <fmt/format.h>
 
 #include "checker/bodies.h"
-#include "checker/stream_reader.h"
+#include "checker/inventory.h"
+#include "checker/parallel.h"
 #include "client/client.h"
-#include "common/hash_map.h"
 
 namespace subspace::checker {
 namespace {
@@ -17,55 +17,6 @@ namespace {
 constexpr Duration kProgressTimeout = 10min;
 constexpr Duration kStatusInterval = 200ms;
 constexpr int kMaxAttempts = 5;
-
-// The vessels and channels that a record mentions.
-class Inventory final : public StreamVisitor {
- public:
-  void add_vessel(uint64_t vessel_id) {
-    if (vessel_id != 0 && vessel_ids_.insert(vessel_id).second) unread_ids.push_back(vessel_id);
-  }
-
-  void on_update(const EntryHeader&, const RecordedUpdate& update) override {
-    add_vessel(update.vessel_id);
-  }
-
-  void on_request(const EntryHeader&, const v1::Request& request) override {
-    add_vessel(request.remove().vessel_id());
-    if (request.has_send_chat()) add_channel(request.send_chat().channel());
-    if (request.has_join_channel()) add_channel(request.join_channel().channel());
-    if (request.has_read_chat()) add_channel(request.read_chat().channel());
-    for (const auto& imported : request.operator_request().create_vessels().vessels()) {
-      latest_time = std::max(latest_time, imported.stamp());
-    }
-  }
-
-  void on_frame(const EntryHeader&, const RecordedFrame& frame) override {
-    latest_time = std::max(latest_time, frame.universe_time);
-    if (frame.has_view) {
-      for (const VersionDigest& version : frame.view.versions) {
-        if (version.attributes_hash != 0) add_vessel(version.vessel_id);
-      }
-    }
-    for (const VersionDigest& version : frame.tracked_versions) add_vessel(version.vessel_id);
-    for (const v1::Reply& reply : frame.replies) {
-      add_vessel(reply.write().vessel_id());
-      add_vessel(reply.vessel().version().vessel_id());
-      for (const auto& listed : reply.vessels().vessels()) add_vessel(listed.version().vessel_id());
-      for (const uint64_t vessel_id : reply.operator_result().vessel_ids()) add_vessel(vessel_id);
-    }
-  }
-
-  std::deque<uint64_t> unread_ids;
-  HashMap<uint64_t, v1::Channel> channels;
-  int64_t latest_time = 0;
-
- private:
-  void add_channel(const v1::Channel& channel) {
-    channels.try_emplace(hash_channel(channel), channel);
-  }
-
-  HashSet<uint64_t> vessel_ids_;
-};
 
 class UniverseReader {
  public:
@@ -76,22 +27,22 @@ class UniverseReader {
         options_(options),
         client_(runtime.loop, runtime.network, std::move(client_options)) {}
 
-  Status read_universe() {
-    SUBSPACE_RETURN_IF_ERROR(wait_until_idle());
-    for (const auto& [hash, channel] : inventory_.channels) {
-      *queue_.emplace_back().mutable_read_chat()->mutable_channel() = channel;
-    }
-    SUBSPACE_RETURN_IF_ERROR(run_requests());
-    if (live_vessel_count_ != universe_.vessel_count()) SUBSPACE_RETURN_IF_ERROR(list_vessels());
+  // Reads until the inventory is empty. Other readers may share the work.
+  Status read_inventory() {
+    is_reading_inventory_ = true;
+    return run_requests();
+  }
+
+  // `live_vessel_count` is the sum over all readers.
+  Status finish_read_back(uint64_t live_vessel_count) {
+    SUBSPACE_RETURN_IF_ERROR(read_status());
+    if (live_vessel_count == universe_.vessel_count()) return absl::OkStatus();
+    SUBSPACE_RETURN_IF_ERROR(list_vessels());
     // The cleanup floor is read last, so that it covers every version found missing.
     return read_status();
   }
 
- private:
-  Status read_status() {
-    queue_.emplace_back().mutable_get_universe_status();
-    return run_requests();
-  }
+  uint64_t get_live_vessel_count() const { return live_vessel_count_; }
 
   Status wait_until_idle() {
     const MonotonicTime deadline = runtime_.loop.get_time() + options_.idle_timeout;
@@ -105,17 +56,23 @@ class UniverseReader {
     }
   }
 
+ private:
+  Status read_status() {
+    queue_.emplace_back().mutable_get_universe_status();
+    return run_requests();
+  }
+
   // Finds the vessels whose ids no client has learned.
   Status list_vessels() {
     SUBSPACE_ASSIGN_OR_RETURN(const auto bodies,
                               parse_bodies(client_.get_settings().bodies_toml()));
-    const int64_t latest_time = std::max(inventory_.latest_time, universe_.cleanup_floor());
+    const int64_t latest_time = std::max(inventory_.get_latest_time(), universe_.cleanup_floor());
     for (uint32_t body_id = 1; body_id <= bodies.size(); ++body_id) {
       v1::ListVesselsAtTime& request = *queue_.emplace_back().mutable_list_vessels();
       request.mutable_listing()->set_body_id(body_id);
       request.set_time(std::min(latest_time, (kMaxUniverseTime - kDay).value) + kDay.count());
     }
-    return run_requests();
+    return read_inventory();
   }
 
   Status run_requests() {
@@ -132,9 +89,9 @@ class UniverseReader {
   void fill_pipeline() {
     while (pending_count_ < options_.max_pending_requests) {
       if (queue_.empty()) {
-        if (inventory_.unread_ids.empty()) return;
-        queue_.emplace_back().mutable_list_versions()->set_vessel_id(inventory_.unread_ids.front());
-        inventory_.unread_ids.pop_front();
+        auto request = is_reading_inventory_ ? inventory_.take_request() : std::nullopt;
+        if (!request) return;
+        queue_.push_back(*std::move(request));
       }
       send_request(queue_.front(), 1);
       queue_.pop_front();
@@ -200,6 +157,7 @@ class UniverseReader {
   const ClientRuntime& runtime_;
   const ReadBackOptions& options_;
   std::deque<v1::OperatorRequest> queue_;
+  bool is_reading_inventory_ = false;
   size_t pending_count_ = 0;
   uint64_t reply_count_ = 0;
   uint64_t live_vessel_count_ = 0;
@@ -208,23 +166,56 @@ class UniverseReader {
   Client client_;
 };
 
+// Passes `read` a reader with a connection and a stream of its own.
+Status read_into_stream(const std::filesystem::path& directory, size_t stream_index,
+                        const ConnectionFactory& make_connection, Inventory& inventory,
+                        const ReadBackOptions& options,
+                        const std::function<Status(UniverseReader&)>& read) {
+  SUBSPACE_ASSIGN_OR_RETURN(const auto recorder,
+                            Recorder::open(directory, fmt::format("read-back{}", stream_index)));
+  SUBSPACE_ASSIGN_OR_RETURN(OperatorConnection connection, make_connection());
+  connection.options.observer = recorder->add_read_back_observer();
+  UniverseReader reader(inventory, connection.runtime, std::move(connection.options), options);
+  SUBSPACE_RETURN_IF_ERROR(read(reader));
+  return recorder->flush();
+}
+
 }  // namespace
 
 Status read_back(const Record& record, Recorder& recorder, const ClientRuntime& runtime,
                  ClientOptions operator_options, const ReadBackOptions& options) {
   Inventory inventory;
-  for (const Stream& stream : record) SUBSPACE_RETURN_IF_ERROR(read_stream(stream, inventory));
+  SUBSPACE_RETURN_IF_ERROR(inventory.add_record(record, 1));
   operator_options.observer = recorder.add_read_back_observer();
-  return UniverseReader(inventory, runtime, std::move(operator_options), options).read_universe();
+  UniverseReader reader(inventory, runtime, std::move(operator_options), options);
+  SUBSPACE_RETURN_IF_ERROR(reader.wait_until_idle());
+  SUBSPACE_RETURN_IF_ERROR(reader.read_inventory());
+  return reader.finish_read_back(reader.get_live_vessel_count());
 }
 
-Status read_back(const std::filesystem::path& directory, const ClientRuntime& runtime,
-                 ClientOptions operator_options, const ReadBackOptions& options) {
-  SUBSPACE_ASSIGN_OR_RETURN(const auto recorder, Recorder::open(directory, "read-back"));
+Status read_back(const std::filesystem::path& directory, const ConnectionFactory& make_connection,
+                 size_t thread_count, const ReadBackOptions& options) {
   SUBSPACE_ASSIGN_OR_RETURN(const Record record, open_record(directory));
-  SUBSPACE_RETURN_IF_ERROR(
-      read_back(record, *recorder, runtime, std::move(operator_options), options));
-  return recorder->flush();
+  Inventory inventory;
+  SUBSPACE_RETURN_IF_ERROR(inventory.add_record(record, thread_count));
+  std::atomic<size_t> stream_count = 0;
+  const auto run_reader = [&](const std::function<Status(UniverseReader&)>& read) {
+    return read_into_stream(directory, stream_count++, make_connection, inventory, options, read);
+  };
+  SUBSPACE_RETURN_IF_ERROR(run_reader(&UniverseReader::wait_until_idle));
+
+  std::vector<Status> statuses(thread_count);
+  std::atomic<uint64_t> live_vessel_count = 0;
+  run_on_threads(thread_count, thread_count, [&](size_t index, size_t) {
+    statuses[index] = run_reader([&](UniverseReader& reader) {
+      Status status = reader.read_inventory();
+      live_vessel_count += reader.get_live_vessel_count();
+      return status;
+    });
+  });
+  for (const Status& status : statuses) SUBSPACE_RETURN_IF_ERROR(status);
+  return run_reader(
+      [&](UniverseReader& reader) { return reader.finish_read_back(live_vessel_count); });
 }
 
 }  // namespace subspace::checker

@@ -20,8 +20,17 @@ struct ReadBackOptions {
 Status read_back(const Record& record, Recorder& recorder, const ClientRuntime& runtime,
                  ClientOptions operator_options, const ReadBackOptions& options = {});
 
-// The same for the flushed record in `directory`, to which it adds a stream.
-Status read_back(const std::filesystem::path& directory, const ClientRuntime& runtime,
-                 ClientOptions operator_options, const ReadBackOptions& options = {});
+struct OperatorConnection {
+  ClientRuntime runtime;
+  ClientOptions options;
+};
+
+// Called from several threads at once. Each result needs a runtime of its own.
+using ConnectionFactory = std::function<StatusOr<OperatorConnection>()>;
+
+// The same for the flushed record in `directory`, with `thread_count` clients in parallel. Each
+// adds a stream to the record.
+Status read_back(const std::filesystem::path& directory, const ConnectionFactory& make_connection,
+                 size_t thread_count, const ReadBackOptions& options = {});
 
 }  // namespace subspace::checker

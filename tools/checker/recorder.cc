@@ -1,6 +1,7 @@
 #include "checker/recorder.h"
 
 #include <boost/container/flat_map.hpp>
+#include <boost/container/small_vector.hpp>
 
 #include "checker/stream_writer.h"
 
@@ -31,13 +32,13 @@ class RecordingObserver final : public ClientObserver {
  private:
   StreamWriter& writer_;
   bool is_read_back_;
-  boost::container::flat_map<uint64_t, StreamWriter::Connection> connections_;
+  boost::container::small_flat_map<uint64_t, StreamWriter::Connection, 1> connections_;
 };
 
 }  // namespace
 
-Recorder::Recorder(TimeSource time_source)
-    : writer_(std::make_unique<StreamWriter>(std::move(time_source))) {}
+Recorder::Recorder(TimeSource time_source, std::unique_ptr<BlockSink> sink)
+    : writer_(std::make_unique<StreamWriter>(std::move(time_source), std::move(sink))) {}
 
 Recorder::~Recorder() = default;
 
@@ -47,10 +48,9 @@ StatusOr<std::unique_ptr<Recorder>> Recorder::open(const std::filesystem::path& 
   std::error_code error;
   std::filesystem::create_directories(directory, error);
   if (error) return absl::ErrnoToStatus(error.value(), "cannot create " + directory.string());
-  auto recorder = std::make_unique<Recorder>(std::move(time_source));
-  SUBSPACE_RETURN_IF_ERROR(
-      recorder->writer_->open_file(directory / (name + std::string(kStreamExtension))));
-  return recorder;
+  SUBSPACE_ASSIGN_OR_RETURN(auto sink,
+                            open_file_sink(directory / (name + std::string(kStreamExtension))));
+  return std::make_unique<Recorder>(std::move(time_source), std::move(sink));
 }
 
 ClientObserver* Recorder::add_observer() {
@@ -62,10 +62,14 @@ ClientObserver* Recorder::add_read_back_observer() {
 }
 
 Record Recorder::get_record() const {
-  const auto bytes = std::make_shared<const std::string>(writer_->get_buffer());
+  writer_->finish_block();
+  const auto bytes = std::make_shared<const std::string>(writer_->get_sink().get_bytes());
   return {Stream{"memory", *bytes, bytes}};
 }
 
-Status Recorder::flush() { return writer_->flush(); }
+Status Recorder::flush() {
+  writer_->finish_block();
+  return writer_->get_sink().flush();
+}
 
 }  // namespace subspace::checker

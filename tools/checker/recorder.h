@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "checker/block_sink.h"
 #include "checker/record.h"
 #include "client/client_listener.h"
 #include "common/time.h"
@@ -26,9 +27,9 @@ using TimeSource = std::function<MonotonicTime()>;
 //   StatusOr<CheckResult> result = check_record(recorder.get_record(), {});
 class Recorder {
  public:
-  // Records to memory.
-  explicit Recorder(TimeSource time_source);
+  explicit Recorder(TimeSource time_source, std::unique_ptr<BlockSink> sink = make_memory_sink());
   // Records to the new file `directory`/`name`.record, and creates `directory` if necessary.
+  // Only flush() and the destructor wait for the disk.
   static StatusOr<std::unique_ptr<Recorder>> open(
       const std::filesystem::path& directory, const std::string& name,
       TimeSource time_source = std::chrono::steady_clock::now);

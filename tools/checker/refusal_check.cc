@@ -1,23 +1,14 @@
 #include <algorithm>
 
 #include "checker/clock_check.h"
+#include "checker/refusal_reasons.h"
 #include "checker/reply_check.h"
 
 namespace subspace::checker {
 namespace {
 
 bool names_vessel(const Outcome& request, uint64_t vessel_id) {
-  if (request.is_update)
-    return static_cast<const SentUpdate&>(request).content.vessel_id == vessel_id;
-  return std::ranges::count(get_named_vessels(static_cast<const SentRequest&>(request).content),
-                            vessel_id) > 0;
-}
-
-// The client's stamp, or a lower bound on the server's.
-int64_t get_earliest_stamp(const Outcome& request) {
-  if (request.is_update) return static_cast<const SentUpdate&>(request).content.stamp;
-  const v1::Request& content = static_cast<const SentRequest&>(request).content;
-  return content.has_separate() ? content.separate().stamp() : request.time_when_sent;
+  return std::ranges::count(get_named_vessels(request), vessel_id) > 0;
 }
 
 // These return what is untrue about a refusal, or an empty string.
@@ -52,7 +43,7 @@ std::string refute_stale(const Outcome& request, const v1::VesselVersion& curren
   if (!names_vessel(request, current.vessel_id())) return "the request does not name that vessel";
   const uint64_t expected = get_expected_sequence(request, current.vessel_id());
   if (expected != 0 && expected != current.sequence()) return {};
-  if (current.stamp() > get_earliest_stamp(request)) return {};
+  if (current.stamp() > get_client_stamp(request).value_or(request.time_when_sent)) return {};
   return "that version does not overtake the request";
 }
 
@@ -92,9 +83,10 @@ void check_refusal(const Run& run, const Connection& connection, const Outcome& 
       refutation = refute_not_found(run, request, frame);
       break;
     default:
-      return;
+      if (!can_reason_be_true(run, request, error.code(), frame)) {
+        refutation = "the record excludes that reason";
+      }
   }
-  findings.add_count("refusal_reasons");
   if (!refutation.empty()) {
     findings.report(kTrueRefusal, "{} refuses {} with {{{}}}, but {}", describe(frame),
                     describe(request), error.ShortDebugString(), refutation);

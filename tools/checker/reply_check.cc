@@ -12,7 +12,7 @@ void check_derived_state(const Run& run, const v1::VesselRecord& record, const R
   const Motion written = to_motion(version.state().motion());
   const Location expected =
       run.propagator.locate(written, version.stamp() - version.state_age_ms(), record.time());
-  // Millimetres in 64 bits cannot express a greater distance.
+  // Beyond this distance, docs/guarantees.md leaves the motion unspecified.
   constexpr double kMaxDistanceMetres = 4.6e15;
   if (expected.is_ambiguous || expected.state.position.get_length() > kMaxDistanceMetres) return;
   bool is_valid = expected.is_crashed == (record.status() == v1::VESSEL_STATUS_CRASHED) &&
@@ -59,9 +59,12 @@ bool must_be_listed(const Run& run, const Version& version, const v1::ListVessel
 // Scans all vessels for one that belongs in the id range of `page` and is not there.
 void scan_listing(const Run& run, const SentRequest& sent, const v1::VesselPage& page, Read read,
                   Findings& findings) {
-  const uint64_t stride =
-      run.listing_count * run.vessels.size() / (run.options.scan_budget + 1) + 1;
-  if ((sent.player_id + sent.content.request_id()) % stride != 0) return;
+  constexpr uint64_t kMaxScannedVessels = 100'000'000;
+  const uint64_t stride = run.listing_count * run.vessels.size() / kMaxScannedVessels + 1;
+  if (hash_sample(run.options.sampling_seed, sent.player_id, sent.content.request_id()) % stride !=
+      0) {
+    return;
+  }
   findings.add_count("scanned_listings");
   const v1::ListVessels& listing = sent.content.list_vessels();
   read.barrier = sent.sent_at;
@@ -104,16 +107,6 @@ void check_definition(const Run& run, const SentRequest& sent, const v1::Definit
   }
 }
 
-void check_stamp(const SentRequest& sent, int64_t stamp, const Read& frame, Findings& findings) {
-  if (stamp > frame.time) {
-    findings.report(kNoFuture, "{} gives {} the stamp {}", describe(frame), describe(sent), stamp);
-  }
-  if (stamp < sent.time_when_sent && !sent.content.has_launch() && !sent.content.has_separate()) {
-    findings.report(kWriteRules, "{} was sent at time {} and stamped {}", describe(sent),
-                    sent.time_when_sent, stamp);
-  }
-}
-
 }  // namespace
 
 void check_reply(const Run& run, const Connection& connection, const Outcome& request,
@@ -121,9 +114,7 @@ void check_reply(const Run& run, const Connection& connection, const Outcome& re
   if (reply.has_error()) check_refusal(run, connection, request, reply.error(), frame, findings);
   if (request.is_update) return;
   const auto& sent = static_cast<const SentRequest&>(request);
-  if (reply.has_write() && get_write_kind(sent.content)) {
-    check_stamp(sent, reply.write().stamp(), frame, findings);
-  }
+
   if (reply.has_vessel()) check_vessel_record(run, sent, reply.vessel(), frame, findings);
   for (const v1::VesselRecord& record : reply.vessels().vessels()) {
     check_vessel_record(run, sent, record, frame, findings);

@@ -4,6 +4,20 @@
 
 namespace subspace::checker {
 
+void OutcomeTable::add_outcome(uint64_t request_id, Outcome& outcome) {
+  if (request_id == consecutive_outcomes_.size() + 1) {
+    consecutive_outcomes_.push_back(&outcome);
+  } else {
+    other_outcomes_[request_id] = &outcome;
+  }
+}
+
+Outcome* OutcomeTable::find_outcome(uint64_t request_id) const {
+  if (request_id - 1 < consecutive_outcomes_.size()) return consecutive_outcomes_[request_id - 1];
+  const auto found = other_outcomes_.find(request_id);
+  return found == other_outcomes_.end() ? nullptr : found->second;
+}
+
 const Version* Vessel::find_version(uint64_t sequence) const {
   if (sequence - 1 < versions.size() && versions[sequence - 1].sequence == sequence) {
     return &versions[sequence - 1];
@@ -34,15 +48,8 @@ const Vessel* Run::find_vessel(uint64_t vessel_id) const {
   return found == vessels_by_id.end() ? nullptr : found->second;
 }
 
-const Outcome* Run::find_outcome(const Connection& connection, uint64_t request_id) const {
-  const auto client = outcomes.find({connection.player_id, connection.client_id});
-  if (client == outcomes.end()) return nullptr;
-  const auto found = client->second.find(request_id);
-  return found == client->second.end() ? nullptr : found->second;
-}
-
-const SentRequest* Run::find_request(const Connection& connection, uint64_t request_id) const {
-  const Outcome* outcome = find_outcome(connection, request_id);
+const SentRequest* Connection::find_request(uint64_t request_id) const {
+  const Outcome* outcome = find_outcome(request_id);
   return outcome == nullptr || outcome->is_update ? nullptr
                                                   : static_cast<const SentRequest*>(outcome);
 }
@@ -69,6 +76,12 @@ int64_t Run::get_max_cluster_time(MonotonicTime real_time) const {
   // How far the first player's shard may have trailed the other nodes' cluster time.
   constexpr int64_t kMaxOriginLagMs = 2000;
   return origin_cluster_time + kMaxOriginLagMs + get_max_cluster_ms(real_time - origin_real_time);
+}
+
+MonotonicTime Run::get_real_time_before(int64_t cluster_time) const {
+  const int64_t cluster_ms = cluster_time - get_max_cluster_time(origin_real_time) - 1;
+  return origin_real_time +
+         Milliseconds(cluster_ms - std::abs(cluster_ms) * options.max_clock_drift_ppm / 1'000'000);
 }
 
 bool Run::can_be_thinned(const Version& version, MonotonicTime real_time) const {
@@ -115,6 +128,19 @@ std::vector<uint64_t> get_named_vessels(const v1::Request& request) {
     default:
       return {};
   }
+}
+
+std::vector<uint64_t> get_named_vessels(const Outcome& outcome) {
+  if (outcome.is_update) return {static_cast<const SentUpdate&>(outcome).content.vessel_id};
+  return get_named_vessels(static_cast<const SentRequest&>(outcome).content);
+}
+
+std::optional<int64_t> get_client_stamp(const Outcome& outcome) {
+  if (outcome.is_update) return static_cast<const SentUpdate&>(outcome).content.stamp;
+  const v1::Request& request = static_cast<const SentRequest&>(outcome).content;
+  if (request.has_launch()) return request.launch().stamp();
+  if (request.has_separate()) return request.separate().stamp();
+  return std::nullopt;
 }
 
 std::optional<v1::WriteKind> get_write_kind(const v1::Request& request) {

@@ -4,6 +4,8 @@
 #include <map>
 #include <vector>
 
+#include <boost/container/deque.hpp>
+
 #include "checker/findings.h"
 #include "checker/propagator.h"
 #include "checker/stream_reader.h"
@@ -15,6 +17,11 @@
 namespace subspace::checker {
 
 inline constexpr MonotonicTime kNever = MonotonicTime::max();
+
+// Elements keep their addresses. The 512-byte blocks of std::deque would hold three updates each.
+template <typename Element>
+using StableVector = boost::container::deque<
+    Element, void, boost::container::deque_options_t<boost::container::block_bytes<65'536>>>;
 
 // What a client knows about one request id, over all its attempts.
 struct Outcome {
@@ -46,6 +53,18 @@ struct SentRequest : Outcome {
   v1::Reply reply;
 };
 
+// The requests of one client, by request id.
+class OutcomeTable {
+ public:
+  void add_outcome(uint64_t request_id, Outcome& outcome);
+  Outcome* find_outcome(uint64_t request_id) const;
+
+ private:
+  // Clients usually count their requests from 1. Element n of the vector has the id n + 1.
+  std::vector<Outcome*> consecutive_outcomes_;
+  HashMap<uint64_t, Outcome*> other_outcomes_;
+};
+
 struct Version : VersionDigest {
   bool is_event() const { return kind != v1::WRITE_KIND_UPDATE; }
   bool is_removal() const { return kind == v1::WRITE_KIND_REMOVE; }
@@ -57,10 +76,10 @@ struct Version : VersionDigest {
   // The read-back returned it. Other versions are reconstructed from acknowledgements, and their
   // hashes may be zero, for unknown.
   bool is_retained = false;
-  int64_t state_time = 0;
-  uint64_t host_id = 0;
   // It is the first version of a ListVersions page of the read-back.
   bool is_first_in_page = false;
+  int64_t state_time = 0;
+  uint64_t host_id = 0;
   // Each of these is null if it is unknown.
   const Outcome* write = nullptr;
   const Motion* motion = nullptr;
@@ -92,10 +111,18 @@ struct Vessel {
 };
 
 struct Connection {
+  const Outcome* find_outcome(uint64_t request_id) const {
+    return outcomes->find_outcome(request_id);
+  }
+  // Null for an update.
+  const SentRequest* find_request(uint64_t request_id) const;
+
   uint64_t player_id = 0;
   uint64_t client_id = 0;
   bool is_read_back = false;
   MonotonicTime login_sent_at;
+  // Shared by the connections of one client.
+  OutcomeTable* outcomes = nullptr;
   // The Welcome's.
   int64_t first_time = 0;
   int64_t last_time = 0;
@@ -118,6 +145,8 @@ struct Player {
 struct Channel {
   std::string name;
   std::vector<const SentRequest*> sends;
+  // When the send of each sequence was acknowledged.
+  HashMap<uint64_t, MonotonicTime> acknowledgement_times;
   HashSet<uint64_t> redaction_requests;
   // From the read-back.
   uint64_t newest_sequence = 0;
@@ -125,19 +154,31 @@ struct Channel {
   std::map<uint64_t, ChatDigest> messages;
 };
 
+// Owns what was loaded from one stream.
+struct StreamStorage {
+  // By connection index.
+  std::deque<Connection> connections;
+  // By player id and client id.
+  std::map<std::pair<uint64_t, uint64_t>, OutcomeTable> outcomes;
+  StableVector<SentUpdate> updates;
+  StableVector<SentRequest> requests;
+  StableVector<v1::VesselVersion> messages;
+  StableVector<Motion> motions;
+};
+
 struct Run {
   explicit Run(const CheckOptions& check_options) : options(check_options) {}
 
   Vessel& get_or_add_vessel(uint64_t vessel_id);
   const Vessel* find_vessel(uint64_t vessel_id) const;
-  const Outcome* find_outcome(const Connection& connection, uint64_t request_id) const;
-  const SentRequest* find_request(const Connection& connection, uint64_t request_id) const;
   // The attributes just before `version`, an element of vessel.versions. Null if they are unknown.
   const v1::VesselAttributes* find_previous_attributes(const Vessel& vessel,
                                                        const Version& version) const;
   // The most cluster time, in milliseconds, that can pass in `real_duration`.
   int64_t get_max_cluster_ms(Duration real_duration) const;
   int64_t get_max_cluster_time(MonotonicTime real_time) const;
+  // A real time at which no node had reached `cluster_time`.
+  MonotonicTime get_real_time_before(int64_t cluster_time) const;
   // Whether exact_retention_ms may have passed for `version` by `real_time`.
   bool can_be_thinned(const Version& version, MonotonicTime real_time) const;
   // Whether a removal before the cleanup floor may have deleted all of `vessel`.
@@ -146,8 +187,8 @@ struct Run {
   const CheckOptions& options;
   v1::Settings settings;
   Propagator propagator;
-  // By stream and connection index.
-  std::vector<std::deque<Connection>> connections;
+  HashSet<uint64_t> epochs;
+  std::deque<StreamStorage> streams;
   std::map<uint64_t, Player> players;
   std::deque<Vessel> vessels;
   HashMap<uint64_t, Vessel*> vessels_by_id;
@@ -156,16 +197,13 @@ struct Run {
   // Operator requests that advance accounts, and that set events.
   std::vector<const SentRequest*> advances;
   std::vector<const SentRequest*> events;
-  // Pairs of a player id and a group id that an operator has asked for.
+  // Pairs of a player id and a group id that an operator has asked to add, and to remove.
   HashSet<std::pair<uint64_t, uint64_t>> group_memberships;
+  HashSet<std::pair<uint64_t, uint64_t>> group_removals;
 
-  std::deque<SentUpdate> updates;
-  std::deque<SentRequest> requests;
-  // By player id and client id, and then by request id.
-  HashMap<std::pair<uint64_t, uint64_t>, HashMap<uint64_t, Outcome*>> outcomes;
   // Storage for the pointers of Version.
   std::deque<SentRequest> inferred_requests;
-  std::deque<v1::VesselVersion> messages;
+
   std::deque<Motion> motions;
 
   // The first login of a player, and the cluster time of its Welcome.
@@ -186,6 +224,9 @@ Status load_run(const Record& record, Run& run, Findings& findings);
 
 // The existing vessels that a write or control request names: the visitor first, if there are two.
 std::vector<uint64_t> get_named_vessels(const v1::Request& request);
+std::vector<uint64_t> get_named_vessels(const Outcome& outcome);
+// Empty unless the request is a launch, an update or a separation.
+std::optional<int64_t> get_client_stamp(const Outcome& outcome);
 // The kind of the versions that `request` writes, if it writes any.
 std::optional<v1::WriteKind> get_write_kind(const v1::Request& request);
 // Zero if the write is unconditional.

@@ -1,255 +1,82 @@
 #include <algorithm>
-#include <set>
 
-#include "checker/clock_formula.h"
-#include "checker/run.h"
+#include "checker/stream_loader.h"
 
 namespace subspace::checker {
 namespace {
 
-bool is_clock_request(const v1::Request& request) {
-  return request.has_warp() || request.has_stop_warp() || request.has_sync();
+template <typename Element>
+void move_elements(std::vector<Element>& source, std::vector<Element>& target) {
+  if (target.empty()) return target.swap(source);
+  target.insert(target.end(), source.begin(), source.end());
 }
 
-class RunLoader final : public StreamVisitor {
- public:
-  RunLoader(Run& run, std::deque<Connection>& connections, std::set<uint64_t>& epochs,
-            Findings& findings)
-      : run_(run), connections_(connections), epochs_(epochs), findings_(findings) {}
+void merge_vessel(Vessel& part, Vessel& vessel) {
+  move_elements(part.versions, vessel.versions);
+  move_elements(part.updates, vessel.updates);
+  move_elements(part.requests, vessel.requests);
+  vessel.has_head |= part.has_head;
+}
 
-  void on_login(const EntryHeader& header, const v1::Login& login, bool is_read_back) override {
-    if (login.focus().centre_case() != v1::Focus::CENTRE_NOT_SET) ++run_.focus_request_count;
-    connections_.push_back({.client_id = login.client_id(),
-                            .is_read_back = is_read_back,
-                            .login_sent_at = header.real_time});
+void merge_player(Player& part, Player& player) {
+  move_elements(part.connections, player.connections);
+  move_elements(part.clock_requests, player.clock_requests);
+  move_elements(part.clocks, player.clocks);
+}
+
+void merge_channel(Channel& part, Channel& channel) {
+  channel.name = part.name;
+  for (const SentRequest* sent : part.sends) {
+    channel.acknowledgement_times.emplace(sent->reply.chat().sequence(), sent->acknowledged_at);
   }
+  move_elements(part.sends, channel.sends);
+  channel.redaction_requests.merge(part.redaction_requests);
+  channel.newest_sequence = std::max(channel.newest_sequence, part.newest_sequence);
+  channel.expired_sequence = std::max(channel.expired_sequence, part.expired_sequence);
+  channel.messages.merge(part.messages);
+}
 
-  void on_update(const EntryHeader& header, const RecordedUpdate& update) override {
-    SentUpdate* sent = add_attempt(header, update.request_id, run_.updates);
-    if (sent == nullptr) return;
-    sent->is_update = true;
-    sent->content = update;
-    run_.get_or_add_vessel(update.vessel_id).updates.push_back(sent);
+void merge_run(Run& part, Run& run) {
+  for (Vessel& vessel : part.vessels) merge_vessel(vessel, run.get_or_add_vessel(vessel.id));
+  for (auto& [player_id, player] : part.players) merge_player(player, run.players[player_id]);
+  for (auto& [hash, channel] : part.channels) merge_channel(channel, run.channels[hash]);
+  if (!part.epochs.empty()) run.settings = part.settings;
+  run.epochs.merge(part.epochs);
+  run.erased_player_ids.merge(part.erased_player_ids);
+  run.group_memberships.merge(part.group_memberships);
+  run.group_removals.merge(part.group_removals);
+  move_elements(part.advances, run.advances);
+  move_elements(part.events, run.events);
+  if (part.origin_real_time < run.origin_real_time) {
+    run.origin_real_time = part.origin_real_time;
+    run.origin_cluster_time = part.origin_cluster_time;
   }
-
-  void on_request(const EntryHeader& header, const v1::Request& request) override {
-    const Connection& connection = connections_[header.connection_index];
-    if (connection.is_read_back) {
-      if (request.operator_request().has_read_chat()) {
-        chat_reads_[request.request_id()] =
-            &get_channel(request.operator_request().read_chat().channel());
-      }
-    } else if (SentRequest* sent = add_attempt(header, request.request_id(), run_.requests)) {
-      sent->content = request;
-      index_request(*sent);
-    }
+  run.frame_count += part.frame_count;
+  run.landing_count += part.landing_count;
+  run.listing_count += part.listing_count;
+  run.focus_request_count += part.focus_request_count;
+  if (part.read_back_end != kNever &&
+      (run.read_back_end == kNever || part.read_back_end > run.read_back_end)) {
+    run.final_status = part.final_status;
+    run.read_back_end = part.read_back_end;
   }
+}
 
-  void on_frame(const EntryHeader& header, const RecordedFrame& frame) override {
-    Connection& connection = connections_[header.connection_index];
-    if (frame.welcome) add_welcome(connection, frame);
-    if (connection.is_read_back) {
-      for (const VersionDigest& update : frame.retained_updates) add_retained_version(update);
-      for (const v1::Reply& reply : frame.replies) add_final_state(header, reply);
-      return;
-    }
-    connection.last_time = std::max(connection.last_time, frame.universe_time);
-    ++run_.frame_count;
-    if (frame.has_view && frame.view.is_landing) ++run_.landing_count;
-    if (frame.clock) {
-      connection.last_clock = *frame.clock;
-      run_.players[connection.player_id].clocks.push_back({header.real_time, *frame.clock});
-    }
-    for (const auto& [request_id, sequence] : frame.acknowledgements) {
-      if (Outcome* outcome = find_outcome(header, request_id)) {
-        acknowledge(header, *outcome);
-        if (outcome->is_update) set_sequence(static_cast<SentUpdate&>(*outcome), sequence);
-      }
-    }
-    for (const v1::Reply& reply : frame.replies) {
-      if (Outcome* outcome = find_outcome(header, reply.request_id())) {
-        add_reply(header, *outcome, reply);
-      }
-    }
+Status load_streams(const Record& record, Run& run, Findings& findings) {
+  run.streams.resize(record.size());
+  std::vector<std::unique_ptr<Run>> parts(record.size());
+  std::vector<Status> statuses(record.size());
+  findings.run_in_parallel(record.size(), [&](size_t index, Findings& thread_findings) {
+    parts[index] = std::make_unique<Run>(run.options);
+    statuses[index] =
+        load_stream(record[index], *parts[index], run.streams[index], thread_findings);
+  });
+  for (size_t index = 0; index < record.size(); ++index) {
+    SUBSPACE_RETURN_IF_ERROR(statuses[index]);
+    merge_run(*std::exchange(parts[index], nullptr), run);
   }
-
- private:
-  void add_welcome(Connection& connection, const RecordedFrame& frame) {
-    run_.settings = frame.welcome->settings();
-    epochs_.insert(frame.welcome->epoch());
-    connection.player_id = frame.welcome->player_id();
-    connection.first_time = frame.universe_time;
-    if (connection.player_id == 0) return;
-    run_.players[connection.player_id].connections.push_back(&connection);
-    if (frame.clock && connection.login_sent_at < run_.origin_real_time) {
-      run_.origin_real_time = connection.login_sent_at;
-      run_.origin_cluster_time = to_cluster_time(*frame.clock, frame.universe_time);
-    }
-  }
-
-  // Returns null for a retry within request_retention_ms.
-  template <typename Sent>
-  Sent* add_attempt(const EntryHeader& header, uint64_t request_id, std::deque<Sent>& storage) {
-    const Connection& connection = connections_[header.connection_index];
-    Outcome*& outcome = run_.outcomes[{connection.player_id, connection.client_id}][request_id];
-    const int64_t offset =
-        connection.last_time - to_cluster_time(connection.last_clock, connection.last_time);
-    if (outcome != nullptr) {
-      // Between attempts, the account may have been erased or its clock may have stopped.
-      outcome->time_when_sent = std::min(outcome->time_when_sent, connection.last_time);
-      outcome->offset_when_sent = std::min(outcome->offset_when_sent, offset);
-      // A refusal covers the attempts before it, and not this one.
-      outcome->is_refused = false;
-      findings_.add_count("retries");
-      // Once the server may have forgotten the id, a retry is a second request of unknown outcome.
-      outcome->has_late_retry = run_.get_max_cluster_ms(header.real_time - outcome->sent_at) >=
-                                run_.settings.request_retention_ms();
-      if (!outcome->has_late_retry) return nullptr;
-      findings_.add_count("late_retries");
-    }
-    Sent& sent = storage.emplace_back();
-    sent.player_id = connection.player_id;
-    sent.sent_at = header.real_time;
-    sent.time_when_sent = connection.last_time;
-    sent.offset_when_sent = offset;
-    if (outcome == nullptr) {
-      outcome = &sent;
-    } else {
-      static_cast<Outcome&>(sent) = *outcome;
-      sent.acknowledged_at = kNever;
-    }
-    return &sent;
-  }
-
-  Outcome* find_outcome(const EntryHeader& header, uint64_t request_id) {
-    const Connection& connection = connections_[header.connection_index];
-    auto& outcomes = run_.outcomes[{connection.player_id, connection.client_id}];
-    if (const auto found = outcomes.find(request_id); found != outcomes.end()) return found->second;
-    findings_.report(kOnce, "player {} received a reply to request {}, which it had not sent",
-                     connection.player_id, request_id);
-    return nullptr;
-  }
-
-  Channel& get_channel(const v1::Channel& id) {
-    Channel& channel = run_.channels[hash_channel(id)];
-    if (channel.name.empty()) channel.name = "channel {" + id.ShortDebugString() + "}";
-    return channel;
-  }
-
-  void index_request(const SentRequest& sent) {
-    const v1::Request& request = sent.content;
-    for (const uint64_t vessel_id : get_named_vessels(request)) {
-      run_.get_or_add_vessel(vessel_id).requests.push_back(&sent);
-    }
-    if (is_clock_request(request)) run_.players[sent.player_id].clock_requests.push_back(&sent);
-    if (request.has_send_chat()) get_channel(request.send_chat().channel()).sends.push_back(&sent);
-    if (request.has_list_vessels()) ++run_.listing_count;
-    if (request.has_set_focus()) ++run_.focus_request_count;
-    if (request.has_join_channel()) get_channel(request.join_channel().channel());
-    if (request.has_read_chat()) get_channel(request.read_chat().channel());
-    if (request.has_operator_request()) index_operation(sent);
-  }
-
-  void index_operation(const SentRequest& sent) {
-    const v1::OperatorRequest& operation = sent.content.operator_request();
-    if (operation.has_set_event()) run_.events.push_back(&sent);
-    if (operation.has_advance_idle_accounts() || operation.change_account().has_advance_to_time()) {
-      run_.advances.push_back(&sent);
-    }
-    for (const v1::NewAccount& account : operation.create_accounts().accounts()) {
-      for (const uint64_t group_id : account.group_ids()) {
-        run_.group_memberships.emplace(account.player_id(), group_id);
-      }
-    }
-    for (const uint64_t group_id : operation.change_account().add_group_ids()) {
-      run_.group_memberships.emplace(operation.change_account().player_id(), group_id);
-    }
-    if (operation.has_redact_chat()) {
-      get_channel(operation.redact_chat().channel())
-          .redaction_requests.insert(operation.redact_chat().sequence());
-    }
-    if (operation.has_erase_account()) {
-      run_.erased_player_ids.insert(operation.erase_account().player_id());
-    }
-  }
-
-  void acknowledge(const EntryHeader& header, Outcome& outcome) {
-    outcome.acknowledged_at = std::min(outcome.acknowledged_at, header.real_time);
-    if (std::exchange(outcome.is_refused, false)) {
-      findings_.report(kOnce, "{} was acknowledged after its refusal", describe(outcome));
-    }
-  }
-
-  void set_sequence(SentUpdate& update, uint64_t sequence) {
-    if (update.sequence == 0) update.sequence = sequence;
-    if (sequence != 0 && sequence != update.sequence) {
-      findings_.report(kOnce, "{} was acknowledged as sequences {} and {}", describe(update),
-                       update.sequence, sequence);
-    }
-  }
-
-  void add_reply(const EntryHeader& header, Outcome& outcome, const v1::Reply& reply) {
-    if (reply.error().code() == v1::OUTCOME_UNKNOWN) return;
-    auto* sent = outcome.is_update ? nullptr : static_cast<SentRequest*>(&outcome);
-    const bool is_write =
-        sent == nullptr || get_write_kind(sent->content) || sent->content.has_send_chat();
-    const bool has_effect = is_write || is_clock_request(sent->content);
-    if (reply.has_error()) {
-      outcome.is_refused = !outcome.is_acknowledged();
-      if (outcome.is_acknowledged() && has_effect && !outcome.has_late_retry) {
-        findings_.report(kOnce, "a retry of {} was refused with {}", describe(outcome),
-                         v1::ErrorCode_Name(reply.error().code()));
-      }
-      return;
-    }
-    if (sent == nullptr) {
-      set_sequence(static_cast<SentUpdate&>(outcome), reply.write().sequence());
-    } else if (!sent->is_acknowledged()) {
-      if (has_effect || sent->content.operator_request().has_set_event()) sent->reply = reply;
-    } else if (is_write && !sent->has_late_retry &&
-               sent->reply.SerializeAsString() != reply.SerializeAsString()) {
-      findings_.report(kOnce, "{} has two results: {{{}}} and {{{}}}", describe(outcome),
-                       sent->reply.ShortDebugString(), reply.ShortDebugString());
-    }
-    acknowledge(header, outcome);
-  }
-
-  Version& add_retained_version(const VersionDigest& digest) {
-    return run_.get_or_add_vessel(digest.vessel_id)
-        .versions.emplace_back(Version{digest, true, digest.stamp});
-  }
-
-  void add_final_state(const EntryHeader& header, const v1::Reply& reply) {
-    const v1::OperatorResult& result = reply.operator_result();
-    for (const v1::VesselVersion& message : result.versions()) {
-      Version& version = add_retained_version(make_digest(message, Form::kCompact));
-      version.message = &run_.messages.emplace_back(message);
-      version.motion = &run_.motions.emplace_back(to_motion(message.state().motion()));
-      version.state_time = message.stamp() - message.state_age_ms();
-      version.is_first_in_page = &message == &result.versions(0);
-      run_.get_or_add_vessel(message.vessel_id()).has_head |= !result.has_more_versions();
-    }
-    if (const auto read = chat_reads_.find(reply.request_id()); read != chat_reads_.end()) {
-      Channel& channel = *read->second;
-      channel.newest_sequence = std::max(channel.newest_sequence, result.chat().sequence());
-      channel.expired_sequence =
-          std::max(channel.expired_sequence, result.chat().expired_sequence());
-      for (const v1::ChatMessage& message : result.chat().messages()) {
-        channel.messages[message.sequence()] = make_digest(message);
-      }
-    }
-    if (result.has_universe_status()) {
-      run_.final_status = result.universe_status();
-      run_.read_back_end = header.real_time;
-    }
-  }
-
-  Run& run_;
-  std::deque<Connection>& connections_;
-  std::set<uint64_t>& epochs_;
-  Findings& findings_;
-  HashMap<uint64_t, Channel*> chat_reads_;
-};
+  return absl::OkStatus();
+}
 
 // Shards learn a new floor at different moments, but none passes the earliest account.
 int64_t get_latest_floor(const v1::UniverseStatus& status) {
@@ -263,17 +90,12 @@ int64_t get_latest_floor(const v1::UniverseStatus& status) {
 }  // namespace
 
 Status load_run(const Record& record, Run& run, Findings& findings) {
-  std::set<uint64_t> epochs;
-  run.connections.resize(record.size());
-  for (size_t index = 0; index < record.size(); ++index) {
-    RunLoader loader(run, run.connections[index], epochs, findings);
-    SUBSPACE_RETURN_IF_ERROR(read_stream(record[index], loader));
-  }
+  SUBSPACE_RETURN_IF_ERROR(load_streams(record, run, findings));
   if (run.read_back_end == kNever)
     return absl::FailedPreconditionError("the record has no read-back");
-  if (epochs.size() > 1) {
+  if (run.epochs.size() > 1) {
     return absl::FailedPreconditionError(fmt::format(
-        "the record spans {} epochs, but the guarantees hold within one", epochs.size()));
+        "the record spans {} epochs, but the guarantees hold within one", run.epochs.size()));
   }
   for (auto& [player_id, player] : run.players) {
     std::ranges::stable_sort(player.clocks, {}, &ObservedClock::received_at);

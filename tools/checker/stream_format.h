@@ -3,14 +3,15 @@
 #include <cstdint>
 #include <string_view>
 
-// A stream is kStreamMagic, the format version, and entries. An entry is its type, the connection's
-// index, the nanoseconds since the previous entry, and a body. Integers are varints, except ids and
-// hashes. Frequent messages have an encoding of their own; the rest are compacted protobuf.
+// A stream is kStreamMagic, the format version, and blocks (block_codec.h) of whole entries. An
+// entry is its type, the connection's index, the nanoseconds since the previous entry, and a body.
+// Integers are varints, except ids and hashes. Frequent messages have an encoding of their own; the
+// rest are compacted protobuf.
 
 namespace subspace::checker {
 
 inline constexpr std::string_view kStreamMagic = "subspace-record\n";
-inline constexpr uint64_t kStreamFormatVersion = 1;
+inline constexpr uint64_t kStreamFormatVersion = 2;
 
 enum class EntryType : uint8_t {
   // A v1::Login without its token. Connections are indexed in the order of these entries.
@@ -35,7 +36,8 @@ enum class FrameField : uint8_t {
   kChatMessage = 7,
   kChatRedaction = 8,
   kDisconnect = 9,
-  // An update that a read-back listed. It is left out of the reply.
+  // An update that a read-back listed. It is left out of the reply, and its stamp is relative to
+  // that of the stream's previous one.
   kRetainedUpdate = 10,
 };
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "checker/block_codec.h"
 #include "checker/stream_format.h"
 #include "common/bytes.h"
 
@@ -10,9 +11,18 @@ namespace {
 
 class EntryDecoder {
  public:
-  EntryDecoder(ByteReader& input, StreamVisitor& visitor) : input_(input), visitor_(visitor) {}
+  explicit EntryDecoder(StreamVisitor& visitor) : visitor_(visitor) {}
 
-  // False if the entry is malformed.
+  // False if an entry is malformed.
+  bool visit_entries(std::string_view entries) {
+    input_ = ByteReader(entries);
+    while (!input_.is_empty()) {
+      if (!visit_entry()) return false;
+    }
+    return true;
+  }
+
+ private:
   bool visit_entry() {
     const auto type = static_cast<EntryType>(input_.read_big_endian<uint8_t>());
     header_.connection_index = static_cast<uint32_t>(input_.read_varint());
@@ -40,7 +50,6 @@ class EntryDecoder {
     return is_valid();
   }
 
- private:
   bool is_valid() const { return !is_malformed_ && !input_.has_failed(); }
 
   template <typename Message>
@@ -72,17 +81,17 @@ class EntryDecoder {
     return update;
   }
 
-  VersionDigest read_version() {
+  VersionDigest read_version(int64_t base_time) {
     const uint64_t flags = input_.read_varint();
     VersionDigest digest{.vessel_id = input_.read_big_endian<uint64_t>(),
                          .sequence = input_.read_varint(),
-                         .stamp = read_time(),
                          .kind = static_cast<v1::WriteKind>(flags >> kVersionKindShift),
                          .state_hash = input_.read_big_endian<uint32_t>()};
     if ((flags & kVersionHasAttributes) != 0) {
       digest.attributes_hash = input_.read_big_endian<uint32_t>();
     }
     if ((flags & kVersionHasEventHash) != 0) digest.event_hash = input_.read_big_endian<uint32_t>();
+    digest.stamp = subtract_wrapping(base_time, input_.read_signed_varint());
     return digest;
   }
 
@@ -97,7 +106,7 @@ class EntryDecoder {
     if ((flags & kViewIsCut) != 0) view.cut_distance_m = input_.read_varint();
     view.versions.clear();
     for (uint64_t count = input_.read_varint(); count > 0 && is_valid(); --count) {
-      view.versions.push_back(read_version());
+      view.versions.push_back(read_version(frame_.universe_time));
     }
     view.left_vessel_ids.clear();
     for (uint64_t count = input_.read_varint(); count > 0 && is_valid(); --count) {
@@ -125,10 +134,11 @@ class EntryDecoder {
         read_view();
         break;
       case FrameField::kTrackedVersion:
-        frame_.tracked_versions.push_back(read_version());
+        frame_.tracked_versions.push_back(read_version(frame_.universe_time));
         break;
       case FrameField::kRetainedUpdate:
-        frame_.retained_updates.push_back(read_version());
+        frame_.retained_updates.push_back(read_version(retained_stamp_));
+        retained_stamp_ = frame_.retained_updates.back().stamp;
         break;
       case FrameField::kUpdateAcknowledgement:
         frame_.acknowledgements.push_back({input_.read_varint(), input_.read_varint()});
@@ -170,12 +180,13 @@ class EntryDecoder {
     }
   }
 
-  ByteReader& input_;
+  ByteReader input_{std::string_view()};
   StreamVisitor& visitor_;
   bool is_malformed_ = false;
   EntryHeader header_;
   // The last stated time of each connection, against which its times are encoded.
   std::vector<int64_t> universe_times_;
+  int64_t retained_stamp_ = 0;
   RecordedFrame frame_;
 };
 
@@ -191,12 +202,14 @@ Status read_stream(const Stream& stream, StreamVisitor& visitor) {
         fmt::format("{} has format version {}, but this program reads version {}", stream.name,
                     version, kStreamFormatVersion));
   }
-  EntryDecoder decoder(input, visitor);
+  BlockDecompressor decompressor;
+  EntryDecoder decoder(visitor);
   while (!input.is_empty()) {
     const size_t offset = stream.bytes.size() - input.get_remainder().size();
-    if (!decoder.visit_entry()) {
+    const std::optional<std::string_view> entries = decompressor.read_block(input);
+    if (!entries || !decoder.visit_entries(*entries)) {
       return absl::DataLossError(
-          fmt::format("{} has a malformed or truncated entry at byte {}", stream.name, offset));
+          fmt::format("{} has a malformed or truncated block at byte {}", stream.name, offset));
     }
   }
   return absl::OkStatus();

@@ -1,13 +1,14 @@
 #include "checker/stream_writer.h"
 
-#include <cerrno>
+#include <utility>
 
 #include "common/bytes.h"
 
 namespace subspace::checker {
 namespace {
 
-constexpr size_t kFlushThreshold = size_t{256} * 1024;
+// Small, because the sink's thread may share a core with the clients while it compresses a block.
+constexpr size_t kBlockSize = size_t{32} * 1024;
 
 bool is_update_acknowledgement(const v1::Reply& reply) {
   const v1::WriteResult& result = reply.write();
@@ -17,24 +18,10 @@ bool is_update_acknowledgement(const v1::Reply& reply) {
 
 }  // namespace
 
-StreamWriter::StreamWriter(TimeSource time_source)
-    : time_source_(std::move(time_source)), buffer_(kStreamMagic) {
-  append_varint(buffer_, kStreamFormatVersion);
-}
-
-Status StreamWriter::open_file(const std::filesystem::path& path) {
-  path_ = path;
-  file_.open(path, std::ios::binary);
-  if (!file_) return absl::ErrnoToStatus(errno, "cannot create " + path.string());
-  return flush();
-}
-
-Status StreamWriter::flush() {
-  if (!file_.is_open()) return status_;
-  file_ << buffer_ << std::flush;
-  if (!file_) status_.Update(absl::ErrnoToStatus(errno, "cannot write " + path_.string()));
+void StreamWriter::finish_block() {
+  if (buffer_.empty()) return;
+  sink_->add_block(buffer_);
   buffer_.clear();
-  return status_;
 }
 
 StreamWriter::Connection StreamWriter::write_login(v1::Login login, bool is_read_back) {
@@ -84,8 +71,7 @@ void StreamWriter::write_frame(Connection& connection, const v1::ServerFrame& fr
 }
 
 void StreamWriter::begin_entry(EntryType type, const Connection& connection, MonotonicTime now) {
-  // A write error stays in status_ for the final flush().
-  if (buffer_.size() >= kFlushThreshold) flush().IgnoreError();
+  if (buffer_.size() >= kBlockSize) finish_block();
   buffer_.push_back(static_cast<char>(type));
   append_varint(buffer_, connection.index);
   append_signed_varint(buffer_, (now - previous_time_).count());
@@ -117,17 +103,18 @@ void StreamWriter::append_update(uint64_t request_id, const v1::Update& update,
   for (const int32_t value : motion.thrust) append_signed_varint(buffer_, value);
 }
 
-void StreamWriter::append_version(const v1::VesselVersion& version, int64_t universe_time) {
+void StreamWriter::append_version(const v1::VesselVersion& version, int64_t base_time) {
   const VersionDigest digest = make_digest(version, Form::kOriginal);
   append_varint(buffer_, static_cast<uint64_t>(digest.kind) << kVersionKindShift |
                              (digest.attributes_hash != 0 ? kVersionHasAttributes : 0) |
                              (digest.event_hash != 0 ? kVersionHasEventHash : 0));
   append_big_endian(buffer_, digest.vessel_id);
   append_varint(buffer_, digest.sequence);
-  append_signed_varint(buffer_, subtract_wrapping(universe_time, digest.stamp));
   append_big_endian(buffer_, digest.state_hash);
   if (digest.attributes_hash != 0) append_big_endian(buffer_, digest.attributes_hash);
   if (digest.event_hash != 0) append_big_endian(buffer_, digest.event_hash);
+  // Last, because the bytes before it are the same for all receivers and compress as one match.
+  append_signed_varint(buffer_, subtract_wrapping(base_time, digest.stamp));
 }
 
 void StreamWriter::append_view(const v1::ViewUpdate& view, int64_t universe_time) {
@@ -157,7 +144,7 @@ void StreamWriter::append_reply(const v1::Reply& reply, const Connection& connec
       // The first version of a page stays whole: the event that set its attributes may be gone.
       if (version.write_kind() == v1::WRITE_KIND_UPDATE && copy.has_operator_result()) {
         begin_field(FrameField::kRetainedUpdate);
-        append_version(version, connection.universe_time);
+        append_version(version, std::exchange(retained_stamp_, version.stamp()));
       } else {
         *copy.mutable_operator_result()->add_versions() = version;
       }

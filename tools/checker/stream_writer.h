@@ -1,8 +1,9 @@
 #pragma once
 
-#include <fstream>
+#include <memory>
 #include <string>
 
+#include "checker/block_sink.h"
 #include "checker/digest.h"
 #include "checker/recorder.h"
 #include "checker/stream_format.h"
@@ -18,12 +19,12 @@ class StreamWriter {
     int64_t universe_time = 0;
   };
 
-  explicit StreamWriter(TimeSource time_source);
+  StreamWriter(TimeSource time_source, std::unique_ptr<BlockSink> sink)
+      : time_source_(std::move(time_source)), sink_(std::move(sink)) {}
 
-  // Without a file, the buffer keeps the whole stream.
-  Status open_file(const std::filesystem::path& path);
-  Status flush();
-  const std::string& get_buffer() const { return buffer_; }
+  // Passes the buffered entries to the sink.
+  void finish_block();
+  BlockSink& get_sink() { return *sink_; }
 
   Connection write_login(v1::Login login, bool is_read_back);
   void write_requests(const Connection& connection, const v1::ClientFrame& frame);
@@ -35,18 +36,17 @@ class StreamWriter {
   void append_message(const google::protobuf::MessageLite& message);
   void append_message(FrameField field, const google::protobuf::MessageLite& message);
   void append_update(uint64_t request_id, const v1::Update& update, int64_t universe_time);
-  void append_version(const v1::VesselVersion& version, int64_t universe_time);
+  void append_version(const v1::VesselVersion& version, int64_t base_time);
   void append_view(const v1::ViewUpdate& view, int64_t universe_time);
   void append_reply(const v1::Reply& reply, const Connection& connection);
   void append_chat(FrameField field, const v1::ChatMessage& message);
 
   TimeSource time_source_;
+  std::unique_ptr<BlockSink> sink_;
   MonotonicTime previous_time_;
+  int64_t retained_stamp_ = 0;
   uint32_t connection_count_ = 0;
   std::string buffer_;
-  std::filesystem::path path_;
-  std::ofstream file_;
-  Status status_;
 };
 
 }  // namespace subspace::checker

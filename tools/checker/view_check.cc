@@ -4,23 +4,19 @@
 
 #include <boost/container/small_vector.hpp>
 
+#include "checker/clock_formula.h"
+
 namespace subspace::checker {
-namespace {
 
-// Bounds the memory for samples.
-constexpr uint64_t kMaxSampleCount = 20'000;
-
-uint64_t get_stride(const Run& run, uint64_t view_count) {
-  const uint64_t budget = run.options.scan_budget / (run.options.checks_view_lag ? 2 : 1);
-  return view_count / std::clamp<uint64_t>(budget / (run.vessels.size() + 1), 1, kMaxSampleCount) +
-         1;
+bool is_sampled(const CheckOptions& options, const Read& frame, uint64_t population_size) {
+  return hash_sample(options.sampling_seed, frame.player_id, frame.time) % population_size <
+         options.max_scan_count;
 }
 
-}  // namespace
-
-ViewSampler::ViewSampler(const Run& run)
-    : landing_stride_(get_stride(run, run.landing_count)),
-      frame_stride_(get_stride(run, run.frame_count)) {}
+void ViewCheck::on_track_sent(uint64_t request_id, MonotonicTime sent_at) {
+  track_ = connection_.find_request(request_id);
+  track_sent_at_ = sent_at;
+}
 
 void ViewCheck::on_frame(MonotonicTime received_at, const RecordedFrame& frame) {
   received_at_ = received_at;
@@ -32,16 +28,38 @@ void ViewCheck::on_frame(MonotonicTime received_at, const RecordedFrame& frame) 
     Read read = make_read("landing");
     read.barrier = find_landing_barrier(frame);
     apply_update(frame.view);
-    check_whole_view(read, sampler_.select_landing());
-    return;
+    if (view_.status == v1::VIEW_STATUS_COMPLETE) findings_.add_count("landings");
+    check_whole_view(read, is_sampled(run_.options, read, run_.landing_count));
+  } else if (frame.has_view) {
+    apply_update(frame.view);
   }
-  if (frame.has_view) apply_update(frame.view);
-  if (run_.options.checks_view_lag && !frame.disconnect && sampler_.select_frame()) {
-    Read read = make_read("view");
-    read.barrier = received_at - run_.options.max_view_lag;
-    read.lag_ms = run_.get_max_cluster_ms(run_.options.max_view_lag) *
-                  std::max(run_.settings.max_view_warp_rate(), 1U);
-    check_whole_view(read, true);
+}
+
+void ViewCheck::check_lag() {
+  const uint32_t rate =
+      std::min(clock_.get_recent_rate(), std::max(run_.settings.max_view_warp_rate(), 1U));
+  check_whole_view(make_lagged_read(run_, make_read("view"), clock_.get_clock(), rate), true);
+  // After a sync, tracking may still be at the time before it.
+  if (!clock_.has_changed_recently()) check_tracking_lag();
+}
+
+void ViewCheck::check_tracking_lag() {
+  Read read =
+      make_lagged_read(run_, make_read("tracking"), clock_.get_clock(), clock_.get_recent_rate());
+  // Live events may lag too.
+  read.subspace_id.reset();
+  if (track_ == nullptr || std::max(track_->acknowledged_at, track_sent_at_) >= read.barrier)
+    return;
+  for (const uint64_t vessel_id : track_->content.track().vessel_ids()) {
+    findings_.add_count("tracked_vessels");
+    const Vessel* vessel = run_.find_vessel(vessel_id);
+    // Cleanup may have deleted the vessel before it was tracked.
+    if (vessel == nullptr || !vessel->has_head) continue;
+    if (const auto seen = tracked_versions_.find(vessel_id); seen != tracked_versions_.end()) {
+      check_freshness(run_, seen->second, read, findings_);
+    } else if (!find_candidates(run_, *vessel, read).can_be_absent) {
+      findings_.report(kCompleteView, "{} lacks vessel {}", describe(read), vessel_id);
+    }
   }
 }
 
@@ -53,11 +71,15 @@ Read ViewCheck::make_read(std::string_view kind) const {
 MonotonicTime ViewCheck::find_landing_barrier(const RecordedFrame& frame) const {
   MonotonicTime barrier = kNever;
   for (const v1::Reply& reply : frame.replies) {
-    const SentRequest* sent = run_.find_request(connection_, reply.request_id());
+    const SentRequest* sent = connection_.find_request(reply.request_id());
     if (sent != nullptr && !reply.has_error() &&
         (sent->content.has_sync() || sent->content.has_set_focus())) {
       barrier = std::min(barrier, sent->sent_at);
     }
+  }
+  if (const auto& warp = clock_.get_finished_warp();
+      barrier == kNever && warp && warp->rate() > run_.settings.max_view_warp_rate()) {
+    barrier = run_.get_real_time_before(get_stop_cluster_time(*warp));
   }
   if (barrier == kNever || barrier < connection_.login_sent_at) barrier = connection_.login_sent_at;
   if (view_.status != v1::VIEW_STATUS_SUSPENDED) return barrier;
@@ -143,7 +165,7 @@ void ViewCheck::check_pairs(const VersionDigest& seen, uint64_t previous_sequenc
   }
 }
 
-void ViewCheck::check_whole_view(const Read& read, bool is_sampled) {
+void ViewCheck::check_whole_view(const Read& read, bool needs_scan) {
   if (view_.status == v1::VIEW_STATUS_COMPLETE) {
     findings_.add_count("views");
     for (const auto& [id, seen] : view_.versions) check_freshness(run_, seen, read, findings_);
@@ -151,7 +173,11 @@ void ViewCheck::check_whole_view(const Read& read, bool is_sampled) {
     return;
   }
   view_.read = read;
-  if (is_sampled) sampler_.add_sample(view_);
+  if (needs_scan) {
+    samples_.push_back(view_);
+  } else {
+    check_view_members(run_, view_, findings_);
+  }
 }
 
 }  // namespace subspace::checker

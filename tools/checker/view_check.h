@@ -4,50 +4,46 @@
 
 namespace subspace::checker {
 
-// Selects evenly spaced views of one stream, so that all streams together fit the scan budget.
-class ViewSampler {
- public:
-  explicit ViewSampler(const Run& run);
-
-  bool select_landing() { return landing_count_++ % landing_stride_ == landing_stride_ / 2; }
-  bool select_frame() { return frame_count_++ % frame_stride_ == frame_stride_ / 2; }
-  void add_sample(const ViewSample& sample) { samples_.push_back(sample); }
-  const std::vector<ViewSample>& get_samples() const { return samples_; }
-
- private:
-  uint64_t landing_stride_;
-  uint64_t frame_stride_;
-  uint64_t landing_count_ = 0;
-  uint64_t frame_count_ = 0;
-  std::vector<ViewSample> samples_;
-};
+// Whether `frame`, one of `population_size` like it, is among about max_scan_count that are
+// scanned.
+bool is_sampled(const CheckOptions& options, const Read& frame, uint64_t population_size);
 
 // Mirrors and checks the view and the tracked vessels of one connection.
 class ViewCheck {
  public:
-  ViewCheck(const Run& run, const Connection& connection, ViewSampler& sampler, Findings& findings)
-      : run_(run), connection_(connection), sampler_(sampler), findings_(findings) {}
+  // Adds the views to scan to `samples`.
+  ViewCheck(const Run& run, const Connection& connection, const StatedClock& clock,
+            std::vector<ViewSample>& samples, Findings& findings)
+      : run_(run), connection_(connection), clock_(clock), samples_(samples), findings_(findings) {}
 
+  void on_track_sent(uint64_t request_id, MonotonicTime sent_at);
   void on_frame(MonotonicTime received_at, const RecordedFrame& frame);
+  // Checks that the view and the tracked vessels are up to date after the last frame.
+  void check_lag();
 
  private:
   Read make_read(std::string_view kind) const;
   MonotonicTime find_landing_barrier(const RecordedFrame& frame) const;
+  void check_tracking_lag();
   void apply_update(const RecordedView& update);
   // Returns the sequence that `seen` replaces, or zero.
   uint64_t store_version(VersionDigest seen, const Read& read,
                          HashMap<uint64_t, VersionDigest>& versions);
   void check_pairs(const VersionDigest& seen, uint64_t previous_sequence);
-  void check_whole_view(const Read& read, bool is_sampled);
+  void check_whole_view(const Read& read, bool needs_scan);
 
   const Run& run_;
   const Connection& connection_;
-  ViewSampler& sampler_;
+  const StatedClock& clock_;
+  std::vector<ViewSample>& samples_;
   Findings& findings_;
   MonotonicTime received_at_;
   int64_t time_ = 0;
   ViewSample view_;
   HashMap<uint64_t, VersionDigest> tracked_versions_;
+  // The last Track request of this connection.
+  const SentRequest* track_ = nullptr;
+  MonotonicTime track_sent_at_;
 };
 
 }  // namespace subspace::checker

@@ -26,14 +26,20 @@ struct DistanceRange {
   double max = 0;
 };
 
+struct Neighbour {
+  uint64_t vessel_id = 0;
+  DistanceRange range;
+};
+
 class ViewScan {
  public:
   ViewScan(const Run& run, const ViewSample& view, Findings& findings)
       : run_(run), view_(view), findings_(findings) {}
 
-  void check_view() {
+  // Returns whether the view has members to check.
+  bool check_focus() {
     locate_focus();
-    if (focus_.is_unknown) return;
+    if (focus_.is_unknown) return false;
     if (view_.status == v1::VIEW_STATUS_NO_FOCUS) {
       if (!focus_.can_be_absent) report("has no focus, but the focus exists");
     } else if (focus_.locations.empty()) {
@@ -41,13 +47,102 @@ class ViewScan {
     } else if (view_.focus.has_vessel_id() && !view_.versions.contains(view_.focus.vessel_id())) {
       report("lacks its focus");
     } else {
-      focus_spread_m_ = compute_focus_spread();
-      findings_.add_count("scanned_views");
-      check_members();
+      return true;
     }
+    return false;
+  }
+
+  void check_members() {
+    size_t cuttable_count = 0;
+    for (const auto& [vessel_id, seen] : view_.versions) {
+      const Vessel* vessel = run_.find_vessel(vessel_id);
+      if (vessel == nullptr) continue;
+      const DistanceRange range = find_distance_range(*vessel);
+      if (!is_eligible({vessel_id, range})) report_vessel("shows", {vessel_id, range});
+      if (vessel_id != view_.focus.target_id() && range.min > 0) ++cuttable_count;
+    }
+    if (cuttable_count > run_.settings.max_view_size()) report("exceeds max_view_size");
+  }
+
+  void check_neighbours(const ScanIndex& index) {
+    findings_.add_count(is_landing() ? "scanned_landings" : "scanned_views_between_landings");
+    const double reach_m = 2.0 * run_.settings.view_radius_m() + compute_focus_spread() +
+                           run_.settings.position_tolerance_mm() / 1e3;
+    std::vector<Neighbour> neighbours;
+    for (const Vessel* vessel : index.find_vessels(focus_.locations.front(), reach_m)) {
+      const DistanceRange range = find_distance_range(*vessel);
+      if (range.min <= reach_m) neighbours.push_back({vessel->id, range});
+    }
+    std::ranges::sort(neighbours, {}, get_min_distance);
+    check_required_vessels(neighbours);
+    if (!is_landing()) check_near_set(neighbours);
   }
 
  private:
+  static double get_min_distance(const Neighbour& neighbour) { return neighbour.range.min; }
+
+  bool is_landing() const { return view_.read.lag_ms == 0; }
+
+  bool is_eligible(const Neighbour& neighbour) const {
+    const bool can_be_cut = view_.cut_distance_m && neighbour.vessel_id != view_.focus.target_id();
+    const double limit = can_be_cut ? *view_.cut_distance_m : run_.settings.view_radius_m();
+    // The cut distance is rounded to a metre.
+    return neighbour.range.min <= (limit + 1) * (1 + kBoundaryShare);
+  }
+
+  // A distance within which no vessel can have been cut at any time within the lag. Between
+  // landings, the stated cut distance may have grown by motion, so it proves nothing.
+  double find_uncut_distance(const std::vector<Neighbour>& neighbours) const {
+    const double radius_m = run_.settings.view_radius_m();
+    const size_t slot_count =
+        run_.settings.max_view_size() - (view_.focus.target_id() != 0 ? 1 : 0);
+    if (!view_.cut_distance_m || neighbours.size() <= slot_count) return radius_m;
+    const double distance_m = std::min(neighbours[slot_count].range.min, radius_m);
+    return is_landing() ? std::max<double>(distance_m, *view_.cut_distance_m) : distance_m;
+  }
+
+  void check_required_vessels(const std::vector<Neighbour>& neighbours) {
+    const double uncut_distance_m = find_uncut_distance(neighbours);
+    size_t eligible_count = 0;
+    for (const Neighbour& neighbour : neighbours) {
+      const double limit = neighbour.vessel_id == view_.focus.target_id()
+                               ? run_.settings.view_radius_m()
+                               : uncut_distance_m;
+      const bool is_required = neighbour.range.max < (limit - 1) * (1 - kBoundaryShare);
+      if (is_eligible(neighbour)) ++eligible_count;
+      if (view_.versions.contains(neighbour.vessel_id)) {
+        findings_.add_count(is_required ? "required_view_entries" : "optional_view_entries");
+      } else if (is_required) {
+        report_vessel("lacks", neighbour);
+      }
+    }
+    if (!view_.cut_distance_m) return;
+    findings_.add_count("scanned_cut_views");
+    if (eligible_count < run_.settings.max_view_size()) {
+      report("is cut to fewer than max_view_size vessels");
+    }
+  }
+
+  // A vessel among the nearest of all is among the nearest of those that move.
+  void check_near_set(const std::vector<Neighbour>& neighbours) {
+    Read read = view_.read;
+    read.kind = "near set";
+    read.is_near = true;
+    for (const auto& [vessel_id, range] : neighbours) {
+      const auto rank = std::ranges::upper_bound(neighbours, range.max, {}, get_min_distance) -
+                        neighbours.begin();
+      const auto seen = view_.versions.find(vessel_id);
+      if (rank > run_.settings.near_set_size() || seen == view_.versions.end()) continue;
+      findings_.add_count("near_view_entries");
+      check_freshness(run_, seen->second, read, findings_);
+    }
+  }
+
+  void report_vessel(std::string_view verb, const Neighbour& neighbour) {
+    report(fmt::format("{} vessel {}, which is {:.0f} to {:.0f} m away", verb, neighbour.vessel_id,
+                       neighbour.range.min, neighbour.range.max));
+  }
+
   void report(std::string_view problem) {
     findings_.report(kCompleteView, "{} {}; focus {{{}}}, {} vessels, cut distance {}",
                      describe(view_.read), problem, view_.focus.ShortDebugString(),
@@ -82,7 +177,7 @@ class ViewScan {
     return spread_m;
   }
 
-  double get_lag_seconds() const { return static_cast<double>(view_.read.lag_ms) / 1000; }
+  double get_lag_seconds() const { return static_cast<double>(view_.read.optional_lag_ms) / 1000; }
 
   void add_vessel_locations(const Vessel& vessel, bool is_host, Presence& presence) const {
     const Candidates candidates = find_candidates(run_, vessel, view_.read);
@@ -105,12 +200,7 @@ class ViewScan {
 
   void add_location(const Version& version, bool can_be_thinned, Presence& presence) const {
     const double tolerance_m = can_be_thinned ? run_.settings.position_tolerance_mm() / 1e3 : 0;
-    const double reach_m = 2.0 * run_.settings.view_radius_m() + focus_spread_m_ + tolerance_m;
-    if (reach_m != kInfinity &&
-        !run_.propagator.can_approach(*version.motion, focus_.locations.front(), reach_m)) {
-      presence.can_be_absent = true;
-      return;
-    }
+
     const auto locate_at = [&](int64_t time) {
       return run_.propagator.locate(*version.motion, version.state_time, time);
     };
@@ -118,10 +208,11 @@ class ViewScan {
     location.error_m += tolerance_m;
     presence.is_unknown |= location.is_ambiguous;
     // The position jumps when thrust ends, and a view may lag behind that.
-    presence.is_unknown |= view_.read.lag_ms > 0 && version.motion->has_thrust() &&
-                           view_.read.time - view_.read.lag_ms <= version.state_time + 5'000;
-    if (view_.read.lag_ms > 0 &&
-        (location.is_crashed || location.body_id != version.motion->body_id)) {
+    if (!is_landing() && version.motion->has_thrust() &&
+        view_.read.time - view_.read.lag_ms <= version.state_time + kThrustDurationMs) {
+      location.error_m += get_max_thrust_offset(*version.motion, get_lag_seconds());
+    }
+    if (!is_landing() && (location.is_crashed || location.body_id != version.motion->body_id)) {
       const Location earlier = locate_at(view_.read.time - view_.read.lag_ms);
       presence.is_unknown |=
           earlier.is_crashed != location.is_crashed || earlier.body_id != location.body_id;
@@ -152,46 +243,24 @@ class ViewScan {
     return range;
   }
 
-  void check_members() {
-    const uint32_t radius_m = run_.settings.view_radius_m();
-    size_t eligible_count = 0;
-    size_t cuttable_count = 0;
-    for (const Vessel& vessel : run_.vessels) {
-      const bool is_target = vessel.id == view_.focus.target_id();
-      const double limit = is_target ? radius_m : view_.cut_distance_m.value_or(radius_m);
-      const DistanceRange range = find_distance_range(vessel);
-      // The cut distance is rounded to a metre.
-      const bool is_eligible = range.min <= (limit + 1) * (1 + kBoundaryShare);
-      // After a landing, a vessel may enter later than the cut distance grows past it.
-      const bool may_lag = view_.read.lag_ms > 0 && limit < radius_m;
-      const bool is_required = !may_lag && range.max < (limit - 1) * (1 - kBoundaryShare);
-      const bool is_shown = view_.versions.contains(vessel.id);
-      if (is_shown ? !is_eligible : is_required) {
-        report(fmt::format("{} vessel {}, which is {:.0f} to {:.0f} m away",
-                           is_shown ? "shows" : "lacks", vessel.id, range.min, range.max));
-      }
-      if (is_eligible) ++eligible_count;
-      if (is_shown && !is_target && range.min > 0) ++cuttable_count;
-      if (is_shown)
-        findings_.add_count(is_required ? "required_view_entries" : "optional_view_entries");
-    }
-    if (cuttable_count > run_.settings.max_view_size()) report("exceeds max_view_size");
-    if (view_.cut_distance_m && eligible_count < run_.settings.max_view_size()) {
-      report("is cut to fewer than max_view_size vessels");
-    }
-  }
-
   const Run& run_;
   const ViewSample& view_;
   Findings& findings_;
   Presence focus_;
-  double focus_spread_m_ = kInfinity;
 };
 
 }  // namespace
 
-void scan_view(const Run& run, const ViewSample& view, Findings& findings) {
-  ViewScan(run, view, findings).check_view();
+void check_view_members(const Run& run, const ViewSample& view, Findings& findings) {
+  ViewScan scan(run, view, findings);
+  if (scan.check_focus()) scan.check_members();
+}
+
+void scan_view(const Run& run, const ScanIndex& index, const ViewSample& view, Findings& findings) {
+  ViewScan scan(run, view, findings);
+  if (!scan.check_focus()) return;
+  scan.check_members();
+  scan.check_neighbours(index);
 }
 
 }  // namespace subspace::checker

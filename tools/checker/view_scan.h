@@ -1,5 +1,6 @@
 #pragma once
 
+#include "checker/scan_index.h"
 #include "checker/visibility.h"
 
 namespace subspace::checker {
@@ -13,7 +14,11 @@ struct ViewSample {
   HashMap<uint64_t, VersionDigest> versions;
 };
 
-// Compares a view that is complete or has no focus with a scan of every vessel of the run.
-void scan_view(const Run& run, const ViewSample& view, Findings& findings);
+// These take a view that is complete or has no focus.
+
+// Checks that each vessel of `view` belongs there.
+void check_view_members(const Run& run, const ViewSample& view, Findings& findings);
+// Also checks that no vessel of the run is missing, and that the near set is up to date.
+void scan_view(const Run& run, const ScanIndex& index, const ViewSample& view, Findings& findings);
 
 }  // namespace subspace::checker

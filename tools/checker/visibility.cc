@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "checker/clock_formula.h"
+
 namespace subspace::checker {
 namespace {
 
@@ -36,7 +38,42 @@ bool matches_dropped_write(const Run& run, const Vessel& vessel, const VersionDi
   });
 }
 
+bool is_live(const Read& read, const Version& version) {
+  return version.write != nullptr && version.write->player_id != 0 &&
+         version.write->offset_when_sent == read.subspace_id;
+}
+
+bool is_overdue(const Read& read, const Version& version, bool is_immediate) {
+  if (version.write == nullptr) return false;
+  return version.write->acknowledged_at <
+             read.barrier + (is_immediate && is_live(read, version) ? kMaxLag : 0ms) &&
+         version.stamp <= read.time - read.lag_ms + (is_immediate ? read.optional_lag_ms : 0);
+}
+
+// A two-vessel write waits for both of its shards, and the vessel's later versions wait with it.
+bool can_await_pair(const Read& read, const Vessel& vessel, const Version& version) {
+  const auto next_pair = vessel.pairs.upper_bound(version.sequence);
+  if (next_pair == vessel.pairs.begin()) return false;
+  const Version* pair = vessel.find_version(std::prev(next_pair)->first);
+  return pair != nullptr && !is_overdue(read, *pair, /*is_immediate=*/false);
+}
+
+bool must_reflect(const Run& run, const Read& read, const Vessel& vessel, const Version& version) {
+  const bool is_immediate = run.options.expects_immediate_delivery &&
+                            (read.is_near || (is_live(read, version) && version.is_event()));
+  return is_overdue(read, version, is_immediate && !can_await_pair(read, vessel, version));
+}
+
 }  // namespace
+
+Read make_lagged_read(const Run& run, Read frame, const v1::Clock& clock, uint32_t rate) {
+  frame.barrier = frame.received_at - run.options.max_delivery_delay - kMaxLag;
+  frame.optional_lag_ms = kMaxLag.count() * rate;
+  frame.lag_ms =
+      frame.optional_lag_ms + run.get_max_cluster_ms(run.options.max_delivery_delay) * rate;
+  if (rate == 1) frame.subspace_id = frame.time - to_cluster_time(clock, frame.time);
+  return frame;
+}
 
 Candidates find_candidates(const Run& run, const Vessel& vessel, const Read& read) {
   const std::vector<Version>& versions = vessel.versions;
@@ -49,9 +86,7 @@ Candidates find_candidates(const Run& run, const Vessel& vessel, const Read& rea
   size_t first = end;
   while (first > 0 && candidates.can_be_absent) {
     const Version& version = versions[--first];
-    candidates.can_be_absent = version.write == nullptr ||
-                               version.write->acknowledged_at >= read.barrier ||
-                               version.stamp > read.time - read.lag_ms;
+    candidates.can_be_absent = !must_reflect(run, read, vessel, version);
     candidates.has_gap |= candidates.can_be_absent && vessel.has_gap_before(first);
     candidates.can_be_thinned |=
         first + 1 < versions.size() && run.can_be_thinned(version, read.received_at);

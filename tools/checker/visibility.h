@@ -3,6 +3,7 @@
 #include <span>
 
 #include "checker/run.h"
+#include "checker/stated_clock.h"
 
 // Which versions a read may return.
 
@@ -18,7 +19,17 @@ struct Read {
   // `lag_ms` before `time`.
   MonotonicTime barrier = MonotonicTime::min();
   int64_t lag_ms = 0;
+  // Between landings, what must be sent at once has this much less lag, and a barrier that is
+  // kMaxLag later.
+  int64_t optional_lag_ms = 0;
+  // The reader's subspace, whose writes are live.
+  std::optional<int64_t> subspace_id;
+  // The vessel is certainly in the near set.
+  bool is_near = false;
 };
+
+// The read that a frame between landings amounts to, if the player's clock ran at `rate` at most.
+Read make_lagged_read(const Run& run, Read frame, const v1::Clock& clock, uint32_t rate);
 
 struct Candidates {
   std::span<const Version> versions;

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <mutex>
 #include <set>
 
 #include "checker/checks.h"
@@ -94,47 +95,64 @@ bool matches_creation(const Version& version, const Creation& creation) {
          (version.kind == v1::WRITE_KIND_SEPARATE || attributes.owner_id() == owner_id);
 }
 
+// A retried page lists its versions twice.
+void sort_retained_versions(Vessel& vessel) {
+  std::ranges::sort(vessel.versions, {}, [](const Version& version) {
+    return std::pair(version.sequence, version.message == nullptr);
+  });
+  const auto duplicates = std::ranges::unique(vessel.versions, {}, &Version::sequence);
+  vessel.versions.erase(duplicates.begin(), duplicates.end());
+}
+
+// What the threads of match_writes() share.
+struct SharedMatches {
+  // Guards `unknown_creations` and Run::inferred_requests.
+  std::mutex mutex;
+  UnknownCreations unknown_creations;
+  // Acknowledged events that the read-back did not return, by vessel id. It is complete before
+  // several threads run.
+  HashMap<uint64_t, std::vector<Version>> dropped_events;
+};
+
 class WriteMatcher {
  public:
-  WriteMatcher(Run& run, Findings& findings) : run_(run), findings_(findings) {}
+  WriteMatcher(Run& run, SharedMatches& shared, Findings& findings)
+      : run_(run), shared_(shared), findings_(findings) {}
 
-  void match_all() {
-    for (Vessel& vessel : run_.vessels) {
-      sort_retained_versions(vessel);
-      std::ranges::stable_sort(vessel.requests, {}, &Outcome::sent_at);
-    }
-    for (const SentRequest& sent : run_.requests) {
-      if (!get_write_kind(sent.content) || sent.is_refused) continue;
-      add_creations(sent);
-      if (sent.is_acknowledged() && sent.player_id != 0) add_acknowledged_event(sent);
-    }
-    for (Vessel& vessel : run_.vessels) {
-      for (const SentUpdate* update : vessel.updates) {
-        if (update->sequence != 0) add_acknowledged_update(vessel, *update);
+  // An event can write to several vessels, so this stage has one thread.
+  void match_acknowledged_events() {
+    for (const StreamStorage& stream : run_.streams) {
+      for (const SentRequest& sent : stream.requests) {
+        if (!get_write_kind(sent.content) || sent.is_refused) continue;
+        add_creations(sent);
+        if (sent.is_acknowledged() && sent.player_id != 0) add_acknowledged_event(sent);
       }
-      match_unknown_updates(vessel);
-      match_unknown_events(vessel);
-      merge_dropped_versions(vessel);
-      derive_inherited_fields(vessel);
     }
+    for (const Version& version : dropped_)
+      shared_.dropped_events[version.vessel_id].push_back(version);
+  }
+
+  void match_other_writes(Vessel& vessel) {
+    if (const auto found = shared_.dropped_events.find(vessel.id);
+        found != shared_.dropped_events.end()) {
+      dropped_ = found->second;
+    }
+    for (const SentUpdate* update : vessel.updates) {
+      if (update->sequence != 0) add_acknowledged_update(vessel, *update);
+    }
+    match_unknown_updates(vessel);
+    match_unknown_events(vessel);
+    merge_dropped_versions(vessel);
+    derive_inherited_fields(vessel);
   }
 
  private:
-  // A retried page lists its versions twice.
-  static void sort_retained_versions(Vessel& vessel) {
-    std::ranges::sort(vessel.versions, {}, [](const Version& version) {
-      return std::pair(version.sequence, version.message == nullptr);
-    });
-    const auto duplicates = std::ranges::unique(vessel.versions, {}, &Version::sequence);
-    vessel.versions.erase(duplicates.begin(), duplicates.end());
-  }
-
   template <typename Predicate>
   void add_acknowledged(Vessel& vessel, const Version& expected, Predicate matches) {
     const auto found =
         std::ranges::lower_bound(vessel.versions, expected.sequence, {}, &Version::sequence);
     if (found == vessel.versions.end() || found->sequence != expected.sequence) {
-      dropped_[vessel.id].push_back(expected);
+      dropped_.push_back(expected);
     } else if (found->write != nullptr) {
       report_shared_sequence(*found, expected);
     } else if (found->stamp != expected.stamp || !matches(*found)) {
@@ -175,7 +193,7 @@ class WriteMatcher {
       } else {
         const uint32_t hash =
             creation.initial == nullptr ? 0 : hash_state(creation.initial->state(), Form::kCompact);
-        unknown_creations_.emplace(std::pair(creation.stamp, hash), creation);
+        shared_.unknown_creations.emplace(std::pair(creation.stamp, hash), creation);
       }
     }
   }
@@ -271,13 +289,15 @@ class WriteMatcher {
   }
 
   void match_unknown_creation(Vessel& vessel, Version& version) {
+    const std::scoped_lock lock(shared_.mutex);
     for (const auto& key : {std::pair(version.stamp, version.state_hash), {0, 0}}) {
-      for (auto [entry, last] = unknown_creations_.equal_range(key); entry != last; ++entry) {
+      for (auto [entry, last] = shared_.unknown_creations.equal_range(key); entry != last;
+           ++entry) {
         if (!matches_creation(version, entry->second)) continue;
         set_creation(vessel, entry->second);
         // Any unknown relaunch matches, so its send time proves nothing.
         if (vessel.initial != nullptr) version.write = vessel.creation;
-        unknown_creations_.erase(entry);
+        shared_.unknown_creations.erase(entry);
         return;
       }
     }
@@ -297,6 +317,7 @@ class WriteMatcher {
         match_unknown_creation(vessel, version);
       } else if (const auto found = std::ranges::find_if(candidates, matches);
                  found != candidates.end()) {
+        const std::scoped_lock lock(shared_.mutex);
         // Several requests may match, so only the earliest send time is certain.
         version.write = &run_.inferred_requests.emplace_back(**found);
         run_.inferred_requests.back().acknowledged_at = kNever;
@@ -309,11 +330,10 @@ class WriteMatcher {
   }
 
   void merge_dropped_versions(Vessel& vessel) {
-    const auto dropped = dropped_.find(vessel.id);
-    if (dropped == dropped_.end()) return;
+    if (dropped_.empty()) return;
     std::vector<Version>& versions = vessel.versions;
-    versions.insert(versions.end(), dropped->second.begin(), dropped->second.end());
-    dropped_.erase(dropped);
+    versions.reserve(versions.size() + dropped_.size());
+    versions.insert(versions.end(), dropped_.begin(), dropped_.end());
     std::ranges::sort(versions, {}, &Version::sequence);
     const auto duplicates = std::ranges::unique(versions, [&](const auto& left, const auto& right) {
       if (left.sequence == right.sequence) report_shared_sequence(left, right);
@@ -347,14 +367,24 @@ class WriteMatcher {
   }
 
   Run& run_;
+  SharedMatches& shared_;
   Findings& findings_;
-  UnknownCreations unknown_creations_;
-  // Acknowledged versions that the read-back did not return, by vessel id.
-  HashMap<uint64_t, std::vector<Version>> dropped_;
+  // Acknowledged versions that the read-back did not return.
+  std::vector<Version> dropped_;
 };
 
 }  // namespace
 
-void match_writes(Run& run, Findings& findings) { WriteMatcher(run, findings).match_all(); }
+void match_writes(Run& run, Findings& findings) {
+  findings.run_in_parallel(run.vessels.size(), [&](size_t index, Findings&) {
+    sort_retained_versions(run.vessels[index]);
+    std::ranges::stable_sort(run.vessels[index].requests, {}, &Outcome::sent_at);
+  });
+  SharedMatches shared;
+  WriteMatcher(run, shared, findings).match_acknowledged_events();
+  findings.run_in_parallel(run.vessels.size(), [&](size_t index, Findings& thread_findings) {
+    WriteMatcher(run, shared, thread_findings).match_other_writes(run.vessels[index]);
+  });
+}
 
 }  // namespace subspace::checker

@@ -1,1 +1,1 @@
-subspace_add_test(checker subspace_checker)
+subspace_add_test(checker subspace_checker subspace_test_support)

@@ -37,6 +37,20 @@ struct TestVersion {
   int quantity = 10;
 };
 
+inline TestVersion make_paired_version(uint64_t vessel_id, uint64_t partner_id,
+                                       const std::string& kind, const std::string& attributes,
+                                       int quantity = 10) {
+  return {vessel_id,
+          2,
+          2000,
+          0,
+          fmt::format("write_kind: WRITE_KIND_{} actor_id: 1 partner_id: {} partner_sequence: 2 "
+                      "state_age_ms: 1000",
+                      kind, partner_id),
+          attributes,
+          quantity};
+}
+
 // Each test runs twice: on a correct history, which must pass, and on one with a single fault,
 // which must violate exactly the expected guarantees. Player 1 is at time 2000, and has launched
 // vessel 7 with stamp 1000.

@@ -79,5 +79,30 @@ TEST(PropagatorTest, EscapesAtSphereOfInfluence) {
   EXPECT_NEAR(location.state.position.get_length(), 1.471e11, 2e9);
 }
 
+TEST(PropagatorTest, EnvelopeContainsEveryPositionOfItsMotions) {
+  const Propagator propagator(parse_bodies("").value());
+  Motion inclined = make_motion(7800);
+  inclined.velocity[2] = 500'000'000;
+  Motion thrusting = make_motion(7546);
+  thrusting.thrust = {0, 0, 50'000'000};
+  const Motion landed{
+      .position = {5'000'000'000, 0, 4'000'000'000}, .body_id = kEarth, .is_landed = true};
+  const std::array motions{make_motion(9000), inclined, thrusting, landed};
+  for (const Motion& first : motions) {
+    for (const Motion& second : motions) {
+      const Envelope envelope =
+          propagator.find_envelope(first)
+              .value_or(Envelope())
+              .compute_union(propagator.find_envelope(second).value_or(Envelope()));
+      EXPECT_FALSE(envelope.is_near({0, 0, 1e8}, 1e8, 50'000));
+      for (int64_t time = 0; time < 20'000'000; time += 5'000) {
+        const Vector position = propagator.locate(second, 0, time).state.position;
+        ASSERT_TRUE(envelope.is_near(position, position.get_length(), 0.01)) << time;
+      }
+    }
+  }
+  EXPECT_FALSE(propagator.find_envelope(make_motion(12'000)).has_value());
+}
+
 }  // namespace
 }  // namespace subspace::checker

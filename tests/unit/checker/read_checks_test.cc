@@ -63,6 +63,21 @@ TEST_P(CheckerTest, WarpStopsAtCeiling) {
   expect_violations({"clock-rules"}, {get_launch()});
 }
 
+TEST_P(CheckerTest, DeletedCeilingDoesNotShortenFollowedWarp) {
+  log_in(kOperator, 0);
+  log_in(2, 2000);
+  call(
+      1, "warp { rate: 10 stop_time: 4000 }",
+      "clock { clock { start_time: 2000 rate: 10 stop_time: 4000 } time: 2000 subspace_id: 3800 }");
+  call(kOperator, "operator_request { set_event { name: 'a' subspace_id: 2900 is_ceiling: true } }",
+       "operator_result { subspaces { subspaces { subspace_id: 2900 is_ceiling: true } } }");
+  if (is_faulty()) call(kOperator, "operator_request { set_event { name: 'a' } }", "");
+  call(2, "sync { player_id: 1 follow: true }",
+       "clock { clock { start_time: 2000 rate: 10 stop_time: 3000 } time: 2000 subspace_id: 2900 "
+       "is_warping: true }");
+  expect_violations({"clock-rules"}, {get_launch()});
+}
+
 TEST_P(CheckerTest, TrackingShowsNothingFromFuture) {
   log_in(2, is_faulty() ? 999 : 1000);
   receive(2, get_launch().to_text("tracked_versions"));
@@ -104,6 +119,28 @@ TEST_P(CheckerTest, LandingReflectsWritesAcknowledgedBeforeLogin) {
   expect_violations({"complete-view"}, {get_launch(), update});
 }
 
+TEST_P(CheckerTest, LandingReflectsWritesAcknowledgedBeforeWarpEnd) {
+  const std::string clock = "clock { start_time: 2000 rate: 10 stop_time: 102000 }";
+  log_in(2, 2000);
+  call(2, "warp { rate: 10 stop_time: 102000 }",
+       "clock {" + clock + "time: 2000 subspace_id: 92000 }");
+  receive(2, clock + "view { status: VIEW_STATUS_SUSPENDED }");
+  advance_real_time(is_faulty() ? 5s : 10s);
+  const TestVersion update = update_vessel(2, 1500, 5);
+  advance_real_time(5s);
+  receive(2, "universe_time: 102000");
+  receive_landing(2, {get_launch()});
+  expect_violations({"complete-view"}, {get_launch(), update});
+}
+
+TEST_P(CheckerTest, UnsampledLandingHoldsNoVesselBeyondRadius) {
+  options.max_scan_count = 0;
+  const TestVersion other = launch_vessel(8, is_faulty() ? 25'300 : 25'200);
+  log_in(2, 2000);
+  receive_landing(2, {get_launch(), other});
+  expect_violations({"complete-view"}, {get_launch(), other});
+}
+
 TEST_P(CheckerTest, CutViewHoldsNearestVessels) {
   settings = "max_view_size: 2";
   const TestVersion near = launch_vessel(8, 100);
@@ -141,16 +178,6 @@ TEST_P(CheckerTest, ViewDoesNotStepBackward) {
   expect_violations({"complete-view"}, {get_launch(), update});
 }
 
-TEST_P(CheckerTest, ViewFollowsWritesWithinLag) {
-  options.checks_view_lag = true;
-  receive_landing(1, {get_launch()});
-  const TestVersion update = update_vessel(2, 1500, 5);
-  if (!is_faulty()) receive(1, "view {" + update.to_text() + "}");
-  advance_real_time(20s);
-  receive(1, "universe_time: 22000");
-  expect_violations({"complete-view"}, {get_launch(), update});
-}
-
 TEST_P(CheckerTest, ServerShowsSomeViews) {
   for (int index = 0; index < 20; ++index) send(1, "set_focus { focus { vessel_id: 7 } }");
   if (!is_faulty()) receive_landing(1, {get_launch()});
@@ -181,6 +208,29 @@ TEST_P(CheckerTest, ChatDeliveryHasNoGap) {
   expect_violations({"chat-order"}, {get_launch()});
 }
 
+TEST_P(CheckerTest, JoinRestartsChatDeliveryOnlyOnce) {
+  const std::string rejoin = "join_channel { channel { name: 'all' } after_sequence: 1 }";
+  call(1, "join_channel { channel { name: 'all' } }", "chat {}");
+  for (const char* text : {"a", "b"}) send(1, make_chat_send(text));
+  receive(1, make_chat_message("chat_messages", 1, "a"));
+  call(1, rejoin, "chat { sequence: 2 }");
+  receive(1, make_chat_message("chat_messages", 2, "b"));
+  if (!is_faulty()) call(1, rejoin, "chat { sequence: 2 }");
+  receive(1, make_chat_message("chat_messages", 2, "b"));
+  read_back(make_chat_page({"a", "b"}), kReadChannel);
+  expect_violations({"chat-order"}, {get_launch()});
+}
+
+TEST_P(CheckerTest, LastChatMessageIsDelivered) {
+  options.checks_lag = true;
+  call(1, "join_channel { channel { name: 'all' } }", "chat {}");
+  call(1, make_chat_send("a"), "chat { sequence: 1 }");
+  advance_real_time(2s);
+  receive(1, is_faulty() ? "" : make_chat_message("chat_messages", 1, "a"));
+  read_back(make_chat_page({"a"}), kReadChannel);
+  expect_violations({"chat-order"}, {get_launch()});
+}
+
 TEST_P(CheckerTest, ChatReadersAgree) {
   send(1, "join_channel { channel { name: 'all' } after_sequence: 0 }");
   for (const char* text : {"a", "b"}) send(1, make_chat_send(text));
@@ -195,9 +245,9 @@ TEST(RecordFormatTest, RefusesUnknownVersionAndTruncatedEntry) {
   EXPECT_TRUE(check_record({{"stream", bytes}}, {}).ok());
   bytes.pop_back();
   EXPECT_EQ(check_record({{"stream", bytes}}, {}).status().code(), absl::StatusCode::kDataLoss);
-  bytes[bytes.find('\n') + 1] = 2;
+  bytes[bytes.find('\n') + 1] = 3;
   EXPECT_EQ(check_record({{"stream", bytes}}, {}).status().message(),
-            "stream has format version 2, but this program reads version 1");
+            "stream has format version 3, but this program reads version 2");
 }
 
 TEST(RecordFormatTest, RefusesRecordWithoutReadBack) {

@@ -8,17 +8,8 @@ INSTANTIATE_TEST_SUITE_P(, CheckerTest, testing::Bool(), [](const auto& paramete
 
 namespace {
 
-TestVersion make_paired_version(uint64_t vessel_id, uint64_t partner_id, const std::string& kind,
-                                const std::string& attributes, int quantity = 10) {
-  return {vessel_id,
-          2,
-          1000,
-          0,
-          fmt::format("write_kind: WRITE_KIND_{} actor_id: 1 partner_id: {} partner_sequence: 2",
-                      kind, partner_id),
-          attributes,
-          quantity};
-}
+constexpr const char* kPairedWriteResult =
+    "write { vessel_id: 7 sequence: 2 stamp: 2000 partner_sequence: 2 }";
 
 TEST_P(CheckerTest, AcknowledgedUpdateReadsBack) {
   const TestVersion update = update_vessel(2, 1500, 5);
@@ -217,6 +208,59 @@ TEST_P(CheckerTest, ExpectedSequenceHolds) {
 TEST_P(CheckerTest, StampIsNotAfterWritersTime) {
   expect_violations({"write-rules"},
                     {get_launch(), update_vessel(2, is_faulty() ? 2001 : 2000, 5)});
+}
+
+TEST_P(CheckerTest, StampIsNotOlderThanMaxStampAge) {
+  advance_real_time(20s);
+  receive(1, "universe_time: 22000");
+  expect_violations({"write-rules"},
+                    {get_launch(), update_vessel(2, is_faulty() ? 11'999 : 12'000, 5)});
+}
+
+TEST_P(CheckerTest, StampIsNotBeforeLastSync) {
+  call(1, "sync { latest: true }",
+       "clock { clock { start_time: 9000 rate: 1 } time: 9000 subspace_id: 9000 }");
+  receive(1, "universe_time: 9000 clock { start_time: 9000 rate: 1 }");
+  expect_violations({"write-rules"},
+                    {get_launch(), update_vessel(2, is_faulty() ? 8999 : 9000, 5)});
+}
+
+TEST_P(CheckerTest, WriterSharesSubspaceOfPilot) {
+  TestVersion launch = get_launch();
+  launch.attributes = "access { piloting { everyone: true } }";
+  log_in(2, is_faulty() ? 1999 : 2000);
+  receive(2, "universe_time: 2000");
+  call(2, "change_definition { vessel_id: 7 }", "write { vessel_id: 7 sequence: 2 stamp: 2000 }");
+  update_vessel(3, 2000, 5);
+  expect_violations(
+      {"write-rules"},
+      {launch,
+       {7, 2, 2000, 0, "write_kind: WRITE_KIND_CHANGE_DEFINITION actor_id: 2 state_age_ms: 1000",
+        launch.attributes},
+       {7, 3, 2000, 5, "", launch.attributes}});
+}
+
+TEST_P(CheckerTest, TradeMatchesOffer) {
+  TestVersion host = launch_vessel(8, 0);
+  host.attributes =
+      fmt::format("offers {{ gives {{ good_id: 1 quantity: {} }} }}", is_faulty() ? 1 : 2);
+  call(1,
+       "trade { visitor_id: 7 host_id: 8 lot_count: 1 offer { gives { good_id: 1 quantity: 2 } } }",
+       kPairedWriteResult);
+  expect_violations({"write-rules"},
+                    {get_launch(), host, make_paired_version(7, 8, "TRADE", "", 12),
+                     make_paired_version(8, 7, "TRADE", "", 8)});
+}
+
+TEST_P(CheckerTest, DockIsRefusedDuringWarp) {
+  const TestVersion host = launch_vessel(8, 0);
+  send(1, "warp { rate: 10 }");
+  receive(1, fmt::format("clock {{ start_time: 1990 rate: 10 stop_time: {} }}",
+                         is_faulty() ? 2010 : 2000));
+  call(1, "dock { visitor_id: 7 host_id: 8 }", kPairedWriteResult);
+  expect_violations({"write-rules"},
+                    {get_launch(), host, make_paired_version(7, 8, "DOCK", "host_id: 8"),
+                     make_paired_version(8, 7, "DOCK", "occupied_ports { visitor_id: 7 }")});
 }
 
 TEST_P(CheckerTest, ParadoxHasWitness) {

@@ -1,0 +1,57 @@
+#include "checker/scan_index.h"
+
+#include "checker/parallel.h"
+
+namespace subspace::checker {
+namespace {
+
+std::optional<Envelope> find_history_envelope(const Run& run, const Vessel& vessel) {
+  if (vessel.has_gap_before(vessel.versions.size())) return std::nullopt;
+  std::optional<Envelope> result;
+  for (size_t index = 0; index < vessel.versions.size(); ++index) {
+    const Version& version = vessel.versions[index];
+    if (vessel.has_gap_before(index)) return std::nullopt;
+    if (version.is_removal()) continue;
+    if (version.motion == nullptr || version.host_id != 0) return std::nullopt;
+    const std::optional<Envelope> envelope = run.propagator.find_envelope(*version.motion);
+    if (!envelope || (result && result->body_id != envelope->body_id)) return std::nullopt;
+    result = result ? result->compute_union(*envelope) : *envelope;
+  }
+  return result;
+}
+
+}  // namespace
+
+ScanIndex::ScanIndex(const Run& run) {
+  std::vector<std::optional<Envelope>> envelopes(run.vessels.size());
+  run_on_threads(run.options.thread_count, envelopes.size(), [&](size_t index, size_t) {
+    envelopes[index] = find_history_envelope(run, run.vessels[index]);
+  });
+  for (size_t index = 0; index < envelopes.size(); ++index) {
+    if (const std::optional<Envelope>& envelope = envelopes[index]) {
+      entries_[envelope->body_id].push_back({*envelope, &run.vessels[index]});
+    } else {
+      unbounded_vessels_.push_back(&run.vessels[index]);
+    }
+  }
+  for (auto& [body_id, entries] : entries_) {
+    std::ranges::sort(entries, {}, [](const Entry& entry) { return entry.envelope.min_radius_m; });
+  }
+}
+
+std::vector<const Vessel*> ScanIndex::find_vessels(const Location& centre,
+                                                   double distance_m) const {
+  std::vector<const Vessel*> vessels = unbounded_vessels_;
+  const Vector& position = centre.state.position;
+  const double radius_m = position.get_length();
+  for (const auto& [body_id, entries] : entries_) {
+    if (body_id != centre.body_id && std::isfinite(distance_m)) continue;
+    for (const auto& [envelope, vessel] : entries) {
+      if (envelope.min_radius_m > radius_m + distance_m) break;
+      if (envelope.is_near(position, radius_m, distance_m)) vessels.push_back(vessel);
+    }
+  }
+  return vessels;
+}
+
+}  // namespace subspace::checker

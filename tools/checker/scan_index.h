@@ -1,0 +1,26 @@
+#pragma once
+
+#include "checker/run.h"
+
+namespace subspace::checker {
+
+// Bounds where each vessel can be over its whole history, so that a scan propagates few of them.
+class ScanIndex {
+ public:
+  explicit ScanIndex(const Run& run);
+
+  // A superset of the vessels that are ever within `distance_m` of `centre`, or partly unknown.
+  std::vector<const Vessel*> find_vessels(const Location& centre, double distance_m) const;
+
+ private:
+  struct Entry {
+    Envelope envelope;
+    const Vessel* vessel = nullptr;
+  };
+
+  // By body id, in order of min_radius_m.
+  std::map<uint16_t, std::vector<Entry>> entries_;
+  std::vector<const Vessel*> unbounded_vessels_;
+};
+
+}  // namespace subspace::checker

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <optional>
+
+#include "checker/stream_reader.h"
+
+namespace subspace::checker {
+
+// How far motion, distant updates and tracking may lag, in cluster time.
+inline constexpr Milliseconds kMaxLag = 1s;
+
+// Follows the clock that the frames of one connection state.
+class StatedClock {
+ public:
+  void on_frame(const RecordedFrame& frame);
+
+  const v1::Clock& get_clock() const { return clock_; }
+  bool is_warping_at(int64_t time) const {
+    return clock_.rate() > 1 && clock_.start_time() < time && time < clock_.stop_time();
+  }
+  // At least the highest rate of the last kMaxLag.
+  uint32_t get_recent_rate() const { return recent_rate_; }
+  // Whether the clock was replaced within the last kMaxLag.
+  bool has_changed_recently() const { return has_changed_recently_; }
+  // The clock of a warp that has reached its stop_time after the last landing before this frame,
+  // unless the player has moved on since.
+  const std::optional<v1::Clock>& get_finished_warp() const { return finished_warp_; }
+
+ private:
+  void record_warp(int64_t time, int64_t cluster_time);
+
+  v1::Clock clock_;
+  int64_t time_ = 0;
+  bool has_landed_ = false;
+  bool has_changed_recently_ = false;
+  int64_t last_change_cluster_time_ = 0;
+  uint32_t recent_rate_ = 1;
+  int64_t last_warp_cluster_time_ = 0;
+  std::optional<v1::Clock> finished_warp_;
+};
+
+}  // namespace subspace::checker
