@@ -21,7 +21,7 @@ terminates. Not built.
 
 **Store the target (chosen).** When the set of usable nodes changes, compute an even placement on
 them, give each group the nearest copyset, and keep that in the topology. Each round then
-only starts and finishes single moves, at most four into one node, repairs first. A new controller
+only starts and finishes single moves, at most eight into one node, repairs first. A new controller
 needs no state of its own.
 
 ## Ring or cells

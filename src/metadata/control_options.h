@@ -12,7 +12,7 @@ struct ControlOptions {
   // The replicas of a node that has been unreachable for this long are rebuilt elsewhere.
   Duration rebuild_delay = 5min;
   // Replicas that one node receives at a time.
-  size_t max_incoming_moves = 4;
+  size_t max_incoming_moves = 8;
 
   // A group's preferred leader gets the leadership once it has kept up for this long.
   Duration leader_return_delay = 10s;

@@ -7,7 +7,7 @@
 namespace subspace {
 namespace {
 
-constexpr Duration kReconfigurationInterval = 200ms;
+constexpr Duration kReconfigurationInterval = 100ms;
 
 }  // namespace
 

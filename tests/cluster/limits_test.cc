@@ -2,6 +2,7 @@
 
 #include "gateway/frame_codec.h"
 #include "model/protocol.h"
+#include "process_fixture.h"
 #include "simulated_fixture.h"
 
 namespace subspace {
@@ -39,6 +40,9 @@ struct RequestLimit {
   std::string_view item;
 };
 
+// Sizes are tested on real processes, which run under a memory cap.
+using SizeLimitsTest = ProcessClusterTest;
+
 class LimitsTest : public SimulatedClusterTest {
  protected:
   // Sends `count` copies of `request` at once.
@@ -57,7 +61,7 @@ class LimitsTest : public SimulatedClusterTest {
   }
 };
 
-TEST_F(LimitsTest, VesselFields) {
+TEST_F(SizeLimitsTest, VesselFields) {
   BlockingClient& player = create_player(1);
   for (const RequestLimit& field :
        std::vector<RequestLimit>{{128, "name: '{}'", "x"},
@@ -80,7 +84,7 @@ TEST_F(LimitsTest, VesselFields) {
   EXPECT_EQ(player.get_definition(vessel)->content().size(), 4 << 20);
 }
 
-TEST_F(LimitsTest, CrowdOfTheLargestVesselsFitsInServerFrames) {
+TEST_F(SizeLimitsTest, CrowdOfTheLargestVesselsFitsInServerFrames) {
   const std::string lot = repeat_text(kMaxOfferedGoodsCount / 64,
                                       "gives <good_id: 40000000{0:02} quantity: 9000000000000000> "
                                       "takes <good_id: 40000000{0:02} quantity: 9000000000000000>");
@@ -102,7 +106,7 @@ TEST_F(LimitsTest, SettingsThatCouldOverflowAServerFrameAreRefused) {
   EXPECT_THAT(SimulatedCluster(simulation_, options_).initialize(), FailsWith("max_view_size"));
 }
 
-TEST_F(LimitsTest, RequestFields) {
+TEST_F(SizeLimitsTest, RequestFields) {
   BlockingClient& player = create_player(1);
   for (const RequestLimit& field : std::vector<RequestLimit>{
            {64, "track <{}>", "vessel_ids: {} "},
@@ -120,7 +124,7 @@ TEST_F(LimitsTest, RequestFields) {
   }
 }
 
-TEST_F(LimitsTest, OperatorRequestFields) {
+TEST_F(SizeLimitsTest, OperatorRequestFields) {
   for (const RequestLimit& field : std::vector<RequestLimit>{
            {10'000, "create_accounts <{}>", "accounts <player_id: {}>"},
            {10'000, "create_vessels <{}>",
@@ -154,7 +158,7 @@ TEST_F(LimitsTest, CountsPerAccount) {
   EXPECT_GRANTED(player.launch(make_station()));
 }
 
-TEST_F(LimitsTest, GoodsAllowanceAndLotCount) {
+TEST_F(SizeLimitsTest, GoodsAllowanceAndLotCount) {
   BlockingClient& player = create_player(1);
   const auto seller =
       make_station("cargo <quantity: 99999> offers <is_standing: true gives <quantity: 1>>");
@@ -163,6 +167,154 @@ TEST_F(LimitsTest, GoodsAllowanceAndLotCount) {
   const VesselId visitor = player.launch(make_station("cargo <quantity: 1>")).value();
   EXPECT_GRANTED(player.trade(visitor, host, seller.offers(0), kMaxLotCount));
   EXPECT_REFUSED(player.trade(visitor, host, seller.offers(0), kMaxLotCount + 1), INVALID_ARGUMENT);
+}
+
+TEST_F(LimitsTest, GoodsAllowanceResetsEachDayOfClusterTime) {
+  BlockingClient& player = create_player(1);
+  const auto step_clocks = [&](Duration step) {
+    for (const NodeId node : get_cluster().list_nodes()) {
+      get_cluster().get_machine(node).get_loop().step_clock(step);
+    }
+    run_for(15s);
+  };
+  EXPECT_GRANTED(player.launch(make_station("cargo <quantity: 100000>")));
+  EXPECT_GRANTED(player.warp_to(get_day_start(2)));
+  step_clocks(24h - 1min);
+  EXPECT_REFUSED(player.launch(make_station("cargo <quantity: 1>")), LIMIT_EXCEEDED);
+  step_clocks(1min);
+  EXPECT_REFUSED(player.launch(make_station("cargo <quantity: 100001>")), LIMIT_EXCEEDED);
+  EXPECT_GRANTED(player.launch(make_station("cargo <quantity: 100000>")));
+}
+
+TEST_F(SizeLimitsTest, TimeDistanceAndSpeed) {
+  const auto import_vessel = [&](int64_t stamp, int64_t distance_m, int64_t speed_m_s) {
+    return call_operator(
+        "create_vessels <vessels <stamp: {} vessel <state <motion <body_id: 1 x_mm: {} vy_um_s: "
+        "{}>>>>>",
+        stamp, distance_m * 1000, speed_m_s * 1'000'000);
+  };
+  constexpr int64_t kDistanceM = 1'000'000'000'000'000;
+  EXPECT_GRANTED(import_vessel(kMaxUniverseTime.value, kDistanceM, 3'000'000));
+  EXPECT_REFUSED(import_vessel(kMaxUniverseTime.value + 1, kDistanceM, 1), INVALID_ARGUMENT);
+  EXPECT_REFUSED(import_vessel(0, kDistanceM + 1, 1), INVALID_ARGUMENT);
+  EXPECT_REFUSED(import_vessel(0, kDistanceM, 3'000'001), INVALID_ARGUMENT);
+}
+
+TEST_F(LimitsTest, ClientIdsPerPlayer) {
+  const VesselId vessel = create_player(1).launch(make_landed_vessel()).value();
+  v1::Login login = make_login(1);
+  const auto log_in_and_update = [&](uint64_t client_id) {
+    login.set_client_id(client_id);
+    const auto client = open_raw_connection();
+    const v1::ServerFrame frame = client->log_in(login);
+    if (!frame.has_welcome()) return frame.disconnect();
+    EXPECT_GRANTED(
+        client->call(format_message("request_id: 1 take_control <vessel_id: {}>", vessel)));
+    v1::Request update =
+        format_message("request_id: 2 update <vessel_id: {} stamp: {} update_number: 1>", vessel,
+                       frame.universe_time());
+    *update.mutable_update()->mutable_state() = make_landed_state();
+    EXPECT_GRANTED(client->call(update));
+    run_for(20ms);
+    return v1::Error();
+  };
+  for (uint64_t id = 1; id <= 1000; ++id) ASSERT_EQ(log_in_and_update(id).message(), "") << id;
+  EXPECT_EQ(log_in_and_update(1001).code(), v1::RATE_LIMITED);
+  EXPECT_EQ(log_in_and_update(1000).message(), "");
+}
+
+TEST_F(LimitsTest, NearSetIsPromptAndTheRestLagsAtMostASecond) {
+  BlockingClient& pilot = create_player(1);
+  std::vector<VesselId> vessels;
+  // The server adds a margin to the near set.
+  while (vessels.size() < 48)
+    vessels.push_back(pilot.launch(make_landed_vessel(100.0 * std::ssize(vessels))).value());
+  BlockingClient& viewer = create_player(2, 0, make_surface_focus());
+  const auto count_current = [&](uint64_t sequence) {
+    return std::ranges::find_if(vessels,
+                                [&](VesselId vessel) {
+                                  return viewer.get_view().find_vessel(vessel)->sequence() <
+                                         sequence;
+                                }) -
+           vessels.begin();
+  };
+  int delayed_count = 0;
+  for (uint64_t sequence = 2; sequence < 40; ++sequence) {
+    for (double offset_m = 0; const VesselId vessel : vessels) {
+      v1::Request request =
+          format_message("update <vessel_id: {} stamp: {}>", vessel, pilot.get_stamp());
+      *request.mutable_update()->mutable_state() =
+          make_landed_state(std::exchange(offset_m, offset_m + 100));
+      pilot.get_client().send(request, [](const v1::Reply& reply) { EXPECT_GRANTED(reply); });
+    }
+    run_for(100ms);
+    // The near set is recomputed once a second.
+    if (sequence > 10) {
+      EXPECT_GE(count_current(sequence), 32);
+      EXPECT_EQ(count_current(sequence - 4), 48);
+      delayed_count += count_current(sequence) < 48;
+    }
+    run_for(150ms);
+  }
+  EXPECT_GT(delayed_count, 0);
+}
+
+TEST_F(LimitsTest, UnansweredWriteEndsAtTheRequestTimeout) {
+  options_.settings.set_request_timeout_ms(1000);
+  const auto client = open_raw_connection();
+  v1::Login login = make_login(1);
+  login.set_token(get_cluster().sign_token(Identity::make_operator()));
+  ASSERT_TRUE(client->log_in(login).has_welcome());
+  get_cluster().kill_node(NodeId(2));
+  get_cluster().kill_node(NodeId(3));
+  client->send_requests({format_message(
+      "request_id: 1 operator_request <change_account <player_id: 1 kick: true>>")});
+  run_for(990ms);
+  EXPECT_EQ(client->get_received().replies_size(), 0);
+  run_for(300ms);
+  ASSERT_EQ(client->get_received().replies_size(), 1);
+  EXPECT_REFUSED(client->get_received().replies(0), OUTCOME_UNKNOWN);
+}
+
+TEST_F(SizeLimitsTest, FieldsPerOperatorFrame) {
+  const auto make_wide_request = [](size_t field_count) {
+    v1::Request request = format_message("request_id: 1");
+    auto& vessels = *request.mutable_operator_request()->mutable_create_vessels();
+    for (size_t count = 4; count < field_count; ++count) vessels.add_vessels();
+    return request;
+  };
+  const v1::Request at_limit = make_wide_request(kMaxOperatorFrameFields);
+  const v1::Request over_limit = make_wide_request(kMaxOperatorFrameFields + 1);
+  v1::Login login = make_login(1);
+  login.set_token(make_client_options(Identity::make_operator()).token);
+  const auto client = open_raw_connection();
+  ASSERT_TRUE(client->log_in(login).has_welcome());
+  EXPECT_THAT(client->call(at_limit).error().message(), HasSubstr("999996"));
+  client->send_requests({over_limit});
+  EXPECT_THAT(client->wait_until_closed().message(), HasSubstr("1000000"));
+}
+
+TEST_F(SizeLimitsTest, OperatorReplyPastTheLimitNeedsTheHttpApi) {
+  EXPECT_GRANTED(call_operator("create_accounts <accounts <player_id: 1>>"));
+  const auto add_and_export_vessels = [&](size_t count) {
+    v1::CreateVessels request;
+    while (std::cmp_less(request.vessels_size(), count)) {
+      v1::ImportedVessel& imported = *request.add_vessels();
+      imported.set_owner_id(1);
+      *imported.mutable_vessel()->mutable_state() = make_landed_state(0, std::string(1024, 'x'));
+    }
+    EXPECT_GRANTED(get_operator().call_operator(request));
+    return call_operator("export_account <player_id: 1>");
+  };
+  constexpr size_t kLimitBytes = 15 << 20;
+  add_and_export_vessels(5000).value();
+  const size_t fitting_count = kLimitBytes * 10'000 / add_and_export_vessels(5000)->ByteSizeLong();
+  EXPECT_GT(add_and_export_vessels(fitting_count - 10'002)->ByteSizeLong(), kLimitBytes - 5000);
+  EXPECT_THAT(add_and_export_vessels(4).error().message(), HasSubstr(std::to_string(kLimitBytes)));
+  const auto result =
+      cluster_->get_directory().make_admin_client(NodeId(1)).post_message<v1::OperatorResult>(
+          "/v1/operator/export_account", format_message<v1::ExportAccount>("player_id: 1"));
+  EXPECT_EQ(result.value().vessels().vessels_size(), fitting_count + 2);
 }
 
 TEST_F(LimitsTest, RatesAllowABurstOfTenSeconds) {
@@ -184,7 +336,7 @@ TEST_F(LimitsTest, RatesAllowABurstOfTenSeconds) {
   }
 }
 
-TEST_F(LimitsTest, RequestsAndFieldsPerFrame) {
+TEST_F(SizeLimitsTest, RequestsAndFieldsPerFrame) {
   auto client = connect_raw_player(1);
   client->send_requests(std::vector(1024, format_message("request_id: 1 track <>")));
   EXPECT_TRUE(wait_until([&] { return client->get_received().replies_size() == 1024; }));

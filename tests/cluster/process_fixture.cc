@@ -1,6 +1,18 @@
 #include "process_fixture.h"
 
+#include <sys/resource.h>
+
 namespace subspace {
+namespace {
+
+// Of private writable mappings, so thread stacks and the allocator's reserves count in full.
+#ifdef __SANITIZE_ADDRESS__
+constexpr rlim_t kMemoryCapBytes = RLIM_INFINITY;
+#else
+constexpr rlim_t kMemoryCapBytes = rlim_t{1} << 30;
+#endif
+
+}  // namespace
 
 void ProcessClusterTest::SetUp() {
   LocalClusterOptions options{.directory = directory_.get_path() / "cluster",
@@ -10,6 +22,10 @@ void ProcessClusterTest::SetUp() {
   options.settings.set_warp_timeout_ms(kLoginTimeout.count());
   cluster_ = LocalCluster::open(std::move(options)).value();
   SUBSPACE_ASSERT_OK(cluster_->start());
+  const rlimit memory_cap{kMemoryCapBytes, kMemoryCapBytes};
+  for (const NodeId node : cluster_->list_nodes()) {
+    ASSERT_EQ(::prlimit(cluster_->get_pid(node), RLIMIT_DATA, &memory_cap, nullptr), 0);
+  }
   runtime_.emplace(make_tls_runtime(cluster_->get_directory().get_ca_certificate_pem()).value());
 }
 

@@ -7,7 +7,8 @@
 
 namespace subspace {
 
-// Three `subspace node` processes, with real disks and TLS on loopback.
+// Three `subspace node` processes, with real disks and TLS on loopback. Until it is restarted,
+// each has a memory cap of 1 GiB.
 class ProcessClusterTest : public EndToEndTest {
  protected:
   static constexpr Milliseconds kLoginTimeout = 6s;

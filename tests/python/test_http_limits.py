@@ -1,0 +1,71 @@
+"""The limits of the HTTP API, at each value and just over it, on a node with a memory cap."""
+
+import contextlib
+import http.client
+import resource
+
+import pytest
+
+from admin_api import wait_until
+
+MEMORY_CAP_BYTES = 1 << 30
+MAX_BODY_BYTES = 32 << 20
+MAX_HEADER_BYTES = 8 << 10
+MAX_OBJECT_COUNT = 1_000_000
+MAX_CONNECTION_COUNT = 256
+
+
+@pytest.fixture(autouse=True)
+def cap_node_memory(admin):
+    process_id = admin.cluster.manifest["nodes"][0]["pid"]
+    resource.prlimit(process_id, resource.RLIMIT_DATA, (MEMORY_CAP_BYTES, MEMORY_CAP_BYTES))
+    yield
+    wait_until(lambda: is_served(open_connection(admin)))
+
+
+def open_connection(admin):
+    return http.client.HTTPConnection(admin.url.removeprefix("http://"), timeout=60)
+
+
+def is_served(connection):
+    try:
+        connection.request("GET", "/healthz")
+        return connection.getresponse().read() == b"ok\n"
+    except ConnectionError:
+        return False
+
+
+def test_body_size(admin):
+    path = "/v1/operator/get_universe_status"
+    assert admin.send_request(path, b"{}".ljust(MAX_BODY_BYTES))[0] == 200
+    status, text = admin.send_request(path, b"", headers={"Content-Length": MAX_BODY_BYTES + 1})
+    assert status == 413 and str(MAX_BODY_BYTES) in text
+
+
+def test_header_size(admin):
+    for size, expected_status in [(MAX_HEADER_BYTES - 512, 200), (MAX_HEADER_BYTES + 1, 400)]:
+        assert admin.send_request("/healthz", headers={"Padding": "x" * size})[0] == expected_status
+
+
+@pytest.mark.parametrize("object_count, expected_text", [
+    (MAX_OBJECT_COUNT, "999999 exceeds"),
+    (MAX_OBJECT_COUNT + 1, "object count 1000001"),
+    (MAX_BODY_BYTES // 3 - 10, "object count"),
+])
+def test_object_count(admin, object_count, expected_text):
+    body = b'{"vessels":[' + b"{}," * (object_count - 2) + b"{}]}"
+    status, text = admin.send_request("/v1/operator/create_vessels", body)
+    assert status == 413 and expected_text in text
+
+
+def test_braces_in_a_string_are_not_objects(admin):
+    body = {"name": '"' + "{" * MAX_OBJECT_COUNT, "time": 0}
+    assert "max_name_bytes" in admin.send_request("/v1/operator/set_event", body)[1]
+
+
+def test_connection_count(admin):
+    with contextlib.ExitStack() as stack:
+        for _ in range(MAX_CONNECTION_COUNT):
+            connection = stack.enter_context(contextlib.closing(open_connection(admin)))
+            assert is_served(connection)
+        assert not is_served(open_connection(admin))
