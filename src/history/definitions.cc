@@ -17,38 +17,6 @@ std::string make_definition_key(ShardId shard, std::string_view hash) {
   return make_shard_prefix(shard).append(hash);
 }
 
-using Parameters = std::initializer_list<std::pair<ZSTD_cParameter, int>>;
-
-StatusOr<std::string> compress_frame(std::string_view content, Parameters parameters) {
-  const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> compressor(ZSTD_createCCtx(),
-                                                                        ZSTD_freeCCtx);
-  for (const auto& [name, value] : parameters) {
-    SUBSPACE_CHECK(ZSTD_isError(ZSTD_CCtx_setParameter(compressor.get(), name, value)) == 0);
-  }
-  std::string frame(ZSTD_compressBound(content.size()), '\0');
-  const size_t size =
-      ZSTD_compress2(compressor.get(), frame.data(), frame.size(), content.data(), content.size());
-  if (ZSTD_isError(size) != 0) {
-    return absl::InternalError(fmt::format("cannot compress a definition of {} bytes: {}",
-                                           content.size(), ZSTD_getErrorName(size)));
-  }
-  frame.resize(size);
-  return frame;
-}
-
-// In content with few distinct bytes and no real repetition, such as columns of digits, a search
-// finds only accidental matches, which are slow to find and larger than the entropy-coded bytes.
-// Two fast passes detect that: one with the smallest match table, and a normal one.
-StatusOr<std::string> compress_definition(std::string_view content) {
-  const Parameters few_matches = {
-      {ZSTD_c_compressionLevel, 1}, {ZSTD_c_hashLog, 6}, {ZSTD_c_minMatch, 7}};
-  const Parameters fast_search = {{ZSTD_c_compressionLevel, 1}};
-  SUBSPACE_ASSIGN_OR_RETURN(std::string entropy_frame, compress_frame(content, few_matches));
-  SUBSPACE_ASSIGN_OR_RETURN(const std::string fast_frame, compress_frame(content, fast_search));
-  if (entropy_frame.size() < fast_frame.size()) return entropy_frame;
-  return compress_frame(content, {{ZSTD_c_compressionLevel, kCompressionLevel}});
-}
-
 }  // namespace
 
 uint64_t get_hash_prefix(std::string_view hash) {
@@ -56,9 +24,15 @@ uint64_t get_hash_prefix(std::string_view hash) {
 }
 
 Status write_definition(ArchiveContext& context, std::string_view hash, std::string_view content) {
-  SUBSPACE_ASSIGN_OR_RETURN(const std::string frame, compress_definition(content));
+  std::string frame(ZSTD_compressBound(content.size()), '\0');
+  const size_t size =
+      ZSTD_compress(frame.data(), frame.size(), content.data(), content.size(), kCompressionLevel);
+  if (ZSTD_isError(size) != 0) {
+    return absl::InternalError(fmt::format("cannot compress a definition of {} bytes: {}",
+                                           content.size(), ZSTD_getErrorName(size)));
+  }
   context.batch.put(Table::kDefinitions, make_definition_key(context.shard, hash),
-                    begin_record() + frame);
+                    begin_record().append(frame, 0, size));
   return absl::OkStatus();
 }
 

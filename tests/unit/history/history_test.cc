@@ -83,15 +83,6 @@ TEST_F(HistoryTest, SmallKeyframeChunksAreMergedWithoutLoss) {
   }
 }
 
-TEST_F(HistoryTest, DefinitionWithoutRepetitionIsStoredNearItsEntropy) {
-  std::string digits(80'000, '0');
-  for (char& digit : digits) digit += static_cast<char>(generator.generate_below(8));
-  launch_vessel(kVessel, UniverseTime(), digits);
-  node.checkpoint_all();
-  EXPECT_LT(node.machine.get_store().get_disk_bytes(Table::kDefinitions), 30'500);
-  EXPECT_EQ(node.read_definition(kVessel, hash).value(), digits);
-}
-
 TEST_F(HistoryTest, QueryIncludesABacklogOfUpdatedVessels) {
   constexpr uint64_t kVesselCount = 18'000;
   for (uint64_t id = 1; id <= kVesselCount; ++id) launch_vessel(VesselId(id), UniverseTime(0));
