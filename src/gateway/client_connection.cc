@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "common/prefetch.h"
 #include "gateway/frame_codec.h"
 #include "model/protocol.h"
 
@@ -17,6 +18,8 @@ constexpr Milliseconds kSlowReaderTimeout = 15s;
 constexpr size_t kMaxPendingBytes = size_t{256} << 10;
 // Replies cannot coalesce, so past this many queued bytes the server stops reading requests.
 constexpr size_t kMaxQueuedReplyBytes = size_t{8} << 20;
+constexpr size_t kPrefetchedTransportBytes = 32;
+constexpr size_t kPrefetchedSessionBytes = 768;
 constexpr size_t kBytesPerInputToken = 4096;
 constexpr size_t kMaxAdvertisedAddresses = 16;
 constexpr Duration kIdleFrameInterval = kServerKeepaliveInterval * 9 / 10;
@@ -108,6 +111,7 @@ void ClientConnection::disconnect(const v1::Error& error) {
 }
 
 void ClientConnection::on_frame(std::string_view bytes) {
+  prefetch_direct_state();
   ++context_.statistics.received_frame_count;
   received_bytes_ = transport_->get_received_bytes();
   receive_time_ = context_.loop.get_time();
@@ -166,6 +170,17 @@ void ClientConnection::send_frame() {
     send_time_ = context_.loop.get_time();
   }
   update_backpressure(send_time_);
+}
+
+void ClientConnection::prefetch_direct_state() const {
+  prefetch_object(this);
+  prefetch_bytes(transport_.get(), kPrefetchedTransportBytes);
+  prefetch_bytes(session_.get(), kPrefetchedSessionBytes);
+}
+
+void ClientConnection::prefetch_indirect_state() const {
+  if (transport_ != nullptr) transport_->prefetch_send_state();
+  if (session_ != nullptr) session_->prefetch_frame_state();
 }
 
 void ClientConnection::write_frame(bool includes_streams) {

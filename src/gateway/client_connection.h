@@ -56,6 +56,8 @@ class ClientConnection final : private ConnectionHandler, private FrameSender {
   void on_frame(std::string_view bytes) override;
   void on_close(const Status& reason) override;
   void send_frame() override;
+  void prefetch_direct_state() const override;
+  void prefetch_indirect_state() const override;
 
   Refusal check_frame(const v1::ClientFrame& frame) const;
   void write_frame(bool includes_streams);

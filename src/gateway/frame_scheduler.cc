@@ -1,6 +1,7 @@
 #include "gateway/frame_scheduler.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "model/protocol.h"
 
@@ -9,8 +10,11 @@ namespace {
 
 // Frames this close to their deadline go with those that are due, which saves wake-ups.
 constexpr Duration kDeadlineSlack = 2ms;
-// About half a millisecond of sends, after which requests and commits get their turn.
+// A third of a millisecond of sends, after which requests and commits get their turn.
 constexpr int kFramesPerSlice = 16;
+// A broadcast makes thousands of frames due at once. They get what deliveries leave of each slice,
+// and at least this many.
+constexpr int kMinFramesPerQueue = 3;
 
 }  // namespace
 
@@ -43,27 +47,35 @@ void FrameScheduler::schedule_frame(FrameSender& sender, Urgency urgency) {
 
 void FrameScheduler::send_immediate_frames() {
   Queue& queue = queues_[static_cast<size_t>(Urgency::kImmediate)];
-  while (!queue.senders.empty()) send_first_frame(queue);
+  while (!queue.senders.empty()) send_batch(queue, MonotonicTime::max(), kFramesPerSlice);
   is_flush_posted_ = false;
 }
 
 void FrameScheduler::send_due_frames() {
   wake_time_ = MonotonicTime::max();
   const MonotonicTime now = loop_.get_time();
+  int remaining_count = kFramesPerSlice;
   for (Queue& queue : queues_) {
-    for (int count = 0; count < kFramesPerSlice && !queue.senders.empty() &&
-                        queue.senders.front().deadline_ <= now + kDeadlineSlack;
-         ++count) {
-      send_first_frame(queue);
-    }
+    remaining_count -=
+        send_batch(queue, now + kDeadlineSlack, std::max(remaining_count, kMinFramesPerQueue));
     if (!queue.senders.empty()) wake_at(queue.senders.front().deadline_, now);
   }
 }
 
-void FrameScheduler::send_first_frame(Queue& queue) {
-  FrameSender& sender = queue.senders.front();
-  sender.unlink();
-  sender.send_frame();
+int FrameScheduler::send_batch(Queue& queue, MonotonicTime time, int max_count) {
+  int count = 0;
+  for (const FrameSender& sender : queue.senders) {
+    if (count == max_count || sender.deadline_ > time) break;
+    sender.prefetch_direct_state();
+    ++count;
+  }
+  std::for_each_n(queue.senders.begin(), count, std::mem_fn(&FrameSender::prefetch_indirect_state));
+  for (int index = 0; index < count && !queue.senders.empty(); ++index) {
+    FrameSender& sender = queue.senders.front();
+    sender.unlink();
+    sender.send_frame();
+  }
+  return count;
 }
 
 void FrameScheduler::wake_at(MonotonicTime deadline, MonotonicTime now) {

@@ -24,6 +24,10 @@ class FrameSender : public boost::intrusive::list_base_hook<
  public:
   virtual ~FrameSender() = default;
   virtual void send_frame() = 0;
+  // Each is called for a whole batch before the next, so that the cache misses of its senders
+  // overlap: first for what the sender points to, then for what that points to.
+  virtual void prefetch_direct_state() const {}
+  virtual void prefetch_indirect_state() const {}
 
  private:
   friend class FrameScheduler;
@@ -49,7 +53,8 @@ class FrameScheduler {
 
   void send_immediate_frames();
   void send_due_frames();
-  void send_first_frame(Queue& queue);
+  // Sends at most `max_count` frames whose deadlines are not after `time`, and returns their count.
+  int send_batch(Queue& queue, MonotonicTime time, int max_count);
   void wake_at(MonotonicTime deadline, MonotonicTime now);
 
   EventLoop& loop_;

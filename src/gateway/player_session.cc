@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/prefetch.h"
 #include "gateway/frame_codec.h"
 #include "model/reply.h"
 #include "view/release.h"
@@ -161,6 +162,12 @@ void PlayerSession::send_reply_after_landing(uint64_t request_id, MonotonicTime 
   held_replies_.push_back({request_id, start_time, context_.loop.get_time() + timeout, reply});
   connection_.schedule_frame(viewer_->is_landing_pending() ? Urgency::kKeepalive
                                                            : Urgency::kImmediate);
+}
+
+void PlayerSession::prefetch_frame_state() const {
+  constexpr size_t kPrefetchedViewerBytes = 320;
+  prefetch_object(link_.get());
+  prefetch_bytes(viewer_.get(), kPrefetchedViewerBytes);
 }
 
 void PlayerSession::append_clock_fields(std::string& frame) {

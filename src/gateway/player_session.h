@@ -21,6 +21,7 @@ class PlayerSession final : public Session, private PlayerListener, private View
 
   void handle_frame(const v1::ClientFrame& frame) override;
   size_t get_unanswered_count() const override;
+  void prefetch_frame_state() const override;
   void append_clock_fields(std::string& frame) override;
   void append_stream_fields(std::string& frame) override;
   void on_login_timeout() override { link_->end_login(); }

@@ -16,6 +16,8 @@ class Session {
   virtual void handle_frame(const v1::ClientFrame& frame) = 0;
   virtual size_t get_unanswered_count() const = 0;
 
+  // A hint that a frame is written soon.
+  virtual void prefetch_frame_state() const {}
   // Appends the fields that every frame after the Welcome needs.
   virtual void append_clock_fields(std::string& /*frame*/) {}
   // Appends the output that can coalesce or wait. It is not called while the client is slow.

@@ -45,6 +45,11 @@ void FramedConnection::set_handler(ConnectionHandler& handler, size_t max_frame_
   update_delivery();
 }
 
+void FramedConnection::prefetch_send_state() const {
+  prefetch_object(codec_.get());
+  prefetch_object(stream_.get());
+}
+
 void FramedConnection::set_reading_paused(bool is_paused) {
   if (std::exchange(is_paused_, is_paused) != is_paused) update_delivery();
 }

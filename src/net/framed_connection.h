@@ -26,6 +26,7 @@ class FramedConnection final : public Connection, private SocketStream::Handler 
   void set_handler(ConnectionHandler& handler, size_t max_frame_bytes) override;
   void send(std::string_view frame) override { codec_->send_frame(frame); }
   size_t get_queued_bytes() const override { return stream_->get_queued_bytes(); }
+  void prefetch_send_state() const override;
   uint64_t get_received_bytes() const override { return stream_->get_received_bytes(); }
   void set_reading_paused(bool is_paused) override;
 

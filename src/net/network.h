@@ -36,6 +36,8 @@ class Connection {
   // Callers batch messages into frames, and bound the queue with get_queued_bytes().
   virtual void send(std::string_view frame) = 0;
   virtual size_t get_queued_bytes() const = 0;
+  // A hint that send() follows soon.
+  virtual void prefetch_send_state() const {}
   // Rises while a long frame is arriving. A transport that delivers frames whole may return zero.
   virtual uint64_t get_received_bytes() const { return 0; }
 
