@@ -79,7 +79,7 @@ class Raft {
   LogIndex get_applicable_index() const;
   // Entries, configurations, the commit index and the metadata for a checkpoint.
   const RaftLog& get_log() const { return log_; }
-  // Frees the entries up to `index`, which a durable checkpoint must cover.
+  // Frees the entries up to `index`, which a checkpoint must cover.
   void compact_log(LogIndex index);
   // On the leader: the transfer to `peer` has ended, successfully or not.
   void on_snapshot_finished(NodeId peer);

@@ -56,7 +56,7 @@ void CheckpointScheduler::finish_cycle() {
   if (host_.has_failed) return;
   ++host_.counters.checkpoint_rounds;
   host_.log->release_segments_before(first_needed_segment_);
-  for (const ShardId shard : host_.list_groups()) host_.find_group(shard)->compact_log();
+
   std::vector<Task> requests = std::exchange(current_requests_, {});
   start_cycle();
   // Posted, because the requester may destroy the host.

@@ -33,8 +33,7 @@ class ReplicaGroup {
   // Queues the checkpoint on BackgroundQueue::kStore. Once the store is flushed and the log synced,
   // the replica needs nothing that it logged before this call.
   void start_checkpoint();
-  // Frees old entries. The last checkpoint must have been flushed.
-  void compact_log();
+
   // See ReplicaHost::capture_state().
   void request_capture(ClusterTime time, CaptureCallback on_done);
 
@@ -57,6 +56,7 @@ class ReplicaGroup {
   void flush_new_record();
   void load_state_machine(bool is_after_snapshot = false);
   void finish_checkpoint(const Status& status, const SnapshotMetadata& checkpoint, Task on_written);
+  void compact_log();
   void advance_capture();
   void rewrite_log_after(LogIndex index);
   bool is_disk_slow() const;

@@ -93,6 +93,7 @@ void ReplicaGroup::finish_checkpoint(const Status& status, const SnapshotMetadat
                                      Task on_written) {
   if (status.ok()) {
     record_.checkpoint = checkpoint;
+    compact_log();
     if (on_written) on_written();
   } else if (absl::IsDataLoss(status)) {
     // The captured changes are lost, so the state machine restarts from the previous checkpoint.
