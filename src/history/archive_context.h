@@ -4,6 +4,7 @@
 
 #include "history/history_options.h"
 #include "history/history_statistics.h"
+#include "model/version.h"
 #include "orbit/solar_system.h"
 #include "storage/key_value_store.h"
 
@@ -31,6 +32,8 @@ struct ArchiveContext {
   ArchiveCounters counters;
   size_t erased_record_count = 0;
   uint64_t erased_bytes = 0;
+  // For VersionRun::unpack_versions().
+  std::vector<Version> version_buffer;
 };
 
 }  // namespace subspace

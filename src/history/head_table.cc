@@ -1,13 +1,26 @@
 #include "history/head_table.h"
 
+#include <algorithm>
+
 #include <absl/container/inlined_vector.h>
 
+#include "common/prefetch.h"
 #include "history/fate_checks.h"
 #include "history/memberships.h"
-#include "history/prefetch.h"
 #include "history/range_collector.h"
 
 namespace subspace {
+namespace {
+
+// Includes the reference counts, which std::make_shared() puts before the object.
+template <typename Object>
+void prefetch_shared(const std::shared_ptr<Object>& pointer) {
+  constexpr size_t kCountBytes = 8;
+  prefetch_bytes(reinterpret_cast<const char*>(pointer.get()) - kCountBytes,
+                 kCountBytes + sizeof(Object));
+}
+
+}  // namespace
 
 void HeadTable::insert_record(VesselId vessel, const VesselRecord& record) {
   if (record.is_removed()) {
@@ -39,7 +52,8 @@ const HeadTable::ActiveVessel* HeadTable::find_active(VesselId vessel) const {
 
 VersionPtr HeadTable::find_head(VesselId vessel) const {
   if (const ActiveVessel* active = find_active(vessel)) {
-    return active->versions.back()->is_removal() ? nullptr : active->versions.back();
+    const VersionPtr& head = active->versions.get_last();
+    return head->is_removal() ? nullptr : head;
   }
   std::optional<Head> head = find_packed(vessel);
   return head ? std::move(head->version) : nullptr;
@@ -55,13 +69,13 @@ void HeadTable::prefetch_heads(std::span<const VesselId> vessels) const {
     }
   }
   for (const ActiveVessel* active : found) {
-    prefetch_bytes(&active->versions.back(), sizeof(VersionPtr));
+    prefetch_shared(active->versions.get_last());
+    active->versions.prefetch_buffer();
   }
   for (const ActiveVessel* active : found) {
-    prefetch_bytes(active->versions.back().get(), sizeof(Version));
-  }
-  for (const ActiveVessel* active : found) {
-    prefetch_bytes(active->versions.back()->attributes.get(), sizeof(Attributes));
+    const Version& head = *active->versions.get_last();
+    prefetch_shared(head.attributes);
+    prefetch_bytes(head.payload.data(), head.payload.size());
   }
 }
 
@@ -72,7 +86,7 @@ std::optional<Tombstone> HeadTable::find_tombstone(VesselId vessel) const {
 
 std::vector<Tube> HeadTable::get_current_tubes(VesselId vessel) const {
   if (const ActiveVessel* active = find_active(vessel)) {
-    return make_current_tubes(system_, *active->versions.back(), active->tubes);
+    return make_current_tubes(system_, *active->versions.get_last(), active->tubes);
   }
   const std::optional<Head> head = find_packed(vessel);
   return head ? make_current_tubes(system_, *head->version, head->tubes) : std::vector<Tube>();
@@ -83,7 +97,15 @@ RecentVersions HeadTable::find_versions(const VersionQuery& query) const {
     const VersionPosition first{versions.front()->stamp, versions.front()->sequence};
     return {select_versions(query, versions), can_start_at(query, first) ? 0 : first.sequence};
   };
-  if (const ActiveVessel* active = find_active(query.vessel)) return select_from(active->versions);
+  if (const ActiveVessel* active = find_active(query.vessel)) {
+    std::vector<VersionPtr> versions{active->versions.get_last()};
+    active->versions.append_predecessors(query, versions);
+    if (const VesselChanges* captured = find_captured(query.vessel)) {
+      captured->versions.append_predecessors(query, versions);
+    }
+    std::ranges::reverse(versions);
+    return select_from(versions);
+  }
   if (const auto head = find_packed(query.vessel)) return select_from({&head->version, 1});
   const std::optional<Tombstone> tombstone = find_tombstone(query.vessel);
   if (!tombstone || tombstone->sequence <= query.after_sequence) return {};
@@ -97,30 +119,32 @@ void HeadTable::find_recently_listed(const ListingQuery& query,
        entry != listing_changes_.end() && vessels.size() <= query.limit; ++entry) {
     const auto& [entry_membership, vessel] = entry->first;
     if (entry_membership != membership) return;
-    const VersionRange range =
-        select_versions({vessel, {query.time, query.time}}, find_active(vessel)->versions);
+    const VersionRange range = find_versions({vessel, {query.time, query.time}}).range;
     if (!range.versions.empty() && is_listed(system_, query, *range.versions.front())) {
       vessels.push_back(vessel);
     }
   }
 }
 
-HeadTable::ActiveVessel& HeadTable::activate(VesselId vessel) {
-  std::unique_ptr<ActiveVessel>& active = active_[vessel];
-  if (active) return *active;
-  active = std::make_unique<ActiveVessel>();
-  if (std::optional<Head> head = find_packed(vessel)) {
-    active->stored_sequence = active->captured_sequence = head->version->sequence;
-    active->tubes = head->tubes;
-    active->versions.push_back(std::move(head->version));
-    packed_.erase(vessel);
-  }
-  return *active;
+const VesselChanges* HeadTable::find_captured(VesselId vessel) const {
+  if (!captured_) return nullptr;
+  const auto changes = std::ranges::lower_bound(*captured_, vessel, {}, &VesselChanges::vessel);
+  return changes != captured_->end() && changes->vessel == vessel ? &*changes : nullptr;
+}
+
+HeadTable::ActiveVessel* HeadTable::activate(VesselId vessel) {
+  if (const auto entry = active_.find(vessel); entry != active_.end()) return entry->second.get();
+  std::optional<Head> head = find_packed(vessel);
+  if (!head) return nullptr;
+  packed_.erase(vessel);
+  return (active_[vessel] =
+              std::make_unique<ActiveVessel>(VersionRun(std::move(head->version)), head->tubes))
+      .get();
 }
 
 void HeadTable::record_listing_changes(const Version& version) {
   const auto record_change = [&](Membership::Kind kind, uint64_t id) {
-    listing_changes_[{{kind, id}, version.vessel}] = version.sequence;
+    listing_changes_[{{kind, id}, version.vessel}] = checkpoint_count_;
   };
   record_change(Membership::Kind::kOwner, version.attributes->get_owner().value);
   BodyId body = version.motion.body;
@@ -133,58 +157,80 @@ void HeadTable::record_listing_changes(const Version& version) {
 }
 
 bool HeadTable::append(VersionPtr version, std::vector<IndexEntry>& closed_tubes) {
-  ActiveVessel& active = activate(version->vessel);
-  const Version* head = active.versions.empty() ? nullptr : active.versions.back().get();
-  bool have_tubes_changed = true;
-  if (head != nullptr) {
-    SUBSPACE_CHECK(!head->is_removal() && version->sequence == head->sequence + 1 &&
-                   version->stamp >= head->stamp);
-    have_tubes_changed = advance_tubes(system_, *head, *version, active.tubes, closed_tubes);
-  } else {
-    SUBSPACE_CHECK(version->sequence == 1 && !version->is_removal() &&
-                   !tombstones_.contains(version->vessel));
-    active.tubes.head_start = version->stamp;
-    ++live_vessel_count_;
+  const VesselId vessel = version->vessel;
+  ActiveVessel* active = activate(vessel);
+  if (active == nullptr) {
+    append_first_version(std::move(version));
+    return true;
   }
+  const Version& head = *active->versions.get_last();
+  SUBSPACE_CHECK(!head.is_removal() && version->sequence == head.sequence + 1 &&
+                 version->stamp >= head.stamp);
+  const bool have_tubes_changed =
+      advance_tubes(system_, head, *version, active->tubes, closed_tubes);
   if (version->is_removal()) {
-    tombstones_[version->vessel] = {version->stamp, version->sequence};
+    tombstones_[vessel] = {version->stamp, version->sequence};
     --live_vessel_count_;
   }
-  if (may_add_listing(system_, head, *version)) record_listing_changes(*version);
-  active.versions.push_back(std::move(version));
+  if (may_add_listing(system_, &head, *version)) record_listing_changes(*version);
+  if (std::exchange(active->change_checkpoint_count, checkpoint_count_) != checkpoint_count_) {
+    changed_vessels_.push_back(vessel);
+  }
+  active->versions.append_version(std::move(version));
   return have_tubes_changed;
 }
 
-std::map<VesselId, VesselChanges> HeadTable::begin_checkpoint() {
-  std::map<VesselId, VesselChanges> changes;
-  erase_if(active_, [&](const auto& entry) {
-    const auto& [vessel, active] = entry;
-    const VersionPtr& head = active->versions.back();
-    if (head->sequence == active->stored_sequence) {
-      if (!head->is_removal()) insert_packed(vessel, pack_head(system_, {head, active->tubes}));
-      return true;
-    }
-    const auto first_new = active->versions.begin() + (active->stored_sequence == 0 ? 0 : 1);
-    changes[vessel] = {{first_new, active->versions.end()}, active->tubes};
-    active->captured_sequence = head->sequence;
-    return false;
-  });
-  return changes;
+void HeadTable::append_first_version(VersionPtr version) {
+  const VesselId vessel = version->vessel;
+  SUBSPACE_CHECK(version->sequence == 1 && !version->is_removal() && !tombstones_.contains(vessel));
+  record_listing_changes(*version);
+  const TubeState tubes{.head_start = version->stamp};
+  active_[vessel] = std::make_unique<ActiveVessel>(VersionRun(std::move(version)), tubes,
+                                                   checkpoint_count_, /*is_new=*/true);
+  changed_vessels_.push_back(vessel);
+  ++live_vessel_count_;
 }
 
-void HeadTable::finish_checkpoint() {
-  for (const auto& [vessel, active] : active_) {
-    if (active->stored_sequence == active->captured_sequence) continue;
-    active->stored_sequence = active->captured_sequence;
-    std::vector<VersionPtr>& versions = active->versions;
-    const auto stored_count =
-        static_cast<ptrdiff_t>(active->stored_sequence - versions[0]->sequence);
-    prefetch_versions(std::span(versions).first(stored_count));
-    versions.erase(versions.begin(), versions.begin() + stored_count);
+CapturedVessels HeadTable::begin_checkpoint() {
+  ++checkpoint_count_;
+  idle_candidates_.insert(idle_candidates_.end(), captured_vessels_.begin(),
+                          captured_vessels_.end());
+  captured_vessels_ = std::exchange(changed_vessels_, {});
+  std::ranges::sort(captured_vessels_);
+
+  auto changes = std::make_shared<std::vector<VesselChanges>>();
+  changes->reserve(captured_vessels_.size());
+  for (const VesselId vessel : captured_vessels_) {
+    ActiveVessel& active = *active_.at(vessel);
+    changes->push_back({vessel, active.versions.take_versions(),
+                        std::exchange(active.is_new, false), active.tubes});
   }
-  erase_if(listing_changes_, [&](const auto& entry) {
-    return entry.second <= find_active(entry.first.second)->stored_sequence;
-  });
+  return captured_ = std::move(changes);
+}
+
+CapturedVessels HeadTable::finish_checkpoint() {
+  // Most entries go, and copying the others is faster than rebalancing after each erasure.
+  for (const auto& entry : std::exchange(listing_changes_, {})) {
+    if (entry.second == checkpoint_count_) listing_changes_.insert(listing_changes_.end(), entry);
+  }
+  return std::exchange(captured_, nullptr);
+}
+
+bool HeadTable::pack_idle_vessels(size_t limit) {
+  for (; limit > 0 && !idle_candidates_.empty(); --limit, idle_candidates_.pop_back()) {
+    const auto entry = active_.find(idle_candidates_.back());
+    if (entry == active_.end()) continue;
+    const ActiveVessel& active = *entry->second;
+    if (active.change_checkpoint_count + 1 >= checkpoint_count_) continue;
+    const VersionPtr& head = active.versions.get_last();
+    if (!head->is_removal()) insert_packed(entry->first, pack_head(system_, {head, active.tubes}));
+    active_.erase(entry);
+  }
+  if (!idle_candidates_.empty()) return true;
+  // An import leaves a table so sparse that each lookup misses the CPU cache.
+  if (active_.size() < active_.bucket_count() / 8) active_.rehash(0);
+  idle_candidates_.shrink_to_fit();
+  return false;
 }
 
 }  // namespace subspace

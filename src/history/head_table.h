@@ -1,6 +1,5 @@
 #pragma once
 
-#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -10,15 +9,21 @@
 
 #include "common/hash_map.h"
 #include "history/queries.h"
+#include "history/version_run.h"
 #include "history/vessel_record.h"
 
 namespace subspace {
 
 struct VesselChanges {
-  // The versions after the stored head; at least one.
-  std::vector<VersionPtr> versions;
+  VesselId vessel;
+  // From the stored head on, unless the vessel is new.
+  VersionRun versions;
+  bool is_new = false;
   TubeState tubes;
 };
+
+// Sorted by vessel.
+using CapturedVessels = std::shared_ptr<const std::vector<VesselChanges>>;
 
 // What memory contributes to a VersionQuery.
 struct RecentVersions {
@@ -29,7 +34,7 @@ struct RecentVersions {
   uint64_t stored_end_sequence = 0;
 };
 
-// The part of one shard's history that is in memory. A vessel is active, with decoded versions from
+// The part of one shard's history that is in memory. A vessel is active, with the versions from
 // its stored head on, until a checkpoint finds it unchanged. It is then packed, or just a
 // tombstone.
 class HeadTable {
@@ -57,17 +62,22 @@ class HeadTable {
   bool append(VersionPtr version, std::vector<IndexEntry>& closed_tubes);
 
   // The captured versions stay readable here until finish_checkpoint().
-  std::map<VesselId, VesselChanges> begin_checkpoint();
-  void finish_checkpoint();
+  CapturedVessels begin_checkpoint();
+  // Returns them, so that the caller can free them on another thread.
+  CapturedVessels finish_checkpoint();
+  // Visits up to `limit` of the vessels that the last checkpoint but one captured, and packs those
+  // that are unchanged since. Returns whether any remain.
+  bool pack_idle_vessels(size_t limit);
 
  private:
   struct ActiveVessel {
-    // Consecutive, and never empty.
-    std::vector<VersionPtr> versions;
+    // From the head in the newest checkpoint on.
+    VersionRun versions;
     TubeState tubes;
-    // Of the head in the store, and in the newest checkpoint; zero if there is none.
-    uint64_t stored_sequence = 0;
-    uint64_t captured_sequence = 0;
+    // The value of checkpoint_count_ at the last append.
+    uint64_t change_checkpoint_count = 0;
+    // True until a checkpoint captures the vessel.
+    bool is_new = false;
   };
 
   // Half the size of a std::string, and without spare capacity.
@@ -79,7 +89,10 @@ class HeadTable {
   void insert_packed(VesselId vessel, std::string_view packed_head);
   std::optional<Head> find_packed(VesselId vessel) const;
   const ActiveVessel* find_active(VesselId vessel) const;
-  ActiveVessel& activate(VesselId vessel);
+  // Null for an unknown vessel.
+  ActiveVessel* activate(VesselId vessel);
+  const VesselChanges* find_captured(VesselId vessel) const;
+  void append_first_version(VersionPtr version);
   void record_listing_changes(const Version& version);
 
   const SolarSystem& system_;
@@ -87,7 +100,15 @@ class HeadTable {
   HashMap<VesselId, std::unique_ptr<ActiveVessel>> active_;
   HashMap<VesselId, PackedHead> packed_;
   HashMap<VesselId, Tombstone> tombstones_;
-  // The sequence of the last version for which may_add_listing() held, until it is stored.
+  uint64_t checkpoint_count_ = 1;
+  // Since the last begin_checkpoint().
+  std::vector<VesselId> changed_vessels_;
+  // Null unless a checkpoint is in flight.
+  CapturedVessels captured_;
+  // Those of the last checkpoint, and those that pack_idle_vessels() has yet to visit.
+  std::vector<VesselId> captured_vessels_;
+  std::vector<VesselId> idle_candidates_;
+  // The checkpoint_count_ when may_add_listing() last held, until that version is stored.
   absl::btree_map<std::pair<Membership, VesselId>, uint64_t> listing_changes_;
   uint64_t live_vessel_count_ = 0;
 };

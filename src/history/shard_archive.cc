@@ -52,7 +52,7 @@ StatusOr<std::set<VesselId>> run_cleanup_queue(ArchiveContext& context) {
 Status archive_vessel(ArchiveContext& context, VesselId vessel, bool is_cleanup_due,
                       const VesselChanges* changes, std::vector<VesselId>& erased_vessels) {
   VesselArchiver archiver(context, vessel);
-  const bool is_new = changes != nullptr && changes->versions.front()->sequence == 1;
+  const bool is_new = changes != nullptr && changes->is_new;
   if (!is_new) SUBSPACE_RETURN_IF_ERROR(archiver.read_record());
   if (is_cleanup_due) SUBSPACE_RETURN_IF_ERROR(archiver.erase_superseded());
   if (changes)
@@ -76,7 +76,8 @@ StatusOr<ArchiveResult> archive_changes(const SolarSystem& system, const History
     SUBSPACE_ASSIGN_OR_RETURN(due_vessels, run_cleanup_queue(context));
     SUBSPACE_RETURN_IF_ERROR(erase_closed_tubes(context));
   }
-  for (const auto& [vessel, vessel_changes] : changes.vessels) {
+  for (const VesselChanges& vessel_changes : *changes.vessels) {
+    const VesselId vessel = vessel_changes.vessel;
     const bool is_cleanup_due = due_vessels.erase(vessel) != 0;
     SUBSPACE_RETURN_IF_ERROR(
         archive_vessel(context, vessel, is_cleanup_due, &vessel_changes, result.erased_vessels));

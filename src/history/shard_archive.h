@@ -29,7 +29,7 @@ struct ShardChanges {
   ClusterTime log_time;
   ShardSummary summary;
   bool runs_cleanup = false;
-  std::map<VesselId, VesselChanges> vessels;
+  CapturedVessels vessels;
   std::vector<IndexEntry> closed_tubes;
   DefinitionMap definitions;
 };

@@ -4,6 +4,12 @@
 #include "history/tube_index.h"
 
 namespace subspace {
+namespace {
+
+constexpr size_t kPackSliceSize = 128;
+constexpr Duration kPackSliceInterval = 1ms;
+
+}  // namespace
 
 StatusOr<std::unique_ptr<ShardHistory>> ShardHistory::load(const SolarSystem& system,
                                                            const HistoryOptions& options,
@@ -27,6 +33,7 @@ void ShardHistory::attach(History& history) {
                  history.find_shard(shard_) == nullptr);
   history_ = &history;
   scope_.emplace(history.loop_);
+  pack_timer_.emplace(history.loop_, [this] { pack_idle_vessels(); });
   history.attachments_[shard_.value] = {this, ++history.attach_count_};
   history.tube_index_->erase_before(cleanup_floor_);
   history.tube_index_->attach_shard(shard_, std::move(loaded_.tubes));
@@ -98,8 +105,15 @@ Checkpoint ShardHistory::begin_checkpoint() {
   return {std::move(encode), scope_->guard([this, result] { finish_checkpoint(*result); })};
 }
 
+void ShardHistory::pack_idle_vessels() {
+  if (heads_.pack_idle_vessels(kPackSliceSize)) pack_timer_->start(kPackSliceInterval);
+}
+
 void ShardHistory::finish_checkpoint(const ArchiveResult& result) {
-  heads_.finish_checkpoint();
+  history_->loop_.run_in_background(
+      BackgroundQueue::kStore,
+      [versions = heads_.finish_checkpoint()]() mutable { versions.reset(); }, [] {});
+  pack_idle_vessels();
   for (const VesselId vessel : result.erased_vessels) heads_.erase_tombstone(vessel);
   captured_definitions_.clear();
   needs_cleanup_ |= result.has_cleanup_backlog;

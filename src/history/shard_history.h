@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "common/timer.h"
 #include "history/history.h"
 #include "history/shard_archive.h"
 #include "storage/checkpoint.h"
@@ -57,6 +58,7 @@ class ShardHistory {
   ShardHistory(const SolarSystem& system, ShardId shard) : shard_(shard), heads_(system) {}
 
   void finish_checkpoint(const ArchiveResult& result);
+  void pack_idle_vessels();
   // Null unless the definition is still on its way to the store.
   const std::string* find_recent_definition(std::string_view hash) const;
 
@@ -76,6 +78,7 @@ class ShardHistory {
   DefinitionMap new_definitions_;
   // Those of the checkpoint in flight.
   DefinitionMap captured_definitions_;
+  std::optional<Timer> pack_timer_;
   std::optional<TaskScope> scope_;
 };
 

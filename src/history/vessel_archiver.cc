@@ -2,7 +2,7 @@
 
 #include "history/chunk.h"
 #include "history/memberships.h"
-#include "history/prefetch.h"
+
 #include "history/record_format.h"
 
 namespace subspace {
@@ -88,18 +88,16 @@ void VesselArchiver::queue_cleanup(UniverseTime time) {
   record_.is_in_cleanup_queue = true;
 }
 
-Status VesselArchiver::append_versions(std::span<const VersionPtr> new_versions,
-                                       const TubeState& tubes) {
-  prefetch_versions(new_versions);
-  std::vector<const Version*> versions;
-  versions.reserve(new_versions.size() + 1);
-  if (head_) versions.push_back(head_.get());
-  if (new_versions.front()->sequence != (head_ ? head_->sequence + 1 : 1)) {
+Status VesselArchiver::append_versions(const VersionRun& run, const TubeState& tubes) {
+  if (run.get_first_sequence() != (head_ ? head_->sequence : 1)) {
     return make_malformed_error("record", vessel_);
   }
-  for (const VersionPtr& version : new_versions) versions.push_back(version.get());
+  const std::span<const Version> unpacked = run.unpack_versions(context_.version_buffer);
+  std::vector<const Version*> versions;
+  versions.reserve(unpacked.size());
+  for (const Version& version : unpacked) versions.push_back(&version);
   SUBSPACE_RETURN_IF_ERROR(update_memberships(context_, versions, /*is_new_vessel=*/!head_));
-  context_.counters.version_count += new_versions.size();
+  context_.counters.version_count += versions.size() - (head_ ? 1 : 0);
   if (versions.size() > 1 && !record_.is_in_cleanup_queue) queue_cleanup(versions[1]->stamp);
 
   std::vector<const Version*> keyframes;
@@ -115,7 +113,7 @@ Status VesselArchiver::append_versions(std::span<const VersionPtr> new_versions,
     record_.tombstone = {last->stamp, last->sequence};
     record_.keyframes = {};
   } else {
-    record_.packed_head = pack_head(context_.system, {new_versions.back(), tubes});
+    record_.packed_head = pack_head(context_.system, {run.get_last(), tubes});
     versions.pop_back();
   }
   append_detail(versions, /*are_all_keyframes=*/keyframes.size() == versions.size());

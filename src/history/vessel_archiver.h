@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "history/archive_context.h"
+#include "history/version_run.h"
 #include "history/vessel_record.h"
 
 namespace subspace {
@@ -18,8 +19,8 @@ class VesselArchiver {
   // Runs the vessel's cleanup task: erases the keyframes superseded before the floor, as far as
   // the cleanup budget allows, and queues the next task.
   Status erase_superseded();
-  // `versions` follow the stored head, and the last becomes the head.
-  Status append_versions(std::span<const VersionPtr> versions, const TubeState& tubes);
+  // `run` starts with the stored head, if there is one, and ends with the new head.
+  Status append_versions(const VersionRun& run, const TubeState& tubes);
   // Returns false if cleanup has left nothing of the vessel.
   bool write_record();
 

@@ -1,7 +1,5 @@
 #include "shard/controls.h"
 
-#include "history/prefetch.h"
-
 namespace subspace {
 
 Controls::Controls(RecordSet& records)
@@ -12,9 +10,7 @@ PlayerId Controls::find_pilot(VesselId vessel) const {
   return control != nullptr ? control->pilot : PlayerId();
 }
 
-void Controls::prefetch_control(VesselId vessel) const {
-  prefetch_bytes(controls_.find(vessel), 1);
-}
+void Controls::prefetch_control(VesselId vessel) const { controls_.prefetch_record(vessel); }
 
 const Clock& Controls::get_pilot_clock(PlayerId pilot) const { return pilots_.get(pilot).clock; }
 

@@ -5,6 +5,7 @@
 
 #include "common/check.h"
 #include "common/hash_map.h"
+#include "common/prefetch.h"
 #include "shard/record_codec.h"
 #include "shard/record_set.h"
 
@@ -26,6 +27,8 @@ class RecordMap final : private RecordTable {
     const auto entry = entries_.find(key);
     return entry == entries_.end() ? nullptr : &entry->second.value;
   }
+
+  void prefetch_record(const Key& key) const { prefetch_bytes(find(key), sizeof(Entry)); }
 
   const Value& get(const Key& key) const {
     const Value* value = find(key);

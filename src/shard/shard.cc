@@ -4,7 +4,7 @@
 
 #include "common/log.h"
 #include "common/overloaded.h"
-#include "history/prefetch.h"
+#include "common/prefetch.h"
 #include "shard/replies.h"
 
 namespace subspace {
@@ -73,6 +73,7 @@ Status Shard::apply_entry(ClusterTime time, std::span<const std::string_view> co
 Status Shard::apply_batch(std::span<const std::string_view> commands) {
   absl::InlinedVector<std::pair<Origin, Command>, kBatchSize> decoded;
   absl::InlinedVector<VesselId, kBatchSize> updated_vessels;
+  absl::InlinedVector<PlayerId, kBatchSize> pilots;
   for (const std::string_view encoded : commands) prefetch_bytes(encoded.data(), encoded.size());
   for (const std::string_view encoded : commands) {
     SUBSPACE_RETURN_IF_ERROR(check_command_version(encoded));
@@ -83,7 +84,13 @@ Status Shard::apply_batch(std::span<const std::string_view> commands) {
       decoded.pop_back();
     } else if (const auto* update = std::get_if<UpdateCommand>(&command)) {
       updated_vessels.push_back(update->update.vessel);
+      if (pilots.empty() || pilots.back() != update->key.player)
+        pilots.push_back(update->key.player);
     }
+  }
+  for (const PlayerId pilot : pilots) {
+    players_.sessions.prefetch_record(pilot);
+    players_.accounts.prefetch_record(pilot);
   }
   vessel_table_.prefetch_vessels(updated_vessels);
   for (auto& [origin, command] : decoded) {

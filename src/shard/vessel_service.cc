@@ -13,11 +13,11 @@ bool VesselService::can_write_now(VesselId vessel) const {
 Refusal VesselService::apply_update(const Actor& actor, const VesselUpdate& update,
                                     uint64_t& sequence) {
   const WriteContext write = vessels_.begin_write(actor, update.motion.epoch);
-  const VesselSnapshot vessel = vessels_.read_vessel(update.vessel, actor.player);
-  VersionPtr version;
-  SUBSPACE_RETURN_IF_REFUSED(decide_update(write, vessel, update, version));
-  vessels_.append_update(write, vessel, version);
+  VesselSnapshot vessel = vessels_.read_vessel(update.vessel, actor.player);
+  std::shared_ptr<Version> version = vessels_.allocate_update();
+  SUBSPACE_RETURN_IF_REFUSED(decide_update(write, vessel, update, *version));
   sequence = version->sequence;
+  vessels_.append_update(write, std::move(vessel), std::move(version));
   return std::nullopt;
 }
 

@@ -1,7 +1,5 @@
 #include "shard/vessel_table.h"
 
-#include "history/prefetch.h"
-
 namespace subspace {
 namespace {
 
@@ -43,7 +41,7 @@ VesselSnapshot VesselTable::read_vessel(VesselId vessel, PlayerId actor) const {
 void VesselTable::prefetch_vessels(std::span<const VesselId> vessels) const {
   for (const VesselId vessel : vessels) {
     controls_.prefetch_control(vessel);
-    prefetch_bytes(owner_subspaces_.find(vessel), 1);
+    owner_subspaces_.prefetch_record(vessel);
   }
   history_.prefetch_heads(vessels);
 }
@@ -73,7 +71,17 @@ VersionPtr VesselTable::append_draft(EventDraft draft) {
   return version;
 }
 
-void VesselTable::append_update(const WriteContext& write, const VesselSnapshot& vessel,
+std::shared_ptr<Version> VesselTable::allocate_update() {
+  // Only events are created as const objects.
+  if (superseded_head_.use_count() != 1 || superseded_head_->is_event())
+    return std::make_shared<Version>();
+  std::shared_ptr<Version> version = std::const_pointer_cast<Version>(superseded_head_);
+  // Unlike use_count(), this decrement synchronizes with other threads that have read the version.
+  superseded_head_.reset();
+  return version;
+}
+
+void VesselTable::append_update(const WriteContext& write, VesselSnapshot vessel,
                                 const VersionPtr& version) {
   const SubspaceId subspace = write.get_actor_subspace();
   if (write.actor.player == version->attributes->get_owner() &&
@@ -81,6 +89,7 @@ void VesselTable::append_update(const WriteContext& write, const VesselSnapshot&
     owner_subspaces_.get_mutable(vessel.id) = subspace;
   }
   append_version(version);
+  superseded_head_ = std::move(vessel.head);
 }
 
 }  // namespace subspace

@@ -26,8 +26,9 @@ class VesselTable {
 
   void append_version(const VersionPtr& version);
   VersionPtr append_draft(EventDraft draft);
-  void append_update(const WriteContext& write, const VesselSnapshot& vessel,
-                     const VersionPtr& version);
+  // The result has no other owner, and its fields are unspecified.
+  std::shared_ptr<Version> allocate_update();
+  void append_update(const WriteContext& write, VesselSnapshot vessel, const VersionPtr& version);
 
  private:
   const ShardContext& context_;
@@ -36,6 +37,8 @@ class VesselTable {
   RecordMap<Slot, uint64_t> last_serials_;
   // VesselSnapshot::owner_update_subspace.
   RecordMap<VesselId, SubspaceId> owner_subspaces_;
+  // The head that the last update superseded. It is still in the CPU cache.
+  VersionPtr superseded_head_;
 };
 
 }  // namespace subspace

@@ -3,6 +3,8 @@
 #include "shard/goods.h"
 #include "shard/request_kinds.h"
 
+#include "history/version_run.h"
+
 namespace subspace {
 namespace {
 
@@ -98,7 +100,7 @@ bool is_owner_before_head(const WriteContext& write, const Version& head) {
 }  // namespace
 
 Refusal decide_update(const WriteContext& write, const VesselSnapshot& vessel,
-                      const VesselUpdate& update, VersionPtr& version) {
+                      const VesselUpdate& update, Version& version) {
   SUBSPACE_RETURN_IF_REFUSED(check_history(write, vessel, update.expected_sequence));
   SUBSPACE_RETURN_IF_REFUSED(check_is_pilot(write.actor, vessel));
   SUBSPACE_RETURN_IF_REFUSED(check_not_docked(vessel));
@@ -107,14 +109,7 @@ Refusal decide_update(const WriteContext& write, const VesselSnapshot& vessel,
   if (head.attributes->get_owner() != write.actor.player) {
     SUBSPACE_RETURN_IF_REFUSED(check_subspace(write, vessel, head.attributes->decode()));
   }
-  version = std::make_shared<const Version>(Version{.vessel = vessel.id,
-                                                    .sequence = head.sequence + 1,
-                                                    .stamp = write.stamp,
-                                                    .motion = update.motion,
-                                                    .attitude = update.attitude,
-                                                    .payload = std::string(update.payload),
-                                                    .attributes = head.attributes,
-                                                    .pair_time = head.pair_time});
+  assign_update(version, head, head.sequence + 1, update.motion, update.attitude, update.payload);
   return std::nullopt;
 }
 

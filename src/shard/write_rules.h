@@ -18,7 +18,7 @@ struct EventDecision {
 };
 
 Refusal decide_update(const WriteContext& write, const VesselSnapshot& vessel,
-                      const VesselUpdate& update, VersionPtr& version);
+                      const VesselUpdate& update, Version& version);
 
 // ChangeDefinition, Separate, Remove, SetOffers, TransferOwnership or SetAccess.
 Refusal decide_event(const WriteContext& write, const VesselSnapshot& vessel,

@@ -1,0 +1,147 @@
+#include "history/version_run.h"
+
+#include <cstring>
+
+#include "common/prefetch.h"
+#include "history/range_collector.h"
+
+namespace subspace {
+namespace {
+
+constexpr size_t kWordBytes = 8;
+
+// Follows the `patch_size` bytes of the payload that are between a prefix and a suffix of the
+// successor's payload.
+struct PackedUpdate {
+  Motion motion;
+  uint64_t attitude = 0;
+  uint16_t prefix_size = 0;
+  uint16_t patch_size = 0;
+  uint16_t suffix_size = 0;
+};
+
+bool can_pack(const Version& version, const Version& successor) {
+  return !version.is_event() && version.stamp == version.motion.epoch &&
+         version.attributes == successor.attributes && version.pair_time == successor.pair_time &&
+         version.actor == PlayerId() && version.cluster_time == ClusterTime() &&
+         version.partner == VesselId() && version.partner_sequence == 0 &&
+         version.payload.size() <= UINT16_MAX;
+}
+
+}  // namespace
+
+void assign_update(Version& version, const Version& neighbor, uint64_t sequence,
+                   const Motion& motion, uint64_t attitude, std::string_view payload) {
+  version.vessel = neighbor.vessel;
+  version.sequence = sequence;
+  version.stamp = motion.epoch;
+  version.write_kind = v1::WRITE_KIND_UPDATE;
+  version.motion = motion;
+  version.attitude = attitude;
+  version.payload = payload;
+  version.attributes = neighbor.attributes;
+  version.pair_time = neighbor.pair_time;
+  version.actor = {};
+  version.cluster_time = {};
+  version.partner = {};
+  version.partner_sequence = 0;
+}
+
+class VersionRun::BackwardReader {
+ public:
+  explicit BackwardReader(const VersionRun& run)
+      : packed_updates_(run.packed_updates_), whole_versions_(run.whole_versions_) {}
+
+  // `successor` is the run's last version, and then the result of the previous call.
+  void read_predecessor(const Version& successor, Version& version) {
+    if (!whole_versions_.empty() && whole_versions_.back()->sequence + 1 == successor.sequence) {
+      version = *whole_versions_.back();
+      whole_versions_ = whole_versions_.first(whole_versions_.size() - 1);
+      return;
+    }
+    PackedUpdate update;
+    std::memcpy(&update, take_suffix(sizeof(update)).data(), sizeof(update));
+    assign_update(version, successor, successor.sequence - 1, update.motion, update.attitude,
+                  successor.payload);
+    version.payload.replace(update.prefix_size,
+                            successor.payload.size() - update.prefix_size - update.suffix_size,
+                            take_suffix(update.patch_size));
+  }
+
+ private:
+  std::string_view take_suffix(size_t size) {
+    const std::string_view suffix = packed_updates_.substr(packed_updates_.size() - size);
+    packed_updates_.remove_suffix(size);
+    return suffix;
+  }
+
+  std::string_view packed_updates_;
+  std::span<const VersionPtr> whole_versions_;
+};
+
+void VersionRun::append_version(VersionPtr version) {
+  if (can_pack(*last_, *version)) {
+    pack_update(*last_, version->payload);
+  } else {
+    whole_versions_.push_back(std::move(last_));
+  }
+  last_ = std::move(version);
+}
+
+void VersionRun::pack_update(const Version& update, std::string_view next_payload) {
+  std::string_view patch = update.payload;
+  const auto has_word = [&] { return std::min(patch.size(), next_payload.size()) >= kWordBytes; };
+  PackedUpdate packed{update.motion, update.attitude};
+  while (has_word() && std::memcmp(patch.data(), next_payload.data(), kWordBytes) == 0) {
+    patch.remove_prefix(kWordBytes);
+    next_payload.remove_prefix(kWordBytes);
+    packed.prefix_size += kWordBytes;
+  }
+  while (has_word() &&
+         std::memcmp(&patch[patch.size() - kWordBytes],
+                     &next_payload[next_payload.size() - kWordBytes], kWordBytes) == 0) {
+    patch.remove_suffix(kWordBytes);
+    next_payload.remove_suffix(kWordBytes);
+    packed.suffix_size += kWordBytes;
+  }
+  packed.patch_size = static_cast<uint16_t>(patch.size());
+
+  if (packed_updates_.empty()) packed_updates_.reserve(expected_bytes_ + expected_bytes_ / 8);
+  packed_updates_.append(patch).append(reinterpret_cast<const char*>(&packed), sizeof(packed));
+}
+
+void VersionRun::prefetch_buffer() const {
+  const size_t spare_bytes = packed_updates_.capacity() - packed_updates_.size();
+  prefetch_bytes(packed_updates_.data() + packed_updates_.size(),
+                 std::min(spare_bytes, sizeof(PackedUpdate) + kWordBytes));
+}
+
+VersionRun VersionRun::take_versions() {
+  VersionRun remainder(last_);
+  remainder.expected_bytes_ = packed_updates_.size();
+  return std::exchange(*this, std::move(remainder));
+}
+
+void VersionRun::append_predecessors(const VersionQuery& query,
+                                     std::vector<VersionPtr>& versions) const {
+  for (BackwardReader reader(*this); versions.back()->sequence > first_sequence_;) {
+    const Version& successor = *versions.back();
+    if (can_start_at(query, {successor.stamp, successor.sequence})) return;
+    auto version = std::make_shared<Version>();
+    reader.read_predecessor(successor, *version);
+    versions.push_back(std::move(version));
+  }
+}
+
+std::span<const Version> VersionRun::unpack_versions(std::vector<Version>& buffer) const {
+  const size_t count = last_->sequence - first_sequence_ + 1;
+  buffer.resize(std::max(buffer.size(), count));
+  buffer[count - 1] = *last_;
+  BackwardReader reader(*this);
+  for (size_t index = count - 1; index > 0; --index) {
+    reader.read_predecessor(buffer[index], buffer[index - 1]);
+  }
+  return std::span(buffer).first(count);
+}
+
+}  // namespace subspace

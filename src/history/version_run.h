@@ -1,0 +1,56 @@
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "history/keys.h"
+#include "history/queries.h"
+
+namespace subspace {
+
+// Makes `version` an update that has the vessel, attributes and pair time of `neighbor`. The
+// allocation of its payload is reused.
+void assign_update(Version& version, const Version& neighbor, uint64_t sequence,
+                   const Motion& motion, uint64_t attitude, std::string_view payload);
+
+// One or more consecutive versions of a vessel. A superseded update is appended to one buffer as a
+// difference from its successor, while both are in the CPU cache. It then needs no allocation of
+// its own, and a checkpoint reads and frees a vessel's updates as one block.
+class VersionRun {
+ public:
+  explicit VersionRun(VersionPtr version)
+      : last_(std::move(version)), first_sequence_(last_->sequence) {}
+
+  const VersionPtr& get_last() const { return last_; }
+  uint64_t get_first_sequence() const { return first_sequence_; }
+
+  // `version` has the next sequence.
+  void append_version(VersionPtr version);
+  // Loads into the CPU cache the bytes that append_version() writes.
+  void prefetch_buffer() const;
+
+  // Returns the whole run, and keeps only its last version.
+  VersionRun take_versions();
+
+  // `versions` ends with get_last(). Appends its predecessors, newest first, until can_start_at()
+  // holds for `query`.
+  void append_predecessors(const VersionQuery& query, std::vector<VersionPtr>& versions) const;
+  // Returns all versions in order. They are stored in `buffer`, whose allocations are reused.
+  std::span<const Version> unpack_versions(std::vector<Version>& buffer) const;
+
+ private:
+  class BackwardReader;
+
+  void pack_update(const Version& update, std::string_view next_payload);
+
+  VersionPtr last_;
+  std::string packed_updates_;
+  // The size of packed_updates_ at the last take_versions().
+  size_t expected_bytes_ = 0;
+  uint64_t first_sequence_;
+  // The superseded versions that are not in packed_updates_.
+  std::vector<VersionPtr> whole_versions_;
+};
+
+}  // namespace subspace
