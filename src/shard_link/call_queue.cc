@@ -14,33 +14,38 @@ void write_call(uint64_t number, const ShardCall& call, link::FrameWriter& write
 }  // namespace
 
 CallId ShardCallQueue::add_call(ShardCall call) {
-  calls_.emplace_hint(calls_.end(), next_number_, std::move(call));
-  return CallId(next_number_++);
+  calls_.emplace_back(std::move(call));
+  return CallId(get_next_number() - 1);
 }
 
 const ShardCall* ShardCallQueue::find_call(CallId id) const {
-  const auto entry = calls_.find(id.value);
-  return entry == calls_.end() ? nullptr : &entry->second;
+  if (id.value < first_number_ || id.value >= get_next_number()) return nullptr;
+  const std::optional<ShardCall>& call = calls_[id.value - first_number_];
+  return call ? &*call : nullptr;
 }
 
 std::optional<ShardCall> ShardCallQueue::take_call(CallId id) {
-  auto entry = calls_.extract(id.value);
-  if (!entry) return std::nullopt;
-  if (id.value <= last_sent_number_) sent_bytes_ -= entry.mapped().encoded.size();
-  return std::move(entry.mapped());
+  const ShardCall* found = find_call(id);
+  if (found == nullptr) return std::nullopt;
+  if (id.value <= last_sent_number_) sent_bytes_ -= found->encoded.size();
+  std::optional<ShardCall> call = std::exchange(calls_[id.value - first_number_], std::nullopt);
+  for (; !calls_.empty() && !calls_.front(); ++first_number_) calls_.pop_front();
+  return call;
 }
 
 std::optional<CallId> ShardCallQueue::find_expired_call(MonotonicTime now) const {
-  if (calls_.empty() || calls_.begin()->second.deadline > now) return std::nullopt;
-  return CallId(calls_.begin()->first);
+  const ShardCall* call = find_call(CallId(first_number_));
+  if (call == nullptr || call->deadline > now) return std::nullopt;
+  return CallId(first_number_);
 }
 
 void ShardCallQueue::write_unsent_calls(link::FrameWriter& writer) {
-  for (auto entry = calls_.upper_bound(last_sent_number_);
-       entry != calls_.end() && sent_bytes_ < kWindowBytes; ++entry) {
-    write_call(entry->first, entry->second, writer);
-    last_sent_number_ = entry->first;
-    sent_bytes_ += entry->second.encoded.size();
+  last_sent_number_ = std::max(last_sent_number_, first_number_ - 1);
+  while (has_unsent_calls() && sent_bytes_ < kWindowBytes) {
+    const ShardCall* call = find_call(CallId(++last_sent_number_));
+    if (call == nullptr) continue;
+    write_call(last_sent_number_, *call, writer);
+    sent_bytes_ += call->encoded.size();
   }
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <map>
+#include <deque>
 #include <optional>
 #include <string>
 #include <vector>
@@ -31,7 +31,7 @@ class ShardCallQueue {
   // No further call is sent while this many bytes are unanswered.
   static constexpr size_t kWindowBytes = size_t{2} << 20;
 
-  uint64_t get_next_number() const { return next_number_; }
+  uint64_t get_next_number() const { return first_number_ + calls_.size(); }
   // Deadlines do not decrease.
   CallId add_call(ShardCall call);
   const ShardCall* find_call(CallId id) const;
@@ -39,7 +39,7 @@ class ShardCallQueue {
   std::optional<CallId> find_expired_call(MonotonicTime now) const;
 
   bool has_unsent_calls() const {
-    return !calls_.empty() && calls_.rbegin()->first > last_sent_number_;
+    return !calls_.empty() && last_sent_number_ + 1 < get_next_number();
   }
   void write_unsent_calls(link::FrameWriter& writer);
   // Does nothing unless the call has been sent on the current attachment.
@@ -47,8 +47,9 @@ class ShardCallQueue {
   void mark_all_unsent();
 
  private:
-  std::map<uint64_t, ShardCall> calls_;
-  uint64_t next_number_ = 1;
+  // Consecutive from first_number_. An answered call is empty, and never the first.
+  std::deque<std::optional<ShardCall>> calls_;
+  uint64_t first_number_ = 1;
   uint64_t last_sent_number_ = 0;
   size_t sent_bytes_ = 0;
 };
