@@ -23,6 +23,32 @@ TEST(ByteReader, DecodesExtremeValues) {
   EXPECT_FALSE(reader.has_failed());
 }
 
+TEST(ByteReader, VarintsOfEveryWidthMatchTheBytewiseEncoding) {
+  for (int shift = 0; shift < 64; ++shift) {
+    for (const uint64_t pattern : {uint64_t{1} << 63, ~uint64_t{0}, uint64_t{0x9e3779b97f4a7c15}}) {
+      const uint64_t value = pattern >> shift;
+      std::string expected;
+      for (uint64_t rest = value; rest > 0; rest >>= 7) {
+        expected.push_back(static_cast<char>(rest >= 0x80 ? rest | 0x80 : rest));
+      }
+      std::string bytes;
+      append_varint(bytes, value);
+      EXPECT_EQ(bytes, expected);
+      EXPECT_EQ(ByteReader(bytes).read_varint(), value);
+
+      bytes += "following bytes";
+      ByteReader reader(bytes);
+      EXPECT_EQ(reader.read_varint(), value);
+      EXPECT_EQ(reader.get_remainder(), "following bytes");
+
+      expected.pop_back();
+      ByteReader truncated(expected);
+      EXPECT_EQ(truncated.read_varint(), 0U);
+      EXPECT_TRUE(truncated.has_failed());
+    }
+  }
+}
+
 TEST(ByteReader, FailsOnTruncatedInput) {
   ByteReader reader("\x05text");
   EXPECT_EQ(reader.read_length_prefixed(), "");

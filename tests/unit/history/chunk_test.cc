@@ -3,6 +3,7 @@
 #include <absl/strings/escaping.h>
 #include <gmock/gmock.h>
 
+#include "history/version_run.h"
 #include "unit/history/version_generator.h"
 
 namespace subspace {
@@ -51,6 +52,28 @@ TEST(ChunkTest, RoundTripsFlightsAndEvents) {
   VersionGenerator generator(1);
   for (size_t count = 1; count < 200; ++count)
     expect_round_trip(generate_versions(generator, count));
+}
+
+TEST(VersionRunTest, RoundTripsPayloadsOfAnySizeIntoAReusedBuffer) {
+  VersionGenerator generator(5);
+  std::vector<Version> buffer;
+  for (size_t count = 100; count > 0; --count) {
+    std::vector<Version> versions = generate_versions(generator, count);
+    for (Version& version : versions) {
+      if (generator.generate_bool(0.3)) version.payload.erase(0, generator.generate_below(200));
+      if (generator.generate_bool(0.3)) version.payload.resize(generator.generate_below(200));
+    }
+    VersionRun run(std::make_shared<Version>(versions.front()));
+    for (const Version& version : std::span(versions).subspan(1)) {
+      run.append_version(std::make_shared<Version>(version));
+    }
+    const std::span<const Version> unpacked = run.take_versions().unpack_versions(buffer);
+    ASSERT_EQ(unpacked.size(), count);
+    for (size_t index = 0; index < count; ++index) {
+      ASSERT_EQ(serialize_version(unpacked[index]), serialize_version(versions[index])) << index;
+    }
+    EXPECT_EQ(run.get_first_sequence(), versions.back().sequence);
+  }
 }
 
 TEST(ChunkTest, ResumedEncoderWritesTheSameBytes) {
