@@ -6,6 +6,9 @@
 namespace subspace {
 namespace {
 
+// An import would otherwise hold gigabytes, and its checkpoints would block the loop.
+constexpr size_t kMaxCreatedBytes = size_t{1} << 20;
+constexpr size_t kNewVesselBytes = 1024;
 constexpr size_t kPackSliceSize = 128;
 constexpr Duration kPackSliceInterval = 1ms;
 
@@ -54,6 +57,7 @@ void ShardHistory::set_log_time(ClusterTime time) {
 void ShardHistory::append(VersionPtr version) {
   const VesselId vessel = version->vessel;
   const bool is_new = version->sequence == 1;
+  if (is_new) created_bytes_ += kNewVesselBytes;
   has_write_below_floor_ |= version->stamp < cleanup_floor_;
   const size_t old_tube_count = closed_tubes_.size();
   if (heads_.append(std::move(version), closed_tubes_)) {
@@ -65,6 +69,7 @@ void ShardHistory::append(VersionPtr version) {
 }
 
 void ShardHistory::store_definition(std::string hash, std::string content) {
+  created_bytes_ += content.size();
   new_definitions_[std::move(hash)] = std::make_shared<const std::string>(std::move(content));
 }
 
@@ -83,7 +88,10 @@ void ShardHistory::set_cleanup_floor(UniverseTime floor) {
   history_->tube_index_->erase_before(floor);
 }
 
+bool ShardHistory::needs_checkpoint() const { return created_bytes_ > kMaxCreatedBytes; }
+
 Checkpoint ShardHistory::begin_checkpoint() {
+  created_bytes_ = 0;
   captured_definitions_ = std::exchange(new_definitions_, {});
   ShardChanges changes{.shard = shard_,
                        .log_time = log_time_,

@@ -49,6 +49,8 @@ class ShardHistory {
   // No account of any shard is or will be earlier than `floor`. A lower value is ignored.
   void set_cleanup_floor(UniverseTime floor);
 
+  // As StateMachine::needs_checkpoint().
+  bool needs_checkpoint() const;
   // As StateMachine::begin_checkpoint(). Both callbacks are set.
   Checkpoint begin_checkpoint();
 
@@ -76,6 +78,8 @@ class ShardHistory {
   // Since the last begin_checkpoint().
   std::vector<IndexEntry> closed_tubes_;
   DefinitionMap new_definitions_;
+  // The memory of new vessels and definitions.
+  size_t created_bytes_ = 0;
   // Those of the checkpoint in flight.
   DefinitionMap captured_definitions_;
   std::optional<Timer> pack_timer_;

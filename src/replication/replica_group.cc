@@ -115,6 +115,7 @@ size_t ReplicaGroup::apply_entries(size_t max_bytes) {
   if (host_.find_group(shard_) != this) return applied_bytes;
   driver_->complete_read_barriers();
   if (capture_time_) advance_capture();
+  if (!is_store_busy_ && !is_damaged_ && driver_->needs_checkpoint()) start_checkpoint();
   return applied_bytes;
 }
 

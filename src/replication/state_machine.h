@@ -56,6 +56,9 @@ class StateMachine {
   // Replica::is_leader() or is_serving() has changed.
   virtual void on_role_change() = 0;
 
+  // True if the changes hold too much memory to wait for the periodic checkpoint.
+  virtual bool needs_checkpoint() const { return false; }
+
   // Captures what has changed since the previous checkpoint, which has finished by then.
   virtual Checkpoint begin_checkpoint() = 0;
 };

@@ -37,6 +37,7 @@ class StateMachineDriver final : public Replica {
   bool is_next_entry_after(ClusterTime time) const;
   void record_read_results(std::span<const RaftReadResult> results);
   void complete_read_barriers();
+  bool needs_checkpoint() const { return state_machine_->needs_checkpoint(); }
   Checkpoint begin_checkpoint();
 
   LogIndex get_applied_index() const { return applied_position_.index; }
