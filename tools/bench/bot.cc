@@ -205,6 +205,8 @@ void Bot::run_step(const Step& step, MonotonicTime time) {
 
 void Bot::on_welcome(const v1::Welcome& welcome) {
   session_.get_environment().near_set_size = welcome.settings().near_set_size();
+  session_.get_environment().exact_retention =
+      Milliseconds(welcome.settings().exact_retention_ms());
   if (!is_logging_out_ && (!welcome.is_resumed() || !session_.is_online())) start_playing();
 }
 
@@ -220,12 +222,14 @@ void Bot::on_view_update(const v1::ViewUpdate& update) {
     const ClusterTime stated_time(client.get_time().value - subspace.value);
     session_.get_environment().cluster_time.add_sample(stated_time, frame_time_);
   }
-  view_meter_.measure_update(update, {.now = frame_time_,
-                                      .time = client.get_time(),
-                                      .subspace = subspace,
-                                      .own_ship = session_.get_ship(),
-                                      .focus_motion = pilot_.get_focus_motion(),
-                                      .near_set_size = session_.get_environment().near_set_size});
+  view_meter_.measure_update(update,
+                             {.now = frame_time_,
+                              .time = client.get_time(),
+                              .subspace = subspace,
+                              .own_ship = session_.get_ship(),
+                              .focus_motion = pilot_.get_focus_motion(),
+                              .near_set_size = session_.get_environment().near_set_size,
+                              .exact_retention = session_.get_environment().exact_retention});
   landing_meter_.on_view_update(update, frame_time_);
   if (landing_meter_.is_view_complete() && !client.is_warping()) pilot_.on_landing();
 }

@@ -53,6 +53,15 @@ StatusOr<Plan> load_plan(const RunOptions& options) {
   return plan;
 }
 
+std::vector<uint64_t> list_touring_players(const Plan& plan) {
+  std::vector<uint64_t> player_ids;
+  for (const BotPlan& bot : plan.bots) {
+    if (plan.scenario.cohorts[bot.cohort_index].tour.write_count == 0) continue;
+    player_ids.push_back(plan.get_player_id(bot.index).value);
+  }
+  return player_ids;
+}
+
 std::string describe_cpus(const std::vector<int>& cpus) {
   return cpus.empty() ? "" : fmt::format(" on {} CPUs", cpus.size());
 }
@@ -91,7 +100,8 @@ class Coordinator {
       SUBSPACE_RETURN_IF_ERROR(read_back_universe(options_.record_directory, access));
       cluster_.reset();
       SUBSPACE_ASSIGN_OR_RETURN(
-          result_.check, check_recording(options_.record_directory, options_.addresses.empty()));
+          result_.check, check_recording(options_.record_directory, options_.addresses.empty(),
+                                         list_touring_players(plan_)));
     }
     return make_report(plan_, shared_, result_);
   }

@@ -27,11 +27,13 @@ Status read_back_universe(const std::filesystem::path& directory, const ClusterA
 }
 
 StatusOr<checker::CheckResult> check_recording(const std::filesystem::path& directory,
-                                               bool is_record_complete) {
+                                               bool is_record_complete,
+                                               std::vector<uint64_t> scanned_player_ids) {
   SUBSPACE_ASSIGN_OR_RETURN(const checker::Record record, checker::open_record(directory));
   return checker::check_record(record,
                                {.is_record_complete = is_record_complete,
-                                .thread_count = std::max(std::thread::hardware_concurrency(), 1U)});
+                                .thread_count = std::max(std::thread::hardware_concurrency(), 1U),
+                                .scanned_player_ids = std::move(scanned_player_ids)});
 }
 
 }  // namespace subspace::bench

@@ -22,6 +22,7 @@ class Recording {
 Status read_back_universe(const std::filesystem::path& directory, const ClusterAccess& access);
 // `is_record_complete` is false if the universe may have had contents before the record began.
 StatusOr<checker::CheckResult> check_recording(const std::filesystem::path& directory,
-                                               bool is_record_complete);
+                                               bool is_record_complete,
+                                               std::vector<uint64_t> scanned_player_ids);
 
 }  // namespace subspace::bench

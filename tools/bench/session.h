@@ -24,6 +24,7 @@ struct BotEnvironment {
   ClusterTimeEstimator cluster_time;
   // Of the universe's settings, which each client holds in memory of its own.
   size_t near_set_size = 0;
+  Milliseconds exact_retention{};
   // Reused, so that building an update allocates nothing.
   v1::Request update_request;
   // Set when the measurement ends. Bots then only wait for what is outstanding.

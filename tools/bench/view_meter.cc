@@ -93,6 +93,8 @@ void ViewMeter::measure_delivery(const v1::VesselVersion& version, const ViewerS
   if (!is_near && wait != Wait::kCorrection) return;
   meter_.record_wait(wait, delay);
   if (coalesced_count == 0) return;
+  // Past the retention, cleanup has dropped the skipped updates, and nothing is waited for.
+  if (viewer.exact_retention > 0ms && tag->get_age(viewer.now) > viewer.exact_retention) return;
   // An update that the server coalesced has waited for this newer one. All of them followed the
   // previous version, which bounds their spacing if the writer has just slowed down.
   const Milliseconds interval = std::min(

@@ -17,6 +17,7 @@ struct ViewerState {
   VesselId own_ship;
   const Motion& focus_motion;
   size_t near_set_size;
+  Milliseconds exact_retention;
 };
 
 // Measures the contents of one bot's view: its size, entries, and the delivery, replay and

@@ -42,6 +42,8 @@ struct CheckOptions {
   // With 1, the check runs on the calling thread and its result is deterministic.
   size_t thread_count = 1;
   size_t max_violations_per_promise = 20;
+  // Every landing of these players is scanned, in addition to the sample.
+  std::vector<uint64_t> scanned_player_ids;
 };
 
 struct Violation {

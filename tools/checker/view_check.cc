@@ -29,7 +29,9 @@ void ViewCheck::on_frame(MonotonicTime received_at, const RecordedFrame& frame) 
     read.barrier = find_landing_barrier(frame);
     apply_update(frame.view);
     if (view_.status == v1::VIEW_STATUS_COMPLETE) findings_.add_count("landings");
-    check_whole_view(read, is_sampled(run_.options, read, run_.landing_count));
+    check_whole_view(read,
+                     is_sampled(run_.options, read, run_.landing_count) ||
+                         std::ranges::count(run_.options.scanned_player_ids, read.player_id) > 0);
   } else if (frame.has_view) {
     apply_update(frame.view);
   }
