@@ -18,6 +18,11 @@ void ClusterOperator::start_changes() {
   run_step();
 }
 
+void ClusterOperator::stop_changes() {
+  is_active_ = false;
+  if (lost_node_) supervisor_.retire_node(*lost_node_);
+}
+
 Status ClusterOperator::check_balance() {
   SUBSPACE_RETURN_IF_ERROR(context_.cluster.check_readiness());
   SUBSPACE_ASSIGN_OR_RETURN(internal::ClusterStatus status, context_.cluster.get_status());
@@ -37,6 +42,7 @@ void ClusterOperator::run_step() {
   const internal::Topology topology = supervisor_.get_newest_topology();
   complete_changes(topology);
   if (is_active_ && random_.generate_bool(0.25)) begin_change(topology);
+  if (is_active_ && lost_node_ && random_.generate_bool(0.2)) restart_fenced_node();
 }
 
 void ClusterOperator::begin_change(const internal::Topology& topology) {
@@ -84,6 +90,15 @@ void ClusterOperator::lose_machine(NodeId node) {
   supervisor_.retire_node(node);
   supervisor_.record_disk_loss(node);
   context_.cluster.create_node();
+}
+
+void ClusterOperator::restart_fenced_node() {
+  const Node* witness = context_.cluster.find_node(kPermanentNode);
+  const internal::Topology* topology = witness != nullptr ? witness->find_topology() : nullptr;
+  if (topology == nullptr || !is_fenced(*topology, lost_node_->value)) return;
+  if (context_.cluster.find_node(*lost_node_) != nullptr) return;
+  const Status status = context_.cluster.restart_node(*lost_node_);
+  context_.write_trace("restart fenced node {}: {}", *lost_node_, status.ToString());
 }
 
 void ClusterOperator::send_request(const internal::ControlRequest& request) {

@@ -13,7 +13,7 @@ class ClusterOperator {
 
   void start_changes();
   // Changes that have begun are still completed.
-  void stop_changes() { is_active_ = false; }
+  void stop_changes();
   // OK once no move is due and every group has all its replicas.
   Status check_balance();
 
@@ -22,6 +22,8 @@ class ClusterOperator {
   void begin_change(const internal::Topology& topology);
   void complete_changes(const internal::Topology& topology);
   void lose_machine(NodeId node);
+  // Starts the lost machine with its old disk, as an operator might by mistake.
+  void restart_fenced_node();
   // Any request may be refused or lost.
   void send_request(const internal::ControlRequest& request);
 
