@@ -12,6 +12,9 @@ constexpr size_t kMaxBlockSize = size_t{256} << 20;
 
 BlockCompressor::BlockCompressor() {
   ZSTD_CCtx_setParameter(context_.get(), ZSTD_c_compressionLevel, 1);
+  // The window spans about a second of 5,000 players, so it holds the ids of moving vessels.
+  ZSTD_CCtx_setParameter(context_.get(), ZSTD_c_windowLog, 21);
+  ZSTD_CCtx_setParameter(context_.get(), ZSTD_c_hashLog, 16);
 }
 
 void BlockCompressor::append_block(std::string& output, std::string_view entries) {

@@ -7,7 +7,8 @@ namespace {
 
 // Whether nothing but `sync` can have brought `player` to its subspace.
 bool has_moved_player(const Player& player, const SentRequest& sync) {
-  return sync.reply.clock().subspace_id() > get_max_subspace(player, sync.sent_at - 1ns) &&
+  return sync.reply.clock().subspace_id() >
+             std::max(sync.offset_when_sent, get_max_subspace(player, sync.sent_at - 1ns)) &&
          std::ranges::none_of(player.clock_requests, [&](const SentRequest* other) {
            return other != &sync && other->sent_at >= sync.sent_at &&
                   other->sent_at <= sync.acknowledged_at;

@@ -3,15 +3,17 @@
 #include <cstdint>
 #include <string_view>
 
+#include "checker/digest.h"
+
 // A stream is kStreamMagic, the format version, and blocks (block_codec.h) of whole entries. An
-// entry is its type, the connection's index, the nanoseconds since the previous entry, and a body.
+// entry is its type, the connection's index, the microseconds since the previous entry, and a body.
 // Integers are varints, except ids and hashes. Frequent messages have an encoding of their own; the
 // rest are compacted protobuf.
 
 namespace subspace::checker {
 
 inline constexpr std::string_view kStreamMagic = "subspace-record\n";
-inline constexpr uint64_t kStreamFormatVersion = 2;
+inline constexpr uint64_t kStreamFormatVersion = 3;
 
 enum class EntryType : uint8_t {
   // A v1::Login without its token. Connections are indexed in the order of these entries.
@@ -54,6 +56,15 @@ inline constexpr int kVersionKindShift = 2;
 // Wraps around, so that any two times have a difference.
 inline int64_t subtract_wrapping(int64_t left, int64_t right) {
   return static_cast<int64_t>(static_cast<uint64_t>(left) - static_cast<uint64_t>(right));
+}
+
+// Subtracts the position and velocity of `motion` from those of `base`. It is its own inverse.
+inline Motion subtract_from(const Motion& base, Motion motion) {
+  for (size_t axis = 0; axis < 3; ++axis) {
+    motion.position[axis] = subtract_wrapping(base.position[axis], motion.position[axis]);
+    motion.velocity[axis] = subtract_wrapping(base.velocity[axis], motion.velocity[axis]);
+  }
+  return motion;
 }
 
 }  // namespace subspace::checker

@@ -26,11 +26,12 @@ class EntryDecoder {
   bool visit_entry() {
     const auto type = static_cast<EntryType>(input_.read_big_endian<uint8_t>());
     header_.connection_index = static_cast<uint32_t>(input_.read_varint());
-    header_.real_time += Duration(input_.read_signed_varint());
+    header_.real_time += std::chrono::microseconds(input_.read_signed_varint());
     if (type == EntryType::kLogin || type == EntryType::kReadBackLogin) {
       const auto login = read_message<v1::Login>();
       if (!is_valid() || header_.connection_index != universe_times_.size()) return false;
       universe_times_.push_back(0);
+      motions_.emplace_back();
       visitor_.on_login(header_, login, type == EntryType::kReadBackLogin);
       return true;
     }
@@ -78,6 +79,8 @@ class EntryDecoder {
     for (int32_t& value : update.motion.thrust) {
       value = static_cast<int32_t>(input_.read_signed_varint());
     }
+    Motion& previous = motions_[header_.connection_index];
+    update.motion = previous = subtract_from(previous, update.motion);
     return update;
   }
 
@@ -186,6 +189,8 @@ class EntryDecoder {
   EntryHeader header_;
   // The last stated time of each connection, against which its times are encoded.
   std::vector<int64_t> universe_times_;
+  // The motion of the last update of each connection.
+  std::vector<Motion> motions_;
   int64_t retained_stamp_ = 0;
   RecordedFrame frame_;
 };

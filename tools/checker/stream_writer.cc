@@ -33,12 +33,12 @@ StreamWriter::Connection StreamWriter::write_login(v1::Login login, bool is_read
   return connection;
 }
 
-void StreamWriter::write_requests(const Connection& connection, const v1::ClientFrame& frame) {
+void StreamWriter::write_requests(Connection& connection, const v1::ClientFrame& frame) {
   const MonotonicTime now = time_source_();
   for (const v1::Request& request : frame.requests()) {
     if (request.has_update()) {
       begin_entry(EntryType::kUpdate, connection, now);
-      append_update(request.request_id(), request.update(), connection.universe_time);
+      append_update(request.request_id(), request.update(), connection);
     } else {
       begin_entry(EntryType::kRequest, connection, now);
       v1::Request copy = request;
@@ -74,8 +74,9 @@ void StreamWriter::begin_entry(EntryType type, const Connection& connection, Mon
   if (buffer_.size() >= kBlockSize) finish_block();
   buffer_.push_back(static_cast<char>(type));
   append_varint(buffer_, connection.index);
-  append_signed_varint(buffer_, (now - previous_time_).count());
-  previous_time_ = now;
+  const auto elapsed = std::chrono::floor<std::chrono::microseconds>(now - previous_time_);
+  append_signed_varint(buffer_, elapsed.count());
+  previous_time_ += elapsed;
 }
 
 void StreamWriter::append_message(const google::protobuf::MessageLite& message) {
@@ -89,13 +90,14 @@ void StreamWriter::append_message(FrameField field, const google::protobuf::Mess
 }
 
 void StreamWriter::append_update(uint64_t request_id, const v1::Update& update,
-                                 int64_t universe_time) {
+                                 Connection& connection) {
   append_varint(buffer_, request_id);
   append_big_endian(buffer_, update.vessel_id());
-  append_signed_varint(buffer_, subtract_wrapping(universe_time, update.stamp()));
+  append_signed_varint(buffer_, subtract_wrapping(connection.universe_time, update.stamp()));
   append_varint(buffer_, update.expected_sequence());
   append_big_endian(buffer_, hash_state(update.state(), Form::kOriginal));
-  const Motion motion = to_motion(update.state().motion());
+  const Motion previous = std::exchange(connection.motion, to_motion(update.state().motion()));
+  const Motion motion = subtract_from(previous, connection.motion);
   append_varint(buffer_, motion.body_id);
   append_varint(buffer_, motion.is_landed ? 1 : 0);
   for (const int64_t value : motion.position) append_signed_varint(buffer_, value);

@@ -17,6 +17,8 @@ class StreamWriter {
     uint32_t index = 0;
     bool is_read_back = false;
     int64_t universe_time = 0;
+    // Of the last update, against which the next is encoded.
+    Motion motion;
   };
 
   StreamWriter(TimeSource time_source, std::unique_ptr<BlockSink> sink)
@@ -27,7 +29,7 @@ class StreamWriter {
   BlockSink& get_sink() { return *sink_; }
 
   Connection write_login(v1::Login login, bool is_read_back);
-  void write_requests(const Connection& connection, const v1::ClientFrame& frame);
+  void write_requests(Connection& connection, const v1::ClientFrame& frame);
   void write_frame(Connection& connection, const v1::ServerFrame& frame);
 
  private:
@@ -35,7 +37,7 @@ class StreamWriter {
   void begin_field(FrameField field) { buffer_.push_back(static_cast<char>(field)); }
   void append_message(const google::protobuf::MessageLite& message);
   void append_message(FrameField field, const google::protobuf::MessageLite& message);
-  void append_update(uint64_t request_id, const v1::Update& update, int64_t universe_time);
+  void append_update(uint64_t request_id, const v1::Update& update, Connection& connection);
   void append_version(const v1::VesselVersion& version, int64_t base_time);
   void append_view(const v1::ViewUpdate& view, int64_t universe_time);
   void append_reply(const v1::Reply& reply, const Connection& connection);

@@ -41,8 +41,11 @@ void ViewCheck::check_lag() {
   const uint32_t rate =
       std::min(clock_.get_recent_rate(), std::max(run_.settings.max_view_warp_rate(), 1U));
   check_whole_view(make_lagged_read(run_, make_read("view"), clock_.get_clock(), rate), true);
-  // After a sync, tracking may still be at the time before it.
-  if (!clock_.has_changed_recently()) check_tracking_lag();
+  // Tracking has no status of its own for an unreachable shard. After a sync, it may still be at
+  // the time before it.
+  if (view_.status != v1::VIEW_STATUS_INCOMPLETE && !clock_.has_changed_recently()) {
+    check_tracking_lag();
+  }
 }
 
 void ViewCheck::check_tracking_lag() {

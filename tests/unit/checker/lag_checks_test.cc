@@ -71,6 +71,7 @@ TEST_P(LagTest, VesselEntersByMotionWithinOneSecond) {
 
 TEST_P(LagTest, TrackedVesselArrivesWithinOneSecond) {
   log_in(2, 2000);
+  receive(2, "view { status: VIEW_STATUS_NO_FOCUS }");
   call(2, "track { vessel_ids: 7 }", "");
   receive_after(is_faulty() ? 1150ms : 1050ms);
   expect_violations({"complete-view"}, {get_launch()});

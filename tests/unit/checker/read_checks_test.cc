@@ -245,9 +245,9 @@ TEST(RecordFormatTest, RefusesUnknownVersionAndTruncatedEntry) {
   EXPECT_TRUE(check_record({{"stream", bytes}}, {}).ok());
   bytes.pop_back();
   EXPECT_EQ(check_record({{"stream", bytes}}, {}).status().code(), absl::StatusCode::kDataLoss);
-  bytes[bytes.find('\n') + 1] = 3;
+  bytes[bytes.find('\n') + 1] = 4;
   EXPECT_EQ(check_record({{"stream", bytes}}, {}).status().message(),
-            "stream has format version 3, but this program reads version 2");
+            "stream has format version 4, but this program reads version 3");
 }
 
 TEST(RecordFormatTest, RefusesRecordWithoutReadBack) {
