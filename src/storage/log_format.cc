@@ -29,11 +29,6 @@ uint64_t compute_record_seed(uint64_t salt, uint64_t offset, uint32_t payload_si
   return compute_checksum(position, salt);
 }
 
-size_t get_record_size(size_t payload_size) {
-  const size_t size = kRecordHeaderBytes + payload_size;
-  return (size + kLogSectorBytes - 1) / kLogSectorBytes * kLogSectorBytes;
-}
-
 std::optional<std::string_view> decode_log_record(uint64_t salt, uint64_t offset,
                                                   std::string_view segment) {
   if (offset >= segment.size()) return std::nullopt;
@@ -78,17 +73,25 @@ StatusOr<SegmentHeader> decode_segment_header(std::string_view segment) {
                        .previous_end_offset = reader.read_big_endian<uint64_t>()};
 }
 
-std::string encode_log_record(uint64_t salt, uint64_t offset, std::string_view payload) {
+size_t get_log_record_size(size_t payload_size) {
+  const size_t size = kRecordHeaderBytes + payload_size;
+  return (size + kLogSectorBytes - 1) / kLogSectorBytes * kLogSectorBytes;
+}
+
+std::string encode_log_record_header(uint64_t salt, uint64_t offset, std::string_view payload) {
   SUBSPACE_CHECK(payload.size() <= std::numeric_limits<uint32_t>::max());
   const auto payload_size = static_cast<uint32_t>(payload.size());
   const uint64_t seed = compute_record_seed(salt, offset, payload_size);
-  std::string record;
-  record.reserve(get_record_size(payload_size));
-  append_big_endian(record, payload_size);
-  append_big_endian(record, static_cast<uint32_t>(seed));
-  append_big_endian(record, compute_checksum(payload, seed));
-  record.append(payload);
-  record.resize(get_record_size(payload_size));
+  std::string header;
+  append_big_endian(header, payload_size);
+  append_big_endian(header, static_cast<uint32_t>(seed));
+  append_big_endian(header, compute_checksum(payload, seed));
+  return header;
+}
+
+std::string encode_log_record(uint64_t salt, uint64_t offset, std::string_view payload) {
+  std::string record = encode_log_record_header(salt, offset, payload).append(payload);
+  record.resize(get_log_record_size(payload.size()));
   return record;
 }
 
@@ -96,7 +99,7 @@ SegmentRecords decode_log_records(uint64_t salt, std::string_view segment) {
   SegmentRecords records;
   while (const auto payload = decode_log_record(salt, records.end_offset, segment)) {
     records.payloads.push_back(*payload);
-    records.end_offset += get_record_size(payload->size());
+    records.end_offset += get_log_record_size(payload->size());
   }
   for (uint64_t offset = records.end_offset + kLogSectorBytes;
        offset < segment.size() && !records.has_record_after_end; offset += kLogSectorBytes) {

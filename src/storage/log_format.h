@@ -34,6 +34,10 @@ StatusOr<SegmentHeader> decode_segment_header(std::string_view segment);
 // Returns whole sectors, which are valid only at `offset` of a segment with `salt`.
 std::string encode_log_record(uint64_t salt, uint64_t offset, std::string_view payload);
 
+// The same record is this header, the payload, and zeros up to get_log_record_size().
+std::string encode_log_record_header(uint64_t salt, uint64_t offset, std::string_view payload);
+size_t get_log_record_size(size_t payload_size);
+
 struct SegmentRecords {
   // The payloads before the first invalid record. They point into the segment.
   std::vector<std::string_view> payloads;

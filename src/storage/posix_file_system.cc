@@ -7,6 +7,7 @@
 
 #include <cerrno>
 #include <filesystem>
+#include <utility>
 
 #include <fmt/core.h>
 
@@ -47,6 +48,7 @@ class PosixFile final : public File {
   ~PosixFile() override { ::close(descriptor_); }
 
   StatusOr<std::string> read(uint64_t offset, size_t size) override {
+    set_direct(false);
     std::string bytes(size, '\0');
     size_t read_size = 0;
     while (read_size < size) {
@@ -63,6 +65,8 @@ class PosixFile final : public File {
 
   Status write(uint64_t offset, std::string_view bytes) override {
     while (!bytes.empty()) {
+      const auto address = reinterpret_cast<uintptr_t>(bytes.data());
+      set_direct((address | offset | bytes.size()) % kDirectWriteAlignment == 0);
       const ssize_t count =
           ::pwrite(descriptor_, bytes.data(), bytes.size(), static_cast<off_t>(offset));
       if (count < 0 && errno == EINTR) continue;
@@ -93,8 +97,16 @@ class PosixFile final : public File {
   }
 
  private:
+  // Only a hint: where the call fails, the page cache is used.
+  void set_direct(bool is_direct) {
+    if (std::exchange(is_direct_, is_direct) != is_direct) {
+      ::fcntl(descriptor_, F_SETFL, is_direct ? O_DIRECT : 0);
+    }
+  }
+
   const int descriptor_;
   const Path path_;
+  bool is_direct_ = false;
 };
 
 class PosixFileSystem final : public FileSystem {

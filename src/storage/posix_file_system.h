@@ -8,6 +8,9 @@
 
 namespace subspace {
 
+// A write bypasses the page cache if its address, offset and size are multiples of this.
+inline constexpr size_t kDirectWriteAlignment = 4096;
+
 // Creates `directory` and its parents if they do not exist.
 StatusOr<std::unique_ptr<FileSystem>> open_posix_file_system(const std::string& directory);
 

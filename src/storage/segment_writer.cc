@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include <boost/align/align_up.hpp>
+
 namespace subspace {
 
 Status SegmentWriter::resume_log(const LogRecovery& recovery) {
@@ -78,23 +80,39 @@ Status SegmentWriter::start_segment() {
   end_offset_ = kLogSectorBytes;
 
   SUBSPACE_ASSIGN_OR_RETURN(file_, files_.open_file(spare_name));
-  SUBSPACE_RETURN_IF_ERROR(file_->write(0, encode_segment_header(header_)));
+  const std::string header = encode_segment_header(header_);
+  buffer_.assign(header.begin(), header.end());
+  SUBSPACE_RETURN_IF_ERROR(file_->write(0, header));
   SUBSPACE_RETURN_IF_ERROR(file_->sync());
   SUBSPACE_ASSIGN_OR_RETURN(file_size_, file_->get_size());
   SUBSPACE_RETURN_IF_ERROR(files_.rename_file(spare_name, make_segment_name(header_.number)));
   return files_.sync_directory();
 }
 
+// Aligned writes bypass the page cache. Like its writeback, they repeat the block's earlier
+// sectors.
 Status SegmentWriter::write_record(std::string_view payload) {
-  const uint64_t offset = end_offset_;
-  std::string bytes = encode_log_record(header_.salt, offset, payload);
-  end_offset_ += bytes.size();
+  const size_t repeated_size = buffer_.size();
+  const uint64_t write_start = end_offset_ - repeated_size;
+  const std::string header = encode_log_record_header(header_.salt, end_offset_, payload);
+  end_offset_ += get_log_record_size(payload.size());
+  uint64_t write_end = end_offset_;
   if (end_offset_ > file_size_ && end_offset_ < options_.segment_bytes) {
-    file_size_ = std::min(end_offset_ + options_.prewrite_bytes, options_.segment_bytes);
-    bytes.resize(file_size_ - offset);
+    write_end = std::min(end_offset_ + options_.prewrite_bytes, options_.segment_bytes);
   }
-  SUBSPACE_RETURN_IF_ERROR(file_->write(offset, bytes));
-  return file_->sync();
+  write_end = boost::alignment::align_up(write_end, kDirectWriteAlignment);
+  file_size_ = std::max(file_size_, write_end);
+
+  buffer_.resize(write_end - write_start);
+  char* const payload_start = std::ranges::copy(header, buffer_.data() + repeated_size).out;
+  std::fill(std::ranges::copy(payload, payload_start).out, buffer_.data() + buffer_.size(), '\0');
+  SUBSPACE_RETURN_IF_ERROR(file_->write(write_start, {buffer_.data(), buffer_.size()}));
+  SUBSPACE_RETURN_IF_ERROR(file_->sync());
+
+  buffer_.resize(end_offset_ - write_start);
+  buffer_.erase(buffer_.begin(),
+                buffer_.end() - static_cast<ptrdiff_t>(end_offset_ % kDirectWriteAlignment));
+  return absl::OkStatus();
 }
 
 // The directory is synced for each segment, so that a power loss leaves no gap in their numbers.

@@ -5,6 +5,10 @@
 #include <string_view>
 #include <vector>
 
+#include <boost/align/aligned_allocator.hpp>
+#include <boost/core/noinit_adaptor.hpp>
+
+#include "storage/posix_file_system.h"
 #include "storage/write_ahead_log.h"
 
 namespace subspace {
@@ -46,6 +50,10 @@ class SegmentWriter {
   std::unique_ptr<File> file_;
   uint64_t end_offset_ = 0;
   uint64_t file_size_ = 0;
+  // Between writes, the bytes of the file from the last aligned offset to end_offset_.
+  std::vector<
+      char, boost::noinit_adaptor<boost::alignment::aligned_allocator<char, kDirectWriteAlignment>>>
+      buffer_;
 };
 
 }  // namespace subspace
