@@ -182,6 +182,7 @@ void RaftLeader::send_append(Peer& peer) {
     peer.sent_index = peer.sent_index + 1;
     request.entries.push_back(log_.get_entry(peer.sent_index));
   }
+  request.replicated_index = get_replicated_index();
   peer.sent_commit_index = std::min(request.commit_index, peer.sent_index);
   output_.messages.push_back({peer.node, term_, std::move(request)});
 }
@@ -200,6 +201,12 @@ bool RaftLeader::is_keeping_up(NodeId node) const {
   if (!peer) return node == local_node_;
   return is_responsive(node) && !peer->is_probing && peer->sent_index >= log_.get_commit_index() &&
          peer->match_index >= log_.get_configuration().index;
+}
+
+LogIndex RaftLeader::get_replicated_index() const {
+  LogIndex index = log_.get_commit_index();
+  for (const Peer& peer : peers_) index = std::min(index, peer.match_index);
+  return index;
 }
 
 LogIndex RaftLeader::get_match_index(NodeId node) const {

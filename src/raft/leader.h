@@ -34,6 +34,7 @@ class RaftLeader {
   bool is_responsive(NodeId node) const;
   bool is_keeping_up(NodeId node) const;
   LogIndex get_match_index(NodeId node) const;
+  LogIndex get_replicated_index() const;
 
  private:
   struct Peer {

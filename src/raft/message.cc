@@ -14,7 +14,8 @@ template <typename Body>
 auto tie_fields(Body& body) {
   using Type = std::remove_const_t<Body>;
   if constexpr (std::same_as<Type, AppendRequest>) {
-    return std::tie(body.previous, body.commit_index, body.sequence, body.entries);
+    return std::tie(body.previous, body.commit_index, body.sequence, body.entries,
+                    body.replicated_index);
   } else if constexpr (std::same_as<Type, AppendResponse>) {
     return std::tie(body.sequence, body.match_index);
   } else if constexpr (std::same_as<Type, AppendRejection>) {

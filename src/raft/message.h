@@ -17,6 +17,8 @@ struct AppendRequest {
   // after the leader reached it, which confirms reads and fences delayed responses.
   uint64_t sequence = 0;
   boost::container::small_vector<RaftEntry, 1> entries;
+  // Every member has stored the log up to here, so no future leader needs those entries.
+  LogIndex replicated_index;
 };
 
 struct AppendResponse {

@@ -120,6 +120,7 @@ void Raft::handle(NodeId sender, Term /*term*/, AppendRequest& request) {
     reads_.schedule_resend();
   }
   elapsed_ticks_ = 0;
+  replicated_index_ = request.replicated_index;
   if (const auto rejection = follower_.accept_append(request, log_, writes_))
     send(sender, *rejection);
   // A new leader's commit index lags until it commits an entry of its own term.

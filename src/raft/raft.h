@@ -109,6 +109,10 @@ class Raft {
   NodeId get_leader() const { return leader_node_; }
   // On the leader, what `peer` is known to store; otherwise zero.
   LogIndex get_match_index(NodeId peer) const;
+  // What every member stores, as last reported by a leader. Only a hint for compaction.
+  LogIndex get_replicated_index() const {
+    return leader_ ? leader_->get_replicated_index() : replicated_index_;
+  }
 
  private:
   // raft.cc
@@ -165,6 +169,7 @@ class Raft {
   RaftRole role_ = RaftRole::kFollower;
   NodeId leader_node_;
   RaftFollower follower_;
+  LogIndex replicated_index_;
   std::optional<RaftLeader> leader_;
 
   uint32_t elapsed_ticks_ = 0;  // since the leader was heard or the election timer was reset

@@ -85,7 +85,7 @@ class ReplicaGroup {
   Raft raft_;
   RaftOutput output_;
   GroupLogWriter log_writer_;
-  LogIndex previous_checkpoint_index_;
+
   // The followers for which the last compaction applied snapshot_retained_log_bytes.
   std::vector<NodeId> snapshot_recipients_;
 

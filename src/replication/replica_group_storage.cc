@@ -139,16 +139,16 @@ void ReplicaGroup::rewrite_log_after(LogIndex index) {
   log_writer_.append_hard_state(hard_state_);
 }
 
-// Every replica keeps one more checkpoint interval, in case it comes to lead a slower follower.
+// Every replica keeps what the slowest member lacks, in case it comes to lead.
 void ReplicaGroup::compact_log() {
   const RaftLog& log = raft_.get_log();
   const LogIndex checkpoint_index = get_checkpoint_index();
-  LogIndex index = std::exchange(previous_checkpoint_index_, checkpoint_index);
+  LogIndex index = std::min(checkpoint_index, raft_.get_replicated_index());
   size_t max_bytes = host_.options.retained_log_bytes;
   const std::vector<NodeId> previous_recipients = std::exchange(snapshot_recipients_, {});
   for (const NodeId follower : list_followers()) {
     const LogIndex match_index = raft_.get_match_index(follower);
-    index = std::min(index, match_index);
+
     // Otherwise a recipient could need the next snapshot before it has caught up, for ever.
     const bool is_catching_up = std::ranges::count(previous_recipients, follower) > 0 &&
                                 log.get_base_index() <= match_index &&
