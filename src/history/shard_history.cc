@@ -1,5 +1,6 @@
 #include "history/shard_history.h"
 
+#include "history/checkpoint_cache.h"
 #include "history/store_maintenance.h"
 #include "history/tube_index.h"
 
@@ -35,6 +36,7 @@ void ShardHistory::attach(History& history) {
   SUBSPACE_CHECK(history_ == nullptr && shard_.value < history.attachments_.size() &&
                  history.find_shard(shard_) == nullptr);
   history_ = &history;
+  checkpoint_cache_ = std::make_shared<CheckpointCache>();
   scope_.emplace(history.loop_);
   pack_timer_.emplace(history.loop_, [this] { pack_idle_vessels(); });
   history.attachments_[shard_.value] = {this, ++history.attach_count_};
@@ -105,9 +107,11 @@ Checkpoint ShardHistory::begin_checkpoint() {
 
   auto result = std::make_shared<ArchiveResult>();
   auto encode = [&system = history_->system_, options = history_->options_,
-                 changes = std::move(changes),
+                 changes = std::move(changes), cache = checkpoint_cache_,
                  result](const KeyValueReader& store, WriteBatch& batch) -> Status {
-    SUBSPACE_ASSIGN_OR_RETURN(*result, archive_changes(system, options, changes, store, batch));
+    const CheckpointCache::Reader reader(*cache, store);
+    SUBSPACE_ASSIGN_OR_RETURN(*result, archive_changes(system, options, changes, reader, batch));
+    cache->replace_records(batch);
     return absl::OkStatus();
   };
   return {std::move(encode), scope_->guard([this, result] { finish_checkpoint(*result); })};

@@ -11,6 +11,8 @@
 
 namespace subspace {
 
+class CheckpointCache;
+
 // The vessel history of one shard replica, owned by its state machine. What the const methods
 // return depends only on the log, and not on when the replica checkpointed or restarted. It owns
 // the shard's keys in kHeads, kKeyframes, kDetail, kTubes and kDefinitions.
@@ -82,6 +84,8 @@ class ShardHistory {
   size_t created_bytes_ = 0;
   // Those of the checkpoint in flight.
   DefinitionMap captured_definitions_;
+  // Set by attach().
+  std::shared_ptr<CheckpointCache> checkpoint_cache_;
   std::optional<Timer> pack_timer_;
   std::optional<TaskScope> scope_;
 };
