@@ -57,13 +57,13 @@ void ShardHistory::set_log_time(ClusterTime time) {
 }
 
 void ShardHistory::append(VersionPtr version) {
-  const VesselId vessel = version->vessel;
-  const bool is_new = version->sequence == 1;
-  if (is_new) created_bytes_ += kNewVesselBytes;
+  // `heads_` keeps it alive.
+  const Version& head = *version;
+  if (head.sequence == 1) created_bytes_ += kNewVesselBytes;
   has_write_below_floor_ |= version->stamp < cleanup_floor_;
   const size_t old_tube_count = closed_tubes_.size();
   if (heads_.append(std::move(version), closed_tubes_)) {
-    history_->tube_index_->mark_stale(vessel, is_new);
+    history_->tube_index_->mark_stale(head);
   }
   for (const IndexEntry& entry : std::span(closed_tubes_).subspan(old_tube_count)) {
     history_->tube_index_->add_closed_tube(entry);

@@ -11,11 +11,14 @@ namespace {
 
 // Stale vessels are refreshed in slices. Above kMaxIdleStaleCount a query would block the loop for
 // milliseconds, so it waits for slices that are larger than what one round of the log can add.
-constexpr size_t kRefreshSliceSize = 256;
+constexpr size_t kRefreshSliceSize = 64;
+constexpr size_t kDrainingRefreshSliceSize = 256;
 constexpr size_t kUrgentRefreshSliceSize = 4096;
 constexpr size_t kMaxIdleStaleCount = 16384;
 constexpr Duration kRefreshInterval = 100ms;
 
+constexpr Duration kPastQueryDelay = 500us;
+constexpr size_t kMaxPastQueryCount = 6;
 constexpr size_t kMaxWaitingQueryCount = 65536;
 constexpr Duration kMergePollInterval = 5ms;
 constexpr Duration kLoadRetryDelay = 1s;
@@ -51,12 +54,14 @@ TubeIndex::TubeIndex(EventLoop& loop, const KeyValueReader& store, FileSystem& f
                      const SolarSystem& system, const HistoryOptions& options,
                      TubeSource get_current_tubes)
     : store_(store),
+      system_(system),
       options_(options),
       get_current_tubes_(std::move(get_current_tubes)),
       heads_(loop, system),
       past_(loop, system, files),
       refresh_timer_(loop, [this] { refresh_slice(); }),
       load_timer_(loop, [this] { load_next_page(); }),
+      past_query_timer_(loop, [this] { start_past_queries(); }),
       scope_(loop) {}
 
 void TubeIndex::attach_shard(ShardId shard, LoadedTubes tubes) {
@@ -79,28 +84,33 @@ void TubeIndex::erase_before(UniverseTime floor) {
   past_.erase_before(floor);
 }
 
-void TubeIndex::mark_stale(VesselId vessel, bool is_new) {
+void TubeIndex::mark_stale(const Version& head) {
+  const bool is_new = head.sequence == 1;
   is_draining_ |= is_new;
-  if (!stale_vessels_.insert(vessel).second) return;
-  stale_queue_.push_back(vessel);
+  // Any other event may end the vessel's tubes, which queries should not go on finding.
+  stale_vessels_.find_or_insert(head.vessel)
+      .band.extend(head.is_event() && !is_new ? kUnboundedBand
+                                              : make_orbit_band(system_, head.motion));
   if (!refresh_timer_.is_running()) refresh_timer_.start(kRefreshInterval);
 }
 
-void TubeIndex::refresh_stale(size_t limit) {
-  for (; limit > 0 && !stale_queue_.empty(); --limit, stale_queue_.pop_front()) {
-    const VesselId vessel = stale_queue_.front();
-    heads_.replace_vessel(vessel, get_current_tubes_(vessel));
-    stale_vessels_.erase(vessel);
-  }
+void TubeIndex::refresh_vessel(VesselId vessel) {
+  heads_.replace_vessel(vessel, get_current_tubes_(vessel));
+  stale_vessels_.erase_vessel(vessel);
 }
 
-bool TubeIndex::has_backlog() const { return stale_queue_.size() > kMaxIdleStaleCount; }
+bool TubeIndex::has_backlog() const { return stale_vessels_.get_size() > kMaxIdleStaleCount; }
 
 void TubeIndex::refresh_slice() {
   const bool had_backlog = has_backlog();
-  refresh_stale(waiting_queries_.empty() ? kRefreshSliceSize : kUrgentRefreshSliceSize);
+  size_t count = is_draining_ && had_backlog ? kDrainingRefreshSliceSize : kRefreshSliceSize;
+  if (!waiting_queries_.empty()) count = kUrgentRefreshSliceSize;
+  for (; count > 0 && stale_vessels_.get_size() > 0; --count) {
+    if (++refresh_index_ >= stale_vessels_.get_size()) refresh_index_ = 0;
+    refresh_vessel(stale_vessels_.get_vessel(refresh_index_));
+  }
   is_draining_ &= has_backlog();
-  if (!stale_queue_.empty()) refresh_timer_.start(is_draining_ ? 0ms : kRefreshInterval);
+  if (stale_vessels_.get_size() > 0) refresh_timer_.start(is_draining_ ? 0ms : kRefreshInterval);
   if (had_backlog && !has_backlog()) resume_queries();
 }
 
@@ -164,18 +174,36 @@ void TubeIndex::find_vessels(const Tube& scene, std::vector<ShardId> shards,
     waiting_queries_.push_back({scene, std::move(shards), std::move(on_done)});
     return;
   }
-  refresh_stale(stale_queue_.size());
+
   // Tubes cover the exact history, and a reader may be given keyframes instead.
   Tube query = scene;
   query.radius_m += options_.position_tolerance_m;
+  for (const VesselId vessel : stale_vessels_.find_vessels(system_, query)) refresh_vessel(vessel);
+  past_queries_.push_back({query, std::move(shards), heads_.find_matches(query)});
+  past_callbacks_.push_back(std::move(on_done));
+  if (past_queries_.size() == kMaxPastQueryCount) return start_past_queries();
+  if (!past_query_timer_.is_running()) past_query_timer_.start(kPastQueryDelay);
+}
+
+// The past only grows, so a later snapshot misses nothing.
+void TubeIndex::start_past_queries() {
+  past_query_timer_.stop();
   scope_.run_in_background(
       BackgroundQueue::kRead,
-      [query, matches = heads_.find_matches(query), past = past_.get_snapshot(),
-       shards = std::move(shards), shard_count = options_.shard_count]() mutable {
-        std::ranges::copy(past.find_matches(query), std::back_inserter(matches));
-        return merge_matches(matches, shards, shard_count);
+      [queries = std::exchange(past_queries_, {}), past = past_.get_snapshot(),
+       shard_count = options_.shard_count]() mutable {
+        std::vector<std::vector<VesselContact>> results;
+        for (PastQuery& query : queries) {
+          std::ranges::copy(past.find_matches(query.tube), std::back_inserter(query.matches));
+          results.push_back(merge_matches(query.matches, query.shards, shard_count));
+        }
+        return results;
       },
-      std::move(on_done));
+      [callbacks = std::exchange(past_callbacks_, {})](
+          std::vector<std::vector<VesselContact>> results) mutable {
+        for (size_t index = 0; index < results.size(); ++index)
+          callbacks[index](std::move(results[index]));
+      });
 }
 
 }  // namespace subspace

@@ -1,8 +1,8 @@
 #pragma once
 
-#include <deque>
 #include <map>
 #include <string>
+#include <variant>
 #include <vector>
 
 #include "common/hash_map.h"
@@ -11,6 +11,7 @@
 #include "history/queries.h"
 #include "history/shard_archive.h"
 #include "index/head_index.h"
+#include "index/orbit_band.h"
 #include "index/past_index.h"
 
 namespace subspace {
@@ -28,9 +29,9 @@ class TubeIndex {
   void attach_shard(ShardId shard, LoadedTubes tubes);
   void detach_shard(ShardId shard);
 
-  // The vessel's current tubes are fetched before the next query, so a replica that serves no scene
-  // indexes only a small share of the updates.
-  void mark_stale(VesselId vessel, bool is_new);
+  // The vessel's current tubes are fetched before the next query that `head` may meet. Until then
+  // the tubes in the index cover the versions up to the previous refresh.
+  void mark_stale(const Version& head);
   void add_closed_tube(const IndexEntry& entry) { past_.append_entry(entry); }
   void erase_before(UniverseTime floor);
 
@@ -43,7 +44,15 @@ class TubeIndex {
     ContactCallback on_done;
   };
 
-  void refresh_stale(size_t limit);
+  // A query of the past, with the result for the heads.
+  struct PastQuery {
+    Tube tube;
+    std::vector<ShardId> shards;
+    std::vector<IndexMatch> matches;
+  };
+
+  void refresh_vessel(VesselId vessel);
+  void start_past_queries();
   bool has_backlog() const;
   void refresh_slice();
   void load_next_page();
@@ -52,14 +61,16 @@ class TubeIndex {
   void fail_query(ContactCallback on_done, Status status);
 
   const KeyValueReader& store_;
+  const SolarSystem& system_;
   const HistoryOptions& options_;
   TubeSource get_current_tubes_;
   HeadIndex heads_;
   PastIndex past_;
   UniverseTime floor_;
 
-  std::deque<VesselId> stale_queue_;
-  HashSet<VesselId> stale_vessels_;
+  // Each band covers the versions since the vessel was last refreshed.
+  BandTable<std::monostate> stale_vessels_;
+  size_t refresh_index_ = 0;
   // Whether a backlog is refreshed without delay. Only a query or a new vessel sets it: vessels
   // that keep being updated would be stale again before anything reads them.
   bool is_draining_ = false;
@@ -72,6 +83,11 @@ class TubeIndex {
   uint64_t detach_count_ = 0;
   std::vector<WaitingQuery> waiting_queries_;
   Timer load_timer_;
+
+  // Parallel. Queries that arrive together share one wake-up of the read thread.
+  std::vector<PastQuery> past_queries_;
+  std::vector<ContactCallback> past_callbacks_;
+  Timer past_query_timer_;
   TaskScope scope_;
 };
 

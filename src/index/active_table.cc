@@ -44,7 +44,7 @@ size_t ActiveTable::get_entry_count() const {
 
 void ActiveTable::append_all_entries(EntryPointers& output, DecodedEntries& /*storage*/) const {
   for (const auto& partition : partitions_) {
-    partition.scan_rows([](const KeyBlock&) { return ~LaneMask(); },
+    partition.scan_rows([](const KeyBlock&, const KeyBlock&) { return ~LaneMask(); },
                         [&](const IndexEntry& entry) { output.push_back(&entry); });
   }
 }
@@ -53,7 +53,10 @@ void ActiveTable::append_candidates(const Tube& query, const Probe& probe, Entry
                                     DecodedEntries& /*storage*/) const {
   for (const bool is_landed : {false, true}) {
     partitions_[get_partition_index(query.reference.body, is_landed)].scan_rows(
-        [&](const KeyBlock& keys) { return filter_keys(keys, is_landed, probe); },
+        [&](const KeyBlock& keys, const KeyBlock& upcoming) {
+          prefetch_keys(upcoming, probe);
+          return filter_keys(keys, is_landed, probe);
+        },
         [&](const IndexEntry& entry) { output.push_back(&entry); });
   }
 }

@@ -27,18 +27,25 @@ class RowTable {
     free_rows_.push_back(index);
   }
 
-  // Calls visit(value) for each row that filter(block) selects.
+  // Calls visit(value) for each row that filter(block, upcoming_block) selects. The second block is
+  // the one to prefetch.
   template <typename Filter, typename Visit>
   void scan_rows(Filter filter, Visit visit) const {
     visit_selected_rows(
         values_.size(),
         [&](size_t index) {
-          return occupancy_[index] ? occupancy_[index] & filter(blocks_[index]) : 0;
+          return occupancy_[index]
+                     ? occupancy_[index] &
+                           filter(blocks_[index],
+                                  blocks_[std::min(index + kPrefetchDistance, blocks_.size() - 1)])
+                     : 0;
         },
         [&](size_t index) { visit(values_[index]); });
   }
 
  private:
+  static constexpr size_t kPrefetchDistance = 6;
+
   void append_block() {
     blocks_.emplace_back();
     occupancy_.push_back(0);

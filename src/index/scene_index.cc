@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "common/prefetch.h"
 #include "index/filter.h"
 #include "index/row_table.h"
 
@@ -24,7 +25,7 @@ struct SceneIndex::Shell {
   int32_t number = 0;
   // Only grows, until the shell is empty and is removed.
   RadialRange range;
-  RowTable<ProbeColumn, const Scene*> probes;
+  RowTable<ProbeColumn, SceneSummary> probes;
 };
 
 namespace {
@@ -38,6 +39,24 @@ int32_t get_shell_number(const Probe& probe) {
          std::bit_cast<int32_t>(probe[ProbeColumn::kDistanceMargin]) >> 25;
 }
 
+// A tube that ends within seconds of its epoch spans much less than its orbit does.
+std::optional<RadialRange> find_short_radial_range(const SolarSystem& system, const Tube& tube) {
+  const Motion& motion = tube.reference;
+  if (motion.is_landed || tube.interval.start < motion.epoch ||
+      tube.interval.end > motion.epoch + 3s)
+    return std::nullopt;
+  const Body& body = system.get_body(motion.body);
+  const auto [position, velocity] = make_conic(body, motion).get_initial_state();
+  const double distance_m = norm(position);
+  const double duration_s = to_seconds(tube.interval.end - motion.epoch);
+  // Gravity is at most four times as strong until the distance has halved.
+  const double max_gravity = 4 * body.mu / (distance_m * distance_m);
+  const double change_m = (norm(velocity) + max_gravity * duration_s / 2) * duration_s +
+                          get_effective_radius(tube, tube.interval.start);
+  if (!(change_m < distance_m / 2)) return std::nullopt;
+  return RadialRange{distance_m - change_m, distance_m + change_m};
+}
+
 }  // namespace
 
 SceneIndex::SceneIndex(const SolarSystem& system)
@@ -49,10 +68,12 @@ void SceneIndex::insert_scene(uint64_t key, const Tube& tube) {
   erase_scene(key);
   auto scene = std::make_unique<Scene>(Scene{key, PreparedTube(system_, tube)});
   scene->tube.cache_start_state();
+  const SceneSummary summary{key, tube.interval, scene.get()};
+
   for (const Probe& probe : make_probes(scene->tube)) {
     Shell& shell = get_shell(tube.reference.body, get_shell_number(probe));
     shell.range.extend(get_radial_range(probe));
-    scene->rows.push_back({shell.number, shell.probes.insert_row(probe, scene.get())});
+    scene->rows.push_back({shell.number, shell.probes.insert_row(probe, summary)});
   }
   scenes_.emplace(key, std::move(scene));
 }
@@ -61,6 +82,7 @@ void SceneIndex::erase_scene(uint64_t key) {
   const auto found = scenes_.find(key);
   if (found == scenes_.end()) return;
   const BodyId body = found->second->tube.get_body().id;
+
   for (const Scene::RowAddress row : found->second->rows) {
     Shell& shell = get_shell(body, row.shell_number);
     shell.probes.erase_row(row.row_index);
@@ -71,30 +93,41 @@ void SceneIndex::erase_scene(uint64_t key) {
   scenes_.erase(found);
 }
 
-std::vector<SceneMatch> SceneIndex::find_matches(const Tube& vessel_tube) const {
-  const bool is_landed = vessel_tube.reference.is_landed;
-  const OrbitKey key = make_orbit_key(system_, vessel_tube);
-  const RadialRange range = get_radial_range(key, is_landed);
-  std::vector<const Scene*> candidates;
-  for (const Shell& shell : shells_[vessel_tube.reference.body.value]) {
-    if (!shell.range.overlaps(range)) continue;
-    shell.probes.scan_rows(
-        [&](const ProbeBlock& probes) { return filter_probes(key, is_landed, probes); },
-        [&](const Scene* scene) {
-          if (share_body_and_time(scene->tube.get_tube(), vessel_tube)) candidates.push_back(scene);
-        });
-  }
-  if (candidates.empty()) return {};
-  std::ranges::sort(candidates, {}, &Scene::key);
-  candidates.erase(std::unique(candidates.begin(), candidates.end()), candidates.end());
+std::vector<SceneMatch> SceneIndex::find_matches(
+    const Tube& vessel_tube, absl::FunctionRef<bool(uint64_t key)> is_skipped) const {
+  Candidates candidates = find_candidates(vessel_tube);
+  std::ranges::sort(candidates, {}, &SceneSummary::key);
+  candidates.erase(std::ranges::unique(candidates, {}, &SceneSummary::key).begin(),
+                   candidates.end());
 
-  const PreparedTube vessel(system_, vessel_tube);
+  std::optional<PreparedTube> vessel;
   std::vector<SceneMatch> matches;
-  for (const Scene* scene : candidates) {
-    if (const auto time = find_first_contact(scene->tube, vessel))
-      matches.push_back({scene->key, *time});
+  for (const SceneSummary* candidate : candidates) {
+    if (!candidate->interval.overlaps(vessel_tube.interval) || is_skipped(candidate->key)) continue;
+    prefetch_object(candidate->scene);
+    if (!vessel) vessel.emplace(system_, vessel_tube);
+    if (const auto time = find_first_contact(candidate->scene->tube, *vessel))
+      matches.push_back({candidate->key, *time});
   }
   return matches;
+}
+
+SceneIndex::Candidates SceneIndex::find_candidates(const Tube& tube) const {
+  const bool is_landed = tube.reference.is_landed;
+  const OrbitKey key = make_orbit_key(system_, tube);
+  const RadialRange range =
+      find_short_radial_range(system_, tube).value_or(get_radial_range(key, is_landed));
+  Candidates candidates;
+  for (const Shell& shell : shells_[tube.reference.body.value]) {
+    if (!shell.range.overlaps(range)) continue;
+    shell.probes.scan_rows([&](const ProbeBlock& probes,
+                               const ProbeBlock&) { return filter_probes(key, is_landed, probes); },
+                           [&](const SceneSummary& scene) {
+                             __builtin_prefetch(&scene);
+                             candidates.push_back(&scene);
+                           });
+  }
+  return candidates;
 }
 
 SceneIndex::Shell& SceneIndex::get_shell(BodyId body, int32_t shell_number) {

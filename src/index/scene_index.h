@@ -4,6 +4,9 @@
 #include <memory>
 #include <vector>
 
+#include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
+
 #include "common/hash_map.h"
 #include "index/tube.h"
 
@@ -30,13 +33,28 @@ class SceneIndex {
   size_t get_scene_count() const { return scenes_.size(); }
 
   // The scenes for which find_first_contact(scene, vessel_tube) holds, in key order. The interval
-  // of `vessel_tube` may be open-ended.
-  std::vector<SceneMatch> find_matches(const Tube& vessel_tube) const;
+  // of `vessel_tube` may be open-ended. Scenes for which `is_skipped` returns true are left out
+  // untested.
+  std::vector<SceneMatch> find_matches(const Tube& vessel_tube,
+                                       absl::FunctionRef<bool(uint64_t key)> is_skipped) const;
+  std::vector<SceneMatch> find_matches(const Tube& vessel_tube) const {
+    return find_matches(vessel_tube, [](uint64_t) { return false; });
+  }
 
  private:
   struct Scene;
   struct Shell;
 
+  // What a query reads before it has to load the scene itself.
+  struct SceneSummary {
+    uint64_t key = 0;
+    TimeInterval interval;
+    const Scene* scene = nullptr;
+  };
+  using Candidates = absl::InlinedVector<const SceneSummary*, 16>;
+
+  // At least the scenes that `tube` meets, some of them repeatedly.
+  Candidates find_candidates(const Tube& tube) const;
   Shell& get_shell(BodyId body, int32_t shell_number);
 
   const SolarSystem& system_;

@@ -63,19 +63,16 @@ void FeedServer::on_shard_opened(ShardId shard, ReadableShard& replica) {
 }
 
 void FeedServer::on_shard_closed(ShardId shard) {
-  FeedServerContext& context = components_->context;
   for (ServedFeed* feed : components_->feeds_by_shard[shard.value]) feed->abandon_shard(shard);
   components_->index_feeds();
-  context.replicas.remove_replica(shard);
-  context.matcher.discard_writes(
-      [&](VesselId vessel) { return context.replicas.get_vessel_shard(vessel) == shard; });
+  components_->context.replicas.remove_replica(shard);
 }
 
 void FeedServer::on_version_appended(ShardId shard, const VersionPtr& version) {
   for (ServedFeed* feed : components_->feeds_by_shard[shard.value]) {
     feed->on_version_appended(version);
   }
-  components_->context.matcher.add_write(version);
+  components_->context.matcher.add_write(*version);
 }
 
 void FeedServer::on_entry_applied(ShardId shard) {

@@ -8,6 +8,7 @@ namespace {
 
 constexpr size_t kMaxRunningJobs = 32;
 constexpr size_t kScenesPerSlice = 2;
+constexpr size_t kContactsPerSlice = 192;
 constexpr size_t kFetchesPerSlice = 32;
 constexpr Duration kCongestionDelay = 2ms;
 // A scene comes with the recorded versions of this much of its window, which a landing needs.
@@ -79,14 +80,12 @@ void SubscriptionTable::start_loading() {
 }
 
 void SubscriptionTable::match_deferred_writes(const HashSet<uint64_t>& ids) {
-  std::vector<uint64_t> keys;
   for (const uint64_t id : ids) {
     const auto found = subscriptions_.find(id);
     if (found != subscriptions_.end() && found->second.matcher_key != 0) {
-      keys.push_back(found->second.matcher_key);
+      context_.matcher.match_deferred_writes(found->second.matcher_key);
     }
   }
-  context_.matcher.match_deferred_writes(keys);
 }
 
 bool SubscriptionTable::is_served(VesselId vessel) const {
@@ -109,11 +108,9 @@ bool SubscriptionTable::add_member(uint64_t id, Subscription& subscription, Vess
   return change != MemberTable::Change::kNone;
 }
 
-void SubscriptionTable::on_contact(uint64_t id, const VersionPtr& head,
-                                   UniverseTime first_contact) {
-  if (!is_served(head->vessel)) return;
-  if (!add_member(id, subscriptions_.at(id), head->vessel, first_contact)) return;
-  members_.send_contact(head->vessel, id, first_contact, head);
+void SubscriptionTable::on_contact(uint64_t id, VesselId vessel, UniverseTime first_contact) {
+  if (!is_served(vessel) || !add_member(id, subscriptions_.at(id), vessel, first_contact)) return;
+  members_.send_contact(vessel, id, first_contact, context_.history.find_head(vessel));
   output_.request_batched_flush();
 }
 
@@ -131,8 +128,9 @@ void SubscriptionTable::run_slice() {
   for (size_t count = 0; count < kScenesPerSlice; ++count) {
     std::deque<uint64_t>& loads = urgent_loads_.empty() ? background_loads_ : urgent_loads_;
     if (loads.empty()) break;
-    if (subscriptions_.contains(loads.front())) start_load(loads.front());
+    const uint64_t id = loads.front();
     loads.pop_front();
+    if (subscriptions_.contains(id)) continue_load(id);
   }
   schedule_slice();
 }
@@ -147,14 +145,15 @@ void SubscriptionTable::start_fetches() {
   output_.request_flush();
 }
 
-// The scene enters the matcher before the history is queried, so no write falls between the two.
-void SubscriptionTable::start_load(uint64_t id) {
+void SubscriptionTable::continue_load(uint64_t id) {
   Subscription& subscription = subscriptions_.at(id);
-  subscription.matcher_key = context_.matcher.add_scene(
-      subscription.tube, [this, id](const VersionPtr& head, UniverseTime first_contact) {
-        on_contact(id, head, first_contact);
-      });
   ++running_job_count_;
+  if (subscription.matcher_key != 0) return send_contacts(id);
+  // The scene enters the matcher before the history is queried, so no write falls between the two.
+  subscription.matcher_key = context_.matcher.add_scene(
+      subscription.tube, [this, id](VesselId vessel, UniverseTime first_contact) {
+        on_contact(id, vessel, first_contact);
+      });
   query_scene(id);
 }
 
@@ -177,18 +176,28 @@ void SubscriptionTable::on_scene_queried(uint64_t id,
   const double radius_m = subscription.search->get_radius();
   context_.matcher.set_scene_radius(subscription.matcher_key, radius_m);
   if (subscription.search->get_next_radius()) return query_scene(id);
+  send_contacts(id);
+}
+
+void SubscriptionTable::send_contacts(uint64_t id) {
+  Subscription& subscription = subscriptions_.at(id);
+  const auto unsent =
+      std::span(subscription.search->get_contacts()).subspan(subscription.sent_contact_count);
+  const bool is_last_slice = unsent.size() <= kContactsPerSlice;
+  subscription.sent_contact_count += kContactsPerSlice;
 
   const UniverseTime replay_end = subscription.tube.interval.start + kInitialReplay;
   std::vector<MemberRead> reads;
-  for (const auto& [vessel, contact] : subscription.search->get_contacts()) {
+  for (const auto& [vessel, contact] : is_last_slice ? unsent : unsent.first(kContactsPerSlice)) {
     if (is_served(vessel) && add_member(id, subscription, vessel, contact) &&
         !members_.send_contact(vessel, id, contact, nullptr)) {
       reads.push_back({vessel, {contact, std::max(contact, replay_end)}, id});
     }
   }
-  subscription.search.reset();
-  members_.send_versions(reads, [this, id, radius_m](const Status& status) {
-    if (status.ok()) report_loaded(id, radius_m);
+  const double radius_m = subscription.search->get_radius();
+  if (is_last_slice) subscription.search.reset();
+  members_.send_versions(reads, [this, id, radius_m, is_last_slice](const Status& status) {
+    if (status.ok()) is_last_slice ? report_loaded(id, radius_m) : urgent_loads_.push_back(id);
     finish_job(status);
   });
 }

@@ -34,20 +34,23 @@ class SubscriptionTable {
     // Membership ends only with the subscription.
     std::vector<VesselId> members;
     std::unique_ptr<RadiusSearch> search;
+    // How many of the search's contacts have been sent.
+    size_t sent_contact_count = 0;
   };
 
   bool is_served(VesselId vessel) const;
   void release_subscription(const Subscription& subscription);
   // Returns false if the gateway already knows of this contact or an earlier one.
   bool add_member(uint64_t id, Subscription& subscription, VesselId vessel, UniverseTime contact);
-  void on_contact(uint64_t id, const VersionPtr& head, UniverseTime first_contact);
+  void on_contact(uint64_t id, VesselId vessel, UniverseTime first_contact);
 
   void schedule_slice();
   void run_slice();
   void start_fetches();
-  void start_load(uint64_t id);
+  void continue_load(uint64_t id);
   void query_scene(uint64_t id);
   void on_scene_queried(uint64_t id, StatusOr<std::vector<VesselContact>> contacts);
+  void send_contacts(uint64_t id);
   void report_loaded(uint64_t id, double radius_m);
   void finish_job(const Status& status);
 

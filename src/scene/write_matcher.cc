@@ -1,13 +1,17 @@
 #include "scene/write_matcher.h"
 
 #include <algorithm>
+#include <bit>
 
+#include "common/prefetch.h"
 #include "orbit/propagation.h"
 
 namespace subspace {
 namespace {
 
-constexpr Duration kBatchInterval = 460ms;
+constexpr Duration kBatchInterval = 640ms;
+// About half a millisecond of matching. Batches grow beyond it only if all are that large.
+constexpr size_t kPreferredBatchSize = 160;
 // An update is deferred only if it follows the previous one within kMaxUpdateGap, and stays within
 // kMaxDeviationM of the matched orbit for that long.
 constexpr Milliseconds kMaxUpdateGap = 1s;
@@ -16,7 +20,7 @@ constexpr double kMaxDeviationM = 200;
 }  // namespace
 
 WriteMatcher::WriteMatcher(EventLoop& loop, const SolarSystem& system)
-    : system_(system), index_(system), batch_timer_(loop, [this] { match_next_partition(); }) {}
+    : system_(system), index_(system), batch_timer_(loop, [this] { match_next_batch(); }) {}
 
 uint64_t WriteMatcher::add_scene(const Tube& tube, ContactCallback on_contact) {
   const uint64_t key = ++last_scene_key_;
@@ -35,75 +39,58 @@ void WriteMatcher::remove_scene(uint64_t key) {
   index_.erase_scene(key);
 }
 
-void WriteMatcher::add_write(const VersionPtr& version) {
-  auto& partition = partitions_[version->vessel.value % kPartitionCount];
-  ActiveVessel& vessel = partition[version->vessel];
-  if (vessel.head && defer_write(vessel, version)) return;
-  if (vessel.is_head_deferred) match_tubes(make_deferred_tubes(vessel, version->stamp), version);
-
+void WriteMatcher::add_write(const Version& version) {
   // A scene that opens later finds the write in the history.
-  if (scenes_.empty() || version->is_removal() || version->attributes->is_docked()) {
-    partition.erase(version->vessel);
-    return;
-  }
-  vessel = {.head = version};
-  match_head(vessel);
-  if (!batch_timer_.is_running()) batch_timer_.start_periodic(kBatchInterval / kPartitionCount);
+  if (scenes_.empty() && vessels_.get_size() == 0) return;
+  const auto entry = vessels_.find_or_insert(version.vessel);
+  __builtin_prefetch(&entry.band);
+  ActiveVessel& vessel = entry.value;
+  if (defer_write(vessel, version))
+    return entry.band.extend(make_orbit_band(system_, version.motion));
+  if (!std::exchange(vessel.is_queued, true)) enqueue_vessel(version.vessel, version.motion);
+  if (vessel.has_deferred_updates) match_vessel(version.vessel, entry, version.stamp);
+
+  vessel.head_stamp.reset();
+  if (scenes_.empty() || version.is_removal() || version.attributes->is_docked()) return;
+  vessel.head_stamp = version.stamp;
+  vessel.head_motion = version.motion;
+  match_vessel(version.vessel, entry, kEndOfTime);
 }
 
-void WriteMatcher::match_deferred_writes(std::span<const uint64_t> scene_keys) {
-  for (const uint64_t key : scene_keys) {
-    const Tube& scene = scenes_.at(key).tube;
-    const RadialRange scene_range = get_radial_range(scene.reference, scene.radius_m);
-    const auto may_meet_scene = [&](const RadialRange& range) {
-      return range.body == BodyId() ||
-             (range.body == scene.reference.body && range.min_m <= scene_range.max_m &&
-              scene_range.min_m <= range.max_m);
-    };
-    const auto meets_scene = [&](const Tube& tube) {
-      return find_first_contact(system_, scene, tube).has_value();
-    };
-    for (auto& partition : partitions_) {
-      for (auto& [id, vessel] : partition) {
-        if (vessel.is_head_deferred && vessel.tube.interval.start < scene.interval.end &&
-            may_meet_scene(vessel.head_range) &&
-            std::ranges::any_of(make_deferred_tubes(vessel, kEndOfTime), meets_scene)) {
-          match_head(vessel);
-        }
-      }
+void WriteMatcher::match_deferred_writes(uint64_t scene_key) {
+  Scene& scene = scenes_.at(scene_key);
+  for (const VesselId id : vessels_.find_vessels(system_, scene.tube)) {
+    const ActiveVessel& vessel = vessels_.find_or_insert(id).value;
+    if (std::ranges::binary_search(vessel.settled_scenes, scene_key)) continue;
+    for (const Tube& tube : make_deferred_tubes(vessel, kEndOfTime)) {
+      if (const auto contact = find_first_contact(system_, scene.tube, tube))
+        scene.on_contact(id, *contact);
     }
   }
 }
 
-void WriteMatcher::discard_writes(Callback<bool(VesselId)> is_discarded) {
-  for (auto& partition : partitions_) {
-    erase_if(partition, [&](const auto& entry) { return is_discarded(entry.first); });
-  }
+// Vessels at about one distance from a body share a batch, because they read the same part of the
+// index. The leading bits of a float give 32 ranges per doubling of the distance.
+void WriteMatcher::enqueue_vessel(VesselId id, const Motion& motion) {
+  const Conic conic = make_conic(system_.get_body(motion.body), motion);
+  const auto distance_m = static_cast<float>(norm(conic.get_initial_state().position));
+  size_t index = (std::bit_cast<uint32_t>(distance_m) >> 18) + 11 * motion.body.value;
+  const size_t max_size = std::max(kPreferredBatchSize, vessels_.get_size() / kBatchCount);
+  while (batches_[index % kBatchCount].size() > max_size) ++index;
+  batches_[index % kBatchCount].push_back(id);
+  if (!batch_timer_.is_running()) batch_timer_.start_periodic(kBatchInterval / kBatchCount);
 }
 
-WriteMatcher::RadialRange WriteMatcher::get_radial_range(const Motion& motion,
-                                                         double margin_m) const {
-  if (motion.is_landed) {
-    const double distance_m = norm(propagate(system_, motion, motion.epoch).position);
-    return {motion.body, distance_m - margin_m, distance_m + margin_m};
-  }
-  const Body& body = system_.get_body(motion.body);
-  const Conic conic = make_conic(body, motion);
-  margin_m += get_max_thrust_displacement(motion);
-  const double max_m = conic.get_apoapsis() + margin_m;
-  return {max_m < body.sphere_of_influence_m ? motion.body : BodyId(),
-          conic.get_periapsis() - margin_m, max_m};
-}
-
-bool WriteMatcher::defer_write(ActiveVessel& vessel, const VersionPtr& version) const {
-  const Motion& motion = version->motion;
+bool WriteMatcher::defer_write(ActiveVessel& vessel, const Version& version) const {
+  const Motion& motion = version.motion;
   Tube& tube = vessel.tube;
-  if (version->is_event() || version->stamp - vessel.head->stamp > kMaxUpdateGap ||
-      motion.body != tube.reference.body || motion.is_landed != tube.reference.is_landed) {
+  if (!vessel.head_stamp || version.is_event() ||
+      version.stamp - *vessel.head_stamp > kMaxUpdateGap || motion.body != tube.reference.body ||
+      motion.is_landed != tube.reference.is_landed || scenes_.empty()) {
     return false;
   }
-  const StateVector expected = propagate(system_, tube.reference, version->stamp);
-  const StateVector actual = propagate(system_, motion, version->stamp);
+  const StateVector expected = propagate(system_, tube.reference, version.stamp);
+  const StateVector actual = propagate(system_, motion, version.stamp);
   // Thrust displacement grows with the square of the time, so a linear share bounds it.
   const double deviation_m =
       norm(actual.position - expected.position) +
@@ -112,46 +99,60 @@ bool WriteMatcher::defer_write(ActiveVessel& vessel, const VersionPtr& version) 
            get_max_thrust_displacement(motion) / to_seconds(kThrustDuration));
   if (deviation_m > kMaxDeviationM) return false;
 
-  if (!vessel.is_head_deferred) tube.interval.start = version->stamp;
-  tube.interval.end = version->stamp;
+  if (!std::exchange(vessel.has_deferred_updates, true)) tube.interval.start = version.stamp;
+  tube.interval.end = version.stamp;
   tube.radius_m = std::max(tube.radius_m, deviation_m);
-  vessel.head = version;
-  vessel.is_head_deferred = true;
-  // The margin covers the tube as well, since both stay close to the tube's reference.
-  vessel.head_range = get_radial_range(motion, 4 * kMaxDeviationM);
+  vessel.head_stamp = version.stamp;
+  vessel.head_motion = motion;
   return true;
 }
 
 std::vector<Tube> WriteMatcher::make_deferred_tubes(const ActiveVessel& vessel,
                                                     UniverseTime end) const {
-  std::vector<Tube> tubes = make_tubes(system_, vessel.head->motion, 0, {vessel.head->stamp, end});
+  std::vector<Tube> tubes = make_tubes(system_, vessel.head_motion, 0, {*vessel.head_stamp, end});
   if (!vessel.tube.interval.is_empty()) tubes.insert(tubes.begin(), vessel.tube);
   return tubes;
 }
 
-void WriteMatcher::match_head(ActiveVessel& vessel) {
-  match_tubes(make_deferred_tubes(vessel, kEndOfTime), vessel.head);
-  vessel.is_head_deferred = false;
-  vessel.tube = {.reference = vessel.head->motion};
-  vessel.tube.reference.thrust_um_s2 = {};
-}
-
-void WriteMatcher::match_tubes(std::span<const Tube> tubes, const VersionPtr& head) {
-  for (const Tube& tube : tubes) {
+void WriteMatcher::match_vessel(VesselId id, BandTable<ActiveVessel>::Entry entry,
+                                UniverseTime end) {
+  ActiveVessel& vessel = entry.value;
+  // Rebuilding the list drops the scenes that have closed.
+  SceneKeys settled;
+  const auto is_settled = [&](uint64_t key) {
+    if (!std::ranges::binary_search(vessel.settled_scenes, key)) return false;
+    settled.push_back(key);
+    return true;
+  };
+  for (const Tube& tube : make_deferred_tubes(vessel, end)) {
     ++query_count_;
-    for (const SceneMatch& match : index_.find_matches(tube)) {
-      scenes_.at(match.key).on_contact(head, match.first_contact);
+    for (const auto& [key, first_contact] : index_.find_matches(tube, is_settled)) {
+      Scene& scene = scenes_.at(key);
+      scene.on_contact(id, first_contact);
+      if (first_contact <= std::max(*vessel.head_stamp, scene.tube.interval.start))
+        settled.push_back(key);
     }
   }
+  std::ranges::sort(settled);
+  vessel.settled_scenes.assign(settled.begin(), std::unique(settled.begin(), settled.end()));
+  vessel.has_deferred_updates = false;
+  vessel.tube = {.reference = vessel.head_motion};
+  vessel.tube.reference.thrust_um_s2 = {};
+  entry.band = {};
 }
 
-void WriteMatcher::match_next_partition() {
-  auto& partition = partitions_[next_partition_++ % kPartitionCount];
-  erase_if(partition, [](const auto& entry) { return !entry.second.is_head_deferred; });
-  for (auto& [id, vessel] : partition) match_head(vessel);
-  if (std::ranges::all_of(partitions_, [](const auto& vessels) { return vessels.empty(); })) {
-    batch_timer_.stop();
-  }
+void WriteMatcher::match_next_batch() {
+  std::vector<VesselId>& batch = batches_[next_batch_++ % kBatchCount];
+  for (const VesselId id : batch) prefetch_object(&vessels_.find_or_insert(id).value);
+  std::erase_if(batch, [this](VesselId id) {
+    const auto entry = vessels_.find_or_insert(id);
+    const bool is_idle = !entry.value.has_deferred_updates;
+    is_idle ? vessels_.erase_vessel(id) : match_vessel(id, entry, kEndOfTime);
+    return is_idle;
+  });
+  // An import passes millions of vessels through here.
+  if (batch.capacity() > 4 * std::max(batch.size(), kPreferredBatchSize)) batch.shrink_to_fit();
+  if (vessels_.get_size() == 0) batch_timer_.stop();
 }
 
 }  // namespace subspace

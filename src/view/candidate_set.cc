@@ -3,6 +3,8 @@
 namespace subspace {
 namespace {
 
+constexpr Milliseconds kWatchRenewalLead = 1min;
+
 bool is_pair_change(const Candidate* candidate) {
   // A departure counts too: a visitor has no position until its host shows the dock.
   const HeldVersionPtr& version = candidate->get_version();
@@ -67,7 +69,7 @@ Candidate& CandidateSet::require_vessel(VesselId vessel, bool needs_watch) {
   Candidate* candidate = find_candidate(vessel);
   if (needs_watch || candidate == nullptr || !candidate->is_scene_member()) {
     SubscriptionPtr& watch = watches_[vessel];
-    if (!watch || schedule_.get_time() >= watch->tube.interval.end)
+    if (!watch || schedule_.get_time() + kWatchRenewalLead >= watch->tube.interval.end)
       watch = context_.subscriptions.watch_vessel(vessel, schedule_.get_time());
     if (candidate == nullptr) candidate = &create_candidate(*watch->members[0].vessel);
   }

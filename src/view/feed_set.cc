@@ -7,6 +7,9 @@
 namespace subspace {
 namespace {
 
+// Busy gateways all send at multiples of this in cluster time, so a data node handles their scenes
+// in one batch and their barriers in one round.
+constexpr Milliseconds kRequestInterval = 16ms;
 constexpr Duration kCheckInterval = 100ms;
 constexpr Milliseconds kMaxLag = 1s;
 
@@ -36,6 +39,7 @@ FeedSet::FeedSet(EventLoop& loop, PeerNetwork& network, Router& router, const Cl
       shards_(shard_count),
       unassigned_shard_count_(shard_count),
       routes_changed_at_(loop.get_time()),
+      send_timer_(loop, [this] { send_requests(); }),
       check_timer_(loop, [this] { check_feeds(); }),
       scope_(loop) {
   router.add_listener(scope_.guard([this](ShardId) {
@@ -51,11 +55,11 @@ Feed* FeedSet::find_feed(uint64_t feed_id) {
 }
 
 internal::FeedRequest& FeedSet::get_request(Feed& feed) {
-  if (!std::exchange(is_send_posted_, true)) {
-    scope_.post([this] {
-      is_send_posted_ = false;
-      for (auto& [id, pending] : feeds_) send_request(pending);
-    });
+  if (!send_timer_.is_running()) {
+    const bool is_busy = loop_.get_time() - sent_at_ < 2 * kRequestInterval;
+    send_timer_.start(is_busy ? kRequestInterval -
+                                    Milliseconds(clock_.get_time().value) % kRequestInterval
+                              : 0ms);
   }
   return *feed.unsent.mutable_feed();
 }
@@ -221,6 +225,11 @@ void FeedSet::update_completeness() {
     return shard.feed && shard.log_time > ClusterTime() && shard.log_time >= min_log_time;
   });
   if (std::exchange(is_complete_, is_complete) != is_complete) observer_.on_completeness_changed();
+}
+
+void FeedSet::send_requests() {
+  sent_at_ = loop_.get_time();
+  for (auto& [id, feed] : feeds_) send_request(feed);
 }
 
 void FeedSet::send_request(Feed& feed) {

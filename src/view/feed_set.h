@@ -54,7 +54,7 @@ class FeedSet {
   }
   uint64_t get_opened_feed_count() const { return last_feed_id_; }
 
-  // The request is sent at the end of the loop iteration.
+  // The request is sent with the others of the next few milliseconds.
   internal::FeedRequest& get_request(Feed& feed);
 
   // Call it after the update's versions have been applied. It may destroy `feed`, and returns false
@@ -93,6 +93,7 @@ class FeedSet {
   void assign_shards();
   void open_feed(const PlannedFeed& planned);
   void update_completeness();
+  void send_requests();
   void send_request(Feed& feed);
 
   EventLoop& loop_;
@@ -113,7 +114,8 @@ class FeedSet {
   MonotonicTime next_lag_move_;
   MonotonicTime routes_changed_at_;
   bool is_consolidated_ = false;
-  bool is_send_posted_ = false;
+  MonotonicTime sent_at_;
+  Timer send_timer_;
   Timer check_timer_;
   TaskScope scope_;
 };

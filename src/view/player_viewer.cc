@@ -155,7 +155,10 @@ void PlayerViewer::suspend_view() {
   assembly_.reset();
   if (preloaded_ && preloaded_->get_schedule().get_time() != clock_.stop_time) preloaded_.reset();
   if (host_.get_log_time() + kPreloadLead < clock_.get_warp_end()) return;
-  if (!preloaded_) preloaded_ = create_assembly(focus_);
+  if (!preloaded_) {
+    preloaded_ = create_assembly(focus_);
+    preloaded_->prefer_short_scene();
+  }
   preloaded_->refresh(clock_.stop_time);
 }
 

@@ -76,6 +76,8 @@ class RefreshSchedule {
     survey_time_ = time;
     lower_time(survey_deadline_, std::max(time, time_) + kMaxSurveyDelay);
   }
+  // It lapses with any earlier survey.
+  void request_survey_by(UniverseTime deadline) { lower_time(survey_deadline_, deadline); }
   // A write in the player's past, which has waited on the data node already.
   void request_correction_survey() {
     if (std::exchange(has_correction_, true)) return;

@@ -51,6 +51,11 @@ bool is_continuation(const Motion& previous, const Motion& next, UniverseTime ti
   return error_mm <= tolerance_m * 1e3;
 }
 
+double get_max_relative_acceleration(const Body& body) {
+  const double centripetal = body.rotation_rad_s * body.rotation_rad_s * body.radius_m;
+  return 2 * (body.mu / (body.radius_m * body.radius_m) + centripetal);
+}
+
 Separation::Separation(const SolarSystem& system, const MotionSample& first,
                        const MotionSample& second, const Vector3& origin)
     : time_(first.time), steady_until_(std::min(first.steady_until, second.steady_until)) {
@@ -67,8 +72,7 @@ Separation::Separation(const SolarSystem& system, const MotionSample& first,
   // gradient, which is 2 g / R; twice that also covers a chord through the body.
   const Body& body = system.get_body(first.location.body);
   const double gravity = body.mu / (body.radius_m * body.radius_m);
-  const double centripetal = body.rotation_rad_s * body.rotation_rad_s * body.radius_m;
-  acceleration_m_s2_ = static_cast<float>(2 * (gravity + centripetal));
+  acceleration_m_s2_ = static_cast<float>(get_max_relative_acceleration(body));
   gradient_per_s2_ = first.is_landed || second.is_landed
                          ? std::numeric_limits<float>::max()
                          : static_cast<float>(4 * gravity / body.radius_m);

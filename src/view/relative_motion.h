@@ -28,6 +28,9 @@ Motion make_coasting_motion(const SolarSystem& system, const MotionSample& sampl
 bool is_continuation(const Motion& previous, const Motion& next, UniverseTime time,
                      double tolerance_m);
 
+// Between any two vessels at or above the surface, without thrust.
+double get_max_relative_acceleration(const Body& body);
+
 // The distance between two motions at one time, and a bound on how fast it can change.
 class Separation {
  public:

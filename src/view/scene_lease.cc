@@ -7,14 +7,14 @@
 namespace subspace {
 namespace {
 
-struct SceneShape {
-  // A multiple of the view radius.
-  double radius_factor;
-  // The window is up to half as long again, so that renewals spread out.
-  Milliseconds min_window;
-};
-constexpr SceneShape kCoastingShape{1.16, 100s};
-constexpr SceneShape kThrustingShape{1.4, 40s};
+// Multiples of the view radius.
+constexpr double kCoastingRadiusFactor = 1.16;
+constexpr double kThrustingRadiusFactor = 1.4;
+// A window is up to half as long again, so that renewals spread out. In flight, the members that
+// merely cross a scene grow with its window.
+constexpr Milliseconds kShortWindow = 40s;
+constexpr Milliseconds kFlyingWindow = 100s;
+constexpr Milliseconds kLandedWindow = 400s;
 
 // Players of one subspace differ by the log times of their shards.
 constexpr Milliseconds kWindowLookBack = 250ms;
@@ -26,6 +26,8 @@ constexpr double kReachMargin = 1.02;
 constexpr Milliseconds kMinSharedDuration = 10s;
 constexpr double kSharedSlackFraction = 0.7;
 constexpr Milliseconds kMinCrowdedDuration = 4s;
+// A multiple of max_view_size.
+constexpr uint32_t kCrowdLimitFactor = 64;
 constexpr uint32_t kMaxMemberLimit = 1 << 20;
 // Limits the queries that a focus can cause by jumping with every update.
 constexpr Milliseconds kAcquisitionCost = 250ms;
@@ -97,32 +99,48 @@ void SceneLease::acquire_successor(const MotionSample& focus) {
   }
   acquisition_debt_ = std::max(acquisition_debt_, focus.time) + kAcquisitionCost;
 
-  const Milliseconds duration = focus.time - std::exchange(acquired_at_, focus.time);
+  const Motion centre = make_coasting_motion(context_.system, focus);
+  update_member_limit(centre, focus.time);
+  successor_ = find_shared_scene(centre, focus);
+  if (successor_) return;
+
+  const double radius_factor =
+      focus.steady_until > focus.time ? kCoastingRadiusFactor : kThrustingRadiusFactor;
+  Milliseconds window = std::exchange(prefers_short_scene_, false) ? kShortWindow : kFlyingWindow;
+  if (focus.is_landed) window = kLandedWindow;
+  window += Milliseconds(context_.loop.generate_random() % (window.count() / 2));
+  successor_ =
+      context_.subscriptions.open_scene({centre,
+                                         radius_factor * context_.settings.view_radius_m(),
+                                         {focus.time - kWindowLookBack, focus.time + window}},
+                                        member_limit_);
+}
+
+void SceneLease::update_member_limit(const Motion& centre, UniverseTime time) {
+  const uint32_t view_size = context_.settings.max_view_size();
+  const Milliseconds duration = time - std::exchange(acquired_at_, time);
   if (scene_ && scene_->is_crowded() && duration < kMinCrowdedDuration) {
     SUBSPACE_COUNT_PATH("crowded_scene_enlarged");
     member_limit_ = std::min(2 * member_limit_, kMaxMemberLimit);
   } else if (duration > 8 * kMinCrowdedDuration) {
-    member_limit_ = std::max(member_limit_ / 2, 2 * context_.settings.max_view_size());
+    member_limit_ = std::max(member_limit_ / 2, 2 * view_size);
   }
-
-  const Motion centre = make_coasting_motion(context_.system, focus);
-  successor_ = find_shared_scene(centre, focus);
-  if (successor_) return;
-
-  const SceneShape shape = focus.steady_until > focus.time ? kCoastingShape : kThrustingShape;
-  const Milliseconds jitter(context_.loop.generate_random() % (shape.min_window.count() / 2));
-  successor_ = context_.subscriptions.open_scene(
-      {centre,
-       shape.radius_factor * context_.settings.view_radius_m(),
-       {focus.time - kWindowLookBack, focus.time + shape.min_window + jitter}},
-      member_limit_);
+  size_t viewer_count = 0;
+  for (const Subscription* scene :
+       context_.subscriptions.find_scenes(centre, context_.settings.view_radius_m(), time)) {
+    viewer_count += scene->estimate_viewer_count();
+  }
+  if (viewer_count >= kMinCrowdViewerCount)
+    member_limit_ = std::max(member_limit_, kCrowdLimitFactor * view_size);
 }
 
 SubscriptionPtr SceneLease::find_shared_scene(const Motion& centre,
                                               const MotionSample& focus) const {
   Subscription* best = nullptr;
-  for (Subscription* scene : context_.subscriptions.find_scenes(centre, focus.time)) {
-    if (scene == scene_.get() || scene->member_limit < member_limit_ ||
+  for (Subscription* scene : context_.subscriptions.find_scenes(centre, 0, focus.time)) {
+    // The limit of a scene that has loaded with its full radius no longer matters.
+    const bool is_limited = scene->is_crowded() || !context_.subscriptions.is_loaded(*scene);
+    if (scene == scene_.get() || (is_limited && scene->member_limit < member_limit_) ||
         scene->tube.interval.end < focus.time + kMinSharedDuration) {
       continue;
     }

@@ -18,6 +18,8 @@ class SceneLease {
   // `reach_m` is how far from `focus` the view extends.
   void follow_focus(const MotionSample& focus, double reach_m);
   void release_scenes();
+  // Applies to the next scene that it opens.
+  void prefer_short_scene() { prefers_short_scene_ = true; }
 
   // Whether the scene held the whole sphere at the last follow_focus().
   bool covers_focus() const { return covers_focus_; }
@@ -28,6 +30,7 @@ class SceneLease {
 
  private:
   Separation measure_offset(const Subscription& scene, const MotionSample& focus) const;
+  void update_member_limit(const Motion& centre, UniverseTime time);
   void acquire_successor(const MotionSample& focus);
   SubscriptionPtr find_shared_scene(const Motion& centre, const MotionSample& focus) const;
 
@@ -41,6 +44,7 @@ class SceneLease {
   UniverseTime acquired_at_;
   // A token bucket: the time at which it is full again.
   UniverseTime acquisition_debt_ = kDistantPast;
+  bool prefers_short_scene_ = false;
   bool covers_focus_ = false;
   UniverseTime due_time_ = kDistantPast;
 };

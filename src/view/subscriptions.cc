@@ -28,10 +28,11 @@ SubscriptionPtr Subscriptions::open_scene(const Tube& tube, uint32_t member_limi
   return scene;
 }
 
-std::vector<Subscription*> Subscriptions::find_scenes(const Motion& position,
+std::vector<Subscription*> Subscriptions::find_scenes(const Motion& position, double radius_m,
                                                       UniverseTime time) const {
   std::vector<Subscription*> scenes;
-  for (const SceneMatch& match : scene_index_.find_matches({position, 0, {time, time + 1ms}})) {
+  for (const SceneMatch& match :
+       scene_index_.find_matches({position, radius_m, {time, time + 1ms}})) {
     scenes.push_back(subscriptions_.at(match.key));
   }
   return scenes;

@@ -9,6 +9,11 @@
 
 namespace subspace {
 
+class Crowd;
+
+// This many viewers of one place share one large scene rather than open small ones.
+inline constexpr size_t kMinCrowdViewerCount = 16;
+
 // A scene or a watch. It is open on the feeds for as long as a SubscriptionPtr refers to it.
 struct Subscription : std::enable_shared_from_this<Subscription> {
   struct Member {
@@ -18,6 +23,9 @@ struct Subscription : std::enable_shared_from_this<Subscription> {
 
   bool is_scene() const { return member_limit > 0; }
   bool is_crowded() const { return covered_radius_m < tube.radius_m; }
+
+  // A viewer holds one reference to a scene that is loading, and three to one that it follows.
+  size_t estimate_viewer_count() const { return weak_from_this().use_count() / 2; }
 
   uint64_t id = 0;
   // A watch uses only the interval.
@@ -35,6 +43,7 @@ struct Subscription : std::enable_shared_from_this<Subscription> {
   uint64_t loaded_barrier_id = 0;
   // Notified when any of the above changes, in scenes only.
   Signal change_signal;
+  std::weak_ptr<Crowd> crowd;
 };
 
 using SubscriptionPtr = std::shared_ptr<Subscription>;
@@ -46,8 +55,9 @@ class Subscriptions {
                 ViewStatistics& statistics);
 
   SubscriptionPtr open_scene(const Tube& tube, uint32_t member_limit);
-  // The open scenes that contain `position` at `time`.
-  std::vector<Subscription*> find_scenes(const Motion& position, UniverseTime time) const;
+  // The open scenes that are within `radius_m` of `position` at `time`.
+  std::vector<Subscription*> find_scenes(const Motion& position, double radius_m,
+                                         UniverseTime time) const;
 
   // A shared watch whose window contains `time` and at least the next two minutes. After its window
   // it is still correct, but every new version costs a fetch.

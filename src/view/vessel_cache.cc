@@ -7,10 +7,10 @@
 namespace subspace {
 namespace {
 
-constexpr Milliseconds kFetchSpan = 4s;
+constexpr Milliseconds kFetchSpan = 6s;
 // Viewers in the writer's subspace need a live version at once; any others can fetch it again.
 constexpr Duration kLiveRetention = 300ms;
-constexpr Duration kFetchedRetention = 7s;
+constexpr Duration kFetchedRetention = 9s;
 // Writes evict the versions of their own vessel, so the periodic pass only takes the leftovers.
 constexpr Duration kEvictionInterval = 100ms;
 constexpr size_t kEvictionSliceCount = 40;
@@ -21,6 +21,12 @@ std::optional<uint64_t> find_head_sequence(const Timeline& timeline) {
       timeline.select_version(kEndOfTime - 1ms, ClusterTime(kEndOfTime.value));
   if (!head.is_exact) return std::nullopt;
   return head.version != nullptr ? head.version->sequence : 0;
+}
+
+void report_missed_writes(const HeldVessel& vessel) {
+  for (VesselCursor* cursor : vessel.cursors) cursor->on_write(kDistantPast, true, nullptr);
+  for (const auto& [observer, index] : vessel.observers)
+    observer->on_write(index, kDistantPast, nullptr);
 }
 
 }  // namespace
@@ -135,11 +141,13 @@ void VesselCache::apply_write(HeldVessel& vessel, const RunHeader& run, Monotoni
   const bool is_event = !decoded_.empty() && decoded_[0]->is_event;
   if (!decoded_.empty()) {
     if (timeline.is_full()) timeline.evict_versions(now);
-    timeline.add_head(std::move(decoded_[0]), run.first_sequence,
+    timeline.add_head(decoded_[0], run.first_sequence,
                       now + (now < vessel.trailed_until ? kFetchedRetention : kLiveRetention));
   }
   const HeldVersion* head = timeline.find_head();
   for (VesselCursor* cursor : vessel.cursors) cursor->on_write(run.time, is_event, head);
+  for (const auto& [observer, index] : vessel.observers)
+    observer->on_write(index, run.time, decoded_.empty() ? nullptr : decoded_[0].get());
 }
 
 void VesselCache::apply_range(HeldVessel& vessel, const RunHeader& run, MonotonicTime now) {
@@ -154,11 +162,8 @@ void VesselCache::apply_range(HeldVessel& vessel, const RunHeader& run, Monotoni
   const std::optional<uint64_t> assumed_head = find_head_sequence(timeline);
   timeline.add_run(decoded_, run.next_stamp, now + kFetchedRetention);
   // A run that was sent for a closed subscription may have passed an old version off as the head.
-  const bool was_head_stale = assumed_head && assumed_head != find_head_sequence(timeline);
-  for (VesselCursor* cursor : vessel.cursors) {
-    if (was_head_stale) cursor->on_write(kDistantPast, true, nullptr);
-    cursor->on_range_added();
-  }
+  if (assumed_head && assumed_head != find_head_sequence(timeline)) report_missed_writes(vessel);
+  for (VesselCursor* cursor : vessel.cursors) cursor->on_range_added();
 }
 
 void VesselCache::retain_for_replay(HeldVessel& vessel, UniverseTime time) {
@@ -185,7 +190,7 @@ void VesselCache::invalidate_vessels(const Feed& feed) {
     if (feeds_.find_feed(id) != &feed) continue;
     vessel->timeline.invalidate_head();
     vessel->pending_fetches.clear();
-    for (VesselCursor* cursor : vessel->cursors) cursor->on_write(kDistantPast, true, nullptr);
+    report_missed_writes(*vessel);
   }
 }
 

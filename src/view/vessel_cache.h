@@ -13,6 +13,15 @@ namespace subspace {
 
 class VesselCursor;
 
+class VesselObserver {
+ public:
+  virtual ~VesselObserver() = default;
+
+  // The vessel that was registered with `index` has changed from `stamp` on. `version` is null if
+  // the change is not known.
+  virtual void on_write(uint32_t index, UniverseTime stamp, const HeldVersion* version) = 0;
+};
+
 // A vessel that is a member of some scene or watch of this gateway.
 struct HeldVessel {
   VesselId id;
@@ -21,6 +30,7 @@ struct HeldVessel {
   HeldAttributesPtr attributes;
   uint64_t attributes_sequence = 0;
   absl::InlinedVector<VesselCursor*, 2> cursors;
+  std::vector<std::pair<VesselObserver*, uint32_t>> observers;
   // Until then, live versions are kept for a viewer who trails the writer.
   MonotonicTime trailed_until;
   std::vector<TimeInterval> pending_fetches;

@@ -80,6 +80,12 @@ bool VesselCursor::may_pass_event(UniverseTime time) const {
          vessel_.timeline.may_have_event(version_ ? version_->sequence : 0, time);
 }
 
+bool VesselCursor::may_have_write_at(UniverseTime stamp) const {
+  const Timeline::Selection selection =
+      vessel_.timeline.select_version(stamp, ClusterTime(kEndOfTime.value));
+  return selection.version == nullptr || selection.version->stamp == stamp;
+}
+
 std::vector<VesselId> VesselCursor::get_withheld_visitors() const {
   std::vector<VesselId> visitors;
   std::span<const VesselId> listed;

@@ -57,6 +57,7 @@ class VesselCursor {
   UniverseTime get_change_time() const { return change_time_; }
   // Whether advancing to `time` may pass an event.
   bool may_pass_event(UniverseTime time) const;
+  bool may_have_write_at(UniverseTime stamp) const;
   // The visitors that only the versions that the horizon holds back list.
   std::vector<VesselId> get_withheld_visitors() const;
 

@@ -5,7 +5,10 @@ namespace {
 
 // An update that moves its vessel by more than this fraction of the view's reach changes the view
 // at once. Any other is motion, which is measured at the next survey.
-constexpr double kJumpFraction = 0.005;
+constexpr double kJumpFraction = 0.004;
+// Longer than the delay of a survey.
+constexpr Milliseconds kContactLead = 1s;
+constexpr Milliseconds kWatchRenewalInterval = 30s;
 
 Motion make_surface_motion(const v1::SurfacePoint& point) {
   return {.position_mm = {point.x_mm(), point.y_mm(), point.z_mm()},
@@ -22,6 +25,7 @@ ViewAssembly::ViewAssembly(ViewContext& context, const v1::Focus& focus,
       candidates_(context, schedule_),
       frame_(context.system),
       lease_(context, schedule_),
+      members_(context, schedule_, candidates_),
       focus_vessel_(focus.vessel_id()),
       target_vessel_(focus.target_id()),
       horizon_waiter_([this] { schedule_.request_refresh(); }),
@@ -36,6 +40,11 @@ void ViewAssembly::begin_landing() {
 }
 
 void ViewAssembly::apply_events(UniverseTime time) {
+  mark_event_candidates(time);
+  if (candidates_.has_due_candidates()) run_refresh(time);
+}
+
+void ViewAssembly::mark_event_candidates(UniverseTime time) {
   const std::vector<UniverseTime>& entries = schedule_.get_entries();
   for (uint32_t index = 0; index < entries.size(); ++index) {
     if (entries[index] > time) continue;
@@ -43,7 +52,6 @@ void ViewAssembly::apply_events(UniverseTime time) {
     if (!candidate.is_dormant(time) && candidate.may_pass_event(time))
       candidates_.mark_due(candidate);
   }
-  if (candidates_.has_due_candidates()) run_refresh(time);
 }
 
 void ViewAssembly::survey_vessels(UniverseTime time) {
@@ -61,7 +69,7 @@ void ViewAssembly::run_refresh(UniverseTime time) {
     update_geometry(is_survey);
 
   summary_ = candidates_.summarize_cursors();
-  summary_.is_exact &= is_covered_;
+  summary_.is_exact &= is_covered_ && has_all_members_;
   if (landing_) check_landing();
   if (summary_.blocked_pair_time) {
     context_.feeds.await_horizon(*summary_.blocked_pair_time, horizon_waiter_);
@@ -121,16 +129,14 @@ void ViewAssembly::update_geometry(bool is_survey) {
     for (Proximity& row : rows) row.is_active = false;
     ++context_.statistics.survey_count;
   }
-  prefetch_object(followed_scene_);
+  prefetch_object(lease_.get_scene().get());
+  are_dependents_stale_ |= get_time() >= watch_renewal_time_;
   locate_focus();
   if (!has_focus_) lease_.release_scenes();
   lease_.adopt_successor();
   // A pass repeats only if it acquired a scene that is already loaded.
   do {
     follow_scene();
-    settle_view();
-    if (has_focus_)
-      lease_.follow_focus(frame_.get_focus(), candidates_.get_proximities().get_reach());
   } while (lease_.adopt_successor());
   if (is_survey) select_near_set();
 
@@ -163,17 +169,18 @@ void ViewAssembly::locate_focus() {
 }
 
 void ViewAssembly::follow_scene() {
-  const SubscriptionPtr& scene = lease_.get_scene();
-  if (std::exchange(followed_scene_, scene.get()) != scene.get()) {
-    candidates_.reset_members(scene);
-    // A host has to list the visitors that the new scene omits.
-    candidates_.mark_surveyed_candidates();
-    are_dependents_stale_ = true;
-    member_count_ = 0;
-  }
-  if (!scene) return;
-  candidates_.add_members(std::span(scene->members).subspan(member_count_));
-  member_count_ = scene->members.size();
+  const ProximityTable& proximities = candidates_.get_proximities();
+  const MotionSample* focus = has_focus_ ? &frame_.get_focus() : nullptr;
+  do {
+    if (members_.follow_scene(lease_.get_scene(), focus, proximities.get_reach())) {
+      // A host has to list the visitors that are no longer members.
+      mark_event_candidates(get_time());
+      are_dependents_stale_ = true;
+    }
+    settle_view();
+  } while (members_.is_too_narrow(proximities.get_reach()));
+  has_all_members_ = members_.is_ready();
+  if (has_focus_ && has_all_members_) lease_.follow_focus(*focus, proximities.get_reach());
 }
 
 // New bounds can make more distances due. No distance changes twice at one time, so this ends.
@@ -194,12 +201,7 @@ void ViewAssembly::settle_view() {
 
 void ViewAssembly::examine_candidate(Candidate& candidate) {
   candidate.was_dormant = candidate.is_dormant(get_time());
-  if (candidate.was_dormant) {
-    set_distance(candidate, kInfiniteDistance);
-    candidates_.set_max_shift(candidate, kInfiniteDistance);
-    schedule_.get_entries()[candidate.get_schedule_index()] = candidate.first_contact;
-    return schedule_.request_survey(candidate.first_contact);
-  }
+  if (candidate.was_dormant) return schedule_dormant_candidate(candidate);
   advance_candidate(candidate);
   const HeldVersionPtr& version = candidate.get_version();
   Separation separation;
@@ -217,6 +219,19 @@ void ViewAssembly::examine_candidate(Candidate& candidate) {
   candidates_.set_max_shift(candidate, frame_.get_shift() + margin_m);
   schedule_candidate(candidate, separation.get_expiry(margin_m));
   candidates_.note_candidate(candidate);
+}
+
+void ViewAssembly::schedule_dormant_candidate(Candidate& candidate) {
+  set_distance(candidate, kInfiniteDistance);
+  candidates_.set_max_shift(candidate, kInfiniteDistance);
+  UniverseTime survey_time = candidate.first_contact;
+  // Motion reaches the scene before the view, but a launch or a jump reaches both at once.
+  if (candidate.is_scene_member() && candidate.may_have_write_at(candidate.first_contact)) {
+    survey_time = candidate.first_contact - kContactLead;
+    if (survey_time <= get_time()) schedule_.request_survey_by(candidate.first_contact);
+  }
+  schedule_.get_entries()[candidate.get_schedule_index()] = survey_time;
+  schedule_.request_survey(survey_time);
 }
 
 void ViewAssembly::set_distance(Candidate& candidate, double distance_m) {
@@ -252,6 +267,8 @@ void ViewAssembly::select_view() {
     candidates_.note_candidate(candidate);
   }
   frame_.add_shift(std::abs(proximities.get_reach() - previous_reach_m));
+  // Updates that were small for the previous reach may be jumps for this one.
+  if (proximities.get_reach() < previous_reach_m / 2) candidates_.mark_surveyed_candidates();
 }
 
 void ViewAssembly::select_near_set() {
@@ -296,6 +313,7 @@ void ViewAssembly::require_dependents() {
     if (host->get_version() && !host->is_dormant(get_time())) require_visitors(*host);
   }
   candidates_.prune_candidates();
+  watch_renewal_time_ = get_time() + kWatchRenewalInterval;
   is_selection_stale_ = true;
 }
 

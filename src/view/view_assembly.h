@@ -4,6 +4,7 @@
 
 #include "view/candidate_set.h"
 #include "view/focus_frame.h"
+#include "view/member_selection.h"
 #include "view/scene_lease.h"
 
 namespace subspace {
@@ -19,6 +20,8 @@ class ViewAssembly {
 
   // From now on, is_assembled() requires every write acknowledged before this call.
   void begin_landing();
+  // The player has just warped, and so is likely to warp again before a long window ends.
+  void prefer_short_scene() { lease_.prefer_short_scene(); }
   void end_landing() { landing_.reset(); }
 
   // `time` never decreases. This does nothing before the due time.
@@ -56,6 +59,7 @@ class ViewAssembly {
   UniverseTime get_time() const { return schedule_.get_time(); }
 
   void run_refresh(UniverseTime time);
+  void mark_event_candidates(UniverseTime time);
   void advance_prompt_candidates();
   void advance_candidate(Candidate& candidate);
   bool lacks_withheld_visitor(const Candidate& host);
@@ -65,6 +69,7 @@ class ViewAssembly {
   void follow_scene();
   void settle_view();
   void examine_candidate(Candidate& candidate);
+  void schedule_dormant_candidate(Candidate& candidate);
   void set_distance(Candidate& candidate, double distance_m);
   void schedule_candidate(Candidate& candidate, UniverseTime survey_time);
   void select_view();
@@ -83,6 +88,7 @@ class ViewAssembly {
   std::unique_ptr<Landing> landing_;
   bool has_focus_ = false;
   bool is_covered_ = true;
+  bool has_all_members_ = true;
   // Whether require_dependents() and select_view() may give another result than last time.
   bool are_dependents_stale_ = true;
   bool is_selection_stale_ = true;
@@ -95,9 +101,9 @@ class ViewAssembly {
   std::optional<Motion> focus_motion_;
   FocusFrame frame_;
   SceneLease lease_;
-  // The scene whose first `member_count_` members are candidates.
-  const Subscription* followed_scene_ = nullptr;
-  size_t member_count_ = 0;
+  MemberSelection members_;
+  // When require_dependents() has to renew the watches.
+  UniverseTime watch_renewal_time_;
   VesselId focus_vessel_;
   VesselId target_vessel_;
   Waiter horizon_waiter_;

@@ -22,11 +22,15 @@ void ViewWriter::begin_landing(const v1::Focus& focus) {
 }
 
 void ViewWriter::coalesce_changes() {
+  // A version that was dropped and fetched again is another object.
+  const auto get_sequence = [](const HeldVersionPtr& version) {
+    return version ? version->sequence : 0;
+  };
   std::ranges::stable_sort(changes_, {}, &Change::get_vessel);
   for (Change& change : std::exchange(changes_, {})) {
     if (changes_.empty() || changes_.back().get_vessel() != change.get_vessel()) {
       changes_.push_back(std::move(change));
-    } else if (changes_.back().sent == change.next) {
+    } else if (get_sequence(changes_.back().sent) == get_sequence(change.next)) {
       changes_.pop_back();
     } else {
       changes_.back().next = std::move(change.next);

@@ -1,4 +1,5 @@
 #include "index/tube.h"
+#include "index/orbit_band.h"
 
 #include <gtest/gtest.h>
 #include <hwy/targets.h>
@@ -145,6 +146,35 @@ TEST(Filters, AreConservativeWithEveryInstructionSet) {
     expect_filters_pass_every_contact(target);
   }
   hwy::SetSupportedTargetsForTest(0);
+}
+
+TEST(OrbitBandTest, QueryFindsEveryBandWithAMotionThatMeetsIt) {
+  const SolarSystem& system = SolarSystem::get_built_in();
+  TubeGenerator generator(11);
+  size_t contact_count = 0;
+  size_t excluded_count = 0;
+  for (int trial = 0; trial < 5000; ++trial) {
+    const Tube query = generator.draw_query();
+    OrbitBand band;
+    bool has_contact = false;
+    for (uint64_t count = 1 + generator.draw_integer(2); count > 0; --count) {
+      const Motion motion = generator.draw_neighbour(query).reference;
+      band.extend(make_orbit_band(system, motion));
+      for (int step = 0; step < 32; ++step) {
+        const UniverseTime time =
+            query.interval.start + (query.interval.end - query.interval.start) * step / 32;
+        has_contact |= motion.body == query.reference.body &&
+                       norm(propagate(system, motion, time).position -
+                            propagate(system, query.reference, time).position) <= query.radius_m;
+      }
+    }
+    const bool is_found = !find_bands(system, {&band, 1}, query).empty();
+    ASSERT_TRUE(is_found || !has_contact) << "trial " << trial;
+    contact_count += has_contact;
+    excluded_count += !is_found;
+  }
+  EXPECT_GT(contact_count, 500);
+  EXPECT_GT(excluded_count, 10);
 }
 
 }  // namespace

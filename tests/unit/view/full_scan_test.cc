@@ -9,7 +9,8 @@ constexpr double kInfinity = std::numeric_limits<double>::infinity();
 
 v1::Settings make_settings(uint64_t seed) {
   v1::Settings settings;
-  settings.set_max_view_size(seed % 2 == 0 ? 256 : 12);
+  // With the smallest size, every large scene is a crowd.
+  settings.set_max_view_size(seed % 2 == 0 ? 256 : seed % 4 == 1 ? 12 : 6);
   settings.set_near_set_size(3);
   return settings;
 }

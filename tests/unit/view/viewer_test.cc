@@ -49,6 +49,14 @@ TEST_F(ViewerTest, LandsPromptlyJustBeforeTheFocusIsLaunched) {
   EXPECT_EQ(early_player.last_update.status(), v1::VIEW_STATUS_NO_FOCUS);
 }
 
+TEST_F(ViewerTest, ShowsALaunchPromptlyOnceItsStampIsReached) {
+  for (const Milliseconds lead : {50ms, 900ms, 5000ms}) {
+    const VesselId vessel = launch_vessel(make_nearby_motion({}, get_time() + lead));
+    EXPECT_TRUE(simulation.run_until([&] { return player.view.contains(vessel); }, lead + 80ms))
+        << lead.count();
+  }
+}
+
 TEST_F(ViewerTest, ShowsAThreeSecondCrossing) {
   const UniverseTime crossing_time = get_time() + 200s;
   StateVector state = propagate(system, find_version(ship)->motion, crossing_time);
@@ -145,6 +153,33 @@ TEST_F(ViewerTest, CrowdedSiteShowsTheNearestAndTheTarget) {
   EXPECT_NEAR(player.last_update.cut_distance_m(), 316 * std::sqrt(255), 20);
   RecordProperty("held_vessel_count", static_cast<int>(views->get_statistics().held_vessel_count));
   EXPECT_LT(views->get_statistics().held_vessel_count, 800);
+}
+
+TEST_F(ViewerTest, CrowdSharesASceneAndEachViewerMeasuresOnlyItsNeighbours) {
+  std::vector<VesselId> vessels;
+  const auto get_offset = [](size_t index) {
+    return Vector3{0, 0, 100e3 + static_cast<double>(index)};
+  };
+  for (size_t index = 0; index < 3000; ++index) vessels.push_back(launch_nearby(get_offset(index)));
+  std::list<TestPlayer> pilots;
+  for (size_t index = 1; index <= 40; ++index)
+    pilots.emplace_back(*this, get_time(), make_focus(vessels[50 * index]));
+  for (TestPlayer& pilot : pilots) ASSERT_TRUE(pilot.wait_for_landing());
+  EXPECT_LE(views->get_statistics().opened_scene_count, 8);
+
+  const uint64_t initial_count = views->get_statistics().propagation_count;
+  for (int step = 0; step < 15; ++step) {
+    for (const VesselId vessel : vessels) apply_thrust(vessel, 1);
+    simulation.run_for(200ms);
+  }
+  // Four surveys of every member would take 12,000 measurements per viewer.
+  EXPECT_LT((views->get_statistics().propagation_count - initial_count) / pilots.size(), 4000);
+  const TestPlayer& pilot = pilots.back();
+  for (size_t index = 1875; index <= 2125; ++index)
+    ASSERT_TRUE(pilot.view.contains(vessels[index])) << index;
+
+  update_vessel(vessels[0], get_current_motion(vessels[2000]));
+  EXPECT_TRUE(simulation.run_until([&] { return shows_head(pilot, vessels[0]); }, 100ms));
 }
 
 TEST_F(ViewerTest, DockedFocusStaysInViewAndFollowsItsHost) {

@@ -1,0 +1,180 @@
+#include "view/crowd.h"
+
+#include <algorithm>
+
+#include "common/path_counter.h"
+
+namespace subspace {
+namespace {
+
+using Bound = CrowdSlice::Bound;
+
+constexpr Milliseconds kSliceDuration = 1s;
+// Players of one subspace differ by the log times of their shards.
+constexpr Milliseconds kSliceLookBack = 100ms;
+constexpr size_t kMembersPerTask = 512;
+constexpr Duration kFetchPollInterval = 10ms;
+// Lets a bound absorb a few more updates before it grows again.
+constexpr double kGrowthMarginM = 5;
+
+constexpr Bound kUnknownBound{.radius_m = std::numeric_limits<float>::infinity()};
+
+UniverseTime get_middle(TimeInterval interval) {
+  return interval.start + (interval.end - interval.start) / 2;
+}
+
+Bound make_bound(const Vector3& centre, double radius_m) {
+  return {static_cast<float>(centre.x), static_cast<float>(centre.y), static_cast<float>(centre.z),
+          static_cast<float>(radius_m)};
+}
+
+void extend_bound(CrowdSlice& slice, uint32_t index, const Bound& other) {
+  Bound& bound = slice.bounds[index];
+  const Vector3 centre{bound.x, bound.y, bound.z};
+  const Vector3 offset = Vector3{other.x, other.y, other.z} - centre;
+  const double distance_m = norm(offset);
+  if (distance_m + other.radius_m <= bound.radius_m) return;
+  const bool is_jump =
+      !(distance_m <= bound.radius_m + other.radius_m) || std::isinf(other.radius_m);
+  if (distance_m + bound.radius_m <= other.radius_m) {
+    bound = other;
+  } else {
+    const double radius_m = (distance_m + bound.radius_m + other.radius_m) / 2;
+    bound = make_bound(centre + offset * ((radius_m - bound.radius_m) / distance_m),
+                       radius_m + kGrowthMarginM);
+  }
+  if (!slice.is_ready) return;
+  slice.grown_indexes.push_back(index);
+  if (is_jump) slice.change_signal.notify_all();
+}
+
+}  // namespace
+
+Crowd::Crowd(ViewContext& context, SubscriptionPtr scene)
+    : context_(context),
+      scene_(std::move(scene)),
+      build_timer_(context.loop, [this] { build_slices(); }) {
+  SUBSPACE_COUNT_PATH("crowd_created");
+}
+
+Crowd::~Crowd() {
+  for (const Subscription::Member& member : std::span(scene_->members).first(observed_count_)) {
+    std::erase_if(member.vessel->observers,
+                  [this](const auto& entry) { return entry.first == this; });
+  }
+}
+
+std::shared_ptr<CrowdSlice> Crowd::get_slice(UniverseTime time) {
+  const UniverseTime start = time - Milliseconds(time.value) % kSliceDuration;
+  // Live versions before `time` are soon evicted, so a slice covers them only for a second viewer.
+  TimeInterval interval{std::max(start, time - kSliceLookBack), start + kSliceDuration};
+  for (const std::shared_ptr<CrowdSlice>& slice : slices_) {
+    if (slice->interval.contains(time)) return slice;
+    if (slice->interval.end == interval.end) interval.start = start;
+  }
+  std::erase_if(slices_, [](const auto& slice) { return slice.use_count() == 1; });
+  const auto slice = slices_.emplace_back(std::make_shared<CrowdSlice>());
+  slice->interval = interval;
+  slice->middle_centre = propagate(context_.system, scene_->tube.reference, get_middle(interval));
+  build_timer_.start(0ms);
+  return slice;
+}
+
+void Crowd::add_new_members(CrowdSlice& slice) {
+  append_bounds(slice, scene_->members.size());
+  for (const uint32_t index : std::exchange(slice.unfetched_indexes, {}))
+    extend_bound(slice, index, kUnknownBound);
+}
+
+void Crowd::on_write(uint32_t index, UniverseTime stamp, const HeldVersion* version) {
+  for (const std::shared_ptr<CrowdSlice>& slice : slices_) {
+    if (stamp >= slice->interval.end || index >= slice->bounds.size()) continue;
+    extend_bound(*slice, index,
+                 version != nullptr ? bound_version(*slice, *version) : kUnknownBound);
+  }
+}
+
+void Crowd::build_slices() {
+  size_t budget = kMembersPerTask;
+  for (const std::shared_ptr<CrowdSlice>& slice : slices_) {
+    if (slice->is_ready) continue;
+    budget -= append_bounds(*slice, budget);
+    // Fetches are answered roughly in order, so the last one is the one to wait for.
+    std::vector<uint32_t>& unfetched = slice->unfetched_indexes;
+    for (; budget > 0 && !unfetched.empty() && bound_member(*slice, unfetched.back()); --budget)
+      unfetched.pop_back();
+    if (budget == 0) return build_timer_.start(0ms);
+    slice->is_ready = unfetched.empty();
+    slice->is_ready ? slice->change_signal.notify_all() : build_timer_.start(kFetchPollInterval);
+  }
+}
+
+size_t Crowd::append_bounds(CrowdSlice& slice, size_t max_count) {
+  const size_t count = std::min(scene_->members.size() - slice.bounds.size(), max_count);
+  const auto members = std::span(scene_->members).subspan(slice.bounds.size(), count);
+  for (const Subscription::Member& member : members) member.vessel->timeline.prefetch_head();
+  for (const Subscription::Member& member : members)
+    prefetch_object(member.vessel->timeline.find_head());
+  for (const Subscription::Member& member : members) {
+    const auto index = static_cast<uint32_t>(slice.bounds.size());
+    VesselObserver* observer = this;
+    if (index == observed_count_)
+      member.vessel->observers.emplace_back(observer, observed_count_++);
+    slice.bounds.emplace_back();
+    if (!bound_member(slice, index)) slice.unfetched_indexes.push_back(index);
+  }
+  return count;
+}
+
+bool Crowd::bound_member(CrowdSlice& slice, uint32_t index) {
+  const auto [vessel, first_contact] = scene_->members[index];
+  const auto add_version = [&](const HeldVersion& version) {
+    extend_bound(slice, index, bound_version(slice, version));
+  };
+  for (UniverseTime time = std::max(slice.interval.start, first_contact);
+       time < slice.interval.end;) {
+    const Timeline::Selection selection =
+        vessel->timeline.select_version(time, context_.feeds.get_horizon());
+    if (selection.next_stamp <= time) {
+      context_.cache.fetch_versions(*vessel, time);
+      return false;
+    }
+    if (!selection.is_exact) extend_bound(slice, index, kUnknownBound);
+    if (selection.version != nullptr) add_version(*selection.version);
+    if (selection.blocked_pair_time != ClusterTime()) {
+      const uint64_t sequence = selection.version != nullptr ? selection.version->sequence : 0;
+      vessel->timeline.visit_versions(sequence, time, add_version);
+    }
+    time = selection.next_stamp;
+  }
+  return true;
+}
+
+Bound Crowd::bound_version(const CrowdSlice& slice, const HeldVersion& version) const {
+  if (!version.has_position()) return {};
+  const Motion& motion = version.motion;
+  const Body& body = context_.system.get_body(scene_->tube.reference.body);
+  if (motion.body != body.id)
+    return predict_fate(context_.system, motion).time < slice.interval.end ? kUnknownBound
+                                                                           : Bound();
+
+  Motion coasting = motion;
+  coasting.thrust_um_s2 = {};
+  const UniverseTime middle = get_middle(slice.interval);
+  const StateVector state = propagate(context_.system, coasting, middle);
+  const Vector3 position = state.position - slice.middle_centre.position;
+  const double half_duration_s = to_seconds(slice.interval.end - middle);
+  double radius_m = (norm(state.velocity - slice.middle_centre.velocity) +
+                     get_max_relative_acceleration(body) * half_duration_s) *
+                        half_duration_s +
+                    kContactToleranceM;
+  if (slice.interval.start <= motion.epoch + kThrustDuration) {
+    const double fraction =
+        std::min(to_seconds(slice.interval.end - motion.epoch) / to_seconds(kThrustDuration), 1.);
+    radius_m += get_max_thrust_displacement(motion) * fraction * fraction;
+  }
+  return norm(position) - radius_m > scene_->tube.radius_m ? Bound()
+                                                           : make_bound(position, radius_m);
+}
+
+}  // namespace subspace
