@@ -59,8 +59,8 @@ void append_version_record(const Version& version, bool has_attributes, std::str
   if (has_attributes) append_length_prefixed(output, version.attributes->get_encoded());
 }
 
-VersionRun read_run(ByteReader& reader) {
-  VersionRun run;
+FeedRun read_run(ByteReader& reader) {
+  FeedRun run;
   read_fields(reader, run.header);
   run.records = reader.read_bytes(run.header.record_bytes);
   return run;

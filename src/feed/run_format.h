@@ -75,7 +75,7 @@ struct VersionRecord {
   std::optional<std::string_view> attributes;
 };
 
-struct VersionRun {
+struct FeedRun {
   RunHeader header;
   std::string_view records;
 };
@@ -86,7 +86,7 @@ void append_run(RunHeader header, std::span<const VersionPtr> versions, bool has
 void append_version_record(const Version& version, bool has_attributes, std::string& output);
 
 // Both set reader.has_failed() if the input is truncated.
-VersionRun read_run(ByteReader& reader);
+FeedRun read_run(ByteReader& reader);
 VersionRecord read_version_record(ByteReader& reader);
 
 }  // namespace subspace

@@ -72,13 +72,13 @@ bool Subscriptions::apply_update(const Feed& feed, const internal::FeedUpdate& u
 }
 
 bool Subscriptions::apply_runs(const Feed& feed, std::string_view bytes, MonotonicTime now) {
-  absl::InlinedVector<VersionRun, VesselCache::kPrefetchBatchSize> runs;
+  absl::InlinedVector<FeedRun, VesselCache::kPrefetchBatchSize> runs;
   for (ByteReader reader(bytes); !reader.is_empty(); runs.clear()) {
     while (!reader.is_empty() && runs.size() < VesselCache::kPrefetchBatchSize)
       runs.push_back(read_run(reader));
     if (reader.has_failed()) return false;
     cache_.prefetch_runs(runs);
-    for (const VersionRun& run : runs) {
+    for (const FeedRun& run : runs) {
       if (feeds_.find_feed(run.header.vessel) != &feed) continue;
       Subscription* scene = run.header.cause == RunCause::kContact
                                 ? find_subscription(run.header.subscription_id)

@@ -59,9 +59,9 @@ void VesselCache::remove_membership(HeldVessel& vessel) {
   vessels_.erase(VesselId(vessel.id));
 }
 
-void VesselCache::prefetch_runs(std::span<const VersionRun> runs) const {
+void VesselCache::prefetch_runs(std::span<const FeedRun> runs) const {
   absl::InlinedVector<const HeldVessel*, kPrefetchBatchSize> vessels;
-  for (const VersionRun& run : runs) {
+  for (const FeedRun& run : runs) {
     const auto found = vessels_.find(run.header.vessel);
     if (found == vessels_.end()) continue;
     vessels.push_back(found->second.get());
@@ -88,7 +88,7 @@ void VesselCache::prefetch_runs(std::span<const VersionRun> runs) const {
   });
 }
 
-bool VesselCache::apply_run(const VersionRun& run, MonotonicTime now) {
+bool VesselCache::apply_run(const FeedRun& run, MonotonicTime now) {
   const auto found = vessels_.find(run.header.vessel);
   if (found == vessels_.end()) return true;
   HeldVessel& vessel = *found->second;
@@ -108,7 +108,7 @@ bool VesselCache::apply_run(const VersionRun& run, MonotonicTime now) {
   return true;
 }
 
-bool VesselCache::decode_run(HeldVessel& vessel, const VersionRun& run) {
+bool VesselCache::decode_run(HeldVessel& vessel, const FeedRun& run) {
   decoded_.clear();
   for (ByteReader reader(run.records); !reader.is_empty();) {
     const VersionRecord record = read_version_record(reader);

@@ -51,9 +51,9 @@ class VesselCache {
   void remove_membership(HeldVessel& vessel);
 
   // Overlaps the cache misses that applying `runs` would otherwise take one after another.
-  void prefetch_runs(std::span<const VersionRun> runs) const;
+  void prefetch_runs(std::span<const FeedRun> runs) const;
   // Returns false if `run` is malformed.
-  bool apply_run(const VersionRun& run, MonotonicTime now);
+  bool apply_run(const FeedRun& run, MonotonicTime now);
   // A viewer at `time` will need the versions up to the head.
   void retain_for_replay(HeldVessel& vessel, UniverseTime time);
   // Requests a few seconds of versions from `start` on, unless that is already under way.
@@ -62,7 +62,7 @@ class VesselCache {
   void invalidate_vessels(const Feed& feed);
 
  private:
-  bool decode_run(HeldVessel& vessel, const VersionRun& run);
+  bool decode_run(HeldVessel& vessel, const FeedRun& run);
   void apply_write(HeldVessel& vessel, const RunHeader& run, MonotonicTime now);
   void apply_range(HeldVessel& vessel, const RunHeader& run, MonotonicTime now);
   void evict_slice();
