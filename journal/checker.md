@@ -47,3 +47,64 @@ At first, views between landings were scanned without a filter: 4,260 scans of 4
 them such views, took 131 s of CPU. Now every scan skips orbits whose plane or radial range cannot reach
 the focus, and views of a thrusting focus are not scanned between landings: 3,308 scans of the same record
 took 53 s. Both were measured once, on an overloaded 8-core machine.
+
+## Full size
+
+Ten minutes of `steady` have 66 million writes, about 360 million deliveries and 2 million vessels. By
+extrapolation the record would have taken 16 to 18 GB, one client would have read everything back, one
+thread would have loaded it, and the scan budget would have covered 50 views.
+
+Sampling players or vessels would have been the least work. We rejected it: a lost write is rare, and is
+what the check is for. Instead:
+
+| change | before | after | measured on |
+|---|---|---|---|
+| zstd level 1 over the stream, with the receiver's part of a version last | 27.8 MB | 15.5 MB | the bots' streams of `steady`, scale 0.02, 40 s |
+| A window of 2 MiB instead of 512 KiB | 21.5 MB | 19.6 MB | one stream of 3,600 bots, compressed offline |
+| That window, microsecond times and motion as a difference | 15.5 MB | 12.3 MB | as the first row, with 11% fewer deliveries |
+| A scan index: a shell and a slab around each vessel's whole history | 31 s | 1 s of CPU | the whole check of that run, 1,600 scans |
+
+A window of 4 MiB gave 18.7 MB for twice the CPU. A dictionary of vessel ids was not tried, because it
+adds a cache miss per delivery to the bots' loop; zstd finds the same repetitions on another thread. That
+thread also writes, so a slow disk cannot block a bot. Past 256 MiB of backlog the record fails.
+
+Recording costs 0.3 µs per delivery on the loop and 0.55 µs on that thread, frames and updates included:
+5% of the bots' CPU. The read-back uses a client on every second core, and each stream is loaded on its own
+thread. Every figure is one run on an overloaded 8-core machine:
+
+| run | read-back | CPU of the check | peak memory |
+|---|---|---|---|
+| `writes`: 2.28 million writes | 4.4 s | 3.7 s | 761 MiB, of which 116 are the mapped record |
+| 400,000 vessels, 7,000 scans | 17 s | 18 s | 767 MiB, of which 77 are the mapped record |
+
+That is 300 bytes per write and 1.7 KB per vessel. Extrapolated to full size: a record of 9 GiB, 22 GiB of
+memory, and under 10 minutes of CPU. Memory still grows with the number of writes.
+
+## A second list of promises
+
+A reviewer listed the promises again, from the requirements and the documents, and compared.
+
+| promise | before | now |
+|---|---|---|
+| Acknowledged and seen writes survive; none is half-applied, repeated or rewritten | checked | |
+| Time never decreases; nothing comes from the future; warps and syncs obey their parameters | checked | |
+| Goods, ports and pilots are conserved; chat has one gapless order | checked | |
+| A landing holds no vessel out of range | sampled | every landing |
+| A landing reflects writes up to the end of its warp | up to the warp's request | up to 2 s before a `stop_time` is reached |
+| A cut view holds the nearest vessels between landings | no | checked |
+| Motion lags by 1 s at most | 6 s, and not under thrust | 1 s |
+| Near updates and events arrive at once; tracking lags by 1 s | no | checked |
+| A reader receives the last messages of a channel too | no | checked |
+| A stamp is not before the last sync, nor too old | no | checked |
+| Only the pilot's subspace writes; a trade matches an offer; no dock during a warp | no | checked |
+| A refusal's reason is true | 3 codes | 14 codes |
+
+docs/guarantees.md lists what remains unchecked. The new checks had these false alarms:
+
+- We first allowed a near update 100 ms, and 26 of 200 seeds failed. That figure is a 99th percentile, not
+  a maximum. The bound is now 400 ms, the limit at the 99.9th.
+- Eight seeds still exceeded it. The five that we traced were moving replicas: a view then lacks a shard's
+  writes for up to 1 s before it is marked incomplete. Such runs get the general bound of 1.4 s.
+- A two-vessel write waits for the horizon, and so does tracking while a view is incomplete.
+- A stamp from before a login can be invalid: the account was new, or its clock had stopped.
+- A vessel that cleanup has deleted yields nothing when it is tracked again.
