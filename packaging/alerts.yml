@@ -38,7 +38,9 @@ groups:
       - alert: SubspaceWaitTooLong
         expr: >
           wait:subspace_wait_seconds:p99{wait="update_ack"} > 0.025
-          or wait:subspace_wait_seconds:p99{wait=~"command|chat"} > 0.1
+          or wait:subspace_wait_seconds:p99{wait=~"update_delivery|replay|command|chat|chat_delivery"} > 0.1
+          or wait:subspace_wait_seconds:p99{wait="chat_broadcast"} > 0.5
+          or wait:subspace_wait_seconds:p99{wait="correction"} > 1
           or wait:subspace_wait_seconds:p99{wait="landing"} > 0.25
           or wait:subspace_wait_seconds:p99{wait="login"} > 2
         for: 5m

@@ -8,7 +8,7 @@
 
 #include <prometheus/metric_family.h>
 
-#include "gateway/gateway_statistics.h"
+#include "common/wait_histogram.h"
 
 namespace subspace {
 

@@ -62,10 +62,6 @@ void add_gateway_metrics(MetricSet& metrics, const GatewayStatistics& gateway) {
     metrics.add_counter("disconnects", "Connections closed with an error",
                         gateway.disconnect_counts[code], labels);
   }
-  for (const auto& [name, histogram] : gateway.list_waits()) {
-    metrics.add_histogram("wait_seconds", "Time from a request's arrival to its reply or view",
-                          *histogram, {{"wait", name}});
-  }
 }
 
 void add_view_metrics(MetricSet& metrics, const ViewService& service) {
@@ -155,6 +151,11 @@ std::string format_metrics(const AdminContext& context) {
                       services->directory.get_populated_count());
     add_gateway_metrics(metrics, services->gateway.get_statistics());
     add_view_metrics(metrics, services->views);
+    for (const auto& [name, histogram] : services->list_waits()) {
+      metrics.add_histogram("wait_seconds",
+                            "Time until a reply, view or delivery leaves the gateway", *histogram,
+                            {{"wait", name}});
+    }
   }
   if (const DataServices* data = context.node.find_data_services(); data && data->replicas) {
     add_scene_metrics(metrics, data->feeds.get_statistics());

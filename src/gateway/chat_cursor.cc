@@ -50,7 +50,16 @@ bool ChatCursor::append_next_message(std::string& frame) {
   if (encoded == nullptr) return false;
   frame.append(*encoded);
   ++*delivered_sequence_;
+  if (context_.statistics.chat_sampler.should_sample()) record_wait();
   return true;
+}
+
+void ChatCursor::record_wait() {
+  GatewayStatistics& statistics = context_.statistics;
+  WaitHistogram& waits =
+      feed_.is_broadcast() ? statistics.chat_broadcast : statistics.chat_delivery;
+  waits.add_sample(context_.loop.get_time() - feed_.get_receive_time(*delivered_sequence_),
+                   WaitSampler::kPeriod);
 }
 
 void ChatCursor::on_channel_advanced(Urgency urgency) {

@@ -28,6 +28,7 @@ class ChatCursor final : private ChatSubscriber {
   void on_redaction(const v1::ChatMessage& message) override;
 
   bool append_next_message(std::string& frame);
+  void record_wait();
   void read_backlog();
   void accept_backlog(const v1::Reply& reply);
   void discard_backlog();

@@ -35,6 +35,12 @@ class ChatFeed final : private ChannelListener {
   uint64_t get_newest_sequence() const { return newest_sequence_; }
   // The message as a ServerFrame field, or null if it is not among the recent ones.
   const std::string* find_encoded_message(uint64_t sequence) const;
+  // Requires that find_encoded_message() finds the message.
+  MonotonicTime get_receive_time(uint64_t sequence) const {
+    return recent_messages_[recent_messages_.size() - 1 - (newest_sequence_ - sequence)]
+        .receive_time;
+  }
+  bool is_broadcast() const { return is_broadcast_(subscribers_.size()); }
 
  private:
   friend class ChatHub;

@@ -48,7 +48,7 @@ ClientConnection::ClientConnection(uint64_t id, std::unique_ptr<Connection> tran
       context_(context),
       owner_(owner),
       transport_(std::move(transport)),
-      input_budget_(get_input_rate(context.settings), 5s),
+      input_budget_(Duration(1s) / get_input_rate(context.settings), 5s),
       receive_time_(context.loop.get_time()),
       send_time_(receive_time_),
       liveness_timer_(context.loop, [this] { check_liveness(); }) {

@@ -4,9 +4,9 @@
 #include <optional>
 #include <string>
 
+#include "common/token_bucket.h"
 #include "gateway/gateway_context.h"
 #include "gateway/session.h"
-#include "gateway/token_bucket.h"
 #include "net/network.h"
 
 namespace subspace {
@@ -78,7 +78,7 @@ class ClientConnection final : private ConnectionHandler, private FrameSender {
   bool is_welcomed_ = false;
   bool has_unsent_addresses_ = false;
   bool is_reading_paused_ = false;
-  TokenBucket input_budget_;
+  TokenBucket<MonotonicTime> input_budget_;
   std::optional<Congestion> congestion_;
   uint64_t received_bytes_ = 0;
   MonotonicTime receive_time_;

@@ -21,7 +21,7 @@ PlayerSession::PlayerSession(GatewayContext& context, ClientConnection& connecti
                                    .initial_subspace = context.directory.get_most_populated(),
                                    .requires_reconnection = requires_reconnection},
                                   *this)),
-      read_budget_(context.settings.max_reads_per_second(), 10s),
+      read_budget_(Duration(1s) / context.settings.max_reads_per_second(), 10s),
       reads_(
           context, connection, player, *link_,
           [this](uint64_t request_id, const v1::Reply& reply) { send_reply(request_id, reply); }),

@@ -69,7 +69,7 @@ class PlayerSession final : public Session, private PlayerListener, private View
 
   std::unique_ptr<PlayerLink> link_;
   HashMap<CallId, SubmittedRequest> submitted_requests_;
-  TokenBucket read_budget_;
+  TokenBucket<MonotonicTime> read_budget_;
   ReadQueue reads_;
   JoinedChannels channels_;
   size_t unanswered_join_count_ = 0;

@@ -27,6 +27,24 @@ GatewayServices::GatewayServices(NodeContext& node, const UniverseRules& rules,
   shards.set_directory_listener(&directory);
 }
 
+std::vector<std::pair<const char*, const WaitHistogram*>> GatewayServices::list_waits() const {
+  const GatewayStatistics& statistics = gateway.get_statistics();
+  const DeliveryWaits& deliveries = views.get_delivery_waits();
+  return {
+      {"update_ack", &statistics.update_ack},
+      {"update_delivery", &deliveries.update_delivery},
+      {"replay", &deliveries.replay},
+      {"correction", &deliveries.correction},
+      {"command", &statistics.command},
+      {"read", &statistics.read},
+      {"landing", &statistics.landing},
+      {"login", &statistics.login},
+      {"chat", &statistics.chat},
+      {"chat_delivery", &statistics.chat_delivery},
+      {"chat_broadcast", &statistics.chat_broadcast},
+  };
+}
+
 void GatewayServices::apply_topology(const internal::Topology& topology, NodeId local_node) {
   std::vector<std::string> addresses;
   for (const internal::NodeRecord& record : topology.nodes()) {

@@ -17,6 +17,7 @@ struct GatewayServices {
   GatewayServices(NodeContext& node, const UniverseRules& rules, ControlChannel& channel);
 
   void apply_topology(const internal::Topology& topology, NodeId local_node);
+  std::vector<std::pair<const char*, const WaitHistogram*>> list_waits() const;
 
   RequestValidator validator;
   SubspaceDirectory directory;

@@ -12,6 +12,9 @@
 
 namespace subspace {
 
+// An update that arrives this long after the viewer has passed its stamp is a correction.
+inline constexpr Milliseconds kMinCorrectionAge = 2s;
+
 struct HeldAttributes : boost::intrusive_ref_counter<HeldAttributes, boost::thread_unsafe_counter> {
   // A v1::VesselAttributes.
   std::string encoded;
@@ -59,6 +62,8 @@ struct HeldVersion {
   ClusterTime pair_time;
   HeldAttributesPtr attributes;
   Motion motion;
+  // The minimum unless a feed reported the version as a write.
+  mutable MonotonicTime write_arrival_time = MonotonicTime::min();
 };
 
 using HeldVersionPtr = boost::intrusive_ptr<const HeldVersion>;

@@ -117,10 +117,20 @@ void PlayerViewer::append_output(UniverseTime time, std::string& frame) {
     assembly_->get_schedule().advance_survey(time, time + (now - frame_log_time_) * 3 / 2);
   update_view();
   if (is_landing_pending_) stage_landing(time);
+  if (context_.frame_sampler.should_sample()) sample_delivery_waits();
   context_.statistics.delivery_count += writer_.append_output(time, frame);
   is_frame_requested_ = false;
   schedule_wake();
   frame_log_time_ = now;
+}
+
+void PlayerViewer::sample_delivery_waits() {
+  if (!assembly_ || is_warping_) return;
+  const UniverseTime time = clock_.get_time(context_.clock.get_time());
+  writer_.visit_updates([&](const HeldVersion& version) {
+    if (!assembly_->is_near(version.vessel)) return;
+    context_.delivery_waits.add_sample(version, time, context_.loop.get_time());
+  });
 }
 
 void PlayerViewer::update_view() {

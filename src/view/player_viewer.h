@@ -48,6 +48,7 @@ class PlayerViewer final : public Viewer, private RefreshSchedule::Owner {
   void stage_changes(UniverseTime time);
   v1::ViewStatus get_status(UniverseTime time) const;
   void update_prepared_landing();
+  void sample_delivery_waits();
 
   void on_due_earlier() override;
   UniverseTime get_player_time() const override { return host_.get_time(); }

@@ -30,8 +30,8 @@ constexpr Milliseconds kMinCrowdedDuration = 4s;
 constexpr uint32_t kCrowdLimitFactor = 64;
 constexpr uint32_t kMaxMemberLimit = 1 << 20;
 // Limits the queries that a focus can cause by jumping with every update.
-constexpr Milliseconds kAcquisitionCost = 250ms;
-constexpr Milliseconds kMaxAcquisitionDebt = 4s;
+constexpr Milliseconds kAcquisitionInterval = 250ms;
+constexpr Milliseconds kAcquisitionBurst = 4s;
 
 }  // namespace
 
@@ -39,7 +39,8 @@ SceneLease::SceneLease(ViewContext& context, RefreshSchedule& schedule)
     : context_(context),
       scene_waiter_([&schedule] { schedule.request_refresh(); }),
       successor_waiter_([&schedule] { schedule.request_refresh(); }),
-      member_limit_(2 * context.settings.max_view_size()) {}
+      member_limit_(2 * context.settings.max_view_size()),
+      acquisition_budget_(kAcquisitionInterval, kAcquisitionBurst) {}
 
 bool SceneLease::adopt_successor() {
   if (!successor_ || !context_.subscriptions.is_loaded(*successor_)) return false;
@@ -92,12 +93,12 @@ Separation SceneLease::measure_offset(const Subscription& scene, const MotionSam
 }
 
 void SceneLease::acquire_successor(const MotionSample& focus) {
-  if (acquisition_debt_ > focus.time + kMaxAcquisitionDebt) {
+  if (acquisition_budget_.is_exhausted(focus.time)) {
     SUBSPACE_COUNT_PATH("scene_acquisition_delayed");
     due_time_ = focus.time;
     return;
   }
-  acquisition_debt_ = std::max(acquisition_debt_, focus.time) + kAcquisitionCost;
+  acquisition_budget_.consume_tokens(1, focus.time);
 
   const Motion centre = make_coasting_motion(context_.system, focus);
   update_member_limit(centre, focus.time);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "common/token_bucket.h"
 #include "view/view_context.h"
 
 namespace subspace {
@@ -42,8 +43,7 @@ class SceneLease {
   // Doubles whenever a crowded scene proves too small.
   uint32_t member_limit_;
   UniverseTime acquired_at_;
-  // A token bucket: the time at which it is full again.
-  UniverseTime acquisition_debt_ = kDistantPast;
+  TokenBucket<UniverseTime> acquisition_budget_;
   bool prefers_short_scene_ = false;
   bool covers_focus_ = false;
   UniverseTime due_time_ = kDistantPast;

@@ -140,6 +140,7 @@ void VesselCache::apply_write(HeldVessel& vessel, const RunHeader& run, Monotoni
   timeline.add_successor(run.first_sequence, run.time);
   const bool is_event = !decoded_.empty() && decoded_[0]->is_event;
   if (!decoded_.empty()) {
+    decoded_[0]->write_arrival_time = now;
     if (timeline.is_full()) timeline.evict_versions(now);
     timeline.add_head(decoded_[0], run.first_sequence,
                       now + (now < vessel.trailed_until ? kFetchedRetention : kLiveRetention));

@@ -1,12 +1,6 @@
 #include "view/vessel_cursor.h"
 
 namespace subspace {
-namespace {
-
-// An update that arrives this long after the viewer has passed its stamp is a correction.
-constexpr Milliseconds kMinCorrectionAge = 2s;
-
-}  // namespace
 
 VesselCursor::VesselCursor(HeldVessel& vessel, RefreshSchedule& schedule)
     : schedule_(schedule),

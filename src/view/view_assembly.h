@@ -41,6 +41,10 @@ class ViewAssembly {
   const CursorSummary& get_summary() const { return summary_; }
   bool is_assembled() const { return landing_ && landing_->is_assembled; }
 
+  bool is_near(VesselId vessel) {
+    const Candidate* candidate = candidates_.find_candidate(vessel);
+    return candidate != nullptr && candidate->is_prompt();
+  }
   bool has_pair_change() const { return candidates_.has_pair_change(); }
   void stage_changes(ViewWriter& writer, bool allows_pair_changes) {
     candidates_.stage_changes(writer, allows_pair_changes);

@@ -2,6 +2,7 @@
 
 #include "subspace/v1/settings.pb.h"
 #include "view/barrier_batcher.h"
+#include "view/delivery_waits.h"
 #include "view/wake_queue.h"
 
 namespace subspace {
@@ -25,6 +26,7 @@ struct ViewContext {
   const v1::Settings& settings;
   const SolarSystem& system;
   ViewStatistics statistics;
+  WaitSampler frame_sampler;
   FeedSet feeds;
   VesselCache cache;
   Subscriptions subscriptions;
@@ -32,6 +34,7 @@ struct ViewContext {
   WakeQueue wake_queue;
   // Notified when FeedSet::is_complete() changes.
   Signal completeness_signal;
+  DeliveryWaits delivery_waits;
 };
 
 }  // namespace subspace

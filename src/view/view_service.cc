@@ -83,6 +83,10 @@ void ViewService::list_versions(const v1::ListVersions& request, ReplyCallback o
 
 bool ViewService::is_complete() const { return components_->context.feeds.is_complete(); }
 
+const DeliveryWaits& ViewService::get_delivery_waits() const {
+  return components_->context.delivery_waits;
+}
+
 ViewStatistics ViewService::get_statistics() const {
   ViewContext& context = components_->context;
   ViewStatistics statistics = context.statistics;

@@ -8,6 +8,7 @@
 #include "orbit/solar_system.h"
 #include "subspace/v1/request.pb.h"
 #include "subspace/v1/settings.pb.h"
+#include "view/delivery_waits.h"
 #include "view/view_statistics.h"
 #include "view/viewer.h"
 
@@ -39,6 +40,7 @@ class ViewService {
   // False while some shard has no current feed, which makes every view incomplete.
   bool is_complete() const;
   ViewStatistics get_statistics() const;
+  const DeliveryWaits& get_delivery_waits() const;
 
  private:
   struct Components;

@@ -33,6 +33,12 @@ class ViewWriter {
 
   bool has_versions() const { return !changes_.empty() || !tracked_.empty(); }
   bool has_output() const { return has_view_update() || !tracked_.empty(); }
+  // Visits the pending updates of vessels that the connection already has.
+  void visit_updates(auto visit) const {
+    for (const auto& [sent, next] : changes_) {
+      if (sent && next && !next->is_event) visit(*next);
+    }
+  }
   // Returns the number of versions written.
   size_t append_output(UniverseTime time, std::string& frame);
 

@@ -1,0 +1,20 @@
+#include "view/delivery_waits.h"
+
+#include "view/held_version.h"
+
+namespace subspace {
+
+void DeliveryWaits::add_sample(const HeldVersion& version, UniverseTime viewer_time,
+                               MonotonicTime now) {
+  const Milliseconds age = viewer_time - version.stamp;
+  const bool is_live = version.write_arrival_time != MonotonicTime::min();
+  if (age > kMinCorrectionAge) {
+    if (is_live) correction.add_sample(now - version.write_arrival_time, WaitSampler::kPeriod);
+  } else if (is_live && version.write_arrival_time + age >= now) {
+    update_delivery.add_sample(age, WaitSampler::kPeriod);
+  } else {
+    replay.add_sample(age, WaitSampler::kPeriod);
+  }
+}
+
+}  // namespace subspace
