@@ -4,12 +4,14 @@
 
 #include "model/version.h"
 #include "shard/record_codec.h"
+#include "shard/update_codec.h"
 
 namespace subspace {
 namespace {
 
 // An update with a typical payload fits, so encoding it allocates once.
 constexpr size_t kInitialCommandCapacity = 300;
+constexpr size_t kUpdateIndex = 0;
 
 }  // namespace
 
@@ -45,7 +47,12 @@ std::string encode_command(const Origin& origin, const Command& command) {
   output.reserve(kInitialCommandCapacity);
   append_record(output, kShardFormatVersion);
   append_record(output, origin);
-  append_record(output, command);
+  if (const auto* update = std::get_if<kUpdateIndex>(&command)) {
+    append_record(output, kUpdateIndex);
+    append_update_command(output, *update);
+  } else {
+    append_record(output, command);
+  }
   return output;
 }
 
@@ -58,8 +65,12 @@ Status check_command_version(std::string_view input) {
 }
 
 bool decode_command(std::string_view input, Origin& origin, Command& command) {
-  return input.starts_with(static_cast<char>(kShardFormatVersion)) &&
-         decode_record(input.substr(1), origin, command);
+  if (!input.starts_with(static_cast<char>(kShardFormatVersion))) return false;
+  ByteReader reader(input.substr(1));
+  origin = {reader.read_varint(), reader.read_varint()};
+  input = reader.get_remainder();
+  if (!input.starts_with(char{kUpdateIndex})) return decode_record(input, command);
+  return decode_update_command(input.substr(1), command.emplace<kUpdateIndex>());
 }
 
 }  // namespace subspace

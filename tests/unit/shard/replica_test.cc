@@ -14,12 +14,32 @@ TEST_F(FormatTest, UpdateCommandHasDocumentedLayout) {
   const std::string encoded = encode_command(
       {1, 2}, UpdateCommand{{PlayerId(3), 4, 5}, 6, {VesselId(300), 7, 8, motion, 9, "xy"}});
   EXPECT_EQ(encoded,
-            "\x01\x01\x02\x00\x03\x04\x05\x06\xac\x02\x07\x08"
-            "\x01\x02\x04\x06\x08\x0a\x0c\x0e\x10\x12\x04\x01\x09\x02xy"sv);
+            "\x01\x01\x02\x00\x00\x10\x00\x00\x00\x00\x00\x00\x03\x04\x05\x06\x2c\x01\x07\x08"
+            "\xff\x01\x02\x03\x04\x05\x06\x07\x08\x09\x04\x01\x09\x02xy"sv);
   for (size_t size = 0; size <= encoded.size(); ++size) {
     Origin origin;
     Command command;
     EXPECT_EQ(decode_command({encoded.data(), size}, origin, command), size == encoded.size());
+  }
+}
+
+TEST_F(FormatTest, UpdateCommandKeepsIntegersOfEveryWidth) {
+  for (int shift = 0; shift < 64; ++shift) {
+    const int64_t lowest = INT64_MIN >> shift;
+    const uint64_t highest = UINT64_MAX >> shift;
+    const Motion motion{UniverseTime(~lowest),
+                        {lowest, ~lowest, lowest / 3},
+                        {lowest, lowest, lowest},
+                        {INT32_MIN, INT32_MAX, -129}};
+    const UpdateCommand expected{{PlayerId(highest), highest, highest / 3},
+                                 highest,
+                                 {VesselId(highest), highest, highest, motion, highest, "payload"}};
+    const std::string encoded = encode_command({highest, 2}, expected);
+    Origin origin;
+    Command command;
+    ASSERT_TRUE(decode_command(encoded, origin, command));
+    EXPECT_EQ(encode_record(origin, std::get<UpdateCommand>(command)),
+              encode_record(Origin{highest, 2}, expected));
   }
 }
 

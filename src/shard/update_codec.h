@@ -1,0 +1,14 @@
+#pragma once
+
+#include "shard/command.h"
+
+// The body of an UpdateCommand; see docs/shard-records.md. All sizes precede the integers, so
+// unlike varints these are decoded independently of each other and without branches.
+
+namespace subspace {
+
+void append_update_command(std::string& output, const UpdateCommand& command);
+// The payload refers to `input`. Returns false if `input` is malformed.
+[[nodiscard]] bool decode_update_command(std::string_view input, UpdateCommand& command);
+
+}  // namespace subspace
