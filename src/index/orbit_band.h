@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "common/hash_map.h"
+#include "common/prefetch.h"
 #include "index/probe.h"
 
 namespace subspace {
@@ -44,6 +45,11 @@ class BandTable {
 
   size_t get_size() const { return bands_.size(); }
   VesselId get_vessel(size_t index) const { return rows_[index].vessel; }
+
+  void prefetch_band(VesselId vessel) const {
+    if (const auto entry = indexes_.find(vessel); entry != indexes_.end())
+      prefetch_object(&bands_[entry->second]);
+  }
 
   // A new entry has an empty band.
   Entry find_or_insert(VesselId vessel) {
