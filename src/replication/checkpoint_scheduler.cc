@@ -3,12 +3,15 @@
 #include "replication/replica_group.h"
 
 namespace subspace {
+namespace {
+
+constexpr int kEmptyCycleDivisor = 10;
+
+}  // namespace
 
 CheckpointScheduler::CheckpointScheduler(ReplicaHostContext& host)
     : host_(host), step_timer_(host.loop, [this] { run_step(); }), scope_(host.loop) {
-  // The first cycle is empty and of random length, so nodes that share a disk flush at other times.
-  step_timer_.start(
-      Duration(host.loop.generate_random() % host.options.checkpoint_interval.count()));
+  step_timer_.start(host.options.checkpoint_interval / kEmptyCycleDivisor);
 }
 
 void CheckpointScheduler::request_cycle(Task on_done) {
@@ -21,9 +24,18 @@ void CheckpointScheduler::start_cycle() {
   current_requests_ = std::exchange(next_requests_, {});
   first_needed_segment_ = host_.log->get_current_segment();
   remaining_shards_ = host_.list_groups();
-  step_interval_ = host_.options.checkpoint_interval / (std::ssize(remaining_shards_) + 1);
+  step_interval_ = choose_cycle_duration() / (std::ssize(remaining_shards_) + 1);
   next_step_time_ = host_.loop.get_time();
   schedule_step();
+}
+
+// Cycles without groups are short, so that a first checkpoint is not late. The first cycle with
+// groups has a random length, so that nodes that share a disk flush at different times.
+Duration CheckpointScheduler::choose_cycle_duration() {
+  const Duration interval = host_.options.checkpoint_interval;
+  if (remaining_shards_.empty()) return interval / kEmptyCycleDivisor;
+  if (std::exchange(has_had_groups_, true)) return interval;
+  return interval * static_cast<int64_t>(10 + host_.loop.generate_random() % 90) / 100;
 }
 
 void CheckpointScheduler::schedule_step() {

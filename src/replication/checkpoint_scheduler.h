@@ -19,6 +19,7 @@ class CheckpointScheduler {
 
  private:
   void start_cycle();
+  Duration choose_cycle_duration();
   void schedule_step();
   void run_step();
   void finish_cycle();
@@ -26,6 +27,7 @@ class CheckpointScheduler {
   ReplicaHostContext& host_;
   SegmentNumber first_needed_segment_;
   std::vector<ShardId> remaining_shards_;
+  bool has_had_groups_ = false;
   Duration step_interval_{};
   MonotonicTime next_step_time_;
   std::vector<Task> current_requests_;

@@ -87,7 +87,7 @@ void StateMachineDriver::propose_entry() {
   if (!pending_commands_.empty()) data = std::make_shared<const std::string>(pending_commands_);
   SUBSPACE_CHECK(raft_.propose(std::move(data), host_.clock.get_time()));
   pending_commands_.clear();
-  if (pending_commands_.capacity() > host_.options.max_entry_bytes / 16) {
+  if (pending_commands_.capacity() > host_.options.max_entry_bytes / 4) {
     pending_commands_.shrink_to_fit();
   }
   is_entry_due_ = false;
