@@ -18,6 +18,7 @@ struct PackedRow {
 };
 
 constexpr double kCellCount = 256;
+constexpr size_t kCacheLineBytes = 64;
 
 // Monotonic in `value`, so ranges that overlap also overlap as cells.
 uint8_t find_cell(double value, double low, double high) {
@@ -61,6 +62,13 @@ void append_packed_leaf(std::string& output, const KdNode& leaf, const SegmentAr
     }
     row.entry_bytes = static_cast<uint8_t>(output.size() - entry_offset);
     std::memcpy(&output[rows_offset + index * sizeof(row)], &row, sizeof(row));
+  }
+}
+
+void PackedLeaf::prefetch_bounds() const {
+  for (size_t offset = 0; offset <= leaf_.entry_count * sizeof(PackedRow);
+       offset += kCacheLineBytes) {
+    __builtin_prefetch(&bytes_[offset]);
   }
 }
 

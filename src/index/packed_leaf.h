@@ -19,6 +19,7 @@ class PackedLeaf {
   // `bytes` starts with the output of append_packed_leaf() for `leaf`.
   PackedLeaf(const KdNode& leaf, std::string_view bytes) : leaf_(leaf), bytes_(bytes) {}
 
+  void prefetch_bounds() const;
   void append_all_entries(EntryPointers& output, DecodedEntries& storage) const;
   // Appends at least the entries that overlap `interval` and `distance`, and whose axis is only in
   // boxes for which may_meet_axes(low corner, high corner) holds.

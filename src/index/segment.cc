@@ -151,12 +151,13 @@ void Segment::append_candidates(const Tube& query, const Probe& probe, EntryPoin
     const auto leaves = search.find_leaves(tree.root);
     for (size_t leaf_index = 0; leaf_index < leaves.size(); ++leaf_index) {
       const KdNode& leaf = *leaves[leaf_index];
+      const KdNode& upcoming = *leaves[std::min(leaf_index + 2, leaves.size() - 1)];
       if (mapping_) {
+        PackedLeaf(upcoming, packed_leaves_.substr(upcoming.link)).prefetch_bounds();
         search.append_packed_candidates(leaf, packed_leaves_.substr(leaf.link), output, storage);
         continue;
       }
       const std::vector<KeyBlock>& blocks = arrays_.blocks;
-      const KdNode& upcoming = *leaves[std::min(leaf_index + 2, leaves.size() - 1)];
       visit_selected_rows(
           leaf.entry_count,
           [&](size_t index) {
