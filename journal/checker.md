@@ -108,3 +108,12 @@ docs/guarantees.md lists what remains unchecked. The new checks had these false 
 - A two-vessel write waits for the horizon, and so does tracking while a view is incomplete.
 - A stamp from before a login can be invalid: the account was new, or its clock had stopped.
 - A vessel that cleanup has deleted yields nothing when it is tracked again.
+
+They also found two bugs in the server:
+
+- **A launch appeared up to 750 ms late** (9 of 250 seeds). If its stamp was a few milliseconds ahead of a
+  viewer, the gateway took it for an approach by motion, which waits for a survey. The gateway now surveys
+  at the stamp. `ViewerTest.ShowsALaunchPromptlyOnceItsStampIsReached` covers it.
+- **A view stated a cut distance of 56 m, with members at 81 m** (1 of 60 seeds). The focus had moved by a
+  step that was negligible for the old reach of 7.7 km, and the same selection shrank the reach. That code
+  was rewritten meanwhile, and 500 runs on the new code have not shown it. No unit test covers it.

@@ -139,3 +139,13 @@ the server's figure, and cannot tell growth by a removal from growth by motion. 
 lower bound on the true cut distance over the last second from its own positions, and requires every
 vessel that stayed within 99% of it. The allowed lag had also been 6 s of universe time, not 1 s: 1.5 s
 times `max_view_warp_rate`, at any rate.
+
+### Changes made during the work on speed
+
+| change | commit | verdict |
+|---|---|---|
+| The meter spaces coalesced updates within the two stamps around them | 4aaae71 | Sound: none can be older than the previous version |
+| The meter does not time skipped updates past `exact_retention_ms` | e27f58c | Sound; a retained keyframe that replay skips there is no longer timed |
+| A replication round may send four batches, not two | c796d68 | A looser cost bound that follows a new design; the bound on syncs is tighter |
+| A feed cover may have one more node on four machines | 5c09f16 | A looser cost bound that follows a new placement; no guarantee depends on it |
+| The test of definition entropy is deleted | 4d13b37 | It went with the optimization that it tested |

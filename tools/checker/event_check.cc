@@ -46,10 +46,7 @@ void check_cargo(const Vessel& vessel, const Version& event, const v1::VesselAtt
   const v1::VesselAttributes& after = event.message->attributes();
   const Cargo change = get_cargo_change(before, after);
   const auto requests_change = [&](const SentRequest* sent) {
-    const bool is_candidate = event.write != nullptr && event.write->is_acknowledged()
-                                  ? sent == event.write
-                                  : !sent->is_refused;
-    return is_candidate && get_write_kind(sent->content) == event.kind &&
+    return !sent->is_refused && get_write_kind(sent->content) == event.kind &&
            get_requested_change(sent->content, vessel.id) == change;
   };
   bool is_valid = change.empty();
@@ -57,7 +54,10 @@ void check_cargo(const Vessel& vessel, const Version& event, const v1::VesselAtt
     is_valid = vessel.initial == nullptr || change == add_goods({}, vessel.initial->cargo());
   } else if (event.kind == v1::WRITE_KIND_TRADE || event.kind == v1::WRITE_KIND_SEPARATE ||
              event.kind == v1::WRITE_KIND_GRANT_GOODS) {
-    is_valid = event.write == nullptr || std::ranges::any_of(vessel.requests, requests_change);
+    is_valid = event.write == nullptr ||
+               (event.write->is_acknowledged()
+                    ? requests_change(static_cast<const SentRequest*>(event.write))
+                    : std::ranges::any_of(vessel.requests, requests_change));
   }
   // A quantity that went below zero has wrapped around.
   constexpr uint64_t kMaxQuantity = ~uint64_t{0} << 48;
