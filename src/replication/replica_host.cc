@@ -183,9 +183,11 @@ class MultiRaftHost final : public ReplicaHost, ReplicaHostContext, PeerHandler 
   void request_round() override { rounds_.request_round(); }
 
   void run_round() {
-    log->delay_syncs(rounds_.get_sync_delay());
+    const uint64_t entry_count = counters.proposed_entries;
     for (const auto& [shard, group] : groups_) group->propose_entry();
+    if (counters.proposed_entries > entry_count) rounds_.record_entries(network.get_local_node());
     outbox.send_batches();
+    log->delay_syncs(rounds_.get_sync_delay());
   }
 
   void schedule_group(ShardId shard) override {
@@ -197,11 +199,11 @@ class MultiRaftHost final : public ReplicaHost, ReplicaHostContext, PeerHandler 
   void run_scheduled_groups() {
     running_shards_.swap(scheduled_shards_);
     scheduled_shards_.clear();
-    log->delay_syncs(rounds_.get_sync_delay());
     for (const ShardId shard : running_shards_) {
       if (ReplicaGroup* group = find_group(shard)) group->execute_output();
     }
     if (outbox.send_urgent_batches()) request_round();
+    log->delay_syncs(rounds_.get_sync_delay());
 
     const size_t guaranteed_bytes = options.apply_slice_bytes / kGuaranteedSliceDivisor;
     size_t remaining_bytes = options.apply_slice_bytes;
@@ -250,6 +252,8 @@ class MultiRaftHost final : public ReplicaHost, ReplicaHostContext, PeerHandler 
       const ShardId shard(reader.read_big_endian<uint16_t>());
       SUBSPACE_ASSIGN_OR_RETURN(RaftMessage message, decode_raft_message(sender, reader));
       if (ReplicaGroup* group = find_group(shard)) {
+        const auto* append = std::get_if<AppendRequest>(&message.body);
+        if (append && !append->entries.empty()) rounds_.record_entries(sender);
         group->on_message(std::move(message));
       } else if (const auto* request = std::get_if<RecoveryRequest>(&message.body)) {
         outbox.add_message(shard, {sender, Term(), RecoveryResponse{request->nonce}},

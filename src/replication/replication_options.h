@@ -20,8 +20,8 @@ struct ReplicationOptions {
   // round_interval; after an idle period, up to max_round_burst start without delay.
   Duration round_interval = 8ms;
   int max_round_burst = 8;
-  // No sync starts this soon after a multiple of round_interval. Later entries need a second sync.
-  Duration sync_delay = 2ms;
+  // How far into a round a sync may wait for entries. Later ones need a second sync.
+  Duration sync_delay = 5ms;
   Duration read_barrier_timeout = 1s;
   size_t max_read_barriers = 65536;  // per group
 

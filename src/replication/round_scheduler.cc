@@ -3,6 +3,12 @@
 #include <algorithm>
 
 namespace subspace {
+namespace {
+
+// A leader is expected in a round if it sent entries in one of this many rounds before it.
+constexpr int64_t kBusyRoundCount = 2;
+
+}  // namespace
 
 RoundScheduler::RoundScheduler(EventLoop& loop, const ClusterClock& clock,
                                const ReplicationOptions& options, Task run_round)
@@ -20,6 +26,10 @@ void RoundScheduler::request_round() {
 }
 
 Duration RoundScheduler::get_sync_delay() const {
+  const auto is_awaited = [round = get_round_number()](const auto& entry) {
+    return entry.second < round && entry.second >= round - kBusyRoundCount;
+  };
+  if (std::ranges::none_of(last_rounds_, is_awaited)) return Duration::zero();
   return std::max(options_.sync_delay - get_phase(), Duration::zero());
 }
 

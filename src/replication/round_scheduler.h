@@ -1,6 +1,9 @@
 #pragma once
 
+#include <boost/container/flat_map.hpp>
+
 #include "cluster/cluster_clock.h"
+#include "common/ids.h"
 #include "common/timer.h"
 #include "replication/replication_options.h"
 
@@ -16,11 +19,14 @@ class RoundScheduler {
 
   void request_round();
 
-  // How long a sync should wait for the entries that other leaders are sending in this round.
+  // `leader`, which may be the local node, has sent entries.
+  void record_entries(NodeId leader) { last_rounds_[leader] = get_round_number(); }
+  // How long a sync should wait for the busy leaders whose entries of this round have not arrived.
   Duration get_sync_delay() const;
 
  private:
   Duration get_phase() const { return clock_.get_precise_time() % options_.round_interval; }
+  int64_t get_round_number() const { return clock_.get_precise_time() / options_.round_interval; }
   void start_round();
 
   EventLoop& loop_;
@@ -28,6 +34,7 @@ class RoundScheduler {
   const ReplicationOptions& options_;
   Task run_round_;
   MonotonicTime next_token_time_;
+  boost::container::flat_map<NodeId, int64_t> last_rounds_;
   Timer timer_;
 };
 

@@ -52,12 +52,17 @@ Duration WriteAheadLog::get_sync_age() const {
   return sync_start_time_ ? loop_.get_time() - *sync_start_time_ : Duration::zero();
 }
 
-void WriteAheadLog::schedule_sync() {
-  if (is_sync_pending_ || next_callbacks_.empty()) return;
-  is_sync_pending_ = true;
-  const Duration delay = earliest_sync_time_ - loop_.get_time();
+void WriteAheadLog::delay_syncs(Duration delay) {
+  earliest_sync_time_ = loop_.get_time() + delay;
+  if (!sync_timer_.is_running()) return;
   if (delay > Duration::zero()) return sync_timer_.start(delay);
-  scope_.post([this] { start_sync(); });
+  sync_timer_.stop();
+  start_sync();
+}
+
+void WriteAheadLog::schedule_sync() {
+  if (sync_start_time_ || sync_timer_.is_running() || next_callbacks_.empty()) return;
+  sync_timer_.start(std::max(earliest_sync_time_ - loop_.get_time(), Duration::zero()));
 }
 
 void WriteAheadLog::start_sync() {
@@ -89,7 +94,6 @@ void WriteAheadLog::finish_sync(const StatusOr<SegmentNumber>& segment,
   current_segment_ = *segment;
   sync_start_time_.reset();
   for (Task& on_durable : callbacks) on_durable();
-  is_sync_pending_ = false;
   schedule_sync();
 }
 

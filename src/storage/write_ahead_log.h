@@ -42,8 +42,9 @@ class WriteAheadLog {
   // Calls `on_durable` once all bytes appended so far are synced. Callbacks run in order, and never
   // before this returns.
   void commit(Task on_durable);
-  // A sync that is requested within the next `delay` starts at its end, so that it covers more.
-  void delay_syncs(Duration delay) { earliest_sync_time_ = loop_.get_time() + delay; }
+  // No sync starts within the next `delay`, so that it covers more. Replaces any earlier delay;
+  // zero starts a waiting sync at once.
+  void delay_syncs(Duration delay);
 
   // Bytes appended from now on go to this segment or a later one.
   SegmentNumber get_current_segment() const { return current_segment_; }
@@ -76,7 +77,7 @@ class WriteAheadLog {
   std::string next_record_;
   std::shared_ptr<std::string> syncing_record_ = std::make_shared<std::string>();
   std::vector<Task> next_callbacks_;
-  bool is_sync_pending_ = false;  // scheduled or in progress
+
   MonotonicTime earliest_sync_time_;
   std::optional<MonotonicTime> sync_start_time_;
   size_t syncing_bytes_ = 0;
