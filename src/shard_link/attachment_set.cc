@@ -1,7 +1,6 @@
 #include "shard_link/attachment_set.h"
 
 #include "shard/channel_key.h"
-#include "shard_link/population.h"
 
 namespace subspace {
 namespace {
@@ -22,8 +21,9 @@ void send_detach(PeerNetwork& network, NodeId node, const link::Header& header) 
 void AttachmentSet::attach_gateway(NodeId node, const link::Header& header,
                                    const link::Attach& request) {
   Attachment attachment{{network_, node, Service::kShardClient, header}, progress_.index};
-  link::Attached snapshot{
-      .progress = progress_, .population = population_, .events = shard_.get_events()};
+  link::Attached snapshot{.progress = progress_,
+                          .population = {population_.begin(), population_.end()},
+                          .events = shard_.get_events()};
   const PlayerTables& players = shard_.get_players();
   for (const link::Claim& claim : request.claims) {
     const Account* account = players.accounts.find(claim.player);
@@ -36,22 +36,22 @@ void AttachmentSet::attach_gateway(NodeId node, const link::Header& header,
     }
   }
   attachment.writer.append_leader_message(std::move(snapshot));
-  attachments_by_gateway_.erase(header.gateway_id);
-  attachments_by_gateway_.emplace(header.gateway_id, std::move(attachment));
+  attachments_by_gateway_[header.gateway_id] = std::make_unique<Attachment>(std::move(attachment));
 }
 
 Attachment* AttachmentSet::find_attachment(const link::Header& header) {
   const auto entry = attachments_by_gateway_.find(header.gateway_id);
   const bool is_current =
-      entry != attachments_by_gateway_.end() && entry->second.writer.get_header() == header;
-  return is_current ? &entry->second : nullptr;
+      entry != attachments_by_gateway_.end() && entry->second->writer.get_header() == header;
+  return is_current ? entry->second.get() : nullptr;
 }
 
 void AttachmentSet::detach_gateway(uint64_t gateway_id) {
-  if (auto entry = attachments_by_gateway_.extract(gateway_id)) {
-    entry.mapped().writer.append_leader_message(link::Detach{});
-    entry.mapped().writer.send_frame();
-  }
+  const auto entry = attachments_by_gateway_.find(gateway_id);
+  if (entry == attachments_by_gateway_.end()) return;
+  entry->second->writer.append_leader_message(link::Detach{});
+  entry->second->writer.send_frame();
+  attachments_by_gateway_.erase(entry);
 }
 
 void AttachmentSet::detach_all_gateways() {
@@ -59,8 +59,10 @@ void AttachmentSet::detach_all_gateways() {
 }
 
 void AttachmentSet::forget_node(NodeId node) {
-  std::erase_if(attachments_by_gateway_,
-                [&](const auto& entry) { return entry.second.writer.get_peer() == node; });
+  for (auto entry = attachments_by_gateway_.begin(); entry != attachments_by_gateway_.end();) {
+    entry =
+        entry->second->writer.get_peer() == node ? attachments_by_gateway_.erase(entry) : entry + 1;
+  }
 }
 
 void AttachmentSet::subscribe(Attachment& attachment, const link::Subscribe& request) {
@@ -77,10 +79,10 @@ void AttachmentSet::subscribe(Attachment& attachment, const link::Subscribe& req
 bool AttachmentSet::is_claimed(const Login& login) const {
   const auto entry = attachments_by_gateway_.find(login.origin.gateway_id);
   return entry != attachments_by_gateway_.end() &&
-         entry->second.claimed_login_ids.contains(login.login_id);
+         entry->second->claimed_login_ids.contains(login.login_id);
 }
 
-void AttachmentSet::publish_population(link::Population population) {
+void AttachmentSet::publish_population(link::FlatPopulation population) {
   link::PopulationChange change = link::compare_populations(population_, population);
   // A subspace that was entered and left between two reports must become a sync target too.
   for (const SubspaceId subspace : std::exchange(departed_subspaces_, {})) {
@@ -93,9 +95,9 @@ void AttachmentSet::publish_population(link::Population population) {
 
 void AttachmentSet::send_frames(bool includes_idle_gateways) {
   for (auto& [gateway_id, attachment] : attachments_by_gateway_) {
-    if (includes_idle_gateways || !attachment.claimed_login_ids.empty())
-      report_progress(attachment);
-    attachment.writer.send_frame();
+    if (includes_idle_gateways || !attachment->claimed_login_ids.empty())
+      report_progress(*attachment);
+    attachment->writer.send_frame();
   }
 }
 
@@ -132,7 +134,7 @@ void AttachmentSet::on_chat_message(const v1::ChatMessage& message) {
   const std::string channel_key = make_channel_key(message.channel());
   const link::LeaderMessage link_message = message;
   for (auto& [gateway_id, attachment] : attachments_by_gateway_) {
-    if (attachment.channel_keys.contains(channel_key)) append_message(attachment, link_message);
+    if (attachment->channel_keys.contains(channel_key)) append_message(*attachment, link_message);
   }
 }
 
@@ -154,13 +156,13 @@ Attachment* AttachmentSet::append_message(const Origin& origin,
                                           const link::LeaderMessage& message) {
   const auto entry = attachments_by_gateway_.find(origin.gateway_id);
   if (entry == attachments_by_gateway_.end()) return nullptr;
-  append_message(entry->second, message);
-  return &entry->second;
+  append_message(*entry->second, message);
+  return entry->second.get();
 }
 
 void AttachmentSet::broadcast_message(const link::LeaderMessage& message) {
   for (auto& [gateway_id, attachment] : attachments_by_gateway_)
-    append_message(attachment, message);
+    append_message(*attachment, message);
 }
 
 }  // namespace subspace

@@ -4,6 +4,7 @@
 
 #include "shard/shard.h"
 #include "shard_link/link_frame.h"
+#include "shard_link/population.h"
 
 namespace subspace {
 
@@ -32,7 +33,7 @@ class AttachmentSet final : public ShardListener {
 
   void subscribe(Attachment& attachment, const link::Subscribe& request);
   bool is_claimed(const Login& login) const;
-  void publish_population(link::Population population);
+  void publish_population(link::FlatPopulation population);
   // The senders whose messages have been redacted since the previous call.
   std::vector<PlayerId> take_redacted_senders() { return std::exchange(redacted_senders_, {}); }
 
@@ -59,8 +60,8 @@ class AttachmentSet final : public ShardListener {
   PeerNetwork& network_;
   const Shard& shard_;
   const link::Progress& progress_;
-  std::map<uint64_t, Attachment> attachments_by_gateway_;
-  link::Population population_;
+  boost::container::flat_map<uint64_t, std::unique_ptr<Attachment>> attachments_by_gateway_;
+  link::FlatPopulation population_;
   // Since population_ was published.
   std::vector<SubspaceId> departed_subspaces_;
   std::vector<PlayerId> redacted_senders_;

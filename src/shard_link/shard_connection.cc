@@ -3,7 +3,6 @@
 #include "common/overloaded.h"
 #include "common/path_counter.h"
 #include "shard/replies.h"
-#include "shard_link/population.h"
 
 namespace subspace {
 namespace {
@@ -151,7 +150,8 @@ void ShardConnection::complete_attachment(const link::Attached& snapshot) {
   }
   note_progress(snapshot.progress);
   players_.apply_snapshot(snapshot);
-  apply_population_change(link::compare_populations(population_, snapshot.population));
+  apply_population_change(link::compare_populations(
+      population_, {snapshot.population.begin(), snapshot.population.end()}));
   report_events(snapshot.events);
 }
 

@@ -9,6 +9,7 @@
 #include "shard_link/call_queue.h"
 #include "shard_link/channel_subscriptions.h"
 #include "shard_link/player_registry.h"
+#include "shard_link/population.h"
 
 namespace subspace {
 
@@ -78,7 +79,7 @@ class ShardConnection {
   std::vector<CallId> calls_to_retry_;
   PlayerRegistry players_;
   ChannelSubscriptions subscriptions_;
-  link::Population population_;
+  link::FlatPopulation population_;
   // Reused, so that acknowledging an update allocates nothing.
   v1::Reply update_reply_;
   TaskScope tasks_;

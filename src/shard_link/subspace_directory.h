@@ -1,11 +1,12 @@
 #pragma once
 
 #include <deque>
-#include <map>
 #include <optional>
-#include <set>
 #include <string>
 #include <utility>
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include "common/timer.h"
 #include "shard_link/listeners.h"
@@ -48,8 +49,8 @@ class SubspaceDirectory final : public DirectoryListener {
 
   EventLoop& loop_;
   const Duration retention_;
-  std::map<SubspaceId, Entry> entries_;
-  std::set<std::pair<int64_t, SubspaceId>> by_population_;
+  absl::btree_map<SubspaceId, Entry> entries_;
+  absl::btree_set<std::pair<int64_t, SubspaceId>> by_population_;
   int64_t total_population_ = 0;
   EventsByName events_;
   std::deque<std::pair<MonotonicTime, SubspaceId>> expiry_queue_;
