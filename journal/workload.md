@@ -40,6 +40,8 @@ interval, and a viewer derives one sample for each sequence number that it misse
 
 Replay and warp landings start at a moment on the server's clock. A frame's own stated time would
 leave out its whole delay, so each worker uses the least delayed frame that any of its bots received.
+That frame still states the time of a committed entry, so it is late by about one commit. At first this
+was left out, in the server's favour. The shortest round trip of an update is now added.
 
 ## Processes
 
@@ -55,10 +57,74 @@ A ramp of 1,000 logins/s on three nodes took about 45 s to get 3,000 bots in, mo
 few hundred. At 100 per node and second 1,000 bots log in without delay, but 3,000 still took 35 s or more
 while the machine was overloaded.
 
-## Where the bots are lighter than a real game
+## The bots' own CPU
 
-- Only stations, players' ships and 2% of the other imported vessels have a definition. All of them
-  would be 18 GB per replica that nothing reads. Every launch and separation has one.
-- A new login reuses the account that logged out. The other accounts exist, and stay offline.
+At 18,000 players the bots took 48 µs per received frame, which is 19 cores at full size; the aim was
+10. The guess was parsing, copies and propagation. Together those are under a tenth of the profile. The
+rest is the kernel, OpenSSL, and the first access to each of a dozen objects per connection, none of
+which survives in the cache from one frame of a bot to the next.
+
+Unrecorded runs beside 16 nodes, each row on another 32-core virtual machine, so differences under 15%
+prove little, and the changes were not measured one by one:
+
+| | players | µs per frame | p99 lag, ms |
+|---|---|---|---|
+| before | 18,000 | 48 | 1.5 |
+| TLS records without OpenSSL's connection object | 18,000 | 41 | 0.3 |
+| huge pages, a bot prefetched as one block, a poll every 0.5 ms, one CPU per worker | 18,000 | 24 to 33 | 0.4 to 0.7 |
+| prefetching from socket to client | 30,000 | 27 to 30 | 1.6 to 2.4 |
+
+The last row took the path from `recv` to the meters from 19% of the profile to 9%, which the totals
+are too noisy to show. System calls are now 57%. Of those, 18 points are the acknowledgement that `recv`
+sends for nearly every frame, because on loopback the bot's CPU also runs the server's side of it. At
+27 µs the full size needs 11 cores before recording, so the aim is missed. Not tried: multishot receives
+with io_uring (`epoll_pwait2` is 8%) and a timing wheel (the timer heap is 3%).
+
+Huge pages needed more than the allocator's option. A forked worker inherits a heap whose pages
+copy-on-write splits, so it runs on a new thread, and mimalloc must commit that thread's first segment
+at once.
+
+## An audit against the reference
+
+Measured at 18,000 players before and 30,000 after, and scaled to 60,000:
+
+| | reference | before | after |
+|---|---|---|---|
+| updates/s | 110,000 | 109,700 | 110,800 |
+| live viewers per update | 5 | 5.1 | 5.0 |
+| view size, median / p90 | 20 / 100 | 20 / 127 | 19 / 101 |
+| crossing entries | 20% | 24% | 20% |
+| warp ends/s | 500 | 483 to 519 | 511 |
+| syncs/s | 25 | 30 to 33 | 20 |
+
+Syncs come in bursts when a large group moves: another 24 s gave 53 a second. Their expected rate is 25.
+
+"A fifth of view entries" counts vessels that enter a view. For a fifth of a view's *contents* to be
+crossing, each site would need thousands of crossing vessels, and all sites more than the universe has.
+
+**Definitions.** Only 2% of the unpiloted vessels had one. If all 2,000,000 did, an import would push 18 GB
+through three logs for data that nothing reads. Now all 500,000 ships and stations have one, 4.2 GB, and
+so does everything that is launched or shed during a run, which is what disk growth depends on. Imported
+debris has none unless `debris_definition_share` is set. The contents were two random bits per byte,
+which no compressor reduces more than 4 times. They are now one random block in eight, the reference's
+bound. That halves the definitions' share of disk growth, with no change to the server.
+
+**Logins** reused the account that had just logged out, whose shard state, subspace and scene were all
+warm. Each bot now cycles through three accounts. More would take the vessels that the crossing orbits
+need, since each account owns four.
+
+**Import.** With 4 GB of definitions to generate, hash and encrypt, one operator connection was replaced
+by up to eight processes. Each runs the whole generator and draws the contents of only its own vessels.
+1,000,000 vessels take 14 to 19 s on 16 nodes. The burst showed that nodes keep their peak memory.
+
+**Waits.** Three were measured more leniently than defined: p99.9 was judged over the run and not in each
+window, a small global channel had the broadcast limit, and replay left out a commit. One was too strict:
+updates coalesced just before a pilot slowed down were spaced at the new interval, which is the probable
+cause of corrections that seemed 19 s late.
+
+## Where the bots still differ
+
+- Lighter: imported debris has no definition, and 320,000 accounts never log in.
+- Heavier: each dock or trade launches and removes a small visitor, 25 more of each a second.
 - Visits to stations skip the transfer flight. Most popular stations soon have a write from a late
   subspace, so many docks and trades end in `PARADOX`.
