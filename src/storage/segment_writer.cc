@@ -92,7 +92,7 @@ Status SegmentWriter::start_segment() {
 // Aligned writes bypass the page cache. Like its writeback, they repeat the block's earlier
 // sectors.
 Status SegmentWriter::write_record(std::string_view payload) {
-  const size_t repeated_size = buffer_.size();
+  const ptrdiff_t repeated_size = std::ssize(buffer_);
   const uint64_t write_start = end_offset_ - repeated_size;
   const std::string header = encode_log_record_header(header_.salt, end_offset_, payload);
   end_offset_ += get_log_record_size(payload.size());
@@ -104,8 +104,10 @@ Status SegmentWriter::write_record(std::string_view payload) {
   file_size_ = std::max(file_size_, write_end);
 
   buffer_.resize(write_end - write_start);
-  char* const payload_start = std::ranges::copy(header, buffer_.data() + repeated_size).out;
-  std::fill(std::ranges::copy(payload, payload_start).out, buffer_.data() + buffer_.size(), '\0');
+  auto position = buffer_.begin() + repeated_size;
+  position = std::copy_n(header.data(), header.size(), position);
+  position = std::copy_n(payload.data(), payload.size(), position);
+  std::fill(position, buffer_.end(), '\0');
   SUBSPACE_RETURN_IF_ERROR(file_->write(write_start, {buffer_.data(), buffer_.size()}));
   SUBSPACE_RETURN_IF_ERROR(file_->sync());
 
