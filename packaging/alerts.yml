@@ -69,3 +69,9 @@ groups:
         expr: increase(subspace_replicas_damaged_total[1h]) > 0
         labels: {severity: warning}
         annotations: {summary: "A replica on {{ $labels.instance }} failed a checksum; check the disk."}
+
+      - alert: SubspaceLinkRelayed
+        expr: subspace_peer_relayed_links > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} reaches {{ $value }} peers only through other nodes; its log names them."}

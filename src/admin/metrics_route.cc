@@ -38,6 +38,8 @@ void add_peer_metrics(MetricSet& metrics, const PeerMesh& mesh) {
   size_t queued_bytes = 0;
   for (const NodeId peer : connected_peers) queued_bytes += mesh.get_queued_bytes(peer);
   metrics.add_gauge("peer_links", "Connected peers", connected_peers.size());
+  metrics.add_gauge("peer_relayed_links", "Peers that are reachable only through another node",
+                    mesh.count_relayed_links());
   metrics.add_gauge("peer_queued_bytes", "Bytes waiting to be sent to peers", queued_bytes);
   metrics.add_counter("peer_sent_frames", "Frames to peers", peers.frames_sent);
   metrics.add_counter("peer_received_frames", "Frames from peers", peers.frames_received);

@@ -10,6 +10,8 @@ namespace {
 // Each wait is drawn from 0.5 to 1.5 times these.
 constexpr Duration kRedialDelay = 100ms;
 constexpr Duration kFallbackDialDelay = 600ms;
+// Long enough for a direct connection to win after a mere reset.
+constexpr Duration kRelayedDialDelay = 200ms;
 
 }  // namespace
 
@@ -33,7 +35,7 @@ void DialSchedule::set_topology(const internal::Topology& topology) {
       target.node = previous->node;
       target.next_attempt_time = previous->next_attempt_time;
       target.link = previous->link;
-    } else if (target.is_fallback) {
+    } else if (target.is_fallback || target.is_relayed) {
       postpone_attempt(target);
     }
   }
@@ -80,6 +82,8 @@ std::vector<DialTarget> DialSchedule::list_targets(const internal::Topology& top
         .is_fallback = std::pair(local->is_gateway_only(), local->id()) <
                        std::pair(peer.is_gateway_only(), peer.id()),
     });
+    if (!targets.back().is_fallback)
+      targets.push_back({.node = NodeId(peer.id()), .is_relayed = true});
   }
   return targets;
 }
@@ -87,7 +91,8 @@ std::vector<DialTarget> DialSchedule::list_targets(const internal::Topology& top
 void DialSchedule::postpone_attempt(DialTarget& target) {
   const Duration delay = target.is_fallback ? kFallbackDialDelay : kRedialDelay;
   const Duration jitter(loop_.generate_random() % delay.count());
-  target.next_attempt_time = loop_.get_time() + delay / 2 + jitter;
+  target.next_attempt_time =
+      loop_.get_time() + (target.is_relayed ? kRelayedDialDelay : delay / 2 + jitter);
 }
 
 }  // namespace subspace

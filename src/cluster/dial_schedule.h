@@ -22,6 +22,8 @@ struct DialTarget {
   NodeId node;
   bool is_seed = false;
   bool is_fallback = false;
+  // Reached through a tunnel instead of at `address`.
+  bool is_relayed = false;
   MonotonicTime next_attempt_time;
   // The open link that was dialed to this target, if any.
   const PeerLink* link = nullptr;
@@ -30,6 +32,7 @@ struct DialTarget {
 // Which peers a node dials, and when. Two nodes have a link unless both are gateway-only. The
 // gateway-only end dials, or else the higher id. The other end dials as a slow fallback, because a
 // peer with an empty disk may know no address. A node that is in no topology dials its seeds.
+// While a link is down, the end that dials first also tries tunnels through other nodes.
 class DialSchedule {
  public:
   DialSchedule(EventLoop& loop, NodeId local_node, std::vector<std::string> seed_addresses,
@@ -44,11 +47,11 @@ class DialSchedule {
   bool confirm_target(const PeerLink& link, NodeId node);
   // Schedules the next attempt. `node` is zero if the link closed before its hello.
   void on_link_closed(const PeerLink& link, NodeId node);
+  void postpone_attempt(DialTarget& target);
 
  private:
   std::vector<DialTarget> list_seed_targets() const;
   std::vector<DialTarget> list_targets(const internal::Topology& topology) const;
-  void postpone_attempt(DialTarget& target);
 
   EventLoop& loop_;
   const NodeId local_node_;

@@ -11,10 +11,12 @@ constexpr size_t kMaxHelloBytes = 1024;
 
 }  // namespace
 
-PeerLink::PeerLink(Context& context, std::unique_ptr<Connection> connection, bool is_outgoing)
+PeerLink::PeerLink(Context& context, std::unique_ptr<Connection> connection, bool is_outgoing,
+                   NodeId relay)
     : context_(context),
       connection_(std::move(connection)),
       is_outgoing_(is_outgoing),
+      relay_(relay),
       deferred_flush_timer_(context.loop, [this] { flush_messages(); }),
       scope_(context.loop) {
   connection_->set_handler(*this, kMaxHelloBytes);

@@ -67,9 +67,13 @@ class PeerLink final : private ConnectionHandler {
     PeerFrame decoded_frame;
   };
 
-  PeerLink(Context& context, std::unique_ptr<Connection> connection, bool is_outgoing);
+  // `relay` is zero unless `connection` is a tunnel.
+  PeerLink(Context& context, std::unique_ptr<Connection> connection, bool is_outgoing,
+           NodeId relay);
 
   bool is_outgoing() const { return is_outgoing_; }
+  NodeId get_relay() const { return relay_; }
+  bool is_relayed() const { return relay_ != NodeId(); }
   bool is_closed() const { return connection_ == nullptr; }
   // All zero until the hello has arrived.
   const PeerIdentity& get_peer() const { return peer_; }
@@ -99,6 +103,7 @@ class PeerLink final : private ConnectionHandler {
   Context& context_;
   std::unique_ptr<Connection> connection_;
   const bool is_outgoing_;
+  const NodeId relay_;
   PeerIdentity peer_;
   std::string received_hello_;
 

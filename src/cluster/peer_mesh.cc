@@ -25,16 +25,19 @@ PeerMesh::PeerMesh(EventLoop& loop, Network& network, ClusterClock& clock, PeerM
                .identity = {.node = options_.local_node, .boot_id = options_.boot_id}},
       dial_schedule_(loop, options_.local_node, options_.seed_addresses,
                      options_.address_overrides),
+      relay_(context_, *this),
       maintenance_timer_(loop, [this] { run_maintenance(); }),
       scope_(loop) {
   SUBSPACE_CHECK(options_.local_node != NodeId());
+  handlers_[static_cast<size_t>(Service::kRelay)] = &relay_;
 }
 
-PeerMesh::~PeerMesh() = default;
+// A tunnel that is destroyed must not send on a link that has been destroyed before it.
+PeerMesh::~PeerMesh() { up_links_.clear(); }
 
 Status PeerMesh::start() {
   auto on_accept = [this](std::unique_ptr<Connection> connection) {
-    if (links_.size() < kMaxLinks) add_link(std::move(connection), /*is_outgoing=*/false);
+    accept_connection(std::move(connection), NodeId());
   };
   SUBSPACE_ASSIGN_OR_RETURN(listener_, network_.listen(options_.listen_address, on_accept));
   maintenance_timer_.start_periodic(kPeerTickPeriod);
@@ -62,6 +65,11 @@ std::vector<NodeId> PeerMesh::get_connected_peers() const {
   for (const auto& [peer, link] : up_links_) peers.push_back(peer);
   std::ranges::sort(peers);
   return peers;
+}
+
+size_t PeerMesh::count_relayed_links() const {
+  return std::ranges::count_if(up_links_,
+                               [](const auto& entry) { return entry.second->is_relayed(); });
 }
 
 void PeerMesh::set_handler(Service service, PeerHandler* handler) {
@@ -107,7 +115,13 @@ void PeerMesh::on_link_hello(PeerLink& link) {
     close_link(*current, reason);
   }
 
-  log_info("node {}: link to node {} is up", options_.local_node, peer);
+  if (link.is_relayed()) {
+    SUBSPACE_COUNT_PATH("peer_link_relayed");
+    log_warning("node {}: link to node {} is up, but relayed by node {}", options_.local_node, peer,
+                link.get_relay());
+  } else {
+    log_info("node {}: link to node {} is up", options_.local_node, peer);
+  }
   up_links_[peer] = &link;
   for (PeerHandler* handler : handlers_) {
     if (handler != nullptr) handler->on_link_up(peer);
@@ -122,8 +136,18 @@ bool PeerMesh::on_link_message(NodeId sender, const PeerMessage& message) {
 
 void PeerMesh::on_link_failure(PeerLink& link, const Status& reason) { close_link(link, reason); }
 
-PeerLink& PeerMesh::add_link(std::unique_ptr<Connection> connection, bool is_outgoing) {
-  links_.push_back(std::make_unique<PeerLink>(context_, std::move(connection), is_outgoing));
+PeerLink* PeerMesh::find_direct_link(NodeId peer) const {
+  PeerLink* link = find_link(peer);
+  return link == nullptr || link->is_relayed() ? nullptr : link;
+}
+
+void PeerMesh::accept_connection(std::unique_ptr<Connection> connection, NodeId relay) {
+  if (links_.size() < kMaxLinks) add_link(std::move(connection), /*is_outgoing=*/false, relay);
+}
+
+PeerLink& PeerMesh::add_link(std::unique_ptr<Connection> connection, bool is_outgoing,
+                             NodeId relay) {
+  links_.push_back(std::make_unique<PeerLink>(context_, std::move(connection), is_outgoing, relay));
   return *links_.back();
 }
 
@@ -133,7 +157,7 @@ void PeerMesh::close_link(PeerLink& link, const Status& reason) {
   if (was_up) {
     log_info("node {}: link to node {} is down: {}", options_.local_node, peer,
              std::string(reason.message()));
-  } else {
+  } else if (!link.is_relayed()) {
     log_failure(reason);
   }
   link.close();
@@ -167,6 +191,7 @@ Status PeerMesh::check_peer(const PeerLink& link) const {
 
 // Both ends must keep the same connection when they dial each other at once.
 bool PeerMesh::should_replace(const PeerLink& current, const PeerLink& candidate) const {
+  if (candidate.is_relayed() != current.is_relayed()) return current.is_relayed();
   if (candidate.get_peer().boot_id != current.get_peer().boot_id) return true;
   // A node dials again only after it has closed its previous connection.
   if (candidate.is_outgoing() == current.is_outgoing()) return true;
@@ -203,11 +228,22 @@ void PeerMesh::run_maintenance() {
 void PeerMesh::dial_peers() {
   const MonotonicTime now = context_.loop.get_time();
   for (DialTarget& target : dial_schedule_.get_targets()) {
-    if (target.link != nullptr || now < target.next_attempt_time || is_link_up(target.node)) {
-      continue;
+    if (target.link != nullptr || now < target.next_attempt_time) continue;
+    if (target.is_relayed) {
+      if (!is_link_up(target.node)) dial_through_relay(target);
+    } else if (target.node != options_.local_node && find_direct_link(target.node) == nullptr) {
+      target.link = &add_link(network_.connect(target.address), /*is_outgoing=*/true, NodeId());
     }
-    target.link = &add_link(network_.connect(target.address), /*is_outgoing=*/true);
   }
+}
+
+// A random relay spreads the load, and one that cannot reach the peer refuses within a round trip.
+void PeerMesh::dial_through_relay(DialTarget& target) {
+  std::vector<NodeId> relays = get_connected_peers();
+  std::erase_if(relays, [this](NodeId node) { return find_link(node)->is_relayed(); });
+  if (relays.empty()) return dial_schedule_.postpone_attempt(target);
+  const NodeId relay = relays[context_.loop.generate_random() % relays.size()];
+  target.link = &add_link(relay_.open_tunnel(relay, target.node), /*is_outgoing=*/true, relay);
 }
 
 // Only the end that dialed closes a link for membership, so a removed node learns of its removal.

@@ -12,6 +12,7 @@
 #include "cluster/peer_frame.h"
 #include "cluster/peer_link.h"
 #include "cluster/peer_network.h"
+#include "cluster/peer_relay.h"
 #include "common/hash_map.h"
 #include "common/task_scope.h"
 #include "common/timer.h"
@@ -40,7 +41,7 @@ struct PeerMeshOptions {
 //   ... set_handler() for the other services ...
 //   mesh.set_topology(topology);  // now and on each change, and router.set_topology() likewise
 //   SUBSPACE_RETURN_IF_ERROR(mesh.start());
-class PeerMesh final : public PeerNetwork, private PeerLink::Owner {
+class PeerMesh final : public PeerNetwork, private PeerLink::Owner, private PeerRelay::Owner {
  public:
   PeerMesh(EventLoop& loop, Network& network, ClusterClock& clock, PeerMeshOptions options);
   ~PeerMesh() override;
@@ -58,6 +59,7 @@ class PeerMesh final : public PeerNetwork, private PeerLink::Owner {
   const PeerCounters& get_counters() const { return context_.counters; }
   // In ascending order, without the local node.
   std::vector<NodeId> get_connected_peers() const;
+  size_t count_relayed_links() const;
 
   NodeId get_local_node() const override { return options_.local_node; }
   // Links that are already up may have dropped messages for `service`, so they are reset and come
@@ -73,7 +75,10 @@ class PeerMesh final : public PeerNetwork, private PeerLink::Owner {
   bool on_link_message(NodeId sender, const PeerMessage& message) override;
   void on_link_failure(PeerLink& link, const Status& reason) override;
 
-  PeerLink& add_link(std::unique_ptr<Connection> connection, bool is_outgoing);
+  PeerLink* find_direct_link(NodeId peer) const override;
+  void accept_connection(std::unique_ptr<Connection> connection, NodeId relay) override;
+
+  PeerLink& add_link(std::unique_ptr<Connection> connection, bool is_outgoing, NodeId relay);
   void close_link(PeerLink& link, const Status& reason);
   Status check_peer(const PeerLink& link) const;
   bool should_replace(const PeerLink& current, const PeerLink& candidate) const;
@@ -82,6 +87,7 @@ class PeerMesh final : public PeerNetwork, private PeerLink::Owner {
 
   void run_maintenance();
   void dial_peers();
+  void dial_through_relay(DialTarget& target);
   void close_obsolete_links();
 
   template <typename Message>
@@ -94,6 +100,7 @@ class PeerMesh final : public PeerNetwork, private PeerLink::Owner {
   std::array<PeerHandler*, kServiceCount> handlers_{};
 
   DialSchedule dial_schedule_;
+  PeerRelay relay_;
   // Includes links that await their hello, and closed ones until the next maintenance.
   std::vector<std::unique_ptr<PeerLink>> links_;
   HashMap<NodeId, PeerLink*> up_links_;

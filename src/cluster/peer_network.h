@@ -22,8 +22,9 @@ enum class Service : uint8_t {
   kFeedClient = 6,
   kControl = 7,
   kTopology = 8,
+  kRelay = 9,
 };
-inline constexpr size_t kServiceCount = 9;
+inline constexpr size_t kServiceCount = 10;
 
 inline constexpr size_t kMaxPeerMessageBytes = size_t{16} << 20;
 
@@ -42,7 +43,8 @@ class PeerHandler {
 // One link to each peer, shared by all services. While a link is up, messages arrive once and in
 // order; those sent while it is down are dropped. A link that is silent in either direction goes
 // down within a second. Messages sent in one loop iteration share one frame, which carries the
-// sender's cluster time. The link from a node to itself is always up.
+// sender's cluster time. The link from a node to itself is always up. A link may run through a
+// third node; a change of path ends one link and starts the next.
 class PeerNetwork {
  public:
   virtual ~PeerNetwork() = default;

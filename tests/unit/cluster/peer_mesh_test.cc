@@ -164,6 +164,46 @@ TEST_F(PeerMeshTest, OverrideReplacesTheDialedAddress) {
   EXPECT_THAT(get_up_peers(2), ElementsAre(1));
 }
 
+TEST_F(PeerMeshTest, CutLinkIsRelayedUntilItHeals) {
+  start_cluster(3, 1);
+  fabric_.partition({"node1"}, {"node2", "node4"});
+  simulation_.run_for(2s);
+  EXPECT_THAT(get_up_peers(1), ElementsAre(2, 3, 4));
+  EXPECT_EQ(get_node(1).mesh.count_relayed_links(), 2);
+
+  const uint64_t reset_count = get_node(1).mesh.get_counters().link_resets;
+  const std::vector<std::string> messages{"a", std::string(kMaxPeerMessageBytes, 'x'), "b"};
+  for (const std::string& message : messages) get_node(4).send_text(1, message);
+  simulation_.run_for(30s);
+  EXPECT_TRUE(get_node(1).recorder.links[4].back() == messages);
+  EXPECT_EQ(get_node(1).mesh.get_counters().link_resets, reset_count);
+
+  fabric_.heal();
+  simulation_.run_for(1s);
+  EXPECT_THAT(get_up_peers(1), ElementsAre(2, 3, 4));
+  EXPECT_EQ(get_node(1).mesh.count_relayed_links(), 0);
+}
+
+TEST_F(PeerMeshTest, RelayedLinkOutlivesEitherRelay) {
+  start_cluster(4);
+  fabric_.partition_one_way({"node1"}, {"node2"});
+  for (const uint32_t id : {3, 4, 3}) {
+    get_machine(id).kill_process();
+    simulation_.run_for(1500ms);
+    EXPECT_THAT(get_up_peers(1), ElementsAre(2, 7 - id));
+    start_node(id);
+    simulation_.run_for(1s);
+  }
+}
+
+TEST_F(PeerMeshTest, ResetConnectionIsNotRelayed) {
+  start_cluster(3);
+  const size_t link_count = get_node(1).recorder.links[2].size();
+  get_node(1).send_text(2, "malformed");
+  simulation_.run_for(3s);
+  EXPECT_EQ(get_node(1).recorder.links[2].size(), link_count + 1);
+}
+
 class PeerMeshFaultTest : public testing::WithParamInterface<int>, public ClusterFixture {
  protected:
   PeerMeshFaultTest() : ClusterFixture(GetParam()) {}
