@@ -154,6 +154,15 @@ async def test_reconnects_to_a_node_that_was_added_after_the_login():
             assert client.address == f"tcp://{address}"
 
 
+async def test_idle_client_delays_its_reconnection_until_it_has_a_request():
+    async with connect_to_script(idle_reconnection_delay_s=3600) as (cluster, client):
+        cluster.sessions[0].disconnect()
+        await asyncio.sleep(0.2)
+        assert len(cluster.sessions) == 1
+        await client.stop_warp()
+        assert len(cluster.sessions) == 2
+
+
 async def test_new_epoch_resends_nothing():
     async with connect_to_script() as (cluster, client):
         cluster.welcome.epoch = 2

@@ -207,7 +207,10 @@ void Client::schedule_flush() {
 void Client::flush_requests() {
   const MonotonicTime now = loop_.get_time();
   expire_requests(now);
-  if (!is_connected()) return;
+  if (!is_connected()) {
+    if (has_unanswered_request()) link_.end_idle_delay();
+    return;
+  }
 
   const size_t max_request_count = get_settings().max_pending_requests();
   FrameBatcher batcher(link_, max_request_count);

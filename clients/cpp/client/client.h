@@ -75,6 +75,7 @@ class Client final : private ClusterLink::Owner {
 
  private:
   const v1::Focus& prepare_login_focus() override { return subscriptions_.prepare_login_focus(); }
+  bool has_unanswered_request() const override { return requests_.get_size() > 0; }
   void on_frame(const v1::ServerFrame& frame, MonotonicTime now) override;
   void on_connection_lost(const v1::Error& reason) override;
   void on_terminal_error(const v1::Error& error) override;

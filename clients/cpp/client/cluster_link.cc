@@ -46,6 +46,12 @@ void ClusterLink::set_awaiting_answer(bool is_awaiting) {
   if (is_awaiting) schedule_check();
 }
 
+void ClusterLink::end_idle_delay() {
+  if (reconnect_time_ == kNoDeadline) return;
+  reconnect_time_ -= std::exchange(idle_delay_, {});
+  schedule_check();
+}
+
 void ClusterLink::close() {
   is_closed_ = true;
   active_.reset();
@@ -120,14 +126,16 @@ void ClusterLink::on_failure(NodeConnection& connection, const v1::Error& reason
     return;
   }
   last_error_ = reason;
+  const bool is_idle = was_active && !owner_.has_unanswered_request();
+  idle_delay_ = is_idle ? policy_.choose_idle_delay(loop_.generate_random()) : 0s;
   recover_from_failure(reason);
   if (was_active && !is_closed_) owner_.on_connection_lost(reason);
 }
 
 void ClusterLink::recover_from_failure(const v1::Error& reason) {
   if (is_transient(reason.code())) {
-    reconnect_time_ =
-        loop_.get_time() + policy_.choose_backoff(reason.code(), loop_.generate_random());
+    reconnect_time_ = loop_.get_time() + idle_delay_ +
+                      policy_.choose_backoff(reason.code(), loop_.generate_random());
     return schedule_check();
   }
   if (reason.code() == v1::UNAUTHENTICATED && options_.refresh_token &&

@@ -17,6 +17,7 @@ class ClusterLink final : private NodeConnection::Owner {
     virtual ~Owner() = default;
     // The focus for a Login that is about to be sent.
     virtual const v1::Focus& prepare_login_focus() = 0;
+    virtual bool has_unanswered_request() const = 0;
     // A frame with a Welcome starts a new connection; no frame of an earlier one follows it.
     virtual void on_frame(const v1::ServerFrame& frame, MonotonicTime now) = 0;
     virtual void on_connection_lost(const v1::Error& reason) = 0;
@@ -34,6 +35,8 @@ class ClusterLink final : private NodeConnection::Owner {
   void send_frame(std::string_view bytes) { active_->send_frame(bytes); }
   void set_awaiting_answer(bool is_awaiting);
 
+  // Call when a request is waiting for a connection.
+  void end_idle_delay();
   void close();
 
  private:
@@ -72,6 +75,8 @@ class ClusterLink final : private NodeConnection::Owner {
   std::unique_ptr<NodeConnection> candidate_;
   std::optional<MonotonicTime> welcome_time_;
   MonotonicTime reconnect_time_ = kNoDeadline;
+  // The part of the wait until `reconnect_time_` that a request cancels.
+  Duration idle_delay_{};
   DeadlineTimer timer_;
   TaskScope tasks_;
 };

@@ -80,6 +80,11 @@ Duration FailoverPolicy::choose_backoff(v1::ErrorCode reason, uint64_t random) {
   return limit - Duration(random % (limit.count() / 2 + 1));
 }
 
+Duration FailoverPolicy::choose_idle_delay(uint64_t random) const {
+  const Duration limit = options_.idle_reconnection_delay;
+  return limit - Duration(random % (limit.count() * 2 / 3 + 1));
+}
+
 // One timeout suggests a dead node. Several suggest overload, which reconnecting makes worse.
 Duration FailoverPolicy::get_silence_timeout() const {
   return options_.silence_timeout * std::clamp(timeout_count_, 1, kMaxTimeoutFactor);

@@ -24,6 +24,7 @@ class FailoverPolicy {
   // A random node, preferably one that has not failed and shares no host with one that has.
   const std::string& choose_address(uint64_t random) const;
   Duration choose_backoff(v1::ErrorCode reason, uint64_t random);
+  Duration choose_idle_delay(uint64_t random) const;
   Duration get_silence_timeout() const;
 
  private:

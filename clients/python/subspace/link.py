@@ -1,6 +1,8 @@
 """Keeps a client logged in at some node: logins, redirects, keepalives and reconnection."""
 
 import asyncio
+import contextlib
+import random
 import secrets
 import time
 from collections.abc import Coroutine
@@ -23,6 +25,9 @@ _STABLE_CONNECTION_AGE_S = 5.0
 class LinkOwner(Protocol):
     def prepare_login_focus(self) -> v1.Focus:
         """The focus for a Login that is about to be sent."""
+
+    def has_unanswered_request(self) -> bool:
+        """Whether a reconnection is urgent."""
 
     def on_frame(self, frame: v1.ServerFrame) -> None:
         """A Welcome starts a new connection; no frame of an earlier one follows it."""
@@ -51,6 +56,7 @@ class ClusterLink:
         self._connection_count = 0
         self._welcome_time: float | None = None
         self._recovery: asyncio.Task[None] | None = None
+        self._request_waiting = asyncio.Event()
 
     def start(self) -> None:
         address = self._policy.choose_address()
@@ -63,6 +69,10 @@ class ClusterLink:
         self.active = self._candidate = None
         if self._recovery:
             self._recovery.cancel()
+
+    def end_idle_delay(self) -> None:
+        """Call when a request is waiting for a connection."""
+        self._request_waiting.set()
 
     def check_liveness(self, elapsed_s: float) -> None:
         timeout_s = self._options.silence_timeout_s * self._policy.get_timeout_factor()
@@ -114,7 +124,8 @@ class ClusterLink:
         elif is_moving:
             return
         elif reason.code in _TRANSIENT_CODES:
-            self._start_recovery(self._reconnect_after(self._policy.choose_backoff_s(reason)))
+            self._start_recovery(
+                self._reconnect_after(self._policy.choose_backoff_s(reason), was_active))
             if was_active:
                 self._owner.on_connection_lost(reason)
         else:
@@ -155,8 +166,14 @@ class ClusterLink:
             self._recovery.cancel()
         self._recovery = asyncio.create_task(recovery)
 
-    async def _reconnect_after(self, delay_s: float) -> None:
+    async def _reconnect_after(self, delay_s: float, was_active: bool) -> None:
         await asyncio.sleep(delay_s)
+        if was_active and not self._owner.has_unanswered_request():
+            limit_s = self._options.idle_reconnection_delay_s
+            self._request_waiting.clear()
+            with contextlib.suppress(asyncio.TimeoutError):
+                await asyncio.wait_for(
+                    self._request_waiting.wait(), random.uniform(limit_s / 3, limit_s))
         self._start_login(self._policy.choose_address())
 
     async def _refresh_token(self, refusal: v1.Error) -> None:

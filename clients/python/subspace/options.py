@@ -74,5 +74,8 @@ class Options:
     request_timeout_s: float = 30.0
     # A node that owes an answer and sends nothing for this long is abandoned.
     silence_timeout_s: float = 0.8
+    # After losing its connection, a client that has no request waits for a third to all of this
+    # time, so that the pilots among a failed node's players get their handshakes first.
+    idle_reconnection_delay_s: float = 0.6
     # With this many unanswered requests, another is refused with LIMIT_EXCEEDED.
     max_queued_requests: int = 65_536

@@ -84,6 +84,9 @@ class Session:
     def prepare_login_focus(self) -> v1.Focus:
         return self._subscriptions.prepare_login_focus()
 
+    def has_unanswered_request(self) -> bool:
+        return bool(self._requests.unanswered)
+
     def on_frame(self, frame: v1.ServerFrame) -> None:
         self.clock.apply_frame(frame)
         self.view.apply_frame(frame)
@@ -190,6 +193,8 @@ class Session:
         self._is_flush_scheduled = False
         self._expire_requests()
         if self.link.active is None:
+            if self.has_unanswered_request():
+                self.link.end_idle_delay()
             return
         max_request_count = self.welcome.settings.max_pending_requests
         # These go first, so that the application's unanswered requests override them.

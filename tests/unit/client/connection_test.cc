@@ -162,6 +162,15 @@ TEST_F(ClientConnectionTest, ReconnectsToANodeThatWasAddedAfterTheLogin) {
   EXPECT_EQ(sessions_.size(), 2);
 }
 
+TEST_F(ClientConnectionTest, IdleClientDelaysItsReconnectionUntilItHasARequest) {
+  connect_client();
+  sessions_[0].disconnect(v1::UNAVAILABLE);
+  simulation_.run_for(options_.idle_reconnection_delay / 4);
+  EXPECT_EQ(sessions_.size(), 1);
+  send_update();
+  EXPECT_LT(wait_for_outcomes(1), 5ms);
+}
+
 TEST_F(ClientConnectionTest, RefreshesARefusedTokenOncePerLogin) {
   std::string valid_token = "second";
   int refresh_count = 0;

@@ -168,7 +168,7 @@ class ScriptedClusterTest : public testing::Test, public ClientListener {
 
   void force_reconnection() {
     sessions_.back().disconnect(v1::UNAVAILABLE);
-    simulation_.run_for(200ms);
+    simulation_.run_for(options_.idle_reconnection_delay + 200ms);
     ASSERT_TRUE(client_->is_connected());
   }
 
