@@ -82,6 +82,7 @@ Status FaultInjector::start_fault(const Fault& fault) {
   fmt::print("Injecting {}{}\n", describe_fault(fault),
              target == NodeId() ? "" : fmt::format(" on node {}", target));
   control_.fault_time = now;
+  control_.return_time = has_return(fault) ? now + fault.duration_s * 1s : kNever;
   ++control_.fault_index;
   return apply_fault(fault, target);
 }

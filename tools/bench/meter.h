@@ -43,8 +43,12 @@ class Meter {
     const RunControl& control = shared_.get_control();
     const int fault_index = control.fault_index;
     if (fault_index < 0) return;
-    Duration& gap = shared_.get_gaps(worker_index_, fault_index).*kind;
-    if (end - start > gap) gap = end - start;
+    FaultObservation& gaps = shared_.get_gaps(worker_index_, fault_index);
+    const Duration gap = end - start;
+    if (gap > gaps.all.*kind) gaps.all.*kind = gap;
+    if (gap > gaps.after_return.*kind && start >= control.return_time.load()) {
+      gaps.after_return.*kind = gap;
+    }
   }
   MonotonicTime get_fault_time() const { return shared_.get_control().fault_time; }
 

@@ -206,21 +206,40 @@ class ReportBuilder {
             {"is_disk_growth_past_retention", is_past_retention}};
   }
 
+  Json describe_gaps(size_t fault_index, FaultGaps FaultObservation::* part,
+                     uint32_t start_s) const {
+    FaultGaps longest;
+    for (size_t worker = 0; worker < shared_.get_worker_count(); ++worker) {
+      const FaultGaps& gaps = shared_.get_gaps(worker, fault_index).*part;
+      longest = {std::max(longest.write_gap, gaps.write_gap),
+                 std::max(longest.view_gap, gaps.view_gap)};
+    }
+    const bool is_last = fault_index + 1 == result_.faults.size();
+    const auto total = sum_statistics(
+        {start_s, is_last ? scenario_.duration_s : scenario_.faults[fault_index + 1].at_s});
+    Json description{{"write_gap_ms", round_value(longest.write_gap / kSecond * 1e3)},
+                     {"view_gap_ms", round_value(longest.view_gap / kSecond * 1e3)},
+                     {"lost_connection_count", total->counts[Counter::kLostConnections]}};
+    for (const Wait wait : list_enumerators<Wait>()) {
+      description["p99_ms"][kWaitNames[wait]] = get_quantile_ms(total->waits[wait], 0.99);
+    }
+    return description;
+  }
+
   Json describe_faults() const {
     Json faults = Json::array();
     for (size_t index = 0; index < result_.faults.size(); ++index) {
-      FaultGaps longest;
-      for (size_t worker = 0; worker < shared_.get_worker_count(); ++worker) {
-        const FaultGaps& gaps = shared_.get_gaps(worker, index);
-        longest = {std::max(longest.write_gap, gaps.write_gap),
-                   std::max(longest.view_gap, gaps.view_gap)};
+      const Fault& fault = scenario_.faults[index];
+      Json entry{{"kind", kFaultKindNames[fault.kind]},
+                 {"description", describe_fault(fault)},
+                 {"node", result_.faults[index].node.value},
+                 {"started_at_s", round_value(result_.faults[index].started_at_s)}};
+      entry.update(describe_gaps(index, &FaultObservation::all, fault.at_s));
+      const uint32_t return_s = fault.at_s + fault.duration_s;
+      if (has_return(fault) && return_s < scenario_.duration_s) {
+        entry["after_return"] = describe_gaps(index, &FaultObservation::after_return, return_s);
       }
-      faults.push_back({{"kind", kFaultKindNames[scenario_.faults[index].kind]},
-                        {"description", describe_fault(scenario_.faults[index])},
-                        {"node", result_.faults[index].node.value},
-                        {"started_at_s", round_value(result_.faults[index].started_at_s)},
-                        {"write_gap_ms", round_value(longest.write_gap / kSecond * 1e3)},
-                        {"view_gap_ms", round_value(longest.view_gap / kSecond * 1e3)}});
+      faults.push_back(std::move(entry));
     }
     return faults;
   }

@@ -42,6 +42,7 @@ struct RunControl {
   std::atomic<MonotonicTime> start_time{kNever};
   // Of the most recently injected fault. The index is negative before the first.
   std::atomic<MonotonicTime> fault_time{};
+  std::atomic<MonotonicTime> return_time{kNever};
   std::atomic<int> fault_index = -1;
 };
 
@@ -56,6 +57,12 @@ struct alignas(64) WorkerProgress {
 struct FaultGaps {
   Duration write_gap{};
   Duration view_gap{};
+};
+
+struct FaultObservation {
+  FaultGaps all;
+  // Only the gaps that began after the node or link had returned.
+  FaultGaps after_return;
 };
 
 // All communication between the coordinator and its workers. The coordinator reads statistics and
@@ -87,7 +94,7 @@ class SharedState {
   std::atomic<uint32_t>& get_account_index(size_t bot_index) const {
     return account_indexes_[bot_index];
   }
-  FaultGaps& get_gaps(size_t worker_index, size_t fault_index) const {
+  FaultObservation& get_gaps(size_t worker_index, size_t fault_index) const {
     return gaps_[fault_index * get_worker_count() + worker_index];
   }
   // Indexed by cohort.
@@ -104,7 +111,7 @@ class SharedState {
   SharedArray<WorkerProgress> progress_;
   SharedArray<std::atomic<int64_t>> subspaces_;
   SharedArray<std::atomic<uint32_t>> account_indexes_;
-  SharedArray<FaultGaps> gaps_;
+  SharedArray<FaultObservation> gaps_;
   SharedArray<Statistics> statistics_;
 };
 

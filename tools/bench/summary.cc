@@ -28,6 +28,18 @@ std::string format_wait_table(const Json& waits) {
   return text;
 }
 
+std::string format_fault(const Json& fault) {
+  std::string text =
+      fmt::format("After {}: longest write gap {:.0f} ms, longest view gap {:.0f} ms",
+                  fault["description"].get<std::string>(), get_number(fault, "write_gap_ms"),
+                  get_number(fault, "view_gap_ms"));
+  if (const auto gaps = fault.find("after_return"); gaps != fault.end()) {
+    text += fmt::format("; after the return {:.0f} and {:.0f} ms",
+                        get_number(*gaps, "write_gap_ms"), get_number(*gaps, "view_gap_ms"));
+  }
+  return text + "\n";
+}
+
 std::string format_counts(const Json& counts) {
   std::string text;
   for (const auto& item : counts.items()) {
@@ -102,11 +114,7 @@ std::string format_summary(const Json& report) {
                         get_number(server, "peak_memory_bytes") / (1 << 20));
   }
   if (report.contains("tour")) text += fmt::format("Tour: {}\n", format_counts(report["tour"]));
-  for (const Json& fault : report["faults"]) {
-    text += fmt::format("After {}: longest write gap {:.0f} ms, longest view gap {:.0f} ms\n",
-                        fault["description"].get<std::string>(), get_number(fault, "write_gap_ms"),
-                        get_number(fault, "view_gap_ms"));
-  }
+  for (const Json& fault : report["faults"]) text += format_fault(fault);
   if (report["violation_count"].is_null()) return text + "The run was not checked.\n";
   for (const Json& violation : report["violations"])
     text += "Violation: " + violation.get<std::string>() + "\n";

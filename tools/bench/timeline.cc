@@ -1,6 +1,7 @@
 #include "bench/timeline.h"
 
 #include <algorithm>
+#include <array>
 #include <set>
 
 namespace subspace::bench {
@@ -19,14 +20,23 @@ uint32_t get_grace_end_s(const Fault& fault) {
 
 }  // namespace
 
+bool has_return(const Fault& fault) {
+  constexpr std::array kKinds{FaultKind::kKill,        FaultKind::kPause,
+                              FaultKind::kPartition,   FaultKind::kEmptyDisk,
+                              FaultKind::kKillMachine, FaultKind::kRestartMachine};
+  return std::ranges::count(kKinds, fault.kind) > 0;
+}
+
 std::vector<Segment> make_segments(const Scenario& scenario) {
   std::set<uint32_t> boundaries{scenario.duration_s};
   for (uint32_t time_s = 0; time_s < scenario.duration_s; time_s += kWindowS) {
     boundaries.insert(time_s);
   }
   for (const Phase& phase : scenario.phases) boundaries.insert(phase.at_s);
-  for (const Fault& fault : scenario.faults)
+  for (const Fault& fault : scenario.faults) {
     boundaries.insert({fault.at_s, get_grace_end_s(fault)});
+    if (has_return(fault)) boundaries.insert(fault.at_s + fault.duration_s);
+  }
 
   std::vector<Segment> segments;
   for (auto start = boundaries.begin(); *start < scenario.duration_s; ++start) {

@@ -17,6 +17,9 @@ struct Segment {
   bool is_after_fault = false;
 };
 
+// True if at the end of `fault` a node or a link returns to a running cluster, and nothing fails.
+bool has_return(const Fault& fault);
+
 // Consecutive segments that cover the scenario's duration.
 std::vector<Segment> make_segments(const Scenario& scenario);
 
