@@ -26,6 +26,7 @@ struct HistoryOptions {
   size_t tube_page_size = 16384;
 };
 
-HistoryOptions make_history_options(const v1::Settings& settings);
+// Returns `options` with the fields that `settings` determines.
+HistoryOptions make_history_options(const v1::Settings& settings, HistoryOptions options = {});
 
 }  // namespace subspace

@@ -25,7 +25,7 @@ ReplicationOptions fit_to_link_queue(const NodeOptions& options, size_t group_co
 DataServices::DataServices(NodeContext& node, const UniverseRules& rules, ShardClient& shards,
                            ControlChannel& channel)
     : history(node.loop, *node.tracking_store, node.files, rules.solar_system,
-              make_history_options(rules.settings)),
+              make_history_options(rules.settings, node.options.history)),
       feeds(node.loop, node.mesh, history, rules.settings),
       shard_server({node.loop, node.mesh, node.router, *node.tracking_store, history, feeds, shards,
                     rules.settings},

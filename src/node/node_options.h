@@ -30,6 +30,8 @@ struct NodeOptions {
   // local_node, boot_id and listen_address are required.
   PeerMeshOptions mesh;
   ReplicationOptions replication;
+  // The cluster's settings override the fields that they share with it.
+  HistoryOptions history;
   ShardServerOptions shard_server;
   ControlOptions control;
   // `epoch` is taken from the topology, and a gateway-only node never redirects players.

@@ -7,7 +7,7 @@ namespace subspace {
 bool ProposalQueue::propose_command(std::string_view command) {
   ++command_count_;
   if (commands_.empty() && replica_.propose(command)) return true;
-  if (queued_bytes_ >= kMaxQueuedBytes) return false;
+  if (queued_bytes_ >= max_queued_bytes_) return false;
   SUBSPACE_COUNT_PATH("proposal_queued");
   queued_bytes_ += commands_.emplace_back(command).size();
   return true;

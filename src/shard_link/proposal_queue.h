@@ -11,9 +11,8 @@ namespace subspace {
 // Holds commands, in order, while the leader's log accepts none.
 class ProposalQueue {
  public:
-  static constexpr size_t kMaxQueuedBytes = size_t{32} << 20;
-
-  explicit ProposalQueue(Replica& replica) : replica_(replica) {}
+  ProposalQueue(Replica& replica, size_t max_queued_bytes)
+      : replica_(replica), max_queued_bytes_(max_queued_bytes) {}
 
   // Returns false, and drops `command`, if the queue is full.
   bool propose_command(std::string_view command);
@@ -23,6 +22,7 @@ class ProposalQueue {
 
  private:
   Replica& replica_;
+  const size_t max_queued_bytes_;
   std::deque<std::string> commands_;
   size_t queued_bytes_ = 0;
   size_t command_count_ = 0;

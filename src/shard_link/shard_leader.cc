@@ -19,7 +19,7 @@ ShardLeader::ShardLeader(const ShardServerContext& context, Shard& shard, Replic
       shard_(shard),
       replica_(replica),
       progress_(progress),
-      proposals_(replica),
+      proposals_(replica, context.options.max_proposal_queue_bytes),
       attachments_(context.network, shard, progress),
       login_monitor_(shard, attachments_, proposals_),
       queries_(context, shard, replica, attachments_, [this] { schedule_flush(); }),

@@ -29,6 +29,9 @@ struct ShardServerOptions {
   Duration idle_interval_with_players = 20ms;
   Duration idle_interval = 100ms;
 
+  // Per shard: commands that wait while the log accepts none.
+  size_t max_proposal_queue_bytes = size_t{32} << 20;
+
   // The cleanup floor follows the earliest account by this much real time, which is how long an
   // operator has to import earlier accounts into a new universe.
   Duration floor_delay = 10min;

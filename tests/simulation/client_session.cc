@@ -48,11 +48,6 @@ void ClientSession::on_tracked_version(const v1::VesselVersion& version) {
   world_.record_version(version);
 }
 
-void ClientSession::on_close(const v1::Error& error) {
-  if (error.code() == v1::ERROR_CODE_UNSPECIFIED) return;
-  ++context_.result.counts["error." + v1::ErrorCode_Name(error.code())];
-}
-
 void ClientSession::count_outcome(const v1::Request& request, const v1::Reply& reply) {
   Counts& counts = context_.result.counts;
   ++counts["total.requests"];

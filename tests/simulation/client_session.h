@@ -27,7 +27,6 @@ class ClientSession final : private ClientListener {
   void on_welcome(const v1::Welcome& welcome) override;
   void on_view_update(const v1::ViewUpdate& update) override;
   void on_tracked_version(const v1::VesselVersion& version) override;
-  void on_close(const v1::Error& error) override;
 
   void count_outcome(const v1::Request& request, const v1::Reply& reply);
   void record_success(const v1::Request& request, const v1::Reply& reply);

@@ -6,8 +6,6 @@ namespace subspace {
 namespace {
 
 constexpr size_t kMaxAddedNodeCount = 3;
-// A client is stranded if every node that it knows of disappears during one connection.
-constexpr NodeId kPermanentNode{1};
 constexpr DurationRange kStepInterval{50ms, 600ms};
 
 }  // namespace
@@ -70,8 +68,7 @@ void ClusterOperator::complete_changes(const internal::Topology& topology) {
         supervisor_.retire_node(node);
     } else if (record == nullptr) {
       *request.mutable_add_nodes()->add_nodes() = context_.cluster.get_record(node);
-    } else if (is_active_ && record->is_draining() && node != kPermanentNode &&
-               random_.generate_bool(0.5)) {
+    } else if (is_active_ && record->is_draining() && random_.generate_bool(0.5)) {
       request.mutable_remove_nodes()->add_node_ids(node.value);
     } else if (node == lost_node_) {
       // This loses nothing, because all other disks are intact.
@@ -82,8 +79,7 @@ void ClusterOperator::complete_changes(const internal::Topology& topology) {
 }
 
 void ClusterOperator::lose_machine(NodeId node) {
-  if (lost_node_ || node == kPermanentNode || supervisor_.choose_disk_loss_target(node) != node)
-    return;
+  if (lost_node_ || supervisor_.choose_disk_loss_target(node) != node) return;
   context_.write_trace("fault lose_machine on node {}", node);
   context_.simulation.count_fault("machine_lost");
   lost_node_ = node;

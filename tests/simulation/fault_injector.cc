@@ -17,6 +17,7 @@ FaultInjector::FaultInjector(RunContext& context, NodeSupervisor& supervisor)
   SUBSPACE_ADD_FAULT(3, pause_process);
   SUBSPACE_ADD_FAULT(1, pause_clients);
   SUBSPACE_ADD_FAULT(1, step_clock);
+  SUBSPACE_ADD_FAULT(1, overload_nodes);
   SUBSPACE_ADD_FAULT(1, fail_sync);
   SUBSPACE_ADD_FAULT(1, fill_disk);
   SUBSPACE_ADD_FAULT(2, slow_disk);
@@ -30,6 +31,7 @@ FaultInjector::FaultInjector(RunContext& context, NodeSupervisor& supervisor)
   SUBSPACE_ADD_FAULT(3, reset_connections);
   SUBSPACE_ADD_FAULT(1, make_connections_half_open);
   SUBSPACE_ADD_FAULT(4, break_client_connections);
+  SUBSPACE_ADD_FAULT(1, connect_faulty_client);
   SUBSPACE_ADD_FAULT(3, disturb_peer_frames);
   SUBSPACE_ADD_FAULT(1, lose_replies_then_restart);
   SUBSPACE_ADD_FAULT(2, roll_back_majority);

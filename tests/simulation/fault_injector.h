@@ -1,10 +1,12 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "simulation/faulty_client.h"
 #include "simulation/node_supervisor.h"
 #include "simulation/random_choice.h"
 
@@ -48,6 +50,7 @@ class FaultInjector {
   void pause_process(NodeId node);
   void pause_clients(NodeId node);
   void step_clock(NodeId node);
+  void overload_nodes(NodeId node);
 
   // disk_faults.cc
   void fail_sync(NodeId node);
@@ -65,6 +68,7 @@ class FaultInjector {
   void reset_connections(NodeId node);
   void make_connections_half_open(NodeId node);
   void break_client_connections(NodeId node);
+  void connect_faulty_client(NodeId node);
 
   void disturb_peer_frames(NodeId node);
 
@@ -83,6 +87,7 @@ class FaultInjector {
   std::map<uint64_t, Task> pending_repairs_;
   uint64_t last_repair_id_ = 0;
   std::map<NodeId, DiskImage> old_images_;
+  std::deque<FaultyClient> faulty_clients_;
 };
 
 }  // namespace subspace

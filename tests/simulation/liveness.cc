@@ -5,6 +5,7 @@ namespace {
 
 constexpr Duration kPollInterval = 100ms;
 constexpr Duration kIdleTimeout = 60s;
+constexpr Duration kMaxFailoverTime = 2s;
 // Far above the few round trips that a healthy cluster needs.
 constexpr Duration kMaxProbeLatency = 900ms;
 // Below the SDK's request_timeout, so that a request which the server never answers is noticed.
@@ -98,6 +99,25 @@ bool wait_until_ok(RunContext& context, Duration timeout, Callback<Status()> che
     context.simulation.run_for(kPollInterval);
   }
   return true;
+}
+
+void cut_link_permanently(RunContext& context) {
+  SeededRandom& random = context.get_random();
+  std::vector<NodeId> nodes = context.list_active_nodes();
+  const NodeId source = random.choose_element(nodes);
+  std::erase(nodes, source);
+  const std::string& source_host = context.cluster.get_machine(source).get_host_name();
+  const std::string& destination_host =
+      context.cluster.get_machine(random.choose_element(nodes)).get_host_name();
+  context.write_trace("fault cuts the link from {} to {}", source_host, destination_host);
+  context.simulation.count_fault("link_cut_permanently");
+  NetworkFabric& network = context.simulation.get_network();
+  network.partition_one_way({source_host}, {destination_host});
+  if (random.generate_bool(0.5)) network.partition_one_way({destination_host}, {source_host});
+  context.simulation.run_for(kMaxFailoverTime);
+  if (const Status status = context.cluster.check_readiness(); !status.ok()) {
+    context.add_failure("liveness: with one link cut, " + std::string(status.message()));
+  }
 }
 
 bool check_liveness(RunContext& context, Workload& workload) {

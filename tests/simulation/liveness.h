@@ -11,6 +11,9 @@ bool wait_until_ok(RunContext& context, Duration timeout, Callback<Status()> che
 // OK if this reply to GetUniverseStatus shows no login, control, intent or unconfirmed message.
 Status check_idle_universe(v1::Reply reply);
 
+// Cuts a random link, in one or both directions, and requires all nodes to be ready 2 s later.
+void cut_link_permanently(RunContext& context);
+
 // Call it once the cluster has recovered and the workload has stopped. Requires that requests get
 // outcomes, that views become complete, and that new requests are answered promptly.
 // Then it logs everybody out, and requires an idle universe.

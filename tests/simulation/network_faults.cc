@@ -69,6 +69,11 @@ void FaultInjector::break_client_connections(NodeId /*node*/) {
   network_.make_connections_half_open(host_name);
 }
 
+void FaultInjector::connect_faulty_client(NodeId node) {
+  context_.simulation.count_fault("faulty_client_connected");
+  faulty_clients_.emplace_back(context_, random_.choose_element(context_.client_machines), node);
+}
+
 void FaultInjector::disturb_peer_frames(NodeId node) {
   network_.set_frame_faults(
       get_host_name(node),

@@ -48,6 +48,12 @@ void FaultInjector::pause_clients(NodeId /*node*/) {
   schedule_repair(14s, [&loop] { loop.resume(); });
 }
 
+void FaultInjector::overload_nodes(NodeId /*node*/) {
+  context_.simulation.count_fault("nodes_overloaded");
+  context_.cluster.set_overloaded(true);
+  schedule_repair([this] { context_.cluster.set_overloaded(false); });
+}
+
 void FaultInjector::step_clock(NodeId node) {
   const Duration step =
       random_.generate_duration({1ms, choose_value<Duration>(random_, {500ms, 15s})});

@@ -19,6 +19,7 @@ v1::Settings generate_settings(SeededRandom& random) {
   settings.set_request_timeout_ms(choose_value(random, {1'000, 3'000, 10'000}));
   settings.set_max_commands_per_second(choose_value(random, {3, 50, 50, 50, 50, 50}));
   settings.set_max_pending_requests(choose_value(random, {4, 1024, 1024}));
+  if (random.generate_bool(0.2)) settings.set_max_outbox_bytes(1 << 10);
   settings.set_max_vessels_per_account(choose_value(random, {3, 10'000, 10'000}));
   settings.set_daily_goods_allowance(choose_value(random, {100, 100'000, 100'000}));
   settings.set_lead_limit_ms(choose_value<int64_t>(random, {5'000, 30 * kDay.count()}));
@@ -54,6 +55,8 @@ NodeOptions generate_node_options(SeededRandom& random) {
     shrink_size(options.mesh.link.max_queued_bytes, 48 << 10, 0.2);
   }
 
+  shrink_size(options.history.tube_page_size, 1, 0.5);
+  shrink_size(options.shard_server.max_proposal_queue_bytes, 2 << 10, 0.5);
   options.shard_server.floor_delay = choose_value<Duration>(random, {2s, 10min});
   options.shard_server.floor_interval = choose_value<Duration>(random, {500ms, 2s});
   options.shard_server.purge_interval = choose_value<Duration>(random, {3s, 6h});
@@ -112,6 +115,7 @@ RunConfig generate_run_config(uint64_t seed, const RunOptions& options) {
   config.changes_membership = random.generate_bool(0.35);
   config.takes_backup = random.generate_bool(0.25);
   config.target_vessel_count = choose_value(random, {6, 12, 30});
+  config.distant_state_probability = choose_value(random, {0.2, 0.2, 0.2, 0.2, 0.9});
   config.site_count = choose_value(random, {1, 1, 2, 3});
   config.mean_action_interval = choose_value<Duration>(random, {50ms, 100ms, 200ms});
   const int64_t start_year = choose_value(random, {1, 30, 1'000'000});
@@ -124,6 +128,7 @@ RunConfig generate_run_config(uint64_t seed, const RunOptions& options) {
   // A fault could delay an attempt past so short a retention, and it would then take effect again.
   if (!config.options.has_faults) config.cluster.settings.set_request_retention_ms(12'000);
 
+  config.ends_with_cut_link = config.options.has_faults && random.generate_bool(0.3);
   generate_small_cluster(random, config);
   if (options.node_count > 0) configure_large_cluster(options.node_count, config);
   return config;

@@ -19,11 +19,15 @@ struct RunConfig {
   Duration max_fault_duration{};
   bool changes_membership = false;
   bool takes_backup = false;
+  // One link is cut after the recovery, and stays cut during all final checks.
+  bool ends_with_cut_link = false;
 
   size_t player_count = 0;
   // Launches and separations become rare once this many vessels exist.
   size_t target_vessel_count = 0;
   size_t site_count = 0;
+  // That a written state is beyond docking range of its site. If it is high, focuses keep jumping.
+  double distant_state_probability = 0;
   Duration mean_action_interval{};
   UniverseTime start_time;
 };

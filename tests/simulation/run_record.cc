@@ -28,6 +28,9 @@ class TracingObserver final : public ClientObserver {
   }
   void on_connection_close(uint64_t number, const v1::Error& reason) override {
     trace_message(number, "closes", reason);
+    if (reason.code() != v1::ERROR_CODE_UNSPECIFIED) {
+      ++context_.result.counts["error." + v1::ErrorCode_Name(reason.code())];
+    }
     next_.on_connection_close(number, reason);
   }
 
