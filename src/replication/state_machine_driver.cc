@@ -160,8 +160,13 @@ void StateMachineDriver::update_role() {
       applied_position_.index >= min_serving_index_) {
     set_role(raft_.get_term(), true);
   } else {
-    set_role(std::nullopt, catch_up_index && applied_position_.index >=
-                                                 std::max(*catch_up_index, min_serving_index_));
+    // A departing replica is demoted just before it stops getting entries, and its readers must
+    // move in between.
+    const bool is_voter =
+        raft_.get_log().get_configuration().is_voter(host_.network.get_local_node());
+    set_role(std::nullopt,
+             is_voter && catch_up_index &&
+                 applied_position_.index >= std::max(*catch_up_index, min_serving_index_));
   }
 }
 
