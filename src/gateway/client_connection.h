@@ -29,6 +29,7 @@ class ClientConnection final : private ConnectionHandler, private FrameSender {
 
   uint64_t get_id() const { return id_; }
   bool is_welcomed() const { return is_welcomed_; }
+  bool is_awaiting_answer() const { return !is_welcomed_ || session_->get_unanswered_count() > 0; }
 
   void start_session(std::unique_ptr<Session> session, bool is_operator);
   // Completes `welcome` with what the node knows, and from then on accepts requests.

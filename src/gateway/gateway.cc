@@ -13,6 +13,10 @@ namespace {
 constexpr Duration kRedirectInterval = 15s;
 constexpr int kRedirectVisitsPerSample = 10;
 constexpr int kDrainingVisitsPerSample = 50;
+// A node that is cut off first sends away the players that await an answer. The others follow
+// gradually, or stay if the partition is short.
+constexpr uint64_t kIdleDisconnectDelaySamples = 4;
+constexpr uint64_t kIdleDisconnectSpreadSamples = 10;
 
 v1::Error make_unreachable_error(ShardId shard) {
   return make_error(v1::UNAVAILABLE, "this node cannot reach the player's shard {}", shard);
@@ -26,6 +30,7 @@ Gateway::Gateway(const GatewayDependencies& dependencies, NodeId local_node,
       local_node_(local_node),
       is_overloaded_(std::move(is_overloaded)),
       shard_health_(context_),
+      preferred_leaders_(context_.settings.shard_count()),
       maintenance_timer_(context_.loop,
                          [this] {
                            shard_health_.take_samples();
@@ -115,14 +120,21 @@ std::string_view Gateway::choose_redirect_address(ShardId shard) const {
   return context_.addresses[context_.loop.generate_random() % context_.addresses.size()];
 }
 
+bool Gateway::has_preferred_leader(ShardId shard) const {
+  return context_.router.find_leader(shard) == preferred_leaders_[shard.value];
+}
+
 void Gateway::disconnect_unreachable_players() {
   bool is_any_unreachable = false;
   for (uint32_t index = 0; index < context_.settings.shard_count(); ++index) {
     is_any_unreachable |= shard_health_.is_unreachable(ShardId(index));
   }
+  outage_sample_count_ = is_any_unreachable ? outage_sample_count_ + 1 : 0;
   if (!is_any_unreachable) return;
   for (auto& [id, client] : clients_) {
     if (!client.shard || !shard_health_.is_unreachable(*client.shard)) continue;
+    const uint64_t idle_delay = kIdleDisconnectDelaySamples + id % kIdleDisconnectSpreadSamples;
+    if (outage_sample_count_ < idle_delay && !client.connection->is_awaiting_answer()) continue;
     SUBSPACE_COUNT_PATH("player_disconnected_from_unreachable_shard");
     client.connection->disconnect(make_unreachable_error(*client.shard));
   }
@@ -134,7 +146,9 @@ void Gateway::suggest_redirects() {
   for (; position != clients_.end() && remaining_visits > 0; ++position, --remaining_visits) {
     Client& client = position->second;
     redirect_cursor_ = position->first;
-    if (client.shard) try_redirect(client, choose_redirect_address(*client.shard));
+    // A player that followed an interim leader would soon have to move again.
+    if (!client.shard || !(is_draining_ || has_preferred_leader(*client.shard))) continue;
+    try_redirect(client, choose_redirect_address(*client.shard));
   }
   if (position == clients_.end()) redirect_cursor_ = 0;
 }

@@ -24,6 +24,10 @@ class Gateway final : private ClientConnection::Owner {
 
   // The client addresses of all nodes that are not draining. Each client is told some.
   void set_cluster_addresses(std::vector<std::string> addresses);
+  // By shard: the node that will lead it once the cluster has settled.
+  void set_preferred_leaders(std::vector<NodeId> leaders) {
+    preferred_leaders_ = std::move(leaders);
+  }
   // A draining gateway sends its players to other nodes.
   void set_draining(bool is_draining) { is_draining_ = is_draining; }
 
@@ -48,6 +52,8 @@ class Gateway final : private ClientConnection::Owner {
   // Empty if the players of `shard` should stay on this node.
   std::string_view choose_redirect_address(ShardId shard) const;
 
+  bool has_preferred_leader(ShardId shard) const;
+
   void disconnect_unreachable_players();
   void suggest_redirects();
   bool try_redirect(Client& client, std::string_view address);
@@ -57,6 +63,9 @@ class Gateway final : private ClientConnection::Owner {
   Callback<bool()> is_overloaded_;
   ShardHealth shard_health_;
   bool is_draining_ = false;
+  std::vector<NodeId> preferred_leaders_;
+  // Consecutive samples in which some shard was unreachable.
+  uint64_t outage_sample_count_ = 0;
   std::map<uint64_t, Client> clients_;
   uint64_t next_client_id_ = 1;
   // The last client that suggest_redirects() visited.

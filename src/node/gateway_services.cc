@@ -11,6 +11,15 @@ GatewayOptions make_gateway_options(const NodeContext& node) {
   return options;
 }
 
+std::vector<NodeId> list_preferred_leaders(const internal::Topology& topology) {
+  std::vector<NodeId> leaders;
+  for (const internal::Placement& placement : topology.placements()) {
+    leaders.emplace_back(placement.target_nodes().empty() ? placement.nodes(0)
+                                                          : placement.target_nodes(0));
+  }
+  return leaders;
+}
+
 }  // namespace
 
 GatewayServices::GatewayServices(NodeContext& node, const UniverseRules& rules,
@@ -51,6 +60,7 @@ void GatewayServices::apply_topology(const internal::Topology& topology, NodeId 
     if (!record.is_draining()) addresses.push_back(record.client_address());
   }
   gateway.set_cluster_addresses(std::move(addresses));
+  gateway.set_preferred_leaders(list_preferred_leaders(topology));
   const internal::NodeRecord* record = find_node_record(topology, local_node);
   gateway.set_draining(record == nullptr || record->is_draining());
 }

@@ -65,6 +65,14 @@ bool LoadedCluster::wait_until_healthy() {
   });
 }
 
+void LoadedCluster::sample_view_gap(NodeId node, Duration gap) {
+  constexpr Duration kSampleInterval = 10ms;
+  const bool is_complete = cluster_->find_node(node)->find_gateway_services()->views.is_complete();
+  gap = is_complete ? 0s : gap + kSampleInterval;
+  max_view_gap_ = std::max(max_view_gap_, gap);
+  simulation_.schedule(kSampleInterval, [this, node, gap] { sample_view_gap(node, gap); });
+}
+
 void LoadedCluster::verify_launches() {
   is_load_running_ = false;
   ASSERT_TRUE(simulation_.run_until([this] { return pending_count_ == 0; }, kTimeout));

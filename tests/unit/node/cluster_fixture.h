@@ -18,12 +18,16 @@ class LoadedCluster : public testing::TestWithParam<uint64_t> {
   [[nodiscard]] bool wait_for_status(bool (*predicate)(const internal::ClusterStatus&));
   [[nodiscard]] bool wait_until_healthy();
 
+  // From now on, updates `max_view_gap_` with the feeds of `node`, which must keep running.
+  void sample_view_gap(NodeId node, Duration gap = {});
+
   // Stops the load, and expects each player to own exactly the vessels that were acknowledged.
   void verify_launches();
 
   Simulation simulation_{GetParam()};
   std::unique_ptr<SimulatedCluster> cluster_;
   Duration max_write_latency_{};
+  Duration max_view_gap_{};
 
  private:
   struct Player {
