@@ -54,6 +54,13 @@ void AttachmentSet::detach_gateway(uint64_t gateway_id) {
   attachments_by_gateway_.erase(entry);
 }
 
+void AttachmentSet::detach_gateways_with_dropped_commands() {
+  for (auto next = attachments_by_gateway_.begin(); next != attachments_by_gateway_.end();) {
+    const auto& [gateway_id, attachment] = *next++;
+    if (attachment.has_dropped_command) detach_gateway(gateway_id);
+  }
+}
+
 void AttachmentSet::detach_all_gateways() {
   while (!attachments_by_gateway_.empty()) detach_gateway(attachments_by_gateway_.begin()->first);
 }

@@ -15,6 +15,8 @@ struct Attachment {
   LogIndex reported_index;
   HashSet<uint64_t> claimed_login_ids;
   HashSet<std::string> channel_keys;
+  // No later command of this attachment may be proposed.
+  bool has_dropped_command = false;
 };
 
 // The gateways attached to a leader. It turns the effects of applied entries into their streams.
@@ -28,6 +30,7 @@ class AttachmentSet final : public ShardListener {
   void attach_gateway(NodeId node, const link::Header& header, const link::Attach& request);
   Attachment* find_attachment(const link::Header& header);
   void detach_gateway(uint64_t gateway_id);
+  void detach_gateways_with_dropped_commands();
   void detach_all_gateways();
   void forget_node(NodeId node);
 

@@ -17,6 +17,7 @@ class ProposalQueue {
   // Returns false, and drops `command`, if the queue is full.
   bool propose_command(std::string_view command);
   void propose_queued_commands();
+  bool is_empty() const { return commands_.empty(); }
   // The number of propose_command() calls since the last call.
   size_t take_command_count() { return std::exchange(command_count_, 0); }
 

@@ -66,31 +66,33 @@ void ShardLeader::attach_gateway(NodeId sender, const link::Header& header,
 bool ShardLeader::handle_message(Attachment& attachment, const link::GatewayMessage& message) {
   const uint64_t gateway_id = attachment.writer.get_header().gateway_id;
   bool is_well_formed = true;
-  const Overloaded handlers{
-      [&](const link::Propose& propose) {
-        // In the log, a command of another version would stop every replica.
-        is_well_formed = check_command_version(propose.encoded_command).ok();
-        if (!is_well_formed || proposals_.propose_command(propose.encoded_command)) return;
-        SUBSPACE_COUNT_PATH("proposal_queue_full");
-        attachments_.detach_gateway(gateway_id);
-      },
-      [&](const link::QueryCall& call) {
-        link::Query query;
-        is_well_formed = decode_record(call.encoded_query, query);
-        if (is_well_formed) queries_.start_query({gateway_id, call.call_number}, std::move(query));
-      },
-      [&](const link::ReleaseClaim& release) {
-        attachment.claimed_login_ids.erase(release.login_id);
-      },
-      [&](const link::Subscribe& request) {
-        attachments_.subscribe(attachment, request);
-        schedule_flush();
-      },
-      [&](const link::Unsubscribe& request) {
-        attachment.channel_keys.erase(make_channel_key(request.channel));
-      },
-      [&](const link::Detach&) { attachments_.detach_gateway(gateway_id); },
-      [&](const link::Attach&) { is_well_formed = false; }};
+  const Overloaded handlers{[&](const link::Propose& propose) {
+                              // In the log, a command of another version would stop every replica.
+                              is_well_formed = check_command_version(propose.encoded_command).ok();
+                              if (!is_well_formed || attachment.has_dropped_command) return;
+                              if (proposals_.propose_command(propose.encoded_command)) return;
+                              SUBSPACE_COUNT_PATH("proposal_queue_full");
+                              attachment.has_dropped_command = true;
+                            },
+                            [&](const link::QueryCall& call) {
+                              link::Query query;
+                              is_well_formed = decode_record(call.encoded_query, query);
+                              if (is_well_formed)
+                                queries_.start_query({gateway_id, call.call_number},
+                                                     std::move(query));
+                            },
+                            [&](const link::ReleaseClaim& release) {
+                              attachment.claimed_login_ids.erase(release.login_id);
+                            },
+                            [&](const link::Subscribe& request) {
+                              attachments_.subscribe(attachment, request);
+                              schedule_flush();
+                            },
+                            [&](const link::Unsubscribe& request) {
+                              attachment.channel_keys.erase(make_channel_key(request.channel));
+                            },
+                            [&](const link::Detach&) { attachments_.detach_gateway(gateway_id); },
+                            [&](const link::Attach&) { is_well_formed = false; }};
   std::visit(handlers, message);
   return is_well_formed;
 }
@@ -118,6 +120,8 @@ void ShardLeader::tick(uint64_t tick_count) {
   if (tick_count % kTicksPerLoginScan == 0) {
     scan_logins();
     attachments_.send_frames(true);
+    // A gateway that is detached sooner misses the replies to its queued commands, and resends all.
+    if (proposals_.is_empty()) attachments_.detach_gateways_with_dropped_commands();
   }
 }
 

@@ -5,6 +5,7 @@ namespace {
 
 constexpr Duration kPollInterval = 100ms;
 constexpr Duration kIdleTimeout = 60s;
+constexpr Duration kMaxDetectionTime = 1s;
 constexpr Duration kMaxFailoverTime = 2s;
 // Far above the few round trips that a healthy cluster needs.
 constexpr Duration kMaxProbeLatency = 900ms;
@@ -114,10 +115,9 @@ void cut_link_permanently(RunContext& context) {
   NetworkFabric& network = context.simulation.get_network();
   network.partition_one_way({source_host}, {destination_host});
   if (random.generate_bool(0.5)) network.partition_one_way({destination_host}, {source_host});
-  context.simulation.run_for(kMaxFailoverTime);
-  if (const Status status = context.cluster.check_readiness(); !status.ok()) {
-    context.add_failure("liveness: with one link cut, " + std::string(status.message()));
-  }
+  context.simulation.run_for(kMaxDetectionTime);
+  wait_until_ok(context, kMaxFailoverTime - kMaxDetectionTime,
+                [&] { return context.cluster.check_readiness(); });
 }
 
 bool check_liveness(RunContext& context, Workload& workload) {

@@ -11,7 +11,7 @@ bool wait_until_ok(RunContext& context, Duration timeout, Callback<Status()> che
 // OK if this reply to GetUniverseStatus shows no login, control, intent or unconfirmed message.
 Status check_idle_universe(v1::Reply reply);
 
-// Cuts a random link, in one or both directions, and requires all nodes to be ready 2 s later.
+// Cuts a random link, in one or both directions, and requires all nodes to be ready within 2 s.
 void cut_link_permanently(RunContext& context);
 
 // Call it once the cluster has recovered and the workload has stopped. Requires that requests get

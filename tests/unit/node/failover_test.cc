@@ -45,6 +45,18 @@ TEST_P(LoadedCluster, PlayersDoNotFollowAnInterimLeader) {
   EXPECT_EQ(get_host_name(*player), preferred_host);
 }
 
+TEST_P(LoadedCluster, BurstBeyondTheProposalQueueIsAnswered) {
+  SimulatedClusterOptions options;
+  options.node.replication.max_uncommitted_bytes = 1 << 10;
+  options.node.shard_server.max_proposal_queue_bytes = 1 << 10;
+  start_cluster(options);
+  const auto player = cluster_->connect_player(PlayerId(100));
+  player->log_in().value();
+  Client& client = player->get_client();
+  for (int index = 0; index < 200; ++index) client.send(v1::StopWarp());
+  EXPECT_TRUE(simulation_.run_until([&] { return client.get_unanswered_count() == 0; }, 5s));
+}
+
 // A slow planner leaves each replica in place for long after its group has stopped updating it.
 TEST_P(LoadedCluster, ViewsLeaveDepartingReplicasBeforeTheyLag) {
   SimulatedClusterOptions options{.data_node_count = 5};
