@@ -239,8 +239,10 @@ bool Raft::reconfigure(std::span<const NodeId> voters, ClusterTime now) {
     append_configuration(*std::move(next));
     leader_->on_configuration_changed();
   } else if (std::ranges::count(voters, local_node_) == 0) {
-    for (const NodeId node : voters) {
-      if (transfer_leadership(node)) break;
+    // A fixed successor with a damaged or slow disk would hand the leadership back for ever.
+    const size_t first_index = random_() % voters.size();
+    for (size_t offset = 0; offset < voters.size(); ++offset) {
+      if (transfer_leadership(voters[(first_index + offset) % voters.size()])) break;
     }
   }
   return false;

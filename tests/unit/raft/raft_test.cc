@@ -35,6 +35,16 @@ TEST_F(RaftTest, FollowersLearnOfACommitWithoutATick) {
   for (int id : {1, 2, 3}) EXPECT_EQ(group[id].get_applicable_index(), group.get_commit_index());
 }
 
+TEST_F(RaftTest, DepartingLeaderFindsASuccessorThatKeepsTheLeadership) {
+  group.set_placement({2, 3});
+  for (int step = 0; step < 100 && group.find_leader() != 3; ++step) {
+    group.reconfigure(1);
+    group[2].transfer_leadership(NodeId(1));
+    group.run_ticks(1);
+  }
+  EXPECT_EQ(group.find_leader(), 3);
+}
+
 TEST_F(RaftTest, LeaderSendsBeforeItsOwnWriteButCommitsAfterIt) {
   group.get_node(1).is_disk_stalled = true;
   group.propose(1, "a");
