@@ -20,7 +20,8 @@ class Replica {
 
   // True from when this replica has applied the first entry of its own term until it steps down.
   virtual bool is_leader() const = 0;
-  // False until a restarted or new replica has passed the restart rule and caught up.
+  // False until a restarted or new replica has passed the restart rule and caught up, and for a
+  // follower that is not a voter.
   virtual bool is_serving() const = 0;
 
   // Adds `command` to the next entry. Returns false if this replica does not lead or its

@@ -89,9 +89,7 @@ void ClusterOperator::lose_machine(NodeId node) {
 }
 
 void ClusterOperator::restart_fenced_node() {
-  const Node* witness = context_.cluster.find_node(kPermanentNode);
-  const internal::Topology* topology = witness != nullptr ? witness->find_topology() : nullptr;
-  if (topology == nullptr || !is_fenced(*topology, lost_node_->value)) return;
+  if (!is_fenced(supervisor_.get_newest_topology(), lost_node_->value)) return;
   if (context_.cluster.find_node(*lost_node_) != nullptr) return;
   const Status status = context_.cluster.restart_node(*lost_node_);
   context_.write_trace("restart fenced node {}: {}", *lost_node_, status.ToString());

@@ -115,7 +115,6 @@ RunConfig generate_run_config(uint64_t seed, const RunOptions& options) {
   config.changes_membership = random.generate_bool(0.35);
   config.takes_backup = random.generate_bool(0.25);
   config.target_vessel_count = choose_value(random, {6, 12, 30});
-  config.distant_state_probability = choose_value(random, {0.2, 0.2, 0.2, 0.2, 0.9});
   config.site_count = choose_value(random, {1, 1, 2, 3});
   config.mean_action_interval = choose_value<Duration>(random, {50ms, 100ms, 200ms});
   const int64_t start_year = choose_value(random, {1, 30, 1'000'000});

@@ -26,8 +26,6 @@ struct RunConfig {
   // Launches and separations become rare once this many vessels exist.
   size_t target_vessel_count = 0;
   size_t site_count = 0;
-  // That a written state is beyond docking range of its site. If it is high, focuses keep jumping.
-  double distant_state_probability = 0;
   Duration mean_action_interval{};
   UniverseTime start_time;
 };

@@ -42,6 +42,7 @@ void Workload::start_requests() {
   repeat_action(config.mean_action_interval / config.player_count, &Workload::send_player_requests);
   repeat_action(choose_value<Duration>(random_, {200ms, 1s}), &Workload::send_operator_request);
   repeat_action(choose_value<Duration>(random_, {300ms, 3s}), &Workload::send_contending_docks);
+  repeat_action(30s, &Workload::send_focus_jumps);
   repeat_action(150ms, &Workload::log_in_player);
 }
 
@@ -171,6 +172,30 @@ void Workload::send_contending_docks() {
     if (ClientSession* session = choose_ready_session()) session->send_request(make_request(dock));
   }
   faults_.target_request();
+}
+
+// A pilot's focus moves beyond its scene with every update.
+void Workload::send_focus_jumps() {
+  constexpr int64_t kJumpMm = 100'000'000;
+  ClientSession* session = choose_ready_session();
+  if (session == nullptr || session->get_piloted_vessels().empty()) return;
+  const VesselId vessel = *session->get_piloted_vessels().begin();
+  v1::SetFocus set_focus;
+  set_focus.mutable_focus()->set_vessel_id(vessel.value);
+  session->send_request(make_request(set_focus));
+  for (int index = 1; index <= 50; ++index) {
+    context_.simulation.schedule(index * 60ms, [=, this] {
+      if (!is_active_ || session->get_client().is_closed()) return;
+      const UniverseTime stamp = session->get_client().get_stamp();
+      v1::Update update;
+      update.set_vessel_id(vessel.value);
+      update.set_stamp(stamp.value);
+      *update.mutable_state() = world_.generate_state(world_.get_vessel(vessel).site_index, stamp);
+      v1::Motion& motion = *update.mutable_state()->mutable_motion();
+      motion.set_x_mm(motion.x_mm() + index * kJumpMm);
+      session->send_request(make_request(update));
+    });
+  }
 }
 
 void Workload::log_in_player() {

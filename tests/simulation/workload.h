@@ -38,6 +38,7 @@ class Workload {
   void send_player_requests();
   void send_operator_request();
   void send_contending_docks();
+  void send_focus_jumps();
   void log_in_player();
 
   RunContext& context_;

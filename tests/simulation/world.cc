@@ -144,9 +144,8 @@ v1::Focus World::generate_focus() {
 
 v1::VesselState World::generate_state(size_t site_index, UniverseTime stamp) {
   Motion motion = sites_[site_index];
-  const double spread_m = random_.generate_bool(config_.distant_state_probability)
-                              ? choose_value(random_, {200.0, 2e3, 25e3})
-                              : choose_value(random_, {0.0, 5.0, 50.0});
+  const double spread_m = random_.generate_bool(0.8) ? choose_value(random_, {0.0, 5.0, 50.0})
+                                                     : choose_value(random_, {200.0, 2e3, 25e3});
   const Vector3 offset = generate_vector(random_, spread_m);
   if (motion.is_landed) {
     motion.position_mm[1] += static_cast<int64_t>(offset.y * 1e3);
