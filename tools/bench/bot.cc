@@ -205,6 +205,7 @@ void Bot::run_step(const Step& step, MonotonicTime time) {
 
 void Bot::on_welcome(const v1::Welcome& welcome) {
   session_.get_environment().near_set_size = welcome.settings().near_set_size();
+  if (welcome.is_resumed()) session_.get_meter().add_count(Counter::kResumedLogins);
   session_.get_environment().exact_retention =
       Milliseconds(welcome.settings().exact_retention_ms());
   if (!is_logging_out_ && (!welcome.is_resumed() || !session_.is_online())) start_playing();
@@ -255,6 +256,7 @@ void Bot::on_close(const v1::Error&) {
 }
 
 void Bot::on_connection_open(uint64_t number, std::string_view address) {
+  newest_connection_number_ = number;
   if (observer_ != nullptr) observer_->on_connection_open(number, address);
 }
 
@@ -270,7 +272,8 @@ void Bot::on_frame_received(uint64_t number, const v1::ServerFrame& frame, std::
   if (frame.has_view()) view_meter_.prefetch_vessels();
   session_.get_meter().add_count(Counter::kFrames);
   session_.get_meter().add_count(Counter::kReceivedBytes, bytes.size());
-  if (frame.has_disconnect() && !is_logging_out_) {
+  // A move to another node ends the older connection, and refuses nothing.
+  if (frame.has_disconnect() && !is_logging_out_ && number == newest_connection_number_) {
     session_.get_meter().record_refusal(frame.disconnect().code());
     if (frame.disconnect().code() == v1::OVERLOADED) landing_meter_.on_login_refused();
   }

@@ -71,6 +71,7 @@ class Bot final : private ClientListener, private ClientObserver {
   ViewMeter view_meter_;
   std::unique_ptr<PipelinedWriter> writer_;
   MonotonicTime frame_time_;
+  uint64_t newest_connection_number_ = 0;
   bool has_started_ = false;
   bool is_logging_out_ = false;
   bool stays_offline_ = false;
