@@ -107,6 +107,7 @@ docs/guarantees.md lists what remains unchecked. The new checks had these false 
   writes for up to 1 s before it is marked incomplete. Such runs get the general bound of 1.4 s.
 - A two-vessel write waits for the horizon, and so does tracking while a view is incomplete.
 - A stamp from before a login can be invalid: the account was new, or its clock had stopped.
+- A follower copies a warp that began earlier, so a dock just before the sync seemed to be within it.
 - A vessel that cleanup has deleted yields nothing when it is tracked again.
 
 They also found two bugs in the server:
@@ -116,4 +117,4 @@ They also found two bugs in the server:
   at the stamp. `ViewerTest.ShowsALaunchPromptlyOnceItsStampIsReached` covers it.
 - **A view stated a cut distance of 56 m, with members at 81 m** (1 of 60 seeds). The focus had moved by a
   step that was negligible for the old reach of 7.7 km, and the same selection shrank the reach. That code
-  was rewritten meanwhile, and 500 runs on the new code have not shown it. No unit test covers it.
+  was rewritten meanwhile, and 250 seeds without faults pass on the new code. No unit test covers it.

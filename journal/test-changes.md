@@ -148,4 +148,6 @@ times `max_view_warp_rate`, at any rate.
 | The meter does not time skipped updates past `exact_retention_ms` | e27f58c | Sound; a retained keyframe that replay skips there is no longer timed |
 | A replication round may send four batches, not two | c796d68 | A looser cost bound that follows a new design; the bound on syncs is tighter |
 | A feed cover may have one more node on four machines | 5c09f16 | A looser cost bound that follows a new placement; no guarantee depends on it |
+| `force_reconnection()` waits for `idle_reconnection_delay` | | Sound: the delay is a new option, and a new test bounds a client with a request to 5 ms |
+| `cut_link_permanently` polls for readiness from 1 s to 2 s | | Still bounds failover by 2 s; no longer shows that readiness lasts until then |
 | The test of definition entropy is deleted | 4d13b37 | It went with the optimization that it tested |

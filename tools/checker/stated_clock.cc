@@ -14,6 +14,7 @@ void StatedClock::on_frame(const RecordedFrame& frame) {
   record_warp(time, cluster_time);
   if (frame.clock) {
     clock_ = *frame.clock;
+    last_change_time_ = time;
     last_change_cluster_time_ = cluster_time;
     if (finished_warp_ && get_final_subspace(*finished_warp_) != get_final_subspace(clock_)) {
       finished_warp_.reset();

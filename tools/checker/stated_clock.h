@@ -15,8 +15,10 @@ class StatedClock {
   void on_frame(const RecordedFrame& frame);
 
   const v1::Clock& get_clock() const { return clock_; }
+  // Whether the player was certainly warping. A follower copies a warp that may have begun earlier.
   bool is_warping_at(int64_t time) const {
-    return clock_.rate() > 1 && clock_.start_time() < time && time < clock_.stop_time();
+    return time >= last_change_time_ && clock_.rate() > 1 && clock_.start_time() < time &&
+           time < clock_.stop_time();
   }
   // At least the highest rate of the last kMaxLag.
   uint32_t get_recent_rate() const { return recent_rate_; }
@@ -33,6 +35,7 @@ class StatedClock {
   int64_t time_ = 0;
   bool has_landed_ = false;
   bool has_changed_recently_ = false;
+  int64_t last_change_time_ = 0;
   int64_t last_change_cluster_time_ = 0;
   uint32_t recent_rate_ = 1;
   int64_t last_warp_cluster_time_ = 0;
