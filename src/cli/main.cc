@@ -1,12 +1,17 @@
 #include <google/protobuf/stubs/logging.h>
 
+#ifdef SUBSPACE_USES_MIMALLOC
+#include <mimalloc.h>
+#endif
+
 #include "cli/command_line.h"
 #include "cli/commands.h"
 
-// Read by jemalloc. A node's working set is far larger than what the TLB covers with 4 KiB pages.
-const char* malloc_conf = "thp:always,metadata_thp:auto,narenas:4";
-
 int main(int argument_count, char** arguments) {
+#ifdef SUBSPACE_USES_MIMALLOC
+  // A node's working set is far larger than what the TLB covers with 4 KiB pages.
+  mi_option_enable(mi_option_large_os_pages);
+#endif
   // Otherwise a client could fill the log by sending invalid UTF-8.
   google::protobuf::SetLogHandler(nullptr);
 
