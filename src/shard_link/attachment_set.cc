@@ -57,7 +57,7 @@ void AttachmentSet::detach_gateway(uint64_t gateway_id) {
 void AttachmentSet::detach_gateways_with_dropped_commands() {
   for (auto next = attachments_by_gateway_.begin(); next != attachments_by_gateway_.end();) {
     const auto& [gateway_id, attachment] = *next++;
-    if (attachment.has_dropped_command) detach_gateway(gateway_id);
+    if (attachment->has_dropped_command) detach_gateway(gateway_id);
   }
 }
 
