@@ -55,10 +55,11 @@ void AttachmentSet::detach_gateway(uint64_t gateway_id) {
 }
 
 void AttachmentSet::detach_gateways_with_dropped_commands() {
-  for (auto next = attachments_by_gateway_.begin(); next != attachments_by_gateway_.end();) {
-    const auto& [gateway_id, attachment] = *next++;
-    if (attachment->has_dropped_command) detach_gateway(gateway_id);
+  std::vector<uint64_t> gateway_ids;
+  for (const auto& [gateway_id, attachment] : attachments_by_gateway_) {
+    if (attachment->has_dropped_command) gateway_ids.push_back(gateway_id);
   }
+  for (const uint64_t gateway_id : gateway_ids) detach_gateway(gateway_id);
 }
 
 void AttachmentSet::detach_all_gateways() {
