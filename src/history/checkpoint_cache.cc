@@ -9,8 +9,7 @@ StatusOr<std::optional<std::string>> CheckpointCache::Reader::get(Table table,
   return std::optional(record->second);
 }
 
-void CheckpointCache::replace_records(const WriteBatch& batch) {
-  records_.clear();
+CheckpointCache::CheckpointCache(const WriteBatch& batch) {
   for (const auto& [kind, table, key, value] : batch.operations) {
     if (table != Table::kHeads && table != Table::kKeyframes) continue;
     switch (kind) {

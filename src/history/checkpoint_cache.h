@@ -9,7 +9,7 @@ namespace subspace {
 
 // The vessel records and keyframe chunks that a shard's last checkpoint wrote. Most vessels that
 // change had also changed then, so the next checkpoint rarely reads the store. Only checkpoints
-// write these keys, and a failed one discards the shard. Used on BackgroundQueue::kStore.
+// write these keys, and a failed one discards the shard. Immutable, so any thread may read it.
 class CheckpointCache {
  public:
   // Answers point lookups from the cache if it can, and everything else from `store`.
@@ -28,7 +28,7 @@ class CheckpointCache {
     const KeyValueReader& store_;
   };
 
-  void replace_records(const WriteBatch& batch);
+  explicit CheckpointCache(const WriteBatch& batch = {});
 
  private:
   HashMap<std::pair<Table, std::string>, std::string> records_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/slot.h"
+#include "history/checkpoint_cache.h"
 #include "history/definitions.h"
 #include "history/memberships.h"
 #include "history/shard_history.h"
@@ -100,14 +101,17 @@ void History::read_versions(std::vector<VersionQuery> queries,
   // Memory starts at each vessel's stored head, so the store holds everything before it, whether
   // the job runs before or after the checkpoint in flight.
   std::vector<RecentVersions> recent;
+  // The same holds for the chunks that a cached record lists.
+  std::vector<std::shared_ptr<const CheckpointCache>> caches;
   for (size_t index = 0; index < queries.size(); ++index) {
     recent.push_back(find_shard(shards[index])->heads_.find_versions(queries[index]));
+    caches.push_back(find_shard(shards[index])->checkpoint_cache_);
   }
   const bool needs_store = !std::ranges::all_of(recent, &RecentVersions::is_complete);
 
   auto complete_ranges =
       [&store = store_, queries = std::move(queries), shards, needs_store,
-       recent = std::move(recent),
+       recent = std::move(recent), caches = std::move(caches),
        cutoff =
            maintenance_->get_detail_cutoff()]() mutable -> StatusOr<std::vector<VersionRange>> {
     const auto snapshot = needs_store ? store.create_snapshot() : nullptr;
@@ -117,7 +121,8 @@ void History::read_versions(std::vector<VersionQuery> queries,
         ranges[index] = std::move(recent[index].range);
         continue;
       }
-      VersionReader reader(*snapshot, shards[index], queries[index], recent[index]);
+      const CheckpointCache::Reader cached_snapshot(*caches[index], *snapshot);
+      VersionReader reader(cached_snapshot, shards[index], queries[index], recent[index]);
       SUBSPACE_ASSIGN_OR_RETURN(ranges[index], reader.read_range(cutoff));
     }
     return ranges;

@@ -10,6 +10,7 @@
 
 namespace subspace {
 
+class CheckpointCache;
 class Segment;
 
 // Moves one shard's history between memory and the store. Both functions block.
@@ -40,6 +41,7 @@ struct ArchiveResult {
   // Removed vessels of which cleanup has left nothing.
   std::vector<VesselId> erased_vessels;
   bool has_cleanup_backlog = false;
+  std::shared_ptr<const CheckpointCache> cache;
 };
 
 // Cleanup is part of the checkpoint's batch, so it is atomic and ordered with every other write to

@@ -116,7 +116,7 @@ Checkpoint ShardHistory::begin_checkpoint() {
                  result](const KeyValueReader& store, WriteBatch& batch) -> Status {
     const CheckpointCache::Reader reader(*cache, store);
     SUBSPACE_ASSIGN_OR_RETURN(*result, archive_changes(system, options, changes, reader, batch));
-    cache->replace_records(batch);
+    result->cache = std::make_shared<CheckpointCache>(batch);
     return absl::OkStatus();
   };
   return {std::move(encode), scope_->guard([this, result] { finish_checkpoint(*result); })};
@@ -129,7 +129,11 @@ void ShardHistory::pack_idle_vessels() {
 void ShardHistory::finish_checkpoint(const ArchiveResult& result) {
   history_->loop_.run_in_background(
       BackgroundQueue::kStore,
-      [versions = heads_.finish_checkpoint()]() mutable { versions.reset(); }, [] {});
+      [garbage = std::pair(heads_.finish_checkpoint(),
+                           std::exchange(checkpoint_cache_, result.cache))]() mutable {
+        garbage = {};
+      },
+      [] {});
   pack_idle_vessels();
   for (const VesselId vessel : result.erased_vessels) heads_.erase_tombstone(vessel);
   captured_definitions_.clear();

@@ -11,8 +11,6 @@
 
 namespace subspace {
 
-class CheckpointCache;
-
 // The vessel history of one shard replica, owned by its state machine. What the const methods
 // return depends only on the log, and not on when the replica checkpointed or restarted. It owns
 // the shard's keys in kHeads, kKeyframes, kDetail, kTubes and kDefinitions.
@@ -85,7 +83,7 @@ class ShardHistory {
   // Those of the checkpoint in flight.
   DefinitionMap captured_definitions_;
   // Set by attach().
-  std::shared_ptr<CheckpointCache> checkpoint_cache_;
+  std::shared_ptr<const CheckpointCache> checkpoint_cache_;
   std::optional<Timer> pack_timer_;
   std::optional<TaskScope> scope_;
 };
