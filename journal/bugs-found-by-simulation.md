@@ -19,6 +19,8 @@ means that only the simulator's checks cover it, at about that rate.
 | A follower never caught up, and its link was reset again and again (7 in 380, with a small link queue). | The inflight windows of all groups together exceeded the link's queue. With the defaults, that takes 128 groups led by one node. | The window is limited to a share of the queue. | campaign |
 | A new replica installed one snapshot after another (1 in 5,700). | The leader kept extra log only during a transfer, and compacted it before the recipient had caught up. | It is kept until then. | campaign |
 | A replica was still damaged after installing a snapshot (1 in 380). | Loading failed on corruption that the snapshot had not replaced. | The node stops with the error, so that its disk gets replaced. | campaign |
+| A request was never answered (2 in about 3,000, once seeds drew a small proposal queue). | A leader with a full queue detached the gateway at once. The gateway missed the replies to its queued commands, attached again, resent them all, and filled the queue again. | The leader drops that attachment's later commands, and detaches it once the queue has drained. | `LoadedCluster.BurstBeyondTheProposalQueueIsAnswered` |
+| A damaged replica was never repaired and a move never ended, at term 321 after a minute (1 in about 3,000). | The damaged leader resigned to the departing voter, which always handed over to the first target voter: the damaged one. It never followed for long enough to request a snapshot. | A departing leader chooses its successor at random. | `RaftTest.DepartingLeaderFindsASuccessorThatKeepsTheLeadership` |
 
 ## False alarms from pagination
 

@@ -32,6 +32,17 @@ Scripted nodes in the simulator (`client_test`, one seed, no election):
 | node isolated, and the next one silent too | 1,632 ms |
 | every node silent for 2 s before each Welcome | 5,376 ms and 4 attempts; a fixed timeout would never connect |
 
+An idle client is owed no answer, and hears only keepalives. At one every 2 s it left a paused node after
+2.8 s, which was nearly all of a 3.2 to 3.5 s view gap. At one a second the gap was 2.6 and 2.7 s on two
+seeds. At full size the global channel alone sends each client two frames a second, so we expect few more
+frames; that was not measured by itself.
+
+## Addresses
+
+Addresses came only with the Welcome, so a client was stranded once every node that it knew had been
+replaced. They now come again after each change, in the next frame that is due anyway, so a topology
+change causes no burst of sends. A client that is disconnected throughout still needs a configured address.
+
 ## Backoff
 
 It is linear, 50 ms a failure up to 1 s. Doubling from 25 ms would be asleep for up to 800 ms just when a

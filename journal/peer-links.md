@@ -34,6 +34,28 @@ If the close is lost too, the second end needs its own timeout, 1.6 s in all by 
 A service that starts after a link came up has missed messages. Registering it resets the links,
 which reuses the recovery that every service already has.
 
+## One link cut
+
+Both ends of a cut link keep their majorities, so nothing fails over, yet the mailboxes, shard links
+and feeds between them stop. In `faults`, commands and syncs waited 7.9 s of an 8 s cut.
+
+| option | verdict |
+|---|---|
+| One end gives up its leaderships and players | On paper only. The ends must agree on which without talking, it costs thousands of reconnections, and a gateway with one bad link could evict a healthy data node. |
+| Each service forwards its own messages | On paper only. Three services would each need ordering and link-down rules for two paths. |
+| **The unchanged link runs over a tunnel through a third node** | Chosen. Hello, sequence numbers and keepalives stay end to end, so the guarantees need no new argument, and the relay keeps no state. |
+
+A tunnel is tried 200 ms after a link goes down, so that a direct redial wins after a mere reset. With
+real processes the relayed link was up 0.8 s after the cut. A random relay is tried every 200 ms; asking
+peers whom they reach would need gossip that grows with the square of the node count. Frames travel in
+16 KiB segments, because a stored and forwarded 16 MiB frame would look like silence.
+
+The return to the direct link is an ordinary link reset. Moving a live link would need both ends to
+agree on a position in the stream while they may dial each other at once. The reset costs one resend
+and one feed reload per repair, which `after_return` in the benchmark's report shows.
+
+A tunnel has one relay. Two nodes without a common neighbour stay apart.
+
 ## Placement
 
 Greedy copysets came first. A test that measured the cover greedily needed up to half of the nodes

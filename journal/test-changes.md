@@ -15,8 +15,8 @@ ran nothing.
 | Log fuzzer | da2a70a | Records: sound replacement. Header: weaker |
 | Token fuzzer | da2a70a | Stricter |
 | Slow-disk threshold | fcc5fe5 | Sound; no predecessor to compare |
-| Clients know spare nodes' addresses | fcc5fe5 | Weaker: avoids a documented limitation |
-| The simulator never loses or removes node 1 | a38b08c | Weaker, for the same limitation |
+| Clients know spare nodes' addresses | fcc5fe5 | Weaker; since restored |
+| The simulator never loses or removes node 1 | a38b08c | Weaker; since restored |
 
 ## Benchmark
 
@@ -73,11 +73,9 @@ Both tests were corrected before their first commit, so only their present form 
 10 to 250 ms, which is below the default of 1 s, so the setting is what makes it a fault. The assertion is
 strict: no leadership in 30 samples, 1 s apart. **Not caught:** a wrong default.
 
-**`GrowsFromOneNode`** gives clients the addresses of two spare nodes in advance. Its check of
-acknowledged launches is intact. **Not caught:** a client that is stranded when every node that it knows
-dies during one connection. That is a real limitation, stated in docs/operations.md: clients learn
-addresses only at login. The simulator's `kPermanentNode` avoids it too. Sending address changes to
-connected clients would remove the limitation and both workarounds.
+**`GrowsFromOneNode`** gave clients the addresses of two spare nodes in advance, and the simulator kept
+node 1, because clients learned addresses only at login. Connected clients are now told of changes, and
+both workarounds are gone.
 
 ## Second review
 
