@@ -5,7 +5,7 @@ import { MapView } from "./map_view.js";
 // Listings are in id order, and an id starts with its launcher's hash. A prefix of the listing is
 // therefore a sample by launcher.
 const MAX_VESSELS = 50_000;
-const MAX_PAGES = 200;
+const MAX_PAGES = 800;
 
 // Loads a body's vessels at one time, and draws each page as it arrives.
 export class MapPanel {

@@ -59,6 +59,9 @@ class ClientConnection final : private ConnectionHandler, private FrameSender {
   void send_frame() override;
   void prefetch_direct_state() const override;
   void prefetch_indirect_state() const override;
+  void prefetch_view_state(int level) const override {
+    if (session_ != nullptr) session_->prefetch_view_state(level);
+  }
 
   Refusal check_frame(const v1::ClientFrame& frame) const;
   void write_frame(bool includes_streams);

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "model/protocol.h"
+#include "view/viewer.h"
 
 namespace subspace {
 namespace {
@@ -70,6 +71,10 @@ int FrameScheduler::send_batch(Queue& queue, MonotonicTime time, int max_count) 
     ++count;
   }
   std::for_each_n(queue.senders.begin(), count, std::mem_fn(&FrameSender::prefetch_indirect_state));
+  for (int level = 0; level < Viewer::kPrefetchLevelCount; ++level) {
+    std::for_each_n(queue.senders.begin(), count,
+                    [level](const FrameSender& sender) { sender.prefetch_view_state(level); });
+  }
   for (int index = 0; index < count && !queue.senders.empty(); ++index) {
     FrameSender& sender = queue.senders.front();
     sender.unlink();

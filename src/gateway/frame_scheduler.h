@@ -28,6 +28,8 @@ class FrameSender : public boost::intrusive::list_base_hook<
   // overlap: first for what the sender points to, then for what that points to.
   virtual void prefetch_direct_state() const {}
   virtual void prefetch_indirect_state() const {}
+  // Then once for each level of Viewer::prefetch_output().
+  virtual void prefetch_view_state(int /*level*/) const {}
 
  private:
   friend class FrameScheduler;

@@ -164,11 +164,7 @@ void PlayerSession::send_reply_after_landing(uint64_t request_id, MonotonicTime 
                                                            : Urgency::kImmediate);
 }
 
-void PlayerSession::prefetch_frame_state() const {
-  constexpr size_t kPrefetchedViewerBytes = 320;
-  prefetch_object(link_.get());
-  prefetch_bytes(viewer_.get(), kPrefetchedViewerBytes);
-}
+void PlayerSession::prefetch_frame_state() const { prefetch_object(link_.get()); }
 
 void PlayerSession::append_clock_fields(std::string& frame) {
   append_time_field(link_->get_time(), frame);

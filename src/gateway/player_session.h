@@ -22,6 +22,9 @@ class PlayerSession final : public Session, private PlayerListener, private View
   void handle_frame(const v1::ClientFrame& frame) override;
   size_t get_unanswered_count() const override;
   void prefetch_frame_state() const override;
+  void prefetch_view_state(int level) const override {
+    if (viewer_ != nullptr) viewer_->prefetch_output(level);
+  }
   void append_clock_fields(std::string& frame) override;
   void append_stream_fields(std::string& frame) override;
   void on_login_timeout() override { link_->end_login(); }
@@ -50,6 +53,7 @@ class PlayerSession final : public Session, private PlayerListener, private View
   const Clock& get_clock() const override { return link_->get_clock(); }
   ClusterTime get_log_time() const override { return link_->get_log_time(); }
   void on_view_output(OutputPriority priority) override;
+  void prefetch_output_request() const override { __builtin_prefetch(&connection_); }
 
   void handle_request(const v1::Request& request, MonotonicTime now);
   void handle_read(const v1::Request& request, MonotonicTime now);

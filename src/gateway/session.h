@@ -18,6 +18,7 @@ class Session {
 
   // A hint that a frame is written soon.
   virtual void prefetch_frame_state() const {}
+  virtual void prefetch_view_state(int /*level*/) const {}
   // Appends the fields that every frame after the Welcome needs.
   virtual void append_clock_fields(std::string& /*frame*/) {}
   // Appends the output that can coalesce or wait. It is not called while the client is slow.

@@ -45,11 +45,6 @@ void ShardHistory::attach(History& history) {
   history.maintenance_->restore_uncompacted_bytes(loaded_.summary.uncompacted_bytes);
 }
 
-void ShardHistory::prefetch_heads(std::span<const VesselId> vessels) const {
-  for (const VesselId vessel : vessels) history_->tube_index_->prefetch_stale(vessel);
-  heads_.prefetch_heads(vessels);
-}
-
 // Cleanup erases a tombstone at a different moment on each replica, so the floor decides.
 std::optional<Tombstone> ShardHistory::find_tombstone(VesselId vessel) const {
   const std::optional<Tombstone> tombstone = heads_.find_tombstone(vessel);
@@ -59,6 +54,11 @@ std::optional<Tombstone> ShardHistory::find_tombstone(VesselId vessel) const {
 void ShardHistory::set_log_time(ClusterTime time) {
   log_time_ = time;
   history_->maintenance_->observe_log_time(time);
+}
+
+void ShardHistory::prefetch_heads(std::span<const VesselId> vessels) const {
+  history_->tube_index_->prefetch_vessels(vessels);
+  heads_.prefetch_heads(vessels);
 }
 
 void ShardHistory::append(VersionPtr version) {

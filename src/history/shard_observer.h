@@ -1,5 +1,7 @@
 #pragma once
 
+#include <span>
+
 #include "common/callback.h"
 #include "common/ids.h"
 #include "common/time.h"
@@ -33,6 +35,8 @@ class ShardObserver {
   virtual void on_shard_opened(ShardId shard, ReadableShard& replica) = 0;
   virtual void on_shard_closed(ShardId shard) = 0;
 
+  // A hint that these vessels are about to be written, which may precede on_shard_opened().
+  virtual void prefetch_vessels(ShardId /*shard*/, std::span<const VesselId> /*vessels*/) const {}
   // `version` has just become its vessel's head.
   virtual void on_version_appended(ShardId shard, const VersionPtr& version) = 0;
   // Ends every entry, empty ones included.

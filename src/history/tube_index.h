@@ -32,7 +32,9 @@ class TubeIndex {
   // The vessel's current tubes are fetched before the next query that `head` may meet. Until then
   // the tubes in the index cover the versions up to the previous refresh.
   void mark_stale(const Version& head);
-  void prefetch_stale(VesselId vessel) const { stale_vessels_.prefetch_band(vessel); }
+  void prefetch_vessels(std::span<const VesselId> vessels) const {
+    stale_vessels_.prefetch_vessels(vessels);
+  }
   void add_closed_tube(const IndexEntry& entry) { past_.append_entry(entry); }
   void erase_before(UniverseTime floor);
 

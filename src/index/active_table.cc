@@ -9,6 +9,16 @@ uint32_t get_partition_index(BodyId body, bool is_landed) {
   return 2 * (body.value - 1) + is_landed;
 }
 
+// The leading bits of a float are a logarithmic scale, here 64 steps per doubling or 66 km in low
+// orbit. A shell is about as thick as the ranges in it, so the number of shells stays small.
+int32_t get_shell_number(const RadialRange& range, const Body& body) {
+  const auto get_step = [&](double distance_m) {
+    return std::bit_cast<uint32_t>(static_cast<float>(std::max(distance_m, body.radius_m))) >> 17;
+  };
+  const uint32_t width_bits = std::bit_width((get_step(range.high) - get_step(range.low)) / 2);
+  return static_cast<int32_t>(width_bits << 16 | get_step(range.low) >> width_bits);
+}
+
 }  // namespace
 
 ActiveTable::ActiveTable(const SolarSystem& system)
@@ -17,12 +27,15 @@ ActiveTable::ActiveTable(const SolarSystem& system)
 void ActiveTable::replace_vessel(VesselId vessel, std::span<const Tube> tubes) {
   auto& rows = rows_by_vessel_[vessel];
   if (rows.empty()) replaced_vessels_.insert(vessel);
-  for (const RowAddress row : rows) partitions_[row.partition_index].erase_row(row.row_index);
+  for (const RowAddress row : rows) partitions_[row.partition_index].erase_row(row.address);
   rows.clear();
   for (const Tube& tube : tubes) {
     const OrbitKey key = make_orbit_key(system_, tube);
     const uint32_t index = get_partition_index(tube.reference.body, tube.reference.is_landed);
-    rows.push_back({index, partitions_[index].insert_row(key, {vessel, tube})});
+    const RadialRange range = get_radial_range(key, tube.reference.is_landed);
+    const int32_t shell_number = get_shell_number(range, system_.get_body(tube.reference.body));
+    rows.push_back(
+        {index, partitions_[index].insert_row(shell_number, range, key, {vessel, tube})});
   }
 }
 
@@ -31,7 +44,7 @@ void ActiveTable::erase_range(VesselRange range) {
     if (!range.contains(vessel)) continue;
     // Otherwise this table would hide the entries of a segment that is loaded for the range.
     replaced_vessels_.erase(vessel);
-    for (const RowAddress row : rows) partitions_[row.partition_index].erase_row(row.row_index);
+    for (const RowAddress row : rows) partitions_[row.partition_index].erase_row(row.address);
     rows.clear();
   }
 }
@@ -44,8 +57,7 @@ size_t ActiveTable::get_entry_count() const {
 
 void ActiveTable::append_all_entries(EntryPointers& output, DecodedEntries& /*storage*/) const {
   for (const auto& partition : partitions_) {
-    partition.scan_rows([](const KeyBlock&, const KeyBlock&) { return ~LaneMask(); },
-                        [&](const IndexEntry& entry) { output.push_back(&entry); });
+    partition.visit_values([&](const IndexEntry& entry) { output.push_back(&entry); });
   }
 }
 
@@ -53,6 +65,7 @@ void ActiveTable::append_candidates(const Tube& query, const Probe& probe, Entry
                                     DecodedEntries& /*storage*/) const {
   for (const bool is_landed : {false, true}) {
     partitions_[get_partition_index(query.reference.body, is_landed)].scan_rows(
+        get_radial_range(probe),
         [&](const KeyBlock& keys, const KeyBlock& upcoming) {
           prefetch_keys(upcoming, probe);
           return filter_keys(keys, is_landed, probe);

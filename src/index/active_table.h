@@ -4,11 +4,11 @@
 
 #include "common/hash_map.h"
 #include "index/entry_source.h"
-#include "index/row_table.h"
+#include "index/shell_table.h"
 
 namespace subspace {
 
-// The mutable part of the head index. A query filters all rows of its central body.
+// The mutable part of the head index.
 class ActiveTable final : public EntrySource {
  public:
   explicit ActiveTable(const SolarSystem& system);
@@ -26,12 +26,12 @@ class ActiveTable final : public EntrySource {
  private:
   struct RowAddress {
     uint32_t partition_index;
-    uint32_t row_index;
+    ShellAddress address;
   };
 
   const SolarSystem& system_;
   // Two for each body: in flight and landed.
-  std::vector<RowTable<KeyColumn, IndexEntry>> partitions_;
+  std::vector<ShellTable<KeyColumn, IndexEntry>> partitions_;
   HashMap<VesselId, boost::container::small_vector<RowAddress, 1>> rows_by_vessel_;
   HashSet<VesselId> replaced_vessels_;
 };

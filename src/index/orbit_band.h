@@ -46,9 +46,13 @@ class BandTable {
   size_t get_size() const { return bands_.size(); }
   VesselId get_vessel(size_t index) const { return rows_[index].vessel; }
 
-  void prefetch_band(VesselId vessel) const {
-    if (const auto entry = indexes_.find(vessel); entry != indexes_.end())
-      prefetch_object(&bands_[entry->second]);
+  void prefetch_vessels(std::span<const VesselId> vessels) const {
+    for (const VesselId vessel : vessels) {
+      const auto found = indexes_.find(vessel);
+      if (found == indexes_.end()) continue;
+      prefetch_object(&bands_[found->second]);
+      if constexpr (!std::is_empty_v<Value>) prefetch_object(&rows_[found->second]);
+    }
   }
 
   // A new entry has an empty band.

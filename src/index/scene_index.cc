@@ -5,27 +5,13 @@
 
 #include "common/prefetch.h"
 #include "index/filter.h"
-#include "index/row_table.h"
 
 namespace subspace {
 
 struct SceneIndex::Scene {
-  struct RowAddress {
-    int32_t shell_number;
-    uint32_t row_index;
-  };
-
   uint64_t key;
   PreparedTube tube;
-  std::vector<RowAddress> rows;
-};
-
-// The probes at about one distance from a body. A query skips the shells outside its radial range.
-struct SceneIndex::Shell {
-  int32_t number = 0;
-  // Only grows, until the shell is empty and is removed.
-  RadialRange range;
-  RowTable<ProbeColumn, SceneSummary> probes;
+  std::vector<ShellAddress> rows;
 };
 
 namespace {
@@ -60,7 +46,7 @@ std::optional<RadialRange> find_short_radial_range(const SolarSystem& system, co
 }  // namespace
 
 SceneIndex::SceneIndex(const SolarSystem& system)
-    : system_(system), shells_(system.get_bodies().size() + 1) {}
+    : system_(system), probes_(system.get_bodies().size() + 1) {}
 
 SceneIndex::~SceneIndex() = default;
 
@@ -71,9 +57,8 @@ void SceneIndex::insert_scene(uint64_t key, const Tube& tube) {
   const SceneSummary summary{key, tube.interval, scene.get()};
 
   for (const Probe& probe : make_probes(scene->tube)) {
-    Shell& shell = get_shell(tube.reference.body, get_shell_number(probe));
-    shell.range.extend(get_radial_range(probe));
-    scene->rows.push_back({shell.number, shell.probes.insert_row(probe, summary)});
+    scene->rows.push_back(probes_[tube.reference.body.value].insert_row(
+        get_shell_number(probe), get_radial_range(probe), probe, summary));
   }
   scenes_.emplace(key, std::move(scene));
 }
@@ -83,13 +68,7 @@ void SceneIndex::erase_scene(uint64_t key) {
   if (found == scenes_.end()) return;
   const BodyId body = found->second->tube.get_body().id;
 
-  for (const Scene::RowAddress row : found->second->rows) {
-    Shell& shell = get_shell(body, row.shell_number);
-    shell.probes.erase_row(row.row_index);
-    if (shell.probes.get_row_count() > 0) continue;
-    std::erase_if(shells_[body.value],
-                  [&](const Shell& other) { return other.number == row.shell_number; });
-  }
+  for (const ShellAddress row : found->second->rows) probes_[body.value].erase_row(row);
   scenes_.erase(found);
 }
 
@@ -118,23 +97,16 @@ SceneIndex::Candidates SceneIndex::find_candidates(const Tube& tube) const {
   const RadialRange range =
       find_short_radial_range(system_, tube).value_or(get_radial_range(key, is_landed));
   Candidates candidates;
-  for (const Shell& shell : shells_[tube.reference.body.value]) {
-    if (!shell.range.overlaps(range)) continue;
-    shell.probes.scan_rows([&](const ProbeBlock& probes,
-                               const ProbeBlock&) { return filter_probes(key, is_landed, probes); },
-                           [&](const SceneSummary& scene) {
-                             __builtin_prefetch(&scene);
-                             candidates.push_back(&scene);
-                           });
-  }
+  probes_[tube.reference.body.value].scan_rows(
+      range,
+      [&](const ProbeBlock& probes, const ProbeBlock&) {
+        return filter_probes(key, is_landed, probes);
+      },
+      [&](const SceneSummary& scene) {
+        __builtin_prefetch(&scene);
+        candidates.push_back(&scene);
+      });
   return candidates;
-}
-
-SceneIndex::Shell& SceneIndex::get_shell(BodyId body, int32_t shell_number) {
-  std::vector<Shell>& shells = shells_[body.value];
-  const auto shell = std::ranges::lower_bound(shells, shell_number, {}, &Shell::number);
-  if (shell != shells.end() && shell->number == shell_number) return *shell;
-  return *shells.insert(shell, Shell{.number = shell_number});
 }
 
 }  // namespace subspace

@@ -8,7 +8,8 @@
 #include <absl/functional/function_ref.h>
 
 #include "common/hash_map.h"
-#include "index/tube.h"
+#include "index/probe.h"
+#include "index/shell_table.h"
 
 namespace subspace {
 
@@ -43,7 +44,6 @@ class SceneIndex {
 
  private:
   struct Scene;
-  struct Shell;
 
   // What a query reads before it has to load the scene itself.
   struct SceneSummary {
@@ -55,12 +55,11 @@ class SceneIndex {
 
   // At least the scenes that `tube` meets, some of them repeatedly.
   Candidates find_candidates(const Tube& tube) const;
-  Shell& get_shell(BodyId body, int32_t shell_number);
 
   const SolarSystem& system_;
   HashMap<uint64_t, std::unique_ptr<Scene>> scenes_;
-  // Indexed by body id, and sorted by shell number.
-  std::vector<std::vector<Shell>> shells_;
+  // Indexed by body id.
+  std::vector<ShellTable<ProbeColumn, SceneSummary>> probes_;
 };
 
 }  // namespace subspace

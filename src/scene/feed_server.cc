@@ -68,6 +68,12 @@ void FeedServer::on_shard_closed(ShardId shard) {
   components_->context.replicas.remove_replica(shard);
 }
 
+void FeedServer::prefetch_vessels(ShardId shard, std::span<const VesselId> vessels) const {
+  for (const ServedFeed* feed : components_->feeds_by_shard[shard.value])
+    feed->prefetch_vessels(vessels);
+  components_->context.matcher.prefetch_vessels(vessels);
+}
+
 void FeedServer::on_version_appended(ShardId shard, const VersionPtr& version) {
   for (ServedFeed* feed : components_->feeds_by_shard[shard.value]) {
     feed->on_version_appended(version);

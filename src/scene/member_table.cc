@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/path_counter.h"
+#include "common/prefetch.h"
 
 namespace subspace {
 namespace {
@@ -82,6 +83,12 @@ void MemberTable::send_versions(std::span<const MemberRead> reads, Callback<void
     on_done(ranges.status());
   };
   context_.history.read_versions(std::move(queries), scope_.guard(std::move(on_read)));
+}
+
+void MemberTable::prefetch_vessels(std::span<const VesselId> vessels) const {
+  for (const VesselId vessel : vessels) {
+    if (const auto found = members_.find(vessel); found != members_.end()) prefetch_object(&*found);
+  }
 }
 
 void MemberTable::add_write(const VersionPtr& version) {

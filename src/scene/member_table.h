@@ -33,6 +33,7 @@ class MemberTable {
   // Sends one run per read. `on_done` may run before the call returns.
   void send_versions(std::span<const MemberRead> reads, Callback<void(Status)> on_done);
 
+  void prefetch_vessels(std::span<const VesselId> vessels) const;
   // Does nothing unless the vessel is a member.
   void add_write(const VersionPtr& version);
   // Events, and updates stamped within a window.

@@ -16,6 +16,9 @@ class ServedFeed {
   // Returns false if `request` is malformed.
   bool handle_request(const internal::FeedRequest& request);
 
+  void prefetch_vessels(std::span<const VesselId> vessels) const {
+    members_.prefetch_vessels(vessels);
+  }
   void on_version_appended(const VersionPtr& version);
   void on_entry_applied();
   // Stops serving `shard`, and tells the gateway.

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <bit>
 
-#include "common/prefetch.h"
 #include "orbit/propagation.h"
 
 namespace subspace {
@@ -12,7 +11,9 @@ namespace {
 constexpr Duration kBatchInterval = 640ms;
 // About half a millisecond of matching. Batches grow beyond it only if all are that large.
 constexpr size_t kPreferredBatchSize = 160;
-// An update is deferred only if it follows the previous one within kMaxUpdateGap, and stays within
+// Long enough for the updates of a coasting vessel to be deferred too.
+constexpr Duration kMaxIdleDuration = 6s;
+// An update is deferred only if it follows any deferred one within kMaxUpdateGap, and stays within
 // kMaxDeviationM of the matched orbit for that long.
 constexpr Milliseconds kMaxUpdateGap = 1s;
 constexpr double kMaxDeviationM = 200;
@@ -43,8 +44,8 @@ void WriteMatcher::add_write(const Version& version) {
   // A scene that opens later finds the write in the history.
   if (scenes_.empty() && vessels_.get_size() == 0) return;
   const auto entry = vessels_.find_or_insert(version.vessel);
-  __builtin_prefetch(&entry.band);
   ActiveVessel& vessel = entry.value;
+  vessel.remaining_idle_count = version.is_event() ? 0 : kMaxIdleDuration / kBatchInterval;
   if (defer_write(vessel, version))
     return entry.band.extend(make_orbit_band(system_, version.motion));
   if (!std::exchange(vessel.is_queued, true)) enqueue_vessel(version.vessel, version.motion);
@@ -85,8 +86,9 @@ bool WriteMatcher::defer_write(ActiveVessel& vessel, const Version& version) con
   const Motion& motion = version.motion;
   Tube& tube = vessel.tube;
   if (!vessel.head_stamp || version.is_event() ||
-      version.stamp - *vessel.head_stamp > kMaxUpdateGap || motion.body != tube.reference.body ||
-      motion.is_landed != tube.reference.is_landed || scenes_.empty()) {
+      (vessel.has_deferred_updates && version.stamp - *vessel.head_stamp > kMaxUpdateGap) ||
+      motion.body != tube.reference.body || motion.is_landed != tube.reference.is_landed ||
+      scenes_.empty()) {
     return false;
   }
   const StateVector expected = propagate(system_, tube.reference, version.stamp);
@@ -143,12 +145,16 @@ void WriteMatcher::match_vessel(VesselId id, BandTable<ActiveVessel>::Entry entr
 
 void WriteMatcher::match_next_batch() {
   std::vector<VesselId>& batch = batches_[next_batch_++ % kBatchCount];
-  for (const VesselId id : batch) prefetch_object(&vessels_.find_or_insert(id).value);
+  vessels_.prefetch_vessels(batch);
   std::erase_if(batch, [this](VesselId id) {
     const auto entry = vessels_.find_or_insert(id);
-    const bool is_idle = !entry.value.has_deferred_updates;
-    is_idle ? vessels_.erase_vessel(id) : match_vessel(id, entry, kEndOfTime);
-    return is_idle;
+    if (entry.value.has_deferred_updates) {
+      match_vessel(id, entry, kEndOfTime);
+    } else if (entry.value.remaining_idle_count-- == 0) {
+      vessels_.erase_vessel(id);
+      return true;
+    }
+    return false;
   });
   // An import passes millions of vessels through here.
   if (batch.capacity() > 4 * std::max(batch.size(), kPreferredBatchSize)) batch.shrink_to_fit();

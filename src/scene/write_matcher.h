@@ -25,6 +25,9 @@ class WriteMatcher {
   void set_scene_radius(uint64_t key, double radius_m);
   void remove_scene(uint64_t key);
 
+  void prefetch_vessels(std::span<const VesselId> vessels) const {
+    vessels_.prefetch_vessels(vessels);
+  }
   void add_write(const Version& version);
   // Reports the contacts of all deferred updates with this scene.
   void match_deferred_writes(uint64_t scene_key);
@@ -39,10 +42,12 @@ class WriteMatcher {
 
   using SceneKeys = absl::InlinedVector<uint64_t, 4>;
 
-  // A vessel that was written within the last batch interval. Its band covers the deferred updates.
+  // A vessel that was written in the last few seconds. Its band covers the deferred updates.
   struct ActiveVessel {
     bool has_deferred_updates = false;
     bool is_queued = false;
+    // How many more batch intervals it stays without a write.
+    uint8_t remaining_idle_count = 0;
     // Empty unless the head has a position.
     std::optional<UniverseTime> head_stamp;
     Motion head_motion;

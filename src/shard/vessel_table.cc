@@ -44,6 +44,7 @@ void VesselTable::prefetch_vessels(std::span<const VesselId> vessels) const {
     owner_subspaces_.prefetch_record(vessel);
   }
   history_.prefetch_heads(vessels);
+  if (context_.observer != nullptr) context_.observer->prefetch_vessels(context_.shard, vessels);
 }
 
 VesselId VesselTable::allocate_vessel_id(Slot slot) {

@@ -21,6 +21,7 @@ constexpr Milliseconds kMaxPollInterval = 100ms;
 constexpr Milliseconds kMaxSleep = 10min;
 // When a frame is sent, log time is at least this far past the cluster time of its request.
 constexpr Milliseconds kLiveLead = 15ms;
+constexpr Milliseconds kFrameJitter = 40ms;
 // Covers the members that every frame reads.
 constexpr size_t kFrameBytes = 448;
 
@@ -108,13 +109,23 @@ bool PlayerViewer::can_stage_landing() const {
   return !assembly_ || (is_ready_to_land(*assembly_) && tracker_.is_exact());
 }
 
+void PlayerViewer::prefetch_output(int level) const {
+  if (level == 0) return prefetch_bytes(this, kFrameBytes);
+  if (level == 1 || !assembly_)
+    return prefetch_bytes(assembly_.get(), ViewAssembly::kPrefetchBytes);
+  level == 2 ? assembly_->prefetch_prompt_candidates() : assembly_->prefetch_prompt_versions();
+}
+
+void PlayerViewer::prefetch_host(int level) const {
+  if (is_frame_requested_) return;
+  level == 0 ? prefetch_bytes(&host_, 4 * sizeof(void*)) : host_.prefetch_output_request();
+}
+
 void PlayerViewer::append_output(UniverseTime time, std::string& frame) {
-  prefetch_bytes(this, kFrameBytes);
-  prefetch_bytes(assembly_.get(), ViewAssembly::kPrefetchBytes);
   const ClusterTime now = host_.get_log_time();
   // A survey shares this frame unless another one is likely to precede its deadline.
   if (assembly_)
-    assembly_->get_schedule().advance_survey(time, time + (now - frame_log_time_) * 3 / 2);
+    assembly_->get_schedule().advance_survey(time, time + (now - frame_log_time_) + kFrameJitter);
   update_view();
   if (is_landing_pending_) stage_landing(time);
   if (context_.frame_sampler.should_sample()) sample_delivery_waits();

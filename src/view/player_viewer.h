@@ -25,6 +25,7 @@ class PlayerViewer final : public Viewer, private RefreshSchedule::Owner {
   void adopt_prepared_landing() override;
   bool is_landing_pending() const override { return is_landing_pending_; }
   void append_output(UniverseTime time, std::string& frame) override;
+  void prefetch_output(int level) const override;
 
  private:
   struct PreparedLanding {
@@ -51,6 +52,7 @@ class PlayerViewer final : public Viewer, private RefreshSchedule::Owner {
   void sample_delivery_waits();
 
   void on_due_earlier() override;
+  void prefetch_host(int level) const override;
   UniverseTime get_player_time() const override { return host_.get_time(); }
   void request_frame();
   bool is_output_due() const;

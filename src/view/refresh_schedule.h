@@ -6,6 +6,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "common/prefetch.h"
 #include "common/time.h"
 
 namespace subspace {
@@ -29,6 +30,8 @@ class RefreshSchedule {
 
     // The due time or the output time has been lowered. It must not start a refresh.
     virtual void on_due_earlier() = 0;
+    // A hint that precedes it, with level 0 and then 1.
+    virtual void prefetch_host(int level) const = 0;
     virtual UniverseTime get_player_time() const = 0;
   };
 
@@ -93,6 +96,7 @@ class RefreshSchedule {
 
   // The cursors that are due within a few seconds, and cannot wait for a survey.
   CursorList& get_prompt_cursors() { return prompt_cursors_; }
+  const CursorList& get_prompt_cursors() const { return prompt_cursors_; }
   CursorList take_prompt_cursors() {
     CursorList cursors = prompt_cursors_;
     prompt_cursors_.clear();
@@ -102,6 +106,8 @@ class RefreshSchedule {
   // Each cursor has one entry: the time from which a survey has to examine it. They are contiguous,
   // so a survey finds the few vessels that are due without touching the others.
   std::vector<UniverseTime>& get_entries() { return entries_; }
+
+  void prefetch_entry(uint32_t index) const { prefetch_object(&entries_[index]); }
 
   uint32_t add_entry() {
     if (free_entries_.empty()) {

@@ -67,25 +67,24 @@ void VesselCache::prefetch_runs(std::span<const FeedRun> runs) const {
     vessels.push_back(found->second.get());
     prefetch_object(vessels.back());
   }
-  const auto visit_cursors = [&](const auto& visit) {
-    for (const HeldVessel* vessel : vessels) {
-      for (const VesselCursor* cursor : vessel->cursors) visit(*cursor);
-    }
-  };
   for (const HeldVessel* vessel : vessels) {
     vessel->timeline.prefetch_head();
     __builtin_prefetch(vessel->attributes.get());
     prefetch_bytes(vessel->cursors.data(), vessel->cursors.size() * sizeof(void*));
   }
-  visit_cursors(
-      [](const VesselCursor& cursor) { prefetch_bytes(&cursor, VesselCursor::kWriteBytes); });
-  visit_cursors([](const VesselCursor& cursor) {
-    if (cursor.is_prompt()) prefetch_object(&cursor.get_schedule());
-  });
-  visit_cursors([](const VesselCursor& cursor) {
-    if (cursor.is_prompt())
-      prefetch_bytes(&cursor.get_schedule().get_owner(), RefreshSchedule::Owner::kPrefetchBytes);
-  });
+  absl::InlinedVector<const VesselCursor*, 4 * kPrefetchBatchSize> cursors;
+  for (const HeldVessel* vessel : vessels)
+    cursors.insert(cursors.end(), vessel->cursors.begin(), vessel->cursors.end());
+  for (const VesselCursor* cursor : cursors) prefetch_bytes(cursor, VesselCursor::kWriteBytes);
+  absl::InlinedVector<const RefreshSchedule*, 4 * kPrefetchBatchSize> schedules;
+  for (const VesselCursor* cursor : cursors) {
+    if (cursor->is_prompt()) prefetch_object(schedules.emplace_back(&cursor->get_schedule()));
+  }
+  for (const RefreshSchedule* schedule : schedules)
+    prefetch_bytes(&schedule->get_owner(), RefreshSchedule::Owner::kPrefetchBytes);
+  for (const int level : {0, 1}) {
+    for (const RefreshSchedule* schedule : schedules) schedule->get_owner().prefetch_host(level);
+  }
 }
 
 bool VesselCache::apply_run(const FeedRun& run, MonotonicTime now) {

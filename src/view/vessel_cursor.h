@@ -63,7 +63,9 @@ class VesselCursor {
 
   void prefetch_versions() const {
     prefetch_object(version_.get());
-    if (head_ != version_) prefetch_bytes(head_, HeldVersion::kPrefetchBytes);
+    if (change_time_ == kEndOfTime) return;
+    head_ != nullptr ? prefetch_bytes(head_, HeldVersion::kPrefetchBytes)
+                     : prefetch_object(&vessel_);
   }
 
   // `head` is Timeline::find_head().

@@ -9,6 +9,9 @@
 namespace subspace {
 namespace {
 
+// A page is built in one task, at several microseconds a vessel on the data node and again here.
+constexpr uint32_t kMaxListedVesselCount = 250;
+
 // A vessel that was removed, or is launched later, reads exactly like one that never existed.
 Refusal check_exists(const std::vector<HeldVersionPtr>& versions, VesselId vessel) {
   if (!versions.empty() && !versions[0]->is_removal) return {};
@@ -36,7 +39,7 @@ void VesselReads::get_vessel(VesselId vessel, UniverseTime time, ReplyCallback o
 
 void VesselReads::list_vessels(const v1::ListVessels& listing, UniverseTime time,
                                ReplyCallback on_done) {
-  const uint32_t limit = get_page_size(listing.limit());
+  const uint32_t limit = std::min(get_page_size(listing.limit()), kMaxListedVesselCount);
   internal::ReadRequest request;
   request.set_time(time.value);
   *request.mutable_list_vessels() = listing;
@@ -90,17 +93,7 @@ void VesselReads::run_read(std::vector<ShardId> shards, internal::ReadRequest re
   ++context_.statistics.read_count;
   auto on_responses = [this, make_reply = std::move(make_reply), on_done = std::move(on_done)](
                           std::vector<internal::ReadResponse> responses) mutable {
-    Answer answer{.responses = std::move(responses)};
-    for (const internal::ReadResponse& response : answer.responses) {
-      for (ByteReader reader(response.versions()); !reader.is_empty();) {
-        const VersionRecord record = read_version_record(reader);
-        const bool is_valid = !reader.has_failed() && record.attributes;
-        answer.versions.push_back(
-            is_valid
-                ? decoder_.decode_version(record, decoder_.decode_attributes(*record.attributes))
-                : nullptr);
-      }
-    }
+    Answer answer = decode_responses(std::move(responses));
     if (answer.responses.empty() || std::ranges::count(answer.versions, HeldVersionPtr()) > 0) {
       return on_done(make_error_reply(
           make_error(v1::UNAVAILABLE, "no replica gave a valid answer within request_timeout_ms {}",
@@ -111,16 +104,28 @@ void VesselReads::run_read(std::vector<ShardId> shards, internal::ReadRequest re
   client_.start_read(std::move(shards), std::move(request), std::move(on_responses));
 }
 
-// Each node's page is complete up to its own cursor, so the merged page ends at the lowest of them.
-v1::Reply VesselReads::merge_pages(Answer& answer, UniverseTime time, uint32_t limit) const {
-  uint64_t cursor = 0;
+VesselReads::Answer VesselReads::decode_responses(std::vector<internal::ReadResponse> responses) {
+  Answer answer{.responses = std::move(responses)};
   for (const internal::ReadResponse& response : answer.responses) {
     const uint64_t end = response.next_after_vessel_id();
-    if (end != 0 && (cursor == 0 || end < cursor)) cursor = end;
+    if (end != 0 && (answer.cursor == 0 || end < answer.cursor)) answer.cursor = end;
   }
-  std::erase_if(answer.versions, [&](const HeldVersionPtr& version) {
-    return cursor != 0 && version->vessel.value > cursor;
-  });
+  for (const internal::ReadResponse& response : answer.responses) {
+    for (ByteReader reader(response.versions()); !reader.is_empty();) {
+      const VersionRecord record = read_version_record(reader);
+      if (reader.has_failed() || !record.attributes) {
+        answer.versions.emplace_back();
+      } else if (answer.cursor == 0 || record.header.vessel.value <= answer.cursor) {
+        answer.versions.push_back(
+            decoder_.decode_version(record, decoder_.decode_attributes(*record.attributes)));
+      }
+    }
+  }
+  return answer;
+}
+
+v1::Reply VesselReads::merge_pages(Answer& answer, UniverseTime time, uint32_t limit) const {
+  uint64_t cursor = answer.cursor;
   std::ranges::sort(answer.versions, {}, &HeldVersion::vessel);
   if (answer.versions.size() > limit) {
     answer.versions.resize(limit);

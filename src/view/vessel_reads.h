@@ -21,12 +21,15 @@ class VesselReads {
  private:
   struct Answer {
     std::vector<internal::ReadResponse> responses;
-    // Those of all responses.
+    // Those of all responses, up to `cursor`.
     std::vector<HeldVersionPtr> versions;
+    // Each node's page is complete up to its own cursor, and this is the lowest of them, or zero.
+    uint64_t cursor = 0;
   };
 
   void run_read(std::vector<ShardId> shards, internal::ReadRequest request,
                 Callback<v1::Reply(Answer&)> make_reply, ReplyCallback on_done);
+  Answer decode_responses(std::vector<internal::ReadResponse> responses);
   v1::Reply merge_pages(Answer& answer, UniverseTime time, uint32_t limit) const;
   v1::VesselRecord make_record(const HeldVersion& version, UniverseTime time) const;
   uint32_t get_page_size(uint32_t limit) const {

@@ -77,14 +77,20 @@ void ViewAssembly::run_refresh(UniverseTime time) {
   schedule_.end_refresh();
 }
 
-void ViewAssembly::advance_prompt_candidates() {
-  const RefreshSchedule::CursorList cursors = schedule_.take_prompt_cursors();
-  for (const VesselCursor* cursor : cursors) prefetch_bytes(cursor, sizeof(Candidate));
-  for (const VesselCursor* cursor : cursors) {
+void ViewAssembly::prefetch_prompt_candidates() const {
+  for (const VesselCursor* cursor : schedule_.get_prompt_cursors())
+    prefetch_bytes(cursor, sizeof(Candidate));
+}
+
+void ViewAssembly::prefetch_prompt_versions() const {
+  for (const VesselCursor* cursor : schedule_.get_prompt_cursors()) {
     cursor->prefetch_versions();
-    prefetch_object(&schedule_.get_entries()[cursor->get_schedule_index()]);
+    schedule_.prefetch_entry(cursor->get_schedule_index());
   }
-  for (VesselCursor* cursor : cursors) {
+}
+
+void ViewAssembly::advance_prompt_candidates() {
+  for (VesselCursor* cursor : schedule_.take_prompt_cursors()) {
     auto& candidate = static_cast<Candidate&>(*cursor);
     const bool is_due = candidate.leave_prompt_list();
     if (candidate.was_dormant) continue;

@@ -33,6 +33,10 @@ class ViewAssembly {
   // Leaves no lag at all: the versions and the selection are those of `time`.
   void survey_vessels(UniverseTime time);
 
+  // Hints for the next refresh, in this order.
+  void prefetch_prompt_candidates() const;
+  void prefetch_prompt_versions() const;
+
   RefreshSchedule& get_schedule() { return schedule_; }
   bool has_focus() const { return has_focus_; }
   // False if the view extends beyond its scene, so that vessels may be missing.

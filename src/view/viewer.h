@@ -29,6 +29,8 @@ class ViewerHost {
   // Asks for a call of Viewer::append_output(). Any Viewer method may call this, append_output()
   // included, so it must only schedule the frame.
   virtual void on_view_output(OutputPriority priority) = 0;
+  // A hint that on_view_output() is called soon.
+  virtual void prefetch_output_request() const {}
 };
 
 // The view and the tracked vessels of one connection; ViewService creates it. It notices the start
@@ -68,6 +70,11 @@ class Viewer {
   // Call it for every frame: it is cheap when nothing is pending. While a slow reader's frames are
   // held back, do not call it; changes coalesce in bounded memory.
   virtual void append_output(UniverseTime time, std::string& frame) = 0;
+
+  // What append_output() reads lies along a chain of pointers. To overlap the cache misses of a
+  // batch of frames, call this with each level for all its viewers before the next level.
+  static constexpr int kPrefetchLevelCount = 4;
+  virtual void prefetch_output(int level) const = 0;
 };
 
 }  // namespace subspace

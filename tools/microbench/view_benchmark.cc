@@ -27,6 +27,8 @@ class DiscardingPlayer final : public ViewerHost {
           static std::string frame;
           frame.clear();
           const auto start = Stopwatch::now();
+          for (int level = 0; level < Viewer::kPrefetchLevelCount; ++level)
+            viewer_->prefetch_output(level);
           viewer_->append_output(get_time(), frame);
           output_time += Stopwatch::now() - start;
         }) {

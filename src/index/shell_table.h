@@ -1,0 +1,66 @@
+#pragma once
+
+#include <algorithm>
+
+#include "index/orbit_key.h"
+#include "index/row_table.h"
+
+namespace subspace {
+
+struct ShellAddress {
+  int32_t shell_number;
+  uint32_t row_index;
+};
+
+// Mutable rows around one body, grouped into shells. The caller gives rows with similar radial
+// ranges the same shell number, and a query skips the shells outside its own range.
+template <typename Column, typename Value>
+class ShellTable {
+ public:
+  size_t get_row_count() const { return row_count_; }
+
+  ShellAddress insert_row(int32_t shell_number, const RadialRange& range, const Row<Column>& row,
+                          const Value& value) {
+    auto shell = std::ranges::lower_bound(shells_, shell_number, {}, &Shell::number);
+    if (shell == shells_.end() || shell->number != shell_number)
+      shell = shells_.insert(shell, Shell{.number = shell_number});
+    shell->range.extend(range);
+    ++row_count_;
+    return {shell_number, shell->rows.insert_row(row, value)};
+  }
+
+  void erase_row(ShellAddress address) {
+    const auto shell = std::ranges::lower_bound(shells_, address.shell_number, {}, &Shell::number);
+    shell->rows.erase_row(address.row_index);
+    --row_count_;
+    if (shell->rows.get_row_count() == 0) shells_.erase(shell);
+  }
+
+  // As RowTable::scan_rows().
+  template <typename Filter, typename Visit>
+  void scan_rows(const RadialRange& range, Filter filter, Visit visit) const {
+    for (const Shell& shell : shells_) {
+      if (shell.range.overlaps(range)) shell.rows.scan_rows(filter, visit);
+    }
+  }
+
+  template <typename Visit>
+  void visit_values(Visit visit) const {
+    for (const Shell& shell : shells_)
+      shell.rows.scan_rows([](const auto&, const auto&) { return ~LaneMask(); }, visit);
+  }
+
+ private:
+  struct Shell {
+    int32_t number = 0;
+    // Only grows, until the shell is empty and is removed.
+    RadialRange range;
+    RowTable<Column, Value> rows;
+  };
+
+  // Sorted by number.
+  std::vector<Shell> shells_;
+  size_t row_count_ = 0;
+};
+
+}  // namespace subspace
