@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "orbit/elementary.h"
+#include "orbit/written_state.h"
 
 namespace subspace {
 namespace {
@@ -10,22 +11,11 @@ namespace {
 // Terrain may be this fraction of a body's radius above or below it.
 constexpr double kMaxRelief = 0.1;
 
-template <typename Integer>
-Vector3 to_vector(const std::array<Integer, 3>& components, double unit) {
-  return Vector3{static_cast<double>(components[0]), static_cast<double>(components[1]),
-                 static_cast<double>(components[2])} *
-         unit;
-}
-
 std::array<int64_t, 3> to_fixed_point(const Vector3& vector) {
   const auto round = [](double value) -> int64_t {
     return std::llround(std::clamp(value, -0x1p62, 0x1p62));
   };
   return {round(vector.x), round(vector.y), round(vector.z)};
-}
-
-StateVector get_written_state(const Motion& motion) {
-  return {to_vector(motion.position_mm, 1e-3), to_vector(motion.velocity_um_s, 1e-6)};
 }
 
 StateVector rotate_with_body(const Vector3& body_fixed_position, const Frequency& rotation,

@@ -4,7 +4,7 @@ namespace subspace {
 namespace {
 
 // Each barrier costs a ReadIndex round on every shard.
-constexpr Duration kMinBarrierInterval = 30ms;
+constexpr Duration kMinBarrierInterval = 48ms;
 
 }  // namespace
 

@@ -109,13 +109,17 @@ void CandidateSet::mark_due(Candidate& candidate) {
 void CandidateSet::mark_surveyed_candidates() {
   const std::vector<UniverseTime>& entries = schedule_.get_entries();
   UniverseTime next_time = kEndOfTime;
-  for (size_t index = 0; index < entries.size(); ++index) {
+  absl::InlinedVector<uint32_t, 64> indexes;
+  for (uint32_t index = 0; index < entries.size(); ++index) {
     if (entries[index] <= schedule_.get_time()) {
-      mark_due(*candidates_[index]);
+      indexes.push_back(index);
+      prefetch_object(&candidates_[index]);
     } else {
       next_time = std::min(next_time, entries[index]);
     }
   }
+  for (const uint32_t index : indexes) prefetch_object(candidates_[index].get());
+  for (const uint32_t index : indexes) mark_due(*candidates_[index]);
   schedule_.request_survey(next_time);
 }
 

@@ -16,7 +16,7 @@ bool FocusFrame::move_focus(const std::optional<Motion>& motion, UniverseTime ti
   const Vector3 previous_offset =
       had_focus ? get_position(*focus_) - get_position(reference_sample_) : Vector3();
   focus_.reset();
-  if (motion) focus_ = sample_motion(system_, *motion, time);
+  if (motion) focus_ = sample_motion(system_, *motion, predict_fate(system_, *motion).time, time);
   // No scene can have its centre beyond kMaxDistanceM.
   if (has_focus() && (focus_->location.is_crashed || norm(get_position(*focus_)) > kMaxDistanceM))
     focus_.reset();
@@ -44,11 +44,6 @@ UniverseTime FocusFrame::get_shift_expiry(double max_shift_m) const {
   if (!has_focus()) return kEndOfTime;
   return Separation(system_, reference_sample_, *focus_)
       .get_expiry(std::min(max_shift_m - shift_m_, kMaxDistanceM));
-}
-
-Separation FocusFrame::measure_separation(const Motion& motion) const {
-  return {system_, reference_sample_, sample_motion(system_, motion, focus_->time),
-          get_position(*focus_)};
 }
 
 void FocusFrame::reset_reference() {

@@ -28,7 +28,9 @@ class FocusFrame {
   UniverseTime get_shift_expiry(double max_shift_m) const;
 
   // The distance is from the focus, and its rate of change is relative to the reference.
-  Separation measure_separation(const Motion& motion) const;
+  Separation measure_separation(const MotionSample& sample) const {
+    return {system_, reference_sample_, sample, focus_->location.state.position};
+  }
 
  private:
   void reset_reference();

@@ -35,6 +35,10 @@ struct HeldVersion {
   // Only vessels with such a version occupy the near set. Others are delivered promptly too,
   // because their versions are rare.
   bool is_recent_update(UniverseTime time) const { return !is_event && time - stamp < 2s; }
+  MotionSample get_sample(const SolarSystem& system, UniverseTime time) const {
+    if (fate_time == UniverseTime()) fate_time = predict_fate(system, motion).time;
+    return sample_motion(system, motion, fate_time, time);
+  }
   // Zero unless the vessel is docked.
   VesselId get_host() const { return is_docked ? attributes->host : VesselId(); }
   // A v1::VesselVersion without attributes.
@@ -62,6 +66,8 @@ struct HeldVersion {
   ClusterTime pair_time;
   HeldAttributesPtr attributes;
   Motion motion;
+  // Zero until a viewer needs it.
+  mutable UniverseTime fate_time;
   // The minimum unless a feed reported the version as a write.
   mutable MonotonicTime write_arrival_time = MonotonicTime::min();
 };

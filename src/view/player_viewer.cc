@@ -113,7 +113,20 @@ void PlayerViewer::prefetch_output(int level) const {
   if (level == 0) return prefetch_bytes(this, kFrameBytes);
   if (level == 1 || !assembly_)
     return prefetch_bytes(assembly_.get(), ViewAssembly::kPrefetchBytes);
-  level == 2 ? assembly_->prefetch_prompt_candidates() : assembly_->prefetch_prompt_versions();
+  if (level == 2) {
+    assembly_->prefetch_prompt_candidates();
+    if (should_survey(host_.get_log_time())) prefetch_object(assembly_.get());
+  } else {
+    assembly_->prefetch_prompt_versions();
+    if (should_survey(host_.get_log_time())) assembly_->prefetch_survey();
+  }
+}
+
+// A survey shares a frame unless another one is likely to precede its deadline.
+bool PlayerViewer::should_survey(ClusterTime now) const {
+  const UniverseTime time = clock_.get_time(now);
+  return assembly_->get_schedule().has_survey_by(time,
+                                                 time + (now - frame_log_time_) + kFrameJitter);
 }
 
 void PlayerViewer::prefetch_host(int level) const {
@@ -123,9 +136,7 @@ void PlayerViewer::prefetch_host(int level) const {
 
 void PlayerViewer::append_output(UniverseTime time, std::string& frame) {
   const ClusterTime now = host_.get_log_time();
-  // A survey shares this frame unless another one is likely to precede its deadline.
-  if (assembly_)
-    assembly_->get_schedule().advance_survey(time, time + (now - frame_log_time_) + kFrameJitter);
+  if (assembly_ && should_survey(now)) assembly_->get_schedule().force_survey();
   update_view();
   if (is_landing_pending_) stage_landing(time);
   if (context_.frame_sampler.should_sample()) sample_delivery_waits();

@@ -42,6 +42,7 @@ class PlayerViewer final : public Viewer, private RefreshSchedule::Owner {
   bool is_ready_to_land(const ViewAssembly& assembly) const;
   bool can_stage_landing() const;
 
+  bool should_survey(ClusterTime now) const;
   void update_view();
   void suspend_view();
   void assemble_landing(UniverseTime time);

@@ -73,9 +73,14 @@ std::vector<uint32_t> ProximityTable::select_vessels() {
 bool ProximityTable::select_near_set() {
   // The extra quarter covers vessels that change places between two surveys.
   const ptrdiff_t near_count = settings_.near_set_size() + settings_.near_set_size() / 4;
-  const auto competes = [](const Proximity& row) { return row.is_active && !row.is_pinned; };
-  float distance_m = kInfiniteDistance;
-  if (std::ranges::count_if(rows_, competes) > near_count) {
+  const auto competes = [](const Proximity& row) {
+    return row.is_active && row.is_in_view && !row.is_pinned;
+  };
+  // Vessels that are cut never displace those in the view.
+  auto distance_m = static_cast<float>(cut_distance_m_.value_or(kInfiniteDistance));
+  if (std::ranges::count_if(rows_, &Proximity::is_active) <= near_count) {
+    distance_m = kInfiniteDistance;
+  } else if (std::ranges::count_if(rows_, competes) > near_count) {
     std::vector<float> distances;
     for (const Proximity& row : rows_) {
       if (competes(row)) distances.push_back(row.distance_m);

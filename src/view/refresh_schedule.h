@@ -79,8 +79,7 @@ class RefreshSchedule {
     survey_time_ = time;
     lower_time(survey_deadline_, std::max(time, time_) + kMaxSurveyDelay);
   }
-  // It lapses with any earlier survey.
-  void request_survey_by(UniverseTime deadline) { lower_time(survey_deadline_, deadline); }
+
   // A write in the player's past, which has waited on the data node already.
   void request_correction_survey() {
     if (std::exchange(has_correction_, true)) return;
@@ -89,9 +88,9 @@ class RefreshSchedule {
   }
   // Makes the next refresh a survey, without notifying the owner.
   void force_survey() { survey_deadline_ = kDistantPast; }
-  // Moves the survey to `time` if it has work by then and its deadline is at most `limit`.
-  void advance_survey(UniverseTime time, UniverseTime limit) {
-    if (survey_time_ <= time && survey_deadline_ <= limit) force_survey();
+  // Whether a survey has work at `time`, and a deadline of at most `limit`.
+  bool has_survey_by(UniverseTime time, UniverseTime limit) const {
+    return survey_time_ <= time && survey_deadline_ <= limit;
   }
 
   // The cursors that are due within a few seconds, and cannot wait for a survey.
@@ -107,6 +106,9 @@ class RefreshSchedule {
   // so a survey finds the few vessels that are due without touching the others.
   std::vector<UniverseTime>& get_entries() { return entries_; }
 
+  void prefetch_entries() const {
+    prefetch_bytes(entries_.data(), entries_.size() * sizeof(UniverseTime));
+  }
   void prefetch_entry(uint32_t index) const { prefetch_object(&entries_[index]); }
 
   uint32_t add_entry() {

@@ -3,22 +3,48 @@
 #include <algorithm>
 #include <cmath>
 
+#include "orbit/written_state.h"
+
 namespace subspace {
 namespace {
 
 constexpr double kMaxExpirySeconds = 3600;
-constexpr Milliseconds kMaxContinuedAge = 2s;
+// Within this time, gravity is so nearly constant that extrapolate_state() errs by centimetres.
+constexpr Milliseconds kMaxExtrapolation = 2s;
+constexpr double kMaxExtrapolatedSpeedMS = 50e3;
+
+bool has_thrust(const Motion& motion) {
+  return (motion.thrust_um_s2[0] | motion.thrust_um_s2[1] | motion.thrust_um_s2[2]) != 0;
+}
+
+// propagate() for a recent state in flight, at a fifth of the cost. Empty for any other state.
+std::optional<StateVector> extrapolate_state(const SolarSystem& system, const Motion& motion,
+                                             UniverseTime time) {
+  if (motion.is_landed || time - motion.epoch > kMaxExtrapolation) return std::nullopt;
+  const auto [position, velocity] = get_written_state(motion);
+  if (dot(velocity, velocity) > kMaxExtrapolatedSpeedMS * kMaxExtrapolatedSpeedMS)
+    return std::nullopt;
+  const double distance_m = norm(position);
+  const double elapsed_s = to_seconds(time - motion.epoch);
+  const Vector3 gravity =
+      position * (-system.get_body(motion.body).mu / (distance_m * distance_m * distance_m));
+  const Vector3 delta_v = (gravity + to_vector(motion.thrust_um_s2, 1e-6)) * elapsed_s;
+  return StateVector{position + (velocity + delta_v * 0.5) * elapsed_s, velocity + delta_v};
+}
 
 }  // namespace
 
-MotionSample sample_motion(const SolarSystem& system, const Motion& motion, UniverseTime time) {
-  const UniverseTime fate_time = predict_fate(system, motion).time;
-  MotionSample sample{time,
-                      time < fate_time ? Location{motion.body, propagate(system, motion, time)}
-                                       : locate(system, motion, time),
-                      motion.is_landed, std::max(fate_time, time)};
-  const bool has_thrust = motion.thrust_um_s2 != std::array<int32_t, 3>{};
-  if (has_thrust && time <= motion.epoch + kThrustDuration) sample.steady_until = time;
+MotionSample sample_motion(const SolarSystem& system, const Motion& motion, UniverseTime fate_time,
+                           UniverseTime time) {
+  MotionSample sample{time, {motion.body}, motion.is_landed, std::max(fate_time, time)};
+  if (time >= fate_time) {
+    sample.location = locate(system, motion, time);
+  } else if (const std::optional<StateVector> state = extrapolate_state(system, motion, time)) {
+    sample.location.state = *state;
+  } else {
+    sample.location.state = propagate(system, motion, time);
+  }
+  if (has_thrust(motion) && time <= motion.epoch + kThrustDuration) sample.steady_until = time;
   if (sample.location.is_crashed) sample.steady_until = kEndOfTime;
   return sample;
 }
@@ -34,21 +60,15 @@ Motion make_coasting_motion(const SolarSystem& system, const MotionSample& sampl
   return make_landed_motion(body.id, sample.time, to_body_fixed(body, sample.time, state.position));
 }
 
-bool is_continuation(const Motion& previous, const Motion& next, UniverseTime time,
-                     double tolerance_m) {
+bool is_continuation(const SolarSystem& system, const Motion& previous, const Motion& next,
+                     UniverseTime time, double tolerance_m) {
   if (previous.body != next.body || previous.is_landed != next.is_landed) return false;
-  if (!next.is_landed && time - previous.epoch > kMaxContinuedAge) return false;
-  const double step_s = next.is_landed ? 0 : to_seconds(next.epoch - previous.epoch);
-  const double age_s = next.is_landed ? 0 : to_seconds(time - next.epoch);
-  double error_mm = 0;
-  for (size_t axis = 0; axis < 3; ++axis) {
-    const auto velocity = static_cast<double>(previous.velocity_um_s[axis]) * 1e-3;
-    const double step_mm = static_cast<double>(next.position_mm[axis]) -
-                           static_cast<double>(previous.position_mm[axis]);
-    const double velocity_change = static_cast<double>(next.velocity_um_s[axis]) * 1e-3 - velocity;
-    error_mm += std::abs(step_mm - velocity * step_s + velocity_change * age_s);
-  }
-  return error_mm <= tolerance_m * 1e3;
+  const auto get_state = [&](const Motion& motion) {
+    return motion.is_landed ? get_written_state(motion) : extrapolate_state(system, motion, time);
+  };
+  const std::optional<StateVector> expected = get_state(previous);
+  const std::optional<StateVector> actual = get_state(next);
+  return expected && actual && norm(actual->position - expected->position) <= tolerance_m;
 }
 
 double get_max_relative_acceleration(const Body& body) {

@@ -18,15 +18,17 @@ struct MotionSample {
   UniverseTime steady_until;
 };
 
-MotionSample sample_motion(const SolarSystem& system, const Motion& motion, UniverseTime time);
+// `fate_time` is that of predict_fate().
+MotionSample sample_motion(const SolarSystem& system, const Motion& motion, UniverseTime fate_time,
+                           UniverseTime time);
 // For a motion without thrust that is only a reference, and so neither crashes nor escapes.
 MotionSample sample_reference(const SolarSystem& system, const Motion& motion, UniverseTime time);
 Motion make_coasting_motion(const SolarSystem& system, const MotionSample& sample);
 
-// True only if the two motions are within about `tolerance_m` of each other at `time`. It costs no
-// propagation, and is false for any state in flight that is older than a few seconds.
-bool is_continuation(const Motion& previous, const Motion& next, UniverseTime time,
-                     double tolerance_m);
+// True only if the two motions are within about `tolerance_m` of each other at `time`. It is false
+// for any state in flight that is older than a few seconds.
+bool is_continuation(const SolarSystem& system, const Motion& previous, const Motion& next,
+                     UniverseTime time, double tolerance_m);
 
 // Between any two vessels at or above the surface, without thrust.
 double get_max_relative_acceleration(const Body& body);

@@ -77,7 +77,7 @@ bool Subscriptions::apply_runs(const Feed& feed, std::string_view bytes, Monoton
     while (!reader.is_empty() && runs.size() < VesselCache::kPrefetchBatchSize)
       runs.push_back(read_run(reader));
     if (reader.has_failed()) return false;
-    cache_.prefetch_runs(runs);
+    cache_.prefetch_runs(runs, now);
     for (const FeedRun& run : runs) {
       if (feeds_.find_feed(run.header.vessel) != &feed) continue;
       Subscription* scene = run.header.cause == RunCause::kContact

@@ -91,9 +91,7 @@ void Timeline::invalidate_head() {
 void Timeline::evict_versions(MonotonicTime now) {
   if (entries_.empty()) return;
   const uint64_t newest_sequence = entries_.back().sequence;
-  for (const Entry& entry : entries_) {
-    if (entry.expiry <= now) __builtin_prefetch(entry.version.get());
-  }
+  prefetch_expired_versions(now);
   std::erase_if(entries_, [&](const Entry& entry) {
     return entry.expiry <= now && entry.sequence != newest_sequence &&
            entry.version->reference_count == 1;

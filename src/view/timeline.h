@@ -45,9 +45,15 @@ class Timeline {
                ? entries_.back().version.get()
                : nullptr;
   }
-  // Requests what add_head() writes.
+  // Request what a write reads, in this order. A full timeline is evicted first.
   void prefetch_head() const {
+    if (is_full()) return prefetch_bytes(entries_.data(), entries_.size() * sizeof(Entry));
     if (!entries_.empty()) prefetch_bytes(&entries_.back(), 2 * sizeof(Entry));
+  }
+  void prefetch_expired_versions(MonotonicTime now) const {
+    for (const Entry& entry : entries_) {
+      if (entry.expiry <= now) prefetch_bytes(entry.version.get(), offsetof(HeldVersion, motion));
+    }
   }
 
   // The version before `sequence` is in effect only until `stamp`.

@@ -59,7 +59,7 @@ void VesselCache::remove_membership(HeldVessel& vessel) {
   vessels_.erase(VesselId(vessel.id));
 }
 
-void VesselCache::prefetch_runs(std::span<const FeedRun> runs) const {
+void VesselCache::prefetch_runs(std::span<const FeedRun> runs, MonotonicTime now) const {
   absl::InlinedVector<const HeldVessel*, kPrefetchBatchSize> vessels;
   for (const FeedRun& run : runs) {
     const auto found = vessels_.find(run.header.vessel);
@@ -73,8 +73,10 @@ void VesselCache::prefetch_runs(std::span<const FeedRun> runs) const {
     prefetch_bytes(vessel->cursors.data(), vessel->cursors.size() * sizeof(void*));
   }
   absl::InlinedVector<const VesselCursor*, 4 * kPrefetchBatchSize> cursors;
-  for (const HeldVessel* vessel : vessels)
+  for (const HeldVessel* vessel : vessels) {
+    if (vessel->timeline.is_full()) vessel->timeline.prefetch_expired_versions(now);
     cursors.insert(cursors.end(), vessel->cursors.begin(), vessel->cursors.end());
+  }
   for (const VesselCursor* cursor : cursors) prefetch_bytes(cursor, VesselCursor::kWriteBytes);
   absl::InlinedVector<const RefreshSchedule*, 4 * kPrefetchBatchSize> schedules;
   for (const VesselCursor* cursor : cursors) {

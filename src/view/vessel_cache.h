@@ -51,7 +51,7 @@ class VesselCache {
   void remove_membership(HeldVessel& vessel);
 
   // Overlaps the cache misses that applying `runs` would otherwise take one after another.
-  void prefetch_runs(std::span<const FeedRun> runs) const;
+  void prefetch_runs(std::span<const FeedRun> runs, MonotonicTime now) const;
   // Returns false if `run` is malformed.
   bool apply_run(const FeedRun& run, MonotonicTime now);
   // A viewer at `time` will need the versions up to the head.

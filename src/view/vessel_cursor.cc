@@ -5,8 +5,8 @@ namespace subspace {
 VesselCursor::VesselCursor(HeldVessel& vessel, RefreshSchedule& schedule)
     : schedule_(schedule),
       schedule_index_(schedule.add_entry()),
-      vessel_(vessel),
-      cursor_index_(vessel.cursors.size()) {
+      cursor_index_(vessel.cursors.size()),
+      vessel_(vessel) {
   vessel.cursors.push_back(this);
 }
 
@@ -63,10 +63,11 @@ void VesselCursor::set_prompt(bool is_prompt) {
 
 void VesselCursor::update_schedule(UniverseTime survey_time) {
   survey_time = std::min(survey_time, get_survey_time());
+  is_survey_requested_ = survey_time <= schedule_.get_time();
   lower_survey_entry(survey_time);
   schedule_.request_survey(survey_time);
   // A later one is listed by the survey that precedes it by kFetchLead.
-  if (due_time_ <= schedule_.get_time() + kFetchLead) request_prompt_refresh(is_shown_);
+  if (due_time_ <= schedule_.get_time() + kFetchLead) request_prompt_refresh(due_time_, is_shown_);
 }
 
 bool VesselCursor::may_pass_event(UniverseTime time) const {
@@ -100,9 +101,9 @@ void VesselCursor::lower_change_time(UniverseTime stamp, bool is_urgent) {
   if (is_urgent || !is_exact_ || (is_prompt_ && !is_correction)) {
     if (time >= due_time_) return;
     due_time_ = time;
-    return request_prompt_refresh(is_shown_ && !is_urgent);
+    return request_prompt_refresh(due_time_, is_shown_ && !is_urgent);
   }
-  if (!is_earlier) return;
+  if (!is_earlier || (is_survey_requested_ && !is_correction)) return;
   lower_survey_entry(time);
   is_correction ? schedule_.request_correction_survey() : schedule_.request_survey(time);
 }
@@ -112,9 +113,9 @@ void VesselCursor::lower_survey_entry(UniverseTime time) {
   entry = std::min(entry, time);
 }
 
-void VesselCursor::request_prompt_refresh(bool yields_output) {
+void VesselCursor::request_prompt_refresh(UniverseTime time, bool yields_output) {
   if (!std::exchange(is_listed_prompt_, true)) schedule_.get_prompt_cursors().push_back(this);
-  schedule_.request_prompt_refresh(due_time_, yields_output);
+  schedule_.request_prompt_refresh(time, yields_output);
 }
 
 }  // namespace subspace

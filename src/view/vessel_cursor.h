@@ -10,7 +10,7 @@ namespace subspace {
 class VesselCursor {
  public:
   // Covers the members that on_write() reads.
-  static constexpr size_t kWriteBytes = 48;
+  static constexpr size_t kWriteBytes = 52;
 
   VesselCursor(HeldVessel& vessel, RefreshSchedule& schedule);
   VesselCursor(const VesselCursor&) = delete;
@@ -32,6 +32,8 @@ class VesselCursor {
   // Call it in a refresh that has advanced the cursor or made it prompt. It also requests a survey
   // of this cursor from `survey_time` on.
   void update_schedule(UniverseTime survey_time = kEndOfTime);
+  // Lists the cursor as prompt, and requests a refresh at `time`.
+  void request_prompt_refresh(UniverseTime time, bool yields_output);
   // For each of the schedule's prompt cursors, when a refresh empties that list. Returns true if
   // the cursor is due. Either way, update_schedule() has to follow.
   bool leave_prompt_list() {
@@ -89,7 +91,6 @@ class VesselCursor {
   Timeline::Selection select_version(UniverseTime time, ClusterTime horizon) const;
   void lower_change_time(UniverseTime stamp, bool is_urgent);
   void lower_survey_entry(UniverseTime time);
-  void request_prompt_refresh(bool yields_output);
 
   // When a prompt refresh is needed. It is never earlier than `change_time_`.
   UniverseTime due_time_ = kDistantPast;
@@ -103,10 +104,12 @@ class VesselCursor {
   bool is_prompt_ = true;
   bool is_shown_ = false;
   bool is_listed_prompt_ = false;
+  // Whether the next survey is known to examine it anyway.
+  bool is_survey_requested_ = false;
+  uint32_t cursor_index_;
   HeldVersionPtr version_;
   ClusterTime blocked_pair_time_;
   HeldVessel& vessel_;
-  uint32_t cursor_index_;
 };
 
 // The state of a set of cursors after a refresh.

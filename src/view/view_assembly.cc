@@ -89,12 +89,23 @@ void ViewAssembly::prefetch_prompt_versions() const {
   }
 }
 
+void ViewAssembly::prefetch_survey() const {
+  prefetch_object(lease_.get_scene().get());
+  prefetch_object(focus_anchor_);
+  schedule_.prefetch_entries();
+}
+
 void ViewAssembly::advance_prompt_candidates() {
   for (VesselCursor* cursor : schedule_.take_prompt_cursors()) {
     auto& candidate = static_cast<Candidate&>(*cursor);
     const bool is_due = candidate.leave_prompt_list();
-    if (candidate.was_dormant) continue;
-    is_due ? advance_candidate(candidate) : candidate.update_schedule();
+    if (!candidate.was_dormant) {
+      is_due ? advance_candidate(candidate) : candidate.update_schedule();
+    } else if (!candidate.is_dormant(get_time())) {
+      candidates_.mark_due(candidate);
+    } else if (candidate.first_contact <= get_time() + kContactLead) {
+      candidate.request_prompt_refresh(candidate.first_contact, false);
+    }
   }
 }
 
@@ -109,7 +120,7 @@ void ViewAssembly::advance_candidate(Candidate& candidate) {
   const double max_jump_m = kJumpFraction * candidates_.get_proximities().get_reach();
   if (has_changed &&
       (!previous || next == nullptr || next->is_event || previous->attributes != next->attributes ||
-       !is_continuation(previous->motion, next->motion, get_time(), max_jump_m))) {
+       !is_continuation(context_.system, previous->motion, next->motion, get_time(), max_jump_m))) {
     candidates_.mark_due(candidate);
     are_dependents_stale_ |= !have_equal_docking(previous.get(), next);
   }
@@ -137,7 +148,7 @@ void ViewAssembly::update_geometry(bool is_survey) {
   }
   prefetch_object(lease_.get_scene().get());
   are_dependents_stale_ |= get_time() >= watch_renewal_time_;
-  locate_focus();
+  locate_focus(is_survey);
   if (!has_focus_) lease_.release_scenes();
   lease_.adopt_successor();
   // A pass repeats only if it acquired a scene that is already loaded.
@@ -153,7 +164,8 @@ void ViewAssembly::update_geometry(bool is_survey) {
       std::min(lease_.get_due_time(), frame_.get_shift_expiry(candidates_.get_max_shift())));
 }
 
-void ViewAssembly::locate_focus() {
+void ViewAssembly::locate_focus(bool is_survey) {
+  const Candidate* previous_anchor = focus_anchor_;
   if (focus_vessel_ != VesselId()) {
     if (!are_dependents_stale_) {
       advance_candidate(*focus_candidate_);
@@ -168,7 +180,14 @@ void ViewAssembly::locate_focus() {
       focus_motion_.reset();
     }
   }
-  if (frame_.move_focus(focus_motion_, get_time(), candidates_.get_proximities().get_reach())) {
+  const double previous_shift_m = frame_.get_shift();
+  const bool is_reset =
+      frame_.move_focus(focus_motion_, get_time(), candidates_.get_proximities().get_reach());
+  const bool may_have_jumped = focus_anchor_ != previous_anchor ||
+                               (focus_anchor_ != nullptr && focus_anchor_->is_listed_due);
+  deferred_shift_m_ += frame_.get_shift() - previous_shift_m;
+  if (is_survey || is_reset || may_have_jumped) deferred_shift_m_ = 0;
+  if (is_reset) {
     candidates_.visit_candidates([this](Candidate& candidate) { candidates_.mark_due(candidate); });
   }
   are_dependents_stale_ |= std::exchange(has_focus_, frame_.has_focus()) != frame_.has_focus();
@@ -192,7 +211,7 @@ void ViewAssembly::follow_scene() {
 // New bounds can make more distances due. No distance changes twice at one time, so this ends.
 void ViewAssembly::settle_view() {
   while (true) {
-    candidates_.mark_shifted_candidates(frame_.get_shift());
+    candidates_.mark_shifted_candidates(frame_.get_shift() - deferred_shift_m_);
     candidates_.examine_due_candidates(
         [this](Candidate& candidate) { examine_candidate(candidate); });
     if (std::exchange(are_dependents_stale_, false)) {
@@ -212,7 +231,7 @@ void ViewAssembly::examine_candidate(Candidate& candidate) {
   const HeldVersionPtr& version = candidate.get_version();
   Separation separation;
   if (has_focus_ && version && version->has_position()) {
-    separation = frame_.measure_separation(version->motion);
+    separation = frame_.measure_separation(version->get_sample(context_.system, get_time()));
     ++context_.statistics.propagation_count;
   }
   Proximity& proximity = candidates_.get_proximity(candidate);
@@ -234,7 +253,10 @@ void ViewAssembly::schedule_dormant_candidate(Candidate& candidate) {
   // Motion reaches the scene before the view, but a launch or a jump reaches both at once.
   if (candidate.is_scene_member() && candidate.may_have_write_at(candidate.first_contact)) {
     survey_time = candidate.first_contact - kContactLead;
-    if (survey_time <= get_time()) schedule_.request_survey_by(candidate.first_contact);
+  }
+  if (survey_time <= get_time()) {
+    survey_time = candidate.first_contact;
+    candidate.request_prompt_refresh(candidate.first_contact, false);
   }
   schedule_.get_entries()[candidate.get_schedule_index()] = survey_time;
   schedule_.request_survey(survey_time);
@@ -274,14 +296,17 @@ void ViewAssembly::select_view() {
   }
   frame_.add_shift(std::abs(proximities.get_reach() - previous_reach_m));
   // Updates that were small for the previous reach may be jumps for this one.
-  if (proximities.get_reach() < previous_reach_m / 2) candidates_.mark_surveyed_candidates();
+  if (proximities.get_reach() >= previous_reach_m / 2) return;
+  candidates_.mark_surveyed_candidates();
+  deferred_shift_m_ = 0;
 }
 
 void ViewAssembly::select_near_set() {
   ProximityTable& proximities = candidates_.get_proximities();
   if (!proximities.select_near_set()) return;
   for (uint32_t index = 0; index < proximities.get_rows().size(); ++index) {
-    if (proximities.get_rows()[index].is_active)
+    const Proximity& row = proximities.get_rows()[index];
+    if (row.is_active && proximities.is_near(row) != candidates_.get_candidate(index).is_prompt())
       schedule_candidate(candidates_.get_candidate(index), kEndOfTime);
   }
 }

@@ -36,6 +36,7 @@ class ViewAssembly {
   // Hints for the next refresh, in this order.
   void prefetch_prompt_candidates() const;
   void prefetch_prompt_versions() const;
+  void prefetch_survey() const;
 
   RefreshSchedule& get_schedule() { return schedule_; }
   bool has_focus() const { return has_focus_; }
@@ -73,7 +74,7 @@ class ViewAssembly {
   bool lacks_withheld_visitor(const Candidate& host);
 
   void update_geometry(bool is_survey);
-  void locate_focus();
+  void locate_focus(bool is_survey);
   void follow_scene();
   void settle_view();
   void examine_candidate(Candidate& candidate);
@@ -108,6 +109,8 @@ class ViewAssembly {
   // That vessel's motion, or a surface point.
   std::optional<Motion> focus_motion_;
   FocusFrame frame_;
+  // The part of the frame's shift that is motion since the last survey, and so waits for the next.
+  double deferred_shift_m_ = 0;
   SceneLease lease_;
   MemberSelection members_;
   // When require_dependents() has to renew the watches.
