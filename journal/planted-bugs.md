@@ -16,30 +16,35 @@ counts only if it passes without the bug.
 
 ## Results
 
-Seeds are tried in order from 1. All 19 bugs took under 6 minutes, with 2 jobs on an 8-core machine at
-a load average of about 20. Any change to the code changes these numbers.
+Seeds are tried in order from 1. At commit 2ad1545, all 24 bugs were caught in under 7 minutes, with 2 jobs on a busy
+8-core machine. Any change to the code changes these numbers.
 
 | bug | breaks | first seed | checker's report | earlier seed with another failure |
 |---|---|---|---|---|
-| `acknowledge_before_sync` | durable | 33 | `durable` | 11, liveness check |
+| `acknowledge_before_sync` | durable | 37 | `durable` | 25, `liveness` |
 | `apply_half_dock` | durable | 1 | `durable` | |
-| `sync_to_earlier_time` | monotonic | 1 | `monotonic` | |
-| `stop_clock_at_start_time` | monotonic | 5 | `monotonic` | |
+| `sync_to_earlier_time` | monotonic | 7 | `monotonic` | 1, `clock-rules` |
+| `stop_clock_at_start_time` | monotonic | 2 | `monotonic` | |
 | `release_version_early` | no-future | 1 | `no-future` | |
 | `skip_paradox_check` | no-rewrite | 1 | `no-rewrite` | |
 | `report_stale_as_paradox` | true-refusal | 1 | `true-refusal` | |
-| `forget_outcomes_on_reload` | once | 4 | `once` | 1, assertion |
-| `ignore_pending_request` | once | 33 | `once` | 8, `chat-order` |
-| `trade_without_payment` | conservation | 2 | `conservation` | |
-| `dock_at_occupied_port` | conservation | 8 | `conservation` | |
+| `forget_outcomes_on_reload` | once | 30 | `once` | 1, `divergence` |
+| `ignore_pending_request` | once | 22 | `once` | 10, `durable` |
+| `trade_without_payment` | conservation | 1 | `conservation` | |
+| `dock_at_occupied_port` | conservation | 2 | `conservation` | |
 | `accept_second_pilot` | conservation | 1 | `conservation` | |
-| `reverse_chat_backlog` | chat-order | 1 | `chat-order` | |
-| `apply_refused_warp` | partition | 24 | `clock-rules` | |
-| `ignore_pair_horizon` | complete-view | 3 | `complete-view` | |
-| `skip_landing_barrier` | complete-view | 2 | `complete-view` | |
-| `read_from_isolated_replica` | partition | 1 | `complete-view` | |
-| `vote_with_old_disk` | durable | 4 | `durable` | 1, replica comparison |
-| `commit_in_minority` | partition | 3 | `durable` | 1, assertion |
+| `reverse_chat_backlog` | chat-order | 2 | `chat-order` | |
+| `apply_refused_warp` | partition | 7 | `clock-rules` | |
+| `ignore_pair_horizon` | complete-view | 1 | `complete-view` | |
+| `skip_landing_barrier` | complete-view | 1 | `complete-view` | |
+| `read_from_isolated_replica` | partition | 35 | `complete-view` | |
+| `vote_with_old_disk` | durable | 27 | `durable` | 3, `crash` |
+| `commit_in_minority` | partition | 59 | `durable` | 7, `chat-order` |
+| `freeze_cut_view` | complete-view | 71 | `complete-view` | |
+| `delay_near_updates` | complete-view | 2 | `complete-view` | |
+| `accept_stamp_before_sync` | write-rules | 13 | `write-rules` | |
+| `dock_during_warp` | write-rules | 5 | `write-rules` | |
+| `refuse_control_to_own_pilot` | true-refusal | 1 | `true-refusal` | |
 
 The checker has no report named `partition`, which is the other guarantees on a partitioned network.
 
