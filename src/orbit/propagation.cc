@@ -77,6 +77,7 @@ StateVector propagate(const SolarSystem& system, const Motion& motion, UniverseT
   const StateVector state = get_written_state(motion);
   if (motion.is_landed) return rotate_with_body(state.position, body.rotation, time);
   const Milliseconds elapsed = time - motion.epoch;
+  if (elapsed == 0ms) return state;
   const auto get_frequency = [&] { return Frequency::from_orbit(motion, body.mu); };
   return add_thrust(coast(Conic(body.mu, state), elapsed, get_frequency), motion.thrust_um_s2,
                     elapsed);

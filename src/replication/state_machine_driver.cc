@@ -2,6 +2,7 @@
 
 #include "common/check.h"
 #include "common/log.h"
+#include "common/prefetch.h"
 #include "replication/replica_group.h"
 
 namespace subspace {
@@ -142,6 +143,8 @@ bool StateMachineDriver::is_term_current() const {
 Status StateMachineDriver::apply_entry(const RaftEntry& entry) {
   decoded_commands_.clear();
   if (entry.type == RaftEntryType::kCommand) {
+    // The entry arrived a round ago, and each length would be a cache miss of its own.
+    prefetch_bytes(entry.get_data().data(), entry.get_data().size());
     for (ByteReader reader(entry.get_data()); !reader.is_empty();) {
       decoded_commands_.push_back(reader.read_length_prefixed());
     }

@@ -67,9 +67,13 @@ using Buffer = std::array<uint8_t, kWordBytes * (1 + kFieldCount)>;
 
 [[gnu::flatten]] bool decode_update_command(std::string_view input, UpdateCommand& command) {
   if (input.size() < kWordBytes) return false;
-  Buffer buffer{};
-  std::memcpy(buffer.data(), input.data(), std::min(input.size(), buffer.size()));
-  uint64_t sizes = boost::endian::load_little_u64(buffer.data());
+  const auto* buffer = reinterpret_cast<const uint8_t*>(input.data());
+  std::optional<Buffer> padded_input;
+  if (input.size() < sizeof(Buffer)) {
+    std::memcpy(padded_input.emplace().data(), input.data(), input.size());
+    buffer = padded_input->data();
+  }
+  uint64_t sizes = boost::endian::load_little_u64(buffer);
   size_t offset = kWordBytes;
   bool is_valid = false;
   visit_fields(command, [&]<typename Field>(Field& field) {
