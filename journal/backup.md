@@ -35,6 +35,9 @@ on four nodes, and adds up goods and trades. It passes on its eight seeds. With 
 time of its own, 100 ms apart, it fails on all eight.
 
 One run with 300,000 vessels and no players, on a busy 8-core machine: the backup (37.9 MiB) took
-2.7 s, of which 2 s is the lead time, and a restore took 5.2 s until ready. The effect on players'
-latency has not been measured. The files are twice the size of a node's store because they are not
+2.7 s, of which 2 s is the lead time, and a restore took 5.2 s until ready. The files are twice the size of a node's store because they are not
 compressed.
+
+`tools/drills/backup.py` repeats the check with real processes and bots
+([figures](../docs/performance.md#recovery)). Its run shared saturated cores with other work, so it says
+nothing about the backup's effect on latency.

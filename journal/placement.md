@@ -68,6 +68,46 @@ One run of real processes on an 8-core machine with a load average of 12 to 17, 
 | one of 6 killed until three replicas again, with a rebuild delay of 5 s | 15.1 s |
 
 At this size the rounds set the pace, not the bytes: about 1.6 s per wave of four moves into a node.
+Replacing one of three nodes therefore took 47 s with only 16 MB to copy. Waves now have eight moves,
+and leaders take a membership step every 100 ms instead of 200. The senders' byte rate is still the
+throttle that protects players. After that, a machine of five nodes with 3.6 GB was replaced in 19 s;
+the two changes were not timed separately.
+
+## Balancing by load
+
+Players hash to shards and follow their shard's leader, so equal counts are usually equal load. A hot
+station or a skewed set of player ids breaks that.
+
+| signal | outcome |
+|---|---|
+| Measured loop utilization | Not built. A loop that batches fills its slack, so utilization hardly differs between nodes near saturation; and a move itself raises it, through handshakes and landings, which invites the next move. |
+| Players and commands per shard, times unit costs | Chosen. It does not depend on the placement, so the sum of squared node loads falls with every move and no placement recurs. It cannot see a slow machine. |
+
+In the planner's model, with lognormal shard loads (sigma 1) on 3 to 24 nodes and 30 seeds, the
+busiest node went from 1.2 to 3.1 times the mean to at most 1.25 in 21 seeds, and to 1.3 to 2.7 in the
+others. That took at most 14 moves, of which at most 5 copied data. A shard is never split, so one
+that is hotter than a node's share sets the floor.
+
+The first version moved shards under an even load on 31, 40 and 47 nodes. We blamed uneven leader
+counts and made them differ by at most one, which changed nothing. With three or four shards per node,
+rounding alone puts a node 25% above the mean, and the planner copied a follower replica off it to
+gain 1%. A move must now relieve the node of at least an average replica's load.
+
+Gateway-only nodes attract no players by leadership, and the controller does not poll them. Each node
+instead compares itself with one random node of the other kind, and suggests it to part of its excess.
+
+## Fencing after `cluster recover`
+
+The excluded node may hold later terms than the survivors, if their disks were old. In a test of that
+case, its return made a survivor abort on a request to truncate committed entries.
+
+| option | outcome |
+|---|---|
+| Remove it through the metadata group | That group may itself be stopped, and the node could return before the removal commits. |
+| Let it return if its disk is empty | Needs a disk identity in the hello. Not built: a new node id does the same. |
+| A grow-only set of ids in the topology file, merged by union between peers | Chosen. It needs no quorum. A node overrides the restart rule only once the set is on its disk, and announces it on every new link. |
+
+The fenced node is not told why its links close; the other nodes log it.
 
 ## Wrong guesses
 

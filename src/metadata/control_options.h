@@ -21,6 +21,8 @@ struct ControlOptions {
 
   // The time constant of the average of each shard's load.
   Duration load_averaging_time = 60s;
+  // No shard moves for its load while the busiest node needs fewer cores than this.
+  double min_busiest_cores = 0.1;
   // At most one shard moves for its load in this time.
   Duration load_move_interval = 20s;
 };

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "common/log.h"
+#include "common/path_counter.h"
 
 namespace subspace {
 namespace {
@@ -14,8 +15,6 @@ constexpr double kCoresPerPlayer = 150e-6;
 constexpr double kLeaderSecondsPerCommand = 15e-6;
 constexpr double kReplicaSecondsPerCommand = 5e-6;
 
-// The busiest node is relieved only above both thresholds.
-constexpr double kMinBusiestCores = 0.1;
 constexpr double kMinBusiestToMeanRatio = 1.25;
 // A node that gains load stays this far below where the busiest was, so noise undoes no move.
 constexpr double kMaxReceiverToBusiestRatio = 0.85;
@@ -67,9 +66,11 @@ class MoveSearch {
     }
   }
 
+  bool is_uneven(double min_busiest_cores) const {
+    return busiest_cores_ > std::max(min_busiest_cores, kMinBusiestToMeanRatio * mean_cores_);
+  }
+
   std::optional<Move> find_best_move(bool moves_replicas) const {
-    if (busiest_cores_ < std::max(kMinBusiestCores, kMinBusiestToMeanRatio * mean_cores_))
-      return {};
     std::optional<Move> best_move;
     double best_gain = 0;
     for (size_t shard = 0; shard < placements_.size(); ++shard) {
@@ -134,11 +135,14 @@ bool is_settled(const internal::Topology& topology, const internal::ClusterStatu
 
 }  // namespace
 
-bool plan_load_move(internal::Topology& topology, std::span<const ShardCost> costs) {
+bool plan_load_move(internal::Topology& topology, std::span<const ShardCost> costs,
+                    double min_busiest_cores) {
   const MoveSearch search(topology, costs);
+  if (!search.is_uneven(min_busiest_cores)) return false;
   auto move = search.find_best_move(/*moves_replicas=*/false);
   if (!move) move = search.find_best_move(/*moves_replicas=*/true);
   if (!move) return false;
+  SUBSPACE_COUNT_PATH("shard_moved_for_load");
   log_info("shard {}: moving to leader {} to balance the load", move->shard, move->target.front());
   topology.mutable_placements(static_cast<int>(move->shard))
       ->mutable_target_nodes()
@@ -150,18 +154,18 @@ void LoadPlanner::plan_round(internal::Topology& topology, const internal::Clust
                              MonotonicTime now) {
   add_samples(status, now);
   if (now < next_move_time_ || !is_settled(topology, status)) return;
-  next_move_time_ = now + move_interval_;
-  plan_load_move(topology, costs_);
+  next_move_time_ = now + options_.load_move_interval;
+  plan_load_move(topology, costs_, options_.min_busiest_cores);
 }
 
 void LoadPlanner::add_samples(const internal::ClusterStatus& status, MonotonicTime now) {
   const std::optional<MonotonicTime> previous_time = std::exchange(sample_time_, now);
-  if (!previous_time || now - *previous_time > averaging_time_) {
+  if (!previous_time || now - *previous_time > options_.load_averaging_time) {
     costs_.assign(status.groups_size() - 1, {});
-    next_move_time_ = now + averaging_time_;
+    next_move_time_ = now + options_.load_averaging_time;
     return;
   }
-  const double weight = 1.0 * (now - *previous_time) / averaging_time_;
+  const double weight = 1.0 * (now - *previous_time) / options_.load_averaging_time;
   for (size_t shard = 0; shard < costs_.size(); ++shard) {
     const internal::GroupHealth& group = status.groups(static_cast<int>(shard));
     if (group.leader() == 0) continue;

@@ -21,13 +21,13 @@ struct ShardCost {
 // If the busiest node is far above the mean, sets target_nodes of one of its shards: another leader
 // if that helps, or else another existing copyset. Returns whether it did. Each such step lowers
 // the sum of squared node loads, so with constant `costs` no placement recurs.
-bool plan_load_move(internal::Topology& topology, std::span<const ShardCost> costs);
+bool plan_load_move(internal::Topology& topology, std::span<const ShardCost> costs,
+                    double min_busiest_cores);
 
 // Averages the loads that shard leaders report, and paces plan_load_move().
 class LoadPlanner {
  public:
-  explicit LoadPlanner(const ControlOptions& options)
-      : averaging_time_(options.load_averaging_time), move_interval_(options.load_move_interval) {}
+  explicit LoadPlanner(const ControlOptions& options) : options_(options) {}
 
   // Call it in each round. `status` summarizes the topology that `topology` was planned from.
   void plan_round(internal::Topology& topology, const internal::ClusterStatus& status,
@@ -36,8 +36,7 @@ class LoadPlanner {
  private:
   void add_samples(const internal::ClusterStatus& status, MonotonicTime now);
 
-  const Duration averaging_time_;
-  const Duration move_interval_;
+  const ControlOptions options_;
   // By shard id.
   std::vector<ShardCost> costs_;
   std::optional<MonotonicTime> sample_time_;

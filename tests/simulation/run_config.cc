@@ -65,6 +65,12 @@ NodeOptions generate_node_options(SeededRandom& random) {
   options.control.rebuild_delay = choose_value<Duration>(random, {500ms, 2s, 10s});
   options.control.max_incoming_moves = choose_value(random, {1, 4});
   options.control.leader_return_delay = choose_value<Duration>(random, {500ms, 10s});
+  if (random.generate_bool(0.25)) {
+    // The load of about two players.
+    options.control.min_busiest_cores = 300e-6;
+    options.control.load_averaging_time = 1s;
+    options.control.load_move_interval = 1s;
+  }
   options.gateway.redirects_players = random.generate_bool(0.7);
   shrink_size(options.gateway.broadcast_reader_count, 2, 0.2);
   return options;

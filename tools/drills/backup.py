@@ -80,7 +80,6 @@ def check_pairs(events: Events) -> Iterator[str]:
 
 def check_cut(original: Events, restored: Events, backup_time: int) -> Iterator[str]:
     for key, event in original.items():
-        # The other shard of a two-vessel write may have applied it only after the restore.
         if int(event["cluster_time"]) <= backup_time and restored.get(key) != event:
             yield f"{event['write_kind']} {key} precedes the backup, but differs or is missing"
 

@@ -30,7 +30,8 @@ struct LoadModel {
   // Completes each move at once. Returns their number.
   int run_until_stable() {
     int move_count = 0;
-    for (; move_count < 1000 && plan_load_move(topology, costs); ++move_count) {
+    for (; move_count < 1000 && plan_load_move(topology, costs, ControlOptions().min_busiest_cores);
+         ++move_count) {
       for (internal::Placement& placement : *topology.mutable_placements()) {
         if (placement.target_nodes().empty()) continue;
         copied_shard_count +=
