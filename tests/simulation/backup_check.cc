@@ -156,8 +156,10 @@ StatusOr<SimulatedBackup> take_backup(RunContext& context, const World& world) {
 Status check_restore(RunContext& context, const SimulatedBackup& backup) {
   const RunConfig& config = context.config;
   Simulation simulation(context.get_random().generate_bits());
-  SimulatedCluster cluster(simulation,
-                           {.settings = config.cluster.settings, .node = config.cluster.node});
+  SimulatedClusterOptions options{.settings = config.cluster.settings, .node = config.cluster.node};
+  // Each leadership transfer would restart the login timeout that is awaited below.
+  options.node.control.min_busiest_cores = ControlOptions().min_busiest_cores;
+  SimulatedCluster cluster(simulation, options);
   SUBSPACE_RETURN_IF_ERROR(restore_backup(simulation, cluster, backup));
   // The logins in the backup have no clients.
   simulation.run_for(Milliseconds(config.cluster.settings.login_timeout_ms()) + 2s);
