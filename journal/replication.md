@@ -23,6 +23,46 @@ logs and sends for every group that has work, and a token bucket limits the roun
 A commit takes up to four rounds. 4 ms would use most of the 25 ms that an acknowledgement may take.
 The bucket holds 8 rounds, so at 50 commands/s the p50 is 0.6 ms with every interval.
 
+## Aligned rounds
+
+The figures in this section come from real clusters on a 32-core virtual machine, one run each.
+
+Limiting all output was the mistake. Each of a commit's four steps waited for a round, so rounds had to
+be short, and 16 nodes made 8,000 syncs a second at any load. Now only proposals wait, and every busy
+node proposes at the same multiples of 8 ms in cluster time. One sync then covers all leaders,
+acknowledgements follow it at once, and commit indexes, heartbeats and reads share the next frame. The
+price is that a follower applies one round after its leader.
+
+`steady --scale 0.1` on 6 nodes:
+
+| | cores | log threads | `update_ack` p50 / p99, ms | `update_delivery` p99 |
+|---|---|---|---|---|
+| rounds of 2 ms | 4.46 | 0.40 | 7.7 / 30.7 | 94 |
+| aligned rounds of 8 ms | 3.87 | 0.19 | 9.7 / 24.1 | 88 |
+
+Wrong guess: that a sync costs the same whatever the rate. About a quarter of the syncs still took half
+the CPU. On this machine one costs 150 to 200 µs, for three requests to a virtual disk: the data, the
+inode (ext4 without a journal writes it for the modification time) and the flush.
+
+`steady --scale 0.25` on 16 nodes with pinned loops, each row on top of the previous one:
+
+| | cores | log threads | their context switches/s | `update_ack` p50 / p99 | `update_delivery` p99 | kept |
+|---|---|---|---|---|---|---|
+| sync 2 ms into the round | 5.75 | 0.38 | 9,075 | 8.4 / 13.1 | 90 | |
+| `O_DIRECT`, among many other commits | 6.64 | 0.43 | 9,503 | 9.0 / 14.8 | 90 | yes |
+| sync when all busy leaders' entries have arrived, after 5 ms at most | 6.82 | 0.51 | 10,190 | 7.8 / 14.8 | 92 | yes |
+| rounds of 12 ms | 6.05 | 0.35 | 7,392 | 9.2 / 17.4 | 98 | no |
+
+- `O_DIRECT` gains nothing for small records in reused segments. It stays for what it gains at saturation
+  ([write-path.md](write-path.md)). The rise of the total in that row is unexplained.
+- Waiting for the leaders was meant to avoid second syncs on overloaded nodes. At this load it made
+  slightly more syncs, and lowered the median. It was not measured under overload.
+- 12 ms is the largest remaining saving, but leaves `update_delivery` no margin. It is
+  `replication.round_interval_ms`.
+
+Not built: submitting the write from the loop with io_uring, which would save two thread wake-ups per
+sync, about 0.1 cores; and sending promptly to only one follower, which would delay the feeds of the other.
+
 ## Failover
 
 Time from the leader's failure to the next applied command, over 1,000 seeds:

@@ -35,12 +35,56 @@ waits until the backlog is indexed, in slices. That wait is not measured.
 - Measuring on an overloaded 8-core machine. At a tenth of the rate, the cost per vessel and
   checkpoint dominates, and the profile points at RocksDB instead.
 
+## Second pass
+
+The plan was to encode a version into its chunk when it is superseded. That would put the encoder's
+state, several hundred cold bytes per vessel, and its arithmetic on the event loop. Instead the loop
+appends the superseded update to one buffer per vessel: its motion, its attitude, and the payload words
+that differ from its successor's, about 100 bytes instead of 370. The next update reuses the old head's
+allocations. Differences point backward because queries start at the head. A checkpoint takes the
+buffers and encodes them in the background.
+
+`writes`, three clusters at a time on one 32-core machine, which makes each dearer than it is alone.
+One run each; only figures in one column compare.
+
+| change | µs per update, first machine | second machine |
+|---|---|---|
+| none | 19.2 | |
+| aligned rounds ([replication.md](replication.md)) | 19.1 | |
+| packed updates, prefetched sessions and accounts, calls in a deque | 16.3 | 14.4 |
+| `O_DIRECT` log, shorter log retention, checkpoint cache | | 12.2 |
+| update encoding without varints, among many other commits; under `perf -g` | | 12.5 |
+
+Each change by itself, from its own functions in the profiles of the third and the last row:
+
+| change | µs per update before | after |
+|---|---|---|
+| `O_DIRECT`: the log thread, which mostly allocated page cache | 2.1 | 0.3 |
+| checkpoint cache: reading records and keyframe chunks | 1.0 | 0.2 |
+| update encoding: decoding on three replicas | 0.50 | 0.33 |
+
+The cache also took the read thread's version reads in `steady --scale 0.5` from 0.19 to 0.09 cores.
+
+**Varints a word at a time** were in the 16.3 µs build, and were dropped. Decoding still took 170 ns per
+command, because each varint's position depends on all before it.
+
+**Memory.** Importing 1,000,000 vessels took 16 nodes to 15.6 GiB, which the allocator kept: each
+replica held ten seconds of definitions, and two or three intervals of log entries. A shard now
+checkpoints after creating 1 MiB, and the leader tells followers what every member has stored. With
+2,000,000 vessels and 30,000 players the peak is 8.7 GiB. There is no back-pressure: an import that
+outruns compression still accumulates.
+
+**Tail.** Log compaction (7 ms for all groups) now runs per group, idle vessels are packed in slices, and
+captured versions are freed in the background. No checkpoint task reaches 2 ms in a profile at that size.
+Applying a round does, several times a second per node; half of it is the scene server's observer. The
+longest stalls, of 10 ms, were single page faults on fresh huge pages.
+
 ## What remains
 
-Archiving 26%, applying 21%, `memmove` 11%, varints 6%, allocation 5%; the shares overlap. No single
-item reaches 7.9 µs. The likely next step is to encode a version into its chunk when it is
-superseded, while it is in the cache. That would also free most of the 10 to 12 GiB that this
-scenario holds, but scenes would then have to decode recent versions.
+Of `writes`: applying 29%, archiving 18%, RocksDB flushes and compactions 11%, the gateway and the shard
+link 12%, TLS and sockets 8%, page faults and allocation about 10%. Each replica solves Kepler's equation
+twice per update (tubes, keyframes), integrates once (chunk coding) and makes an orbit band. Only the
+leader could do so and replicate the results, at the price of a second kind of log entry.
 
 ## Listings after an import
 
