@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <tuple>
 
 namespace subspace {
 namespace {
@@ -10,6 +11,7 @@ namespace {
 // A vessel within this fraction of a boundary may be on either side.
 constexpr double kBoundaryTolerance = 0.004;
 
+constexpr double kExpectedCutSpread = 0.04;
 constexpr uint32_t kIndexMask = (1U << 31) - 1;
 
 // Pinned first, then by distance, and a host before its visitors. Non-negative floats are ordered
@@ -43,22 +45,17 @@ std::vector<uint32_t> ProximityTable::select_vessels() {
     count += is_in_range(row);
     pinned_count += row.is_pinned && is_in_range(row);
   }
-  cut_distance_m_.reset();
   uint64_t first_cut_rank = std::numeric_limits<uint64_t>::max();
   if (const size_t view_size = std::max<size_t>(settings_.max_view_size(), pinned_count);
       count > view_size) {
-    std::vector<uint64_t> ranks;
-    ranks.reserve(count);
-    for (uint32_t index = 0; index < rows_.size(); ++index) {
-      if (is_in_range(rows_[index])) ranks.push_back(get_rank(rows_[index], index));
-    }
-    const auto first_cut = ranks.begin() + static_cast<ptrdiff_t>(view_size);
-    std::nth_element(ranks.begin(), first_cut, ranks.end());
-    first_cut_rank = *first_cut;
+    uint64_t last_kept_rank = 0;
+    std::tie(last_kept_rank, first_cut_rank) = find_cut_ranks(view_size);
     // Halfway between the two sides, the distance stays true for longest as vessels move.
-    const Proximity& last_kept = rows_[*std::max_element(ranks.begin(), first_cut) & kIndexMask];
+    const Proximity& last_kept = rows_[last_kept_rank & kIndexMask];
     const double outer_m = rows_[first_cut_rank & kIndexMask].distance_m;
     cut_distance_m_ = last_kept.is_pinned ? outer_m : (last_kept.distance_m + outer_m) / 2;
+  } else {
+    cut_distance_m_.reset();
   }
 
   std::vector<uint32_t> changed_indexes;
@@ -68,6 +65,31 @@ std::vector<uint32_t> ProximityTable::select_vessels() {
     if (std::exchange(row.is_in_view, is_in_view) != is_in_view) changed_indexes.push_back(index);
   }
   return changed_indexes;
+}
+
+std::pair<uint64_t, uint64_t> ProximityTable::find_cut_ranks(size_t view_size) const {
+  std::vector<uint64_t> ranks(rows_.size());
+  // The cut rarely moves far, so only the rows near it are ordered at first.
+  for (double spread_m = kExpectedCutSpread * get_reach();; spread_m = radius_m_) {
+    const auto get_limit = [](double distance_m) {
+      return get_rank({.distance_m = static_cast<float>(distance_m)}, 0);
+    };
+    const uint64_t low = spread_m < get_reach() ? get_limit(get_reach() - spread_m) : 0;
+    const uint64_t high = get_limit(get_reach() + spread_m) | std::numeric_limits<uint32_t>::max();
+    size_t lower_count = 0;
+    size_t count = 0;
+    for (uint32_t index = 0; index < rows_.size(); ++index) {
+      const uint64_t rank = ranks[count] = get_rank(rows_[index], index);
+      const size_t is_ranked = is_in_range(rows_[index]);
+      lower_count += is_ranked & size_t{rank < low};
+      count += is_ranked & size_t{rank - low <= high - low};
+    }
+    if (view_size <= lower_count || lower_count + count <= view_size) continue;
+    ranks.resize(count);
+    const auto first_cut = ranks.begin() + static_cast<ptrdiff_t>(view_size - lower_count);
+    std::nth_element(ranks.begin(), first_cut, ranks.end());
+    return {*std::max_element(ranks.begin(), first_cut), *first_cut};
+  }
 }
 
 bool ProximityTable::select_near_set() {

@@ -51,6 +51,9 @@ class ProximityTable {
   bool select_near_set();
 
  private:
+  // The ranks of the last row within `view_size` and of the first beyond it.
+  std::pair<uint64_t, uint64_t> find_cut_ranks(size_t view_size) const;
+
   const v1::Settings& settings_;
   double radius_m_;
   std::optional<double> cut_distance_m_;

@@ -35,6 +35,9 @@ class RefreshSchedule {
     virtual UniverseTime get_player_time() const = 0;
   };
 
+  // Covers the members that a write reads.
+  static constexpr size_t kWriteBytes = 112;
+
   using CursorList = absl::InlinedVector<VesselCursor*, 6>;
 
   explicit RefreshSchedule(Owner& owner) : owner_(owner) {}
@@ -106,6 +109,9 @@ class RefreshSchedule {
   // so a survey finds the few vessels that are due without touching the others.
   std::vector<UniverseTime>& get_entries() { return entries_; }
 
+  // Parallel to the entries. False if every version ahead of the cursor is known to be an update.
+  std::vector<bool>& get_event_flags() { return event_flags_; }
+
   void prefetch_entries() const {
     prefetch_bytes(entries_.data(), entries_.size() * sizeof(UniverseTime));
   }
@@ -114,6 +120,7 @@ class RefreshSchedule {
   uint32_t add_entry() {
     if (free_entries_.empty()) {
       entries_.push_back(kEndOfTime);
+      event_flags_.push_back(true);
       return entries_.size() - 1;
     }
     const uint32_t index = free_entries_.back();
@@ -123,6 +130,7 @@ class RefreshSchedule {
 
   void remove_entry(uint32_t index) {
     entries_[index] = kEndOfTime;
+    event_flags_[index] = true;
     free_entries_.push_back(index);
   }
 
@@ -147,6 +155,7 @@ class RefreshSchedule {
   bool has_correction_ = false;
   CursorList prompt_cursors_;
   std::vector<UniverseTime> entries_;
+  std::vector<bool> event_flags_;
   std::vector<uint32_t> free_entries_;
 };
 

@@ -7,6 +7,8 @@
 namespace subspace {
 namespace {
 
+using WriteType = VesselCursor::WriteType;
+
 constexpr Milliseconds kFetchSpan = 6s;
 // Viewers in the writer's subspace need a live version at once; any others can fetch it again.
 constexpr Duration kLiveRetention = 300ms;
@@ -24,7 +26,8 @@ std::optional<uint64_t> find_head_sequence(const Timeline& timeline) {
 }
 
 void report_missed_writes(const HeldVessel& vessel) {
-  for (VesselCursor* cursor : vessel.cursors) cursor->on_write(kDistantPast, true, nullptr);
+  for (VesselCursor* cursor : vessel.cursors)
+    cursor->on_write(kDistantPast, WriteType::kEvent, nullptr);
   for (const auto& [observer, index] : vessel.observers)
     observer->on_write(index, kDistantPast, nullptr);
 }
@@ -80,7 +83,8 @@ void VesselCache::prefetch_runs(std::span<const FeedRun> runs, MonotonicTime now
   for (const VesselCursor* cursor : cursors) prefetch_bytes(cursor, VesselCursor::kWriteBytes);
   absl::InlinedVector<const RefreshSchedule*, 4 * kPrefetchBatchSize> schedules;
   for (const VesselCursor* cursor : cursors) {
-    if (cursor->is_prompt()) prefetch_object(schedules.emplace_back(&cursor->get_schedule()));
+    if (cursor->is_prompt())
+      prefetch_bytes(schedules.emplace_back(&cursor->get_schedule()), RefreshSchedule::kWriteBytes);
   }
   for (const RefreshSchedule* schedule : schedules)
     prefetch_bytes(&schedule->get_owner(), RefreshSchedule::Owner::kPrefetchBytes);
@@ -139,15 +143,17 @@ bool VesselCache::decode_run(HeldVessel& vessel, const FeedRun& run) {
 void VesselCache::apply_write(HeldVessel& vessel, const RunHeader& run, MonotonicTime now) {
   Timeline& timeline = vessel.timeline;
   timeline.add_successor(run.first_sequence, run.time);
-  const bool is_event = !decoded_.empty() && decoded_[0]->is_event;
+  WriteType type = WriteType::kUnknown;
   if (!decoded_.empty()) {
+    if (decoded_[0]->sequence == run.first_sequence) type = WriteType::kUpdate;
+    if (decoded_[0]->is_event) type = WriteType::kEvent;
     decoded_[0]->write_arrival_time = now;
     if (timeline.is_full()) timeline.evict_versions(now);
     timeline.add_head(decoded_[0], run.first_sequence,
                       now + (now < vessel.trailed_until ? kFetchedRetention : kLiveRetention));
   }
   const HeldVersion* head = timeline.find_head();
-  for (VesselCursor* cursor : vessel.cursors) cursor->on_write(run.time, is_event, head);
+  for (VesselCursor* cursor : vessel.cursors) cursor->on_write(run.time, type, head);
   for (const auto& [observer, index] : vessel.observers)
     observer->on_write(index, run.time, decoded_.empty() ? nullptr : decoded_[0].get());
 }

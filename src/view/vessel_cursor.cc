@@ -31,6 +31,7 @@ bool VesselCursor::advance(VesselCache& cache, UniverseTime time, ClusterTime ho
     change_time_ = kEndOfTime;
   }
   due_time_ = is_prompt_ ? change_time_ : kEndOfTime;
+  set_event_flag(!is_exact_ || is_blocked() || change_time_ != kEndOfTime);
 
   if (!is_exact_) return false;
   // Only cleanup of a removed vessel takes a version away.
@@ -71,7 +72,7 @@ void VesselCursor::update_schedule(UniverseTime survey_time) {
 }
 
 bool VesselCursor::may_pass_event(UniverseTime time) const {
-  return change_time_ <= time &&
+  return event_flag_ && change_time_ <= time &&
          vessel_.timeline.may_have_event(version_ ? version_->sequence : 0, time);
 }
 

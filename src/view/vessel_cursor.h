@@ -70,9 +70,12 @@ class VesselCursor {
                      : prefetch_object(&vessel_);
   }
 
+  enum class WriteType { kUpdate, kEvent, kUnknown };
   // `head` is Timeline::find_head().
-  void on_write(UniverseTime stamp, bool is_event, const HeldVersion* head) {
+  void on_write(UniverseTime stamp, WriteType type, const HeldVersion* head) {
     head_ = head;
+    if (type != WriteType::kUpdate) set_event_flag(true);
+    const bool is_event = type == WriteType::kEvent;
     if (is_prompt_ || is_event || !is_exact_ || stamp < change_time_)
       lower_change_time(stamp, is_event);
   }
@@ -90,6 +93,10 @@ class VesselCursor {
   }
   Timeline::Selection select_version(UniverseTime time, ClusterTime horizon) const;
   void lower_change_time(UniverseTime stamp, bool is_urgent);
+  void set_event_flag(bool value) {
+    if (std::exchange(event_flag_, value) != value)
+      schedule_.get_event_flags()[schedule_index_] = value;
+  }
   void lower_survey_entry(UniverseTime time);
 
   // When a prompt refresh is needed. It is never earlier than `change_time_`.
@@ -106,6 +113,8 @@ class VesselCursor {
   bool is_listed_prompt_ = false;
   // Whether the next survey is known to examine it anyway.
   bool is_survey_requested_ = false;
+  // A copy of the one in the schedule.
+  bool event_flag_ = true;
   uint32_t cursor_index_;
   HeldVersionPtr version_;
   ClusterTime blocked_pair_time_;

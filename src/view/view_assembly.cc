@@ -6,6 +6,7 @@ namespace {
 // An update that moves its vessel by more than this fraction of the view's reach changes the view
 // at once. Any other is motion, which is measured at the next survey.
 constexpr double kJumpFraction = 0.004;
+constexpr double kMaxDeferredStepFraction = 0.01;
 // Longer than the delay of a survey.
 constexpr Milliseconds kContactLead = 1s;
 constexpr Milliseconds kWatchRenewalInterval = 30s;
@@ -47,7 +48,7 @@ void ViewAssembly::apply_events(UniverseTime time) {
 void ViewAssembly::mark_event_candidates(UniverseTime time) {
   const std::vector<UniverseTime>& entries = schedule_.get_entries();
   for (uint32_t index = 0; index < entries.size(); ++index) {
-    if (entries[index] > time) continue;
+    if (!schedule_.get_event_flags()[index] || entries[index] > time) continue;
     Candidate& candidate = candidates_.get_candidate(index);
     if (!candidate.is_dormant(time) && candidate.may_pass_event(time))
       candidates_.mark_due(candidate);
@@ -294,7 +295,11 @@ void ViewAssembly::select_view() {
     candidate.set_shown(proximities.get_rows()[index].is_in_view);
     candidates_.note_candidate(candidate);
   }
-  frame_.add_shift(std::abs(proximities.get_reach() - previous_reach_m));
+  const double step_m = std::abs(proximities.get_reach() - previous_reach_m);
+  frame_.add_shift(step_m);
+  // Between surveys, a small step would only reveal motion, and that another step.
+  if (deferred_shift_m_ > 0 && step_m <= kMaxDeferredStepFraction * previous_reach_m)
+    deferred_shift_m_ += step_m;
   // Updates that were small for the previous reach may be jumps for this one.
   if (proximities.get_reach() >= previous_reach_m / 2) return;
   candidates_.mark_surveyed_candidates();

@@ -14,7 +14,7 @@ namespace subspace {
 class ViewAssembly {
  public:
   // Covers the members that a refresh reads if it only delivers updates.
-  static constexpr size_t kPrefetchBytes = 448;
+  static constexpr size_t kPrefetchBytes = 480;
 
   ViewAssembly(ViewContext& context, const v1::Focus& focus, RefreshSchedule::Owner& owner);
 
