@@ -53,7 +53,7 @@ void ChatFeed::on_chat_redaction(const v1::ChatMessage& message) {
 }
 
 void ChatFeed::notify_subscribers() {
-  const Urgency urgency = is_broadcast() ? Urgency::kBroadcast : Urgency::kDelivery;
+  const Urgency urgency = is_broadcast() ? Urgency::kBroadcast : Urgency::kChat;
   for (ChatSubscriber& subscriber : subscribers_) subscriber.on_channel_advanced(urgency);
 }
 

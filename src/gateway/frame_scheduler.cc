@@ -22,6 +22,7 @@ constexpr int kMinFramesPerQueue = 3;
 FrameScheduler::FrameScheduler(EventLoop& loop, Duration delivery_delay, Duration broadcast_delay)
     : loop_(loop),
       queues_{{{0ms, {}},
+               {delivery_delay * 2 / 3, {}},
                {delivery_delay, {}},
                {kPendingKeepaliveInterval * 4 / 5, {}},
                {broadcast_delay, {}}}},

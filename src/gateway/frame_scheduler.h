@@ -13,7 +13,8 @@ namespace subspace {
 // How long output may wait for other output to share its frame.
 enum class Urgency {
   kImmediate,  // replies and landings: the end of this loop iteration
-  kDelivery,   // vessel states and chat
+  kChat,       // chat messages, which have already passed two logs
+  kDelivery,   // vessel states
   kKeepalive,  // a sign of life while a request is unanswered
   kBroadcast,  // messages of very large channels
 };
@@ -61,7 +62,7 @@ class FrameScheduler {
 
   EventLoop& loop_;
   // Indexed by Urgency.
-  std::array<Queue, 4> queues_;
+  std::array<Queue, 5> queues_;
   bool is_flush_posted_ = false;
   MonotonicTime wake_time_ = MonotonicTime::max();
   Timer timer_;

@@ -32,8 +32,8 @@ struct GatewayOptions {
   size_t max_connections = 16'000;
   // Send players to their shard's leader. Off for gateway-only nodes and behind a load balancer.
   bool redirects_players = true;
-  // How long a vessel state or chat message may wait to share a frame. Above 50 ms, two updates of
-  // a close flight share one.
+  // How long a vessel state may wait to share a frame; chat waits two thirds of it. Above 50 ms,
+  // two updates of a close flight share one.
   Duration delivery_delay = 62ms;
   // The same for a channel with more than about broadcast_reader_count readers in the cluster.
   Duration broadcast_delay = 350ms;
