@@ -62,6 +62,8 @@ Motion make_coasting_motion(const SolarSystem& system, const MotionSample& sampl
 
 bool is_continuation(const SolarSystem& system, const Motion& previous, const Motion& next,
                      UniverseTime time, double tolerance_m) {
+  // Most events repeat the previous state.
+  if (previous == next) return true;
   if (previous.body != next.body || previous.is_landed != next.is_landed) return false;
   const auto get_state = [&](const Motion& motion) {
     return motion.is_landed ? get_written_state(motion) : extrapolate_state(system, motion, time);

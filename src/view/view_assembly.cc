@@ -3,7 +3,7 @@
 namespace subspace {
 namespace {
 
-// An update that moves its vessel by more than this fraction of the view's reach changes the view
+// A version that moves its vessel by more than this fraction of the view's reach changes the view
 // at once. Any other is motion, which is measured at the next survey.
 constexpr double kJumpFraction = 0.004;
 constexpr double kMaxDeferredStepFraction = 0.01;
@@ -119,11 +119,12 @@ void ViewAssembly::advance_candidate(Candidate& candidate) {
 
   const HeldVersion* next = candidate.get_version().get();
   const double max_jump_m = kJumpFraction * candidates_.get_proximities().get_reach();
+  are_dependents_stale_ |= !have_equal_docking(previous.get(), next);
   if (has_changed &&
-      (!previous || next == nullptr || next->is_event || previous->attributes != next->attributes ||
+      (!previous || next == nullptr || previous->has_position() != next->has_position() ||
+       previous->is_docked != next->is_docked ||
        !is_continuation(context_.system, previous->motion, next->motion, get_time(), max_jump_m))) {
     candidates_.mark_due(candidate);
-    are_dependents_stale_ |= !have_equal_docking(previous.get(), next);
   }
   if (candidate.is_blocked()) are_dependents_stale_ |= lacks_withheld_visitor(candidate);
   if (candidate.is_listed_due) return;
