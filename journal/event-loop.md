@@ -33,6 +33,7 @@ consumes all of it, so there is no separate read for the record header and `SSL_
 
 TLS adds 5 to 10 µs per frame for both ends. With `SSL_MODE_RELEASE_BUFFERS`, OpenSSL allocates a
 buffer for each record; its share of that cost has not been measured. Kernel TLS was not tried.
+[tls-records.md](tls-records.md) continues from here.
 
 Wrong guess: that `SSL_want_read` could replace `ERR_clear_error` and `SSL_get_error`. It was still
 true after a fatal handshake error, so a plaintext client stayed connected until the timeout.

@@ -1,0 +1,29 @@
+# TLS records
+
+## Problem
+
+With 18,000 players, OpenSSL took 1.07 of the servers' 13.2 cores, and a fifth of the bots' time. That
+is over 3 µs per record, for a few hundred bytes. Most of it was not cryptography: a record passes
+through the `SSL` object, its record layer, a BIO, two cipher contexts and a fresh buffer, 17 KB per
+connection, and all of them are cold by the next frame.
+
+## Options
+
+- **Kernel TLS** takes the keys after the handshake. The kernels that we measured on do not have it, so
+  the product would need a second path anyway.
+- **Keeping the record buffers** saves one allocation per record, and costs 33 KB per connection, all of
+  it cold. Not tried.
+- **Doing what kernel TLS does, in the process.** OpenSSL runs the handshake and reveals the two traffic
+  secrets through its key log callback. The `SSL` object is then freed. A connection keeps a key, a nonce
+  and a counter per direction, and each record rekeys one cipher context that all connections share.
+
+We chose the last. Certificates, key exchange and ciphers are still OpenSSL's. Ours are the record
+header, the nonce, key updates and alerts, about 250 lines. That is security-critical code that a library
+used to own, so `tls_session_test` runs all of it against OpenSSL's record layer, in both roles and with
+all three cipher suites.
+
+## Result
+
+TLS symbols fell from 1.07 to 0.44 cores at 18,000 players, and from 8.1% to about 3% of the profile.
+These are single profiles from two different machines. Our attempt at a run of both builds on one
+machine failed on a configuration key that the older one lacked, and was not repeated.
