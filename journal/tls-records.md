@@ -27,3 +27,11 @@ all three cipher suites.
 TLS symbols fell from 1.07 to 0.44 cores at 18,000 players, and from 8.1% to about 3% of the profile.
 These are single profiles from two different machines. Our attempt at a run of both builds on one
 machine failed on a configuration key that the older one lacked, and was not repeated.
+
+## Review against RFC 8446
+
+A second reading found no flaw in nonces, key derivation or authentication. It found leniency toward
+records that are authentic but malformed, which tests against OpenSSL cannot produce: a server buffered
+up to 132 KB of a client's session ticket, padding could exceed the content limit, and the negotiated
+fragment length bound only the sender. Also, `user_canceled` counted as an error, and several refusals
+sent the wrong alert. The tests now seal such records with the peer's key.

@@ -11,7 +11,6 @@
 namespace subspace {
 namespace {
 
-constexpr size_t kTagBytes = 16;
 constexpr uint16_t kLegacyRecordVersion = 0x0303;
 
 struct CipherSuite {
@@ -56,9 +55,9 @@ void TlsRecordCipher::seal_record(Content content, std::string& output) {
   const int body_size = static_cast<int>(content.bytes.size()) + 1;
   output.push_back(static_cast<char>(TlsContentType::kApplicationData));
   append_big_endian(output, kLegacyRecordVersion);
-  append_big_endian(output, static_cast<uint16_t>(body_size + kTagBytes));
+  append_big_endian(output, static_cast<uint16_t>(body_size + kTlsTagBytes));
   output.append(content.bytes).push_back(static_cast<char>(content.type));
-  output.append(kTagBytes, '\0');
+  output.append(kTlsTagBytes, '\0');
 
   auto* const header = reinterpret_cast<uint8_t*>(&output[record_offset]);
   uint8_t* const body = header + kTlsHeaderBytes;
@@ -67,15 +66,15 @@ void TlsRecordCipher::seal_record(Content content, std::string& output) {
   int size = 0;
   SUBSPACE_CHECK(EVP_EncryptUpdate(context_, body, &size, body, body_size) == 1);
   SUBSPACE_CHECK(EVP_EncryptFinal_ex(context_, tag, &size) == 1);
-  SUBSPACE_CHECK(EVP_CIPHER_CTX_ctrl(context_, EVP_CTRL_AEAD_GET_TAG, kTagBytes, tag) == 1);
+  SUBSPACE_CHECK(EVP_CIPHER_CTX_ctrl(context_, EVP_CTRL_AEAD_GET_TAG, kTlsTagBytes, tag) == 1);
 }
 
 std::optional<TlsRecordCipher::Content> TlsRecordCipher::open_record(std::string_view record,
                                                                      char* buffer) {
-  if (record.size() <= kTlsHeaderBytes + kTagBytes) return std::nullopt;
-  const std::string_view body(buffer, record.size() - kTlsHeaderBytes - kTagBytes);
-  std::array<char, kTagBytes> tag;
-  record.copy(tag.data(), kTagBytes, record.size() - kTagBytes);
+  if (record.size() <= kTlsHeaderBytes + kTlsTagBytes) return std::nullopt;
+  const std::string_view body(buffer, record.size() - kTlsHeaderBytes - kTlsTagBytes);
+  std::array<char, kTlsTagBytes> tag;
+  record.copy(tag.data(), kTlsTagBytes, record.size() - kTlsTagBytes);
 
   const auto* const header = reinterpret_cast<const uint8_t*>(record.data());
   auto* const output = reinterpret_cast<uint8_t*>(buffer);
@@ -83,12 +82,13 @@ std::optional<TlsRecordCipher::Content> TlsRecordCipher::open_record(std::string
   int size = 0;
   SUBSPACE_CHECK(EVP_DecryptUpdate(context_, output, &size, header + kTlsHeaderBytes,
                                    static_cast<int>(body.size())) == 1);
-  SUBSPACE_CHECK(EVP_CIPHER_CTX_ctrl(context_, EVP_CTRL_AEAD_SET_TAG, kTagBytes, tag.data()) == 1);
+  SUBSPACE_CHECK(EVP_CIPHER_CTX_ctrl(context_, EVP_CTRL_AEAD_SET_TAG, kTlsTagBytes, tag.data()) ==
+                 1);
   if (EVP_DecryptFinal_ex(context_, output + size, &size) != 1) return std::nullopt;
 
   // The body is the content, its type, and any number of zeros.
   const size_t type_index = body.find_last_not_of('\0');
-  if (type_index > kMaxTlsContentBytes) return std::nullopt;
+  if (type_index == body.npos) return Content{TlsContentType::kInvalid, {}};
   return Content{static_cast<TlsContentType>(body[type_index]), body.substr(0, type_index)};
 }
 

@@ -12,11 +12,19 @@ struct evp_cipher_ctx_st;
 
 namespace subspace {
 
-enum class TlsContentType : uint8_t { kAlert = 21, kHandshake = 22, kApplicationData = 23 };
+enum class TlsContentType : uint8_t {
+  kInvalid = 0,
+  kAlert = 21,
+  kHandshake = 22,
+  kApplicationData = 23
+};
 
 inline constexpr size_t kTlsHeaderBytes = 5;
 inline constexpr size_t kMaxTlsContentBytes = size_t{1} << 14;
-inline constexpr size_t kMaxTlsRecordBytes = kTlsHeaderBytes + kMaxTlsContentBytes + 256;
+inline constexpr size_t kTlsTagBytes = 16;
+// Padding counts as content (RFC 8446, section 5.4). One byte holds the content type.
+inline constexpr size_t kMaxTlsRecordBytes =
+    kTlsHeaderBytes + kMaxTlsContentBytes + 1 + kTlsTagBytes;
 
 // Shared by the sessions of one thread.
 struct TlsWorkspace {

@@ -17,6 +17,7 @@ constexpr uint64_t kMaxRecordsPerKey = uint64_t{1} << 24;
 // Above the longest session ticket message.
 constexpr size_t kMaxHandshakeMessageBytes = size_t{132} << 10;
 
+constexpr std::string_view kKeyUpdateHeader = "\x18\0\0\x01"sv;
 constexpr std::string_view kKeyUpdate = "\x18\0\0\x01\0"sv;
 constexpr std::string_view kKeyUpdateWithRequest = "\x18\0\0\x01\x01"sv;
 constexpr std::string_view kCloseNotify = "\x01\0"sv;
@@ -34,6 +35,7 @@ Status make_alert_error(std::string_view direction, int description) {
 TlsSession::TlsSession(const TlsContext& context, const std::string& server_host,
                        TlsWorkspace& workspace)
     : workspace_(workspace),
+      is_server_(server_host.empty()),
       handshake_(std::make_unique<TlsHandshake>(context, server_host, workspace.output)) {}
 
 std::string_view TlsSession::decrypt(std::string_view ciphertext, std::span<char> plaintext) {
@@ -85,15 +87,22 @@ void TlsSession::advance_handshake(std::string_view& input) {
 }
 
 size_t TlsSession::receive_record(std::string_view record, char* plaintext) {
+  if (static_cast<TlsContentType>(record.front()) != TlsContentType::kApplicationData) {
+    send_fatal_alert(SSL_AD_UNEXPECTED_MESSAGE);
+    return 0;
+  }
   const auto content = reader_->open_record(record, plaintext);
+  const bool is_between_messages = partial_handshake_message_.empty();
   if (!content) {
     send_fatal_alert(SSL_AD_BAD_RECORD_MAC);
-  } else if (content->type == TlsContentType::kApplicationData &&
-             partial_handshake_message_.empty()) {
+  } else if (content->bytes.size() > max_content_bytes_) {
+    send_fatal_alert(SSL_AD_RECORD_OVERFLOW);
+  } else if (content->type == TlsContentType::kApplicationData && is_between_messages) {
     return content->bytes.size();
   } else if (content->type == TlsContentType::kHandshake && !content->bytes.empty()) {
     receive_handshake_messages(content->bytes);
-  } else if (content->type == TlsContentType::kAlert && content->bytes.size() == 2) {
+  } else if (content->type == TlsContentType::kAlert && !content->bytes.empty() &&
+             is_between_messages) {
     receive_alert(content->bytes);
   } else {
     send_fatal_alert(SSL_AD_UNEXPECTED_MESSAGE);
@@ -102,26 +111,29 @@ size_t TlsSession::receive_record(std::string_view record, char* plaintext) {
 }
 
 void TlsSession::receive_alert(std::string_view alert) {
+  if (alert.size() != kCloseNotify.size()) return send_fatal_alert(SSL_AD_DECODE_ERROR);
   const auto description = static_cast<uint8_t>(alert[1]);
+  // Not an error: close_notify follows it (RFC 8446, section 6.1).
+  if (description == SSL_AD_USER_CANCELLED) return;
   status_ = description == SSL_AD_CLOSE_NOTIFY
                 ? absl::UnavailableError("connection closed by the peer")
                 : make_alert_error("received", description);
 }
 
 // Two kinds may follow the handshake: a key update, and a session ticket from a TLS proxy, which
-// is ignored.
+// a client ignores.
 void TlsSession::receive_handshake_messages(std::string_view bytes) {
   std::string_view messages = partial_handshake_message_.append(bytes);
-  while (messages.size() >= kKeyUpdate.size()) {
-    // Nothing may follow a key update under the old key.
-    if (messages == kKeyUpdate || messages == kKeyUpdateWithRequest) {
-      is_key_update_requested_ |= messages == kKeyUpdateWithRequest;
-      partial_handshake_message_.clear();
-      return reader_->update_key();
+  while (messages.size() >= sizeof(uint32_t)) {
+    if (messages.front() == SSL3_MT_KEY_UPDATE) {
+      if (messages == kKeyUpdateHeader) break;
+      receive_key_update(messages);
+      return partial_handshake_message_.clear();
     }
     ByteReader reader(messages);
     const size_t size = reader.read_big_endian<uint32_t>() & 0xff'ffffU;
-    if (messages.front() != SSL3_MT_NEWSESSION_TICKET || size > kMaxHandshakeMessageBytes) {
+    if (is_server_ || messages.front() != SSL3_MT_NEWSESSION_TICKET ||
+        size > kMaxHandshakeMessageBytes) {
       return send_fatal_alert(SSL_AD_UNEXPECTED_MESSAGE);
     }
     reader.read_bytes(size);
@@ -129,6 +141,18 @@ void TlsSession::receive_handshake_messages(std::string_view bytes) {
     messages = reader.get_remainder();
   }
   partial_handshake_message_.erase(0, partial_handshake_message_.size() - messages.size());
+}
+
+// `message` extends to the end of its record.
+void TlsSession::receive_key_update(std::string_view message) {
+  if (!message.starts_with(kKeyUpdateHeader)) return send_fatal_alert(SSL_AD_DECODE_ERROR);
+  // Nothing may follow a key update under the old key.
+  if (message.size() > kKeyUpdate.size()) return send_fatal_alert(SSL_AD_UNEXPECTED_MESSAGE);
+  if (message != kKeyUpdate && message != kKeyUpdateWithRequest) {
+    return send_fatal_alert(SSL_AD_ILLEGAL_PARAMETER);
+  }
+  is_key_update_requested_ |= message == kKeyUpdateWithRequest;
+  reader_->update_key();
 }
 
 void TlsSession::send_record(TlsContentType type, std::string_view content) {

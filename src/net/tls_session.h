@@ -38,12 +38,14 @@ class TlsSession {
   size_t receive_record(std::string_view record, char* plaintext);
   void receive_alert(std::string_view alert);
   void receive_handshake_messages(std::string_view bytes);
+  void receive_key_update(std::string_view message);
   void send_record(TlsContentType type, std::string_view content);
   void send_fatal_alert(int description);
 
   TlsWorkspace& workspace_;
   Status status_;
   size_t max_content_bytes_ = kMaxTlsContentBytes;
+  const bool is_server_;
   bool is_key_update_requested_ = false;
   std::optional<TlsRecordCipher> writer_;
   std::optional<TlsRecordCipher> reader_;

@@ -2,6 +2,7 @@
 
 #include <random>
 
+#include <absl/strings/escaping.h>
 #include <gmock/gmock.h>
 #include <openssl/ssl.h>
 
@@ -10,6 +11,7 @@
 namespace subspace {
 namespace {
 
+using namespace std::string_view_literals;
 using testing::HasSubstr;
 
 // The other end is OpenSSL's own record layer. The parameters are the cipher suite, and whether
@@ -27,13 +29,45 @@ class TlsSessionTest : public testing::TestWithParam<std::tuple<std::string, boo
     peer_.reset(SSL_new(context->get_native_context().get()));
     SSL_CTX* peer_context = SSL_get_SSL_CTX(peer_.get());
     SSL_CTX_set_keylog_callback(peer_context, [](const SSL* ssl, const char* line) {
-      if (SSL_get_app_data(ssl) == nullptr) TlsHandshake::capture_secret(ssl, line);
+      if (SSL_get_app_data(ssl) == nullptr) return TlsHandshake::capture_secret(ssl, line);
+      static_cast<TlsSessionTest*>(SSL_get_app_data(ssl))->capture_peer_secret(line);
     });
     SSL_set_app_data(peer_.get(), this);
     SSL_set_bio(peer_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
     SSL_set_ciphersuites(peer_.get(), suite.c_str());
     SSL_set_num_tickets(peer_.get(), 2);
     is_server ? SSL_set_connect_state(peer_.get()) : SSL_set_accept_state(peer_.get());
+  }
+
+  void capture_peer_secret(std::string_view line) {
+    if (!line.starts_with(is_session_server() ? "CLIENT_TRAFFIC_SECRET_0"
+                                              : "SERVER_TRAFFIC_SECRET_0")) {
+      return;
+    }
+    const std::string secret =
+        absl::HexStringToBytes(std::string(line.substr(line.rfind(' ') + 1)));
+    peer_cipher_.emplace(SSL_CIPHER_get_protocol_id(SSL_get_pending_cipher(peer_.get())),
+                         std::vector<uint8_t>(secret.begin(), secret.end()), workspace_);
+  }
+
+  bool is_session_server() const { return std::get<1>(GetParam()); }
+
+  // For receive_from_peer(), which needs the first nonce of the peer's key.
+  void complete_handshake_without_tickets() {
+    SSL_set_num_tickets(peer_.get(), 0);
+    complete_handshake();
+  }
+
+  // Passes the session an authentic record that OpenSSL would not send.
+  std::string receive_from_peer(TlsContentType type, std::string_view content) {
+    std::string record;
+    peer_cipher_->seal_record({type, content}, record);
+    return decrypt(record);
+  }
+
+  void expect_sent_alert(int description) {
+    EXPECT_THAT(session_->get_status().ToString(),
+                HasSubstr("sent alert " + std::to_string(description) + " "));
   }
 
   void complete_handshake() {
@@ -74,6 +108,7 @@ class TlsSessionTest : public testing::TestWithParam<std::tuple<std::string, boo
 
   TlsWorkspace workspace_;
   std::optional<TlsSession> session_;
+  std::optional<TlsRecordCipher> peer_cipher_;
   std::unique_ptr<SSL, OpenSslDeleter<SSL_free>> peer_;
 };
 
@@ -159,6 +194,89 @@ TEST_P(TlsSessionTest, RefusesAnOversizedRecordFromItsHeader) {
   complete_handshake();
   EXPECT_EQ(decrypt("\x17\x03\x03\x41\x01"), "");
   EXPECT_THAT(session_->get_status().ToString(), HasSubstr("record overflow"));
+}
+
+TEST_P(TlsSessionTest, RefusesARecordOfOnlyPadding) {
+  complete_handshake_without_tickets();
+  EXPECT_EQ(receive_from_peer(TlsContentType::kInvalid, "\0\0"sv), "");
+  expect_sent_alert(SSL_AD_UNEXPECTED_MESSAGE);
+}
+
+TEST_P(TlsSessionTest, RefusesPaddingAboveTheContentLimit) {
+  complete_handshake_without_tickets();
+  EXPECT_EQ(receive_from_peer(TlsContentType::kInvalid,
+                              "x\x17" + std::string(kMaxTlsContentBytes - 1, '\0')),
+            "");
+  expect_sent_alert(SSL_AD_RECORD_OVERFLOW);
+}
+
+TEST_P(TlsSessionTest, RefusesAnUnknownKeyUpdateRequest) {
+  complete_handshake_without_tickets();
+  EXPECT_EQ(receive_from_peer(TlsContentType::kHandshake, "\x18\0\0\x01\x02"sv), "");
+  expect_sent_alert(SSL_AD_ILLEGAL_PARAMETER);
+}
+
+TEST_P(TlsSessionTest, RefusesAnEmptyKeyUpdate) {
+  complete_handshake_without_tickets();
+  EXPECT_EQ(receive_from_peer(TlsContentType::kHandshake, "\x18\0\0\0"sv), "");
+  expect_sent_alert(SSL_AD_DECODE_ERROR);
+}
+
+TEST_P(TlsSessionTest, RefusesBytesAfterAKeyUpdate) {
+  complete_handshake_without_tickets();
+  EXPECT_EQ(receive_from_peer(TlsContentType::kHandshake, "\x18\0\0\x01\0\x18"sv), "");
+  expect_sent_alert(SSL_AD_UNEXPECTED_MESSAGE);
+}
+
+TEST_P(TlsSessionTest, RefusesAFragmentedAlert) {
+  complete_handshake_without_tickets();
+  EXPECT_EQ(receive_from_peer(TlsContentType::kAlert, "\x01"), "");
+  expect_sent_alert(SSL_AD_DECODE_ERROR);
+}
+
+TEST_P(TlsSessionTest, RefusesAnUnprotectedRecord) {
+  complete_handshake();
+  decrypt("\x14\x03\x03\0\x01\x01"sv);
+  expect_sent_alert(SSL_AD_UNEXPECTED_MESSAGE);
+}
+
+TEST_P(TlsSessionTest, RefusesAnAlertInsideAHandshakeMessage) {
+  complete_handshake_without_tickets();
+  receive_from_peer(TlsContentType::kHandshake, "\x18");
+  receive_from_peer(TlsContentType::kAlert, "\x01\0"sv);
+  expect_sent_alert(SSL_AD_UNEXPECTED_MESSAGE);
+}
+
+TEST_P(TlsSessionTest, RefusesContentAboveTheNegotiatedFragmentLength) {
+  // Only a client can request the limit.
+  if (is_session_server()) {
+    SSL_set_tlsext_max_fragment_length(peer_.get(), TLSEXT_max_fragment_length_512);
+  }
+  complete_handshake_without_tickets();
+  receive_from_peer(TlsContentType::kApplicationData, std::string(513, 'x'));
+  EXPECT_EQ(session_->get_status().ok(), !is_session_server());
+}
+
+TEST_P(TlsSessionTest, BuffersASessionTicketOnlyAsAClient) {
+  complete_handshake_without_tickets();
+  receive_from_peer(TlsContentType::kHandshake, "\x04\x02\0\0ticket"sv);
+  EXPECT_EQ(session_->get_status().ok(), !is_session_server());
+}
+
+TEST_P(TlsSessionTest, AcceptsAFragmentedKeyUpdate) {
+  complete_handshake_without_tickets();
+  for (const char& byte : "\x18\0\0\x01\0"sv) {
+    receive_from_peer(TlsContentType::kHandshake, {&byte, 1});
+  }
+  peer_cipher_->update_key();
+  EXPECT_EQ(receive_from_peer(TlsContentType::kApplicationData, "text"), "text");
+}
+
+TEST_P(TlsSessionTest, ClosesNormallyAfterUserCanceled) {
+  complete_handshake_without_tickets();
+  receive_from_peer(TlsContentType::kAlert, "\x01\x5a");
+  receive_from_peer(TlsContentType::kAlert, "\x01\0"sv);
+  EXPECT_THAT(session_->get_status().ToString(), HasSubstr("closed by the peer"));
 }
 
 TEST_P(TlsSessionTest, ClosesEachDirectionSeparately) {
