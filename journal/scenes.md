@@ -56,6 +56,7 @@ then inside the stated distance nearly all the time, which the comparison with a
 
 ## Open
 
-The cost of 5,000 pilots at one station was not measured here. Small scenes make matching expensive
+[The cost of views](view-cost.md) covers 5,000 pilots at one station.
+Small scenes make matching expensive
 on the data nodes, and large shared ones make surveys expensive on the gateway; the rule that doubles
 the limit of a scene that lasts under 4 s is a guess at the balance.

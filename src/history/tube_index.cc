@@ -60,6 +60,7 @@ TubeIndex::TubeIndex(EventLoop& loop, const KeyValueReader& store, FileSystem& f
       heads_(loop, system),
       past_(loop, system, files),
       refresh_timer_(loop, [this] { refresh_slice(); }),
+      resume_timer_(loop, [this] { resume_queries(); }),
       load_timer_(loop, [this] { load_next_page(); }),
       past_query_timer_(loop, [this] { start_past_queries(); }),
       scope_(loop) {}
@@ -104,7 +105,7 @@ bool TubeIndex::has_backlog() const { return stale_vessels_.get_size() > kMaxIdl
 void TubeIndex::refresh_slice() {
   const bool had_backlog = has_backlog();
   size_t count = is_draining_ && had_backlog ? kDrainingRefreshSliceSize : kRefreshSliceSize;
-  if (!waiting_queries_.empty()) count = kUrgentRefreshSliceSize;
+  if (had_backlog && !waiting_queries_.empty()) count = kUrgentRefreshSliceSize;
   for (; count > 0 && stale_vessels_.get_size() > 0; --count) {
     if (++refresh_index_ >= stale_vessels_.get_size()) refresh_index_ = 0;
     refresh_vessel(stale_vessels_.get_vessel(refresh_index_));
@@ -166,8 +167,12 @@ void TubeIndex::find_vessels(const Tube& scene, std::vector<ShardId> shards,
     is_draining_ = true;
     refresh_timer_.start(0ms);
   }
+  // Tubes cover the exact history, and a reader may be given keyframes instead.
+  Tube query = scene;
+  query.radius_m += options_.position_tolerance_m;
   if (has_backlog() ||
-      std::ranges::any_of(shards, [&](ShardId shard) { return loading_shards_.contains(shard); })) {
+      std::ranges::any_of(shards, [&](ShardId shard) { return loading_shards_.contains(shard); }) ||
+      !refresh_for_query(query)) {
     if (waiting_queries_.size() == kMaxWaitingQueryCount) {
       return fail_query(std::move(on_done), absl::UnavailableError("the orbit index is loading"));
     }
@@ -175,14 +180,23 @@ void TubeIndex::find_vessels(const Tube& scene, std::vector<ShardId> shards,
     return;
   }
 
-  // Tubes cover the exact history, and a reader may be given keyframes instead.
-  Tube query = scene;
-  query.radius_m += options_.position_tolerance_m;
-  for (const VesselId vessel : stale_vessels_.find_vessels(system_, query)) refresh_vessel(vessel);
   past_queries_.push_back({query, std::move(shards), heads_.find_matches(query)});
   past_callbacks_.push_back(std::move(on_done));
   if (past_queries_.size() == kMaxPastQueryCount) return start_past_queries();
   if (!past_query_timer_.is_running()) past_query_timer_.start(kPastQueryDelay);
+}
+
+// The limit grows with each yield, so writes cannot starve a query.
+bool TubeIndex::refresh_for_query(const Tube& query) {
+  std::vector<VesselId> vessels = stale_vessels_.find_vessels(system_, query);
+  const size_t limit = kDrainingRefreshSliceSize + kRefreshSliceSize * yield_count_;
+  yield_count_ = vessels.size() > limit ? yield_count_ + 1 : 0;
+  if (yield_count_ > 0) {
+    vessels.resize(limit);
+    resume_timer_.start(0ms);
+  }
+  for (const VesselId vessel : vessels) refresh_vessel(vessel);
+  return yield_count_ == 0;
 }
 
 // The past only grows, so a later snapshot misses nothing.

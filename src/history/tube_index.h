@@ -55,6 +55,8 @@ class TubeIndex {
   };
 
   void refresh_vessel(VesselId vessel);
+  // Returns false if it stopped early, so that other tasks can run.
+  bool refresh_for_query(const Tube& query);
   void start_past_queries();
   bool has_backlog() const;
   void refresh_slice();
@@ -78,6 +80,9 @@ class TubeIndex {
   // that keep being updated would be stale again before anything reads them.
   bool is_draining_ = false;
   Timer refresh_timer_;
+  // How many queries in a row have had to yield before their vessels were refreshed.
+  size_t yield_count_ = 0;
+  Timer resume_timer_;
 
   // The key of each loading shard's next page.
   std::map<ShardId, std::string> loading_shards_;

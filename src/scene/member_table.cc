@@ -8,6 +8,7 @@
 namespace subspace {
 namespace {
 
+constexpr size_t kPrefetchBatchSize = 16;
 constexpr size_t kMaxRunLength = 128;
 // A gateway that has the head still has the live versions of about this long before it.
 constexpr Milliseconds kAssumedRetention = 500ms;
@@ -174,9 +175,15 @@ void MemberTable::send_unsent_write(Member& member) {
 }
 
 void MemberTable::send_unsent_writes(std::vector<VesselId>& vessels) {
-  for (const VesselId vessel : vessels) {
-    const auto member = members_.find(vessel);
-    if (member != members_.end()) send_unsent_write(member->second);
+  std::vector<Member*> members;
+  for (size_t start = 0; start < vessels.size(); start += kPrefetchBatchSize, members.clear()) {
+    for (const VesselId vessel :
+         std::span(vessels).subspan(start, std::min(kPrefetchBatchSize, vessels.size() - start))) {
+      const auto found = members_.find(vessel);
+      if (found != members_.end()) prefetch_object(members.emplace_back(&found->second));
+    }
+    for (const Member* member : members) prefetch_object(member->unsent_version.get());
+    for (Member* member : members) send_unsent_write(*member);
   }
   vessels.clear();
 }
