@@ -97,7 +97,7 @@ Status PeerLink::receive_messages(std::string_view bytes) {
 
 void PeerLink::on_message_appended(Service service) {
   ++context_.counters.messages_sent;
-  if (get_queued_bytes() > context_.options.max_queued_bytes) {
+  if (get_queued_bytes() > context_.options.max_queued_bytes + largest_message_bytes_) {
     SUBSPACE_COUNT_PATH("peer_queue_overflowed");
     send_status_ = absl::ResourceExhaustedError(
         fmt::format("send queue of {} bytes exceeds max_queued_bytes {}", get_queued_bytes(),

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <memory>
 #include <string>
@@ -25,6 +26,7 @@ struct PeerLinkOptions {
   // Feed messages wait until this long after the link's previous frame, unless another message
   // takes them along. A frame costs both ends a system call and a wake-up.
   Duration feed_frame_interval = 8ms;
+  // The largest message of a link does not count, or one above this size could never be sent.
   size_t max_queued_bytes = size_t{64} << 20;
 };
 
@@ -83,7 +85,9 @@ class PeerLink final : private ConnectionHandler {
   template <typename Message>
   void send(Service service, const Message& message) {
     if (!send_status_.ok()) return;
+    const size_t offset = frame_.get_message_bytes();
     frame_.append(service, message);
+    largest_message_bytes_ = std::max(largest_message_bytes_, frame_.get_message_bytes() - offset);
     on_message_appended(service);
   }
 
@@ -108,6 +112,7 @@ class PeerLink final : private ConnectionHandler {
   std::string received_hello_;
 
   PeerFrameBuilder frame_;
+  size_t largest_message_bytes_ = 0;
   bool is_flush_posted_ = false;
   // A queue overflow, which the posted flush reports because send() may not call the owner.
   Status send_status_;

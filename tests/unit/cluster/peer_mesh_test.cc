@@ -131,6 +131,16 @@ TEST_F(PeerMeshTest, QueueOverflowResetsTheLinkAfterSendReturns) {
   EXPECT_TRUE(simulation_.run_until([&] { return get_up_peers(1).empty(); }, 10ms));
 }
 
+TEST_F(PeerMeshTest, OneMessageMayExceedTheQueueBound) {
+  start_node(1, {.link = {.max_queued_bytes = 1000}});
+  start_node(2);
+  offer_topology(1, make_topology(2));
+  const std::vector<std::string> messages{std::string(5000, 'x'), "next"};
+  for (const std::string& message : messages) get_node(1).send_text(2, message);
+  simulation_.run_for(10ms);
+  EXPECT_EQ(get_node(2).recorder.links[1].back(), messages);
+}
+
 TEST_F(PeerMeshTest, LateHandlerSeesTheLinkComeUp) {
   start_cluster(2);
   TestNode& node = get_node(1);
