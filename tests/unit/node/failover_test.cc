@@ -47,6 +47,7 @@ TEST_P(LoadedCluster, PlayersDoNotFollowAnInterimLeader) {
 
 TEST_P(LoadedCluster, BurstBeyondTheProposalQueueIsAnswered) {
   SimulatedClusterOptions options;
+  options.node.replication.max_entry_bytes = 256;
   options.node.replication.max_uncommitted_bytes = 1 << 10;
   options.node.shard_server.max_proposal_queue_bytes = 1 << 10;
   start_cluster(options);
