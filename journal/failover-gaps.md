@@ -25,12 +25,57 @@ the figures before and after are not strictly comparable.
    took the longest gap after a kill from 1.04 to 0.75 s on the same five seeds, and after a cut-off
    node from 3.6 to 2.3 s. Other commits and another machine lie between those runs.
 
+After these, nine of 40 partitions of a whole node still exceeded 2 s, by up to 0.45 s.
+
+## Timelines
+
+A temporary patch made each bot print when it lost its connection, dialed, was welcomed and was answered.
+The slowest bot of one partition, in ms after the cut:
+
+| disconnected | dialed | gave up on that handshake | welcomed | answered |
+|---|---|---|---|---|
+| 925 | 938 | 1,792 | 2,055 | 2,110 |
+
+Elections played no part. The gap was about 0.8 s plus 0.65 ms for each player of the cut-off node: 1.4 s
+with 813 players, 1.9 s with 1,326 and 2.1 s with 1,995. Faults come every 18 s and players take longer to
+return, so a victim often holds two thirds of them. Only a quarter had a request. The rest were idle,
+warping or coasting, and were ahead of the pilots in the same queues.
+
+| change | longest write gap of a partition, s | of a kill, s | seeds |
+|---|---|---|---|
+| none | 2.16, 2.12 | 0.72, 0.85 | 2, 5 |
+| 6. An SDK client without a request waits 0.2 to 0.6 s before it reconnects | 1.68, 1.75 | 0.25, 0.26 | 2, 5, same build and machine |
+| 7. A cut-off gateway disconnects waiting players at once, and the others over 1.3 s | 1.05, 0.83, 1.52, 1.06 | 0.13, 0.12, 0.08, 0.12 | 1, 3, 4, 5 |
+
+Change 6 costs the views 0.05 to 0.2 s after a kill. After it, pilots were welcomed by 1.3 s and then waited
+up to 0.6 s for an answer from loops that the idle players had saturated, hence change 7. The last row also
+includes cheaper TLS, views and replication, so change 7 has no gain of its own. Returning players sooner
+would also have shortened these gaps, but only for this schedule of faults.
+
+## A returning node
+
+The report's `after_return` covers the time from a restart or a healing to the next fault. It first showed
+no lost connection, but p99 of up to 35 ms for `update_ack`, 377 ms for deliveries and 655 ms for landings.
+The timelines had up to 1,360 moves in 18 s: players followed each interim leader, and then the preferred
+one. They now follow only the preferred leader. The figures in docs/performance.md come after this change
+and the same speed-ups, so its share is unknown.
+
+## Replica moves
+
+One drain had left a view incomplete for 5.5 s. A replica that its group had removed got no more entries,
+but still served feeds until the next topology deleted it. Its read barriers failed meanwhile, which held
+up every landing of those gateways, and successive moves overlapped. A follower now stops serving when it
+is demoted, one step before its removal, so its feeds move while it is current.
+
+In `operations --scale 0.03`, seed 1, the longest view gap while the cluster doubled went from 2.8 to 0.7 s,
+and in the drains from 0.9 to 0.8 s. The 5.5 s did not recur in either run, so this cause is likely, not
+proven. `LoadedCluster.ViewsLeaveDepartingReplicasBeforeTheyLag` fails without the change.
+
 ## What remains
 
-- Nine of 40 partitions of a whole node still exceed 2 s, by up to 0.45 s. Those that follow another
-  fault are the slow ones. Our guess is that players return to a healed node slowly, so the next victim
-  holds half of them or more. Cheaper handshakes, or landings deferred behind reconnections, should
-  close it.
-- With one link cut, both ends keep their leaderships, because each still has a majority. Mailboxes and
-  shard links between them stop, so cross-shard commands and syncs wait. Either a third node has to
-  relay, or one end has to give up its leaderships and its players.
+- With 16 nodes and 18,000 players, the view gap is the time to reload scenes. After a kill, 6,000 players
+  had an incomplete view, for 1.0 s at the median, although only 1,100 had been on that node. It grows with
+  the scenes per gateway, and has not been measured at 3,750 players per node.
+- A feed that is lost with a link may reopen on a replica that lags because of the same cut, and then takes
+  1.4 s to move again. One simulator seed in 4,000 therefore needs 2.1 s, where its check allows 2.
+- Failover itself waits for 0.6 s of silence.
