@@ -31,7 +31,6 @@ class ProximityTable {
 
   std::vector<Proximity>& get_rows() { return rows_; }
 
-  double get_radius() const { return radius_m_; }
   std::optional<double> get_cut_distance() const { return cut_distance_m_; }
   // How far from the focus the view extends.
   double get_reach() const { return cut_distance_m_.value_or(radius_m_); }
