@@ -11,6 +11,7 @@
 #include "net/tcp_network.h"
 #include "net/thread_scheduling.h"
 #include "net/websocket/websocket_network.h"
+#include "server/acknowledgement_monitor.h"
 #include "server/credentials.h"
 #include "server/load_monitor.h"
 #include "storage/damaged_files.h"
@@ -103,7 +104,8 @@ class NodeProcess final : private DescriptorHandler {
     peer_network_ = make_tcp_network(loop_, {.tls = credentials_.peer_tls});
     NodeDependencies dependencies{loop_, *peer_network_, *files_, *store_, credentials_.tokens};
     dependencies.is_overloaded = [this] {
-      return load_.get_utilization() > config_.overload_utilization && load_.is_delaying_events();
+      return load_.get_utilization() > config_.overload_utilization &&
+             (load_.is_delaying_events() || acknowledgements_.is_late());
     };
     dependencies.on_fatal_error = [this](const Status& error) {
       exit_status_.Update(error);
@@ -111,6 +113,11 @@ class NodeProcess final : private DescriptorHandler {
     };
     SUBSPACE_ASSIGN_OR_RETURN(node_, Node::open(std::move(dependencies), config_.node));
     return absl::OkStatus();
+  }
+
+  WaitHistogram get_update_waits() const {
+    const GatewayServices* services = node_ ? node_->find_gateway_services() : nullptr;
+    return services != nullptr ? services->gateway.get_statistics().update_ack : WaitHistogram();
   }
 
   void expire_damaged_files() {
@@ -190,6 +197,7 @@ class NodeProcess final : private DescriptorHandler {
   std::unique_ptr<KeyValueStore> store_;
   EpollLoop loop_;
   LoadMonitor load_{loop_, [this] { return loop_.get_busy_time(); }};
+  AcknowledgementMonitor acknowledgements_{loop_, [this] { return get_update_waits(); }};
   Timer shutdown_timer_{loop_, [this] { loop_.stop(); }};
   Timer damaged_file_timer_{loop_, [this] { expire_damaged_files(); }};
   std::unique_ptr<Network> peer_network_;
