@@ -36,6 +36,8 @@ its end. Not tried, with estimated gains: one keyframe at the end of a burn inst
 GB/h); orbit index entries of 80 bytes instead of 160 (0.10); a tube reference fitted to the middle
 of a burn. Together they would still not reach the target at 500 burns a second.
 
+The figures so far are those of format 1. [history-growth.md](history-growth.md) continues from them.
+
 ## Tube radius
 
 | limit | tubes per second | index bytes per write | growth |

@@ -1,0 +1,77 @@
+# Shrinking pinned history, and measuring it on a cluster
+
+## Problem
+
+The microbenchmark gave 1.34 GB/h per replica against a target of 1, and no cluster had been measured.
+
+## Each change by itself
+
+One run each of `history_benchmark`, on unchanged traffic. Sizes repeat exactly; CPU does not.
+
+| change | part | GB/h before | after | total | cost |
+|---|---|---|---|---|---|
+| Field coder: Kepler prediction over long coasts, mean thrust over skipped versions, widths per context, one flag for regular versions | keyframes | 0.570 | 0.502 | 1.274 | none seen: encoding 1.84 to 1.76 µs per write |
+| A 1 KiB chunk merged into an 8 KiB one, instead of 2 KiB chunks | keyframes | 0.502 | 0.466 | 1.239 | a read of the past takes 39 to 56 µs instead of 26 |
+| Packed index leaves, with rounded tubes | orbit index | 0.201 | 0.060 | 1.098 | see below |
+| Rounded tubes, zstd and no Bloom filter in the last level (not measured apart) | stored indexes | 0.108 | 0.070 | 1.060 | none seen |
+
+All CPU per write was 5.5 µs before, and 4.9 and 6.6 µs in two runs after, on a saturated machine.
+
+**Chunks.** Each chunk repeats the payload and attributes, 250 bytes. Simply making them larger would
+make every checkpoint decode and rewrite four times as much, hence the two sizes.
+
+**Rounding.** A tube is kilometres wide, so millimetres are wasted on it. But a rounded velocity changes
+the period, and over a warp of a month the orbits would part by hundreds of kilometres. So five
+components are rounded, and the sixth restores the energy.
+
+**Packed leaves** drop the 56-byte filter key for 7 bytes of bounds. Among 1.5 million tubes a query then
+took 108 to 111 µs instead of 67 to 76. I blamed the weaker filter; it was a missing prefetch. With it
+both take 60 µs.
+
+## The cluster: 1.87 GB/h
+
+The microbenchmark is lighter than the bots in two ways, and both readings fit the reference workload.
+
+| | microbenchmark | bots |
+|---|---|---|
+| Definitions per player-hour | 5.5 | 10: debris has one |
+| Their random bytes, which no coder can shrink | 0.41 GB/h | 0.68 GB/h |
+| A burn under the main engine | straight, 2% noise | turns at 0.1 rad/s, 5% noise |
+| Keyframes in it | every 4.8 s | every 1.4 s, of 32.6 bytes: 0.7 GB/h |
+
+**The target is missed, and coding cannot reach it with these bots.** Definitions leave 0.32 GB/h, which
+is 11 bytes for each of about 8,000 keyframes a second. By my estimate the noise in one keyframe's thrust and
+velocity alone is 14 bytes. What would help changes a guarantee, and was not done:
+
+- A velocity tolerance of several m/s, which is a setting. I estimate 0.5 GB/h less at 5 s per keyframe.
+- Keeping the state after a burn but not the last one under thrust: about 0.05 GB/h.
+- Rounding retained versions.
+
+## What failed
+
+- **Choosing the keyframe that reaches furthest**, instead of the last possible one. A model of a turning
+  burn gave 10.2 updates per keyframe instead of 9.8, for several times the error proofs. Not built.
+- **Entropy coding without a match search** for definitions in which two fast passes find no repetition.
+  It suited the bots' earlier definitions of two random bits per byte, and nothing that resembles a craft
+  file. Committed and reverted ("Compress definitions in one pass again").
+- **The first long runs.** The import's freed heap stays resident (590 MiB, against 360 after a restart),
+  and would have hidden any growth. The long scenarios now restart the nodes first.
+- **The old control pinned history too**, because its offline accounts were up to a day behind. Its accounts
+  now start within ten minutes, and its groups do not warp.
+- **`replay` p99 was 4.8 s** once history was thinned during a run. The meter timed each dropped version as
+  a coalesced one. It now does so only within `exact_retention`; delivered versions are timed as before, and
+  p99 is 80 ms. Nobody else has reviewed this change.
+
+## Memory
+
+The sleeper adds 1.9% in one pair of runs. But memory is not flat: over the measured 30 minutes each node
+grew by 15 MB with the sleeper and 16 MB without, while its keyframes grew by 5 and 0.7 MB.
+
+A 13-minute run under jemalloc's heap profiler, with request outcomes kept for one minute, found no leak.
+The live heap went from 96 to 97 MB per node, and the largest increase was the block cache, which is
+bounded. That run's resident memory stayed at 360 to 395 MiB. So I suspect the cache and fragmentation in
+mimalloc's large pages, which I have not shown. A run of several hours would tell whether it levels off.
+
+Tombstones still take about 15 MB an hour per replica. A write must be refused without a disk read, so
+they stay in memory. Varints in a list per slot would take a third, but look-ups would slow down as history
+grows, and a B-tree would save only a quarter. Neither bounds them, so neither was built.
