@@ -86,11 +86,7 @@ def fit_growth(arguments: argparse.Namespace) -> None:
             sizes, times = zip(*find_window_minima(samples, kind, arguments.window), strict=True)
             slope = statistics.linear_regression(times, sizes).slope
             rows.append((sizes[0] / 1e6, sizes[-1] / 1e6, slope * 3600 / arguments.scale / 1e9))
-<<<<<<< HEAD
         first, last, growth = map(statistics.fmean, zip(*rows, strict=True))
-=======
-        first, last, growth = (statistics.fmean(column) for column in zip(*rows, strict=True))
->>>>>>> e8b9258 (Document the growth of history and the sleeper's stops)
         total += 0 if kind in BOUNDED_KINDS else growth
         label = f"{kind} (bounded)" if kind in BOUNDED_KINDS else kind
         print(f"{label:20}{first:10.2f}{last:10.2f}{growth:20.3f}")
