@@ -11,12 +11,22 @@
 #include "net/tls_record_cipher.h"
 
 namespace subspace {
+namespace {
+
+// The index under which an SSL object holds its TlsHandshake.
+int get_handshake_data_index() {
+  static const int kIndex = SSL_get_ex_new_index(0, nullptr, nullptr, nullptr, nullptr);
+  return kIndex;
+}
+
+}  // namespace
 
 TlsHandshake::TlsHandshake(const TlsContext& context, const std::string& server_host,
                            std::string& output)
     : ssl_(SSL_new(context.get_native_context().get())), output_(output) {
   BIO* bio = BIO_new(get_bio_method());
   SUBSPACE_CHECK(ssl_ != nullptr && bio != nullptr);
+  SUBSPACE_CHECK(SSL_set_ex_data(ssl_, get_handshake_data_index(), this) == 1);
   BIO_set_data(bio, this);
   SSL_set_bio(ssl_, bio, bio);
   if (server_host.empty()) {
@@ -62,13 +72,15 @@ size_t TlsHandshake::get_max_content_bytes() const {
 }
 
 void TlsHandshake::capture_secret(const SSL* ssl, const char* line) {
+  auto* handshake = static_cast<TlsHandshake*>(SSL_get_ex_data(ssl, get_handshake_data_index()));
+  // HTTP connections share the context, but use OpenSSL's record layer.
+  if (handshake == nullptr) return;
   // A label, the client's random value and the secret, in hexadecimal.
   const std::string_view text = line;
   const bool is_server_secret = text.starts_with("SERVER_TRAFFIC_SECRET_0 ");
   if (!is_server_secret && !text.starts_with("CLIENT_TRAFFIC_SECRET_0 ")) return;
-  TlsHandshake& handshake = *static_cast<TlsHandshake*>(BIO_get_data(SSL_get_rbio(ssl)));
   const bool is_own_secret = is_server_secret == (SSL_is_server(ssl) == 1);
-  std::vector<uint8_t>& secret = is_own_secret ? handshake.write_secret_ : handshake.read_secret_;
+  std::vector<uint8_t>& secret = is_own_secret ? handshake->write_secret_ : handshake->read_secret_;
   const size_t offset = text.rfind(' ') + 1;
   secret.resize((text.size() - offset) / 2);
   SUBSPACE_CHECK(
