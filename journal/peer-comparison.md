@@ -32,5 +32,16 @@ pilot, deduplicate retries, thin history or maintain an orbit index.
 | Valkey 9.1 | 15.9, 15.3, 16.6 |
 | PostgreSQL 15 | 21.8, 21.2, 20.3 |
 
-The first comparison had us behind Valkey. We now use 0.86 of its CPU, and **miss the target**, which
-is 7.9 µs.
+The first comparison had us behind Valkey. The first pass brought us to 0.86 of its CPU.
+
+After the second pass, alternating on another machine of that kind:
+
+| system | runs |
+|---|---|
+| subspace before it, without recording or checking | 16.7, 14.0, 13.4 |
+| subspace | 11.3, 10.8, 11.1 |
+| Valkey | 14.5, 14.8, 14.5 |
+| PostgreSQL | 22.7, 21.4, 20.7 |
+
+That is 0.77, and still **misses the target**, which is 7.2 µs here. I had expected about 9 µs, by scaling
+the runs with three clusters on one machine; they overstated the gain.
