@@ -44,6 +44,22 @@ TEST(ReplicaHostFoundingTest, RestoredRecordsReachAReplicaAddedBeforeTheFirstChe
   EXPECT_TRUE(cluster.wait_until_converged());
 }
 
+TEST(ReplicaHostCompactionTest, EarlyCheckpointsOfAFollowerKeepWhatAnAbsentMemberLacks) {
+  ReplicationTestCluster cluster(1, 1, {.checkpoint_interval = 1h});
+  ASSERT_TRUE(cluster.wait_until_converged());
+  cluster.stop_node(kNode3);
+  const LogIndex last_index = cluster.get_status(kNode1).last_index;
+  cluster.set_load_enabled(true);
+  ASSERT_TRUE(cluster.run_until(
+      [&] { return cluster.get_status(kNode2).checkpoint_index.value > last_index.value + 100; }));
+  ASSERT_TRUE(cluster.get_host(kNode1).transfer_leadership(kShard, kNode2).ok());
+  ASSERT_TRUE(
+      cluster.run_until([&] { return cluster.get_status(kNode2).role == ReplicaRole::kLeader; }));
+  cluster.start_node(kNode3);
+  EXPECT_TRUE(cluster.wait_until_converged());
+  EXPECT_EQ(cluster.get_host(kNode3).get_counters().snapshots_installed, 0);
+}
+
 TEST_F(ReplicaHostTest, CommandsOfOneIterationShareOneEntry) {
   const LogIndex last_index = cluster.get_status(kNode1).last_index;
   for (int count = 0; count < 100; ++count) ASSERT_TRUE(get_leader().propose_command());

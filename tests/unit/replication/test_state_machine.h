@@ -36,6 +36,7 @@ class TestStateMachine final : public StateMachine {
   Status apply(LogIndex index, ClusterTime time,
                std::span<const std::string_view> commands) override;
   void on_role_change() override;
+  bool needs_checkpoint() const override { return get_command_count() >= checkpointed_count_ + 25; }
   Checkpoint begin_checkpoint() override;
 
   bool propose_command(size_t padding_bytes = 40);
