@@ -13,9 +13,13 @@ namespace {
 constexpr Duration kDeadlineSlack = 2ms;
 // A third of a millisecond of sends, after which requests and commits get their turn.
 constexpr int kFramesPerSlice = 16;
+// A slice that starts late is longer, so that frames keep their share of a saturated loop. Without
+// them, clients take the node for dead, and their handshakes saturate it further.
+constexpr Duration kLatenessPerExtraFrame = 40us;
+constexpr Duration kMaxCompensatedLateness = 80ms;
 // A broadcast makes thousands of frames due at once. They get what deliveries leave of each slice,
-// and at least this many.
-constexpr int kMinFramesPerQueue = 3;
+// and at least this fraction of it.
+constexpr int kMinQueueShareDivisor = 5;
 
 }  // namespace
 
@@ -56,12 +60,26 @@ void FrameScheduler::send_immediate_frames() {
 void FrameScheduler::send_due_frames() {
   wake_time_ = MonotonicTime::max();
   const MonotonicTime now = loop_.get_time();
-  int remaining_count = kFramesPerSlice;
+  const Duration lateness =
+      std::clamp(now - expected_slice_time_, Duration(), kMaxCompensatedLateness);
+  const int slice_size = kFramesPerSlice + static_cast<int>(lateness / kLatenessPerExtraFrame);
+  int remaining_count = slice_size;
   for (Queue& queue : queues_) {
-    remaining_count -=
-        send_batch(queue, now + kDeadlineSlack, std::max(remaining_count, kMinFramesPerQueue));
-    if (!queue.senders.empty()) wake_at(queue.senders.front().deadline_, now);
+    remaining_count -= send_frames(queue, now + kDeadlineSlack,
+                                   std::max(remaining_count, slice_size / kMinQueueShareDivisor));
   }
+  const MonotonicTime end_time = loop_.get_time();
+  for (const Queue& queue : queues_) {
+    if (!queue.senders.empty()) wake_at(queue.senders.front().deadline_, end_time);
+  }
+}
+
+int FrameScheduler::send_frames(Queue& queue, MonotonicTime time, int max_count) {
+  int count = 0;
+  while (const int batch_size =
+             send_batch(queue, time, std::min(max_count - count, kFramesPerSlice)))
+    count += batch_size;
+  return count;
 }
 
 int FrameScheduler::send_batch(Queue& queue, MonotonicTime time, int max_count) {
@@ -87,7 +105,8 @@ int FrameScheduler::send_batch(Queue& queue, MonotonicTime time, int max_count) 
 void FrameScheduler::wake_at(MonotonicTime deadline, MonotonicTime now) {
   if (deadline >= wake_time_) return;
   wake_time_ = deadline;
-  timer_.start(std::max(deadline, now) - now);
+  expected_slice_time_ = std::max(deadline, now);
+  timer_.start(expected_slice_time_ - now);
 }
 
 }  // namespace subspace

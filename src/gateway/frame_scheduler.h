@@ -56,7 +56,8 @@ class FrameScheduler {
 
   void send_immediate_frames();
   void send_due_frames();
-  // Sends at most `max_count` frames whose deadlines are not after `time`, and returns their count.
+  // Both send at most `max_count` frames that are due at `time`, and return their count.
+  int send_frames(Queue& queue, MonotonicTime time, int max_count);
   int send_batch(Queue& queue, MonotonicTime time, int max_count);
   void wake_at(MonotonicTime deadline, MonotonicTime now);
 
@@ -65,6 +66,7 @@ class FrameScheduler {
   std::array<Queue, 5> queues_;
   bool is_flush_posted_ = false;
   MonotonicTime wake_time_ = MonotonicTime::max();
+  MonotonicTime expected_slice_time_;
   Timer timer_;
   TaskScope tasks_;
 };

@@ -70,6 +70,28 @@ TEST_F(FrameSchedulerTest, DeliveriesShareOneFrameAtTheFirstDeadline) {
   EXPECT_EQ(sender.frame_count, 1);
 }
 
+TEST_F(FrameSchedulerTest, DeliveriesPassABroadcastWithoutStarvingIt) {
+  struct RecordingSender : FrameSender {
+    void send_frame() override { order->push_back(urgency); }
+    std::vector<Urgency>* order = nullptr;
+    Urgency urgency = Urgency::kImmediate;
+  };
+  std::vector<Urgency> order;
+  std::array<RecordingSender, 200> senders;
+  for (size_t index = 0; index < senders.size(); ++index) {
+    if (index == 100) simulation.run_for(300ms);
+    senders[index].order = &order;
+    senders[index].urgency = index < 100 ? Urgency::kBroadcast : Urgency::kDelivery;
+    scheduler.schedule_frame(senders[index], senders[index].urgency);
+  }
+  simulation.run_for(1s);
+  ASSERT_EQ(order.size(), senders.size());
+  const auto early_delivery_count =
+      std::count(order.begin(), order.begin() + 100, Urgency::kDelivery);
+  EXPECT_GT(early_delivery_count, 75);
+  EXPECT_LT(early_delivery_count, 95);
+}
+
 TEST_F(FrameSchedulerTest, AcknowledgementCarriesPendingOutput) {
   scheduler.schedule_frame(sender, Urgency::kDelivery);
   scheduler.schedule_frame(sender, Urgency::kImmediate);
