@@ -22,6 +22,7 @@ means that only the simulator's checks cover it, at about that rate.
 | A request was never answered (2 in about 3,000, once seeds drew a small proposal queue). | A leader with a full queue detached the gateway at once. The gateway missed the replies to its queued commands, attached again, resent them all, and filled the queue again. | The leader drops that attachment's later commands, and detaches it once the queue has drained. | `LoadedCluster.BurstBeyondTheProposalQueueIsAnswered` |
 | A damaged replica was never repaired and a move never ended, at term 321 after a minute (1 in about 3,000). | The damaged leader resigned to the departing voter, which always handed over to the first target voter: the damaged one. It never followed for long enough to request a snapshot. | A departing leader chooses its successor at random. | `RaftTest.DepartingLeaderFindsASuccessorThatKeepsTheLeadership` |
 | A page of versions could never be read, and each attempt reset a link (1 in 4,000, with a small link queue). | The page alone exceeded the queue's bound. The default bound is four times the largest message. | A link's largest message does not count toward the bound. | `PeerMeshTest.OneMessageMayExceedTheQueueBound` |
+| A landing lacked one of its nearest vessels, which had been removed in the viewer's future (1 in several thousand). | The removal made the data node match the vessel's deferred update. It recorded the vessel as a member of the scene, but sent a contact only together with a head, and a removed vessel has none. The scene's query then skipped it as a known member. | A contact is always sent, and the gateway fetches what it lacks. | `ViewerTest.ShowsAVesselWhoseDeferredUpdateIsMatchedAtItsRemoval` |
 
 ## False alarms from pagination
 

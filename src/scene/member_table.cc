@@ -40,19 +40,23 @@ void MemberTable::remove_membership(VesselId vessel, uint64_t subscription_id) {
   erase_if_unused(vessel);
 }
 
-bool MemberTable::send_contact(VesselId vessel, uint64_t subscription_id,
-                               UniverseTime first_contact, const VersionPtr& head) {
+bool MemberTable::has_sent_versions(VesselId vessel, UniverseTime time) const {
   const std::optional<UniverseTime> head_stamp = members_.at(vessel).sent_head_stamp;
-  if (head_stamp && *head_stamp <= first_contact + kAssumedRetention) {
-    output_.add_run({.cause = RunCause::kContact,
-                     .vessel = vessel,
-                     .time = first_contact,
-                     .subscription_id = subscription_id},
-                    {});
-    return true;
+  return head_stamp && *head_stamp <= time + kAssumedRetention;
+}
+
+void MemberTable::send_contact(VesselId vessel, uint64_t subscription_id,
+                               UniverseTime first_contact) {
+  if (!has_sent_versions(vessel, first_contact)) {
+    // A removed vessel has no head, but is a member at the times before its removal.
+    if (const VersionPtr head = context_.history.find_head(vessel))
+      return send_range({vessel, {first_contact, first_contact}, subscription_id}, {{head}});
   }
-  if (head) send_range({vessel, {first_contact, first_contact}, subscription_id}, {{head}});
-  return head != nullptr;
+  output_.add_run({.cause = RunCause::kContact,
+                   .vessel = vessel,
+                   .time = first_contact,
+                   .subscription_id = subscription_id},
+                  {});
 }
 
 void MemberTable::send_versions(std::span<const MemberRead> reads, Callback<void(Status)> on_done) {

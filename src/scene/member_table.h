@@ -27,9 +27,10 @@ class MemberTable {
                         UniverseTime first_contact);
   void remove_membership(VesselId vessel, uint64_t subscription_id);
 
-  // Reports a contact without a read, if the gateway probably has the versions or `head` is given.
-  bool send_contact(VesselId vessel, uint64_t subscription_id, UniverseTime first_contact,
-                    const VersionPtr& head);
+  // Whether the gateway probably holds the versions of the member `vessel` from `time` on.
+  bool has_sent_versions(VesselId vessel, UniverseTime time) const;
+  // Reports a contact without a read. The gateway fetches any version that it lacks.
+  void send_contact(VesselId vessel, uint64_t subscription_id, UniverseTime first_contact);
   // Sends one run per read. `on_done` may run before the call returns.
   void send_versions(std::span<const MemberRead> reads, Callback<void(Status)> on_done);
 

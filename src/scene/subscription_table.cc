@@ -110,7 +110,7 @@ bool SubscriptionTable::add_member(uint64_t id, Subscription& subscription, Vess
 
 void SubscriptionTable::on_contact(uint64_t id, VesselId vessel, UniverseTime first_contact) {
   if (!is_served(vessel) || !add_member(id, subscriptions_.at(id), vessel, first_contact)) return;
-  members_.send_contact(vessel, id, first_contact, context_.history.find_head(vessel));
+  members_.send_contact(vessel, id, first_contact);
   output_.request_batched_flush();
 }
 
@@ -189,8 +189,10 @@ void SubscriptionTable::send_contacts(uint64_t id) {
   const UniverseTime replay_end = subscription.tube.interval.start + kInitialReplay;
   std::vector<MemberRead> reads;
   for (const auto& [vessel, contact] : is_last_slice ? unsent : unsent.first(kContactsPerSlice)) {
-    if (is_served(vessel) && add_member(id, subscription, vessel, contact) &&
-        !members_.send_contact(vessel, id, contact, nullptr)) {
+    if (!is_served(vessel) || !add_member(id, subscription, vessel, contact)) continue;
+    if (members_.has_sent_versions(vessel, contact)) {
+      members_.send_contact(vessel, id, contact);
+    } else {
       reads.push_back({vessel, {contact, std::max(contact, replay_end)}, id});
     }
   }

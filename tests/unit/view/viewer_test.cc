@@ -41,6 +41,23 @@ TEST_F(ViewerTest, LandingInASharedSceneReflectsADeferredMatch) {
   EXPECT_EQ(views->get_statistics().opened_scene_count, scene_count);
 }
 
+TEST_F(ViewerTest, ShowsAVesselWhoseDeferredUpdateIsMatchedAtItsRemoval) {
+  const UniverseTime later = get_time() + 10min;
+  const VesselId other = launch_nearby({0, 0, 100e3});
+  const Motion burn = make_nearby_motion({{0, 0, 100e3}, {0, 0, 100}}, get_time());
+  const VesselId focus = launch_vessel(make_motion(kEarth, later, propagate(system, burn, later)));
+  TestPlayer viewer(*this, later, make_focus(focus));
+  ASSERT_TRUE(viewer.wait_for_landing());
+
+  commit_version(make_next_version(other, v1::WRITE_KIND_SET_ACCESS));
+  update_vessel(other, burn);
+  Version removal = make_next_version(other, v1::WRITE_KIND_REMOVE);
+  removal.stamp = later + 10min;
+  commit_version(removal);
+  simulation.run_for(2s);
+  EXPECT_THAT(viewer.get_visible_vessels(), UnorderedElementsAre(focus, other));
+}
+
 TEST_F(ViewerTest, LandsPromptlyJustBeforeTheFocusIsLaunched) {
   const UniverseTime launch_time = get_time() + 3s;
   const VesselId focus = launch_vessel(make_nearby_motion({}, launch_time));
