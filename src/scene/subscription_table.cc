@@ -6,8 +6,12 @@
 namespace subspace {
 namespace {
 
-constexpr size_t kMaxRunningJobs = 32;
-constexpr size_t kScenesPerSlice = 2;
+constexpr size_t kMaxRunningJobs = 256;
+// A slice that has waited is longer, so that a feed keeps its rate when the loop's iterations are
+// long.
+constexpr int64_t kMinScenesPerSlice = 2;
+constexpr int64_t kMaxScenesPerSlice = 64;
+constexpr Duration kWaitPerScene = 2ms;
 constexpr size_t kContactsPerSlice = 192;
 constexpr size_t kFetchesPerSlice = 32;
 constexpr Duration kCongestionDelay = 2ms;
@@ -118,14 +122,19 @@ void SubscriptionTable::schedule_slice() {
   const bool has_work = !fetches_.empty() || !urgent_loads_.empty() || !background_loads_.empty();
   if (has_work && is_loading_started_ && running_job_count_ < kMaxRunningJobs &&
       !slice_timer_.is_running()) {
+    slice_requested_at_ = context_.loop.get_time();
     slice_timer_.start(0ms);
   }
 }
 
 void SubscriptionTable::run_slice() {
   if (output_.is_congested()) return slice_timer_.start(kCongestionDelay);
-  if (!fetches_.empty()) start_fetches();
-  for (size_t count = 0; count < kScenesPerSlice; ++count) {
+  const int64_t max_count =
+      std::clamp((context_.loop.get_time() - slice_requested_at_) / kWaitPerScene,
+                 kMinScenesPerSlice, kMaxScenesPerSlice);
+  for (int64_t count = 0; count < max_count && !fetches_.empty(); count += kMinScenesPerSlice)
+    start_fetches();
+  for (int64_t count = 0; count < max_count; ++count) {
     std::deque<uint64_t>& loads = urgent_loads_.empty() ? background_loads_ : urgent_loads_;
     if (loads.empty()) break;
     const uint64_t id = loads.front();

@@ -66,6 +66,7 @@ class SubscriptionTable {
   std::deque<MemberRead> fetches_;
   bool is_loading_started_ = false;
   size_t running_job_count_ = 0;
+  MonotonicTime slice_requested_at_;
   Timer slice_timer_;
   TaskScope scope_;
 };

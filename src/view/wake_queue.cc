@@ -6,9 +6,12 @@ namespace subspace {
 namespace {
 
 constexpr Milliseconds kMinTickInterval = 8ms;
-// A slice ends at whichever limit comes first; a landing costs a hundred times an idle wake-up.
-constexpr int kMaxSliceSize = 64;
-constexpr Duration kMaxSliceDuration = 300us;
+// A slice takes a quarter of the time that it has waited, within these limits. A fixed length would
+// starve the landings of a loop whose iterations are long.
+constexpr Duration kMinSliceDuration = 300us;
+constexpr Duration kMaxSliceDuration = 10ms;
+// Ends a slice in simulated time too.
+constexpr Duration kMinWakeCost = 2us;
 
 }  // namespace
 
@@ -41,7 +44,7 @@ WakeQueue::WakeQueue(EventLoop& loop, const ClusterClock& clock)
 void WakeQueue::enqueue_waiter(Waiter& waiter) {
   if (waiter.is_linked()) return;
   due_waiters_.add_waiter(waiter);
-  if (!slice_timer_.is_running()) slice_timer_.start(0ms);
+  if (!slice_timer_.is_running()) request_slice();
 }
 
 void WakeQueue::schedule_tick(ClusterTime time) {
@@ -65,14 +68,22 @@ void WakeQueue::run_tick() {
   schedule_tick(earliest);
 }
 
+void WakeQueue::request_slice() {
+  slice_requested_at_ = loop_.get_time();
+  slice_timer_.start(0ms);
+}
+
 void WakeQueue::run_slice() {
-  const MonotonicTime deadline = loop_.get_time() + kMaxSliceDuration;
+  const MonotonicTime now = loop_.get_time();
+  const Duration duration =
+      std::clamp((now - slice_requested_at_) / 4, kMinSliceDuration, kMaxSliceDuration);
+  const MonotonicTime deadline = now + duration;
   for (int count = 0;
-       count < kMaxSliceSize && due_waiters_.has_waiters() && loop_.get_time() < deadline;
+       count < duration / kMinWakeCost && due_waiters_.has_waiters() && loop_.get_time() < deadline;
        ++count) {
     due_waiters_.notify_first();
   }
-  if (due_waiters_.has_waiters()) slice_timer_.start(0ms);
+  if (due_waiters_.has_waiters()) request_slice();
 }
 
 }  // namespace subspace

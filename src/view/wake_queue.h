@@ -44,6 +44,7 @@ class WakeQueue {
   void enqueue_waiter(Waiter& waiter);
   void schedule_tick(ClusterTime time);
   void run_tick();
+  void request_slice();
   void run_slice();
 
   EventLoop& loop_;
@@ -54,6 +55,7 @@ class WakeQueue {
   ClusterTime last_tick_time_;
   ClusterTime next_tick_time_ = kNever;
   Signal due_waiters_;
+  MonotonicTime slice_requested_at_;
   Timer tick_timer_;
   Timer slice_timer_;
 };
