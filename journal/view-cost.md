@@ -80,7 +80,9 @@ saturated 16 cores. It has launches, docks and trades, and the benchmark has non
 
 With 1,000 pilots and 300 traders on three nodes, which is as many pilots per node as at full size, one
 checked run met every wait once the crowd had arrived; during the arrival, `landing` p99 was 113 ms and
-`update_ack` 35 ms. A later run, with the machine busier, missed most waits.
+`update_ack` 35 ms. A later run, with the machine busier, missed most waits. One run at scale 0.5 on 16
+nodes (2,500 pilots beside 30,000 players) had a `landing` p99 of 129 ms, but the bystanders missed
+`update_ack` (33 ms) and `update_delivery`. The run with 5,000 pilots was not repeated.
 
 ## Memory after an explosion
 
@@ -88,6 +90,13 @@ checked run met every wait once the crowd had arrived; during the arrival, `land
 bots, who never split, grows just as much: 1,318 to 1,454 MiB (1.10) with the explosion, and 1,220 to
 1,347 MiB (1.10) without, over 140 s at scale 0.05. The growth comes with time, not with subspaces.
 CPU while split was 1.58 cores, and 1.61 in the control.
+
+## Slices under saturation
+
+A slice was 300 µs of wake-ups, or two scene loads per feed. In a run with 60,000 players the loops were
+saturated, landings took 29 s, and views had only 12% of the CPU: a fixed slice per iteration is a low
+rate when iterations are long. A slice now grows with the time that it has waited. The gain has not been
+measured by itself.
 
 ## Not done
 

@@ -223,14 +223,14 @@ void Bot::on_view_update(const v1::ViewUpdate& update) {
     const ClusterTime stated_time(client.get_time().value - subspace.value);
     session_.get_environment().cluster_time.add_sample(stated_time, frame_time_);
   }
-  view_meter_.measure_update(update,
-                             {.now = frame_time_,
-                              .time = client.get_time(),
-                              .subspace = subspace,
-                              .own_ship = session_.get_ship(),
-                              .focus_motion = pilot_.get_focus_motion(),
-                              .near_set_size = session_.get_environment().near_set_size,
-                              .exact_retention = session_.get_environment().exact_retention});
+  view_meter_.measure_update(update, {.now = frame_time_,
+                                      .time = client.get_time(),
+                                      .subspace = subspace,
+                                      .own_ship = session_.get_ship(),
+                                      .focus_motion = pilot_.get_focus_motion(),
+                                      .near_set_size = session_.get_environment().near_set_size,
+                                      .exact_retention = session_.get_environment().exact_retention,
+                                      .is_warping = client.is_warping()});
   landing_meter_.on_view_update(update, frame_time_);
   if (landing_meter_.is_view_complete() && !client.is_warping()) pilot_.on_landing();
 }

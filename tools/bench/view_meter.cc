@@ -86,7 +86,9 @@ void ViewMeter::measure_delivery(const v1::VesselVersion& version, const ViewerS
     meter_.add_count(Counter::kCoalescedLiveDeliveries, coalesced_count);
   } else {
     const ClusterTime due_time(version.stamp() - viewer.subspace.value);
-    const Duration time_since_due = viewer.now - cluster_time_.to_monotonic_time(due_time);
+    const Duration time_since_due =
+        viewer.is_warping ? Duration(std::min<Milliseconds>(viewer.time - vessel.stamp, 1h))
+                          : viewer.now - cluster_time_.to_monotonic_time(due_time);
     wait = time_since_due < delay ? Wait::kReplay : Wait::kCorrection;
     delay = std::min(delay, time_since_due);
   }

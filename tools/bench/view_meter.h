@@ -18,6 +18,8 @@ struct ViewerState {
   const Motion& focus_motion;
   size_t near_set_size;
   Milliseconds exact_retention;
+  // From the grant of a warp until its end. `subspace` is then the one after it.
+  bool is_warping = false;
 };
 
 // Measures the contents of one bot's view: its size, entries, and the delivery, replay and
