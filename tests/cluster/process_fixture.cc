@@ -6,7 +6,11 @@ namespace subspace {
 namespace {
 
 // Of private writable mappings, so thread stacks and the allocator's reserves count in full.
-#ifdef __SANITIZE_ADDRESS__
+#ifndef __has_feature
+#define __has_feature(feature) 0
+#endif
+#if defined(__SANITIZE_ADDRESS__) || __has_feature(address_sanitizer) || \
+    __has_feature(thread_sanitizer)
 constexpr rlim_t kMemoryCapBytes = RLIM_INFINITY;
 #else
 constexpr rlim_t kMemoryCapBytes = rlim_t{1} << 30;

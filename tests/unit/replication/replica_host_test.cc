@@ -55,7 +55,7 @@ TEST(ReplicaHostCompactionTest, EarlyCheckpointsOfAFollowerKeepWhatAnAbsentMembe
   ASSERT_TRUE(cluster.get_host(kNode1).transfer_leadership(kShard, kNode2).ok());
   ASSERT_TRUE(
       cluster.run_until([&] { return cluster.get_status(kNode2).role == ReplicaRole::kLeader; }));
-  cluster.start_node(kNode3);
+  ASSERT_TRUE(cluster.start_node(kNode3).ok());
   EXPECT_TRUE(cluster.wait_until_converged());
   EXPECT_EQ(cluster.get_host(kNode3).get_counters().snapshots_installed, 0);
 }
