@@ -11,10 +11,12 @@ struct FeedServer::Components {
   Components(EventLoop& loop, PeerNetwork& network, History& history, uint32_t shard_count)
       : context{loop, network, history, ReplicaTable(loop, shard_count),
                 WriteMatcher(loop, history.get_solar_system())},
-        reads(context),
+        reads(context, [this](NodeId gateway, ShardId shard) { abandon_shard(gateway, shard); }),
         feeds_by_shard(shard_count) {}
 
   bool handle_feed_request(NodeId gateway, const internal::FeedRequest& request);
+  // Makes `gateway` move `shard`, and with it the retries of its reads, to another replica.
+  void abandon_shard(NodeId gateway, ShardId shard);
   // Destroys the feeds that have ended, and rebuilds `feeds_by_shard`.
   void index_feeds();
 
@@ -38,6 +40,13 @@ bool FeedServer::Components::handle_feed_request(NodeId gateway,
   const bool is_valid = feed == feeds.end() || feed->second.handle_request(request);
   if (!opened_shards.empty() || !request.closed_shards().empty()) index_feeds();
   return is_valid;
+}
+
+void FeedServer::Components::abandon_shard(NodeId gateway, ShardId shard) {
+  for (auto& [key, feed] : feeds) {
+    if (key.first == gateway) feed.abandon_shard(shard);
+  }
+  index_feeds();
 }
 
 void FeedServer::Components::index_feeds() {

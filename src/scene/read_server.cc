@@ -25,8 +25,9 @@ VersionQuery make_state_query(uint64_t vessel_id, int64_t time) {
 
 }  // namespace
 
-ReadServer::ReadServer(FeedServerContext& context)
+ReadServer::ReadServer(FeedServerContext& context, DataLossCallback on_data_loss)
     : context_(context),
+      on_data_loss_(std::move(on_data_loss)),
       resume_timer_(context.loop, [this] { resume_waiting_reads(); }),
       scope_(context.loop) {}
 
@@ -187,6 +188,10 @@ void ReadServer::finish_read(ReadPtr read, const Status& status) {
   --pending_read_count_;
   // A restarted gateway reuses read ids.
   if (read->link_generation != link_generations_[read->gateway]) return;
+  if (absl::IsDataLoss(status)) {
+    for (const uint32_t shard : read->request.shards())
+      on_data_loss_(read->gateway, ShardId(shard));
+  }
   internal::ReadResponse& response = *read->answer.mutable_read();
   if (!status.ok()) {
     response.Clear();

@@ -11,7 +11,10 @@ namespace subspace {
 // Answers one-shot reads after a read barrier.
 class ReadServer {
  public:
-  explicit ReadServer(FeedServerContext& context);
+  // Runs for each shard of a read that fails with DATA_LOSS, before the read is answered.
+  using DataLossCallback = Callback<void(NodeId gateway, ShardId shard)>;
+
+  ReadServer(FeedServerContext& context, DataLossCallback on_data_loss);
 
   // Returns false if `request` is malformed.
   bool handle_request(NodeId gateway, const internal::ReadRequest& request);
@@ -43,6 +46,7 @@ class ReadServer {
   void finish_read(ReadPtr read, const Status& status = Status());
 
   FeedServerContext& context_;
+  DataLossCallback on_data_loss_;
   HashMap<NodeId, uint64_t> link_generations_;
   size_t pending_read_count_ = 0;
   std::vector<ReadPtr> reads_awaiting_intents_;

@@ -167,6 +167,17 @@ void FeedCluster::start_checkpoints() {
   }
 }
 
+void FeedCluster::corrupt_stored_versions(size_t index) {
+  SimulatedMachine& machine = nodes_[index]->machine;
+  for (const Table table : {Table::kKeyframes, Table::kDetail}) {
+    std::vector<std::string> keys;
+    const auto cursor = machine.get_store().create_cursor(table);
+    for (cursor->seek_at_or_after({}); cursor->is_valid(); cursor->move_next())
+      keys.emplace_back(cursor->get_key());
+    for (const std::string& key : keys) machine.get_disk().corrupt_record(table, key);
+  }
+}
+
 SceneStatistics FeedCluster::get_scene_statistics(size_t index) const {
   return nodes_[index]->server.get_statistics();
 }

@@ -42,6 +42,7 @@ class FeedCluster {
   void close_replicas(size_t index);
   // Moves the versions of all replicas from memory to the store.
   void start_checkpoints();
+  void corrupt_stored_versions(size_t index);
   SceneStatistics get_scene_statistics(size_t index) const;
 
   const SolarSystem& system = SolarSystem::get_built_in();

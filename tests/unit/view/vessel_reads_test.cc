@@ -89,6 +89,30 @@ TEST_F(VesselReadsTest, ReadSurvivesOneNodeAndIsRefusedWithoutAny) {
   EXPECT_EQ(get_vessel(vessel, get_time()).error().code(), v1::UNAVAILABLE);
 }
 
+TEST_F(VesselReadsTest, ReadOfACorruptRecordMovesToAnotherReplica) {
+  const VesselId vessel = launch_nearby({});
+  for (int index = 0; index < 4; ++index) apply_thrust(vessel, 1);
+  simulation.run_for(1s);
+  v1::ListVersions request;
+  request.set_vessel_id(vessel.value);
+  wait_for_reply(&ViewService::list_versions, request);
+  for (int count = 0; count < 3; ++count) {
+    start_checkpoints();
+    simulation.run_for(30s);
+  }
+  for (size_t node = 0; node < kShardCount; ++node) {
+    if (get_scene_statistics(node).read_count > 0) corrupt_stored_versions(node);
+  }
+
+  const v1::Reply reply = wait_for_reply(&ViewService::list_versions, request);
+  EXPECT_EQ(reply.operator_result().versions_size(), 5);
+  int reading_node_count = 0;
+  for (size_t node = 0; node < kShardCount; ++node) {
+    if (get_scene_statistics(node).read_count > 0) ++reading_node_count;
+  }
+  EXPECT_EQ(reading_node_count, 2);
+}
+
 TEST(ReleaseTest, StaleErrorLosesAVersionFromTheFuture) {
   v1::Reply reply;
   reply.mutable_error()->mutable_current_version()->set_stamp(100);
