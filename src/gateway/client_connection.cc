@@ -31,6 +31,14 @@ uint64_t get_input_rate(const v1::Settings& settings) {
               settings.max_reads_per_second());
 }
 
+// A node that knows no leader is cut off or fenced, and its topology may be of any age.
+bool knows_any_leader(const GatewayContext& context) {
+  for (uint32_t shard = 0; shard < context.settings.shard_count(); ++shard) {
+    if (context.router.find_leader(ShardId(shard))) return true;
+  }
+  return false;
+}
+
 void append_address_fields(const GatewayContext& context, std::string& frame) {
   const std::vector<std::string>& addresses = context.addresses;
   const uint32_t first_index = context.loop.generate_random();
@@ -189,7 +197,10 @@ void ClientConnection::write_frame(bool includes_streams) {
   pending_fields_.clear();
   if (pending_fields_.capacity() > 1024) pending_fields_.shrink_to_fit();
   if (is_welcomed_) {
-    if (std::exchange(has_unsent_addresses_, false)) append_address_fields(context_, frame);
+    if (has_unsent_addresses_ && knows_any_leader(context_)) {
+      has_unsent_addresses_ = false;
+      append_address_fields(context_, frame);
+    }
     session_->append_clock_fields(frame);
     if (includes_streams) session_->append_stream_fields(frame);
   }

@@ -22,7 +22,8 @@ class Gateway final : private ClientConnection::Owner {
   // Takes over a connection from any client listener.
   void accept_connection(std::unique_ptr<Connection> transport);
 
-  // The client addresses of all nodes that are not draining. Each client is told some.
+  // The client addresses of all nodes that are neither draining nor fenced. Each client is told
+  // some.
   void set_cluster_addresses(std::vector<std::string> addresses);
   // By shard: the node that will lead it once the cluster has settled.
   void set_preferred_leaders(std::vector<NodeId> leaders) {

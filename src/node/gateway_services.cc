@@ -1,5 +1,7 @@
 #include "node/gateway_services.h"
 
+#include "cluster/topology_format.h"
+
 namespace subspace {
 namespace {
 
@@ -57,7 +59,8 @@ std::vector<std::pair<const char*, const WaitHistogram*>> GatewayServices::list_
 void GatewayServices::apply_topology(const internal::Topology& topology, NodeId local_node) {
   std::vector<std::string> addresses;
   for (const internal::NodeRecord& record : topology.nodes()) {
-    if (!record.is_draining()) addresses.push_back(record.client_address());
+    if (record.is_draining() || is_fenced(topology, record.id())) continue;
+    addresses.push_back(record.client_address());
   }
   gateway.set_cluster_addresses(std::move(addresses));
   gateway.set_preferred_leaders(list_preferred_leaders(topology));

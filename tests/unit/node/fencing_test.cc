@@ -7,6 +7,17 @@ namespace {
 constexpr NodeId kLostNode{3};
 constexpr std::array kSurvivors = {NodeId(1), NodeId(2)};
 
+struct AddressRecorder final : ClientObserver {
+  void on_connection_open(uint64_t, std::string_view) override {}
+  void on_frame_sent(uint64_t, const v1::ClientFrame&, std::string_view) override {}
+  void on_frame_received(uint64_t, const v1::ServerFrame& frame, std::string_view) override {
+    addresses.insert(addresses.end(), frame.addresses().begin(), frame.addresses().end());
+  }
+  void on_connection_close(uint64_t, const v1::Error&) override {}
+
+  std::vector<std::string> addresses;
+};
+
 // The survivors recover from old disks, so the lost node has later terms than any of their entries.
 class RecoveredCluster : public testing::TestWithParam<uint64_t> {
  protected:
@@ -44,6 +55,17 @@ class RecoveredCluster : public testing::TestWithParam<uint64_t> {
     return cluster_.execute_request(request, kSurvivors[0]).status();
   }
 
+  std::vector<std::string> read_advertised_addresses(NodeId node) {
+    AddressRecorder recorder;
+    ClientOptions options = cluster_.make_client_options(Identity::make_operator());
+    options.addresses = {cluster_.get_record(node).client_address()};
+    options.observer = &recorder;
+    BlockingClient client(cluster_.make_client_runtime(), options);
+    client.log_in().value();
+    simulation_.run_for(2s);
+    return recorder.addresses;
+  }
+
   void expect_lost_node_has_no_effect() {
     simulation_.run_for(10s);
     Node* node = cluster_.find_node(kLostNode);
@@ -61,6 +83,16 @@ class RecoveredCluster : public testing::TestWithParam<uint64_t> {
 TEST_P(RecoveredCluster, RefusesLostNodeThatReturnsWithItsData) {
   SUBSPACE_ASSERT_OK(cluster_.restart_node(kLostNode));
   expect_lost_node_has_no_effect();
+}
+
+TEST_P(RecoveredCluster, DoesNotAdvertiseLostNode) {
+  EXPECT_THAT(read_advertised_addresses(kSurvivors[0]),
+              testing::UnorderedElementsAre("node1:7400", "node2:7400"));
+}
+
+TEST_P(RecoveredCluster, LostNodeDoesNotAdvertiseItsOldTopology) {
+  SUBSPACE_ASSERT_OK(cluster_.restart_node(kLostNode));
+  EXPECT_THAT(read_advertised_addresses(kLostNode), testing::IsEmpty());
 }
 
 TEST_P(RecoveredCluster, KeepsFenceThroughPowerLoss) {
