@@ -23,6 +23,10 @@ means that only the simulator's checks cover it, at about that rate.
 | A damaged replica was never repaired and a move never ended, at term 321 after a minute (1 in about 3,000). | The damaged leader resigned to the departing voter, which always handed over to the first target voter: the damaged one. It never followed for long enough to request a snapshot. | A departing leader chooses its successor at random. | `RaftTest.DepartingLeaderFindsASuccessorThatKeepsTheLeadership` |
 | A page of versions could never be read, and each attempt reset a link (1 in 4,000, with a small link queue). | The page alone exceeded the queue's bound. The default bound is four times the largest message. | A link's largest message does not count toward the bound. | `PeerMeshTest.OneMessageMayExceedTheQueueBound` |
 | A landing lacked one of its nearest vessels, which had been removed in the viewer's future (1 in several thousand). | The removal made the data node match the vessel's deferred update. It recorded the vessel as a member of the scene, but sent a contact only together with a head, and a removed vessel has none. The scene's query then skipped it as a known member. | A contact is always sent, and the gateway fetches what it lacks. | `ViewerTest.ShowsAVesselWhoseDeferredUpdateIsMatchedAtItsRemoval` |
+| A read timed out although two intact replicas were up (1 in 10,000). | It met a corrupt record, and all ten attempts went to the same replica, which serves its feeds until its snapshot arrives. | A read that fails with `DATA_LOSS` removes its shards from that gateway's feeds, so the retry goes to another replica. | `VesselReadsTest.ReadOfACorruptRecordMovesToAnotherReplica` |
+| An operator's client never reconnected (1 in 10,000). | It had logged in to a fenced node, whose old address list replaced the current one. Every node of that list was later stopped. | A node advertises addresses only while it knows a shard leader. Keeping old addresses in the SDK was rejected: each dead one would add a timeout to later failovers. | `RecoveredCluster.LostNodeDoesNotAdvertiseItsOldTopology` |
+| After its node crashed, a player needed 5 s to find another (1 in 10,000). | It timed out on two configured nodes that were no longer advertised, and on a fenced node that still was. | The SDKs prefer advertised addresses, and fenced nodes are not advertised. | `ClientConnectionTest.PrefersAdvertisedNodesToRemovedOnes`, `RecoveredCluster.DoesNotAdvertiseLostNode` |
+| After a reset, players waited 0.9 s before they reconnected to a healthy cluster (1 in 10,000). | Their connections were younger than 5 s, so the backoff of the previous outage still applied. | A connection's age counts toward the backoff. | `ClientConnectionTest.ConnectionAgeCountsTowardTheBackoff` |
 
 ## False alarms from pagination
 

@@ -128,14 +128,15 @@ void ClusterLink::on_failure(NodeConnection& connection, const v1::Error& reason
   last_error_ = reason;
   const bool is_idle = was_active && !owner_.has_unanswered_request();
   idle_delay_ = is_idle ? policy_.choose_idle_delay(loop_.generate_random()) : 0s;
-  recover_from_failure(reason);
+  recover_from_failure(reason, was_active ? loop_.get_time() - *welcome_time_ : 0s);
   if (was_active && !is_closed_) owner_.on_connection_lost(reason);
 }
 
-void ClusterLink::recover_from_failure(const v1::Error& reason) {
+void ClusterLink::recover_from_failure(const v1::Error& reason, Duration connection_age) {
   if (is_transient(reason.code())) {
-    reconnect_time_ = loop_.get_time() + idle_delay_ +
-                      policy_.choose_backoff(reason.code(), loop_.generate_random());
+    reconnect_time_ =
+        loop_.get_time() + idle_delay_ +
+        policy_.choose_backoff(reason.code(), connection_age, loop_.generate_random());
     return schedule_check();
   }
   if (reason.code() == v1::UNAUTHENTICATED && options_.refresh_token &&

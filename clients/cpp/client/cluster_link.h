@@ -45,7 +45,7 @@ class ClusterLink final : private NodeConnection::Owner {
 
   void start_login(const std::string& address, bool declines_redirect);
   void follow_login_redirect(const std::string& address);
-  void recover_from_failure(const v1::Error& reason);
+  void recover_from_failure(const v1::Error& reason, Duration connection_age);
   void refresh_token();
   void check_deadlines(Duration lateness);
   void check_silence(NodeConnection* connection, Duration lateness);

@@ -24,12 +24,7 @@ std::string_view get_host(std::string_view address) {
 
 void FailoverPolicy::record_addresses(const v1::ServerFrame& frame) {
   if (!options_.uses_advertised_addresses) return;
-  advertised_addresses_.clear();
-  for (const std::string& address : frame.addresses()) {
-    if (std::ranges::count(options_.addresses, address) == 0) {
-      advertised_addresses_.push_back(address);
-    }
-  }
+  advertised_addresses_.assign(frame.addresses().begin(), frame.addresses().end());
 }
 
 void FailoverPolicy::record_failure(const std::string& address) {
@@ -53,6 +48,7 @@ const std::string& FailoverPolicy::choose_address(uint64_t random) const {
   size_t lowest_penalty = std::numeric_limits<size_t>::max();
   for (const auto* addresses : {&options_.addresses, &advertised_addresses_}) {
     for (const std::string& address : *addresses) {
+      if (addresses == &options_.addresses && is_advertised(address)) continue;
       const size_t penalty = get_penalty(address);
       if (penalty > lowest_penalty) continue;
       if (penalty < lowest_penalty) candidates.clear();
@@ -63,21 +59,29 @@ const std::string& FailoverPolicy::choose_address(uint64_t random) const {
   return *candidates[random % candidates.size()];
 }
 
+bool FailoverPolicy::is_advertised(const std::string& address) const {
+  return std::ranges::count(advertised_addresses_, address) != 0;
+}
+
 size_t FailoverPolicy::get_penalty(const std::string& address) const {
   size_t penalty = 0;
   for (size_t index = 0; index < failed_addresses_.size(); ++index) {
-    if (failed_addresses_[index] == address) return 2 + index;
-    if (get_host(failed_addresses_[index]) == get_host(address)) penalty = 1;
+    if (failed_addresses_[index] == address) return 4 + index;
+    if (get_host(failed_addresses_[index]) == get_host(address)) penalty = 2;
   }
-  return penalty;
+  // A configured address that the cluster does not advertise may belong to a removed node.
+  return is_advertised(address) ? penalty : penalty + 1;
 }
 
-Duration FailoverPolicy::choose_backoff(v1::ErrorCode reason, uint64_t random) {
+Duration FailoverPolicy::choose_backoff(v1::ErrorCode reason, Duration connection_age,
+                                        uint64_t random) {
   const Duration limit =
       reason == v1::OVERLOADED
           ? std::min(kMaxOverloadBackoff, kOverloadBackoffStep * ++overload_count_)
           : std::min(kMaxBackoff, kBackoffStep * (failure_count_ - 1));
-  return limit - Duration(random % (limit.count() / 2 + 1));
+  const Duration backoff = limit - Duration(random % (limit.count() / 2 + 1));
+  // The backoff limits the rate of logins, so the time since the last one counts toward it.
+  return reason == v1::OVERLOADED ? backoff : backoff - std::min(backoff, connection_age);
 }
 
 Duration FailoverPolicy::choose_idle_delay(uint64_t random) const {

@@ -22,12 +22,15 @@ class FailoverPolicy {
 
   bool has_recent_failure() const { return failure_count_ > 0; }
   // A random node, preferably one that has not failed and shares no host with one that has.
+  // Among those, advertised nodes come first.
   const std::string& choose_address(uint64_t random) const;
-  Duration choose_backoff(v1::ErrorCode reason, uint64_t random);
+  // `connection_age` is the time since the failed connection's Welcome, or zero if it had none.
+  Duration choose_backoff(v1::ErrorCode reason, Duration connection_age, uint64_t random);
   Duration choose_idle_delay(uint64_t random) const;
   Duration get_silence_timeout() const;
 
  private:
+  bool is_advertised(const std::string& address) const;
   size_t get_penalty(const std::string& address) const;
 
   const ClientOptions& options_;

@@ -39,15 +39,19 @@ class FailoverPolicy:
 
     def choose_address(self) -> str:
         """A random node, preferably one that has not failed and shares no host with such a one."""
+        # A given address that the cluster does not advertise may belong to a removed node.
         return min({*self._given_addresses, *self.advertised_addresses},
-                   key=lambda address: (self._get_penalty(address), random.random()))
+                   key=lambda address: (self._get_penalty(address),
+                                        address not in self.advertised_addresses, random.random()))
 
-    def choose_backoff_s(self, reason: v1.Error) -> float:
-        limit_s = min(_MAX_BACKOFF_S, _BACKOFF_STEP_S * (self._failure_count - 1))
+    def choose_backoff_s(self, reason: v1.Error, connection_age_s: float) -> float:
+        """The backoff limits the rate of logins, so `connection_age_s` counts toward it."""
         if reason.code == v1.OVERLOADED:
             self._overload_count += 1
             limit_s = min(_MAX_OVERLOAD_BACKOFF_S, _OVERLOAD_BACKOFF_STEP_S * self._overload_count)
-        return random.uniform(limit_s / 2, limit_s)
+            return random.uniform(limit_s / 2, limit_s)
+        limit_s = min(_MAX_BACKOFF_S, _BACKOFF_STEP_S * (self._failure_count - 1))
+        return max(0.0, random.uniform(limit_s / 2, limit_s) - connection_age_s)
 
     def get_timeout_factor(self) -> int:
         """One timeout suggests a dead node. Several suggest overload, which reconnecting feeds."""

@@ -124,8 +124,10 @@ class ClusterLink:
         elif is_moving:
             return
         elif reason.code in _TRANSIENT_CODES:
+            welcome_time = self._welcome_time if was_active else None
+            age_s = 0.0 if welcome_time is None else time.monotonic() - welcome_time
             self._start_recovery(
-                self._reconnect_after(self._policy.choose_backoff_s(reason), was_active))
+                self._reconnect_after(self._policy.choose_backoff_s(reason, age_s), was_active))
             if was_active:
                 self._owner.on_connection_lost(reason)
         else:

@@ -162,6 +162,29 @@ TEST_F(ClientConnectionTest, ReconnectsToANodeThatWasAddedAfterTheLogin) {
   EXPECT_EQ(sessions_.size(), 2);
 }
 
+TEST_F(ClientConnectionTest, PrefersAdvertisedNodesToRemovedOnes) {
+  options_.addresses = addresses_;
+  addresses_ = {"node1:1", "node2:1"};
+  connect_client();
+  for (int count = 0; count < 20; ++count) {
+    force_reconnection();
+    EXPECT_NE(client_->get_address(), "node3:1");
+    simulation_.run_for(7s);
+  }
+}
+
+TEST_F(ClientConnectionTest, ConnectionAgeCountsTowardTheBackoff) {
+  handle_login_ = [this](ScriptedSession& session) {
+    if (sessions_.size() > 20) return send_welcome(session);
+    session.disconnect(v1::UNAVAILABLE);
+  };
+  create_client();
+  ASSERT_TRUE(simulation_.run_until([this] { return client_->is_connected(); }, 20s));
+  simulation_.run_for(1s);
+  sessions_.back().machine.kill_process();
+  EXPECT_LT(measure_write_gap(), 10ms);
+}
+
 TEST_F(ClientConnectionTest, IdleClientDelaysItsReconnectionUntilItHasARequest) {
   connect_client();
   sessions_[0].disconnect(v1::UNAVAILABLE);

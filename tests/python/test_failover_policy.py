@@ -1,0 +1,21 @@
+"""The choice of the next address and of the backoff."""
+
+from subspace import messages as v1
+from subspace.failover import FailoverPolicy
+
+
+def test_advertised_address_precedes_given_address_until_it_fails():
+    policy = FailoverPolicy(["tcp://node1:1"])
+    policy.advertised_addresses = ["tcp://node2:1"]
+    assert {policy.choose_address() for _ in range(50)} == {"tcp://node2:1"}
+    policy.record_failure("tcp://node2:1")
+    assert policy.choose_address() == "tcp://node1:1"
+
+
+def test_connection_age_counts_toward_backoff_except_under_overload():
+    policy = FailoverPolicy(["tcp://node1:1"])
+    for _ in range(30):
+        policy.record_failure("tcp://node1:1")
+    assert policy.choose_backoff_s(v1.Error(code=v1.UNAVAILABLE), 0) >= 0.5
+    assert policy.choose_backoff_s(v1.Error(code=v1.UNAVAILABLE), 1) == 0
+    assert policy.choose_backoff_s(v1.Error(code=v1.OVERLOADED), 60) >= 1.5
