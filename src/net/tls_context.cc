@@ -34,6 +34,8 @@ Status load_identity(SSL_CTX* context, const CertifiedKey& identity) {
 
 Status load_trusted_certificates(SSL_CTX* context, const TlsOptions& options) {
   if (options.trusted_certificates_pem.empty() && !options.is_mutual) {
+    // A server verifies no client, and parsing the system's CAs would stall its loop in a reload.
+    if (!options.identity.certificate_pem.empty()) return absl::OkStatus();
     return check_result(SSL_CTX_set_default_verify_paths(context),
                         "cannot load the system's CA certificates");
   }

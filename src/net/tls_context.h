@@ -14,7 +14,8 @@ namespace subspace {
 struct TlsOptions {
   // Required to listen, and to connect if `is_mutual`.
   CertifiedKey identity;
-  // One or more CA certificates. Empty selects the system's, which `is_mutual` does not allow.
+  // One or more CA certificates. Required if `is_mutual`. Without `identity`, empty selects the
+  // system's.
   std::string trusted_certificates_pem;
   // False: the client verifies the server's certificate and host name.
   // True: each side accepts any certificate that the private CA issued, whatever host it names.

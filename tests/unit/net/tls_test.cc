@@ -1,3 +1,4 @@
+#include <openssl/ssl.h>
 #include "transport_fixture.h"
 
 namespace subspace {
@@ -124,6 +125,12 @@ TEST_F(TlsTest, InvalidOptionsAreNamed) {
   EXPECT_FALSE(issue_certificate(authority_, "test", std::vector<std::string>{"a,DNS:b"}).ok());
   const auto network = make_tcp_network(loop_, make_tcp_options(anonymous_client_));
   EXPECT_TRUE(absl::IsInvalidArgument(network->listen("127.0.0.1:0", nullptr).status()));
+}
+
+TEST(TlsServerContextTest, LoadsNoSystemCertificates) {
+  const CertifiedKey identity = generate_certificate_authority("server").value();
+  const auto context = TlsContext::create({.identity = identity}).value()->get_native_context();
+  EXPECT_EQ(sk_X509_OBJECT_num(X509_STORE_get0_objects(SSL_CTX_get_cert_store(context.get()))), 0);
 }
 
 }  // namespace
