@@ -29,6 +29,13 @@ std::span<const NodeId> PeerRouter::get_serving_nodes(ShardId shard) const {
   return routes_[shard.value].serving_nodes;
 }
 
+bool PeerRouter::is_lagging(ShardId shard, NodeId node) const {
+  if (shard.value >= routes_.size()) return false;
+  const std::map<NodeId, Claim>& claims = routes_[shard.value].claims;
+  const auto entry = claims.find(node);
+  return entry != claims.end() && entry->second.is_lagging;
+}
+
 std::string_view PeerRouter::get_client_address(NodeId node) const {
   const auto entry = client_addresses_.find(node);
   return entry == client_addresses_.end() ? std::string_view() : entry->second;
@@ -39,7 +46,16 @@ void PeerRouter::add_listener(Callback<void(ShardId)> on_change) {
 }
 
 void PeerRouter::announce_replica(ShardId shard, Term term, bool is_leader, bool is_serving) {
-  const Claim claim{term, is_leader, is_serving};
+  set_local_claim(shard, {term, is_leader, is_serving, local_claims_[shard].is_lagging});
+}
+
+void PeerRouter::announce_lag(ShardId shard, bool is_lagging) {
+  Claim claim = local_claims_[shard];
+  claim.is_lagging = is_lagging;
+  set_local_claim(shard, claim);
+}
+
+void PeerRouter::set_local_claim(ShardId shard, Claim claim) {
   if (std::exchange(local_claims_[shard], claim) == claim) return;
   unsent_claims_[shard] = claim;
   set_claim(shard, peers_.get_local_node(), claim);
@@ -52,7 +68,7 @@ bool PeerRouter::on_message(NodeId sender, std::string_view message) {
   for (const internal::ReplicaClaim& claim : announcement.claims()) {
     if (!std::in_range<uint16_t>(claim.shard())) return false;
     set_claim(ShardId(claim.shard()), sender,
-              {Term(claim.term()), claim.is_leader(), claim.is_serving()});
+              {Term(claim.term()), claim.is_leader(), claim.is_serving(), claim.is_lagging()});
   }
   return true;
 }
@@ -114,6 +130,7 @@ std::string PeerRouter::encode_claims(const std::map<ShardId, Claim>& claims) {
     encoded.set_term(claim.term.value);
     encoded.set_is_leader(claim.is_leader);
     encoded.set_is_serving(claim.is_serving);
+    encoded.set_is_lagging(claim.is_lagging);
   }
   return announcement.SerializeAsString();
 }

@@ -31,9 +31,11 @@ class PeerRouter final : public Router, private PeerHandler {
   std::optional<NodeId> find_leader(ShardId shard) const override;
   // In ascending order.
   std::span<const NodeId> get_serving_nodes(ShardId shard) const override;
+  bool is_lagging(ShardId shard, NodeId node) const override;
   std::string_view get_client_address(NodeId node) const override;
   void add_listener(Callback<void(ShardId)> on_change) override;
   void announce_replica(ShardId shard, Term term, bool is_leader, bool is_serving) override;
+  void announce_lag(ShardId shard, bool is_lagging) override;
 
  private:
   struct Claim {
@@ -42,6 +44,7 @@ class PeerRouter final : public Router, private PeerHandler {
     Term term;
     bool is_leader = false;
     bool is_serving = false;
+    bool is_lagging = false;
   };
 
   struct Route {
@@ -55,6 +58,7 @@ class PeerRouter final : public Router, private PeerHandler {
   void on_link_up(NodeId peer) override;
   void on_link_down(NodeId peer) override;
 
+  void set_local_claim(ShardId shard, Claim claim);
   void set_claim(ShardId shard, NodeId node, Claim claim);
   void update_route(ShardId shard);
   void schedule_flush();

@@ -18,6 +18,9 @@ class Router {
   virtual std::optional<NodeId> find_leader(ShardId shard) const = 0;
   // The reachable nodes that say their replica of `shard` has caught up.
   virtual std::span<const NodeId> get_serving_nodes(ShardId shard) const = 0;
+  // Whether `node` says that its replica of `shard` has applied no recent entry. Without a leader,
+  // all replicas lag. Listeners are not told of changes.
+  virtual bool is_lagging(ShardId shard, NodeId node) const = 0;
   // The "host:port" that clients of `node` connect to; empty if unknown or draining.
   virtual std::string_view get_client_address(NodeId node) const = 0;
 
@@ -26,6 +29,7 @@ class Router {
 
   // Tells all peers the state of the local replica.
   virtual void announce_replica(ShardId shard, Term term, bool is_leader, bool is_serving) = 0;
+  virtual void announce_lag(ShardId shard, bool is_lagging) = 0;
 };
 
 }  // namespace subspace

@@ -9,6 +9,8 @@ namespace subspace {
 namespace {
 
 constexpr Duration kDefaultIdleInterval = 1s;
+// A replica lags once its last applied entry is older than the idle interval plus this.
+constexpr Duration kLagMargin = 400ms;
 // What applying an entry costs apart from its commands, as a number of command bytes.
 constexpr size_t kEntryOverheadBytes = 128;
 
@@ -73,6 +75,15 @@ void StateMachineDriver::on_tick() {
       host_.tick_count - last_entry_tick_ > idle_ticks_ / 2) {
     is_entry_due_ = true;
   }
+  update_lag();
+}
+
+// The limit halves while the replica lags, so that the announcement does not change at every tick.
+void StateMachineDriver::update_lag() {
+  const bool was_lagging = host_.router.is_lagging(shard_, host_.network.get_local_node());
+  const Duration max_age = host_.options.tick_interval * idle_ticks_ + kLagMargin;
+  const bool is_lagging = host_.clock.get_time() - applied_time_ > max_age / (was_lagging ? 2 : 1);
+  if (is_lagging != was_lagging) host_.router.announce_lag(shard_, is_lagging);
 }
 
 bool StateMachineDriver::can_propose_entry() const {

@@ -46,6 +46,7 @@ class StateMachineDriver final : public Replica {
  private:
   bool is_term_current() const;
   Status apply_entry(const RaftEntry& entry);
+  void update_lag();
   void update_role();
   void set_role(std::optional<Term> leader_term, bool is_serving);
 

@@ -9,6 +9,8 @@ ShardReplica::~ShardReplica() {
 
 void ShardReplica::start(Replica& replica, LogIndex index, ClusterTime time) {
   replica_ = &replica;
+  // A follower measures its lag against it.
+  replica.set_idle_interval(context_.options.idle_interval);
   progress_ = {index, time};
   shard_->start(context_.history, time);
   purger_.emplace(context_.loop, context_.store, shard_->get_context().shard,

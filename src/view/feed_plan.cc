@@ -1,12 +1,23 @@
 #include "view/feed_plan.h"
 
 #include <algorithm>
+#include <limits>
 #include <map>
 #include <tuple>
 
 #include <boost/container_hash/hash.hpp>
 
 namespace subspace {
+namespace {
+
+// A shard is fed only by its replicas with the lowest penalty.
+int get_penalty(const Router& router, const FeedPreferences& preferences, ShardId shard,
+                NodeId node) {
+  return 2 * int{router.is_lagging(shard, node)} +
+         int{node == preferences.avoided_nodes[shard.value]};
+}
+
+}  // namespace
 
 std::vector<PlannedFeed> plan_feeds(const Router& router, std::span<const ShardId> shards,
                                     const FeedPreferences& preferences) {
@@ -34,8 +45,11 @@ std::vector<PlannedFeed> plan_feeds(const Router& router, std::span<const ShardI
     offers.clear();
     for (const ShardId shard : uncovered) {
       const std::span<const NodeId> nodes = router.get_serving_nodes(shard);
+      int min_penalty = std::numeric_limits<int>::max();
+      for (const NodeId node : nodes)
+        min_penalty = std::min(min_penalty, get_penalty(router, preferences, shard, node));
       for (const NodeId node : nodes) {
-        if (nodes.size() == 1 || node != preferences.avoided_nodes[shard.value]) {
+        if (get_penalty(router, preferences, shard, node) == min_penalty) {
           offers[node].push_back(shard);
         }
       }

@@ -15,7 +15,7 @@ constexpr Milliseconds kMaxLag = 1s;
 
 // A move reloads every scene, so it must not follow from a short stall or feed on its own load.
 constexpr int kLagCountBeforeMove = 5;
-constexpr Duration kMinFeedAge = 1s;
+constexpr Duration kMinAssignmentAge = 1s;
 constexpr Duration kMinLagMoveInterval = 3s;
 constexpr Duration kAvoidDuration = 10s;
 
@@ -132,16 +132,19 @@ void FeedSet::check_feeds() {
 void FeedSet::release_lagging_shards() {
   const MonotonicTime now = loop_.get_time();
   const ClusterTime min_log_time = clock_.get_time() - kMaxLag;
+  const auto is_movable = [&](const ShardState& shard) {
+    return shard.lag_count > 0 && now - shard.assigned_at >= kMinAssignmentAge;
+  };
   bool is_move_due = false;
   for (size_t index = 0; index < shards_.size(); ++index) {
     ShardState& shard = shards_[index];
     if (now >= shard.avoid_until) preferences_.avoided_nodes[index] = NodeId();
     // Without a leader every replica lags, unless it is only this node that cannot reach it.
     const bool is_lagging =
-        shard.feed && now - shard.feed->opened_at >= kMinFeedAge && shard.log_time < min_log_time &&
+        shard.feed && shard.log_time < min_log_time &&
         (router_.find_leader(ShardId(index)) || shard.feed->node == preferences_.local_node);
     shard.lag_count = is_lagging ? shard.lag_count + 1 : 0;
-    is_move_due |= shard.lag_count >= kLagCountBeforeMove;
+    is_move_due |= is_movable(shard) && shard.lag_count >= kLagCountBeforeMove;
   }
   if (!is_move_due || now < next_lag_move_) return;
 
@@ -149,7 +152,7 @@ void FeedSet::release_lagging_shards() {
   for (size_t index = 0; index < shards_.size(); ++index) {
     ShardState& shard = shards_[index];
     const auto is_other_node = [&](NodeId node) { return node != shard.feed->node; };
-    if (shard.lag_count == 0 ||
+    if (!is_movable(shard) ||
         std::ranges::none_of(router_.get_serving_nodes(ShardId(index)), is_other_node)) {
       continue;
     }
@@ -198,7 +201,9 @@ void FeedSet::release_feed(const Feed& feed) {
 void FeedSet::assign_shards() {
   std::vector<ShardId> unassigned;
   for (size_t index = 0; index < shards_.size(); ++index) {
-    if (shards_[index].feed == nullptr) unassigned.emplace_back(index);
+    if (shards_[index].feed != nullptr) continue;
+    unassigned.emplace_back(index);
+    shards_[index].assigned_at = loop_.get_time();
   }
   for (const PlannedFeed& planned : plan_feeds(router_, unassigned, preferences_)) {
     open_feed(planned);
@@ -208,7 +213,7 @@ void FeedSet::assign_shards() {
 void FeedSet::open_feed(const PlannedFeed& planned) {
   if (!network_.is_link_up(planned.node)) return;
   const uint64_t id = ++last_feed_id_;
-  Feed& feed = feeds_[id] = {id, planned.node, planned.shards, loop_.get_time()};
+  Feed& feed = feeds_[id] = {id, planned.node, planned.shards};
   internal::FeedRequest& request = get_request(feed);
   request.set_awaited_pair_time(awaited_pair_time_.value);
   for (const ShardId shard : feed.shards) {

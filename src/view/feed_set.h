@@ -20,7 +20,6 @@ struct Feed {
   NodeId node;
   // Sorted, and never empty.
   std::vector<ShardId> shards;
-  MonotonicTime opened_at;
   uint64_t passed_barrier_id = 0;
   internal::FeedServerMessage unsent;
 };
@@ -82,6 +81,8 @@ class FeedSet {
     ClusterTime resolved_time;
     // The number of consecutive checks at which the shard lagged although it had a leader.
     int lag_count = 0;
+    // When the shard last got a feed after having none. Its lag at that time is not that feed's.
+    MonotonicTime assigned_at;
     MonotonicTime avoid_until;
   };
 

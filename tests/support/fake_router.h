@@ -20,6 +20,9 @@ class FakeRouterHub {
  public:
   // A test may announce for a node that has no router.
   void announce_replica(NodeId node, ShardId shard, Term term, bool is_leader, bool is_serving);
+  void announce_lag(NodeId node, ShardId shard, bool is_lagging) {
+    lag_flags_[{shard, node}] = is_lagging;
+  }
   // Hides or shows the announcements of `node`.
   void set_reachable(NodeId node, bool is_reachable);
   void set_client_address(NodeId node, std::string address);
@@ -44,6 +47,7 @@ class FakeRouterHub {
 
   std::map<ShardId, std::map<NodeId, Announcement>> announcements_;
   std::map<ShardId, Route> routes_;
+  std::map<std::pair<ShardId, NodeId>, bool> lag_flags_;
   std::set<NodeId> unreachable_nodes_;
   std::map<NodeId, std::string> client_addresses_;
   std::map<NodeId, FakeRouter*> routers_;
@@ -61,6 +65,9 @@ class FakeRouter final : public Router {
   std::span<const NodeId> get_serving_nodes(ShardId shard) const override {
     return hub_.routes_[shard].serving_nodes;
   }
+  bool is_lagging(ShardId shard, NodeId node) const override {
+    return hub_.lag_flags_[{shard, node}];
+  }
   std::string_view get_client_address(NodeId node) const override {
     return hub_.client_addresses_[node];
   }
@@ -69,6 +76,9 @@ class FakeRouter final : public Router {
   }
   void announce_replica(ShardId shard, Term term, bool is_leader, bool is_serving) override {
     hub_.announce_replica(node_, shard, term, is_leader, is_serving);
+  }
+  void announce_lag(ShardId shard, bool is_lagging) override {
+    hub_.announce_lag(node_, shard, is_lagging);
   }
 
  private:

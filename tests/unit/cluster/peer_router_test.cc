@@ -31,6 +31,16 @@ TEST_F(PeerRouterTest, HighestTermWinsAndClaimsFollowTheLink) {
   EXPECT_THAT(router.get_serving_nodes(kShard), ElementsAre(NodeId(1)));
 }
 
+TEST_F(PeerRouterTest, LagReachesPeersAndOutlastsARoleChange) {
+  start_cluster(2, 0);
+  for (const bool is_lagging : {true, false}) {
+    get_node(1).router.announce_lag(kShard, is_lagging);
+    get_node(1).router.announce_replica(kShard, Term(1), !is_lagging, true);
+    simulation_.run_for(10ms);
+    EXPECT_EQ(get_node(2).router.is_lagging(kShard, NodeId(1)), is_lagging);
+  }
+}
+
 TEST_F(PeerRouterTest, ListenersRunLaterAndOnlyOnChange) {
   Router& router = start_node(1).router;
   std::vector<ShardId> changes;

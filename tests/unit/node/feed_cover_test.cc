@@ -29,6 +29,8 @@ class PlacementRouter final : public Router {
   }
   std::optional<NodeId> find_leader(ShardId) const override { return std::nullopt; }
   std::string_view get_client_address(NodeId) const override { return {}; }
+  bool is_lagging(ShardId, NodeId) const override { return false; }
+  void announce_lag(ShardId, bool) override {}
   void add_listener(Callback<void(ShardId)>) override {}
   void announce_replica(ShardId, Term, bool, bool) override {}
 

@@ -24,6 +24,15 @@ class ReplicaHostTest : public testing::Test {
   ReplicationTestCluster cluster;
 };
 
+TEST_F(ReplicaHostTest, ReplicaAnnouncesLagWhileItAppliesNoEntries) {
+  const auto is_lagging = [&] { return cluster.get_router(kNode4).is_lagging(kShard, kNode3); };
+  EXPECT_FALSE(cluster.run_until(is_lagging, 5s));
+  for (const NodeId node : {kNode1, kNode2}) cluster.stop_node(node);
+  EXPECT_TRUE(cluster.run_until(is_lagging, 1500ms));
+  for (const NodeId node : {kNode1, kNode2}) ASSERT_TRUE(cluster.start_node(node).ok());
+  EXPECT_TRUE(cluster.run_until([&] { return !is_lagging(); }));
+}
+
 TEST(ReplicaHostFoundingTest, PreferredLeadersAreElectedBeforeAnElectionTimeout) {
   ReplicationTestCluster cluster(1, 12);
   cluster.run_for(400ms);

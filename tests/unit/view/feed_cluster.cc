@@ -137,6 +137,11 @@ void FeedCluster::set_node_stalled(size_t index, bool is_stalled) {
   nodes_[index]->is_stalled = is_stalled;
 }
 
+void FeedCluster::announce_lag(size_t index) {
+  for (const ScriptedReplica& replica : nodes_[index]->replicas)
+    router_hub_.announce_lag(nodes_[index]->id, replica.shard, true);
+}
+
 void FeedCluster::set_node_paused(size_t index, bool is_paused) {
   SimulatedMachine& machine = nodes_[index]->machine;
   is_paused ? machine.pause_process() : machine.resume_process();

@@ -37,6 +37,7 @@ class FeedCluster {
   void set_node_reachable(size_t index, bool is_reachable);
   // A stalled node stays connected, but applies no entries.
   void set_node_stalled(size_t index, bool is_stalled);
+  void announce_lag(size_t index);
   // A paused node applies entries, but handles no messages.
   void set_node_paused(size_t index, bool is_paused);
   void close_replicas(size_t index);

@@ -384,6 +384,28 @@ TEST_F(ViewerTest, FeedsLeaveAStalledNode) {
   EXPECT_GT(views->get_statistics().opened_feed_count, 2);
 }
 
+TEST_F(ViewerTest, FeedLeavesAStalledNodeOneSecondAfterAFailoverToIt) {
+  for (const size_t node : {0, 1, 2}) set_node_reachable(node, false);
+  set_node_stalled(0, true);
+  simulation.run_for(1s);
+  set_node_reachable(0, true);
+  simulation.run_for(400ms);
+  for (const size_t node : {1, 2}) set_node_reachable(node, true);
+  for (size_t shard = 0; shard < kShardCount; ++shard) launch_nearby({0, 0, 100});
+  EXPECT_TRUE(simulation.run_until([&] { return player.view.size() == 4; }, 900ms));
+}
+
+TEST_F(ViewerTest, NoFeedOpensOnALaggingReplica) {
+  const size_t lagging = get_scene_statistics(0).feed_count > 0 ? 0 : 1;
+  for (const size_t node : {0, 1, 2}) set_node_reachable(node, false);
+  announce_lag(lagging);
+  simulation.run_for(1s);
+  for (const size_t node : {0, 1, 2}) set_node_reachable(node, true);
+  EXPECT_FALSE(
+      simulation.run_until([&] { return get_scene_statistics(lagging).feed_count > 0; }, 3s));
+  EXPECT_TRUE(views->is_complete());
+}
+
 TEST_F(ViewerTest, FeedsLeaveAClosedReplica) {
   close_replicas(get_scene_statistics(0).feed_count > 0 ? 0 : 1);
   for (size_t shard = 0; shard < kShardCount; ++shard) launch_nearby({0, 0, 100});
