@@ -28,6 +28,7 @@ means that only the simulator's checks cover it, at about that rate.
 | After its node crashed, a player needed 5 s to find another (1 in 10,000). | It timed out on two configured nodes that were no longer advertised, and on a fenced node that still was. | The SDKs prefer advertised addresses, and fenced nodes are not advertised. | `ClientConnectionTest.PrefersAdvertisedNodesToRemovedOnes`, `RecoveredCluster.DoesNotAdvertiseLostNode` |
 | After a reset, players waited 0.9 s before they reconnected to a healthy cluster (1 in 10,000). | Their connections were younger than 5 s, so the backoff of the previous outage still applied. | A connection's age counts toward the backoff. | `ClientConnectionTest.ConnectionAgeCountsTowardTheBackoff` |
 | Views returned more than 2 s after a link was cut (3 in 10,000). | A follower missed more entries than its leader retained, and went on announcing that it served while it awaited a snapshot. Gateways failed over to it, and even consolidated healthy feeds onto it. Each new feed was then allowed 1 s, and only then 0.5 s of lag. Shortening that alone fixed three of four known seeds. | A replica announces a lag of 500 ms, and new feeds avoid it. The two allowances run concurrently, and consolidation does not renew the first. | `ViewerTest.NoFeedOpensOnALaggingReplica`, `ViewerTest.FeedLeavesAStalledNodeOneSecondAfterAFailoverToIt` |
+| A landing lacked an update that was acknowledged before a warp (1 in over 10,000). | A sync had assembled its landing before that update, and was granted after the warp. One landing then answered both, with the sync's barrier. A focus change to the same focus had the same flaw. | Such a landing passes a second barrier. | `ViewerTest.PreparedLandingReflectsWritesBeforeALaterWarpOrFocusChange` |
 
 ## False alarms from pagination
 

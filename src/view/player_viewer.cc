@@ -51,6 +51,7 @@ PlayerViewer::PlayerViewer(ViewContext& context, ViewerHost& host)
 PlayerViewer::~PlayerViewer() { --context_.statistics.viewer_count; }
 
 void PlayerViewer::set_focus(const v1::Focus& focus) {
+  if (prepared_) prepared_->needs_new_barrier = true;
   focus_ = focus;
   has_centre_ = focus.centre_case() != v1::Focus::CENTRE_NOT_SET;
   preloaded_.reset();
@@ -61,6 +62,7 @@ void PlayerViewer::on_clock_changed() {
   const ClusterTime now = host_.get_log_time();
   const Clock previous = std::exchange(clock_, host_.get_clock());
   is_warping_ |= clock_.is_warping(now);
+  if (prepared_) prepared_->needs_new_barrier |= clock_.rate > 1;
   if (previous.get_time(now) != clock_.get_time(now) &&
       clock_.get_rate(now) <= context_.settings.max_view_warp_rate()) {
     start_landing();
@@ -76,6 +78,7 @@ void PlayerViewer::set_tracked_vessels(std::span<const VesselId> vessels) {
 void PlayerViewer::prepare_landing(const Clock& clock, const v1::Focus& focus, Task on_assembled) {
   prepared_.reset(new PreparedLanding{clock, focus, create_assembly(focus), std::move(on_assembled),
                                       TaskScope(context_.loop)});
+  prepared_->needs_new_barrier = clock_.is_warping(host_.get_log_time());
   prepared_->assembly->begin_landing();
   alarm_.wake_now();
 }
@@ -86,8 +89,9 @@ void PlayerViewer::adopt_prepared_landing() {
   clock_ = host_.get_clock();
   is_warping_ = clock_.is_warping(now);
   set_focus(prepared->focus);
-  if (prepared->clock.get_time(now) == clock_.get_time(now))
-    assembly_ = std::move(prepared->assembly);
+  if (prepared->clock.get_time(now) != clock_.get_time(now)) return;
+  assembly_ = std::move(prepared->assembly);
+  if (prepared->needs_new_barrier) assembly_->begin_landing();
 }
 
 std::unique_ptr<ViewAssembly> PlayerViewer::create_assembly(const v1::Focus& focus) {

@@ -35,6 +35,8 @@ class PlayerViewer final : public Viewer, private RefreshSchedule::Owner {
     // Null once it has been posted.
     Task on_assembled;
     TaskScope tasks;
+    // Set if the landing will also answer a warp end or focus change that followed its barrier.
+    bool needs_new_barrier = false;
   };
 
   std::unique_ptr<ViewAssembly> create_assembly(const v1::Focus& focus);

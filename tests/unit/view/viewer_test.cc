@@ -340,6 +340,22 @@ TEST_F(ViewerTest, PreparedLandingShowsNothingAndWaitsForEveryShard) {
   EXPECT_THAT(player.get_visible_vessels(), UnorderedElementsAre(ship, later));
 }
 
+TEST_F(ViewerTest, PreparedLandingReflectsWritesBeforeALaterWarpOrFocusChange) {
+  for (const bool starts_warp : {false, true}) {
+    const Clock target{get_log_time(), player.get_time() + 1h};
+    bool is_assembled = false;
+    player.viewer->prepare_landing(target, make_focus(ship), [&] { is_assembled = true; });
+    ASSERT_TRUE(simulation.run_until([&] { return is_assembled; }, 1s));
+
+    update_vessel(ship, make_nearby_motion({}, get_time()));
+    starts_warp ? player.start_warp(10, 3s) : player.viewer->set_focus(make_focus(ship));
+    player.clock = target;
+    player.viewer->adopt_prepared_landing();
+    ASSERT_TRUE(player.wait_for_landing());
+    EXPECT_TRUE(shows_head(player, ship)) << starts_warp;
+  }
+}
+
 TEST_F(ViewerTest, CrashedFocusHasNoView) {
   update_vessel(ship, make_motion(kEarth, get_time(), {{6.4e6, 0, 0}, {-1000, 10, 0}}));
   const UniverseTime crash_time = predict_crash_time(system, find_version(ship)->motion);
