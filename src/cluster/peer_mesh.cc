@@ -33,7 +33,11 @@ PeerMesh::PeerMesh(EventLoop& loop, Network& network, ClusterClock& clock, PeerM
 }
 
 // A tunnel that is destroyed must not send on a link that has been destroyed before it.
-PeerMesh::~PeerMesh() { up_links_.clear(); }
+PeerMesh::~PeerMesh() {
+  // A tunnel's destructor looks up its relay in up_links_, which must be empty but still alive.
+  up_links_.clear();
+  links_.clear();
+}
 
 Status PeerMesh::start() {
   auto on_accept = [this](std::unique_ptr<Connection> connection) {
