@@ -277,21 +277,27 @@ TEST_F(LimitsTest, UnansweredWriteEndsAtTheRequestTimeout) {
 }
 
 TEST_F(SizeLimitsTest, FieldsPerOperatorFrame) {
-  const auto make_wide_request = [](size_t field_count) {
-    v1::Request request = format_message("request_id: 1");
-    auto& vessels = *request.mutable_operator_request()->mutable_create_vessels();
+  // A RawClient sends no keepalives, so it connects only once its frame is encoded.
+  const auto send_wide_request = [this](size_t field_count) {
+    auto frame = format_message<v1::ClientFrame>("requests <request_id: 1>");
+    auto& vessels =
+        *frame.mutable_requests(0)->mutable_operator_request()->mutable_create_vessels();
     for (size_t count = 4; count < field_count; ++count) vessels.add_vessels();
-    return request;
+    const std::string bytes = frame.SerializeAsString();
+    v1::Login login = make_login(1);
+    login.set_token(make_client_options(Identity::make_operator()).token);
+    const auto client = open_raw_connection();
+    EXPECT_TRUE(client->log_in(login).has_welcome());
+    client->get_connection().send(bytes);
+    EXPECT_TRUE(wait_until(
+        [&] { return client->is_closed() || client->get_received().replies_size() > 0; }, 60s));
+    return client->get_received();
   };
-  const v1::Request at_limit = make_wide_request(kMaxOperatorFrameFields);
-  const v1::Request over_limit = make_wide_request(kMaxOperatorFrameFields + 1);
-  v1::Login login = make_login(1);
-  login.set_token(make_client_options(Identity::make_operator()).token);
-  const auto client = open_raw_connection();
-  ASSERT_TRUE(client->log_in(login).has_welcome());
-  EXPECT_THAT(client->call(at_limit).error().message(), HasSubstr("999996"));
-  client->send_requests({over_limit});
-  EXPECT_THAT(client->wait_until_closed().message(), HasSubstr("1000000"));
+  const v1::ServerFrame at_limit = send_wide_request(kMaxOperatorFrameFields);
+  ASSERT_EQ(at_limit.replies_size(), 1) << at_limit.disconnect().message();
+  EXPECT_THAT(at_limit.replies(0).error().message(), HasSubstr("999996"));
+  EXPECT_THAT(send_wide_request(kMaxOperatorFrameFields + 1).disconnect().message(),
+              HasSubstr("1000000"));
 }
 
 TEST_F(SizeLimitsTest, OperatorReplyPastTheLimitNeedsTheHttpApi) {
@@ -308,8 +314,13 @@ TEST_F(SizeLimitsTest, OperatorReplyPastTheLimitNeedsTheHttpApi) {
   };
   constexpr size_t kLimitBytes = 15 << 20;
   add_and_export_vessels(5000).value();
-  const size_t fitting_count = kLimitBytes * 10'000 / add_and_export_vessels(5000)->ByteSizeLong();
-  EXPECT_GT(add_and_export_vessels(fitting_count - 10'002)->ByteSizeLong(), kLimitBytes - 5000);
+  // Later vessels have longer varints, so the count is estimated again near the limit.
+  const size_t near_count =
+      kLimitBytes * 10'000 / add_and_export_vessels(5000)->ByteSizeLong() - 100;
+  const size_t fitting_count =
+      kLimitBytes * near_count / add_and_export_vessels(near_count - 10'000)->ByteSizeLong();
+  EXPECT_GT(add_and_export_vessels(fitting_count - near_count - 2)->ByteSizeLong(),
+            kLimitBytes - 5000);
   EXPECT_THAT(add_and_export_vessels(4).error().message(), HasSubstr(std::to_string(kLimitBytes)));
   const auto result =
       cluster_->get_directory().make_admin_client(NodeId(1)).post_message<v1::OperatorResult>(
