@@ -149,3 +149,12 @@ times `max_view_warp_rate`, at any rate.
 | `force_reconnection()` waits for `idle_reconnection_delay` | | Sound: the delay is a new option, and a new test bounds a client with a request to 5 ms |
 | `cut_link_permanently` polls for readiness from 1 s to 2 s | | Still bounds failover by 2 s; no longer shows that readiness lasts until then |
 | The test of definition entropy is deleted | 4d13b37 | It went with the optimization that it tested |
+
+## A landing just before a launch
+
+`test_view_tracking_and_definitions` failed under load: a player focused on a ship whose launch had been
+acknowledged to another, and the landing lacked it. In all 5 failures of 63 attempts, the landing's time
+was 1 to 7 ms before the launch's stamp, because a player's time is the log time of their own shard.
+The test now waits for the viewer's time, and also asserts that the landing itself holds the ship.
+`docs/guarantees.md` did not state this condition and now does. The alternative, holding each landing
+until the viewer's shard has passed the time of the request, was not tried.
