@@ -155,6 +155,6 @@ times `max_view_warp_rate`, at any rate.
 `test_view_tracking_and_definitions` failed under load: a player focused on a ship whose launch had been
 acknowledged to another, and the landing lacked it. In all 5 failures of 63 attempts, the landing's time
 was 1 to 7 ms before the launch's stamp, because a player's time is the log time of their own shard.
-The test now waits for the viewer's time, and also asserts that the landing itself holds the ship.
-`docs/guarantees.md` did not state this condition and now does. The alternative, holding each landing
-until the viewer's shard has passed the time of the request, was not tried.
+We first made the test wait for the viewer's time and narrowed the guarantee. The review refused that: a
+landing now waits until the viewer's shard has reached the time of its barrier. The test has no wait, and
+asserts that the landing itself holds the ship.

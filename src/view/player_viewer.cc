@@ -109,8 +109,11 @@ bool PlayerViewer::is_ready_to_land(const ViewAssembly& assembly) const {
   return assembly.is_assembled() && (!assembly.has_focus() || context_.feeds.is_complete());
 }
 
+// Until the player's shard has reached the barrier, an acknowledged write of their own subspace
+// may still be in their future.
 bool PlayerViewer::can_stage_landing() const {
-  return !assembly_ || (is_ready_to_land(*assembly_) && tracker_.is_exact());
+  return !assembly_ || (is_ready_to_land(*assembly_) && tracker_.is_exact() &&
+                        host_.get_log_time() >= assembly_->get_barrier_time());
 }
 
 void PlayerViewer::prefetch_output(int level) const {
@@ -332,6 +335,8 @@ ClusterTime PlayerViewer::get_wake_time(ClusterTime now) const {
   if (needs_refresh && assembly_) {
     const std::optional<ClusterTime> blocked = assembly_->get_summary().blocked_pair_time;
     if (blocked && *blocked + kMaxHorizonDelay > now) include(*blocked + kMaxHorizonDelay);
+    if (assembly_->is_assembled() && assembly_->get_barrier_time() > now)
+      include(assembly_->get_barrier_time());
     const RefreshSchedule& schedule = assembly_->get_schedule();
     include(estimate_arrival(clock_, now, schedule.get_due_time()));
     const ClusterTime output_time = estimate_arrival(clock_, now, schedule.get_output_time());

@@ -45,6 +45,8 @@ class ViewAssembly {
   // Exact means covered, with the version of every candidate known.
   const CursorSummary& get_summary() const { return summary_; }
   bool is_assembled() const { return landing_ && landing_->is_assembled; }
+  // Requires is_assembled(). No write acknowledged before the landing has a later log time.
+  ClusterTime get_barrier_time() const { return *landing_->barrier_time; }
 
   bool is_near(VesselId vessel) {
     const Candidate* candidate = candidates_.find_candidate(vessel);

@@ -78,9 +78,6 @@ async def test_view_tracking_and_definitions(endpoint):
     async with endpoint.make_player() as alice, endpoint.make_player() as bob:
         vessel = make_vessel(name="Ship", definition=b"craft file")
         ship, distant = await alice.launch(vessel), await alice.launch(make_vessel())
-        # Bob's shard may trail Alice's, and he sees nothing that is stamped after his time.
-        launch_time = alice.clock.stated_time
-        await bob.wait_until(lambda: bob.clock.stated_time >= launch_time)
         await bob.set_focus(v1.Focus(vessel_id=ship))
         assert ship in bob.view.vessels
         await bob.track([distant])
