@@ -1,7 +1,5 @@
 #include "gateway/chat_cursor.h"
 
-#include <algorithm>
-
 #include "common/path_counter.h"
 #include "gateway/frame_codec.h"
 
@@ -78,7 +76,7 @@ void ChatCursor::read_backlog() {
   v1::ReadChat request;
   *request.mutable_channel() = get_channel();
   request.set_after_sequence(*delivered_sequence_);
-  request.set_limit(std::min(kBacklogPageSize, context_.settings.max_page_size()));
+  request.set_limit(kBacklogPageSize);
   backlog_read_.emplace(context_.loop);
   context_.shards.read_chat(
       request, backlog_read_->guard([this](const v1::Reply& reply) { accept_backlog(reply); }));

@@ -39,10 +39,11 @@ void ChatArchive::apply_redaction(Redaction redaction) {
 
 ChannelRead ChatArchive::prepare_channel_read(const v1::ReadChat& request,
                                               uint64_t newest_sequence) const {
-  const uint32_t max_limit = context_.settings.max_page_size();
+  // RequestValidator has bounded a client's limit. A gateway that catches a reader up sets its own.
+  const uint32_t limit = request.limit() == 0 ? context_.settings.max_page_size() : request.limit();
   ChannelRead read{.channel_key = make_channel_key(request.channel()),
                    .after_sequence = request.after_sequence(),
-                   .limit = request.limit() == 0 ? max_limit : std::min(request.limit(), max_limit),
+                   .limit = limit,
                    .newest_sequence = newest_sequence,
                    .last_stored_sequence = newest_sequence,
                    .expiry_time = get_expiry_time(),
