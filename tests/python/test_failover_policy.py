@@ -19,3 +19,13 @@ def test_connection_age_counts_toward_backoff_except_under_overload():
     assert policy.choose_backoff_s(v1.Error(code=v1.UNAVAILABLE), 0) >= 0.5
     assert policy.choose_backoff_s(v1.Error(code=v1.UNAVAILABLE), 1) == 0
     assert policy.choose_backoff_s(v1.Error(code=v1.OVERLOADED), 60) >= 1.5
+
+
+def test_advertised_address_is_retried_after_each_given_address():
+    policy = FailoverPolicy(["tcp://node1:1", "tcp://node2:1"])
+    policy.advertised_addresses = ["tcp://node3:1"]
+    policy.record_failure("tcp://node3:1")
+    policy.record_failure("tcp://node1:1")
+    assert policy.choose_address() == "tcp://node3:1"
+    policy.record_failure("tcp://node3:1")
+    assert policy.choose_address() == "tcp://node2:1"

@@ -30,6 +30,11 @@ void FailoverPolicy::record_addresses(const v1::ServerFrame& frame) {
 void FailoverPolicy::record_failure(const std::string& address) {
   ++failure_count_;
   std::erase(failed_addresses_, address);
+  // Each removed node costs a timeout, so the advertised ones get another turn after each.
+  if (!is_advertised(address)) {
+    std::erase_if(failed_addresses_,
+                  [this](const std::string& failed) { return is_advertised(failed); });
+  }
   if (failed_addresses_.size() == kMaxFailedAddresses) {
     failed_addresses_.erase(failed_addresses_.begin());
   }

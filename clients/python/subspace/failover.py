@@ -28,6 +28,10 @@ class FailoverPolicy:
         self._failure_count += 1
         if address in self._failed_addresses:
             self._failed_addresses.remove(address)
+        if address not in self.advertised_addresses:
+            # Each removed node costs a timeout, so the advertised ones get another turn after each.
+            for advertised in set(self._failed_addresses) & set(self.advertised_addresses):
+                self._failed_addresses.remove(advertised)
         self._failed_addresses.append(address)
 
     def record_timeout(self) -> None:
