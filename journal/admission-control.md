@@ -23,8 +23,20 @@ iteration stays short.
 
 ## Still open
 
-Neither change is measured under overload. The second experiment compared `overload_utilization` of 1,
+The second experiment compared `overload_utilization` of 1,
 0.95, 0.85 and 0.75 at scale 0.095, which had been at capacity on the first machine. On this one, 8,550
 players took 2.1 of 3 cores, and no setting refused anybody. That shows only that 0.75 causes no false
 refusal there. The default stays 0.95, which may be too high for a loop that shares its core with its
-background threads. Repeat the comparison near scale 0.16, after finding the capacity on the same machine.
+background threads.
+
+Two runs on 16 nodes show that the rule is not enough:
+
+- At 0.8, 36,000 players with an `update_ack` p99 of 80 ms were joined by 13,000 more, and the cluster
+  collapsed. The loops use about 0.75 of their cores at capacity, so the threshold probably acts only past it.
+- At 0.65, the initial logins of 33,000 players slowed from 23,000 on, and the last few never got in, so
+  the measurement never started.
+
+A threshold on utilization fails in both directions. A node should rather admit at a rate that shrinks
+with its headroom. Recovery needs more: with 60,000 players on 16 cores, the profile was led by
+cryptography, presumably handshakes of clients that had heard nothing. Slices of frames now grow when they
+start late, so that keepalives are not starved; the first run above already had that change.

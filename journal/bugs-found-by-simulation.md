@@ -43,6 +43,25 @@ The pages of `ListVersions` are separate reads, and two checks treated them as o
   update. After an empty continuation page, the check now reads the first page again, and treats the
   vessel as deleted only if that is empty too.
 
+## Three campaigns of 10,000 seeds after the work on speed
+
+They had 7, 2 and 3 failures, and no wrong answer. Each fix changes every schedule, so each campaign is
+a new sample. From the second:
+
+- **A chat reader stayed 1.6 s behind.** The gateway caught it up in pages of `max_page_size`, a limit
+  meant for clients, which was 7. It now reads 100 at a time. Only the checker's lag check covers this.
+- **A client needed 17 s to reconnect.** The live nodes had refused it during a fault, so it tried all the
+  removed nodes of its configuration first, at 3 s each. It now returns to the advertised nodes after each
+  (`FailoverPolicy.RetriesAnAdvertisedAddressAfterEachConfiguredAddress`).
+
+Open, from the third (c58c0f9):
+
+- **Seeds 6919 and 8049.** A client is paused while every node that it knows is removed. No protocol can
+  help it; a deployment needs a stable name, which the simulator does not model. We did not change the test.
+- **Seed 1687.** Each time a link to one gateway comes up, over 50 KB is queued, the 48 KiB bound resets
+  the link, and it starts again. We have not identified the producer. Its back-pressure presumably has a
+  fixed threshold above that bound.
+
 ## Unexplained
 
 These appeared in 5,700 seeds of an older view implementation. The first two fit the stale head above,

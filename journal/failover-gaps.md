@@ -76,6 +76,5 @@ proven. `LoadedCluster.ViewsLeaveDepartingReplicasBeforeTheyLag` fails without t
 - With 16 nodes and 18,000 players, the view gap is the time to reload scenes. After a kill, 6,000 players
   had an incomplete view, for 1.0 s at the median, although only 1,100 had been on that node. It grows with
   the scenes per gateway, and has not been measured at 3,750 players per node.
-- A feed that is lost with a link may reopen on a replica that lags because of the same cut, and then takes
-  1.4 s to move again. One simulator seed in 4,000 therefore needs 2.1 s, where its check allows 2.
+- `failover` with 23,000 players on 16 nodes has a write gap of 2.3 s, at 13 busy cores.
 - Failover itself waits for 0.6 s of silence.

@@ -67,12 +67,62 @@ reverted ("Poll at most once a millisecond"):
 | bots poll every 0.5 ms | 14.5 | 92 |
 | nodes also poll, every 1 ms | 15.4 | 58 |
 
-## Not tried yet
+## The tail was the scheduler
 
-- With 2,000,000 vessels, 9,000 players already miss `update_ack` (p50 6 ms, p99 32 ms) at 60%
-  utilization. That tail is bursts, not capacity, and its cause is not found. Index merges, checkpoints
-  and broadcasts are the candidates.
-- Fewer cache misses per delivery: candidates stored inline, a version in one allocation, prefetching
-  across a feed batch, and attributes sent on a feed only when they change.
-- Fewer data nodes than gateways, so that each gateway has fewer feeds.
-- A datagram transport, batched io_uring, a longer delivery delay, and link-time optimization.
+We had blamed the `update_ack` tail at 60% utilization on checkpoints or index merges. A profile showed
+no task over 8 ms. `/proc/*/schedstat` did: the 16 loops waited 3.4 s per second in run queues while
+CPUs were idle. One run each on one machine, each row on top of the previous one:
+
+| | cores | `update_ack` p50 / p99 | `update_delivery` p99 | kept |
+|---|---|---|---|---|
+| before | 14.2 | 15.6 / 68 | 197 | |
+| bots poll, so that a send does not wake them | 13.7 | 12.3 / 63 | 172 | yes |
+| each loop bound to its own CPU | 12.1 | 6.7 / 22 | 88 | yes |
+| time slices of 0.1 ms (log), 0.4 (loop) and 0.5 (others) | 11.2 | 6.4 / 17 | 82 | yes |
+| a delivery delay of 62 ms | 12.0 | 6.7 / 17 | 94 | yes, for 10% fewer frames; noise hid any CPU gain |
+| nodes poll every 0.5 ms | 11.8 | 8.7 / 20 | 96 | no |
+
+The second row is no gain of the product: it removes a cost that only loopback clients cause.
+
+## Allocator and link-time optimization
+
+`operator new` was the top symbol outside the kernel, and we guessed that jemalloc's thread cache would
+return hotter blocks. Cores at 24,000 players, three alternating runs:
+
+| | plain | link-time optimization and static protobuf |
+|---|---|---|
+| mimalloc | 8.90, 8.45, 8.93 | 8.73, 8.44, 8.31 |
+| jemalloc | 8.91, 8.48, 8.83 | 8.44, 8.64, 8.47 |
+
+jemalloc saved 8% of memory and no CPU (committed and reverted as "Allocate a node's memory with
+jemalloc"). Link-time optimization gains about 3%, within the range of the runs, and is not enabled.
+Prefetching a batch of connections, and sending broadcasts after deliveries, were not measured by themselves.
+
+## Against the baseline
+
+With [view-cost.md](view-cost.md), [write-path.md](write-path.md), [tls-records.md](tls-records.md) and
+[client-transport.md](client-transport.md), at 18,000 players, three alternating runs:
+
+| | cores | `update_ack` p99 | `correction` p99 |
+|---|---|---|---|
+| `baseline` | 14.6, 14.3, 14.7 | 35, 43, 39 | 311, 311, 311 |
+| 5512671 | 6.6, 6.9, 7.0 | 12, 12, 12 | 639, 639, 623 |
+
+Each commit ran its own bots. Both offered 33,000 updates/s, but the newer run had 12% fewer deliveries.
+
+## What remains
+
+With 42,000 players, and scaled linearly to 60,000:
+
+| work | cores | unit cost | at full size |
+|---|---|---|---|
+| `send` | 4.0 | at most 14 µs per client frame; 8 to 11 in a microbenchmark | 5.6 |
+| `recv`, epoll and cryptography | 1.1 | | 1.5 |
+| assembling frames | 1.3 | 4.6 µs per frame | 1.9 |
+| applying entries | 1.1 | 4.6 µs per update and replica | 1.5 |
+| scene queries and matching | 0.7 | | 1.0 |
+| handling peer messages and client frames | 1.3 | | 1.9 |
+| log, checkpoints, reads and compaction | 1.7 | | 2.4 |
+| the rest | 2.8 | | 4.0 |
+
+That is 20 cores, and the waits hold up to about 13 of 16. No row can supply the third that is missing.

@@ -158,3 +158,6 @@ was 1 to 7 ms before the launch's stamp, because a player's time is the log time
 We first made the test wait for the viewer's time and narrowed the guarantee. The review refused that: a
 landing now waits until the viewer's shard has reached the time of its barrier. The test has no wait, and
 asserts that the landing itself holds the ship.
+
+Also reviewed: the meter times a replay during a warp by the viewer's stated time (109513a). That is sound,
+because the subspace that it used before is the one after the warp.
