@@ -59,8 +59,8 @@ Open, from the third (c58c0f9):
 - **Seeds 6919 and 8049.** A client is paused while every node that it knows is removed. No protocol can
   help it; a deployment needs a stable name, which the simulator does not model. We did not change the test.
 - **Seed 1687.** Each time a link to one gateway comes up, over 50 KB is queued, the 48 KiB bound resets
-  the link, and it starts again. We have not identified the producer. Its back-pressure presumably has a
-  fixed threshold above that bound.
+  the link, and it starts again. We have not identified the producer. Feeds and mailboxes pause only at
+  2 and 4 MiB, which assumes the default bound.
 
 ## Unexplained
 
