@@ -1,5 +1,6 @@
 #include "bench/bot.h"
 
+#include <cmath>
 #include <numeric>
 
 #include "bench/chat_actions.h"
@@ -12,6 +13,7 @@ namespace {
 constexpr Duration kOfflineDuration = 1s;
 constexpr Duration kLogoutPollInterval = 50ms;
 constexpr Milliseconds kMinSyncJump = 1min;
+constexpr double kFirstRampIntervalFraction = 0.3;
 
 bool has_stall_step(const Cohort& cohort) {
   return std::ranges::count(cohort.steps, StepKind::kStall, &Step::kind) > 0;
@@ -33,8 +35,13 @@ Bot::Bot(BotEnvironment& environment, const BotPlan& plan, Meter& meter, Network
 void Bot::schedule_ramp_login(MonotonicTime ramp_start_time) {
   if (session_.get_cohort().login_at_s) return;
   const Scenario& scenario = session_.get_plan().scenario;
-  const double rate = scenario.ramp_logins_per_node_second * scenario.node_count;
-  schedule_login(ramp_start_time + to_duration(session_.get_bot().index / rate));
+  const double final_rate = scenario.ramp_logins_per_node_second * scenario.node_count;
+  // The interval between logins grows linearly, as the players already online take up the cluster.
+  const double index = session_.get_bot().index;
+  const double progress = index / static_cast<double>(session_.get_plan().bots.size());
+  const double mean_interval_s =
+      std::lerp(kFirstRampIntervalFraction, 1, progress / 2) / final_rate;
+  schedule_login(ramp_start_time + to_duration(index * mean_interval_s));
 }
 
 void Bot::schedule_login(MonotonicTime time) {

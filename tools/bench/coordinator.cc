@@ -66,6 +66,12 @@ std::string describe_cpus(const std::vector<int>& cpus) {
   return cpus.empty() ? "" : fmt::format(" on {} CPUs", cpus.size());
 }
 
+std::vector<int> list_all_cpus(const RunOptions& options) {
+  std::vector<int> cpus = options.server_cpus;
+  cpus.insert(cpus.end(), options.bot_cpus.begin(), options.bot_cpus.end());
+  return cpus;
+}
+
 // The files of an earlier run would be taken for part of this one.
 Status create_empty_directory(std::string_view option_name, const fs::path& directory) {
   std::error_code error;
@@ -86,7 +92,9 @@ class Coordinator {
 
   StatusOr<Report> run_scenario() {
     SUBSPACE_ASSIGN_OR_RETURN(const ClusterAccess access, open_cluster());
+    replace_node_cpus(options_.server_cpus, list_all_cpus(options_));
     SUBSPACE_ASSIGN_OR_RETURN(const ImportedIds ids, populate_cluster(access));
+    replace_node_cpus(list_all_cpus(options_), options_.server_cpus);
     const WorkerInput input{plan_, ids, access, shared_, options_.record_directory};
     sampler_.emplace(cluster_.get(), workers_, shared_);
     fmt::print("Starting {} bots in {} workers{}\n", plan_.bots.size(), shared_.get_worker_count(),
@@ -96,9 +104,12 @@ class Coordinator {
     SUBSPACE_RETURN_IF_ERROR(wait_for_ramp());
     SUBSPACE_RETURN_IF_ERROR(measure_scenario(ids));
     if (!options_.skips_check) {
-      fmt::print("Reading everything back and checking the record\n");
+      fmt::print("Reading everything back\n");
+      replace_node_cpus(options_.server_cpus, list_all_cpus(options_));
       SUBSPACE_RETURN_IF_ERROR(read_back_universe(options_.record_directory, access));
       cluster_.reset();
+      fmt::print("Checking the record, {} MiB\n",
+                 measure_disk_bytes(options_.record_directory) >> 20);
       SUBSPACE_ASSIGN_OR_RETURN(
           result_.check, check_recording(options_.record_directory, options_.addresses.empty(),
                                          list_touring_players(plan_)));
@@ -117,6 +128,14 @@ class Coordinator {
     const AdminClient admin = cluster_->get_nodes().get_directory().make_admin_client(NodeId(1));
     fmt::print("Dashboard: {}/#token={}\n", admin.url, admin.token);
     return cluster_->get_access();
+  }
+
+  // The import and the read-back are not measured, so background threads may use the bots' CPUs
+  // then.
+  void replace_node_cpus(const std::vector<int>& old_cpus, const std::vector<int>& new_cpus) {
+    if (!cluster_ || options_.server_cpus.empty()) return;
+    for (const pid_t pid : cluster_->get_footprint().pids)
+      replace_affinity(pid, old_cpus, new_cpus);
   }
 
   StatusOr<ImportedIds> populate_cluster(const ClusterAccess& access) {
@@ -155,7 +174,7 @@ class Coordinator {
       client.get_client().close();
       return recording.flush();
     };
-    Status status = workers_.start_workers(process_count, {}, run_operator);
+    Status status = workers_.start_workers(process_count, options_.bot_cpus, run_operator);
     while (status.ok() && !workers_.get_pids().empty()) {
       status = wait_until(get_time() + 20ms);
       if (cluster_) SUBSPACE_RETURN_IF_ERROR(cluster_->check_processes());

@@ -4,6 +4,7 @@
 #include <sys/resource.h>
 
 #include <algorithm>
+#include <filesystem>
 
 #include <fmt/core.h>
 
@@ -36,6 +37,13 @@ void divide_cpus(const std::vector<int>& cpus, size_t worker_count, RunOptions& 
   }
   if (options.bot_cpus.empty()) options.bot_cpus = subtract_cpus(cpus, options.server_cpus);
   if (options.server_cpus.empty()) options.server_cpus = subtract_cpus(cpus, options.bot_cpus);
+}
+
+cpu_set_t make_cpu_set(const std::vector<int>& cpus) {
+  cpu_set_t cpu_set;
+  CPU_ZERO(&cpu_set);
+  for (const int cpu : cpus) CPU_SET(cpu, &cpu_set);
+  return cpu_set;
 }
 
 }  // namespace
@@ -72,6 +80,22 @@ Status complete_cpu_layout(const MachineLimits& machine, size_t bot_count, RunOp
   return absl::InvalidArgumentError(fmt::format(
       "--workers {} is below the {} that {} bots need with a descriptor limit of {}",
       *options.worker_count, min_worker_count, bot_count, machine.max_descriptor_count));
+}
+
+void replace_affinity(pid_t pid, const std::vector<int>& old_cpus,
+                      const std::vector<int>& new_cpus) {
+  const cpu_set_t old_set = make_cpu_set(old_cpus);
+  const cpu_set_t new_set = make_cpu_set(new_cpus);
+  std::error_code ignored_error;
+  for (const auto& task :
+       std::filesystem::directory_iterator(fmt::format("/proc/{}/task", pid), ignored_error)) {
+    const pid_t thread_id = std::stoi(task.path().filename());
+    cpu_set_t current_set;
+    if (::sched_getaffinity(thread_id, sizeof(current_set), &current_set) == 0 &&
+        CPU_EQUAL(&current_set, &old_set)) {
+      ::sched_setaffinity(thread_id, sizeof(new_set), &new_set);
+    }
+  }
 }
 
 }  // namespace subspace::bench

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <vector>
 
 #include "bench/run_options.h"
@@ -19,5 +21,10 @@ struct MachineLimits {
 // Fills in whichever of worker_count, bot_cpus and server_cpus the command line left out. Fails if
 // a worker would exceed the descriptor limit.
 Status complete_cpu_layout(const MachineLimits& machine, size_t bot_count, RunOptions& options);
+
+// Applies to the threads of `pid` whose affinity is exactly `old_cpus`, so a pinned loop stays
+// pinned.
+void replace_affinity(pid_t pid, const std::vector<int>& old_cpus,
+                      const std::vector<int>& new_cpus);
 
 }  // namespace subspace::bench

@@ -16,6 +16,10 @@ constexpr Duration kStartPollInterval = 10ms;
 constexpr Duration kMinIterationInterval = 500us;
 constexpr Duration kViewSampleInterval = 1s;
 constexpr Duration kDrainTimeout = 10s;
+// A worker runs blocks of consecutive bots. The members of a crew receive the same versions, which
+// then compress to one copy in the worker's record.
+constexpr size_t kMaxBlockSize = 64;
+constexpr size_t kMinBlocksPerWorker = 32;
 
 // One pair of addresses has only about 28,000 ports, so each worker uses its own source address.
 std::string select_source_host(const ClusterAccess& access, size_t worker_index) {
@@ -67,9 +71,11 @@ class Worker {
     SUBSPACE_ASSIGN_OR_RETURN(auto tls, input_.access.make_tls_context());
     network_ = make_tcp_network(
         loop_, {.tls = std::move(tls), .source_host = select_source_host(input_.access, index_)});
-    const size_t stride = input_.shared.get_worker_count();
-    for (size_t bot_index = index_; bot_index < plan.bots.size(); bot_index += stride) {
-      const BotPlan& bot = plan.bots[bot_index];
+    const size_t worker_count = input_.shared.get_worker_count();
+    const size_t block_size = std::clamp<size_t>(
+        plan.bots.size() / (worker_count * kMinBlocksPerWorker), 1, kMaxBlockSize);
+    for (const BotPlan& bot : plan.bots) {
+      if (bot.index / block_size % worker_count != index_) continue;
       bots_.emplace_back(environment_, bot, meters_[bot.cohort_index], *network_,
                          recording_.add_observer());
     }
