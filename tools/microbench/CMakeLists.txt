@@ -14,5 +14,3 @@ target_link_libraries(history_benchmark PRIVATE subspace_test_support mimalloc)
 target_link_libraries(shard_benchmark PRIVATE subspace_test_support mimalloc)
 target_sources(view_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests/unit/view/feed_cluster.cc)
 target_link_libraries(view_benchmark PRIVATE subspace_scene subspace_test_support mimalloc)
-target_link_libraries(net_send_benchmark PRIVATE
-  enet gnutls mimalloc ngtcp2 ngtcp2_crypto_gnutls uring)
