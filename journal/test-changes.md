@@ -161,3 +161,16 @@ asserts that the landing itself holds the ship.
 
 Also reviewed: the meter times a replay during a warp by the viewer's stated time (109513a). That is sound,
 because the subspace that it used before is the one after the warp.
+
+## A DNS name for simulated clients
+
+Two seeds paused a client while every node that it knew was removed. No protocol can help such a client,
+and the manual tells deployments to use a DNS name, so the test asked for the impossible. In seeds with
+membership changes, each client now has that name: half of them beside the nodes' addresses as before, and
+half alone. It resolves to a random node that has not been shut down for good, healthy or not. The
+timeouts are unchanged.
+
+The name could hide a cluster that does not tell its clients of new nodes. So every client must now also
+hold exactly the current list of nodes after healing. Before, a wrong list failed only if it stranded a client.
+
+`cut_link_permanently` requires readiness at 2 s again.

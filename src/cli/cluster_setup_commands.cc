@@ -15,6 +15,7 @@ namespace {
 struct ConfigureArguments {
   std::string directory = kDefaultClusterDirectory;
   std::vector<std::string> hosts;
+  std::string dns_name;
   uint64_t nodes_per_host = 1;
   uint64_t first_port = 7400;
   std::string data_root = "/var/lib/subspace";
@@ -32,6 +33,11 @@ struct InitArguments {
 // `manifest` has the nodes that exist already.
 StatusOr<std::vector<NodePlan>> plan_nodes(const ConfigureArguments& arguments,
                                            const internal::ClusterManifest& manifest) {
+  const std::string& dns_name = arguments.dns_name;
+  if (!dns_name.empty() && !is_ip_address(dns_name) && !is_host_name(dns_name)) {
+    return absl::InvalidArgumentError(
+        fmt::format("--dns-name \"{}\" is not a host name or an IP address", dns_name));
+  }
   std::set<std::string> addresses;
   for (const auto& node : manifest.nodes()) addresses.insert(node.client_address());
   std::vector<NodePlan> plans;
@@ -80,6 +86,7 @@ Status configure_cluster(const ConfigureArguments& arguments) {
   const internal::ClusterManifest& manifest = directory.get_manifest();
   const int old_node_count = manifest.nodes_size();
   SUBSPACE_ASSIGN_OR_RETURN(const std::vector<NodePlan> plans, plan_nodes(arguments, manifest));
+  if (!arguments.dns_name.empty()) directory.set_dns_name(arguments.dns_name);
   SUBSPACE_RETURN_IF_ERROR(directory.add_nodes(plans));
   if (arguments.prints_json) {
     fmt::print("{}", encode_json(manifest));
@@ -120,6 +127,9 @@ void add_cluster_configure_command(CommandLine& cluster) {
   command.add_option("--nodes-per-host", arguments.nodes_per_host, {1, 256}, "About one per core");
   command.add_option("--first-port", arguments.first_port, {1, 64'000},
                      "Each node of a host takes four ports from here");
+  command.add_option(
+      "--dns-name", arguments.dns_name,
+      "The name that clients connect to, for the certificates of these and later nodes");
   command.add_option("--data-root", arguments.data_root, "The parent of the data directories");
   command.add_flag("--gateway-only", arguments.is_gateway_only, "These nodes hold no replicas");
   arguments.placement.add_options(command);

@@ -27,6 +27,11 @@ size_t PeerLink::get_queued_bytes() const {
   return frame_.get_message_bytes() + connection_->get_queued_bytes();
 }
 
+size_t PeerLink::get_bounded_bytes() const {
+  const size_t queued_bytes = get_queued_bytes();
+  return queued_bytes - std::min(queued_bytes, largest_message_bytes_);
+}
+
 void PeerLink::tick() {
   const bool has_hello = peer_.node != NodeId();
   time_since_send_ += kPeerTickPeriod;
@@ -97,11 +102,11 @@ Status PeerLink::receive_messages(std::string_view bytes) {
 
 void PeerLink::on_message_appended(Service service) {
   ++context_.counters.messages_sent;
-  if (get_queued_bytes() > context_.options.max_queued_bytes + largest_message_bytes_) {
+  if (get_bounded_bytes() > context_.options.max_queued_bytes) {
     SUBSPACE_COUNT_PATH("peer_queue_overflowed");
-    send_status_ = absl::ResourceExhaustedError(
-        fmt::format("send queue of {} bytes exceeds max_queued_bytes {}", get_queued_bytes(),
-                    context_.options.max_queued_bytes));
+    send_status_ = absl::ResourceExhaustedError(fmt::format(
+        "send queue of {} bytes exceeds max_queued_bytes {} at a message for service {}",
+        get_queued_bytes(), context_.options.max_queued_bytes, static_cast<int>(service)));
   } else if (frame_.get_message_bytes() >= kPeerFrameFlushBytes) {
     send_frame();
   } else if (service == Service::kFeedServer || service == Service::kFeedClient) {

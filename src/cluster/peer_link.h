@@ -18,6 +18,10 @@ namespace subspace {
 inline constexpr Duration kPeerTickPeriod = 50ms;
 
 struct PeerLinkOptions {
+  size_t get_congestion_bytes() const {
+    return std::min(kMaxCongestionBytes, max_queued_bytes / 8);
+  }
+
   Duration keepalive_interval = 150ms;
   Duration silence_timeout = 600ms;
   // From the start of the connection to the peer's hello. A connect into a partition is retried
@@ -80,6 +84,8 @@ class PeerLink final : private ConnectionHandler {
   // All zero until the hello has arrived.
   const PeerIdentity& get_peer() const { return peer_; }
   size_t get_queued_bytes() const;
+  // The part that counts toward PeerLinkOptions::max_queued_bytes.
+  size_t get_bounded_bytes() const;
 
   // `Message` is a protobuf message or its encoding.
   template <typename Message>

@@ -69,6 +69,7 @@ class PeerMesh final : public PeerNetwork, private PeerLink::Owner, private Peer
   void send_bytes(NodeId peer, Service service, std::string_view message) override;
   bool is_link_up(NodeId peer) const override;
   size_t get_queued_bytes(NodeId peer) const override;
+  size_t get_congestion_bytes() const override { return options_.link.get_congestion_bytes(); }
 
  private:
   void on_link_hello(PeerLink& link) override;

@@ -27,6 +27,7 @@ enum class Service : uint8_t {
 inline constexpr size_t kServiceCount = 10;
 
 inline constexpr size_t kMaxPeerMessageBytes = size_t{16} << 20;
+inline constexpr size_t kMaxCongestionBytes = size_t{2} << 20;
 
 // Callbacks run on the event loop, never from within a PeerNetwork method.
 class PeerHandler {
@@ -57,8 +58,17 @@ class PeerNetwork {
   virtual void send_bytes(NodeId peer, Service service, std::string_view message) = 0;
 
   virtual bool is_link_up(NodeId peer) const = 0;
-  // Bulk senders pace themselves by this; a link whose queue exceeds its bound is reset.
+  // A link whose queue exceeds its bound is reset.
   virtual size_t get_queued_bytes(NodeId peer) const = 0;
+  // A small part of that bound.
+  virtual size_t get_congestion_bytes() const { return kMaxCongestionBytes; }
+
+  // A sender of bulk data checks this before each message, and waits while it is true. Otherwise
+  // its burst could reset the link, and again after every reconnection. `unsent_bytes` is what the
+  // sender has batched for `peer`.
+  bool is_congested(NodeId peer, size_t unsent_bytes = 0) const {
+    return get_queued_bytes(peer) + unsent_bytes >= get_congestion_bytes();
+  }
 };
 
 }  // namespace subspace

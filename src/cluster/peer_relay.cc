@@ -1,5 +1,7 @@
 #include "cluster/peer_relay.h"
 
+#include <deque>
+
 #include "common/bytes.h"
 #include "common/check.h"
 #include "common/path_counter.h"
@@ -10,7 +12,16 @@ namespace {
 // A long frame travels in pieces, so that its receiver sees progress before the silence timeout.
 constexpr size_t kMaxSegmentBytes = size_t{16} << 10;
 
-enum class SegmentKind : uint8_t { kOpen = 0, kFramePart = 1, kFrameEnd = 2, kClose = 3 };
+// The receiving end reports its byte count each time that it has grown by this much.
+constexpr size_t kAcknowledgementBytes = size_t{2} << 10;
+
+enum class SegmentKind : uint8_t {
+  kOpen = 0,
+  kFramePart = 1,
+  kFrameEnd = 2,
+  kClose = 3,
+  kAcknowledgement = 4,
+};
 
 }  // namespace
 
@@ -28,7 +39,8 @@ struct PeerRelay::Segment {
 };
 
 // No segment is delivered after a lost one: an end whose link to the relay goes down closes its
-// tunnels, and a relay that drops a segment for any other reason sends kClose in its place.
+// tunnels, and a relay that drops a segment for any other reason sends kClose in its place. The
+// sending end keeps what exceeds its window, so a slow second hop does not fill the relay's queue.
 class PeerRelay::Tunnel final : public Connection {
  public:
   Tunnel(PeerRelay& host, NodeId relay, NodeId peer, uint64_t id)
@@ -50,17 +62,11 @@ class PeerRelay::Tunnel final : public Connection {
   void set_reading_paused(bool is_paused) override { SUBSPACE_CHECK(!is_paused); }
 
   void send(std::string_view frame) override {
-    for (; frame.size() > kMaxSegmentBytes; frame.remove_prefix(kMaxSegmentBytes)) {
-      send_segment(SegmentKind::kFramePart, frame.substr(0, kMaxSegmentBytes));
-    }
-    send_segment(SegmentKind::kFrameEnd, frame);
+    unsent_bytes_ += unsent_frames_.emplace_back(frame).size();
+    fill_window();
   }
 
-  size_t get_queued_bytes() const override {
-    const PeerLink* link = host_.owner_.find_direct_link(relay_);
-    return link == nullptr ? 0 : link->get_queued_bytes();
-  }
-
+  size_t get_queued_bytes() const override { return unsent_bytes_; }
   uint64_t get_received_bytes() const override { return received_bytes_; }
 
   void send_segment(SegmentKind kind, std::string_view payload = {}) {
@@ -71,7 +77,12 @@ class PeerRelay::Tunnel final : public Connection {
   // The handler runs in a later task, because the carrying link is still delivering its frame.
   void receive_segment(const Segment& segment) {
     if (segment.kind == SegmentKind::kClose) return fail_tunnel("was closed");
+    if (segment.kind == SegmentKind::kAcknowledgement) {
+      acknowledged_bytes_ = ByteReader(segment.payload).read_big_endian<uint64_t>();
+      return fill_window();
+    }
     received_bytes_ += segment.payload.size();
+    if (received_bytes_ >= reported_bytes_ + kAcknowledgementBytes) send_acknowledgement();
     partial_frame_.append(segment.payload);
     if (partial_frame_.size() > kMaxPeerFrameBytes)
       return fail_tunnel("carried an oversized frame");
@@ -88,6 +99,31 @@ class PeerRelay::Tunnel final : public Connection {
   }
 
  private:
+  void fill_window() {
+    const uint64_t window_end =
+        acknowledged_bytes_ + kAcknowledgementBytes + host_.context_.options.get_congestion_bytes();
+    while (!unsent_frames_.empty() && sent_bytes_ < window_end) {
+      const std::string_view frame = unsent_frames_.front();
+      const std::string_view part =
+          frame.substr(frame_offset_, std::min(kMaxSegmentBytes, window_end - sent_bytes_));
+      frame_offset_ += part.size();
+      sent_bytes_ += part.size();
+      unsent_bytes_ -= part.size();
+      const bool is_last_part = frame_offset_ == frame.size();
+      send_segment(is_last_part ? SegmentKind::kFrameEnd : SegmentKind::kFramePart, part);
+      if (!is_last_part) continue;
+      unsent_frames_.pop_front();
+      frame_offset_ = 0;
+    }
+  }
+
+  void send_acknowledgement() {
+    reported_bytes_ = received_bytes_;
+    std::string payload;
+    append_big_endian(payload, reported_bytes_);
+    send_segment(SegmentKind::kAcknowledgement, payload);
+  }
+
   PeerRelay& host_;
   const NodeId relay_;
   const NodeId peer_;
@@ -96,6 +132,13 @@ class PeerRelay::Tunnel final : public Connection {
   ConnectionHandler* handler_ = nullptr;
   std::string partial_frame_;
   uint64_t received_bytes_ = 0;
+  uint64_t reported_bytes_ = 0;
+  // The PeerLink bounds these. `frame_offset_` bytes of the first have been sent.
+  std::deque<std::string> unsent_frames_;
+  size_t frame_offset_ = 0;
+  size_t unsent_bytes_ = 0;
+  uint64_t sent_bytes_ = 0;
+  uint64_t acknowledged_bytes_ = 0;
   TaskScope scope_;
 };
 
@@ -111,7 +154,7 @@ bool PeerRelay::on_message(NodeId sender, std::string_view bytes) {
                         NodeId(reader.read_big_endian<uint32_t>()),
                         NodeId(reader.read_big_endian<uint32_t>()),
                         reader.read_big_endian<uint64_t>(), reader.get_remainder()};
-  if (reader.has_failed() || segment.kind > SegmentKind::kClose) return false;
+  if (reader.has_failed() || segment.kind > SegmentKind::kAcknowledgement) return false;
   if (segment.destination == context_.identity.node) {
     receive_segment(sender, segment);
   } else {
@@ -131,7 +174,7 @@ void PeerRelay::on_link_down(NodeId peer) {
 // Tunnels get half of a link's queue, so that they never cause the relay to lose the link.
 void PeerRelay::forward_segment(const Segment& segment) {
   if (const PeerLink* link = owner_.find_direct_link(segment.destination)) {
-    if (link->get_queued_bytes() < context_.options.max_queued_bytes / 2) {
+    if (link->get_bounded_bytes() < context_.options.max_queued_bytes / 2) {
       return send_segment(segment.destination, segment);
     }
     SUBSPACE_COUNT_PATH("relay_queue_overflowed");

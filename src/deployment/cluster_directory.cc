@@ -170,10 +170,11 @@ Status ClusterDirectory::write_node_files(const NodePlan& plan,
                                           const internal::NodeManifest& node) const {
   SUBSPACE_ASSIGN_OR_RETURN(const std::string ca_key, read_text_file(directory_ / kCaKeyFile));
   SUBSPACE_ASSIGN_OR_RETURN(const std::string secret, read_text_file(directory_ / kTokenKeyFile));
-  SUBSPACE_ASSIGN_OR_RETURN(
-      const CertifiedKey identity,
-      issue_certificate({ca_certificate_pem_, ca_key}, fmt::format("subspace node {}", node.id()),
-                        std::span(&plan.host, 1)));
+  std::vector<std::string> hosts{plan.host};
+  if (!manifest_.dns_name().empty()) hosts.push_back(manifest_.dns_name());
+  SUBSPACE_ASSIGN_OR_RETURN(const CertifiedKey identity,
+                            issue_certificate({ca_certificate_pem_, ca_key},
+                                              fmt::format("subspace node {}", node.id()), hosts));
   const std::filesystem::path directory = get_node_directory(NodeId(node.id()));
   SUBSPACE_RETURN_IF_ERROR(write_text_file(directory / kCaCertificateFile, ca_certificate_pem_));
   SUBSPACE_RETURN_IF_ERROR(write_text_file(directory / "node.crt", identity.certificate_pem));

@@ -39,6 +39,8 @@ class ClusterDirectory {
   // `path` is the directory or its manifest.
   static StatusOr<ClusterDirectory> open(const std::filesystem::path& path);
 
+  // The certificates of all nodes added from now on are valid for `name` too.
+  void set_dns_name(const std::string& name) { manifest_.set_dns_name(name); }
   // Writes the files of one node per plan, with the next ids, and then the manifest.
   Status add_nodes(const std::vector<NodePlan>& plans);
   Status record_pid(NodeId node, int pid);

@@ -2,6 +2,9 @@
 
 #include <sys/epoll.h>
 
+#include <algorithm>
+#include <random>
+
 namespace subspace {
 
 Connector::Connector(EpollLoop& loop, Address address, std::string source_host, DoneHandler on_done)
@@ -27,6 +30,11 @@ Connector::~Connector() { take_socket(); }
 void Connector::on_resolved(StatusOr<std::vector<SocketAddress>> candidates) {
   if (!candidates.ok()) return finish(candidates.status());
   candidates_ = *std::move(candidates);
+  // In the resolver's fixed order, one silent host would use up the timeout of every attempt.
+  const auto family_end = std::ranges::find_if(candidates_, [this](const SocketAddress& candidate) {
+    return candidate.storage.ss_family != candidates_.front().storage.ss_family;
+  });
+  std::shuffle(candidates_.begin(), family_end, std::minstd_rand(loop_.generate_random()));
   connect_to_next_candidate(absl::UnavailableError("the host has no address"));
 }
 

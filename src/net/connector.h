@@ -10,7 +10,8 @@
 
 namespace subspace {
 
-// Resolves an address off the loop, and connects to each result in turn until one accepts.
+// Resolves an address off the loop, and connects to each result in turn until one accepts. The
+// results of the preferred address family are tried in random order.
 class Connector final : private DescriptorHandler {
  public:
   using DoneHandler = Callback<void(StatusOr<UniqueDescriptor>)>;

@@ -6,7 +6,6 @@ namespace {
 // Just over one replication round, so that a message carries the writes of two.
 constexpr Duration kBatchDelay = 10ms;
 constexpr size_t kMaxUpdateBytes = size_t{64} << 10;
-constexpr size_t kCongestionBytes = size_t{2} << 20;
 
 }  // namespace
 
@@ -17,6 +16,7 @@ FeedOutput::FeedOutput(FeedServerContext& context, NodeId gateway, uint64_t feed
       feed_id_(feed_id),
       on_flush_due_(std::move(on_flush_due)),
       batch_timer_(context.loop, [this] { on_flush_due_(); }),
+      paced_tasks_(context.loop, [this] { return is_congested(); }),
       scope_(context.loop) {}
 
 internal::FeedUpdate& FeedOutput::get_update() {
@@ -47,7 +47,8 @@ void FeedOutput::request_batched_flush() {
 }
 
 bool FeedOutput::is_congested() const {
-  return context_.network.get_queued_bytes(gateway_) > kCongestionBytes;
+  return context_.network.is_congested(gateway_,
+                                       is_empty() ? 0 : message_.updates(0).runs().size());
 }
 
 void FeedOutput::send() {

@@ -2,6 +2,7 @@
 
 #include <span>
 
+#include "cluster/paced_send_queue.h"
 #include "feed/run_format.h"
 #include "scene/server_context.h"
 
@@ -26,6 +27,7 @@ class FeedOutput {
   bool is_empty() const { return message_.updates().empty(); }
   // While true, bulk work should wait.
   bool is_congested() const;
+  void run_when_uncongested(Task task) { paced_tasks_.run_when_uncongested(std::move(task)); }
   void send();
 
  private:
@@ -36,6 +38,7 @@ class FeedOutput {
   internal::FeedClientMessage message_;
   bool is_flush_posted_ = false;
   Timer batch_timer_;
+  PacedSendQueue paced_tasks_;
   TaskScope scope_;
 };
 

@@ -87,7 +87,14 @@ void MemberTable::send_versions(std::span<const MemberRead> reads, Callback<void
     }
     on_done(ranges.status());
   };
-  context_.history.read_versions(std::move(queries), scope_.guard(std::move(on_read)));
+  auto pace_result =
+      [this, on_read = std::move(on_read)](StatusOr<std::vector<VersionRange>> ranges) mutable {
+        output_.run_when_uncongested(
+            [on_read = std::move(on_read), ranges = std::move(ranges)]() mutable {
+              on_read(std::move(ranges));
+            });
+      };
+  context_.history.read_versions(std::move(queries), scope_.guard(std::move(pace_result)));
 }
 
 void MemberTable::prefetch_vessels(std::span<const VesselId> vessels) const {

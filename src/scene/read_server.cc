@@ -13,6 +13,7 @@ using internal::ReadRequest;
 constexpr size_t kMaxPendingReads = 16384;
 constexpr size_t kMaxQueuedDefinitions = kMaxPendingReads / 2;
 constexpr size_t kMaxAnswerBytes = size_t{2} << 20;
+constexpr size_t kMaxQueuedAnswerBytes = size_t{64} << 20;
 constexpr Duration kReadTimeout = 5s;
 constexpr Duration kResumeDelay = 5ms;
 // Definitions leave the read queue and the links to everything else.
@@ -21,6 +22,10 @@ constexpr size_t kIdleLinkBytes = size_t{256} << 10;
 
 VersionQuery make_state_query(uint64_t vessel_id, int64_t time) {
   return {.vessel = VesselId(vessel_id), .interval = {UniverseTime(time), UniverseTime(time)}};
+}
+
+size_t get_payload_bytes(const internal::ReadResponse& response) {
+  return response.versions().size() + response.definition().size();
 }
 
 }  // namespace
@@ -185,20 +190,30 @@ size_t ReadServer::add_versions(Read& read, const std::vector<VersionPtr>& versi
 }
 
 void ReadServer::finish_read(ReadPtr read, const Status& status) {
-  --pending_read_count_;
-  // A restarted gateway reuses read ids.
-  if (read->link_generation != link_generations_[read->gateway]) return;
   if (absl::IsDataLoss(status)) {
     for (const uint32_t shard : read->request.shards())
       on_data_loss_(read->gateway, ShardId(shard));
   }
   internal::ReadResponse& response = *read->answer.mutable_read();
-  if (!status.ok()) {
+  if (!status.ok() || queued_answer_bytes_[read->gateway] > kMaxQueuedAnswerBytes) {
     response.Clear();
-    response.set_failure(status.ToString());
+    response.set_failure(status.ok() ? "too many answers are queued" : status.ToString());
   }
   response.set_read_id(read->request.read_id());
-  context_.network.send(read->gateway, Service::kFeedClient, read->answer);
+  const NodeId gateway = read->gateway;
+  queued_answer_bytes_[gateway] += get_payload_bytes(response);
+  auto is_congested = [this, gateway] { return context_.network.is_congested(gateway); };
+  PacedSendQueue& queue =
+      answer_queues_.try_emplace(gateway, context_.loop, is_congested).first->second;
+  queue.run_when_uncongested([this, read = std::move(read)] { send_answer(*read); });
+}
+
+void ReadServer::send_answer(const Read& read) {
+  --pending_read_count_;
+  queued_answer_bytes_[read.gateway] -= get_payload_bytes(read.answer.read());
+  // A restarted gateway reuses read ids.
+  if (read.link_generation != link_generations_[read.gateway]) return;
+  context_.network.send(read.gateway, Service::kFeedClient, read.answer);
 }
 
 }  // namespace subspace

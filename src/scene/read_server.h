@@ -1,9 +1,11 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <memory>
 #include <vector>
 
+#include "cluster/paced_send_queue.h"
 #include "scene/server_context.h"
 
 namespace subspace {
@@ -44,10 +46,14 @@ class ReadServer {
   // Returns how many of `versions` fit into the answer.
   size_t add_versions(Read& read, const std::vector<VersionPtr>& versions);
   void finish_read(ReadPtr read, const Status& status = Status());
+  void send_answer(const Read& read);
 
   FeedServerContext& context_;
   DataLossCallback on_data_loss_;
   HashMap<NodeId, uint64_t> link_generations_;
+  // By gateway. A read stays pending while its answer waits here.
+  std::map<NodeId, PacedSendQueue> answer_queues_;
+  HashMap<NodeId, size_t> queued_answer_bytes_;
   size_t pending_read_count_ = 0;
   std::vector<ReadPtr> reads_awaiting_intents_;
   // Each with the hash of its definition.

@@ -132,9 +132,10 @@ void SubscriptionTable::run_slice() {
   const int64_t max_count =
       std::clamp((context_.loop.get_time() - slice_requested_at_) / kWaitPerScene,
                  kMinScenesPerSlice, kMaxScenesPerSlice);
-  for (int64_t count = 0; count < max_count && !fetches_.empty(); count += kMinScenesPerSlice)
+  for (int64_t count = 0; count < max_count && !fetches_.empty() && !output_.is_congested();
+       count += kMinScenesPerSlice)
     start_fetches();
-  for (int64_t count = 0; count < max_count; ++count) {
+  for (int64_t count = 0; count < max_count && !output_.is_congested(); ++count) {
     std::deque<uint64_t>& loads = urgent_loads_.empty() ? background_loads_ : urgent_loads_;
     if (loads.empty()) break;
     const uint64_t id = loads.front();

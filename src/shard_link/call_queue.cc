@@ -39,9 +39,10 @@ std::optional<CallId> ShardCallQueue::find_expired_call(MonotonicTime now) const
   return CallId(first_number_);
 }
 
-void ShardCallQueue::write_unsent_calls(link::FrameWriter& writer) {
+void ShardCallQueue::write_unsent_calls(link::FrameWriter& writer, size_t min_window_bytes) {
   last_sent_number_ = std::max(last_sent_number_, first_number_ - 1);
   while (has_unsent_calls() && sent_bytes_ < kWindowBytes) {
+    if (sent_bytes_ > min_window_bytes && writer.is_congested()) return;
     const ShardCall* call = find_call(CallId(++last_sent_number_));
     if (call == nullptr) continue;
     write_call(last_sent_number_, *call, writer);

@@ -41,7 +41,8 @@ class ShardCallQueue {
   bool has_unsent_calls() const {
     return !calls_.empty() && last_sent_number_ + 1 < get_next_number();
   }
-  void write_unsent_calls(link::FrameWriter& writer);
+  // On a congested link the window is `min_window_bytes`, so bulk data cannot starve the calls.
+  void write_unsent_calls(link::FrameWriter& writer, size_t min_window_bytes);
   // Does nothing unless the call has been sent on the current attachment.
   void rewrite_call(CallId id, link::FrameWriter& writer) const;
   void mark_all_unsent();

@@ -15,6 +15,7 @@ class FrameWriter {
 
   NodeId get_peer() const { return peer_; }
   const Header& get_header() const { return header_; }
+  bool is_congested() const { return network_.is_congested(peer_, frame_.size()); }
 
   // Sends the frame early if it has become large.
   void append_gateway_message(const GatewayMessage& message);

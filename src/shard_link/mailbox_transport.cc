@@ -8,7 +8,6 @@ namespace {
 // Several times the delay of a confirmation, which is up to one tick and two commits.
 constexpr Duration kResendTimeout = 400ms;
 constexpr size_t kMaxDeliveryBytes = size_t{256} << 10;
-constexpr size_t kMaxQueuedBytes = size_t{4} << 20;
 
 }  // namespace
 
@@ -54,7 +53,7 @@ void MailboxTransport::send_deliveries(ShardId destination) {
   if (std::exchange(peer.leader, *leader) != *leader) peer.sent_sequence = 0;
 
   while ((peer.sent_sequence < position.last_sent_sequence || owes_confirmation()) &&
-         context_.network.get_queued_bytes(*leader) < kMaxQueuedBytes) {
+         !context_.network.is_congested(*leader)) {
     DeliveryCommand delivery =
         mailboxes_.make_delivery(destination, peer.sent_sequence + 1, kMaxDeliveryBytes);
     peer.sent_sequence = delivery.first_sequence + delivery.messages.size() - 1;

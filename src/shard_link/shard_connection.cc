@@ -49,7 +49,8 @@ void ShardConnection::schedule_flush() {
   tasks_.post([this] {
     is_flush_scheduled_ = false;
     if (!is_attached_) return;
-    calls_.write_unsent_calls(*writer_);
+    calls_.write_unsent_calls(
+        *writer_, context_.network.get_congestion_bytes() / context_.settings.shard_count());
     writer_->send_frame();
   });
 }

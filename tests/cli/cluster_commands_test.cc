@@ -54,10 +54,10 @@ TEST_F(Cli, ConfigureWritesFilesThatInitAccepts) {
   const std::string free_address =
       open_cluster("ports")->get_directory().list_client_addresses()[0];
   const std::string port = std::to_string(parse_address(free_address)->port);
-  SUBSPACE_ASSERT_OK(
-      run_program({"cluster", "configure", cluster, "--first-port", port, "--data-root",
-                   get_path("data"), "127.0.0.1", "127.0.0.2", "127.0.0.3=rack \"3\""})
-          .status());
+  SUBSPACE_ASSERT_OK(run_program({"cluster", "configure", cluster, "--first-port", port,
+                                  "--dns-name", "localhost", "--data-root", get_path("data"),
+                                  "127.0.0.1", "127.0.0.2", "127.0.0.3=rack \"3\""})
+                         .status());
   std::vector<std::unique_ptr<ChildProcess>> nodes;
   for (const std::string name : {"hosts/node1/node", "hosts/node2/node", "hosts/node3/node"}) {
     nodes.push_back(
@@ -70,6 +70,13 @@ TEST_F(Cli, ConfigureWritesFilesThatInitAccepts) {
   EXPECT_THAT(run_program({"cluster", "init", cluster, "--setting", "shard_count=3"}).value(),
               HasSubstr("rack \"3\""));
   EXPECT_THAT(run_program({"cluster", "init", cluster}).status(), FailsWith("already belongs"));
+
+  // TLS verifies the DNS name, which is none of the three hosts.
+  const ClusterDirectory directory = ClusterDirectory::open(get_path("hosts")).value();
+  BlockingClient client(
+      make_tls_runtime(directory.get_ca_certificate_pem()).value(),
+      {.addresses = {"localhost:" + port}, .token = directory.sign_token({PlayerId(1)})});
+  SUBSPACE_ASSERT_OK(client.launch(make_landed_vessel()).status());
 }
 
 TEST_F(Cli, ReplacesNode) {

@@ -6,7 +6,7 @@ from subspace.failover import FailoverPolicy
 
 def test_advertised_address_precedes_given_address_until_it_fails():
     policy = FailoverPolicy(["tcp://node1:1"])
-    policy.advertised_addresses = ["tcp://node2:1"]
+    policy.record_addresses(["tcp://node2:1"])
     assert {policy.choose_address() for _ in range(50)} == {"tcp://node2:1"}
     policy.record_failure("tcp://node2:1")
     assert policy.choose_address() == "tcp://node1:1"
@@ -23,9 +23,20 @@ def test_connection_age_counts_toward_backoff_except_under_overload():
 
 def test_advertised_address_is_retried_after_each_given_address():
     policy = FailoverPolicy(["tcp://node1:1", "tcp://node2:1"])
-    policy.advertised_addresses = ["tcp://node3:1"]
+    policy.record_addresses(["tcp://node3:1"])
     policy.record_failure("tcp://node3:1")
     policy.record_failure("tcp://node1:1")
     assert policy.choose_address() == "tcp://node3:1"
     policy.record_failure("tcp://node3:1")
     assert policy.choose_address() == "tcp://node2:1"
+
+
+def test_dns_name_is_tried_after_three_advertised_nodes_and_before_removed_ones():
+    policy = FailoverPolicy(["tcp://removed:1", "tcp://name:1"])
+    policy.record_addresses(["tcp://removed:1"])
+    policy.record_addresses([f"tcp://node{index}:1" for index in range(16)])
+    for _ in range(3):
+        address = policy.choose_address()
+        assert address.startswith("tcp://node")
+        policy.record_failure(address)
+    assert {policy.choose_address() for _ in range(20)} == {"tcp://name:1"}

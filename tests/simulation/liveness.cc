@@ -1,11 +1,12 @@
 #include "simulation/liveness.h"
 
+#include "cluster/placement.h"
+
 namespace subspace {
 namespace {
 
 constexpr Duration kPollInterval = 100ms;
 constexpr Duration kIdleTimeout = 60s;
-constexpr Duration kMaxDetectionTime = 1s;
 constexpr Duration kMaxFailoverTime = 2s;
 // Far above the few round trips that a healthy cluster needs.
 constexpr Duration kMaxProbeLatency = 900ms;
@@ -14,7 +15,16 @@ constexpr Duration kClientTimeout = 15s;
 // Longer than the 1 s by which a view may lag, so the checker sees every view at rest.
 constexpr Duration kSettlingTime = 1500ms;
 
-Status check_client(ClientSession& session) {
+std::vector<std::string> list_member_addresses(const internal::Topology& topology) {
+  std::vector<std::string> addresses;
+  for (const internal::NodeRecord& node : topology.nodes()) {
+    if (!node.is_draining() && !is_fenced(topology, node.id()))
+      addresses.push_back(node.client_address());
+  }
+  return addresses;
+}
+
+Status check_client(ClientSession& session, const internal::Topology& topology) {
   const Client& client = session.get_client();
   const auto make_error = [&](std::string_view problem) {
     return absl::UnavailableError(
@@ -22,6 +32,10 @@ Status check_client(ClientSession& session) {
   };
   if (!client.is_connected())
     return make_error("is not connected: " + client.get_last_error().ShortDebugString());
+  // The DNS name would otherwise hide a client that is not told of membership changes.
+  if (!std::ranges::is_permutation(client.get_advertised_addresses(),
+                                   list_member_addresses(topology)))
+    return make_error("has an outdated address list");
   if (client.get_unanswered_count() > 0) return make_error("has an unanswered request");
   if (session.get_player() != PlayerId() &&
       client.get_view().get_status() == v1::VIEW_STATUS_INCOMPLETE) {
@@ -30,10 +44,10 @@ Status check_client(ClientSession& session) {
   return absl::OkStatus();
 }
 
-Status check_clients(Workload& workload) {
+Status check_clients(Workload& workload, const internal::Topology& topology) {
   for (ClientSession* session : workload.list_player_sessions())
-    SUBSPACE_RETURN_IF_ERROR(check_client(*session));
-  return check_client(workload.get_operator_session());
+    SUBSPACE_RETURN_IF_ERROR(check_client(*session, topology));
+  return check_client(workload.get_operator_session(), topology);
 }
 
 // A refusal is a valid answer to these requests, unless it reports an outage.
@@ -115,14 +129,16 @@ void cut_link_permanently(RunContext& context) {
   NetworkFabric& network = context.simulation.get_network();
   network.partition_one_way({source_host}, {destination_host});
   if (random.generate_bool(0.5)) network.partition_one_way({destination_host}, {source_host});
-  context.simulation.run_for(kMaxDetectionTime);
-  wait_until_ok(context, kMaxFailoverTime - kMaxDetectionTime,
-                [&] { return context.cluster.check_readiness(); });
+  context.simulation.run_for(kMaxFailoverTime);
+  if (const Status status = context.cluster.check_readiness(); !status.ok()) {
+    context.add_failure("liveness: with one link cut, " + std::string(status.message()));
+  }
 }
 
-bool check_liveness(RunContext& context, Workload& workload) {
+bool check_liveness(RunContext& context, Workload& workload, const NodeSupervisor& supervisor) {
   const auto wait_for_clients = [&] {
-    return wait_until_ok(context, kClientTimeout, [&] { return check_clients(workload); });
+    return wait_until_ok(context, kClientTimeout,
+                         [&] { return check_clients(workload, supervisor.get_newest_topology()); });
   };
 
   if (!wait_for_clients()) return false;

@@ -17,6 +17,6 @@ void cut_link_permanently(RunContext& context);
 // Call it once the cluster has recovered and the workload has stopped. Requires that requests get
 // outcomes, that views become complete, and that new requests are answered promptly.
 // Then it logs everybody out, and requires an idle universe.
-bool check_liveness(RunContext& context, Workload& workload);
+bool check_liveness(RunContext& context, Workload& workload, const NodeSupervisor& supervisor);
 
 }  // namespace subspace

@@ -54,6 +54,7 @@ void NodeSupervisor::poll_nodes() {
     if (restart_times_[node] <= now) restart_node(node);
   }
   check_recovery();
+  context_.update_dns_records();
   context_.simulation.schedule(kPollInterval, [this] { poll_nodes(); });
 }
 

@@ -1,6 +1,11 @@
 #include "simulation/run_context.h"
 
 namespace subspace {
+namespace {
+
+constexpr const char* kDnsName = "cluster";
+
+}  // namespace
 
 RunContext::RunContext(RunConfig run_config)
     : config(std::move(run_config)),
@@ -30,10 +35,22 @@ std::vector<NodeId> RunContext::list_active_nodes() const {
   return nodes;
 }
 
+void RunContext::update_dns_records() {
+  std::vector<std::string> host_names;
+  for (const NodeId node : list_active_nodes())
+    host_names.push_back(cluster.get_machine(node).get_host_name());
+  simulation.get_network().set_dns_records(kDnsName, std::move(host_names));
+}
+
 ClientOptions RunContext::make_client_options(PlayerId player) {
   ClientOptions options;
   for (const NodeId node : list_active_nodes()) {
     options.addresses.push_back(cluster.get_record(node).client_address());
+  }
+  // Every node that a client knows may be removed while it is paused.
+  if (config.changes_membership) {
+    if (get_random().generate_bool(0.5)) options.addresses.clear();
+    options.addresses.push_back(fmt::format("{}:7400", kDnsName));
   }
   options.token =
       cluster.sign_token(player == PlayerId() ? Identity::make_operator() : Identity{player});

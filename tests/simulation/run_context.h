@@ -24,7 +24,9 @@ struct RunContext {
   Node* find_responsive_node(NodeId id);
   // Those that are not retired.
   std::vector<NodeId> list_active_nodes() const;
-  // With the addresses of the active nodes. `player` is zero for the operator.
+  // The cluster's DNS name resolves to the active nodes, whatever their health or membership.
+  void update_dns_records();
+  // With the addresses of the active nodes, that name, or both. `player` is zero for the operator.
   ClientOptions make_client_options(PlayerId player = {});
 
   // Prints one line with the virtual time, if RunOptions::is_traced.

@@ -59,7 +59,7 @@ void run_phases(RunContext& context) {
   if (context.config.options.node_count > 0) count_node_costs(context);
   compare_replicas(context);
   if (context.config.ends_with_cut_link) cut_link_permanently(context);
-  if (!check_liveness(context, workload)) return;
+  if (!check_liveness(context, workload, supervisor)) return;
   record.read_back_and_check();
   if (!backup) return;
   ++context.result.counts["operation.restore"];

@@ -66,6 +66,12 @@ SimulatedHost* NetworkFabric::find_host(std::string_view name) {
   return entry == hosts_.end() ? nullptr : &entry->second;
 }
 
+SimulatedHost* NetworkFabric::resolve_name(std::string_view name) {
+  const auto records = dns_records_.find(name);
+  if (records == dns_records_.end()) return find_host(name);
+  return find_host(scheduler_.get_random().choose_element(records->second));
+}
+
 SimulatedHost& NetworkFabric::get_host(std::string_view name) {
   SimulatedHost* host = find_host(name);
   SUBSPACE_CHECK(host != nullptr);

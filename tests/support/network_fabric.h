@@ -81,6 +81,11 @@ class NetworkFabric {
   void make_connections_half_open(std::string_view host_name);
   void set_frame_faults(std::string_view host_name, const FrameFaults& faults);
 
+  // Each connection to `name` goes to a random one of `host_names`, even if that one is down.
+  void set_dns_records(const std::string& name, std::vector<std::string> host_names) {
+    dns_records_[name] = std::move(host_names);
+  }
+
   TrafficCounts get_traffic() const;
   TrafficCounts get_traffic(std::string_view host_name) { return get_host(host_name).traffic; }
   size_t get_open_connection_count(std::string_view host_name) {
@@ -94,6 +99,7 @@ class NetworkFabric {
   SimulatedHost& find_or_add_host(std::string_view name);
   SimulatedHost* find_host(std::string_view name);
   SimulatedHost& get_host(std::string_view name);
+  SimulatedHost* resolve_name(std::string_view name);
   void block_paths(const std::vector<std::string>& sources,
                    const std::vector<std::string>& destinations);
   void retry_stalled_sockets(double reset_probability);
@@ -101,6 +107,7 @@ class NetworkFabric {
   Scheduler& scheduler_;
   FabricOptions options_;
   std::map<std::string, SimulatedHost, std::less<>> hosts_;
+  std::map<std::string, std::vector<std::string>, std::less<>> dns_records_;
   std::vector<std::shared_ptr<SimulatedSocket>> stalled_sockets_;
   uint64_t last_socket_id_ = 0;
   EventGroup events_;

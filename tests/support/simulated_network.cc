@@ -76,7 +76,7 @@ StatusOr<std::unique_ptr<Listener>> SimulatedNetwork::listen(std::string_view ad
 std::unique_ptr<Connection> SimulatedNetwork::connect(std::string_view address) {
   const HostAndPort remote = split_address(address).value_or(HostAndPort{});
   const auto socket =
-      std::make_shared<SimulatedSocket>(fabric_, host_, fabric_.find_host(remote.host_name));
+      std::make_shared<SimulatedSocket>(fabric_, host_, fabric_.resolve_name(remote.host_name));
   if (!has_exited_) socket->connect(remote.port);
   return socket->create_connection();
 }

@@ -46,6 +46,10 @@ class Client final : private ClusterLink::Owner {
   const v1::Error& get_last_error() const;
   // Of the current node. Empty while not connected.
   std::string_view get_address() const { return link_.get_address(); }
+  // The newest list of nodes that the cluster has sent.
+  const std::vector<std::string>& get_advertised_addresses() const {
+    return link_.get_advertised_addresses();
+  }
   size_t get_unanswered_count() const { return requests_.get_size(); }
 
   // The methods below are meaningful from the first Welcome on.

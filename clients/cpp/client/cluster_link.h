@@ -29,6 +29,9 @@ class ClusterLink final : private NodeConnection::Owner {
 
   bool is_connected() const { return active_ != nullptr; }
   std::string_view get_address() const;
+  const std::vector<std::string>& get_advertised_addresses() const {
+    return policy_.get_advertised_addresses();
+  }
   const v1::Error& get_last_error() const { return last_error_; }
 
   // Both require is_connected().

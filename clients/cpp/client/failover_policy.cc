@@ -15,6 +15,8 @@ constexpr Duration kOverloadBackoffStep = 3s;
 constexpr Duration kMaxOverloadBackoff = 24s;
 constexpr int kMaxTimeoutFactor = 4;
 constexpr size_t kMaxFailedAddresses = 16;
+// After this many advertised nodes have failed, the whole list may be out of date.
+constexpr ptrdiff_t kMaxAdvertisedFailures = 3;
 
 std::string_view get_host(std::string_view address) {
   return address.substr(0, address.rfind(':'));
@@ -25,6 +27,9 @@ std::string_view get_host(std::string_view address) {
 void FailoverPolicy::record_addresses(const v1::ServerFrame& frame) {
   if (!options_.uses_advertised_addresses) return;
   advertised_addresses_.assign(frame.addresses().begin(), frame.addresses().end());
+  for (size_t index = 0; index < options_.addresses.size(); ++index) {
+    if (is_advertised(options_.addresses[index])) was_advertised_[index] = true;
+  }
 }
 
 void FailoverPolicy::record_failure(const std::string& address) {
@@ -51,15 +56,23 @@ void FailoverPolicy::forget_failures() {
 const std::string& FailoverPolicy::choose_address(uint64_t random) const {
   std::vector<const std::string*> candidates;
   size_t lowest_penalty = std::numeric_limits<size_t>::max();
-  for (const auto* addresses : {&options_.addresses, &advertised_addresses_}) {
-    for (const std::string& address : *addresses) {
-      if (addresses == &options_.addresses && is_advertised(address)) continue;
-      const size_t penalty = get_penalty(address);
-      if (penalty > lowest_penalty) continue;
-      if (penalty < lowest_penalty) candidates.clear();
-      lowest_penalty = penalty;
-      candidates.push_back(&address);
-    }
+  const auto add_candidate = [&](const std::string& address, size_t origin_penalty) {
+    const size_t penalty = get_penalty(address, origin_penalty);
+    if (penalty > lowest_penalty) return;
+    if (penalty < lowest_penalty) candidates.clear();
+    lowest_penalty = penalty;
+    candidates.push_back(&address);
+  };
+  // A configured address that is no longer advertised may belong to a removed node. One that never
+  // was is probably a DNS name or a load balancer.
+  for (size_t index = 0; index < options_.addresses.size(); ++index) {
+    const std::string& address = options_.addresses[index];
+    if (!is_advertised(address)) add_candidate(address, was_advertised_[index] ? 2 : 1);
+  }
+  const ptrdiff_t advertised_failure_count = std::ranges::count_if(
+      failed_addresses_, [this](const std::string& address) { return is_advertised(address); });
+  if (candidates.empty() || advertised_failure_count < kMaxAdvertisedFailures) {
+    for (const std::string& address : advertised_addresses_) add_candidate(address, 0);
   }
   return *candidates[random % candidates.size()];
 }
@@ -68,14 +81,13 @@ bool FailoverPolicy::is_advertised(const std::string& address) const {
   return std::ranges::count(advertised_addresses_, address) != 0;
 }
 
-size_t FailoverPolicy::get_penalty(const std::string& address) const {
+size_t FailoverPolicy::get_penalty(const std::string& address, size_t origin_penalty) const {
   size_t penalty = 0;
   for (size_t index = 0; index < failed_addresses_.size(); ++index) {
-    if (failed_addresses_[index] == address) return 4 + index;
-    if (get_host(failed_addresses_[index]) == get_host(address)) penalty = 2;
+    if (failed_addresses_[index] == address) return 6 + index;
+    if (get_host(failed_addresses_[index]) == get_host(address)) penalty = 3;
   }
-  // A configured address that the cluster does not advertise may belong to a removed node.
-  return is_advertised(address) ? penalty : penalty + 1;
+  return penalty + origin_penalty;
 }
 
 Duration FailoverPolicy::choose_backoff(v1::ErrorCode reason, Duration connection_age,

@@ -12,7 +12,8 @@ namespace subspace {
 // Decides where and when a client connects next, and how long it waits for a silent node.
 class FailoverPolicy {
  public:
-  explicit FailoverPolicy(const ClientOptions& options) : options_(options) {}
+  explicit FailoverPolicy(const ClientOptions& options)
+      : options_(options), was_advertised_(options.addresses.size()) {}
 
   void record_addresses(const v1::ServerFrame& frame);
   void record_failure(const std::string& address);
@@ -20,9 +21,10 @@ class FailoverPolicy {
   // Call once a connection has proved stable.
   void forget_failures();
 
+  const std::vector<std::string>& get_advertised_addresses() const { return advertised_addresses_; }
   bool has_recent_failure() const { return failure_count_ > 0; }
   // A random node, preferably one that has not failed and shares no host with one that has.
-  // Among those, advertised nodes come first.
+  // Among those, advertised nodes come first, until three of them have failed.
   const std::string& choose_address(uint64_t random) const;
   // `connection_age` is the time since the failed connection's Welcome, or zero if it had none.
   Duration choose_backoff(v1::ErrorCode reason, Duration connection_age, uint64_t random);
@@ -31,10 +33,12 @@ class FailoverPolicy {
 
  private:
   bool is_advertised(const std::string& address) const;
-  size_t get_penalty(const std::string& address) const;
+  size_t get_penalty(const std::string& address, size_t origin_penalty) const;
 
   const ClientOptions& options_;
   std::vector<std::string> advertised_addresses_;
+  // Indexed like ClientOptions::addresses.
+  std::vector<bool> was_advertised_;
   // Oldest failure first.
   std::vector<std::string> failed_addresses_;
   int failure_count_ = 0;

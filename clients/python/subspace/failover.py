@@ -13,24 +13,31 @@ _OVERLOAD_BACKOFF_STEP_S = 3.0
 _MAX_OVERLOAD_BACKOFF_S = 24.0
 _MAX_TIMEOUT_FACTOR = 4
 _MAX_FAILED_ADDRESSES = 16
+# After this many advertised nodes have failed, the whole list may be out of date.
+_MAX_ADVERTISED_FAILURES = 3
 
 
 class FailoverPolicy:
     def __init__(self, addresses: list[str]) -> None:
-        self.advertised_addresses: list[str] = []
+        self._advertised_addresses: list[str] = []
         self._given_addresses = addresses
+        self._never_advertised_addresses = set(addresses)
         self._failed_addresses: deque[str] = deque(maxlen=_MAX_FAILED_ADDRESSES)
         self._failure_count = 0
         self._timeout_count = 0
         self._overload_count = 0
 
+    def record_addresses(self, addresses: list[str]) -> None:
+        self._advertised_addresses = addresses
+        self._never_advertised_addresses.difference_update(addresses)
+
     def record_failure(self, address: str) -> None:
         self._failure_count += 1
         if address in self._failed_addresses:
             self._failed_addresses.remove(address)
-        if address not in self.advertised_addresses:
+        if address not in self._advertised_addresses:
             # Each removed node costs a timeout, so the advertised ones get another turn after each.
-            for advertised in set(self._failed_addresses) & set(self.advertised_addresses):
+            for advertised in set(self._failed_addresses) & set(self._advertised_addresses):
                 self._failed_addresses.remove(advertised)
         self._failed_addresses.append(address)
 
@@ -43,10 +50,16 @@ class FailoverPolicy:
 
     def choose_address(self) -> str:
         """A random node, preferably one that has not failed and shares no host with such a one."""
-        # A given address that the cluster does not advertise may belong to a removed node.
-        return min({*self._given_addresses, *self.advertised_addresses},
-                   key=lambda address: (self._get_penalty(address),
-                                        address not in self.advertised_addresses, random.random()))
+        advertised = set(self._advertised_addresses)
+        candidates = set(self._given_addresses) - advertised
+        failure_count = len(advertised.intersection(self._failed_addresses))
+        if not candidates or failure_count < _MAX_ADVERTISED_FAILURES:
+            candidates |= advertised
+        # A given address that is no longer advertised may belong to a removed node. One that never
+        # was is probably a DNS name or a load balancer.
+        return min(candidates, key=lambda address: (
+            self._get_penalty(address), address not in advertised,
+            address not in advertised | self._never_advertised_addresses, random.random()))
 
     def choose_backoff_s(self, reason: v1.Error, connection_age_s: float) -> float:
         """The backoff limits the rate of logins, so `connection_age_s` counts toward it."""

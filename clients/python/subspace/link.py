@@ -160,8 +160,8 @@ class ClusterLink:
 
     def _record_addresses(self, connection: NodeConnection, frame: v1.ServerFrame) -> None:
         if self._options.uses_advertised_addresses and not is_websocket(connection.address):
-            self._policy.advertised_addresses = [
-                _make_url(connection, address) for address in frame.addresses]
+            self._policy.record_addresses(
+                [_make_url(connection, address) for address in frame.addresses])
 
     def _start_recovery(self, recovery: Coroutine[Any, Any, None]) -> None:
         if self._recovery:

@@ -12,6 +12,8 @@ from websockets.exceptions import WebSocketException
 from .protocol import MAX_SERVER_FRAME_BYTES
 
 TRANSPORT_ERRORS = (OSError, EOFError, WebSocketException)
+# If a name has several records, the next is tried in parallel after this long without an answer.
+_NEXT_RECORD_DELAY_S = 0.25
 
 
 class TransportHandler(Protocol):
@@ -48,7 +50,8 @@ async def run_transport(url: str, context: SSLContext | None, handler: Transport
 
 async def _run_stream(url: str, tls: SSLContext | bool | None, handler: TransportHandler) -> None:
     parts = urlsplit(url)
-    reader, writer = await asyncio.open_connection(parts.hostname, parts.port, ssl=tls)
+    reader, writer = await asyncio.open_connection(
+        parts.hostname, parts.port, ssl=tls, happy_eyeballs_delay=_NEXT_RECORD_DELAY_S)
     try:
         handler.on_open(lambda data: writer.write(len(data).to_bytes(4, "big") + data))
         while True:
@@ -68,7 +71,8 @@ async def _run_websocket(
     url: str, tls: SSLContext | bool | None, handler: TransportHandler
 ) -> None:
     socket = await websockets.connect(  # type: ignore[attr-defined]
-        url, ssl=tls, max_size=MAX_SERVER_FRAME_BYTES, compression=None, ping_interval=None)
+        url, ssl=tls, max_size=MAX_SERVER_FRAME_BYTES, compression=None, ping_interval=None,
+        happy_eyeballs_delay=_NEXT_RECORD_DELAY_S)
     # Bounded by the requests in flight.
     outgoing: asyncio.Queue[bytes] = asyncio.Queue()
 

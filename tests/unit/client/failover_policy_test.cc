@@ -19,5 +19,24 @@ TEST(FailoverPolicy, RetriesAnAdvertisedAddressAfterEachConfiguredAddress) {
   EXPECT_EQ(policy.choose_address(0), "second:1");
 }
 
+TEST(FailoverPolicy, TriesTheDnsNameAfterThreeAdvertisedNodesAndBeforeRemovedOnes) {
+  ClientOptions options;
+  options.addresses = {"removed:1", "name:1"};
+  FailoverPolicy policy(options);
+  v1::ServerFrame frame;
+  frame.add_addresses("removed:1");
+  policy.record_addresses(frame);
+  frame.clear_addresses();
+  for (int index = 0; index < 16; ++index)
+    frame.add_addresses("node" + std::to_string(index) + ":1");
+  policy.record_addresses(frame);
+  for (int attempt = 0; attempt < 3; ++attempt) {
+    const std::string address = policy.choose_address(0);
+    EXPECT_TRUE(address.starts_with("node"));
+    policy.record_failure(address);
+  }
+  EXPECT_EQ(policy.choose_address(0), "name:1");
+}
+
 }  // namespace
 }  // namespace subspace

@@ -1,3 +1,4 @@
+#include "cluster/paced_send_queue.h"
 #include "cluster_fixture.h"
 #include "subspace/internal/peer.pb.h"
 
@@ -192,6 +193,31 @@ TEST_F(PeerMeshTest, CutLinkIsRelayedUntilItHeals) {
   simulation_.run_for(1s);
   EXPECT_THAT(get_up_peers(1), ElementsAre(2, 3, 4));
   EXPECT_EQ(get_node(1).mesh.count_relayed_links(), 0);
+}
+
+TEST_F(PeerMeshTest, PacedBurstResetsNeitherADirectLinkNorATunnelWithASlowSecondHop) {
+  constexpr size_t kMaxQueuedBytes = 48 << 10;
+  for (const uint32_t id : {1, 2, 3})
+    start_node(id, {.link = {.max_queued_bytes = kMaxQueuedBytes}});
+  offer_topology(1, make_topology(3));
+  fabric_.partition({"node1"}, {"node2"});
+  fabric_.set_frame_faults("node2", {.extra_latency = {10ms, 10ms}});
+  simulation_.run_for(2s);
+  TestNode& sender = get_node(1);
+  ASSERT_EQ(sender.mesh.count_relayed_links(), 1);
+  const uint64_t reset_count = sender.mesh.get_counters().link_resets;
+
+  const std::vector<std::string> messages(10, std::string(2 * kMaxQueuedBytes, 'x'));
+  for (const uint32_t peer : {2, 3}) {
+    PacedSendQueue queue(get_machine(1).get_loop(),
+                         [&] { return sender.mesh.is_congested(NodeId(peer)); });
+    for (const std::string& message : messages) {
+      queue.run_when_uncongested([&] { sender.send_text(peer, message); });
+    }
+    simulation_.run_for(10s);
+    EXPECT_TRUE(get_node(peer).recorder.links[1].back() == messages);
+  }
+  EXPECT_EQ(sender.mesh.get_counters().link_resets, reset_count);
 }
 
 TEST_F(PeerMeshTest, RelayedLinkOutlivesEitherRelay) {
