@@ -8,8 +8,12 @@ namespace subspace::bench {
 // ends, and those that end after the measurement belong to the last.
 class Meter {
  public:
-  Meter(const SharedState& shared, size_t worker_index, size_t cohort_index)
-      : shared_(shared), worker_index_(worker_index), cohort_index_(cohort_index) {
+  Meter(const SharedState& shared, size_t worker_index, size_t cohort_index,
+        bool is_measured = true)
+      : shared_(shared),
+        worker_index_(worker_index),
+        cohort_index_(cohort_index),
+        is_measured_(is_measured) {
     select_segment(shared.get_warmup_index());
   }
 
@@ -27,6 +31,15 @@ class Meter {
   }
   void record_wait(Wait wait, Duration duration) {
     add_duration(statistics_->waits[wait], duration);
+    const RunControl& control = shared_.get_control();
+    const int fault_index = control.fault_index;
+    if (fault_index < 0 || !is_measured_) return;
+    const Duration time_since_return =
+        std::chrono::steady_clock::now() - control.return_time.load();
+    // The start of an infinite wait is unknown, so it counts if it ends after the return.
+    if (time_since_return >= (duration == Duration::max() ? 0s : duration)) {
+      add_duration(shared_.get_gaps(worker_index_, fault_index).waits_after_return[wait], duration);
+    }
   }
   void record_infinite_wait(Wait wait) { record_wait(wait, Duration::max()); }
   void publish_subspace(size_t bot_index, SubspaceId subspace) {
@@ -60,6 +73,7 @@ class Meter {
   const SharedState& shared_;
   size_t worker_index_;
   size_t cohort_index_;
+  bool is_measured_;
   Statistics* statistics_ = nullptr;
 };
 

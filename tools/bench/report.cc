@@ -226,6 +226,21 @@ class ReportBuilder {
     return description;
   }
 
+  Json describe_waits_after_return(size_t fault_index) const {
+    Json waits;
+    for (const Wait wait : list_enumerators<Wait>()) {
+      Histogram total;
+      for (size_t worker = 0; worker < shared_.get_worker_count(); ++worker) {
+        total.add_samples(shared_.get_gaps(worker, fault_index).waits_after_return[wait]);
+      }
+      Json& entry = waits[kWaitNames[wait]] = describe_wait(total);
+      const double limit_ms = kP99LimitsMs[wait];
+      if (limit_ms != 0)
+        entry["is_met"] = entry["p99"] <= limit_ms && entry["p999"] <= 4 * limit_ms;
+    }
+    return waits;
+  }
+
   Json describe_faults() const {
     Json faults = Json::array();
     for (size_t index = 0; index < result_.faults.size(); ++index) {
@@ -238,6 +253,8 @@ class ReportBuilder {
       const uint32_t return_s = fault.at_s + fault.duration_s;
       if (has_return(fault) && return_s < scenario_.duration_s) {
         entry["after_return"] = describe_gaps(index, &FaultObservation::after_return, return_s);
+        entry["after_return"].erase("p99_ms");
+        entry["after_return"]["latency_ms"] = describe_waits_after_return(index);
       }
       faults.push_back(std::move(entry));
     }

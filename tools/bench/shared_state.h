@@ -61,8 +61,9 @@ struct FaultGaps {
 
 struct FaultObservation {
   FaultGaps all;
-  // Only the gaps that began after the node or link had returned.
+  // Only the gaps and waits that began after the node or link had returned.
   FaultGaps after_return;
+  EnumArray<Wait, Histogram> waits_after_return;
 };
 
 // All communication between the coordinator and its workers. The coordinator reads statistics and

@@ -86,6 +86,23 @@ std::string format_phase_table(const Json& phases) {
   return text;
 }
 
+std::string format_return_table(const Json& faults) {
+  constexpr std::array kColumns{"update_ack", "update_delivery", "landing", "command",
+                                "chat",       "replay"};
+  std::string text;
+  for (const Json& fault : faults) {
+    if (!fault.contains("after_return")) continue;
+    const Json& waits = fault["after_return"]["latency_ms"];
+    text += fmt::format("  {:<22}", fault["description"].get<std::string>());
+    for (const std::string name : kColumns)
+      text += fmt::format("{:>{}.1f}", get_ms(waits[name], "p99"), name.size() + 3);
+    text += fmt::format("   {}\n", format_missed_waits(waits));
+  }
+  if (text.empty()) return text;
+  return fmt::format("{:<24}   {}   missed waits\n{}", "p99 after a return (ms)",
+                     fmt::join(kColumns, "   "), text);
+}
+
 }  // namespace
 
 std::string format_summary(const Json& report) {
@@ -115,6 +132,7 @@ std::string format_summary(const Json& report) {
   }
   if (report.contains("tour")) text += fmt::format("Tour: {}\n", format_counts(report["tour"]));
   for (const Json& fault : report["faults"]) text += format_fault(fault);
+  text += format_return_table(report["faults"]);
   if (report["violation_count"].is_null()) return text + "The run was not checked.\n";
   for (const Json& violation : report["violations"])
     text += "Violation: " + violation.get<std::string>() + "\n";

@@ -42,7 +42,8 @@ class Worker {
                                       input.plan.scenario.universe.station_zipf_exponent)} {
     for (size_t cohort_index = 0; cohort_index < input.plan.scenario.cohorts.size();
          ++cohort_index) {
-      meters_.emplace_back(input.shared, index, cohort_index);
+      meters_.emplace_back(input.shared, index, cohort_index,
+                           input.plan.scenario.cohorts[cohort_index].is_measured);
     }
   }
 
