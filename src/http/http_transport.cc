@@ -28,6 +28,7 @@ using asio::use_awaitable;
 using asio::ip::tcp;
 
 constexpr size_t kReadBytes = size_t{64} << 10;
+constexpr size_t kMaxHeaderBytes = size_t{8} << 10;
 // A longer body is read only once the handler has accepted the headers.
 constexpr size_t kMaxUnconfirmedBodyBytes = size_t{64} << 10;
 constexpr Duration kHeaderTimeout = 10s;
@@ -76,9 +77,17 @@ class HttpStream : public std::enable_shared_from_this<HttpStream> {
   template <bool IsRequest>
   awaitable<boost::system::error_code> read_part(http::basic_parser<IsRequest>& parser) {
     const bool is_body = parser.is_header_done();
+    size_t parsed_bytes = 0;
     while (!(is_body ? parser.is_done() : parser.is_header_done())) {
       boost::system::error_code error = http::error::need_more;
-      if (input_.size() != 0) input_.consume(parser.put(input_.data(), error));
+      const size_t size = input_.size() == 0 ? 0 : parser.put(input_.data(), error);
+      input_.consume(size);
+      parsed_bytes += size;
+      // Beast 1.81 limits a header per call of put(), and a chunk header or trailer not at all.
+      const size_t pending_bytes = error == http::error::need_more ? input_.size() : 0;
+      if (pending_bytes + (is_body ? 0 : parsed_bytes) > kMaxHeaderBytes) {
+        co_return http::error::header_limit;
+      }
       if (error == http::error::need_more) {
         co_await read_input();
       } else if (error) {
@@ -117,7 +126,7 @@ std::string serialize_message(Message& message) {
   return std::move(output).str();
 }
 
-std::string encode_response(HttpResponse response, bool is_keep_alive) {
+std::string encode_response(HttpResponse response, http::verb method, bool is_keep_alive) {
   http::response<http::string_body> message;
   message.result(response.status_code);
   message.set(http::field::content_type, response.content_type);
@@ -131,7 +140,9 @@ std::string encode_response(HttpResponse response, bool is_keep_alive) {
   }
   message.keep_alive(is_keep_alive);
   message.body() = std::move(response.body);
-  return serialize_message(message);
+  std::string text = serialize_message(message);
+  if (method == http::verb::head) text.resize(text.size() - message.body().size());
+  return text;
 }
 
 std::string encode_request(const Address& server, const HttpRequest& request) {
@@ -148,6 +159,7 @@ std::string encode_request(const Address& server, const HttpRequest& request) {
 HttpRequest convert_header(const http::request<http::string_body>& message) {
   const std::string target(message.target());
   HttpRequest request{std::string(message.method_string()), target.substr(0, target.find('?'))};
+  if (message.method() == http::verb::head) request.method = "GET";
   request.idempotency_key = std::string(message[kIdempotencyKeyHeader]);
   const std::string authorization(message[http::field::authorization]);
   if (absl::StartsWithIgnoreCase(authorization, kBearerPrefix)) {
@@ -222,7 +234,8 @@ struct HttpServer::State : std::enable_shared_from_this<State> {
       parser.body_limit(kMaxHttpBodyBytes);
       HttpResponse response = co_await serve_request(*stream, parser);
       is_keep_alive = parser.is_done() && parser.keep_alive();
-      co_await stream->write_text(encode_response(std::move(response), is_keep_alive));
+      co_await stream->write_text(
+          encode_response(std::move(response), parser.get().method(), is_keep_alive));
       if (!parser.is_done()) co_await stream->discard_input();
     }
   }

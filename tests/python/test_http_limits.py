@@ -3,6 +3,7 @@
 import contextlib
 import http.client
 import resource
+import select
 
 import pytest
 
@@ -45,6 +46,37 @@ def test_body_size(admin):
 def test_header_size(admin):
     for size, expected_status in [(MAX_HEADER_BYTES - 512, 200), (MAX_HEADER_BYTES + 1, 400)]:
         assert admin.send_request("/healthz", headers={"Padding": "x" * size})[0] == expected_status
+
+
+def read_status_code(connection):
+    with connection.sock.makefile("rb") as response:
+        return int(response.readline().split()[1])
+
+
+def test_header_size_counts_every_packet(admin):
+    with contextlib.closing(open_connection(admin)) as connection:
+        connection.send(b"GET /healthz HTTP/1.1\r\n")
+        for _ in range(3):
+            select.select([connection.sock], [], [], 0.1)
+            connection.send(b"Padding: " + b"x" * (MAX_HEADER_BYTES // 3) + b"\r\nX")
+        connection.send(b": x\r\n\r\n")
+        assert read_status_code(connection) == 400
+
+
+def test_chunk_header_size(admin):
+    with contextlib.closing(open_connection(admin)) as connection:
+        connection.send(
+            "POST /v1/operator/get_universe_status HTTP/1.1\r\nTransfer-Encoding: chunked\r\n"
+            f"Authorization: Bearer {admin.token}\r\n\r\n2;{'x' * MAX_HEADER_BYTES}".encode())
+        assert read_status_code(connection) == 400
+
+
+def test_head_response_has_no_body(admin):
+    with contextlib.closing(open_connection(admin)) as connection:
+        connection.send(b"HEAD /healthz HTTP/1.1\r\nConnection: close\r\n\r\n")
+        with connection.sock.makefile("rb") as response:
+            text = response.read()
+    assert text.startswith(b"HTTP/1.1 200") and text.endswith(b"Content-Length: 3\r\n\r\n")
 
 
 @pytest.mark.parametrize("object_count, expected_text", [
