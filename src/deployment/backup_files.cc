@@ -5,6 +5,7 @@
 #include "config/text_file.h"
 #include "http/http_message.h"
 #include "replication/snapshot_format.h"
+#include "storage/posix_file_system.h"
 
 namespace subspace {
 namespace {
@@ -64,10 +65,12 @@ Status decode_manifest(const std::string& text, internal::BackupManifest& manife
 }  // namespace
 
 Status create_backup_directory(const std::filesystem::path& directory) {
+  SUBSPACE_RETURN_IF_ERROR(create_durable_directory(std::filesystem::absolute(directory)));
   std::error_code error;
-  if (std::filesystem::create_directories(directory, error)) {
+  if (std::filesystem::is_empty(directory, error)) {
+    // A backup holds direct messages.
     std::filesystem::permissions(directory, std::filesystem::perms::owner_all, error);
-  } else if (!error && !std::filesystem::is_empty(directory, error) && !error) {
+  } else if (!error) {
     error = std::make_error_code(std::errc::directory_not_empty);
   }
   return error ? make_file_error("write a backup to", directory, error.value()) : Status();

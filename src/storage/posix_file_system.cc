@@ -150,7 +150,8 @@ class PosixFileSystem final : public FileSystem {
   const Path directory_;
 };
 
-// A new directory is durable only after its parent is synced. `directory` is absolute.
+}  // namespace
+
 Status create_durable_directory(const Path& directory) {
   std::error_code error;
   if (std::filesystem::is_directory(directory, error)) return absl::OkStatus();
@@ -159,8 +160,6 @@ Status create_durable_directory(const Path& directory) {
   if (error) return make_error("create directory", directory, error.value());
   return sync_directory_entries(directory.parent_path());
 }
-
-}  // namespace
 
 StatusOr<std::unique_ptr<FileSystem>> open_posix_file_system(const std::string& directory) {
   std::error_code error;

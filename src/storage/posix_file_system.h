@@ -1,5 +1,6 @@
 #pragma once
 
+#include <filesystem>
 #include <memory>
 #include <string>
 
@@ -10,6 +11,9 @@ namespace subspace {
 
 // A write bypasses the page cache if its address, offset and size are multiples of this.
 inline constexpr size_t kDirectWriteAlignment = 4096;
+
+// Creates the absolute path `directory` and its parents, and syncs the parent of each new one.
+Status create_durable_directory(const std::filesystem::path& directory);
 
 // Creates `directory` and its parents if they do not exist.
 StatusOr<std::unique_ptr<FileSystem>> open_posix_file_system(const std::string& directory);
