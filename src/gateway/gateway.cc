@@ -18,8 +18,10 @@ constexpr int kDrainingVisitsPerSample = 50;
 constexpr uint64_t kIdleDisconnectDelaySamples = 4;
 constexpr uint64_t kIdleDisconnectSpreadSamples = 10;
 
-v1::Error make_unreachable_error(ShardId shard) {
-  return make_error(v1::UNAVAILABLE, "this node cannot reach the player's shard {}", shard);
+// An operator has no shard.
+v1::Error make_unreachable_error(std::optional<ShardId> shard) {
+  if (!shard) return make_error(v1::UNAVAILABLE, "this node cannot reach any shard");
+  return make_error(v1::UNAVAILABLE, "this node cannot reach the player's shard {}", *shard);
 }
 
 }  // namespace
@@ -34,7 +36,7 @@ Gateway::Gateway(const GatewayDependencies& dependencies, NodeId local_node,
       maintenance_timer_(context_.loop,
                          [this] {
                            shard_health_.take_samples();
-                           disconnect_unreachable_players();
+                           disconnect_unreachable_clients();
                            suggest_redirects();
                          }),
       tasks_(context_.loop) {
@@ -74,6 +76,7 @@ void Gateway::on_login(ClientConnection& connection, const v1::Login& login) {
     return connection.disconnect(make_error(v1::UNAUTHENTICATED, "a monitor token cannot log in"));
   }
   if (!identity->is_operator) return admit_player(connection, identity->player, login);
+  if (shard_health_.is_node_isolated()) return connection.disconnect(make_unreachable_error({}));
   connection.start_session(
       std::make_unique<OperatorSession>(context_, connection, login.client_id()),
       /*is_operator=*/true);
@@ -124,19 +127,23 @@ bool Gateway::has_preferred_leader(ShardId shard) const {
   return context_.router.find_leader(shard) == preferred_leaders_[shard.value];
 }
 
-void Gateway::disconnect_unreachable_players() {
+void Gateway::disconnect_unreachable_clients() {
   bool is_any_unreachable = false;
   for (uint32_t index = 0; index < context_.settings.shard_count(); ++index) {
     is_any_unreachable |= shard_health_.is_unreachable(ShardId(index));
   }
   outage_sample_count_ = is_any_unreachable ? outage_sample_count_ + 1 : 0;
   if (!is_any_unreachable) return;
+  const bool is_isolated = shard_health_.is_node_isolated();
   for (auto& [id, client] : clients_) {
-    if (!client.shard || !shard_health_.is_unreachable(*client.shard)) continue;
+    const bool is_affected = client.shard ? shard_health_.is_unreachable(*client.shard)
+                                          : is_isolated && client.connection->is_welcomed() &&
+                                                client.connection->is_awaiting_answer();
+    if (!is_affected) continue;
     const uint64_t idle_delay = kIdleDisconnectDelaySamples + id % kIdleDisconnectSpreadSamples;
     if (outage_sample_count_ < idle_delay && !client.connection->is_awaiting_answer()) continue;
     SUBSPACE_COUNT_PATH("player_disconnected_from_unreachable_shard");
-    client.connection->disconnect(make_unreachable_error(*client.shard));
+    client.connection->disconnect(make_unreachable_error(client.shard));
   }
 }
 

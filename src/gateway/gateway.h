@@ -55,7 +55,7 @@ class Gateway final : private ClientConnection::Owner {
 
   bool has_preferred_leader(ShardId shard) const;
 
-  void disconnect_unreachable_players();
+  void disconnect_unreachable_clients();
   void suggest_redirects();
   bool try_redirect(Client& client, std::string_view address);
 

@@ -1,7 +1,6 @@
 #include "gateway/read_queue.h"
 
 #include "gateway/joined_channels.h"
-#include "gateway/shard_health.h"
 #include "model/reply.h"
 
 namespace subspace {
@@ -63,7 +62,7 @@ void ReadQueue::start_read(const v1::Request& request, ReplyCallback on_reply) {
 }
 
 v1::Reply ReadQueue::list_subspaces(const v1::ListSubspaces& request) const {
-  if (!is_directory_current(context_)) {
+  if (!context_.shards.is_directory_current()) {
     return make_error_reply(make_error(
         v1::UNAVAILABLE, "a shard is unreachable, so the subspace directory is over 1 s old"));
   }

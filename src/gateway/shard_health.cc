@@ -11,16 +11,6 @@ constexpr int kSamplesWithoutLeader = 12;
 
 }  // namespace
 
-bool is_directory_current(const GatewayDependencies& dependencies) {
-  for (uint32_t index = 0; index < dependencies.settings.shard_count(); ++index) {
-    const ShardId shard(index);
-    if (!dependencies.shards.is_attached(shard) ||
-        dependencies.shards.get_time_since_progress(shard) > 750ms)
-      return false;
-  }
-  return true;
-}
-
 void ShardHealth::take_samples() {
   for (size_t index = 0; index < stalled_sample_counts_.size(); ++index) {
     const bool is_stalled =
@@ -35,6 +25,13 @@ bool ShardHealth::is_unreachable(ShardId shard) const {
   const Router& router = dependencies_.router;
   return (count >= kSamplesInMinority && router.get_serving_nodes(shard).size() < 2) ||
          (count >= kSamplesWithoutLeader && !router.find_leader(shard));
+}
+
+bool ShardHealth::is_node_isolated() const {
+  for (size_t index = 0; index < stalled_sample_counts_.size(); ++index) {
+    if (!is_unreachable(ShardId(index))) return false;
+  }
+  return true;
 }
 
 }  // namespace subspace

@@ -6,9 +6,6 @@
 
 namespace subspace {
 
-// True if every shard has reported its subspace populations within the last second.
-bool is_directory_current(const GatewayDependencies& dependencies);
-
 // Tells when a player would be better served by another node than by this one.
 class ShardHealth {
  public:
@@ -21,6 +18,8 @@ class ShardHealth {
   // own loop from looking like a partition.
   void take_samples();
   bool is_unreachable(ShardId shard) const;
+  // Every shard is unreachable, as on a node that is partitioned or fenced.
+  bool is_node_isolated() const;
 
  private:
   const GatewayDependencies& dependencies_;

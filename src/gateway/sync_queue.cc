@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "common/path_counter.h"
-#include "gateway/shard_health.h"
 
 namespace subspace {
 namespace {
@@ -51,7 +50,7 @@ void SyncQueue::resolve_target() {
         PlayerId(get_sync().player_id()),
         preparation_->guard([this](const v1::Reply& reply) { accept_target_clock(reply); }));
   }
-  if (is_directory_current(context_)) {
+  if (context_.shards.is_directory_current()) {
     if (const std::optional<SubspaceId> subspace = find_target_subspace()) {
       return assemble_landing(Clock::make_running(*subspace, link_.get_log_time()));
     }

@@ -2,12 +2,16 @@
 
 #include <algorithm>
 
+#include "model/reply.h"
 #include "operations/reply_collector.h"
 
 namespace subspace {
 namespace {
 
 constexpr int kFloorHolderCount = 20;
+// Longer than an election.
+constexpr Duration kDirectoryTimeout = 3s;
+constexpr Duration kDirectoryPollInterval = 50ms;
 
 // Moves the result of a read that players share into operator_result.
 ReplyCallback wrap_in_operator_result(ReplyCallback on_reply) {
@@ -79,16 +83,31 @@ void OperatorReads::execute_read(const v1::OperatorRequest& request, ReplyCallba
       return export_account(PlayerId(request.export_account().player_id()), std::move(on_reply));
     case v1::OperatorRequest::kReadChat:
       return shards_.read_chat(request.read_chat(), wrap_in_operator_result(std::move(on_reply)));
-    case v1::OperatorRequest::kListSubspaces: {
-      v1::Reply reply;
-      *reply.mutable_operator_result()->mutable_subspaces() = directory_.list_subspaces(
-          request.list_subspaces(), settings_.max_page_size(), clock_.get_time());
-      return on_reply(reply);
-    }
+    case v1::OperatorRequest::kListSubspaces:
+      return list_subspaces(request.list_subspaces(), loop_.get_time() + kDirectoryTimeout,
+                            std::move(on_reply));
     default:
       SUBSPACE_CHECK(request.has_get_universe_status());
       return read_universe_status(std::move(on_reply));
   }
+}
+
+void OperatorReads::list_subspaces(const v1::ListSubspaces& request, MonotonicTime deadline,
+                                   ReplyCallback on_reply) {
+  if (shards_.is_directory_current()) {
+    v1::Reply reply;
+    *reply.mutable_operator_result()->mutable_subspaces() =
+        directory_.list_subspaces(request, settings_.max_page_size(), clock_.get_time());
+    return on_reply(reply);
+  }
+  if (loop_.get_time() >= deadline) {
+    return on_reply(make_error_reply(make_error(
+        v1::UNAVAILABLE, "a shard is unreachable, so the subspace directory is over 1 s old")));
+  }
+  auto retry = [this, request, deadline, on_reply = std::move(on_reply)]() mutable {
+    list_subspaces(request, deadline, std::move(on_reply));
+  };
+  loop_.start_timer(kDirectoryPollInterval, scope_.guard(std::move(retry)));
 }
 
 void OperatorReads::read_universe_status(ReplyCallback on_reply) {

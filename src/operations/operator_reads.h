@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/cluster_clock.h"
+#include "common/task_scope.h"
 #include "shard_link/shard_client.h"
 #include "shard_link/subspace_directory.h"
 #include "view/view_service.h"
@@ -10,14 +11,23 @@ namespace subspace {
 // The operator requests that change nothing.
 class OperatorReads {
  public:
-  OperatorReads(const v1::Settings& settings, const ClusterClock& clock, ShardClient& shards,
-                ViewService& views, const SubspaceDirectory& directory)
-      : settings_(settings), clock_(clock), shards_(shards), views_(views), directory_(directory) {}
+  OperatorReads(EventLoop& loop, const v1::Settings& settings, const ClusterClock& clock,
+                ShardClient& shards, ViewService& views, const SubspaceDirectory& directory)
+      : loop_(loop),
+        settings_(settings),
+        clock_(clock),
+        shards_(shards),
+        views_(views),
+        directory_(directory),
+        scope_(loop) {}
 
   static bool is_read(const v1::OperatorRequest& request);
   void execute_read(const v1::OperatorRequest& request, ReplyCallback on_reply);
 
  private:
+  // Waits until `deadline` for a current directory.
+  void list_subspaces(const v1::ListSubspaces& request, MonotonicTime deadline,
+                      ReplyCallback on_reply);
   void read_universe_status(ReplyCallback on_reply);
   void export_account(PlayerId player, ReplyCallback on_reply);
   // Both add every remaining page to `collected`.
@@ -25,11 +35,13 @@ class OperatorReads {
   void collect_messages(ShardId shard, PlayerId sender, uint64_t cursor, v1::Reply collected,
                         ReplyCallback on_reply);
 
+  EventLoop& loop_;
   const v1::Settings& settings_;
   const ClusterClock& clock_;
   ShardClient& shards_;
   ViewService& views_;
   const SubspaceDirectory& directory_;
+  TaskScope scope_;
 };
 
 }  // namespace subspace

@@ -14,7 +14,7 @@ namespace subspace {
 // may run a callback after it is destroyed.
 class OperatorService {
  public:
-  OperatorService(const v1::Settings& settings, const RequestValidator& validator,
+  OperatorService(EventLoop& loop, const v1::Settings& settings, const RequestValidator& validator,
                   const ClusterClock& clock, ShardClient& shards, ViewService& views,
                   const SubspaceDirectory& directory);
 

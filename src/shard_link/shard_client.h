@@ -63,6 +63,8 @@ class ShardClient : private PeerHandler {
   // How long ago get_log_time() last advanced, or this client was constructed.
   Duration get_time_since_progress(ShardId shard) const;
   bool is_attached(ShardId shard) const;
+  // True if every shard has reported its subspace populations within the last second.
+  bool is_directory_current() const;
 
  private:
   bool on_message(NodeId sender, std::string_view message) override;

@@ -10,6 +10,32 @@ class OperatorTest : public SimulatedClusterTest {
   }
 };
 
+TEST_F(OperatorTest, OperatorLeavesAnIsolatedNode) {
+  for (const NodeId node : get_cluster().list_nodes()) {
+    ClientOptions options = make_client_options(Identity::make_operator());
+    options.addresses = {get_cluster().get_record(node).client_address()};
+    BlockingClient client(get_runtime(), options);
+    EXPECT_GRANTED(client.log_in());
+    simulation_.get_network().isolate_host(fmt::format("node{}", node));
+    EXPECT_GRANTED(
+        client.call_operator(format_message<v1::OperatorRequest>("get_universe_status <>")));
+    simulation_.get_network().heal(1);
+    SUBSPACE_ASSERT_OK(get_cluster().wait_until_ready());
+  }
+}
+
+TEST_F(OperatorTest, IsolatedNodeListsNoOutdatedDirectory) {
+  OperatorService& service =
+      get_cluster().find_node(NodeId(1))->find_gateway_services()->operations;
+  simulation_.get_network().isolate_host("node1");
+  run_for(2s);
+  std::optional<v1::Reply> result;
+  service.execute_request(1, 1, format_message<v1::OperatorRequest>("list_subspaces <>"),
+                          [&](const v1::Reply& reply) { result = reply; });
+  ASSERT_TRUE(wait_until([&] { return result.has_value(); }));
+  EXPECT_REFUSED(*result, UNAVAILABLE);
+}
+
 TEST_F(OperatorTest, BulkRequestsAreValidatedAsAWhole) {
   EXPECT_REFUSED(call_operator("create_accounts <accounts [<player_id: 1>, <player_id: 0>]>"),
                  INVALID_ARGUMENT);

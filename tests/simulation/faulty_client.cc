@@ -41,12 +41,17 @@ std::string FaultyClient::make_first_frame() const {
 void FaultyClient::on_frame(std::string_view bytes) {
   v1::ServerFrame frame;
   SUBSPACE_CHECK(frame.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())));
+  is_welcomed_ |= frame.has_welcome();
   if (frame.has_welcome() && expected_code_ == v1::SLOW_READER) stop_reading();
   if (!frame.has_disconnect()) return;
   const v1::ErrorCode code = frame.disconnect().code();
   ++context_.result.counts["error." + v1::ErrorCode_Name(code)];
   // A fault may delay any frame past login_timeout_ms.
   if (code == expected_code_ || code == v1::LOGIN_TIMED_OUT) return;
+  // A fault may also isolate the node, which then refuses valid logins.
+  const bool has_valid_login =
+      expected_code_ == v1::LOGIN_TIMED_OUT || expected_code_ == v1::SLOW_READER;
+  if (code == v1::UNAVAILABLE && has_valid_login && !is_welcomed_) return;
   context_.add_failure(fmt::format("a faulty client expected {}, and got {}",
                                    v1::ErrorCode_Name(expected_code_), frame.ShortDebugString()));
 }

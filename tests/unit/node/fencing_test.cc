@@ -95,6 +95,15 @@ TEST_P(RecoveredCluster, LostNodeDoesNotAdvertiseItsOldTopology) {
   EXPECT_THAT(read_advertised_addresses(kLostNode), testing::IsEmpty());
 }
 
+TEST_P(RecoveredCluster, LostNodeRefusesOperators) {
+  SUBSPACE_ASSERT_OK(cluster_.restart_node(kLostNode));
+  simulation_.run_for(1s);
+  ClientOptions options = cluster_.make_client_options(Identity::make_operator());
+  options.addresses = {cluster_.get_record(kLostNode).client_address()};
+  EXPECT_EQ(BlockingClient(cluster_.make_client_runtime(), options).log_in().code(),
+            v1::UNAVAILABLE);
+}
+
 TEST_P(RecoveredCluster, KeepsFenceThroughPowerLoss) {
   restart_all_nodes();
   SUBSPACE_EXPECT_OK(recover_without(kLostNode));
