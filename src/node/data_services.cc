@@ -54,7 +54,22 @@ Status DataServices::open_replicas(NodeContext& node) {
     for (const ShardId shard : store.take_corrupt_shards()) replicas->rebuild_group(shard);
   });
   corruption_timer->start_periodic(kCorruptionCheckInterval);
+  update_vacated_shards(node);
   return absl::OkStatus();
+}
+
+void DataServices::update_vacated_shards(NodeContext& node) {
+  const uint32_t shard_count = node.topologies.find_topology()->settings().shard_count();
+  for (uint32_t index = 0; index < shard_count; ++index) {
+    const ShardId shard(index);
+    if (replicas->has_group(shard)) {
+      vacated_shard_purgers.erase(shard);
+    } else {
+      vacated_shard_purgers.try_emplace(shard, node.loop, node.store, shard,
+                                        node.options.shard_server.purge_interval,
+                                        /*stored_redaction_count=*/1);
+    }
+  }
 }
 
 }  // namespace subspace

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 
@@ -15,6 +16,7 @@
 #include "replication/replica_host.h"
 #include "scene/feed_server.h"
 #include "shard_link/shard_server.h"
+#include "shard_link/store_purger.h"
 
 namespace subspace {
 
@@ -25,6 +27,8 @@ struct DataServices {
 
   // Reads the log, so it blocks. The members from `replicas` on exist once it has succeeded.
   Status open_replicas(NodeContext& node);
+  // Call it after the node has gained or lost replicas.
+  void update_vacated_shards(NodeContext& node);
 
   History history;
   FeedServer feeds;
@@ -37,6 +41,9 @@ struct DataServices {
   std::optional<LeaderBalancer> leader_balancer;
   std::optional<BackupSource> backup_source;
   std::optional<Timer> corruption_timer;
+  // For each shard without a local replica. An earlier replica's records stay in the store's files
+  // until those are rewritten, and may hold text that has since been redacted.
+  std::map<ShardId, StorePurger> vacated_shard_purgers;
 };
 
 }  // namespace subspace

@@ -99,7 +99,9 @@ void Node::on_topology_changed(const internal::Topology& topology) {
     return context_.on_fatal_error(status);
   }
   if (gateway_services_) gateway_services_->apply_topology(topology, context_.id);
-  if (data_services_) data_services_->reconciler->on_topology_changed();
+  if (!data_services_) return;
+  data_services_->reconciler->on_topology_changed();
+  data_services_->update_vacated_shards(context_);
 }
 
 Status Node::start_services(const internal::Topology& topology) {

@@ -39,6 +39,19 @@ class StorePurgerTest : public testing::Test {
   SimulatedMachine machine{simulation, "node"};
 };
 
+TEST_F(StorePurgerTest, ErasedReplicaLeavesTheDiskOnlyWithThePurge) {
+  store_message("original text");
+  WriteBatch batch;
+  batch.erase_range(Table::kChat, make_shard_prefix(ShardId()), make_shard_prefix(ShardId(1)));
+  ASSERT_TRUE(store->write(batch).ok() && store->flush().ok());
+  ASSERT_TRUE(is_on_disk("original text"));
+
+  const StorePurger purger(machine.get_loop(), *store, ShardId(), 6h, /*stored_redaction_count=*/1);
+  simulation.run_for(6h);
+  store.reset();
+  EXPECT_FALSE(is_on_disk("original text"));
+}
+
 TEST_F(StorePurgerTest, PurgeWaitsForAnOlderSnapshotButNotForNewerOnes) {
   store_message("original text");
   auto snapshot = store->create_snapshot();
