@@ -99,6 +99,43 @@ TEST_P(LoadedCluster, LeadershipDoesNotReturnToSlowDisk) {
   }
 }
 
+TEST_P(LoadedCluster, DiskWhoseSyncsStayBelowTheTimeoutDelaysNoWrite) {
+  SimulatedClusterOptions options;
+  options.loop.slow_disk_latency = {200ms, 800ms};
+  start_cluster(options);
+  cluster_->get_machine(NodeId(2)).set_disk_slow(true);
+
+  simulation_.run_for(6s);
+  max_write_latency_ = {};
+  simulation_.run_for(30s);
+  EXPECT_EQ(get_status().nodes(1).leader_count(), 0);
+  EXPECT_LT(max_write_latency_ / 1ms, 100);
+}
+
+TEST_P(LoadedCluster, EquallySlowDisksKeepTheirLeaderships) {
+  SimulatedClusterOptions options;
+  options.loop.slow_disk_latency = {200ms, 300ms};
+  start_cluster(options);
+  for (const NodeId node : cluster_->list_nodes()) cluster_->get_machine(node).set_disk_slow(true);
+  for (int second = 0; second < 30; ++second) {
+    simulation_.run_for(1s);
+    for (const internal::ClusterStatus status = get_status(); const auto& group : status.groups()) {
+      ASSERT_EQ(group.leader(), group.placement().nodes(0));
+    }
+  }
+}
+
+TEST_P(LoadedCluster, DrainedNodePurgesTheShardsThatItHeld) {
+  start_cluster();
+  const auto& purgers = cluster_->find_node(NodeId(1))->find_data_services()->vacated_shard_purgers;
+  EXPECT_TRUE(purgers.empty());
+  SUBSPACE_ASSERT_OK(cluster_->add_nodes({cluster_->create_node()}));
+  ASSERT_TRUE(wait_until_healthy());
+  SUBSPACE_ASSERT_OK(cluster_->drain_nodes({NodeId(1)}));
+  ASSERT_TRUE(wait_until_healthy());
+  EXPECT_EQ(purgers.size(), SimulatedClusterOptions().settings.shard_count());
+}
+
 TEST_P(LoadedCluster, DoublesAndDrainsBack) {
   start_cluster();
   const std::vector new_nodes = {cluster_->create_node(), cluster_->create_node(),
