@@ -5,6 +5,7 @@
 
 #include "common/prefetch.h"
 #include "gateway/frame_codec.h"
+#include "gateway/update_frame.h"
 #include "model/protocol.h"
 
 namespace subspace {
@@ -124,6 +125,18 @@ void ClientConnection::on_frame(std::string_view bytes) {
   received_bytes_ = transport_->get_received_bytes();
   receive_time_ = context_.loop.get_time();
 
+  std::vector<UpdateRequest>& updates = context_.update_buffer;
+  if (is_welcomed_ && !is_operator_ &&
+      parse_update_frame(bytes, context_.settings.max_pending_requests(), updates)) {
+    charge_input(updates.size(), bytes.size());
+    session_->handle_updates(updates, receive_time_);
+  } else {
+    handle_protobuf_frame(bytes);
+  }
+  if (transport_ != nullptr) update_backpressure(receive_time_);
+}
+
+void ClientConnection::handle_protobuf_frame(std::string_view bytes) {
   alignas(8) std::array<char, 2048> arena_block;
   google::protobuf::Arena arena(arena_block.data(), arena_block.size());
   v1::ClientFrame& frame = *google::protobuf::Arena::CreateMessage<v1::ClientFrame>(&arena);
@@ -132,16 +145,17 @@ void ClientConnection::on_frame(std::string_view bytes) {
   if (!refusal) refusal = check_frame(frame);
   if (refusal) return disconnect(*refusal);
 
-  if (!is_operator_) {
-    input_budget_.consume_tokens(
-        std::max(frame.requests_size(), 1) + bytes.size() / kBytesPerInputToken, receive_time_);
-  }
+  if (!is_operator_) charge_input(frame.requests_size(), bytes.size());
   if (session_ == nullptr) {
     owner_.on_login(*this, frame.login());
   } else if (is_welcomed_) {
     session_->handle_frame(frame);
   }
-  if (transport_ != nullptr) update_backpressure(receive_time_);
+}
+
+void ClientConnection::charge_input(size_t request_count, size_t frame_bytes) {
+  input_budget_.consume_tokens(
+      std::max<size_t>(request_count, 1) + frame_bytes / kBytesPerInputToken, receive_time_);
 }
 
 Refusal ClientConnection::check_frame(const v1::ClientFrame& frame) const {

@@ -63,6 +63,8 @@ class ClientConnection final : private ConnectionHandler, private FrameSender {
     if (session_ != nullptr) session_->prefetch_view_state(level);
   }
 
+  void handle_protobuf_frame(std::string_view bytes);
+  void charge_input(size_t request_count, size_t frame_bytes);
   Refusal check_frame(const v1::ClientFrame& frame) const;
   void write_frame(bool includes_streams);
   bool is_reader_stalled();

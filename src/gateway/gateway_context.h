@@ -62,6 +62,8 @@ struct GatewayContext : GatewayDependencies {
   std::vector<std::string> addresses;
   // Reused for each outgoing frame.
   std::string frame_buffer;
+  // Reused for each incoming frame.
+  std::vector<UpdateRequest> update_buffer;
 };
 
 }  // namespace subspace

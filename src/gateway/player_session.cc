@@ -48,7 +48,23 @@ void PlayerSession::handle_frame(const v1::ClientFrame& frame) {
   for (const v1::Request& request : frame.requests()) handle_request(request, now);
 }
 
+void PlayerSession::handle_updates(std::span<const UpdateRequest> requests, MonotonicTime now) {
+  link_->report_activity();
+  for (const UpdateRequest& request : requests) handle_update(request, now);
+}
+
+void PlayerSession::handle_update(const UpdateRequest& request, MonotonicTime now) {
+  if (const Refusal refusal = context_.validator.check_update(request)) {
+    return send_reply(request.request_id, make_error_reply(*refusal));
+  }
+  ++unanswered_update_count_;
+  link_->submit_update(request, now);
+}
+
 void PlayerSession::handle_request(const v1::Request& request, MonotonicTime now) {
+  if (request.has_update()) {
+    return handle_update({request.request_id(), decode_update(request.update())}, now);
+  }
   const Refusal refusal =
       request.has_operator_request()
           ? make_error(v1::PERMISSION_DENIED, "operator_request needs an operator token")
@@ -56,8 +72,6 @@ void PlayerSession::handle_request(const v1::Request& request, MonotonicTime now
   if (refusal) return send_reply(request.request_id(), make_error_reply(*refusal));
 
   switch (request.kind_case()) {
-    case v1::Request::kUpdate:
-      return submit_request(request, now, context_.statistics.update_ack);
     case v1::Request::kSendChat:
       return submit_request(request, now, context_.statistics.chat);
     case v1::Request::kSync:
@@ -122,8 +136,9 @@ void PlayerSession::submit_request(const v1::Request& request, MonotonicTime now
 }
 
 size_t PlayerSession::get_unanswered_count() const {
-  return submitted_requests_.size() + reads_.get_unanswered_count() + unanswered_join_count_ +
-         held_replies_.size() + (syncs_ ? syncs_->get_unanswered_count() : 0);
+  return unanswered_update_count_ + submitted_requests_.size() + reads_.get_unanswered_count() +
+         unanswered_join_count_ + held_replies_.size() +
+         (syncs_ ? syncs_->get_unanswered_count() : 0);
 }
 
 void PlayerSession::on_reply(CallId call, const v1::Reply& reply) {
@@ -134,6 +149,12 @@ void PlayerSession::on_reply(CallId call, const v1::Reply& reply) {
   submitted_requests_.erase(position);
   request.histogram->add_sample(context_.loop.get_time() - request.start_time);
   send_reply(request.request_id, reply);
+}
+
+void PlayerSession::on_update_reply(const v1::Reply& reply, Duration wait) {
+  --unanswered_update_count_;
+  context_.statistics.update_ack.add_sample(wait);
+  send_reply(reply.request_id(), reply);
 }
 
 void PlayerSession::on_clock_changed() {

@@ -20,6 +20,7 @@ class PlayerSession final : public Session, private PlayerListener, private View
   ~PlayerSession() override;
 
   void handle_frame(const v1::ClientFrame& frame) override;
+  void handle_updates(std::span<const UpdateRequest> requests, MonotonicTime now) override;
   size_t get_unanswered_count() const override;
   void prefetch_frame_state() const override;
   void prefetch_view_state(int level) const override {
@@ -47,6 +48,7 @@ class PlayerSession final : public Session, private PlayerListener, private View
   void on_login_granted(const v1::Welcome& welcome) override;
   void on_login_ended(const v1::Error& error) override { connection_.disconnect(error); }
   void on_reply(CallId call, const v1::Reply& reply) override;
+  void on_update_reply(const v1::Reply& reply, Duration wait) override;
   void on_clock_changed() override;
   void on_groups_changed() override { channels_.leave_forbidden_channels(); }
 
@@ -56,6 +58,7 @@ class PlayerSession final : public Session, private PlayerListener, private View
   void prefetch_output_request() const override { __builtin_prefetch(&connection_); }
 
   void handle_request(const v1::Request& request, MonotonicTime now);
+  void handle_update(const UpdateRequest& request, MonotonicTime now);
   void handle_read(const v1::Request& request, MonotonicTime now);
   void submit_request(const v1::Request& request, MonotonicTime now, WaitHistogram& histogram);
 
@@ -72,6 +75,7 @@ class PlayerSession final : public Session, private PlayerListener, private View
   bool has_unsent_clock_ = false;
 
   std::unique_ptr<PlayerLink> link_;
+  size_t unanswered_update_count_ = 0;
   HashMap<CallId, SubmittedRequest> submitted_requests_;
   TokenBucket<MonotonicTime> read_budget_;
   ReadQueue reads_;

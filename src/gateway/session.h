@@ -1,8 +1,10 @@
 #pragma once
 
 #include <cstddef>
+#include <span>
 #include <string>
 
+#include "model/vessel_update.h"
 #include "subspace/v1/frame.pb.h"
 
 namespace subspace {
@@ -14,6 +16,8 @@ class Session {
 
   // Called only after the Welcome.
   virtual void handle_frame(const v1::ClientFrame& frame) = 0;
+  // Replaces handle_frame() for a player's frame that holds only updates.
+  virtual void handle_updates(std::span<const UpdateRequest> /*requests*/, MonotonicTime /*now*/) {}
   virtual size_t get_unanswered_count() const = 0;
 
   // A hint that a frame is written soon.

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "model/protocol.h"
-#include "model/version.h"
+#include "model/vessel_update.h"
 #include "orbit/propagation.h"
 
 namespace subspace {
@@ -116,10 +116,7 @@ Refusal RequestValidator::check_request(const v1::Request& request) const {
 Refusal RequestValidator::check_write(const v1::Request& request) const {
   switch (request.kind_case()) {
     case v1::Request::kUpdate:
-      SUBSPACE_RETURN_IF_REFUSED(check_id("vessel_id", request.update().vessel_id()));
-      SUBSPACE_RETURN_IF_REFUSED(check_id("update_number", request.update().update_number()));
-      SUBSPACE_RETURN_IF_REFUSED(check_sequence(request.update().update_number()));
-      return check_state(request.update().state(), request.update().stamp());
+      return check_update({request.request_id(), decode_update(request.update())});
     case v1::Request::kLaunch:
       return check_new_vessel(request.launch().vessel(), request.launch().stamp());
     case v1::Request::kChangeDefinition:
@@ -233,11 +230,24 @@ Refusal RequestValidator::check_motion(const Motion& motion) const {
   return make_error(v1::INVALID_ARGUMENT, "{}", std::string(status.message()));
 }
 
+Refusal RequestValidator::check_update(const UpdateRequest& request) const {
+  const VesselUpdate& update = request.update;
+  SUBSPACE_RETURN_IF_REFUSED(check_id("request_id", request.request_id));
+  SUBSPACE_RETURN_IF_REFUSED(check_id("vessel_id", update.vessel.value));
+  SUBSPACE_RETURN_IF_REFUSED(check_id("update_number", update.update_number));
+  SUBSPACE_RETURN_IF_REFUSED(check_sequence(update.update_number));
+  return check_state(update.motion, update.payload);
+}
+
+Refusal RequestValidator::check_state(const Motion& motion, std::string_view payload) const {
+  SUBSPACE_RETURN_IF_REFUSED(check_time("stamp", motion.epoch.value));
+  SUBSPACE_RETURN_IF_REFUSED(check_limit("payload size", payload.size(), "max_payload_bytes",
+                                         settings_.max_payload_bytes()));
+  return check_motion(motion);
+}
+
 Refusal RequestValidator::check_state(const v1::VesselState& state, int64_t stamp) const {
-  SUBSPACE_RETURN_IF_REFUSED(check_time("stamp", stamp));
-  SUBSPACE_RETURN_IF_REFUSED(check_limit("payload size", state.payload().size(),
-                                         "max_payload_bytes", settings_.max_payload_bytes()));
-  return check_motion(decode_motion(state.motion(), UniverseTime(stamp)));
+  return check_state(decode_motion(state.motion(), UniverseTime(stamp)), state.payload());
 }
 
 Refusal RequestValidator::check_new_vessel(const v1::NewVessel& vessel, int64_t stamp) const {

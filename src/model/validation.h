@@ -8,6 +8,7 @@ namespace subspace {
 
 class SolarSystem;
 struct Motion;
+struct UpdateRequest;
 
 // Checks everything about a request that needs no state: required fields, sizes, counts, ranges of
 // times and quantities, and possible motion. The gateway calls it on every request, operator
@@ -18,12 +19,15 @@ class RequestValidator {
       : settings_(settings), solar_system_(solar_system) {}
 
   Refusal check_request(const v1::Request& request) const;
+  // The same as check_request() on the equivalent message.
+  Refusal check_update(const UpdateRequest& request) const;
   Refusal check_operator_request(const v1::OperatorRequest& request) const;
   Refusal check_focus(const v1::Focus& focus) const;
 
  private:
   Refusal check_write(const v1::Request& request) const;
   Refusal check_motion(const Motion& motion) const;
+  Refusal check_state(const Motion& motion, std::string_view payload) const;
   Refusal check_state(const v1::VesselState& state, int64_t stamp) const;
   Refusal check_new_vessel(const v1::NewVessel& vessel, int64_t stamp) const;
   Refusal check_goods(const google::protobuf::RepeatedPtrField<v1::Goods>& goods) const;

@@ -1,8 +1,10 @@
 #include "shard/command.h"
 
-#include <boost/container_hash/hash.hpp>
+#include <cstring>
 
-#include "model/version.h"
+#include <boost/container_hash/hash.hpp>
+#include <boost/endian/arithmetic.hpp>
+
 #include "shard/record_codec.h"
 #include "shard/update_codec.h"
 
@@ -11,7 +13,30 @@ namespace {
 
 // An update with a typical payload fits, so encoding it allocates once.
 constexpr size_t kInitialCommandCapacity = 300;
-constexpr size_t kUpdateIndex = 0;
+constexpr char kUpdateIndex = 0;
+
+struct CommandHeader {
+  uint8_t version = kShardFormatVersion;
+  boost::endian::little_uint64_t gateway_id;
+  boost::endian::little_uint64_t call_number;
+};
+
+std::string begin_command(const Origin& origin) {
+  const CommandHeader header{.gateway_id = origin.gateway_id, .call_number = origin.call_number};
+  std::string output;
+  output.reserve(kInitialCommandCapacity);
+  output.append(reinterpret_cast<const char*>(&header), sizeof(header));
+  return output;
+}
+
+bool remove_header(std::string_view& input, Origin& origin) {
+  CommandHeader header;
+  if (input.size() < sizeof(header)) return false;
+  std::memcpy(&header, input.data(), sizeof(header));
+  input.remove_prefix(sizeof(header));
+  origin = {header.gateway_id, header.call_number};
+  return header.version == kShardFormatVersion;
+}
 
 }  // namespace
 
@@ -22,37 +47,19 @@ size_t hash_value(const RequestKey& key) {
   return hash;
 }
 
-VesselUpdate decode_update(const v1::Update& message) {
-  return {.vessel = VesselId(message.vessel_id()),
-          .update_number = message.update_number(),
-          .expected_sequence = message.expected_sequence(),
-          .motion = decode_motion(message.state().motion(), UniverseTime(message.stamp())),
-          .attitude = message.state().attitude(),
-          .payload = message.state().payload()};
-}
-
-void encode_update(const VesselUpdate& update, v1::Update& message) {
-  message.set_vessel_id(update.vessel.value);
-  message.set_stamp(update.motion.epoch.value);
-  message.set_update_number(update.update_number);
-  message.set_expected_sequence(update.expected_sequence);
-  v1::VesselState& state = *message.mutable_state();
-  encode_motion(update.motion, *state.mutable_motion());
-  state.set_attitude(update.attitude);
-  state.set_payload(std::string(update.payload));
-}
-
 std::string encode_command(const Origin& origin, const Command& command) {
-  std::string output;
-  output.reserve(kInitialCommandCapacity);
-  append_record(output, kShardFormatVersion);
-  append_record(output, origin);
   if (const auto* update = std::get_if<kUpdateIndex>(&command)) {
-    append_record(output, kUpdateIndex);
-    append_update_command(output, *update);
-  } else {
-    append_record(output, command);
+    return encode_update_command(origin, *update);
   }
+  std::string output = begin_command(origin);
+  append_record(output, command);
+  return output;
+}
+
+std::string encode_update_command(const Origin& origin, const UpdateCommand& command) {
+  std::string output = begin_command(origin);
+  output.push_back(kUpdateIndex);
+  append_update_body(output, command);
   return output;
 }
 
@@ -65,12 +72,14 @@ Status check_command_version(std::string_view input) {
 }
 
 bool decode_command(std::string_view input, Origin& origin, Command& command) {
-  if (!input.starts_with(static_cast<char>(kShardFormatVersion))) return false;
-  ByteReader reader(input.substr(1));
-  origin = {reader.read_varint(), reader.read_varint()};
-  input = reader.get_remainder();
-  if (!input.starts_with(char{kUpdateIndex})) return decode_record(input, command);
-  return decode_update_command(input.substr(1), command.emplace<kUpdateIndex>());
+  if (!remove_header(input, origin)) return false;
+  if (!input.starts_with(kUpdateIndex)) return decode_record(input, command);
+  return decode_update_body(input.substr(1), command.emplace<kUpdateIndex>());
+}
+
+bool decode_update_command(std::string_view input, Origin& origin, UpdateCommand& command) {
+  return remove_header(input, origin) && input.starts_with(kUpdateIndex) &&
+         decode_update_body(input.substr(1), command);
 }
 
 }  // namespace subspace

@@ -9,6 +9,7 @@
 #include "common/status.h"
 #include "model/clock.h"
 #include "model/refusal.h"
+#include "model/vessel_update.h"
 #include "orbit/motion.h"
 #include "shard/operator_command.h"
 #include "subspace/v1/request.pb.h"
@@ -35,20 +36,6 @@ struct RequestKey {
   uint64_t client_id = 0;
   uint64_t request_id = 0;
 };
-
-// A v1::Update that is decoded without allocation. The epoch of `motion` is the stamp.
-struct VesselUpdate {
-  VesselId vessel;
-  uint64_t update_number = 0;
-  uint64_t expected_sequence = 0;
-  Motion motion;
-  uint64_t attitude = 0;
-  std::string_view payload;
-};
-
-// The result refers to the payload of `message`.
-VesselUpdate decode_update(const v1::Update& message);
-void encode_update(const VesselUpdate& update, v1::Update& message);
 
 struct UpdateCommand {
   RequestKey key;
@@ -111,9 +98,13 @@ using Command =
                  DeliveryCommand, OperatorCommand, PromiseFloorCommand, CommitFloorCommand>;
 
 std::string encode_command(const Origin& origin, const Command& command);
+std::string encode_update_command(const Origin& origin, const UpdateCommand& command);
 Status check_command_version(std::string_view input);
 
 // `command` may refer to `input`. Returns false if `input` is malformed or of another version.
 [[nodiscard]] bool decode_command(std::string_view input, Origin& origin, Command& command);
+// The same, but false for any other command too.
+[[nodiscard]] bool decode_update_command(std::string_view input, Origin& origin,
+                                         UpdateCommand& command);
 
 }  // namespace subspace

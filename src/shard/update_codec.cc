@@ -41,7 +41,7 @@ using Buffer = std::array<uint8_t, kWordBytes * (1 + kFieldCount)>;
 
 }  // namespace
 
-[[gnu::flatten]] void append_update_command(std::string& output, const UpdateCommand& command) {
+[[gnu::flatten]] void append_update_body(std::string& output, const UpdateCommand& command) {
   Buffer buffer{};
   uint64_t sizes = 0;
   size_t offset = kWordBytes;
@@ -65,7 +65,7 @@ using Buffer = std::array<uint8_t, kWordBytes * (1 + kFieldCount)>;
       .append(command.update.payload);
 }
 
-[[gnu::flatten]] bool decode_update_command(std::string_view input, UpdateCommand& command) {
+[[gnu::flatten]] bool decode_update_body(std::string_view input, UpdateCommand& command) {
   if (input.size() < kWordBytes) return false;
   const auto* buffer = reinterpret_cast<const uint8_t*>(input.data());
   std::optional<Buffer> padded_input;

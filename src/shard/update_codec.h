@@ -7,8 +7,8 @@
 
 namespace subspace {
 
-void append_update_command(std::string& output, const UpdateCommand& command);
+void append_update_body(std::string& output, const UpdateCommand& command);
 // The payload refers to `input`. Returns false if `input` is malformed.
-[[nodiscard]] bool decode_update_command(std::string_view input, UpdateCommand& command);
+[[nodiscard]] bool decode_update_body(std::string_view input, UpdateCommand& command);
 
 }  // namespace subspace

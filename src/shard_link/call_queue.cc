@@ -1,7 +1,11 @@
 #include "shard_link/call_queue.h"
 
+#include "common/prefetch.h"
+
 namespace subspace {
 namespace {
+
+constexpr size_t kPrefetchDistance = 4;
 
 void write_call(uint64_t number, const ShardCall& call, link::FrameWriter& writer) {
   if (call.kind == ShardCall::Kind::kQuery) {
@@ -13,7 +17,7 @@ void write_call(uint64_t number, const ShardCall& call, link::FrameWriter& write
 
 }  // namespace
 
-CallId ShardCallQueue::add_call(ShardCall call) {
+CallId ShardCallQueue::add_call(ShardCall&& call) {
   calls_.emplace_back(std::move(call));
   return CallId(get_next_number() - 1);
 }
@@ -30,12 +34,17 @@ std::optional<ShardCall> ShardCallQueue::take_call(CallId id) {
   if (id.value <= last_sent_number_) sent_bytes_ -= found->encoded.size();
   std::optional<ShardCall> call = std::exchange(calls_[id.value - first_number_], std::nullopt);
   for (; !calls_.empty() && !calls_.front(); ++first_number_) calls_.pop_front();
+  // Replies mostly arrive in order, and freeing an encoding writes to its first bytes.
+  if (calls_.size() > 2 * kPrefetchDistance) prefetch_object(&calls_[2 * kPrefetchDistance]);
+  if (const ShardCall* next = find_call(CallId(first_number_ + kPrefetchDistance))) {
+    prefetch_bytes(next->encoded.data(), 1);
+  }
   return call;
 }
 
-std::optional<CallId> ShardCallQueue::find_expired_call(MonotonicTime now) const {
+std::optional<CallId> ShardCallQueue::find_expired_call(MonotonicTime submit_time) const {
   const ShardCall* call = find_call(CallId(first_number_));
-  if (call == nullptr || call->deadline > now) return std::nullopt;
+  if (call == nullptr || call->submit_time > submit_time) return std::nullopt;
   return CallId(first_number_);
 }
 

@@ -12,16 +12,16 @@ namespace subspace {
 
 // A command or query that has no reply yet.
 struct ShardCall {
-  enum class Kind { kPlayerCommand, kLogin, kOperatorCommand, kQuery };
+  enum class Kind { kUpdate, kPlayerCommand, kLogin, kOperatorCommand, kQuery };
 
   Kind kind = Kind::kPlayerCommand;
-  // kPlayerCommand only.
+  // kUpdate and kPlayerCommand only.
   uint64_t login_id = 0;
   uint64_t request_id = 0;
   // kOperatorCommand and kQuery only.
   ReplyCallback on_reply;
   std::string encoded;
-  MonotonicTime deadline;
+  MonotonicTime submit_time;
 };
 
 // The unanswered calls to one shard. Every attachment is sent all of them in the order of their
@@ -32,11 +32,11 @@ class ShardCallQueue {
   static constexpr size_t kWindowBytes = size_t{2} << 20;
 
   uint64_t get_next_number() const { return first_number_ + calls_.size(); }
-  // Deadlines do not decrease.
-  CallId add_call(ShardCall call);
+  CallId add_call(ShardCall&& call);
   const ShardCall* find_call(CallId id) const;
   std::optional<ShardCall> take_call(CallId id);
-  std::optional<CallId> find_expired_call(MonotonicTime now) const;
+  // The first call, if it was submitted by `submit_time`.
+  std::optional<CallId> find_expired_call(MonotonicTime submit_time) const;
 
   bool has_unsent_calls() const {
     return !calls_.empty() && last_sent_number_ + 1 < get_next_number();

@@ -4,6 +4,7 @@
 
 #include "common/callback.h"
 #include "common/ids.h"
+#include "common/time.h"
 #include "shard/event.h"
 #include "subspace/v1/frame.pb.h"
 
@@ -31,6 +32,8 @@ class PlayerListener {
   // One call for each request that is not abandoned: its outcome, or OUTCOME_UNKNOWN after
   // request_timeout_ms. The link's clock and time already cover everything in `reply`.
   virtual void on_reply(CallId call, const v1::Reply& reply) = 0;
+  // The same for an update that was submitted `wait` ago. `reply` has its request_id.
+  virtual void on_update_reply(const v1::Reply& reply, Duration wait) = 0;
 
   virtual void on_clock_changed() = 0;
   virtual void on_groups_changed() = 0;

@@ -33,12 +33,15 @@ PlayerLink::~PlayerLink() {
 
 ShardId PlayerLink::get_shard() const { return connection_.get_shard(); }
 
+void PlayerLink::submit_update(const UpdateRequest& request, MonotonicTime now) {
+  connection_.submit_update(
+      {{login_.player, login_.client_id, request.request_id}, login_id_, request.update}, now);
+}
+
 CallId PlayerLink::submit(const v1::Request& request) {
-  const RequestKey key = make_request_key(login_, request);
   return connection_.submit_command(
-      request.has_update() ? Command(UpdateCommand{key, login_id_, decode_update(request.update())})
-                           : Command(RequestCommand{key, login_id_, request}),
-      {.login_id = login_id_, .request_id = key.request_id});
+      RequestCommand{make_request_key(login_, request), login_id_, request},
+      {.login_id = login_id_, .request_id = request.request_id()});
 }
 
 CallId PlayerLink::submit_sync(const v1::Request& request, const Clock& target) {

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "model/clock.h"
+#include "model/vessel_update.h"
 #include "shard_link/listeners.h"
 
 namespace subspace {
@@ -39,8 +40,11 @@ class PlayerLink {
   // Sorted.
   std::span<const GroupId> get_groups() const { return groups_; }
 
-  // Submits a validated vessel write, TakeControl, ReleaseControl, Warp, StopWarp, SetOfflineClock,
-  // SendChat, BlockPlayer or Logout. Requests reach the shard's log in submission order.
+  // Submits a validated update that arrived at `now`. Requests of all kinds reach the shard's log
+  // in submission order.
+  void submit_update(const UpdateRequest& request, MonotonicTime now);
+  // Submits any other validated vessel write, TakeControl, ReleaseControl, Warp, StopWarp,
+  // SetOfflineClock, SendChat, BlockPlayer or Logout.
   CallId submit(const v1::Request& request);
   // Submits a Sync. The shard checks `target` for TARGET_IN_PAST, _TOO_LATE and _WARPING.
   CallId submit_sync(const v1::Request& request, const Clock& target);

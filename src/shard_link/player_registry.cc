@@ -56,6 +56,11 @@ void PlayerRegistry::deliver_reply(uint64_t login_id, CallId call, const v1::Rep
   if (PlayerLink* player = find_player(login_id)) player->listener_.on_reply(call, reply);
 }
 
+void PlayerRegistry::deliver_update_reply(uint64_t login_id, const v1::Reply& reply,
+                                          Duration wait) {
+  if (PlayerLink* player = find_player(login_id)) player->listener_.on_update_reply(reply, wait);
+}
+
 void PlayerRegistry::apply_snapshot(const link::Attached& snapshot) {
   // A fenced link may have missed clock changes, so it keeps the time of the last attachment.
   for (const link::Fence& fence : snapshot.fences) {

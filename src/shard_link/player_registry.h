@@ -28,6 +28,7 @@ class PlayerRegistry {
   void update_player(const link::PlayerState& state);
   void fence_player(const link::Fence& fence);
   void deliver_reply(uint64_t login_id, CallId call, const v1::Reply& reply);
+  void deliver_update_reply(uint64_t login_id, const v1::Reply& reply, Duration wait);
   // Changes the log time, the clocks and the fences together, before it calls any listener.
   void apply_snapshot(const link::Attached& snapshot);
 

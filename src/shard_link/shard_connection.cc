@@ -23,6 +23,16 @@ CallId ShardConnection::submit_command(const Command& command, ShardCall call) {
   return add_call(std::move(call));
 }
 
+void ShardConnection::submit_update(const UpdateCommand& command, MonotonicTime now) {
+  calls_.add_call(
+      {.kind = ShardCall::Kind::kUpdate,
+       .login_id = command.login_id,
+       .request_id = command.key.request_id,
+       .encoded = encode_update_command({context_.gateway_id, calls_.get_next_number()}, command),
+       .submit_time = now});
+  schedule_flush();
+}
+
 void ShardConnection::submit_query(const link::Query& query, ReplyCallback on_reply) {
   add_call({.kind = ShardCall::Kind::kQuery,
             .on_reply = std::move(on_reply),
@@ -30,7 +40,7 @@ void ShardConnection::submit_query(const link::Query& query, ReplyCallback on_re
 }
 
 CallId ShardConnection::add_call(ShardCall call) {
-  call.deadline = context_.loop.get_time() + Milliseconds(context_.settings.request_timeout_ms());
+  call.submit_time = context_.loop.get_time();
   schedule_flush();
   return calls_.add_call(std::move(call));
 }
@@ -102,10 +112,13 @@ void ShardConnection::tick() {
     calls_.rewrite_call(id, *writer_);
     schedule_flush();
   }
-  while (const std::optional<CallId> id = calls_.find_expired_call(now)) expire_call(*id);
+  reply_time_ = now;
+  const Milliseconds timeout(context_.settings.request_timeout_ms());
+  while (const std::optional<CallId> id = calls_.find_expired_call(now - timeout)) expire_call(*id);
 }
 
 void ShardConnection::handle_frame(NodeId sender, link::FrameReader& frame) {
+  reply_time_ = context_.loop.get_time();
   link::LeaderMessage message;
   while (writer_ && writer_->get_peer() == sender && writer_->get_header() == frame.get_header() &&
          frame.read_message(message)) {
@@ -157,7 +170,7 @@ void ShardConnection::complete_attachment(const link::Attached& snapshot) {
 }
 
 void ShardConnection::note_progress(const link::Progress& progress) {
-  if (progress.time > players_.get_progress().time) progress_time_ = context_.loop.get_time();
+  if (progress.time > players_.get_progress().time) progress_time_ = reply_time_;
 }
 
 void ShardConnection::accept_reply(CallId id, v1::Reply& reply) {
@@ -173,7 +186,9 @@ void ShardConnection::finish_call(CallId id, v1::Reply& reply) {
   std::optional<ShardCall> call = calls_.take_call(id);
   if (!call) return;
   reply.set_request_id(call->request_id);
-  if (call->on_reply) {
+  if (call->kind == ShardCall::Kind::kUpdate) {
+    players_.deliver_update_reply(call->login_id, reply, reply_time_ - call->submit_time);
+  } else if (call->on_reply) {
     call->on_reply(reply);
   } else if (call->kind == ShardCall::Kind::kLogin) {
     players_.refuse_login(id, reply.error());

@@ -34,8 +34,9 @@ class ShardConnection {
   bool is_attached() const { return is_attached_; }
   Duration get_time_since_progress() const { return context_.loop.get_time() - progress_time_; }
 
-  // Fills in the encoding and the deadline of `call`.
+  // Fills in the encoding and the submit time of `call`.
   CallId submit_command(const Command& command, ShardCall call);
+  void submit_update(const UpdateCommand& command, MonotonicTime now);
   void submit_query(const link::Query& query, ReplyCallback on_reply);
   void abandon_call(CallId call);
   bool send_if_attached(const link::GatewayMessage& message);
@@ -74,6 +75,8 @@ class ShardConnection {
   uint64_t attachment_number_ = 0;
   MonotonicTime attach_deadline_;
   MonotonicTime progress_time_;
+  // When the current frame or tick began, so that each reply need not read the clock.
+  MonotonicTime reply_time_;
 
   ShardCallQueue calls_;
   std::vector<CallId> calls_to_retry_;

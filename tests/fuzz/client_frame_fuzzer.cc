@@ -2,6 +2,7 @@
 
 #include "fuzz_target.h"
 #include "gateway/frame_codec.h"
+#include "gateway/update_frame.h"
 #include "model/validation.h"
 #include "model/version.h"
 #include "orbit/trajectory.h"
@@ -50,6 +51,14 @@ void check_input(std::string_view input) {
   const google::protobuf::LogSilencer silencer;
   v1::ClientFrame frame;
   if (parse_client_frame(input, kMaxPlayerFrameFields, frame)) return;
+  if (std::vector<UpdateRequest> updates; parse_update_frame(input, input.size(), updates)) {
+    SUBSPACE_CHECK(std::equal(updates.begin(), updates.end(), frame.requests().begin(),
+                              frame.requests().end(),
+                              [](const UpdateRequest& update, const v1::Request& request) {
+                                return update.request_id == request.request_id() &&
+                                       update.update == decode_update(request.update());
+                              }));
+  }
   const RequestValidator validator(v1::Settings::default_instance(), SolarSystem::get_built_in());
   std::ignore = validator.check_focus(frame.login().focus());
   for (const v1::Request& request : frame.requests()) {

@@ -14,7 +14,8 @@ TEST_F(FormatTest, UpdateCommandHasDocumentedLayout) {
   const std::string encoded = encode_command(
       {1, 2}, UpdateCommand{{PlayerId(3), 4, 5}, 6, {VesselId(300), 7, 8, motion, 9, "xy"}});
   EXPECT_EQ(encoded,
-            "\x01\x01\x02\x00\x00\x10\x00\x00\x00\x00\x00\x00\x03\x04\x05\x06\x2c\x01\x07\x08"
+            "\x01\x01\0\0\0\0\0\0\0\x02\0\0\0\0\0\0\0"
+            "\x00\x00\x10\x00\x00\x00\x00\x00\x00\x03\x04\x05\x06\x2c\x01\x07\x08"
             "\xff\x01\x02\x03\x04\x05\x06\x07\x08\x09\x04\x01\x09\x02xy"sv);
   for (size_t size = 0; size <= encoded.size(); ++size) {
     Origin origin;

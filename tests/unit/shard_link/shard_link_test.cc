@@ -18,12 +18,17 @@ struct RecordingPlayer : PlayerListener {
     EXPECT_LE(std::max(reply.write().stamp(), reply.clock().time()), link->get_time().value);
     EXPECT_TRUE(replies.emplace(reply.request_id(), reply).second) << "a request has two replies";
   }
+  void on_update_reply(const v1::Reply& reply, Duration) override { on_reply(CallId(), reply); }
   void on_clock_changed() override { ++clock_change_count; }
   void on_groups_changed() override { ++group_change_count; }
 
   CallId submit(v1::Request request) {
     request.set_request_id(++last_request_id);
     return link->submit(request);
+  }
+
+  void submit_update(const v1::Request& request, MonotonicTime now) {
+    link->submit_update({++last_request_id, decode_update(request.update())}, now);
   }
 
   std::unique_ptr<PlayerLink> link;
@@ -384,7 +389,7 @@ TEST_P(ShardLinkFaultTest, RequestsTakeEffectOnceAndInOrder) {
     time = player->link->get_time();
     v1::Request update = make_update(vessel, time, round);
     update.mutable_update()->set_expected_sequence(round);
-    player->submit(update);
+    player->submit_update(update, get_node(2).machine.get_loop().get_time());
     player->submit(parse_text("send_chat < channel < player_id: {} > text: 'a' >", recipient));
     simulation.run_for(simulation.get_random().generate_duration({0ms, 8ms}));
     if (simulation.get_random().generate_bool(0.1)) inject_random_fault();
