@@ -12,12 +12,18 @@
 namespace subspace {
 namespace {
 
+constexpr size_t kPrefetchDistance = 8;
+
 // Includes the reference counts, which std::make_shared() puts before the object.
 template <typename Object>
 void prefetch_shared(const std::shared_ptr<Object>& pointer) {
   constexpr size_t kCountBytes = 8;
   prefetch_bytes(reinterpret_cast<const char*>(pointer.get()) - kCountBytes,
                  kCountBytes + sizeof(Object));
+}
+
+bool can_supersede(const Version& head, UniverseTime stamp) {
+  return !head.is_removal() && stamp >= head.stamp;
 }
 
 }  // namespace
@@ -46,8 +52,8 @@ std::optional<Head> HeadTable::find_packed(VesselId vessel) const {
 }
 
 const HeadTable::ActiveVessel* HeadTable::find_active(VesselId vessel) const {
-  const auto entry = active_.find(vessel);
-  return entry == active_.end() ? nullptr : entry->second.get();
+  const auto* entry = active_.find(vessel);
+  return entry == nullptr ? nullptr : entry->get();
 }
 
 VersionPtr HeadTable::find_head(VesselId vessel) const {
@@ -57,6 +63,10 @@ VersionPtr HeadTable::find_head(VesselId vessel) const {
   }
   std::optional<Head> head = find_packed(vessel);
   return head ? std::move(head->version) : nullptr;
+}
+
+void HeadTable::prefetch_slots(std::span<const VesselId> vessels) const {
+  for (const VesselId vessel : vessels) active_.prefetch(vessel);
 }
 
 // Each pass follows one pointer of every vessel, so that the cache misses of a pass overlap.
@@ -74,7 +84,7 @@ void HeadTable::prefetch_heads(std::span<const VesselId> vessels) const {
   }
   for (const ActiveVessel* active : found) {
     const Version& head = *active->versions.get_last();
-    prefetch_shared(head.attributes);
+    prefetch_object(head.attributes.get());
     prefetch_bytes(head.payload.data(), head.payload.size());
   }
 }
@@ -133,7 +143,7 @@ const VesselChanges* HeadTable::find_captured(VesselId vessel) const {
 }
 
 HeadTable::ActiveVessel* HeadTable::activate(VesselId vessel) {
-  if (const auto entry = active_.find(vessel); entry != active_.end()) return entry->second.get();
+  if (const auto* entry = active_.find(vessel)) return entry->get();
   std::optional<Head> head = find_packed(vessel);
   if (!head) return nullptr;
   packed_.erase(vessel);
@@ -164,8 +174,7 @@ bool HeadTable::append(VersionPtr version, std::vector<IndexEntry>& closed_tubes
     return true;
   }
   const Version& head = *active->versions.get_last();
-  SUBSPACE_CHECK(!head.is_removal() && version->sequence == head.sequence + 1 &&
-                 version->stamp >= head.stamp);
+  SUBSPACE_CHECK(can_supersede(head, version->stamp) && version->sequence == head.sequence + 1);
   const bool have_tubes_changed =
       advance_tubes(system_, head, *version, active->tubes, closed_tubes);
   if (version->is_removal()) {
@@ -173,11 +182,32 @@ bool HeadTable::append(VersionPtr version, std::vector<IndexEntry>& closed_tubes
     --live_vessel_count_;
   }
   if (may_add_listing(system_, &head, *version)) record_listing_changes(*version);
-  if (std::exchange(active->change_checkpoint_count, checkpoint_count_) != checkpoint_count_) {
-    changed_vessels_.push_back(vessel);
-  }
+  mark_changed(vessel, *active);
   active->versions.append_version(std::move(version));
   return have_tubes_changed;
+}
+
+HeadTable::AppendedUpdate HeadTable::append_update(const VesselUpdate& update,
+                                                   std::vector<IndexEntry>& closed_tubes) {
+  ActiveVessel* active = activate(update.vessel);
+  SUBSPACE_CHECK(active != nullptr);
+  const VersionPtr& head = active->versions.get_last();
+  SUBSPACE_CHECK(can_supersede(*head, update.motion.epoch));
+  const bool has_new_motion = head->motion != update.motion;
+  const bool has_new_body = head->motion.body != update.motion.body;
+  if (has_new_motion) {
+    end_head_motion(system_, *head, update.motion.epoch, active->tubes, closed_tubes);
+  }
+  mark_changed(update.vessel, *active);
+  active->versions.append_update(update);
+  if (has_new_body || may_escape(system_, update.motion)) record_listing_changes(*head);
+  return {head, has_new_motion};
+}
+
+void HeadTable::mark_changed(VesselId vessel, ActiveVessel& active) {
+  if (std::exchange(active.change_checkpoint_count, checkpoint_count_) != checkpoint_count_) {
+    changed_vessels_.push_back(vessel);
+  }
 }
 
 void HeadTable::append_first_version(VersionPtr version) {
@@ -200,8 +230,14 @@ CapturedVessels HeadTable::begin_checkpoint() {
 
   auto changes = std::make_shared<std::vector<VesselChanges>>();
   changes->reserve(captured_vessels_.size());
-  for (const VesselId vessel : captured_vessels_) {
-    ActiveVessel& active = *active_.at(vessel);
+  for (std::span<const VesselId> vessels = captured_vessels_; !vessels.empty();
+       vessels = vessels.subspan(1)) {
+    if (vessels.size() > 2 * kPrefetchDistance) {
+      active_.prefetch(vessels[2 * kPrefetchDistance]);
+      prefetch_object(find_active(vessels[kPrefetchDistance]));
+    }
+    const VesselId vessel = vessels.front();
+    ActiveVessel& active = **active_.find(vessel);
     changes->push_back({vessel, active.versions.take_versions(),
                         std::exchange(active.is_new, false), active.tubes});
   }
@@ -218,17 +254,15 @@ CapturedVessels HeadTable::finish_checkpoint() {
 
 bool HeadTable::pack_idle_vessels(size_t limit) {
   for (; limit > 0 && !idle_candidates_.empty(); --limit, idle_candidates_.pop_back()) {
-    const auto entry = active_.find(idle_candidates_.back());
-    if (entry == active_.end()) continue;
-    const ActiveVessel& active = *entry->second;
+    const VesselId vessel = idle_candidates_.back();
+    if (find_active(vessel) == nullptr) continue;
+    const ActiveVessel& active = *find_active(vessel);
     if (active.change_checkpoint_count + 1 >= checkpoint_count_) continue;
     const VersionPtr& head = active.versions.get_last();
-    if (!head->is_removal()) insert_packed(entry->first, pack_head(system_, {head, active.tubes}));
-    active_.erase(entry);
+    if (!head->is_removal()) insert_packed(vessel, pack_head(system_, {head, active.tubes}));
+    active_.erase(vessel);
   }
   if (!idle_candidates_.empty()) return true;
-  // An import leaves a table so sparse that each lookup misses the CPU cache.
-  if (active_.size() < active_.bucket_count() / 8) active_.rehash(0);
   idle_candidates_.shrink_to_fit();
   return false;
 }

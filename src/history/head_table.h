@@ -8,6 +8,7 @@
 #include <absl/container/btree_map.h>
 
 #include "common/hash_map.h"
+#include "common/id_map.h"
 #include "history/queries.h"
 #include "history/version_run.h"
 #include "history/vessel_record.h"
@@ -47,6 +48,8 @@ class HeadTable {
   void erase_tombstone(VesselId vessel) { tombstones_.erase(vessel); }
 
   VersionPtr find_head(VesselId vessel) const;
+  // Precedes prefetch_heads(), and waits for no load.
+  void prefetch_slots(std::span<const VesselId> vessels) const;
   void prefetch_heads(std::span<const VesselId> vessels) const;
   std::optional<Tombstone> find_tombstone(VesselId vessel) const;
   std::vector<Tube> get_current_tubes(VesselId vessel) const;
@@ -60,6 +63,12 @@ class HeadTable {
 
   // The result and `closed_tubes` are as for advance_tubes().
   bool append(VersionPtr version, std::vector<IndexEntry>& closed_tubes);
+
+  struct AppendedUpdate {
+    const VersionPtr& head;
+    bool have_tubes_changed;
+  };
+  AppendedUpdate append_update(const VesselUpdate& update, std::vector<IndexEntry>& closed_tubes);
 
   // The captured versions stay readable here until finish_checkpoint().
   CapturedVessels begin_checkpoint();
@@ -93,11 +102,12 @@ class HeadTable {
   ActiveVessel* activate(VesselId vessel);
   const VesselChanges* find_captured(VesselId vessel) const;
   void append_first_version(VersionPtr version);
+  void mark_changed(VesselId vessel, ActiveVessel& active);
   void record_listing_changes(const Version& version);
 
   const SolarSystem& system_;
   // A vessel is in at most one of the first two.
-  HashMap<VesselId, std::unique_ptr<ActiveVessel>> active_;
+  IdMap<VesselId, std::unique_ptr<ActiveVessel>> active_;
   HashMap<VesselId, PackedHead> packed_;
   HashMap<VesselId, Tombstone> tombstones_;
   uint64_t checkpoint_count_ = 1;

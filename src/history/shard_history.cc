@@ -57,6 +57,7 @@ void ShardHistory::set_log_time(ClusterTime time) {
 }
 
 void ShardHistory::prefetch_heads(std::span<const VesselId> vessels) const {
+  heads_.prefetch_slots(vessels);
   history_->tube_index_->prefetch_vessels(vessels);
   heads_.prefetch_heads(vessels);
 }
@@ -65,11 +66,20 @@ void ShardHistory::append(VersionPtr version) {
   // `heads_` keeps it alive.
   const Version& head = *version;
   if (head.sequence == 1) created_bytes_ += kNewVesselBytes;
-  has_write_below_floor_ |= version->stamp < cleanup_floor_;
   const size_t old_tube_count = closed_tubes_.size();
-  if (heads_.append(std::move(version), closed_tubes_)) {
-    history_->tube_index_->mark_stale(head);
-  }
+  index_head(head, heads_.append(std::move(version), closed_tubes_), old_tube_count);
+}
+
+const VersionPtr& ShardHistory::append_update(const VesselUpdate& update) {
+  const size_t old_tube_count = closed_tubes_.size();
+  const auto [head, have_tubes_changed] = heads_.append_update(update, closed_tubes_);
+  index_head(*head, have_tubes_changed, old_tube_count);
+  return head;
+}
+
+void ShardHistory::index_head(const Version& head, bool have_tubes_changed, size_t old_tube_count) {
+  has_write_below_floor_ |= head.stamp < cleanup_floor_;
+  if (have_tubes_changed) history_->tube_index_->mark_stale(head);
   for (const IndexEntry& entry : std::span(closed_tubes_).subspan(old_tube_count)) {
     history_->tube_index_->add_closed_tube(entry);
   }

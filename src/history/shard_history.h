@@ -43,6 +43,9 @@ class ShardHistory {
   // `version` has attributes and a valid motion. It is either the first version of a new vessel of
   // this shard, or follows a live head with the next sequence and a stamp that is not lower.
   void append(VersionPtr version);
+  // The same for an update of a live vessel that is not docked. Returns the new head, in a
+  // reference that is valid until the next write.
+  const VersionPtr& append_update(const VesselUpdate& update);
   // Call it in the same entry as each append() that gives a vessel a new definition_hash, and only
   // then. Equal definitions are stored once per shard.
   void store_definition(std::string hash, std::string content);
@@ -61,6 +64,7 @@ class ShardHistory {
 
   void finish_checkpoint(const ArchiveResult& result);
   void pack_idle_vessels();
+  void index_head(const Version& head, bool have_tubes_changed, size_t old_tube_count);
   // Null unless the definition is still on its way to the store.
   const std::string* find_recent_definition(std::string_view hash) const;
 

@@ -65,23 +65,31 @@ Tube round_tube(const SolarSystem& system, const Tube& tube) {
   return {rounded, std::ceil(tube.radius_m + deviation->position_m), tube.interval};
 }
 
+void close_open_tube(const SolarSystem& system, VesselId vessel, TubeState& state,
+                     std::vector<IndexEntry>& closed_tubes) {
+  if (state.open_tube) closed_tubes.push_back({vessel, round_tube(system, *state.open_tube)});
+  state.open_tube.reset();
+}
+
 }  // namespace
 
 bool advance_tubes(const SolarSystem& system, const Version& head, const Version& successor,
                    TubeState& state, std::vector<IndexEntry>& closed_tubes) {
   if (head.motion == successor.motion && has_tubes(head) && has_tubes(successor)) return false;
-  const auto close_open_tube = [&] {
-    if (state.open_tube)
-      closed_tubes.push_back({head.vessel, round_tube(system, *state.open_tube)});
-    state.open_tube.reset();
-  };
+  end_head_motion(system, head, successor.stamp, state, closed_tubes);
+  if (successor.is_removal()) close_open_tube(system, head.vessel, state, closed_tubes);
+  return true;
+}
+
+void end_head_motion(const SolarSystem& system, const Version& head, UniverseTime stamp,
+                     TubeState& state, std::vector<IndexEntry>& closed_tubes) {
   const auto cover_segment = [&](const Tube& segment) {
     if (state.open_tube && try_extend_tube(system, *state.open_tube, segment)) return;
-    close_open_tube();
+    close_open_tube(system, head.vessel, state, closed_tubes);
     state.open_tube = segment;
   };
 
-  const TimeInterval interval{state.head_start, successor.stamp};
+  const TimeInterval interval{state.head_start, stamp};
   if (has_tubes(head) && !interval.is_empty()) {
     if (!has_fate_before(system, head.motion, interval.end)) {
       cover_segment({head.motion, 0, interval});  // the common case, without an allocation
@@ -89,9 +97,7 @@ bool advance_tubes(const SolarSystem& system, const Version& head, const Version
       for (const Tube& tube : make_tubes(system, head.motion, 0, interval)) cover_segment(tube);
     }
   }
-  if (successor.is_removal()) close_open_tube();
-  state.head_start = successor.stamp;
-  return true;
+  state.head_start = stamp;
 }
 
 std::vector<Tube> make_current_tubes(const SolarSystem& system, const Version& head,

@@ -22,6 +22,10 @@ struct TubeState {
 bool advance_tubes(const SolarSystem& system, const Version& head, const Version& successor,
                    TubeState& state, std::vector<IndexEntry>& closed_tubes);
 
+// The same for a successor at `stamp` that has another motion and is no removal.
+void end_head_motion(const SolarSystem& system, const Version& head, UniverseTime stamp,
+                     TubeState& state, std::vector<IndexEntry>& closed_tubes);
+
 // The tubes that are not closed.
 std::vector<Tube> make_current_tubes(const SolarSystem& system, const Version& head,
                                      const TubeState& state);

@@ -13,23 +13,51 @@ constexpr size_t kWordBytes = 8;
 // Follows the `patch_size` bytes of the payload that are between a prefix and a suffix of the
 // successor's payload.
 struct PackedUpdate {
-  Motion motion;
   uint64_t attitude = 0;
+  // The successor's epoch, position and velocity less these.
+  std::array<int32_t, 7> differences{};
+  std::array<int32_t, 3> thrust_um_s2{};
   uint16_t prefix_size = 0;
   uint16_t patch_size = 0;
   uint16_t suffix_size = 0;
 };
 
-bool can_pack(const Version& version, const Version& successor) {
+// In the order of PackedUpdate::differences.
+auto& get_component(auto& motion, size_t index) {
+  if (index == 0) return motion.epoch.value;
+  return index <= 3 ? motion.position_mm[index - 1] : motion.velocity_um_s[index - 4];
+}
+
+// Returns false if `motion` is too far from `next`.
+bool pack_motion(const Motion& motion, const Motion& next, PackedUpdate& packed) {
+  bool has_overflow = false;
+#pragma GCC unroll 7
+  for (size_t index = 0; index < packed.differences.size(); ++index) {
+    has_overflow |= __builtin_sub_overflow(get_component(next, index), get_component(motion, index),
+                                           &packed.differences[index]);
+  }
+  packed.thrust_um_s2 = motion.thrust_um_s2;
+  return !has_overflow && motion.body == next.body && motion.is_landed == next.is_landed;
+}
+
+Motion unpack_motion(const PackedUpdate& packed, Motion next) {
+#pragma GCC unroll 7
+  for (size_t index = 0; index < packed.differences.size(); ++index) {
+    get_component(next, index) -= packed.differences[index];
+  }
+  next.thrust_um_s2 = packed.thrust_um_s2;
+  return next;
+}
+
+bool is_plain_update(const Version& version) {
   return !version.is_event() && version.stamp == version.motion.epoch &&
-         version.attributes == successor.attributes && version.pair_time == successor.pair_time &&
          version.actor == PlayerId() && version.cluster_time == ClusterTime() &&
          version.partner == VesselId() && version.partner_sequence == 0 &&
          version.payload.size() <= UINT16_MAX;
 }
 
-}  // namespace
-
+// Makes `version` an update that has the vessel, attributes and pair time of `neighbor`, which may
+// be the same object. The allocation of its payload is reused.
 void assign_update(Version& version, const Version& neighbor, uint64_t sequence,
                    const Motion& motion, uint64_t attitude, std::string_view payload) {
   version.vessel = neighbor.vessel;
@@ -47,6 +75,8 @@ void assign_update(Version& version, const Version& neighbor, uint64_t sequence,
   version.partner_sequence = 0;
 }
 
+}  // namespace
+
 class VersionRun::BackwardReader {
  public:
   explicit BackwardReader(const VersionRun& run)
@@ -61,8 +91,8 @@ class VersionRun::BackwardReader {
     }
     PackedUpdate update;
     std::memcpy(&update, take_suffix(sizeof(update)).data(), sizeof(update));
-    assign_update(version, successor, successor.sequence - 1, update.motion, update.attitude,
-                  successor.payload);
+    assign_update(version, successor, successor.sequence - 1,
+                  unpack_motion(update, successor.motion), update.attitude, successor.payload);
     version.payload.replace(update.prefix_size,
                             successor.payload.size() - update.prefix_size - update.suffix_size,
                             take_suffix(update.patch_size));
@@ -80,18 +110,31 @@ class VersionRun::BackwardReader {
 };
 
 void VersionRun::append_version(VersionPtr version) {
-  if (can_pack(*last_, *version)) {
-    pack_update(*last_, version->payload);
-  } else {
+  if (last_->attributes != version->attributes || last_->pair_time != version->pair_time ||
+      !try_pack_last(version->motion, version->payload)) {
     whole_versions_.push_back(std::move(last_));
   }
   last_ = std::move(version);
+  mutable_last_ = nullptr;
 }
 
-void VersionRun::pack_update(const Version& update, std::string_view next_payload) {
-  std::string_view patch = update.payload;
+void VersionRun::append_update(const VesselUpdate& update) {
+  if (!try_pack_last(update.motion, update.payload)) whole_versions_.push_back(last_);
+  // Unlike use_count(), the decrement by the temporary copy synchronizes with other threads that
+  // have read the version.
+  const bool is_sole_owner = mutable_last_ != nullptr && VersionPtr(last_).use_count() == 2;
+  std::shared_ptr<Version> successor = is_sole_owner ? nullptr : std::make_shared<Version>();
+  if (successor) mutable_last_ = successor.get();
+  assign_update(*mutable_last_, *last_, last_->sequence + 1, update.motion, update.attitude,
+                update.payload);
+  if (successor) last_ = std::move(successor);
+}
+
+bool VersionRun::try_pack_last(const Motion& next_motion, std::string_view next_payload) {
+  PackedUpdate packed{last_->attitude};
+  if (!is_plain_update(*last_) || !pack_motion(last_->motion, next_motion, packed)) return false;
+  std::string_view patch = last_->payload;
   const auto has_word = [&] { return std::min(patch.size(), next_payload.size()) >= kWordBytes; };
-  PackedUpdate packed{update.motion, update.attitude};
   while (has_word() && std::memcmp(patch.data(), next_payload.data(), kWordBytes) == 0) {
     patch.remove_prefix(kWordBytes);
     next_payload.remove_prefix(kWordBytes);
@@ -108,6 +151,7 @@ void VersionRun::pack_update(const Version& update, std::string_view next_payloa
 
   if (packed_updates_.empty()) packed_updates_.reserve(expected_bytes_ + expected_bytes_ / 8);
   packed_updates_.append(patch).append(reinterpret_cast<const char*>(&packed), sizeof(packed));
+  return true;
 }
 
 void VersionRun::prefetch_buffer() const {

@@ -6,13 +6,9 @@
 
 #include "history/keys.h"
 #include "history/queries.h"
+#include "model/vessel_update.h"
 
 namespace subspace {
-
-// Makes `version` an update that has the vessel, attributes and pair time of `neighbor`. The
-// allocation of its payload is reused.
-void assign_update(Version& version, const Version& neighbor, uint64_t sequence,
-                   const Motion& motion, uint64_t attitude, std::string_view payload);
 
 // One or more consecutive versions of a vessel. A superseded update is appended to one buffer as a
 // difference from its successor, while both are in the CPU cache. It then needs no allocation of
@@ -27,7 +23,9 @@ class VersionRun {
 
   // `version` has the next sequence.
   void append_version(VersionPtr version);
-  // Loads into the CPU cache the bytes that append_version() writes.
+  // Overwrites the last version if that is an update and the run is its only owner.
+  void append_update(const VesselUpdate& update);
+  // Loads into the CPU cache the bytes that append_update() writes.
   void prefetch_buffer() const;
 
   // Returns the whole run, and keeps only its last version.
@@ -42,9 +40,11 @@ class VersionRun {
  private:
   class BackwardReader;
 
-  void pack_update(const Version& update, std::string_view next_payload);
+  bool try_pack_last(const Motion& next_motion, std::string_view next_payload);
 
   VersionPtr last_;
+  // Points to the same version if append_update() has allocated it.
+  Version* mutable_last_ = nullptr;
   std::string packed_updates_;
   // The size of packed_updates_ at the last take_versions().
   size_t expected_bytes_ = 0;

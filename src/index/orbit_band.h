@@ -3,7 +3,7 @@
 #include <span>
 #include <vector>
 
-#include "common/hash_map.h"
+#include "common/id_map.h"
 #include "common/prefetch.h"
 #include "index/probe.h"
 
@@ -46,27 +46,31 @@ class BandTable {
   size_t get_size() const { return bands_.size(); }
   VesselId get_vessel(size_t index) const { return rows_[index].vessel; }
 
+  // The first step, which waits for no load.
+  void prefetch_indexes(std::span<const VesselId> vessels) const {
+    for (const VesselId vessel : vessels) indexes_.prefetch(vessel);
+  }
+
   void prefetch_vessels(std::span<const VesselId> vessels) const {
+    prefetch_indexes(vessels);
     for (const VesselId vessel : vessels) {
-      const auto found = indexes_.find(vessel);
-      if (found == indexes_.end()) continue;
-      prefetch_object(&bands_[found->second]);
-      if constexpr (!std::is_empty_v<Value>) prefetch_object(&rows_[found->second]);
+      const uint32_t* index = indexes_.find(vessel);
+      if (index == nullptr) continue;
+      prefetch_object(&bands_[*index]);
+      if constexpr (!std::is_empty_v<Value>) prefetch_object(&rows_[*index]);
     }
   }
 
   // A new entry has an empty band.
   Entry find_or_insert(VesselId vessel) {
-    const auto [entry, is_new] = indexes_.try_emplace(vessel, bands_.size());
-    if (is_new) {
-      bands_.emplace_back();
-      rows_.push_back({vessel});
-    }
-    return {bands_[entry->second], rows_[entry->second].value};
+    if (const uint32_t* index = indexes_.find(vessel)) return {bands_[*index], rows_[*index].value};
+    indexes_[vessel] = bands_.size();
+    rows_.push_back({vessel});
+    return {bands_.emplace_back(), rows_.back().value};
   }
 
   void erase_vessel(VesselId vessel) {
-    const uint32_t index = indexes_.at(vessel);
+    const uint32_t index = *indexes_.find(vessel);
     indexes_[rows_.back().vessel] = index;
     indexes_.erase(vessel);
     bands_[index] = bands_.back();
@@ -91,7 +95,7 @@ class BandTable {
   // Parallel.
   std::vector<OrbitBand> bands_;
   std::vector<VesselRow> rows_;
-  HashMap<VesselId, uint32_t> indexes_;
+  IdMap<VesselId, uint32_t> indexes_;
 };
 
 }  // namespace subspace

@@ -38,6 +38,7 @@ class Mailboxes {
   void accept_delivery(const DeliveryCommand& delivery);
   // The caller takes all received messages before the next command.
   std::optional<MailboxMessage> take_received_message();
+  bool has_received_message() const { return !received_messages_.empty(); }
 
   MailboxPosition get_position(ShardId peer) const;
   // The unconfirmed messages from `first_sequence` on, until `max_bytes` is reached. The result is

@@ -5,15 +5,36 @@
 
 #include "common/check.h"
 #include "common/hash_map.h"
+#include "common/id_map.h"
 #include "common/prefetch.h"
 #include "shard/record_codec.h"
 #include "shard/record_set.h"
 
 namespace subspace {
 
-// A replicated hash table that tracks which records the next checkpoint must write. An insertion
-// invalidates references. The iteration order differs between replicas, so no decision may depend
-// on it.
+// The interface of IdMap, for other keys.
+template <typename Key, typename Value>
+class CompositeKeyMap {
+ public:
+  size_t get_size() const { return map_.size(); }
+  const Value* find(const Key& key) const {
+    const auto entry = map_.find(key);
+    return entry == map_.end() ? nullptr : &entry->second;
+  }
+  Value* find(const Key& key) { return const_cast<Value*>(std::as_const(*this).find(key)); }
+  Value& operator[](const Key& key) { return map_[key]; }
+  void erase(const Key& key) { map_.erase(key); }
+  void visit_entries(auto visit) const {
+    for (const auto& [key, value] : map_) visit(key, value);
+  }
+
+ private:
+  HashMap<Key, Value> map_;
+};
+
+// A replicated hash table that tracks which records the next checkpoint must write. An insertion or
+// erasure invalidates references. The iteration order differs between replicas, so no decision may
+// depend on it.
 template <typename Key, typename Value>
 class RecordMap final : private RecordTable {
  public:
@@ -21,14 +42,15 @@ class RecordMap final : private RecordTable {
   RecordMap(const RecordMap&) = delete;
   RecordMap& operator=(const RecordMap&) = delete;
 
-  size_t get_size() const { return entries_.size(); }
+  size_t get_size() const { return entries_.get_size(); }
 
   const Value* find(const Key& key) const {
-    const auto entry = entries_.find(key);
-    return entry == entries_.end() ? nullptr : &entry->second.value;
+    const Entry* entry = entries_.find(key);
+    return entry == nullptr ? nullptr : &entry->value;
   }
 
-  void prefetch_record(const Key& key) const { prefetch_bytes(find(key), sizeof(Entry)); }
+  // Waits for no load, and covers most records.
+  void prefetch_record(const Key& key) const { entries_.prefetch(key); }
 
   const Value& get(const Key& key) const {
     const Value* value = find(key);
@@ -37,29 +59,29 @@ class RecordMap final : private RecordTable {
   }
 
   Value* find_mutable(const Key& key) {
-    const auto entry = entries_.find(key);
-    return entry == entries_.end() ? nullptr : &mark_dirty(key, entry->second);
+    Entry* entry = entries_.find(key);
+    return entry == nullptr ? nullptr : &mark_dirty(key, *entry);
   }
 
   // Inserts a default value if `key` is absent.
   Value& get_mutable(const Key& key) { return mark_dirty(key, entries_[key]); }
 
   void erase(const Key& key) {
-    const auto entry = entries_.find(key);
-    if (entry == entries_.end()) return;
-    if (entry->second.is_stored) erased_keys_.push_back(key);
-    entries_.erase(entry);
+    const Entry* entry = entries_.find(key);
+    if (entry == nullptr) return;
+    if (entry->is_stored) erased_keys_.push_back(key);
+    entries_.erase(key);
   }
 
   void visit_records(auto visit) const {
-    for (const auto& [key, entry] : entries_) visit(key, entry.value);
+    entries_.visit_entries([&](const Key& key, const Entry& entry) { visit(key, entry.value); });
   }
 
   std::vector<Key> select_keys(auto predicate) const {
     std::vector<Key> keys;
-    for (const auto& [key, entry] : entries_) {
-      if (predicate(key, entry.value)) keys.push_back(key);
-    }
+    visit_records([&](const Key& key, const Value& value) {
+      if (predicate(key, value)) keys.push_back(key);
+    });
     return keys;
   }
 
@@ -89,14 +111,15 @@ class RecordMap final : private RecordTable {
       batch.erase(Table::kState, prefix + encode_record(key));
     }
     for (const Key& key : std::exchange(dirty_keys_, {})) {
-      const auto entry = entries_.find(key);
-      if (entry == entries_.end() || !std::exchange(entry->second.is_dirty, false)) continue;
-      entry->second.is_stored = true;
-      batch.put(Table::kState, prefix + encode_record(key), encode_record(entry->second.value));
+      Entry* entry = entries_.find(key);
+      if (entry == nullptr || !std::exchange(entry->is_dirty, false)) continue;
+      entry->is_stored = true;
+      batch.put(Table::kState, prefix + encode_record(key), encode_record(entry->value));
     }
   }
 
-  HashMap<Key, Entry> entries_;
+  std::conditional_t<kIsInstance<Key, StrongType>, IdMap<Key, Entry>, CompositeKeyMap<Key, Entry>>
+      entries_;
   std::vector<Key> dirty_keys_;
   std::vector<Key> erased_keys_;
 };

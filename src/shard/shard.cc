@@ -71,31 +71,31 @@ Status Shard::apply_entry(ClusterTime time, std::span<const std::string_view> co
 
 // Most of an update's time is cache misses on its vessel, which a batch takes in parallel.
 Status Shard::apply_batch(std::span<const std::string_view> commands) {
-  absl::InlinedVector<std::pair<Origin, Command>, kBatchSize> decoded;
+  struct DecodedUpdate {
+    Origin origin;
+    UpdateCommand command;
+    bool is_update = false;
+  };
+  absl::InlinedVector<DecodedUpdate, kBatchSize> updates(commands.size());
   absl::InlinedVector<VesselId, kBatchSize> updated_vessels;
-  absl::InlinedVector<PlayerId, kBatchSize> pilots;
-  for (const std::string_view encoded : commands) prefetch_bytes(encoded.data(), encoded.size());
-  for (const std::string_view encoded : commands) {
-    SUBSPACE_RETURN_IF_ERROR(check_command_version(encoded));
-    auto& [origin, command] = decoded.emplace_back();
-    if (!decode_command(encoded, origin, command)) {
-      // Every replica that knows this version skips the same command.
-      log_error("shard {} skips a malformed command of {} bytes", context_.shard, encoded.size());
-      decoded.pop_back();
-    } else if (const auto* update = std::get_if<UpdateCommand>(&command)) {
-      updated_vessels.push_back(update->update.vessel);
-      if (pilots.empty() || pilots.back() != update->key.player)
-        pilots.push_back(update->key.player);
+  PlayerId previous_pilot;
+  for (size_t index = 0; index < commands.size(); ++index) {
+    auto& [origin, command, is_update] = updates[index];
+    is_update = decode_update_command(commands[index], origin, command);
+    if (!is_update) continue;
+    updated_vessels.push_back(command.update.vessel);
+    if (std::exchange(previous_pilot, command.key.player) == command.key.player) continue;
+    players_.sessions.prefetch_record(command.key.player);
+    players_.accounts.prefetch_record(command.key.player);
+  }
+  if (!updated_vessels.empty()) vessel_table_.prefetch_vessels(updated_vessels);
+  for (size_t index = 0; index < commands.size(); ++index) {
+    if (updates[index].is_update) {
+      admission_.admit_update(updates[index].origin, updates[index].command);
+    } else {
+      SUBSPACE_RETURN_IF_ERROR(apply_command(commands[index]));
     }
-  }
-  for (const PlayerId pilot : pilots) {
-    players_.sessions.prefetch_record(pilot);
-    players_.accounts.prefetch_record(pilot);
-  }
-  vessel_table_.prefetch_vessels(updated_vessels);
-  for (auto& [origin, command] : decoded) {
-    apply_command(origin, command);
-    apply_received_messages();
+    if (mailboxes_.has_received_message()) apply_received_messages();
   }
   return absl::OkStatus();
 }
@@ -112,7 +112,15 @@ void Shard::advance_time(ClusterTime time) {
   apply_received_messages();
 }
 
-void Shard::apply_command(const Origin& origin, Command& command) {
+Status Shard::apply_command(std::string_view encoded) {
+  SUBSPACE_RETURN_IF_ERROR(check_command_version(encoded));
+  Origin origin;
+  Command command;
+  if (!decode_command(encoded, origin, command)) {
+    // Every replica that knows this version skips the same command.
+    log_error("shard {} skips a malformed command of {} bytes", context_.shard, encoded.size());
+    return absl::OkStatus();
+  }
   const Overloaded handlers{
       [&](UpdateCommand& update) { admission_.admit_update(origin, update); },
       [&](RequestCommand& request) { admission_.admit_request(origin, std::move(request)); },
@@ -136,6 +144,7 @@ void Shard::apply_command(const Origin& origin, Command& command) {
         context_.send_reply(origin, make_floor_reply(history_->get_cleanup_floor()));
       }};
   std::visit(handlers, command);
+  return absl::OkStatus();
 }
 
 void Shard::apply_received_messages() {

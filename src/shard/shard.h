@@ -45,7 +45,7 @@ class Shard {
 
   void advance_time(ClusterTime time);
   Status apply_batch(std::span<const std::string_view> commands);
-  void apply_command(const Origin& origin, Command& command);
+  Status apply_command(std::string_view encoded);
   void apply_received_messages();
 
   ShardContext context_;

@@ -14,10 +14,9 @@ Refusal VesselService::apply_update(const Actor& actor, const VesselUpdate& upda
                                     uint64_t& sequence) {
   const WriteContext write = vessels_.begin_write(actor, update.motion.epoch);
   VesselSnapshot vessel = vessels_.read_vessel(update.vessel, actor.player);
-  std::shared_ptr<Version> version = vessels_.allocate_update();
-  SUBSPACE_RETURN_IF_REFUSED(decide_update(write, vessel, update, *version));
-  sequence = version->sequence;
-  vessels_.append_update(write, std::move(vessel), std::move(version));
+  SUBSPACE_RETURN_IF_REFUSED(check_update(write, vessel, update));
+  sequence = vessel.head->sequence + 1;
+  vessels_.append_update(write, std::move(vessel), update);
   return std::nullopt;
 }
 

@@ -72,25 +72,17 @@ VersionPtr VesselTable::append_draft(EventDraft draft) {
   return version;
 }
 
-std::shared_ptr<Version> VesselTable::allocate_update() {
-  // Only events are created as const objects.
-  if (superseded_head_.use_count() != 1 || superseded_head_->is_event())
-    return std::make_shared<Version>();
-  std::shared_ptr<Version> version = std::const_pointer_cast<Version>(superseded_head_);
-  // Unlike use_count(), this decrement synchronizes with other threads that have read the version.
-  superseded_head_.reset();
-  return version;
-}
-
-void VesselTable::append_update(const WriteContext& write, VesselSnapshot vessel,
-                                const VersionPtr& version) {
+void VesselTable::append_update(const WriteContext& write, VesselSnapshot&& vessel,
+                                const VesselUpdate& update) {
   const SubspaceId subspace = write.get_actor_subspace();
-  if (write.actor.player == version->attributes->get_owner() &&
+  if (write.actor.player == vessel.head->attributes->get_owner() &&
       vessel.owner_update_subspace != subspace) {
     owner_subspaces_.get_mutable(vessel.id) = subspace;
   }
-  append_version(version);
-  superseded_head_ = std::move(vessel.head);
+  // A head without another owner is overwritten instead of replaced.
+  vessel.head.reset();
+  const VersionPtr& version = history_.append_update(update);
+  if (context_.observer != nullptr) context_.observer->on_version_appended(context_.shard, version);
 }
 
 }  // namespace subspace

@@ -26,9 +26,8 @@ class VesselTable {
 
   void append_version(const VersionPtr& version);
   VersionPtr append_draft(EventDraft draft);
-  // The result has no other owner, and its fields are unspecified.
-  std::shared_ptr<Version> allocate_update();
-  void append_update(const WriteContext& write, VesselSnapshot vessel, const VersionPtr& version);
+  void append_update(const WriteContext& write, VesselSnapshot&& vessel,
+                     const VesselUpdate& update);
 
  private:
   const ShardContext& context_;
@@ -37,8 +36,6 @@ class VesselTable {
   RecordMap<Slot, uint64_t> last_serials_;
   // VesselSnapshot::owner_update_subspace.
   RecordMap<VesselId, SubspaceId> owner_subspaces_;
-  // The head that the last update superseded. It is still in the CPU cache.
-  VersionPtr superseded_head_;
 };
 
 }  // namespace subspace

@@ -3,8 +3,6 @@
 #include "shard/goods.h"
 #include "shard/request_kinds.h"
 
-#include "history/version_run.h"
-
 namespace subspace {
 namespace {
 
@@ -99,8 +97,8 @@ bool is_owner_before_head(const WriteContext& write, const Version& head) {
 
 }  // namespace
 
-Refusal decide_update(const WriteContext& write, const VesselSnapshot& vessel,
-                      const VesselUpdate& update, Version& version) {
+Refusal check_update(const WriteContext& write, const VesselSnapshot& vessel,
+                     const VesselUpdate& update) {
   SUBSPACE_RETURN_IF_REFUSED(check_history(write, vessel, update.expected_sequence));
   SUBSPACE_RETURN_IF_REFUSED(check_is_pilot(write.actor, vessel));
   SUBSPACE_RETURN_IF_REFUSED(check_not_docked(vessel));
@@ -109,7 +107,6 @@ Refusal decide_update(const WriteContext& write, const VesselSnapshot& vessel,
   if (head.attributes->get_owner() != write.actor.player) {
     SUBSPACE_RETURN_IF_REFUSED(check_subspace(write, vessel, head.attributes->decode()));
   }
-  assign_update(version, head, head.sequence + 1, update.motion, update.attitude, update.payload);
   return std::nullopt;
 }
 

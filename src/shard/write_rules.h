@@ -17,8 +17,8 @@ struct EventDecision {
   bool ends_control = false;
 };
 
-Refusal decide_update(const WriteContext& write, const VesselSnapshot& vessel,
-                      const VesselUpdate& update, Version& version);
+Refusal check_update(const WriteContext& write, const VesselSnapshot& vessel,
+                     const VesselUpdate& update);
 
 // ChangeDefinition, Separate, Remove, SetOffers, TransferOwnership or SetAccess.
 Refusal decide_event(const WriteContext& write, const VesselSnapshot& vessel,

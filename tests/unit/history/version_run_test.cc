@@ -1,0 +1,46 @@
+#include "history/version_run.h"
+
+#include <random>
+
+#include <gtest/gtest.h>
+
+namespace subspace {
+namespace {
+
+TEST(VersionRunTest, UpdatesKeepAllVersionsAndNeverOverwriteASharedOne) {
+  std::mt19937_64 random(1);
+  VersionRun run(std::make_shared<const Version>());
+  std::vector<Version> expected(1);
+  std::vector<VersionPtr> shared_versions;
+  for (uint64_t sequence = 1; sequence < 1000; ++sequence) {
+    Version version = expected.back();
+    version.sequence = sequence;
+    // Some of these differences exceed 32 bits.
+    version.motion.epoch.value += static_cast<int64_t>(random() >> (31 + random() % 32));
+    version.motion.position_mm[random() % 3] +=
+        static_cast<int64_t>(random()) >> (30 + random() % 32);
+    version.motion.velocity_um_s[random() % 3] +=
+        static_cast<int64_t>(random()) >> (30 + random() % 32);
+    version.motion.is_landed ^= random() % 50 == 0;
+    version.attitude = random();
+    version.payload.resize(random() % 40, static_cast<char>(random()));
+    run.append_update(
+        {.motion = version.motion, .attitude = version.attitude, .payload = version.payload});
+    expected.push_back(version);
+    if (random() % 5 == 0) shared_versions.push_back(run.get_last());
+  }
+
+  const auto expect_unchanged = [&](const Version& version) {
+    const Version& original = expected.at(version.sequence);
+    EXPECT_TRUE(version.motion == original.motion && version.stamp == original.motion.epoch);
+    EXPECT_EQ(version.attitude, original.attitude);
+    EXPECT_EQ(version.payload, original.payload);
+  };
+  for (const VersionPtr& version : shared_versions) expect_unchanged(*version);
+  std::vector<Version> buffer;
+  ASSERT_EQ(run.unpack_versions(buffer).size(), expected.size());
+  for (const Version& version : buffer) expect_unchanged(version);
+}
+
+}  // namespace
+}  // namespace subspace
