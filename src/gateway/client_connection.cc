@@ -19,7 +19,7 @@ constexpr Milliseconds kSlowReaderTimeout = 15s;
 constexpr size_t kMaxPendingBytes = size_t{256} << 10;
 // Replies cannot coalesce, so past this many queued bytes the server stops reading requests.
 constexpr size_t kMaxQueuedReplyBytes = size_t{8} << 20;
-constexpr size_t kPrefetchedTransportBytes = 32;
+constexpr size_t kPrefetchedTransportBytes = 160;
 constexpr size_t kPrefetchedSessionBytes = 768;
 constexpr size_t kBytesPerInputToken = 4096;
 constexpr size_t kMaxAdvertisedAddresses = 16;
@@ -122,7 +122,7 @@ void ClientConnection::disconnect(const v1::Error& error) {
 void ClientConnection::on_frame(std::string_view bytes) {
   prefetch_direct_state();
   ++context_.statistics.received_frame_count;
-  received_bytes_ = transport_->get_received_bytes();
+  has_received_frame_ = true;
   receive_time_ = context_.loop.get_time();
 
   std::vector<UpdateRequest>& updates = context_.update_buffer;
@@ -252,11 +252,10 @@ void ClientConnection::check_liveness() {
   const MonotonicTime now = context_.loop.get_time();
   const Milliseconds timeout(context_.settings.login_timeout_ms());
   // A client cannot send keepalives in the middle of a long frame.
-  if (const uint64_t bytes = transport_->get_received_bytes();
-      is_welcomed_ && bytes != received_bytes_) {
-    received_bytes_ = bytes;
-    receive_time_ = now;
-  }
+  const uint64_t bytes = transport_->get_received_bytes();
+  if (is_welcomed_ && bytes != received_bytes_ && !has_received_frame_) receive_time_ = now;
+  received_bytes_ = bytes;
+  has_received_frame_ = false;
   if (now - receive_time_ >= timeout) {
     if (is_welcomed_) session_->on_login_timeout();
     return disconnect(make_error(v1::LOGIN_TIMED_OUT, "no frame arrived within login_timeout_ms {}",

@@ -86,7 +86,9 @@ class ClientConnection final : private ConnectionHandler, private FrameSender {
   bool is_reading_paused_ = false;
   TokenBucket<MonotonicTime> input_budget_;
   std::optional<Congestion> congestion_;
+  // At, and since, the last liveness check.
   uint64_t received_bytes_ = 0;
+  bool has_received_frame_ = false;
   MonotonicTime receive_time_;
   MonotonicTime send_time_;
   Timer liveness_timer_;

@@ -45,6 +45,12 @@ void FramedConnection::set_handler(ConnectionHandler& handler, size_t max_frame_
   update_delivery();
 }
 
+void FramedConnection::send_batch(std::span<const std::string_view> frames) {
+  stream_->begin_batch();
+  Connection::send_batch(frames);
+  stream_->end_batch();
+}
+
 void FramedConnection::prefetch_send_state() const {
   prefetch_object(codec_.get());
   prefetch_object(stream_.get());

@@ -22,9 +22,11 @@ class FramedConnection final : public Connection, private SocketStream::Handler 
   void start_as_server(UniqueDescriptor socket, Callback<void(const Status&)> on_handshake);
   // If `address` is an error, it is passed to on_close().
   void start_as_client(const StatusOr<Address>& address);
+  int get_descriptor() const { return stream_->get_descriptor(); }
 
   void set_handler(ConnectionHandler& handler, size_t max_frame_bytes) override;
   void send(std::string_view frame) override { codec_->send_frame(frame); }
+  void send_batch(std::span<const std::string_view> frames) override;
   size_t get_queued_bytes() const override { return stream_->get_queued_bytes(); }
   void prefetch_send_state() const override;
   uint64_t get_received_bytes() const override { return stream_->get_received_bytes(); }

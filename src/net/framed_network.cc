@@ -5,7 +5,6 @@
 #include "common/hash_map.h"
 #include "common/log.h"
 #include "common/task_scope.h"
-#include "net/framed_connection.h"
 
 namespace subspace {
 namespace {
@@ -116,7 +115,7 @@ std::unique_ptr<Connection> FramedNetwork::connect(std::string_view address) {
   return open_connection(parse_address(address));
 }
 
-std::unique_ptr<Connection> FramedNetwork::open_connection(const StatusOr<Address>& address) {
+std::unique_ptr<FramedConnection> FramedNetwork::open_connection(const StatusOr<Address>& address) {
   auto connection = std::make_unique<FramedConnection>(context_, make_codec_);
   connection->start_as_client(address);
   return connection;

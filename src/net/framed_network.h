@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "net/frame_codec.h"
-#include "net/network.h"
+#include "net/framed_connection.h"
 
 namespace subspace {
 
@@ -18,7 +18,7 @@ class FramedNetwork : public Network {
   std::unique_ptr<Connection> connect(std::string_view address) override;
 
  protected:
-  std::unique_ptr<Connection> open_connection(const StatusOr<Address>& address);
+  std::unique_ptr<FramedConnection> open_connection(const StatusOr<Address>& address);
 
  private:
   const std::shared_ptr<TransportContext> context_;

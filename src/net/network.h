@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <memory>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -35,6 +36,10 @@ class Connection {
   // Writes at once, at the cost of one system call, and queues what the socket does not accept.
   // Callers batch messages into frames, and bound the queue with get_queued_bytes().
   virtual void send(std::string_view frame) = 0;
+  // The same for several frames, at the cost of one system call in all.
+  virtual void send_batch(std::span<const std::string_view> frames) {
+    for (const std::string_view frame : frames) send(frame);
+  }
   virtual size_t get_queued_bytes() const = 0;
   // A hint that send() follows soon.
   virtual void prefetch_send_state() const {}

@@ -16,16 +16,42 @@ namespace {
 // The kernel lowers this to net.core.somaxconn.
 constexpr int kListenBacklog = 65535;
 
-void enable_option(const UniqueDescriptor& socket, int level, int option) {
-  const int is_enabled = 1;
-  setsockopt(socket.get(), level, option, &is_enabled, sizeof(is_enabled));
+// Over half a second of a busy node's datagrams. The kernel lowers this to net.core.rmem_max and
+// net.core.wmem_max.
+constexpr int kUdpBufferBytes = 4 << 20;
+
+void set_option(const UniqueDescriptor& socket, int level, int option, int value = 1) {
+  setsockopt(socket.get(), level, option, &value, sizeof(value));
+}
+
+SocketAddress get_local_address(int socket) {
+  SocketAddress address;
+  getsockname(socket, address.get_pointer(), &address.size);
+  return address;
+}
+
+// In network byte order.
+in_port_t& get_port_field(SocketAddress& address) {
+  static_assert(offsetof(sockaddr_in, sin_port) == offsetof(sockaddr_in6, sin6_port));
+  return reinterpret_cast<sockaddr_in*>(address.get_pointer())->sin_port;
+}
+
+StatusOr<UniqueDescriptor> open_udp_socket(const SocketAddress& local, std::string_view operation) {
+  UniqueDescriptor descriptor(
+      socket(local.storage.ss_family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!descriptor.is_open() || bind(descriptor.get(), local.get_pointer(), local.size) != 0) {
+    return make_socket_error(operation, errno);
+  }
+  // A packet that may not be fragmented needs no IP identification, which costs a shared counter.
+  set_option(descriptor, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE);
+  return descriptor;
 }
 
 StatusOr<UniqueDescriptor> open_socket(const SocketAddress& address) {
   UniqueDescriptor descriptor(
       socket(address.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!descriptor.is_open()) return make_socket_error("socket", errno);
-  enable_option(descriptor, IPPROTO_TCP, TCP_NODELAY);
+  set_option(descriptor, IPPROTO_TCP, TCP_NODELAY);
   return descriptor;
 }
 
@@ -35,7 +61,7 @@ Status bind_source_host(const UniqueDescriptor& socket, const std::string& host)
   }
   SUBSPACE_ASSIGN_OR_RETURN(const auto sources, resolve_address({host, 0}));
   // The port is then chosen by connect(), and need be unique only per destination.
-  enable_option(socket, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT);
+  set_option(socket, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT);
   if (bind(socket.get(), sources[0].get_pointer(), sources[0].size) == 0) return absl::OkStatus();
   const int error_number = errno;
   return make_socket_error("bind to source_host " + host, error_number);
@@ -72,7 +98,7 @@ StatusOr<UniqueDescriptor> open_listening_socket(const Address& address) {
   SUBSPACE_ASSIGN_OR_RETURN(const auto candidates, resolve_address(address));
   const SocketAddress& local = candidates.front();
   SUBSPACE_ASSIGN_OR_RETURN(UniqueDescriptor socket, open_socket(local));
-  enable_option(socket, SOL_SOCKET, SO_REUSEADDR);
+  set_option(socket, SOL_SOCKET, SO_REUSEADDR);
   if (bind(socket.get(), local.get_pointer(), local.size) != 0 ||
       listen(socket.get(), kListenBacklog) != 0) {
     const int error_number = errno;
@@ -92,6 +118,29 @@ StatusOr<UniqueDescriptor> start_connect(const SocketAddress& destination,
   return socket;
 }
 
+StatusOr<UniqueDescriptor> open_udp_server_socket(const Address& address) {
+  SUBSPACE_ASSIGN_OR_RETURN(const auto candidates, resolve_address(address));
+  SUBSPACE_ASSIGN_OR_RETURN(
+      UniqueDescriptor socket,
+      open_udp_socket(candidates.front(),
+                      "cannot listen on " + format_address(address) + " (UDP)"));
+  set_option(socket, SOL_SOCKET, SO_RCVBUF, kUdpBufferBytes);
+  set_option(socket, SOL_SOCKET, SO_SNDBUF, kUdpBufferBytes);
+  return socket;
+}
+
+StatusOr<UniqueDescriptor> open_udp_client_socket(int tcp_socket, uint16_t port) {
+  SocketAddress local = get_local_address(tcp_socket);
+  SocketAddress server = get_peer_address(tcp_socket);
+  get_port_field(local) = 0;
+  if (port != 0) get_port_field(server) = htons(port);
+  SUBSPACE_ASSIGN_OR_RETURN(UniqueDescriptor socket, open_udp_socket(local, "bind"));
+  if (connect(socket.get(), server.get_pointer(), server.size) != 0) {
+    return make_socket_error("connect", errno);
+  }
+  return socket;
+}
+
 Status get_connect_status(int socket) {
   int error_number = 0;
   socklen_t size = sizeof(error_number);
@@ -100,11 +149,14 @@ Status get_connect_status(int socket) {
 }
 
 uint16_t get_local_port(int socket) {
-  static_assert(offsetof(sockaddr_in, sin_port) == offsetof(sockaddr_in6, sin6_port));
-  sockaddr_in6 address{};
-  socklen_t size = sizeof(address);
-  getsockname(socket, reinterpret_cast<sockaddr*>(&address), &size);
-  return ntohs(address.sin6_port);
+  SocketAddress address = get_local_address(socket);
+  return ntohs(get_port_field(address));
+}
+
+SocketAddress get_peer_address(int socket) {
+  SocketAddress address;
+  getpeername(socket, address.get_pointer(), &address.size);
+  return address;
 }
 
 }  // namespace subspace

@@ -14,6 +14,7 @@ namespace subspace {
 
 struct SocketAddress {
   const sockaddr* get_pointer() const { return reinterpret_cast<const sockaddr*>(&storage); }
+  sockaddr* get_pointer() { return reinterpret_cast<sockaddr*>(&storage); }
 
   sockaddr_storage storage{};
   socklen_t size = sizeof(storage);
@@ -30,8 +31,14 @@ StatusOr<UniqueDescriptor> open_listening_socket(const Address& address);
 StatusOr<UniqueDescriptor> start_connect(const SocketAddress& destination,
                                          const std::string& source_host);
 
+// Both return non-blocking UDP sockets. A client's joins the same hosts as `tcp_socket`, and has
+// the same destination port unless `port` is not zero.
+StatusOr<UniqueDescriptor> open_udp_server_socket(const Address& address);
+StatusOr<UniqueDescriptor> open_udp_client_socket(int tcp_socket, uint16_t port);
+
 // Call it once the socket from start_connect() is writable.
 Status get_connect_status(int socket);
 uint16_t get_local_port(int socket);
+SocketAddress get_peer_address(int socket);
 
 }  // namespace subspace

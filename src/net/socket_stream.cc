@@ -30,7 +30,7 @@ void SocketStream::start_as_client(const Address& address) {
 }
 
 void SocketStream::write(std::string_view bytes) {
-  if (state_ != State::kEstablished) {
+  if (state_ != State::kEstablished || is_batching_) {
     if (handler_ != nullptr) early_output_.append(bytes);
   } else if (!tls_) {
     send_or_queue(bytes);
@@ -38,6 +38,11 @@ void SocketStream::write(std::string_view bytes) {
     tls_->encrypt(bytes);
     flush_records();
   }
+}
+
+void SocketStream::end_batch() {
+  is_batching_ = false;
+  write(std::exchange(early_output_, {}));
 }
 
 void SocketStream::set_reading_enabled(bool is_enabled) {

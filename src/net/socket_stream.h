@@ -50,6 +50,10 @@ class SocketStream final : public std::enable_shared_from_this<SocketStream>,
 
   // A failed write is not reported: reading reports the failure, after any bytes that preceded it.
   void write(std::string_view bytes);
+  // The writes between these two share one send().
+  void begin_batch() { is_batching_ = true; }
+  void end_batch();
+  int get_descriptor() const { return socket_.get(); }
   size_t get_queued_bytes() const { return early_output_.size() + output_.size() - output_offset_; }
   uint64_t get_received_bytes() const { return received_bytes_; }
   void set_reading_enabled(bool is_enabled);
@@ -83,12 +87,13 @@ class SocketStream final : public std::enable_shared_from_this<SocketStream>,
   bool is_reading_enabled_ = true;
   bool is_handshake_step_pending_ = false;
   bool has_input_ended_ = false;
+  bool is_batching_ = false;
   uint64_t received_bytes_ = 0;
 
   // Bytes that the socket has not accepted, from `output_offset_` on.
   std::string output_;
   size_t output_offset_ = 0;
-  // Plaintext written before the stream was established.
+  // Plaintext written before the stream was established, or during a batch.
   std::string early_output_;
   std::optional<TlsSession> tls_;
 

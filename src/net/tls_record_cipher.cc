@@ -62,29 +62,31 @@ void TlsRecordCipher::seal_record(Content content, std::string& output) {
   auto* const header = reinterpret_cast<uint8_t*>(&output[record_offset]);
   uint8_t* const body = header + kTlsHeaderBytes;
   uint8_t* const tag = body + body_size;
-  start_record(header, true);
+  start_record(sequence_++, header, true);
   int size = 0;
   SUBSPACE_CHECK(EVP_EncryptUpdate(context_, body, &size, body, body_size) == 1);
   SUBSPACE_CHECK(EVP_EncryptFinal_ex(context_, tag, &size) == 1);
   SUBSPACE_CHECK(EVP_CIPHER_CTX_ctrl(context_, EVP_CTRL_AEAD_GET_TAG, kTlsTagBytes, tag) == 1);
 }
 
-std::optional<TlsRecordCipher::Content> TlsRecordCipher::open_record(std::string_view record,
-                                                                     char* buffer) {
-  if (record.size() <= kTlsHeaderBytes + kTlsTagBytes) return std::nullopt;
+std::optional<TlsRecordCipher::Content> TlsRecordCipher::open_record_at(uint64_t sequence,
+                                                                        std::string_view record,
+                                                                        char* buffer) {
+  if (sequence < sequence_ || record.size() <= kTlsHeaderBytes + kTlsTagBytes) return std::nullopt;
   const std::string_view body(buffer, record.size() - kTlsHeaderBytes - kTlsTagBytes);
   std::array<char, kTlsTagBytes> tag;
   record.copy(tag.data(), kTlsTagBytes, record.size() - kTlsTagBytes);
 
   const auto* const header = reinterpret_cast<const uint8_t*>(record.data());
   auto* const output = reinterpret_cast<uint8_t*>(buffer);
-  start_record(header, false);
+  start_record(sequence, header, false);
   int size = 0;
   SUBSPACE_CHECK(EVP_DecryptUpdate(context_, output, &size, header + kTlsHeaderBytes,
                                    static_cast<int>(body.size())) == 1);
   SUBSPACE_CHECK(EVP_CIPHER_CTX_ctrl(context_, EVP_CTRL_AEAD_SET_TAG, kTlsTagBytes, tag.data()) ==
                  1);
   if (EVP_DecryptFinal_ex(context_, output + size, &size) != 1) return std::nullopt;
+  sequence_ = sequence + 1;
 
   // The body is the content, its type, and any number of zeros.
   const size_t type_index = body.find_last_not_of('\0');
@@ -119,10 +121,10 @@ void TlsRecordCipher::expand_secret(std::string_view label, std::span<uint8_t> o
   OPENSSL_cleanse(block.data(), block.size());
 }
 
-void TlsRecordCipher::start_record(const uint8_t* header, bool is_sealing) {
+void TlsRecordCipher::start_record(uint64_t sequence, const uint8_t* header, bool is_sealing) {
   Nonce nonce = initial_nonce_;
-  uint8_t* const counter = &nonce[nonce.size() - sizeof(sequence_)];
-  boost::endian::store_big_u64(counter, boost::endian::load_big_u64(counter) ^ sequence_++);
+  uint8_t* const counter = &nonce[nonce.size() - sizeof(sequence)];
+  boost::endian::store_big_u64(counter, boost::endian::load_big_u64(counter) ^ sequence);
   SUBSPACE_CHECK(
       EVP_CipherInit_ex2(context_, nullptr, key_.data(), nonce.data(), is_sealing, nullptr) == 1);
   int size = 0;

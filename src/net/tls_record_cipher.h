@@ -26,10 +26,15 @@ inline constexpr size_t kTlsTagBytes = 16;
 inline constexpr size_t kMaxTlsRecordBytes =
     kTlsHeaderBytes + kMaxTlsContentBytes + 1 + kTlsTagBytes;
 
+// RFC 8446, section 5.5, allows 2^24.5 for AES-GCM.
+inline constexpr uint64_t kMaxTlsRecordsPerKey = uint64_t{1} << 24;
+
 // Shared by the sessions of one thread.
 struct TlsWorkspace {
   // Records to send.
   std::string output;
+  // The content of a record, while it is assembled.
+  std::string content;
   // By cipher suite, created on first use.
   std::array<std::shared_ptr<evp_cipher_ctx_st>, 3> cipher_contexts;
 };
@@ -55,7 +60,11 @@ class TlsRecordCipher {
   void seal_record(Content content, std::string& output);
   // Decrypts `record`, header included, into `buffer`, which is at least as long. Returns nothing
   // if the record is not authentic or not the next one.
-  std::optional<Content> open_record(std::string_view record, char* buffer);
+  std::optional<Content> open_record(std::string_view record, char* buffer) {
+    return open_record_at(sequence_, record, buffer);
+  }
+  // The same where records may be lost: `sequence` is the next one or any later one.
+  std::optional<Content> open_record_at(uint64_t sequence, std::string_view record, char* buffer);
 
   // Under the current key.
   uint64_t get_record_count() const { return sequence_; }
@@ -66,7 +75,7 @@ class TlsRecordCipher {
 
   void derive_key();
   void expand_secret(std::string_view label, std::span<uint8_t> output) const;
-  void start_record(const uint8_t* header, bool is_sealing);
+  void start_record(uint64_t sequence, const uint8_t* header, bool is_sealing);
 
   evp_cipher_ctx_st* const context_;
   uint64_t sequence_ = 0;

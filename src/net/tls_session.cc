@@ -12,8 +12,6 @@ namespace {
 
 using namespace std::string_view_literals;
 
-// RFC 8446, section 5.5, allows 2^24.5 for AES-GCM.
-constexpr uint64_t kMaxRecordsPerKey = uint64_t{1} << 24;
 // Above the longest session ticket message.
 constexpr size_t kMaxHandshakeMessageBytes = size_t{132} << 10;
 
@@ -64,7 +62,7 @@ std::string_view TlsSession::decrypt(std::string_view ciphertext, std::span<char
 void TlsSession::encrypt(std::string_view plaintext) {
   while (!plaintext.empty()) {
     if (std::exchange(is_key_update_requested_, false) ||
-        writer_->get_record_count() >= kMaxRecordsPerKey) {
+        writer_->get_record_count() >= kMaxTlsRecordsPerKey) {
       send_record(TlsContentType::kHandshake, kKeyUpdate);
       writer_->update_key();
     }

@@ -63,6 +63,7 @@ void read_client_table(TomlReader table, NodeConfig& config) {
     read_listen_address(table, "websocket_listen", config.client, config.websocket_address);
   }
   GatewayOptions& gateway = config.node.gateway;
+  table.read_boolean("datagrams", config.offers_datagrams);
   table.read_integer("max_connections", gateway.max_connections, 1, 1'000'000);
   table.read_boolean("redirect_players", gateway.redirects_players);
   table.read_duration("delivery_delay_ms", gateway.delivery_delay, 1ms, 10ms);

@@ -41,6 +41,7 @@ struct NodeConfig {
   EndpointConfig admin{.listen_address = "127.0.0.1:7402"};
   // Empty for no WebSocket listener. It shares the client endpoint's certificate.
   std::string websocket_address;
+  bool offers_datagrams = true;
   std::string tls_groups = "X25519:P-256";
   double overload_utilization = 0.95;
 

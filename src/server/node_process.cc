@@ -7,8 +7,8 @@
 #include <csignal>
 
 #include "admin/admin_routes.h"
+#include "net/datagram_network.h"
 #include "net/epoll_loop.h"
-#include "net/tcp_network.h"
 #include "net/thread_scheduling.h"
 #include "net/websocket/websocket_network.h"
 #include "server/acknowledgement_monitor.h"
@@ -132,8 +132,9 @@ class NodeProcess final : private DescriptorHandler {
 
   Status listen_for_clients() {
     const TcpOptions options{.tls = credentials_.client_tls};
-    SUBSPACE_RETURN_IF_ERROR(node_->listen_for_clients(*make_tcp_network(loop_, options),
-                                                       config_.client.listen_address));
+    SUBSPACE_RETURN_IF_ERROR(
+        node_->listen_for_clients(*make_datagram_network(loop_, options, config_.offers_datagrams),
+                                  config_.client.listen_address));
     if (config_.websocket_address.empty()) return absl::OkStatus();
     return node_->listen_for_clients(*make_websocket_network(loop_, options),
                                      config_.websocket_address);

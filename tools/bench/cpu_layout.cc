@@ -16,8 +16,8 @@ constexpr size_t kBotsPerWorker = 3750;
 constexpr size_t kMinWorkerCount = 2;
 // On a smaller machine, reserving whole CPUs for the bots would starve the nodes.
 constexpr size_t kMinCpuCountToDivide = 16;
-// A client has two connections while it moves to another node.
-constexpr size_t kDescriptorsPerBot = 2;
+// A client has a TCP and a UDP socket, and another connection while it moves to another node.
+constexpr size_t kDescriptorsPerBot = 3;
 constexpr size_t kReservedDescriptorCount = 32;
 
 size_t divide_rounding_up(size_t dividend, size_t divisor) {

@@ -5,7 +5,7 @@
 
 #include "bench/bot.h"
 #include "bench/recording.h"
-#include "net/tcp_network.h"
+#include "net/datagram_network.h"
 
 namespace subspace::bench {
 namespace {
@@ -70,7 +70,7 @@ class Worker {
   Status create_bots() {
     const Plan& plan = input_.plan;
     SUBSPACE_ASSIGN_OR_RETURN(auto tls, input_.access.make_tls_context());
-    network_ = make_tcp_network(
+    network_ = make_datagram_network(
         loop_, {.tls = std::move(tls), .source_host = select_source_host(input_.access, index_)});
     const size_t worker_count = input_.shared.get_worker_count();
     const size_t block_size = std::clamp<size_t>(

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "net/tcp_network.h"
+#include "net/datagram_network.h"
 
 namespace subspace {
 namespace {
@@ -17,7 +17,7 @@ struct RealEnvironment {
 
 ClientRuntime make_runtime(TcpOptions options) {
   const auto environment = std::make_shared<RealEnvironment>();
-  environment->network = make_tcp_network(environment->loop, std::move(options));
+  environment->network = make_datagram_network(environment->loop, std::move(options));
   const auto run_until = [environment](Callback<bool()> predicate, Duration timeout) {
     EpollLoop& loop = environment->loop;
     const MonotonicTime start_time = loop.get_time();

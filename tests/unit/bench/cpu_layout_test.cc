@@ -35,8 +35,8 @@ TEST(CpuLayoutTest, SmallMachineIsSharedUnlessOneSideIsRestricted) {
 TEST(CpuLayoutTest, DescriptorLimitRaisesTheDefaultAndRefusesTooFewWorkers) {
   RunOptions options;
   ASSERT_TRUE(complete_cpu_layout({list_cpus(0, 7), 1024}, 3000, options).ok());
-  EXPECT_EQ(options.worker_count, 7);
-  options.worker_count = 6;
+  EXPECT_EQ(options.worker_count, 10);
+  options.worker_count = 9;
   EXPECT_THAT(complete_cpu_layout({list_cpus(0, 7), 1024}, 3000, options).ToString(),
               testing::HasSubstr("descriptor limit of 1024"));
 }

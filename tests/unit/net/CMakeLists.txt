@@ -1,1 +1,1 @@
-subspace_add_test(net subspace_net subspace_websocket)
+subspace_add_test(net subspace_net subspace_test_support subspace_websocket)

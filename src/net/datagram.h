@@ -1,0 +1,30 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <string_view>
+
+namespace subspace {
+
+// Fits the smallest MTU of IPv6.
+inline constexpr size_t kMaxDatagramBytes = 1232;
+
+// A sockaddr_in6, or a sockaddr_in followed by zeros.
+using DatagramAddress = std::array<uint32_t, 7>;
+
+struct Datagram {
+  // The destination when sent, and the source when received.
+  DatagramAddress address;
+  std::string_view bytes;
+};
+
+class DatagramSender {
+ public:
+  virtual ~DatagramSender() = default;
+
+  // The datagram may be lost, duplicated or reordered.
+  virtual void send_datagram(const Datagram& datagram) = 0;
+};
+
+}  // namespace subspace

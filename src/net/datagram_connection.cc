@@ -1,0 +1,260 @@
+#include "net/datagram_connection.h"
+
+#include <algorithm>
+#include <vector>
+
+#include <openssl/rand.h>
+
+#include "common/bytes.h"
+#include "common/check.h"
+#include "common/path_counter.h"
+#include "common/prefetch.h"
+
+namespace subspace {
+namespace {
+
+using namespace std::string_view_literals;
+
+constexpr std::string_view kRequestPrefix = "\0\1"sv;
+constexpr std::string_view kOfferPrefix = "\0\2"sv;
+constexpr std::string_view kSkipPrefix = "\0\3"sv;
+constexpr uint8_t kVersion = 1;
+
+// A client asks for datagrams after this many frames, so a redirected login never does.
+constexpr uint64_t kFramesBeforeRequest = 4;
+// About TCP's initial congestion window. A faster flow moves to the stream.
+constexpr size_t kMaxUnacknowledgedBytes = size_t{12} << 10;
+// Longer than the 200 ms between a pilot's updates, which then carry every acknowledgement.
+constexpr Duration kAcknowledgementDelay = 250ms;
+// Two round trips are added to each of these two.
+constexpr Duration kRepairTimeout = 400ms;
+// Keeps a datagram from overtaking the stream, and a run of large frames from alternating routes.
+constexpr Duration kDelayAfterStreamFrame = 30ms;
+// Keeps middleboxes from closing the stream as idle.
+constexpr Duration kMaxStreamIdleTime = 30s;
+
+}  // namespace
+
+DatagramConnection::DatagramConnection(std::unique_ptr<Connection> stream,
+                                       std::shared_ptr<DatagramDispatcher> dispatcher)
+    : stream_(std::move(stream)),
+      dispatcher_(std::move(dispatcher)),
+      id_(dispatcher_->add_target(*this)) {}
+
+DatagramConnection::~DatagramConnection() {
+  if (!unacknowledged_frames_.empty()) send_on_stream(std::nullopt, dispatcher_->get_time());
+  dispatcher_->remove_target(id_);
+}
+
+void DatagramConnection::set_handler(ConnectionHandler& handler, size_t max_frame_bytes) {
+  handler_ = &handler;
+  max_frame_bytes_ = max_frame_bytes;
+  stream_->set_handler(*this, max_frame_bytes);
+}
+
+void DatagramConnection::send(std::string_view frame) {
+  const MonotonicTime now = dispatcher_->get_time();
+  if (!can_send_datagram(frame.size(), now)) return send_on_stream(frame, now);
+  if (unacknowledged_frames_.empty()) restart_repair_deadline(now);
+  append_length_prefixed(unacknowledged_frames_, frame);
+  send_packet(Packet::Type::kFrame, sent_count_++, frame);
+}
+
+size_t DatagramConnection::get_queued_bytes() const {
+  const size_t size = is_stream_drained_ ? 0 : stream_->get_queued_bytes();
+  is_stream_drained_ = size == 0;
+  return size;
+}
+
+void DatagramConnection::prefetch_send_state() const {
+  prefetch_bytes(&path_, sizeof(path_) / 2 + 64);
+  prefetch_bytes(unacknowledged_frames_.data() + unacknowledged_frames_.size(), 192);
+  if (!is_stream_drained_) prefetch_bytes(stream_.get(), 32);
+}
+
+void DatagramConnection::set_reading_paused(bool is_paused) {
+  is_paused_ = is_paused;
+  stream_->set_reading_paused(is_paused);
+}
+
+// An invalid control message is passed on, and the handler refuses it like any malformed frame.
+void DatagramConnection::on_frame(std::string_view frame) {
+  if (frame.starts_with('\0') && accept_control_message(frame)) return;
+  if (stream_receive_index_++ < received_count_) return;
+  if (++received_count_ == kFramesBeforeRequest && open_socket_) send_request();
+  handler_->on_frame(frame);
+}
+
+void DatagramConnection::on_close(const Status& reason) {
+  is_closed_ = true;
+  handler_->on_close(reason);
+}
+
+void DatagramConnection::on_datagram(const Datagram& datagram, MonotonicTime now) {
+  if (!path_ || is_closed_) return;
+  std::array<char, kMaxDatagramBytes> buffer;
+  const std::optional<Packet> packet = path_->open_packet(datagram, buffer);
+  if (!packet) return;
+  accept_acknowledgement(packet->received_count, now);
+  if (packet->type == Packet::Type::kProbe) send_packet(Packet::Type::kEcho, packet->number);
+  if (packet->type == Packet::Type::kEcho) path_->accept_echo(packet->number, now);
+  if (packet->type == Packet::Type::kGap) repair_loss(now);
+  path_->send_probe_if_due(now);
+  if (packet->type != Packet::Type::kFrame || packet->number < received_count_) return;
+
+  // The stream's backpressure and size limit apply when the frame is sent again.
+  if (packet->number > received_count_ || is_paused_ || packet->frame.size() > max_frame_bytes_) {
+    return send_packet(Packet::Type::kGap);
+  }
+  ++received_count_;
+  if (acknowledgement_deadline_ == MonotonicTime::max()) {
+    acknowledgement_deadline_ = now + kAcknowledgementDelay;
+    publish_deadline();
+  }
+  handler_->on_frame(packet->frame);
+}
+
+void DatagramConnection::on_deadline(MonotonicTime now) {
+  if (acknowledgement_deadline_ <= now) send_packet(Packet::Type::kAcknowledgement);
+  if (repair_deadline_ <= now) repair_loss(now);
+}
+
+void DatagramConnection::prefetch_receiver() const { prefetch_bytes(handler_, 256); }
+
+bool DatagramConnection::accept_control_message(std::string_view message) {
+  if (message.starts_with(kRequestPrefix)) return accept_request(message.substr(2));
+  if (message.starts_with(kOfferPrefix)) return accept_offer(message.substr(2));
+  return message.starts_with(kSkipPrefix) && accept_skip(message.substr(2));
+}
+
+void DatagramConnection::send_request() {
+  std::string request(kRequestPrefix);
+  append_big_endian(request, kVersion);
+  append_big_endian(request, id_);
+  stream_->send(request);
+}
+
+bool DatagramConnection::accept_request(std::string_view message) {
+  ByteReader reader(message);
+  const auto max_version = reader.read_big_endian<uint8_t>();
+  const auto peer_id = reader.read_big_endian<uint32_t>();
+  const std::optional<ServerSocket> socket = std::exchange(server_socket_, std::nullopt);
+  if (reader.has_failed() || !socket || max_version < kVersion) return false;
+  if (socket->sender == nullptr) return true;
+
+  std::array<char, 2 * DatagramPath::kSecretBytes> storage;
+  SUBSPACE_CHECK(RAND_bytes(reinterpret_cast<uint8_t*>(storage.data()), storage.size()) == 1);
+  const std::string_view secrets(storage.data(), storage.size());
+  path_.emplace(
+      DatagramPath::Parameters{.sender = socket->sender,
+                               .peer_connection_id = peer_id,
+                               .write_secret = secrets.substr(DatagramPath::kSecretBytes),
+                               .read_secret = secrets.substr(0, DatagramPath::kSecretBytes)},
+      dispatcher_->get_workspace());
+  std::string offer(kOfferPrefix);
+  append_big_endian(offer, kVersion);
+  append_big_endian(offer, id_);
+  append_big_endian(offer, socket->port);
+  stream_->send(offer.append(secrets));
+  return true;
+}
+
+bool DatagramConnection::accept_offer(std::string_view message) {
+  ByteReader reader(message);
+  const auto version = reader.read_big_endian<uint8_t>();
+  DatagramPath::Parameters parameters{.peer_connection_id = reader.read_big_endian<uint32_t>()};
+  const auto port = reader.read_big_endian<uint16_t>();
+  parameters.write_secret = reader.read_bytes(DatagramPath::kSecretBytes);
+  parameters.read_secret = reader.read_bytes(DatagramPath::kSecretBytes);
+  if (reader.has_failed() || !open_socket_ || version != kVersion) return false;
+
+  // Without a socket, the stream carries everything.
+  if (const auto socket = std::exchange(open_socket_, nullptr)(port); socket.ok()) {
+    parameters.sender = socket->sender;
+    parameters.peer_address = socket->server_address;
+    path_.emplace(std::move(parameters), dispatcher_->get_workspace());
+    path_->send_probe_if_due(dispatcher_->get_time());
+  }
+  return true;
+}
+
+// Each skip passes a delivered frame, so control messages cannot evade the handler's rate limit.
+bool DatagramConnection::accept_skip(std::string_view message) {
+  const uint64_t index = ByteReader(message).read_varint();
+  if (index <= stream_receive_index_ || index > received_count_) return false;
+  stream_receive_index_ = index;
+  return true;
+}
+
+bool DatagramConnection::can_send_datagram(size_t frame_size, MonotonicTime now) {
+  if (!path_ || is_closed_) return false;
+  path_->send_probe_if_due(now);
+  const Duration stream_idle_time = now - stream_send_time_;
+  return path_->is_validated() && frame_size <= DatagramPath::kMaxFrameBytes &&
+         unacknowledged_frames_.size() + frame_size <= kMaxUnacknowledgedBytes &&
+         stream_idle_time > kDelayAfterStreamFrame + 2 * path_->get_round_trip_time() &&
+         stream_idle_time < kMaxStreamIdleTime && get_queued_bytes() == 0;
+}
+
+void DatagramConnection::send_packet(Packet::Type type, uint64_t number, std::string_view frame) {
+  path_->send_packet({type, received_count_, number, frame});
+  acknowledgement_deadline_ = MonotonicTime::max();
+  publish_deadline();
+}
+
+void DatagramConnection::send_on_stream(std::optional<std::string_view> frame, MonotonicTime now) {
+  if (frame && stream_send_index_ == sent_count_) {
+    stream_->send(*frame);
+  } else {
+    std::string skip(kSkipPrefix);
+    append_varint(skip, first_unacknowledged_index_);
+    std::vector<std::string_view> frames;
+    if (stream_send_index_ < first_unacknowledged_index_) frames.emplace_back(skip);
+    for (ByteReader reader(unacknowledged_frames_); !reader.is_empty();) {
+      frames.push_back(reader.read_length_prefixed());
+    }
+    if (frame) frames.push_back(*frame);
+    stream_->send_batch(frames);
+    unacknowledged_frames_.clear();
+    repair_deadline_ = MonotonicTime::max();
+    publish_deadline();
+  }
+  if (frame) ++sent_count_;
+  stream_send_index_ = first_unacknowledged_index_ = sent_count_;
+  stream_send_time_ = now;
+  is_stream_drained_ = false;
+}
+
+void DatagramConnection::accept_acknowledgement(uint64_t received_count, MonotonicTime now) {
+  if (received_count <= first_unacknowledged_index_ || received_count > sent_count_) return;
+  if (received_count == sent_count_) {
+    unacknowledged_frames_.clear();
+    repair_deadline_ = MonotonicTime::max();
+  } else {
+    ByteReader reader(unacknowledged_frames_);
+    for (uint64_t index = first_unacknowledged_index_; index < received_count; ++index) {
+      reader.read_length_prefixed();
+    }
+    unacknowledged_frames_.erase(0, unacknowledged_frames_.size() - reader.get_remainder().size());
+    restart_repair_deadline(now);
+  }
+  first_unacknowledged_index_ = received_count;
+  publish_deadline();
+}
+
+void DatagramConnection::repair_loss(MonotonicTime now) {
+  if (unacknowledged_frames_.empty()) return;
+  SUBSPACE_COUNT_PATH("datagram_repair");
+  path_->record_failure(now);
+  send_on_stream(std::nullopt, now);
+}
+
+void DatagramConnection::restart_repair_deadline(MonotonicTime now) {
+  repair_deadline_ = now + kRepairTimeout + 2 * path_->get_round_trip_time();
+}
+
+void DatagramConnection::publish_deadline() {
+  dispatcher_->set_deadline(id_, std::min(repair_deadline_, acknowledgement_deadline_));
+}
+
+}  // namespace subspace

@@ -1,0 +1,103 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "net/datagram_dispatcher.h"
+#include "net/datagram_path.h"
+#include "net/network.h"
+
+namespace subspace {
+
+// A Connection that sends small frames as datagrams, which cost the kernel half as much as TCP
+// segments. Everything else is left to its encrypted stream: large frames, bursts, backpressure and
+// the repair of any loss. Before a frame goes on the stream, so do all unacknowledged frames, and
+// therefore a receiver never holds a frame back. See docs/datagrams.md.
+//
+// Frames must not begin with a zero byte, which no protobuf message does.
+class DatagramConnection final : public Connection,
+                                 private ConnectionHandler,
+                                 private DatagramDispatcher::Target {
+ public:
+  struct ServerSocket {
+    // Null if the server declines datagrams.
+    std::shared_ptr<DatagramSender> sender;
+    // Zero if it equals the stream's port.
+    uint16_t port = 0;
+  };
+
+  struct ClientSocket {
+    std::shared_ptr<DatagramSender> sender;
+    DatagramAddress server_address;
+  };
+  using ClientSocketFactory = Callback<StatusOr<ClientSocket>(uint16_t server_port)>;
+
+  DatagramConnection(std::unique_ptr<Connection> stream,
+                     std::shared_ptr<DatagramDispatcher> dispatcher);
+  ~DatagramConnection() override;
+
+  // One of these precedes set_handler().
+  void start_as_server(ServerSocket socket) { server_socket_ = std::move(socket); }
+  void start_as_client(ClientSocketFactory open_socket) { open_socket_ = std::move(open_socket); }
+
+  void set_handler(ConnectionHandler& handler, size_t max_frame_bytes) override;
+  void send(std::string_view frame) override;
+  size_t get_queued_bytes() const override;
+  void prefetch_send_state() const override;
+  uint64_t get_received_bytes() const override { return stream_->get_received_bytes(); }
+  void set_reading_paused(bool is_paused) override;
+
+ private:
+  void on_frame(std::string_view frame) override;
+  void on_close(const Status& reason) override;
+  void on_datagram(const Datagram& datagram, MonotonicTime now) override;
+  void on_deadline(MonotonicTime now) override;
+  void prefetch_receiver() const override;
+
+  // Each returns false if `message` is malformed or not expected.
+  bool accept_control_message(std::string_view message);
+  bool accept_request(std::string_view message);
+  bool accept_offer(std::string_view message);
+  bool accept_skip(std::string_view message);
+  void send_request();
+
+  bool can_send_datagram(size_t frame_size, MonotonicTime now);
+  void send_packet(Packet::Type type, uint64_t number = 0, std::string_view frame = {});
+  // Sends the unacknowledged frames, and then `frame` if there is one.
+  void send_on_stream(std::optional<std::string_view> frame, MonotonicTime now);
+  void accept_acknowledgement(uint64_t received_count, MonotonicTime now);
+  void repair_loss(MonotonicTime now);
+  void restart_repair_deadline(MonotonicTime now);
+  void publish_deadline();
+
+  const std::unique_ptr<Connection> stream_;
+  const std::shared_ptr<DatagramDispatcher> dispatcher_;
+  const uint32_t id_;
+  bool is_paused_ = false;
+  bool is_closed_ = false;
+  // Spares the usual send a look at the stream, which is not in the cache.
+  mutable bool is_stream_drained_ = true;
+  ConnectionHandler* handler_ = nullptr;
+  size_t max_frame_bytes_ = 0;
+
+  // Frames are numbered from zero in each direction.
+  uint64_t sent_count_ = 0;
+  uint64_t received_count_ = 0;
+  // Frames from this index on were sent only as datagrams. They are kept, length-prefixed.
+  uint64_t first_unacknowledged_index_ = 0;
+  std::string unacknowledged_frames_;
+  MonotonicTime repair_deadline_ = MonotonicTime::max();
+  MonotonicTime acknowledgement_deadline_ = MonotonicTime::max();
+  MonotonicTime stream_send_time_;
+  std::optional<DatagramPath> path_;
+
+  // The indexes of the stream's next frames.
+  uint64_t stream_send_index_ = 0;
+  uint64_t stream_receive_index_ = 0;
+  // Each is reset when its side of the negotiation ends.
+  std::optional<ServerSocket> server_socket_;
+  ClientSocketFactory open_socket_;
+};
+
+}  // namespace subspace

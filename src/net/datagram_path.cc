@@ -1,0 +1,98 @@
+#include "net/datagram_path.h"
+
+#include <algorithm>
+
+#include <openssl/rand.h>
+
+#include "common/bytes.h"
+#include "common/check.h"
+
+namespace subspace {
+namespace {
+
+constexpr uint16_t kAes128GcmSuite = 0x1301;
+constexpr Duration kMinProbeDelay = 1s;
+constexpr Duration kMaxProbeDelay = 32s;
+
+std::span<const uint8_t> to_unsigned_bytes(std::string_view bytes) {
+  return {reinterpret_cast<const uint8_t*>(bytes.data()), bytes.size()};
+}
+
+}  // namespace
+
+DatagramPath::DatagramPath(Parameters parameters, TlsWorkspace& workspace)
+    : sender_(std::move(parameters.sender)),
+      workspace_(workspace),
+      peer_connection_id_(parameters.peer_connection_id),
+      peer_address_(parameters.peer_address),
+      writer_(kAes128GcmSuite, to_unsigned_bytes(parameters.write_secret), workspace),
+      reader_(kAes128GcmSuite, to_unsigned_bytes(parameters.read_secret), workspace) {}
+
+void DatagramPath::send_packet(const Packet& packet) {
+  // An exhausted key looks like a blocked path, and the connection goes on over its stream.
+  if (!peer_address_ || writer_.get_record_count() >= kMaxTlsRecordsPerKey) return;
+  std::string& content = workspace_.content;
+  content.assign(1, static_cast<char>(packet.type));
+  append_varint(content, packet.received_count);
+  append_varint(content, packet.number);
+  content.append(packet.frame);
+
+  std::string& bytes = workspace_.output;
+  bytes.clear();
+  append_big_endian(bytes, peer_connection_id_);
+  append_big_endian(bytes, static_cast<uint32_t>(writer_.get_record_count()));
+  writer_.seal_record({TlsContentType::kApplicationData, content}, bytes);
+  sender_->send_datagram({*peer_address_, bytes});
+}
+
+std::optional<Packet> DatagramPath::open_packet(const Datagram& datagram,
+                                                std::span<char, kMaxDatagramBytes> buffer) {
+  ByteReader header(datagram.bytes.substr(0, kMaxDatagramBytes));
+  header.read_bytes(sizeof(peer_connection_id_));
+  const auto sequence = header.read_big_endian<uint32_t>();
+  const auto content = reader_.open_record_at(sequence, header.get_remainder(), buffer.data());
+  if (!content) return std::nullopt;
+
+  ByteReader reader(content->bytes);
+  const Packet packet{.type = static_cast<Packet::Type>(reader.read_big_endian<uint8_t>()),
+                      .received_count = reader.read_varint(),
+                      .number = reader.read_varint(),
+                      .frame = reader.get_remainder()};
+  if (reader.has_failed()) return std::nullopt;
+  if (peer_address_ != datagram.address) {
+    peer_address_ = datagram.address;
+    is_validated_ = false;
+    probe_token_.reset();
+  }
+  return packet;
+}
+
+void DatagramPath::send_probe_if_due(MonotonicTime now) {
+  if (is_validated_ || !peer_address_ || now < next_probe_time_) return;
+  uint64_t token = 0;
+  SUBSPACE_CHECK(RAND_bytes(reinterpret_cast<uint8_t*>(&token), sizeof(token)) == 1);
+  probe_token_ = token;
+  probe_time_ = now;
+  delay_next_probe(now);
+  send_packet({.type = Packet::Type::kProbe, .number = token});
+}
+
+void DatagramPath::accept_echo(uint64_t token, MonotonicTime now) {
+  if (probe_token_ != token) return;
+  probe_token_.reset();
+  is_validated_ = true;
+  round_trip_time_ = now - probe_time_;
+}
+
+void DatagramPath::record_failure(MonotonicTime now) {
+  is_validated_ = false;
+  if (now - probe_time_ > kMaxProbeDelay) probe_delay_ = {};
+  delay_next_probe(now);
+}
+
+void DatagramPath::delay_next_probe(MonotonicTime now) {
+  probe_delay_ = std::clamp(2 * probe_delay_, kMinProbeDelay, kMaxProbeDelay);
+  next_probe_time_ = now + probe_delay_;
+}
+
+}  // namespace subspace

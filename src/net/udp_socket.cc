@@ -1,0 +1,85 @@
+#include "net/udp_socket.h"
+
+#include <sys/epoll.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+
+#include "common/check.h"
+
+namespace subspace {
+namespace {
+
+// The argument of sendmmsg() and recvmmsg(). It points into the datagrams.
+struct MessageHeaders {
+  explicit MessageHeaders(std::span<Datagram> datagrams) {
+    for (size_t index = 0; index < datagrams.size(); ++index) {
+      Datagram& datagram = datagrams[index];
+      buffers[index] = {const_cast<char*>(datagram.bytes.data()), datagram.bytes.size()};
+      headers[index] = {.msg_hdr = {.msg_name = datagram.address.data(),
+                                    .msg_namelen = sizeof(datagram.address),
+                                    .msg_iov = &buffers[index],
+                                    .msg_iovlen = 1}};
+    }
+  }
+
+  std::array<iovec, UdpSocket::kMaxBatchSize> buffers;
+  std::array<mmsghdr, UdpSocket::kMaxBatchSize> headers;
+};
+
+void send_batch(int socket, std::span<Datagram> datagrams) {
+  MessageHeaders messages(datagrams);
+  // A datagram that fails is skipped, as if the network had lost it.
+  for (size_t index = 0; index < datagrams.size();) {
+    index += std::max(sendmmsg(socket, &messages.headers[index], datagrams.size() - index, 0), 1);
+  }
+}
+
+}  // namespace
+
+UdpSocket::UdpSocket(EpollLoop& loop, UniqueDescriptor socket, size_t batch_size, Receiver receiver)
+    : loop_(loop),
+      socket_(std::move(socket)),
+      batch_size_(std::min(batch_size, kMaxBatchSize)),
+      receiver_(std::move(receiver)),
+      tasks_(loop) {
+  if (batch_size_ > 1) output_bytes_.reserve(batch_size_ * kMaxDatagramBytes);
+  loop_.watch_descriptor(socket_.get(), EPOLLIN, *this);
+}
+
+UdpSocket::~UdpSocket() { loop_.watch_descriptor(socket_.get(), 0, *this); }
+
+void UdpSocket::send_datagram(const Datagram& datagram) {
+  SUBSPACE_CHECK(datagram.bytes.size() <= kMaxDatagramBytes);
+  Datagram queued = datagram;
+  if (batch_size_ == 1) return send_batch(socket_.get(), {&queued, 1});
+  if (output_.empty()) tasks_.post([this] { flush_output(); });
+  const size_t offset = output_bytes_.size();
+  queued.bytes = std::string_view(output_bytes_.append(datagram.bytes)).substr(offset);
+  output_.push_back(queued);
+  if (output_.size() == batch_size_) flush_output();
+}
+
+void UdpSocket::flush_output() {
+  send_batch(socket_.get(), output_);
+  output_.clear();
+  output_bytes_.clear();
+}
+
+void UdpSocket::on_ready(uint32_t /*events*/) {
+  const auto self = shared_from_this();
+  std::array<std::array<char, kMaxDatagramBytes>, kMaxBatchSize> storage;
+  std::array<Datagram, kMaxBatchSize> datagrams{};
+  for (size_t index = 0; index < batch_size_; ++index) {
+    datagrams[index].bytes = {storage[index].data(), kMaxDatagramBytes};
+  }
+  MessageHeaders messages{std::span(datagrams).first(batch_size_)};
+  // An error reports an ICMP message, which is not authentic. Reading clears it.
+  const int count = recvmmsg(socket_.get(), messages.headers.data(), batch_size_, 0, nullptr);
+  for (int index = 0; index < count; ++index) {
+    datagrams[index].bytes = {storage[index].data(), messages.headers[index].msg_len};
+  }
+  if (count > 0) receiver_(std::span(datagrams).first(count));
+}
+
+}  // namespace subspace

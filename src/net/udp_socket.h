@@ -1,0 +1,45 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "common/task_scope.h"
+#include "net/datagram.h"
+#include "net/epoll_loop.h"
+
+namespace subspace {
+
+// Sends and receives datagrams in batches. It is shared, because the receiver may release it.
+class UdpSocket final : public DatagramSender,
+                        public std::enable_shared_from_this<UdpSocket>,
+                        private DescriptorHandler {
+ public:
+  using Receiver = std::function<void(std::span<const Datagram>)>;
+
+  static constexpr size_t kMaxBatchSize = 32;
+
+  // One system call carries at most `batch_size` datagrams. An incomplete batch is sent before the
+  // loop waits again.
+  UdpSocket(EpollLoop& loop, UniqueDescriptor socket, size_t batch_size, Receiver receiver);
+  ~UdpSocket() override;
+
+  void send_datagram(const Datagram& datagram) override;
+
+ private:
+  void on_ready(uint32_t events) override;
+  void flush_output();
+
+  EpollLoop& loop_;
+  const UniqueDescriptor socket_;
+  const size_t batch_size_;
+  const Receiver receiver_;
+  // These point into `output_bytes_`, which never reallocates.
+  std::vector<Datagram> output_;
+  std::string output_bytes_;
+  TaskScope tasks_;
+};
+
+}  // namespace subspace

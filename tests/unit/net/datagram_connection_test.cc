@@ -1,0 +1,266 @@
+#include "net/datagram_connection.h"
+
+#include <fmt/core.h>
+
+#include "support/simulated_machine.h"
+#include "transport_fixture.h"
+
+namespace subspace {
+namespace {
+
+using namespace std::string_literals;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+// One end of a connection, and the faults of the datagrams that it sends.
+struct Host final : DatagramSender {
+  Host(Simulation& owner, const std::string& name, uint32_t number)
+      : simulation(owner), machine(owner, name), address{number} {}
+
+  void send_datagram(const Datagram& datagram) override {
+    datagrams.emplace_back(datagram.bytes);
+    if (datagram.address != peer->address) return;
+    SeededRandom& random = simulation.get_random();
+    do {
+      if (random.generate_bool(loss_probability)) return;
+      simulation.schedule(random.generate_duration(latency),
+                          [this, bytes = datagrams.back()] { deliver_to_peer(bytes, address); });
+    } while (random.generate_bool(duplicate_probability));
+  }
+
+  void deliver_to_peer(std::string_view bytes, const DatagramAddress& source) const {
+    peer->dispatcher->dispatch_datagrams({{{source, bytes}}});
+  }
+
+  void send_frame(std::string_view frame) { endpoint->connection->send(frame); }
+
+  Simulation& simulation;
+  SimulatedMachine machine;
+  DatagramAddress address;
+  Host* peer = nullptr;
+  double loss_probability = 0;
+  double duplicate_probability = 0;
+  DurationRange latency{1ms, 1ms};
+  std::vector<std::string> datagrams;
+  std::shared_ptr<DatagramDispatcher> dispatcher =
+      std::make_shared<DatagramDispatcher>(machine.get_loop());
+  std::shared_ptr<DatagramSender> sender{this, [](DatagramSender* /*sender*/) {}};
+  Connection* stream = nullptr;
+  std::optional<Endpoint> endpoint;
+};
+
+// A client and a server that have negotiated datagrams, with nothing recorded yet.
+struct ConnectedPair {
+  explicit ConnectedPair(uint64_t seed = 1, bool offers_datagrams = true) : simulation(seed) {
+    client.peer = &server;
+    server.peer = &client;
+    const auto on_accept = [&](std::unique_ptr<Connection> stream) {
+      auto connection = wrap_stream(server, std::move(stream));
+      connection->start_as_server({offers_datagrams ? server.sender : nullptr});
+      server.endpoint.emplace(std::move(connection));
+      for (int count = 0; count < 4; ++count) server.send_frame("greeting");
+    };
+    const auto listener = server.machine.get_network().listen("server:1", on_accept).value();
+    auto connection = wrap_stream(client, client.machine.get_network().connect("server:1"));
+    connection->start_as_client([this](uint16_t /*port*/) {
+      return DatagramConnection::ClientSocket{client.sender, server.address};
+    });
+    client.endpoint.emplace(std::move(connection));
+    client.send_frame("login");
+    simulation.run_for(2s);
+    for (Host* host : {&client, &server}) {
+      host->endpoint->frames.clear();
+      host->datagrams.clear();
+    }
+  }
+
+  static std::unique_ptr<DatagramConnection> wrap_stream(Host& host,
+                                                         std::unique_ptr<Connection> stream) {
+    host.stream = stream.get();
+    return std::make_unique<DatagramConnection>(std::move(stream), host.dispatcher);
+  }
+
+  void block_stream() { simulation.get_network().partition({"client"}, {"server"}); }
+
+  Simulation simulation;
+  Host client{simulation, "client", 1};
+  Host server{simulation, "server", 2};
+};
+
+TEST(DatagramConnectionTest, SmallFramesNeedNoStreamAndAreEncrypted) {
+  ConnectedPair pair;
+  pair.block_stream();
+  pair.client.send_frame("update");
+  pair.simulation.run_for(10ms);
+  pair.server.send_frame("reply");
+  pair.server.send_frame("");
+  pair.simulation.run_for(2s);
+  EXPECT_THAT(pair.server.endpoint->frames, ElementsAre("update"));
+  EXPECT_THAT(pair.client.endpoint->frames, ElementsAre("reply", ""));
+  // The reply acknowledges the update, and one datagram acknowledges both of the server's.
+  EXPECT_EQ(pair.server.datagrams.size(), 2);
+  ASSERT_EQ(pair.client.datagrams.size(), 2);
+  EXPECT_THAT(pair.client.datagrams[0], testing::Not(testing::HasSubstr("update")));
+}
+
+TEST(DatagramConnectionTest, AServerMayDecline) {
+  ConnectedPair pair(1, false);
+  pair.client.send_frame("update");
+  pair.simulation.run_for(1s);
+  EXPECT_THAT(pair.server.endpoint->frames, ElementsAre("update"));
+  EXPECT_THAT(pair.client.datagrams, IsEmpty());
+}
+
+TEST(DatagramConnectionTest, TheNextDatagramOrATimeoutRepairsALoss) {
+  for (const bool has_successor : {true, false}) {
+    ConnectedPair pair;
+    pair.server.loss_probability = 1;
+    pair.server.send_frame("first");
+    pair.server.loss_probability = 0;
+    if (has_successor) pair.server.send_frame("second");
+    pair.simulation.run_for(has_successor ? 20ms : 450ms);
+    ASSERT_EQ(pair.client.endpoint->frames.size(), has_successor ? 2 : 1);
+    EXPECT_EQ(pair.client.endpoint->frames[0], "first");
+  }
+}
+
+TEST(DatagramConnectionTest, ABlockedPathDelaysFramesOnceAndIsProbedAgain) {
+  ConnectedPair pair;
+  pair.client.loss_probability = 1;
+  pair.client.send_frame("delayed");
+  pair.simulation.run_for(450ms);
+  for (size_t count = 2; count <= 1000; ++count) {
+    pair.client.send_frame("update");
+    pair.simulation.run_for(100ms);
+    ASSERT_EQ(pair.server.endpoint->frames.size(), count);
+  }
+  EXPECT_LE(pair.client.datagrams.size(), 10);
+
+  pair.client.loss_probability = 0;
+  for (int count = 0; count < 450; ++count) {
+    pair.client.send_frame("update");
+    pair.simulation.run_for(100ms);
+  }
+  EXPECT_GT(pair.client.datagrams.size(), 100);
+}
+
+TEST(DatagramConnectionTest, AForgedSourceAddressGetsNoFrames) {
+  ConnectedPair pair;
+  pair.client.loss_probability = 1;
+  pair.client.send_frame("update");
+  pair.client.deliver_to_peer(pair.client.datagrams.at(0), {99});
+  for (int count = 0; count < 10; ++count) pair.server.send_frame(std::string(500, 'x'));
+  pair.simulation.run_for(100ms);
+  EXPECT_EQ(pair.client.endpoint->frames.size(), 10);
+  EXPECT_THAT(pair.server.datagrams, ElementsAre(testing::SizeIs(testing::Lt(50))));
+}
+
+TEST(DatagramConnectionTest, AlteredTruncatedAndReplayedDatagramsHaveNoEffect) {
+  ConnectedPair pair;
+  pair.client.loss_probability = 1;
+  pair.client.send_frame("update");
+  const std::string original = pair.client.datagrams.at(0);
+  for (size_t index = 0; index < original.size(); ++index) {
+    std::string altered = original;
+    altered[index] ^= 0x10;
+    pair.client.deliver_to_peer(altered, {99});
+    pair.client.deliver_to_peer(original.substr(0, index), {99});
+  }
+  EXPECT_THAT(pair.server.endpoint->frames, IsEmpty());
+  pair.client.deliver_to_peer(original, pair.client.address);
+  pair.client.deliver_to_peer(original, {99});
+  EXPECT_THAT(pair.server.endpoint->frames, ElementsAre("update"));
+  EXPECT_THAT(pair.server.datagrams, IsEmpty());
+
+  pair.block_stream();
+  pair.server.send_frame("reply");
+  pair.simulation.run_for(10ms);
+  EXPECT_THAT(pair.client.endpoint->frames, ElementsAre("reply"));
+}
+
+TEST(DatagramConnectionTest, APausedReaderExertsBackpressure) {
+  ConnectedPair pair;
+  pair.client.endpoint->connection->set_reading_paused(true);
+  size_t count = 0;
+  for (; count < 100'000 && pair.server.endpoint->connection->get_queued_bytes() == 0; ++count) {
+    pair.server.send_frame(std::string(1000, 'x'));
+    pair.simulation.run_for(1ms);
+  }
+  ASSERT_LT(count, 100'000);
+  EXPECT_THAT(pair.client.endpoint->frames, IsEmpty());
+  pair.client.endpoint->connection->set_reading_paused(false);
+  pair.simulation.run_for(5s);
+  EXPECT_EQ(pair.client.endpoint->frames.size(), count);
+}
+
+TEST(DatagramConnectionTest, ABurstMovesToTheStream) {
+  ConnectedPair pair;
+  for (int count = 0; count < 100; ++count) pair.server.send_frame(std::string(1000, 'x'));
+  EXPECT_EQ(pair.server.datagrams.size(), 12);
+  pair.simulation.run_for(1s);
+  EXPECT_EQ(pair.client.endpoint->frames.size(), 100);
+}
+
+TEST(DatagramConnectionTest, TheFrameLimitAppliesToDatagrams) {
+  ConnectedPair pair;
+  Endpoint& server = *pair.server.endpoint;
+  server.connection->set_handler(server, 100);
+  pair.client.send_frame(std::string(101, 'x'));
+  pair.simulation.run_for(1s);
+  EXPECT_THAT(server.frames, IsEmpty());
+  EXPECT_TRUE(absl::IsResourceExhausted(server.close_reason.value_or(Status())));
+}
+
+TEST(DatagramConnectionTest, UnexpectedControlMessagesReachTheHandler) {
+  // A second request, an offer, a skip of nothing, a skip past what was received, an unknown type.
+  for (const std::string& message : {"\0\1\1\0\0\0\0"s, "\0\2\1"s + std::string(70, 'x'), "\0\3\1"s,
+                                     "\0\3\2"s, "\0\4"s, "\0"s}) {
+    ConnectedPair pair;
+    pair.client.stream->send(message);
+    pair.simulation.run_for(1s);
+    EXPECT_THAT(pair.server.endpoint->frames, ElementsAre(message));
+  }
+}
+
+TEST(DatagramConnectionTest, EachFrameArrivesOnceAndInOrderUnderAnyFaults) {
+  size_t datagram_count = 0;
+  for (uint64_t seed = 1; seed <= 60; ++seed) {
+    SCOPED_TRACE(seed);
+    ConnectedPair pair(seed);
+    SeededRandom& random = pair.simulation.get_random();
+    std::array<std::vector<std::string>, 2> sent_frames;
+    const std::array hosts = {&pair.client, &pair.server};
+    // Frequent faults keep a connection on its stream, so most seeds have few.
+    const double fault_probability = 0.3 / static_cast<double>(1 + seed % 8);
+    for (int step = 0; step < 2000; ++step) {
+      const size_t index = random.generate_below(2);
+      Host& host = *hosts[index];
+      const size_t size = random.generate_below(random.generate_bool(0.1) ? 2400 : 300);
+      host.send_frame(sent_frames[index].emplace_back(fmt::format("{:x<{}}", step, size + 1)));
+      if (random.generate_bool(0.02)) {
+        host.loss_probability =
+            random.generate_bool(fault_probability) ? random.generate_fraction() : 0;
+        host.duplicate_probability = random.generate_fraction() / 2;
+        host.latency.max = random.generate_bool(fault_probability) ? 600ms : 2ms;
+        host.endpoint->connection->set_reading_paused(random.generate_bool(fault_probability / 3));
+      }
+      if (random.generate_bool(0.002)) pair.client.address[1] = step;
+      pair.simulation.run_for(random.generate_duration({0ms, step % 5 == 0 ? 900ms : 20ms}));
+    }
+    for (Host* host : hosts) host->endpoint->connection->set_reading_paused(false);
+    pair.simulation.run_for(10s);
+    datagram_count += pair.client.datagrams.size() + pair.server.datagrams.size();
+    ASSERT_TRUE(pair.server.endpoint->frames == sent_frames[0]);
+
+    pair.server.loss_probability = 1;
+    pair.server.send_frame(sent_frames[1].emplace_back("disconnect"));
+    pair.server.endpoint.reset();
+    pair.simulation.run_for(1s);
+    ASSERT_TRUE(pair.client.endpoint->frames == sent_frames[1]);
+    EXPECT_TRUE(pair.client.endpoint->close_reason.has_value());
+  }
+  EXPECT_GT(datagram_count, 20'000);
+}
+
+}  // namespace
+}  // namespace subspace

@@ -1,0 +1,61 @@
+#include "net/datagram_network.h"
+
+#include "transport_fixture.h"
+
+namespace subspace {
+namespace {
+
+class DatagramNetworkTest : public TransportFixture {
+ protected:
+  // Returns whether a frame in each direction arrived without the stream.
+  bool exchange_frames(Endpoint& client, Endpoint& server) {
+    const auto get_stream_bytes = [&] {
+      return client.connection->get_received_bytes() + server.connection->get_received_bytes();
+    };
+    const uint64_t stream_bytes = get_stream_bytes();
+    const size_t count = client.frames.size() + 1;
+    client.connection->send("update");
+    server.connection->send("reply");
+    EXPECT_TRUE(wait_for_frames(client, count) && wait_for_frames(server, count));
+    run_for(50ms);
+    return get_stream_bytes() == stream_bytes;
+  }
+
+  const TcpOptions options_ = make_tcp_options(make_tls_options(authority_));
+};
+
+TEST_F(DatagramNetworkTest, MovesSmallFramesToUdp) {
+  Endpoint client(make_datagram_network(loop_, options_)
+                      ->connect(start_listener(*make_datagram_network(loop_, options_))));
+  Endpoint& server = wait_for_accept();
+  bool has_used_udp = false;
+  for (int count = 0; count < 1000 && !has_used_udp; ++count) {
+    has_used_udp = exchange_frames(client, server);
+    // A slow machine measures a long round trip, which lengthens the delay after a stream frame.
+    run_for(count * 1ms);
+  }
+  EXPECT_TRUE(has_used_udp);
+
+  client.connection->send("small");
+  client.connection->send(std::string(5000, 'x'));
+  client.connection.reset();
+  EXPECT_TRUE(absl::IsUnavailable(wait_for_close(server)));
+  EXPECT_THAT(std::vector(server.frames.end() - 3, server.frames.end()),
+              testing::ElementsAre("update", "small", testing::SizeIs(5000)));
+}
+
+TEST_F(DatagramNetworkTest, ServesClientsThatKnowOnlyTcp) {
+  start_listener(*make_datagram_network(loop_, options_));
+  Endpoint client(connect_to_listener(options_));
+  for (int count = 0; count < 8; ++count) EXPECT_FALSE(exchange_frames(client, wait_for_accept()));
+}
+
+TEST_F(DatagramNetworkTest, ReportsAnOccupiedUdpPort) {
+  const UniqueDescriptor socket = open_udp_server_socket({"127.0.0.1", 0}).value();
+  const std::string address = format_address({"127.0.0.1", get_local_port(socket.get())});
+  EXPECT_THAT(make_datagram_network(loop_, options_)->listen(address, nullptr).status().ToString(),
+              testing::HasSubstr("cannot listen on " + address + " (UDP)"));
+}
+
+}  // namespace
+}  // namespace subspace
