@@ -11,13 +11,11 @@
 
 #include <rocksdb/cache.h>
 #include <rocksdb/db.h>
-#include <rocksdb/filter_policy.h>
 #include <rocksdb/listener.h>
-#include <rocksdb/table.h>
-#include <rocksdb/write_buffer_manager.h>
 
 #include "common/log.h"
 #include "storage/posix_file_system.h"
+#include "storage/rocksdb_tuning.h"
 
 namespace subspace {
 namespace {
@@ -186,7 +184,12 @@ class RocksDbStore final : public KeyValueStore {
   }
 
   Status write(const WriteBatch& batch) override {
-    rocksdb::WriteBatch changes;
+    constexpr size_t kMaxFramingBytes = 16;
+    size_t byte_count = kMaxFramingBytes;
+    for (const WriteBatch::Operation& operation : batch.operations) {
+      byte_count += kMaxFramingBytes + operation.key.size() + operation.value.size();
+    }
+    rocksdb::WriteBatch changes(byte_count);
     for (const WriteBatch::Operation& operation : batch.operations) {
       SUBSPACE_RETURN_IF_ERROR(convert_status(add_operation(changes, operation)));
     }
@@ -285,70 +288,6 @@ class RocksDbStore final : public KeyValueStore {
   std::mutex compaction_mutex_;
 };
 
-rocksdb::DBOptions make_database_options(const RocksDbOptions& limits,
-                                         const std::shared_ptr<rocksdb::Cache>& cache) {
-  rocksdb::DBOptions options;
-  options.create_if_missing = true;
-  options.create_missing_column_families = true;
-  // Without RocksDB's log, this is what keeps a batch atomic across tables after a crash.
-  options.atomic_flush = true;
-  options.avoid_flush_during_shutdown = true;
-  options.write_buffer_manager =
-      std::make_shared<rocksdb::WriteBufferManager>(limits.memory_bytes / 2, cache);
-  options.max_open_files = limits.max_open_files;
-  options.max_background_jobs = 2;  // one flush and one compaction
-  options.max_file_opening_threads = 1;
-  options.env->LowerThreadPoolCPUPriority(rocksdb::Env::LOW);
-  // Gradual writeback keeps a large file's final sync from delaying the write-ahead log's.
-  options.bytes_per_sync = 1 << 20;
-  options.info_log_level = rocksdb::WARN_LEVEL;
-  options.max_log_file_size = 4 << 20;
-  options.keep_log_file_num = 2;
-  options.max_manifest_file_size = 16 << 20;
-  options.allow_fallocate = false;
-  options.stats_dump_period_sec = 0;
-  options.stats_persist_period_sec = 0;
-  return options;
-}
-
-rocksdb::ColumnFamilyOptions make_table_options(Table table, const RocksDbOptions& limits,
-                                                const std::shared_ptr<rocksdb::Cache>& cache) {
-  rocksdb::BlockBasedTableOptions blocks;
-  blocks.block_cache = cache;
-  blocks.block_size = 8 << 10;
-  blocks.cache_index_and_filter_blocks = true;
-  blocks.checksum = rocksdb::kXXH3;
-  blocks.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
-
-  rocksdb::ColumnFamilyOptions options;
-  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(blocks));
-  options.write_buffer_size = limits.memory_bytes / 2;
-  options.arena_block_size = 256 << 10;
-  if (table == Table::kDetail) {
-    // Every seek reads a block of each file, and the values are already delta-coded.
-    options.compression = rocksdb::kNoCompression;
-    options.disable_auto_compactions = true;
-    options.table_properties_collector_factories = {std::make_shared<MaxTimeCollectorFactory>()};
-  } else {
-    options.compression = rocksdb::kLZ4Compression;
-    options.level_compaction_dynamic_level_bytes = true;
-    // Each checkpoint round adds a small file that spans all shards, so each compaction of level 0
-    // rewrites the whole next level.
-    options.level0_file_num_compaction_trigger = 8;
-    options.level0_slowdown_writes_trigger = 64;
-    options.level0_stop_writes_trigger = 128;
-    options.max_bytes_for_level_base = 64 << 20;
-    options.target_file_size_base = 32 << 20;
-  }
-  // Most lookups in these tables name existing keys, so the last level needs no Bloom filter.
-  options.optimize_filters_for_hits =
-      table == Table::kKeyframes || table == Table::kDefinitions || table == Table::kTubes;
-  // These two grow for ever, and consist of small, redundant records.
-  if (table == Table::kTubes || table == Table::kChat)
-    options.bottommost_compression = rocksdb::kZSTD;
-  return options;
-}
-
 StatusOr<std::unique_ptr<KeyValueStore>> open_database(const std::string& directory,
                                                        const RocksDbOptions& options) {
   auto database = std::make_shared<Database>();
@@ -365,6 +304,8 @@ StatusOr<std::unique_ptr<KeyValueStore>> open_database(const std::string& direct
     descriptors.emplace_back(kColumnFamilyNames[index],
                              make_table_options(static_cast<Table>(index), options, cache));
   }
+  descriptors[static_cast<size_t>(Table::kDetail)].options.table_properties_collector_factories = {
+      std::make_shared<MaxTimeCollectorFactory>()};
   rocksdb::DBOptions database_options = make_database_options(options, cache);
   database_options.listeners = {database->write_gate};
   rocksdb::DB* db = nullptr;

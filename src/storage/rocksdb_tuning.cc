@@ -1,0 +1,118 @@
+#include "storage/rocksdb_tuning.h"
+
+#include <random>
+
+#include <rocksdb/filter_policy.h>
+#include <rocksdb/table.h>
+#include <rocksdb/write_buffer_manager.h>
+
+namespace subspace {
+namespace {
+
+// Each checkpoint cycle adds one file to each table. With equal triggers, all tables of all nodes
+// would be compacted within the same cycle.
+int draw_compaction_trigger() {
+  std::random_device random;
+  return std::uniform_int_distribution(8, 12)(random);
+}
+
+// For a table in which few keys are overwritten in every cycle. The newest files are merged with
+// each other, and with the rest only once they have become as large.
+void tune_for_overwrites(rocksdb::ColumnFamilyOptions& options) {
+  options.compaction_style = rocksdb::kCompactionStyleUniversal;
+  options.compaction_options_universal.max_size_amplification_percent = 100;
+  options.target_file_size_base = 64 << 20;
+}
+
+// For a table that grows for ever by small files that span all shards. A compaction of level 0
+// rewrites the whole next level, which therefore must be small.
+void tune_for_insertions(rocksdb::ColumnFamilyOptions& options) {
+  options.level_compaction_dynamic_level_bytes = true;
+  options.max_bytes_for_level_base = 8 << 20;
+  options.max_bytes_for_level_multiplier = 6;
+  options.num_levels = 9;
+  options.target_file_size_base = 4 << 20;
+  options.target_file_size_multiplier = 2;
+}
+
+rocksdb::BlockBasedTableOptions make_block_options(Table table,
+                                                   const std::shared_ptr<rocksdb::Cache>& cache) {
+  rocksdb::BlockBasedTableOptions blocks;
+  blocks.block_cache = cache;
+  blocks.block_size = table == Table::kDetail ? 4 << 10 : 8 << 10;
+  blocks.cache_index_and_filter_blocks = true;
+  // A lookup of detail probes the filter of every file.
+  blocks.pin_l0_filter_and_index_blocks_in_cache = true;
+  blocks.checksum = rocksdb::kXXH3;
+  // These two are read only through cursors.
+  if (table != Table::kKeyframes && table != Table::kState) {
+    blocks.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
+  }
+  return blocks;
+}
+
+}  // namespace
+
+rocksdb::DBOptions make_database_options(const RocksDbOptions& limits,
+                                         const std::shared_ptr<rocksdb::Cache>& cache) {
+  rocksdb::DBOptions options;
+  options.create_if_missing = true;
+  options.create_missing_column_families = true;
+  // Without RocksDB's log, this is what keeps a batch atomic across tables after a crash.
+  options.atomic_flush = true;
+  options.avoid_flush_during_shutdown = true;
+  options.write_buffer_manager =
+      std::make_shared<rocksdb::WriteBufferManager>(limits.memory_bytes / 2, cache);
+  options.max_open_files = limits.max_open_files;
+  options.max_background_jobs = 2;  // one flush and one compaction
+  options.max_file_opening_threads = 1;
+  options.env->LowerThreadPoolCPUPriority(rocksdb::Env::LOW);
+  // Gradual writeback keeps a large file's final sync from delaying the write-ahead log's.
+  options.bytes_per_sync = 1 << 20;
+  options.info_log_level = rocksdb::WARN_LEVEL;
+  options.max_log_file_size = 4 << 20;
+  options.keep_log_file_num = 2;
+  options.max_manifest_file_size = 16 << 20;
+  options.allow_fallocate = false;
+  options.stats_dump_period_sec = 0;
+  options.stats_persist_period_sec = 0;
+  return options;
+}
+
+rocksdb::ColumnFamilyOptions make_table_options(Table table, const RocksDbOptions& limits,
+                                                const std::shared_ptr<rocksdb::Cache>& cache) {
+  rocksdb::ColumnFamilyOptions options;
+  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(make_block_options(table, cache)));
+  options.write_buffer_size = limits.memory_bytes / 2;
+  options.arena_block_size = 256 << 10;
+  // Only the last level lives long enough to repay compression.
+  options.compression = rocksdb::kNoCompression;
+  options.level0_file_num_compaction_trigger = draw_compaction_trigger();
+  options.level0_slowdown_writes_trigger = 64;
+  options.level0_stop_writes_trigger = 128;
+  switch (table) {
+    case Table::kDetail:
+      options.disable_auto_compactions = true;
+      break;
+    case Table::kReplica:
+    case Table::kState:
+    case Table::kHeads:
+      tune_for_overwrites(options);
+      options.bottommost_compression = rocksdb::kLZ4Compression;
+      break;
+    case Table::kTubes:
+    case Table::kChat:
+      tune_for_insertions(options);
+      options.bottommost_compression = rocksdb::kZSTD;
+      break;
+    case Table::kKeyframes:
+    case Table::kDefinitions:
+      tune_for_insertions(options);
+      break;
+  }
+  // Most lookups in these tables name existing keys, so the last level needs no Bloom filter.
+  options.optimize_filters_for_hits = table == Table::kDefinitions || table == Table::kTubes;
+  return options;
+}
+
+}  // namespace subspace
