@@ -8,7 +8,9 @@ namespace {
 
 constexpr double kMaxHomeOffsetM = 800;
 constexpr double kMaxDriftM = 10'000;
-constexpr double kTurnRateRadS = 0.1;
+constexpr double kDrivingTurnRateRadS = 0.1;
+// Bounds the speed of a burn that hardly turns.
+constexpr double kMinSteeringRateRadS = 0.01;
 constexpr double kApproachTimeS = 60;
 constexpr double kResponseTimeS = 2;
 constexpr double kThrottleNoise = 0.05;
@@ -56,8 +58,10 @@ bool Flight::has_left_site(UniverseTime time) const {
 }
 
 // The ship steers toward a velocity that keeps turning, so it thrusts throughout and stays in view.
-void Flight::apply_thrust(UniverseTime time, double acceleration_m_s2, double remaining_s) {
-  heading_rad_ += kTurnRateRadS * std::min(to_seconds(time - motion_.epoch), 1.0);
+void Flight::apply_thrust(UniverseTime time, double acceleration_m_s2, double turn_rate_rad_s,
+                          double remaining_s) {
+  if (motion_.is_landed) turn_rate_rad_s = kDrivingTurnRateRadS;
+  heading_rad_ += turn_rate_rad_s * std::min(to_seconds(time - motion_.epoch), 1.0);
   const Vector3 heading{std::cos(heading_rad_), std::sin(heading_rad_), 0};
   if (motion_.is_landed) return park_ship(time, home_offset_ + heading * kDrivingRadiusM);
 
@@ -65,7 +69,8 @@ void Flight::apply_thrust(UniverseTime time, double acceleration_m_s2, double re
   const StateVector centre = site_->get_state(time);
   const Vector3 approach = (centre.position + home_offset_ - state.position) * (1 / kApproachTimeS);
   const Vector3 relative_velocity = limit_length(
-      approach + heading * (acceleration_m_s2 / kTurnRateRadS), acceleration_m_s2 * remaining_s);
+      approach + heading * (acceleration_m_s2 / std::max(turn_rate_rad_s, kMinSteeringRateRadS)),
+      acceleration_m_s2 * remaining_s);
   const Vector3 velocity_error = centre.velocity + relative_velocity - state.velocity;
   const Vector3 thrust = limit_length(velocity_error * (1 / kResponseTimeS), acceleration_m_s2) +
                          random_.draw_vector(kThrottleNoise * acceleration_m_s2);

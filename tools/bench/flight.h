@@ -22,7 +22,8 @@ class Flight {
   bool has_left_site(UniverseTime time) const;
 
   // Thrusts at about `acceleration_m_s2`, and brakes as `remaining_s` approaches zero.
-  void apply_thrust(UniverseTime time, double acceleration_m_s2, double remaining_s);
+  void apply_thrust(UniverseTime time, double acceleration_m_s2, double turn_rate_rad_s,
+                    double remaining_s);
   void coast_to(UniverseTime time) { motion_ = advance_motion(motion_, time); }
   // Ends a burn with an impulse that nearly matches the site's orbital period.
   void cut_engine(UniverseTime time);

@@ -126,6 +126,7 @@ void Pilot::advance_flight(MonotonicTime time) {
   if (is_burning()) {
     const bool is_close = activity_ == Activity::kCloseFlying;
     flight_.apply_thrust(stamp, is_close ? kCloseFlyingAccelerationMS2 : kMainEngineAccelerationMS2,
+                         session_.get_cohort().burn_turn_rate_rad_s,
                          (activity_end_time_ - time) / kSecond);
   } else {
     flight_.coast_to(stamp);

@@ -40,7 +40,8 @@ void PipelinedWriter::fill_pipeline() {
   for (; in_flight_count_ < session_.get_cohort().pipeline_depth; ++in_flight_count_) {
     const size_t index = vessel_distribution_.draw_index(session_.get_random());
     Flight& flight = flights_[index];
-    flight.apply_thrust(client.get_stamp(), kAccelerationMS2, kRemainingBurnS);
+    flight.apply_thrust(client.get_stamp(), kAccelerationMS2,
+                        session_.get_cohort().burn_turn_rate_rad_s, kRemainingBurnS);
     v1::Request& request = session_.prepare_update(
         session_.get_imported_vessels()[index], flight.get_motion(), flight.draw_attitude(), now);
     client.send_in_place(request, [this, now](const v1::Reply& reply) {

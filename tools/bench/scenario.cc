@@ -215,6 +215,8 @@ void read_cohort(TomlReader& table, const Scenario& scenario, Cohort& cohort) {
   read_range(table, "warp_rate", cohort.warp_rate, {5, 1e9});
   read_rates(table.get_table("actions_per_hour"), kActionNames, cohort.actions_per_hour);
   table.read_integer("debris_per_launch", cohort.debris_per_launch, 0, 1000);
+  table.read_boolean("debris_has_definition", cohort.debris_has_definition);
+  table.read_number("burn_turn_rate_rad_s", cohort.burn_turn_rate_rad_s, 0, 1);
   table.read_integer("trades_per_visit", cohort.trades_per_visit, 1, 100'000);
   table.read_boolean("visits_hot_station", cohort.visits_hot_station);
   table.read_integer("owned_vessel_count", cohort.owned_vessel_count, 0, 100'000);

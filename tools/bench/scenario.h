@@ -164,6 +164,8 @@ struct Cohort {
   Range warp_rate{10, 100'000};
   EnumArray<Action, double> actions_per_hour{};
   uint32_t debris_per_launch = 3;
+  bool debris_has_definition = true;
+  double burn_turn_rate_rad_s = 0.1;
   uint32_t trades_per_visit = 1;
   bool visits_hot_station = false;
   uint32_t owned_vessel_count = 2;

@@ -76,6 +76,7 @@ void VesselActions::shed_debris(VesselId parent, Motion motion, uint32_t debris_
   *request.mutable_state() = make_vessel_state(motion);
   *request.mutable_part() = draw_launch(add_random_impulse(motion, random)).vessel();
   request.mutable_part()->set_kind(v1::VESSEL_KIND_DEBRIS);
+  if (!session_.get_cohort().debris_has_definition) request.mutable_part()->clear_definition();
   session_.send_request(std::move(request), time, [=, this](const v1::Reply& reply) {
     if (reply.has_error()) return removable_vessels_.push_back(parent);
     removable_vessels_.emplace_back(reply.write().vessel_id());

@@ -139,7 +139,7 @@ TEST(FlightTest, BurnsAreContinuousAndEndInViewOfTheSite) {
     for (int remaining_count = 180; remaining_count > 0; --remaining_count) {
       time = time + 200ms;
       const Motion expected = advance_motion(flight.get_motion(), time);
-      flight.apply_thrust(time, 5, remaining_count * 0.2);
+      flight.apply_thrust(time, 5, 0.1, remaining_count * 0.2);
       ASSERT_EQ(flight.get_motion().position_mm, expected.position_mm);
       ASSERT_NE(flight.get_motion().thrust_um_s2, expected.thrust_um_s2);
     }
