@@ -17,7 +17,7 @@ constexpr Duration kPollInterval = 200ms;
 
 int64_t sum_bytes(const internal::StorageBytes& bytes) {
   return bytes.heads() + bytes.keyframes() + bytes.detail() + bytes.indexes() +
-         bytes.definitions() + bytes.chat() + bytes.state();
+         bytes.definitions() + bytes.chat() + bytes.state() + bytes.orbit_index();
 }
 
 void print_warnings(const internal::ClusterStatus& status) {

@@ -14,12 +14,17 @@ void log_failure(std::string_view operation, std::string_view file_name, const S
   if (!status.ok()) log_warning("cannot {} {}: {}", operation, file_name, status.ToString());
 }
 
-void remove_index_files(FileSystem& files) {
-  const StatusOr<std::vector<std::string>> names = files.list_files();
+std::vector<std::string> list_index_files(FileSystem& files) {
+  StatusOr<std::vector<std::string>> names = files.list_files();
   log_failure("list", "orbit index files", names.status());
-  if (!names.ok()) return;
-  for (const std::string& name : *names) {
-    if (name.starts_with(kFilePrefix)) log_failure("remove", name, files.remove_file(name));
+  if (!names.ok()) return {};
+  std::erase_if(*names, [](const std::string& name) { return !name.starts_with(kFilePrefix); });
+  return *std::move(names);
+}
+
+void remove_index_files(FileSystem& files) {
+  for (const std::string& name : list_index_files(files)) {
+    log_failure("remove", name, files.remove_file(name));
   }
 }
 
@@ -155,6 +160,17 @@ void LevelStack::finish_merge(size_t begin, size_t end, Level merged) {
       BackgroundQueue::kMaintenance,
       [inputs = std::exchange(levels_, nullptr)]() mutable { inputs.reset(); }, [] {});
   publish_levels(std::move(levels));
+}
+
+uint64_t measure_index_files(FileSystem& files) {
+  uint64_t byte_count = 0;
+  for (const std::string& name : list_index_files(files)) {
+    const StatusOr<std::unique_ptr<File>> file = files.open_file(name);
+    const StatusOr<uint64_t> size = file.ok() ? (*file)->get_size() : file.status();
+    log_failure("measure", name, size.status());
+    byte_count += size.value_or(0);
+  }
+  return byte_count;
 }
 
 }  // namespace subspace

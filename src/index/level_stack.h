@@ -49,4 +49,8 @@ class LevelStack {
   TaskScope scope_;
 };
 
+// The size of all files of the LevelStack that uses `files`. Call it on
+// BackgroundQueue::kMaintenance, which creates and removes them.
+uint64_t measure_index_files(FileSystem& files);
+
 }  // namespace subspace

@@ -32,7 +32,7 @@ DataServices::DataServices(NodeContext& node, const UniverseRules& rules, ShardC
                    node.options.shard_server),
       metadata(node.topologies),
       controller(node.loop, metadata, channel, node.options.control),
-      storage_monitor(node.loop, node.store) {}
+      storage_monitor(node.loop, node.store, node.files) {}
 
 Status DataServices::open_replicas(NodeContext& node) {
   const internal::Topology& topology = *node.topologies.find_topology();

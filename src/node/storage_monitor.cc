@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "index/level_stack.h"
+
 namespace subspace {
 namespace {
 
@@ -10,8 +12,12 @@ constexpr Duration kGrowthWindow = 1h;
 
 }  // namespace
 
-StorageMonitor::StorageMonitor(EventLoop& loop, KeyValueStore& store)
-    : loop_(loop), store_(store), timer_(loop, [this] { take_sample(); }), scope_(loop) {
+StorageMonitor::StorageMonitor(EventLoop& loop, KeyValueStore& store, FileSystem& index_files)
+    : loop_(loop),
+      store_(store),
+      index_files_(index_files),
+      timer_(loop, [this] { take_sample(); }),
+      scope_(loop) {
   take_sample();
 }
 
@@ -25,7 +31,7 @@ internal::StorageBytes StorageMonitor::get_growth_per_hour() const {
   const Sample& last = samples_.back();
   const double hour_count = (last.time - first.time) / std::chrono::duration<double>(1h);
   TableBytes growth;
-  for (size_t table = 0; table < kTableCount; ++table) {
+  for (size_t table = 0; table < growth.size(); ++table) {
     growth[table] = std::llround((last.bytes[table] - first.bytes[table]) / hour_count);
   }
   return convert_bytes(growth);
@@ -41,17 +47,19 @@ internal::StorageBytes StorageMonitor::convert_bytes(const TableBytes& bytes) {
   message.set_definitions(get_bytes(Table::kDefinitions));
   message.set_chat(get_bytes(Table::kChat));
   message.set_state(get_bytes(Table::kState) + get_bytes(Table::kReplica));
+  message.set_orbit_index(bytes.back());
   return message;
 }
 
 void StorageMonitor::take_sample() {
   scope_.run_in_background(
       BackgroundQueue::kMaintenance,
-      [&store = store_] {
+      [&store = store_, &index_files = index_files_] {
         TableBytes bytes;
         for (size_t table = 0; table < kTableCount; ++table) {
           bytes[table] = static_cast<int64_t>(store.get_disk_bytes(static_cast<Table>(table)));
         }
+        bytes.back() = static_cast<int64_t>(measure_index_files(index_files));
         return bytes;
       },
       [this](const TableBytes& bytes) {

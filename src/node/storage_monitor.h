@@ -5,21 +5,24 @@
 
 #include "common/task_scope.h"
 #include "common/timer.h"
+#include "storage/file_system.h"
 #include "storage/key_value_store.h"
 #include "subspace/internal/control.pb.h"
 
 namespace subspace {
 
-// Samples the size of each table, and derives its growth over the last hour.
+// Samples the size of each table and of the orbit index, and derives their growth over the last
+// hour.
 class StorageMonitor {
  public:
-  StorageMonitor(EventLoop& loop, KeyValueStore& store);
+  StorageMonitor(EventLoop& loop, KeyValueStore& store, FileSystem& index_files);
 
   internal::StorageBytes get_disk_bytes() const;
   internal::StorageBytes get_growth_per_hour() const;
 
  private:
-  using TableBytes = std::array<int64_t, kTableCount>;
+  // Indexed by Table, and followed by the orbit index.
+  using TableBytes = std::array<int64_t, kTableCount + 1>;
 
   struct Sample {
     MonotonicTime time;
@@ -31,6 +34,7 @@ class StorageMonitor {
 
   EventLoop& loop_;
   KeyValueStore& store_;
+  FileSystem& index_files_;
   std::deque<Sample> samples_;
   Timer timer_;
   TaskScope scope_;
