@@ -4,6 +4,7 @@
 
 #include "history/history_options.h"
 #include "history/history_statistics.h"
+#include "history/record_cache.h"
 #include "model/version.h"
 #include "orbit/solar_system.h"
 #include "storage/key_value_store.h"
@@ -26,12 +27,14 @@ struct ArchiveContext {
   ShardId shard;
   ClusterTime log_time;
   UniverseTime cleanup_floor;
+  const RecordCache& cache;
   const KeyValueReader& store;
   WriteBatch& batch;
 
   ArchiveCounters counters;
   size_t erased_record_count = 0;
   uint64_t erased_bytes = 0;
+  std::vector<RecordCache::Entry> cache_changes;
   // For VersionRun::unpack_versions().
   std::vector<Version> version_buffer;
 };

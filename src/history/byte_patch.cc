@@ -25,72 +25,61 @@ size_t count_common_suffix(std::string_view left, std::string_view right) {
          left.rbegin();
 }
 
-}  // namespace
+void write_edit(BitWriter& bits, size_t copied_count, size_t erased_count,
+                std::string_view inserted_bytes) {
+  bits.write_bits(1, 1);
+  bits.write_count(copied_count);
+  bits.write_count(inserted_bytes.size());
+  bits.write_count(erased_count == inserted_bytes.size() ? 0 : erased_count + 1);
+  bits.write_bytes(inserted_bytes);
+}
 
-void BytePatchCoder::compute_edits(std::string_view value) {
-  const std::string_view old_value = value_;
-  edits_.swap(previous_edits_);
-  edits_.clear();
-  if (value.size() != old_value.size()) {
-    const size_t prefix = count_common_prefix(old_value, value);
-    const size_t common =
-        prefix + count_common_suffix(old_value.substr(prefix), value.substr(prefix));
-    edits_.push_back({prefix, old_value.size() - common, value.size() - common});
-    return;
-  }
+// Both values have the same size.
+void write_replacements(BitWriter& bits, std::string_view old_value, std::string_view new_value) {
   for (size_t offset = 0;;) {
     const size_t start =
-        offset + count_common_prefix(old_value.substr(offset), value.substr(offset));
-    if (start == value.size()) return;
+        offset + count_common_prefix(old_value.substr(offset), new_value.substr(offset));
+    if (start == new_value.size()) return;
     size_t end = start + 1;
-    for (size_t index = end; index < value.size() && index <= end + kMaxRepeatedBytes; ++index) {
-      if (value[index] != old_value[index]) end = index + 1;
+    for (size_t index = end; index < new_value.size() && index <= end + kMaxRepeatedBytes;
+         ++index) {
+      if (new_value[index] != old_value[index]) end = index + 1;
     }
-    edits_.push_back({start - offset, end - start, end - start});
+    write_edit(bits, start - offset, end - start, new_value.substr(start, end - start));
     offset = end;
   }
 }
 
-void BytePatchCoder::encode(std::string_view value, BitWriter& bits, std::string& literals) {
-  const bool has_changed = value != value_;
-  bits.write_bits(has_changed, 1);
-  if (!has_changed) return;
+}  // namespace
 
-  compute_edits(value);
-  const bool has_new_edits = edits_ != previous_edits_;
-  bits.write_bits(has_new_edits, 1);
-  if (has_new_edits) bits.write_count(edits_.size() - 1);
-  size_t offset = 0;
-  for (const Edit& edit : edits_) {
-    if (has_new_edits) {
-      bits.write_count(edit.copied_count);
-      bits.write_count(edit.erased_count);
-      bits.write_count(edit.inserted_count);
-    }
-    literals += value.substr(offset + edit.copied_count, edit.inserted_count);
-    offset += edit.copied_count + edit.inserted_count;
+bool write_patch(BitWriter& bits, std::string_view old_value, std::string_view new_value) {
+  const bool has_edit = new_value != old_value;
+  if (new_value.size() != old_value.size()) {
+    const size_t prefix = count_common_prefix(old_value, new_value);
+    const size_t common =
+        prefix + count_common_suffix(old_value.substr(prefix), new_value.substr(prefix));
+    write_edit(bits, prefix, old_value.size() - common,
+               new_value.substr(prefix, new_value.size() - common));
+  } else if (has_edit) {
+    write_replacements(bits, old_value, new_value);
   }
-  value_ = value;
+  bits.write_bits(0, 1);
+  return has_edit;
 }
 
-BytePatchCoder::Result BytePatchCoder::decode(BitReader& bits, ByteReader& literals) {
-  if (bits.read_bits(1) == 0) return Result::kUnchanged;
-  if (bits.read_bits(1) != 0) {
-    edits_.clear();
-    for (uint64_t count = bits.read_count() + 1; count > 0 && !bits.has_failed(); --count) {
-      edits_.push_back({bits.read_count(), bits.read_count(), bits.read_count()});
-    }
+bool apply_patch(BitReader& bits, std::string& value) {
+  bool has_edit = false;
+  for (size_t offset = 0; bits.read_bits(1) != 0; has_edit = true) {
+    offset += bits.read_count();
+    const size_t inserted_count = bits.read_count();
+    const size_t erasure_code = bits.read_count();
+    const size_t erased_count = erasure_code == 0 ? inserted_count : erasure_code - 1;
+    if (offset + erased_count > value.size()) bits.mark_failed();
+    if (bits.has_failed()) break;
+    value.replace(offset, erased_count, bits.read_bytes(inserted_count));
+    offset += inserted_count;
   }
-  ByteReader old_value(value_);
-  next_value_.clear();
-  for (const Edit& edit : edits_) {
-    next_value_ += old_value.read_bytes(edit.copied_count);
-    old_value.read_bytes(edit.erased_count);
-    next_value_ += literals.read_bytes(edit.inserted_count);
-  }
-  next_value_ += old_value.get_remainder();
-  value_.swap(next_value_);
-  return old_value.has_failed() || literals.has_failed() ? Result::kMalformed : Result::kChanged;
+  return has_edit;
 }
 
 }  // namespace subspace

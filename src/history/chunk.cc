@@ -1,5 +1,6 @@
 #include "history/chunk.h"
 
+#include "history/byte_patch.h"
 #include "history/queries.h"
 #include "history/record_format.h"
 
@@ -10,132 +11,132 @@ constexpr size_t kMinChunkToFirstVersionRatio = 6;
 // A smaller version takes as long to decode as one of this size.
 constexpr size_t kMinVersionBytes = 8;
 
-struct ChunkParts {
-  uint64_t version_count;
+struct SegmentParts {
+  uint64_t version_count = 0;
   std::string_view bits;
-  std::string_view literals;
 };
 
-StatusOr<ChunkParts> split_chunk(std::string_view chunk, VesselId vessel) {
-  SUBSPACE_ASSIGN_OR_RETURN(ByteReader reader, open_record(chunk, "chunk"));
-  const ChunkParts parts{reader.read_varint(), reader.read_length_prefixed(),
-                         reader.get_remainder()};
-  if (reader.has_failed() || parts.version_count == 0) return make_malformed_error("chunk", vessel);
+StatusOr<SegmentParts> split_segment(std::string_view segment, VesselId vessel) {
+  SUBSPACE_ASSIGN_OR_RETURN(ByteReader reader, open_record(segment, "chunk"));
+  const SegmentParts parts{reader.read_varint(), reader.get_remainder()};
+  if (parts.version_count == 0) return make_malformed_error("chunk", vessel);
   return parts;
 }
 
-class ChunkDecoder {
- public:
-  ChunkDecoder(std::string_view bits, std::string_view literals)
-      : bits_(bits), literals_(literals) {}
-
-  // A version is decoded in two steps, so that its stamp is known before the payload and the
-  // attributes of its predecessor are overwritten.
-  UniverseTime decode_next_fields() {
-    next_fields_.decode(bits_);
-    return next_fields_.get_stamp();
-  }
-
-  bool decode_next_strings() {
-    using enum BytePatchCoder::Result;
-    fields_ = next_fields_;
-    if (payload_.decode(bits_, literals_) == kMalformed) return false;
-    const BytePatchCoder::Result result = attributes_.decode(bits_, literals_);
-    if (result != kUnchanged) parsed_attributes_ = nullptr;
-    return result != kMalformed && !bits_.has_failed();
-  }
-
-  // Returns null if the attributes are malformed.
-  VersionPtr make_version(VesselId vessel) {
-    if (!parsed_attributes_) parsed_attributes_ = Attributes::parse(attributes_.get_value());
-    if (!parsed_attributes_) return nullptr;
-    auto version = std::make_shared<Version>(fields_.make_version());
-    version->vessel = vessel;
-    version->payload = payload_.get_value();
-    version->attributes = parsed_attributes_;
-    return version;
-  }
-
- private:
-  BitReader bits_;
-  ByteReader literals_;
-  FieldCoder fields_;
-  FieldCoder next_fields_;
-  BytePatchCoder payload_;
-  BytePatchCoder attributes_;
-  AttributesPtr parsed_attributes_;
-};
-
 }  // namespace
 
-// A coder has the same state after decoding a version as after encoding it.
-Status ChunkEncoder::resume_chunk(std::string_view chunk, VesselId vessel) {
-  using enum BytePatchCoder::Result;
-  SUBSPACE_ASSIGN_OR_RETURN(const ChunkParts parts, split_chunk(chunk, vessel));
-  BitReader bits(parts.bits);
-  ByteReader literals(parts.literals);
-  const auto count_literals = [&] {
-    return parts.literals.size() - literals.get_remainder().size();
-  };
-  while (version_count_ < parts.version_count) {
-    fields_.decode(bits);
-    if (payload_.decode(bits, literals) == kMalformed ||
-        attributes_.decode(bits, literals) == kMalformed || bits.has_failed()) {
-      return make_malformed_error("chunk", vessel);
-    }
-    if (++version_count_ == 1) {
-      first_version_bytes_ = (bits.get_position() + 7) / 8 + count_literals();
-    }
-  }
-  bits_ = BitWriter(parts.bits, bits.get_position());
-  literals_ = parts.literals.substr(0, count_literals());
-  return absl::OkStatus();
-}
-
 void ChunkEncoder::append(const Version& version) {
-  fields_.encode(*system_, version, bits_);
-  payload_.encode(version.payload, bits_, literals_);
-  attributes_.encode(version.attributes->get_encoded(), bits_, literals_);
-  if (++version_count_ == 1) first_version_bytes_ = get_byte_count();
+  payload_.encode(version.payload, fields_.encode(*system_, version, bits_), bits_);
+  const std::string& attributes = version.attributes->get_encoded();
+  if (write_patch(bits_, attributes_, attributes)) attributes_ = attributes;
+  ++segment_version_count_;
+  if (++version_count_ == 1) first_version_bytes_ = get_segment_size();
 }
 
 bool ChunkEncoder::is_full(size_t target_bytes) const {
   return version_count_ * kMinVersionBytes >= target_bytes ||
-         get_byte_count() >=
+         earlier_segment_bytes_ + get_segment_size() >=
              std::max(target_bytes, kMinChunkToFirstVersionRatio * first_version_bytes_);
 }
 
-std::string ChunkEncoder::finish() const {
-  std::string chunk = begin_record();
-  append_varint(chunk, version_count_);
-  append_varint(chunk, bits_.get_byte_count());
-  chunk.reserve(chunk.size() + get_byte_count());
-  bits_.append_to(chunk);
-  chunk += literals_;
-  return chunk;
+std::string ChunkEncoder::finish(std::string prefix) const {
+  std::string output = std::move(prefix) + begin_record();
+  append_varint(output, segment_version_count_);
+  output += bits_.get_bytes();
+  return output;
 }
 
-Status visit_chunk(std::string_view chunk, VesselId vessel, UniverseTime start_time,
-                   VersionVisitor visitor) {
-  SUBSPACE_ASSIGN_OR_RETURN(const ChunkParts parts, split_chunk(chunk, vessel));
-  ChunkDecoder decoder(parts.bits, parts.literals);
-  decoder.decode_next_fields();
-  for (uint64_t remaining_count = parts.version_count; remaining_count > 0; --remaining_count) {
-    if (!decoder.decode_next_strings()) return make_malformed_error("chunk", vessel);
-    if (remaining_count > 1 && decoder.decode_next_fields() <= start_time) continue;
-    const VersionPtr version = decoder.make_version(vessel);
-    if (!version) return make_malformed_error("chunk", vessel);
-    if (!visitor(version)) break;
+void ChunkEncoder::begin_next_segment() {
+  earlier_segment_bytes_ += get_segment_size();
+  segment_version_count_ = 0;
+  bits_ = {};
+}
+
+void ChunkEncoder::visit_state(auto&& visit) {
+  visit(version_count_);
+  visit(first_version_bytes_);
+  visit(earlier_segment_bytes_);
+  fields_.visit_state(visit);
+  payload_.visit_state(visit);
+}
+
+std::string ChunkEncoder::save_state(const Version& reference) {
+  BitWriter state;
+  state.write_count(bits_.get_position());
+  visit_state([&](auto value) { code_scalar(state, static_cast<int64_t>(value), 0); });
+  write_patch(state, reference.payload, payload_.get_value());
+  write_patch(state, reference.attributes->get_encoded(), attributes_);
+  return std::string(state.get_bytes());
+}
+
+Status ChunkEncoder::restore_state(std::string_view state, std::string_view segment,
+                                   const Version& reference) {
+  BitReader reader(state);
+  const size_t position = reader.read_count();
+  visit_state([&]<typename Integer>(Integer& value) {
+    int64_t decoded_value = 0;
+    code_scalar(reader, decoded_value, 0);
+    value = static_cast<Integer>(decoded_value);
+  });
+  apply_patch(reader, payload_.get_mutable_value() = reference.payload);
+  apply_patch(reader, attributes_ = reference.attributes->get_encoded());
+
+  SUBSPACE_ASSIGN_OR_RETURN(
+      const SegmentParts parts,
+      segment.empty() ? SegmentParts() : split_segment(segment, reference.vessel));
+  if (reader.has_failed() || (position + 7) / 8 != parts.bits.size()) {
+    return make_malformed_error("open chunk", reference.vessel);
   }
+  bits_ = BitWriter(parts.bits, position);
+  segment_version_count_ = parts.version_count;
+  return absl::OkStatus();
+}
+
+Status ChunkDecoder::decode_segment(std::string_view segment) {
+  SUBSPACE_ASSIGN_OR_RETURN(const SegmentParts parts, split_segment(segment, vessel_));
+  BitReader bits(parts.bits);
+  for (uint64_t index = 0; index < parts.version_count && !has_stopped_; ++index) {
+    const VersionFields previous_fields = coders_.fields.get_fields();
+    const PayloadCoder::Step step = coders_.fields.decode(bits);
+    if (std::exchange(has_version_, true) &&
+        coders_.fields.get_fields().stamp > start_time_.value) {
+      SUBSPACE_RETURN_IF_ERROR(visit_version(previous_fields));
+    }
+    coders_.payload.decode(step, bits);
+    if (apply_patch(bits, coders_.attributes)) parsed_attributes_ = nullptr;
+    if (bits.has_failed()) return make_malformed_error("chunk", vessel_);
+  }
+  return absl::OkStatus();
+}
+
+Status ChunkDecoder::finish_chunk() {
+  if (!std::exchange(has_version_, false) || has_stopped_) return absl::OkStatus();
+  SUBSPACE_RETURN_IF_ERROR(visit_version(coders_.fields.get_fields()));
+  coders_ = {};
+  parsed_attributes_ = nullptr;
+  return absl::OkStatus();
+}
+
+Status ChunkDecoder::visit_version(const VersionFields& fields) {
+  if (!parsed_attributes_) parsed_attributes_ = Attributes::parse(coders_.attributes);
+  if (!parsed_attributes_) return make_malformed_error("chunk", vessel_);
+  auto version = std::make_shared<Version>(fields.make_version());
+  version->vessel = vessel_;
+  version->payload = coders_.payload.get_value();
+  version->attributes = parsed_attributes_;
+  has_stopped_ = !visitor_(std::move(version));
   return absl::OkStatus();
 }
 
 StatusOr<std::vector<VersionPtr>> decode_chunk(std::string_view chunk, VesselId vessel) {
   std::vector<VersionPtr> versions;
-  SUBSPACE_RETURN_IF_ERROR(visit_chunk(chunk, vessel, kStartOfTime, [&](const VersionPtr& version) {
+  const auto add_version = [&](const VersionPtr& version) {
     versions.push_back(version);
     return true;
-  }));
+  };
+  ChunkDecoder decoder(vessel, kStartOfTime, add_version);
+  SUBSPACE_RETURN_IF_ERROR(decoder.decode_segment(chunk));
+  SUBSPACE_RETURN_IF_ERROR(decoder.finish_chunk());
   return versions;
 }
 

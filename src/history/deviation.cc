@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "orbit/propagation.h"
+#include "orbit/written_state.h"
 
 // The interval is covered in steps. Within one step the two Kepler positions, and the segment
 // between them, stay above kMinRadiusFraction of the initial radius. Their relative acceleration is
@@ -136,6 +137,11 @@ std::optional<Deviation> bound_in_flight(const SolarSystem& system, const Motion
   return extend_over_orbits(body.mu, first_conic, make_conic(body, second), *one_orbit, duration_s);
 }
 
+// An upper bound on the norm.
+double sum_magnitudes(const Vector3& vector) {
+  return std::abs(vector.x) + std::abs(vector.y) + std::abs(vector.z);
+}
+
 // Two points of one rotating body have a constant distance and a constant relative speed.
 Deviation measure_on_surface(const SolarSystem& system, const Motion& first, const Motion& second) {
   const StateVector first_state = propagate(system, first, UniverseTime());
@@ -158,6 +164,55 @@ std::optional<Deviation> bound_deviation(const SolarSystem& system, const Motion
       first.is_landed ? measure_on_surface(system, first, second)
                       : bound_in_flight(system, first, second, interval, limit);
   return bound && is_within(*bound, limit) ? bound : std::nullopt;
+}
+
+// Both Kepler positions stay within kMaxReach of the radius around the earlier written position.
+// Gravity is taken as constant there, and its gradient bounds the error.
+bool prove_brief_deviation(const SolarSystem& system, const Motion& earlier, const Motion& later,
+                           UniverseTime end, Deviation limit) {
+  constexpr double kMaxReach = 0.01;
+  // Above 2 / (1 - kMaxReach)^3, and so also a bound on gravity relative to that at the radius.
+  constexpr double kGradientFactor = 2.1;
+  if (earlier.is_landed || later.is_landed || earlier.body != later.body ||
+      later.epoch < earlier.epoch || end < later.epoch || end - earlier.epoch > kThrustDuration) {
+    return false;
+  }
+  const Body& body = system.get_body(earlier.body);
+  const StateVector first = get_written_state(earlier);
+  const StateVector second = get_written_state(later);
+  const Vector3 first_thrust = to_vector(earlier.thrust_um_s2, 1e-6);
+  const Vector3 second_thrust = to_vector(later.thrust_um_s2, 1e-6);
+  const double gap_s = to_seconds(later.epoch - earlier.epoch);
+  const double step_s = to_seconds(end - later.epoch);
+  const double total_s = gap_s + step_s;
+
+  const double radius = norm(first.position);
+  const double gravity_per_metre = body.mu / (radius * radius * radius);
+  const double gradient = kGradientFactor * gravity_per_metre;
+  const double max_speed = norm(first.velocity) + gradient * radius * total_s;
+  // Of the Kepler positions, for as long as the deviation is within the limit.
+  const double max_separation =
+      limit.position_m +
+      (sum_magnitudes(first_thrust) + sum_magnitudes(second_thrust)) * total_s * total_s / 2;
+  const double reach = max_speed * total_s + max_separation;
+  if (reach > kMaxReach * radius || radius - reach <= body.radius_m ||
+      radius + reach >= body.sphere_of_influence_m) {
+    return false;
+  }
+
+  const Vector3 velocity_gain = (first_thrust - first.position * gravity_per_metre) * gap_s;
+  const Vector3 position =
+      first.position - second.position + (first.velocity + velocity_gain * 0.5) * gap_s;
+  const Vector3 velocity = first.velocity - second.velocity + velocity_gain;
+  const Vector3 end_velocity = velocity + (first_thrust - second_thrust) * step_s;
+  const double velocity_error =
+      gradient * (max_speed * gap_s * gap_s / 2 + max_separation * step_s);
+  const double max_velocity =
+      std::sqrt(std::max(dot(velocity, velocity), dot(end_velocity, end_velocity))) +
+      velocity_error;
+  return is_within(
+      {sum_magnitudes(position) + velocity_error * gap_s + max_velocity * step_s, max_velocity},
+      limit);
 }
 
 }  // namespace subspace

@@ -19,4 +19,9 @@ std::optional<Deviation> bound_deviation(const SolarSystem& system, const Motion
                                          const Motion& second, TimeInterval interval,
                                          Deviation limit);
 
+// A cheaper proof of the same, and that neither motion crashes or escapes, from later.epoch until
+// `end`. It returns false unless `end` is within kThrustDuration of earlier.epoch.
+bool prove_brief_deviation(const SolarSystem& system, const Motion& earlier, const Motion& later,
+                           UniverseTime end, Deviation limit);
+
 }  // namespace subspace

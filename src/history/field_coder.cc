@@ -3,6 +3,8 @@
 namespace subspace {
 namespace {
 
+using enum VersionFields::RareField;
+
 // Longer gaps are warps or pauses, and do not predict the next gap.
 constexpr int64_t kMaxStampGapMs = 30000;
 constexpr int64_t kMaxSequenceGap = 4096;
@@ -11,135 +13,86 @@ constexpr int64_t kThrustDurationMs = 5000;
 // Beyond this, the error of one integration step exceeds the rounding of a state.
 constexpr int64_t kMaxIntegrationMs = 10000;
 
-int64_t add_wrapping(int64_t left, int64_t right) {
-  return static_cast<int64_t>(static_cast<uint64_t>(left) + static_cast<uint64_t>(right));
-}
-
-int64_t subtract_wrapping(int64_t left, int64_t right) {
-  return static_cast<int64_t>(static_cast<uint64_t>(left) - static_cast<uint64_t>(right));
-}
-
-uint64_t encode_zigzag(int64_t value) {
-  return static_cast<uint64_t>(value) << 1 ^ static_cast<uint64_t>(value >> 63);
-}
-
-int64_t decode_zigzag(uint64_t value) { return static_cast<int64_t>(value >> 1 ^ -(value & 1)); }
-
-void code_flag(BitWriter& bits, bool& flag) { bits.write_bits(flag, 1); }
-void code_flag(BitReader& bits, bool& flag) { flag = bits.read_bits(1) != 0; }
-
-// The highest bit of a single residual follows from its width.
-void write_residual(BitWriter& bits, uint64_t residual, int width) {
-  if (width > 1) bits.write_bits(residual ^ uint64_t{1} << (width - 1), width - 1);
-}
-
-int64_t read_residual(BitReader& bits, int width) {
-  if (width == 0) return 0;
-  const uint64_t low_bits = bits.read_bits(width - 1);
-  return decode_zigzag(low_bits | uint64_t{1} << (width - 1) % 64);
-}
-
-// A scalar is the bit width of its residual, and the residual: one bit if it is as predicted.
-void code_scalar(BitWriter& bits, int64_t value, int64_t prediction) {
-  const uint64_t residual = encode_zigzag(subtract_wrapping(value, prediction));
-  const int width = static_cast<int>(std::bit_width(residual));
-  bits.write_count(width);
-  write_residual(bits, residual, width);
-}
-
-void code_scalar(BitReader& bits, int64_t& value, int64_t prediction) {
-  value = add_wrapping(prediction, read_residual(bits, static_cast<uint8_t>(bits.read_count())));
-}
-
-// A group is the change of its bit width, followed by one residual of that width per value.
-template <size_t kSize>
-void code_group(BitWriter& bits, std::array<int64_t, kSize>& values,
-                const std::array<int64_t, kSize>& prediction, uint8_t& width) {
-  std::array<uint64_t, kSize> residuals{};
-  uint64_t used_bits = 0;
-  for (size_t index = 0; index < kSize; ++index) {
-    residuals[index] = encode_zigzag(subtract_wrapping(values[index], prediction[index]));
-    used_bits |= residuals[index];
-  }
-  const int new_width = static_cast<int>(std::bit_width(used_bits));
-  bits.write_count(encode_zigzag(new_width - width));
-  width = new_width;
-  if (kSize == 1) return write_residual(bits, used_bits, new_width);
-  for (const uint64_t residual : residuals) bits.write_bits(residual, new_width);
-}
-
-template <size_t kSize>
-void code_group(BitReader& bits, std::array<int64_t, kSize>& values,
-                const std::array<int64_t, kSize>& prediction, uint8_t& width) {
-  const auto new_width = static_cast<uint8_t>(width + decode_zigzag(bits.read_count()));
-  for (size_t index = 0; index < kSize; ++index) {
-    const int64_t residual =
-        kSize == 1 ? read_residual(bits, new_width) : decode_zigzag(bits.read_bits(new_width));
-    values[index] = add_wrapping(prediction[index], residual);
-  }
-  width = new_width;
-}
-
 bool is_gap_within(int64_t gap, int64_t limit) { return gap > 0 && gap <= limit; }
+
+double convert_to_seconds(int64_t duration_ms) { return static_cast<double>(duration_ms) * 1e-3; }
+
+VersionFields make_fields(const Version& version, const VersionFields& previous) {
+  const Motion& motion = version.motion;
+  const auto get_component = [&](int index) {
+    return static_cast<int16_t>(version.attitude >> (16 * index));
+  };
+  VersionFields next{
+      .sequence = static_cast<int64_t>(version.sequence),
+      .stamp = version.stamp.value,
+      .epoch = motion.epoch.value,
+      .state = {motion.position_mm, motion.velocity_um_s},
+      .thrust = {motion.thrust_um_s2[0], motion.thrust_um_s2[1], motion.thrust_um_s2[2]},
+      .attitude = {get_component(0), get_component(1), get_component(2), get_component(3)},
+      .rare = previous.rare};
+  next.has_thrust = (next.thrust[0] | next.thrust[1] | next.thrust[2]) != 0;
+  next.repeats_motion = next.epoch == previous.epoch && next.thrust == previous.thrust &&
+                        next.state.position_mm == previous.state.position_mm &&
+                        next.state.velocity_um_s == previous.state.velocity_um_s;
+  next.is_plain_update = !version.is_event() && next.rare[kBody] == motion.body.value &&
+                         (next.rare[kIsLanded] != 0) == motion.is_landed &&
+                         next.rare[kPairTime] == version.pair_time.value &&
+                         version.actor == PlayerId() && version.cluster_time == ClusterTime() &&
+                         version.partner == VesselId() && version.partner_sequence == 0;
+  if (!next.is_plain_update) {
+    next.rare = {version.write_kind,
+                 motion.body.value,
+                 motion.is_landed ? 1 : 0,
+                 version.pair_time.value,
+                 static_cast<int64_t>(version.actor.value),
+                 version.cluster_time.value,
+                 static_cast<int64_t>(version.partner.value),
+                 static_cast<int64_t>(version.partner_sequence)};
+  }
+  next.is_regular = next.is_plain_update && !next.repeats_motion && next.epoch == next.stamp &&
+                    next.has_thrust == previous.has_thrust;
+  return next;
+}
 
 }  // namespace
 
-// Only versions with a prediction pay for mu, and only long coasts for its second word.
-template <typename Stream>
-double FieldCoder::code_mu(Stream& stream, double mu, size_t word_count) {
-  uint64_t coded_bits = 0;
-  for (size_t index = 0; index < word_count; ++index) {
-    const size_t shift = 32 * (1 - index);
-    int64_t word = static_cast<uint32_t>(std::bit_cast<uint64_t>(mu) >> shift);
-    code_scalar(stream, word, mu_words_[index]);
-    mu_words_[index] = word;
-    coded_bits |= static_cast<uint64_t>(word) << shift;
-  }
-  return std::bit_cast<double>(coded_bits);
+Motion VersionFields::make_motion() const {
+  return {.epoch = UniverseTime(epoch),
+          .position_mm = state.position_mm,
+          .velocity_um_s = state.velocity_um_s,
+          .thrust_um_s2 = {static_cast<int32_t>(thrust[0]), static_cast<int32_t>(thrust[1]),
+                           static_cast<int32_t>(thrust[2])},
+          .body = BodyId(rare[kBody]),
+          .is_landed = rare[kIsLanded] != 0};
 }
 
-template <typename Stream>
-void FieldCoder::code_motion(Stream& stream, Fields& next, double mu, Widths& widths) {
-  if (next.is_regular) {
-    next.epoch = next.stamp;
-  } else {
-    code_scalar(stream, next.epoch, next.stamp);
+Version VersionFields::make_version() const {
+  Version version{.sequence = static_cast<uint64_t>(sequence),
+                  .stamp = UniverseTime(stamp),
+                  .motion = make_motion(),
+                  .pair_time = ClusterTime(rare[kPairTime])};
+  for (size_t index = 0; index < attitude.size(); ++index) {
+    version.attitude |= uint64_t{static_cast<uint16_t>(attitude[index])} << (16 * index);
   }
-  const bool was_flying = fields_.rare[kBody] != 0 && fields_.rare[kIsLanded] == 0;
-  const int64_t elapsed_ms = was_flying ? subtract_wrapping(next.epoch, fields_.epoch) : 0;
-  const double elapsed_s = static_cast<double>(elapsed_ms) * 1e-3;
-  const bool skips_thrust = fields_.has_thrust && next.has_thrust &&
-                            subtract_wrapping(next.sequence, fields_.sequence) != 1 &&
-                            is_gap_within(elapsed_ms, kMaxStampGapMs);
-  const bool is_long_coast = !skips_thrust && elapsed_ms > kMaxIntegrationMs;
-
-  FixedState prediction = fields_.state;
-  if (is_long_coast) {
-    prediction = predict_coast(prediction, code_mu(stream, mu, 2), elapsed_s);
-  } else if (elapsed_ms > 0) {
-    const FixedVector thrust = elapsed_ms <= kThrustDurationMs ? fields_.thrust : FixedVector();
-    prediction = predict_state(prediction, skips_thrust ? mean_thrust_ : thrust,
-                               code_mu(stream, mu, 1), elapsed_s);
-  }
-  FixedVector& velocity = next.state.velocity_um_s;
-  code_group(stream, velocity, prediction.velocity_um_s, widths.velocity);
-  if (skips_thrust) prediction.position_mm = refine_position(prediction, velocity, elapsed_s);
-  code_group(stream, next.state.position_mm, prediction.position_mm, widths.position);
-
-  if (skips_thrust) {
-    const FixedVector mean_thrust = refine_thrust(mean_thrust_, prediction, velocity, elapsed_s);
-    code_group(stream, next.thrust, mean_thrust, widths.thrust);
-    mean_thrust_ = predict_mean_thrust(mean_thrust, next.thrust);
-  } else if (next.has_thrust) {
-    code_group(stream, next.thrust, fields_.thrust, widths.thrust);
-    mean_thrust_ = next.thrust;
-  } else {
-    next.thrust = {};
-  }
+  if (is_plain_update) return version;
+  version.write_kind = static_cast<v1::WriteKind>(rare[kWriteKind]);
+  version.actor = PlayerId(rare[kActor]);
+  version.cluster_time = ClusterTime(rare[kClusterTime]);
+  version.partner = VesselId(rare[kPartner]);
+  version.partner_sequence = rare[kPartnerSequence];
+  return version;
 }
 
-template <typename Stream>
-void FieldCoder::code_kind(Stream& stream, Fields& next) {
+FieldCoder::Context FieldCoder::classify_version(const VersionFields& next,
+                                                 int64_t sequence_gap) const {
+  if (next.repeats_motion) return kRepeatedMotion;
+  if (!fields_.has_thrust) return next.has_thrust ? kBurnStart : kCoast;
+  if (!next.has_thrust) return kBurnEnd;
+  if (sequence_gap <= 1 || sequence_gap > kMaxSequenceGap) return kExactBurn;
+  return fields_.is_regular ? kThinnedBurn : kThinnedBurnStart;
+}
+
+void FieldCoder::code_kind(auto& stream, VersionFields& next) {
   code_flag(stream, next.is_regular);
   if (next.is_regular) {
     next.is_plain_update = true;
@@ -155,99 +108,136 @@ void FieldCoder::code_kind(Stream& stream, Fields& next) {
   if (!next.repeats_motion) code_flag(stream, next.has_thrust);
 }
 
-// `next` starts as a copy of fields_ when decoding, so fields that are not coded carry over. Only
-// the encoder passes `mu`.
-template <typename Stream>
-void FieldCoder::code_fields(Stream& stream, Fields& next, double mu) {
+void FieldCoder::code_stamp(auto& stream, VersionFields& next, const Transition& transition) {
+  const int64_t sequence_gap = transition.sequence_gap;
+  const bool is_periodic = next.is_regular && is_gap_within(sequence_gap, kMaxSequenceGap);
+  std::array stamp_gap_ms{subtract_wrapping(next.stamp, fields_.stamp)};
+  code_group(stream, stamp_gap_ms, {is_periodic ? (stamp_gap_us_ * sequence_gap + 500) / 1000 : 0},
+             scales_[transition.context][kStamp]);
+  next.stamp = add_wrapping(fields_.stamp, stamp_gap_ms[0]);
+  if (is_periodic && is_gap_within(stamp_gap_ms[0], kMaxStampGapMs)) {
+    sequence_gap_ = sequence_gap;
+    stamp_gap_us_ =
+        static_cast<int32_t>(stamp_gap_ms[0] * 1000) / static_cast<int32_t>(sequence_gap);
+  }
+  if (next.is_regular) {
+    next.epoch = next.stamp;
+  } else if (!next.repeats_motion) {
+    code_scalar(stream, next.epoch, next.stamp);
+  }
+}
+
+// Only versions with a prediction pay for mu, and only long coasts for its second word.
+double FieldCoder::code_mu(auto& stream, double mu, size_t word_count) {
+  uint64_t coded_bits = 0;
+  for (size_t index = 0; index < word_count; ++index) {
+    const size_t shift = 32 * (1 - index);
+    int64_t word = static_cast<uint32_t>(std::bit_cast<uint64_t>(mu) >> shift);
+    code_scalar(stream, word, mu_words_[index]);
+    mu_words_[index] = word;
+    coded_bits |= static_cast<uint64_t>(word) << shift;
+  }
+  return std::bit_cast<double>(coded_bits);
+}
+
+void FieldCoder::code_thinned_burn(auto& stream, VersionFields& next, const FixedState& baseline,
+                                   const Transition& transition) {
+  BurnPredictor predictor(thrust_trend_, fields_.thrust, baseline,
+                          convert_to_seconds(transition.elapsed_ms), transition.sequence_gap);
+  Scales& scales = scales_[transition.context];
+  auto& [position, velocity] = next.state;
+  code_group(stream, velocity, predictor.predict_velocity(), scales[kVelocity]);
+  code_group(stream, position, predictor.predict_position(velocity), scales[kPosition]);
+  code_group(stream, next.thrust, predictor.predict_thrust(position), scales[kThrust]);
+  thrust_trend_ = predictor.update_trend(next.thrust);
+}
+
+void FieldCoder::code_motion(auto& stream, VersionFields& next, double mu,
+                             const Transition& transition) {
+  const int64_t elapsed_ms = transition.elapsed_ms;
+  const double elapsed_s = convert_to_seconds(elapsed_ms);
+  FixedState prediction = fields_.state;
+  if (elapsed_ms > kMaxIntegrationMs) {
+    prediction = predict_coast(prediction, code_mu(stream, mu, 2), elapsed_s);
+  } else if (elapsed_ms > 0) {
+    const bool has_lapsed = elapsed_ms > kThrustDurationMs && !transition.is_thinned_burn();
+    prediction = predict_state(prediction, has_lapsed ? FixedVector() : fields_.thrust,
+                               code_mu(stream, mu, 1), elapsed_s);
+    if (transition.is_thinned_burn())
+      return code_thinned_burn(stream, next, prediction, transition);
+  }
+  Scales& scales = scales_[transition.context];
+  code_group(stream, next.state.velocity_um_s, prediction.velocity_um_s, scales[kVelocity]);
+  code_group(stream, next.state.position_mm, prediction.position_mm, scales[kPosition]);
+  if (next.has_thrust) {
+    code_group(stream, next.thrust, fields_.thrust, scales[kThrust]);
+  } else {
+    next.thrust = {};
+    thrust_trend_.jerk_um_s3 = {};
+  }
+  thrust_trend_.thrust_um_s2 = next.thrust;
+}
+
+// The largest component follows from the other three.
+void FieldCoder::code_attitude(auto& stream, VersionFields& next, const Transition& transition) {
+  const bool follows_trend =
+      transition.is_thinned_burn() && is_gap_within(transition.elapsed_ms, kMaxIntegrationMs);
+  const double elapsed_s = convert_to_seconds(transition.elapsed_ms);
+  if (follows_trend) attitude_trend_.advance_by(elapsed_s);
+  const FixedQuaternion& prediction =
+      next.repeats_motion ? fields_.attitude : attitude_trend_.attitude;
+  const size_t largest =
+      std::ranges::max_element(prediction, {},
+                               [](int64_t value) { return encode_residual(value, 0); }) -
+      prediction.begin();
+  const auto select_others = [&](const FixedQuaternion& attitude) {
+    return FixedVector{attitude[largest ^ 1], attitude[largest ^ 2], attitude[largest ^ 3]};
+  };
+
+  Scales& scales = scales_[transition.context];
+  FixedVector others = select_others(next.attitude);
+  code_group(stream, others, select_others(prediction), scales[kAttitude]);
+  std::array component{next.attitude[largest]};
+  code_group(stream, component, {complete_unit_quaternion(others, prediction[largest])},
+             scales[kAttitudeNorm]);
+  next.attitude[largest] = component[0];
+  for (size_t index = 0; index < others.size(); ++index) {
+    next.attitude[largest ^ (index + 1)] = others[index];
+  }
+
+  if (follows_trend) {
+    attitude_trend_.correct_toward(next.attitude, elapsed_s);
+  } else {
+    attitude_trend_.attitude = next.attitude;
+  }
+}
+
+// `next` starts as a copy of fields_ when decoding, so fields that are not coded carry over.
+PayloadCoder::Step FieldCoder::code_fields(auto& stream, VersionFields& next, double mu) {
   code_kind(stream, next);
   code_scalar(stream, next.sequence,
               add_wrapping(fields_.sequence, next.is_regular ? sequence_gap_ : 1));
   const int64_t sequence_gap = subtract_wrapping(next.sequence, fields_.sequence);
-  const size_t context =
-      (fields_.has_thrust ? 1 : 0) | (next.has_thrust ? 2 : 0) | (sequence_gap == 1 ? 4 : 0);
-  Widths& widths = widths_[next.repeats_motion ? kContextCount - 1 : context];
-
-  const bool is_periodic = next.is_regular && is_gap_within(sequence_gap, kMaxSequenceGap);
-  std::array stamp_gap_ms{subtract_wrapping(next.stamp, fields_.stamp)};
-  code_group(stream, stamp_gap_ms, {is_periodic ? stamp_gap_ms_ * sequence_gap / sequence_gap_ : 0},
-             widths.stamp);
-  next.stamp = add_wrapping(fields_.stamp, stamp_gap_ms[0]);
-  if (is_periodic && is_gap_within(stamp_gap_ms[0], kMaxStampGapMs)) {
-    sequence_gap_ = sequence_gap;
-    stamp_gap_ms_ = stamp_gap_ms[0];
+  Transition transition{classify_version(next, sequence_gap), sequence_gap};
+  code_stamp(stream, next, transition);
+  if (fields_.rare[kBody] != 0 && fields_.rare[kIsLanded] == 0) {
+    transition.elapsed_ms = subtract_wrapping(next.epoch, fields_.epoch);
   }
-
-  if (!next.repeats_motion) code_motion(stream, next, mu, widths);
-  code_group(stream, next.attitude, fields_.attitude, widths.attitude);
+  if (!next.repeats_motion) code_motion(stream, next, mu, transition);
+  code_attitude(stream, next, transition);
   fields_ = next;
+  return {static_cast<uint32_t>(sequence_gap), next.is_regular};
 }
 
-[[gnu::flatten]] void FieldCoder::encode(const SolarSystem& system, const Version& version,
-                                         BitWriter& bits) {
-  const Motion& motion = version.motion;
-  Fields next = fields_;
-  const auto set_rare = [&](RareField field, auto value) {
-    next.rare[field] = static_cast<int64_t>(value);
-  };
-  next.sequence = static_cast<int64_t>(version.sequence);
-  next.stamp = version.stamp.value;
-  next.epoch = motion.epoch.value;
-  next.state = {motion.position_mm, motion.velocity_um_s};
-  next.thrust = {motion.thrust_um_s2[0], motion.thrust_um_s2[1], motion.thrust_um_s2[2]};
-  next.has_thrust = next.thrust != FixedVector();
-  next.repeats_motion = next.epoch == fields_.epoch && next.thrust == fields_.thrust &&
-                        next.state.position_mm == fields_.state.position_mm &&
-                        next.state.velocity_um_s == fields_.state.velocity_um_s;
-  for (size_t index = 0; index < next.attitude.size(); ++index) {
-    next.attitude[index] = static_cast<int16_t>(version.attitude >> (16 * index));
-  }
-
-  set_rare(kBody, motion.body.value);
-  set_rare(kIsLanded, motion.is_landed);
-  set_rare(kPairTime, version.pair_time.value);
-  next.is_plain_update = !version.is_event() && next.rare == fields_.rare &&
-                         version.actor == PlayerId() && version.cluster_time == ClusterTime() &&
-                         version.partner == VesselId() && version.partner_sequence == 0;
-  if (!next.is_plain_update) {
-    set_rare(kWriteKind, version.write_kind);
-    set_rare(kActor, version.actor.value);
-    set_rare(kClusterTime, version.cluster_time.value);
-    set_rare(kPartner, version.partner.value);
-    set_rare(kPartnerSequence, version.partner_sequence);
-  }
-  next.is_regular = next.is_plain_update && !next.repeats_motion && next.epoch == next.stamp &&
-                    next.has_thrust == fields_.has_thrust;
-  code_fields(bits, next, system.get_body(motion.body).mu);
+[[gnu::flatten]] PayloadCoder::Step FieldCoder::encode(const SolarSystem& system,
+                                                       const Version& version, BitWriter& bits) {
+  VersionFields next = make_fields(version, fields_);
+  return code_fields(bits, next, system.get_body(version.motion.body).mu);
 }
 
-[[gnu::flatten]] void FieldCoder::decode(BitReader& bits) {
-  Fields next = fields_;
-  code_fields(bits, next, /*mu=*/0);
-}
-
-Version FieldCoder::make_version() const {
-  const auto get_rare = [&](RareField field) { return fields_.rare[field]; };
-  Version version{.sequence = static_cast<uint64_t>(fields_.sequence),
-                  .stamp = get_stamp(),
-                  .motion = {.epoch = UniverseTime(fields_.epoch),
-                             .position_mm = fields_.state.position_mm,
-                             .velocity_um_s = fields_.state.velocity_um_s,
-                             .body = BodyId(get_rare(kBody)),
-                             .is_landed = get_rare(kIsLanded) != 0},
-                  .pair_time = ClusterTime(get_rare(kPairTime))};
-  for (size_t index = 0; index < fields_.thrust.size(); ++index) {
-    version.motion.thrust_um_s2[index] = static_cast<int32_t>(fields_.thrust[index]);
-  }
-  for (size_t index = 0; index < fields_.attitude.size(); ++index) {
-    version.attitude |= uint64_t{static_cast<uint16_t>(fields_.attitude[index])} << (16 * index);
-  }
-  if (fields_.is_plain_update) return version;
-  version.write_kind = static_cast<v1::WriteKind>(get_rare(kWriteKind));
-  version.actor = PlayerId(get_rare(kActor));
-  version.cluster_time = ClusterTime(get_rare(kClusterTime));
-  version.partner = VesselId(get_rare(kPartner));
-  version.partner_sequence = get_rare(kPartnerSequence);
-  return version;
+[[gnu::flatten]] PayloadCoder::Step FieldCoder::decode(BitReader& bits) {
+  VersionFields next = fields_;
+  return code_fields(bits, next, /*mu=*/0);
 }
 
 }  // namespace subspace

@@ -259,7 +259,7 @@ bool HeadTable::pack_idle_vessels(size_t limit) {
     const ActiveVessel& active = *find_active(vessel);
     if (active.change_checkpoint_count + 1 >= checkpoint_count_) continue;
     const VersionPtr& head = active.versions.get_last();
-    if (!head->is_removal()) insert_packed(vessel, pack_head(system_, {head, active.tubes}));
+    if (!head->is_removal()) insert_packed(vessel, pack_head(system_, *head, active.tubes));
     active_.erase(vessel);
   }
   if (!idle_candidates_.empty()) return true;

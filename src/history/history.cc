@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "common/slot.h"
-#include "history/checkpoint_cache.h"
+
 #include "history/definitions.h"
 #include "history/memberships.h"
 #include "history/shard_history.h"
@@ -99,31 +99,25 @@ void History::read_versions(std::vector<VersionQuery> queries,
     return post_result(std::move(on_done), status);
   }
   // Memory starts at each vessel's stored head, so the store holds everything before it, whether
-  // the job runs before or after the checkpoint in flight.
-  std::vector<RecentVersions> recent;
-  // The same holds for the chunks that a cached record lists.
-  std::vector<std::shared_ptr<const CheckpointCache>> caches;
+  // the job runs before or after the checkpoint in flight. So do the chunks that the cache lists.
+  std::vector<StoredRead> reads;
+  reads.reserve(queries.size());
+  bool needs_store = false;
   for (size_t index = 0; index < queries.size(); ++index) {
-    recent.push_back(find_shard(shards[index])->heads_.find_versions(queries[index]));
-    caches.push_back(find_shard(shards[index])->checkpoint_cache_);
+    const ShardHistory& shard = *find_shard(shards[index]);
+    reads.push_back({queries[index], shards[index], shard.heads_.find_versions(queries[index]),
+                     shard.record_cache_});
+    needs_store |= !reads.back().recent.is_complete();
   }
-  const bool needs_store = !std::ranges::all_of(recent, &RecentVersions::is_complete);
 
   auto complete_ranges =
-      [&store = store_, queries = std::move(queries), shards, needs_store,
-       recent = std::move(recent), caches = std::move(caches),
+      [&store = store_, reads = std::move(reads),
        cutoff =
            maintenance_->get_detail_cutoff()]() mutable -> StatusOr<std::vector<VersionRange>> {
-    const auto snapshot = needs_store ? store.create_snapshot() : nullptr;
-    std::vector<VersionRange> ranges(queries.size());
-    for (size_t index = 0; index < queries.size(); ++index) {
-      if (recent[index].is_complete()) {
-        ranges[index] = std::move(recent[index].range);
-        continue;
-      }
-      const CheckpointCache::Reader cached_snapshot(*caches[index], *snapshot);
-      VersionReader reader(cached_snapshot, shards[index], queries[index], recent[index]);
-      SUBSPACE_ASSIGN_OR_RETURN(ranges[index], reader.read_range(cutoff));
+    VersionReader reader(store, cutoff);
+    std::vector<VersionRange> ranges(reads.size());
+    for (size_t index = 0; index < reads.size(); ++index) {
+      SUBSPACE_ASSIGN_OR_RETURN(ranges[index], reader.read_range(std::move(reads[index])));
     }
     return ranges;
   };

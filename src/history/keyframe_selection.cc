@@ -13,9 +13,13 @@ bool is_thrusting(const Motion& motion) { return motion.thrust_um_s2 != std::arr
 bool can_substitute(const SolarSystem& system, const HistoryOptions& options,
                     const Motion& keyframe, const Motion& exact, TimeInterval interval) {
   if (interval.is_empty()) return true;
+  const Deviation limit{options.position_tolerance_m, options.velocity_tolerance_m_s};
+  if (interval.start == exact.epoch &&
+      prove_brief_deviation(system, keyframe, exact, interval.end, limit)) {
+    return true;
+  }
   // Nearby orbits crash or escape at different times, which no tolerance covers.
-  return bound_deviation(system, exact, keyframe, interval,
-                         {options.position_tolerance_m, options.velocity_tolerance_m_s}) &&
+  return bound_deviation(system, exact, keyframe, interval, limit) &&
          !has_fate_before(system, exact, interval.end) &&
          !has_fate_before(system, keyframe, interval.end);
 }

@@ -49,6 +49,11 @@ VersionPosition parse_chunk_key(std::string_view key) {
   return {read_ordered_time(reader), reader.read_big_endian<uint64_t>()};
 }
 
+std::string make_segment_key(ShardId shard, VesselId vessel, VersionPosition first,
+                             uint8_t segment_index) {
+  return make_chunk_key(shard, vessel, first) + static_cast<char>(segment_index);
+}
+
 std::string make_index_prefix(ShardId shard, IndexKind kind) {
   return make_shard_prefix(shard) + static_cast<char>(kind);
 }

@@ -22,9 +22,14 @@ struct VersionPosition {
 std::string make_vessel_key(ShardId shard, VesselId vessel);
 VesselId parse_vessel_key(std::string_view key);
 
-// In kKeyframes and kDetail. `first` is the version with which the chunk was created.
+// The key in kDetail, and the prefix in kKeyframes. `first` is the version with which the chunk was
+// created.
 std::string make_chunk_key(ShardId shard, VesselId vessel, VersionPosition first);
 VersionPosition parse_chunk_key(std::string_view key);
+
+std::string make_segment_key(ShardId shard, VesselId vessel, VersionPosition first,
+                             uint8_t segment_index);
+inline bool is_first_segment_key(std::string_view key) { return key.ends_with('\0'); }
 
 // The three indexes that share kTubes.
 enum class IndexKind : char { kMembership = 'm', kCleanupQueue = 'q', kClosedTube = 't' };

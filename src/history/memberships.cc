@@ -121,14 +121,14 @@ bool is_listed(const SolarSystem& system, const ListingQuery& query, const Versi
   return locate(system, version.motion, query.time).body == *body;
 }
 
-Status update_memberships(ArchiveContext& context, std::span<const Version* const> versions,
+Status update_memberships(ArchiveContext& context, std::span<const Version> versions,
                           bool is_new_vessel) {
-  const Version& first = *versions.front();
-  const auto keeps_memberships = [&](const Version* version) {
-    return !version->is_removal() && version->motion.body == first.motion.body &&
-           (version->attributes == first.attributes ||
-            version->attributes->get_encoded() == first.attributes->get_encoded()) &&
-           !may_escape(context.system, version->motion);
+  const Version& first = versions.front();
+  const auto keeps_memberships = [&](const Version& version) {
+    return !version.is_removal() && version.motion.body == first.motion.body &&
+           (version.attributes == first.attributes ||
+            version.attributes->get_encoded() == first.attributes->get_encoded()) &&
+           !may_escape(context.system, version.motion);
   };
   if (!is_new_vessel && std::ranges::all_of(versions, keeps_memberships)) return absl::OkStatus();
 
@@ -137,7 +137,7 @@ Status update_memberships(ArchiveContext& context, std::span<const Version* cons
   MembershipCollector current(context.system);
   for (size_t index = 0; index < versions.size(); ++index) {
     const bool is_head = index + 1 == versions.size();
-    current.add_version(*versions[index], is_head ? kEndOfTime : versions[index + 1]->stamp);
+    current.add_version(versions[index], is_head ? kEndOfTime : versions[index + 1].stamp);
   }
 
   std::map<Membership, TimeInterval> intervals = current.get_intervals();

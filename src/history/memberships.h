@@ -22,7 +22,7 @@ bool may_add_listing(const SolarSystem& system, const Version* previous, const V
 bool is_listed(const SolarSystem& system, const ListingQuery& query, const Version& version);
 
 // `versions` are consecutive, and start with the stored head unless `is_new_vessel`.
-Status update_memberships(ArchiveContext& context, std::span<const Version* const> versions,
+Status update_memberships(ArchiveContext& context, std::span<const Version> versions,
                           bool is_new_vessel);
 
 // Erases the memberships of `tasks` that ended before the floor, and the definitions that have no

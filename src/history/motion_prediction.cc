@@ -10,20 +10,9 @@ namespace {
 
 // Beyond this, one integration step predicts a low orbit no better than the old state does.
 constexpr double kMaxPredictionS = 1000;
+// Up to this, gravity at the midpoint predicts a low orbit to within the rounding of a state.
+constexpr double kMaxMidpointStepS = 0.5;
 constexpr int kMaxNewtonStepCount = 12;
-
-Vector3 to_vector(const FixedVector& components, double unit) {
-  return Vector3{static_cast<double>(components[0]), static_cast<double>(components[1]),
-                 static_cast<double>(components[2])} *
-         unit;
-}
-
-FixedVector to_fixed_vector(const Vector3& vector) {
-  const auto round = [](double value) {
-    return std::abs(value) < 0x1p62 ? static_cast<int64_t>(value + std::copysign(0.5, value)) : 0;
-  };
-  return {round(vector.x), round(vector.y), round(vector.z)};
-}
 
 Vector3 compute_gravity(const Vector3& position, double mu) {
   const double squared_radius = dot(position, position);
@@ -50,9 +39,9 @@ SineAndVersine compute_sine_and_versine(double angle) {
 
 }  // namespace
 
-// One fourth-order Runge-Kutta-Nystrom step.
-FixedState predict_state(const FixedState& state, const FixedVector& thrust_um_s2, double mu,
-                         double elapsed_s) {
+// One midpoint or fourth-order Runge-Kutta-Nystrom step.
+[[gnu::flatten]] FixedState predict_state(const FixedState& state, const FixedVector& thrust_um_s2,
+                                          double mu, double elapsed_s) {
   if (elapsed_s <= 0 || elapsed_s > kMaxPredictionS) return state;
   const Vector3 position = to_vector(state.position_mm, 1e-3);
   const Vector3 velocity = to_vector(state.velocity_um_s, 1e-6);
@@ -60,6 +49,12 @@ FixedState predict_state(const FixedState& state, const FixedVector& thrust_um_s
   const auto move_for = [&](double step_s, const Vector3& acceleration) {
     return position + (velocity + acceleration * (step_s / 2)) * step_s;
   };
+  if (elapsed_s <= kMaxMidpointStepS) {
+    const Vector3 acceleration =
+        compute_gravity(position + velocity * (elapsed_s / 2), mu) + thrust;
+    return {to_fixed_vector(move_for(elapsed_s, acceleration) * 1e3),
+            to_fixed_vector((velocity + acceleration * elapsed_s) * 1e6)};
+  }
   const Vector3 start = compute_gravity(position, mu);
   const Vector3 middle = compute_gravity(move_for(elapsed_s / 2, start), mu);
   const Vector3 end = compute_gravity(move_for(elapsed_s, middle), mu);
@@ -95,24 +90,6 @@ FixedState predict_coast(const FixedState& state, double mu, double elapsed_s) {
     }
     change -= std::clamp(error / relative_radius, -1.0, 1.0);
   }
-}
-
-FixedVector refine_thrust(const FixedVector& assumed_thrust_um_s2, const FixedState& prediction,
-                          const FixedVector& actual_velocity_um_s, double elapsed_s) {
-  const Vector3 error = to_vector(actual_velocity_um_s, 1) - to_vector(prediction.velocity_um_s, 1);
-  return to_fixed_vector(to_vector(assumed_thrust_um_s2, 1) + error * (1 / elapsed_s));
-}
-
-// The sample is more recent, and the mean has less noise.
-FixedVector predict_mean_thrust(const FixedVector& mean_um_s2, const FixedVector& sample_um_s2) {
-  return to_fixed_vector(to_vector(mean_um_s2, 0.75) + to_vector(sample_um_s2, 0.25));
-}
-
-FixedVector refine_position(const FixedState& prediction, const FixedVector& actual_velocity_um_s,
-                            double elapsed_s) {
-  const Vector3 error_mm_s =
-      to_vector(actual_velocity_um_s, 1e-3) - to_vector(prediction.velocity_um_s, 1e-3);
-  return to_fixed_vector(to_vector(prediction.position_mm, 1) + error_mm_s * (elapsed_s / 2));
 }
 
 }  // namespace subspace

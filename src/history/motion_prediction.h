@@ -1,7 +1,10 @@
 #pragma once
 
 #include <array>
+#include <cmath>
 #include <cstdint>
+
+#include "orbit/vector.h"
 
 namespace subspace {
 
@@ -16,22 +19,25 @@ struct FixedState {
   FixedVector velocity_um_s{};
 };
 
+inline Vector3 to_vector(const FixedVector& components, double unit = 1) {
+  return Vector3{static_cast<double>(components[0]), static_cast<double>(components[1]),
+                 static_cast<double>(components[2])} *
+         unit;
+}
+
+inline int64_t round_or_zero(double value) {
+  return std::abs(value) < 0x1p62 ? static_cast<int64_t>(value + std::copysign(0.5, value)) : 0;
+}
+
+inline FixedVector to_fixed_vector(const Vector3& vector) {
+  return {round_or_zero(vector.x), round_or_zero(vector.y), round_or_zero(vector.z)};
+}
+
 // The state `elapsed_s` later, under constant thrust and the gravity of `mu` (m^3/s^2).
 FixedState predict_state(const FixedState& state, const FixedVector& thrust_um_s2, double mu,
                          double elapsed_s);
 
 // The same without thrust, over any number of orbits.
 FixedState predict_coast(const FixedState& state, double mu, double elapsed_s);
-
-// The constant thrust with which `prediction` would have had the actual velocity.
-FixedVector refine_thrust(const FixedVector& assumed_thrust_um_s2, const FixedState& prediction,
-                          const FixedVector& actual_velocity_um_s, double elapsed_s);
-
-// The mean thrust of the next interval, from that of the last interval and the sample at its end.
-FixedVector predict_mean_thrust(const FixedVector& mean_um_s2, const FixedVector& sample_um_s2);
-
-// Improves a predicted position, assuming that the velocity error grew at a constant rate.
-FixedVector refine_position(const FixedState& prediction, const FixedVector& actual_velocity_um_s,
-                            double elapsed_s);
 
 }  // namespace subspace

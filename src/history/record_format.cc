@@ -3,7 +3,7 @@
 namespace subspace {
 namespace {
 
-constexpr uint8_t kFormatVersion = 2;
+constexpr uint8_t kFormatVersion = 3;
 
 }  // namespace
 
@@ -27,26 +27,6 @@ void append_time(std::string& output, UniverseTime time) { append_varint(output,
 
 UniverseTime read_time(ByteReader& reader) {
   return UniverseTime(static_cast<int64_t>(reader.read_varint()));
-}
-
-void append_motion(std::string& output, const Motion& motion) {
-  append_varint(output, uint64_t{motion.body.value} << 1 | (motion.is_landed ? 1 : 0));
-  append_time(output, motion.epoch);
-  for (const int64_t component : motion.position_mm) append_signed_varint(output, component);
-  for (const int64_t component : motion.velocity_um_s) append_signed_varint(output, component);
-  for (const int32_t component : motion.thrust_um_s2) append_signed_varint(output, component);
-}
-
-Motion read_motion(ByteReader& reader) {
-  const uint64_t frame = reader.read_varint();
-  Motion motion{
-      .epoch = read_time(reader), .body = BodyId(frame >> 1), .is_landed = (frame & 1) != 0};
-  for (int64_t& component : motion.position_mm) component = reader.read_signed_varint();
-  for (int64_t& component : motion.velocity_um_s) component = reader.read_signed_varint();
-  for (int32_t& component : motion.thrust_um_s2) {
-    component = static_cast<int32_t>(reader.read_signed_varint());
-  }
-  return motion;
 }
 
 }  // namespace subspace

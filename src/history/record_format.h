@@ -20,7 +20,4 @@ Status make_malformed_error(std::string_view record_name, VesselId vessel);
 void append_time(std::string& output, UniverseTime time);
 UniverseTime read_time(ByteReader& reader);
 
-void append_motion(std::string& output, const Motion& motion);
-Motion read_motion(ByteReader& reader);
-
 }  // namespace subspace

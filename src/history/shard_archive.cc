@@ -15,12 +15,14 @@ std::string encode_summary(const ShardSummary& summary) {
   std::string bytes = begin_record();
   append_time(bytes, summary.cleanup_floor);
   append_varint(bytes, summary.uncompacted_bytes);
+  append_signed_varint(bytes, summary.log_time.value);
   return bytes;
 }
 
 StatusOr<ShardSummary> decode_summary(std::string_view bytes, ShardId shard) {
   SUBSPACE_ASSIGN_OR_RETURN(ByteReader reader, open_record(bytes, "summary"));
-  const ShardSummary summary{read_time(reader), reader.read_varint()};
+  const ShardSummary summary{read_time(reader), reader.read_varint(),
+                             ClusterTime(reader.read_signed_varint())};
   if (!reader.has_failed()) return summary;
   return absl::DataLossError(fmt::format("history summary of shard {} is malformed", shard));
 }
@@ -53,10 +55,11 @@ Status archive_vessel(ArchiveContext& context, VesselId vessel, bool is_cleanup_
                       const VesselChanges* changes, std::vector<VesselId>& erased_vessels) {
   VesselArchiver archiver(context, vessel);
   const bool is_new = changes != nullptr && changes->is_new;
-  if (!is_new) SUBSPACE_RETURN_IF_ERROR(archiver.read_record());
+  std::span<const Version> versions;
+  if (changes) versions = changes->versions.unpack_versions(context.version_buffer);
+  if (!is_new) SUBSPACE_RETURN_IF_ERROR(archiver.read_record(versions.data()));
   if (is_cleanup_due) SUBSPACE_RETURN_IF_ERROR(archiver.erase_superseded());
-  if (changes)
-    SUBSPACE_RETURN_IF_ERROR(archiver.append_versions(changes->versions, changes->tubes));
+  if (changes) SUBSPACE_RETURN_IF_ERROR(archiver.append_versions(versions, changes->tubes));
   if (!archiver.write_record()) erased_vessels.push_back(vessel);
   return absl::OkStatus();
 }
@@ -67,8 +70,9 @@ StatusOr<ArchiveResult> archive_changes(const SolarSystem& system, const History
                                         const ShardChanges& changes, const KeyValueReader& store,
                                         WriteBatch& batch) {
   ShardSummary summary = changes.summary;
-  ArchiveContext context{system, options, changes.shard, changes.log_time, summary.cleanup_floor,
-                         store,  batch};
+  ArchiveContext context{
+      system,         options, changes.shard, summary.log_time, summary.cleanup_floor,
+      *changes.cache, store,   batch};
   ArchiveResult result;
 
   std::set<VesselId> due_vessels;
@@ -93,6 +97,7 @@ StatusOr<ArchiveResult> archive_changes(const SolarSystem& system, const History
   summary.uncompacted_bytes += context.erased_bytes;
   batch.put(Table::kHeads, make_shard_prefix(changes.shard), encode_summary(summary));
 
+  result.cache = changes.cache->merge_changes(std::move(context.cache_changes), summary.log_time);
   result.counters = context.counters;
   result.erased_bytes = context.erased_bytes;
   result.has_cleanup_backlog = !context.has_cleanup_budget();
@@ -103,6 +108,7 @@ StatusOr<LoadedShard> load_archive(const SolarSystem& system, const HistoryOptio
                                    ShardId shard, const KeyValueReader& store, HeadTable& heads) {
   LoadedShard loaded;
   std::vector<IndexEntry> entries;
+  std::vector<RecordCache::Entry> cache_entries;
   const std::string prefix = make_shard_prefix(shard);
   const std::unique_ptr<Cursor> cursor = store.create_cursor(Table::kHeads);
   for (cursor->seek_at_or_after(prefix); is_at_prefix(*cursor, prefix); cursor->move_next()) {
@@ -113,6 +119,11 @@ StatusOr<LoadedShard> load_archive(const SolarSystem& system, const HistoryOptio
     const VesselId vessel = parse_vessel_key(cursor->get_key());
     SUBSPACE_ASSIGN_OR_RETURN(const auto record, decode_vessel_record(cursor->get_value(), vessel));
     heads.insert_record(vessel, record);
+    if (const ClusterTime expiry_time = record.get_detail_expiry_time(options.exact_retention);
+        expiry_time > loaded.summary.log_time) {
+      cache_entries.push_back(
+          {vessel, expiry_time, std::make_shared<const std::string>(cursor->get_value())});
+    }
     if (record.is_removed()) continue;
     SUBSPACE_ASSIGN_OR_RETURN(const Head head, unpack_head(record.packed_head, vessel));
     for (const Tube& tube : make_current_tubes(system, *head.version, head.tubes)) {
@@ -120,6 +131,7 @@ StatusOr<LoadedShard> load_archive(const SolarSystem& system, const HistoryOptio
     }
   }
   SUBSPACE_RETURN_IF_ERROR(cursor->get_status());
+  loaded.cache = RecordCache().merge_changes(std::move(cache_entries), loaded.summary.log_time);
   loaded.tubes.current = HeadIndex::build_segment(system, entries);
   SUBSPACE_ASSIGN_OR_RETURN(loaded.tubes.first_closed_page,
                             read_closed_tubes(store, shard, {}, options.tube_page_size));

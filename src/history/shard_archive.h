@@ -10,7 +10,6 @@
 
 namespace subspace {
 
-class CheckpointCache;
 class Segment;
 
 // Moves one shard's history between memory and the store. Both functions block.
@@ -23,12 +22,13 @@ struct ShardSummary {
   UniverseTime cleanup_floor;
   // The node's erased bytes that await a compaction, so that a restart does not forget them.
   uint64_t uncompacted_bytes = 0;
+  ClusterTime log_time;
 };
 
 struct ShardChanges {
   ShardId shard;
-  ClusterTime log_time;
   ShardSummary summary;
+  std::shared_ptr<const RecordCache> cache;
   bool runs_cleanup = false;
   CapturedVessels vessels;
   std::vector<IndexEntry> closed_tubes;
@@ -41,7 +41,7 @@ struct ArchiveResult {
   // Removed vessels of which cleanup has left nothing.
   std::vector<VesselId> erased_vessels;
   bool has_cleanup_backlog = false;
-  std::shared_ptr<const CheckpointCache> cache;
+  std::shared_ptr<const RecordCache> cache;
 };
 
 // Cleanup is part of the checkpoint's batch, so it is atomic and ordered with every other write to
@@ -58,6 +58,7 @@ struct LoadedTubes {
 struct LoadedShard {
   ShardSummary summary;
   LoadedTubes tubes;
+  std::shared_ptr<const RecordCache> cache;
 };
 
 // Fills `heads`, which must be empty.

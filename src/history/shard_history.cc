@@ -1,6 +1,5 @@
 #include "history/shard_history.h"
 
-#include "history/checkpoint_cache.h"
 #include "history/store_maintenance.h"
 #include "history/tube_index.h"
 
@@ -23,6 +22,8 @@ StatusOr<std::unique_ptr<ShardHistory>> ShardHistory::load(const SolarSystem& sy
   SUBSPACE_ASSIGN_OR_RETURN(result->loaded_,
                             load_archive(system, options, shard, store, result->heads_));
   result->cleanup_floor_ = result->loaded_.summary.cleanup_floor;
+  result->log_time_ = result->loaded_.summary.log_time;
+  result->record_cache_ = std::move(result->loaded_.cache);
   return result;
 }
 
@@ -36,7 +37,6 @@ void ShardHistory::attach(History& history) {
   SUBSPACE_CHECK(history_ == nullptr && shard_.value < history.attachments_.size() &&
                  history.find_shard(shard_) == nullptr);
   history_ = &history;
-  checkpoint_cache_ = std::make_shared<CheckpointCache>();
   scope_.emplace(history.loop_);
   pack_timer_.emplace(history.loop_, [this] { pack_idle_vessels(); });
   history.attachments_[shard_.value] = {this, ++history.attach_count_};
@@ -110,23 +110,23 @@ bool ShardHistory::needs_checkpoint() const { return created_bytes_ > kMaxCreate
 Checkpoint ShardHistory::begin_checkpoint() {
   created_bytes_ = 0;
   captured_definitions_ = std::exchange(new_definitions_, {});
-  ShardChanges changes{.shard = shard_,
-                       .log_time = log_time_,
-                       .summary = {cleanup_floor_, history_->maintenance_->get_uncompacted_bytes()},
-                       .runs_cleanup = needs_cleanup_,
-                       .vessels = heads_.begin_checkpoint(),
-                       .closed_tubes = std::exchange(closed_tubes_, {}),
-                       .definitions = captured_definitions_};
+  ShardChanges changes{
+      .shard = shard_,
+
+      .summary = {cleanup_floor_, history_->maintenance_->get_uncompacted_bytes(), log_time_},
+      .cache = record_cache_,
+      .runs_cleanup = needs_cleanup_,
+      .vessels = heads_.begin_checkpoint(),
+      .closed_tubes = std::exchange(closed_tubes_, {}),
+      .definitions = captured_definitions_};
   // The cleanup tasks that this checkpoint queues become readable in the next one.
   needs_cleanup_ = std::exchange(has_write_below_floor_, false);
 
   auto result = std::make_shared<ArchiveResult>();
   auto encode = [&system = history_->system_, options = history_->options_,
-                 changes = std::move(changes), cache = checkpoint_cache_,
+                 changes = std::move(changes),
                  result](const KeyValueReader& store, WriteBatch& batch) -> Status {
-    const CheckpointCache::Reader reader(*cache, store);
-    SUBSPACE_ASSIGN_OR_RETURN(*result, archive_changes(system, options, changes, reader, batch));
-    result->cache = std::make_shared<CheckpointCache>(batch);
+    SUBSPACE_ASSIGN_OR_RETURN(*result, archive_changes(system, options, changes, store, batch));
     return absl::OkStatus();
   };
   return {std::move(encode), scope_->guard([this, result] { finish_checkpoint(*result); })};
@@ -140,9 +140,7 @@ void ShardHistory::finish_checkpoint(const ArchiveResult& result) {
   history_->loop_.run_in_background(
       BackgroundQueue::kStore,
       [garbage = std::pair(heads_.finish_checkpoint(),
-                           std::exchange(checkpoint_cache_, result.cache))]() mutable {
-        garbage = {};
-      },
+                           std::exchange(record_cache_, result.cache))]() mutable { garbage = {}; },
       [] {});
   pack_idle_vessels();
   for (const VesselId vessel : result.erased_vessels) heads_.erase_tombstone(vessel);

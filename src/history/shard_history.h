@@ -86,8 +86,8 @@ class ShardHistory {
   size_t created_bytes_ = 0;
   // Those of the checkpoint in flight.
   DefinitionMap captured_definitions_;
+  std::shared_ptr<const RecordCache> record_cache_;
   // Set by attach().
-  std::shared_ptr<const CheckpointCache> checkpoint_cache_;
   std::optional<Timer> pack_timer_;
   std::optional<TaskScope> scope_;
 };

@@ -25,11 +25,12 @@ HistoryDiskBytes measure_disk_bytes(const KeyValueStore& store) {
 }
 
 Status compact_shards(KeyValueStore& store, ShardId first_shard, ShardId end_shard) {
-  for (const Table table : {Table::kKeyframes, Table::kDefinitions, Table::kTubes, Table::kHeads}) {
+  for (const Table table : {Table::kKeyframes, Table::kDefinitions, Table::kTubes}) {
     SUBSPACE_RETURN_IF_ERROR(
         store.compact_range(table, make_shard_prefix(first_shard), make_shard_prefix(end_shard)));
   }
-  return absl::OkStatus();
+  // The store compacts this table only as a whole.
+  return first_shard == ShardId() ? store.compact_range(Table::kHeads, "", "\xff") : Status();
 }
 
 }  // namespace

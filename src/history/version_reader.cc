@@ -3,87 +3,116 @@
 #include <algorithm>
 #include <numeric>
 
-#include "history/chunk.h"
+#include "history/range_collector.h"
 #include "history/record_format.h"
 
 namespace subspace {
 
-StatusOr<VersionRange> VersionReader::read_range(ClusterTime detail_cutoff) {
-  SUBSPACE_ASSIGN_OR_RETURN(const auto record,
-                            read_vessel_record(snapshot_, shard_, query_.vessel));
-  if (!record) return recent_.range;  // cleanup has erased the vessel since the call
-
-  const std::span detail(std::ranges::upper_bound(record->detail_chunks, detail_cutoff, {},
+StatusOr<VersionRange> VersionReader::read_range(StoredRead read) {
+  if (read.recent.is_complete()) return std::move(read.recent.range);
+  VesselRecord record;
+  if (const std::string* bytes = read.cache->find_record(read.query.vessel)) {
+    SUBSPACE_ASSIGN_OR_RETURN(record, decode_vessel_record(*bytes, read.query.vessel));
+  }
+  const std::span detail(std::ranges::upper_bound(record.detail_chunks, detail_cutoff_, {},
                                                   &DetailChunkEntry::write_time),
-                         record->detail_chunks.end());
-  if (detail.empty() || !can_start_at(query_, detail.front().first)) {
-    const uint64_t first_exact = detail.empty() ? ~uint64_t{0} : detail.front().first.sequence;
-    SUBSPACE_RETURN_IF_ERROR(read_keyframes(std::min(first_exact, recent_.stored_end_sequence)));
+                         record.detail_chunks.end());
+
+  RangeCollector collector(read.query);
+  const auto make_visitor = [&collector](uint64_t end_sequence) {
+    return [&collector, end_sequence](const VersionPtr& version) {
+      if (version->sequence < end_sequence) collector.add_version(version);
+      return version->sequence + 1 < end_sequence && !collector.is_complete();
+    };
+  };
+  const uint64_t end_sequence = read.recent.stored_end_sequence;
+  if (detail.empty() || !can_start_at(read.query, detail.front().first)) {
+    const auto visitor = make_visitor(
+        detail.empty() ? end_sequence : std::min(detail.front().first.sequence, end_sequence));
+    ChunkDecoder decoder(read.query.vessel, read.query.interval.start, visitor);
+    SUBSPACE_RETURN_IF_ERROR(read_keyframes(read, decoder));
   }
-  SUBSPACE_RETURN_IF_ERROR(read_detail(detail));
-  return collector_.finish(recent_.range);
+  if (!detail.empty() && !collector.is_complete()) {
+    const auto visitor = make_visitor(end_sequence);
+    ChunkDecoder decoder(read.query.vessel, read.query.interval.start, visitor);
+    SUBSPACE_RETURN_IF_ERROR(read_detail(read, detail, decoder));
+  }
+  return collector.finish(read.recent.range);
 }
 
-Status VersionReader::collect_chunk(std::string_view chunk, uint64_t end_sequence) {
-  return visit_chunk(chunk, query_.vessel, query_.interval.start, [&](const VersionPtr& version) {
-    if (version->sequence >= end_sequence) return false;
-    collector_.add_version(version);
-    return !collector_.is_complete();
-  });
-}
-
-Status VersionReader::read_keyframes(uint64_t end_sequence) {
-  const std::string prefix = make_vessel_key(shard_, query_.vessel);
-  const std::unique_ptr<Cursor> cursor = snapshot_.create_cursor(Table::kKeyframes);
-  SUBSPACE_RETURN_IF_ERROR(seek_first_chunk(*cursor, prefix));
-  for (; is_at_prefix(*cursor, prefix); cursor->move_next()) {
-    if (parse_chunk_key(cursor->get_key()).sequence >= end_sequence) break;
-    SUBSPACE_RETURN_IF_ERROR(collect_chunk(cursor->get_value(), end_sequence));
-    if (collector_.is_complete()) break;
+Status VersionReader::read_keyframes(const StoredRead& read, ChunkDecoder& decoder) {
+  if (!snapshot_) {
+    snapshot_ = store_.create_snapshot();
+    cursor_ = snapshot_->create_cursor(Table::kKeyframes);
   }
-  return cursor->get_status();
+  const std::string prefix = make_vessel_key(read.shard, read.query.vessel);
+  SUBSPACE_RETURN_IF_ERROR(seek_first_chunk(read, prefix));
+  for (; is_at_prefix(*cursor_, prefix); cursor_->move_next()) {
+    if (is_first_segment_key(cursor_->get_key())) SUBSPACE_RETURN_IF_ERROR(decoder.finish_chunk());
+    SUBSPACE_RETURN_IF_ERROR(decoder.decode_segment(cursor_->get_value()));
+    if (decoder.has_stopped()) return absl::OkStatus();
+  }
+  SUBSPACE_RETURN_IF_ERROR(cursor_->get_status());
+
+  // The cached record may be older than the segments of the snapshot.
+  SUBSPACE_ASSIGN_OR_RETURN(const VesselRecord record,
+                            read_vessel_record(*snapshot_, read.shard, read.query.vessel));
+  if (const std::optional<OpenChunk>& chunk = record.open_chunk; chunk && !chunk->segment.empty()) {
+    if (chunk->stored_segment_count == 0) SUBSPACE_RETURN_IF_ERROR(decoder.finish_chunk());
+    SUBSPACE_RETURN_IF_ERROR(decoder.decode_segment(chunk->segment));
+  }
+  return decoder.finish_chunk();
 }
 
 // Moves to the last chunk at which the query can start, or else to the vessel's first chunk.
-Status VersionReader::seek_first_chunk(Cursor& cursor, const std::string& prefix) const {
-  const auto make_key = [&](UniverseTime stamp, uint64_t sequence) {
-    return make_chunk_key(shard_, query_.vessel, {stamp, sequence});
+Status VersionReader::seek_first_chunk(const StoredRead& read, const std::string& prefix) {
+  const VersionQuery& query = read.query;
+  Cursor& cursor = *cursor_;
+  const auto make_key = [&](VersionPosition position, uint8_t segment_index) {
+    return make_segment_key(read.shard, query.vessel, position, segment_index);
   };
-  VersionPosition target{query_.interval.start, ~uint64_t{0}};
+  VersionPosition target{query.interval.start, ~uint64_t{0}};
   // Keys are ordered by stamp, so a sequence is found by bisecting the later stamps. The first
   // probe is at `low`, which ends the search at once if the interval's start is the tighter bound.
   UniverseTime high = kMaxUniverseTime;
   UniverseTime low = std::min(target.stamp, high) + 1ms;
-  for (UniverseTime probe = low; query_.after_sequence > 0 && low <= high;
+  for (UniverseTime probe = low; query.after_sequence > 0 && low <= high;
        probe = UniverseTime(std::midpoint(low.value, high.value))) {
-    cursor.seek_at_or_after(make_key(probe, 0));
+    cursor.seek_at_or_after(make_key({probe, 0}, 0));
     SUBSPACE_RETURN_IF_ERROR(cursor.get_status());
     if (is_at_prefix(cursor, prefix) &&
-        parse_chunk_key(cursor.get_key()).sequence <= query_.after_sequence) {
-      target = {parse_chunk_key(cursor.get_key()).stamp, query_.after_sequence};
+        parse_chunk_key(cursor.get_key()).sequence <= query.after_sequence) {
+      target = {parse_chunk_key(cursor.get_key()).stamp, query.after_sequence};
       low = target.stamp + 1ms;
     } else {
       high = probe - 1ms;
     }
   }
-  cursor.seek_at_or_before(make_key(target.stamp, target.sequence));
+  cursor.seek_at_or_before(make_key(target, UINT8_MAX));
   SUBSPACE_RETURN_IF_ERROR(cursor.get_status());
-  if (!is_at_prefix(cursor, prefix)) cursor.seek_at_or_after(prefix);
+  if (!is_at_prefix(cursor, prefix)) {
+    cursor.seek_at_or_after(prefix);
+  } else if (!is_first_segment_key(cursor.get_key())) {
+    cursor.seek_at_or_after(make_key(parse_chunk_key(cursor.get_key()), 0));
+  }
   return cursor.get_status();
 }
 
-Status VersionReader::read_detail(std::span<const DetailChunkEntry> entries) {
-  auto entry = std::ranges::partition_point(
-      entries, [&](const DetailChunkEntry& chunk) { return can_start_at(query_, chunk.first); });
+// Detail is never overwritten, so it needs no snapshot.
+Status VersionReader::read_detail(const StoredRead& read, std::span<const DetailChunkEntry> entries,
+                                  ChunkDecoder& decoder) const {
+  auto entry = std::ranges::partition_point(entries, [&](const DetailChunkEntry& chunk) {
+    return can_start_at(read.query, chunk.first);
+  });
   if (entry != entries.begin()) --entry;
-  for (; entry != entries.end() && !collector_.is_complete(); ++entry) {
-    if (entry->first.sequence >= recent_.stored_end_sequence) break;
-    const std::string key = make_chunk_key(shard_, query_.vessel, entry->first);
-    SUBSPACE_ASSIGN_OR_RETURN(const auto value, snapshot_.get(Table::kDetail, key));
-    if (!value) return make_malformed_error("detail chunk", query_.vessel);
+  for (; entry != entries.end() && !decoder.has_stopped(); ++entry) {
+    const std::string key = make_chunk_key(read.shard, read.query.vessel, entry->first);
+    SUBSPACE_ASSIGN_OR_RETURN(const auto value, store_.get(Table::kDetail, key));
+    if (!value) return make_malformed_error("detail chunk", read.query.vessel);
     ByteReader reader(*value);
     reader.read_bytes(sizeof(ClusterTime));
-    SUBSPACE_RETURN_IF_ERROR(collect_chunk(reader.get_remainder(), recent_.stored_end_sequence));
+    SUBSPACE_RETURN_IF_ERROR(decoder.decode_segment(reader.get_remainder()));
+    SUBSPACE_RETURN_IF_ERROR(decoder.finish_chunk());
   }
   return absl::OkStatus();
 }

@@ -3,36 +3,45 @@
 #include <memory>
 #include <span>
 
+#include "history/chunk.h"
 #include "history/head_table.h"
-#include "history/range_collector.h"
+#include "history/record_cache.h"
 
 namespace subspace {
 
-// Completes one query from a snapshot of the store. It reads the vessel's record and the chunks
-// that overlap the query, however long the vessel's history is.
+// A query, with what the loop knew about its vessel when it was made.
+struct StoredRead {
+  VersionQuery query;
+  ShardId shard;
+  RecentVersions recent;
+  std::shared_ptr<const RecordCache> cache;
+};
+
+// Completes a batch of queries from one snapshot of the store and one cursor. For each it reads
+// only the chunks that overlap the query, however long the vessel's history is.
 //
 // Detail expires in sequence order, so a history is always keyframes followed by exact versions,
 // and the error bound holds on both parts.
 class VersionReader {
  public:
-  VersionReader(const KeyValueReader& snapshot, ShardId shard, const VersionQuery& query,
-                const RecentVersions& recent)
-      : snapshot_(snapshot), shard_(shard), query_(query), recent_(recent), collector_(query) {}
+  // Ignores detail written at or before `detail_cutoff`.
+  VersionReader(KeyValueStore& store, ClusterTime detail_cutoff)
+      : store_(store), detail_cutoff_(detail_cutoff) {}
 
-  // Ignores detail written at or before `detail_cutoff`. Call it once.
-  StatusOr<VersionRange> read_range(ClusterTime detail_cutoff);
+  // Does not use the store if `read.recent` is complete.
+  StatusOr<VersionRange> read_range(StoredRead read);
 
  private:
-  Status read_keyframes(uint64_t end_sequence);
-  Status seek_first_chunk(Cursor& cursor, const std::string& prefix) const;
-  Status read_detail(std::span<const DetailChunkEntry> entries);
-  Status collect_chunk(std::string_view chunk, uint64_t end_sequence);
+  Status read_keyframes(const StoredRead& read, ChunkDecoder& decoder);
+  Status read_detail(const StoredRead& read, std::span<const DetailChunkEntry> entries,
+                     ChunkDecoder& decoder) const;
+  Status seek_first_chunk(const StoredRead& read, const std::string& prefix);
 
-  const KeyValueReader& snapshot_;
-  ShardId shard_;
-  const VersionQuery& query_;
-  const RecentVersions& recent_;
-  RangeCollector collector_;
+  KeyValueStore& store_;
+  ClusterTime detail_cutoff_;
+  // Null until keyframes are needed.
+  std::unique_ptr<KeyValueReader> snapshot_;
+  std::unique_ptr<Cursor> cursor_;
 };
 
 }  // namespace subspace

@@ -1,41 +1,44 @@
 #pragma once
 
 #include <span>
-#include <vector>
 
 #include "history/archive_context.h"
-#include "history/version_run.h"
+#include "history/keyframe_writer.h"
 #include "history/vessel_record.h"
 
 namespace subspace {
 
 // Makes one checkpoint's changes to one vessel's record and chunks. Call the methods in the order
-// of their declaration; the second and third are optional.
+// of their declaration; all but the last are optional.
 class VesselArchiver {
  public:
-  VesselArchiver(ArchiveContext& context, VesselId vessel) : context_(context), vessel_(vessel) {}
+  VesselArchiver(ArchiveContext& context, VesselId vessel)
+      : context_(context), vessel_(vessel), keyframes_(context, vessel) {}
 
-  Status read_record();
-  // Runs the vessel's cleanup task: erases the keyframes superseded before the floor, as far as
-  // the cleanup budget allows, and queues the next task.
+  // `stored_head` saves decoding it. It is null, or outlives the archiver.
+  Status read_record(const Version* stored_head);
+  // Runs the vessel's cleanup task, and queues the next one.
   Status erase_superseded();
-  // `run` starts with the stored head, if there is one, and ends with the new head.
-  Status append_versions(const VersionRun& run, const TubeState& tubes);
+  // `versions` start with the stored head, if there is one, and end with the new head. They must
+  // outlive the archiver.
+  Status append_versions(std::span<const Version> versions, const TubeState& tubes);
   // Returns false if cleanup has left nothing of the vessel.
   bool write_record();
 
  private:
-  UniverseTime get_head_stamp() const { return head_ ? head_->stamp : record_.tombstone.stamp; }
-
-  Status trim_chunk(const std::string& key, const std::string& chunk, UniverseTime end);
   void queue_cleanup(UniverseTime time);
-  void append_detail(std::span<const Version* const> versions, bool are_all_keyframes);
+  // Returns how many of `versions`, the last aside, are keyframes.
+  size_t append_keyframes(std::span<const Version> versions);
+  void append_detail(std::span<const Version> versions, bool are_all_keyframes);
 
   ArchiveContext& context_;
   VesselId vessel_;
   VesselRecord record_;
-  // Null for a new or removed vessel.
-  VersionPtr head_;
+  bool is_new_ = true;
+  KeyframeWriter keyframes_;
+  // Null before the launch and after the removal.
+  const Version* head_ = nullptr;
+  VersionPtr decoded_head_;
 };
 
 }  // namespace subspace

@@ -6,11 +6,9 @@
 namespace subspace {
 namespace {
 
-constexpr uint8_t kHasLastKeyframe = 1;
+constexpr uint8_t kHasOpenChunk = 1;
 constexpr uint8_t kWasThrusting = 2;
-constexpr uint8_t kHasSmallChunk = 4;
-constexpr uint8_t kIsInCleanupQueue = 8;
-constexpr uint8_t kHasLargeChunk = 16;
+constexpr uint8_t kIsInCleanupQueue = 4;
 
 void append_position(std::string& output, VersionPosition position, VersionPosition base = {}) {
   append_varint(output, (position.stamp - base.stamp).count());
@@ -23,14 +21,16 @@ VersionPosition read_position(ByteReader& reader, VersionPosition base = {}) {
 
 }  // namespace
 
-std::string pack_head(const SolarSystem& system, const Head& head) {
-  std::string packed_head;
-  append_varint(packed_head, (head.version->stamp - head.tubes.head_start).count());
-  append_varint(packed_head, head.tubes.open_tube ? 1 : 0);
-  if (head.tubes.open_tube) append_tube(packed_head, *head.tubes.open_tube);
+std::string pack_head(const SolarSystem& system, const Version& version, const TubeState& tubes) {
+  constexpr size_t kExpectedTubeBytes = 96;
   ChunkEncoder encoder(system);
-  encoder.append(*head.version);
-  return packed_head + encoder.finish();
+  encoder.append(version);
+  std::string packed_head;
+  packed_head.reserve(kExpectedTubeBytes + encoder.get_segment_size());
+  append_varint(packed_head, (version.stamp - tubes.head_start).count());
+  append_varint(packed_head, tubes.open_tube ? 1 : 0);
+  if (tubes.open_tube) append_tube(packed_head, *tubes.open_tube);
+  return encoder.finish(std::move(packed_head));
 }
 
 StatusOr<Head> unpack_head(std::string_view packed_head, VesselId vessel) {
@@ -45,17 +45,20 @@ StatusOr<Head> unpack_head(std::string_view packed_head, VesselId vessel) {
 }
 
 std::string encode_vessel_record(const VesselRecord& record) {
+  constexpr size_t kExpectedOpenChunkBytes = 1024;
   std::string bytes = begin_record();
+  bytes.reserve(record.packed_head.size() + (record.open_chunk ? kExpectedOpenChunkBytes : 8));
   append_length_prefixed(bytes, record.packed_head);
   if (record.is_removed()) append_position(bytes, record.tombstone);
-  append_varint(bytes, (record.keyframes.last_keyframe ? kHasLastKeyframe : 0) |
-                           (record.keyframes.was_thrusting ? kWasThrusting : 0) |
-                           (record.open_chunks.small ? kHasSmallChunk : 0) |
-                           (record.open_chunks.large ? kHasLargeChunk : 0) |
+  append_varint(bytes, (record.open_chunk ? kHasOpenChunk : 0) |
+                           (record.was_thrusting ? kWasThrusting : 0) |
                            (record.is_in_cleanup_queue ? kIsInCleanupQueue : 0));
-  if (record.keyframes.last_keyframe) append_motion(bytes, *record.keyframes.last_keyframe);
-  if (record.open_chunks.small) append_position(bytes, *record.open_chunks.small);
-  if (record.open_chunks.large) append_position(bytes, *record.open_chunks.large);
+  if (const std::optional<OpenChunk>& chunk = record.open_chunk) {
+    append_position(bytes, chunk->position);
+    append_big_endian(bytes, chunk->stored_segment_count);
+    append_length_prefixed(bytes, chunk->encoder_state);
+    append_length_prefixed(bytes, chunk->segment);
+  }
   DetailChunkEntry previous;
   for (const DetailChunkEntry& entry : record.detail_chunks) {
     append_position(bytes, entry.first, previous.first);
@@ -71,11 +74,15 @@ StatusOr<VesselRecord> decode_vessel_record(std::string_view bytes, VesselId ves
   record.packed_head = reader.read_length_prefixed();
   if (record.is_removed()) record.tombstone = read_position(reader);
   const uint64_t flags = reader.read_varint();
-  record.keyframes.was_thrusting = (flags & kWasThrusting) != 0;
+  record.was_thrusting = (flags & kWasThrusting) != 0;
   record.is_in_cleanup_queue = (flags & kIsInCleanupQueue) != 0;
-  if ((flags & kHasLastKeyframe) != 0) record.keyframes.last_keyframe = read_motion(reader);
-  if ((flags & kHasSmallChunk) != 0) record.open_chunks.small = read_position(reader);
-  if ((flags & kHasLargeChunk) != 0) record.open_chunks.large = read_position(reader);
+  if ((flags & kHasOpenChunk) != 0) {
+    record.open_chunk = {read_position(reader), reader.read_big_endian<uint8_t>(),
+                         std::string(reader.read_length_prefixed()),
+                         std::string(reader.read_length_prefixed())};
+  }
+  constexpr size_t kMinEntryBytes = 3;
+  record.detail_chunks.reserve(reader.get_remainder().size() / kMinEntryBytes);
   for (DetailChunkEntry entry; !reader.is_empty();) {
     entry = {read_position(reader, entry.first),
              entry.write_time + Milliseconds(reader.read_varint())};
@@ -85,13 +92,12 @@ StatusOr<VesselRecord> decode_vessel_record(std::string_view bytes, VesselId ves
   return record;
 }
 
-StatusOr<std::optional<VesselRecord>> read_vessel_record(const KeyValueReader& store, ShardId shard,
-                                                         VesselId vessel) {
+StatusOr<VesselRecord> read_vessel_record(const KeyValueReader& store, ShardId shard,
+                                          VesselId vessel) {
   SUBSPACE_ASSIGN_OR_RETURN(const auto bytes,
                             store.get(Table::kHeads, make_vessel_key(shard, vessel)));
-  if (!bytes) return std::optional<VesselRecord>();
-  SUBSPACE_ASSIGN_OR_RETURN(VesselRecord record, decode_vessel_record(*bytes, vessel));
-  return std::optional(std::move(record));
+  if (!bytes) return VesselRecord();
+  return decode_vessel_record(*bytes, vessel);
 }
 
 }  // namespace subspace

@@ -5,8 +5,6 @@
 #include <string_view>
 #include <vector>
 
-#include "history/keyframe_chunks.h"
-#include "history/keyframe_selection.h"
 #include "history/keys.h"
 #include "history/tube_fitting.h"
 
@@ -21,7 +19,7 @@ struct Head {
   TubeState tubes;
 };
 
-std::string pack_head(const SolarSystem& system, const Head& head);
+std::string pack_head(const SolarSystem& system, const Version& version, const TubeState& tubes);
 StatusOr<Head> unpack_head(std::string_view packed_head, VesselId vessel);
 
 struct DetailChunkEntry {
@@ -29,16 +27,30 @@ struct DetailChunkEntry {
   ClusterTime write_time;
 };
 
+// The keyframe chunk that is being filled.
+struct OpenChunk {
+  VersionPosition position;
+  uint8_t stored_segment_count = 0;
+  std::string encoder_state;
+  // Follows the stored segments. May be empty.
+  std::string segment;
+};
+
 // A vessel's value in kHeads. It is all that a checkpoint needs to continue the vessel's history.
 struct VesselRecord {
   bool is_removed() const { return packed_head.empty(); }
+  ClusterTime get_detail_expiry_time(Milliseconds exact_retention) const {
+    return detail_chunks.empty() ? ClusterTime()
+                                 : detail_chunks.back().write_time + exact_retention;
+  }
 
   std::string packed_head;
   // Valid if is_removed(). The removal itself is the last keyframe.
   Tombstone tombstone;
 
-  KeyframeState keyframes;
-  OpenKeyframeChunks open_chunks;
+  std::optional<OpenChunk> open_chunk;
+  // As in KeyframeState.
+  bool was_thrusting = false;
   bool is_in_cleanup_queue = false;
   // In order. These chunks hold every superseded version from the first one's on, keyframes too.
   // Listing them lets readers use point lookups, which Bloom filters direct to a single file.
@@ -48,7 +60,8 @@ struct VesselRecord {
 std::string encode_vessel_record(const VesselRecord& record);
 StatusOr<VesselRecord> decode_vessel_record(std::string_view bytes, VesselId vessel);
 
-StatusOr<std::optional<VesselRecord>> read_vessel_record(const KeyValueReader& store, ShardId shard,
-                                                         VesselId vessel);
+// An unknown vessel has the record of a removed one without chunks.
+StatusOr<VesselRecord> read_vessel_record(const KeyValueReader& store, ShardId shard,
+                                          VesselId vessel);
 
 }  // namespace subspace

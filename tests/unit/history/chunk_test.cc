@@ -78,21 +78,24 @@ TEST(VersionRunTest, RoundTripsPayloadsOfAnySizeIntoAReusedBuffer) {
 
 TEST(ChunkTest, ResumedEncoderWritesTheSameBytes) {
   VersionGenerator generator(4);
-  const std::vector<Version> versions = generate_versions(generator, 300);
+  std::vector<Version> versions = generate_versions(generator, 600);
+  std::erase_if(versions, [&](const Version&) { return generator.generate_bool(0.5); });
   ChunkEncoder expected(SolarSystem::get_built_in());
   expected.append(versions.front());
   for (const Version& version : std::span(versions).subspan(1)) {
-    const std::string chunk = expected.finish();
+    const std::string state = expected.save_state(version);
+    const std::string segment = expected.get_segment_size() > 0 ? expected.finish() : "";
     ChunkEncoder truncated(SolarSystem::get_built_in());
-    EXPECT_TRUE(
-        absl::IsDataLoss(truncated.resume_chunk(chunk.substr(0, chunk.size() - 1), VesselId(7))));
+    EXPECT_TRUE(absl::IsDataLoss(
+        truncated.restore_state(state.substr(0, state.size() - 1), segment, version)));
 
     ChunkEncoder resumed(SolarSystem::get_built_in());
-    ASSERT_TRUE(resumed.resume_chunk(chunk, VesselId(7)).ok());
+    ASSERT_TRUE(resumed.restore_state(state, segment, version).ok());
     resumed.append(version);
     expected.append(version);
     ASSERT_EQ(resumed.finish(), expected.finish());
-    ASSERT_EQ(resumed.is_full(), expected.is_full());
+    ASSERT_EQ(resumed.is_full(8192), expected.is_full(8192));
+    if (generator.generate_bool(0.2)) expected.begin_next_segment();
   }
 }
 
@@ -143,28 +146,56 @@ TEST(ChunkTest, StateAfterALongCoastIsPredicted) {
   }
 }
 
+TEST(ChunkTest, ThinnedTurnAndPayloadCounterArePredicted) {
+  VersionGenerator generator(8);
+  std::vector<Version> keyframes = generate_versions(generator, 1);
+  const size_t first_version_bytes = encode_versions(keyframes).size();
+  Version head = keyframes.front();
+  for (uint32_t count = 1; count <= 700; ++count) {
+    const double angle = 0.02 * count;
+    head = generator.make_update(
+        head, generator.continue_motion(head.motion, head.stamp + 200ms,
+                                        {5 * std::cos(angle), 5 * std::sin(angle), 0}));
+    const auto quantize = [](double value) -> uint64_t {
+      return std::lround(32767 * value) & 0xffff;
+    };
+    head.attitude = quantize(std::cos(angle / 2)) << 48 | quantize(std::sin(angle / 2)) << 32;
+    head.payload = keyframes.front().payload;
+    boost::endian::store_little_u32(reinterpret_cast<unsigned char*>(&head.payload[8]),
+                                    123457 * count);
+    if (count % 7 == 0) keyframes.push_back(head);
+  }
+  expect_round_trip(keyframes);
+  // As differences from the previous keyframe, the changed fields take 31 bytes.
+  EXPECT_LT(encode_versions(keyframes).size() - first_version_bytes, 100 * 19);
+}
+
 // Any change to the predictor's rounding changes these bytes, and would corrupt stored history.
 TEST(ChunkTest, FormatIsStable) {
   std::vector<Version> versions;
-  for (int64_t index = 0; index < 5; ++index) {
-    const UniverseTime stamp(index * index * index * 1234);
+  for (int64_t index = 0; index < 6; ++index) {
+    const UniverseTime stamp(index * index * index * 234);
     versions.push_back({.vessel = VesselId(7),
                         .sequence = static_cast<uint64_t>(index * index + 1),
                         .stamp = stamp,
                         .motion = {stamp,
                                    {6800000000, stamp.value * 7600, 123456789},
                                    {stamp.value * -8600, 7600000000, 42},
-                                   {1000000, 0, -5},
+                                   {1000000, static_cast<int32_t>(stamp.value * 90), -5},
                                    kEarth},
+                        .attitude = 0x7ff0'0100'0020'fff0 + static_cast<uint64_t>(index << 38),
                         .payload = "payload " + std::to_string(index),
                         .attributes = Attributes::parse("")});
   }
   EXPECT_EQ(absl::BytesToHexString(encode_versions(versions)),
-            "0205a40164f83db0000000000000b33f712a000000800500e2a7ca00000000a868de3a002e40420f"
-            "00001200c08f324cd2808119aabd00b63f87122907d0202f603bb506803bf0319204d890263813e7"
-            "0652623820e4490126664b4e2000000000974e820f0e0d19c664124c6bd463a52cca031ee4fc06c6"
-            "809c30180a800000203589afc132c5c564121291c100804a7b6381cd12a051beebc8960da32d0495"
-            "b3da01757b0240357061796c6f6164203031323334");
+            "030664f83d00600000000004c0ec4f4c05000000008800889f2a01000000aa68de3a00302120a103"
+"0060020000700201010404ff0120fca3047061796c6f616420300c0022351898a1da0b0044586e30"
+"8480fa1d0138501410014013008088240000a08020080020cc310a312400a008750028dc8289bd8b"
+"d03afa006810ec9d0071010019faeae8ef363f202e4f00000a08820000c21ba33224205a01d8405e"
+"d597fd337d402635220000816052fb05620b20c6fdd6a2920d7e5a04d00781354601332490608168"
+"533d9bd7bf86d0d53d0060420a9c5ef340a605a02239bd76432176ee0e600f02678c023424202382"
+"010095f6064095e69750f0969382830040813ee0d2e512c2f1010053000040349a070000922030c6"
+"283500");
 }
 
 TEST(ChunkTest, RefusesUnknownFormatVersion) {

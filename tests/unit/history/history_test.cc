@@ -67,16 +67,17 @@ TEST_F(HistoryTest, DetailIsExactUntilRetentionEndsAndThenLeavesTheDisk) {
   EXPECT_EQ(node.history->get_statistics().disk_bytes.detail, 0);
 }
 
-TEST_F(HistoryTest, SmallKeyframeChunksAreMergedWithoutLoss) {
+TEST_F(HistoryTest, KeyframeChunksSpanCheckpointsAndRestarts) {
   node.options.exact_retention = -1ms;
   node.restart_process();
   launch_vessel(kVessel, UniverseTime());
   for (int round = 0; round < 100; ++round) {
     append_burn(kVessel, 10);
     node.checkpoint_all();
+    if (round % 7 == 0) node.restart_process();
   }
-  // About 15 KB: two large chunks and a small one.
-  EXPECT_LE(node.list_keys(Table::kKeyframes).size(), 3);
+  // About 20 KB, in chunks of 8 KiB.
+  EXPECT_LE(std::ranges::count_if(node.list_keys(Table::kKeyframes), is_first_segment_key), 3);
   for (uint64_t sequence = 1; sequence <= 1001; ++sequence) {
     const UniverseTime stamp(200 * static_cast<int64_t>(sequence - 1));
     ASSERT_EQ(node.read_versions({kVessel, {stamp, stamp}})->versions.at(0)->sequence, sequence);
@@ -194,7 +195,8 @@ TEST_F(HistoryTest, ShortListingPageDoesNotNameAFutureVessel) {
 
 TEST_F(HistoryTest, CorruptRecordsAreReported) {
   launch_vessel(kVessel, UniverseTime(0), "definition");
-  append_burn(kVessel, 10);
+  // Enough for a stored segment of keyframes.
+  append_burn(kVessel, 1000);
   node.checkpoint_all();
   const auto corrupt_table = [&](Table table) {
     for (const std::string& key : node.list_keys(table)) {

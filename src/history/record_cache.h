@@ -1,0 +1,38 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "common/ids.h"
+#include "common/time.h"
+
+namespace subspace {
+
+// The encoded records of a shard's recently written vessels, as of one checkpoint. It holds every
+// vessel with unexpired detail, so a reader finds detail without a lookup of the record, and a
+// checkpoint rarely reads the store. Immutable, so any thread may read it.
+class RecordCache {
+ public:
+  struct Entry {
+    VesselId vessel;
+    // The log time from which the entry is not needed.
+    ClusterTime expiry_time;
+    // Null to drop the vessel's previous entry.
+    std::shared_ptr<const std::string> record;
+  };
+
+  // Null if the vessel is not cached.
+  const std::string* find_record(VesselId vessel) const;
+
+  // The cache after a checkpoint at `log_time`. `changes` has one entry for each record that the
+  // checkpoint wrote or erased.
+  std::shared_ptr<const RecordCache> merge_changes(std::vector<Entry> changes,
+                                                   ClusterTime log_time) const;
+
+ private:
+  // Sorted by vessel.
+  std::vector<Entry> entries_;
+};
+
+}  // namespace subspace
