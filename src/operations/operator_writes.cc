@@ -169,8 +169,26 @@ void OperatorWrites::relaunch_vessel(OperatorCommand command, ReplyCallback on_r
         versions[0].write_kind() != v1::WRITE_KIND_REMOVE) {
       command.retained_version = versions[0];
     }
-    relaunch_with_definition(std::move(command), std::move(on_reply));
+    relaunch_from_host(std::move(command), std::move(on_reply));
   });
+}
+
+// A docked visitor is wherever its host is; its own motion dates from before the dock.
+void OperatorWrites::relaunch_from_host(OperatorCommand command, ReplyCallback on_reply) {
+  const VesselId host(command.retained_version.attributes().host_id());
+  const UniverseTime stamp(command.retained_version.stamp());
+  if (host == VesselId()) return relaunch_with_definition(std::move(command), std::move(on_reply));
+  auto on_host = [this, command = std::move(command),
+                  on_reply = std::move(on_reply)](const v1::Reply& reply) mutable {
+    if (reply.error().code() == v1::UNAVAILABLE) return on_reply(make_unknown_outcome(reply));
+    const v1::VesselVersion& source = reply.vessel().version();
+    v1::VesselVersion& retained = command.retained_version;
+    *retained.mutable_state()->mutable_motion() = source.state().motion();
+    retained.set_state_age_ms(retained.stamp() - source.stamp() + source.state_age_ms());
+    if (reply.has_error()) retained.Clear();
+    relaunch_with_definition(std::move(command), std::move(on_reply));
+  };
+  views_.get_vessel(host, stamp, std::move(on_host));
 }
 
 void OperatorWrites::relaunch_with_definition(OperatorCommand command, ReplyCallback on_reply) {

@@ -23,6 +23,7 @@ class OperatorWrites {
   void create_vessels(OperatorCommand command, ReplyCallback on_reply);
   void set_event(OperatorCommand command, ReplyCallback on_reply);
   void relaunch_vessel(OperatorCommand command, ReplyCallback on_reply);
+  void relaunch_from_host(OperatorCommand command, ReplyCallback on_reply);
   void relaunch_with_definition(OperatorCommand command, ReplyCallback on_reply);
 
   void run_on_slot(Slot slot, const OperatorCommand& command, ReplyCallback on_reply);

@@ -70,6 +70,20 @@ TEST_F(OperatorTest, GrantedGoodsAndRelaunchKeepTheStamp) {
             1);
 }
 
+TEST_F(OperatorTest, DockedVersionIsRelaunchedAtItsHost) {
+  BlockingClient& owner = create_player(1);
+  const VesselId host = owner.launch(make_station()).value();
+  const VesselId visitor = owner.launch(make_landed_vessel()).value();
+  EXPECT_GRANTED(owner.dock(visitor, host));
+  EXPECT_GRANTED(owner.update(host, make_landed_state(9000)));
+  EXPECT_GRANTED(owner.change_definition(visitor, "craft"));
+
+  const VesselId copy(
+      call_operator("relaunch <vessel_id: {} sequence: 3>", visitor)->vessel_ids(0));
+  EXPECT_EQ(owner.get_vessel(copy)->motion().DebugString(),
+            owner.get_vessel(host)->motion().DebugString());
+}
+
 TEST_F(OperatorTest, MuteKickAndBan) {
   BlockingClient& player = create_player(1);
   EXPECT_GRANTED(player.launch(make_station()));
