@@ -2,39 +2,19 @@
 
 #include "common/check.h"
 
+#include "http/json_check.h"
+
 namespace subspace {
 namespace {
 
 constexpr int kHttpMethodNotAllowed = 405;
-// A decoded object takes about 100 bytes, however short its text is.
-constexpr size_t kMaxBodyObjects = 1'000'000;
-
-size_t count_json_objects(std::string_view text) {
-  size_t object_count = 0;
-  // The protobuf parser also accepts strings in single quotes.
-  char open_quote = 0;
-  for (size_t index = 0; index < text.size(); ++index) {
-    const char character = text[index];
-    if (open_quote == 0) {
-      object_count += character == '{';
-      if (character == '"' || character == '\'') open_quote = character;
-    } else if (character == '\\') {
-      ++index;
-    } else if (character == open_quote) {
-      open_quote = 0;
-    }
-  }
-  return object_count;
-}
 
 }  // namespace
 
 Status decode_request_body(const HttpRequest& request, google::protobuf::Message& message) {
-  if (const size_t count = count_json_objects(request.body); count > kMaxBodyObjects) {
-    return absl::ResourceExhaustedError(
-        fmt::format("JSON object count {} exceeds the limit of {}", count, kMaxBodyObjects));
-  }
-  return request.body.empty() ? absl::OkStatus() : decode_json(request.body, message);
+  if (request.body.empty()) return absl::OkStatus();
+  SUBSPACE_RETURN_IF_ERROR(check_json_object(request.body));
+  return decode_json(request.body, message);
 }
 
 void RouteTable::add_route(std::string path, Route route) {

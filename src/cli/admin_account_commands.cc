@@ -31,7 +31,9 @@ Status erase_account(const AdminSession& session) {
   }
   v1::OperatorRequest request;
   request.mutable_erase_account()->set_player_id(session.player_id);
-  return session.run_request(request);
+  return session.run_request(request, [](const v1::OperatorResult& result) -> std::string {
+    return result.account_count() != 0 ? "erased the account\n" : "the player has no account\n";
+  });
 }
 
 Status advance_accounts(const AdminSession& session) {

@@ -39,7 +39,10 @@ Status list_events(const AdminSession& session) {
     if (!page.has_more_versions() || page.versions().empty()) break;
     listing.set_after_sequence(page.versions().rbegin()->sequence());
   }
-  return session.print_result(result, format_versions(result));
+  return session.print_result(
+      result, result.versions().empty()
+                  ? fmt::format("no such version of vessel {} is retained\n", session.vessel_id)
+                  : format_versions(result));
 }
 
 Status relaunch_vessel(const AdminSession& session) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include <absl/strings/strip.h>
 #include <fmt/core.h>
 #include <google/protobuf/util/json_util.h>
 
@@ -51,7 +52,9 @@ std::string encode_json(const google::protobuf::Message& message, JsonDefaults d
 }
 
 Status decode_json(const std::string& text, google::protobuf::Message& message) {
-  const auto status = google::protobuf::util::JsonStringToMessage(text, &message);
+  const absl::string_view json = absl::StripPrefix(text, "\uFEFF");
+  const auto status =
+      google::protobuf::util::JsonStringToMessage({json.data(), json.size()}, &message);
   if (status.ok()) return absl::OkStatus();
   return absl::InvalidArgumentError(fmt::format(
       "invalid JSON for {}: {}", message.GetDescriptor()->name(), status.message().ToString()));

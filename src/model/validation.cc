@@ -183,6 +183,11 @@ Refusal RequestValidator::check_operator_request(const v1::OperatorRequest& requ
       SUBSPACE_RETURN_IF_REFUSED(check_present("name", !request.set_event().name().empty()));
       SUBSPACE_RETURN_IF_REFUSED(check_name("name size", request.set_event().name()));
       SUBSPACE_RETURN_IF_REFUSED(check_time("time", request.set_event().time()));
+      // Without either field, the request deletes the event.
+      SUBSPACE_RETURN_IF_REFUSED(
+          check_present("a ceiling's time or subspace_id",
+                        !request.set_event().is_ceiling() ||
+                            request.set_event().subspace_case() != v1::SetEvent::SUBSPACE_NOT_SET));
       return check_subspace_id(request.set_event().subspace_id());
     case v1::OperatorRequest::kGetAccount:
       return check_id("player_id", request.get_account().player_id());
