@@ -3,6 +3,7 @@
 #include <array>
 
 #include <fmt/core.h>
+#include <boost/beast/http/parser.hpp>
 #include <boost/beast/websocket/stream.hpp>
 
 #include "net/framed_network.h"
@@ -11,8 +12,11 @@
 namespace subspace {
 namespace {
 
+namespace http = boost::beast::http;
 namespace websocket = boost::beast::websocket;
 
+// A browser includes all cookies of the domain.
+constexpr size_t kMaxUpgradeRequestBytes = size_t{16} << 10;
 constexpr size_t kMaxQueuedPongBytes = size_t{64} << 10;
 
 // Shared by the connections of one network. A read fills `read_buffer` and completes in one step.
@@ -32,12 +36,20 @@ class WebSocketCodec final : public FrameCodec {
     websocket_.auto_fragment(false);
     // Beast's own limit would close the connection before the owner can state the reason.
     websocket_.read_message_max(0);
-    websocket_.async_accept([this](BoostError error) { is_open_ = check_error(error); });
-    context_->completions.run_tasks();
   }
 
+  // Beast would read the request through a buffer of 1,536 bytes, too small for one long field, and
+  // would not bound its total size.
   StatusOr<bool> advance_handshake(std::string_view& input) override {
-    while (!is_open_ && supply_input(input)) continue;
+    while (!is_open_ && status_.ok() && !input.empty()) {
+      if (message_.size() == kMaxUpgradeRequestBytes) {
+        return absl::UnavailableError(
+            fmt::format("the WebSocket upgrade request exceeds {} bytes", kMaxUpgradeRequestBytes));
+      }
+      message_.push_back(input.front());
+      input.remove_prefix(1);
+      if (message_.ends_with("\r\n\r\n")) accept_upgrade(std::exchange(message_, {}));
+    }
     SUBSPACE_RETURN_IF_ERROR(status_);
     return is_open_;
   }
@@ -76,6 +88,17 @@ class WebSocketCodec final : public FrameCodec {
   }
 
  private:
+  void accept_upgrade(const std::string& request) {
+    http::request_parser<http::empty_body> parser;
+    parser.header_limit(kMaxUpgradeRequestBytes);
+    BoostError parse_error;
+    parser.put(asio::buffer(request), parse_error);
+    if (!check_error(parse_error)) return;
+    websocket_.async_accept(parser.get(),
+                            [this](BoostError error) { is_open_ = check_error(error); });
+    context_->completions.run_tasks();
+  }
+
   bool supply_input(std::string_view& input) {
     if (!websocket_.next_layer().supply_input(input)) return false;
     context_->completions.run_tasks();

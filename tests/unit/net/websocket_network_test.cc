@@ -102,6 +102,24 @@ TEST_F(WebSocketTest, UnmaskedFrameClosesTheConnection) {
   EXPECT_TRUE(server.frames.empty());
 }
 
+std::string make_upgrade_request(size_t size) {
+  std::string request(kUpgradeRequest.substr(0, kUpgradeRequest.size() - 2));
+  request.append("Cookie: ").resize(size - 4, 'x');
+  return request + "\r\n\r\n";
+}
+
+TEST_F(WebSocketTest, UpgradeRequestMayHoldALongCookie) {
+  client_.send_bytes(make_upgrade_request(size_t{16} << 10) +
+                     encode_client_frame(kFinal | kBinary, "a"));
+  EXPECT_TRUE(wait_for_frames(wait_for_accept(), 1));
+}
+
+TEST_F(WebSocketTest, OversizedUpgradeRequestIsRefused) {
+  send_in_pieces(make_upgrade_request((size_t{16} << 10) + 1), 1000);
+  ASSERT_TRUE(run_until([&] { return client_.is_closed(); }));
+  EXPECT_TRUE(accepted_.empty());
+}
+
 TEST_F(WebSocketTest, PlainHttpRequestIsRefused) {
   client_.send_bytes("GET / HTTP/1.1\r\nHost: localhost\r\n\r\n");
   ASSERT_TRUE(run_until([&] { return client_.is_closed(); }));
