@@ -27,3 +27,4 @@ subspace_add_fuzzer(snapshot subspace_replication replication/snapshot_format.cc
 target_link_libraries(snapshot_fuzzer PRIVATE subspace_test_support)
 subspace_add_fuzzer(chunk subspace_history history/byte_patch.cc history/chunk.cc
   history/field_coder.cc history/motion_prediction.cc)
+subspace_add_fuzzer(tls_record subspace_net net/tls_record_cipher.cc net/tls_session.cc)
