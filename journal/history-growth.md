@@ -60,7 +60,7 @@ velocity alone is 14 bytes. What would help changes a guarantee, and was not don
   now start within ten minutes, and its groups do not warp.
 - **`replay` p99 was 4.8 s** once history was thinned during a run. The meter timed each dropped version as
   a coalesced one. It now does so only within `exact_retention`; delivered versions are timed as before, and
-  p99 is 80 ms. Nobody else has reviewed this change.
+  p99 is 80 ms. [test-changes.md](test-changes.md) has its review.
 
 ## Memory
 

@@ -174,3 +174,15 @@ The name could hide a cluster that does not tell its clients of new nodes. So ev
 hold exactly the current list of nodes after healing. Before, a wrong list failed only if it stranded a client.
 
 `cut_link_permanently` requires readiness at 2 s again.
+
+## Third review
+
+Each verdict is by someone who did not write the change.
+
+| change | commit | verdict |
+|---|---|---|
+| Simulated clients have a DNS name | 14d64d7 | Accepted. The check of address lists is stricter. The simulator no longer catches a client that stores advertised addresses but never dials them; `GrowsFromOneNode` and `OperatorLeavesAnIsolatedNode` do. |
+| `cut_link_permanently` checks readiness at 2 s | 14d64d7 | The original check is restored. |
+| A faulty client accepts `UNAVAILABLE` before its `Welcome` | 495ed2c | Accepted. It applies only to the two kinds with a valid login. A healthy node that refused operators would fail the operator's liveness check. |
+| The meter does not time skipped updates past `exact_retention_ms` | e27f58c | Sound. It tests the age of the delivered version, and every skipped one is older, so cleanup was allowed to drop it. Delivered versions are still timed. |
+| The test of definition entropy is deleted | 4d13b37 | Sound. The deleted test covered the server's compressor, not the bots' workload. |
