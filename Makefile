@@ -1,13 +1,32 @@
 JOBS ?= $(shell nproc)
 export JOBS
 
-.PHONY: build package demo bench-peers bench-requests packages test test-release test-asan test-mutations lint format clean
+.PHONY: build build-quick package demo bench-peers bench-requests packages test test-release test-asan test-mutations lint format clean
+
+OPTIMIZED_SERVER := build/optimized/bin/subspace
+# Directories are included, because deleting a file changes only their timestamps.
+SERVER_INPUTS := CMakeLists.txt CMakePresets.json cmake proto src web \
+  scenarios/steady.toml scenarios/training.toml scripts/build-optimized-server
+# Ninja links an ordinary server to the same path. An up-to-date optimized one replaces it.
+INSTALL_OPTIMIZED_SERVER := \
+  if [ -e $(OPTIMIZED_SERVER) ] && [ -z "$$(find $(SERVER_INPUTS) -newer $(OPTIMIZED_SERVER))" ]; \
+  then install --compare -D -t build/release/bin $(OPTIMIZED_SERVER); fi
 
 build: packages
 	cmake --preset release
-	cmake --build build/release -j $(JOBS) --target subspace subspace-bench subspace-check
+	cmake --build build/release -j $(JOBS) --target subspace-bench subspace-check
+	$(MAKE) --no-print-directory $(OPTIMIZED_SERVER)
+	install --compare -D -t build/release/bin $(OPTIMIZED_SERVER)
 
-demo: build
+$(OPTIMIZED_SERVER): $(shell find $(SERVER_INPUTS))
+	scripts/build-optimized-server
+
+build-quick: packages
+	cmake --preset release
+	cmake --build build/release -j $(JOBS) --target subspace subspace-bench subspace-check
+	@$(INSTALL_OPTIMIZED_SERVER)
+
+demo: build-quick
 	build/release/bin/subspace-bench run scenarios/demo.toml --report build/demo.json
 
 bench-peers: build build/valkey/bin/valkey-server
@@ -35,6 +54,7 @@ test: test-release test-asan lint
 test-release test-asan: test-%: packages
 	cmake --preset $*
 	cmake --build build/$* -j $(JOBS)
+	@$(INSTALL_OPTIMIZED_SERVER)
 	ctest --test-dir build/$* -j $(JOBS) --output-on-failure
 
 test-mutations: packages
