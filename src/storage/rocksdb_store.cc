@@ -129,6 +129,26 @@ StatusOr<std::optional<std::string>> get_value(const Database& database,
   return std::optional(std::move(value));
 }
 
+// A memtable inserts a key without a search if it follows the previous key. The result has the same
+// effect as the batch.
+std::vector<const WriteBatch::Operation*> sort_operations(const WriteBatch& batch) {
+  using Operation = WriteBatch::Operation;
+  std::array<std::vector<const Operation*>, kTableCount> tables;
+  for (const Operation& operation : batch.operations) {
+    tables[static_cast<size_t>(operation.table)].push_back(&operation);
+  }
+  std::vector<const Operation*> sorted;
+  sorted.reserve(batch.operations.size());
+  for (std::vector<const Operation*>& operations : tables) {
+    if (!std::ranges::is_sorted(operations, {}, &Operation::key) &&
+        std::ranges::count(operations, WriteBatch::Kind::kEraseRange, &Operation::kind) == 0) {
+      std::ranges::stable_sort(operations, {}, &Operation::key);
+    }
+    sorted.insert(sorted.end(), operations.begin(), operations.end());
+  }
+  return sorted;
+}
+
 class RocksDbCursor final : public Cursor {
  public:
   RocksDbCursor(std::shared_ptr<Database> database, const rocksdb::ReadOptions& options,
@@ -190,8 +210,8 @@ class RocksDbStore final : public KeyValueStore {
       byte_count += kMaxFramingBytes + operation.key.size() + operation.value.size();
     }
     rocksdb::WriteBatch changes(byte_count);
-    for (const WriteBatch::Operation& operation : batch.operations) {
-      SUBSPACE_RETURN_IF_ERROR(convert_status(add_operation(changes, operation)));
+    for (const WriteBatch::Operation* operation : sort_operations(batch)) {
+      SUBSPACE_RETURN_IF_ERROR(convert_status(add_operation(changes, *operation)));
     }
     rocksdb::WriteOptions options;
     options.disableWAL = true;
