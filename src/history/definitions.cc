@@ -23,16 +23,24 @@ uint64_t get_hash_prefix(std::string_view hash) {
   return ByteReader(hash).read_big_endian<uint64_t>();
 }
 
-Status write_definition(ArchiveContext& context, std::string_view hash, std::string_view content) {
-  std::string frame(ZSTD_compressBound(content.size()), '\0');
-  const size_t size =
-      ZSTD_compress(frame.data(), frame.size(), content.data(), content.size(), kCompressionLevel);
-  if (ZSTD_isError(size) != 0) {
-    return absl::InternalError(fmt::format("cannot compress a definition of {} bytes: {}",
-                                           content.size(), ZSTD_getErrorName(size)));
+Status write_definitions(ArchiveContext& context, const DefinitionMap& definitions) {
+  if (definitions.empty()) return absl::OkStatus();
+  // Initializing a compressor takes as long as compressing a typical definition.
+  const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> compressor(ZSTD_createCCtx(),
+                                                                        ZSTD_freeCCtx);
+  SUBSPACE_CHECK(compressor != nullptr);
+  std::string frame;
+  for (const auto& [hash, content] : definitions) {
+    frame.resize(std::max(frame.size(), ZSTD_compressBound(content->size())));
+    const size_t size = ZSTD_compressCCtx(compressor.get(), frame.data(), frame.size(),
+                                          content->data(), content->size(), kCompressionLevel);
+    if (ZSTD_isError(size) != 0) {
+      return absl::InternalError(fmt::format("cannot compress a definition of {} bytes: {}",
+                                             content->size(), ZSTD_getErrorName(size)));
+    }
+    context.batch.put(Table::kDefinitions, make_definition_key(context.shard, hash),
+                      begin_record().append(frame, 0, size));
   }
-  context.batch.put(Table::kDefinitions, make_definition_key(context.shard, hash),
-                    begin_record().append(frame, 0, size));
   return absl::OkStatus();
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+#include <memory>
 #include <string>
 #include <string_view>
 
@@ -12,7 +14,10 @@ namespace subspace {
 
 uint64_t get_hash_prefix(std::string_view hash);
 
-Status write_definition(ArchiveContext& context, std::string_view hash, std::string_view content);
+// Keyed by hash.
+using DefinitionMap = std::map<std::string, std::shared_ptr<const std::string>, std::less<>>;
+
+Status write_definitions(ArchiveContext& context, const DefinitionMap& definitions);
 Status erase_definitions(ArchiveContext& context, uint64_t hash_prefix);
 
 StatusOr<std::string> read_stored_definition(const KeyValueReader& store, ShardId shard,

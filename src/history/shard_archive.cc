@@ -2,7 +2,6 @@
 
 #include <set>
 
-#include "history/definitions.h"
 #include "history/memberships.h"
 #include "history/record_format.h"
 #include "history/vessel_archiver.h"
@@ -91,9 +90,7 @@ StatusOr<ArchiveResult> archive_changes(const SolarSystem& system, const History
         archive_vessel(context, vessel, /*is_cleanup_due=*/true, nullptr, result.erased_vessels));
   }
   for (const IndexEntry& entry : changes.closed_tubes) write_closed_tube(context, entry);
-  for (const auto& [hash, content] : changes.definitions) {
-    SUBSPACE_RETURN_IF_ERROR(write_definition(context, hash, *content));
-  }
+  SUBSPACE_RETURN_IF_ERROR(write_definitions(context, changes.definitions));
   summary.uncompacted_bytes += context.erased_bytes;
   batch.put(Table::kHeads, make_shard_prefix(changes.shard), encode_summary(summary));
 

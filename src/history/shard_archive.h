@@ -1,11 +1,11 @@
 #pragma once
 
-#include <map>
 #include <memory>
 #include <string>
 #include <vector>
 
 #include "history/closed_tubes.h"
+#include "history/definitions.h"
 #include "history/head_table.h"
 
 namespace subspace {
@@ -13,9 +13,6 @@ namespace subspace {
 class Segment;
 
 // Moves one shard's history between memory and the store. Both functions block.
-
-// Keyed by hash.
-using DefinitionMap = std::map<std::string, std::shared_ptr<const std::string>, std::less<>>;
 
 // The shard's own value in kHeads.
 struct ShardSummary {
