@@ -52,19 +52,17 @@ void write_replacements(BitWriter& bits, std::string_view old_value, std::string
 
 }  // namespace
 
-bool write_patch(BitWriter& bits, std::string_view old_value, std::string_view new_value) {
-  const bool has_edit = new_value != old_value;
+void write_patch(BitWriter& bits, std::string_view old_value, std::string_view new_value) {
   if (new_value.size() != old_value.size()) {
     const size_t prefix = count_common_prefix(old_value, new_value);
     const size_t common =
         prefix + count_common_suffix(old_value.substr(prefix), new_value.substr(prefix));
     write_edit(bits, prefix, old_value.size() - common,
                new_value.substr(prefix, new_value.size() - common));
-  } else if (has_edit) {
+  } else if (new_value != old_value) {
     write_replacements(bits, old_value, new_value);
   }
-  bits.write_bits(0, 1);
-  return has_edit;
+  write_empty_patch(bits);
 }
 
 bool apply_patch(BitReader& bits, std::string& value) {

@@ -27,8 +27,13 @@ StatusOr<SegmentParts> split_segment(std::string_view segment, VesselId vessel) 
 
 void ChunkEncoder::append(const Version& version) {
   payload_.encode(version.payload, fields_.encode(*system_, version, bits_), bits_);
-  const std::string& attributes = version.attributes->get_encoded();
-  if (write_patch(bits_, attributes_, attributes)) attributes_ = attributes;
+  if (version.attributes == last_attributes_) {
+    write_empty_patch(bits_);
+  } else {
+    last_attributes_ = version.attributes;
+    write_patch(bits_, attributes_, last_attributes_->get_encoded());
+    attributes_ = last_attributes_->get_encoded();
+  }
   ++segment_version_count_;
   if (++version_count_ == 1) first_version_bytes_ = get_segment_size();
 }

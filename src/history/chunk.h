@@ -44,6 +44,8 @@ class ChunkEncoder {
   FieldCoder fields_;
   PayloadCoder payload_;
   std::string attributes_;
+  // If not null, attributes_ is its encoding.
+  AttributesPtr last_attributes_;
   BitWriter bits_;
   size_t version_count_ = 0;
   size_t segment_version_count_ = 0;

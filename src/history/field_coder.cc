@@ -13,32 +13,49 @@ constexpr int64_t kThrustDurationMs = 5000;
 // Beyond this, the error of one integration step exceeds the rounding of a state.
 constexpr int64_t kMaxIntegrationMs = 10000;
 
+constexpr PayloadCoder::Step kDenseStep{.sequence_gap = 1, .is_regular = true};
+
 bool is_gap_within(int64_t gap, int64_t limit) { return gap > 0 && gap <= limit; }
 
 double convert_to_seconds(int64_t duration_ms) { return static_cast<double>(duration_ms) * 1e-3; }
 
+bool has_thrust(const Motion& motion) {
+  return (motion.thrust_um_s2[0] | motion.thrust_um_s2[1] | motion.thrust_um_s2[2]) != 0;
+}
+
+FixedVector get_thrust(const Motion& motion) {
+  return {motion.thrust_um_s2[0], motion.thrust_um_s2[1], motion.thrust_um_s2[2]};
+}
+
+FixedQuaternion unpack_attitude(uint64_t attitude) {
+  const auto get_component = [&](int index) {
+    return static_cast<int16_t>(attitude >> (16 * index));
+  };
+  return {get_component(0), get_component(1), get_component(2), get_component(3)};
+}
+
+bool is_plain_update(const Version& version, const VersionFields& previous) {
+  return !version.is_event() && previous.rare[kBody] == version.motion.body.value &&
+         (previous.rare[kIsLanded] != 0) == version.motion.is_landed &&
+         previous.rare[kPairTime] == version.pair_time.value && version.actor == PlayerId() &&
+         version.cluster_time == ClusterTime() && version.partner == VesselId() &&
+         version.partner_sequence == 0;
+}
+
 VersionFields make_fields(const Version& version, const VersionFields& previous) {
   const Motion& motion = version.motion;
-  const auto get_component = [&](int index) {
-    return static_cast<int16_t>(version.attitude >> (16 * index));
-  };
-  VersionFields next{
-      .sequence = static_cast<int64_t>(version.sequence),
-      .stamp = version.stamp.value,
-      .epoch = motion.epoch.value,
-      .state = {motion.position_mm, motion.velocity_um_s},
-      .thrust = {motion.thrust_um_s2[0], motion.thrust_um_s2[1], motion.thrust_um_s2[2]},
-      .attitude = {get_component(0), get_component(1), get_component(2), get_component(3)},
-      .rare = previous.rare};
-  next.has_thrust = (next.thrust[0] | next.thrust[1] | next.thrust[2]) != 0;
+  VersionFields next{.is_plain_update = is_plain_update(version, previous),
+                     .has_thrust = has_thrust(motion),
+                     .sequence = static_cast<int64_t>(version.sequence),
+                     .stamp = version.stamp.value,
+                     .epoch = motion.epoch.value,
+                     .state = {motion.position_mm, motion.velocity_um_s},
+                     .thrust = get_thrust(motion),
+                     .attitude = unpack_attitude(version.attitude),
+                     .rare = previous.rare};
   next.repeats_motion = next.epoch == previous.epoch && next.thrust == previous.thrust &&
                         next.state.position_mm == previous.state.position_mm &&
                         next.state.velocity_um_s == previous.state.velocity_um_s;
-  next.is_plain_update = !version.is_event() && next.rare[kBody] == motion.body.value &&
-                         (next.rare[kIsLanded] != 0) == motion.is_landed &&
-                         next.rare[kPairTime] == version.pair_time.value &&
-                         version.actor == PlayerId() && version.cluster_time == ClusterTime() &&
-                         version.partner == VesselId() && version.partner_sequence == 0;
   if (!next.is_plain_update) {
     next.rare = {version.write_kind,
                  motion.body.value,
@@ -112,8 +129,9 @@ void FieldCoder::code_stamp(auto& stream, VersionFields& next, const Transition&
   const int64_t sequence_gap = transition.sequence_gap;
   const bool is_periodic = next.is_regular && is_gap_within(sequence_gap, kMaxSequenceGap);
   std::array stamp_gap_ms{subtract_wrapping(next.stamp, fields_.stamp)};
-  code_group(stream, stamp_gap_ms, {is_periodic ? (stamp_gap_us_ * sequence_gap + 500) / 1000 : 0},
-             scales_[transition.context][kStamp]);
+  code_rice_group(stream, stamp_gap_ms,
+                  {is_periodic ? (stamp_gap_us_ * sequence_gap + 500) / 1000 : 0},
+                  scales_[transition.context][kStamp]);
   next.stamp = add_wrapping(fields_.stamp, stamp_gap_ms[0]);
   if (is_periodic && is_gap_within(stamp_gap_ms[0], kMaxStampGapMs)) {
     sequence_gap_ = sequence_gap;
@@ -146,9 +164,9 @@ void FieldCoder::code_thinned_burn(auto& stream, VersionFields& next, const Fixe
                           convert_to_seconds(transition.elapsed_ms), transition.sequence_gap);
   Scales& scales = scales_[transition.context];
   auto& [position, velocity] = next.state;
-  code_group(stream, velocity, predictor.predict_velocity(), scales[kVelocity]);
-  code_group(stream, position, predictor.predict_position(velocity), scales[kPosition]);
-  code_group(stream, next.thrust, predictor.predict_thrust(position), scales[kThrust]);
+  code_rice_group(stream, velocity, predictor.predict_velocity(), scales[kVelocity]);
+  code_rice_group(stream, position, predictor.predict_position(velocity), scales[kPosition]);
+  code_rice_group(stream, next.thrust, predictor.predict_thrust(position), scales[kThrust]);
   thrust_trend_ = predictor.update_trend(next.thrust);
 }
 
@@ -167,10 +185,10 @@ void FieldCoder::code_motion(auto& stream, VersionFields& next, double mu,
       return code_thinned_burn(stream, next, prediction, transition);
   }
   Scales& scales = scales_[transition.context];
-  code_group(stream, next.state.velocity_um_s, prediction.velocity_um_s, scales[kVelocity]);
-  code_group(stream, next.state.position_mm, prediction.position_mm, scales[kPosition]);
+  code_rice_group(stream, next.state.velocity_um_s, prediction.velocity_um_s, scales[kVelocity]);
+  code_rice_group(stream, next.state.position_mm, prediction.position_mm, scales[kPosition]);
   if (next.has_thrust) {
-    code_group(stream, next.thrust, fields_.thrust, scales[kThrust]);
+    code_rice_group(stream, next.thrust, fields_.thrust, scales[kThrust]);
   } else {
     next.thrust = {};
     thrust_trend_.jerk_um_s3 = {};
@@ -196,10 +214,10 @@ void FieldCoder::code_attitude(auto& stream, VersionFields& next, const Transiti
 
   Scales& scales = scales_[transition.context];
   FixedVector others = select_others(next.attitude);
-  code_group(stream, others, select_others(prediction), scales[kAttitude]);
+  code_rice_group(stream, others, select_others(prediction), scales[kAttitude]);
   std::array component{next.attitude[largest]};
-  code_group(stream, component, {complete_unit_quaternion(others, prediction[largest])},
-             scales[kAttitudeNorm]);
+  code_rice_group(stream, component, {complete_unit_quaternion(others, prediction[largest])},
+                  scales[kAttitudeNorm]);
   next.attitude[largest] = component[0];
   for (size_t index = 0; index < others.size(); ++index) {
     next.attitude[largest ^ (index + 1)] = others[index];
@@ -229,13 +247,53 @@ PayloadCoder::Step FieldCoder::code_fields(auto& stream, VersionFields& next, do
   return {static_cast<uint32_t>(sequence_gap), next.is_regular};
 }
 
+void FieldCoder::code_dense_update(auto& stream, DenseUpdate& update) {
+  code_packed_group(stream, update.stamp_gap_ms, {stamp_gap_us_ / 1000});
+  const int64_t gap_ms = update.stamp_gap_ms[0];
+  const auto mu = std::bit_cast<double>(static_cast<uint64_t>(mu_words_[0]) << 32);
+  const FixedState prediction =
+      predict_state(fields_.state, fields_.thrust, mu, convert_to_seconds(gap_ms));
+  // These two come first, so that they overlap with the prediction's square root and division.
+  code_packed_group(stream, update.thrust, fields_.thrust);
+  code_packed_group(stream, update.attitude, fields_.attitude);
+  code_packed_group(stream, update.state.velocity_um_s, prediction.velocity_um_s);
+  code_packed_group(stream, update.state.position_mm, prediction.position_mm);
+
+  if (is_gap_within(gap_ms, kMaxStampGapMs)) stamp_gap_us_ = gap_ms * 1000;
+  fields_.sequence = add_wrapping(fields_.sequence, 1);
+  fields_.epoch = fields_.stamp = add_wrapping(fields_.stamp, gap_ms);
+  fields_.state = update.state;
+  fields_.thrust = thrust_trend_.thrust_um_s2 = update.thrust;
+  fields_.attitude = attitude_trend_.attitude = update.attitude;
+}
+
 [[gnu::flatten]] PayloadCoder::Step FieldCoder::encode(const SolarSystem& system,
                                                        const Version& version, BitWriter& bits) {
+  if (allows_dense_update()) {
+    const Motion& motion = version.motion;
+    const bool is_dense = version.sequence - 1 == static_cast<uint64_t>(fields_.sequence) &&
+                          motion.epoch == version.stamp && has_thrust(motion) &&
+                          is_plain_update(version, fields_);
+    code_flag(bits, is_dense);
+    if (is_dense) {
+      DenseUpdate update{{subtract_wrapping(version.stamp.value, fields_.stamp)},
+                         {motion.position_mm, motion.velocity_um_s},
+                         get_thrust(motion),
+                         unpack_attitude(version.attitude)};
+      code_dense_update(bits, update);
+      return kDenseStep;
+    }
+  }
   VersionFields next = make_fields(version, fields_);
   return code_fields(bits, next, system.get_body(version.motion.body).mu);
 }
 
 [[gnu::flatten]] PayloadCoder::Step FieldCoder::decode(BitReader& bits) {
+  if (allows_dense_update() && bits.read_bits(1) != 0) {
+    DenseUpdate update{};
+    code_dense_update(bits, update);
+    return kDenseStep;
+  }
   VersionFields next = fields_;
   return code_fields(bits, next, /*mu=*/0);
 }

@@ -102,6 +102,20 @@ class FieldCoder {
     int64_t elapsed_ms = 0;
   };
 
+  // The next version of a burn from which nothing is dropped. Nearly all detail is of this kind,
+  // and it expires, so its code favours speed over size.
+  struct DenseUpdate {
+    std::array<int64_t, 1> stamp_gap_ms;
+    FixedState state;
+    FixedVector thrust;
+    FixedQuaternion attitude;
+  };
+
+  bool allows_dense_update() const {
+    return fields_.is_regular && fields_.has_thrust && sequence_gap_ == 1;
+  }
+  void code_dense_update(auto& stream, DenseUpdate& update);
+
   Context classify_version(const VersionFields& next, int64_t sequence_gap) const;
 
   // Only the encoder passes `mu`.

@@ -48,6 +48,42 @@ inline void code_scalar(BitReader& bits, int64_t& value, int64_t prediction) {
       width == 0 ? 0 : bits.read_bits(width - 1) | uint64_t{1} << (width - 1) % 64, prediction);
 }
 
+// A packed group is a bit width, followed by one residual of that width per component. It is faster
+// than a Rice group, and about 6 bits longer. The highest code for a width stands for 64.
+inline constexpr int kWidthCodeBits = 6;
+inline constexpr int kMaxWidthCode = 63;
+
+template <size_t kSize>
+void code_packed_group(BitWriter& bits, const std::array<int64_t, kSize>& values,
+                       const std::array<int64_t, kSize>& prediction) {
+  std::array<uint64_t, kSize> residuals{};
+  std::ranges::transform(values, prediction, residuals.begin(), encode_residual);
+  uint64_t used_bits = 0;
+  for (const uint64_t residual : residuals) used_bits |= residual;
+  const int width = static_cast<int>(std::bit_width(used_bits));
+  if (kWidthCodeBits + width * kSize <= kMaxAccessWidth) {
+    uint64_t word = width;
+    for (size_t index = 0; index < kSize; ++index) {
+      word |= residuals[index] << (kWidthCodeBits + width * index);
+    }
+    return bits.write_bits(word, kWidthCodeBits + width * kSize);
+  }
+  bits.write_bits(std::min(width, kMaxWidthCode), kWidthCodeBits);
+  for (const uint64_t residual : residuals) {
+    bits.write_bits(residual, width < kMaxWidthCode ? width : 64);
+  }
+}
+
+template <size_t kSize>
+void code_packed_group(BitReader& bits, std::array<int64_t, kSize>& values,
+                       const std::array<int64_t, kSize>& prediction) {
+  const auto width = static_cast<int>(bits.read_bits(kWidthCodeBits));
+  for (size_t index = 0; index < kSize; ++index) {
+    values[index] =
+        decode_residual(bits.read_bits(width < kMaxWidthCode ? width : 64), prediction[index]);
+  }
+}
+
 // The binary logarithm of a magnitude, in quarters of a bit. Sums wrap.
 using Scale = uint8_t;
 
@@ -56,11 +92,10 @@ inline Scale compute_scale(uint64_t magnitude) {
   return 4 * (63 - zero_count) + (magnitude << zero_count >> 61) % 4;
 }
 
-// A group is one Rice code per component: the quotient in unary, then the low bits. Their number
-// follows `scale`, a moving average of the earlier residuals. A quotient of kEscapeQuotient
+// A Rice group is one Rice code per component: the quotient in unary, then the low bits. Their
+// number follows `scale`, a moving average of the earlier residuals. A quotient of kEscapeQuotient
 // precedes a new number.
 inline constexpr int kEscapeQuotient = 10;
-inline constexpr int kLowBitCountWidth = 6;
 
 template <size_t kSize>
 Scale compute_mean_scale(const std::array<uint64_t, kSize>& residuals) {
@@ -73,8 +108,8 @@ Scale compute_mean_scale(const std::array<uint64_t, kSize>& residuals) {
 inline Scale blend_scales(Scale average, Scale sample) { return (3 * average + sample + 2) / 4; }
 
 template <size_t kSize>
-void code_group(BitWriter& bits, const std::array<int64_t, kSize>& values,
-                const std::array<int64_t, kSize>& prediction, Scale& scale) {
+void code_rice_group(BitWriter& bits, const std::array<int64_t, kSize>& values,
+                     const std::array<int64_t, kSize>& prediction, Scale& scale) {
   std::array<uint64_t, kSize> residuals{};
   std::ranges::transform(values, prediction, residuals.begin(), encode_residual);
   const Scale sample = compute_mean_scale(residuals);
@@ -83,18 +118,18 @@ void code_group(BitWriter& bits, const std::array<int64_t, kSize>& values,
       wasted_bit_count > kEscapeQuotient) [[unlikely]] {
     scale = sample;
     bits.write_bits(0, kEscapeQuotient);
-    bits.write_bits(scale / 4, kLowBitCountWidth);
+    bits.write_bits(scale / 4, kWidthCodeBits);
   }
   for (const uint64_t residual : residuals) bits.write_rice_code(residual, scale / 4);
   scale = blend_scales(scale, sample);
 }
 
 template <size_t kSize>
-void code_group(BitReader& bits, std::array<int64_t, kSize>& values,
-                const std::array<int64_t, kSize>& prediction, Scale& scale) {
+void code_rice_group(BitReader& bits, std::array<int64_t, kSize>& values,
+                     const std::array<int64_t, kSize>& prediction, Scale& scale) {
   const bool is_escape = bits.skip_zeros(kEscapeQuotient);
   const int low_bit_count =
-      is_escape ? static_cast<int>(bits.read_bits(kLowBitCountWidth)) : scale / 4;
+      is_escape ? static_cast<int>(bits.read_bits(kWidthCodeBits)) : scale / 4;
   std::array<uint64_t, kSize> residuals{};
   for (uint64_t& residual : residuals) residual = bits.read_rice_code(low_bit_count);
   std::ranges::transform(residuals, prediction, values.begin(), decode_residual);
