@@ -12,13 +12,17 @@ constexpr size_t kMaxBytesPerFrame = size_t{64} << 10;
 }  // namespace
 
 ChatCursor::ChatCursor(GatewayContext& context, ClientConnection& connection,
-                       const v1::Channel& channel, bool& has_output)
+                       const v1::Channel& channel, PendingCursors& pending_cursors)
     : context_(context),
       connection_(connection),
-      has_output_(has_output),
+      pending_cursors_(pending_cursors),
       feed_(context.chat.add_subscriber(channel, *this)) {}
 
-ChatCursor::~ChatCursor() { context_.chat.remove_subscriber(feed_, *this); }
+ChatCursor::~ChatCursor() {
+  pending_cursors_.erase(std::remove(pending_cursors_.begin(), pending_cursors_.end(), this),
+                         pending_cursors_.end());
+  context_.chat.remove_subscriber(feed_, *this);
+}
 
 void ChatCursor::start_after(uint64_t sequence) {
   delivered_sequence_ = sequence;
@@ -26,6 +30,7 @@ void ChatCursor::start_after(uint64_t sequence) {
 }
 
 void ChatCursor::append_fields(std::string& frame) {
+  is_pending_ = false;
   frame.append(redaction_fields_);
   redaction_fields_.clear();
   if (!is_started()) return;
@@ -61,7 +66,7 @@ void ChatCursor::record_wait() {
 }
 
 void ChatCursor::on_channel_advanced(Urgency urgency) {
-  has_output_ = true;
+  if (!std::exchange(is_pending_, true)) pending_cursors_.push_back(this);
   connection_.schedule_frame(urgency);
 }
 

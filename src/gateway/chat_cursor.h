@@ -4,23 +4,29 @@
 #include <string>
 #include <vector>
 
+#include <boost/container/small_vector.hpp>
+
 #include "gateway/client_connection.h"
 
 namespace subspace {
+
+class ChatCursor;
+using PendingCursors = boost::container::small_vector<ChatCursor*, 3>;
 
 // A connection's position in one joined channel. It moves one sequence at a time, so a reader that
 // is slow or was cut off gets every message late rather than some never.
 class ChatCursor final : private ChatSubscriber {
  public:
-  // Sets `has_output` whenever append_fields() has work to do.
+  // Adds itself to `pending_cursors` whenever append_fields() has work to do.
   ChatCursor(GatewayContext& context, ClientConnection& connection, const v1::Channel& channel,
-             bool& has_output);
+             PendingCursors& pending_cursors);
   ~ChatCursor() override;
 
   const v1::Channel& get_channel() const { return feed_.get_channel(); }
   bool is_started() const { return delivered_sequence_.has_value(); }
   void start_after(uint64_t sequence);
 
+  // Call it after removing the cursor from `pending_cursors`.
   void append_fields(std::string& frame);
 
  private:
@@ -35,7 +41,8 @@ class ChatCursor final : private ChatSubscriber {
 
   GatewayContext& context_;
   ClientConnection& connection_;
-  bool& has_output_;
+  PendingCursors& pending_cursors_;
+  bool is_pending_ = false;
   ChatFeed& feed_;
   std::optional<uint64_t> delivered_sequence_;
   // Messages read from the shard, with the next one last.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/prefetch.h"
 #include "model/protocol.h"
 #include "model/reply.h"
 
@@ -33,7 +34,8 @@ void JoinedChannels::join_channel(const v1::JoinChannel& request, ReplyCallback 
   }
   std::shared_ptr<ChatCursor>& cursor = cursors_[key];
   if (cursor == nullptr)
-    cursor = std::make_shared<ChatCursor>(context_, connection_, request.channel(), has_output_);
+    cursor =
+        std::make_shared<ChatCursor>(context_, connection_, request.channel(), pending_cursors_);
 
   // Reading one message tells the channel's newest and expired sequences.
   v1::ReadChat read;
@@ -62,9 +64,13 @@ void JoinedChannels::leave_forbidden_channels() {
   });
 }
 
+void JoinedChannels::prefetch_output() const {
+  for (const ChatCursor* cursor : pending_cursors_) prefetch_object(cursor);
+}
+
 void JoinedChannels::append_fields(std::string& frame) {
-  if (!std::exchange(has_output_, false)) return;
-  for (const auto& [key, cursor] : cursors_) cursor->append_fields(frame);
+  if (pending_cursors_.empty()) return;
+  for (ChatCursor* cursor : std::exchange(pending_cursors_, {})) cursor->append_fields(frame);
 }
 
 }  // namespace subspace

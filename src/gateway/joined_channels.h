@@ -28,6 +28,7 @@ class JoinedChannels {
   // Call it when the player's groups change.
   void leave_forbidden_channels();
 
+  void prefetch_output() const;
   void append_fields(std::string& frame);
 
  private:
@@ -35,7 +36,7 @@ class JoinedChannels {
   ClientConnection& connection_;
   const PlayerId player_;
   const PlayerLink& link_;
-  bool has_output_ = false;
+  PendingCursors pending_cursors_;
   // A join in flight holds a weak pointer, so leaving the channel cancels it.
   std::map<std::string, std::shared_ptr<ChatCursor>> cursors_;
   TaskScope tasks_;

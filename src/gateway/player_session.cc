@@ -185,7 +185,10 @@ void PlayerSession::send_reply_after_landing(uint64_t request_id, MonotonicTime 
                                                            : Urgency::kImmediate);
 }
 
-void PlayerSession::prefetch_frame_state() const { prefetch_object(link_.get()); }
+void PlayerSession::prefetch_frame_state() const {
+  prefetch_object(link_.get());
+  channels_.prefetch_output();
+}
 
 void PlayerSession::append_clock_fields(std::string& frame) {
   append_time_field(link_->get_time(), frame);
