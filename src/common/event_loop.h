@@ -35,8 +35,12 @@ class EventLoop {
   // batching point: handlers queue output, and a posted task flushes it.
   virtual void post(Task task) = 0;
 
-  // A zero `delay` lets pending I/O run first, which is how long work is sliced.
+  // A zero `delay` lets pending I/O run first.
   virtual TimerId start_timer(Duration delay, Task task) = 0;
+  // The same for one slice of long work, which may run late so that everything else runs first.
+  virtual TimerId start_bulk_timer(Duration delay, Task task) {
+    return start_timer(delay, std::move(task));
+  }
   // Does nothing if the timer has already fired.
   virtual void cancel_timer(TimerId timer) = 0;
 

@@ -9,11 +9,13 @@ void Timer::stop() {
 
 void Timer::schedule(Duration delay, std::optional<Duration> period) {
   stop();
-  id_ = loop_.start_timer(delay, [this, period] {
+  const auto task = [this, period] {
     id_.reset();
     if (period) schedule(*period, period);
     on_expiry_();
-  });
+  };
+  id_ = priority_ == TimerPriority::kBulk ? loop_.start_bulk_timer(delay, task)
+                                          : loop_.start_timer(delay, task);
 }
 
 }  // namespace subspace

@@ -30,7 +30,8 @@ FrameScheduler::FrameScheduler(EventLoop& loop, Duration delivery_delay, Duratio
                {delivery_delay, {}},
                {kPendingKeepaliveInterval * 4 / 5, {}},
                {broadcast_delay, {}}}},
-      timer_(loop, [this] { send_due_frames(); }),
+      timer_(
+          loop, [this] { send_due_frames(); }, TimerPriority::kBulk),
       tasks_(loop) {}
 
 void FrameScheduler::schedule_frame(FrameSender& sender, Urgency urgency) {

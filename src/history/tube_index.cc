@@ -59,8 +59,10 @@ TubeIndex::TubeIndex(EventLoop& loop, const KeyValueReader& store, FileSystem& f
       get_current_tubes_(std::move(get_current_tubes)),
       heads_(loop, system),
       past_(loop, system, files),
-      refresh_timer_(loop, [this] { refresh_slice(); }),
-      resume_timer_(loop, [this] { resume_queries(); }),
+      refresh_timer_(
+          loop, [this] { refresh_slice(); }, TimerPriority::kBulk),
+      resume_timer_(
+          loop, [this] { resume_queries(); }, TimerPriority::kBulk),
       load_timer_(loop, [this] { load_next_page(); }),
       past_query_timer_(loop, [this] { start_past_queries(); }),
       scope_(loop) {}

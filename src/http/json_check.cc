@@ -66,8 +66,7 @@ class JsonChecker final : public Json::json_sax_t {
 
  private:
   bool check_is_nested() {
-    return !keys_by_depth_.empty() ||
-           reject_text("the text is an array or a scalar");
+    return !keys_by_depth_.empty() || reject_text("the text is an array or a scalar");
   }
 
   bool reject_text(const std::string& cause) {

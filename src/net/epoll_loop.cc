@@ -18,6 +18,9 @@ namespace {
 constexpr int kMaxEventsPerIteration = 512;
 // Tasks that keep posting tasks yield to I/O after this many generations.
 constexpr int kMaxPostGenerations = 32;
+// An acknowledgement waits for five polls on two nodes, so bulk work must not keep a loop from
+// polling.
+constexpr Duration kMinBulkBudget = 150us;
 constexpr Duration kMinLowPriorityBudget = 2ms;
 // Covers a SocketStream up to its keys.
 constexpr size_t kPrefetchedHandlerBytes = 448;
@@ -62,10 +65,12 @@ EpollLoop::~EpollLoop() {
   for (auto& thread : background_threads_) thread.reset();
   collect_foreign_tasks();
   // A task may own an object whose destructor queues another task.
-  while (!posted_.empty() || !low_priority_tasks_.empty() || timers_.find_next_deadline()) {
+  while (!posted_.empty() || !low_priority_tasks_.empty() || timers_.find_next_deadline() ||
+         bulk_timers_.find_next_deadline()) {
     std::exchange(posted_, {}).clear();
     std::exchange(low_priority_tasks_, {}).clear();
     timers_.pop_expired(MonotonicTime::max());
+    bulk_timers_.pop_expired(MonotonicTime::max());
   }
 }
 
@@ -90,6 +95,7 @@ void EpollLoop::run_once(Duration max_wait) {
   }
   run_expired_timers();
   run_posted_tasks();
+  run_bulk_timers(start_time);
   run_low_priority_tasks(start_time);
   busy_time_ += get_time() - start_time;
 }
@@ -138,17 +144,35 @@ void EpollLoop::watch_descriptor(int descriptor, uint32_t events, DescriptorHand
 }
 
 TimerId EpollLoop::start_timer(Duration delay, Task task) {
-  return timers_.add(get_time() + std::clamp(delay, Duration(), kMaxTimerDelay), std::move(task));
+  return add_timer(timers_, delay, std::move(task));
+}
+
+TimerId EpollLoop::start_bulk_timer(Duration delay, Task task) {
+  return add_timer(bulk_timers_, delay, std::move(task));
+}
+
+void EpollLoop::cancel_timer(TimerId timer) {
+  timers_.cancel(timer);
+  bulk_timers_.cancel(timer);
 }
 
 void EpollLoop::run_in_background(BackgroundQueue queue, Task work, Task on_done) {
   run_on_thread(static_cast<size_t>(queue), std::move(work), std::move(on_done));
 }
 
+TimerId EpollLoop::add_timer(TimerQueue& queue, Duration delay, Task task) {
+  ++last_timer_.value;
+  queue.add(last_timer_, get_time() + std::clamp(delay, Duration(), kMaxTimerDelay),
+            std::move(task));
+  return last_timer_;
+}
+
 Duration EpollLoop::get_wait_time(Duration max_wait) {
   if (!posted_.empty() || !low_priority_tasks_.empty()) return {};
-  if (const auto deadline = timers_.find_next_deadline()) {
-    max_wait = std::min(max_wait, *deadline - get_time());
+  for (TimerQueue* queue : {&timers_, &bulk_timers_}) {
+    if (const auto deadline = queue->find_next_deadline()) {
+      max_wait = std::min(max_wait, *deadline - get_time());
+    }
   }
   return std::max(max_wait, Duration());
 }
@@ -164,6 +188,17 @@ void EpollLoop::run_posted_tasks() {
     std::swap(posted_, running_);
     for (Task& task : running_) std::exchange(task, nullptr)();
     running_.clear();
+  }
+}
+
+// At least one runs, and more in a long iteration, so that a saturated loop starves none.
+void EpollLoop::run_bulk_timers(MonotonicTime iteration_start) {
+  MonotonicTime now = get_time();
+  const MonotonicTime deadline = now + std::max(kMinBulkBudget, (now - iteration_start) / 3);
+  while (Task task = now < deadline ? bulk_timers_.pop_expired(now) : nullptr) {
+    task();
+    run_posted_tasks();
+    now = get_time();
   }
 }
 

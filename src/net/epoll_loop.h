@@ -27,9 +27,9 @@ class DescriptorHandler {
   virtual void on_ready(uint32_t events) = 0;
 };
 
-// The production event loop. One iteration waits, then runs I/O handlers, expired timers and posted
-// tasks. It must outlive everything that uses it. The destructor finishes queued background work,
-// and discards its completions.
+// The production event loop. One iteration waits, then runs I/O handlers, expired timers, posted
+// tasks and some bulk work. It must outlive everything that uses it. The destructor finishes queued
+// background work, and discards its completions.
 class EpollLoop final : public EventLoop {
  public:
   EpollLoop();
@@ -68,7 +68,8 @@ class EpollLoop final : public EventLoop {
   uint64_t generate_random() override { return random_(); }
   void post(Task task) override { posted_.push_back(std::move(task)); }
   TimerId start_timer(Duration delay, Task task) override;
-  void cancel_timer(TimerId timer) override { timers_.cancel(timer); }
+  TimerId start_bulk_timer(Duration delay, Task task) override;
+  void cancel_timer(TimerId timer) override;
   void run_in_background(BackgroundQueue queue, Task work, Task on_done) override;
 
  private:
@@ -79,9 +80,11 @@ class EpollLoop final : public EventLoop {
     uint32_t events = 0;
   };
 
+  TimerId add_timer(TimerQueue& queue, Duration delay, Task task);
   Duration get_wait_time(Duration max_wait);
   void run_expired_timers();
   void run_posted_tasks();
+  void run_bulk_timers(MonotonicTime iteration_start);
   void run_low_priority_tasks(MonotonicTime iteration_start);
   void collect_foreign_tasks();
   BackgroundThread& get_background_thread(size_t thread_index);
@@ -91,6 +94,8 @@ class EpollLoop final : public EventLoop {
   // Indexed by descriptor, so an event for a handler destroyed earlier in its batch finds null.
   std::vector<Watch> watches_;
   TimerQueue timers_;
+  TimerQueue bulk_timers_;
+  TimerId last_timer_;
   std::vector<Task> posted_;
   std::vector<Task> running_;
   std::deque<Task> low_priority_tasks_;

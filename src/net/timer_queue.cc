@@ -5,12 +5,10 @@
 
 namespace subspace {
 
-TimerId TimerQueue::add(MonotonicTime deadline, Task task) {
-  ++last_id_.value;
-  tasks_.emplace(last_id_, std::move(task));
-  heap_.push_back({deadline, last_id_});
+void TimerQueue::add(TimerId timer, MonotonicTime deadline, Task task) {
+  tasks_.emplace(timer, std::move(task));
+  heap_.push_back({deadline, timer});
   std::ranges::push_heap(heap_, std::greater());
-  return last_id_;
 }
 
 void TimerQueue::cancel(TimerId timer) {

@@ -9,10 +9,11 @@
 
 namespace subspace {
 
-// Tasks ordered by deadline, then by insertion. Ids rise, and are never reused.
+// Tasks ordered by deadline, then by id.
 class TimerQueue {
  public:
-  TimerId add(MonotonicTime deadline, Task task);
+  // An id is never reused.
+  void add(TimerId timer, MonotonicTime deadline, Task task);
   void cancel(TimerId timer);
 
   std::optional<MonotonicTime> find_next_deadline();
@@ -32,7 +33,6 @@ class TimerQueue {
   // A cancelled timer leaves `tasks_` at once and `heap_` lazily.
   std::vector<Entry> heap_;
   HashMap<TimerId, Task> tasks_;
-  TimerId last_id_;
 };
 
 }  // namespace subspace

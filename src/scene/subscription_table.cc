@@ -28,7 +28,8 @@ SubscriptionTable::SubscriptionTable(FeedServerContext& context, const std::vect
       output_(output),
       members_(members),
       on_failure_(std::move(on_failure)),
-      slice_timer_(context.loop, [this] { run_slice(); }),
+      slice_timer_(
+          context.loop, [this] { run_slice(); }, TimerPriority::kBulk),
       scope_(context.loop) {}
 
 SubscriptionTable::~SubscriptionTable() {

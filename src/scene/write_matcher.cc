@@ -21,7 +21,9 @@ constexpr double kMaxDeviationM = 200;
 }  // namespace
 
 WriteMatcher::WriteMatcher(EventLoop& loop, const SolarSystem& system)
-    : system_(system), index_(system), batch_timer_(loop, [this] { match_next_batch(); }) {}
+    : system_(system),
+      index_(system),
+      batch_timer_(loop, [this] { match_next_batch(); }, TimerPriority::kBulk) {}
 
 uint64_t WriteMatcher::add_scene(const Tube& tube, ContactCallback on_contact) {
   const uint64_t key = ++last_scene_key_;

@@ -53,7 +53,7 @@ void extend_bound(CrowdSlice& slice, uint32_t index, const Bound& other) {
 Crowd::Crowd(ViewContext& context, SubscriptionPtr scene)
     : context_(context),
       scene_(std::move(scene)),
-      build_timer_(context.loop, [this] { build_slices(); }) {
+      build_timer_(context.loop, [this] { build_slices(); }, TimerPriority::kBulk) {
   SUBSPACE_COUNT_PATH("crowd_created");
 }
 

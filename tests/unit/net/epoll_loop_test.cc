@@ -17,7 +17,8 @@ TEST(TimerQueueTest, MatchesAnOrderedMap) {
   int fired_index = -1;
   for (int index = 0; index < 20'000; ++index) {
     const MonotonicTime deadline(Duration(random() % 1000));
-    expected[{deadline, index}] = queue.add(deadline, [&, index] { fired_index = index; });
+    expected[{deadline, index}] = TimerId(index);
+    queue.add(TimerId(index), deadline, [&, index] { fired_index = index; });
     const auto cancelled = expected.lower_bound({MonotonicTime(Duration(random() % 1300)), 0});
     if (cancelled == expected.end()) continue;
     queue.cancel(cancelled->second);
@@ -52,6 +53,21 @@ TEST(EpollLoopTest, PostedTasksRunInThisIterationAndZeroDelayTimersInTheNext) {
   EXPECT_EQ(order, "p");
   loop.run_once(0s);
   EXPECT_EQ(order, "pt");
+}
+
+TEST(EpollLoopTest, BulkTimersRunLastAndStarveNothing) {
+  EpollLoop loop;
+  std::string order;
+  std::function<void()> run_slice = [&] {
+    order += 'b';
+    loop.start_bulk_timer(0s, run_slice);
+  };
+  loop.cancel_timer(loop.start_bulk_timer(0s, [] { ADD_FAILURE(); }));
+  loop.start_bulk_timer(0s, run_slice);
+  loop.start_timer(0s, [&] { loop.post([&] { order += 'p'; }); });
+  loop.start_bulk_timer(1ms, [&] { loop.start_timer(0s, [&] { loop.stop(); }); });
+  loop.run();
+  EXPECT_EQ(order.substr(0, 2), "pb");
 }
 
 TEST(EpollLoopTest, RepostingTaskDoesNotStarveTimers) {
