@@ -260,15 +260,17 @@ TEST_F(LimitsTest, NearSetIsPromptAndTheRestLagsAtMostASecond) {
 }
 
 TEST_F(LimitsTest, UnansweredWriteEndsAtTheRequestTimeout) {
+  // Node 1 must keep some shards, or it would end the connection.
+  options_.data_node_count = 6;
   options_.settings.set_request_timeout_ms(1000);
   const auto client = open_raw_connection();
   v1::Login login = make_login(1);
   login.set_token(get_cluster().sign_token(Identity::make_operator()));
   ASSERT_TRUE(client->log_in(login).has_welcome());
-  get_cluster().kill_node(NodeId(2));
-  get_cluster().kill_node(NodeId(3));
-  client->send_requests({format_message(
-      "request_id: 1 operator_request <change_account <player_id: 1 kick: true>>")});
+  get_cluster().kill_node(NodeId(5));
+  get_cluster().kill_node(NodeId(6));
+  client->send_requests(
+      {format_message("request_id: 1 operator_request <erase_account <player_id: 1>>")});
   run_for(990ms);
   EXPECT_EQ(client->get_received().replies_size(), 0);
   run_for(300ms);
