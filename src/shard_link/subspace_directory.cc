@@ -32,8 +32,11 @@ void SubspaceDirectory::on_events_changed(const EventsByName& events) {
     if (entry.online_count == 0 && entry.expiry_time <= loop_.get_time()) entries_.erase(position);
   }
   events_ = events;
-  for (const auto& named_event : events_)
-    entries_[named_event.second.subspace].event = &named_event;
+  for (const auto& named_event : events_) {
+    // A subspace is listed with one of its names, which must not hide a ceiling.
+    auto& listed = entries_[named_event.second.subspace].event;
+    if (listed == nullptr || !listed->second.is_ceiling) listed = &named_event;
+  }
 }
 
 std::optional<SubspaceId> SubspaceDirectory::find_event(const std::string& name) const {

@@ -84,6 +84,13 @@ TEST_F(OperatorTest, DockedVersionIsRelaunchedAtItsHost) {
             owner.get_vessel(host)->motion().DebugString());
 }
 
+TEST_F(OperatorTest, SecondNameOfASubspaceHidesNoCeiling) {
+  EXPECT_GRANTED(call_operator("set_event <name: 'final' subspace_id: 900 is_ceiling: true>"));
+  EXPECT_GRANTED(call_operator("set_event <name: 'race' subspace_id: 900>"));
+  run_for(1s);
+  EXPECT_TRUE(call_operator("list_subspaces <>")->subspaces().subspaces(0).is_ceiling());
+}
+
 TEST_F(OperatorTest, MuteKickAndBan) {
   BlockingClient& player = create_player(1);
   EXPECT_GRANTED(player.launch(make_station()));
