@@ -76,7 +76,7 @@ TEST_F(Cli, ConfigureWritesFilesThatInitAccepts) {
   BlockingClient client(
       make_tls_runtime(directory.get_ca_certificate_pem()).value(),
       {.addresses = {"localhost:" + port}, .token = directory.sign_token({PlayerId(1)})});
-  SUBSPACE_ASSERT_OK(client.launch(make_landed_vessel()).status());
+  EXPECT_EQ(client.launch(make_landed_vessel()).error().message(), "");
 }
 
 TEST_F(Cli, ReplacesNode) {
