@@ -1,3 +1,5 @@
+import re
+
 import pytest
 
 from paths import REPOSITORY
@@ -17,3 +19,25 @@ def test_every_error_code_has_a_row():
     first_column = "".join(line.split("|")[1] for line in lines if line.startswith("|"))
     undocumented = [name for name in v1.ErrorCode.keys() if f"`{name}`" not in first_column]
     assert undocumented == ["ERROR_CODE_UNSPECIFIED"]
+
+
+def test_architecture_names_existing_sources():
+    text = (REPOSITORY / "docs/architecture.md").read_text()
+    steps = text.partition("## Following a request")[2].partition("\n## ")[0]
+    names = re.findall(r"`(\w+/\w+)`", steps)
+    assert names and [name for name in names if not any(REPOSITORY.glob(f"src/{name}.*"))] == []
+    assert [path.name for path in REPOSITORY.glob("src/*/")
+            if f"`src/{path.name}`" not in text] == []
+
+
+def list_anchors(page):
+    headings = re.findall(r"^#+ (.*)", page.read_text(), re.MULTILINE)
+    return [re.sub(r"[^\w\- ]", "", heading.lower()).replace(" ", "-") for heading in headings]
+
+
+@pytest.mark.parametrize("page", [REPOSITORY / "README.md", *sorted(REPOSITORY.glob("docs/*.md"))],
+                         ids=lambda page: page.name)
+def test_links_have_targets(page):
+    for path, anchor in re.findall(r"\]\(([\w./@-]*)#?([\w-]*)\)", page.read_text()):
+        target = page.parent / path if path else page
+        assert target.exists() and (not anchor or anchor in list_anchors(target)), (path, anchor)
