@@ -109,7 +109,10 @@ void SceneLease::acquire_successor(const MotionSample& focus) {
       focus.steady_until > focus.time ? kCoastingRadiusFactor : kThrustingRadiusFactor;
   Milliseconds window = std::exchange(prefers_short_scene_, false) ? kShortWindow : kFlyingWindow;
   if (focus.is_landed) window = kLandedWindow;
-  window += Milliseconds(context_.loop.generate_random() % (window.count() / 2));
+  // Players who land together, as after a restart, would otherwise renew together.
+  const Milliseconds min_window = scene_ ? window : kShortWindow;
+  window = min_window +
+           Milliseconds(context_.loop.generate_random() % (window * 3 / 2 - min_window).count());
   successor_ =
       context_.subscriptions.open_scene({centre,
                                          radius_factor * context_.settings.view_radius_m(),
