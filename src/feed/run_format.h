@@ -33,6 +33,8 @@ struct RunHeader {
   UniverseTime next_stamp = kEndOfTime;
   // Writes: the first of the versions that were coalesced into this one.
   uint64_t first_sequence = 0;
+  // Writes: the log time of first_sequence.
+  ClusterTime log_time;
   // Contacts only.
   uint64_t subscription_id = 0;
 };

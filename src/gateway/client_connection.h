@@ -37,6 +37,7 @@ class ClientConnection final : private ConnectionHandler, private FrameSender {
   // Sends `reply` as the answer to `request_id`.
   void send_reply(uint64_t request_id, const v1::Reply& reply);
   void schedule_frame(Urgency urgency) { context_.scheduler.schedule_frame(*this, urgency); }
+  void schedule_delivery(Duration age) { context_.scheduler.schedule_delivery(*this, age); }
   void suggest_redirect(std::string_view address);
   // The next frame lists the cluster's addresses. None is scheduled, because a keepalive is due.
   void advertise_addresses() { has_unsent_addresses_ = true; }

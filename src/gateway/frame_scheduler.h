@@ -1,7 +1,7 @@
 #pragma once
 
 #include <array>
-#include <cstddef>
+#include <map>
 
 #include <boost/intrusive/list.hpp>
 
@@ -14,7 +14,7 @@ namespace subspace {
 enum class Urgency {
   kImmediate,  // replies and landings: the end of this loop iteration
   kChat,       // chat messages, which have already passed two logs
-  kDelivery,   // vessel states
+  kDelivery,   // clock changes and other output without a deadline of its own
   kKeepalive,  // a sign of life while a request is unanswered
   kBroadcast,  // messages of very large channels
 };
@@ -36,34 +36,39 @@ class FrameSender : public boost::intrusive::list_base_hook<
   friend class FrameScheduler;
 
   MonotonicTime deadline_;
-  Urgency urgency_ = Urgency::kImmediate;
 };
 
 // Decides when each connection writes. Sends are the server's largest cost, so a connection has one
-// deadline, the earliest that its pending output allows, and one frame carries all of it. Each
-// urgency has a constant delay, which keeps its queue sorted.
+// deadline, the earliest that its pending output allows, and one frame carries all of it.
 class FrameScheduler {
  public:
   FrameScheduler(EventLoop& loop, Duration delivery_delay, Duration broadcast_delay);
 
   void schedule_frame(FrameSender& sender, Urgency urgency);
+  // For output that has already used `age` of the delivery delay on its way to this gateway. A
+  // negative `age` is the time until its wait starts.
+  void schedule_delivery(FrameSender& sender, Duration age);
 
  private:
-  struct Queue {
-    Duration delay;
-    boost::intrusive::list<FrameSender, boost::intrusive::constant_time_size<false>> senders;
-  };
+  using SenderList =
+      boost::intrusive::list<FrameSender, boost::intrusive::constant_time_size<false>>;
+  // By deadline, in whole milliseconds. A list may be empty.
+  using Queue = std::map<MonotonicTime, SenderList>;
 
+  void enqueue_sender(Queue& queue, FrameSender& sender, Duration delay);
   void send_immediate_frames();
   void send_due_frames();
-  // Both send at most `max_count` frames that are due at `time`, and return their count.
-  int send_frames(Queue& queue, MonotonicTime time, int max_count);
-  int send_batch(Queue& queue, MonotonicTime time, int max_count);
+  // Both send at most `max_count` frames, and return their count.
+  static int send_frames(Queue& queue, MonotonicTime due_time, int max_count);
+  static int send_batch(SenderList& senders, int max_count);
   void wake_at(MonotonicTime deadline, MonotonicTime now);
 
   EventLoop& loop_;
   // Indexed by Urgency.
-  std::array<Queue, 5> queues_;
+  std::array<Duration, 5> delays_;
+  SenderList immediate_senders_;
+  Queue deliveries_;
+  Queue broadcasts_;
   bool is_flush_posted_ = false;
   MonotonicTime wake_time_ = MonotonicTime::max();
   MonotonicTime expected_slice_time_;

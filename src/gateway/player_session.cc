@@ -163,10 +163,9 @@ void PlayerSession::on_clock_changed() {
   connection_.schedule_frame(Urgency::kDelivery);
 }
 
-void PlayerSession::on_view_output(OutputPriority priority) {
-  connection_.schedule_frame(priority == OutputPriority::kUrgent ? Urgency::kImmediate
-                                                                 : Urgency::kDelivery);
-}
+void PlayerSession::on_view_output(Milliseconds age) { connection_.schedule_delivery(age); }
+
+void PlayerSession::on_landing_ready() { connection_.schedule_frame(Urgency::kImmediate); }
 
 void PlayerSession::send_reply(uint64_t request_id, const v1::Reply& reply) {
   // An acknowledgement holds only what the player wrote, and is too frequent to copy.

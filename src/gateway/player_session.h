@@ -54,7 +54,8 @@ class PlayerSession final : public Session, private PlayerListener, private View
 
   const Clock& get_clock() const override { return link_->get_clock(); }
   ClusterTime get_log_time() const override { return link_->get_log_time(); }
-  void on_view_output(OutputPriority priority) override;
+  void on_view_output(Milliseconds age) override;
+  void on_landing_ready() override;
   void prefetch_output_request() const override { __builtin_prefetch(&connection_); }
 
   void handle_request(const v1::Request& request, MonotonicTime now);

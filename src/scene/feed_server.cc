@@ -85,7 +85,8 @@ void FeedServer::prefetch_vessels(ShardId shard, std::span<const VesselId> vesse
 
 void FeedServer::on_version_appended(ShardId shard, const VersionPtr& version) {
   for (ServedFeed* feed : components_->feeds_by_shard[shard.value]) {
-    feed->on_version_appended(version);
+    feed->on_version_appended(version,
+                              components_->context.replicas.find_replica(shard)->get_log_time());
   }
   components_->context.matcher.add_write(*version);
 }

@@ -103,7 +103,7 @@ void MemberTable::prefetch_vessels(std::span<const VesselId> vessels) const {
   }
 }
 
-void MemberTable::add_write(const VersionPtr& version) {
+void MemberTable::add_write(const VersionPtr& version, ClusterTime log_time) {
   const auto found = members_.find(version->vessel);
   if (found == members_.end()) return;
   Member& member = found->second;
@@ -113,14 +113,16 @@ void MemberTable::add_write(const VersionPtr& version) {
   const Visibility visibility = classify_write(member, *version);
   const bool is_visible = visibility != Visibility::kNone;
   if (visibility == Visibility::kCorrection || (is_visible && version->is_event()))
-    return queue_write(member, version, visibility == Visibility::kUrgent);
+    return queue_write(member, version, log_time, visibility == Visibility::kUrgent);
   if (!is_visible && !member.sent_head_stamp) return;
 
   // A live update is copied now, while it is in the processor's cache.
   send_unsent_write(member);
-  output_.add_run(
-      {.vessel = version->vessel, .time = version->stamp, .first_sequence = version->sequence},
-      {&version, is_visible ? 1U : 0U}, !member.sent_head_stamp);
+  output_.add_run({.vessel = version->vessel,
+                   .time = version->stamp,
+                   .first_sequence = version->sequence,
+                   .log_time = log_time},
+                  {&version, is_visible ? 1U : 0U}, !member.sent_head_stamp);
   member.sent_head_stamp = is_visible ? std::optional(version->stamp) : std::nullopt;
   output_.request_batched_flush();
 }
@@ -139,7 +141,8 @@ MemberTable::Visibility MemberTable::classify_write(Member& member, const Versio
   return visibility;
 }
 
-void MemberTable::queue_write(Member& member, const VersionPtr& version, bool is_urgent) {
+void MemberTable::queue_write(Member& member, const VersionPtr& version, ClusterTime log_time,
+                              bool is_urgent) {
   // No time and horizon select a version whose successor has the same stamp and pair time.
   const VersionPtr& unsent = member.unsent_version;
   const bool replaces_unsent =
@@ -148,6 +151,7 @@ void MemberTable::queue_write(Member& member, const VersionPtr& version, bool is
   if (!replaces_unsent) {
     send_unsent_write(member);
     member.first_unsent = {version->sequence, version->stamp};
+    member.first_unsent_log_time = log_time;
     if (!is_urgent) corrected_vessels_.push_back(version->vessel);
   }
   member.needs_attributes |= version->is_event() || !member.sent_head_stamp;
@@ -181,7 +185,8 @@ void MemberTable::send_unsent_write(Member& member) {
   member.is_unsent_urgent = false;
   output_.add_run({.vessel = version->vessel,
                    .time = member.first_unsent.stamp,
-                   .first_sequence = member.first_unsent.sequence},
+                   .first_sequence = member.first_unsent.sequence,
+                   .log_time = member.first_unsent_log_time},
                   {&version, 1}, std::exchange(member.needs_attributes, false));
 }
 

@@ -36,7 +36,7 @@ class MemberTable {
 
   void prefetch_vessels(std::span<const VesselId> vessels) const;
   // Does nothing unless the vessel is a member.
-  void add_write(const VersionPtr& version);
+  void add_write(const VersionPtr& version, ClusterTime log_time);
   // Events, and updates stamped within a window.
   void send_urgent_writes();
   // Updates stamped before a window; only the newest of each vessel is sent.
@@ -63,6 +63,7 @@ class MemberTable {
     VersionPtr unsent_version;
     // The first write that was coalesced into `unsent_version`.
     WritePosition first_unsent;
+    ClusterTime first_unsent_log_time;
     bool is_unsent_urgent = false;
     // Whether the gateway may lack the attributes of `unsent_version`.
     bool needs_attributes = false;
@@ -75,7 +76,7 @@ class MemberTable {
 
   enum class Visibility { kNone, kCorrection, kUrgent };
   static Visibility classify_write(Member& member, const Version& version);
-  void queue_write(Member& member, const VersionPtr& version, bool is_urgent);
+  void queue_write(Member& member, const VersionPtr& version, ClusterTime log_time, bool is_urgent);
   void send_unsent_write(Member& member);
   void send_unsent_writes(std::vector<VesselId>& vessels);
   void send_range(const MemberRead& read, VersionRange range);

@@ -53,8 +53,8 @@ bool ServedFeed::handle_request(const internal::FeedRequest& request) {
   return true;
 }
 
-void ServedFeed::on_version_appended(const VersionPtr& version) {
-  if (is_current_) members_.add_write(version);
+void ServedFeed::on_version_appended(const VersionPtr& version, ClusterTime log_time) {
+  if (is_current_) members_.add_write(version, log_time);
 }
 
 void ServedFeed::on_entry_applied() {

@@ -19,7 +19,7 @@ class ServedFeed {
   void prefetch_vessels(std::span<const VesselId> vessels) const {
     members_.prefetch_vessels(vessels);
   }
-  void on_version_appended(const VersionPtr& version);
+  void on_version_appended(const VersionPtr& version, ClusterTime log_time);
   void on_entry_applied();
   // Stops serving `shard`, and tells the gateway.
   void abandon_shard(ShardId shard);

@@ -5,12 +5,12 @@
 namespace subspace {
 
 void DeliveryWaits::add_sample(const HeldVersion& version, UniverseTime viewer_time,
-                               MonotonicTime now) {
+                               ClusterTime now) {
   const Milliseconds age = viewer_time - version.stamp;
-  const bool is_live = version.write_arrival_time != MonotonicTime::min();
+  const bool is_live = version.log_time != ClusterTime();
   if (age > kMinCorrectionAge) {
-    if (is_live) correction.add_sample(now - version.write_arrival_time, WaitSampler::kPeriod);
-  } else if (is_live && version.write_arrival_time + age >= now) {
+    if (is_live) correction.add_sample(now - version.log_time, WaitSampler::kPeriod);
+  } else if (is_live && version.log_time + age >= now) {
     update_delivery.add_sample(age, WaitSampler::kPeriod);
   } else {
     replay.add_sample(age, WaitSampler::kPeriod);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "common/time.h"
 #include "common/wait_histogram.h"
 
 namespace subspace {
@@ -8,13 +9,13 @@ struct HeldVersion;
 
 // Samples of how long near updates take to reach the frames of 1x viewers.
 struct DeliveryWaits {
-  void add_sample(const HeldVersion& version, UniverseTime viewer_time, MonotonicTime now);
+  void add_sample(const HeldVersion& version, UniverseTime viewer_time, ClusterTime now);
 
-  // From the stamp, of an update that reached the gateway after the viewer had passed it.
+  // From the stamp, of an update that was written after the viewer had passed it.
   WaitHistogram update_delivery;
-  // From the stamp, of an update that the gateway held earlier or fetched.
+  // From the stamp, of an update that was written earlier.
   WaitHistogram replay;
-  // From its arrival at the gateway, because the stamp of a past write tells no real time.
+  // From its log time, because the stamp of a past write tells no real time.
   WaitHistogram correction;
 };
 

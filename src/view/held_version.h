@@ -68,8 +68,8 @@ struct HeldVersion {
   Motion motion;
   // Zero until a viewer needs it.
   mutable UniverseTime fate_time;
-  // The minimum unless a feed reported the version as a write.
-  mutable MonotonicTime write_arrival_time = MonotonicTime::min();
+  // Zero unless a feed reported the version as a write.
+  mutable ClusterTime log_time;
 };
 
 using HeldVersionPtr = boost::intrusive_ptr<const HeldVersion>;

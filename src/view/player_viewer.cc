@@ -21,6 +21,8 @@ constexpr Milliseconds kMaxPollInterval = 100ms;
 constexpr Milliseconds kMaxSleep = 10min;
 // When a frame is sent, log time is at least this far past the cluster time of its request.
 constexpr Milliseconds kLiveLead = 15ms;
+// Of output that a wake-up has staged: an event, a fetched version or the result of a survey.
+constexpr Milliseconds kAssumedOutputAge = 25ms;
 constexpr Milliseconds kFrameJitter = 40ms;
 // Covers the members that every frame reads.
 constexpr size_t kFrameBytes = 448;
@@ -158,7 +160,7 @@ void PlayerViewer::sample_delivery_waits() {
   const UniverseTime time = clock_.get_time(context_.clock.get_time());
   writer_.visit_updates([&](const HeldVersion& version) {
     if (!assembly_->is_near(version.vessel)) return;
-    context_.delivery_waits.add_sample(version, time, context_.loop.get_time());
+    context_.delivery_waits.add_sample(version, time, context_.clock.get_time());
   });
 }
 
@@ -271,20 +273,26 @@ void PlayerViewer::update_prepared_landing() {
 }
 
 void PlayerViewer::on_due_earlier() {
-  if (!is_frame_requested_ && is_output_due()) request_frame();
+  request_frame_if_due();
   if (!is_frame_requested_ || is_landing_pending_ || prepared_) schedule_wake();
 }
 
-void PlayerViewer::request_frame() {
-  if (!std::exchange(is_frame_requested_, true)) host_.on_view_output(OutputPriority::kOrdinary);
+void PlayerViewer::request_frame(Milliseconds age) {
+  is_frame_requested_ = true;
+  host_.on_view_output(age);
 }
 
 // Such a version is releasable by the time that its frame is sent, so the frame's own refresh is
 // the only one that it needs.
-bool PlayerViewer::is_output_due() const {
-  if (is_landing_pending_ || !assembly_) return false;
-  const UniverseTime time = assembly_->get_schedule().get_output_time();
-  return time != kEndOfTime && time <= clock_.get_time(context_.clock.get_time() + kLiveLead);
+void PlayerViewer::request_frame_if_due() {
+  if (is_landing_pending_ || !assembly_) return;
+  const RefreshSchedule& schedule = assembly_->get_schedule();
+  const UniverseTime stamp = schedule.get_output_time();
+  if (stamp == kEndOfTime) return;
+  const ClusterTime now = context_.clock.get_time();
+  if (stamp > clock_.get_time(now + kLiveLead)) return;
+  // The wait starts once the version is written and the player's clock has passed it.
+  request_frame(std::min(now - schedule.get_output_log_time(), clock_.get_time(now) - stamp));
 }
 
 void PlayerViewer::on_wake() {
@@ -292,6 +300,7 @@ void PlayerViewer::on_wake() {
   if (!completeness_waiter_.is_linked())
     context_.completeness_signal.add_waiter(completeness_waiter_);
   update_prepared_landing();
+  if (!is_frame_requested_ && host_.get_log_time() != frame_log_time_) request_frame_if_due();
   // A requested frame refreshes the view anyway.
   if (!is_frame_requested_ || is_landing_pending_ || is_warping_) {
     prefetch_bytes(assembly_.get(), ViewAssembly::kPrefetchBytes);
@@ -300,9 +309,9 @@ void PlayerViewer::on_wake() {
   // The mere start of a landing is not worth a frame.
   const bool has_output = is_landing_pending_ ? writer_.has_versions() : writer_.has_output();
   if (is_landing_pending_ && can_stage_landing()) {
-    host_.on_view_output(OutputPriority::kUrgent);
-  } else if (has_output) {
-    request_frame();
+    host_.on_landing_ready();
+  } else if (has_output && !is_frame_requested_) {
+    request_frame(kAssumedOutputAge);
   }
   schedule_wake();
 }
@@ -310,7 +319,7 @@ void PlayerViewer::on_wake() {
 void PlayerViewer::schedule_wake() {
   const ClusterTime now = host_.get_log_time();
   // While the log is stalled, another frame would be empty.
-  if (now != frame_log_time_ && is_output_due()) request_frame();
+  if (!is_frame_requested_ && now != frame_log_time_) request_frame_if_due();
   const ClusterTime wake_time = get_wake_time(now);
   if (wake_time <= now) return alarm_.wake_now();
   if (wake_time == WakeQueue::kNever) return;

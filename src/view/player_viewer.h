@@ -57,8 +57,8 @@ class PlayerViewer final : public Viewer, private RefreshSchedule::Owner {
   void on_due_earlier() override;
   void prefetch_host(int level) const override;
   UniverseTime get_player_time() const override { return host_.get_time(); }
-  void request_frame();
-  bool is_output_due() const;
+  void request_frame(Milliseconds age);
+  void request_frame_if_due();
   void on_wake();
   void schedule_wake();
   ClusterTime get_wake_time(ClusterTime now) const;

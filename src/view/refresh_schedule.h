@@ -36,7 +36,7 @@ class RefreshSchedule {
   };
 
   // Covers the members that a write reads.
-  static constexpr size_t kWriteBytes = 112;
+  static constexpr size_t kWriteBytes = 120;
 
   using CursorList = absl::InlinedVector<VesselCursor*, 6>;
 
@@ -48,6 +48,8 @@ class RefreshSchedule {
   UniverseTime get_due_time() const { return std::min(refresh_time_, survey_deadline_); }
   // From then on, a refresh almost certainly has something to send.
   UniverseTime get_output_time() const { return output_time_; }
+  // The log time of the write that is sent then, or zero if that is not known.
+  ClusterTime get_output_log_time() const { return output_log_time_; }
 
   // Returns whether request_refresh() has been called since the last refresh.
   bool begin_refresh(UniverseTime time) {
@@ -71,9 +73,10 @@ class RefreshSchedule {
     lower_time(refresh_time_, kDistantPast);
   }
   // For a cursor in get_prompt_cursors().
-  void request_prompt_refresh(UniverseTime time, bool yields_output) {
+  void request_prompt_refresh(UniverseTime time, bool yields_output, ClusterTime log_time) {
     if (!yields_output) return lower_time(refresh_time_, time);
     refresh_time_ = std::min(refresh_time_, time);
+    if (time < output_time_) output_log_time_ = log_time;
     lower_time(output_time_, time);
   }
   // Something that may lag can change at `time`.
@@ -148,6 +151,7 @@ class RefreshSchedule {
   UniverseTime time_ = kDistantPast;
   UniverseTime refresh_time_ = kEndOfTime;
   UniverseTime output_time_ = kEndOfTime;
+  ClusterTime output_log_time_;
   UniverseTime survey_time_ = kEndOfTime;
   UniverseTime survey_deadline_ = kEndOfTime;
   bool is_refreshing_ = false;

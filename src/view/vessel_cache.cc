@@ -147,7 +147,7 @@ void VesselCache::apply_write(HeldVessel& vessel, const RunHeader& run, Monotoni
   if (!decoded_.empty()) {
     if (decoded_[0]->sequence == run.first_sequence) type = WriteType::kUpdate;
     if (decoded_[0]->is_event) type = WriteType::kEvent;
-    decoded_[0]->write_arrival_time = now;
+    decoded_[0]->log_time = run.log_time;
     if (timeline.is_full()) timeline.evict_versions(now);
     timeline.add_head(decoded_[0], run.first_sequence,
                       now + (now < vessel.trailed_until ? kFetchedRetention : kLiveRetention));

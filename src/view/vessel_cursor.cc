@@ -102,7 +102,8 @@ void VesselCursor::lower_change_time(UniverseTime stamp, bool is_urgent) {
   if (is_urgent || !is_exact_ || (is_prompt_ && !is_correction)) {
     if (time >= due_time_) return;
     due_time_ = time;
-    return request_prompt_refresh(due_time_, is_shown_ && !is_urgent);
+    return request_prompt_refresh(due_time_, is_shown_ && !is_urgent,
+                                  head_ != nullptr ? head_->log_time : ClusterTime());
   }
   if (!is_earlier || (is_survey_requested_ && !is_correction)) return;
   lower_survey_entry(time);
@@ -114,9 +115,10 @@ void VesselCursor::lower_survey_entry(UniverseTime time) {
   entry = std::min(entry, time);
 }
 
-void VesselCursor::request_prompt_refresh(UniverseTime time, bool yields_output) {
+void VesselCursor::request_prompt_refresh(UniverseTime time, bool yields_output,
+                                          ClusterTime log_time) {
   if (!std::exchange(is_listed_prompt_, true)) schedule_.get_prompt_cursors().push_back(this);
-  schedule_.request_prompt_refresh(time, yields_output);
+  schedule_.request_prompt_refresh(time, yields_output, log_time);
 }
 
 }  // namespace subspace

@@ -33,7 +33,7 @@ class VesselCursor {
   // of this cursor from `survey_time` on.
   void update_schedule(UniverseTime survey_time = kEndOfTime);
   // Lists the cursor as prompt, and requests a refresh at `time`.
-  void request_prompt_refresh(UniverseTime time, bool yields_output);
+  void request_prompt_refresh(UniverseTime time, bool yields_output, ClusterTime log_time = {});
   // For each of the schedule's prompt cursors, when a refresh empties that list. Returns true if
   // the cursor is due. Either way, update_schedule() has to follow.
   bool leave_prompt_list() {

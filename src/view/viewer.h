@@ -9,11 +9,6 @@
 
 namespace subspace {
 
-enum class OutputPriority {
-  kOrdinary,  // send within 50 ms, or with the next reply
-  kUrgent,    // a landing: send now
-};
-
 // The player that a Viewer serves. The gateway implements it.
 class ViewerHost {
  public:
@@ -26,9 +21,11 @@ class ViewerHost {
   // The newest committed log time of the player's shard. Its changes need no notification.
   virtual ClusterTime get_log_time() const = 0;
 
-  // Asks for a call of Viewer::append_output(). Any Viewer method may call this, append_output()
-  // included, so it must only schedule the frame.
-  virtual void on_view_output(OutputPriority priority) = 0;
+  // Both ask for a call of Viewer::append_output(). Any Viewer method may call them,
+  // append_output() included, so they must only schedule the frame. `age` is the part of its
+  // delivery wait that the output has used; a repeated call can only advance the frame's deadline.
+  virtual void on_view_output(Milliseconds age) = 0;
+  virtual void on_landing_ready() = 0;
   // A hint that on_view_output() is called soon.
   virtual void prefetch_output_request() const {}
 };

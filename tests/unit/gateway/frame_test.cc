@@ -70,6 +70,26 @@ TEST_F(FrameSchedulerTest, DeliveriesShareOneFrameAtTheFirstDeadline) {
   EXPECT_EQ(sender.frame_count, 1);
 }
 
+TEST_F(FrameSchedulerTest, OlderDeliveryAdvancesTheDeadline) {
+  scheduler.schedule_delivery(sender, 0ms);
+  simulation.run_for(5ms);
+  scheduler.schedule_delivery(sender, 20ms);
+  simulation.run_for(27ms);
+  EXPECT_EQ(sender.frame_count, 0);
+  simulation.run_for(5ms);
+  EXPECT_EQ(sender.frame_count, 1);
+  simulation.run_for(1s);
+  EXPECT_EQ(sender.frame_count, 1);
+}
+
+TEST_F(FrameSchedulerTest, OverdueDeliveryStillWaitsHalfTheDelay) {
+  scheduler.schedule_delivery(sender, 1s);
+  simulation.run_for(22ms);
+  EXPECT_EQ(sender.frame_count, 0);
+  simulation.run_for(5ms);
+  EXPECT_EQ(sender.frame_count, 1);
+}
+
 TEST_F(FrameSchedulerTest, DeliveriesPassABroadcastWithoutStarvingIt) {
   struct RecordingSender : FrameSender {
     void send_frame() override { order->push_back(urgency); }

@@ -33,8 +33,9 @@ class TestPlayer final : public ViewerHost {
 
   const Clock& get_clock() const override { return clock; }
   ClusterTime get_log_time() const override { return cluster_.get_log_time(); }
-  void on_view_output(OutputPriority priority) override {
-    if (priority == OutputPriority::kUrgent) return frame_timer_.start(0ms);
+  void on_landing_ready() override { frame_timer_.start(0ms); }
+  void on_view_output(Milliseconds age) override {
+    output_age = age;
     if (!frame_timer_.is_running()) frame_timer_.start(frame_delay);
   }
 
@@ -73,6 +74,7 @@ class TestPlayer final : public ViewerHost {
 
   Clock clock;
   Duration frame_delay = 30ms;
+  Milliseconds output_age{};
   Task on_landing;
   Versions view;
   Versions tracked;

@@ -74,6 +74,25 @@ TEST_F(ViewerTest, ShowsALaunchPromptlyOnceItsStampIsReached) {
   }
 }
 
+TEST_F(ViewerTest, OutputAgeCountsFromTheLogTime) {
+  const auto set_stalled = [this](bool is_stalled) {
+    for (size_t index = 0; index < 3; ++index) set_node_stalled(index, is_stalled);
+  };
+  set_stalled(true);
+  update_vessel(ship, make_nearby_motion({}, get_time()));
+  simulation.run_for(100ms);
+  set_stalled(false);
+  ASSERT_TRUE(simulation.run_until([&] { return shows_head(player, ship); }, 100ms));
+  EXPECT_GE(player.output_age, 90ms);
+  EXPECT_LE(player.output_age, 150ms);
+}
+
+TEST_F(ViewerTest, OutputAgeOfAReplayCountsFromTheStamp) {
+  update_vessel(ship, make_nearby_motion({}, get_time() + 500ms));
+  ASSERT_TRUE(simulation.run_until([&] { return shows_head(player, ship); }, 600ms));
+  EXPECT_LE(std::chrono::abs(player.output_age), 20ms);
+}
+
 TEST_F(ViewerTest, ShowsAThreeSecondCrossing) {
   const UniverseTime crossing_time = get_time() + 200s;
   StateVector state = propagate(system, find_version(ship)->motion, crossing_time);
