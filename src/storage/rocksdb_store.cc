@@ -9,6 +9,7 @@
 #include <mutex>
 #include <ranges>
 
+#include <absl/strings/match.h>
 #include <rocksdb/cache.h>
 #include <rocksdb/db.h>
 #include <rocksdb/listener.h>
@@ -29,10 +30,17 @@ constexpr char kMaxTimeProperty[] = "subspace.max_cluster_time";
 // after each restart. This file records that.
 constexpr char kCorruptionMarkerName[] = "CORRUPT";
 
+// RocksDB reports an unreadable sector as an I/O error, which only its text tells from a failed
+// write.
+bool is_data_loss(const rocksdb::Status& status) {
+  return status.IsCorruption() ||
+         (status.IsIOError() && absl::StrContains(status.ToString(), "While pread"));
+}
+
 Status convert_status(const rocksdb::Status& status) {
   if (status.ok()) return absl::OkStatus();
   const std::string message = "key-value store: " + status.ToString();
-  if (status.IsCorruption()) return absl::DataLossError(message);
+  if (is_data_loss(status)) return absl::DataLossError(message);
   if (status.IsNoSpace()) return absl::ResourceExhaustedError(message);
   return absl::InternalError(message);
 }
@@ -275,7 +283,7 @@ class RocksDbStore final : public KeyValueStore {
 
  private:
   Status check_write(const rocksdb::Status& status) {
-    if (status.IsCorruption()) database_->files->open_file(kCorruptionMarkerName).IgnoreError();
+    if (is_data_loss(status)) database_->files->open_file(kCorruptionMarkerName).IgnoreError();
     return convert_status(status);
   }
 

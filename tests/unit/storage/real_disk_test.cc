@@ -1,3 +1,6 @@
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <filesystem>
 #include <future>
 #include <set>
@@ -190,6 +193,33 @@ TEST_F(RocksDbStoreTest, CorruptValueIsDataLoss) {
   ASSERT_TRUE(corrupt_bytes("stored value"));
   reopen_store();
   EXPECT_TRUE(absl::IsDataLoss(store->get(Table::kHeads, "vessel").status()));
+}
+
+TEST_F(RocksDbStoreTest, UnreadableFileIsDataLoss) {
+  put_and_flush(Table::kHeads, "vessel", "stored value");
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    std::error_code error;
+    const std::filesystem::path path = std::filesystem::read_symlink(entry.path(), error);
+    if (path.extension() != ".sst") continue;
+    const int write_only_descriptor = open(path.c_str(), O_WRONLY | O_CLOEXEC);
+    ASSERT_NE(dup2(write_only_descriptor, std::stoi(entry.path().filename())), -1);
+    close(write_only_descriptor);
+  }
+  EXPECT_TRUE(absl::IsDataLoss(store->get(Table::kHeads, "vessel").status()));
+}
+
+TEST_F(RocksDbStoreTest, UnsortedBatchIsAppliedInOrder) {
+  WriteBatch batch;
+  for (const Table table : {Table::kHeads, Table::kTubes}) {
+    batch.put(table, "c", "erased");
+    batch.erase(table, "b");
+    batch.put(table, "b", "value");
+    batch.erase(table, "c");
+  }
+  batch.erase_range(Table::kTubes, "a", "z");
+  ASSERT_EQ(store->write(batch), absl::OkStatus());
+  EXPECT_THAT(list_keys(*store, Table::kHeads), ElementsAre("b"));
+  EXPECT_THAT(list_keys(*store, Table::kTubes), IsEmpty());
 }
 
 TEST_F(RocksDbStoreTest, CorruptStoreIsQuarantinedOnlyOnRequest) {
