@@ -25,13 +25,13 @@ void tune_for_overwrites(rocksdb::ColumnFamilyOptions& options) {
 }
 
 // For a table that grows for ever by small files that span all shards. A compaction of level 0
-// rewrites the whole next level, which therefore must be small.
-void tune_for_insertions(rocksdb::ColumnFamilyOptions& options) {
+// rewrites the whole next level, which therefore has at most `base_level_bytes`.
+void tune_for_insertions(rocksdb::ColumnFamilyOptions& options, uint64_t base_level_bytes) {
   options.level_compaction_dynamic_level_bytes = true;
-  options.max_bytes_for_level_base = 8 << 20;
+  options.max_bytes_for_level_base = base_level_bytes;
   options.max_bytes_for_level_multiplier = 6;
   options.num_levels = 9;
-  options.target_file_size_base = 4 << 20;
+  options.target_file_size_base = base_level_bytes / 2;
   options.target_file_size_multiplier = 2;
 }
 
@@ -96,18 +96,21 @@ rocksdb::ColumnFamilyOptions make_table_options(Table table, const RocksDbOption
       break;
     case Table::kReplica:
     case Table::kState:
+      tune_for_overwrites(options);
+      break;
     case Table::kHeads:
       tune_for_overwrites(options);
       options.bottommost_compression = rocksdb::kLZ4Compression;
       break;
     case Table::kTubes:
     case Table::kChat:
-      tune_for_insertions(options);
+      // A compaction costs by the record, and these are small.
+      tune_for_insertions(options, 2 << 20);
       options.bottommost_compression = rocksdb::kZSTD;
       break;
     case Table::kKeyframes:
     case Table::kDefinitions:
-      tune_for_insertions(options);
+      tune_for_insertions(options, 8 << 20);
       break;
   }
   // Most lookups in these tables name existing keys, so the last level needs no Bloom filter.
