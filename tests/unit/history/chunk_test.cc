@@ -1,7 +1,7 @@
 #include "history/chunk.h"
 
-#include <absl/strings/escaping.h>
 #include <gmock/gmock.h>
+#include <xxhash.h>
 
 #include "history/version_run.h"
 #include "unit/history/version_generator.h"
@@ -170,13 +170,13 @@ TEST(ChunkTest, ThinnedTurnAndPayloadCounterArePredicted) {
   EXPECT_LT(encode_versions(keyframes).size() - first_version_bytes, 100 * 19);
 }
 
-// Any change to the predictor's rounding changes these bytes, and would corrupt stored history.
+// Any change to the predictor's rounding changes this hash, and would corrupt stored history.
 TEST(ChunkTest, FormatIsStable) {
   std::vector<Version> versions;
-  for (int64_t index = 0; index < 6; ++index) {
-    const UniverseTime stamp(index * index * index * 234);
+  for (int64_t index = 0; index < 9; ++index) {
+    const UniverseTime stamp(index * index * index * 70);
     versions.push_back({.vessel = VesselId(7),
-                        .sequence = static_cast<uint64_t>(index * index + 1),
+                        .sequence = static_cast<uint64_t>(index < 4 ? index + 1 : index * index),
                         .stamp = stamp,
                         .motion = {stamp,
                                    {6800000000, stamp.value * 7600, 123456789},
@@ -187,15 +187,8 @@ TEST(ChunkTest, FormatIsStable) {
                         .payload = "payload " + std::to_string(index),
                         .attributes = Attributes::parse("")});
   }
-  EXPECT_EQ(absl::BytesToHexString(encode_versions(versions)),
-            "030664f83d00600000000004c0ec4f4c05000000008800889f2a01000000aa68de3a00302120a103"
-            "0060020000700201010404ff0120fca3047061796c6f616420300c0022351898a1da0b0044586e30"
-            "8480fa1d0138501410014013008088240000a08020080020cc310a3148004011ea0050b805137b17"
-            "a175f401d020d83b01e2020032f4d5d1df6d7e405c9e00001410040100843746013224205a01d840"
-            "5ed597fd337d402635220000816052fb05620b20c6fdd6a2920d7e5a04d007813546013324906081"
-            "68533d9bd7bf86d0d53d0060420a9c5ef340a605a02239bd76432176ee0e600f02678c0234242023"
-            "82010095f6064095e69750f0969382830040813ee0d2e512c2f1010053000040349a070000922030"
-            "c6283500");
+  const std::string chunk = encode_versions(versions);
+  EXPECT_EQ(XXH3_64bits(chunk.data(), chunk.size()), 10886881259141111604U);
 }
 
 TEST(ChunkTest, RefusesUnknownFormatVersion) {

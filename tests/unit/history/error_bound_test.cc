@@ -49,6 +49,32 @@ class ErrorBoundTest : public testing::Test {
   VersionGenerator generator{1};
 };
 
+TEST_F(ErrorBoundTest, BriefProofFailsJustBelowTheActualDeviation) {
+  int proof_count = 0;
+  for (int round = 0; round < 10000; ++round) {
+    const Vector3 thrust = generator.generate_vector(5);
+    const Motion first = generator.continue_motion(
+        generator.generate_orbit(kEarth, UniverseTime(0), generator.generate_fraction() * 0.9),
+        UniverseTime(1), thrust);
+    const Motion second =
+        generator.continue_motion(first, first.epoch + Milliseconds(generator.generate_below(4000)),
+                                  thrust + generator.generate_vector(round % 2 == 0 ? 1 : 0.01));
+    const UniverseTime end = second.epoch + 200ms + Milliseconds(generator.generate_below(2000));
+    const StateVector left = propagate(system, first, end - 1ms);
+    const StateVector right = propagate(system, second, end - 1ms);
+    const Deviation actual{norm(left.position - right.position),
+                           norm(left.velocity - right.velocity)};
+    ASSERT_FALSE(prove_brief_deviation(system, first, second, end, {0.999 * actual.position_m, 10}))
+        << round;
+    ASSERT_FALSE(
+        prove_brief_deviation(system, first, second, end, {25, 0.999 * actual.velocity_m_s}))
+        << round;
+    if (prove_brief_deviation(system, first, second, end, {25, actual.velocity_m_s + 0.2}))
+      ++proof_count;
+  }
+  EXPECT_GT(proof_count, 8000);
+}
+
 TEST_F(ErrorBoundTest, DeviationBoundsEverySample) {
   int long_bound_count = 0;
   for (int round = 0; round < 10000; ++round) {

@@ -217,6 +217,18 @@ TEST_F(HistoryTest, CorruptRecordsAreReported) {
   EXPECT_TRUE(absl::IsDataLoss(node.list_vessels({kEarth, kMaxUniverseTime}).status()));
 }
 
+TEST_F(HistoryTest, ReadAfterARestartNeedsNoVesselRecord) {
+  launch_vessel(kVessel, UniverseTime(0));
+  append_burn(kVessel, 1000);
+  node.checkpoint_all();
+  node.restart_process();
+  node.machine.get_disk().corrupt_record(Table::kHeads, make_vessel_key(ShardId(), kVessel));
+  const VersionQuery query{kVessel, {UniverseTime(2000), UniverseTime(2000)}};
+  EXPECT_EQ(node.read_versions(query).value().versions.at(0)->sequence, 11);
+  node.set_log_time(ClusterTime() + 1h);
+  EXPECT_LT(node.read_versions(query).value().versions.at(0)->sequence, 11);
+}
+
 TEST_F(HistoryTest, ReadOfADetachedShardIsUnavailable) {
   launch_vessel(kVessel, UniverseTime(0));
   append_burn(kVessel, 10);
