@@ -35,9 +35,9 @@ struct Sample {
   UniverseTime lapse_time = kEndOfTime;
 };
 
-Sample take_sample(const SolarSystem& system, Motion motion, UniverseTime time) {
-  const auto [x, y, z] = std::exchange(motion.thrust_um_s2, {});
-  Sample sample{.kepler = propagate(system, motion, time)};
+Sample take_sample(const SolarSystem& system, const Motion& motion, UniverseTime time) {
+  const auto [x, y, z] = motion.thrust_um_s2;
+  Sample sample{.kepler = propagate_without_thrust(system, motion, time)};
   if ((x | y | z) == 0 || time - motion.epoch > kThrustDuration) return sample;
   const double elapsed_s = to_seconds(time - motion.epoch);
   sample.acceleration = {x * 1e-6, y * 1e-6, z * 1e-6};

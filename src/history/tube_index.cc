@@ -91,9 +91,14 @@ void TubeIndex::mark_stale(const Version& head) {
   const bool is_new = head.sequence == 1;
   is_draining_ |= is_new;
   // Any other event may end the vessel's tubes, which queries should not go on finding.
-  stale_vessels_.find_or_insert(head.vessel)
-      .band.extend(head.is_event() && !is_new ? kUnboundedBand
-                                              : make_orbit_band(system_, head.motion));
+  // In a backlog, most vessels are indexed before any query reads their bands.
+  const bool has_band = is_new || !(head.is_event() || has_backlog());
+  OrbitBand& band = stale_vessels_.find_or_insert(head.vessel).band;
+  if (has_band) {
+    band.extend(make_orbit_band(system_, head.motion));
+  } else {
+    band = kUnboundedBand;
+  }
   if (!refresh_timer_.is_running()) refresh_timer_.start(kRefreshInterval);
 }
 

@@ -73,14 +73,19 @@ Status validate_motion(const SolarSystem& system, const Motion& motion) {
 }
 
 StateVector propagate(const SolarSystem& system, const Motion& motion, UniverseTime time) {
+  const StateVector state = propagate_without_thrust(system, motion, time);
+  return motion.is_landed ? state : add_thrust(state, motion.thrust_um_s2, time - motion.epoch);
+}
+
+StateVector propagate_without_thrust(const SolarSystem& system, const Motion& motion,
+                                     UniverseTime time) {
   const Body& body = system.get_body(motion.body);
   const StateVector state = get_written_state(motion);
   if (motion.is_landed) return rotate_with_body(state.position, body.rotation, time);
   const Milliseconds elapsed = time - motion.epoch;
   if (elapsed == 0ms) return state;
   const auto get_frequency = [&] { return Frequency::from_orbit(motion, body.mu); };
-  return add_thrust(coast(Conic(body.mu, state), elapsed, get_frequency), motion.thrust_um_s2,
-                    elapsed);
+  return coast(Conic(body.mu, state), elapsed, get_frequency);
 }
 
 Conic make_conic(const Body& body, const Motion& motion) {

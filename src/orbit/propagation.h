@@ -25,6 +25,8 @@ Status validate_motion(const SolarSystem& system, const Motion& motion);
 // The inertial state relative to motion.body at `time`, which may precede the epoch. It includes
 // thrust and the rotation of a landed vessel, and ignores impact and escape: see trajectory.h.
 StateVector propagate(const SolarSystem& system, const Motion& motion, UniverseTime time);
+StateVector propagate_without_thrust(const SolarSystem& system, const Motion& motion,
+                                     UniverseTime time);
 
 // propagate() prepared for repeated use, with identical results. It keeps no reference.
 class Propagator {
