@@ -61,7 +61,7 @@ class IdMap {
   }
 
  private:
-  static constexpr size_t kMinSlotCount = 8;
+  static constexpr size_t kMinSlotCount = 4;
   static constexpr size_t kSlotKeyBytes = sizeof(Id) + sizeof(bool);
 
   struct Slot {

@@ -50,6 +50,7 @@ void PlayerSession::handle_frame(const v1::ClientFrame& frame) {
 
 void PlayerSession::handle_updates(std::span<const UpdateRequest> requests, MonotonicTime now) {
   link_->report_activity();
+  link_->prefetch_updates(requests);
   for (const UpdateRequest& request : requests) handle_update(request, now);
 }
 

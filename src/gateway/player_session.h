@@ -49,6 +49,7 @@ class PlayerSession final : public Session, private PlayerListener, private View
   void on_login_ended(const v1::Error& error) override { connection_.disconnect(error); }
   void on_reply(CallId call, const v1::Reply& reply) override;
   void on_update_reply(const v1::Reply& reply, Duration wait) override;
+  void prefetch_reply_state() const override { prefetch_object(&connection_); }
   void on_clock_changed() override;
   void on_groups_changed() override { channels_.leave_forbidden_channels(); }
 

@@ -65,6 +65,12 @@ VersionPtr HeadTable::find_head(VesselId vessel) const {
   return head ? std::move(head->version) : nullptr;
 }
 
+VersionPtr HeadTable::borrow_head(VesselId vessel) const {
+  const ActiveVessel* active = find_active(vessel);
+  if (active == nullptr || active->versions.get_last()->is_removal()) return find_head(vessel);
+  return {VersionPtr(), active->versions.get_last().get()};
+}
+
 void HeadTable::prefetch_slots(std::span<const VesselId> vessels) const {
   for (const VesselId vessel : vessels) active_.prefetch(vessel);
 }

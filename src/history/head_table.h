@@ -48,6 +48,7 @@ class HeadTable {
   void erase_tombstone(VesselId vessel) { tombstones_.erase(vessel); }
 
   VersionPtr find_head(VesselId vessel) const;
+  VersionPtr borrow_head(VesselId vessel) const;
   // Precedes prefetch_heads(), and waits for no load.
   void prefetch_slots(std::span<const VesselId> vessels) const;
   void prefetch_heads(std::span<const VesselId> vessels) const;

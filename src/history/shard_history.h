@@ -29,6 +29,8 @@ class ShardHistory {
   // Null if the vessel is unknown or removed. A vessel without recent writes is decoded on each
   // call, which takes about 2 us.
   VersionPtr find_head(VesselId vessel) const { return heads_.find_head(vessel); }
+  // The same without an atomic operation, but the result is valid only until the next write.
+  VersionPtr borrow_head(VesselId vessel) const { return heads_.borrow_head(vessel); }
   // Loads into the CPU cache what find_head() and append() read for `vessels`.
   void prefetch_heads(std::span<const VesselId> vessels) const;
   // Nothing once the removal is stamped before the cleanup floor: the vessel is then unknown.

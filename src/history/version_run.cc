@@ -1,5 +1,6 @@
 #include "history/version_run.h"
 
+#include <atomic>
 #include <cstring>
 
 #include "common/prefetch.h"
@@ -120,11 +121,13 @@ void VersionRun::append_version(VersionPtr version) {
 
 void VersionRun::append_update(const VesselUpdate& update) {
   if (!try_pack_last(update.motion, update.payload)) whole_versions_.push_back(last_);
-  // Unlike use_count(), the decrement by the temporary copy synchronizes with other threads that
-  // have read the version.
-  const bool is_sole_owner = mutable_last_ != nullptr && VersionPtr(last_).use_count() == 2;
-  std::shared_ptr<Version> successor = is_sole_owner ? nullptr : std::make_shared<Version>();
-  if (successor) mutable_last_ = successor.get();
+  std::shared_ptr<Version> successor;
+  if (mutable_last_ == nullptr || last_.use_count() > 1) {
+    successor = std::make_shared<Version>();
+    mutable_last_ = successor.get();
+  }
+  // Orders the writes below after the reads of any thread that has released the version.
+  std::atomic_thread_fence(std::memory_order_acquire);
   assign_update(*mutable_last_, *last_, last_->sequence + 1, update.motion, update.attitude,
                 update.payload);
   if (successor) last_ = std::move(successor);

@@ -38,8 +38,11 @@ struct RequestKey {
 };
 
 struct UpdateCommand {
-  RequestKey key;
+  PlayerId player;
+  uint64_t request_id = 0;
   uint64_t login_id = 0;
+  // Whether update.payload is a patch for the payload of the vessel's head.
+  bool has_payload_patch = false;
   VesselUpdate update;
 };
 

@@ -35,12 +35,14 @@ bool join_pending_request(const ShardContext& context, SessionState& session, co
 
 }  // namespace
 
-void RequestAdmission::admit_update(const Origin& origin, const UpdateCommand& command) {
-  const PlayerId player = command.key.player;
+void RequestAdmission::admit_update(const Origin& origin, UpdateCommand& command) {
+  const PlayerId player = command.player;
   SessionState* session = find_session(origin, player, command.login_id);
   if (session == nullptr) return;
+  if (command.has_payload_patch && !restore_payload(origin, *session, command)) return;
   if (!session->pending_requests.empty() || !vessels_.can_write_now(command.update.vessel)) {
-    RequestCommand request{.key = command.key, .login_id = command.login_id};
+    RequestCommand request{.key = {player, session->client_id, command.request_id},
+                           .login_id = command.login_id};
     encode_update(command.update, *request.request.mutable_update());
     admit_request(origin, std::move(request));
     return;
@@ -51,10 +53,29 @@ void RequestAdmission::admit_update(const Origin& origin, const UpdateCommand& c
   decide_update(origin, command, account, *session);
 }
 
+bool RequestAdmission::restore_payload(const Origin& origin, const SessionState& session,
+                                       UpdateCommand& command) {
+  VesselUpdate& update = command.update;
+  const bool is_restored = vessels_.restore_payload(update, restored_payload_);
+  update.payload = is_restored ? std::string_view(restored_payload_) : std::string_view();
+  // Neither a retry nor the update of a player who is not the pilot is ever applied.
+  if (is_restored || !session.updates.is_unseen(update.update_number) ||
+      vessels_.find_pilot(update.vessel) != command.player) {
+    return true;
+  }
+  // PayloadPatcher rules this out, unless a forced recovery has discarded applied updates. The
+  // client's retry is sent whole.
+  context_.send_reply(
+      origin, make_error_reply(make_error(v1::OUTCOME_UNKNOWN,
+                                          "the payload of vessel_id {} has changed unexpectedly",
+                                          update.vessel)));
+  return false;
+}
+
 void RequestAdmission::decide_update(const Origin& origin, const UpdateCommand& command,
                                      const Account& account, SessionState& session) {
   const VesselUpdate& update = command.update;
-  const Actor actor{command.key.player, session.login->first_login_id, account.clock};
+  const Actor actor{command.player, session.login->first_login_id, account.clock};
   uint64_t sequence = 0;
   Refusal refusal = check_rate(session, true);
   if (!refusal) refusal = clocks_.check_stamp(account, session, update.motion.epoch);

@@ -20,13 +20,16 @@ class RequestAdmission {
         vessels_(vessels) {}
 
   // The hot path. An update that nothing holds back is decided here, without becoming pending.
-  void admit_update(const Origin& origin, const UpdateCommand& command);
+  // Any patch in `command` is replaced by the payload.
+  void admit_update(const Origin& origin, UpdateCommand& command);
   void admit_request(const Origin& origin, RequestCommand command);
   void admit_keepalive(const KeepaliveCommand& command);
 
  private:
   // Answers and returns null if the connection is fenced.
   SessionState* find_session(const Origin& origin, PlayerId player, uint64_t login_id);
+  // Answers and returns false if the update cannot be decided without its whole payload.
+  bool restore_payload(const Origin& origin, const SessionState& session, UpdateCommand& command);
   // Both return false if the request is new. Otherwise `origin` gets its outcome, now or later.
   bool answer_update_retry(const Origin& origin, SessionState& session, uint64_t update_number);
   bool answer_request_retry(const Origin& origin, SessionState& session, const RequestKey& key);
@@ -40,6 +43,7 @@ class RequestAdmission {
   const OutcomeTable& outcomes_;
   RequestScheduler& scheduler_;
   VesselService& vessels_;
+  std::string restored_payload_;
 };
 
 }  // namespace subspace

@@ -84,9 +84,9 @@ Status Shard::apply_batch(std::span<const std::string_view> commands) {
     is_update = decode_update_command(commands[index], origin, command);
     if (!is_update) continue;
     updated_vessels.push_back(command.update.vessel);
-    if (std::exchange(previous_pilot, command.key.player) == command.key.player) continue;
-    players_.sessions.prefetch_record(command.key.player);
-    players_.accounts.prefetch_record(command.key.player);
+    if (std::exchange(previous_pilot, command.player) == command.player) continue;
+    players_.sessions.prefetch_record(command.player);
+    players_.accounts.prefetch_record(command.player);
   }
   if (!updated_vessels.empty()) vessel_table_.prefetch_vessels(updated_vessels);
   for (size_t index = 0; index < commands.size(); ++index) {

@@ -26,16 +26,20 @@ void insert_range(UpdateWindow& window, Range range) {
 
 }  // namespace
 
+bool UpdateWindow::is_unseen(uint64_t number) const {
+  if (number > highest_number) return true;
+  const auto range = find_range(exceptions, number);
+  return range != exceptions.end() && range->first <= number && range->encoded_error.empty();
+}
+
 bool UpdateWindow::accept_number(uint64_t number) {
   if (number > highest_number) {
     if (number - 1 > highest_number) insert_range(*this, {highest_number + 1, number - 1});
     highest_number = number;
     return true;
   }
+  if (!is_unseen(number)) return false;
   const auto range = find_range(exceptions, number);
-  if (range == exceptions.end() || range->first > number || !range->encoded_error.empty()) {
-    return false;
-  }
   const uint64_t first_unseen = range->first;
   const uint64_t last_unseen = range->last;
   exceptions.erase(range);

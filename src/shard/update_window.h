@@ -20,6 +20,7 @@ struct UpdateWindow {
     std::string encoded_error;
   };
 
+  bool is_unseen(uint64_t number) const;
   // Marks `number` as accepted and returns true, unless it may have been seen before.
   bool accept_number(uint64_t number);
   // `number` has been accepted.

@@ -1,5 +1,6 @@
 #include "shard/vessel_service.h"
 
+#include "shard/payload_patch.h"
 #include "shard/replies.h"
 #include "shard/request_kinds.h"
 #include "shard/write_rules.h"
@@ -10,13 +11,19 @@ bool VesselService::can_write_now(VesselId vessel) const {
   return context_.get_shard(get_slot(vessel)) == context_.shard && !pair_writes_.has_intent(vessel);
 }
 
+bool VesselService::restore_payload(const VesselUpdate& update, std::string& payload) const {
+  const VersionPtr head = vessels_.borrow_head(update.vessel);
+  return head != nullptr && apply_payload_patch(head->payload, update.payload, payload);
+}
+
 Refusal VesselService::apply_update(const Actor& actor, const VesselUpdate& update,
                                     uint64_t& sequence) {
   const WriteContext write = vessels_.begin_write(actor, update.motion.epoch);
-  VesselSnapshot vessel = vessels_.read_vessel(update.vessel, actor.player);
+  const VesselSnapshot vessel =
+      vessels_.read_vessel(update.vessel, actor.player, vessels_.borrow_head(update.vessel));
   SUBSPACE_RETURN_IF_REFUSED(check_update(write, vessel, update));
   sequence = vessel.head->sequence + 1;
-  vessels_.append_update(write, std::move(vessel), update);
+  vessels_.append_update(write, vessel, update);
   return std::nullopt;
 }
 

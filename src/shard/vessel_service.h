@@ -18,6 +18,9 @@ class VesselService {
 
   // True if `vessel` belongs to this shard and holds no intent.
   bool can_write_now(VesselId vessel) const;
+  PlayerId find_pilot(VesselId vessel) const { return controls_.find_pilot(vessel); }
+  // Applies the patch of `update` to the payload of the head. Returns false if it does not fit.
+  bool restore_payload(const VesselUpdate& update, std::string& payload) const;
   // Requires can_write_now(). Sets `sequence` to that of the new version.
   Refusal apply_update(const Actor& actor, const VesselUpdate& update, uint64_t& sequence);
 

@@ -22,8 +22,8 @@ WriteContext VesselTable::begin_write(const Actor& actor,
           client_stamp ? *client_stamp : actor.clock.get_time(context_.now)};
 }
 
-VesselSnapshot VesselTable::read_vessel(VesselId vessel, PlayerId actor) const {
-  VesselSnapshot snapshot{vessel, history_.find_head(vessel), controls_.find_pilot(vessel)};
+VesselSnapshot VesselTable::read_vessel(VesselId vessel, PlayerId actor, VersionPtr head) const {
+  VesselSnapshot snapshot{vessel, std::move(head), controls_.find_pilot(vessel)};
   if (snapshot.pilot != PlayerId() && snapshot.pilot != actor) {
     snapshot.pilot_clock = controls_.get_pilot_clock(snapshot.pilot);
   }
@@ -72,15 +72,13 @@ VersionPtr VesselTable::append_draft(EventDraft draft) {
   return version;
 }
 
-void VesselTable::append_update(const WriteContext& write, VesselSnapshot&& vessel,
+void VesselTable::append_update(const WriteContext& write, const VesselSnapshot& vessel,
                                 const VesselUpdate& update) {
   const SubspaceId subspace = write.get_actor_subspace();
   if (write.actor.player == vessel.head->attributes->get_owner() &&
       vessel.owner_update_subspace != subspace) {
     owner_subspaces_.get_mutable(vessel.id) = subspace;
   }
-  // A head without another owner is overwritten instead of replaced.
-  vessel.head.reset();
   const VersionPtr& version = history_.append_update(update);
   if (context_.observer != nullptr) context_.observer->on_version_appended(context_.shard, version);
 }

@@ -16,7 +16,11 @@ class VesselTable {
   // The stamp is the actor's time unless `client_stamp` is given.
   WriteContext begin_write(const Actor& actor,
                            std::optional<UniverseTime> client_stamp = std::nullopt) const;
-  VesselSnapshot read_vessel(VesselId vessel, PlayerId actor) const;
+  VesselSnapshot read_vessel(VesselId vessel, PlayerId actor) const {
+    return read_vessel(vessel, actor, history_.find_head(vessel));
+  }
+  VesselSnapshot read_vessel(VesselId vessel, PlayerId actor, VersionPtr head) const;
+  VersionPtr borrow_head(VesselId vessel) const { return history_.borrow_head(vessel); }
   // Loads into the CPU cache what read_vessel() reads for `vessels`.
   void prefetch_vessels(std::span<const VesselId> vessels) const;
 
@@ -26,7 +30,7 @@ class VesselTable {
 
   void append_version(const VersionPtr& version);
   VersionPtr append_draft(EventDraft draft);
-  void append_update(const WriteContext& write, VesselSnapshot&& vessel,
+  void append_update(const WriteContext& write, const VesselSnapshot& vessel,
                      const VesselUpdate& update);
 
  private:

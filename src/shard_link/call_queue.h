@@ -18,6 +18,9 @@ struct ShardCall {
   // kUpdate and kPlayerCommand only.
   uint64_t login_id = 0;
   uint64_t request_id = 0;
+  // kUpdate only.
+  VesselId vessel;
+  bool has_payload_patch = false;
   // kOperatorCommand and kQuery only.
   ReplyCallback on_reply;
   std::string encoded;

@@ -6,7 +6,7 @@ namespace subspace::link {
 namespace {
 
 // With the largest message added, a frame still fits in kMaxPeerMessageBytes.
-constexpr size_t kFullFrameBytes = size_t{256} << 10;
+constexpr size_t kFullFrameBytes = size_t{64} << 10;
 
 }  // namespace
 
@@ -32,7 +32,7 @@ void FrameWriter::send_frame() {
   if (frame_.size() == header_size_) return;
   network_.send_bytes(peer_, service_, frame_);
   frame_.resize(header_size_);
-  if (frame_.capacity() > kFullFrameBytes) frame_.shrink_to_fit();
+  if (frame_.capacity() > 2 * kFullFrameBytes) frame_.shrink_to_fit();
 }
 
 FrameReader::FrameReader(std::string_view frame) : reader_(frame) {

@@ -34,6 +34,8 @@ class PlayerListener {
   virtual void on_reply(CallId call, const v1::Reply& reply) = 0;
   // The same for an update that was submitted `wait` ago. `reply` has its request_id.
   virtual void on_update_reply(const v1::Reply& reply, Duration wait) = 0;
+  // A hint that a reply follows soon.
+  virtual void prefetch_reply_state() const {}
 
   virtual void on_clock_changed() = 0;
   virtual void on_groups_changed() = 0;

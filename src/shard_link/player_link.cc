@@ -1,5 +1,6 @@
 #include "shard_link/player_link.h"
 
+#include "shard/request_kinds.h"
 #include "shard_link/shard_connection.h"
 
 namespace subspace {
@@ -34,11 +35,15 @@ PlayerLink::~PlayerLink() {
 ShardId PlayerLink::get_shard() const { return connection_.get_shard(); }
 
 void PlayerLink::submit_update(const UpdateRequest& request, MonotonicTime now) {
-  connection_.submit_update(
-      {{login_.player, login_.client_id, request.request_id}, login_id_, request.update}, now);
+  connection_.submit_update({.player = login_.player,
+                             .request_id = request.request_id,
+                             .login_id = login_id_,
+                             .update = request.update},
+                            patcher_, now);
 }
 
 CallId PlayerLink::submit(const v1::Request& request) {
+  patcher_.forget_vessel(get_named_vessels(request).vessel.id);
   return connection_.submit_command(
       RequestCommand{make_request_key(login_, request), login_id_, request},
       {.login_id = login_id_, .request_id = request.request_id()});

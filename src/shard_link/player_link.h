@@ -6,6 +6,7 @@
 #include "model/clock.h"
 #include "model/vessel_update.h"
 #include "shard_link/listeners.h"
+#include "shard_link/payload_patcher.h"
 
 namespace subspace {
 
@@ -43,6 +44,9 @@ class PlayerLink {
   // Submits a validated update that arrived at `now`. Requests of all kinds reach the shard's log
   // in submission order.
   void submit_update(const UpdateRequest& request, MonotonicTime now);
+  void prefetch_updates(std::span<const UpdateRequest> requests) const {
+    patcher_.prefetch_bases(requests);
+  }
   // Submits any other validated vessel write, TakeControl, ReleaseControl, Warp, StopWarp,
   // SetOfflineClock, SendChat, BlockPlayer or Logout.
   CallId submit(const v1::Request& request);
@@ -71,6 +75,7 @@ class PlayerLink {
   ClusterTime frozen_log_time_;
   const ClusterTime* log_time_ = &frozen_log_time_;
   ClusterTime next_keepalive_time_;
+  PayloadPatcher patcher_;
 };
 
 }  // namespace subspace

@@ -1,6 +1,13 @@
 #include "shard_link/player_registry.h"
 
+#include <absl/container/inlined_vector.h>
+
 namespace subspace {
+namespace {
+
+constexpr size_t kPrefetchedListenerBytes = 128;
+
+}  // namespace
 
 void PlayerRegistry::add_pending_login(PlayerLink& player) {
   pending_logins_[player.login_call_] = &player;
@@ -18,6 +25,26 @@ std::vector<link::Claim> PlayerRegistry::list_claims() const {
     claims.push_back({player->login_.player, player->login_.client_id, login_id});
   }
   return claims;
+}
+
+void PlayerRegistry::confirm_payload(uint64_t login_id, VesselId vessel, CallId call) {
+  if (PlayerLink* player = find_player(login_id)) player->patcher_.confirm_update(vessel, call);
+}
+
+void PlayerRegistry::forget_payload(uint64_t login_id, VesselId vessel) {
+  if (PlayerLink* player = find_player(login_id)) player->patcher_.forget_vessel(vessel);
+}
+
+// Each pass follows one pointer of every player, so that the cache misses of a pass overlap.
+void PlayerRegistry::prefetch_players(std::span<const uint64_t> login_ids) const {
+  absl::InlinedVector<const PlayerLink*, kPrefetchBatchSize> players;
+  for (const uint64_t login_id : login_ids) {
+    if (const PlayerLink* player = find_player(login_id))
+      prefetch_object(players.emplace_back(player));
+  }
+  for (const PlayerLink* player : players)
+    prefetch_bytes(&player->listener_, kPrefetchedListenerBytes);
+  for (const PlayerLink* player : players) player->listener_.prefetch_reply_state();
 }
 
 bool PlayerRegistry::grant_login(const link::LoginGranted& grant) {

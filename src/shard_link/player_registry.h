@@ -11,6 +11,8 @@ namespace subspace {
 // The PlayerLinks of one shard, and the log time that they share.
 class PlayerRegistry {
  public:
+  static constexpr size_t kPrefetchBatchSize = 32;
+
   const link::Progress& get_progress() const { return progress_; }
   void set_progress(const link::Progress& progress) { progress_ = progress; }
 
@@ -19,6 +21,11 @@ class PlayerRegistry {
   bool remove_player(PlayerLink& player);
   bool has_player(uint64_t login_id) const { return players_by_login_id_.contains(login_id); }
   std::vector<link::Claim> list_claims() const;
+  // Both pass the outcome of an update to the PayloadPatcher of its link.
+  void confirm_payload(uint64_t login_id, VesselId vessel, CallId call);
+  void forget_payload(uint64_t login_id, VesselId vessel);
+  // Loads into the CPU cache what replies to these logins read.
+  void prefetch_players(std::span<const uint64_t> login_ids) const;
 
   // These call the players' listeners.
 

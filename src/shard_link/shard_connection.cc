@@ -1,5 +1,7 @@
 #include "shard_link/shard_connection.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include "common/overloaded.h"
 #include "common/path_counter.h"
 #include "shard/replies.h"
@@ -23,11 +25,17 @@ CallId ShardConnection::submit_command(const Command& command, ShardCall call) {
   return add_call(std::move(call));
 }
 
-void ShardConnection::submit_update(const UpdateCommand& command, MonotonicTime now) {
+void ShardConnection::submit_update(UpdateCommand command, PayloadPatcher& patcher,
+                                    MonotonicTime now) {
+  command.has_payload_patch =
+      patcher.encode_patch(command.update, CallId(calls_.get_next_number()), payload_patch_);
+  if (command.has_payload_patch) command.update.payload = payload_patch_;
   calls_.add_call(
       {.kind = ShardCall::Kind::kUpdate,
        .login_id = command.login_id,
-       .request_id = command.key.request_id,
+       .request_id = command.request_id,
+       .vessel = command.update.vessel,
+       .has_payload_patch = command.has_payload_patch,
        .encoded = encode_update_command({context_.gateway_id, calls_.get_next_number()}, command),
        .submit_time = now});
   schedule_flush();
@@ -119,6 +127,7 @@ void ShardConnection::tick() {
 
 void ShardConnection::handle_frame(NodeId sender, link::FrameReader& frame) {
   reply_time_ = context_.loop.get_time();
+  first_unprefetched_call_ = {};
   link::LeaderMessage message;
   while (writer_ && writer_->get_peer() == sender && writer_->get_header() == frame.get_header() &&
          frame.read_message(message)) {
@@ -134,8 +143,9 @@ void ShardConnection::handle_message(link::LeaderMessage& message) {
         players_.set_progress(progress);
       },
       [&](link::UpdateApplied& applied) {
+        prefetch_callers(CallId(applied.call_number));
         update_reply_.mutable_write()->set_sequence(applied.sequence);
-        finish_call(CallId(applied.call_number), update_reply_);
+        finish_call(CallId(applied.call_number), update_reply_, applied.sequence != 0);
       },
       [&](link::CallReply& reply) { accept_reply(CallId(reply.call_number), reply.reply); },
       [&](link::LoginGranted& grant) {
@@ -173,6 +183,21 @@ void ShardConnection::note_progress(const link::Progress& progress) {
   if (progress.time > players_.get_progress().time) progress_time_ = reply_time_;
 }
 
+// The replies of one entry answer consecutive calls.
+void ShardConnection::prefetch_callers(CallId first_call) {
+  if (first_call < first_unprefetched_call_) return;
+  first_unprefetched_call_ = CallId(
+      std::min(first_call.value + PlayerRegistry::kPrefetchBatchSize, calls_.get_next_number()));
+  absl::InlinedVector<uint64_t, PlayerRegistry::kPrefetchBatchSize> login_ids;
+  for (CallId id = first_call; id < first_unprefetched_call_; ++id.value) {
+    const ShardCall* call = calls_.find_call(id);
+    if (call != nullptr && (login_ids.empty() || login_ids.back() != call->login_id)) {
+      login_ids.push_back(call->login_id);
+    }
+  }
+  players_.prefetch_players(login_ids);
+}
+
 void ShardConnection::accept_reply(CallId id, v1::Reply& reply) {
   const ShardCall* call = calls_.find_call(id);
   if (call != nullptr && call->on_reply && reply.error().code() == v1::OUTCOME_UNKNOWN) {
@@ -182,11 +207,16 @@ void ShardConnection::accept_reply(CallId id, v1::Reply& reply) {
   }
 }
 
-void ShardConnection::finish_call(CallId id, v1::Reply& reply) {
+void ShardConnection::finish_call(CallId id, v1::Reply& reply, bool is_new_update) {
   std::optional<ShardCall> call = calls_.take_call(id);
   if (!call) return;
   reply.set_request_id(call->request_id);
   if (call->kind == ShardCall::Kind::kUpdate) {
+    if (!is_new_update) {
+      players_.forget_payload(call->login_id, call->vessel);
+    } else if (!call->has_payload_patch) {
+      players_.confirm_payload(call->login_id, call->vessel, id);
+    }
     players_.deliver_update_reply(call->login_id, reply, reply_time_ - call->submit_time);
   } else if (call->on_reply) {
     call->on_reply(reply);

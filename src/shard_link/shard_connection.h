@@ -36,7 +36,7 @@ class ShardConnection {
 
   // Fills in the encoding and the submit time of `call`.
   CallId submit_command(const Command& command, ShardCall call);
-  void submit_update(const UpdateCommand& command, MonotonicTime now);
+  void submit_update(UpdateCommand command, PayloadPatcher& patcher, MonotonicTime now);
   void submit_query(const link::Query& query, ReplyCallback on_reply);
   void abandon_call(CallId call);
   bool send_if_attached(const link::GatewayMessage& message);
@@ -59,8 +59,10 @@ class ShardConnection {
   void handle_message(link::LeaderMessage& message);
   void complete_attachment(const link::Attached& snapshot);
   void note_progress(const link::Progress& progress);
+  void prefetch_callers(CallId first_call);
   void accept_reply(CallId id, v1::Reply& reply);
-  void finish_call(CallId id, v1::Reply& reply);
+  // `is_new_update` means that the call itself has appended a version, without waiting.
+  void finish_call(CallId id, v1::Reply& reply, bool is_new_update = false);
   void expire_call(CallId id);
   void apply_population_change(const link::PopulationChange& change);
   void report_events(const EventsByName& events) const;
@@ -79,12 +81,14 @@ class ShardConnection {
   MonotonicTime reply_time_;
 
   ShardCallQueue calls_;
+  CallId first_unprefetched_call_;
   std::vector<CallId> calls_to_retry_;
   PlayerRegistry players_;
   ChannelSubscriptions subscriptions_;
   link::FlatPopulation population_;
   // Reused, so that acknowledging an update allocates nothing.
   v1::Reply update_reply_;
+  std::string payload_patch_;
   TaskScope tasks_;
 };
 

@@ -80,7 +80,7 @@ void decode_update_as_record(benchmark::State& state) {
   const v1::Request request = make_typical_update();
   const std::string encoded = encode_command(
       {~uint64_t{0}, 5000},
-      UpdateCommand{{PlayerId(5000), ~uint64_t{0}, 5000}, 5000, decode_update(request.update())});
+      UpdateCommand{PlayerId(5000), 5000, 5000, false, decode_update(request.update())});
   for (auto iteration : state) {
     Origin origin;
     Command command;
@@ -104,7 +104,7 @@ void apply_update(benchmark::State& state) {
       update.vessel = universe.vessels[index];
       update.update_number = ++update_numbers[index];
       update.motion.epoch = UniverseTime(universe.now.value);
-      command = encode_command({}, UpdateCommand{{PlayerId(index + 1), 1, 1}, index + 1, update});
+      command = encode_command({}, UpdateCommand{PlayerId(index + 1), 1, index + 1, false, update});
     }
     state.ResumeTiming();
     universe.apply_entry(commands);

@@ -12,10 +12,10 @@ using MailboxTest = TestUniverse;
 TEST_F(FormatTest, UpdateCommandHasDocumentedLayout) {
   const Motion motion{UniverseTime(-1), {1, 2, 3}, {4, 5, 6}, {7, 8, 9}, BodyId(4), true};
   const std::string encoded = encode_command(
-      {1, 2}, UpdateCommand{{PlayerId(3), 4, 5}, 6, {VesselId(300), 7, 8, motion, 9, "xy"}});
+      {1, 2}, UpdateCommand{PlayerId(3), 4, 5, true, {VesselId(300), 7, 8, motion, 9, "xy"}});
   EXPECT_EQ(encoded,
             "\x01\x01\0\0\0\0\0\0\0\x02\0\0\0\0\0\0\0"
-            "\x00\x00\x10\x00\x00\x00\x00\x00\x00\x03\x04\x05\x06\x2c\x01\x07\x08"
+            "\x00\x00\x10\x00\x00\x00\x00\x00\x00\x03\x04\x05\x01\x2c\x01\x07\x08"
             "\xff\x01\x02\x03\x04\x05\x06\x07\x08\x09\x04\x01\x09\x02xy"sv);
   for (size_t size = 0; size <= encoded.size(); ++size) {
     Origin origin;
@@ -32,8 +32,10 @@ TEST_F(FormatTest, UpdateCommandKeepsIntegersOfEveryWidth) {
                         {lowest, ~lowest, lowest / 3},
                         {lowest, lowest, lowest},
                         {INT32_MIN, INT32_MAX, -129}};
-    const UpdateCommand expected{{PlayerId(highest), highest, highest / 3},
+    const UpdateCommand expected{PlayerId(highest),
                                  highest,
+                                 highest / 3,
+                                 false,
                                  {VesselId(highest), highest, highest, motion, highest, "payload"}};
     const std::string encoded = encode_command({highest, 2}, expected);
     Origin origin;

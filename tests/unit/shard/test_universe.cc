@@ -109,8 +109,8 @@ uint64_t TestUniverse::submit(TestPlayer& player, v1::Request request, const Clo
   if (request.request_id() == 0) request.set_request_id(++player.last_request_id);
   const RequestKey key{player.id, player.client_id, request.request_id()};
   if (request.has_update()) {
-    return apply(player.shard,
-                 UpdateCommand{key, player.login_id, decode_update(request.update())});
+    return apply(player.shard, UpdateCommand{player.id, key.request_id, player.login_id, false,
+                                             decode_update(request.update())});
   }
   return apply(player.shard, RequestCommand{key, player.login_id, request, sync_target});
 }

@@ -376,6 +376,29 @@ class ShardLinkFaultTest : public ShardLinkTest, public testing::WithParamInterf
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ShardLinkFaultTest, testing::Range(1, 11));
 
+TEST_P(ShardLinkFaultTest, PayloadsSurviveSeparationsAndFailovers) {
+  const auto player = log_in(2);
+  const VesselId vessel = launch(*player);
+  std::string payload(256, 'a');
+  for (uint64_t round = 1; round <= 300; ++round) {
+    const UniverseTime time = player->link->get_time();
+    if (round % 70 == 0) {
+      player->submit(parse_text("separate < vessel_id: {0} stamp: {1} {2} part < {2} > >", vessel,
+                                time, kLandedState));
+    }
+    ++payload[simulation.get_random().generate_below(payload.size() / 2)];
+    v1::Request update = make_update(vessel, time, round);
+    update.mutable_update()->mutable_state()->set_payload(payload);
+    player->submit_update(update, get_node(2).machine.get_loop().get_time());
+    simulation.run_for(simulation.get_random().generate_duration({0ms, 8ms}));
+    if (simulation.get_random().generate_bool(0.03)) inject_random_fault();
+  }
+  const v1::Reply stale =
+      run(*player, parse_text("remove < vessel_id: {} expected_sequence: 1 >", vessel));
+  EXPECT_EQ(stale.error().current_version().sequence(), 305U);
+  EXPECT_EQ(stale.error().current_version().state().payload(), payload);
+}
+
 TEST_P(ShardLinkFaultTest, RequestsTakeEffectOnceAndInOrder) {
   constexpr uint64_t kRoundCount = 300;
   const PlayerId recipient = find_player_on_shard(ShardId(1), kShardCount);
