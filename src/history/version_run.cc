@@ -10,6 +10,7 @@ namespace subspace {
 namespace {
 
 constexpr size_t kWordBytes = 8;
+constexpr size_t kMaxPrefetchedBytes = 2048;
 
 // Follows the `patch_size` bytes of the payload that are between a prefix and a suffix of the
 // successor's payload.
@@ -182,6 +183,10 @@ void VersionRun::append_predecessors(const VersionQuery& query,
 
 std::span<const Version> VersionRun::unpack_versions(std::vector<Version>& buffer) const {
   const size_t count = last_->sequence - first_sequence_ + 1;
+  // The processor prefetches a long buffer by itself.
+  if (packed_updates_.size() <= kMaxPrefetchedBytes) {
+    prefetch_bytes(packed_updates_.data(), packed_updates_.size());
+  }
   buffer.resize(std::max(buffer.size(), count));
   buffer[count - 1] = *last_;
   BackwardReader reader(*this);

@@ -11,18 +11,18 @@ namespace subspace {
 namespace {
 
 Refusal check_limit(const char* parameter, uint64_t value, const char* limit_name, uint64_t limit) {
-  if (value <= limit) return {};
+  if (value <= limit) return std::nullopt;
   return make_error(v1::LIMIT_EXCEEDED, "{} {} exceeds {} {}", parameter, value, limit_name, limit);
 }
 
 Refusal check_range(const char* parameter, int64_t value, int64_t minimum, int64_t maximum) {
-  if (minimum <= value && value <= maximum) return {};
+  if (minimum <= value && value <= maximum) return std::nullopt;
   return make_error(v1::INVALID_ARGUMENT, "{} {} is outside the range {} to {}", parameter, value,
                     minimum, maximum);
 }
 
 Refusal check_present(const char* parameter, bool is_present) {
-  if (is_present) return {};
+  if (is_present) return std::nullopt;
   return make_error(v1::INVALID_ARGUMENT, "{} is missing", parameter);
 }
 
@@ -49,7 +49,7 @@ Refusal check_sequence(uint64_t sequence) {
 Refusal check_distinct(const char* parameter, std::vector<uint64_t> ids) {
   std::sort(ids.begin(), ids.end());
   const auto repeated = std::adjacent_find(ids.begin(), ids.end());
-  if (repeated == ids.end()) return {};
+  if (repeated == ids.end()) return std::nullopt;
   return make_error(v1::INVALID_ARGUMENT, "{} {} is listed twice", parameter, *repeated);
 }
 
@@ -57,7 +57,7 @@ template <typename PairRequest>
 Refusal check_pair(const PairRequest& request) {
   SUBSPACE_RETURN_IF_REFUSED(check_id("visitor_id", request.visitor_id()));
   SUBSPACE_RETURN_IF_REFUSED(check_id("host_id", request.host_id()));
-  if (request.visitor_id() != request.host_id()) return {};
+  if (request.visitor_id() != request.host_id()) return std::nullopt;
   return make_error(v1::INVALID_ARGUMENT, "visitor_id and host_id are both {}", request.host_id());
 }
 
@@ -107,7 +107,7 @@ Refusal RequestValidator::check_request(const v1::Request& request) const {
     case v1::Request::kStopWarp:
     case v1::Request::kSetOfflineClock:
     case v1::Request::kLogout:
-      return {};
+      return std::nullopt;
     default:
       return check_write(request);
   }
@@ -213,7 +213,7 @@ Refusal RequestValidator::check_operator_request(const v1::OperatorRequest& requ
     case v1::OperatorRequest::kListSubspaces:
       return check_page_limit(request.list_subspaces().limit());
     case v1::OperatorRequest::kGetUniverseStatus:
-      return {};
+      return std::nullopt;
     case v1::OperatorRequest::KIND_NOT_SET:
       break;
   }
@@ -222,7 +222,7 @@ Refusal RequestValidator::check_operator_request(const v1::OperatorRequest& requ
 
 Refusal RequestValidator::check_focus(const v1::Focus& focus) const {
   if (focus.has_vessel_id()) return check_id("focus vessel_id", focus.vessel_id());
-  if (!focus.has_surface_point()) return {};
+  if (!focus.has_surface_point()) return std::nullopt;
   const v1::SurfacePoint& point = focus.surface_point();
   return check_motion({.position_mm = {point.x_mm(), point.y_mm(), point.z_mm()},
                        .body = BodyId(point.body_id()),
@@ -231,7 +231,7 @@ Refusal RequestValidator::check_focus(const v1::Focus& focus) const {
 
 Refusal RequestValidator::check_motion(const Motion& motion) const {
   const Status status = validate_motion(solar_system_, motion);
-  if (status.ok()) return {};
+  if (status.ok()) return std::nullopt;
   return make_error(v1::INVALID_ARGUMENT, "{}", std::string(status.message()));
 }
 
@@ -399,7 +399,7 @@ Refusal RequestValidator::check_imported_vessels(const v1::CreateVessels& reques
       return make_error(refusal->code(), "vessels[{}]: {}", index, refusal->message());
     }
   }
-  return {};
+  return std::nullopt;
 }
 
 }  // namespace subspace

@@ -11,8 +11,6 @@
 namespace subspace {
 namespace {
 
-// An update with a typical payload fits, so encoding it allocates once.
-constexpr size_t kInitialCommandCapacity = 300;
 constexpr char kUpdateIndex = 0;
 
 struct CommandHeader {
@@ -21,12 +19,9 @@ struct CommandHeader {
   boost::endian::little_uint64_t call_number;
 };
 
-std::string begin_command(const Origin& origin) {
+void append_header(std::string& output, const Origin& origin) {
   const CommandHeader header{.gateway_id = origin.gateway_id, .call_number = origin.call_number};
-  std::string output;
-  output.reserve(kInitialCommandCapacity);
   output.append(reinterpret_cast<const char*>(&header), sizeof(header));
-  return output;
 }
 
 bool remove_header(std::string_view& input, Origin& origin) {
@@ -48,19 +43,21 @@ size_t hash_value(const RequestKey& key) {
 }
 
 std::string encode_command(const Origin& origin, const Command& command) {
+  std::string output;
   if (const auto* update = std::get_if<kUpdateIndex>(&command)) {
-    return encode_update_command(origin, *update);
+    append_update_command(output, origin, *update);
+  } else {
+    append_header(output, origin);
+    append_record(output, command);
   }
-  std::string output = begin_command(origin);
-  append_record(output, command);
   return output;
 }
 
-std::string encode_update_command(const Origin& origin, const UpdateCommand& command) {
-  std::string output = begin_command(origin);
+void append_update_command(std::string& output, const Origin& origin,
+                           const UpdateCommand& command) {
+  append_header(output, origin);
   output.push_back(kUpdateIndex);
   append_update_body(output, command);
-  return output;
 }
 
 Status check_command_version(std::string_view input) {

@@ -101,7 +101,7 @@ using Command =
                  DeliveryCommand, OperatorCommand, PromiseFloorCommand, CommitFloorCommand>;
 
 std::string encode_command(const Origin& origin, const Command& command);
-std::string encode_update_command(const Origin& origin, const UpdateCommand& command);
+void append_update_command(std::string& output, const Origin& origin, const UpdateCommand& command);
 Status check_command_version(std::string_view input);
 
 // `command` may refer to `input`. Returns false if `input` is malformed or of another version.

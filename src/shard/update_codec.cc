@@ -42,7 +42,7 @@ using Buffer = std::array<uint8_t, kWordBytes * (1 + kFieldCount)>;
 }  // namespace
 
 [[gnu::flatten]] void append_update_body(std::string& output, const UpdateCommand& command) {
-  Buffer buffer{};
+  Buffer buffer;
   uint64_t sizes = 0;
   size_t offset = kWordBytes;
   int shift = 0;
@@ -68,20 +68,16 @@ using Buffer = std::array<uint8_t, kWordBytes * (1 + kFieldCount)>;
 [[gnu::flatten]] bool decode_update_body(std::string_view input, UpdateCommand& command) {
   if (input.size() < kWordBytes) return false;
   const auto* buffer = reinterpret_cast<const uint8_t*>(input.data());
-  std::optional<Buffer> padded_input;
-  if (input.size() < sizeof(Buffer)) {
-    std::memcpy(padded_input.emplace().data(), input.data(), input.size());
-    buffer = padded_input->data();
-  }
   uint64_t sizes = boost::endian::load_little_u64(buffer);
   size_t offset = kWordBytes;
   bool is_valid = false;
   visit_fields(command, [&]<typename Field>(Field& field) {
     const size_t size = 1 + sizes % kWordBytes;
     const size_t unused_bits = 8 * (kWordBytes - size);
-    const uint64_t word = boost::endian::load_little_u64(&buffer[offset]);
-    const int64_t value = static_cast<int64_t>(word << unused_bits) >> unused_bits;
     offset += size;
+    // The word that ends with the field is always within the input.
+    const uint8_t* word = &buffer[std::min(offset, input.size()) - kWordBytes];
+    const int64_t value = boost::endian::load_little_s64(word) >> unused_bits;
     sizes >>= kSizeBits;
     if constexpr (std::integral<Field>) {
       field = static_cast<Field>(value);

@@ -6,40 +6,60 @@ namespace subspace {
 namespace {
 
 constexpr size_t kPrefetchDistance = 4;
-
-void write_call(uint64_t number, const ShardCall& call, link::FrameWriter& writer) {
-  if (call.kind == ShardCall::Kind::kQuery) {
-    writer.append_gateway_message(link::QueryCall{number, call.encoded});
-  } else {
-    writer.append_gateway_message(link::Propose{call.encoded});
-  }
-}
+constexpr size_t kMaxRetainedEncodingBytes = 512;
+constexpr size_t kMaxRetainedSlotCount = 2048;
 
 }  // namespace
 
-CallId ShardCallQueue::add_call(ShardCall&& call) {
-  calls_.emplace_back(std::move(call));
-  return CallId(get_next_number() - 1);
+std::string& ShardCallQueue::add_call(ShardCall&& call) {
+  if (next_number_ - first_number_ == slots_.size()) grow_ring();
+  prefetch_object(&slots_[get_index(next_number_ + 2 * kPrefetchDistance)]);
+  const std::string& later_encoding = slots_[get_index(next_number_ + kPrefetchDistance)].encoded;
+  prefetch_bytes(later_encoding.data(), std::min(later_encoding.size(), kMaxRetainedEncodingBytes));
+
+  CallSlot& slot = slots_[get_index(next_number_++)];
+  slot.call = std::move(call);
+  slot.encoded.clear();
+  return slot.encoded;
+}
+
+void ShardCallQueue::grow_ring() {
+  std::vector<CallSlot> slots(std::max<size_t>(2 * slots_.size(), 1));
+  for (uint64_t number = first_number_; number < next_number_; ++number) {
+    slots[number % slots.size()] = std::move(slots_[get_index(number)]);
+  }
+  slots_ = std::move(slots);
+}
+
+void ShardCallQueue::release_memory() {
+  if (first_number_ == next_number_ && slots_.size() > kMaxRetainedSlotCount) {
+    slots_ = std::vector<CallSlot>();
+  }
 }
 
 const ShardCall* ShardCallQueue::find_call(CallId id) const {
-  if (id.value < first_number_ || id.value >= get_next_number()) return nullptr;
-  const std::optional<ShardCall>& call = calls_[id.value - first_number_];
+  if (id.value < first_number_ || id.value >= next_number_) return nullptr;
+  const std::optional<ShardCall>& call = slots_[get_index(id.value)].call;
   return call ? &*call : nullptr;
 }
 
 std::optional<ShardCall> ShardCallQueue::take_call(CallId id) {
-  const ShardCall* found = find_call(id);
-  if (found == nullptr) return std::nullopt;
-  if (id.value <= last_sent_number_) sent_bytes_ -= found->encoded.size();
-  std::optional<ShardCall> call = std::exchange(calls_[id.value - first_number_], std::nullopt);
-  for (; !calls_.empty() && !calls_.front(); ++first_number_) calls_.pop_front();
-  // Replies mostly arrive in order, and freeing an encoding writes to its first bytes.
-  if (calls_.size() > 2 * kPrefetchDistance) prefetch_object(&calls_[2 * kPrefetchDistance]);
-  if (const ShardCall* next = find_call(CallId(first_number_ + kPrefetchDistance))) {
-    prefetch_bytes(next->encoded.data(), 1);
-  }
+  if (find_call(id) == nullptr) return std::nullopt;
+  CallSlot& slot = slots_[get_index(id.value)];
+  if (id.value <= last_sent_number_) sent_bytes_ -= slot.encoded.size();
+  if (slot.encoded.capacity() > kMaxRetainedEncodingBytes) std::string().swap(slot.encoded);
+  std::optional<ShardCall> call = std::exchange(slot.call, std::nullopt);
+  while (first_number_ < next_number_ && !slots_[get_index(first_number_)].call) ++first_number_;
   return call;
+}
+
+void ShardCallQueue::write_call(uint64_t number, link::FrameWriter& writer) const {
+  const auto& [call, encoded] = slots_[get_index(number)];
+  if (call->kind == ShardCall::Kind::kQuery) {
+    writer.append_gateway_message(link::QueryCall{number, encoded});
+  } else {
+    writer.append_gateway_message(link::Propose{encoded});
+  }
 }
 
 std::optional<CallId> ShardCallQueue::find_expired_call(MonotonicTime submit_time) const {
@@ -52,16 +72,14 @@ void ShardCallQueue::write_unsent_calls(link::FrameWriter& writer, size_t min_wi
   last_sent_number_ = std::max(last_sent_number_, first_number_ - 1);
   while (has_unsent_calls() && sent_bytes_ < kWindowBytes) {
     if (sent_bytes_ > min_window_bytes && writer.is_congested()) return;
-    const ShardCall* call = find_call(CallId(++last_sent_number_));
-    if (call == nullptr) continue;
-    write_call(last_sent_number_, *call, writer);
-    sent_bytes_ += call->encoded.size();
+    if (find_call(CallId(++last_sent_number_)) == nullptr) continue;
+    write_call(last_sent_number_, writer);
+    sent_bytes_ += slots_[get_index(last_sent_number_)].encoded.size();
   }
 }
 
 void ShardCallQueue::rewrite_call(CallId id, link::FrameWriter& writer) const {
-  const ShardCall* call = find_call(id);
-  if (call != nullptr && id.value <= last_sent_number_) write_call(id.value, *call, writer);
+  if (find_call(id) != nullptr && id.value <= last_sent_number_) write_call(id.value, writer);
 }
 
 void ShardCallQueue::mark_all_unsent() {

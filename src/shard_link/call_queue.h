@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <optional>
 #include <string>
 #include <vector>
@@ -23,7 +22,6 @@ struct ShardCall {
   bool has_payload_patch = false;
   // kOperatorCommand and kQuery only.
   ReplyCallback on_reply;
-  std::string encoded;
   MonotonicTime submit_time;
 };
 
@@ -34,26 +32,42 @@ class ShardCallQueue {
   // No further call is sent while this many bytes are unanswered.
   static constexpr size_t kWindowBytes = size_t{2} << 20;
 
-  uint64_t get_next_number() const { return first_number_ + calls_.size(); }
-  CallId add_call(ShardCall&& call);
+  uint64_t get_next_number() const { return next_number_; }
+  // The call gets the next number. The caller writes its encoding to the result, which is empty.
+  std::string& add_call(ShardCall&& call);
   const ShardCall* find_call(CallId id) const;
   std::optional<ShardCall> take_call(CallId id);
   // The first call, if it was submitted by `submit_time`.
   std::optional<CallId> find_expired_call(MonotonicTime submit_time) const;
 
   bool has_unsent_calls() const {
-    return !calls_.empty() && last_sent_number_ + 1 < get_next_number();
+    return std::max(first_number_, last_sent_number_ + 1) < next_number_;
   }
   // On a congested link the window is `min_window_bytes`, so bulk data cannot starve the calls.
   void write_unsent_calls(link::FrameWriter& writer, size_t min_window_bytes);
   // Does nothing unless the call has been sent on the current attachment.
   void rewrite_call(CallId id, link::FrameWriter& writer) const;
   void mark_all_unsent();
+  // Frees the slots that a burst has left, if no call is unanswered.
+  void release_memory();
 
  private:
-  // Consecutive from first_number_. An answered call is empty, and never the first.
-  std::deque<std::optional<ShardCall>> calls_;
+  struct CallSlot {
+    // Empty once the call is answered.
+    std::optional<ShardCall> call;
+    // A small allocation is kept for the slot's next call.
+    std::string encoded;
+  };
+
+  size_t get_index(uint64_t number) const { return number & (slots_.size() - 1); }
+  void grow_ring();
+  void write_call(uint64_t number, link::FrameWriter& writer) const;
+
+  // A ring, whose size is zero or a power of two.
+  std::vector<CallSlot> slots_;
+  // The oldest unanswered call, or else next_number_.
   uint64_t first_number_ = 1;
+  uint64_t next_number_ = 1;
   uint64_t last_sent_number_ = 0;
   size_t sent_bytes_ = 0;
 };

@@ -21,36 +21,36 @@ ShardConnection::ShardConnection(const ShardClientContext& context, ShardId shar
       tasks_(context.loop) {}
 
 CallId ShardConnection::submit_command(const Command& command, ShardCall call) {
-  call.encoded = encode_command({context_.gateway_id, calls_.get_next_number()}, command);
-  return add_call(std::move(call));
+  return add_call(std::move(call),
+                  encode_command({context_.gateway_id, calls_.get_next_number()}, command));
 }
 
 void ShardConnection::submit_update(UpdateCommand command, PayloadPatcher& patcher,
                                     MonotonicTime now) {
+  const Origin origin{context_.gateway_id, calls_.get_next_number()};
   command.has_payload_patch =
-      patcher.encode_patch(command.update, CallId(calls_.get_next_number()), payload_patch_);
+      patcher.encode_patch(command.update, CallId(origin.call_number), payload_patch_);
   if (command.has_payload_patch) command.update.payload = payload_patch_;
-  calls_.add_call(
-      {.kind = ShardCall::Kind::kUpdate,
-       .login_id = command.login_id,
-       .request_id = command.request_id,
-       .vessel = command.update.vessel,
-       .has_payload_patch = command.has_payload_patch,
-       .encoded = encode_update_command({context_.gateway_id, calls_.get_next_number()}, command),
-       .submit_time = now});
+  std::string& encoded = calls_.add_call({.kind = ShardCall::Kind::kUpdate,
+                                          .login_id = command.login_id,
+                                          .request_id = command.request_id,
+                                          .vessel = command.update.vessel,
+                                          .has_payload_patch = command.has_payload_patch,
+                                          .submit_time = now});
+  append_update_command(encoded, origin, command);
   schedule_flush();
 }
 
 void ShardConnection::submit_query(const link::Query& query, ReplyCallback on_reply) {
-  add_call({.kind = ShardCall::Kind::kQuery,
-            .on_reply = std::move(on_reply),
-            .encoded = encode_record(query)});
+  add_call({.kind = ShardCall::Kind::kQuery, .on_reply = std::move(on_reply)},
+           encode_record(query));
 }
 
-CallId ShardConnection::add_call(ShardCall call) {
+CallId ShardConnection::add_call(ShardCall call, std::string encoded) {
   call.submit_time = context_.loop.get_time();
   schedule_flush();
-  return calls_.add_call(std::move(call));
+  calls_.add_call(std::move(call)) = std::move(encoded);
+  return CallId(calls_.get_next_number() - 1);
 }
 
 void ShardConnection::abandon_call(CallId call) { calls_.take_call(call); }
@@ -120,6 +120,7 @@ void ShardConnection::tick() {
     calls_.rewrite_call(id, *writer_);
     schedule_flush();
   }
+  calls_.release_memory();
   reply_time_ = now;
   const Milliseconds timeout(context_.settings.request_timeout_ms());
   while (const std::optional<CallId> id = calls_.find_expired_call(now - timeout)) expire_call(*id);

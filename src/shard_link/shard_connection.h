@@ -34,7 +34,7 @@ class ShardConnection {
   bool is_attached() const { return is_attached_; }
   Duration get_time_since_progress() const { return context_.loop.get_time() - progress_time_; }
 
-  // Fills in the encoding and the submit time of `call`.
+  // Fills in the submit time of `call`.
   CallId submit_command(const Command& command, ShardCall call);
   void submit_update(UpdateCommand command, PayloadPatcher& patcher, MonotonicTime now);
   void submit_query(const link::Query& query, ReplyCallback on_reply);
@@ -52,7 +52,7 @@ class ShardConnection {
   void tick();
 
  private:
-  CallId add_call(ShardCall call);
+  CallId add_call(ShardCall call, std::string encoded);
   void schedule_flush();
   void drop_attachment();
 
