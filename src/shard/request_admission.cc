@@ -58,9 +58,11 @@ bool RequestAdmission::restore_payload(const Origin& origin, const SessionState&
   VesselUpdate& update = command.update;
   const bool is_restored = vessels_.restore_payload(update, restored_payload_);
   update.payload = is_restored ? std::string_view(restored_payload_) : std::string_view();
+  if (is_restored) return true;
   // Neither a retry nor the update of a player who is not the pilot is ever applied.
-  if (is_restored || !session.updates.is_unseen(update.update_number) ||
-      vessels_.find_pilot(update.vessel) != command.player) {
+  const bool is_local = context_.get_shard(get_slot(update.vessel)) == context_.shard;
+  if (!session.updates.is_unseen(update.update_number) ||
+      (is_local && vessels_.find_pilot(update.vessel) != command.player)) {
     return true;
   }
   // PayloadPatcher rules this out, unless a forced recovery has discarded applied updates. The
