@@ -70,10 +70,10 @@ void FramedConnection::on_bytes(std::string_view bytes) {
   if (is_handshaking_ && !advance_handshake(bytes)) return;
   if (!is_handshaking_ && !deliver_frames(bytes)) return;
   if (bytes.empty() || is_closed_) return;
-  if (bytes.size() == buffer.size()) {
-    input_.swap(buffer);
-  } else {
+  if (buffer.empty()) {
     input_ = bytes;
+  } else {
+    input_.swap(buffer.erase(0, buffer.size() - bytes.size()));
   }
 }
 
