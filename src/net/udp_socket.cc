@@ -10,6 +10,10 @@
 namespace subspace {
 namespace {
 
+constexpr Duration kPollInterval = 800us;
+constexpr int kMinBatchSizeForPolling = 3;
+constexpr int kMaxEmptyPolls = 4;
+
 // The argument of sendmmsg() and recvmmsg(). It points into the datagrams.
 struct MessageHeaders {
   explicit MessageHeaders(std::span<Datagram> datagrams) {
@@ -42,6 +46,7 @@ UdpSocket::UdpSocket(EpollLoop& loop, UniqueDescriptor socket, size_t batch_size
       socket_(std::move(socket)),
       batch_size_(std::min(batch_size, kMaxBatchSize)),
       receiver_(std::move(receiver)),
+      poll_timer_(loop, [this] { receive_batch(); }),
       tasks_(loop) {
   if (batch_size_ > 1) output_bytes_.reserve(batch_size_ * kMaxDatagramBytes);
   loop_.watch_descriptor(socket_.get(), EPOLLIN, *this);
@@ -66,7 +71,7 @@ void UdpSocket::flush_output() {
   output_bytes_.clear();
 }
 
-void UdpSocket::on_ready(uint32_t /*events*/) {
+void UdpSocket::receive_batch() {
   const auto self = shared_from_this();
   std::array<std::array<char, kMaxDatagramBytes>, kMaxBatchSize> storage;
   std::array<Datagram, kMaxBatchSize> datagrams{};
@@ -79,6 +84,11 @@ void UdpSocket::on_ready(uint32_t /*events*/) {
   for (int index = 0; index < count; ++index) {
     datagrams[index].bytes = {storage[index].data(), messages.headers[index].msg_len};
   }
+  if (count >= kMinBatchSizeForPolling) remaining_empty_polls_ = kMaxEmptyPolls;
+  if (count <= 0 && remaining_empty_polls_ > 0) --remaining_empty_polls_;
+  const bool is_polling = remaining_empty_polls_ > 0;
+  loop_.watch_descriptor(socket_.get(), is_polling ? 0U : uint32_t{EPOLLIN}, *this);
+  if (is_polling) poll_timer_.start(std::cmp_equal(count, batch_size_) ? 0us : kPollInterval);
   if (count > 0) receiver_(std::span(datagrams).first(count));
 }
 

@@ -7,12 +7,15 @@
 #include <vector>
 
 #include "common/task_scope.h"
+#include "common/timer.h"
 #include "net/datagram.h"
 #include "net/epoll_loop.h"
 
 namespace subspace {
 
-// Sends and receives datagrams in batches. It is shared, because the receiver may release it.
+// Sends and receives datagrams in batches. While they arrive in quick succession it polls, which
+// saves a wake-up for each one received and an epoll callback for each one sent. It is shared,
+// because the receiver may release it.
 class UdpSocket final : public DatagramSender,
                         public std::enable_shared_from_this<UdpSocket>,
                         private DescriptorHandler {
@@ -29,7 +32,8 @@ class UdpSocket final : public DatagramSender,
   void send_datagram(const Datagram& datagram) override;
 
  private:
-  void on_ready(uint32_t events) override;
+  void on_ready(uint32_t /*events*/) override { receive_batch(); }
+  void receive_batch();
   void flush_output();
 
   EpollLoop& loop_;
@@ -39,6 +43,8 @@ class UdpSocket final : public DatagramSender,
   // These point into `output_bytes_`, which never reallocates.
   std::vector<Datagram> output_;
   std::string output_bytes_;
+  int remaining_empty_polls_ = 0;
+  Timer poll_timer_;
   TaskScope tasks_;
 };
 
