@@ -53,7 +53,8 @@ void append_address_fields(const GatewayContext& context, std::string& frame) {
 
 ClientConnection::ClientConnection(uint64_t id, std::unique_ptr<Connection> transport,
                                    GatewayContext& context, Owner& owner)
-    : id_(id),
+    : FrameSender(context.scheduler),
+      id_(id),
       context_(context),
       owner_(owner),
       transport_(std::move(transport)),
@@ -195,7 +196,6 @@ void ClientConnection::send_frame() {
 }
 
 void ClientConnection::prefetch_direct_state() const {
-  prefetch_object(this);
   prefetch_bytes(transport_.get(), kPrefetchedTransportBytes);
   prefetch_bytes(session_.get(), kPrefetchedSessionBytes);
 }

@@ -1,8 +1,10 @@
 #include "gateway/frame_scheduler.h"
 
 #include <algorithm>
-#include <functional>
 
+#include <absl/container/inlined_vector.h>
+
+#include "common/prefetch.h"
 #include "model/protocol.h"
 #include "view/viewer.h"
 
@@ -10,111 +12,129 @@ namespace subspace {
 namespace {
 
 // Frames this close to their deadline go with those that are due, which saves wake-ups.
-constexpr Duration kDeadlineSlack = 1ms;
-// A third of a millisecond of sends, after which requests and commits get their turn.
-constexpr int kFramesPerSlice = 16;
+constexpr Duration kDeadlineSlack = 2ms;
+// A quarter of a millisecond of sends, after which requests and commits get their turn.
+constexpr size_t kFramesPerSlice = 16;
 // A slice that starts late is longer, so that frames keep their share of a saturated loop. Without
 // them, clients take the node for dead, and their handshakes saturate it further.
 constexpr Duration kLatenessPerExtraFrame = 40us;
 constexpr Duration kMaxCompensatedLateness = 80ms;
-// A broadcast makes thousands of frames due at once. They get what deliveries leave of each slice,
-// and at least this fraction of it.
-constexpr int kMinQueueShareDivisor = 5;
+// A broadcast's deadlines are spread, or thousands of frames would delay the deliveries behind
+// them.
+constexpr uint32_t kBroadcastSpreadMs = 100;
+// Covers what FrameSender::prefetch_direct_state() reads.
+constexpr size_t kPrefetchedSenderBytes = 256;
 
 }  // namespace
 
+FrameSender::FrameSender(FrameScheduler& scheduler)
+    : scheduler_(scheduler), index_(scheduler.senders_.size()) {
+  if (scheduler.free_indexes_.empty()) {
+    scheduler.senders_.push_back(this);
+    scheduler.deadlines_.push_back(FrameScheduler::kUnscheduled);
+  } else {
+    index_ = scheduler.free_indexes_.back();
+    scheduler.free_indexes_.pop_back();
+    scheduler.senders_[index_] = this;
+  }
+}
+
+FrameSender::~FrameSender() {
+  scheduler_.deadlines_[index_] = FrameScheduler::kUnscheduled;
+  scheduler_.free_indexes_.push_back(index_);
+}
+
 FrameScheduler::FrameScheduler(EventLoop& loop, Duration delivery_delay, Duration broadcast_delay)
     : loop_(loop),
-      delays_{0ms, delivery_delay / 2, delivery_delay, kPendingKeepaliveInterval * 4 / 5,
-              broadcast_delay},
+      delivery_delay_(delivery_delay),
+      broadcast_delay_(broadcast_delay),
       timer_(
           loop, [this] { send_due_frames(); }, TimerPriority::kBulk),
       tasks_(loop) {}
 
-void FrameScheduler::schedule_frame(FrameSender& sender, Urgency urgency) {
-  if (urgency != Urgency::kImmediate) {
-    return enqueue_sender(urgency == Urgency::kBroadcast ? broadcasts_ : deliveries_, sender,
-                          delays_[static_cast<size_t>(urgency)]);
+void FrameScheduler::schedule_frame(const FrameSender& sender, Urgency urgency) {
+  const uint32_t index = sender.index_;
+  switch (urgency) {
+    case Urgency::kImmediate:
+      if (std::exchange(deadlines_[index], kImmediate) == kImmediate) return;
+      if (!std::exchange(is_flush_posted_, true)) tasks_.post([this] { send_immediate_frames(); });
+      return immediate_queue_.push_back(index);
+    case Urgency::kChat:
+      return lower_deadline(index, delivery_delay_ / 2);
+    case Urgency::kDelivery:
+      return lower_deadline(index, delivery_delay_);
+    case Urgency::kKeepalive:
+      return lower_deadline(index, kPendingKeepaliveInterval * 4 / 5);
+    case Urgency::kBroadcast:
+      return lower_deadline(index, broadcast_delay_ - Milliseconds(index % kBroadcastSpreadMs));
   }
-  if (sender.is_linked() && sender.deadline_ == MonotonicTime::min()) return;
-  if (!std::exchange(is_flush_posted_, true)) tasks_.post([this] { send_immediate_frames(); });
-  sender.deadline_ = MonotonicTime::min();
-  sender.unlink();
-  immediate_senders_.push_back(sender);
 }
 
-void FrameScheduler::schedule_delivery(FrameSender& sender, Duration age) {
-  const Duration delay = delays_[static_cast<size_t>(Urgency::kDelivery)];
+void FrameScheduler::schedule_delivery(const FrameSender& sender, Duration age) {
   // Output is old when the cluster is overloaded, and more frames would add to that load.
-  enqueue_sender(deliveries_, sender, std::clamp(delay - age, delay / 2, delay * 5 / 4));
+  lower_deadline(sender.index_,
+                 std::clamp(delivery_delay_ - age, delivery_delay_ / 2, delivery_delay_ * 5 / 4));
 }
 
-void FrameScheduler::enqueue_sender(Queue& queue, FrameSender& sender, Duration delay) {
+void FrameScheduler::lower_deadline(uint32_t index, Duration delay) {
   const MonotonicTime now = loop_.get_time();
-  const MonotonicTime deadline = std::chrono::floor<Milliseconds>(now + delay);
-  if (sender.is_linked() && sender.deadline_ <= deadline) return;
-  sender.deadline_ = deadline;
-  sender.unlink();
-  queue[deadline].push_back(sender);
-  wake_at(deadline, now);
+  const MonotonicTime deadline = now + delay;
+  if (deadline >= deadlines_[index]) return;
+  deadlines_[index] = deadline;
+  if (deadline >= scan_time_) return;
+  scan_time_ = deadline;
+  if (due_queue_.empty()) start_timer(now);
 }
 
 void FrameScheduler::send_immediate_frames() {
-  while (!immediate_senders_.empty()) send_batch(immediate_senders_, kFramesPerSlice);
+  while (!immediate_queue_.empty()) send_batch(immediate_queue_, kImmediate);
   is_flush_posted_ = false;
 }
 
 void FrameScheduler::send_due_frames() {
-  wake_time_ = MonotonicTime::max();
   const MonotonicTime now = loop_.get_time();
+  if (scan_time_ <= now) collect_due_senders(now);
   const Duration lateness =
       std::clamp(now - expected_slice_time_, Duration(), kMaxCompensatedLateness);
-  const int slice_size = kFramesPerSlice + static_cast<int>(lateness / kLatenessPerExtraFrame);
-  const int delivery_count = send_frames(deliveries_, now + kDeadlineSlack, slice_size);
-  send_frames(broadcasts_, now + kDeadlineSlack,
-              std::max(slice_size - delivery_count, slice_size / kMinQueueShareDivisor));
-  const MonotonicTime end_time = loop_.get_time();
-  for (Queue* queue : {&deliveries_, &broadcasts_}) {
-    while (!queue->empty() && queue->begin()->second.empty()) queue->erase(queue->begin());
-    if (!queue->empty()) wake_at(queue->begin()->first, end_time);
-  }
+  const size_t batch_count = 1 + lateness / kLatenessPerExtraFrame / kFramesPerSlice;
+  for (size_t count = 0; count < batch_count; ++count) send_batch(due_queue_, kDue);
+  start_timer(loop_.get_time());
 }
 
-int FrameScheduler::send_frames(Queue& queue, MonotonicTime due_time, int max_count) {
-  int count = 0;
-  while (count < max_count && !queue.empty() && queue.begin()->first <= due_time) {
-    const auto first = queue.begin();
-    count += send_batch(first->second, std::min(max_count - count, kFramesPerSlice));
-    if (first->second.empty()) queue.erase(first);
+void FrameScheduler::collect_due_senders(MonotonicTime now) {
+  MonotonicTime earliest = kUnscheduled;
+  for (MonotonicTime& deadline : deadlines_) {
+    if (deadline > now + kDeadlineSlack) {
+      earliest = std::min(earliest, deadline);
+    } else if (deadline > kDue) {
+      deadline = kDue;
+      due_queue_.push_back(&deadline - deadlines_.data());
+    }
   }
-  return count;
+  scan_time_ = earliest;
 }
 
-int FrameScheduler::send_batch(SenderList& senders, int max_count) {
-  int count = 0;
-  for (const FrameSender& sender : senders) {
-    if (count == max_count) break;
-    sender.prefetch_direct_state();
-    ++count;
+void FrameScheduler::send_batch(std::deque<uint32_t>& queue, MonotonicTime deadline) {
+  absl::InlinedVector<uint32_t, kFramesPerSlice> batch;
+  for (; !queue.empty() && batch.size() < kFramesPerSlice; queue.pop_front()) {
+    if (deadlines_[queue.front()] == deadline) batch.push_back(queue.front());
   }
-  std::for_each_n(senders.begin(), count, std::mem_fn(&FrameSender::prefetch_indirect_state));
+  for (const uint32_t index : batch) prefetch_bytes(senders_[index], kPrefetchedSenderBytes);
+  for (const uint32_t index : batch) senders_[index]->prefetch_direct_state();
+  for (const uint32_t index : batch) senders_[index]->prefetch_indirect_state();
   for (int level = 0; level < Viewer::kPrefetchLevelCount; ++level) {
-    std::for_each_n(senders.begin(), count,
-                    [level](const FrameSender& sender) { sender.prefetch_view_state(level); });
+    for (const uint32_t index : batch) senders_[index]->prefetch_view_state(level);
   }
-  for (int index = 0; index < count && !senders.empty(); ++index) {
-    FrameSender& sender = senders.front();
-    sender.unlink();
-    sender.send_frame();
+  for (const uint32_t index : batch) {
+    if (deadlines_[index] != deadline) continue;
+    deadlines_[index] = kUnscheduled;
+    senders_[index]->send_frame();
   }
-  return count;
 }
 
-void FrameScheduler::wake_at(MonotonicTime deadline, MonotonicTime now) {
-  if (deadline >= wake_time_) return;
-  wake_time_ = deadline;
-  expected_slice_time_ = std::max(deadline, now);
-  timer_.start(expected_slice_time_ - now);
+void FrameScheduler::start_timer(MonotonicTime now) {
+  expected_slice_time_ = due_queue_.empty() ? std::max(scan_time_, now) : now;
+  if (expected_slice_time_ != kUnscheduled) timer_.start(expected_slice_time_ - now);
 }
 
 }  // namespace subspace

@@ -1,9 +1,8 @@
 #pragma once
 
-#include <array>
-#include <map>
-
-#include <boost/intrusive/list.hpp>
+#include <cstdint>
+#include <deque>
+#include <vector>
 
 #include "common/task_scope.h"
 #include "common/timer.h"
@@ -19,11 +18,16 @@ enum class Urgency {
   kBroadcast,  // messages of very large channels
 };
 
+class FrameScheduler;
+
 // A connection as the scheduler sees it. Destroying it unschedules it.
-class FrameSender : public boost::intrusive::list_base_hook<
-                        boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+class FrameSender {
  public:
-  virtual ~FrameSender() = default;
+  explicit FrameSender(FrameScheduler& scheduler);
+  FrameSender(const FrameSender&) = delete;
+  FrameSender& operator=(const FrameSender&) = delete;
+  virtual ~FrameSender();
+
   virtual void send_frame() = 0;
   // Each is called for a whole batch before the next, so that the cache misses of its senders
   // overlap: first for what the sender points to, then for what that points to.
@@ -35,42 +39,50 @@ class FrameSender : public boost::intrusive::list_base_hook<
  private:
   friend class FrameScheduler;
 
-  MonotonicTime deadline_;
+  FrameScheduler& scheduler_;
+  uint32_t index_;
 };
 
 // Decides when each connection writes. Sends are the server's largest cost, so a connection has one
-// deadline, the earliest that its pending output allows, and one frame carries all of it.
+// deadline, the earliest that its pending output allows, and one frame carries all of it. The
+// deadlines are an array that is scanned, because a queue's links would each be a cache miss.
 class FrameScheduler {
  public:
   FrameScheduler(EventLoop& loop, Duration delivery_delay, Duration broadcast_delay);
 
-  void schedule_frame(FrameSender& sender, Urgency urgency);
+  void schedule_frame(const FrameSender& sender, Urgency urgency);
   // For output that has already used `age` of the delivery delay on its way to this gateway. A
   // negative `age` is the time until its wait starts.
-  void schedule_delivery(FrameSender& sender, Duration age);
+  void schedule_delivery(const FrameSender& sender, Duration age);
 
  private:
-  using SenderList =
-      boost::intrusive::list<FrameSender, boost::intrusive::constant_time_size<false>>;
-  // By deadline, in whole milliseconds. A list may be empty.
-  using Queue = std::map<MonotonicTime, SenderList>;
+  friend class FrameSender;
 
-  void enqueue_sender(Queue& queue, FrameSender& sender, Duration delay);
+  // Deadlines below any other, of the senders in the queues of the same name.
+  static constexpr MonotonicTime kImmediate = MonotonicTime::min();
+  static constexpr MonotonicTime kDue = kImmediate + 1ns;
+  static constexpr MonotonicTime kUnscheduled = MonotonicTime::max();
+
+  void lower_deadline(uint32_t index, Duration delay);
   void send_immediate_frames();
   void send_due_frames();
-  // Both send at most `max_count` frames, and return their count.
-  static int send_frames(Queue& queue, MonotonicTime due_time, int max_count);
-  static int send_batch(SenderList& senders, int max_count);
-  void wake_at(MonotonicTime deadline, MonotonicTime now);
+  void collect_due_senders(MonotonicTime now);
+  // Skips the entries whose deadline is no longer `deadline`.
+  void send_batch(std::deque<uint32_t>& queue, MonotonicTime deadline);
+  void start_timer(MonotonicTime now);
 
   EventLoop& loop_;
-  // Indexed by Urgency.
-  std::array<Duration, 5> delays_;
-  SenderList immediate_senders_;
-  Queue deliveries_;
-  Queue broadcasts_;
+  const Duration delivery_delay_;
+  const Duration broadcast_delay_;
+  // Parallel.
+  std::vector<FrameSender*> senders_;
+  std::vector<MonotonicTime> deadlines_;
+  std::vector<uint32_t> free_indexes_;
+  std::deque<uint32_t> immediate_queue_;
+  std::deque<uint32_t> due_queue_;
   bool is_flush_posted_ = false;
-  MonotonicTime wake_time_ = MonotonicTime::max();
+  // No sender outside the queues has an earlier deadline.
+  MonotonicTime scan_time_ = kUnscheduled;
   MonotonicTime expected_slice_time_;
   Timer timer_;
   TaskScope tasks_;

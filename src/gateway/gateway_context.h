@@ -36,7 +36,7 @@ struct GatewayOptions {
   // two updates of a close flight share one.
   Duration delivery_delay = 82ms;
   // The same for a channel with more than about broadcast_reader_count readers in the cluster.
-  Duration broadcast_delay = 350ms;
+  Duration broadcast_delay = 410ms;
   size_t broadcast_reader_count = 6'000;
 };
 

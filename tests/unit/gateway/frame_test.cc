@@ -46,6 +46,7 @@ TEST(FrameCodec, CountsNestedFieldsAgainstTheLimit) {
 }
 
 struct CountingSender : FrameSender {
+  using FrameSender::FrameSender;
   void send_frame() override { ++frame_count; }
   int frame_count = 0;
 };
@@ -55,7 +56,7 @@ class FrameSchedulerTest : public testing::Test {
   Simulation simulation{1};
   SimulatedMachine machine{simulation, "node1"};
   FrameScheduler scheduler{machine.get_loop(), 50ms, 350ms};
-  CountingSender sender;
+  CountingSender sender{scheduler};
 };
 
 TEST_F(FrameSchedulerTest, DeliveriesShareOneFrameAtTheFirstDeadline) {
@@ -90,26 +91,27 @@ TEST_F(FrameSchedulerTest, OverdueDeliveryStillWaitsHalfTheDelay) {
   EXPECT_EQ(sender.frame_count, 1);
 }
 
-TEST_F(FrameSchedulerTest, DeliveriesPassABroadcastWithoutStarvingIt) {
-  struct RecordingSender : FrameSender {
-    void send_frame() override { order->push_back(urgency); }
-    std::vector<Urgency>* order = nullptr;
-    Urgency urgency = Urgency::kImmediate;
-  };
-  std::vector<Urgency> order;
-  std::array<RecordingSender, 200> senders;
-  for (size_t index = 0; index < senders.size(); ++index) {
-    if (index == 100) simulation.run_for(300ms);
-    senders[index].order = &order;
-    senders[index].urgency = index < 100 ? Urgency::kBroadcast : Urgency::kDelivery;
-    scheduler.schedule_frame(senders[index], senders[index].urgency);
+TEST_F(FrameSchedulerTest, ABroadcastIsSpreadBeforeItsDeadline) {
+  std::deque<CountingSender> readers;
+  while (readers.size() < 1000) {
+    scheduler.schedule_frame(readers.emplace_back(scheduler), Urgency::kBroadcast);
   }
-  simulation.run_for(1s);
-  ASSERT_EQ(order.size(), senders.size());
-  const auto early_delivery_count =
-      std::count(order.begin(), order.begin() + 100, Urgency::kDelivery);
-  EXPECT_GT(early_delivery_count, 75);
-  EXPECT_LT(early_delivery_count, 95);
+  int64_t sent_count = 0;
+  for (int step = 0; step < 71; ++step) {
+    simulation.run_for(5ms);
+    const int64_t count = std::ranges::count(readers, 1, &CountingSender::frame_count);
+    EXPECT_LE(count - std::exchange(sent_count, count), 80);
+  }
+  EXPECT_EQ(sent_count, 1000);
+}
+
+TEST_F(FrameSchedulerTest, ANewSenderInheritsNoFrameOfADestroyedOne) {
+  for (const Urgency urgency : {Urgency::kImmediate, Urgency::kDelivery}) {
+    scheduler.schedule_frame(CountingSender(scheduler), urgency);
+    const auto successor = std::make_unique<CountingSender>(scheduler);
+    simulation.run_for(1s);
+    EXPECT_EQ(successor->frame_count, 0);
+  }
 }
 
 TEST_F(FrameSchedulerTest, AcknowledgementCarriesPendingOutput) {
