@@ -23,13 +23,62 @@ machine.
 
 - **Datagrams.** The view stream may have no gap, so it needs the reliable mode, and ENet's
   acknowledgements cost what TCP's do. Bare UDP bounds the gain of any protocol at 40% of the sends, 9%
-  of the server. ngtcp2 was not measured; it also acknowledges in user space. Neither was built into
-  the product.
+  of the server. At that point we built neither.
 - **io_uring** gained 5%, 6% and 19% within a run. That is 1 to 4% of the server, for a second send path
   that container sandboxes commonly forbid. Not built into the product.
 - **Reno** in the cluster, one pair of runs at each size: 15.5 against 15.2 cores at 27,000 players, 14.7
   against 14.3 at 30,000, and the same time in `send`. Reno ran second both times. The choice stays the
   operator's.
+
+## QUIC
+
+A second microbenchmark (committed and reverted as "Compare QUIC with encrypted TCP and datagrams for
+sends to clients") adds AES-128-GCM and real ngtcp2 connections. Three runs at once, on separate CPUs of
+one machine:
+
+| transport | runs | median |
+|---|---|---|
+| bare UDP, `sendmmsg` of 16, no acknowledgements | 5.1, 5.1, 5.6 | 5.1 |
+| TCP through io_uring | 6.9, 7.2, 7.7 | 7.2 |
+| TCP with Reno | 7.5, 7.6, 8.5 | 7.6 |
+| TCP, default congestion control | 8.0, 8.5, 8.3 | 8.3 |
+| ENet, unreliable, not encrypted | 7.4, 7.2, 7.5 | 7.4 |
+| ENet, reliable, not encrypted | 8.8, 8.8, 9.1 | 8.8 |
+| ngtcp2 DATAGRAM frames, one acknowledgement per 16 | 9.2, 9.3, 9.2 | 9.2 |
+| the same, one per 4 | 10.3, 11.9, 11.4 | 11.4 |
+| the same, one per frame | 15.9, 16.1, 15.4 | 15.9 |
+| ngtcp2 stream frames, one acknowledgement per 16 | 11.6, 10.9, 11.9 | 11.6 |
+| the same, one per 4 | 12.3, 11.5, 11.4 | 11.5 |
+| the same, one per frame | 17.7, 18.7, 17.2 | 17.7 |
+
+The QUIC rows count the processing of acknowledgements, but no timers and no pacing. ngtcp2 0.12 delays an
+acknowledgement by at most an eighth of the round trip, so the rows with fewer need a client that ignores
+its timer. **Neither library beats TCP**, presumably because each has as much state per connection as the
+kernel, and it is as cold.
+
+## Datagrams beside the stream
+
+Only bare UDP is cheaper, and the TLS connection already has everything that it lacks. So a frame that is
+small goes as one datagram, and on any trouble the sender repeats what is unacknowledged on the stream
+([docs/datagrams.md](../docs/datagrams.md)). There is no retransmission over UDP, no reordering buffer and no
+congestion window: a loss hands the connection to TCP for a while. This is a protocol of our own where we
+had wanted a library. It reuses the TLS record cipher, and has a seeded test under loss, duplication,
+reordering, pauses and address changes.
+
+Our first design let a large frame take the stream at any time. The receiver then has to hold stream frames
+behind a lost datagram, without bound, because the repair arrives behind them. Sending the unacknowledged
+frames first costs a kilobyte or so, and removes that buffer.
+
+42,000 players on 16 nodes, one pair of 15 s runs on one machine:
+
+| | server cores | sends, cores | receives, cores | TCP segments |
+|---|---|---|---|---|
+| TCP only | 13.3 | 4.15 | 0.45 | 22.7 million |
+| with datagrams | 12.4 | 3.15 | 0.40 | 4.7 million |
+
+We had hoped for twice that gain. A datagram costs about 8 µs in the cluster, and over half of that is the
+loopback receiver's work. The price is that a lost last frame is repaired after 400 ms, where Linux's TCP
+takes about 200 ms plus a round trip.
 
 ## Fewer frames
 
