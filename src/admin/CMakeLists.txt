@@ -1,4 +1,5 @@
-subspace_add_library(admin subspace_http subspace_node PkgConfig::prometheus)
+subspace_add_library(admin subspace_config subspace_http subspace_node absl::symbolize
+  PkgConfig::prometheus)
 
 file(GLOB_RECURSE protos CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/proto/*.proto)
 add_custom_command(OUTPUT descriptors.pb DEPENDS ${protos}

@@ -2,6 +2,7 @@
 
 #include <sys/resource.h>
 
+#include "admin/heap_monitor.h"
 #include "admin/metric_set.h"
 #include "common/path_counter.h"
 
@@ -144,9 +145,10 @@ void add_replica_metrics(MetricSet& metrics, const GroupStatus& group) {
                     lag_entries, labels);
 }
 
-std::string format_metrics(const AdminContext& context) {
+std::string format_metrics(const AdminContext& context, const HeapMonitor& heap) {
   MetricSet metrics;
   add_process_metrics(metrics, context);
+  heap.add_metrics(metrics);
   add_peer_metrics(metrics, context.node.get_context().mesh);
   if (const GatewayServices* services = context.node.find_gateway_services()) {
     metrics.add_gauge("subspaces", "Subspaces with online players, in the whole cluster",
@@ -175,8 +177,10 @@ std::string format_metrics(const AdminContext& context) {
 }  // namespace
 
 void add_metrics_route(RouteTable& routes, const AdminContext& context) {
-  const auto handler = [&context](const HttpRequest& /*request*/, const HttpResponder& respond) {
-    respond({kHttpOk, format_metrics(context), "text/plain; version=0.0.4"});
+  const auto heap = std::make_shared<HeapMonitor>(context.node.get_context().loop);
+  const auto handler = [&context, heap](const HttpRequest& /*request*/,
+                                        const HttpResponder& respond) {
+    respond({kHttpOk, format_metrics(context, *heap), "text/plain; version=0.0.4"});
   };
   routes.add_route("/metrics", {.summary = "This node's metrics in the Prometheus text format",
                                 .access = Access::kMonitor,

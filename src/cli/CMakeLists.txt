@@ -5,7 +5,6 @@ set_source_files_properties(command_line.cc PROPERTIES
 add_executable(subspace main.cc)
 # The allocator comes first, so that it replaces malloc. Sanitizers bring their own.
 if(NOT SUBSPACE_SANITIZERS)
-  target_link_libraries(subspace PRIVATE mimalloc)
-  target_compile_definitions(subspace PRIVATE SUBSPACE_USES_MIMALLOC)
+  target_link_libraries(subspace PRIVATE PkgConfig::jemalloc)
 endif()
 target_link_libraries(subspace PRIVATE subspace_cli)

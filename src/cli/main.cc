@@ -1,17 +1,19 @@
 #include <google/protobuf/stubs/logging.h>
 
-#ifdef SUBSPACE_USES_MIMALLOC
-#include <mimalloc.h>
-#endif
-
 #include "cli/command_line.h"
 #include "cli/commands.h"
 
+// Read by jemalloc; the variable MALLOC_CONF overrides it. journal/memory.md has the measurements.
+const char* malloc_conf =
+    // Each thread has its own arena, whatever it allocates; server/allocator.h supplies their
+    // pages.
+    "narenas:12,oversize_threshold:0,metadata_thp:auto,max_background_threads:1,"
+    // Longer than a checkpoint round, whose memory the next round needs again.
+    "dirty_decay_ms:20000,"
+    // One sample per 512 KiB allocated, for the metric subspace_heap_owner_bytes.
+    "prof:true,lg_prof_sample:19";
+
 int main(int argument_count, char** arguments) {
-#ifdef SUBSPACE_USES_MIMALLOC
-  // A node's working set is far larger than what the TLB covers with 4 KiB pages.
-  mi_option_enable(mi_option_large_os_pages);
-#endif
   // Otherwise a client could fill the log by sending invalid UTF-8.
   google::protobuf::SetLogHandler(nullptr);
 

@@ -12,6 +12,7 @@
 #include "net/thread_scheduling.h"
 #include "net/websocket/websocket_network.h"
 #include "server/acknowledgement_monitor.h"
+#include "server/allocator.h"
 #include "server/credentials.h"
 #include "server/load_monitor.h"
 #include "storage/damaged_files.h"
@@ -217,6 +218,7 @@ Status run_node_process(const NodeConfigSource& source, bool exits_on_stdin_clos
   }
   SUBSPACE_ASSIGN_OR_RETURN(NodeConfig config, load_node_config(source));
   SUBSPACE_RETURN_IF_ERROR(configure_process(config));
+  SUBSPACE_RETURN_IF_ERROR(configure_allocator());
   NodeProcess process(source, std::move(config));
   if (exits_on_stdin_close) process.watch_stdin();
   return process.run();
