@@ -56,21 +56,19 @@ size_t ActiveTable::get_entry_count() const {
 }
 
 void ActiveTable::append_all_entries(EntryPointers& output, DecodedEntries& /*storage*/) const {
-  for (const auto& partition : partitions_) {
-    partition.visit_values([&](const IndexEntry& entry) { output.push_back(&entry); });
-  }
+  KeySelection selection;
+  for (const auto& partition : partitions_) partition.select_all_rows(selection);
+  append_selected_values(selection, output);
 }
 
 void ActiveTable::append_candidates(const Tube& query, const Probe& probe, EntryPointers& output,
                                     DecodedEntries& /*storage*/) const {
   for (const bool is_landed : {false, true}) {
-    partitions_[get_partition_index(query.reference.body, is_landed)].scan_rows(
-        get_radial_range(probe),
-        [&](const KeyBlock& keys, const KeyBlock& upcoming) {
-          prefetch_keys(upcoming, probe);
-          return filter_keys(keys, is_landed, probe);
-        },
-        [&](const IndexEntry& entry) { output.push_back(&entry); });
+    KeySelection selection;
+    partitions_[get_partition_index(query.reference.body, is_landed)].select_rows(
+        get_radial_range(probe), selection);
+    filter_keys(selection, is_landed, probe);
+    append_selected_values(selection, output);
   }
 }
 

@@ -5,6 +5,8 @@
 #include <cstddef>
 #include <cstdint>
 
+#include <boost/container/small_vector.hpp>
+
 #include "orbit/vector.h"
 
 namespace subspace {
@@ -59,13 +61,22 @@ struct alignas(64) Block {
 // One bit for each row of a block.
 using LaneMask = uint32_t;
 
-// Calls visit(row_index) for each of `row_count` rows that filter(block_index) selects.
-template <typename Filter, typename Visit>
-void visit_selected_rows(size_t row_count, Filter filter, Visit visit) {
-  for (size_t first_row = 0; first_row < row_count; first_row += kBlockRowCount) {
-    for (LaneMask mask = filter(first_row / kBlockRowCount); mask != 0; mask &= mask - 1) {
-      const size_t row_index = first_row + std::countr_zero(mask);
-      if (row_index < row_count) visit(row_index);
+// Some rows of a block. The row in lane n stands for values[n].
+template <typename Column, typename Value>
+struct BlockSelection {
+  const Block<Column>* block;
+  const Value* values;
+  LaneMask lanes;
+};
+
+template <typename Column, typename Value>
+using Selection = boost::container::small_vector<BlockSelection<Column, Value>, 256>;
+
+template <typename Column, typename Value>
+void append_selected_values(const Selection<Column, Value>& selection, auto& output) {
+  for (const BlockSelection<Column, Value>& rows : selection) {
+    for (LaneMask lanes = rows.lanes; lanes != 0; lanes &= lanes - 1) {
+      __builtin_prefetch(output.emplace_back(rows.values + std::countr_zero(lanes)));
     }
   }
 }

@@ -1,5 +1,7 @@
 #include "index/filter.h"
 
+#include <span>
+
 #include "orbit/elementary.h"
 
 // Highway includes this file again for each instruction set.
@@ -80,7 +82,22 @@ struct RowReader {
   }
 
   const Row<Column>& row;
-  size_t first_lane = 0;
+};
+
+// Requests exactly the columns that a filter reads. The compiler drops the unused arithmetic.
+template <typename Column>
+struct PrefetchingReader {
+  HWY_INLINE Floats load(Column column, size_t offset = 0) const {
+    __builtin_prefetch(&block.columns[static_cast<size_t>(column) + offset]);
+    return Zero(FloatTag());
+  }
+  HWY_INLINE auto load_phase_factors(size_t) const {
+    __builtin_prefetch(&block.phase_factors.front());
+    __builtin_prefetch(&block.phase_factors.back());
+    return Zero(DoubleTag());
+  }
+
+  const Block<Column>& block;
 };
 
 template <typename Reader, typename Column>
@@ -185,40 +202,73 @@ HWY_INLINE Mask filter_by_azimuth(const Keys& keys, const Probes& probes) {
              mean.error_rad;
 }
 
-// Cheapest first: a later filter's columns are not loaded once no lane is left.
-template <typename Keys, typename Probes>
-HWY_INLINE Mask filter_orbits(const Keys& keys, const Probes& probes) {
-  if (AllTrue(FloatTag(), probes.load(ProbeColumn::kAzimuthMargin) < broadcast(kUnbounded))) {
-    const Mask mask = filter_by_azimuth(keys, probes);
-    if (AllFalse(FloatTag(), mask)) return mask;
+enum class Stage { kSurfacePosition, kAzimuth, kPlane, kRadius, kPhase };
+
+template <Stage kStage, typename Keys, typename Probes>
+HWY_INLINE Mask apply_stage(const Keys& keys, const Probes& probes) {
+  if constexpr (kStage == Stage::kSurfacePosition) return filter_by_surface_position(keys, probes);
+  if constexpr (kStage == Stage::kAzimuth) return filter_by_azimuth(keys, probes);
+  if constexpr (kStage == Stage::kPlane) return filter_by_plane(keys, probes);
+  if constexpr (kStage == Stage::kRadius) return filter_by_radius(keys, probes);
+  if constexpr (kStage == Stage::kPhase) return filter_by_phase(keys, probes);
+}
+
+template <Stage kStage, typename Reader>
+HWY_INLINE Mask compare_rows(const Reader& keys, const Probe& probe) {
+  return apply_stage<kStage>(keys, RowReader<ProbeColumn>{probe});
+}
+
+template <Stage kStage, typename Reader>
+HWY_INLINE Mask compare_rows(const Reader& probes, const OrbitKey& key) {
+  return apply_stage<kStage>(RowReader<KeyColumn>{key}, probes);
+}
+
+// A stage passes over all blocks before the next one starts. It thus knows which columns it will
+// read, so that their cache misses overlap, and it has no branch that depends on them.
+template <Stage kStage, typename Column, typename Value, typename Other>
+HWY_INLINE void run_stage(Selection<Column, Value>& selection, const Row<Other> row) {
+  constexpr size_t kPrefetchDistance = 8;
+  const std::span blocks(selection.data(), selection.size());
+  size_t kept_count = 0;
+  for (size_t index = 0; index < std::min(kPrefetchDistance, blocks.size()); ++index) {
+    compare_rows<kStage>(PrefetchingReader<Column>{*blocks[index].block}, row);
   }
-  Mask mask = filter_by_plane(keys, probes);
-  if (AllFalse(FloatTag(), mask)) return mask;
-  mask = And(mask, filter_by_radius(keys, probes));
-  if (AllFalse(FloatTag(), mask)) return mask;
-  return And(mask, filter_by_phase(keys, probes));
-}
-
-template <typename Keys, typename Probes>
-HWY_INLINE LaneMask filter_block(Keys keys, bool is_landed, Probes probes) {
-  LaneMask result = 0;
-  for (size_t lane = 0; lane < kBlockRowCount; lane += Lanes(FloatTag())) {
-    keys.first_lane = probes.first_lane = lane;
-    uint8_t bits[8] = {};
-    StoreMaskBits(
-        FloatTag(),
-        is_landed ? filter_by_surface_position(keys, probes) : filter_orbits(keys, probes), bits);
-    result |= (bits[0] | bits[1] << 8) << lane;
+  for (size_t index = 0; index < blocks.size(); ++index) {
+    if (index + kPrefetchDistance < blocks.size()) {
+      compare_rows<kStage>(PrefetchingReader<Column>{*blocks[index + kPrefetchDistance].block},
+                           row);
+    }
+    auto [block, values, lanes] = blocks[index];
+    LaneMask passed_lanes = 0;
+    for (size_t lane = 0; lane < kBlockRowCount; lane += Lanes(FloatTag())) {
+      uint8_t bits[8] = {};
+      StoreMaskBits(FloatTag(), compare_rows<kStage>(BlockReader<Column>{*block, lane}, row), bits);
+      passed_lanes |= (bits[0] | bits[1] << 8) << lane;
+    }
+    lanes &= passed_lanes;
+    blocks[kept_count] = {block, values, lanes};
+    kept_count += lanes != 0 ? 1 : 0;
   }
-  return result;
+  selection.resize(kept_count);
 }
 
-LaneMask filter_key_block(const KeyBlock& keys, bool is_landed, const Probe& probe) {
-  return filter_block(BlockReader<KeyColumn>{keys}, is_landed, RowReader<ProbeColumn>{probe});
+// Cheapest first.
+template <typename Column, typename Value, typename Other>
+HWY_INLINE void run_stages(Selection<Column, Value>& selection, bool is_landed,
+                           const Row<Other>& row) {
+  if (is_landed) return run_stage<Stage::kSurfacePosition>(selection, row);
+  run_stage<Stage::kPlane>(selection, row);
+  run_stage<Stage::kRadius>(selection, row);
+  run_stage<Stage::kPhase>(selection, row);
 }
 
-LaneMask filter_probe_block(const OrbitKey& key, bool is_landed, const ProbeBlock& probes) {
-  return filter_block(RowReader<KeyColumn>{key}, is_landed, BlockReader<ProbeColumn>{probes});
+void filter_key_blocks(KeySelection& keys, bool is_landed, const Probe& probe) {
+  if (!is_landed && is_equatorial(probe)) run_stage<Stage::kAzimuth>(keys, probe);
+  run_stages(keys, is_landed, probe);
+}
+
+void filter_probe_blocks(const OrbitKey& key, bool is_landed, ProbeSelection& probes) {
+  run_stages(probes, is_landed, key);
 }
 
 }  // namespace
@@ -228,15 +278,15 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace subspace {
 
-HWY_EXPORT(filter_key_block);
-HWY_EXPORT(filter_probe_block);
+HWY_EXPORT(filter_key_blocks);
+HWY_EXPORT(filter_probe_blocks);
 
-LaneMask filter_keys(const KeyBlock& keys, bool is_landed, const Probe& probe) {
-  return HWY_DYNAMIC_DISPATCH(filter_key_block)(keys, is_landed, probe);
+void filter_keys(KeySelection& keys, bool is_landed, const Probe& probe) {
+  HWY_DYNAMIC_DISPATCH(filter_key_blocks)(keys, is_landed, probe);
 }
 
-LaneMask filter_probes(const OrbitKey& key, bool is_landed, const ProbeBlock& probes) {
-  return HWY_DYNAMIC_DISPATCH(filter_probe_block)(key, is_landed, probes);
+void filter_probes(const OrbitKey& key, bool is_landed, ProbeSelection& probes) {
+  HWY_DYNAMIC_DISPATCH(filter_probe_blocks)(key, is_landed, probes);
 }
 
 }  // namespace subspace

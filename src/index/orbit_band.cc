@@ -1,6 +1,7 @@
 #include "index/orbit_band.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace subspace {
 namespace {
@@ -13,11 +14,13 @@ Vector3 get_normal(const OrbitBand& band) {
 }
 
 bool may_meet_plane(const OrbitBand& band, const Probe& probe) {
-  const Vector3 normal = get_normal(band);
-  return std::abs(dot(normal, probe.get_vector(ProbeColumn::kCentreX)) - band.height_m) <=
-         std::abs(dot(normal, probe.get_vector(ProbeColumn::kHalfChordX))) +
-             probe[ProbeColumn::kChordMargin] + band.margin_m +
-             (band.max_tilt + kRounding) * get_radial_range(probe).high;
+  using enum ProbeColumn;
+  const auto& [x, y, z] = band.normal;
+  const float height_m = x * probe[kCentreX] + y * probe[kCentreY] + z * probe[kCentreZ];
+  const float change_m = x * probe[kHalfChordX] + y * probe[kHalfChordY] + z * probe[kHalfChordZ];
+  return std::abs(height_m - band.height_m) <=
+         std::abs(change_m) + probe[kChordMargin] + band.margin_m +
+             (band.max_tilt + float{kRounding}) * (probe[kDistance] + probe[kDistanceMargin]);
 }
 
 }  // namespace
@@ -65,22 +68,25 @@ std::vector<uint32_t> find_bands(const SolarSystem& system, std::span<const Orbi
   RadialRange range;
   for (const Probe& probe : probes) range.extend(get_radial_range(probe));
 
-  // The first pass has no branch, since the bodies are in no order.
+  // Neither pass branches on a band, since they are in no order.
+  const auto low_m = static_cast<float>(range.low);
+  const auto high_m = static_cast<float>(range.high);
+  const BodyId body = query.reference.body;
   std::vector<uint32_t> indexes(bands.size());
   size_t count = 0;
   for (uint32_t index = 0; index < bands.size(); ++index) {
     const OrbitBand& band = bands[index];
-    const int matches_body = int{band.body == query.reference.body} | int{band.body == BodyId()};
+    const int matches_body = int{band.body == body} | int{band.body == BodyId()};
     indexes[count] = index;
-    count += matches_body & int{band.min_distance_m <= range.high} &
-             int{range.low <= band.max_distance_m};
+    count += matches_body & int{band.min_distance_m <= high_m} & int{low_m <= band.max_distance_m};
+  }
+  for (const uint32_t index : std::span(indexes).first(std::exchange(count, 0))) {
+    int may_meet = 0;
+    for (const Probe& probe : probes) may_meet |= int{may_meet_plane(bands[index], probe)};
+    indexes[count] = index;
+    count += may_meet & int{!bands[index].is_empty()};
   }
   indexes.resize(count);
-  std::erase_if(indexes, [&](uint32_t index) {
-    return bands[index].is_empty() || std::ranges::none_of(probes, [&](const Probe& probe) {
-             return may_meet_plane(bands[index], probe);
-           });
-  });
   return indexes;
 }
 

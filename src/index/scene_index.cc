@@ -54,7 +54,7 @@ void SceneIndex::insert_scene(uint64_t key, const Tube& tube) {
   erase_scene(key);
   auto scene = std::make_unique<Scene>(Scene{key, PreparedTube(system_, tube)});
   scene->tube.cache_start_state();
-  const SceneSummary summary{key, tube.interval, scene.get()};
+  const SceneSummary summary{key, tube.interval, &scene->tube};
 
   for (const Probe& probe : make_probes(scene->tube)) {
     scene->rows.push_back(probes_[tube.reference.body.value].insert_row(
@@ -83,9 +83,9 @@ std::vector<SceneMatch> SceneIndex::find_matches(
   std::vector<SceneMatch> matches;
   for (const SceneSummary* candidate : candidates) {
     if (!candidate->interval.overlaps(vessel_tube.interval) || is_skipped(candidate->key)) continue;
-    prefetch_object(candidate->scene);
+    prefetch_object(candidate->tube);
     if (!vessel) vessel.emplace(system_, vessel_tube);
-    if (const auto time = find_first_contact(candidate->scene->tube, *vessel))
+    if (const auto time = find_first_contact(*candidate->tube, *vessel))
       matches.push_back({candidate->key, *time});
   }
   return matches;
@@ -96,16 +96,11 @@ SceneIndex::Candidates SceneIndex::find_candidates(const Tube& tube) const {
   const OrbitKey key = make_orbit_key(system_, tube);
   const RadialRange range =
       find_short_radial_range(system_, tube).value_or(get_radial_range(key, is_landed));
+  ProbeSelection selection;
+  probes_[tube.reference.body.value].select_rows(range, selection);
+  filter_probes(key, is_landed, selection);
   Candidates candidates;
-  probes_[tube.reference.body.value].scan_rows(
-      range,
-      [&](const ProbeBlock& probes, const ProbeBlock&) {
-        return filter_probes(key, is_landed, probes);
-      },
-      [&](const SceneSummary& scene) {
-        __builtin_prefetch(&scene);
-        candidates.push_back(&scene);
-      });
+  append_selected_values(selection, candidates);
   return candidates;
 }
 

@@ -20,6 +20,13 @@ struct SceneMatch {
   UniverseTime first_contact;
 };
 
+// What a query reads before it has to load the scene itself.
+struct SceneSummary {
+  uint64_t key = 0;
+  TimeInterval interval;
+  const PreparedTube* tube = nullptr;
+};
+
 // The reverse of the orbit index: the tubes of open scenes, each with a window of seconds to
 // minutes, queried with the tube of one vessel. Not thread-safe. `system` must outlive it.
 class SceneIndex {
@@ -45,12 +52,6 @@ class SceneIndex {
  private:
   struct Scene;
 
-  // What a query reads before it has to load the scene itself.
-  struct SceneSummary {
-    uint64_t key = 0;
-    TimeInterval interval;
-    const Scene* scene = nullptr;
-  };
   using Candidates = absl::InlinedVector<const SceneSummary*, 16>;
 
   // At least the scenes that `tube` meets, some of them repeatedly.

@@ -92,6 +92,18 @@ class LeafSearch {
   Vector3 chord_end_;
 };
 
+KeySelection select_leaf_rows(const SegmentArrays& arrays, std::span<const KdNode* const> leaves) {
+  KeySelection selection;
+  for (const KdNode* leaf : leaves) {
+    for (size_t row = 0; row < leaf->entry_count; row += kBlockRowCount) {
+      const size_t lane_count = std::min(leaf->entry_count - row, kBlockRowCount);
+      selection.push_back({&arrays.blocks[leaf->link + row / kBlockRowCount],
+                           &arrays.entries[leaf->first_entry + row], (1U << lane_count) - 1});
+    }
+  }
+  return selection;
+}
+
 }  // namespace
 
 Segment::Segment(const SolarSystem& system, const EntryPointers& entries)
@@ -149,23 +161,18 @@ void Segment::append_candidates(const Tube& query, const Probe& probe, EntryPoin
     if (tree.body != query.reference.body) continue;
     const LeafSearch search(nodes_, tree.is_landed, query.interval, probe);
     const auto leaves = search.find_leaves(tree.root);
-    for (size_t leaf_index = 0; leaf_index < leaves.size(); ++leaf_index) {
-      const KdNode& leaf = *leaves[leaf_index];
-      const KdNode& upcoming = *leaves[std::min(leaf_index + 2, leaves.size() - 1)];
-      if (mapping_) {
+    if (mapping_) {
+      for (size_t index = 0; index < leaves.size(); ++index) {
+        const KdNode& leaf = *leaves[index];
+        const KdNode& upcoming = *leaves[std::min(index + 2, leaves.size() - 1)];
         PackedLeaf(upcoming, packed_leaves_.substr(upcoming.link)).prefetch_bounds();
         search.append_packed_candidates(leaf, packed_leaves_.substr(leaf.link), output, storage);
-        continue;
       }
-      const std::vector<KeyBlock>& blocks = arrays_.blocks;
-      visit_selected_rows(
-          leaf.entry_count,
-          [&](size_t index) {
-            prefetch_keys(blocks[std::min(upcoming.link + index, blocks.size() - 1)], probe);
-            return filter_keys(blocks[leaf.link + index], tree.is_landed, probe);
-          },
-          [&](size_t index) { output.push_back(&arrays_.entries[leaf.first_entry + index]); });
+      continue;
     }
+    KeySelection selection = select_leaf_rows(arrays_, leaves);
+    filter_keys(selection, tree.is_landed, probe);
+    append_selected_values(selection, output);
   }
 }
 

@@ -36,18 +36,15 @@ class ShellTable {
     if (shell->rows.get_row_count() == 0) shells_.erase(shell);
   }
 
-  // As RowTable::scan_rows().
-  template <typename Filter, typename Visit>
-  void scan_rows(const RadialRange& range, Filter filter, Visit visit) const {
+  // Adds the rows of the shells that overlap `range`.
+  void select_rows(const RadialRange& range, Selection<Column, Value>& selection) const {
     for (const Shell& shell : shells_) {
-      if (shell.range.overlaps(range)) shell.rows.scan_rows(filter, visit);
+      if (shell.range.overlaps(range)) shell.rows.select_rows(selection);
     }
   }
 
-  template <typename Visit>
-  void visit_values(Visit visit) const {
-    for (const Shell& shell : shells_)
-      shell.rows.scan_rows([](const auto&, const auto&) { return ~LaneMask(); }, visit);
+  void select_all_rows(Selection<Column, Value>& selection) const {
+    for (const Shell& shell : shells_) shell.rows.select_rows(selection);
   }
 
  private:

@@ -124,15 +124,19 @@ void expect_filters_pass_every_contact(uint64_t seed) {
     const OrbitKey key = make_orbit_key(solar_system, other);
     KeyBlock keys;
     keys.set_row(lane, key);
-    LaneMask key_mask = 0;
-    LaneMask probe_mask = 0;
+    bool has_key_passed = false;
+    bool has_probe_passed = false;
     for (const Probe& probe : make_probes(PreparedTube(solar_system, query))) {
       ProbeBlock probes;
       probes.set_row(lane, probe);
-      key_mask |= filter_keys(keys, other.reference.is_landed, probe);
-      probe_mask |= filter_probes(key, other.reference.is_landed, probes);
+      KeySelection selected_keys{{&keys, nullptr, 1U << lane}};
+      ProbeSelection selected_probes{{&probes, nullptr, 1U << lane}};
+      filter_keys(selected_keys, other.reference.is_landed, probe);
+      filter_probes(key, other.reference.is_landed, selected_probes);
+      has_key_passed |= !selected_keys.empty();
+      has_probe_passed |= !selected_probes.empty();
     }
-    if ((key_mask & probe_mask) >> lane & 1) continue;
+    if (has_key_passed && has_probe_passed) continue;
     ++rejected_count;
     ASSERT_FALSE(find_first_contact(solar_system, query, other)) << iteration;
   }
