@@ -67,6 +67,20 @@ Json describe_usage(std::span<const Sample> samples, ProcessUsage Sample::* usag
       {"final_memory_bytes", (samples.back().*usage).memory_bytes}};
 }
 
+Json describe_windows(std::span<const Sample> samples) {
+  Json windows = Json::array();
+  for (size_t start_s = 0; start_s + 1 < samples.size(); start_s += kWindowS) {
+    const Sample& first = samples[start_s];
+    const Sample& last = samples[std::min<size_t>(start_s + kWindowS, samples.size() - 1)];
+    const double elapsed_s = (last.time - first.time) / kSecond;
+    windows.push_back({{"start_s", start_s},
+       {"server_cpu_cores", compute_ratio(last.server.cpu_s - first.server.cpu_s, elapsed_s)},
+       {"server_memory_bytes", last.server.memory_bytes},
+       {"steal_cores", compute_ratio(last.steal_time_s - first.steal_time_s, elapsed_s)}});
+  }
+  return windows;
+}
+
 class ReportBuilder {
  public:
   ReportBuilder(const Plan& plan, const SharedState& shared, const RunResult& result)
@@ -93,7 +107,8 @@ class ReportBuilder {
     report["bots"] = describe_usage(result_.samples, &Sample::bots);
     report["bots"]["worker_count"] = shared_.get_worker_count();
     if (result_.has_server_usage) report["server"].update(describe_disk());
-    report["faults"] = describe_faults();
+    report["windows"] = describe_windows(result_.samples);
+report["faults"] = describe_faults();
     report["phases"] = describe_phases();
     return report;
   }

@@ -1,6 +1,7 @@
 #include "bench/resource_monitor.h"
 
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <ctime>
 #include <fstream>
@@ -35,6 +36,16 @@ ProcessUsage ProcessMonitor::sample_usage(const std::vector<pid_t>& pids) {
   }
   for (const auto& [pid, cpu_s] : cpu_s_by_pid_) usage.cpu_s += cpu_s;
   return usage;
+}
+
+double read_steal_time_s() {
+  constexpr int kStealColumn = 8;
+  std::ifstream statistics("/proc/stat");
+  std::string label;
+  double tick_count = 0;
+  statistics >> label;
+  for (int column = 1; column <= kStealColumn; ++column) statistics >> tick_count;
+  return tick_count / static_cast<double>(::sysconf(_SC_CLK_TCK));
 }
 
 uint64_t measure_disk_bytes(const std::filesystem::path& directory) {

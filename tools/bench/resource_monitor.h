@@ -25,6 +25,9 @@ class ProcessMonitor {
   std::map<pid_t, double> cpu_s_by_pid_;
 };
 
+// The time for which a hypervisor has withheld this machine's CPUs, summed over them.
+double read_steal_time_s();
+
 // The allocated size of the files under `directory`, which may change meanwhile.
 uint64_t measure_disk_bytes(const std::filesystem::path& directory);
 
