@@ -101,7 +101,6 @@ void add_scene_metrics(MetricSet& metrics, const SceneStatistics& scenes) {
 
 void add_history_metrics(MetricSet& metrics, const HistoryStatistics& history) {
   metrics.add_gauge("vessels", "Live vessels in local replicas", history.live_vessel_count);
-  metrics.add_gauge("tombstones", "Removed vessels in local replicas", history.tombstone_count);
   const ArchiveCounters& archived = history.archived;
   metrics.add_counter("history_versions", "Versions sealed into chunks", archived.version_count);
   metrics.add_counter("history_keyframes", "Versions kept as keyframes", archived.keyframe_count);

@@ -4,6 +4,7 @@
 
 #include "common/prefetch.h"
 #include "gateway/frame_codec.h"
+#include "model/history_errors.h"
 #include "model/reply.h"
 #include "view/release.h"
 
@@ -171,6 +172,8 @@ void PlayerSession::on_landing_ready() { connection_.schedule_frame(Urgency::kIm
 void PlayerSession::send_reply(uint64_t request_id, const v1::Reply& reply) {
   // An acknowledgement holds only what the player wrote, and is too frequent to copy.
   if (reply.has_write()) return connection_.send_reply(request_id, reply);
+  if (is_provisional_error(reply.error()))
+    return reads_.add_provisional_refusal(request_id, reply.error());
   v1::Reply released = reply;
   release_reply(link_->get_time(), released);
   connection_.send_reply(request_id, released);

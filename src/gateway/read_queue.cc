@@ -6,7 +6,15 @@
 namespace subspace {
 
 void ReadQueue::add_request(const v1::Request& request) {
-  (request.has_get_definition() ? definitions_ : reads_).waiting.push_back(request);
+  (request.has_get_definition() ? definitions_ : reads_)
+      .waiting.push_back(
+          {request.request_id(), std::bind_front(&ReadQueue::start_read, this, request)});
+  resume_reads();
+}
+
+void ReadQueue::add_provisional_refusal(uint64_t request_id, const v1::Error& error) {
+  reads_.waiting.push_back(
+      {request_id, std::bind_front(&ViewService::finalize_refusal, &context_.views, error)});
   resume_reads();
 }
 
@@ -20,17 +28,17 @@ void ReadQueue::start_reads() {
   for (Lane* lane : {&reads_, &definitions_}) {
     while (!lane->waiting.empty() && lane->running_count < lane->max_running_count &&
            !connection_.is_congested()) {
-      const v1::Request request = std::move(lane->waiting.front());
+      Read read = std::move(lane->waiting.front());
       lane->waiting.pop_front();
       ++lane->running_count;
-      auto on_reply = [this, lane, request_id = request.request_id(),
+      auto on_reply = [this, lane, request_id = read.request_id,
                        start_time = context_.loop.get_time()](const v1::Reply& reply) {
         --lane->running_count;
         context_.statistics.read.add_sample(context_.loop.get_time() - start_time);
         send_reply_(request_id, reply);
         resume_reads();
       };
-      start_read(request, tasks_.guard(on_reply));
+      read.start(tasks_.guard(on_reply));
     }
   }
 }

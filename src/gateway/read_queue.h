@@ -23,18 +23,25 @@ class ReadQueue {
 
   // GetPlayerClock, ListSubspaces, GetVessel, ListVessels, GetDefinition or ReadChat.
   void add_request(const v1::Request& request);
+  // Answers a refused write, once a read has settled the reason.
+  void add_provisional_refusal(uint64_t request_id, const v1::Error& error);
   // Call it when the client has caught up.
   void resume_reads();
 
   size_t get_unanswered_count() const { return reads_.get_size() + definitions_.get_size(); }
 
  private:
+  struct Read {
+    uint64_t request_id;
+    Callback<void(ReplyCallback)> start;
+  };
+
   struct Lane {
     size_t get_size() const { return waiting.size() + running_count; }
 
     const size_t max_running_count;
     size_t running_count = 0;
-    std::list<v1::Request> waiting;
+    std::list<Read> waiting;
   };
 
   void start_reads();

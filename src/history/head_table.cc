@@ -30,7 +30,7 @@ bool can_supersede(const Version& head, UniverseTime stamp) {
 
 void HeadTable::insert_record(VesselId vessel, const VesselRecord& record) {
   if (record.is_removed()) {
-    tombstones_[vessel] = record.tombstone;
+    record_removal(vessel);
   } else {
     insert_packed(vessel, record.packed_head);
     ++live_vessel_count_;
@@ -95,9 +95,9 @@ void HeadTable::prefetch_heads(std::span<const VesselId> vessels) const {
   }
 }
 
-std::optional<Tombstone> HeadTable::find_tombstone(VesselId vessel) const {
-  const auto entry = tombstones_.find(vessel);
-  return entry == tombstones_.end() ? std::nullopt : std::optional(entry->second);
+void HeadTable::record_removal(VesselId vessel) {
+  VesselId& last_removed = last_removed_vessels_[get_slot(vessel)];
+  last_removed = std::max(last_removed, vessel);
 }
 
 std::vector<Tube> HeadTable::get_current_tubes(VesselId vessel) const {
@@ -123,9 +123,9 @@ RecentVersions HeadTable::find_versions(const VersionQuery& query) const {
     return select_from(versions);
   }
   if (const auto head = find_packed(query.vessel)) return select_from({&head->version, 1});
-  const std::optional<Tombstone> tombstone = find_tombstone(query.vessel);
-  if (!tombstone || tombstone->sequence <= query.after_sequence) return {};
-  return {.stored_end_sequence = tombstone->sequence + 1};
+  const auto last_removed = last_removed_vessels_.find(get_slot(query.vessel));
+  if (last_removed == last_removed_vessels_.end() || query.vessel > last_removed->second) return {};
+  return {.stored_end_sequence = RecentVersions::kUntilRemoval};
 }
 
 void HeadTable::find_recently_listed(const ListingQuery& query,
@@ -184,7 +184,7 @@ bool HeadTable::append(VersionPtr version, std::vector<IndexEntry>& closed_tubes
   const bool have_tubes_changed =
       advance_tubes(system_, head, *version, active->tubes, closed_tubes);
   if (version->is_removal()) {
-    tombstones_[vessel] = {version->stamp, version->sequence};
+    record_removal(vessel);
     --live_vessel_count_;
   }
   if (may_add_listing(system_, &head, *version)) record_listing_changes(*version);
@@ -218,7 +218,7 @@ void HeadTable::mark_changed(VesselId vessel, ActiveVessel& active) {
 
 void HeadTable::append_first_version(VersionPtr version) {
   const VesselId vessel = version->vessel;
-  SUBSPACE_CHECK(version->sequence == 1 && !version->is_removal() && !tombstones_.contains(vessel));
+  SUBSPACE_CHECK(version->sequence == 1 && !version->is_removal());
   record_listing_changes(*version);
   const TubeState tubes{.head_start = version->stamp};
   active_[vessel] = std::make_unique<ActiveVessel>(VersionRun(std::move(version)), tubes,

@@ -9,6 +9,7 @@
 
 #include "common/hash_map.h"
 #include "common/id_map.h"
+#include "common/slot.h"
 #include "history/queries.h"
 #include "history/version_run.h"
 #include "history/vessel_record.h"
@@ -28,6 +29,9 @@ using CapturedVessels = std::shared_ptr<const std::vector<VesselChanges>>;
 
 // What memory contributes to a VersionQuery.
 struct RecentVersions {
+  // The vessel is not in memory, and any stored versions end with its removal.
+  static constexpr uint64_t kUntilRemoval = ~uint64_t{0};
+
   bool is_complete() const { return stored_end_sequence == 0; }
 
   VersionRange range;
@@ -36,8 +40,8 @@ struct RecentVersions {
 };
 
 // The part of one shard's history that is in memory. A vessel is active, with the versions from
-// its stored head on, until a checkpoint finds it unchanged. It is then packed, or just a
-// tombstone.
+// its stored head on, until a checkpoint finds it unchanged. It is then packed, or dropped if it
+// has been removed.
 class HeadTable {
  public:
   static constexpr size_t kPrefetchBatchSize = 32;
@@ -45,14 +49,12 @@ class HeadTable {
   explicit HeadTable(const SolarSystem& system) : system_(system) {}
 
   void insert_record(VesselId vessel, const VesselRecord& record);
-  void erase_tombstone(VesselId vessel) { tombstones_.erase(vessel); }
 
   VersionPtr find_head(VesselId vessel) const;
   VersionPtr borrow_head(VesselId vessel) const;
   // Precedes prefetch_heads(), and waits for no load.
   void prefetch_slots(std::span<const VesselId> vessels) const;
   void prefetch_heads(std::span<const VesselId> vessels) const;
-  std::optional<Tombstone> find_tombstone(VesselId vessel) const;
   std::vector<Tube> get_current_tubes(VesselId vessel) const;
   RecentVersions find_versions(const VersionQuery& query) const;
   // Appends the vessels that `query` selects and that the stored memberships may lack, in order,
@@ -60,7 +62,6 @@ class HeadTable {
   void find_recently_listed(const ListingQuery& query, std::vector<VesselId>& vessels) const;
 
   uint64_t get_live_vessel_count() const { return live_vessel_count_; }
-  uint64_t get_tombstone_count() const { return tombstones_.size(); }
 
   // The result and `closed_tubes` are as for advance_tubes().
   bool append(VersionPtr version, std::vector<IndexEntry>& closed_tubes);
@@ -104,13 +105,17 @@ class HeadTable {
   const VesselChanges* find_captured(VesselId vessel) const;
   void append_first_version(VersionPtr version);
   void mark_changed(VesselId vessel, ActiveVessel& active);
+  void record_removal(VesselId vessel);
   void record_listing_changes(const Version& version);
 
   const SolarSystem& system_;
-  // A vessel is in at most one of the first two.
+  // A vessel is in at most one of these two.
   IdMap<VesselId, std::unique_ptr<ActiveVessel>> active_;
   HashMap<VesselId, PackedHead> packed_;
-  HashMap<VesselId, Tombstone> tombstones_;
+  // The highest removed id of each slot. A slot's ids are launched in ascending order, so an
+  // unknown vessel
+  // up to it can only have been removed, and one above it has no version yet.
+  HashMap<Slot, VesselId> last_removed_vessels_;
   uint64_t checkpoint_count_ = 1;
   // Since the last begin_checkpoint().
   std::vector<VesselId> changed_vessels_;

@@ -202,7 +202,6 @@ HistoryStatistics History::get_statistics() const {
   for (const Attachment& attachment : attachments_) {
     if (attachment.shard == nullptr) continue;
     statistics.live_vessel_count += attachment.shard->get_live_vessel_count();
-    statistics.tombstone_count += attachment.shard->heads_.get_tombstone_count();
   }
   return statistics;
 }

@@ -30,7 +30,6 @@ struct HistoryDiskBytes {
 // Sums over the replicas of one node.
 struct HistoryStatistics {
   uint64_t live_vessel_count = 0;
-  uint64_t tombstone_count = 0;
   // Since the process started.
   ArchiveCounters archived;
   // Sampled every few seconds.

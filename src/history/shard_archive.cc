@@ -51,7 +51,7 @@ StatusOr<std::set<VesselId>> run_cleanup_queue(ArchiveContext& context) {
 
 // `changes` is null for a vessel that only has a cleanup task.
 Status archive_vessel(ArchiveContext& context, VesselId vessel, bool is_cleanup_due,
-                      const VesselChanges* changes, std::vector<VesselId>& erased_vessels) {
+                      const VesselChanges* changes) {
   VesselArchiver archiver(context, vessel);
   const bool is_new = changes != nullptr && changes->is_new;
   std::span<const Version> versions;
@@ -59,7 +59,7 @@ Status archive_vessel(ArchiveContext& context, VesselId vessel, bool is_cleanup_
   if (!is_new) SUBSPACE_RETURN_IF_ERROR(archiver.read_record(versions.data()));
   if (is_cleanup_due) SUBSPACE_RETURN_IF_ERROR(archiver.erase_superseded());
   if (changes) SUBSPACE_RETURN_IF_ERROR(archiver.append_versions(versions, changes->tubes));
-  if (!archiver.write_record()) erased_vessels.push_back(vessel);
+  archiver.write_record();
   return absl::OkStatus();
 }
 
@@ -82,12 +82,10 @@ StatusOr<ArchiveResult> archive_changes(const SolarSystem& system, const History
   for (const VesselChanges& vessel_changes : *changes.vessels) {
     const VesselId vessel = vessel_changes.vessel;
     const bool is_cleanup_due = due_vessels.erase(vessel) != 0;
-    SUBSPACE_RETURN_IF_ERROR(
-        archive_vessel(context, vessel, is_cleanup_due, &vessel_changes, result.erased_vessels));
+    SUBSPACE_RETURN_IF_ERROR(archive_vessel(context, vessel, is_cleanup_due, &vessel_changes));
   }
   for (const VesselId vessel : due_vessels) {
-    SUBSPACE_RETURN_IF_ERROR(
-        archive_vessel(context, vessel, /*is_cleanup_due=*/true, nullptr, result.erased_vessels));
+    SUBSPACE_RETURN_IF_ERROR(archive_vessel(context, vessel, /*is_cleanup_due=*/true, nullptr));
   }
   for (const IndexEntry& entry : changes.closed_tubes) write_closed_tube(context, entry);
   SUBSPACE_RETURN_IF_ERROR(write_definitions(context, changes.definitions));

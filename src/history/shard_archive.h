@@ -35,8 +35,6 @@ struct ShardChanges {
 struct ArchiveResult {
   ArchiveCounters counters;
   uint64_t erased_bytes = 0;
-  // Removed vessels of which cleanup has left nothing.
-  std::vector<VesselId> erased_vessels;
   bool has_cleanup_backlog = false;
   std::shared_ptr<const RecordCache> cache;
 };

@@ -45,12 +45,6 @@ void ShardHistory::attach(History& history) {
   history.maintenance_->restore_uncompacted_bytes(loaded_.summary.uncompacted_bytes);
 }
 
-// Cleanup erases a tombstone at a different moment on each replica, so the floor decides.
-std::optional<Tombstone> ShardHistory::find_tombstone(VesselId vessel) const {
-  const std::optional<Tombstone> tombstone = heads_.find_tombstone(vessel);
-  return tombstone && tombstone->stamp >= cleanup_floor_ ? tombstone : std::nullopt;
-}
-
 void ShardHistory::set_log_time(ClusterTime time) {
   log_time_ = time;
   history_->maintenance_->observe_log_time(time);
@@ -143,7 +137,6 @@ void ShardHistory::finish_checkpoint(const ArchiveResult& result) {
                            std::exchange(record_cache_, result.cache))]() mutable { garbage = {}; },
       [] {});
   pack_idle_vessels();
-  for (const VesselId vessel : result.erased_vessels) heads_.erase_tombstone(vessel);
   captured_definitions_.clear();
   needs_cleanup_ |= result.has_cleanup_backlog;
   history_->archived_ += result.counters;

@@ -33,8 +33,6 @@ class ShardHistory {
   VersionPtr borrow_head(VesselId vessel) const { return heads_.borrow_head(vessel); }
   // Loads into the CPU cache what find_head() and append() read for `vessels`.
   void prefetch_heads(std::span<const VesselId> vessels) const;
-  // Nothing once the removal is stamped before the cleanup floor: the vessel is then unknown.
-  std::optional<Tombstone> find_tombstone(VesselId vessel) const;
   uint64_t get_live_vessel_count() const { return heads_.get_live_vessel_count(); }
   // Zero for a new shard.
   UniverseTime get_cleanup_floor() const { return cleanup_floor_; }

@@ -9,6 +9,9 @@
 namespace subspace {
 
 StatusOr<VersionRange> VersionReader::read_range(StoredRead read) {
+  if (read.recent.stored_end_sequence == RecentVersions::kUntilRemoval) {
+    SUBSPACE_ASSIGN_OR_RETURN(read.recent.stored_end_sequence, read_removed_end_sequence(read));
+  }
   if (read.recent.is_complete()) return std::move(read.recent.range);
   VesselRecord record;
   if (const std::string* bytes = read.cache->find_record(read.query.vessel)) {
@@ -38,6 +41,16 @@ StatusOr<VersionRange> VersionReader::read_range(StoredRead read) {
     SUBSPACE_RETURN_IF_ERROR(read_detail(read, detail, decoder));
   }
   return collector.finish(read.recent.range);
+}
+
+// Zero if the vessel has no version that the query could select.
+StatusOr<uint64_t> VersionReader::read_removed_end_sequence(const StoredRead& read) const {
+  const VesselId vessel = read.query.vessel;
+  SUBSPACE_ASSIGN_OR_RETURN(const auto bytes,
+                            store_.get(Table::kHeads, make_vessel_key(read.shard, vessel)));
+  if (!bytes) return 0;
+  SUBSPACE_ASSIGN_OR_RETURN(const VesselRecord record, decode_vessel_record(*bytes, vessel));
+  return record.tombstone.sequence > read.query.after_sequence ? record.tombstone.sequence + 1 : 0;
 }
 
 Status VersionReader::read_keyframes(const StoredRead& read, ChunkDecoder& decoder) {

@@ -32,6 +32,7 @@ class VersionReader {
   StatusOr<VersionRange> read_range(StoredRead read);
 
  private:
+  StatusOr<uint64_t> read_removed_end_sequence(const StoredRead& read) const;
   Status read_keyframes(const StoredRead& read, ChunkDecoder& decoder);
   Status read_detail(const StoredRead& read, std::span<const DetailChunkEntry> entries,
                      ChunkDecoder& decoder) const;

@@ -106,7 +106,7 @@ void VesselArchiver::append_detail(std::span<const Version> versions, bool are_a
   }
 }
 
-bool VesselArchiver::write_record() {
+void VesselArchiver::write_record() {
   if (head_) {
     record_.open_chunk = keyframes_.suspend_chunk(*head_);
   } else {
@@ -119,7 +119,7 @@ bool VesselArchiver::write_record() {
   // A removed vessel is in the cleanup queue for as long as it has a chunk.
   if (record_.is_removed() && !record_.is_in_cleanup_queue) {
     context_.erase_record(Table::kHeads, key, value.size());
-    return false;
+    return;
   }
   cache_entry.expiry_time =
       std::max(record_.get_detail_expiry_time(context_.options.exact_retention),
@@ -128,7 +128,6 @@ bool VesselArchiver::write_record() {
     cache_entry.record = std::make_shared<const std::string>(value);
   }
   context_.batch.put(Table::kHeads, std::move(key), std::move(value));
-  return true;
 }
 
 }  // namespace subspace

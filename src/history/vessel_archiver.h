@@ -22,8 +22,8 @@ class VesselArchiver {
   // `versions` start with the stored head, if there is one, and end with the new head. They must
   // outlive the archiver.
   Status append_versions(std::span<const Version> versions, const TubeState& tubes);
-  // Returns false if cleanup has left nothing of the vessel.
-  bool write_record();
+  // Erases the record if cleanup has left nothing of the vessel.
+  void write_record();
 
  private:
   void queue_cleanup(UniverseTime time);

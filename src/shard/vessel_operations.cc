@@ -82,7 +82,7 @@ Actor VesselOperations::make_actor(UniverseTime stamp) const {
 Refusal VesselOperations::begin_event(VesselId vessel, v1::WriteKind kind,
                                       EventDraft& draft) const {
   const VersionPtr head = vessels_.read_vessel(vessel, PlayerId()).head;
-  if (head == nullptr || head->is_removal()) {
+  if (head == nullptr) {
     return refuse_vessel(vessel, v1::NOT_FOUND, "the vessel does not exist or has been removed");
   }
   const Actor actor = make_actor(head->stamp);

@@ -2,15 +2,13 @@
 
 #include <algorithm>
 
+#include "model/history_errors.h"
+
 namespace subspace {
 namespace {
 
 Refusal add_current_version(const Version& head, Refusal refusal) {
-  if (head.attributes != nullptr) {
-    encode_version(head, *refusal->mutable_current_version());
-  } else {
-    encode_version_without_attributes(head, *refusal->mutable_current_version());
-  }
+  encode_version(head, *refusal->mutable_current_version());
   return refusal;
 }
 
@@ -51,33 +49,23 @@ Refusal check_lead_limit(const WriteContext& write, const VesselSnapshot& vessel
 }  // namespace
 
 Refusal attribute_refusal(VesselId vessel, Refusal refusal) {
-  if (refusal) {
-    refusal->set_vessel_id(vessel.value);
-    refusal->set_message(fmt::format("vessel_id {}: {}", vessel, refusal->message()));
-  }
-  return refusal;
+  if (!refusal) return std::nullopt;
+  return attribute_error(vessel, *std::move(refusal));
 }
 
 Refusal check_paradox(const WriteContext& write, const VesselSnapshot& vessel) {
   if (vessel.head == nullptr || vessel.head->stamp <= write.get_actor_time()) return std::nullopt;
-  Refusal refusal =
-      refuse_vessel(vessel.id, v1::PARADOX, "a write at time {} is later than the player's time {}",
-                    vessel.head->stamp, write.get_actor_time());
-  refusal->set_earliest_time(vessel.head->stamp.value);
-  return refusal;
+  return make_paradox_error(vessel.id, vessel.head->stamp, write.get_actor_time());
 }
 
 Refusal check_history(const WriteContext& write, const VesselSnapshot& vessel,
                       uint64_t expected_sequence) {
   SUBSPACE_RETURN_IF_REFUSED(check_paradox(write, vessel));
   const Version* head = vessel.head.get();
-  if (head != nullptr && head->stamp > write.stamp) {
-    return add_current_version(
-        *head, refuse_vessel(vessel.id, v1::STALE, "stamp {} is earlier than the newest stamp {}",
-                             write.stamp, head->stamp));
-  }
-  if (head == nullptr || head->is_removal()) {
-    return refuse_vessel(vessel.id, v1::NOT_FOUND, "no such vessel exists at time {}", write.stamp);
+  if (head == nullptr)
+    return make_provisional_error(vessel.id, write.stamp, write.get_actor_time());
+  if (head->stamp > write.stamp) {
+    return add_current_version(*head, make_overtaken_error(vessel.id, head->stamp, write.stamp));
   }
   if (expected_sequence != 0 && expected_sequence != head->sequence) {
     return add_current_version(

@@ -26,7 +26,7 @@ struct Actor {
 // Everything about one vessel that a decision depends on.
 struct VesselSnapshot {
   VesselId id;
-  // Null for an unknown vessel. A removal has no attributes.
+  // Null for an unknown or removed vessel.
   VersionPtr head;
   // Zero if there is none.
   PlayerId pilot;

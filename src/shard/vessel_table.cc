@@ -30,11 +30,7 @@ VesselSnapshot VesselTable::read_vessel(VesselId vessel, PlayerId actor, Version
   if (const SubspaceId* subspace = owner_subspaces_.find(vessel)) {
     snapshot.owner_update_subspace = *subspace;
   }
-  if (snapshot.head != nullptr) return snapshot;
-  if (const std::optional<Tombstone> tombstone = history_.find_tombstone(vessel)) {
-    snapshot.head = std::make_shared<const Version>(
-        Version{vessel, tombstone->sequence, tombstone->stamp, v1::WRITE_KIND_REMOVE});
-  }
+
   return snapshot;
 }
 

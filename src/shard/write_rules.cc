@@ -89,7 +89,7 @@ void decide_access(const VesselSnapshot& vessel, const v1::AccessPolicy& access,
 // Whether the actor, who owns a head in their future, is known to own the vessel already. A
 // transfer to them records the previous owner's subspace, which is then ahead of theirs.
 bool is_owner_before_head(const WriteContext& write, const Version& head) {
-  if (head.is_removal() || head.attributes->get_owner() != write.actor.player) return false;
+  if (head.attributes->get_owner() != write.actor.player) return false;
   const v1::VesselAttributes attributes = head.attributes->decode();
   return attributes.has_owner_subspace_id() &&
          attributes.owner_subspace_id() <= write.get_actor_subspace().value;

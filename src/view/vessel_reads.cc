@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "model/history_errors.h"
 #include "model/reply.h"
 #include "model/version.h"
 #include "view/release.h"
@@ -86,6 +87,22 @@ void VesselReads::list_versions(const v1::ListVersions& listing, ReplyCallback o
   };
   run_read({context_.feeds.get_vessel_shard(VesselId(listing.vessel_id()))}, std::move(request),
            make_reply, std::move(on_done));
+}
+
+void VesselReads::finalize_refusal(const v1::Error& provisional, ReplyCallback on_done) {
+  const VesselId vessel(provisional.vessel_id());
+  internal::ReadRequest request;
+  request.set_time(kMaxUniverseTime.value);
+  request.mutable_get_vessel()->set_vessel_id(vessel.value);
+  const auto make_reply = [provisional](Answer& answer) {
+    if (answer.versions.empty() || !answer.versions[0]->is_removal)
+      return make_error_reply(finalize_error(provisional, nullptr));
+    // Of a removal in the player's future, the error states only the stamp.
+    const v1::VesselVersion removal = release_message(*answer.versions[0], kEndOfTime);
+    return make_error_reply(finalize_error(provisional, &removal));
+  };
+  run_read({context_.feeds.get_vessel_shard(vessel)}, std::move(request), make_reply,
+           std::move(on_done));
 }
 
 void VesselReads::run_read(std::vector<ShardId> shards, internal::ReadRequest request,

@@ -17,6 +17,7 @@ class VesselReads {
   void list_vessels(const v1::ListVessels& listing, UniverseTime time, ReplyCallback on_done);
   void get_definition(VesselId vessel, UniverseTime time, ReplyCallback on_done);
   void list_versions(const v1::ListVersions& listing, ReplyCallback on_done);
+  void finalize_refusal(const v1::Error& provisional, ReplyCallback on_done);
 
  private:
   struct Answer {

@@ -68,6 +68,10 @@ void ViewService::get_vessel(VesselId vessel, UniverseTime time, ReplyCallback o
   components_->reads.get_vessel(vessel, time, std::move(on_done));
 }
 
+void ViewService::finalize_refusal(const v1::Error& provisional, ReplyCallback on_done) {
+  components_->reads.finalize_refusal(provisional, std::move(on_done));
+}
+
 void ViewService::list_vessels(const v1::ListVessels& request, UniverseTime time,
                                ReplyCallback on_done) {
   components_->reads.list_vessels(request, time, std::move(on_done));

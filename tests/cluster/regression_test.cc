@@ -25,7 +25,9 @@ class RegressionTest : public ProcessClusterTest {
 
   Status restart_with_faketime(NodeId node) {
     const std::pair<const char*, std::string> variables[] = {
-        {"LD_PRELOAD", "/usr/$LIB/faketime/libfaketimeMT.so.1"},
+        // jemalloc reads the clock and libfaketime then allocates, so the system allocator replaces
+        // it.
+        {"LD_PRELOAD", "/usr/$LIB/faketime/libfaketimeMT.so.1 libstdc++.so.6 libc.so.6"},
         {"FAKETIME_TIMESTAMP_FILE", get_offset_file(node)},
         {"FAKETIME_NO_CACHE", "1"},
         // Otherwise the sanitizer's allocator reads the clock while libfaketime initializes.
@@ -128,6 +130,7 @@ TEST_F(RegressionTest, RemovedVesselStaysRemoved) {
   EXPECT_THAT(pilot->call(delayed_update).error().code(), is_refusal);
   EXPECT_EQ(list_versions(vessel).size(), 3);
   EXPECT_REFUSED(create_player(2, 3).get_vessel(vessel), NOT_FOUND);
+  EXPECT_REFUSED(create_player(4, 1).remove(vessel), PARADOX);
   EXPECT_THAT(list_visible_vessels(create_player(3, 1, make_surface_focus())), ElementsAre(vessel));
 }
 

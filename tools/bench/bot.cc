@@ -114,12 +114,14 @@ void Bot::change_account() {
     group_moves_.schedule_rejoin(session_.get_client().get_subspace());
 }
 
-// A logout would leave the outcome of unanswered requests unknown. One that is due right after a login would also cut off that login's landing, which then counts as unanswered.
+// A logout would leave the outcome of unanswered requests unknown. One that is due right after a
+// login would also cut off that login's landing, which then counts as unanswered.
 void Bot::send_logout_when_idle() {
   Client& client = session_.get_client();
   is_logging_out_ = !client.is_closed();
-  const bool awaits_landing = is_logging_out_ && !stays_offline_ && landing_meter_.is_login_pending();
-if (client.get_unanswered_count() == 0 && !awaits_landing) {
+  const bool awaits_landing =
+      is_logging_out_ && !stays_offline_ && landing_meter_.is_login_pending();
+  if (client.get_unanswered_count() == 0 && !awaits_landing) {
     client.send(v1::Logout());
     return;
   }

@@ -14,7 +14,7 @@ class LandingMeter {
 
   bool is_view_complete() const { return is_view_complete_; }
   bool is_login_pending() const { return login_time_ != kNever; }
-// True if a complete view was due by `time` and has not arrived.
+  // True if a complete view was due by `time` and has not arrived.
   bool is_waiting_since(MonotonicTime time) const;
 
   void on_login_start(MonotonicTime scheduled_time) { login_time_ = scheduled_time; }

@@ -73,10 +73,11 @@ Json describe_windows(std::span<const Sample> samples) {
     const Sample& first = samples[start_s];
     const Sample& last = samples[std::min<size_t>(start_s + kWindowS, samples.size() - 1)];
     const double elapsed_s = (last.time - first.time) / kSecond;
-    windows.push_back({{"start_s", start_s},
-       {"server_cpu_cores", compute_ratio(last.server.cpu_s - first.server.cpu_s, elapsed_s)},
-       {"server_memory_bytes", last.server.memory_bytes},
-       {"steal_cores", compute_ratio(last.steal_time_s - first.steal_time_s, elapsed_s)}});
+    windows.push_back(
+        {{"start_s", start_s},
+         {"server_cpu_cores", compute_ratio(last.server.cpu_s - first.server.cpu_s, elapsed_s)},
+         {"server_memory_bytes", last.server.memory_bytes},
+         {"steal_cores", compute_ratio(last.steal_time_s - first.steal_time_s, elapsed_s)}});
   }
   return windows;
 }
@@ -108,7 +109,7 @@ class ReportBuilder {
     report["bots"]["worker_count"] = shared_.get_worker_count();
     if (result_.has_server_usage) report["server"].update(describe_disk());
     report["windows"] = describe_windows(result_.samples);
-report["faults"] = describe_faults();
+    report["faults"] = describe_faults();
     report["phases"] = describe_phases();
     return report;
   }

@@ -22,7 +22,7 @@ struct Sample {
   ProcessUsage bots;
   ProcessUsage server;
   uint64_t disk_bytes_per_replica = 0;
-double steal_time_s = 0;
+  double steal_time_s = 0;
 };
 
 struct InjectedFault {

@@ -12,7 +12,7 @@ constexpr size_t kReplicaCount = 3;
 Sample Sampler::take_sample() {
   Sample sample{.time = std::chrono::steady_clock::now(),
                 .bots = bot_monitor_.sample_usage(workers_.get_pids()),
-.steal_time_s = read_steal_time_s()};
+                .steal_time_s = read_steal_time_s()};
   for (const WorkerProgress& progress : shared_.get_progress()) {
     sample.online_count += progress.online_count;
     sample.started_count += progress.started_count;

@@ -116,7 +116,7 @@ class ModelTest : public testing::TestWithParam<uint64_t> {
     for (const auto& [id, vessel] : vessels) {
       const VersionPtr head = get_shard_history(id).find_head(id);
       // A tombstone below the floor is still visible to readers until cleanup erases it.
-      if (!head && !node.history->find_versions_in_memory({id})) continue;
+      if (!head && !node.read_versions({id}).value().versions.empty()) continue;
       for (size_t index = head ? head->sequence : 0; index < vessel.versions.size(); ++index) {
         append_to_history(vessel, index);
       }
@@ -152,12 +152,13 @@ class ModelTest : public testing::TestWithParam<uint64_t> {
     const auto& [id, vessel] = random.choose_element(vessels);
     const Version& expected = *vessel.versions.back();
     const VersionPtr head = get_shard_history(id).find_head(id);
-    const std::optional<Tombstone> tombstone = get_shard_history(id).find_tombstone(id);
     ASSERT_EQ(head != nullptr, !expected.is_removal());
-    ASSERT_EQ(tombstone.has_value(), expected.is_removal() && expected.stamp >= floor);
     ASSERT_TRUE(!head || serialize_version(*head) == serialize_version(expected));
-    ASSERT_TRUE(!tombstone ||
-                (tombstone->stamp == expected.stamp && tombstone->sequence == expected.sequence));
+    if (!expected.is_removal() || expected.stamp < floor) return;
+    const VersionRange newest =
+        node.read_versions({id, {kMaxUniverseTime, kMaxUniverseTime}}).value();
+    ASSERT_EQ(newest.versions.size(), 1);
+    ASSERT_EQ(serialize_version(*newest.versions[0]), serialize_version(expected));
   }
 
   void check_state_at_time() {
@@ -331,7 +332,6 @@ TEST_P(ModelTest, ReadsMatchTheModelAndCleanupLeavesNothing) {
   for (int round = 0; round < 200; ++round) node.checkpoint_all();
   node.set_log_time(log_time + 2h);
   node.simulation.run_for(10min);
-  EXPECT_EQ(node.history->get_statistics().tombstone_count, 0);
   EXPECT_EQ(node.list_keys(Table::kHeads).size(), kShardCount);
   for (const Table table :
        {Table::kKeyframes, Table::kDetail, Table::kTubes, Table::kDefinitions}) {
