@@ -21,6 +21,7 @@ class TestReplica {
 
   Shard& get_shard() { return *shard_; }
   KeyValueStore& get_store() { return machine_.get_store(); }
+  const History& get_history() const { return history_; }
   void write_checkpoint();
   // Checkpoints, and replaces the state machine with one loaded from the store.
   void reload();

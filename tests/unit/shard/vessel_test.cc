@@ -1,3 +1,4 @@
+#include "model/history_errors.h"
 #include "unit/shard/test_universe.h"
 
 namespace subspace {
@@ -6,6 +7,18 @@ namespace {
 // The parameter is the shard of the player who does not own the vessel.
 class VesselTest : public TestUniverse, public testing::WithParamInterface<uint16_t> {
  protected:
+  // Settles the reason as a gateway does.
+  v1::Error write_to_removed_vessel(TestPlayer& player, const v1::Request& request) {
+    const v1::Error error = run(player, request).error();
+    EXPECT_TRUE(is_provisional_error(error));
+    const VersionQuery query{VesselId(error.vessel_id()), {kMaxUniverseTime, kMaxUniverseTime}};
+    const auto range =
+        get_replica(find_shard(query.vessel)).get_history().find_versions_in_memory(query);
+    v1::VesselVersion removal;
+    encode_version(*range.value().versions.at(0), removal);
+    return finalize_error(error, &removal);
+  }
+
   TestPlayer owner_ = add_player(0);
   TestPlayer other_ = add_player(GetParam());
 };
@@ -45,9 +58,9 @@ TEST_P(VesselTest, ParadoxRevealsOnlyTheStamp) {
   EXPECT_FALSE(while_live.has_current_version());
 
   ASSERT_EQ(run_text(owner_, "remove < vessel_id: {} >", vessel), kAccepted);
-  EXPECT_EQ(run(other_, request).error().DebugString(), while_live.DebugString());
+  EXPECT_EQ(write_to_removed_vessel(other_, request).DebugString(), while_live.DebugString());
   sync(other_, kDayAhead);
-  EXPECT_EQ(run(other_, request).error().code(), v1::NOT_FOUND);
+  EXPECT_EQ(write_to_removed_vessel(other_, request).code(), v1::NOT_FOUND);
 }
 
 TEST_P(VesselTest, OvertakenUpdateIsStale) {
@@ -62,8 +75,10 @@ TEST_P(VesselTest, OvertakenUpdateIsStale) {
       error.current_version().attributes().definition_hash().starts_with("\xba\x78\x16\xbf"));
   EXPECT_EQ(run_text(owner_, "remove < vessel_id: {} expected_sequence: 1 >", vessel), v1::STALE);
   EXPECT_EQ(run_text(owner_, "remove < vessel_id: {} expected_sequence: 2 >", vessel), kAccepted);
-  EXPECT_EQ(run(owner_, make_update(vessel, get_time(owner_) - 1ms, 2)).error().code(), v1::STALE);
-  EXPECT_EQ(run(owner_, make_update(vessel, get_time(owner_), 3)).error().code(), v1::NOT_FOUND);
+  EXPECT_EQ(write_to_removed_vessel(owner_, make_update(vessel, get_time(owner_) - 1ms, 2)).code(),
+            v1::STALE);
+  EXPECT_EQ(write_to_removed_vessel(owner_, make_update(vessel, get_time(owner_), 3)).code(),
+            v1::NOT_FOUND);
 }
 
 TEST_P(VesselTest, PilotInAnotherSubspaceExcludesWritersUntilDismissed) {
