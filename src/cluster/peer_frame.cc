@@ -73,6 +73,7 @@ std::string_view PeerFrameBuilder::finish(uint64_t sequence, ClusterTime cluster
 }
 
 void PeerFrameBuilder::clear() {
+  trimmer_.record_use(bytes_);
   bytes_.resize(kPeerFrameHeaderBytes);
   if (bytes_.capacity() > kMaxRetainedCapacity) bytes_.shrink_to_fit();
 }

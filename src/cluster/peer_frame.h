@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cluster/peer_network.h"
+#include "common/buffer_trimmer.h"
 #include "common/status.h"
 #include "common/time.h"
 
@@ -62,6 +63,7 @@ class PeerFrameBuilder {
   void append_message_header(Service service, size_t size);
 
   std::string bytes_ = std::string(kPeerFrameHeaderBytes, '\0');
+  BufferTrimmer trimmer_;
 };
 
 }  // namespace subspace

@@ -98,6 +98,7 @@ void StateMachineDriver::propose_entry() {
   // The copy has no spare capacity, which the log would retain for many seconds.
   if (!pending_commands_.empty()) data = std::make_shared<const std::string>(pending_commands_);
   SUBSPACE_CHECK(raft_.propose(std::move(data), host_.clock.get_time()));
+  trimmer_.record_use(pending_commands_);
   pending_commands_.clear();
   if (pending_commands_.capacity() > host_.options.max_entry_bytes / 4) {
     pending_commands_.shrink_to_fit();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "common/buffer_trimmer.h"
 #include "common/task_scope.h"
 #include "raft/raft.h"
 #include "replication/host_context.h"
@@ -62,6 +63,7 @@ class StateMachineDriver final : public Replica {
   bool is_serving_ = false;
 
   std::string pending_commands_;  // length-prefixed, all accepted in leader_term_
+  BufferTrimmer trimmer_;
   bool is_entry_due_ = false;
   uint32_t idle_ticks_;
   uint64_t last_entry_tick_ = 0;

@@ -31,6 +31,7 @@ void FrameWriter::append_leader_message(const LeaderMessage& message) {
 void FrameWriter::send_frame() {
   if (frame_.size() == header_size_) return;
   network_.send_bytes(peer_, service_, frame_);
+  trimmer_.record_use(frame_);
   frame_.resize(header_size_);
   if (frame_.capacity() > 2 * kFullFrameBytes) frame_.shrink_to_fit();
 }

@@ -3,6 +3,7 @@
 #include <string>
 
 #include "cluster/peer_network.h"
+#include "common/buffer_trimmer.h"
 #include "shard/record_codec.h"
 #include "shard_link/link_messages.h"
 
@@ -29,6 +30,7 @@ class FrameWriter {
   Service service_;
   Header header_;
   std::string frame_;
+  BufferTrimmer trimmer_;
   size_t header_size_;
 };
 

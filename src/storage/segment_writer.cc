@@ -111,6 +111,7 @@ Status SegmentWriter::write_record(std::string_view payload) {
   SUBSPACE_RETURN_IF_ERROR(file_->write(write_start, {buffer_.data(), buffer_.size()}));
   SUBSPACE_RETURN_IF_ERROR(file_->sync());
 
+  trimmer_.record_use(buffer_);
   buffer_.resize(end_offset_ - write_start);
   buffer_.erase(buffer_.begin(),
                 buffer_.end() - static_cast<ptrdiff_t>(end_offset_ % kDirectWriteAlignment));

@@ -8,6 +8,7 @@
 #include <boost/align/aligned_allocator.hpp>
 #include <boost/core/noinit_adaptor.hpp>
 
+#include "common/buffer_trimmer.h"
 #include "storage/posix_file_system.h"
 #include "storage/write_ahead_log.h"
 
@@ -54,6 +55,7 @@ class SegmentWriter {
   std::vector<
       char, boost::noinit_adaptor<boost::alignment::aligned_allocator<char, kDirectWriteAlignment>>>
       buffer_;
+  BufferTrimmer trimmer_;
 };
 
 }  // namespace subspace

@@ -68,6 +68,7 @@ void WriteAheadLog::schedule_sync() {
 void WriteAheadLog::start_sync() {
   sync_start_time_ = loop_.get_time();
   syncing_bytes_ = next_record_.size();
+  trimmer_.record_use(next_record_);
   syncing_record_->swap(next_record_);
   next_record_.clear();
   scope_.run_in_background(

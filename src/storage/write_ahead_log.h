@@ -5,6 +5,7 @@
 #include <string_view>
 #include <vector>
 
+#include "common/buffer_trimmer.h"
 #include "common/task_scope.h"
 #include "common/timer.h"
 #include "storage/file_system.h"
@@ -75,6 +76,7 @@ class WriteAheadLog {
 
   // The two buffers alternate, so that a record needs no allocation and no fresh pages.
   std::string next_record_;
+  BufferTrimmer trimmer_;
   std::shared_ptr<std::string> syncing_record_ = std::make_shared<std::string>();
   std::vector<Task> next_callbacks_;
 
