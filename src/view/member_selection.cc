@@ -81,7 +81,9 @@ bool MemberSelection::follow_crowd(const MotionSample& focus, double reach_m) {
     candidates_.reset_members(scene_);
     considered_count_ = slice_->grown_indexes.size();
     radius_m_ = -kInfiniteDistance;
-    const double radius_m = kReachMargin * (is_reach_known ? reach_m : estimate_radius()) + 1;
+    // Far from the scene, rounding alone moves the centre out of the reach.
+    const double radius_m =
+        kReachMargin * (measure_offset() + (is_reach_known ? reach_m : estimate_radius())) + 1;
     widen_selection(radius_m + std::min(drift_m, (kWideningFactor - 1) * radius_m));
   }
   for (; considered_count_ < slice_->grown_indexes.size(); ++considered_count_) {

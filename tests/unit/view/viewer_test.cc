@@ -218,6 +218,20 @@ TEST_F(ViewerTest, CrowdSharesASceneAndEachViewerMeasuresOnlyItsNeighbours) {
   EXPECT_TRUE(simulation.run_until([&] { return shows_head(pilot, vessels[0]); }, 100ms));
 }
 
+TEST_F(ViewerTest, FocusLeavesACrowdForADistanceBeyondFloatPrecision) {
+  for (int index = 0; index < 3000; ++index) launch_nearby({0, 0, 10.0 + index});
+  std::list<TestPlayer> viewers;
+  for (int index = 0; index < 40; ++index)
+    viewers.emplace_back(*this, get_time(), make_focus(ship));
+  for (TestPlayer& viewer : viewers) ASSERT_TRUE(viewer.wait_for_landing());
+  simulation.run_for(1s);
+  Motion motion = get_current_motion(ship);
+  motion.position_mm = {71'234'567'890'123'456, 37'654'321'098'765'432, 0};
+  update_vessel(ship, motion);
+  simulation.run_for(2s);
+  for (const TestPlayer& viewer : viewers) EXPECT_EQ(viewer.get_visible_vessels(), std::set{ship});
+}
+
 TEST_F(ViewerTest, DockedFocusStaysInViewAndFollowsItsHost) {
   // A day later the two were far apart, so the gateway has to fetch the host after the dock.
   player.viewer.reset();
