@@ -8,6 +8,8 @@ namespace {
 
 // Requests beyond this are dropped, and their senders repeat them.
 constexpr size_t kMaxPendingReads = 256;
+// Each tick allows this fraction of a follower's backlog, so a long one takes little longer.
+constexpr size_t kBacklogDivisor = 64;
 
 }  // namespace
 
@@ -18,7 +20,8 @@ RaftLeader::RaftLeader(const RaftOptions& options, NodeId local_node, Term term,
       term_(term),
       first_index_(log.get_last_index() + 1),
       log_(log),
-      output_(output) {
+      output_(output),
+      commit_index_at_tick_(log.get_commit_index()) {
   on_configuration_changed();
 }
 
@@ -40,11 +43,29 @@ void RaftLeader::on_configuration_changed() {
     peers_.push_back({.node = node,
                       .sent_index = log_.get_last_index(),
                       .min_sequence = ++sequence_,
+                      .catch_up_bytes = options_.min_catch_up_bytes_per_tick,
                       .needs_heartbeat = true});
   }
 }
 
+void RaftLeader::renew_catch_up_budgets() {
+  const LogIndex commit_index = log_.get_commit_index();
+  const auto count_committed_bytes = [&](LogIndex after) {
+    return after < commit_index
+               ? log_.count_bytes(std::max(after, log_.get_base_index()), commit_index)
+               : 0;
+  };
+  const size_t new_bytes =
+      count_committed_bytes(std::exchange(commit_index_at_tick_, commit_index));
+  for (Peer& peer : peers_) {
+    peer.catch_up_bytes =
+        2 * new_bytes + std::max(options_.min_catch_up_bytes_per_tick,
+                                 count_committed_bytes(peer.sent_index) / kBacklogDivisor);
+  }
+}
+
 void RaftLeader::tick() {
+  renew_catch_up_budgets();
   for (Peer& peer : peers_) {
     if (++peer.silent_ticks % options_.heartbeat_ticks == 0) peer.needs_heartbeat = true;
   }
@@ -165,8 +186,16 @@ void RaftLeader::send_due_appends(Peer& peer) {
   if (peer.needs_heartbeat || (has_new_commit && !peer.is_probing)) send_append(peer);
 }
 
+bool RaftLeader::is_needed_for_quorum(const Peer& peer) const {
+  return !log_.get_configuration().has_quorum(
+      [&](NodeId node) { return node != peer.node && is_keeping_up(node); });
+}
+
 bool RaftLeader::can_send_entry(const Peer& peer) const {
   if (peer.is_probing || peer.sent_index == log_.get_last_index()) return false;
+  if (peer.sent_index < log_.get_commit_index() && peer.catch_up_bytes == 0 &&
+      !is_needed_for_quorum(peer))
+    return false;
   const LogIndex window_start = std::max(peer.match_index, log_.get_base_index());
   return peer.sent_index.value - window_start.value < options_.max_inflight_entries &&
          log_.count_bytes(window_start, peer.sent_index) < options_.max_inflight_bytes;
@@ -179,6 +208,10 @@ void RaftLeader::send_append(Peer& peer) {
   while (can_send_entry(peer) && (request.entries.empty() ||
                                   log_.count_bytes(request.previous.index, peer.sent_index + 1) <=
                                       options_.max_append_bytes)) {
+    if (peer.sent_index < log_.get_commit_index()) {
+      peer.catch_up_bytes -=
+          std::min(peer.catch_up_bytes, log_.count_bytes(peer.sent_index, peer.sent_index + 1));
+    }
     peer.sent_index = peer.sent_index + 1;
     request.entries.push_back(log_.get_entry(peer.sent_index));
   }

@@ -46,7 +46,8 @@ class RaftLeader {
     uint64_t acknowledged_sequence = 0;
     uint64_t min_sequence = 0;  // responses below this are obsolete
     uint64_t silent_ticks = 0;
-    bool is_probing = false;  // gets only empty appends, until it accepts one
+    size_t catch_up_bytes = 0;  // of committed entries, which it may be sent until the next tick
+    bool is_probing = false;    // gets only empty appends, until it accepts one
     bool needs_heartbeat = false;
     bool is_receiving_snapshot = false;
   };
@@ -67,6 +68,8 @@ class RaftLeader {
   const Peer* find_peer(NodeId node) const;
   Peer* accept_sequence(NodeId sender, uint64_t sequence);
   void start_probing(Peer& peer);
+  void renew_catch_up_budgets();
+  bool is_needed_for_quorum(const Peer& peer) const;
   bool can_send_entry(const Peer& peer) const;
   void send_append(Peer& peer);
   void send_due_appends(Peer& peer);
@@ -81,6 +84,7 @@ class RaftLeader {
   std::vector<Peer> peers_;
   std::vector<PendingRead> pending_reads_;
   uint64_t sequence_ = 0;
+  LogIndex commit_index_at_tick_;
   std::optional<Transfer> transfer_;
 };
 

@@ -16,6 +16,9 @@ struct RaftOptions {
   // Sent to one follower and not yet acknowledged.
   size_t max_inflight_entries = 4096;
   size_t max_inflight_bytes = size_t{1} << 20;
+  // Committed entries are sent to a follower that no quorum needs at no less than this rate, plus
+  // twice the rate of new commits. Sending its whole backlog at once would stall the leader's loop.
+  size_t min_catch_up_bytes_per_tick = size_t{2} << 10;
   // A leader refuses proposals while it has this much uncommitted.
   size_t max_uncommitted_bytes = size_t{16} << 20;
 };

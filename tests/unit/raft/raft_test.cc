@@ -108,6 +108,24 @@ TEST_F(RaftTest, InflightAndUncommittedEntriesAreBounded) {
   EXPECT_EQ(group.get_commit_index(), group[1].get_log().get_last_index());
 }
 
+TEST_F(RaftTest, BacklogIsPacedUnlessAQuorumNeedsTheFollower) {
+  group.isolate({3});
+  for (int step = 0; step < 1000; ++step) {
+    ASSERT_TRUE(group.propose(1, std::string(500, 'x')));
+    group.settle();
+  }
+  group.run_ticks(1);
+  group.is_blocked = nullptr;
+  group.run_ticks(10);
+  EXPECT_GT(group[3].get_log().get_last_index(), LogIndex(100));
+  EXPECT_LT(group[3].get_log().get_last_index(), LogIndex(300));
+
+  group.isolate({2});
+  ASSERT_TRUE(group.propose(1, "needs node 3"));
+  group.run_ticks(14);
+  EXPECT_EQ(group.get_commit_index(), group[1].get_log().get_last_index());
+}
+
 TEST_F(RaftTest, NodeThatCannotHearTheLeaderDisturbsNobody) {
   const Term term = group[1].get_term();
   group.is_blocked = [](const Packet& packet) {
