@@ -53,8 +53,15 @@ void ChatFeed::on_chat_redaction(const v1::ChatMessage& message) {
 }
 
 void ChatFeed::notify_subscribers() {
-  const Urgency urgency = is_broadcast() ? Urgency::kBroadcast : Urgency::kChat;
-  for (ChatSubscriber& subscriber : subscribers_) subscriber.on_channel_advanced(urgency);
+  // About 5 ms of sends. If all readers waited for the same deadline, the last would be far past
+  // it.
+  constexpr size_t kMaxReadersPerDeadline = 256;
+  Urgency urgency = is_broadcast() ? Urgency::kBroadcast : Urgency::kChat;
+  for (size_t count = 0; ChatSubscriber & subscriber : subscribers_) {
+    if (urgency == Urgency::kChat && ++count > kMaxReadersPerDeadline)
+      urgency = Urgency::kEarlyChat;
+    subscriber.on_channel_advanced(urgency);
+  }
 }
 
 ChatFeed& ChatHub::add_subscriber(const v1::Channel& channel, ChatSubscriber& subscriber) {

@@ -59,6 +59,8 @@ void FrameScheduler::schedule_frame(const FrameSender& sender, Urgency urgency) 
       if (std::exchange(deadlines_[index], kImmediate) == kImmediate) return;
       if (!std::exchange(is_flush_posted_, true)) tasks_.post([this] { send_immediate_frames(); });
       return immediate_queue_.push_back(index);
+    case Urgency::kEarlyChat:
+      return lower_deadline(index, delivery_delay_ / 8);
     case Urgency::kChat:
       return lower_deadline(index, delivery_delay_ / 2);
     case Urgency::kDelivery:

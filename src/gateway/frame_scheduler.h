@@ -12,6 +12,7 @@ namespace subspace {
 // How long output may wait for other output to share its frame.
 enum class Urgency {
   kImmediate,  // replies and landings: the end of this loop iteration
+  kEarlyChat,  // chat messages with so many readers that the sends themselves take a while
   kChat,       // chat messages, which have already passed two logs
   kDelivery,   // clock changes and other output without a deadline of its own
   kKeepalive,  // a sign of life while a request is unanswered
