@@ -68,7 +68,9 @@ Status Node::check_membership() const {
 Status Node::check_readiness() const {
   SUBSPACE_RETURN_IF_ERROR(check_membership());
   for (uint32_t index = 0; index < rules_->settings.shard_count(); ++index) {
-    if (gateway_services_->shards.is_attached(ShardId(index))) continue;
+    // A leadership transfer would otherwise fail the readiness probes of all nodes at once.
+    const ShardClient& shards = gateway_services_->shards;
+    if (shards.is_attached(ShardId(index)) || shards.is_changing_leader(ShardId(index))) continue;
     return absl::UnavailableError(fmt::format("shard {} has no reachable leader", index));
   }
   if (!gateway_services_->views.is_complete()) {

@@ -95,6 +95,10 @@ Duration ShardClient::get_time_since_progress(ShardId shard) const {
 
 bool ShardClient::is_attached(ShardId shard) const { return get_connection(shard).is_attached(); }
 
+bool ShardClient::is_changing_leader(ShardId shard) const {
+  return get_connection(shard).is_changing_leader();
+}
+
 bool ShardClient::is_directory_current() const {
   return std::ranges::all_of(connections_, [](const auto& connection) {
     return connection->is_attached() && connection->get_time_since_progress() <= 750ms;

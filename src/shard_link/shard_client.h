@@ -63,6 +63,8 @@ class ShardClient : private PeerHandler {
   // How long ago get_log_time() last advanced, or this client was constructed.
   Duration get_time_since_progress(ShardId shard) const;
   bool is_attached(ShardId shard) const;
+  // True for a moment after a reachable leader has been replaced or has detached this gateway.
+  bool is_changing_leader(ShardId shard) const;
   // True if every shard has reported its subspace populations within the last second.
   bool is_directory_current() const;
 

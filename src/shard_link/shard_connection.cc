@@ -11,6 +11,8 @@ namespace {
 
 // A node answers every Attach, unless it is still starting.
 constexpr Duration kAttachTimeout = 2s;
+// A leadership transfer takes two disk syncs and a few round trips.
+constexpr Duration kMaxTransferTime = 250ms;
 
 }  // namespace
 
@@ -90,7 +92,7 @@ void ShardConnection::follow_leader() {
   if (writer_) {
     writer_->append_gateway_message(link::Detach{});
     writer_->send_frame();
-    drop_attachment();
+    leave_former_leader();
   }
   writer_.emplace(context_.network, *leader, Service::kShardServer,
                   link::Header{shard_, context_.gateway_id, ++attachment_number_});
@@ -102,6 +104,11 @@ void ShardConnection::follow_leader() {
 
 void ShardConnection::handle_link_down(NodeId peer) {
   if (writer_ && writer_->get_peer() == peer) drop_attachment();
+}
+
+void ShardConnection::leave_former_leader() {
+  if (is_attached_) transfer_deadline_ = context_.loop.get_time() + kMaxTransferTime;
+  drop_attachment();
 }
 
 void ShardConnection::drop_attachment() {
@@ -161,7 +168,7 @@ void ShardConnection::handle_message(link::LeaderMessage& message) {
       [&](link::PopulationChange& change) { apply_population_change(change); },
       [&](EventsByName& events) { report_events(events); },
       [&](link::Attached& snapshot) { complete_attachment(snapshot); },
-      [&](link::Detach&) { drop_attachment(); }};
+      [&](link::Detach&) { leave_former_leader(); }};
   std::visit(handlers, message);
 }
 

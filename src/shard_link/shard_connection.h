@@ -32,6 +32,7 @@ class ShardConnection {
   const v1::Settings& get_settings() const { return context_.settings; }
   PlayerRegistry& get_players() { return players_; }
   bool is_attached() const { return is_attached_; }
+  bool is_changing_leader() const { return context_.loop.get_time() < transfer_deadline_; }
   Duration get_time_since_progress() const { return context_.loop.get_time() - progress_time_; }
 
   // Fills in the submit time of `call`.
@@ -54,6 +55,7 @@ class ShardConnection {
  private:
   CallId add_call(ShardCall call, std::string encoded);
   void schedule_flush();
+  void leave_former_leader();
   void drop_attachment();
 
   void handle_message(link::LeaderMessage& message);
@@ -76,6 +78,7 @@ class ShardConnection {
   bool is_flush_scheduled_ = false;
   uint64_t attachment_number_ = 0;
   MonotonicTime attach_deadline_;
+  MonotonicTime transfer_deadline_ = MonotonicTime::min();
   MonotonicTime progress_time_;
   // When the current frame or tick began, so that each reply need not read the clock.
   MonotonicTime reply_time_;

@@ -84,6 +84,16 @@ TEST_P(LoadedCluster, RollingRestartReturnsLeadershipToEachNode) {
   EXPECT_LT(max_write_latency_, kMaxStall);
 }
 
+TEST_P(LoadedCluster, NodesStayReadyWhileLeadershipsReturn) {
+  start_cluster();
+  SUBSPACE_ASSERT_OK(cluster_->restart_node(NodeId(2)));
+  simulation_.run_for(5s);
+  ASSERT_EQ(get_status().nodes(1).leader_count(), 0);
+  EXPECT_FALSE(simulation_.run_until([&] { return !cluster_->check_readiness().ok(); }, 15s))
+      << cluster_->check_readiness();
+  EXPECT_GT(get_status().nodes(1).leader_count(), 0);
+}
+
 TEST_P(LoadedCluster, LeadershipDoesNotReturnToSlowDisk) {
   SimulatedClusterOptions options;
   options.node.replication.slow_disk_timeout = 100ms;
