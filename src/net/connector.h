@@ -20,6 +20,9 @@ class Connector final : private DescriptorHandler {
   Connector(EpollLoop& loop, Address address, std::string source_host, DoneHandler on_done);
   ~Connector() override;
 
+  // False while it resolves the address.
+  bool is_connecting() const { return socket_.is_open(); }
+
  private:
   void on_resolved(StatusOr<std::vector<SocketAddress>> candidates);
   void connect_to_next_candidate(Status last_failure);

@@ -30,6 +30,7 @@ class FramedConnection final : public Connection, private SocketStream::Handler 
   size_t get_queued_bytes() const override { return stream_->get_queued_bytes(); }
   void prefetch_send_state() const override;
   uint64_t get_received_bytes() const override { return stream_->get_received_bytes(); }
+  bool is_connecting() const override { return stream_->is_connecting(); }
   void set_reading_paused(bool is_paused) override;
 
  private:

@@ -45,6 +45,8 @@ class Connection {
   virtual void prefetch_send_state() const {}
   // Rises while a long frame is arriving. A transport that delivers frames whole may return zero.
   virtual uint64_t get_received_bytes() const { return 0; }
+  // True while a TCP connect is unanswered. Name resolution and the TLS handshake do not count.
+  virtual bool is_connecting() const { return false; }
 
   // Backpressure: no on_frame() call is made while paused.
   virtual void set_reading_paused(bool is_paused) = 0;

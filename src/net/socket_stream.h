@@ -56,6 +56,7 @@ class SocketStream final : public std::enable_shared_from_this<SocketStream>,
   int get_descriptor() const { return socket_.get(); }
   size_t get_queued_bytes() const { return early_output_.size() + output_.size() - output_offset_; }
   uint64_t get_received_bytes() const { return received_bytes_; }
+  bool is_connecting() const { return connector_ && connector_->is_connecting(); }
   void set_reading_enabled(bool is_enabled);
 
   // No callback follows. An established stream sends its queue and then discards input until the

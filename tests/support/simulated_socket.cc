@@ -38,6 +38,8 @@ class SimulatedSocket::Handle final : public Connection {
     return std::max(socket_->output_bytes_, buffer_bytes) - buffer_bytes;
   }
 
+  bool is_connecting() const override { return socket_->is_connecting(); }
+
   void set_reading_paused(bool is_paused) override {
     socket_->is_reading_paused_ = is_paused;
     socket_->schedule_delivery();

@@ -17,6 +17,7 @@ class RegisteredConnection final : public Connection {
   void send(std::string_view frame) override { connection_->send(frame); }
   size_t get_queued_bytes() const override { return connection_->get_queued_bytes(); }
   uint64_t get_received_bytes() const override { return connection_->get_received_bytes(); }
+  bool is_connecting() const override { return connection_->is_connecting(); }
   void set_reading_paused(bool is_paused) override { connection_->set_reading_paused(is_paused); }
 
  private:

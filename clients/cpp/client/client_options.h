@@ -35,6 +35,9 @@ struct ClientOptions {
   Duration request_timeout = 30s;
   // A node that owes an answer and sends nothing for this long is abandoned.
   Duration silence_timeout = 750ms;
+  // Repeated timeouts widen silence_timeout, in case of overload. A host that does not even accept
+  // the TCP connection is down, and is abandoned after at most this long.
+  Duration connect_timeout = 1500ms;
   // After losing its connection, a client that has no request waits for a third to all of this
   // time, so that the pilots among a failed node's players get their handshakes first.
   Duration idle_reconnection_delay = 600ms;

@@ -170,7 +170,8 @@ void ClusterLink::check_deadlines(Duration lateness) {
 }
 
 void ClusterLink::check_silence(NodeConnection* connection, Duration lateness) {
-  if (connection == nullptr || !connection->confirm_silence(get_silence_timeout(), lateness))
+  if (connection == nullptr ||
+      !connection->confirm_silence(get_silence_timeout(*connection), lateness))
     return;
   SUBSPACE_COUNT_PATH("client_abandoned_silent_node");
   policy_.record_timeout();
@@ -180,16 +181,23 @@ void ClusterLink::check_silence(NodeConnection* connection, Duration lateness) {
 }
 
 // The first login interrupts no play, and may be one of thousands that arrive together.
-Duration ClusterLink::get_silence_timeout() const {
-  return policy_.get_silence_timeout() * (welcome_time_ ? 1 : 2);
+Duration ClusterLink::get_silence_timeout(const NodeConnection& connection) const {
+  const Duration timeout = policy_.get_silence_timeout() * (welcome_time_ ? 1 : 2);
+  const bool is_connecting = &connection == candidate_.get() && connection.is_connecting();
+  return is_connecting ? std::min(timeout, options_.connect_timeout) : timeout;
 }
 
 void ClusterLink::schedule_check() {
-  const Duration timeout = get_silence_timeout();
   MonotonicTime deadline = reconnect_time_;
-  if (candidate_) deadline = std::min(deadline, candidate_->get_silence_deadline(timeout));
+  if (candidate_) {
+    deadline =
+        std::min(deadline, candidate_->get_silence_deadline(get_silence_timeout(*candidate_)));
+    // The transport starts to connect only after it has resolved the address.
+    const MonotonicTime connect_deadline = candidate_->get_send_time() + options_.connect_timeout;
+    if (connect_deadline > loop_.get_time()) deadline = std::min(deadline, connect_deadline);
+  }
   if (active_) {
-    deadline = std::min({deadline, active_->get_silence_deadline(timeout),
+    deadline = std::min({deadline, active_->get_silence_deadline(get_silence_timeout(*active_)),
                          active_->get_send_time() + kClientKeepaliveInterval});
   }
   timer_.expire_by(deadline);

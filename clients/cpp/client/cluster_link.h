@@ -52,7 +52,7 @@ class ClusterLink final : private NodeConnection::Owner {
   void refresh_token();
   void check_deadlines(Duration lateness);
   void check_silence(NodeConnection* connection, Duration lateness);
-  Duration get_silence_timeout() const;
+  Duration get_silence_timeout(const NodeConnection& connection) const;
   void schedule_check();
 
   EventLoop& loop_;

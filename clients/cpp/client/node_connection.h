@@ -25,6 +25,7 @@ class NodeConnection final : private ConnectionHandler {
   ~NodeConnection() override { report_close({}); }
 
   const std::string& get_address() const { return address_; }
+  bool is_connecting() const { return transport_->is_connecting(); }
   MonotonicTime get_send_time() const { return send_time_; }
   MonotonicTime get_receive_time() const { return receive_time_; }
 

@@ -173,6 +173,13 @@ TEST_F(ClientConnectionTest, PrefersAdvertisedNodesToRemovedOnes) {
   }
 }
 
+TEST_F(ClientConnectionTest, UnreachableHostsDoNotWidenTheTimeout) {
+  for (const char* host : {"node1", "node2", "node3"}) simulation_.get_network().isolate_host(host);
+  create_client();
+  simulation_.run_for(30s);
+  EXPECT_THAT(client_->get_last_error().message(), testing::HasSubstr("no frame for 1550 ms"));
+}
+
 TEST_F(ClientConnectionTest, ConnectionAgeCountsTowardTheBackoff) {
   handle_login_ = [this](ScriptedSession& session) {
     if (sessions_.size() > 20) return send_welcome(session);
