@@ -161,9 +161,16 @@ TEST_F(RocksDbStoreTest, DetailFilesExpireByTheirHighestTime) {
 }
 
 TEST_F(RocksDbStoreTest, CompactionRemovesAnOverwrittenValueFromTheDisk) {
-  put_and_flush(Table::kChat, "message", "original text");
-  put_and_flush(Table::kChat, "message", "redacted");
-  ASSERT_TRUE(store->compact_range(Table::kChat, "a", "z").ok());
+  // These tables have different compaction styles.
+  for (const Table table : {Table::kChat, Table::kState}) {
+    put_and_flush(table, "message", "original text");
+    auto snapshot = store->create_snapshot();
+    put_and_flush(table, "message", "original text, edited");
+    ASSERT_TRUE(store->compact_range(table, "a", "z").ok());
+    snapshot.reset();
+    put_and_flush(table, "message", "redacted");
+    ASSERT_TRUE(store->compact_range(table, "a", "z").ok());
+  }
   store.reset();
   EXPECT_FALSE(corrupt_bytes("original text"));
   EXPECT_TRUE(corrupt_bytes("redacted"));
