@@ -84,8 +84,9 @@ void code_packed_group(BitReader& bits, std::array<int64_t, kSize>& values,
   }
 }
 
-// The binary logarithm of a magnitude, in quarters of a bit. Sums wrap.
+// The binary logarithm of a magnitude, in quarters of a bit.
 using Scale = uint8_t;
+inline constexpr Scale kUnknownScale = 0;
 
 inline Scale compute_scale(uint64_t magnitude) {
   const int zero_count = std::countl_zero(magnitude | 1);
@@ -94,7 +95,7 @@ inline Scale compute_scale(uint64_t magnitude) {
 
 // A Rice group is one Rice code per component: the quotient in unary, then the low bits. Their
 // number follows `scale`, a moving average of the earlier residuals. A quotient of kEscapeQuotient
-// precedes a new number.
+// precedes a new number, unless the scale is still unknown.
 inline constexpr int kEscapeQuotient = 10;
 
 template <size_t kSize>
@@ -102,7 +103,7 @@ Scale compute_mean_scale(const std::array<uint64_t, kSize>& residuals) {
   constexpr uint64_t kMaxTerm = UINT64_MAX / kSize;
   uint64_t sum = 0;
   for (const uint64_t residual : residuals) sum += std::min(residual, kMaxTerm);
-  return compute_scale(sum / kSize);
+  return std::max<Scale>(compute_scale(sum / kSize), kUnknownScale + 1);
 }
 
 inline Scale blend_scales(Scale average, Scale sample) { return (3 * average + sample + 2) / 4; }
@@ -114,10 +115,10 @@ void code_rice_group(BitWriter& bits, const std::array<int64_t, kSize>& values,
   std::ranges::transform(values, prediction, residuals.begin(), encode_residual);
   const Scale sample = compute_mean_scale(residuals);
   const int wasted_bit_count = (scale - sample) * static_cast<int>(kSize) / 4;
-  if (std::ranges::max(residuals) >> scale / 4 >= kEscapeQuotient ||
+  if (scale == kUnknownScale || std::ranges::max(residuals) >> scale / 4 >= kEscapeQuotient ||
       wasted_bit_count > kEscapeQuotient) [[unlikely]] {
+    if (scale != kUnknownScale) bits.write_bits(0, kEscapeQuotient);
     scale = sample;
-    bits.write_bits(0, kEscapeQuotient);
     bits.write_bits(scale / 4, kWidthCodeBits);
   }
   for (const uint64_t residual : residuals) bits.write_rice_code(residual, scale / 4);
@@ -127,7 +128,7 @@ void code_rice_group(BitWriter& bits, const std::array<int64_t, kSize>& values,
 template <size_t kSize>
 void code_rice_group(BitReader& bits, std::array<int64_t, kSize>& values,
                      const std::array<int64_t, kSize>& prediction, Scale& scale) {
-  const bool is_escape = bits.skip_zeros(kEscapeQuotient);
+  const bool is_escape = scale == kUnknownScale || bits.skip_zeros(kEscapeQuotient);
   const int low_bit_count =
       is_escape ? static_cast<int>(bits.read_bits(kWidthCodeBits)) : scale / 4;
   std::array<uint64_t, kSize> residuals{};
