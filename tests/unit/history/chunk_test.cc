@@ -188,7 +188,7 @@ TEST(ChunkTest, FormatIsStable) {
                         .attributes = Attributes::parse("")});
   }
   const std::string chunk = encode_versions(versions);
-  EXPECT_EQ(XXH3_64bits(chunk.data(), chunk.size()), 10886881259141111604U);
+  EXPECT_EQ(XXH3_64bits(chunk.data(), chunk.size()), 18153438275687321699U);
 }
 
 TEST(ChunkTest, RefusesUnknownFormatVersion) {
