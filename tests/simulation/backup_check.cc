@@ -94,11 +94,13 @@ StatusOr<VersionsBySequence> read_versions(BlockingClient& client, VesselId vess
   }
 }
 
-// Cleanup deletes all versions of a removed vessel, which must then be removed in the original too.
+// Cleanup deletes all versions of a removed vessel, which must then be removed in the original too,
+// unless `is_removable`.
 Status check_has_sequence(BlockingClient& original, BlockingClient& restored, VesselId vessel,
-                          uint64_t sequence) {
+                          uint64_t sequence, bool is_removable) {
   SUBSPACE_ASSIGN_OR_RETURN(VersionsBySequence versions, read_versions(restored, vessel));
   if (versions.empty()) {
+    if (is_removable) return absl::OkStatus();
     SUBSPACE_ASSIGN_OR_RETURN(versions, read_versions(original, vessel));
     if (versions.empty() || versions.rbegin()->second.write_kind() == v1::WRITE_KIND_REMOVE)
       return absl::OkStatus();
@@ -129,7 +131,8 @@ Status compare_vessels(BlockingClient& original, BlockingClient& restored,
     }
   }
   for (const auto& [vessel, sequence] : required_sequences) {
-    SUBSPACE_RETURN_IF_ERROR(check_has_sequence(original, restored, vessel, sequence));
+    SUBSPACE_RETURN_IF_ERROR(check_has_sequence(original, restored, vessel, sequence,
+                                                backup.removable_vessels.contains(vessel)));
   }
   return absl::OkStatus();
 }
@@ -139,6 +142,7 @@ Status compare_vessels(BlockingClient& original, BlockingClient& restored,
 StatusOr<SimulatedBackup> take_backup(RunContext& context, const World& world) {
   SimulatedBackup backup;
   for (const auto& [id, vessel] : world.get_vessels()) backup.seen_sequences[id] = vessel.sequence;
+  const std::deque<World::Removal> earlier_removals = world.get_removals();
   SUBSPACE_ASSIGN_OR_RETURN(const auto status, context.cluster.get_status());
   SUBSPACE_ASSIGN_OR_RETURN(const auto requests, plan_backup(status, kLeadTime));
   for (const auto& [node, request] : requests) {
@@ -149,6 +153,10 @@ StatusOr<SimulatedBackup> take_backup(RunContext& context, const World& world) {
   for (const auto& [node, request] : requests) {
     for (const uint32_t shard : request.shards())
       SUBSPACE_RETURN_IF_ERROR(download_shard(context, node, shard, backup));
+  }
+  for (size_t index = 0; index < world.get_removals().size(); ++index) {
+    if (index < earlier_removals.size() && earlier_removals[index].is_decided) continue;
+    backup.removable_vessels.insert(world.get_removals()[index].vessel);
   }
   return backup;
 }

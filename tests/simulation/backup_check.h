@@ -9,6 +9,8 @@ struct SimulatedBackup {
   std::map<uint32_t, std::vector<std::string>> blocks_by_shard;
   // What clients had seen before the backup was requested.
   std::map<VesselId, uint64_t> seen_sequences;
+  // Their removal was in flight during the backup, so the restored cluster may decide it anew.
+  std::set<VesselId> removable_vessels;
 };
 
 // Runs the simulation until the backup is complete, or a fault has made it fail.

@@ -21,8 +21,13 @@ ClientSession::ClientSession(RunContext& context, World& world, PlayerId player,
       client_(machine.get_loop(), machine.get_network(), std::move(options), this) {}
 
 void ClientSession::send_request(v1::Request request, ReplyHandler on_reply) {
-  auto handler = [this, request, on_reply = std::move(on_reply)](const v1::Reply& reply) mutable {
+  World::Removal* removal =
+      request.has_remove() ? &world_.record_removal_request(VesselId(request.remove().vessel_id()))
+                           : nullptr;
+  auto handler = [this, request, removal,
+                  on_reply = std::move(on_reply)](const v1::Reply& reply) mutable {
     count_outcome(request, reply);
+    if (removal != nullptr) removal->is_decided = reply.error().code() != v1::OUTCOME_UNKNOWN;
     if (!reply.has_error()) {
       record_success(request, reply);
     } else if (reply.error().code() == v1::NOT_PILOT || reply.error().code() == v1::NOT_FOUND) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <vector>
 
@@ -23,6 +24,11 @@ class World {
     bool is_removed = false;
     v1::VesselAttributes attributes;
   };
+  struct Removal {
+    VesselId vessel;
+    // True once it has been acknowledged or refused.
+    bool is_decided = false;
+  };
   using VesselFilter = Callback<bool(const Vessel&)>;
 
   World(const RunConfig& config, SeededRandom& random);
@@ -30,6 +36,12 @@ class World {
   void record_version(const v1::VesselVersion& version);
   void record_new_vessel(VesselId id, PlayerId owner, const v1::NewVessel& vessel);
   void record_write(const v1::Request& request, const v1::WriteResult& result, PlayerId actor);
+
+  // The reference stays valid.
+  Removal& record_removal_request(VesselId vessel) {
+    return removals_.emplace_back(Removal{vessel});
+  }
+  const std::deque<Removal>& get_removals() const { return removals_; }
 
   // Usually a live vessel that passes `filter`; sometimes any, or one that never existed.
   const Vessel& choose_vessel(VesselFilter filter = nullptr);
@@ -62,6 +74,7 @@ class World {
   // Each is an orbit or a surface point. No two have the same body and is_landed.
   std::vector<Motion> sites_;
   std::map<VesselId, Vessel> vessels_;
+  std::deque<Removal> removals_;
   const Vessel unknown_vessel_{.id = VesselId(0x1234'0000'0001)};
 };
 

@@ -66,6 +66,15 @@ bool can_have_requested(const Player& player, int64_t subspace, MonotonicTime re
   });
 }
 
+// An offline clock that stops lowers the subspace. Another client can state that lower one before
+// the first has read the reply that raised it.
+bool has_unread_grant_beyond(const Player& player, int64_t subspace, MonotonicTime real_time) {
+  return std::ranges::any_of(player.clock_requests, [&](const SentRequest* sent) {
+    return sent->is_acknowledged() && sent->sent_at <= real_time &&
+           real_time < sent->acknowledged_at && sent->reply.clock().subspace_id() > subspace;
+  });
+}
+
 // Whether a later request had certainly replaced or deleted `event` before `sent` was sent.
 bool is_replaced(const Run& run, const SentRequest& event, const SentRequest& sent) {
   const std::string& name = event.content.operator_request().set_event().name();
@@ -138,6 +147,7 @@ void check_clocks(const Run& run, uint64_t player_id, const Player& player, Find
   for (const auto& [received_at, clock] : player.clocks) {
     const int64_t subspace = get_final_subspace(clock);
     if (subspace > latest && !can_have_requested(player, subspace, received_at) &&
+        !has_unread_grant_beyond(player, subspace, received_at) &&
         !can_be_moved_by_operator(run, player_id, received_at)) {
       findings.report(kClockRules, "no request moved player {} from subspace {} to {} at {}",
                       player_id, latest, subspace, describe(received_at));

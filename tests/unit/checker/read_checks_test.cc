@@ -45,6 +45,15 @@ TEST_P(CheckerTest, RefusedSyncDoesNotMovePlayer) {
   expect_violations({"clock-rules"}, {get_launch()});
 }
 
+TEST_P(CheckerTest, LoginStatesNoSubspaceBeyondAnUnreadGrant) {
+  const uint64_t request_id = send(1, "sync { latest: true }");
+  log_in(1, is_faulty() ? 9001 : 8999);
+  receive(1, fmt::format("replies {{ request_id: {} clock {{ clock {{ start_time: 9000 rate: 1 }} "
+                         "time: 9000 subspace_id: 9000 }} }}",
+                         request_id));
+  expect_violations({"clock-rules"}, {get_launch()});
+}
+
 TEST_P(CheckerTest, SyncRespectsMaxTime) {
   call(1, fmt::format("sync {{ latest: true max_time: {} }}", is_faulty() ? 8999 : 9000),
        "clock { clock { start_time: 9000 rate: 1 } time: 9000 subspace_id: 9000 }");
