@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 #include <map>
+#include <set>
 #include <tuple>
 
 #include <boost/container_hash/hash.hpp>
@@ -17,6 +18,13 @@ int get_penalty(const Router& router, const FeedPreferences& preferences, ShardI
          int{node == preferences.avoided_nodes[shard.value]};
 }
 
+// The gateways, in the order of their ids, take the interchangeable `nodes` round-robin. A random
+// choice would give some data node twice the mean number of feeds.
+NodeId choose_round_robin(const std::set<NodeId>& nodes, NodeId gateway) {
+  const size_t index = gateway.value - std::distance(nodes.begin(), nodes.lower_bound(gateway));
+  return *std::next(nodes.begin(), static_cast<ptrdiff_t>(index % nodes.size()));
+}
+
 }  // namespace
 
 std::vector<PlannedFeed> plan_feeds(const Router& router, std::span<const ShardId> shards,
@@ -26,17 +34,20 @@ std::vector<PlannedFeed> plan_feeds(const Router& router, std::span<const ShardI
     // Of equal offers, the one whose shards have the smallest other offers adjoins the part of the
     // ring of copysets that is covered. Any other would leave a gap that needs a node of its own.
     int64_t alternative_count = 0;
+    std::set<NodeId> alternatives;
     for (const ShardId shard : offer.second) {
       for (const NodeId node : router.get_serving_nodes(shard)) {
         if (const auto other = offers.find(node); other != offers.end()) {
           alternative_count += std::ssize(other->second);
+          alternatives.insert(node);
         }
       }
     }
     size_t tie_breaker = preferences.seed;
     boost::hash_combine(tie_breaker, offer.first);
-    return std::tuple(offer.first == preferences.local_node, offer.second.size(),
-                      -alternative_count, tie_breaker);
+    return std::tuple(
+        offer.first == preferences.local_node, offer.second.size(), -alternative_count,
+        offer.first == choose_round_robin(alternatives, preferences.local_node), tie_breaker);
   };
 
   std::vector<PlannedFeed> plan;

@@ -17,7 +17,7 @@ struct PlannedFeed {
 
 struct FeedPreferences {
   NodeId local_node;
-  // Breaks ties, so that gateways spread over the data nodes.
+  // Breaks the last ties.
   uint64_t seed = 0;
   // By shard id: a node that is used only if no other serves the shard. May be zero.
   std::vector<NodeId> avoided_nodes;

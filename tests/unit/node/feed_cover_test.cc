@@ -1,3 +1,5 @@
+#include <map>
+
 #include <gtest/gtest.h>
 
 #include "cluster/placement.h"
@@ -38,15 +40,34 @@ class PlacementRouter final : public Router {
   std::vector<std::vector<NodeId>> serving_nodes_;
 };
 
-TEST(FeedCoverTest, PlannerFindsASmallCoverOfTheRealPlacement) {
+std::vector<PlannedFeed> plan_gateway_feeds(const Router& router, uint32_t id) {
   std::vector<ShardId> shards;
   shards.reserve(kShardCount);
   for (uint16_t shard = 0; shard < kShardCount; ++shard) shards.emplace_back(shard);
+  return plan_feeds(router, shards, {NodeId(id), id, std::vector<NodeId>(kShardCount)});
+}
+
+TEST(FeedCoverTest, ReplicasOfAShardServeSimilarNumbersOfFeeds) {
+  for (const uint32_t node_count : {6, 9, 12, 16, 24, 48}) {
+    const PlacementRouter router(node_count);
+    std::map<NodeId, int> feed_counts;
+    for (uint32_t id = 1; id <= node_count; ++id) {
+      for (const PlannedFeed& feed : plan_gateway_feeds(router, id)) ++feed_counts[feed.node];
+    }
+    for (uint16_t shard = 0; shard < kShardCount; ++shard) {
+      const std::span<const NodeId> nodes = router.get_serving_nodes(ShardId(shard));
+      const auto [min_count, max_count] =
+          std::minmax({feed_counts[nodes[0]], feed_counts[nodes[1]], feed_counts[nodes[2]]});
+      ASSERT_LE(max_count - min_count, node_count % 3 == 0 ? 1 : 2) << node_count << " nodes";
+    }
+  }
+}
+
+TEST(FeedCoverTest, PlannerFindsASmallCoverOfTheRealPlacement) {
   for (uint32_t node_count = 3; node_count <= kMaxDataNodes; ++node_count) {
     const PlacementRouter router(node_count);
     for (uint32_t id = 1; id <= node_count; ++id) {
-      const FeedPreferences preferences{NodeId(id), id, std::vector<NodeId>(kShardCount)};
-      const size_t feed_count = plan_feeds(router, shards, preferences).size();
+      const size_t feed_count = plan_gateway_feeds(router, id).size();
       EXPECT_LE(feed_count, (node_count + 2) / 3) << "node " << id << " of " << node_count;
     }
   }
