@@ -21,7 +21,8 @@ constexpr int kMaxPostGenerations = 32;
 // An acknowledgement waits for five polls on two nodes, so bulk work must not keep a loop from
 // polling.
 constexpr Duration kMinBulkBudget = 150us;
-constexpr Duration kMinLowPriorityBudget = 2ms;
+// About one TLS handshake. An acknowledgement waits for this in each of several iterations.
+constexpr Duration kMinLowPriorityBudget = 300us;
 // Covers a SocketStream up to its keys.
 constexpr size_t kPrefetchedHandlerBytes = 448;
 // Keeps deadlines from overflowing.

@@ -3,6 +3,7 @@
 #include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 
 #include <algorithm>
 #include <cstring>
@@ -146,6 +147,11 @@ Status get_connect_status(int socket) {
   socklen_t size = sizeof(error_number);
   getsockopt(socket, SOL_SOCKET, SO_ERROR, &error_number, &size);
   return error_number == 0 ? absl::OkStatus() : make_socket_error("connect", error_number);
+}
+
+bool has_peer_closed(int socket) {
+  pollfd request{.fd = socket, .events = POLLRDHUP, .revents = 0};
+  return poll(&request, 1, 0) > 0;
 }
 
 uint16_t get_local_port(int socket) {

@@ -40,5 +40,7 @@ StatusOr<UniqueDescriptor> open_udp_client_socket(int tcp_socket, uint16_t port)
 Status get_connect_status(int socket);
 uint16_t get_local_port(int socket);
 SocketAddress get_peer_address(int socket);
+// Whether the peer has stopped sending, even if some of its bytes are unread.
+bool has_peer_closed(int socket);
 
 }  // namespace subspace

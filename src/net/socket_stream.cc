@@ -72,7 +72,8 @@ void SocketStream::on_ready(uint32_t events) {
   if (events == EPOLLOUT || state_ == State::kClosed || has_input_ended_) return;
   // Only a server's first step is expensive. Queueing its second behind the first steps of a rush
   // would make every client wait for the whole rush.
-  const bool is_server_finishing = server_host_.empty() && tls_ && !is_handshake_step_pending_;
+  const bool is_server_finishing =
+      server_host_.empty() && received_bytes_ > 0 && !is_handshake_step_pending_;
   if (state_ == State::kHandshaking && is_server_finishing) {
     run_handshake_step();
   } else if (state_ == State::kHandshaking) {
@@ -92,7 +93,12 @@ void SocketStream::schedule_handshake_step() {
 }
 
 void SocketStream::run_handshake_step() {
-  is_handshake_step_pending_ = false;
+  // A client that timed out in the queue has joined another one. Serving it here too would make the
+  // clients behind it time out as well.
+  if (std::exchange(is_handshake_step_pending_, false) && context_->options.tls != nullptr &&
+      server_host_.empty() && has_peer_closed(socket_.get())) {
+    return end_input(absl::UnavailableError("connection closed by the peer"));
+  }
   if (context_->options.tls != nullptr && !tls_) {
     tls_.emplace(*context_->options.tls, server_host_, context_->tls);
   }

@@ -1,4 +1,5 @@
 #include <openssl/ssl.h>
+#include "net/tls_handshake.h"
 #include "transport_fixture.h"
 
 namespace subspace {
@@ -101,6 +102,21 @@ TEST_F(TlsTest, ServerClosesSilentAndPlaintextClients) {
   RawClient silent(start_listener(*make_tcp_network(loop_, options)));
   EXPECT_TRUE(run_until([&] { return silent.is_closed(); }));
   EXPECT_TRUE(accepted_.empty());
+}
+
+TEST_F(TlsTest, ServerSkipsTheHandshakeOfAClientThatHasLeft) {
+  start_server(make_tls_options(authority_));
+  std::string hello;
+  std::string_view input;
+  TlsHandshake handshake(*TlsContext::create(anonymous_client_).value(), "127.0.0.1", hello);
+  ASSERT_TRUE(handshake.advance(input).ok());
+  RawClient departed(listener_->get_address());
+  RawClient waiting(listener_->get_address());
+  departed.send_bytes(hello);
+  departed.end_output();
+  waiting.send_bytes(hello);
+  ASSERT_TRUE(run_until([&] { return departed.is_closed() && !waiting.receive_bytes().empty(); }));
+  EXPECT_EQ(departed.receive_bytes(), "");
 }
 
 TEST_F(TlsTest, ClientHandshakeTimesOut) {

@@ -53,6 +53,8 @@ class RawClient {
     EXPECT_EQ(send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL), std::ssize(bytes));
   }
 
+  void end_output() { shutdown(socket_.get(), SHUT_WR); }
+
   // Returns everything received so far.
   const std::string& receive_bytes() {
     char buffer[4096];
