@@ -21,6 +21,7 @@ class MetricSet {
   struct Value {
     // NOLINTBEGIN(google-explicit-constructor)
     Value(std::integral auto count) : number(static_cast<double>(count)) {}
+    Value(double ratio) : number(ratio) {}
     Value(Duration duration) : number(std::chrono::duration<double>(duration).count()) {}
     // NOLINTEND(google-explicit-constructor)
 

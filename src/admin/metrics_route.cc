@@ -153,6 +153,8 @@ std::string format_metrics(const AdminContext& context, const HeapMonitor& heap)
     metrics.add_gauge("subspaces", "Subspaces with online players, in the whole cluster",
                       services->directory.get_populated_count());
     add_gateway_metrics(metrics, services->gateway.get_statistics());
+    metrics.add_gauge("pressure", "Used share of the headroom, which limits new logins",
+                      services->pressures.get_pressure());
     add_view_metrics(metrics, services->views);
     for (const auto& [name, histogram] : services->list_waits()) {
       metrics.add_histogram("wait_seconds",

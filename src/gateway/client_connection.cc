@@ -263,8 +263,10 @@ void ClientConnection::check_liveness() {
   }
   MonotonicTime keepalive_time = send_time_ + kIdleFrameInterval;
   if (keepalive_time <= now) {
-    if (session_ != nullptr) schedule_frame(Urgency::kDelivery);
-    keepalive_time = now + kIdleFrameInterval;
+    // On a saturated loop deliveries queue for seconds, and the client would reconnect.
+    const bool is_overdue = now - send_time_ > kServerKeepaliveInterval;
+    if (session_ != nullptr) schedule_frame(is_overdue ? Urgency::kImmediate : Urgency::kDelivery);
+    keepalive_time = now + kPendingKeepaliveInterval;
   }
   liveness_timer_.start(std::min(keepalive_time, receive_time_ + timeout) - now);
 }

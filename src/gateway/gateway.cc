@@ -12,6 +12,7 @@ namespace {
 // slowly.
 constexpr Duration kRedirectInterval = 15s;
 constexpr int kRedirectVisitsPerSample = 10;
+constexpr int kVisitsPerSampleUnderPressure = 2;
 constexpr int kDrainingVisitsPerSample = 50;
 // A node that is cut off first sends away the players that await an answer. The others follow
 // gradually, or stay if the partition is short.
@@ -24,13 +25,20 @@ v1::Error make_unreachable_error(std::optional<ShardId> shard) {
   return make_error(v1::UNAVAILABLE, "this node cannot reach the player's shard {}", *shard);
 }
 
+v1::Error make_overload_error(Duration retry_delay) {
+  v1::Error error = make_error(v1::OVERLOADED, "this node admits no new login now; retry in {} ms",
+                               retry_delay / 1ms);
+  error.set_retry_after_ms(retry_delay / 1ms);
+  return error;
+}
+
 }  // namespace
 
 Gateway::Gateway(const GatewayDependencies& dependencies, NodeId local_node,
-                 const GatewayOptions& options, Callback<bool()> is_overloaded)
+                 const GatewayOptions& options, Callback<double()> get_pressure)
     : context_(dependencies, options),
       local_node_(local_node),
-      is_overloaded_(std::move(is_overloaded)),
+      admission_(context_.loop, std::move(get_pressure)),
       shard_health_(context_),
       preferred_leaders_(context_.settings.shard_count()),
       maintenance_timer_(context_.loop,
@@ -62,6 +70,7 @@ void Gateway::set_cluster_addresses(std::vector<std::string> addresses) {
 
 void Gateway::on_closed(ClientConnection& connection) {
   --context_.statistics.connection_count;
+  if (clients_.at(connection.get_id()).shard) admission_.on_player_left();
   tasks_.post([this, id = connection.get_id()] { clients_.erase(id); });
 }
 
@@ -97,14 +106,16 @@ void Gateway::admit_player(ClientConnection& connection, PlayerId player, const 
   const ShardId shard = get_shard(get_slot(player), context_.settings.shard_count());
   if (shard_health_.is_unreachable(shard))
     return connection.disconnect(make_unreachable_error(shard));
+  const bool is_new = login.previous_login_id() == 0;
+  const bool is_overloaded = !admission_.can_admit_login();
+  // Before the redirect, which would cost a second handshake.
+  if (is_new && is_overloaded)
+    return connection.disconnect(make_overload_error(admission_.reserve_retry_delay()));
   if (!login.declines_redirect()) {
     const std::string_view address = choose_redirect_address(shard);
     if (!address.empty()) return connection.redirect_login(address);
   }
-  const bool is_overloaded = is_overloaded_();
-  if (login.previous_login_id() == 0 && is_overloaded) {
-    return connection.disconnect(make_error(v1::OVERLOADED, "this node admits no new logins now"));
-  }
+  if (is_new) admission_.on_login_admitted();
   Client& client = clients_.at(connection.get_id());
   client.shard = shard;
   client.next_redirect_time = context_.loop.get_time() + kRedirectInterval;
@@ -148,7 +159,9 @@ void Gateway::disconnect_unreachable_clients() {
 }
 
 void Gateway::suggest_redirects() {
-  int remaining_visits = is_draining_ ? kDrainingVisitsPerSample : kRedirectVisitsPerSample;
+  int remaining_visits =
+      admission_.is_under_pressure() ? kVisitsPerSampleUnderPressure : kRedirectVisitsPerSample;
+  if (is_draining_) remaining_visits = kDrainingVisitsPerSample;
   auto position = clients_.upper_bound(redirect_cursor_);
   for (; position != clients_.end() && remaining_visits > 0; ++position, --remaining_visits) {
     Client& client = position->second;

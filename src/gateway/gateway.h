@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "gateway/admission_control.h"
 #include "gateway/client_connection.h"
 #include "gateway/shard_health.h"
 
@@ -15,9 +16,8 @@ namespace subspace {
 // It is used on the event loop.
 class Gateway final : private ClientConnection::Owner {
  public:
-  // `is_overloaded` is asked once for each new login that would otherwise be admitted.
   Gateway(const GatewayDependencies& dependencies, NodeId local_node, const GatewayOptions& options,
-          Callback<bool()> is_overloaded);
+          Callback<double()> get_pressure);
 
   // Takes over a connection from any client listener.
   void accept_connection(std::unique_ptr<Connection> transport);
@@ -61,7 +61,7 @@ class Gateway final : private ClientConnection::Owner {
 
   GatewayContext context_;
   const NodeId local_node_;
-  Callback<bool()> is_overloaded_;
+  AdmissionControl admission_;
   ShardHealth shard_health_;
   bool is_draining_ = false;
   std::vector<NodeId> preferred_leaders_;

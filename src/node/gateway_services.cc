@@ -31,9 +31,10 @@ GatewayServices::GatewayServices(NodeContext& node, const UniverseRules& rules,
       shards(node.loop, node.mesh, node.router, rules.settings),
       views(node.loop, node.mesh, node.router, node.clock, rules.settings, rules.solar_system),
       operations(node.loop, rules.settings, validator, node.clock, shards, views, directory),
+      pressures(node.loop, node.mesh, [&node] { return node.get_pressure(); }),
       gateway({node.loop, rules.settings, validator, node.tokens, node.router, shards, directory,
                views, operations},
-              node.id, make_gateway_options(node), [&node] { return node.is_overloaded(); }),
+              node.id, make_gateway_options(node), [this] { return pressures.get_pressure(); }),
       connection_balancer(node, channel, gateway) {
   shards.set_directory_listener(&directory);
 }
@@ -62,6 +63,7 @@ void GatewayServices::apply_topology(const internal::Topology& topology, NodeId 
     if (record.is_draining() || is_fenced(topology, record.id())) continue;
     addresses.push_back(record.client_address());
   }
+  pressures.set_topology(topology);
   gateway.set_cluster_addresses(std::move(addresses));
   gateway.set_preferred_leaders(list_preferred_leaders(topology));
   const internal::NodeRecord* record = find_node_record(topology, local_node);

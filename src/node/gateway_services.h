@@ -4,6 +4,7 @@
 #include "model/validation.h"
 #include "node/connection_balancer.h"
 #include "node/node_context.h"
+#include "node/pressure_exchange.h"
 #include "node/universe_rules.h"
 #include "operations/operator_service.h"
 #include "shard_link/shard_client.h"
@@ -24,6 +25,7 @@ struct GatewayServices {
   ShardClient shards;
   ViewService views;
   OperatorService operations;
+  PressureExchange pressures;
   Gateway gateway;
   ConnectionBalancer connection_balancer;
 };

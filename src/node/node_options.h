@@ -19,8 +19,8 @@ struct NodeDependencies {
   KeyValueStore& store;
   // Its keys may be replaced at any time, on the loop.
   const TokenVerifier& tokens;
-  // While it returns true, new logins are refused.
-  Callback<bool()> is_overloaded = [] { return false; };
+  // Limits new logins; see AdmissionControl.
+  Callback<double()> get_pressure = [] { return 0.0; };
   // Called when the node can no longer hold replicas, because its disk has failed or is full. The
   // owner should restart it, but must not destroy it within the call.
   Callback<void(Status)> on_fatal_error = [](const Status& /*error*/) {};

@@ -6,34 +6,75 @@
 namespace subspace {
 namespace {
 
-constexpr Duration kSampleInterval = 25ms;
-constexpr double kSampleWeight = 0.022;
-// An acknowledgement waits for about five loop iterations.
-constexpr Duration kOverloadDelay = 3ms;
+// Prime, so that probes fall on every phase of the replication rounds.
+constexpr Duration kProbeInterval = 11ms;
+constexpr Duration kSampleInterval = 250ms;
+constexpr double kFastWeight = 0.25;
+constexpr double kSlowWeight = 0.03;
 // One long stall is not overload.
-constexpr Duration kMaxDelaySample = 20ms;
+constexpr double kMaxSample = 3;
+
+// The mean timer delays of pressure 0 and 1; journal/admission-control.md has the measurements.
+constexpr Duration kUnloadedDelay = 300us;
+constexpr Duration kFullLoadDelay = 800us;
+
+// While acknowledgements are timely, the pressure stays low enough for the population to grow.
+constexpr Duration kMaxTimelyWait = 25ms;
+constexpr double kMaxTimelyPressure = 0.65;
+constexpr double kPressurePerLateShare = 35;
+
+double compute_late_share(const WaitHistogram& previous, const WaitHistogram& current) {
+  uint64_t total_count = 0;
+  uint64_t late_count = 0;
+  for (size_t index = 0; index < current.bucket_counts.size(); ++index) {
+    const uint64_t count = current.bucket_counts[index] - previous.bucket_counts[index];
+    total_count += count;
+    if (index > 0 && WaitHistogram::kBounds[index - 1] >= kMaxTimelyWait) late_count += count;
+  }
+  return total_count == 0 ? 0 : 1.0 * late_count / total_count;
+}
 
 }  // namespace
 
-LoadMonitor::LoadMonitor(EventLoop& loop, std::function<Duration()> get_busy_time)
+LoadMonitor::LoadMonitor(EventLoop& loop, double min_utilization,
+                         std::function<LoadTotals()> get_totals)
     : loop_(loop),
-      get_busy_time_(std::move(get_busy_time)),
+      min_utilization_(min_utilization),
+      get_totals_(std::move(get_totals)),
       sample_time_(loop.get_time()),
-      sampled_busy_time_(get_busy_time_()),
-      timer_(loop, [this] { take_sample(); }) {
-  timer_.start_periodic(kSampleInterval);
+      probe_time_(sample_time_),
+      timer_(loop, [this] { probe_delay(); }) {
+  timer_.start_periodic(kProbeInterval);
 }
 
-bool LoadMonitor::is_delaying_events() const { return timer_delay_ > kOverloadDelay; }
+// A burst stops growth at once, but only lasting load is overload. Nor does a lull admit a rush.
+double LoadMonitor::get_pressure() const {
+  return std::max(std::min(fast_average_, 1.0), slow_average_);
+}
 
-void LoadMonitor::take_sample() {
+void LoadMonitor::probe_delay() {
   const MonotonicTime now = loop_.get_time();
-  const Duration delay = std::min(now - sample_time_ - kSampleInterval, kMaxDelaySample);
-  timer_delay_ += kSampleWeight * (delay - timer_delay_);
-  const Duration busy_time = get_busy_time_();
-  const double sample = 1.0 * (busy_time - std::exchange(sampled_busy_time_, busy_time)) /
-                        (now - std::exchange(sample_time_, now));
-  utilization_ += kSampleWeight * (std::min(sample, 1.0) - utilization_);
+  total_delay_ += now - std::exchange(probe_time_, now) - kProbeInterval;
+  ++probe_count_;
+  if (now - sample_time_ < kSampleInterval) return;
+
+  const LoadTotals totals = get_totals_();
+  const double sample = compute_sample(totals, now - std::exchange(sample_time_, now));
+  fast_average_ += kFastWeight * (sample - fast_average_);
+  slow_average_ += kSlowWeight * (sample - slow_average_);
+  sampled_totals_ = totals;
+  total_delay_ = {};
+  probe_count_ = 0;
+}
+
+double LoadMonitor::compute_sample(const LoadTotals& totals, Duration elapsed_time) const {
+  const Duration busy_time = std::min(totals.busy_time - sampled_totals_.busy_time, elapsed_time);
+  if (busy_time <= min_utilization_ * elapsed_time) return 0;
+  const double pressure =
+      1.0 * (total_delay_ / probe_count_ - kUnloadedDelay) / (kFullLoadDelay - kUnloadedDelay);
+  const double late_share = compute_late_share(sampled_totals_.update_ack, totals.update_ack);
+  const double limit = kMaxTimelyPressure + kPressurePerLateShare * late_share;
+  return std::clamp(pressure, 0.0, std::min(limit, kMaxSample));
 }
 
 }  // namespace subspace

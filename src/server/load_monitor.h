@@ -3,29 +3,40 @@
 #include <functional>
 
 #include "common/timer.h"
+#include "common/wait_histogram.h"
 
 namespace subspace {
 
-// The fraction of time that an event loop is busy, averaged over a few seconds so that a burst of
-// logins is not taken for overload.
+// Since the node started.
+struct LoadTotals {
+  Duration busy_time{};
+  WaitHistogram update_ack;
+};
+
+// Measures a node's pressure (see AdmissionControl) by how long its events wait for the loop.
+// Utilization cannot tell, because a loop that batches fills any slack with smaller batches.
 class LoadMonitor {
  public:
-  LoadMonitor(EventLoop& loop, std::function<Duration()> get_busy_time);
+  // A loop that is at most `min_utilization` busy has no pressure: its delays have another cause.
+  LoadMonitor(EventLoop& loop, double min_utilization, std::function<LoadTotals()> get_totals);
 
-  double get_utilization() const { return utilization_; }
-  // A loop that batches is busy nearly all the time long before it is slow, so overload also needs
-  // events to be waiting.
-  bool is_delaying_events() const;
+  double get_pressure() const;
 
  private:
-  void take_sample();
+  void probe_delay();
+  double compute_sample(const LoadTotals& totals, Duration elapsed_time) const;
 
   EventLoop& loop_;
-  std::function<Duration()> get_busy_time_;
+  const double min_utilization_;
+  std::function<LoadTotals()> get_totals_;
+  LoadTotals sampled_totals_;
   MonotonicTime sample_time_;
-  Duration sampled_busy_time_;
-  double utilization_ = 0;
-  std::chrono::duration<double> timer_delay_{};
+  MonotonicTime probe_time_;
+  Duration total_delay_{};
+  int probe_count_ = 0;
+  // Moving averages of the samples, over about one second and about eight.
+  double fast_average_ = 0;
+  double slow_average_ = 0;
   Timer timer_;
 };
 

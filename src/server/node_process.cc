@@ -11,8 +11,11 @@
 #include "net/epoll_loop.h"
 #include "net/thread_scheduling.h"
 #include "net/websocket/websocket_network.h"
+<<<<<<< HEAD
 #include "server/acknowledgement_monitor.h"
 #include "server/allocator.h"
+=======
+>>>>>>> 3eaff83 (Admit logins at a rate that shrinks with the pressure)
 #include "server/credentials.h"
 #include "server/load_monitor.h"
 #include "storage/damaged_files.h"
@@ -104,10 +107,7 @@ class NodeProcess final : private DescriptorHandler {
 
     peer_network_ = make_tcp_network(loop_, {.tls = credentials_.peer_tls});
     NodeDependencies dependencies{loop_, *peer_network_, *files_, *store_, credentials_.tokens};
-    dependencies.is_overloaded = [this] {
-      return load_.get_utilization() > config_.overload_utilization &&
-             (load_.is_delaying_events() || acknowledgements_.is_late());
-    };
+    dependencies.get_pressure = [this] { return load_.get_pressure(); };
     dependencies.on_fatal_error = [this](const Status& error) {
       exit_status_.Update(error);
       loop_.stop();
@@ -198,8 +198,8 @@ class NodeProcess final : private DescriptorHandler {
   std::unique_ptr<FileSystem> files_;
   std::unique_ptr<KeyValueStore> store_;
   EpollLoop loop_;
-  LoadMonitor load_{loop_, [this] { return loop_.get_busy_time(); }};
-  AcknowledgementMonitor acknowledgements_{loop_, [this] { return get_update_waits(); }};
+  LoadMonitor load_{loop_, config_.overload_utilization,
+                    [this] { return LoadTotals{loop_.get_busy_time(), get_update_waits()}; }};
   Timer shutdown_timer_{loop_, [this] { loop_.stop(); }};
   Timer damaged_file_timer_{loop_, [this] { expire_damaged_files(); }};
   std::unique_ptr<Network> peer_network_;

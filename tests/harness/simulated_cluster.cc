@@ -138,7 +138,7 @@ Status SimulatedCluster::open_node(Member& member) {
 
   NodeDependencies dependencies{machine.get_loop(), machine.get_network(),
                                 machine.get_file_system(), machine.get_store(), tokens_};
-  dependencies.is_overloaded = [this] { return is_overloaded_; };
+  dependencies.get_pressure = [this] { return is_overloaded_ ? kOverloadPressure : 0; };
   dependencies.on_fatal_error = [&member](const Status& error) {
     member.fatal_error = error;
     if (member.machine.is_running()) member.machine.kill_process();

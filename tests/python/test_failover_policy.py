@@ -40,3 +40,15 @@ def test_dns_name_is_tried_after_three_advertised_nodes_and_before_removed_ones(
         assert address.startswith("tcp://node")
         policy.record_failure(address)
     assert {policy.choose_address() for _ in range(20)} == {"tcp://name:1"}
+
+
+def test_stated_retry_delay_replaces_the_backoff():
+    policy = FailoverPolicy(["tcp://node1:1"])
+    assert policy.choose_backoff_s(v1.Error(code=v1.OVERLOADED, retry_after_ms=40_000), 60) == 40
+
+
+def test_late_frame_widens_the_timeout():
+    policy = FailoverPolicy(["tcp://node1:1"])
+    assert policy.get_timeout_factor() == 1
+    policy.record_late_frame()
+    assert policy.get_timeout_factor() == 4

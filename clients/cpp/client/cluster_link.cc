@@ -81,6 +81,7 @@ void ClusterLink::start_login(const std::string& address, bool declines_redirect
 
 void ClusterLink::on_frame(NodeConnection& connection, const v1::ServerFrame& frame) {
   const MonotonicTime now = connection.get_receive_time();
+  policy_.record_frame_delay(connection.get_frame_delay(), now);
   if (&connection == candidate_.get() && frame.has_welcome()) {
     active_ = std::move(candidate_);
     welcome_time_ = now;
@@ -134,9 +135,8 @@ void ClusterLink::on_failure(NodeConnection& connection, const v1::Error& reason
 
 void ClusterLink::recover_from_failure(const v1::Error& reason, Duration connection_age) {
   if (is_transient(reason.code())) {
-    reconnect_time_ =
-        loop_.get_time() + idle_delay_ +
-        policy_.choose_backoff(reason.code(), connection_age, loop_.generate_random());
+    reconnect_time_ = loop_.get_time() + idle_delay_ +
+                      policy_.choose_backoff(reason, connection_age, loop_.generate_random());
     return schedule_check();
   }
   if (reason.code() == v1::UNAUTHENTICATED && options_.refresh_token &&
@@ -163,8 +163,9 @@ void ClusterLink::check_deadlines(Duration lateness) {
   const MonotonicTime now = loop_.get_time();
   if (active_ && now >= active_->get_send_time() + kClientKeepaliveInterval) send_frame("");
   if (now >= reconnect_time_) {
-    // A redirect would probably name the node that has just failed.
-    start_login(policy_.choose_address(loop_.generate_random()), /*declines_redirect=*/true);
+    // After a failure, a redirect would probably name the node that has just failed.
+    const bool accepts_redirect = options_.follows_redirects && last_error_.retry_after_ms() != 0;
+    start_login(policy_.choose_address(loop_.generate_random()), !accepts_redirect);
   }
   schedule_check();
 }

@@ -4,6 +4,8 @@
 #include <limits>
 #include <string_view>
 
+#include "model/protocol.h"
+
 namespace subspace {
 namespace {
 
@@ -14,6 +16,7 @@ constexpr Duration kMaxBackoff = 1s;
 constexpr Duration kOverloadBackoffStep = 3s;
 constexpr Duration kMaxOverloadBackoff = 24s;
 constexpr int kMaxTimeoutFactor = 4;
+constexpr Duration kLateFrameRetention = 5s;
 constexpr size_t kMaxFailedAddresses = 16;
 // After this many advertised nodes have failed, the whole list may be out of date.
 constexpr ptrdiff_t kMaxAdvertisedFailures = 3;
@@ -44,6 +47,14 @@ void FailoverPolicy::record_failure(const std::string& address) {
     failed_addresses_.erase(failed_addresses_.begin());
   }
   failed_addresses_.push_back(address);
+}
+
+void FailoverPolicy::record_frame_delay(Duration delay, MonotonicTime now) {
+  if (delay > (kPendingKeepaliveInterval + options_.silence_timeout) / 2) {
+    late_frame_time_ = now;
+  } else if (late_frame_time_ && now - *late_frame_time_ > kLateFrameRetention) {
+    late_frame_time_.reset();
+  }
 }
 
 void FailoverPolicy::forget_failures() {
@@ -90,15 +101,16 @@ size_t FailoverPolicy::get_penalty(const std::string& address, size_t origin_pen
   return penalty + origin_penalty;
 }
 
-Duration FailoverPolicy::choose_backoff(v1::ErrorCode reason, Duration connection_age,
+Duration FailoverPolicy::choose_backoff(const v1::Error& reason, Duration connection_age,
                                         uint64_t random) {
+  if (reason.retry_after_ms() != 0) return Milliseconds(reason.retry_after_ms());
+  const bool is_overloaded = reason.code() == v1::OVERLOADED;
   const Duration limit =
-      reason == v1::OVERLOADED
-          ? std::min(kMaxOverloadBackoff, kOverloadBackoffStep * ++overload_count_)
-          : std::min(kMaxBackoff, kBackoffStep * (failure_count_ - 1));
+      is_overloaded ? std::min(kMaxOverloadBackoff, kOverloadBackoffStep * ++overload_count_)
+                    : std::min(kMaxBackoff, kBackoffStep * (failure_count_ - 1));
   const Duration backoff = limit - Duration(random % (limit.count() / 2 + 1));
   // The backoff limits the rate of logins, so the time since the last one counts toward it.
-  return reason == v1::OVERLOADED ? backoff : backoff - std::min(backoff, connection_age);
+  return is_overloaded ? backoff : backoff - std::min(backoff, connection_age);
 }
 
 Duration FailoverPolicy::choose_idle_delay(uint64_t random) const {
@@ -106,8 +118,10 @@ Duration FailoverPolicy::choose_idle_delay(uint64_t random) const {
   return limit - Duration(random % (limit.count() * 2 / 3 + 1));
 }
 
-// One timeout suggests a dead node. Several suggest overload, which reconnecting makes worse.
+// One timeout suggests a dead node. Several, or a late frame, suggest overload, which reconnecting
+// makes worse.
 Duration FailoverPolicy::get_silence_timeout() const {
+  if (late_frame_time_) return options_.silence_timeout * kMaxTimeoutFactor;
   return options_.silence_timeout * std::clamp(timeout_count_, 1, kMaxTimeoutFactor);
 }
 

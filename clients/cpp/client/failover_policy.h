@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -18,6 +19,8 @@ class FailoverPolicy {
   void record_addresses(const v1::ServerFrame& frame);
   void record_failure(const std::string& address);
   void record_timeout() { ++timeout_count_; }
+  // A frame has arrived `delay` after the silence timeout began to run.
+  void record_frame_delay(Duration delay, MonotonicTime now);
   // Call once a connection has proved stable.
   void forget_failures();
 
@@ -27,7 +30,7 @@ class FailoverPolicy {
   // Among those, advertised nodes come first, until three of them have failed.
   const std::string& choose_address(uint64_t random) const;
   // `connection_age` is the time since the failed connection's Welcome, or zero if it had none.
-  Duration choose_backoff(v1::ErrorCode reason, Duration connection_age, uint64_t random);
+  Duration choose_backoff(const v1::Error& reason, Duration connection_age, uint64_t random);
   Duration choose_idle_delay(uint64_t random) const;
   Duration get_silence_timeout() const;
 
@@ -44,6 +47,8 @@ class FailoverPolicy {
   int failure_count_ = 0;
   int timeout_count_ = 0;
   int overload_count_ = 0;
+  // Set while a frame has recently been late.
+  std::optional<MonotonicTime> late_frame_time_;
 };
 
 }  // namespace subspace

@@ -73,12 +73,14 @@ void NodeConnection::set_awaiting_answer(bool is_awaiting) {
   }
 }
 
-MonotonicTime NodeConnection::get_silence_deadline(Duration timeout) const {
+MonotonicTime NodeConnection::get_timeout_start() const {
   const MonotonicTime keepalive_time = receive_time_ + kServerKeepaliveInterval;
-  const MonotonicTime start_time =
-      std::clamp(std::max(await_start_time_.value_or(keepalive_time), upload_end_time_),
-                 receive_time_, keepalive_time);
-  return std::max(start_time + timeout, grace_end_time_);
+  return std::clamp(std::max(await_start_time_.value_or(keepalive_time), upload_end_time_),
+                    receive_time_, keepalive_time);
+}
+
+MonotonicTime NodeConnection::get_silence_deadline(Duration timeout) const {
+  return std::max(get_timeout_start() + timeout, grace_end_time_);
 }
 
 bool NodeConnection::confirm_silence(Duration timeout, Duration lateness) {
@@ -111,7 +113,9 @@ void NodeConnection::on_close(const Status& reason) {
 }
 
 void NodeConnection::record_progress() {
-  receive_time_ = loop_.get_time();
+  const MonotonicTime now = loop_.get_time();
+  frame_delay_ = now - get_timeout_start();
+  receive_time_ = now;
   received_bytes_ = transport_->get_received_bytes();
   grace_count_ = 0;
 }

@@ -29,6 +29,9 @@ class NodeConnection final : private ConnectionHandler {
   MonotonicTime get_send_time() const { return send_time_; }
   MonotonicTime get_receive_time() const { return receive_time_; }
 
+  // For how long the silence timeout had been running when the last frame arrived.
+  Duration get_frame_delay() const { return frame_delay_; }
+
   void send_frame(std::string_view bytes);
   // Tells the observer why the connection is about to be destroyed.
   void report_close(const v1::Error& reason);
@@ -44,6 +47,7 @@ class NodeConnection final : private ConnectionHandler {
   void on_frame(std::string_view bytes) override;
   void on_close(const Status& reason) override;
   void record_progress();
+  MonotonicTime get_timeout_start() const;
 
   EventLoop& loop_;
   std::string address_;
@@ -54,6 +58,7 @@ class NodeConnection final : private ConnectionHandler {
 
   MonotonicTime send_time_;
   MonotonicTime receive_time_;
+  Duration frame_delay_{};
   std::optional<MonotonicTime> await_start_time_;
   uint64_t received_bytes_ = 0;
   MonotonicTime upload_end_time_;

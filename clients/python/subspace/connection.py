@@ -35,6 +35,8 @@ class NodeConnection:
         self.login = login
         # While a node owes an answer it sends frames more often, so its silence is noticed sooner.
         self.is_awaiting_answer = True
+        # Whether the last frame arrived after most of the silence timeout.
+        self.was_frame_late = False
         self._number = number
         self._options = options
         self._owner = owner
@@ -81,6 +83,7 @@ class NodeConnection:
     def on_frame(self, data: bytes) -> None:
         if self._is_closed:
             return
+        self.was_frame_late = self._overdue_s > self._options.silence_timeout_s * 2 / 3
         self.on_progress()
         frame = v1.ServerFrame.FromString(data)
         self._options.observer.on_frame_received(self._number, frame, data)

@@ -1,6 +1,7 @@
 """Where and when a client connects next, and how long it waits for a silent node."""
 
 import random
+import time
 from collections import deque
 from urllib.parse import urlsplit
 
@@ -11,6 +12,7 @@ _BACKOFF_STEP_S = 0.05
 _MAX_BACKOFF_S = 1.0
 _OVERLOAD_BACKOFF_STEP_S = 3.0
 _MAX_OVERLOAD_BACKOFF_S = 24.0
+_LATE_FRAME_RETENTION_S = 5.0
 _MAX_TIMEOUT_FACTOR = 4
 _MAX_FAILED_ADDRESSES = 16
 # After this many advertised nodes have failed, the whole list may be out of date.
@@ -26,6 +28,7 @@ class FailoverPolicy:
         self._failure_count = 0
         self._timeout_count = 0
         self._overload_count = 0
+        self._late_frame_expiry = 0.0
 
     def record_addresses(self, addresses: list[str]) -> None:
         self._advertised_addresses = addresses
@@ -40,6 +43,9 @@ class FailoverPolicy:
             for advertised in set(self._failed_addresses) & set(self._advertised_addresses):
                 self._failed_addresses.remove(advertised)
         self._failed_addresses.append(address)
+
+    def record_late_frame(self) -> None:
+        self._late_frame_expiry = time.monotonic() + _LATE_FRAME_RETENTION_S
 
     def record_timeout(self) -> None:
         self._timeout_count += 1
@@ -63,6 +69,8 @@ class FailoverPolicy:
 
     def choose_backoff_s(self, reason: v1.Error, connection_age_s: float) -> float:
         """The backoff limits the rate of logins, so `connection_age_s` counts toward it."""
+        if reason.retry_after_ms:
+            return reason.retry_after_ms / 1000
         if reason.code == v1.OVERLOADED:
             self._overload_count += 1
             limit_s = min(_MAX_OVERLOAD_BACKOFF_S, _OVERLOAD_BACKOFF_STEP_S * self._overload_count)
@@ -71,7 +79,9 @@ class FailoverPolicy:
         return max(0.0, random.uniform(limit_s / 2, limit_s) - connection_age_s)
 
     def get_timeout_factor(self) -> int:
-        """One timeout suggests a dead node. Several suggest overload, which reconnecting feeds."""
+        """One timeout suggests a dead node. Several, or a late frame, suggest overload."""
+        if time.monotonic() < self._late_frame_expiry:
+            return _MAX_TIMEOUT_FACTOR
         return min(max(self._timeout_count, 1), _MAX_TIMEOUT_FACTOR)
 
     def _get_penalty(self, address: str) -> int:

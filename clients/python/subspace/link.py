@@ -90,6 +90,8 @@ class ClusterLink:
             self.active.send_keepalive_if_due()
 
     def on_frame(self, connection: NodeConnection, frame: v1.ServerFrame) -> None:
+        if connection.was_frame_late:
+            self._policy.record_late_frame()
         if connection is self._candidate and frame.HasField("welcome"):
             self._accept_welcome(connection, frame.welcome)
         if frame.addresses:
@@ -176,7 +178,10 @@ class ClusterLink:
             with contextlib.suppress(asyncio.TimeoutError):
                 await asyncio.wait_for(
                     self._request_waiting.wait(), random.uniform(limit_s / 3, limit_s))
-        self._start_login(self._policy.choose_address())
+        if self.last_error.retry_after_ms:
+            self.start()
+        else:
+            self._start_login(self._policy.choose_address())
 
     async def _refresh_token(self, refusal: v1.Error) -> None:
         token = ""

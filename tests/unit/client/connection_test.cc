@@ -114,6 +114,39 @@ TEST_F(ClientConnectionTest, BackoffGrowsWhileLoginsAreRefusedAsOverloaded) {
   EXPECT_LE(sessions_.size(), 15);
 }
 
+TEST_F(ClientConnectionTest, RefusedLoginReturnsAtTheStatedTimeAndAcceptsARedirect) {
+  handle_login_ = [](ScriptedSession& session) {
+    v1::ServerFrame frame;
+    frame.mutable_disconnect()->set_code(v1::OVERLOADED);
+    frame.mutable_disconnect()->set_retry_after_ms(40'000);
+    session.send_frame(frame);
+  };
+  create_client();
+  simulation_.run_for(39s);
+  EXPECT_EQ(sessions_.size(), 1);
+  simulation_.run_for(2s);
+  ASSERT_EQ(sessions_.size(), 2);
+  EXPECT_FALSE(sessions_[1].get_login().declines_redirect());
+}
+
+TEST_F(ClientConnectionTest, LateFrameWidensTheTimeoutForSomeSeconds) {
+  connect_client();
+  ignore_requests();
+  send_update();
+  const auto stall_node = [this](Duration duration) {
+    nodes_[0].pause_process();
+    simulation_.run_for(duration);
+    nodes_[0].resume_process();
+    simulation_.run_for(300ms);
+  };
+  stall_node(520ms);
+  stall_node(2s);
+  EXPECT_EQ(sessions_.size(), 1);
+  simulation_.run_for(6s);
+  stall_node(1s);
+  EXPECT_EQ(sessions_.size(), 2);
+}
+
 TEST_F(ClientConnectionTest, RequestsUseTheOldNodeUntilAMoveCompletes) {
   connect_client();
   handle_login_ = [](ScriptedSession&) {};

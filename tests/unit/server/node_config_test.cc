@@ -1,10 +1,7 @@
 #include "server/node_config.h"
 
 #include "config/text_file.h"
-#include "server/acknowledgement_monitor.h"
 #include "server/credentials.h"
-#include "server/load_monitor.h"
-#include "support/simulated_machine.h"
 #include "support/status_matchers.h"
 #include "support/temporary_directory.h"
 
@@ -65,37 +62,6 @@ TEST(Credentials, FailedReloadChangesNothing) {
   SUBSPACE_ASSERT_OK(write_text_file(config.token_key_files[0], "short"));
   EXPECT_THAT(credentials.load_files(config), FailsWith("new.key: a token key is"));
   SUBSPACE_EXPECT_OK(credentials.tokens.verify_token(token).status());
-}
-
-TEST(AcknowledgementMonitor, ReportsSustainedLatenessButNotOneStall) {
-  Simulation simulation;
-  SimulatedMachine machine(simulation, "node1");
-  WaitHistogram waits;
-  const AcknowledgementMonitor monitor(machine.get_loop(), [&] { return waits; });
-  const auto run_updates = [&](Duration duration, uint32_t late_count) {
-    for (; duration > 0s; duration -= 100ms) {
-      waits.add_sample(25ms, 100);
-      waits.add_sample(26ms, late_count);
-      simulation.run_for(100ms);
-    }
-    return monitor.is_late();
-  };
-  EXPECT_FALSE(run_updates(10s, 1));
-  EXPECT_FALSE(run_updates(500ms, 10'000));
-  EXPECT_TRUE(run_updates(2s, 3));
-  EXPECT_TRUE(run_updates(2s, 0));
-  EXPECT_FALSE(run_updates(3s, 0));
-}
-
-TEST(LoadMonitor, ReportsSustainedLoadButNotBursts) {
-  Simulation simulation;
-  SimulatedMachine machine(simulation, "node1");
-  EventLoop& loop = machine.get_loop();
-  const LoadMonitor monitor(loop, [&] { return loop.get_time().time_since_epoch(); });
-  simulation.run_for(1s);
-  EXPECT_LT(monitor.get_utilization(), NodeConfig().overload_utilization);
-  simulation.run_for(4s);
-  EXPECT_GT(monitor.get_utilization(), NodeConfig().overload_utilization);
 }
 
 }  // namespace
