@@ -46,8 +46,9 @@ void AdmissionControl::on_player_left() { token_count_ += 1; }
 
 Duration AdmissionControl::reserve_retry_delay() {
   const MonotonicTime now = loop_.get_time();
+  // Half of the admissions are left to first attempts.
   const Duration interval =
-      Duration(1s) / std::lround(std::max(logins_per_second_, kMinRetriesPerSecond));
+      Duration(1s) / std::lround(std::max(logins_per_second_ / 2, kMinRetriesPerSecond));
   if (last_retry_time_ + interval > now + kMaxRetryDelay) {
     return kMaxRetryDelay - Duration(loop_.generate_random() % (kMaxRetryDelay.count() / 2));
   }

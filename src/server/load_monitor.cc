@@ -16,12 +16,12 @@ constexpr double kMaxSample = 3;
 
 // The mean timer delays of pressure 0 and 1; journal/admission-control.md has the measurements.
 constexpr Duration kUnloadedDelay = 300us;
-constexpr Duration kFullLoadDelay = 800us;
+constexpr Duration kFullLoadDelay = 900us;
 
 // While acknowledgements are timely, the pressure stays low enough for the population to grow.
 constexpr Duration kMaxTimelyWait = 25ms;
-constexpr double kMaxTimelyPressure = 0.65;
-constexpr double kPressurePerLateShare = 35;
+constexpr double kMaxTimelyPressure = 0.6;
+constexpr double kPressurePerLateShare = 30;
 
 double compute_late_share(const WaitHistogram& previous, const WaitHistogram& current) {
   uint64_t total_count = 0;
