@@ -15,7 +15,9 @@
 namespace subspace {
 namespace {
 
-constexpr int kMaxEventsPerIteration = 512;
+// About a node's connections. With fewer, a saturated loop polls its peer links only once in
+// several iterations.
+constexpr int kMaxEventsPerIteration = 4096;
 // Tasks that keep posting tasks yield to I/O after this many generations.
 constexpr int kMaxPostGenerations = 32;
 // An acknowledgement waits for five polls on two nodes, so bulk work must not keep a loop from

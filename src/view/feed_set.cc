@@ -15,6 +15,9 @@ constexpr Milliseconds kMaxLag = 1s;
 
 // A move reloads every scene, so it must not follow from a short stall or feed on its own load.
 constexpr int kLagCountBeforeMove = 5;
+// A feed that lags but advances is overloaded, or this gateway is, and a move would add load.
+constexpr Duration kStallTimeout = 1s;
+constexpr int kLagCountWhileAdvancing = 300;
 constexpr Duration kMinAssignmentAge = 1s;
 constexpr Duration kMinLagMoveInterval = 3s;
 constexpr Duration kAvoidDuration = 10s;
@@ -73,7 +76,10 @@ bool FeedSet::apply_progress(Feed& feed, const internal::FeedUpdate& update) {
   }
   for (int index = 0; index < update.shards_size(); ++index) {
     ShardState& shard = shards_[update.shards(index)];
-    if (shard.feed == &feed) shard.log_time = ClusterTime(update.log_times(index));
+    if (const ClusterTime log_time(update.log_times(index)); shard.feed == &feed) {
+      if (log_time > shard.log_time) shard.advanced_at = loop_.get_time();
+      shard.log_time = log_time;
+    }
     max_log_time_ = std::max(max_log_time_, shard.log_time);
   }
   for (const ShardId shard : feed.shards) {
@@ -133,7 +139,11 @@ void FeedSet::release_lagging_shards() {
   const MonotonicTime now = loop_.get_time();
   const ClusterTime min_log_time = clock_.get_time() - kMaxLag;
   const auto is_movable = [&](const ShardState& shard) {
-    return shard.lag_count > 0 && now - shard.assigned_at >= kMinAssignmentAge;
+    // A new feed's first report may advance the log time although its replica is stalled.
+    const bool is_stalled = now - shard.advanced_at >= kStallTimeout ||
+                            shard.advanced_at - shard.assigned_at < kMinAssignmentAge / 2;
+    return shard.lag_count > (is_stalled ? 0 : kLagCountWhileAdvancing) &&
+           now - shard.assigned_at >= kMinAssignmentAge;
   };
   bool is_move_due = false;
   for (size_t index = 0; index < shards_.size(); ++index) {

@@ -79,6 +79,8 @@ class FeedSet {
     Feed* feed = nullptr;
     ClusterTime log_time;
     ClusterTime resolved_time;
+    // When `log_time` last advanced.
+    MonotonicTime advanced_at;
     // The number of consecutive checks at which the shard lagged although it had a leader.
     int lag_count = 0;
     // When the shard last got a feed after having none. Its lag at that time is not that feed's.

@@ -30,8 +30,8 @@ struct FeedCluster::ScriptedReplica final : ReadableShard {
     barriers.push_back(std::move(on_done));
   }
 
-  void apply_entries(ShardObserver& observer) {
-    while (applied_count < log.size()) {
+  void apply_entries(ShardObserver& observer, ClusterTime max_time) {
+    while (applied_count < log.size() && log[applied_count].time <= max_time) {
       const Entry& entry = log[applied_count++];
       history->set_log_time(entry.time);
       if (entry.version) {
@@ -40,6 +40,7 @@ struct FeedCluster::ScriptedReplica final : ReadableShard {
       }
       observer.on_entry_applied(shard);
     }
+    if (applied_count < log.size()) return;
     for (auto& on_done : std::exchange(barriers, {})) on_done(true);
   }
 
@@ -193,7 +194,7 @@ void FeedCluster::run_tick() {
   for (const auto& node : nodes_) {
     for (ScriptedReplica& replica : node->replicas) {
       if (!node->is_stalled && simulation.get_random().generate_bool(0.8)) {
-        replica.apply_entries(node->server);
+        replica.apply_entries(node->server, log_time_ - apply_delay);
       }
     }
   }

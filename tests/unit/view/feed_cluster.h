@@ -49,6 +49,8 @@ class FeedCluster {
   const SolarSystem& system = SolarSystem::get_built_in();
   v1::Settings settings;
   Simulation simulation;
+  // Every replica stays this far behind its log.
+  Milliseconds apply_delay{};
   // Every committed version with the time of its commit, for comparison by a full scan.
   std::map<VesselId, std::vector<std::pair<VersionPtr, Duration>>> histories;
 

@@ -444,6 +444,17 @@ TEST_F(ViewerTest, FeedLeavesAStalledNodeOneSecondAfterAFailoverToIt) {
   EXPECT_TRUE(simulation.run_until([&] { return player.view.size() == 4; }, 900ms));
 }
 
+TEST_F(ViewerTest, FeedsThatLagButAdvanceMoveOnlyAfterHalfAMinute) {
+  simulation.run_for(3s);
+  const uint64_t opened_count = views->get_statistics().opened_feed_count;
+  for (; apply_delay < 2s; apply_delay += 100ms) simulation.run_for(200ms);
+  simulation.run_for(25s);
+  EXPECT_FALSE(views->is_complete());
+  EXPECT_EQ(views->get_statistics().opened_feed_count, opened_count);
+  simulation.run_for(10s);
+  EXPECT_GT(views->get_statistics().opened_feed_count, opened_count);
+}
+
 TEST_F(ViewerTest, NoFeedOpensOnALaggingReplica) {
   const size_t lagging = get_scene_statistics(0).feed_count > 0 ? 0 : 1;
   for (const size_t node : {0, 1, 2}) set_node_reachable(node, false);
