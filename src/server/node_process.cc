@@ -11,11 +11,7 @@
 #include "net/epoll_loop.h"
 #include "net/thread_scheduling.h"
 #include "net/websocket/websocket_network.h"
-<<<<<<< HEAD
-#include "server/acknowledgement_monitor.h"
 #include "server/allocator.h"
-=======
->>>>>>> 3eaff83 (Admit logins at a rate that shrinks with the pressure)
 #include "server/credentials.h"
 #include "server/load_monitor.h"
 #include "storage/damaged_files.h"
