@@ -187,20 +187,8 @@ TEST(ChunkTest, FormatIsStable) {
                         .payload = "payload " + std::to_string(index),
                         .attributes = Attributes::parse("")});
   }
-<<<<<<< HEAD
   const std::string chunk = encode_versions(versions);
   EXPECT_EQ(XXH3_64bits(chunk.data(), chunk.size()), 18153438275687321699U);
-=======
-  EXPECT_EQ(absl::BytesToHexString(encode_versions(versions)),
-            "030664f83d00600000000004c0ec4f4c05000000008800889f2a01000000aa68de3a00302120a103"
-            "0060020000700201010404ff0120fca3047061796c6f616420300c0022351898a1da0b0044586e30"
-            "8480fa1d0138501410014013008088240000a08020080020cc310a312400a008750028dc8289bd8b"
-            "d03afa006810ec9d0071010019faeae8ef363f202e4f00000a08820000c21ba33224205a01d8405e"
-            "d597fd337d402635220000816052fb05620b20c6fdd6a2920d7e5a04d00781354601332490608168"
-            "533d9bd7bf86d0d53d0060420a9c5ef340a605a02239bd76432176ee0e600f02678c023424202382"
-            "010095f6064095e69750f0969382830040813ee0d2e512c2f1010053000040349a070000922030c6"
-            "283500");
->>>>>>> 1eb7857 (Keep a feed that lags but advances)
 }
 
 TEST(ChunkTest, RefusesUnknownFormatVersion) {
