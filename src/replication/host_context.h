@@ -17,6 +17,8 @@ class ReplicaHostContext : public ReplicaHostDependencies {
   virtual std::vector<ShardId> list_groups() const = 0;
   // Has the group's output executed and its committed entries applied, after pending I/O.
   virtual void schedule_group(ShardId shard) = 0;
+  // The same before the loop polls again, because acknowledgements and the next sync are waiting.
+  virtual void schedule_synced_group(ShardId shard) = 0;
   // The next round calls ReplicaGroup::propose_entry() and sends the outbox.
   virtual void request_round() = 0;
   // Stops the host before the loop's next iteration.

@@ -139,7 +139,7 @@ void ReplicaGroup::execute_output() {
     host_.log->commit(scope_.guard([this, write_id = output_.write_id] {
       raft_.on_persisted(write_id);
       has_unreported_sync_ = true;
-      host_.schedule_group(shard_);
+      host_.schedule_synced_group(shard_);
     }));
   }
   for (const RaftMessage& message : output_.messages) {

@@ -195,6 +195,16 @@ class MultiRaftHost final : public ReplicaHost, ReplicaHostContext, PeerHandler 
     scheduled_shards_.insert(shard);
   }
 
+  void schedule_synced_group(ShardId shard) override {
+    schedule_group(shard);
+    if (std::exchange(is_group_run_posted_, true)) return;
+    scope_.post([this] {
+      is_group_run_posted_ = false;
+      group_timer_.stop();
+      run_scheduled_groups();
+    });
+  }
+
   // All output comes first, because other nodes are waiting for it.
   void run_scheduled_groups() {
     running_shards_.swap(scheduled_shards_);
@@ -288,6 +298,7 @@ class MultiRaftHost final : public ReplicaHost, ReplicaHostContext, PeerHandler 
   std::vector<std::unique_ptr<ReplicaGroup>> detached_groups_;
   boost::container::flat_set<ShardId> scheduled_shards_;
   boost::container::flat_set<ShardId> running_shards_;
+  bool is_group_run_posted_ = false;
   Timer group_timer_;
   Timer tick_timer_;
   TaskScope scope_;
