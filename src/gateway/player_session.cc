@@ -50,8 +50,9 @@ void PlayerSession::handle_frame(const v1::ClientFrame& frame) {
 }
 
 void PlayerSession::handle_updates(std::span<const UpdateRequest> requests, MonotonicTime now) {
-  link_->report_activity();
+  prefetch_object(link_.get());
   link_->prefetch_updates(requests);
+  link_->report_activity();
   for (const UpdateRequest& request : requests) handle_update(request, now);
 }
 

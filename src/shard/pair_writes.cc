@@ -78,7 +78,10 @@ std::vector<VesselRequest> PairWrites::resolve_write(Decision decision) {
   return std::move(intent.held_requests);
 }
 
-bool PairWrites::has_intent(VesselId vessel) const { return intents_.find(vessel) != nullptr; }
+bool PairWrites::has_intent(VesselId vessel) const {
+  // Most shards have none, and need not load a slot.
+  return intents_.get_size() > 0 && intents_.find(vessel) != nullptr;
+}
 
 void PairWrites::hold_request(VesselId vessel, VesselRequest message) {
   SUBSPACE_COUNT_PATH("request_held_by_intent");

@@ -3,7 +3,7 @@
 namespace subspace {
 namespace {
 
-constexpr size_t kMaxBaseCount = 10'000;
+constexpr size_t kMaxBaseCount = 4096;
 
 }  // namespace
 

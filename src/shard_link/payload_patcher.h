@@ -20,7 +20,7 @@ class PayloadPatcher {
  public:
   // Call it for every update, in order. Returns false if the whole payload must be sent.
   bool encode_patch(const VesselUpdate& update, CallId call, std::string& patch);
-  // The update of `call` has been applied, and was no retry.
+  // The update of `call` has been applied by the player's own shard, and was no retry.
   void confirm_update(VesselId vessel, CallId call);
   // For any other outcome of an update, and any other request that names `vessel`.
   void forget_vessel(VesselId vessel) { bases_.erase(vessel); }

@@ -162,7 +162,10 @@ v1::VesselState World::generate_state(size_t site_index, UniverseTime stamp) {
   v1::VesselState state = make_vessel_state(motion);
   // Unique, so that a version identifies the request that wrote it.
   state.set_attitude(random_.generate_bits());
-  if (random_.generate_bool(0.3)) state.set_payload(std::string(random_.generate_below(40), 'p'));
+  // Most payloads differ from each other in one or two blocks, and so are sent as patches.
+  std::string payload(random_.generate_bool(0.1) ? random_.generate_below(40) : 100, 'p');
+  if (!payload.empty()) payload[random_.generate_below(payload.size())] = 'q';
+  state.set_payload(payload);
   return state;
 }
 
