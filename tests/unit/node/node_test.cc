@@ -122,6 +122,31 @@ TEST_P(LoadedCluster, DiskWhoseSyncsStayBelowTheTimeoutDelaysNoWrite) {
   EXPECT_LT(max_write_latency_ / 1ms, 100);
 }
 
+TEST_P(LoadedCluster, BusyGatewayLeavesAReplicaWhoseDiskIsSlow) {
+  SimulatedClusterOptions options;
+  options.loop.slow_disk_latency = {550ms, 700ms};
+  start_cluster(options);
+  // With fewer scenes, a gateway plans its feeds anew after any change of the routes.
+  std::deque<BlockingClient> viewers;
+  for (int64_t index = 0; index < 70; ++index) {
+    ClientOptions viewer = cluster_->make_client_options({PlayerId(100 + index)});
+    viewer.addresses = {cluster_->get_record(NodeId(2)).client_address()};
+    viewer.follows_redirects = false;
+    v1::SurfacePoint& point = *viewer.focus.mutable_surface_point();
+    point.set_body_id(kEarth.value);
+    point.set_x_mm(index % 10 * 100'000'000);
+    point.set_y_mm(index / 10 * 100'000'000);
+    point.set_z_mm(6'371'000'000);
+    viewers.emplace_back(cluster_->make_client_runtime(), viewer).log_in().value();
+  }
+  cluster_->get_machine(NodeId(2)).set_disk_slow(true);
+  simulation_.run_for(5s);
+  sample_view_gap(NodeId(2));
+  simulation_.run_for(30s);
+  EXPECT_EQ(max_view_gap_ / 1ms, 0);
+  EXPECT_GE(get_status().nodes(1).report().player_count(), viewers.size());
+}
+
 TEST_P(LoadedCluster, EquallySlowDisksKeepTheirLeaderships) {
   SimulatedClusterOptions options;
   options.loop.slow_disk_latency = {200ms, 300ms};
