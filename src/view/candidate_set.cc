@@ -176,11 +176,14 @@ void CandidateSet::stage_changes(ViewWriter& writer, bool allows_pair_changes) {
   // A partial change of membership could exceed max_view_size or contradict the cut distance.
   const std::optional<double> cut_distance_m = proximities_.get_cut_distance();
   const bool is_cut = has_staged_cut_ || cut_distance_m.has_value();
+  const auto is_withheld = [&](const Candidate* candidate) {
+    return is_membership_change(candidate) && (is_cut || !candidate->is_shown()) &&
+           is_pair_change(candidate);
+  };
+  // An undocking visitor has no position until both versions are known, but may still be cut.
+  const bool ends_cut = has_staged_cut_ && !cut_distance_m;
   const bool allows_membership_changes =
-      allows_pair_changes || std::ranges::none_of(changed_, [&](const Candidate* candidate) {
-        return is_membership_change(candidate) && (is_cut || !candidate->is_shown()) &&
-               is_pair_change(candidate);
-      });
+      allows_pair_changes || (!ends_cut && std::ranges::none_of(changed_, is_withheld));
   const bool may_repeat_vessels = writer.has_versions() || !departed_.empty();
   if (allows_membership_changes) {
     for (HeldVersionPtr& version : departed_) writer.change_version(std::move(version), nullptr);

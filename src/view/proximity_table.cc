@@ -100,8 +100,9 @@ bool ProximityTable::select_near_set() {
   };
   // Vessels that are cut never displace those in the view.
   auto distance_m = static_cast<float>(cut_distance_m_.value_or(kInfiniteDistance));
+  max_reach_for_near_set_m_ = get_reach();
   if (std::ranges::count_if(rows_, &Proximity::is_active) <= near_count) {
-    distance_m = kInfiniteDistance;
+    max_reach_for_near_set_m_ = distance_m = kInfiniteDistance;
   } else if (std::ranges::count_if(rows_, competes) > near_count) {
     std::vector<float> distances;
     for (const Proximity& row : rows_) {
@@ -109,6 +110,7 @@ bool ProximityTable::select_near_set() {
     }
     std::ranges::nth_element(distances, distances.begin() + near_count);
     distance_m = distances[near_count];
+    max_reach_for_near_set_m_ = 2 * get_reach();
   }
   return std::exchange(near_distance_m_, distance_m) != distance_m;
 }

@@ -48,6 +48,8 @@ class ProximityTable {
   std::vector<uint32_t> select_vessels();
   // Returns true if is_near() may have changed for the active rows.
   bool select_near_set();
+  // True if the cut has moved so far that the near set may lack vessels that have entered the view.
+  bool is_near_set_outdated() const { return get_reach() > max_reach_for_near_set_m_; }
 
  private:
   // The ranks of the last row within `view_size` and of the first beyond it.
@@ -57,6 +59,7 @@ class ProximityTable {
   double radius_m_;
   std::optional<double> cut_distance_m_;
   float near_distance_m_ = kInfiniteDistance;
+  double max_reach_for_near_set_m_ = kInfiniteDistance;
   std::vector<Proximity> rows_;
 };
 

@@ -157,7 +157,7 @@ void ViewAssembly::update_geometry(bool is_survey) {
   do {
     follow_scene();
   } while (lease_.adopt_successor());
-  if (is_survey) select_near_set();
+  if (is_survey || candidates_.get_proximities().is_near_set_outdated()) select_near_set();
 
   is_covered_ = !has_focus_ ||
                 (lease_.covers_focus() && context_.subscriptions.is_loaded(*lease_.get_scene()));
