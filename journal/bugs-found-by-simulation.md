@@ -54,13 +54,47 @@ a new sample. From the second:
   removed nodes of its configuration first, at 3 s each. It now returns to the advertised nodes after each
   (`FailoverPolicy.RetriesAnAdvertisedAddressAfterEachConfiguredAddress`).
 
-Open, from the third (c58c0f9):
+## Backpressure on peer links
 
-- **Seeds 6919 and 8049.** A client is paused while every node that it knows is removed. No protocol can
-  help it; a deployment needs a stable name, which the simulator does not model. We did not change the test.
-- **Seed 1687.** Each time a link to one gateway comes up, over 50 KB is queued, the 48 KiB bound resets
-  the link, and it starts again. We have not identified the producer. Feeds and mailboxes pause only at
-  2 and 4 MiB, which assumes the default bound.
+In seed 1687 of the third, each time that a link to one gateway came up, over 50 KB was queued, the 48 KiB
+bound reset the link, and it started again. The request that failed was one of many parallel reads of
+version pages, whose answers had no pacing at all. Feeds and mailboxes paused at fixed 2 and 4 MiB. The
+default bound was exposed too: 96 shards with a 2 MiB window of commands each exceed 64 MiB.
+
+| option | verdict |
+|---|---|
+| Scale the two constants with the bound | Leaves reads, commands and tunnels unpaced. |
+| Reset only a queue that stays above the bound | No burst resets a link, but the queue has no hard bound. |
+| **One test, `is_congested()`, before every bulk message** | Chosen. Results from disk wait in a `PacedSendQueue`. |
+
+Commands keep a small window on a congested link, so that a catch-up cannot starve them. A tunnel's sender
+saw only its first hop, so tunnels now have an acknowledged window. After this, no queue overflowed in 21,000
+seeds, and a new fault, `flood_links`, keeps both overflow paths tested.
+Test: `PeerMeshTest.PacedBurstResetsNeitherADirectLinkNorATunnelWithASlowSecondHop`.
+
+## The DNS name
+
+In seeds 6919 and 8049, a client was paused while every node that it knew was removed. The manual's answer
+is a DNS name. Following that advice through the code found three defects:
+
+- The generated certificates named only each node's host, so TLS refused the name. `cluster configure` now
+  has `--dns-name`.
+- The SDKs tried all 16 advertised nodes first, about a minute of timeouts. They now try three.
+- They tried a name's records in the resolver's order, so one silent host failed every attempt. C++ now
+  shuffles them, and Python staggers parallel attempts. No test covers this, for lack of a DNS server.
+
+## Seeds 10,001 to 41,000
+
+Of 29,000 seeds, 6 failed in the first 8,000, and after those fixes 2 in 21,000. Two were false alarms, which
+`test-changes.md` describes.
+
+| symptom | cause | fix | test |
+|---|---|---|---|
+| **A gateway looped for ever.** Any pilot could cause it. | A focus jumped from a crowd to so great a distance that rounding the selection's centre to a float moved it by more than the radius. Every pass replaced the selection. | The radius includes the rounding error. | `ViewerTest.FocusLeavesACrowdForADistanceBeyondFloatPrecision` |
+| A node was not ready 2 s after a link was cut (2 seeds, once that check was restored). | A leadership was being transferred at that instant. Every transfer failed `/readyz` on all nodes for some tens of ms, which the loosened check had hidden. | After an orderly detachment, a shard counts as reachable for 250 ms. | `LoadedCluster.NodesStayReadyWhileLeadershipsReturn` |
+| A new client needed over 15 s to connect. | Timeouts widen in case of overload, so each removed node cost it up to 6 s. | The C++ SDK abandons an unanswered TCP connect after 1.5 s. | `ClientConnectionTest.UnreachableHostsDoNotWidenTheTimeout` |
+| For 38 ms, a complete view lacked a vessel and stated no cut. | The one vessel beyond the cut was undocking, and had no position while a version was being fetched. | An inexact view keeps its cut. | campaign; with the fix, the seed lacks just that frame |
+| The nearest vessel was 420 ms behind. | The near set ended at the cut distance of the last survey, and the cut had grown since. | A cut that grows past the near set selects it again. | `CutViewTest.VesselIsNearAsSoonAsTheCutMovesPastIt` |
 
 ## Unexplained
 

@@ -60,6 +60,21 @@ The timelines had up to 1,360 moves in 18 s: players followed each interim leade
 one. They now follow only the preferred leader. The figures in docs/performance.md come after this change
 and the same speed-ups, so its share is unknown.
 
+Those intervals were 10 s long, and leaderships return only after 10 s, so they hid most of a return.
+`returns.toml` leaves 35 s, and the report counts only waits that began after the return. Phases of 2 s then
+showed two disturbances. Each change affects a different wait, so one pair of runs, side by side at scale
+0.05, measures both.
+
+| p99, ms | before | after | change |
+|---|---|---|---|
+| `update_ack` in the 2 s of a restart, and of a resumption; 12 otherwise | 23, 45 | 13, 15 | Every group sent its backlog at once, about 5 MB per leader. Each tick now allows a 64th of it, unless a quorum needs that follower. |
+| `chat` over the 35 s | 72, 72 | 63, 61 | Two nodes had 1,500 readers of one channel each, all with one deadline. Readers beyond the first 256 now get an early one. |
+
+On a machine that was about 25% slower, the figures before were 23 to 59 ms, and 92 to 104 ms. We had
+suspected snapshots, transfers and redirects: they raise `update_ack` p99 by 3 to 15 ms. Single landings of
+450 ms also occur before any fault. Each run also had one 2 s phase with `update_ack` at about 40 ms, 10 s after
+the resumption, when leaderships begin to return. Its cause is unknown.
+
 ## Replica moves
 
 One drain had left a view incomplete for 5.5 s. A replica that its group had removed got no more entries,

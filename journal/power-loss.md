@@ -28,3 +28,10 @@ outage itself.
 
 This is one run. Its power loss never tears a 4 KiB block, and any `fsync` also saves all directory
 changes, so torn writes and a missing directory sync are still covered by the simulator alone.
+
+## Second question
+
+The log now writes with `O_DIRECT`, and checkpoints, history and client transport have changed. Does a
+power loss still keep every acknowledged write? The log's direct writes and RocksDB's buffered ones now
+reach the disk in a different order, so a log that is freed before its checkpoint is synced would show.
+The same four machines are the smallest cluster that answers it.

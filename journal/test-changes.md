@@ -186,3 +186,17 @@ Each verdict is by someone who did not write the change.
 | A faulty client accepts `UNAVAILABLE` before its `Welcome` | 495ed2c | Accepted. It applies only to the two kinds with a valid login. A healthy node that refused operators would fail the operator's liveness check. |
 | The meter does not time skipped updates past `exact_retention_ms` | e27f58c | Sound. It tests the age of the delivered version, and every skipped one is older, so cleanup was allowed to drop it. Delivered versions are still timed. |
 | The test of definition entropy is deleted | 4d13b37 | Sound. The deleted test covered the server's compressor, not the bots' workload. |
+
+## Two false alarms, and two new checks
+
+- **Restore.** A removal was waiting in its shard when the backup was taken. The original cluster refused it
+  after a timeout; the restored one applied it, and cleanup deleted the vessel. The check now accepts a vessel
+  without versions if a `Remove` of it was undecided during the backup. **No longer caught:** the loss of
+  exactly such a vessel.
+- **Clocks.** A paused client had not yet read the reply to its warp when its login ended, its clock stopped,
+  and a second client was told the resulting, slightly earlier subspace. A subspace below a grant that is
+  still unread is now accepted, as it always was once the grant had been read.
+  `CheckerTest.LoginStatesNoSubspaceBeyondAnUnreadGrant` holds both sides.
+
+The checker now also reports an update that is accepted on a replaced connection, and a direct or group
+message that reaches a player who never was a member.

@@ -35,3 +35,10 @@ records that are authentic but malformed, which tests against OpenSSL cannot pro
 up to 132 KB of a client's session ticket, padding could exceed the content limit, and the negotiated
 fragment length bound only the sender. Also, `user_canceled` counted as an error, and several refusals
 sent the wrong alert. The tests now seal such records with the peer's key.
+
+## Fuzzing
+
+Random bytes never pass authentication, so `tls_record_fuzzer` scripts a peer that has the keys: data, split
+key updates, any authentic content, flipped bits, replays and raw bytes, in any fragments. The session must
+return exactly the data before the first corrupt byte, fail only with cause, and emit only authentic records.
+A run of two minutes under AddressSanitizer and UndefinedBehaviorSanitizer, 17,471 inputs, found nothing.

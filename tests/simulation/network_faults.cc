@@ -19,6 +19,16 @@ std::array<std::vector<std::string>, 2> generate_sides(RunContext& context,
   return sides;
 }
 
+// Sends route announcements that hold only unknown fields, and so have no effect.
+void send_padding(PeerMesh& mesh, size_t byte_count) {
+  const std::string message(1000, '\x78');
+  for (const NodeId peer : mesh.get_connected_peers()) {
+    for (size_t sent_bytes = 0; sent_bytes < byte_count; sent_bytes += message.size()) {
+      mesh.send_bytes(peer, Service::kRouting, message);
+    }
+  }
+}
+
 }  // namespace
 
 void FaultInjector::schedule_network_repair() {
@@ -53,6 +63,20 @@ void FaultInjector::cut_random_links(NodeId /*node*/) {
     if (first != second) network_.partition({get_host_name(first)}, {get_host_name(second)});
   }
   schedule_network_repair();
+}
+
+// Bulk senders pace themselves, so only this overflows the queue of a link or of a relay.
+void FaultInjector::flood_links(NodeId node) {
+  const size_t max_queued_bytes = context_.config.cluster.node.mesh.link.max_queued_bytes;
+  if (max_queued_bytes == PeerLinkOptions().max_queued_bytes) return reset_connections(node);
+  // The delay lets tunnels replace the cut links.
+  cut_random_links(node);
+  context_.simulation.schedule(1s, [this, node, max_queued_bytes] {
+    Node* sender = context_.find_responsive_node(node);
+    if (sender == nullptr || !is_active_) return;
+    context_.simulation.count_fault("links_flooded");
+    send_padding(sender->get_context().mesh, random_.generate_below(2 * max_queued_bytes));
+  });
 }
 
 void FaultInjector::reset_connections(NodeId node) {

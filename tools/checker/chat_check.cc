@@ -22,6 +22,15 @@ bool can_have_expired(const Run& run, const SentRequest& sent) {
              run.settings.chat_retention_ms();
 }
 
+// A player counts as a member of every group that an operator ever asked to add them to.
+bool can_be_reader(const Run& run, const Channel& channel, uint64_t player_id) {
+  if (player_id == 0 || channel.sends.empty()) return true;
+  const v1::Channel& id = channel.sends.front()->content.send_chat().channel();
+  if (id.has_player_id()) return id.player_id() == player_id;
+  return !id.has_group_id() || !run.options.is_record_complete ||
+         run.group_memberships.contains({player_id, id.group_id()});
+}
+
 // Returns the acknowledged sends by sequence.
 std::map<uint64_t, const SentRequest*> check_acknowledged_sends(const Run& run,
                                                                 const Channel& channel,
@@ -151,6 +160,10 @@ void ChatReaderCheck::check_content(const ChatDigest& message) {
     return;
   }
   const Channel& channel = found->second;
+  if (!can_be_reader(run_, channel, player_id_)) {
+    findings_.report(kChatOrder, "player {} received message {} of {}, which is private to others",
+                     player_id_, message.sequence, channel.name);
+  }
   bool is_valid = message.sequence <= channel.expired_sequence;
   if (message.is_redacted) {
     is_valid = can_be_redacted(run_, channel, message.sequence);

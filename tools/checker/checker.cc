@@ -85,8 +85,10 @@ StatusOr<CheckResult> check_record(const Record& record, const CheckOptions& opt
     check_permissions(run, run.vessels[index], thread_findings);
   });
   for (const auto& [hash, channel] : run.channels) check_channel(run, channel, findings);
-  for (const auto& [player_id, player] : run.players)
+  for (const auto& [player_id, player] : run.players) {
     check_clocks(run, player_id, player, findings);
+    check_login_fences(player, findings);
+  }
   check_frames(run, record, findings);
   check_final_status(run, findings);
   check_liveness(run, findings);

@@ -15,6 +15,8 @@ void check_history(const Run& run, const Vessel& vessel, Findings& findings);
 void check_events(const Run& run, const Vessel& vessel, Findings& findings);
 // Control, access and expected_sequence of accepted writes.
 void check_permissions(const Run& run, const Vessel& vessel, Findings& findings);
+// A new login ends the writes of all earlier ones.
+void check_login_fences(const Player& player, Findings& findings);
 // The second pass, over everything that players received.
 void check_frames(const Run& run, const Record& record, Findings& findings);
 

@@ -153,6 +153,20 @@ void check_offer(const Version& version, const v1::VesselAttributes& before, Fin
 
 }  // namespace
 
+void check_login_fences(const Player& player, Findings& findings) {
+  for (const Connection* earlier : player.connections) {
+    if (earlier->newest_update == nullptr) continue;
+    for (const Connection* later : player.connections) {
+      if (later->login_sent_at <= earlier->welcomed_at) continue;
+      findings.add_count("login_fences");
+      if (earlier->newest_update->sent_at <= later->welcomed_at) continue;
+      findings.report(kWriteRules,
+                      "{} was accepted on a connection that a login had replaced at {}",
+                      describe(*earlier->newest_update), describe(later->welcomed_at));
+    }
+  }
+}
+
 void check_permissions(const Run& run, const Vessel& vessel, Findings& findings) {
   check_control(run, vessel, findings);
   for (const Version& version : vessel.versions) {

@@ -121,6 +121,9 @@ struct Connection {
   uint64_t client_id = 0;
   bool is_read_back = false;
   MonotonicTime login_sent_at;
+  MonotonicTime welcomed_at = kNever;
+  // Of the updates acknowledged on this connection, the one that was sent last.
+  const Outcome* newest_update = nullptr;
   // Shared by the connections of one client.
   OutcomeTable* outcomes = nullptr;
   // The Welcome's.

@@ -47,7 +47,7 @@ class StreamLoader final : public StreamVisitor {
 
   void on_frame(const EntryHeader& header, const RecordedFrame& frame) override {
     Connection& connection = storage_.connections[header.connection_index];
-    if (frame.welcome) add_welcome(connection, frame);
+    if (frame.welcome) add_welcome(connection, frame, header.real_time);
     if (connection.is_read_back) {
       for (const VersionDigest& update : frame.retained_updates) add_retained_version(update);
       for (const v1::Reply& reply : frame.replies) add_final_state(header, reply);
@@ -63,7 +63,10 @@ class StreamLoader final : public StreamVisitor {
     for (const auto& [request_id, sequence] : frame.acknowledgements) {
       if (Outcome* outcome = find_outcome(header, request_id)) {
         acknowledge(header, *outcome);
-        if (outcome->is_update) set_sequence(static_cast<SentUpdate&>(*outcome), sequence);
+        if (!outcome->is_update) continue;
+        set_sequence(static_cast<SentUpdate&>(*outcome), sequence);
+        const Outcome*& newest = connection.newest_update;
+        if (newest == nullptr || newest->sent_at < outcome->sent_at) newest = outcome;
       }
     }
     for (const v1::Reply& reply : frame.replies) {
@@ -74,7 +77,8 @@ class StreamLoader final : public StreamVisitor {
   }
 
  private:
-  void add_welcome(Connection& connection, const RecordedFrame& frame) {
+  void add_welcome(Connection& connection, const RecordedFrame& frame, MonotonicTime real_time) {
+    connection.welcomed_at = real_time;
     run_.settings = frame.welcome->settings();
     run_.epochs.insert(frame.welcome->epoch());
     connection.player_id = frame.welcome->player_id();

@@ -240,6 +240,18 @@ TEST_P(CheckerTest, LastChatMessageIsDelivered) {
   expect_violations({"chat-order"}, {get_launch()});
 }
 
+TEST_P(CheckerTest, DirectMessageReachesOnlyItsRecipient) {
+  const std::string channel = "channel { player_id: 2 }";
+  const std::string message = "{" + channel + "sequence: 1 sender_id: 1 text: 'a' }";
+  log_in(2, 2000);
+  const uint64_t reader = is_faulty() ? 1 : 2;
+  send(reader, "join_channel {" + channel + "after_sequence: 0 }");
+  call(1, "send_chat {" + channel + "text: 'a' }", "chat { sequence: 1 }");
+  receive(reader, "chat_messages" + message);
+  read_back("chat { sequence: 1 messages" + message + "}", "read_chat {" + channel + "}");
+  expect_violations({"chat-order"}, {get_launch()});
+}
+
 TEST_P(CheckerTest, ChatReadersAgree) {
   send(1, "join_channel { channel { name: 'all' } after_sequence: 0 }");
   for (const char* text : {"a", "b"}) send(1, make_chat_send(text));
