@@ -26,7 +26,7 @@ constexpr uint64_t kFramesBeforeRequest = 4;
 constexpr size_t kMaxUnacknowledgedBytes = size_t{12} << 10;
 // Longer than the 200 ms between a pilot's updates, which then carry every acknowledgement.
 constexpr Duration kAcknowledgementDelay = 250ms;
-// Two round trips are added to each of these two.
+// Two round trips are added to it.
 constexpr Duration kRepairTimeout = 400ms;
 // Keeps a datagram from overtaking the stream, and a run of large frames from alternating routes.
 constexpr Duration kDelayAfterStreamFrame = 30ms;
@@ -57,6 +57,7 @@ void DatagramConnection::send(std::string_view frame) {
   if (!can_send_datagram(frame.size(), now)) return send_on_stream(frame, now);
   if (unacknowledged_frames_.empty()) restart_repair_deadline(now);
   append_length_prefixed(unacknowledged_frames_, frame);
+  datagram_send_time_ = now;
   send_packet(Packet::Type::kFrame, sent_count_++, frame);
 }
 
@@ -189,11 +190,11 @@ bool DatagramConnection::accept_skip(std::string_view message) {
 bool DatagramConnection::can_send_datagram(size_t frame_size, MonotonicTime now) {
   if (!path_ || is_closed_) return false;
   path_->send_probe_if_due(now);
-  const Duration stream_idle_time = now - stream_send_time_;
+
   return path_->is_validated() && frame_size <= DatagramPath::kMaxFrameBytes &&
          unacknowledged_frames_.size() + frame_size <= kMaxUnacknowledgedBytes &&
-         stream_idle_time > kDelayAfterStreamFrame + 2 * path_->get_round_trip_time() &&
-         stream_idle_time < kMaxStreamIdleTime && get_queued_bytes() == 0;
+         now > stream_idle_time_ && now < stream_idle_time_ + kMaxStreamIdleTime &&
+         get_queued_bytes() == 0;
 }
 
 void DatagramConnection::send_packet(Packet::Type type, uint64_t number, std::string_view frame) {
@@ -221,13 +222,18 @@ void DatagramConnection::send_on_stream(std::optional<std::string_view> frame, M
   }
   if (frame) ++sent_count_;
   stream_send_index_ = first_unacknowledged_index_ = sent_count_;
-  stream_send_time_ = now;
+  // Only a frame beyond the congestion window spends round trips on its way.
+  const bool is_long = frame && frame->size() > kMaxUnacknowledgedBytes && path_;
+  stream_idle_time_ =
+      std::max(stream_idle_time_,
+               now + kDelayAfterStreamFrame + (is_long ? 2 * path_->get_round_trip_time() : 0ns));
   is_stream_drained_ = false;
 }
 
 void DatagramConnection::accept_acknowledgement(uint64_t received_count, MonotonicTime now) {
   if (received_count <= first_unacknowledged_index_ || received_count > sent_count_) return;
   if (received_count == sent_count_) {
+    path_->limit_round_trip_time(now - datagram_send_time_);
     unacknowledged_frames_.clear();
     repair_deadline_ = MonotonicTime::max();
   } else {

@@ -90,7 +90,9 @@ class DatagramConnection final : public Connection,
   std::string unacknowledged_frames_;
   MonotonicTime repair_deadline_ = MonotonicTime::max();
   MonotonicTime acknowledgement_deadline_ = MonotonicTime::max();
-  MonotonicTime stream_send_time_;
+  MonotonicTime datagram_send_time_;
+  // When the frames sent on the stream are expected to have left.
+  MonotonicTime stream_idle_time_;
   std::optional<DatagramPath> path_;
 
   // The indexes of the stream's next frames.

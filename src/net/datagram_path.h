@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <optional>
 #include <span>
@@ -50,6 +51,10 @@ class DatagramPath {
 
   bool is_validated() const { return is_validated_; }
   Duration get_round_trip_time() const { return round_trip_time_; }
+  // A probe that met a stalled peer has measured too much.
+  void limit_round_trip_time(Duration sample) {
+    round_trip_time_ = std::clamp(sample, Duration(), round_trip_time_);
+  }
 
   // Does nothing if the path is validated, or during the delay that follows a probe or a failure.
   void send_probe_if_due(MonotonicTime now);

@@ -144,6 +144,22 @@ TEST(DatagramConnectionTest, ABlockedPathDelaysFramesOnceAndIsProbedAgain) {
   EXPECT_GT(pair.client.datagrams.size(), 100);
 }
 
+TEST(DatagramConnectionTest, AProbeThatMetAStallDoesNotKeepFramesOnTheStream) {
+  ConnectedPair pair;
+  pair.client.loss_probability = 1;
+  pair.client.send_frame("lost");
+  pair.simulation.run_for(5s);
+  pair.client.loss_probability = 0;
+  pair.client.latency = {900ms, 900ms};
+  pair.client.send_frame("beside the probe");
+  pair.client.latency = {1ms, 1ms};
+  for (int count = 0; count < 100; ++count) {
+    pair.simulation.run_for(100ms);
+    pair.client.send_frame("update");
+  }
+  EXPECT_GT(pair.client.datagrams.size(), 85);
+}
+
 TEST(DatagramConnectionTest, AForgedSourceAddressGetsNoFrames) {
   ConnectedPair pair;
   pair.client.loss_probability = 1;
