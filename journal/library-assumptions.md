@@ -24,6 +24,7 @@ checked by experiment on a running node; its source was not read.
 | Beast omits the body of a response to `HEAD`. | The caller must. A `HEAD` probe got status 405 and a body. | `HEAD` is `GET` without the body. |
 | Protobuf's JSON parser rejects what it cannot represent. | `"player_id": 9007199254740993.0` created an account with another id. Of two equal keys it keeps the last. It rejects a byte order mark. | Request bodies pass the check that import files already had. The mark is skipped. |
 | `DeleteRange()` removes a replica's data. | It writes a tombstone. A shard that had moved away left its chat in files that nothing had to rewrite, out of reach of later redactions. | Each node also purges the shards that it does not hold. |
+| RocksDB reports a damaged block as corruption. | An unreadable sector is an I/O error, which no replica was rebuilt for. Its reads would have failed for ever. | A failed `pread()` counts as data loss. |
 | A backup with a synced manifest is durable. | Its directory's own name was not synced. | It is created like a data directory. |
 
 For the first, one mutex around all of `CompactRange()` was simpler, but compactions run at the lowest

@@ -186,6 +186,14 @@ Each verdict is by someone who did not write the change.
 | A faulty client accepts `UNAVAILABLE` before its `Welcome` | 495ed2c | Accepted. It applies only to the two kinds with a valid login. A healthy node that refused operators would fail the operator's liveness check. |
 | The meter does not time skipped updates past `exact_retention_ms` | e27f58c | Sound. It tests the age of the delivered version, and every skipped one is older, so cleanup was allowed to drop it. Delivered versions are still timed. |
 | The test of definition entropy is deleted | 4d13b37 | Sound. The deleted test covered the server's compressor, not the bots' workload. |
+| The request timeout is tested on a node that keeps some shards | d15f8ab | Equally strict: the same bounds on an unanswered write. |
+| `skip_paradox_check` quotes a line that has moved | 0146c33 | The same planted bug. |
+| Simulated payloads keep their size and change in a few bytes | 43709f9 | Stricter. The review found that the old ones hardly reached payload patches. |
+| A steady burn may take 18 bytes per version, not 17; two history tests follow the new segments | | A looser cost bound and changed set-up. No guarantee depends on them. |
+| The history model and the shard's tests read a removal from the store | 6278ef8 | Stricter: the whole version is compared, and a real node must answer `PARADOX`. |
+| The wall clock test runs nodes with the system allocator | 6278ef8 | Accepted. It no longer covers jemalloc's own use of the clock. |
+| The tube test uses the filters' new interface | 4007f62 | Equally strict. |
+| A bot logs out only after its login has landed | 82fa4ed | Sound. That login's wait is now measured, instead of counted as unanswered. |
 
 ## Two false alarms, and two new checks
 
