@@ -7,8 +7,7 @@
 const char* malloc_conf =
     // Each thread has its own arena, whatever it allocates; server/allocator.h supplies their
     // pages.
-    "narenas:12,oversize_threshold:0,cache_oblivious:false,metadata_thp:auto,max_background_"
-    "threads:1,"
+    "narenas:12,oversize_threshold:0,metadata_thp:auto,max_background_threads:1,"
     // Decommitted memory is reused in address order, which lets whole huge pages become free.
     "dirty_decay_ms:5000,"
     // One sample per 512 KiB allocated, for the metric subspace_heap_owner_bytes.

@@ -1,11 +1,12 @@
 """`subspace admin` against real nodes, with its effects observed by real clients."""
 
 import json
+import subprocess
 
 import pytest
 
 from admin_api import DAY_MS, make_imported_vessel, wait_until
-from local_cluster import Endpoint, make_vessel
+from local_cluster import PROGRAM, Endpoint, make_vessel
 from paths import REPOSITORY
 from subspace import RequestError, messages as v1
 
@@ -144,3 +145,7 @@ def test_catalog_import(admin):
     if not path.exists():
         pytest.skip(f"{path} is absent")
     assert admin.run_command("import", "catalog", path) == "created 11741 vessels\n"
+
+
+def test_program_starts_without_warnings():
+    assert subprocess.run([PROGRAM, "--version"], capture_output=True, check=True).stderr == b""
