@@ -74,7 +74,6 @@ rocksdb::DBOptions make_database_options(const RocksDbOptions& limits,
   options.keep_log_file_num = 2;
   options.max_manifest_file_size = 16 << 20;
   options.allow_fallocate = false;
-  options.use_direct_io_for_flush_and_compaction = true;
   options.stats_dump_period_sec = 0;
   options.stats_persist_period_sec = 0;
   return options;
