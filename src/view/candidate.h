@@ -25,6 +25,7 @@ struct Candidate : VesselCursor {
   bool is_listed_due : 1 = false;
   bool is_listed_unsettled : 1 = false;
   bool is_listed_changed : 1 = false;
+  bool is_listed_prunable : 1 = false;
   UniverseTime first_contact = kEndOfTime;
   // The version last given to the writer; null if the vessel is not in the view.
   HeldVersionPtr staged;

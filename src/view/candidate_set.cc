@@ -46,6 +46,7 @@ Candidate* CandidateSet::find_candidate(VesselId vessel) {
 
 void CandidateSet::reset_members(SubscriptionPtr scene) {
   scenes_.push_back(std::move(scene));
+  are_members_reset_ = true;
   for (const auto& candidate : candidates_) {
     if (candidate) candidate->first_contact = kEndOfTime;
   }
@@ -74,25 +75,43 @@ Candidate& CandidateSet::require_vessel(VesselId vessel, bool needs_watch) {
     if (candidate == nullptr) candidate = &create_candidate(*watch->members[0].vessel);
   }
   candidate->is_required = true;
+  mark_prunable(*candidate);
   return *candidate;
+}
+
+void CandidateSet::mark_prunable(Candidate& candidate) {
+  if (candidate.is_listed_prunable) return;
+  candidate.is_listed_prunable = true;
+  prunable_.push_back(&candidate);
+}
+
+std::span<Candidate* const> CandidateSet::clear_requirements() {
+  if (std::exchange(are_members_reset_, false)) {
+    for (const auto& candidate : candidates_) {
+      if (candidate && candidate->is_dormant(schedule_.get_time())) mark_prunable(*candidate);
+    }
+  }
+  for (Candidate* candidate : prunable_) candidate->is_required = false;
+  return prunable_;
 }
 
 void CandidateSet::prune_candidates() {
   std::erase_if(unsettled_, is_unneeded);
   std::erase_if(due_, is_unneeded);
   changed_.erase(std::remove_if(changed_.begin(), changed_.end(), is_unneeded), changed_.end());
-  for (std::unique_ptr<Candidate>& candidate : candidates_) {
-    if (!candidate) continue;
-    if (!is_unneeded(candidate.get())) {
+  std::erase_if(prunable_, [this](Candidate* candidate) {
+    if (!is_unneeded(candidate)) {
       if (candidate->was_dormant != candidate->is_dormant(schedule_.get_time()))
         mark_due(*candidate);
-      continue;
+      candidate->is_listed_prunable = candidate->is_required;
+      return !candidate->is_listed_prunable;
     }
     if (candidate->staged) departed_.push_back(std::move(candidate->staged));
     get_proximity(*candidate) = {};
     candidates_by_vessel_.erase(candidate->get_vessel());
-    candidate.reset();
-  }
+    candidates_[candidate->get_schedule_index()].reset();
+    return true;
+  });
   erase_if(watches_, [&](const auto& entry) {
     const Candidate* candidate = find_candidate(entry.first);
     return candidate == nullptr || !candidate->is_required;
@@ -127,15 +146,18 @@ void CandidateSet::mark_shifted_candidates(double shift_m) {
   // Rounded like the limits, or a candidate with a tiny margin would be due for ever.
   const auto rounded_m = static_cast<float>(shift_m);
   if (rounded_m <= max_shift_m_) return;
-  max_shift_m_ = kInfiniteDistance;
-  const std::vector<Proximity>& rows = proximities_.get_rows();
+  float next_shift_m = kInfiniteDistance;
+  const std::span<const Proximity> rows = proximities_.get_rows();
   for (size_t index = 0; index < rows.size(); ++index) {
+    // Most rows fail this one comparison, which no earlier iteration delays.
+    if (rows[index].max_shift_m >= next_shift_m) continue;
     if (rows[index].max_shift_m < rounded_m) {
       mark_due(*candidates_[index]);
     } else {
-      max_shift_m_ = std::min(max_shift_m_, rows[index].max_shift_m);
+      next_shift_m = rows[index].max_shift_m;
     }
   }
+  max_shift_m_ = next_shift_m;
 }
 
 void CandidateSet::mark_unblocked_candidates() {

@@ -35,8 +35,11 @@ class CandidateSet {
   void add_members(std::span<const Subscription::Member> members);
   // Sets `is_required`. The vessel is watched if the scene does not hold it, or if `needs_watch`.
   Candidate& require_vessel(VesselId vessel, bool needs_watch);
-  // Drops the candidates and watches that are no longer needed, and marks as due those that have
-  // become dormant or ceased to be.
+  // Clears every `is_required`. Returns those candidates, and any other that has left the scene.
+  std::span<Candidate* const> clear_requirements();
+  const std::vector<Candidate*>& get_unsettled_candidates() const { return unsettled_; }
+  // Follows clear_requirements(). Drops the candidates and watches that are no longer needed, and
+  // marks as due those that have become dormant or ceased to be.
   void prune_candidates();
 
   // A due candidate has to be advanced and measured in this refresh.
@@ -89,6 +92,7 @@ class CandidateSet {
   }
 
   Candidate& create_candidate(HeldVessel& vessel);
+  void mark_prunable(Candidate& candidate);
 
   // A refresh that only delivers updates reads the members up to `proximities_`.
   ViewContext& context_;
@@ -111,6 +115,9 @@ class CandidateSet {
   // By schedule index, with null where that is free.
   std::vector<std::unique_ptr<Candidate>> candidates_;
   HashMap<VesselId, Candidate*> candidates_by_vessel_;
+  // Those that prune_candidates() examines, which include all that are required.
+  std::vector<Candidate*> prunable_;
+  bool are_members_reset_ = false;
 };
 
 }  // namespace subspace

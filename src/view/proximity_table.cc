@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
-#include <tuple>
+
+#include <absl/container/fixed_array.h>
+#include <absl/container/inlined_vector.h>
 
 namespace subspace {
 namespace {
@@ -11,7 +13,7 @@ namespace {
 // A vessel within this fraction of a boundary may be on either side.
 constexpr double kBoundaryTolerance = 0.004;
 
-constexpr double kExpectedCutSpread = 0.04;
+constexpr double kExpectedCutSpread = 0.02;
 constexpr uint32_t kIndexMask = (1U << 31) - 1;
 
 // Pinned first, then by distance, and a host before its visitors. Non-negative floats are ordered
@@ -39,27 +41,60 @@ bool ProximityTable::set_distance(uint32_t index, float distance_m) {
 }
 
 std::vector<uint32_t> ProximityTable::select_vessels() {
-  size_t count = 0;
+  // The cut rarely moves far, so only the rows near it are ordered at first.
+  for (const double fraction : {kExpectedCutSpread, 5 * kExpectedCutSpread}) {
+    if (auto changed_indexes = select_within(fraction * get_reach()))
+      return *std::move(changed_indexes);
+  }
+  return *select_within(radius_m_);
+}
+
+std::optional<std::vector<uint32_t>> ProximityTable::select_within(double spread_m) {
+  const double low_m = get_reach() - spread_m;
+  const double high_m = std::min(get_reach() + spread_m, radius_m_);
+  // One pass without branches sets aside the rows that are already on their side of that band.
+  absl::FixedArray<uint32_t, 1024> indexes(rows_.size());
+  size_t index_count = 0;
+  size_t in_range_count = 0;
+  size_t kept_count = 0;
+  for (uint32_t index = 0; const Proximity& row : rows_) {
+    const size_t stays_in =
+        size_t{row.distance_m < low_m} & size_t{row.is_in_view} & size_t{!row.is_pinned};
+    const size_t stays_out =
+        size_t{row.distance_m > high_m} & size_t{!row.is_in_view} & size_t{!row.is_pinned};
+    indexes[index_count] = index++;
+    index_count += 1 - stays_in - stays_out;
+    kept_count += stays_in;
+    in_range_count += is_in_range(row);
+  }
+  const std::span undecided(indexes.data(), index_count);
+
+  absl::InlinedVector<uint64_t, 128> ranks;
   size_t pinned_count = 0;
-  for (const Proximity& row : rows_) {
-    count += is_in_range(row);
-    pinned_count += row.is_pinned && is_in_range(row);
+  for (const uint32_t index : undecided) {
+    const Proximity& row = rows_[index];
+    if (!is_in_range(row)) continue;
+    pinned_count += row.is_pinned;
+    if (row.is_pinned || row.distance_m < low_m) {
+      ++kept_count;
+    } else if (row.distance_m <= high_m) {
+      ranks.push_back(get_rank(row, index));
+    }
   }
   uint64_t first_cut_rank = std::numeric_limits<uint64_t>::max();
-  if (const size_t view_size = std::max<size_t>(settings_.max_view_size(), pinned_count);
-      count > view_size) {
-    uint64_t last_kept_rank = 0;
-    std::tie(last_kept_rank, first_cut_rank) = find_cut_ranks(view_size);
-    // Halfway between the two sides, the distance stays true for longest as vessels move.
-    const Proximity& last_kept = rows_[last_kept_rank & kIndexMask];
-    const double outer_m = rows_[first_cut_rank & kIndexMask].distance_m;
-    cut_distance_m_ = last_kept.is_pinned ? outer_m : (last_kept.distance_m + outer_m) / 2;
+  const size_t view_size = std::max<size_t>(settings_.max_view_size(), pinned_count);
+  if (in_range_count > view_size) {
+    const bool is_all_pinned = kept_count == pinned_count && kept_count == view_size;
+    if ((kept_count >= view_size && !is_all_pinned) || kept_count + ranks.size() <= view_size)
+      return std::nullopt;
+    first_cut_rank = cut_ranks(ranks, view_size - kept_count);
   } else {
+    if (kept_count + ranks.size() < in_range_count) return std::nullopt;
     cut_distance_m_.reset();
   }
 
   std::vector<uint32_t> changed_indexes;
-  for (uint32_t index = 0; index < rows_.size(); ++index) {
+  for (const uint32_t index : undecided) {
     Proximity& row = rows_[index];
     const bool is_in_view = is_in_range(row) && get_rank(row, index) < first_cut_rank;
     if (std::exchange(row.is_in_view, is_in_view) != is_in_view) changed_indexes.push_back(index);
@@ -67,48 +102,37 @@ std::vector<uint32_t> ProximityTable::select_vessels() {
   return changed_indexes;
 }
 
-std::pair<uint64_t, uint64_t> ProximityTable::find_cut_ranks(size_t view_size) const {
-  std::vector<uint64_t> ranks(rows_.size());
-  // The cut rarely moves far, so only the rows near it are ordered at first.
-  for (double spread_m = kExpectedCutSpread * get_reach();; spread_m = radius_m_) {
-    const auto get_limit = [](double distance_m) {
-      return get_rank({.distance_m = static_cast<float>(distance_m)}, 0);
-    };
-    const uint64_t low = spread_m < get_reach() ? get_limit(get_reach() - spread_m) : 0;
-    const uint64_t high = get_limit(get_reach() + spread_m) | std::numeric_limits<uint32_t>::max();
-    size_t lower_count = 0;
-    size_t count = 0;
-    for (uint32_t index = 0; index < rows_.size(); ++index) {
-      const uint64_t rank = ranks[count] = get_rank(rows_[index], index);
-      const size_t is_ranked = is_in_range(rows_[index]);
-      lower_count += is_ranked & size_t{rank < low};
-      count += is_ranked & size_t{rank - low <= high - low};
-    }
-    if (view_size <= lower_count || lower_count + count <= view_size) continue;
-    ranks.resize(count);
-    const auto first_cut = ranks.begin() + static_cast<ptrdiff_t>(view_size - lower_count);
-    std::nth_element(ranks.begin(), first_cut, ranks.end());
-    return {*std::max_element(ranks.begin(), first_cut), *first_cut};
-  }
+uint64_t ProximityTable::cut_ranks(std::span<uint64_t> ranks, size_t kept_count) {
+  const auto first_cut = ranks.begin() + static_cast<ptrdiff_t>(kept_count);
+  std::ranges::nth_element(ranks, first_cut);
+  const double outer_m = rows_[*first_cut & kIndexMask].distance_m;
+  const double inner_m =
+      kept_count == 0 ? outer_m
+                      : rows_[*std::max_element(ranks.begin(), first_cut) & kIndexMask].distance_m;
+  // Halfway between the two sides, the distance stays true for longest as vessels move.
+  cut_distance_m_ = (inner_m + outer_m) / 2;
+  return *first_cut;
 }
 
 bool ProximityTable::select_near_set() {
   // The extra quarter covers vessels that change places between two surveys.
   const ptrdiff_t near_count = settings_.near_set_size() + settings_.near_set_size() / 4;
-  const auto competes = [](const Proximity& row) {
-    return row.is_active && row.is_in_view && !row.is_pinned;
-  };
+  absl::FixedArray<float, 1024> distances(rows_.size());
+  ptrdiff_t active_count = 0;
+  ptrdiff_t competing_count = 0;
+  for (const Proximity& row : rows_) {
+    distances[competing_count] = row.distance_m;
+    active_count += row.is_active;
+    competing_count += int{row.is_active} & int{row.is_in_view} & int{!row.is_pinned};
+  }
   // Vessels that are cut never displace those in the view.
   auto distance_m = static_cast<float>(cut_distance_m_.value_or(kInfiniteDistance));
   max_reach_for_near_set_m_ = get_reach();
-  if (std::ranges::count_if(rows_, &Proximity::is_active) <= near_count) {
+  if (active_count <= near_count) {
     max_reach_for_near_set_m_ = distance_m = kInfiniteDistance;
-  } else if (std::ranges::count_if(rows_, competes) > near_count) {
-    std::vector<float> distances;
-    for (const Proximity& row : rows_) {
-      if (competes(row)) distances.push_back(row.distance_m);
-    }
-    std::ranges::nth_element(distances, distances.begin() + near_count);
+  } else if (competing_count > near_count) {
+    std::nth_element(distances.begin(), distances.begin() + near_count,
+                     distances.begin() + competing_count);
     distance_m = distances[near_count];
     max_reach_for_near_set_m_ = 2 * get_reach();
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "subspace/v1/settings.pb.h"
@@ -17,7 +18,8 @@ struct Proximity {
   bool is_in_view = false;
   // Never cut.
   bool is_pinned = false;
-  bool is_visitor = false;
+  bool is_visitor : 1 = false;
+  bool is_host : 1 = false;
   // It had a recent update at the last survey, and so competes for the near set.
   bool is_active = false;
 };
@@ -52,8 +54,10 @@ class ProximityTable {
   bool is_near_set_outdated() const { return get_reach() > max_reach_for_near_set_m_; }
 
  private:
-  // The ranks of the last row within `view_size` and of the first beyond it.
-  std::pair<uint64_t, uint64_t> find_cut_ranks(size_t view_size) const;
+  // select_vessels() for a cut that has moved by at most `spread_m`. Otherwise it changes nothing.
+  std::optional<std::vector<uint32_t>> select_within(double spread_m);
+  // Sets the cut distance after the lowest `kept_count` of `ranks`, and returns the next rank.
+  uint64_t cut_ranks(std::span<uint64_t> ranks, size_t kept_count);
 
   const v1::Settings& settings_;
   double radius_m_;

@@ -50,6 +50,7 @@ class Separation {
 
   // The distance changes by less than `margin_m` before the returned time.
   UniverseTime get_expiry(double margin_m) const {
+    if (steady_until_ <= time_) return steady_until_;
     return std::min(steady_until_, get_coasting_expiry(margin_m));
   }
   // The same, if there were no thrust, impact or escape.

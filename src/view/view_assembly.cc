@@ -119,8 +119,11 @@ void ViewAssembly::advance_candidate(Candidate& candidate) {
 
   const HeldVersion* next = candidate.get_version().get();
   const double max_jump_m = kJumpFraction * candidates_.get_proximities().get_reach();
-  are_dependents_stale_ |= !have_equal_docking(previous.get(), next);
-  if (has_changed &&
+  if (!have_equal_docking(previous.get(), next)) {
+    are_dependents_stale_ = true;
+    candidates_.get_proximity(candidate).is_host = next != nullptr && next->has_visitors;
+  }
+  if (has_changed && !candidate.is_listed_due &&
       (!previous || next == nullptr || previous->has_position() != next->has_position() ||
        previous->is_docked != next->is_docked ||
        !is_continuation(context_.system, previous->motion, next->motion, get_time(), max_jump_m))) {
@@ -320,21 +323,25 @@ void ViewAssembly::select_near_set() {
 void ViewAssembly::require_dependents() {
   std::vector<VesselId> docking_vessels;
   std::vector<const Candidate*> hosts;
-  candidates_.visit_candidates([&](Candidate& candidate) {
-    Proximity& proximity = candidates_.get_proximity(candidate);
-    candidate.is_required = proximity.is_pinned = false;
-    if (proximity.is_visitor) proximity.distance_m = kInfiniteDistance;
-    if (candidates_.get_proximities().is_in_range(proximity) &&
-        candidate.get_version()->has_visitors)
-      hosts.push_back(&candidate);
+  ProximityTable& proximities = candidates_.get_proximities();
+  for (uint32_t index = 0; Proximity & row : proximities.get_rows()) {
+    row.is_pinned = false;
+    if (row.is_visitor) row.distance_m = kInfiniteDistance;
+    if (row.is_host && proximities.is_in_range(row))
+      hosts.push_back(&candidates_.get_candidate(index));
+    ++index;
+  }
+  for (const Candidate* candidate : candidates_.clear_requirements()) {
     // A new scene omits a docked visitor, but its host lists it only after the horizon has passed.
-    if (candidate.staged && !candidate.is_scene_member() &&
-        (candidate.is_blocked() || candidate.may_pass_event(get_time()))) {
-      docking_vessels.push_back(candidate.get_vessel());
+    if (candidate->staged && !candidate->is_scene_member() &&
+        (candidate->is_blocked() || candidate->may_pass_event(get_time()))) {
+      docking_vessels.push_back(candidate->get_vessel());
     }
-    if (candidate.is_blocked() && !candidate.was_dormant)
-      std::ranges::copy(candidate.get_withheld_visitors(), std::back_inserter(docking_vessels));
-  });
+  }
+  for (const Candidate* candidate : candidates_.get_unsettled_candidates()) {
+    if (candidate->is_blocked() && !candidate->was_dormant)
+      std::ranges::copy(candidate->get_withheld_visitors(), std::back_inserter(docking_vessels));
+  }
   for (const VesselId vessel : docking_vessels) candidates_.require_vessel(vessel, false);
 
   if (focus_vessel_ != VesselId()) {
