@@ -78,9 +78,10 @@ void FeedServer::on_shard_closed(ShardId shard) {
 }
 
 void FeedServer::prefetch_vessels(ShardId shard, std::span<const VesselId> vessels) const {
-  for (const ServedFeed* feed : components_->feeds_by_shard[shard.value])
-    feed->prefetch_vessels(vessels);
+  const std::vector<ServedFeed*>& feeds = components_->feeds_by_shard[shard.value];
+  for (const ServedFeed* feed : feeds) feed->get_members().prefetch_slots(vessels);
   components_->context.matcher.prefetch_vessels(vessels);
+  for (const ServedFeed* feed : feeds) feed->get_members().prefetch_members(vessels);
 }
 
 void FeedServer::on_version_appended(ShardId shard, const VersionPtr& version) {

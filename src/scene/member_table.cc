@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include <absl/container/inlined_vector.h>
+
 #include "common/path_counter.h"
 #include "common/prefetch.h"
 
@@ -17,7 +19,9 @@ constexpr Milliseconds kAssumedRetention = 500ms;
 
 MemberTable::Change MemberTable::add_membership(VesselId vessel, uint64_t subscription_id,
                                                 TimeInterval window, UniverseTime first_contact) {
-  Member& member = members_[vessel];
+  std::unique_ptr<Member>& owned = members_[vessel];
+  if (!owned) owned = std::make_unique<Member>();
+  Member& member = *owned;
   const auto position = std::ranges::lower_bound(member.memberships, subscription_id, {},
                                                  &Membership::subscription_id);
   if (position != member.memberships.end() && position->subscription_id == subscription_id) {
@@ -26,13 +30,14 @@ MemberTable::Change MemberTable::add_membership(VesselId vessel, uint64_t subscr
     return Change::kEarlierContact;
   }
   member.memberships.insert(position, {subscription_id, window, first_contact});
+  member.min_window_start = std::min(member.min_window_start, window.start);
   // A loaded subscription reflects every write applied before it was opened.
   send_unsent_write(member);
   return Change::kAdded;
 }
 
 void MemberTable::remove_membership(VesselId vessel, uint64_t subscription_id) {
-  Member& member = members_.at(vessel);
+  Member& member = *find_member(vessel);
   member.live_window = {};
   std::vector<Membership>& memberships = member.memberships;
   memberships.erase(
@@ -41,7 +46,7 @@ void MemberTable::remove_membership(VesselId vessel, uint64_t subscription_id) {
 }
 
 bool MemberTable::has_sent_versions(VesselId vessel, UniverseTime time) const {
-  const std::optional<UniverseTime> head_stamp = members_.at(vessel).sent_head_stamp;
+  const std::optional<UniverseTime> head_stamp = find_member(vessel)->sent_head_stamp;
   return head_stamp && *head_stamp <= time + kAssumedRetention;
 }
 
@@ -63,14 +68,14 @@ void MemberTable::send_versions(std::span<const MemberRead> reads, Callback<void
   std::vector<MemberRead> stored_reads;
   std::vector<VersionQuery> queries;
   for (const MemberRead& read : reads) {
-    const auto member = members_.find(read.vessel);
-    if (member == members_.end()) continue;
+    Member* member = find_member(read.vessel);
+    if (member == nullptr) continue;
     const VersionQuery query{
         .vessel = read.vessel, .interval = read.interval, .limit = kMaxRunLength};
     if (std::optional<VersionRange> range = context_.history.find_versions_in_memory(query)) {
       send_range(read, *std::move(range));
     } else {
-      ++member->second.read_count;
+      ++member->read_count;
       stored_reads.push_back(read);
       queries.push_back(query);
     }
@@ -81,7 +86,7 @@ void MemberTable::send_versions(std::span<const MemberRead> reads, Callback<void
                      StatusOr<std::vector<VersionRange>> ranges) mutable {
     for (size_t index = 0; index < reads.size(); ++index) {
       if (ranges.ok()) send_range(reads[index], std::move((*ranges)[index]));
-      Member& member = members_.at(reads[index].vessel);
+      Member& member = *find_member(reads[index].vessel);
       if (--member.read_count == 0) member.writes_during_reads.clear();
       erase_if_unused(reads[index].vessel);
     }
@@ -97,16 +102,23 @@ void MemberTable::send_versions(std::span<const MemberRead> reads, Callback<void
   context_.history.read_versions(std::move(queries), scope_.guard(std::move(pace_result)));
 }
 
-void MemberTable::prefetch_vessels(std::span<const VesselId> vessels) const {
-  for (const VesselId vessel : vessels) {
-    if (const auto found = members_.find(vessel); found != members_.end()) prefetch_object(&*found);
-  }
+void MemberTable::prefetch_slots(std::span<const VesselId> vessels) const {
+  for (const VesselId vessel : vessels) members_.prefetch(vessel);
+}
+
+void MemberTable::prefetch_members(std::span<const VesselId> vessels) const {
+  for (const VesselId vessel : vessels) prefetch_object(find_member(vessel));
+}
+
+MemberTable::Member* MemberTable::find_member(VesselId vessel) const {
+  const std::unique_ptr<Member>* member = members_.find(vessel);
+  return member == nullptr ? nullptr : member->get();
 }
 
 void MemberTable::add_write(const VersionPtr& version, ClusterTime log_time) {
-  const auto found = members_.find(version->vessel);
-  if (found == members_.end()) return;
-  Member& member = found->second;
+  Member* found = find_member(version->vessel);
+  if (found == nullptr) return;
+  Member& member = *found;
   if (member.read_count > 0)
     member.writes_during_reads.push_back({version->sequence, version->stamp});
 
@@ -129,6 +141,8 @@ void MemberTable::add_write(const VersionPtr& version, ClusterTime log_time) {
 
 MemberTable::Visibility MemberTable::classify_write(Member& member, const Version& version) {
   if (member.live_window.contains(version.stamp)) return Visibility::kUrgent;
+  if (version.stamp < member.min_window_start && !version.is_event() && !member.memberships.empty())
+    return Visibility::kCorrection;
   Visibility visibility = Visibility::kNone;
   for (const Membership& membership : member.memberships) {
     if (membership.window.contains(version.stamp)) {
@@ -152,7 +166,7 @@ void MemberTable::queue_write(Member& member, const VersionPtr& version, Cluster
     send_unsent_write(member);
     member.first_unsent = {version->sequence, version->stamp};
     member.first_unsent_log_time = log_time;
-    if (!is_urgent) corrected_vessels_.push_back(version->vessel);
+    if (!is_urgent) corrected_vessels_[1].push_back(version->vessel);
   }
   member.needs_attributes |= version->is_event() || !member.sent_head_stamp;
   member.unsent_version = version;
@@ -163,20 +177,15 @@ void MemberTable::queue_write(Member& member, const VersionPtr& version, Cluster
   }
 }
 
-void MemberTable::send_urgent_writes() { send_unsent_writes(urgent_vessels_); }
+void MemberTable::send_urgent_writes() {
+  send_unsent_writes(urgent_vessels_);
+  urgent_vessels_.clear();
+}
 
-void MemberTable::send_corrections() { send_unsent_writes(corrected_vessels_); }
-
-void MemberTable::send_corrections(const HashSet<uint64_t>& subscription_ids) {
-  const auto is_named = [&](const Membership& membership) {
-    return subscription_ids.contains(membership.subscription_id);
-  };
-  for (const VesselId vessel : corrected_vessels_) {
-    const auto member = members_.find(vessel);
-    if (member != members_.end() && std::ranges::any_of(member->second.memberships, is_named)) {
-      send_unsent_write(member->second);
-    }
-  }
+void MemberTable::send_corrections() {
+  send_unsent_writes(corrected_vessels_[0]);
+  corrected_vessels_[0].clear();
+  std::swap(corrected_vessels_[0], corrected_vessels_[1]);
 }
 
 void MemberTable::send_unsent_write(Member& member) {
@@ -190,22 +199,21 @@ void MemberTable::send_unsent_write(Member& member) {
                   {&version, 1}, std::exchange(member.needs_attributes, false));
 }
 
-void MemberTable::send_unsent_writes(std::vector<VesselId>& vessels) {
-  std::vector<Member*> members;
+void MemberTable::send_unsent_writes(std::span<const VesselId> vessels) {
+  absl::InlinedVector<Member*, kPrefetchBatchSize> members;
   for (size_t start = 0; start < vessels.size(); start += kPrefetchBatchSize, members.clear()) {
-    for (const VesselId vessel :
-         std::span(vessels).subspan(start, std::min(kPrefetchBatchSize, vessels.size() - start))) {
-      const auto found = members_.find(vessel);
-      if (found != members_.end()) prefetch_object(members.emplace_back(&found->second));
+    const auto batch = vessels.subspan(start, std::min(kPrefetchBatchSize, vessels.size() - start));
+    prefetch_slots(batch);
+    for (const VesselId vessel : batch) {
+      if (Member* member = find_member(vessel)) prefetch_object(members.emplace_back(member));
     }
     for (const Member* member : members) prefetch_object(member->unsent_version.get());
     for (Member* member : members) send_unsent_write(*member);
   }
-  vessels.clear();
 }
 
 void MemberTable::send_range(const MemberRead& read, VersionRange range) {
-  Member& member = members_.at(read.vessel);
+  Member& member = *find_member(read.vessel);
   send_unsent_write(member);
   if (!range.has_next()) {
     const Version* last = range.versions.empty() ? nullptr : range.versions.back().get();
@@ -227,8 +235,8 @@ void MemberTable::send_range(const MemberRead& read, VersionRange range) {
 }
 
 void MemberTable::erase_if_unused(VesselId vessel) {
-  const auto member = members_.find(vessel);
-  if (member->second.memberships.empty() && member->second.read_count == 0) members_.erase(member);
+  const Member& member = *find_member(vessel);
+  if (member.memberships.empty() && member.read_count == 0) members_.erase(vessel);
 }
 
 }  // namespace subspace

@@ -1,9 +1,12 @@
 #pragma once
 
+#include <array>
+#include <memory>
 #include <optional>
 #include <span>
 #include <vector>
 
+#include "common/id_map.h"
 #include "scene/feed_output.h"
 
 namespace subspace {
@@ -34,14 +37,17 @@ class MemberTable {
   // Sends one run per read. `on_done` may run before the call returns.
   void send_versions(std::span<const MemberRead> reads, Callback<void(Status)> on_done);
 
-  void prefetch_vessels(std::span<const VesselId> vessels) const;
+  // The first of these waits for no load.
+  void prefetch_slots(std::span<const VesselId> vessels) const;
+  void prefetch_members(std::span<const VesselId> vessels) const;
   // Does nothing unless the vessel is a member.
   void add_write(const VersionPtr& version, ClusterTime log_time);
   // Events, and updates stamped within a window.
   void send_urgent_writes();
-  // Updates stamped before a window; only the newest of each vessel is sent.
+  // Updates stamped before a window; only the newest of each vessel is sent. Each call sends those
+  // that were queued before the previous call.
   void send_corrections();
-  void send_corrections(const HashSet<uint64_t>& subscription_ids);
+  void send_unsent_writes(std::span<const VesselId> vessels);
 
  private:
   struct Membership {
@@ -58,6 +64,8 @@ class MemberTable {
   struct Member {
     // Empty, or the window of one membership. A live write then does not load `memberships`.
     TimeInterval live_window;
+    // No membership starts earlier. It does the same for a correction.
+    UniverseTime min_window_start = kEndOfTime;
     // Set while the gateway takes a version that it was sent for the head.
     std::optional<UniverseTime> sent_head_stamp;
     VersionPtr unsent_version;
@@ -78,15 +86,16 @@ class MemberTable {
   static Visibility classify_write(Member& member, const Version& version);
   void queue_write(Member& member, const VersionPtr& version, ClusterTime log_time, bool is_urgent);
   void send_unsent_write(Member& member);
-  void send_unsent_writes(std::vector<VesselId>& vessels);
+  Member* find_member(VesselId vessel) const;
   void send_range(const MemberRead& read, VersionRange range);
   void erase_if_unused(VesselId vessel);
 
   FeedServerContext& context_;
   FeedOutput& output_;
-  HashMap<VesselId, Member> members_;
+  IdMap<VesselId, std::unique_ptr<Member>> members_;
   std::vector<VesselId> urgent_vessels_;
-  std::vector<VesselId> corrected_vessels_;
+  // The first list is sent next.
+  std::array<std::vector<VesselId>, 2> corrected_vessels_;
   TaskScope scope_;
 };
 

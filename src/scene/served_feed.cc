@@ -8,7 +8,7 @@
 namespace subspace {
 namespace {
 
-// Also the longest delay of a correction.
+// A correction waits for up to two of these.
 constexpr Duration kProgressInterval = 250ms;
 constexpr Duration kBarrierRetryDelay = 50ms;
 
@@ -83,9 +83,7 @@ void ServedFeed::on_read_barrier_passed(const internal::FeedBarrier& barrier) {
     subscriptions_.start_loading();
     progress_timer_.start_periodic(kProgressInterval);
   }
-  const HashSet<uint64_t> ids(barrier.subscription_ids().begin(), barrier.subscription_ids().end());
-  subscriptions_.match_deferred_writes(ids);
-  members_.send_corrections(ids);
+  for (const uint64_t id : barrier.subscription_ids()) subscriptions_.send_deferred_writes(id);
   members_.send_urgent_writes();
   output_.get_update().set_passed_barrier_id(barrier.barrier_id());
   ++context_.statistics.barrier_count;

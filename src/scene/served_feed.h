@@ -16,9 +16,7 @@ class ServedFeed {
   // Returns false if `request` is malformed.
   bool handle_request(const internal::FeedRequest& request);
 
-  void prefetch_vessels(std::span<const VesselId> vessels) const {
-    members_.prefetch_vessels(vessels);
-  }
+  const MemberTable& get_members() const { return members_; }
   void on_version_appended(const VersionPtr& version, ClusterTime log_time);
   void on_entry_applied();
   // Stops serving `shard`, and tells the gateway.

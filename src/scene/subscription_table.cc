@@ -84,13 +84,13 @@ void SubscriptionTable::start_loading() {
   schedule_slice();
 }
 
-void SubscriptionTable::match_deferred_writes(const HashSet<uint64_t>& ids) {
-  for (const uint64_t id : ids) {
-    const auto found = subscriptions_.find(id);
-    if (found != subscriptions_.end() && found->second.matcher_key != 0) {
-      context_.matcher.match_deferred_writes(found->second.matcher_key);
-    }
-  }
+void SubscriptionTable::send_deferred_writes(uint64_t id) {
+  const auto found = subscriptions_.find(id);
+  if (found == subscriptions_.end()) return;
+  const Subscription& subscription = found->second;
+  if (subscription.matcher_key != 0)
+    context_.matcher.match_deferred_writes(subscription.matcher_key);
+  members_.send_unsent_writes(subscription.members);
 }
 
 bool SubscriptionTable::is_served(VesselId vessel) const {

@@ -23,7 +23,7 @@ class SubscriptionTable {
 
   // Nothing is read before this call.
   void start_loading();
-  void match_deferred_writes(const HashSet<uint64_t>& ids);
+  void send_deferred_writes(uint64_t id);
 
  private:
   struct Subscription {

@@ -138,8 +138,8 @@ class RefreshSchedule {
   }
 
  private:
-  static constexpr Milliseconds kMaxSurveyDelay = 750ms;
-  static constexpr Milliseconds kMaxCorrectionDelay = 400ms;
+  static constexpr Milliseconds kMaxSurveyDelay = 830ms;
+  static constexpr Milliseconds kMaxCorrectionDelay = 330ms;
 
   void lower_time(UniverseTime& field, UniverseTime time) {
     if (time >= field) return;

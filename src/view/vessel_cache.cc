@@ -62,13 +62,17 @@ void VesselCache::remove_membership(HeldVessel& vessel) {
   vessels_.erase(VesselId(vessel.id));
 }
 
+HeldVessel* VesselCache::find_vessel(VesselId vessel) const {
+  const std::unique_ptr<HeldVessel>* held = vessels_.find(vessel);
+  return held == nullptr ? nullptr : held->get();
+}
+
 void VesselCache::prefetch_runs(std::span<const FeedRun> runs, MonotonicTime now) const {
   absl::InlinedVector<const HeldVessel*, kPrefetchBatchSize> vessels;
+  for (const FeedRun& run : runs) vessels_.prefetch(run.header.vessel);
   for (const FeedRun& run : runs) {
-    const auto found = vessels_.find(run.header.vessel);
-    if (found == vessels_.end()) continue;
-    vessels.push_back(found->second.get());
-    prefetch_object(vessels.back());
+    if (const HeldVessel* vessel = find_vessel(run.header.vessel))
+      prefetch_object(vessels.emplace_back(vessel));
   }
   for (const HeldVessel* vessel : vessels) {
     vessel->timeline.prefetch_head();
@@ -94,9 +98,9 @@ void VesselCache::prefetch_runs(std::span<const FeedRun> runs, MonotonicTime now
 }
 
 bool VesselCache::apply_run(const FeedRun& run, MonotonicTime now) {
-  const auto found = vessels_.find(run.header.vessel);
-  if (found == vessels_.end()) return true;
-  HeldVessel& vessel = *found->second;
+  HeldVessel* found = find_vessel(run.header.vessel);
+  if (found == nullptr) return true;
+  HeldVessel& vessel = *found;
   Timeline& timeline = vessel.timeline;
   if (run.header.cause > RunCause::kFetch || !decode_run(vessel, run)) return false;
   statistics_.received_version_count += decoded_.size();
@@ -194,21 +198,21 @@ void VesselCache::fetch_versions(HeldVessel& vessel, UniverseTime start) {
 }
 
 void VesselCache::invalidate_vessels(const Feed& feed) {
-  for (auto& [id, vessel] : vessels_) {
-    if (feeds_.find_feed(id) != &feed) continue;
+  vessels_.visit_entries([&](VesselId id, const std::unique_ptr<HeldVessel>& vessel) {
+    if (feeds_.find_feed(id) != &feed) return;
     vessel->timeline.invalidate_head();
     vessel->pending_fetches.clear();
     report_missed_writes(*vessel);
-  }
+  });
 }
 
 void VesselCache::evict_slice() {
   const MonotonicTime now = loop_.get_time();
   for (size_t count = (eviction_list_.size() + kEvictionSliceCount - 1) / kEvictionSliceCount;
        count > 0; --count, eviction_list_.pop_front()) {
-    const auto found = vessels_.find(eviction_list_.front());
-    if (found == vessels_.end()) continue;
-    HeldVessel& vessel = *found->second;
+    HeldVessel* found = find_vessel(eviction_list_.front());
+    if (found == nullptr) continue;
+    HeldVessel& vessel = *found;
     statistics_.held_version_count -= vessel.timeline.get_version_count();
     vessel.timeline.evict_versions(now);
     statistics_.held_version_count += vessel.timeline.get_version_count();

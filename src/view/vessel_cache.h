@@ -4,7 +4,7 @@
 #include <memory>
 #include <vector>
 
-#include "common/hash_map.h"
+#include "common/id_map.h"
 #include "view/feed_set.h"
 #include "view/timeline.h"
 #include "view/view_statistics.h"
@@ -62,6 +62,7 @@ class VesselCache {
   void invalidate_vessels(const Feed& feed);
 
  private:
+  HeldVessel* find_vessel(VesselId vessel) const;
   bool decode_run(HeldVessel& vessel, const FeedRun& run);
   void apply_write(HeldVessel& vessel, const RunHeader& run, MonotonicTime now);
   void apply_range(HeldVessel& vessel, const RunHeader& run, MonotonicTime now);
@@ -71,7 +72,7 @@ class VesselCache {
   FeedSet& feeds_;
   ViewStatistics& statistics_;
   VersionDecoder decoder_;
-  HashMap<VesselId, std::unique_ptr<HeldVessel>> vessels_;
+  IdMap<VesselId, std::unique_ptr<HeldVessel>> vessels_;
   // The vessels with more than one version.
   std::deque<VesselId> eviction_list_;
   std::vector<HeldVersionPtr> decoded_;
