@@ -25,6 +25,28 @@ NodeId choose_round_robin(const std::set<NodeId>& nodes, NodeId gateway) {
   return *std::next(nodes.begin(), static_cast<ptrdiff_t>(index % nodes.size()));
 }
 
+// Moves whole copysets while that makes the two feeds more equal. A feed of all of a node's
+// copysets needs two nodes to replace it when that node fails, and both then reload every scene.
+void even_out_feeds(const Router& router, const FeedPreferences& preferences, PlannedFeed& source,
+                    PlannedFeed& target) {
+  std::map<std::set<NodeId>, std::vector<ShardId>> movable_shards;
+  for (const ShardId shard : source.shards) {
+    const std::span<const NodeId> nodes = router.get_serving_nodes(shard);
+    if (std::ranges::count(nodes, target.node) != 0 &&
+        get_penalty(router, preferences, shard, target.node) == 0) {
+      movable_shards[std::set(nodes.begin(), nodes.end())].push_back(shard);
+    }
+  }
+  for (const auto& [copyset, shards] : movable_shards) {
+    if (source.shards.size() < target.shards.size() + 2 * shards.size()) continue;
+    for (const ShardId shard : shards) {
+      std::erase(source.shards, shard);
+      target.shards.push_back(shard);
+    }
+  }
+  std::ranges::sort(target.shards);
+}
+
 }  // namespace
 
 std::vector<PlannedFeed> plan_feeds(const Router& router, std::span<const ShardId> shards,
@@ -69,6 +91,10 @@ std::vector<PlannedFeed> plan_feeds(const Router& router, std::span<const ShardI
     const auto best = std::ranges::max_element(offers, {}, get_rank);
     for (const ShardId shard : best->second) std::erase(uncovered, shard);
     plan.push_back({best->first, std::move(best->second)});
+    for (PlannedFeed& earlier : std::span(plan).first(plan.size() - 1)) {
+      if (earlier.node != preferences.local_node)
+        even_out_feeds(router, preferences, earlier, plan.back());
+    }
   }
 }
 

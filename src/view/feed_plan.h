@@ -11,7 +11,7 @@ struct PlannedFeed {
   friend bool operator==(const PlannedFeed&, const PlannedFeed&) = default;
 
   NodeId node;
-  // In the order in which they were given.
+  // Sorted.
   std::vector<ShardId> shards;
 };
 
@@ -23,8 +23,8 @@ struct FeedPreferences {
   std::vector<NodeId> avoided_nodes;
 };
 
-// Covers `shards` with few nodes, greedily, starting with the local one. Shards that no node serves
-// are left out.
+// Covers the sorted `shards` with few nodes, greedily, starting with the local one. Shards that no
+// node serves are left out.
 std::vector<PlannedFeed> plan_feeds(const Router& router, std::span<const ShardId> shards,
                                     const FeedPreferences& preferences);
 

@@ -26,6 +26,10 @@ class PlacementRouter final : public Router {
     }
   }
 
+  void remove_node(NodeId node) {
+    for (std::vector<NodeId>& nodes : serving_nodes_) std::erase(nodes, node);
+  }
+
   std::span<const NodeId> get_serving_nodes(ShardId shard) const override {
     return serving_nodes_[shard.value];
   }
@@ -60,6 +64,26 @@ TEST(FeedCoverTest, ReplicasOfAShardServeSimilarNumbersOfFeeds) {
           std::minmax({feed_counts[nodes[0]], feed_counts[nodes[1]], feed_counts[nodes[2]]});
       ASSERT_LE(max_count - min_count, node_count % 3 == 0 ? 1 : 2) << node_count << " nodes";
     }
+  }
+}
+
+TEST(FeedCoverTest, FeedsOfAFailedNodeSpreadOverItsCell) {
+  constexpr uint32_t kNodeCount = 16;
+  const PlacementRouter router(kNodeCount);
+  for (uint32_t failed_id = 1; failed_id <= kNodeCount; ++failed_id) {
+    PlacementRouter survivors(kNodeCount);
+    survivors.remove_node(NodeId(failed_id));
+    std::map<NodeId, int> new_feed_counts;
+    for (uint32_t id = 1; id <= kNodeCount; ++id) {
+      for (const PlannedFeed& lost : plan_gateway_feeds(router, id)) {
+        if (id == failed_id || lost.node != NodeId(failed_id)) continue;
+        const FeedPreferences preferences{NodeId(id), id, std::vector<NodeId>(kShardCount)};
+        for (const PlannedFeed& feed : plan_feeds(survivors, lost.shards, preferences))
+          ++new_feed_counts[feed.node];
+      }
+    }
+    ASSERT_GE(new_feed_counts.size(), 2);
+    for (const auto& [node, count] : new_feed_counts) EXPECT_LE(count, 4) << "node " << failed_id;
   }
 }
 
