@@ -13,7 +13,8 @@ constexpr double kMaxLoginsPerSecond = 300;
 // Above the random fluctuation of a steady population, and about 1% of a node's players.
 constexpr double kMaxTokenCount = 32;
 constexpr Duration kMinRetryDelay = 1s;
-// The handshakes of retries then take about 2% of a core.
+// The handshakes of retries take about 15% of a core without pressure, and 2% without headroom.
+constexpr double kMaxRetriesPerSecond = 250;
 constexpr double kMinRetriesPerSecond = 25;
 constexpr Duration kMaxRetryDelay = 5min;
 
@@ -33,8 +34,7 @@ bool AdmissionControl::can_admit_login() {
   const MonotonicTime now = loop_.get_time();
   const double elapsed_s = (now - std::exchange(refill_time_, now)) / 1.0s;
   // Quadratic, because the pressure follows the logins with a delay of seconds.
-  logins_per_second_ = kMaxLoginsPerSecond * headroom * headroom;
-  token_count_ += logins_per_second_ * elapsed_s;
+  token_count_ += kMaxLoginsPerSecond * headroom * headroom * elapsed_s;
   if (pressure < kMinLimitingPressure || token_count_ > kMaxTokenCount)
     token_count_ = kMaxTokenCount;
   return pressure < kOverloadPressure && token_count_ >= 1;
@@ -46,9 +46,9 @@ void AdmissionControl::on_player_left() { token_count_ += 1; }
 
 Duration AdmissionControl::reserve_retry_delay() {
   const MonotonicTime now = loop_.get_time();
-  // Half of the admissions are left to first attempts.
-  const Duration interval =
-      Duration(1s) / std::lround(std::max(logins_per_second_ / 2, kMinRetriesPerSecond));
+  const double retries_per_second =
+      std::max(kMaxRetriesPerSecond * (1 - get_pressure_()), kMinRetriesPerSecond);
+  const Duration interval = Duration(1s) / std::lround(retries_per_second);
   if (last_retry_time_ + interval > now + kMaxRetryDelay) {
     return kMaxRetryDelay - Duration(loop_.generate_random() % (kMaxRetryDelay.count() / 2));
   }

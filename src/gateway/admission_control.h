@@ -28,7 +28,6 @@ class AdmissionControl {
  private:
   EventLoop& loop_;
   Callback<double()> get_pressure_;
-  double logins_per_second_ = 0;
   double token_count_;
   MonotonicTime refill_time_;
   MonotonicTime last_retry_time_;

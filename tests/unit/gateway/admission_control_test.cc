@@ -85,7 +85,7 @@ TEST_F(AdmissionControlTest, RushNeitherOvershootsNorCausesManyRetries) {
     simulation_.run_for(10ms);
   }
   EXPECT_NEAR(player_count, kFullPlayerCount, 34);
-  EXPECT_LE(retry_count, 26 * 120);
+  EXPECT_LE(retry_count, 35 * 120);
 }
 
 }  // namespace
