@@ -69,7 +69,7 @@ void find_scenes_of_batch(benchmark::State& state) {
   for (Motion& motion : motions) {
     Flight flight = draw_flight(random);
     for (int step = 0; step < 10; ++step)
-      flight.apply_thrust(flight.get_motion().epoch + 1s, 5, 20);
+      flight.apply_thrust(flight.get_motion().epoch + 1s, 5, 0.1, 20);
     motion = flight.get_motion();
   }
   std::ranges::sort(motions, {}, [](const Motion& motion) {
