@@ -1,6 +1,9 @@
 """The choice of the next address and of the backoff."""
 
-from subspace import messages as v1
+from unittest.mock import Mock
+
+from subspace import Options, messages as v1
+from subspace.connection import NodeConnection
 from subspace.failover import FailoverPolicy
 
 
@@ -52,3 +55,16 @@ def test_late_frame_widens_the_timeout():
     assert policy.get_timeout_factor() == 1
     policy.record_late_frame()
     assert policy.get_timeout_factor() == 4
+
+
+async def test_frame_is_late_after_two_thirds_of_the_timeout():
+    results = []
+    owner = Mock(on_frame=lambda connection, frame: results.append(connection.was_frame_late))
+    # It is closed before its task runs, so it never connects.
+    connection = NodeConnection("tcp://127.0.0.1:1", 1, v1.Login(), Options(), owner)
+    for silence_s in (0.6, 0.3):
+        connection.add_silence(silence_s)
+        connection.on_progress()
+        connection.on_frame(b"")
+    connection.close(v1.Error())
+    assert results == [True, False]

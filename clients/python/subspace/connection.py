@@ -35,7 +35,7 @@ class NodeConnection:
         self.login = login
         # While a node owes an answer it sends frames more often, so its silence is noticed sooner.
         self.is_awaiting_answer = True
-        # Whether the last frame arrived after most of the silence timeout.
+        # Whether the current frame arrived after most of the silence timeout.
         self.was_frame_late = False
         self._number = number
         self._options = options
@@ -78,16 +78,17 @@ class NodeConnection:
         self.send_frame(v1.ClientFrame(login=self.login).SerializeToString())
 
     def on_progress(self) -> None:
+        self.was_frame_late |= self._overdue_s > self._options.silence_timeout_s * 2 / 3
         self._silence_s = self._overdue_s = 0.0
 
     def on_frame(self, data: bytes) -> None:
         if self._is_closed:
             return
-        self.was_frame_late = self._overdue_s > self._options.silence_timeout_s * 2 / 3
         self.on_progress()
         frame = v1.ServerFrame.FromString(data)
         self._options.observer.on_frame_received(self._number, frame, data)
         self._owner.on_frame(self, frame)
+        self.was_frame_late = False
 
     async def _run_transport(self) -> None:
         try:
