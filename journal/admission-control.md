@@ -11,7 +11,7 @@ also completed, with the three cores saturated from 8,300 on.
 The likely cause is that deliveries and landings are sliced: they fall seconds behind while each loop
 iteration stays short.
 
-## Changes
+## First attempt: thresholds
 
 - Late acknowledgements also count as overload: over 2% later than 25 ms, in most recent 250 ms
   intervals. In two runs at 30,000 players, an `update_ack` p99 of 34 and 47 ms went with an
@@ -21,13 +21,10 @@ iteration stays short.
 - The SDKs wait 3 s longer after each refusal, up to 24 s. At a fixed 3 s, 30,000 refused players would
   make 13,000 handshakes a second.
 
-## Still open
-
 The second experiment compared `overload_utilization` of 1,
 0.95, 0.85 and 0.75 at scale 0.095, which had been at capacity on the first machine. On this one, 8,550
 players took 2.1 of 3 cores, and no setting refused anybody. That shows only that 0.75 causes no false
-refusal there. The default stays 0.95, which may be too high for a loop that shares its core with its
-background threads.
+refusal there.
 
 Two runs on 16 nodes show that the rule is not enough:
 
@@ -40,3 +37,65 @@ A threshold on utilization fails in both directions. A node should rather admit 
 with its headroom. Recovery needs more: with 60,000 players on 16 cores, the profile was led by
 cryptography, presumably handshakes of clients that had heard nothing. Slices of frames now grow when they
 start late, so that keepalives are not starved; the first run above already had that change.
+
+## Which signal
+
+A temporary probe logged each node's figures once a second, on nine nodes. The delay is that of an 11 ms
+timer. Means over the nodes, from two runs:
+
+| players per node | loop utilization | timer delay, ms | acknowledgements over 25 ms |
+|---|---|---|---|
+| 700, with 100 logins a second | 0.42 | 0.23 | 0.2% |
+| 2,400 | 0.56 | 0.4 | 0.2% |
+| 2,933 (`update_ack` p99 29 ms) | 0.66 | 0.55 | 0.4% |
+| 3,600 (p99 90 ms) | 0.89 | 2.2 | 20% |
+| 2,230, with 100 logins a second | 0.80 | 1.4 | 7% |
+
+The mean utilization never reached the old threshold, even with a p99 of 170 ms. The delay has a knee where
+the waits have theirs, and it includes the cost of the logins themselves, so a rush slows itself down. It
+became the **pressure**.
+
+- **A rate, not a switch.** The load of a login arrives over seconds, so the rate is quadratic in the headroom.
+- **Departures return tokens.** `steady` has 240 logins in a window, so three refusals miss its wait. A
+  full node therefore refuses only growth.
+- **The upper quartile of the data nodes** also limits each gateway. The maximum would let one slow node
+  close the cluster.
+- **The node schedules retries** (`retry_after_ms`), and refuses before it redirects, so a refusal costs one
+  handshake. A login queue on open connections was rejected on paper: its keepalives cost as much as a
+  handshake every 10 s.
+
+These four have no measurements of their own.
+
+## Amplifiers
+
+The collapsed run with 60,000 players had 6,600 reconnections a second, and a landing p50 of 29 s.
+
+| cause | bound |
+|---|---|
+| Keepalives queued behind deliveries, so clients left nodes that were only slow | An overdue keepalive is sent at once. After a late frame, a client waits four times as long. |
+| A ClientHello that arrived after the accept was taken for the cheap second step, and bypassed the handshake budget | It is queued. |
+| Clients that had timed out in the handshake queue were still served | The socket is checked first. |
+| An iteration read at most 512 sockets, so peer links waited for several | 4,096 |
+| A feed that lagged 1.5 s moved, and reloaded every scene on a node as busy as the last | Only a stalled feed moves; one that advances stays for 30 s. |
+
+`steady` on six nodes for 12 s with admission off, one run each. The first two rows used the new SDK. The
+third ran on another machine, and with faster frames and writes, so not all of its gain is from these bounds.
+
+| server | players | feeds opened per gateway | reconnections/s | `update_ack` p99, s | `update_delivery` p99, s |
+|---|---|---|---|---|---|
+| before | 28,800 | 18 | 3.9 | 5.1 | 19.4 |
+| keepalives and handshakes | 28,800 | 16 | 0 | 1.6 | 13.1 |
+| also polling and feeds | 30,000 | 2 | 0 | 0.52 | 0.57 |
+
+We had expected reconnections to be the whole cause. Without them, feed moves alone raised scene queries
+from 200 to 1,400 a second and node. The feed change is part of the commit "Poll all ready connections in
+one iteration".
+
+## Calibration
+
+| pressure 1 at a delay of | retries per second | outcome |
+|---|---|---|
+| 0.8 ms | the admission rate, at least 25 | 36,000 players on 16 nodes took 57 s to log in instead of 23. At first, refusals outnumbered admissions. |
+| 0.9 ms | half of that, at least 25 | On nine nodes, a backlog from the first 12 s returned over 70 s to nodes that were 40% busy. Then 1.44 times the base load was admitted, with an `update_ack` p99 of 62 ms. |
+
+So retries now get a share of the headroom, and the limits are lower.

@@ -86,10 +86,24 @@ In `operations --scale 0.03`, seed 1, the longest view gap while the cluster dou
 and in the drains from 0.9 to 0.8 s. The 5.5 s did not recur in either run, so this cause is likely, not
 proven. `LoadedCluster.ViewsLeaveDepartingReplicasBeforeTheyLag` fails without the change.
 
+## Near capacity
+
+We expected the dead node's partners to stay overloaded by its leaders and players. They do not: players
+reconnect at random and stay there. With 36,000 players on 16 nodes, the partners' loops were 0.71 to 0.75
+busy while the node was down, and the others 0.59 to 0.67. `update_ack` p99 went from 30 to 31 ms. The write
+gap was 1.0 s with 2,300 handshakes, so TLS resumption was not built.
+
+The view gap, 3.9 s, was the time that the busiest partner took to reload scenes, at about 2,700 queries a
+second. So it depends on the number of feeds that one survivor takes over.
+
+| change | before | after |
+|---|---|---|
+| Gateways choose among equal replicas round-robin: feeds per node, of nine | 2 to 5 | 3 |
+| In a cell of four, a gateway's two feeds have 12 shards each, not 18 and 6, so one node can replace either: most new feeds on a survivor, of 16 | 6 in that run | at most 4, in the planner's test |
+
 ## What remains
 
-- With 16 nodes and 18,000 players, the view gap is the time to reload scenes. After a kill, 6,000 players
-  had an incomplete view, for 1.0 s at the median, although only 1,100 had been on that node. It grows with
-  the scenes per gateway, and has not been measured at 3,750 players per node.
-- `failover` with 23,000 players on 16 nodes has a write gap of 2.3 s, at 13 busy cores.
+- The view gap grows with the scenes per gateway.
+- Feeds do not return to a restarted node, because a move makes views incomplete while it reloads. Its
+  partners keep serving half as many again. Loading the new feed before closing the old one would allow it.
 - Failover itself waits for 0.6 s of silence.
