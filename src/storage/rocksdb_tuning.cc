@@ -109,9 +109,6 @@ rocksdb::ColumnFamilyOptions make_table_options(Table table, const RocksDbOption
       options.bottommost_compression = rocksdb::kZSTD;
       break;
     case Table::kKeyframes:
-      // The first versions of adjacent vessels have much in common.
-      options.bottommost_compression = rocksdb::kZSTD;
-      [[fallthrough]];
     case Table::kDefinitions:
       tune_for_insertions(options, 8 << 20);
       break;
