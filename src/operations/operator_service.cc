@@ -26,7 +26,7 @@ OperatorService::OperatorService(EventLoop& loop, const v1::Settings& settings,
     : validator_(validator),
       clock_(clock),
       reads_(loop, settings, clock, shards, views, directory),
-      writes_(settings, shards, views) {}
+      writes_(loop, settings, shards, views) {}
 
 void OperatorService::execute_request(uint64_t client_id, uint64_t request_id,
                                       const v1::OperatorRequest& request, ReplyCallback on_reply) {

@@ -7,6 +7,8 @@
 namespace subspace {
 namespace {
 
+constexpr int kMinPacedVesselCount = 256;
+
 bool is_refusal(const v1::Reply& reply) {
   return reply.has_error() && reply.error().code() != v1::OUTCOME_UNKNOWN;
 }
@@ -115,7 +117,7 @@ void OperatorWrites::create_vessels(OperatorCommand command, ReplyCallback on_re
     *parts[shard].mutable_create_vessels()->add_vessels() = std::move(vessels[index]);
     indexes_by_shard[shard].push_back(index);
   }
-  auto on_done = [vessel_count, indexes_by_shard = std::move(indexes_by_shard),
+  auto on_done = [this, vessel_count, indexes_by_shard = std::move(indexes_by_shard),
                   on_reply = std::move(on_reply)](const std::vector<v1::Reply>& replies) mutable {
     v1::Reply combined = combine_outcomes(replies);
     if (combined.has_error()) return on_reply(combined);
@@ -131,9 +133,17 @@ void OperatorWrites::create_vessels(OperatorCommand command, ReplyCallback on_re
       for (int position = 0; position < created_ids.size(); ++position)
         ids[indexes[position]] = created_ids[position];
     }
-    on_reply(combined);
+    reply_after_checkpoints(std::move(combined), std::move(on_reply));
   };
   run_on_shards(std::move(command), std::move(parts), std::move(on_done));
+}
+
+// New vessels stay in memory until a checkpoint stores them, which is slower than applying them.
+// An importer therefore waits for the checkpoints that are queued on this node.
+void OperatorWrites::reply_after_checkpoints(v1::Reply reply, ReplyCallback on_reply) {
+  if (reply.operator_result().vessel_ids_size() < kMinPacedVesselCount) return on_reply(reply);
+  scope_.run_in_background(
+      BackgroundQueue::kStore, [reply = std::move(reply)] { return reply; }, std::move(on_reply));
 }
 
 // Shard 0 turns a time into a subspace once, so that a retry gives every shard the same one.

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "common/task_scope.h"
 #include "operations/reply_collector.h"
 #include "shard_link/shard_client.h"
 #include "view/view_service.h"
@@ -11,8 +12,9 @@ namespace subspace {
 // Splits an operator request that changes the universe into one command per shard.
 class OperatorWrites {
  public:
-  OperatorWrites(const v1::Settings& settings, ShardClient& shards, ViewService& views)
-      : shard_count_(settings.shard_count()), shards_(shards), views_(views) {}
+  OperatorWrites(EventLoop& loop, const v1::Settings& settings, ShardClient& shards,
+                 ViewService& views)
+      : shard_count_(settings.shard_count()), shards_(shards), views_(views), scope_(loop) {}
 
   void execute_write(OperatorCommand command, ReplyCallback on_reply);
 
@@ -21,6 +23,7 @@ class OperatorWrites {
 
   void create_accounts(OperatorCommand command, ReplyCallback on_reply);
   void create_vessels(OperatorCommand command, ReplyCallback on_reply);
+  void reply_after_checkpoints(v1::Reply reply, ReplyCallback on_reply);
   void set_event(OperatorCommand command, ReplyCallback on_reply);
   void relaunch_vessel(OperatorCommand command, ReplyCallback on_reply);
   void relaunch_from_host(OperatorCommand command, ReplyCallback on_reply);
@@ -34,6 +37,7 @@ class OperatorWrites {
   const uint32_t shard_count_;
   ShardClient& shards_;
   ViewService& views_;
+  TaskScope scope_;
 };
 
 }  // namespace subspace
