@@ -49,3 +49,16 @@ Phase is not a tree dimension: two orbits that differ by 2 m in height drift 100
 - Segments of the past stop growing at 524,288 entries, and a query tests the roots of each, so its cost grows slowly with retained history. Queries on the past have no benchmark yet.
 - The contact test stops after 4,096 steps and reports a possible contact. Day-long windows against orbits through a body's centre gave matches that the filters excluded, so the long-window test first left out orbits that impact. A review found that weaker than necessary, since it dropped their flight before the impact too. The test now ends their tubes at impact, as `make_tubes()` does, and still requires equality with the full scan.
 - Probes were first limited by bisection depth, which would have turned the query of a very fast focus into a full scan. They are now limited by count.
+
+## Cold caches
+
+In a cluster, a scene query took 127 µs among only 225,000 vessels, 90 of them in the filters. The benchmark above keeps much of its index in the cache, and a node does not. A block that passed one filter missed on the next one's columns, one block at a time. `bench_index_benchmark` uses the world of `steady` and evicts the caches first. Two runs each on a saturated 8-core machine, in µs:
+
+| variant | one scene among 400,000 vessels | 128 vessels among 15,000 scenes | kept |
+|---|---|---|---|
+| all filters on one block at a time | 134, 127 | 517, 654 | |
+| each filter over all blocks, prefetching exactly its columns | 88, 90 | 375, 397 | yes |
+| the same without prefetching scenes | | 459, 527 | no |
+| fewer splits on the normal (extent 0.05), for 125 s windows | 97, 98, beside 73, 86 | | no |
+
+Collecting blocks one by one at first cost as much as the stages saved in matching; a table now keeps its list ready to copy. Both costs grow with the square of the population. The second pass of `find_bands()` also lost its branch, which was not measured.

@@ -1,0 +1,62 @@
+# What drifts in a long run, and where the memory goes
+
+## Problem
+
+In ten minutes of `steady` at 36,000 players, memory grew from 7.7 to 10.7 GiB, the worst window was three
+times as bad as in 30 s runs, and one login went unanswered. We suspected a leak, index merges, rehashing,
+and bots whose world drifts.
+
+## One instrumented run
+
+16 nodes, 510 s, with metrics every 10 s, a profile of two cores throughout, and a heap profiler in one node.
+None of the four suspects showed: deliveries and view sizes were flat.
+
+| what grew | by | cause |
+|---|---|---|
+| RocksDB's cache | 1.6 GiB | It is bounded, and full after 150 s. |
+| Request outcomes | 0.2 GiB | Bounded: they are kept for ten minutes. |
+| Resident but not allocated | about 1 GiB | mimalloc never returns a huge page, so memory follows the sum of past peaks. |
+| Scenes opened | 310 to 510 a second | Renewals begin after 100 s. All bots log in together, so they came in waves of up to 735. |
+| Reads, checkpoints, compaction | 0.6 cores | More files to look through. |
+
+CPU rose from 13.8 to 15.5 of 16 cores, so **a 30 s run understates CPU by 12%**. The first bad windows were the
+waves of renewals; later ones came with a saturated machine, from which the host also stole 0.4 to 1.2 cores.
+The report now has CPU, memory and steal time for each window.
+
+The unanswered login was the bots' own, by our reading of the code. A logout that falls due while a bot is offline
+ran right after the next login, before its landing. We computed about one per ten minutes, and saw one and two.
+
+Two earlier observations remain unexplained. Six nodes met `landing` in two new runs of `capacity` (p99 92 and
+96 ms up to 12,600 players). The stall of bots and servers together at 12,000 players has not recurred.
+
+## The allocator
+
+A loop without huge pages was busy 0.88 of the time, beside 0.78 to 0.81 for nodes with the same work. And in a
+virtual machine, the first touch of a huge page stalls its thread for 8 to 16 ms.
+
+| option | result |
+|---|---|
+| mimalloc with large pages | Fast, but returns nothing and cannot say who holds the memory. |
+| jemalloc with `thp:always` | Returns memory: 245 MiB for 131 allocated, after an import. But it purges 4 KiB pages, and only a third of the heap stayed in huge ones. |
+| jemalloc over our own region (chosen) | 97% in huge pages, prefaulted by another thread, and released whole. The same import leaves 400 to 450 MiB. |
+
+Against mimalloc, in two pairs of 50 s runs of 15,000 players: 4.54 and 4.64 cores against 4.51 and 4.59, with
+equal waits. That side also had the staged index filters, worth 0.02 cores there. **It cost memory in those runs:**
+the import's peak was 24% higher, and 3 and 7% more remained. A page that holds one live object stays resident.
+We accepted that for the release and the heap profile, and then shortened the decay time from 20 to 5 s, which
+was not measured by itself. Releasing parts of sparse pages was not built: `khugepaged` would fill them again.
+
+**Memory by owner.** Counting bytes in each structure would touch every module, and miss what nobody thought of. The node
+instead reads jemalloc's sampled profile, and labels each stack by its innermost class. Unwinding takes 0.001 of 4.5 cores.
+The first profile showed such an unexpected owner: 50 MB per node of buffers that an import had enlarged. They now shrink.
+
+## Tombstones
+
+They took 15 MB an hour per replica, without bound while history is pinned. A shard needs one only to choose
+between `PARADOX`, `STALE` and `NOT_FOUND`; the write is refused either way.
+
+- Varints or a B-tree make them smaller, but not bounded.
+- A mapped file or a read of the store lets any client block a loop on the disk.
+- Chosen: the shard refuses provisionally, and the gateway reads the removal and states the reason. A removal never
+  changes, so the answer is the same as before, one read later, or `UNAVAILABLE` if that read fails. A cache of recent
+  removals would save the read, but would make this path rare, and replicas would have to agree on its contents.
