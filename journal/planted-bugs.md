@@ -45,6 +45,7 @@ Seeds are tried in order from 1. At commit 2ad1545, all 24 bugs were caught in u
 | `accept_stamp_before_sync` | write-rules | 13 | `write-rules` | |
 | `dock_during_warp` | write-rules | 5 | `write-rules` | |
 | `refuse_control_to_own_pilot` | true-refusal | 1 | `true-refusal` | |
+| `accept_replaced_login` (added later) | write-rules | 2 | `write-rules` | 1, `true-refusal` |
 
 The checker has no report named `partition`, which is the other guarantees on a partitioned network.
 

@@ -206,5 +206,8 @@ Each verdict is by someone who did not write the change.
   still unread is now accepted, as it always was once the grant had been read.
   `CheckerTest.LoginStatesNoSubspaceBeyondAnUnreadGrant` holds both sides.
 
+A reviewer who wrote neither change accepted both. The same review accepted the 250 ms for which readiness
+outlasts a leadership transfer: it extends the 2 s after a cut link only if a leader changes at that moment.
+
 The checker now also reports an update that is accepted on a replaced connection, and a direct or group
 message that reaches a player who never was a member.
