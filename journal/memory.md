@@ -50,6 +50,18 @@ was not measured by itself. Releasing parts of sparse pages was not built: `khug
 instead reads jemalloc's sampled profile, and labels each stack by its innermost class. Unwinding takes 0.001 of 4.5 cores.
 The first profile showed such an unexpected owner: 50 MB per node of buffers that an import had enlarged. They now shrink.
 
+At full size, 4 s of profile then had no loop stall of 8 ms. But free parts of huge pages grew from 1.9 to 2.7 GiB in
+four minutes, and no longer run at that size has shown where they stop. One arena for all threads took a small node from 182 to 151 MiB.
+We did not adopt it, because the loop would share locks with compaction, which runs at idle priority.
+
+An import once grew the heap to 15 GiB while the store thread was starved, so its replies now wait for the node's queued checkpoints.
+We did not repeat that case. On a saturated machine the peak fell by 8%, and the import took 38 s instead of 29; on an idle one neither changed.
+
+## Subspace explosion
+
+At full size, 23,990 subspaces took the CPU of 204 (docs/performance.md), so there was nothing to fix. Comparing phases of one
+run overstates their memory, since the caches are still filling; a run of `steady` grew just as much.
+
 ## Tombstones
 
 They took 15 MB an hour per replica, without bound while history is pinned. A shard needs one only to choose
