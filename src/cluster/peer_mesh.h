@@ -48,7 +48,6 @@ class PeerMesh final : public PeerNetwork, private PeerLink::Owner, private Peer
 
   // Starts to listen and to dial.
   Status start();
-  std::string get_listen_address() const { return listener_->get_address(); }
 
   // Decides which links exist. Links change later, never within this call.
   void set_topology(const internal::Topology& topology);

@@ -42,7 +42,6 @@ class Trajectory {
   Trajectory(const SolarSystem& system, const Motion& motion);
 
   Location locate(UniverseTime time) const;
-  const Fate& get_fate() const { return fate_; }
 
  private:
   const SolarSystem* system_;

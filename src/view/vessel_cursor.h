@@ -55,8 +55,6 @@ class VesselCursor {
   bool is_unblocked(ClusterTime horizon) const {
     return is_blocked() && blocked_pair_time_ < horizon;
   }
-  // The selection is known to be unchanged before this time.
-  UniverseTime get_change_time() const { return change_time_; }
   // Whether advancing to `time` may pass an event.
   bool may_pass_event(UniverseTime time) const;
   bool may_have_write_at(UniverseTime stamp) const;
@@ -101,6 +99,7 @@ class VesselCursor {
 
   // When a prompt refresh is needed. It is never earlier than `change_time_`.
   UniverseTime due_time_ = kDistantPast;
+  // The selection is known to be unchanged before this time.
   UniverseTime change_time_ = kDistantPast;
   UniverseTime time_ = kDistantPast;
   // Null, or the timeline's head: a live viewer then advances without loading the timeline.
