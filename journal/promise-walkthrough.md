@@ -36,6 +36,9 @@ defaults (3 nodes, 96 shards, TLS), through the Python SDK, `curl` and the comma
 The last three were a rounded id, a repeated key, and `set_event` with `is_ceiling` but no time, which
 deleted the event. [library-assumptions.md](library-assumptions.md) has the faults found in the transports.
 
+The rows down to durability, and the relaunch, held again at e4dcf49, after the
+work on speed.
+
 Thinning, the cleanup floor, key rotation, restores and membership changes were not repeated. `tests/cli`,
 `tests/cluster` and the scenarios cover them.
 
