@@ -11,7 +11,9 @@ namespace subspace {
 namespace {
 
 constexpr Duration kPollInterval = 800us;
-constexpr int kMinBatchSizeForPolling = 3;
+// Long iterations must still keep up with the arrivals.
+constexpr size_t kMaxBatchesPerPoll = 64;
+constexpr size_t kMinBatchSizeForPolling = 3;
 constexpr int kMaxEmptyPolls = 4;
 
 // The argument of sendmmsg() and recvmmsg(). It points into the datagrams.
@@ -46,7 +48,7 @@ UdpSocket::UdpSocket(EpollLoop& loop, UniqueDescriptor socket, size_t batch_size
       socket_(std::move(socket)),
       batch_size_(std::min(batch_size, kMaxBatchSize)),
       receiver_(std::move(receiver)),
-      poll_timer_(loop, [this] { receive_batch(); }),
+      poll_timer_(loop, [this] { receive_datagrams(); }),
       tasks_(loop) {
   if (batch_size_ > 1) output_bytes_.reserve(batch_size_ * kMaxDatagramBytes);
   loop_.watch_descriptor(socket_.get(), EPOLLIN, *this);
@@ -71,8 +73,22 @@ void UdpSocket::flush_output() {
   output_bytes_.clear();
 }
 
-void UdpSocket::receive_batch() {
+void UdpSocket::receive_datagrams() {
   const auto self = shared_from_this();
+  size_t count = receive_batch();
+  for (size_t batch_count = 1;
+       batch_size_ > 1 && batch_count < kMaxBatchesPerPoll && count == batch_count * batch_size_;
+       ++batch_count) {
+    count += receive_batch();
+  }
+  if (count >= kMinBatchSizeForPolling) remaining_empty_polls_ = kMaxEmptyPolls;
+  if (count == 0 && remaining_empty_polls_ > 0) --remaining_empty_polls_;
+  const bool is_polling = remaining_empty_polls_ > 0;
+  loop_.watch_descriptor(socket_.get(), is_polling ? 0U : uint32_t{EPOLLIN}, *this);
+  if (is_polling) poll_timer_.start(kPollInterval);
+}
+
+size_t UdpSocket::receive_batch() {
   std::array<std::array<char, kMaxDatagramBytes>, kMaxBatchSize> storage;
   std::array<Datagram, kMaxBatchSize> datagrams{};
   for (size_t index = 0; index < batch_size_; ++index) {
@@ -84,12 +100,9 @@ void UdpSocket::receive_batch() {
   for (int index = 0; index < count; ++index) {
     datagrams[index].bytes = {storage[index].data(), messages.headers[index].msg_len};
   }
-  if (count >= kMinBatchSizeForPolling) remaining_empty_polls_ = kMaxEmptyPolls;
-  if (count <= 0 && remaining_empty_polls_ > 0) --remaining_empty_polls_;
-  const bool is_polling = remaining_empty_polls_ > 0;
-  loop_.watch_descriptor(socket_.get(), is_polling ? 0U : uint32_t{EPOLLIN}, *this);
-  if (is_polling) poll_timer_.start(std::cmp_equal(count, batch_size_) ? 0us : kPollInterval);
-  if (count > 0) receiver_(std::span(datagrams).first(count));
+  if (count <= 0) return 0;
+  receiver_(std::span(datagrams).first(count));
+  return count;
 }
 
 }  // namespace subspace

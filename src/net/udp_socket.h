@@ -32,8 +32,9 @@ class UdpSocket final : public DatagramSender,
   void send_datagram(const Datagram& datagram) override;
 
  private:
-  void on_ready(uint32_t /*events*/) override { receive_batch(); }
-  void receive_batch();
+  void on_ready(uint32_t /*events*/) override { receive_datagrams(); }
+  void receive_datagrams();
+  size_t receive_batch();
   void flush_output();
 
   EpollLoop& loop_;

@@ -1,5 +1,6 @@
 #include "net/datagram_network.h"
 
+#include "net/udp_socket.h"
 #include "transport_fixture.h"
 
 namespace subspace {
@@ -48,6 +49,22 @@ TEST_F(DatagramNetworkTest, ServesClientsThatKnowOnlyTcp) {
   start_listener(*make_datagram_network(loop_, options_));
   Endpoint client(connect_to_listener(options_));
   for (int count = 0; count < 8; ++count) EXPECT_FALSE(exchange_frames(client, wait_for_accept()));
+}
+
+TEST_F(DatagramNetworkTest, OneIterationReceivesSeveralBatches) {
+  UniqueDescriptor descriptor = open_udp_server_socket({"127.0.0.1", 0}).value();
+  const SocketAddress address =
+      resolve_address({"127.0.0.1", get_local_port(descriptor.get())}).value().front();
+  for (int count = 0; count < 100; ++count) {
+    ASSERT_EQ(sendto(descriptor.get(), "x", 1, 0, address.get_pointer(), address.size), 1);
+  }
+  run_for(100ms);
+  size_t received_count = 0;
+  const auto socket = std::make_shared<UdpSocket>(
+      loop_, std::move(descriptor), UdpSocket::kMaxBatchSize,
+      [&](std::span<const Datagram> datagrams) { received_count += datagrams.size(); });
+  loop_.run_once(60s);
+  EXPECT_EQ(received_count, 100);
 }
 
 TEST_F(DatagramNetworkTest, ReportsAnOccupiedUdpPort) {
