@@ -1,6 +1,7 @@
 #include "net/thread_scheduling.h"
 
 #include <sched.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -49,6 +50,10 @@ void set_thread_time_slice(Duration time_slice) {
   if (::syscall(SYS_sched_getattr, 0, &attributes, sizeof(attributes), 0) != 0) return;
   attributes.runtime_ns = time_slice / 1ns;
   ::syscall(SYS_sched_setattr, 0, &attributes, 0);
+}
+
+void lower_thread_priority(int nice_increment) {
+  ::setpriority(PRIO_PROCESS, 0, ::getpriority(PRIO_PROCESS, 0) + nice_increment);
 }
 
 }  // namespace subspace

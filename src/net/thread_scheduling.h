@@ -16,5 +16,7 @@ Status set_thread_affinity(std::span<const int> cpus);
 
 // A thread that wakes preempts one with a longer time slice. Linux before 6.12 ignores the slice.
 void set_thread_time_slice(Duration time_slice);
+// Adds to the calling thread's nice value.
+void lower_thread_priority(int nice_increment);
 
 }  // namespace subspace

@@ -31,6 +31,7 @@ constexpr Duration kDamagedFileCheckInterval = 10min;
 constexpr Duration kLogTimeSlice = 100us;
 constexpr Duration kLoopTimeSlice = 400us;
 constexpr Duration kBackgroundTimeSlice = 500us;
+constexpr int kBackgroundNiceIncrement = 8;
 
 Status configure_process(const NodeConfig& config) {
   set_log_level(config.log_level);
@@ -84,6 +85,11 @@ class NodeProcess final : private DescriptorHandler {
   Status schedule_threads() {
     loop_.run_in_background(
         BackgroundQueue::kLog, [] { set_thread_time_slice(kLogTimeSlice); }, nullptr);
+    // At the loop's priority, an index merge or a checkpoint takes half of a loop's CPU.
+    for (const BackgroundQueue queue : {BackgroundQueue::kStore, BackgroundQueue::kMaintenance}) {
+      loop_.run_in_background(
+          queue, [] { lower_thread_priority(kBackgroundNiceIncrement); }, nullptr);
+    }
     if (config_.loop_cpu_index >= 0) {
       const std::vector<int> cpus = get_thread_affinity();
       SUBSPACE_RETURN_IF_ERROR(loop_.pin_to_cpu(cpus[config_.loop_cpu_index % cpus.size()]));
