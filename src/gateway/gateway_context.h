@@ -34,7 +34,7 @@ struct GatewayOptions {
   bool redirects_players = true;
   // How long a vessel state may wait to share a frame; chat waits two thirds of it. Above 50 ms,
   // two updates of a close flight share one.
-  Duration delivery_delay = 82ms;
+  Duration delivery_delay = 76ms;
   // The same for a channel with more than about broadcast_reader_count readers in the cluster.
   Duration broadcast_delay = 410ms;
   size_t broadcast_reader_count = 6'000;
