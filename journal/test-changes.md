@@ -148,6 +148,7 @@ times `max_view_warp_rate`, at any rate.
 | A feed cover may have one more node on four machines | 5c09f16 | A looser cost bound that follows a new placement; no guarantee depends on it |
 | `force_reconnection()` waits for `idle_reconnection_delay` | | Sound: the delay is a new option, and a new test bounds a client with a request to 5 ms |
 | `cut_link_permanently` polls for readiness from 1 s to 2 s | | Still bounds failover by 2 s; no longer shows that readiness lasts until then |
+| Simulated payloads mostly have 100 bytes, of which one differs | see [write-path.md](write-path.md) | Requested in the review of payload patches, so that faults meet them. No check changed. |
 | The test of definition entropy is deleted | 4d13b37 | It went with the optimization that it tested |
 
 ## A landing just before a launch

@@ -79,12 +79,61 @@ captured versions are freed in the background. No checkpoint task reaches 2 ms i
 Applying a round does, several times a second per node; half of it is the scene server's observer. The
 longest stalls, of 10 ms, were single page faults on fresh huge pages.
 
+## Third pass
+
+`writes`, unchecked, two clusters at a time on a 32-core machine, the `release` preset, under `perf -g`.
+The last two rows are from another such machine, and include the cheaper archive of the same day.
+
+| build | µs per update | thousand updates/s | event loops, µs | checkpoints and RocksDB, µs |
+|---|---|---|---|---|
+| before | 12.2, and 12.4 without `perf` | 345 | 7.3 | 4.5 |
+| direct frame decoder, `IdMap`, heads overwritten in place | 11.3 | 401 | 6.2 | 4.6 |
+| payload patches, no atomics, no bands in a backlog, call ring | 6.0 | 636 | 3.6 | 2.3 |
+| faster detail coding, sorted batches | 5.6 | 646 | 3.5 | 1.8 |
+
+Each change by itself, from its own functions in those profiles, over three replicas:
+
+| change | functions | µs before | after |
+|---|---|---|---|
+| payload patches | AES-GCM, `send`, `recv`, `memmove`, the log thread | 2.2 | 1.0 |
+| their price | encoding and applying patches | 0 | 0.25 |
+| no atomic operation on a head | `VersionRun::append_update` | 0.67 | 0.18 |
+| no orbit band during an index backlog | `TubeIndex::mark_stale` | 0.30 | 0.04 |
+| `return std::nullopt`, because GCC clears a whole `v1::Error` for `return {}` | validation | 0.10 | 0.04 at most |
+
+The decoder, `IdMap`, heads in place and the call ring were not measured apart. Part of the total is no
+saving per update: a checkpoint has a cost per changed vessel, which a higher rate divides further.
+
+**Wrong guess: that uncontended atomics are free.** The first version of overwriting a head copied its
+shared pointer to test for other owners. That function became the largest of our own on the loop,
+presumably because a locked instruction waits for the earlier stores that missed the cache.
+
+**Payload patches.** A quarter of the CPU was proportional to the bytes of a command, and 120 of its
+about 240 bytes repeated the previous payload. The gain is that of the reference workload, in which 8 of
+128 bytes change. A payload of which more than half varies is sent whole.
+
+| base of a patch | problem |
+|---|---|
+| The previous update, resent whole on a mismatch | The resent update would overtake later ones. |
+| The leader's applied head | Queued requests and mailbox messages may change the head first. |
+| A replicated template per vessel | One more table to look up, checkpoint and expire on each replica. |
+| Any of the connection's updates since a confirmed one (chosen) | The gateway keeps one payload per piloted vessel. |
+
+The simulator's payloads had random sizes, and so hardly met a patch. They now mostly have one size. A
+planted bug that corrupts one patched byte fails 10 of 10 seeds.
+
+**Without a gain:** delaying the allocator's decommit by 20 s (11.3 µs with and without).
+
+**In `steady`, little of this arrives.** Applying took 4.6 µs per update and replica before, and 4.3 after.
+An entry there has about 15 updates of different players, and each table is cold again after 8 ms of
+other work. A quarter of it is the scene server's observer.
+
 ## What remains
 
-Of `writes`: applying 29%, archiving 18%, RocksDB flushes and compactions 11%, the gateway and the shard
-link 12%, TLS and sockets 8%, page faults and allocation about 10%. Each replica solves Kepler's equation
-twice per update (tubes, keyframes), integrates once (chunk coding) and makes an orbit band. Only the
-leader could do so and replicate the results, at the price of a second kind of log entry.
+Of `writes`: applying 35%, checkpoints 19%, the gateway and the shard link 10%, RocksDB flushes and
+compactions 9%, page faults 9%, TLS and sockets 8%. Each replica still fits tubes, selects keyframes
+and codes chunks. Only the leader could do so and replicate the results, at the price of a second kind of
+log entry.
 
 ## Listings after an import
 
