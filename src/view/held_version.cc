@@ -7,8 +7,6 @@
 namespace subspace {
 namespace {
 
-constexpr size_t kMaxEvictedCount = 64;
-
 void encode_motion_fields(const VersionHeader& header, ScalarFields& fields) {
   fields.add_varint(v1::Motion::kBodyIdFieldNumber, header.body.value);
   fields.add_varint(v1::Motion::kIsLandedFieldNumber, header.is_landed != 0);
@@ -92,31 +90,15 @@ HeldAttributesPtr VersionDecoder::decode_attributes(std::string_view encoded,
   return attributes;
 }
 
-void* VersionDecoder::allocate_version(uint32_t encoded_size) {
-  const auto get_block_size = [](uint32_t size) {
-    return (sizeof(HeldVersion) + size + 63) / 64 * 64;
-  };
-  if (evicted_versions_.size() > kMaxEvictedCount) evicted_versions_.resize(kMaxEvictedCount);
-  if (!evicted_versions_.empty()) {
-    HeldVersionPtr evicted = std::move(evicted_versions_.back());
-    evicted_versions_.pop_back();
-    if (get_block_size(evicted->encoded_size) == get_block_size(encoded_size)) {
-      std::destroy_at(evicted.get());
-      return const_cast<HeldVersion*>(evicted.detach());
-    }
-  }
-  return ::operator new(get_block_size(encoded_size));
-}
-
 HeldVersionPtr VersionDecoder::decode_version(const VersionRecord& record,
-                                              HeldAttributesPtr attributes) {
+                                              HeldAttributesPtr attributes) const {
   const VersionHeader& header = record.header;
   if (!attributes || !system_.find_body(header.body)) return nullptr;
   const VersionEncoding encoding(record);
   uint32_t size = 0;
   for (const std::string_view part : encoding.get_parts()) size += part.size();
 
-  void* memory = allocate_version(size);
+  void* memory = ::operator new(sizeof(HeldVersion) + size);
   char* output = static_cast<char*>(memory) + sizeof(HeldVersion);
   for (const std::string_view part : encoding.get_parts()) output += part.copy(output, part.size());
   return new (memory) HeldVersion{.encoded_size = size,

@@ -102,17 +102,11 @@ class VersionDecoder {
   // Both return null if their input is malformed. The result is `known` if that is equal.
   HeldAttributesPtr decode_attributes(std::string_view encoded,
                                       const HeldAttributes* known = nullptr);
-  HeldVersionPtr decode_version(const VersionRecord& record, HeldAttributesPtr attributes);
-  // Takes evicted versions that nothing else refers to. The next versions reuse their memory, which
-  // unlike the allocator's free list is still in the processor's cache.
-  std::vector<HeldVersionPtr>& get_evicted_versions() { return evicted_versions_; }
+  HeldVersionPtr decode_version(const VersionRecord& record, HeldAttributesPtr attributes) const;
 
  private:
-  void* allocate_version(uint32_t encoded_size);
-
   const SolarSystem& system_;
   v1::VesselAttributes scratch_;
-  std::vector<HeldVersionPtr> evicted_versions_;
 };
 
 }  // namespace subspace

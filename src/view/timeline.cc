@@ -88,14 +88,14 @@ void Timeline::invalidate_head() {
   known_until = entries_.empty() ? kDistantPast : entries_.back().stamp;
 }
 
-void Timeline::evict_versions(MonotonicTime now, std::vector<HeldVersionPtr>& evicted) {
+void Timeline::evict_versions(MonotonicTime now) {
   if (entries_.empty()) return;
+  const uint64_t newest_sequence = entries_.back().sequence;
   prefetch_expired_versions(now);
-  for (Entry& entry : std::span(entries_).first(entries_.size() - 1)) {
-    if (entry.expiry <= now && entry.version->reference_count == 1)
-      evicted.push_back(std::move(entry.version));
-  }
-  std::erase_if(entries_, [](const Entry& entry) { return !entry.version; });
+  std::erase_if(entries_, [&](const Entry& entry) {
+    return entry.expiry <= now && entry.sequence != newest_sequence &&
+           entry.version->reference_count == 1;
+  });
   if (entries_.back().expiry > now) {
     // A full timeline is evicted again, so this keeps that cost constant per write.
     entries_.reserve(entries_.size() + entries_.size() / 2 + 2);

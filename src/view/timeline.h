@@ -66,8 +66,8 @@ class Timeline {
   // Writes may have been missed.
   void invalidate_head();
 
-  // Moves the expired versions that nothing else refers to into `evicted`, but never the newest.
-  void evict_versions(MonotonicTime now, std::vector<HeldVersionPtr>& evicted);
+  // Drops the expired versions that nothing else refers to, but never the newest.
+  void evict_versions(MonotonicTime now);
 
   bool is_full() const { return entries_.size() == entries_.capacity(); }
   size_t get_version_count() const { return entries_.size(); }

@@ -152,7 +152,7 @@ void VesselCache::apply_write(HeldVessel& vessel, const RunHeader& run, Monotoni
     if (decoded_[0]->sequence == run.first_sequence) type = WriteType::kUpdate;
     if (decoded_[0]->is_event) type = WriteType::kEvent;
     decoded_[0]->log_time = run.log_time;
-    if (timeline.is_full()) timeline.evict_versions(now, decoder_.get_evicted_versions());
+    if (timeline.is_full()) timeline.evict_versions(now);
     timeline.add_head(decoded_[0], run.first_sequence,
                       now + (now < vessel.trailed_until ? kFetchedRetention : kLiveRetention));
   }
@@ -207,7 +207,6 @@ void VesselCache::invalidate_vessels(const Feed& feed) {
 }
 
 void VesselCache::evict_slice() {
-  std::vector<HeldVersionPtr> evicted;
   const MonotonicTime now = loop_.get_time();
   for (size_t count = (eviction_list_.size() + kEvictionSliceCount - 1) / kEvictionSliceCount;
        count > 0; --count, eviction_list_.pop_front()) {
@@ -215,7 +214,7 @@ void VesselCache::evict_slice() {
     if (found == nullptr) continue;
     HeldVessel& vessel = *found;
     statistics_.held_version_count -= vessel.timeline.get_version_count();
-    vessel.timeline.evict_versions(now, evicted);
+    vessel.timeline.evict_versions(now);
     statistics_.held_version_count += vessel.timeline.get_version_count();
     vessel.is_listed_for_eviction = vessel.timeline.get_version_count() > 1;
     if (vessel.is_listed_for_eviction) eviction_list_.push_back(vessel.id);
