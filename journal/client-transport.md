@@ -97,5 +97,4 @@ A chat message passes two logs before it reaches a gateway, so with the same del
 to be missed (113 to 135 ms at 45,000 players, against 102 to 115 for updates). It now waits two thirds
 as long.
 
-Not tried: a deadline counted from the update's arrival at the cluster rather than at the viewer's
-gateway. It would allow a longer delay on average, and shorten it under load.
+The deadline was later counted from the log entry: see [crowds-and-corrections.md](crowds-and-corrections.md).
