@@ -16,12 +16,15 @@ constexpr double kMaxSample = 3;
 
 // The mean timer delays of pressure 0 and 1; journal/admission-control.md has the measurements.
 constexpr Duration kUnloadedDelay = 300us;
-constexpr Duration kFullLoadDelay = 900us;
+constexpr Duration kFullLoadDelay = 750us;
+// Acknowledgements pass sliced work, which falls behind unnoticed once the loop is never idle.
+constexpr double kUnsaturatedUtilization = 0.8;
+constexpr double kSaturatedUtilization = 0.93;
 
 // While acknowledgements are timely, the pressure stays low enough for the population to grow.
 constexpr Duration kMaxTimelyWait = 25ms;
-constexpr double kMaxTimelyPressure = 0.6;
-constexpr double kPressurePerLateShare = 30;
+constexpr double kMaxTimelyPressure = 0.65;
+constexpr double kPressurePerLateShare = 70;
 
 double compute_late_share(const WaitHistogram& previous, const WaitHistogram& current) {
   uint64_t total_count = 0;
@@ -68,13 +71,16 @@ void LoadMonitor::probe_delay() {
 }
 
 double LoadMonitor::compute_sample(const LoadTotals& totals, Duration elapsed_time) const {
-  const Duration busy_time = std::min(totals.busy_time - sampled_totals_.busy_time, elapsed_time);
-  if (busy_time <= min_utilization_ * elapsed_time) return 0;
+  const double utilization =
+      std::min(1.0 * (totals.busy_time - sampled_totals_.busy_time) / elapsed_time, 1.0);
+  if (utilization <= min_utilization_) return 0;
+  const double saturation =
+      (utilization - kUnsaturatedUtilization) / (kSaturatedUtilization - kUnsaturatedUtilization);
   const double pressure =
       1.0 * (total_delay_ / probe_count_ - kUnloadedDelay) / (kFullLoadDelay - kUnloadedDelay);
   const double late_share = compute_late_share(sampled_totals_.update_ack, totals.update_ack);
   const double limit = kMaxTimelyPressure + kPressurePerLateShare * late_share;
-  return std::clamp(pressure, 0.0, std::min(limit, kMaxSample));
+  return std::max(saturation, std::clamp(pressure, 0.0, std::min(limit, kMaxSample)));
 }
 
 }  // namespace subspace

@@ -14,7 +14,8 @@ struct LoadTotals {
 };
 
 // Measures a node's pressure (see AdmissionControl) by how long its events wait for the loop.
-// Utilization cannot tell, because a loop that batches fills any slack with smaller batches.
+// Utilization counts only close to 1, because a loop that batches fills any slack with smaller
+// batches.
 class LoadMonitor {
  public:
   // A loop that is at most `min_utilization` busy has no pressure: its delays have another cause.

@@ -9,7 +9,7 @@ namespace subspace {
 namespace {
 
 struct Load {
-  double utilization = 0.9;
+  double utilization = 0.8;
   // The loop does not poll for this long in every 25 ms.
   Duration stall = 0ms;
   uint32_t late_percent = 0;
@@ -40,8 +40,9 @@ class LoadMonitorTest : public testing::Test {
   LoadMonitor monitor_{machine_.get_loop(), 0.5, [this] { return totals_; }};
 };
 
-TEST_F(LoadMonitorTest, BusyLoopWithoutDelayHasNoPressure) {
-  EXPECT_EQ(measure_pressure(30s, {.utilization = 1, .late_percent = 50}), 0);
+TEST_F(LoadMonitorTest, LoopWithoutDelayHasPressureOnlyWhenSaturated) {
+  EXPECT_EQ(measure_pressure(30s, {.utilization = 0.7, .late_percent = 50}), 0);
+  EXPECT_GT(measure_pressure(30s, {.utilization = 1}), 1);
 }
 
 TEST_F(LoadMonitorTest, DelaysOfAnIdleLoopAreNoPressure) {
