@@ -96,6 +96,10 @@ Of 29,000 seeds, 6 failed in the first 8,000, and after those fixes 2 in 21,000.
 | For 38 ms, a complete view lacked a vessel and stated no cut. | The one vessel beyond the cut was undocking, and had no position while a version was being fetched. | An inexact view keeps its cut. | campaign; with the fix, the seed lacks just that frame |
 | The nearest vessel was 420 ms behind. | The near set ended at the cut distance of the last survey, and the cut had grown since. | A cut that grows past the near set selects it again. | `CutViewTest.VesselIsNearAsSoonAsTheCutMovesPastIt` |
 
+A later 1,000 seeds found a regression: a node was not ready 2 s after a link was cut. Feeds that lag but advance
+were no longer moved, and a replica that awaited a snapshot advanced by one entry when its link returned. The
+timeout for a stalled feed is now halved if its replica has announced the lag. Only the campaign covers this.
+
 ## Unexplained
 
 These appeared in 5,700 seeds of an older view implementation. The first two fit the stale head above,

@@ -147,7 +147,7 @@ times `max_view_warp_rate`, at any rate.
 | A replication round may send four batches, not two | c796d68 | A looser cost bound that follows a new design; the bound on syncs is tighter |
 | A feed cover may have one more node on four machines | 5c09f16 | A looser cost bound that follows a new placement; no guarantee depends on it |
 | `force_reconnection()` waits for `idle_reconnection_delay` | | Sound: the delay is a new option, and a new test bounds a client with a request to 5 ms |
-| `cut_link_permanently` polls for readiness from 1 s to 2 s | | Still bounds failover by 2 s; no longer shows that readiness lasts until then |
+| `cut_link_permanently` polls for readiness from 1 s to 2 s | | Weaker: it no longer showed that readiness lasts until 2 s. Since restored |
 | Simulated payloads mostly have 100 bytes, of which one differs | see [write-path.md](write-path.md) | Requested in the review of payload patches, so that faults meet them. No check changed. |
 | The test of definition entropy is deleted | 4d13b37 | It went with the optimization that it tested |
 
@@ -212,3 +212,9 @@ outlasts a leadership transfer: it extends the 2 s after a cut link only if a le
 
 The checker now also reports an update that is accepted on a replaced connection, and a direct or group
 message that reaches a player who never was a member.
+
+## A crash that outlived the healing
+
+A crash is set to occur after some number of disk operations. A gateway-only node writes only when the
+topology changes, so one crashed long after all faults had ended, 200 ms before a readiness check. Pending
+crashes are now cancelled 2 s after the healing, when the workload stops. No check or limit has changed.

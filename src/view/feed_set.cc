@@ -138,10 +138,15 @@ void FeedSet::check_feeds() {
 void FeedSet::release_lagging_shards() {
   const MonotonicTime now = loop_.get_time();
   const ClusterTime min_log_time = clock_.get_time() - kMaxLag;
-  const auto is_movable = [&](const ShardState& shard) {
+  const auto is_movable = [&](size_t index) {
+    const ShardState& shard = shards_[index];
+    if (shard.lag_count == 0) return false;
+    // A replica that awaits a snapshot applies its last entries when its link returns.
+    const bool has_announced_lag = router_.is_lagging(ShardId(index), shard.feed->node);
     // A new feed's first report may advance the log time although its replica is stalled.
-    const bool is_stalled = now - shard.advanced_at >= kStallTimeout ||
-                            shard.advanced_at - shard.assigned_at < kMinAssignmentAge / 2;
+    const bool is_stalled =
+        now - shard.advanced_at >= kStallTimeout / (has_announced_lag ? 2 : 1) ||
+        shard.advanced_at - shard.assigned_at < kMinAssignmentAge / 2;
     return shard.lag_count > (is_stalled ? 0 : kLagCountWhileAdvancing) &&
            now - shard.assigned_at >= kMinAssignmentAge;
   };
@@ -154,7 +159,7 @@ void FeedSet::release_lagging_shards() {
         shard.feed && shard.log_time < min_log_time &&
         (router_.find_leader(ShardId(index)) || shard.feed->node == preferences_.local_node);
     shard.lag_count = is_lagging ? shard.lag_count + 1 : 0;
-    is_move_due |= is_movable(shard) && shard.lag_count >= kLagCountBeforeMove;
+    is_move_due |= is_movable(index) && shard.lag_count >= kLagCountBeforeMove;
   }
   if (!is_move_due || now < next_lag_move_) return;
 
@@ -162,7 +167,7 @@ void FeedSet::release_lagging_shards() {
   for (size_t index = 0; index < shards_.size(); ++index) {
     ShardState& shard = shards_[index];
     const auto is_other_node = [&](NodeId node) { return node != shard.feed->node; };
-    if (!is_movable(shard) ||
+    if (!is_movable(index) ||
         std::ranges::none_of(router_.get_serving_nodes(ShardId(index)), is_other_node)) {
       continue;
     }

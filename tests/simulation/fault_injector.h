@@ -23,6 +23,8 @@ class FaultInjector {
   void target_request();
   // Ends every fault, for good.
   void heal_all();
+  // A gateway-only node rarely writes, so its crash could otherwise fall into the liveness checks.
+  void cancel_pending_crashes();
 
  private:
   struct Fault {

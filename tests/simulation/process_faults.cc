@@ -6,6 +6,11 @@ void FaultInjector::kill_process(NodeId node) { context_.cluster.kill_node(node)
 
 void FaultInjector::cut_power(NodeId node) { context_.cluster.cut_power(node); }
 
+void FaultInjector::cancel_pending_crashes() {
+  for (const NodeId node : context_.list_active_nodes())
+    get_machine(node).get_disk().set_crash_trigger(0, nullptr);
+}
+
 void FaultInjector::crash_in_disk_operation(NodeId node) {
   SimulatedMachine& machine = get_machine(node);
   if (!machine.is_running()) return;

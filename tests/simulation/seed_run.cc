@@ -54,6 +54,7 @@ void run_phases(RunContext& context) {
   // The workload continues into the recovery, which is where retries meet new requests.
   context.simulation.run_for(2s);
   workload.stop_requests();
+  faults.cancel_pending_crashes();
 
   if (!wait_until_ok(context, 60s, [&] { return cluster_operator.check_balance(); })) return;
   if (context.config.options.node_count > 0) count_node_costs(context);
