@@ -119,10 +119,10 @@ class HttpStream : public std::enable_shared_from_this<HttpStream> {
 };
 
 template <typename Message>
-std::string serialize_message(Message& message) {
+std::string serialize_header(Message& message) {
   message.prepare_payload();
   std::ostringstream output;
-  output << message;
+  output << message.base();
   return std::move(output).str();
 }
 
@@ -140,9 +140,10 @@ std::string encode_response(HttpResponse response, http::verb method, bool is_ke
   }
   message.keep_alive(is_keep_alive);
   message.body() = std::move(response.body);
-  std::string text = serialize_message(message);
-  if (method == http::verb::head) text.resize(text.size() - message.body().size());
-  return text;
+  std::string header = serialize_header(message);
+  if (method == http::verb::head) return header;
+  // Reuses the body's buffer: a stream would allocate up to four times its size while it grows.
+  return std::move(message.body().insert(0, header));
 }
 
 std::string encode_request(const Address& server, const HttpRequest& request) {
@@ -153,7 +154,7 @@ std::string encode_request(const Address& server, const HttpRequest& request) {
   message.set(http::field::authorization, kBearerPrefix + request.bearer_token);
   if (!request.idempotency_key.empty()) message.set(kIdempotencyKeyHeader, request.idempotency_key);
   message.body() = request.body;
-  return serialize_message(message);
+  return serialize_header(message) + request.body;
 }
 
 HttpRequest convert_header(const http::request<http::string_body>& message) {

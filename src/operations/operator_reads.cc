@@ -122,16 +122,18 @@ void OperatorReads::read_universe_status(ReplyCallback on_reply) {
 
 void OperatorReads::export_account(PlayerId player, ReplyCallback on_reply) {
   const uint32_t shard_count = settings_.shard_count();
-  const ReplyCollector collector(shard_count + 2,
-                                 [on_reply = std::move(on_reply)](const auto& replies) mutable {
-                                   on_reply(merge_replies(replies));
-                                 });
+  // The vessels are the largest part. They are added last, because the collector copies replies.
+  const ReplyCollector collector(
+      shard_count + 1, [this, player, on_reply = std::move(on_reply)](const auto& replies) mutable {
+        v1::Reply merged = merge_replies(replies);
+        if (merged.has_error()) return on_reply(merged);
+        v1::ListVessels listing;
+        listing.set_owner_id(player.value);
+        collect_vessels(std::move(listing), std::move(merged), std::move(on_reply));
+      });
   shards_.read_account(player, collector.make_callback(0));
-  v1::ListVessels listing;
-  listing.set_owner_id(player.value);
-  collect_vessels(std::move(listing), {}, collector.make_callback(1));
   for (uint32_t index = 0; index < shard_count; ++index) {
-    collect_messages(ShardId(index), player, 0, {}, collector.make_callback(index + 2));
+    collect_messages(ShardId(index), player, 0, {}, collector.make_callback(index + 1));
   }
 }
 
