@@ -142,7 +142,8 @@ Status compare_vessels(BlockingClient& original, BlockingClient& restored,
 StatusOr<SimulatedBackup> take_backup(RunContext& context, const World& world) {
   SimulatedBackup backup;
   for (const auto& [id, vessel] : world.get_vessels()) backup.seen_sequences[id] = vessel.sequence;
-  const std::deque<World::Removal> earlier_removals = world.get_removals();
+  std::vector<bool> was_decided;
+  for (const auto& removal : world.get_removals()) was_decided.push_back(removal.is_decided);
   SUBSPACE_ASSIGN_OR_RETURN(const auto status, context.cluster.get_status());
   SUBSPACE_ASSIGN_OR_RETURN(const auto requests, plan_backup(status, kLeadTime));
   for (const auto& [node, request] : requests) {
@@ -155,7 +156,7 @@ StatusOr<SimulatedBackup> take_backup(RunContext& context, const World& world) {
       SUBSPACE_RETURN_IF_ERROR(download_shard(context, node, shard, backup));
   }
   for (size_t index = 0; index < world.get_removals().size(); ++index) {
-    if (index < earlier_removals.size() && earlier_removals[index].is_decided) continue;
+    if (index < was_decided.size() && was_decided[index]) continue;
     backup.removable_vessels.insert(world.get_removals()[index].vessel);
   }
   return backup;

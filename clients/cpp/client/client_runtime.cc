@@ -15,9 +15,9 @@ struct RealEnvironment {
   std::unique_ptr<Network> network;
 };
 
-ClientRuntime make_runtime(TcpOptions options) {
+ClientRuntime make_runtime(const TcpOptions& options) {
   const auto environment = std::make_shared<RealEnvironment>();
-  environment->network = make_datagram_network(environment->loop, std::move(options));
+  environment->network = make_datagram_network(environment->loop, options);
   const auto run_until = [environment](Callback<bool()> predicate, Duration timeout) {
     EpollLoop& loop = environment->loop;
     const MonotonicTime start_time = loop.get_time();
