@@ -218,3 +218,4 @@ message that reaches a player who never was a member.
 A crash is set to occur after some number of disk operations. A gateway-only node writes only when the
 topology changes, so one crashed long after all faults had ended, 200 ms before a readiness check. Pending
 crashes are now cancelled 2 s after the healing, when the workload stops. No check or limit has changed.
+The review accepted it: liveness is required only once all faults have ended, and a pending crash is one.
