@@ -35,3 +35,10 @@ The log now writes with `O_DIRECT`, and checkpoints, history and client transpor
 power loss still keep every acknowledged write? The log's direct writes and RocksDB's buffered ones now
 reach the disk in a different order, so a log that is freed before its checkpoint is synced would show.
 The same four machines are the smallest cluster that answers it.
+
+The run lasted 75 s, with one machine cut at 9 s for 5 s, and all three at 30 and 54 s for 3 s. There was no
+violation in 329,702 writes, 4,276 retries, 7,794 views and 228 chat messages. As a control, each machine
+wrote an unsynced file 2 s before its power loss, and its content was gone all seven times.
+
+This run is weaker than the first in one respect. These machines keep `O_DIRECT` writes even without a sync,
+so a missing `fdatasync` in the log would now pass. Only the simulator tests that.
