@@ -10,8 +10,10 @@ const char* malloc_conf =
     "narenas:12,oversize_threshold:0,metadata_thp:auto,max_background_threads:1,"
     // Decommitted memory is reused in address order, which lets whole huge pages become free.
     "dirty_decay_ms:5000,"
-    // One sample per 512 KiB allocated, for the metric subspace_heap_owner_bytes.
-    "prof:true,lg_prof_sample:19";
+    // MALLOC_CONF=prof:true adds the metric subspace_heap_owner_bytes, which explains a growing
+    // heap. It is off because each sample unwinds a stack under locks that all threads share
+    // (journal/players-per-core.md).
+    "prof:false,lg_prof_sample:19";
 
 int main(int argument_count, char** arguments) {
   // Otherwise a client could fill the log by sending invalid UTF-8.

@@ -31,7 +31,7 @@ constexpr Duration kDamagedFileCheckInterval = 10min;
 constexpr Duration kLogTimeSlice = 100us;
 constexpr Duration kLoopTimeSlice = 400us;
 constexpr Duration kBackgroundTimeSlice = 500us;
-constexpr int kBackgroundNiceIncrement = 8;
+constexpr int kBackgroundNiceIncrement = 5;
 
 Status configure_process(const NodeConfig& config) {
   set_log_level(config.log_level);
