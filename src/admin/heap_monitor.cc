@@ -65,9 +65,10 @@ HeapMonitor::HeapMonitor(EventLoop& loop)
   if (is_jemalloc_linked()) start_reading();
 }
 
+// Reading takes the locks of the loop's arena, so it may not run on a low-priority thread.
 void HeapMonitor::start_reading() {
   scope_.run_in_background(
-      BackgroundQueue::kMaintenance, [reader = reader_] { return reader->read_usage(); },
+      BackgroundQueue::kRead, [reader = reader_] { return reader->read_usage(); },
       [this](Usage usage) {
         usage_ = std::move(usage);
         timer_.start(kReadInterval);
