@@ -110,7 +110,7 @@ With [view-cost.md](view-cost.md), [write-path.md](write-path.md), [tls-records.
 
 Each commit ran its own bots. Both offered 33,000 updates/s, but the newer run had 12% fewer deliveries.
 
-## What remains
+## What remained at 42,000 players
 
 With 42,000 players, and scaled linearly to 60,000:
 
@@ -126,3 +126,64 @@ With 42,000 players, and scaled linearly to 60,000:
 | the rest | 2.8 | | 4.0 |
 
 That is 20 cores, and the waits hold up to about 13 of 16. No row can supply the third that is missing.
+
+## Reaching full size
+
+No row supplied the third, so each gave some: [client-transport.md](client-transport.md),
+[write-path.md](write-path.md), [crowds-and-corrections.md](crowds-and-corrections.md),
+[memory.md](memory.md) and [compiler-options.md](compiler-options.md). Two changes were to the loop itself.
+
+- **Bulk timers.** An acknowledgement waits for five polls, and each poll waited for up to four slices of
+  long work. Slices now run last, for 150 µs per iteration.
+- **Polling the UDP socket** every 0.8 ms while it is busy. Polling all sockets had failed twice; this one
+  carries only updates, which wait for an 8 ms round anyway, and acknowledgements of frames.
+
+Each was turned off by itself, at 51,000 players. These are single 15 s runs on one machine, in this order.
+The first runs on a fresh machine tend to be worse: the bots' unchanged work also fell by 12% in the last.
+
+| | cores | loop switches/s | `update_ack` p50 / p99 | `chat` p99 |
+|---|---|---|---|---|
+| without polling | 12.05 | 46,400 | 8.4 / 28 | 84 |
+| without bulk timers | 12.38 | 24,100 | 9.5 / 28 | 119 |
+| with both | 11.12 | 30,000 | 8.4 / 19 | 94 |
+
+So only the third fewer wake-ups and the millisecond off the median are established.
+
+**Five slow nodes.** At 60,000 players the loops ranged from 0.67 to 0.92 of a core. We suspected uneven
+feeds, and a profile by CPU showed TCP sends instead: those nodes had apparently been slow to echo their
+probes, and a long round trip kept their connections off the datagram path. With that fixed, and with even
+feeds, the range was 0.80 to 0.88 on a slower machine.
+
+**One batch per iteration.** A node read 32 datagrams per iteration, which falls behind once iterations
+take 2 ms. A 180 s run dropped 27,723 datagrams; a 90 s run after the fix dropped none.
+
+**Stalls.** A temporary log of iterations above 20 ms showed about one in three seconds, over all nodes, in
+which the loop had slept, for up to 92 ms. We suspect allocator locks held by a preempted low-priority
+thread. Heap sampling is therefore off by default, heap statistics are read at normal priority, and
+checkpoints run at nice 5 instead of 8. None of the three was measured by itself. Nor was lowering their
+priority in the first place: the one run with it also had a heap that was already faulted in.
+
+**Smaller changes.** Visiting only the chat cursors that have output took chat's part of frame assembly
+from 0.13 cores at 42,000 players to under 0.03 at 60,000. Frame deadlines in an array, the spread of
+broadcasts and the spread of first scene renewals have no measurement of their own. A second socket for
+sending, and idle frames without a timer per connection, were written and dropped unmeasured: polling
+removed the reason for the first, and the second would have undone a bound on reconnections.
+
+## The roofline at full size
+
+One 20 s profile with 60,000 players on 16 nodes, of the build without profile-guided optimization:
+
+| work | cores | unit cost | lowest unit cost measured alone |
+|---|---|---|---|
+| datagrams to clients | 3.1 | 7.7 µs per frame | 5.1, encryption included |
+| TCP sends, all receives, cryptography | 1.8 | | |
+| assembling frames, and view wake-ups | 1.8 | 4.4 µs per frame | |
+| taking in feeds | 1.0 | 1.5 µs per delivery | |
+| scene queries, matching, barriers | 1.3 | | |
+| applying entries | 1.3 | 3.9 µs per update and replica | 1 |
+| log, checkpoints, reads, compaction | 1.5 | | |
+| timers, Raft, allocator and the rest | 2.9 | | |
+
+That is 14.7 cores, and the waits hold up to about 13. The largest option that is left is to serve a group
+from one gateway: a version that a gateway receives makes only 1.2 deliveries, of a possible five. It
+conflicts with serving each player from their shard's leader.
