@@ -64,6 +64,8 @@ velocity alone is 14 bytes. What would help changes a guarantee, and was not don
 
 ## Memory
 
+These were the first measurements; [memory.md](memory.md) continues them.
+
 The sleeper adds 1.9% in one pair of runs. But memory is not flat: over the measured 30 minutes each node
 grew by 15 MB with the sleeper and 16 MB without, while its keyframes grew by 5 and 0.7 MB.
 

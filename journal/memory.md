@@ -72,3 +72,20 @@ between `PARADOX`, `STALE` and `NOT_FOUND`; the write is refused either way.
 - Chosen: the shard refuses provisionally, and the gateway reads the removal and states the reason. A removal never
   changes, so the answer is the same as before, one read later, or `UNAVAILABLE` if that read fails. A cache of recent
   removals would save the read, but would make this path rare, and replicas would have to agree on its contents.
+
+## The sleeper again
+
+`sleeper_long` and its control at scale 0.01, three nodes each. MiB, averaged over five minutes:
+
+| minutes | 0-5 | 10-15 | 20-25 | 30-35 | 35-40 |
+|---|---|---|---|---|---|
+| Keyframes on disk: sleeper, control | 1.9, 1.9 | 5.5, 4.8 | 9.6, 5.7 | 13.8, 6.2 | 15.8, 6.6 |
+| Allocated | 202, 200 | 209, 206 | 217, 215 | 223, 222 | 223, 222 |
+| Resident | 404, 397 | 443, 451 | 460, 477 | 487, 504 | 484, 500 |
+
+Memory does not follow history, but we had expected it to level off after ten minutes, and it took thirty. Of the 21 MiB
+allocated, about 11 belong to views and scenes, 3 to the orbit index and 3 to id tables; the sampling error of each is 2 to 3.
+Our unverified explanation is that bots launch beside their sites, and first remove their distant vessels, which last about that long.
+
+The other 59 MiB are mostly free parts of huge pages. On nodes this small, the new allocator is no gain: an earlier run
+with mimalloc went from 360 to 445 MiB.
