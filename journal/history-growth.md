@@ -62,6 +62,50 @@ velocity alone is 14 bytes. What would help changes a guarantee, and was not don
   a coalesced one. It now does so only within `exact_retention`; delivered versions are timed as before, and
   p99 is 80 ms. [test-changes.md](test-changes.md) has its review.
 
+## Second attempt: 1.80 GB/h, against a bound of 1.14
+
+The verdict above rested on an estimate, so I recorded 152,000 exact versions from 300 bots, of which 10,631
+are keyframes, and coded them offline.
+
+| bits per keyframe | in the middle of a burn, new code | noise, mean over all keyframes |
+|---|---|---|
+| Velocity | 60.9 | 42.9 |
+| Position | 22.8 | 14.8 |
+| Thrust | 59.9 | 49.0 |
+| Attitude | 33.3 | 27.2 |
+| Stamp, sequence, flags, payload, attributes | 18.0 | not counted |
+
+The last column is the entropy of the bots' uniform noise, computed for each recorded keyframe from the number of
+updates dropped before it. It is 0.46 GB/h. With 0.68 GB/h of random bytes in definitions, **the verdict
+stands**. But the old code was further from that bound than I had thought.
+
+| | before | after |
+|---|---|---|
+| Bytes per keyframe offline, including about 7 for each vessel's first version | 38.6 | 32.4 |
+| Keyframes on the cluster, GB/h | 1.09 | 0.86 |
+| Everything on the cluster, GB/h | 1.87 | 1.80 |
+| Keyframes in the microbenchmark, bytes per write | 1.18 | 1.31 |
+
+The new code has filters for the thrust and the attitude, the unit length of a quaternion, extrapolated payload
+words and adaptive Rice codes. I did not measure them apart. Coordinate descent on the recording chose the
+filters' ten gains, and improved on my first guesses by only 0.4%.
+
+The sum fell less than the keyframes. Definitions measured 0.72 instead of 0.64 with the same compression,
+which is within their sampling error. Heads measured 0.12 instead of 0.04, mostly because universal compaction
+keeps overwritten records for longer; that share is bounded. **The microbenchmark got worse**, and so did its exact
+policy, from 8.7 to 10.1 GB/h. Its burns are straight and its payload changes random, so it gains nothing, and
+pays for segment keys and for the code of an unpredictable word.
+
+Tried and not adopted:
+
+- **The optimal choice of keyframes**, by dynamic programming on the recording, saves 1.9% of them.
+- **zstd on the last level of keyframes** saves 2 to 3%, for a third more CPU in RocksDB. Committed and reverted.
+- **Arithmetic coding** was not built. I estimate 3% over the Rice codes.
+
+The reference workload fixes neither the shape of burns nor whether debris has a definition, so both are now
+scenario parameters, with unchanged defaults. With the lighter value of both, growth is 1.10 GB/h. I had
+expected 0.8, and had overlooked the three keyframes that every burn needs at its start and end, and the launches.
+
 ## Memory
 
 These were the first measurements; [memory.md](memory.md) continues them.
