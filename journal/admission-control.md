@@ -99,3 +99,18 @@ one iteration".
 | 0.9 ms | half of that, at least 25 | On nine nodes, a backlog from the first 12 s returned over 70 s to nodes that were 40% busy. Then 1.44 times the base load was admitted, with an `update_ack` p99 of 62 ms. |
 
 So retries now get a share of the headroom, and the limits are lower.
+
+Three variants then ran side by side, each with 20,400 players on six nodes. All reached the experiment's
+time limit before they reported waits, because the initial logins took too long.
+
+| variant | initial logins | players per node during the rush | acknowledgements over 25 ms, at the gateway |
+|---|---|---|---|
+| 0.75 ms or 93% busy (the default) | 130 s | 3,400 to 3,650 | 0.3 to 1.4% |
+| the same, probing with a bulk timer | 120 s | 3,400 to 3,510 | 0.4 to 3.3% |
+| 0.5 ms or 86% busy | 92% after 170 s | | |
+
+In the first 20 s, loops that were only half busy had a pressure of 0.7, with peaks of 1, presumably from
+the handshakes and from background work after the import. They gave most clients a late retry time, and
+then waited for them with little load. `overload_utilization = 0.7` would probably avoid that, since full
+nodes were over 0.72 busy; so would a limit on the retry delay that grows with the duration of the
+overload. Neither has been tried.

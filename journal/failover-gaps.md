@@ -101,6 +101,9 @@ second. So it depends on the number of feeds that one survivor takes over.
 | Gateways choose among equal replicas round-robin: feeds per node, of nine | 2 to 5 | 3 |
 | In a cell of four, a gateway's two feeds have 12 shards each, not 18 and 6, so one node can replace either: most new feeds on a survivor, of 16 | 6 in that run | at most 4, in the planner's test |
 
+With the second change and faster queries, the view gap was again 3.9 s, now with 48,000 players. The write
+gap was 1.9 s, which leaves little margin.
+
 ## What remains
 
 - The view gap grows with the scenes per gateway.
