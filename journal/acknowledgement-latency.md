@@ -32,8 +32,8 @@ about 160 times a second in the cluster. A lower priority should help, but may s
 
 **Neither remedy has a measured gain.** One run switched every 5 s between the old code, the new code,
 nice 10, `SCHED_IDLE`, and log threads on their loops' CPUs. The same load saturated that machine, and p99
-was between 0.5 and 3.5 s in every phase. The first remedy is kept, because it only removes a wait. Thread
-priorities were left unchanged.
+was between 0.5 and 3.5 s in every phase. The first remedy is kept, because it only removes a wait.
+Checkpoints and merges were later given a lower priority.
 
 ## Syncing from the loop
 

@@ -45,3 +45,8 @@ After the second pass, alternating on another machine of that kind:
 
 That is 0.77, and still **misses the target**, which is 7.2 µs here. I had expected about 9 µs, by scaling
 the runs with three clusters on one machine; they overstated the gain.
+
+After the third pass, one unchecked run took 5.6 µs, which is 0.39 of Valkey's figure above. The joint run
+that was to confirm it hit a 140 s timeout without output, probably while 20 million writes were read back.
+On an overloaded 8-core machine, at a sixth of our rate, the joint run gave 11.0 µs against 15.8 and 25.0.
+Unlike the peers, we now replicate only the payload blocks that change; clients send the same bytes to all.
