@@ -16,7 +16,7 @@ constexpr Duration kMinRetryDelay = 1s;
 // The handshakes of retries take about 15% of a core without pressure, and 2% without headroom.
 constexpr double kMaxRetriesPerSecond = 250;
 constexpr double kMinRetriesPerSecond = 25;
-constexpr Duration kMaxRetryDelay = 5min;
+constexpr Duration kMaxRetryDelay = 40s;
 
 }  // namespace
 

@@ -43,7 +43,7 @@ struct NodeConfig {
   std::string websocket_address;
   bool offers_datagrams = true;
   std::string tls_groups = "X25519:P-256";
-  double overload_utilization = 0.5;
+  double overload_utilization = 0.75;
 
   std::vector<std::filesystem::path> token_key_files;
   std::string token_audience;

@@ -57,7 +57,7 @@ TEST_F(AdmissionControlTest, RetryDelayIsBounded) {
   for (int index = 0; index < 20'000; ++index) {
     const Duration delay = admission_.reserve_retry_delay();
     ASSERT_GE(delay, 1s);
-    ASSERT_LE(delay, 5min);
+    ASSERT_LE(delay, 40s);
   }
 }
 
