@@ -17,8 +17,8 @@ function(subspace_add_fuzzer name library)
     "rm -rf ${name}_corpus && exec \"$0\" -seed=1 -runs=10000 ${name}_corpus" $<TARGET_FILE:${name}_fuzzer>)
 endfunction()
 
-subspace_add_fuzzer(client_frame subspace_model gateway/frame_codec.cc model/validation.cc
-  orbit/conic.cc orbit/propagation.cc orbit/trajectory.cc)
+subspace_add_fuzzer(client_frame subspace_model gateway/frame_codec.cc gateway/update_frame.cc
+  model/validation.cc orbit/conic.cc orbit/propagation.cc orbit/trajectory.cc)
 subspace_add_fuzzer(token subspace_auth auth/token.cc)
 target_compile_definitions(token_fuzzer PRIVATE OPENSSL_SUPPRESS_DEPRECATED)
 subspace_add_fuzzer(peer_frame subspace_replication cluster/peer_frame.cc raft/entry.cc raft/message.cc)
