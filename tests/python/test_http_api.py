@@ -2,15 +2,18 @@
 
 import json
 import re
+import time
 
 import jsonschema
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 from admin_api import DAY_MS, EARTH_ID, AdminApi, make_imported_vessel
-from local_cluster import Endpoint, make_vessel
+from local_cluster import Endpoint, make_vessel, run_cluster
 from paths import REPOSITORY
 from subspace import RequestError, messages as v1
+
+HEAP_PROFILE_METRIC = "subspace_heap_owner_bytes"
 
 
 def scrape_families(cluster):
@@ -125,9 +128,19 @@ async def test_metrics_count_waits_and_refusals(admin):
     assert sum_samples(admin.cluster, "subspace_loop_busy_seconds_total") > 0
 
 
-@pytest.mark.parametrize("path", ["packaging/alerts.yml", "docs/monitoring.md"])
-def test_referenced_metrics_exist(admin, path):
+@pytest.mark.parametrize("path, profile_names", [
+    ("packaging/alerts.yml", set()), ("docs/monitoring.md", {HEAP_PROFILE_METRIC})])
+def test_referenced_metrics_exist(admin, path, profile_names):
     families = list(scrape_families(admin.cluster))
     names = {item.name for family in families for item in (family, *family.samples)}
     referenced_names = set(re.findall(r"\bsubspace_\w+", (REPOSITORY / path).read_text()))
-    assert referenced_names and referenced_names <= names
+    assert referenced_names and referenced_names <= names | profile_names
+
+
+def test_heap_profiling_adds_bytes_by_owner(monkeypatch):
+    monkeypatch.setenv("MALLOC_CONF", "prof:true")
+    with run_cluster(has_tls=False) as cluster:
+        deadline = time.monotonic() + 60
+        while sum_samples(cluster, HEAP_PROFILE_METRIC) == 0:
+            assert time.monotonic() < deadline, f"no {HEAP_PROFILE_METRIC} after 60 s"
+            time.sleep(0.1)
