@@ -71,11 +71,15 @@ void FaultInjector::flood_links(NodeId node) {
   if (max_queued_bytes == PeerLinkOptions().max_queued_bytes) return reset_connections(node);
   // The delay lets tunnels replace the cut links.
   cut_random_links(node);
-  context_.simulation.schedule(1s, [this, node, max_queued_bytes] {
-    Node* sender = context_.find_responsive_node(node);
-    if (sender == nullptr || !is_active_) return;
+  context_.simulation.schedule(1s, [this, max_queued_bytes] {
+    if (!is_active_) return;
     context_.simulation.count_fault("links_flooded");
-    send_padding(sender->get_context().mesh, random_.generate_below(2 * max_queued_bytes));
+    // A tunnel's window is small, so a relay's queue overflows only if the relay floods it too.
+    for (const NodeId id : context_.list_active_nodes()) {
+      if (Node* sender = context_.find_responsive_node(id)) {
+        send_padding(sender->get_context().mesh, random_.generate_below(2 * max_queued_bytes));
+      }
+    }
   });
 }
 
