@@ -246,10 +246,10 @@ void PlayerViewer::stage_changes(UniverseTime time) {
   assembly_->stage_changes(writer_, is_exact);
   tracker_.stage_changes(writer_, is_exact);
   fetch_deadline_ = is_exact ? kEndOfTime : std::min(fetch_deadline_, time + kMaxFetchDelay);
-  writer_.set_status(get_status(time));
+  writer_.set_status(get_status(time, is_exact));
 }
 
-v1::ViewStatus PlayerViewer::get_status(UniverseTime time) const {
+v1::ViewStatus PlayerViewer::get_status(UniverseTime time, bool is_exact) const {
   if (!has_centre_) return v1::VIEW_STATUS_NO_FOCUS;
   if (!context_.feeds.is_complete() && assembly_->has_focus()) return v1::VIEW_STATUS_INCOMPLETE;
   if (!assembly_->is_covered() || time >= fetch_deadline_) return v1::VIEW_STATUS_INCOMPLETE;
@@ -258,9 +258,10 @@ v1::ViewStatus PlayerViewer::get_status(UniverseTime time) const {
       host_.get_log_time() >= *summary.blocked_pair_time + kMaxHorizonDelay) {
     return v1::VIEW_STATUS_INCOMPLETE;
   }
-  // A view that lacks versions may keep its status for a moment, but not gain it.
+  // A view that lacks or withholds changes may keep its status for a moment, but not gain it:
+  // NO_FOCUS would make the client discard vessels whose departure has not been staged.
   const auto status = assembly_->has_focus() ? v1::VIEW_STATUS_COMPLETE : v1::VIEW_STATUS_NO_FOCUS;
-  return summary.is_exact || writer_.get_status() == status ? status : v1::VIEW_STATUS_INCOMPLETE;
+  return is_exact || writer_.get_status() == status ? status : v1::VIEW_STATUS_INCOMPLETE;
 }
 
 void PlayerViewer::update_prepared_landing() {

@@ -50,7 +50,7 @@ class PlayerViewer final : public Viewer, private RefreshSchedule::Owner {
   void assemble_landing(UniverseTime time);
   void stage_landing(UniverseTime time);
   void stage_changes(UniverseTime time);
-  v1::ViewStatus get_status(UniverseTime time) const;
+  v1::ViewStatus get_status(UniverseTime time, bool is_exact) const;
   void update_prepared_landing();
   void sample_delivery_waits();
 
