@@ -40,5 +40,31 @@ TEST_F(CutViewTest, VesselIsNearAsSoonAsTheCutMovesPastIt) {
   }
 }
 
+TEST_F(CutViewTest, NoFocusWaitsForWithheldDepartures) {
+  const Motion descent = make_motion(kEarth, get_time(), {{6.4e6, 0, 0}, {-1000, 10, 0}});
+  const VesselId ship = launch_vessel(descent);
+  for (int index = 1; index <= 4; ++index) {
+    launch_vessel(make_motion(kEarth, get_time(), {{6.4e6 + 2e3 * index, 0, 0}, {-1000, 10, 0}}));
+  }
+  const VesselId partner = launch_nearby({});
+  write_pair(v1::WRITE_KIND_TRADE, ship, partner, 10ms);
+  simulation.run_for(1s);
+  TestPlayer player(*this, get_time(), make_focus(ship));
+  const auto has_no_focus = [&] { return player.last_update.status() == v1::VIEW_STATUS_NO_FOCUS; };
+  // Until shortly before the survey that detects the crash.
+  simulation.run_for(predict_crash_time(system, descent) - get_time() + 150ms);
+  ASSERT_EQ(player.view.size(), 3);
+
+  // The trade, and with it the end of the cut, is withheld until all tracked vessels are fetched.
+  for (size_t index = 0; index < kShardCount; ++index) set_node_paused(index, true);
+  player.viewer->set_tracked_vessels(std::array{ship, partner});
+  EXPECT_FALSE(simulation.run_until(has_no_focus, 1500ms));
+  EXPECT_EQ(player.view.size(), 3);
+
+  for (size_t index = 0; index < kShardCount; ++index) set_node_paused(index, false);
+  ASSERT_TRUE(simulation.run_until(has_no_focus, 5s));
+  EXPECT_TRUE(player.view.empty());
+}
+
 }  // namespace
 }  // namespace subspace
