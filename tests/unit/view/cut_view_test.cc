@@ -58,6 +58,7 @@ TEST_F(CutViewTest, NoFocusWaitsForWithheldDepartures) {
   // The trade, and with it the end of the cut, is withheld until all tracked vessels are fetched.
   for (size_t index = 0; index < kShardCount; ++index) set_node_paused(index, true);
   player.viewer->set_tracked_vessels(std::array{ship, partner});
+  player.receive_frame();
   EXPECT_FALSE(simulation.run_until(has_no_focus, 1500ms));
   EXPECT_EQ(player.view.size(), 3);
 
