@@ -100,6 +100,23 @@ A later 1,000 seeds found a regression: a node was not ready 2 s after a link wa
 were no longer moved, and a replica that awaited a snapshot advanced by one entry when its link returned. The
 timeout for a stalled feed is now halved if its replica has announced the lag. Only the campaign covers this.
 
+## Seeds 50,001 to 60,000
+
+One of 10,000 failed, seed 57176.
+
+- **Symptom:** a client received a vessel that it did not have, without attributes.
+- **Cause:** the focus of a cut view crashed just as the player began to track two vessels. One of those showed a
+  two-vessel write and the other was still being fetched, so the view withheld its departures. The status
+  considered only the view's own fetches, and became `NO_FOCUS`, at which a client discards its view. When an
+  update overrode the crash, the gateway still counted the focus as sent.
+- **Fix:** one condition now decides both whether changes are withheld and whether a view may gain the status
+  `NO_FOCUS` or `COMPLETE`.
+- **Test:** `CutViewTest.NoFocusWaitsForWithheldDepartures`. Its first version also passed without the fix, because
+  no frame was sent between the crash and the fetch deadline.
+
+`flood_links` had not reached `relay_queue_overflowed` in 400 seeds: a tunnel's window keeps one sender from
+filling a relay's queue. Now every node floods its links, and 12 of the 10,000 seeds reach it.
+
 ## Unexplained
 
 These appeared in 5,700 seeds of an older view implementation. The first two fit the stale head above,
