@@ -102,7 +102,7 @@ timeout for a stalled feed is now halved if its replica has announced the lag. O
 
 ## Seeds 50,001 to 60,000
 
-One of 10,000 failed, seed 57176.
+One of 10,000 failed, seed 57176. After the fix, all passed.
 
 - **Symptom:** a client received a vessel that it did not have, without attributes.
 - **Cause:** the focus of a cut view crashed just as the player began to track two vessels. One of those showed a
