@@ -105,7 +105,7 @@ time limit before they reported waits, because the initial logins took too long.
 
 | variant | initial logins | players per node during the rush | acknowledgements over 25 ms, at the gateway |
 |---|---|---|---|
-| 0.75 ms or 93% busy (the default) | 130 s | 3,400 to 3,650 | 0.3 to 1.4% |
+| 0.75 ms or 93% busy | 130 s | 3,400 to 3,650 | 0.3 to 1.4% |
 | the same, probing with a bulk timer | 120 s | 3,400 to 3,510 | 0.4 to 3.3% |
 | 0.5 ms or 86% busy | 92% after 170 s | | |
 
@@ -113,4 +113,8 @@ In the first 20 s, loops that were only half busy had a pressure of 0.7, with pe
 the handshakes and from background work after the import. They gave most clients a late retry time, and
 then waited for them with little load. `overload_utilization = 0.7` would probably avoid that, since full
 nodes were over 0.72 busy; so would a limit on the retry delay that grows with the duration of the
-overload. Neither has been tried.
+overload.
+
+The default is now 0.75, and no retry delay exceeds 40 s; the two were measured together. On a fast host,
+45,000 players then logged in within 25 s and 60,000 within 45 s, against 25 s with admission off. On a slow
+host, 52,233 of 54,000 were online after 190 s, with 14.7 of 16 cores busy.
