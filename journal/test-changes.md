@@ -219,3 +219,9 @@ A crash is set to occur after some number of disk operations. A gateway-only nod
 topology changes, so one crashed long after all faults had ended, 200 ms before a readiness check. Pending
 crashes are now cancelled 2 s after the healing, when the workload stops. No check or limit has changed.
 The review accepted it: liveness is required only once all faults have ended, and a pending crash is one.
+
+## Flooded links, and an optional metric
+
+`flood_links` floods from every node instead of one, with the same sizes and checks, so that a relay's queue
+overflows too. `subspace_heap_owner_bytes` now needs `MALLOC_CONF=prof:true`, and the test of documented
+metrics requires it there.
