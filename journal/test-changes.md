@@ -223,5 +223,5 @@ The review accepted it: liveness is required only once all faults have ended, an
 ## Flooded links, and an optional metric
 
 `flood_links` floods from every node instead of one, with the same sizes and checks, so that a relay's queue
-overflows too. `subspace_heap_owner_bytes` now needs `MALLOC_CONF=prof:true`, and the test of documented
+overflows too. A second reading found it only harsher. `subspace_heap_owner_bytes` now needs `MALLOC_CONF=prof:true`, and the test of documented
 metrics requires it there.

@@ -1,7 +1,7 @@
 """Plots p99 latency against players, from docs/capacity.csv to docs/capacity.svg.
 
 A row is one run of `subspace-bench run scenarios/steady.toml --scale SCALE --nodes NODE_COUNT
---duration 30 --no-check --node-config client.overload_utilization=1`, with one core per node.
+--duration DURATION_S`, with one core per node.
 """
 
 import csv
