@@ -43,6 +43,17 @@ Found by reading; loopback and the simulated network deliver a frame at once.
   is noticed by its missing idle frames, after up to 2.75 s.
 - **Test.** `SlowLinkTest.UploadMayTakeLongerThanTheLoginTimeout`, for the C++ SDK.
 
+## Two local clusters could choose the same ports
+
+`RegressionTest.DockFromThePastKeepsALaterModule` failed once in CI, and its output was not kept. It then
+passed 1,344 times, partly beside heavy disk writes. A benchmark's cluster had also once failed to start with
+"address already in use".
+
+- **Likely cause.** A local cluster tested its random ports by listening on them, and closed them again. Until
+  its nodes listened, and while one was stopped, another cluster could choose them too.
+- **Fix.** It keeps a bound socket on each port, which admits a listener but no second reservation.
+- **Test.** `Socket.ReservedPortAcceptsAListenerButNoSecondReservation`.
+
 ## Fuzzing
 
 One minute each on a busy 8-core machine found no bug in the decoders. That is a short run: 26,000

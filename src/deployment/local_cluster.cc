@@ -36,34 +36,25 @@ StatusOr<UniqueDescriptor> lock_directory(const std::filesystem::path& directory
       fmt::format("the cluster in {} is already running", directory.string()));
 }
 
-Status check_ports_free(const internal::ClusterManifest& manifest, int first_port) {
+Status check_ports_free(int first_port) {
   if (first_port + kPortsPerNode > 65536) {
     return absl::InvalidArgumentError(
         fmt::format("the {} ports from {} exceed 65535", kPortsPerNode, first_port));
   }
   for (int port = first_port; port < first_port + kPortsPerNode; ++port) {
-    const Address address{kHost, static_cast<uint16_t>(port)};
-    for (const internal::NodeManifest& node : manifest.nodes()) {
-      if (node.client_address() != format_address(address)) continue;
-      return absl::AlreadyExistsError(fmt::format("port {} belongs to node {}", port, node.id()));
-    }
-    SUBSPACE_RETURN_IF_ERROR(open_listening_socket(address).status());
+    SUBSPACE_RETURN_IF_ERROR(open_listening_socket({kHost, static_cast<uint16_t>(port)}).status());
   }
   return absl::OkStatus();
 }
 
-StatusOr<uint16_t> choose_first_port(const internal::ClusterManifest& manifest,
-                                     uint16_t cluster_first_port) {
-  std::random_device random;
-  std::uniform_int_distribution<int> blocks(kMinPort / kPortsPerNode, kMaxPort / kPortsPerNode);
-  for (int remaining_attempts = cluster_first_port == 0 ? 100 : 1;;) {
-    const int port = cluster_first_port == 0
-                         ? blocks(random) * kPortsPerNode
-                         : cluster_first_port + manifest.nodes_size() * kPortsPerNode;
-    const Status status = check_ports_free(manifest, port);
-    if (status.ok()) return port;
-    if (--remaining_attempts == 0) return status;
+Status check_ports_unassigned(const internal::ClusterManifest& manifest, int first_port) {
+  for (int port = first_port; port < first_port + kPortsPerNode; ++port) {
+    for (const internal::NodeManifest& node : manifest.nodes()) {
+      if (node.client_address() != fmt::format("{}:{}", kHost, port)) continue;
+      return absl::AlreadyExistsError(fmt::format("port {} belongs to node {}", port, node.id()));
+    }
   }
+  return absl::OkStatus();
 }
 
 }  // namespace
@@ -219,9 +210,35 @@ std::vector<std::string> LocalCluster::make_arguments(NodeId node) const {
   return arguments;
 }
 
+Status LocalCluster::reserve_ports(int first_port) {
+  SUBSPACE_RETURN_IF_ERROR(check_ports_unassigned(directory_.get_manifest(), first_port));
+  for (int port = first_port; port < first_port + kPortsPerNode; ++port) {
+    SUBSPACE_ASSIGN_OR_RETURN(UniqueDescriptor reservation,
+                              reserve_port({kHost, static_cast<uint16_t>(port)}));
+    port_reservations_.push_back(std::move(reservation));
+  }
+  return absl::OkStatus();
+}
+
+StatusOr<uint16_t> LocalCluster::allocate_ports() {
+  if (options_.first_port != 0) {
+    const int port = options_.first_port + directory_.get_manifest().nodes_size() * kPortsPerNode;
+    SUBSPACE_RETURN_IF_ERROR(check_ports_unassigned(directory_.get_manifest(), port));
+    SUBSPACE_RETURN_IF_ERROR(check_ports_free(port));
+    return port;
+  }
+  std::random_device random;
+  std::uniform_int_distribution<int> blocks(kMinPort / kPortsPerNode, kMaxPort / kPortsPerNode);
+  for (int remaining_attempts = 100;;) {
+    const int port = blocks(random) * kPortsPerNode;
+    const Status status = reserve_ports(port);
+    if (status.ok()) return port;
+    if (--remaining_attempts == 0) return status;
+  }
+}
+
 StatusOr<NodeId> LocalCluster::create_node(const LocalNodeOptions& options) {
-  SUBSPACE_ASSIGN_OR_RETURN(const uint16_t first_port,
-                            choose_first_port(directory_.get_manifest(), options_.first_port));
+  SUBSPACE_ASSIGN_OR_RETURN(const uint16_t first_port, allocate_ports());
   SUBSPACE_RETURN_IF_ERROR(
       directory_.add_nodes({{kHost, first_port, options.machine, options.is_gateway_only}}));
   const NodeId node(directory_.get_manifest().nodes_size());

@@ -102,6 +102,9 @@ class LocalCluster {
   LocalCluster(LocalClusterOptions options, UniqueDescriptor lock, ClusterDirectory directory);
 
   std::vector<std::string> make_arguments(NodeId node) const;
+  // Returns the first of a new node's ports.
+  StatusOr<uint16_t> allocate_ports();
+  Status reserve_ports(int first_port);
   Status found_cluster();
   bool is_running(NodeId node) const;
   Status wait_until_listening(const std::vector<NodeId>& nodes);
@@ -110,6 +113,8 @@ class LocalCluster {
   const LocalClusterOptions options_;
   const UniqueDescriptor lock_;
   ClusterDirectory directory_;
+  // They keep other local clusters from choosing the ports of a node that is not listening.
+  std::vector<UniqueDescriptor> port_reservations_;
   std::map<NodeId, Member> members_;
 };
 

@@ -108,6 +108,19 @@ StatusOr<UniqueDescriptor> open_listening_socket(const Address& address) {
   return socket;
 }
 
+StatusOr<UniqueDescriptor> reserve_port(const Address& address) {
+  SUBSPACE_ASSIGN_OR_RETURN(const auto candidates, resolve_address(address));
+  const SocketAddress& local = candidates.front();
+  SUBSPACE_ASSIGN_OR_RETURN(UniqueDescriptor socket, open_socket(local));
+  if (bind(socket.get(), local.get_pointer(), local.size) != 0) {
+    const int error_number = errno;
+    return make_socket_error("cannot reserve " + format_address(address), error_number);
+  }
+  // Two sockets share a port only if both have this option, so the bind above was exclusive.
+  set_option(socket, SOL_SOCKET, SO_REUSEADDR);
+  return socket;
+}
+
 StatusOr<UniqueDescriptor> start_connect(const SocketAddress& destination,
                                          const std::string& source_host) {
   SUBSPACE_ASSIGN_OR_RETURN(UniqueDescriptor socket, open_socket(destination));

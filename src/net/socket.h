@@ -31,6 +31,10 @@ StatusOr<UniqueDescriptor> open_listening_socket(const Address& address);
 StatusOr<UniqueDescriptor> start_connect(const SocketAddress& destination,
                                          const std::string& source_host);
 
+// While the returned socket is open, open_listening_socket() can use its TCP port, but neither an
+// outgoing connection nor another reservation can.
+StatusOr<UniqueDescriptor> reserve_port(const Address& address);
+
 // Both return non-blocking UDP sockets. A client's joins the same hosts as `tcp_socket`, and has
 // the same destination port unless `port` is not zero.
 StatusOr<UniqueDescriptor> open_udp_server_socket(const Address& address);

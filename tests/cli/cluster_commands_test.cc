@@ -51,8 +51,8 @@ TEST_F(Cli, ConfigureWritesFilesThatInitAccepts) {
               FailsWith("would not survive the loss of a machine"));
   EXPECT_FALSE(std::filesystem::exists(get_path("hosts")));
 
-  const std::string free_address =
-      open_cluster("ports")->get_directory().list_client_addresses()[0];
+  const auto port_reservation = open_cluster("ports");
+  const std::string free_address = port_reservation->get_directory().list_client_addresses()[0];
   const std::string port = std::to_string(parse_address(free_address)->port);
   SUBSPACE_ASSERT_OK(run_program({"cluster", "configure", cluster, "--first-port", port,
                                   "--dns-name", "localhost", "--data-root", get_path("data"),
