@@ -50,6 +50,10 @@ StatusOr<Plan> load_plan(const RunOptions& options) {
   }
   Plan plan = make_plan(std::move(scenario), options.seed, std::move(catalog));
   plan.first_player_id = options.first_player_id;
+  if (plan.scenario.node_count == 0) {
+    plan.scenario.node_count =
+        choose_node_count(MachineLimits::read_current(), plan.bots.size(), options);
+  }
   return plan;
 }
 

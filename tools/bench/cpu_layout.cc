@@ -14,6 +14,8 @@ namespace {
 // About half a core under the reference workload.
 constexpr size_t kBotsPerWorker = 3750;
 constexpr size_t kMinWorkerCount = 2;
+constexpr size_t kBotsPerNode = 3750;
+constexpr size_t kMinNodeCount = 3;
 // On a smaller machine, reserving whole CPUs for the bots would starve the nodes.
 constexpr size_t kMinCpuCountToDivide = 16;
 // A client has a TCP and a UDP socket, and another connection while it moves to another node.
@@ -59,6 +61,13 @@ MachineLimits MachineLimits::read_current() {
     if (CPU_ISSET(cpu, &cpu_set)) machine.cpus.push_back(cpu);
   }
   return machine;
+}
+
+uint32_t choose_node_count(const MachineLimits& machine, size_t bot_count,
+                           const RunOptions& options) {
+  const size_t cpu_count =
+      options.server_cpus.empty() ? machine.cpus.size() / 2 : options.server_cpus.size();
+  return std::max(kMinNodeCount, std::min(divide_rounding_up(bot_count, kBotsPerNode), cpu_count));
 }
 
 Status complete_cpu_layout(const MachineLimits& machine, size_t bot_count, RunOptions& options) {

@@ -18,6 +18,10 @@ struct MachineLimits {
   uint64_t max_descriptor_count = 0;
 };
 
+// At least three. Beyond that, one per 3,750 bots, and at most one per CPU that nodes may use.
+uint32_t choose_node_count(const MachineLimits& machine, size_t bot_count,
+                           const RunOptions& options);
+
 // Fills in whichever of worker_count, bot_cpus and server_cpus the command line left out. Fails if
 // a worker would exceed the descriptor limit.
 Status complete_cpu_layout(const MachineLimits& machine, size_t bot_count, RunOptions& options);

@@ -211,7 +211,8 @@ struct Scenario {
   double warmup_s = 5;
   double ramp_logins_per_node_second = 100;
   double max_bot_lag_ms = 100;
-  uint32_t node_count = 3;
+  // Zero leaves it to choose_node_count().
+  uint32_t node_count = 0;
   uint32_t nodes_per_machine = 1;
   std::vector<std::string> node_config;
   v1::Settings settings;

@@ -23,6 +23,15 @@ TEST(CpuLayoutTest, FullSizeGetsHalfOfThirtyTwoCpus) {
   }
 }
 
+TEST(CpuLayoutTest, NodeCountFollowsTheBotsUpToTheCpus) {
+  const MachineLimits machine{list_cpus(0, 31), 20'000};
+  EXPECT_EQ(choose_node_count(machine, 3000, {}), 3);
+  EXPECT_EQ(choose_node_count(machine, 30'000, {}), 8);
+  EXPECT_EQ(choose_node_count(machine, 90'000, {}), 16);
+  EXPECT_EQ(choose_node_count(machine, 90'000, {.server_cpus = list_cpus(0, 19)}), 20);
+  EXPECT_EQ(choose_node_count({list_cpus(0, 1), 20'000}, 30'000, {}), 3);
+}
+
 TEST(CpuLayoutTest, SmallMachineIsSharedUnlessOneSideIsRestricted) {
   RunOptions options;
   ASSERT_TRUE(complete_cpu_layout({list_cpus(0, 7), 20'000}, 3000, options).ok());
