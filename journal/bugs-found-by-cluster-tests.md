@@ -51,7 +51,8 @@ passed 1,344 times, partly beside heavy disk writes. A benchmark's cluster had a
 
 - **Likely cause.** A local cluster tested its random ports by listening on them, and closed them again. Until
   its nodes listened, and while one was stopped, another cluster could choose them too.
-- **Fix.** It keeps a bound socket on each port, which admits a listener but no second reservation.
+- **Fix.** It keeps a bound socket on each port, which admits a listener but no second reservation. The
+  benchmark's machine had ephemeral ports from 16,384, so the random ports now end at 16,000.
 - **Test.** `Socket.ReservedPortAcceptsAListenerButNoSecondReservation`.
 
 ## Fuzzing

@@ -19,9 +19,9 @@ namespace subspace {
 namespace {
 
 constexpr char kHost[] = "127.0.0.1";
-// Below the kernel's ephemeral range, so no outgoing connection takes the port of a stopped node.
+// Below the usual ephemeral ranges, so no client's UDP socket takes the port of a stopped node.
 constexpr int kMinPort = 10'000;
-constexpr int kMaxPort = 32'000;
+constexpr int kMaxPort = 16'000;
 constexpr Duration kStopTimeout = 20s;
 constexpr size_t kLogTailBytes = 1500;
 
