@@ -1,2 +1,5 @@
 subspace_add_library(net subspace_common OpenSSL::SSL)
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
+  target_link_libraries(subspace_net PRIVATE IPSec_MB)
+endif()
 add_subdirectory(websocket)

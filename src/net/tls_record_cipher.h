@@ -8,7 +8,7 @@
 #include <string>
 #include <string_view>
 
-struct evp_cipher_ctx_st;
+#include "net/aead.h"
 
 namespace subspace {
 
@@ -21,7 +21,7 @@ enum class TlsContentType : uint8_t {
 
 inline constexpr size_t kTlsHeaderBytes = 5;
 inline constexpr size_t kMaxTlsContentBytes = size_t{1} << 14;
-inline constexpr size_t kTlsTagBytes = 16;
+inline constexpr size_t kTlsTagBytes = sizeof(Aead::Tag);
 // Padding counts as content (RFC 8446, section 5.4). One byte holds the content type.
 inline constexpr size_t kMaxTlsRecordBytes =
     kTlsHeaderBytes + kMaxTlsContentBytes + 1 + kTlsTagBytes;
@@ -36,12 +36,11 @@ struct TlsWorkspace {
   // The content of a record, while it is assembled.
   std::string content;
   // By cipher suite, created on first use.
-  std::array<std::shared_ptr<evp_cipher_ctx_st>, 3> cipher_contexts;
+  std::array<std::unique_ptr<Aead>, 3> ciphers;
 };
 
 // Protects the records of one direction of a TLS 1.3 connection (RFC 8446, sections 5.2, 5.3 and
-// 7.2). It holds only the key. Each record rekeys the workspace's context, which is cheaper
-// than the cache misses of a context per connection: see journal/tls-records.md.
+// 7.2). It holds the key, and uses the workspace's cipher.
 class TlsRecordCipher {
  public:
   struct Content {
@@ -71,16 +70,14 @@ class TlsRecordCipher {
   void update_key();
 
  private:
-  using Nonce = std::array<uint8_t, 12>;
-
   void derive_key();
   void expand_secret(std::string_view label, std::span<uint8_t> output) const;
-  void start_record(uint64_t sequence, const uint8_t* header, bool is_sealing);
+  Aead::Message describe_record(uint64_t sequence, std::string_view record, char* output) const;
 
-  evp_cipher_ctx_st* const context_;
+  Aead& cipher_;
   uint64_t sequence_ = 0;
   std::array<uint8_t, 32> key_{};
-  Nonce initial_nonce_{};
+  Aead::Nonce initial_nonce_{};
   uint16_t suite_;
   uint16_t secret_size_;
   std::array<uint8_t, 48> secret_{};
