@@ -1,6 +1,7 @@
 #include "gateway/chat_cursor.h"
 
 #include "common/path_counter.h"
+#include "common/prefetch.h"
 #include "gateway/frame_codec.h"
 
 namespace subspace {
@@ -8,6 +9,8 @@ namespace {
 
 constexpr uint32_t kBacklogPageSize = 100;
 constexpr size_t kMaxBytesPerFrame = size_t{64} << 10;
+// Covers what ClientConnection::schedule_frame() reads.
+constexpr size_t kPrefetchedConnectionBytes = 48;
 
 }  // namespace
 
@@ -36,7 +39,7 @@ void ChatCursor::append_fields(std::string& frame) {
   if (!is_started()) return;
   const size_t size_limit = frame.size() + kMaxBytesPerFrame;
   while (append_next_message(frame)) {
-    if (frame.size() >= size_limit) return on_channel_advanced(Urgency::kDelivery);
+    if (frame.size() >= size_limit) return request_frame(Urgency::kDelivery);
   }
   if (*delivered_sequence_ < feed_.get_newest_sequence() && !backlog_read_) read_backlog();
 }
@@ -65,8 +68,22 @@ void ChatCursor::record_wait() {
                    WaitSampler::kPeriod);
 }
 
-void ChatCursor::on_channel_advanced(Urgency urgency) {
+void ChatCursor::prefetch_connection() const {
+  prefetch_object(&pending_cursors_);
+  prefetch_bytes(&connection_, kPrefetchedConnectionBytes);
+}
+
+void ChatCursor::on_channel_advanced(MonotonicTime deadline) {
+  mark_pending();
+  connection_.schedule_frame(deadline);
+}
+
+void ChatCursor::mark_pending() {
   if (!std::exchange(is_pending_, true)) pending_cursors_.push_back(this);
+}
+
+void ChatCursor::request_frame(Urgency urgency) {
+  mark_pending();
   connection_.schedule_frame(urgency);
 }
 
@@ -96,13 +113,13 @@ void ChatCursor::accept_backlog(const v1::Reply& reply) {
                    *delivered_sequence_ + 1, reply.chat().expired_sequence()));
   }
   backlog_.assign(reply.chat().messages().rbegin(), reply.chat().messages().rend());
-  on_channel_advanced(backlog_.empty() ? Urgency::kDelivery : Urgency::kImmediate);
+  request_frame(backlog_.empty() ? Urgency::kDelivery : Urgency::kImmediate);
 }
 
 void ChatCursor::discard_backlog() {
   backlog_.clear();
   backlog_read_.reset();
-  on_channel_advanced(Urgency::kDelivery);
+  request_frame(Urgency::kDelivery);
 }
 
 }  // namespace subspace

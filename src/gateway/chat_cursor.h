@@ -30,9 +30,12 @@ class ChatCursor final : private ChatSubscriber {
   void append_fields(std::string& frame);
 
  private:
-  void on_channel_advanced(Urgency urgency) override;
+  void prefetch_connection() const override;
+  void on_channel_advanced(MonotonicTime deadline) override;
   void on_redaction(const v1::ChatMessage& message) override;
 
+  void mark_pending();
+  void request_frame(Urgency urgency);
   bool append_next_message(std::string& frame);
   void record_wait();
   void read_backlog();

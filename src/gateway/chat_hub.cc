@@ -1,5 +1,6 @@
 #include "gateway/chat_hub.h"
 
+#include "common/prefetch.h"
 #include "gateway/frame_codec.h"
 
 namespace subspace {
@@ -7,12 +8,18 @@ namespace {
 
 constexpr size_t kMaxRecentMessages = 1024;
 constexpr Duration kRecentMessageRetention = 5s;
+constexpr size_t kPrefetchDistance = 6;
+constexpr size_t kPrefetchedSubscriberBytes = 48;
 
 }  // namespace
 
-ChatFeed::ChatFeed(EventLoop& loop, ShardClient& shards, v1::Channel channel,
-                   BroadcastPredicate& is_broadcast)
-    : loop_(loop), shards_(shards), channel_(std::move(channel)), is_broadcast_(is_broadcast) {
+ChatFeed::ChatFeed(EventLoop& loop, const FrameScheduler& scheduler, ShardClient& shards,
+                   v1::Channel channel, BroadcastPredicate& is_broadcast)
+    : loop_(loop),
+      scheduler_(scheduler),
+      shards_(shards),
+      channel_(std::move(channel)),
+      is_broadcast_(is_broadcast) {
   shards_.subscribe(channel_, *this);
 }
 
@@ -49,31 +56,34 @@ void ChatFeed::on_chat_message(const v1::ChatMessage& message) {
 void ChatFeed::on_chat_redaction(const v1::ChatMessage& message) {
   // A subscriber that has yet to get the message now reads it from the shard, without its text.
   while (find_encoded_message(message.sequence()) != nullptr) recent_messages_.pop_front();
-  for (ChatSubscriber& subscriber : subscribers_) subscriber.on_redaction(message);
+  for (ChatSubscriber* subscriber : subscribers_) subscriber->on_redaction(message);
 }
 
 void ChatFeed::notify_subscribers() {
-  // About 5 ms of sends. If all readers waited for the same deadline, the last would be far past
-  // it.
-  constexpr size_t kMaxReadersPerDeadline = 256;
-  Urgency urgency = is_broadcast() ? Urgency::kBroadcast : Urgency::kChat;
-  for (size_t count = 0; ChatSubscriber & subscriber : subscribers_) {
-    if (urgency == Urgency::kChat && ++count > kMaxReadersPerDeadline)
-      urgency = Urgency::kEarlyChat;
-    subscriber.on_channel_advanced(urgency);
+  const size_t count = subscribers_.size();
+  const DeadlineSeries deadlines = scheduler_.spread_chat_deadlines(is_broadcast(), count);
+  for (size_t index = 0; index < count; ++index) {
+    prefetch_bytes(subscribers_[std::min(index + 2 * kPrefetchDistance, count - 1)],
+                   kPrefetchedSubscriberBytes);
+    subscribers_[std::min(index + kPrefetchDistance, count - 1)]->prefetch_connection();
+    subscribers_[index]->on_channel_advanced(deadlines.get_deadline(index));
   }
 }
 
 ChatFeed& ChatHub::add_subscriber(const v1::Channel& channel, ChatSubscriber& subscriber) {
-  ChatFeed& feed =
-      feeds_.try_emplace(make_channel_key(channel), loop_, shards_, channel, is_broadcast_)
-          .first->second;
-  feed.subscribers_.push_back(subscriber);
+  ChatFeed& feed = feeds_
+                       .try_emplace(make_channel_key(channel), loop_, scheduler_, shards_, channel,
+                                    is_broadcast_)
+                       .first->second;
+  subscriber.index_ = feed.subscribers_.size();
+  feed.subscribers_.push_back(&subscriber);
   return feed;
 }
 
 void ChatHub::remove_subscriber(ChatFeed& feed, ChatSubscriber& subscriber) {
-  feed.subscribers_.erase(feed.subscribers_.iterator_to(subscriber));
+  feed.subscribers_.back()->index_ = subscriber.index_;
+  feed.subscribers_[subscriber.index_] = feed.subscribers_.back();
+  feed.subscribers_.pop_back();
   if (feed.subscribers_.empty()) feeds_.erase(make_channel_key(feed.get_channel()));
 }
 

@@ -3,8 +3,7 @@
 #include <deque>
 #include <map>
 #include <string>
-
-#include <boost/intrusive/list.hpp>
+#include <vector>
 
 #include "gateway/frame_scheduler.h"
 #include "shard_link/shard_client.h"
@@ -12,13 +11,21 @@
 namespace subspace {
 
 // One connection's interest in one channel.
-class ChatSubscriber : public boost::intrusive::list_base_hook<> {
+class ChatSubscriber {
  public:
   virtual ~ChatSubscriber() = default;
 
+  // A hint that on_channel_advanced() follows soon.
+  virtual void prefetch_connection() const {}
   // Neither may add or remove a subscriber.
-  virtual void on_channel_advanced(Urgency urgency) = 0;
+  virtual void on_channel_advanced(MonotonicTime deadline) = 0;
   virtual void on_redaction(const v1::ChatMessage& message) = 0;
+
+ private:
+  friend class ChatHub;
+
+  // In ChatFeed::subscribers_.
+  size_t index_ = 0;
 };
 
 // A node's one subscription to a channel. It keeps the last few seconds of messages, encoded once;
@@ -27,8 +34,8 @@ class ChatFeed final : private ChannelListener {
  public:
   using BroadcastPredicate = Callback<bool(size_t reader_count)>;
 
-  ChatFeed(EventLoop& loop, ShardClient& shards, v1::Channel channel,
-           BroadcastPredicate& is_broadcast);
+  ChatFeed(EventLoop& loop, const FrameScheduler& scheduler, ShardClient& shards,
+           v1::Channel channel, BroadcastPredicate& is_broadcast);
   ~ChatFeed() override;
 
   const v1::Channel& get_channel() const { return channel_; }
@@ -56,20 +63,25 @@ class ChatFeed final : private ChannelListener {
   void notify_subscribers();
 
   EventLoop& loop_;
+  const FrameScheduler& scheduler_;
   ShardClient& shards_;
   const v1::Channel channel_;
   BroadcastPredicate& is_broadcast_;
   uint64_t newest_sequence_ = 0;
   // Consecutive, and ending at newest_sequence_.
   std::deque<RecentMessage> recent_messages_;
-  boost::intrusive::list<ChatSubscriber> subscribers_;
+  std::vector<ChatSubscriber*> subscribers_;
 };
 
 // The feeds of the channels that this node's connections have joined.
 class ChatHub {
  public:
-  ChatHub(EventLoop& loop, ShardClient& shards, ChatFeed::BroadcastPredicate is_broadcast)
-      : loop_(loop), shards_(shards), is_broadcast_(std::move(is_broadcast)) {}
+  ChatHub(EventLoop& loop, const FrameScheduler& scheduler, ShardClient& shards,
+          ChatFeed::BroadcastPredicate is_broadcast)
+      : loop_(loop),
+        scheduler_(scheduler),
+        shards_(shards),
+        is_broadcast_(std::move(is_broadcast)) {}
 
   // The feed exists until its last subscriber is removed.
   ChatFeed& add_subscriber(const v1::Channel& channel, ChatSubscriber& subscriber);
@@ -77,6 +89,7 @@ class ChatHub {
 
  private:
   EventLoop& loop_;
+  const FrameScheduler& scheduler_;
   ShardClient& shards_;
   ChatFeed::BroadcastPredicate is_broadcast_;
   std::map<std::string, ChatFeed> feeds_;

@@ -61,9 +61,9 @@ ClientConnection::ClientConnection(uint64_t id, std::unique_ptr<Connection> tran
       input_budget_(Duration(1s) / get_input_rate(context.settings), 5s),
       receive_time_(context.loop.get_time()),
       send_time_(receive_time_),
-      liveness_timer_(context.loop, [this] { check_liveness(); }) {
+      liveness_index_(context.liveness_timers.add_owner(*this)) {
   transport_->set_handler(*this, kMaxLoginFrameBytes);
-  liveness_timer_.start(kIdleFrameInterval);
+  context.liveness_timers.set_deadline(liveness_index_, send_time_ + kIdleFrameInterval);
 }
 
 void ClientConnection::start_session(std::unique_ptr<Session> session, bool is_operator) {
@@ -91,7 +91,7 @@ void ClientConnection::send_reply(uint64_t request_id, const v1::Reply& reply) {
     ++context_.statistics.refusal_counts[reply.error().code()];
   }
   append_reply_field(request_id, reply, pending_fields_);
-  if (pending_fields_.size() > kMaxPendingBytes) write_frame(false);
+  if (pending_fields_.size() > kMaxPendingBytes) write_pending_fields();
   schedule_frame(Urgency::kImmediate);
 }
 
@@ -108,7 +108,7 @@ bool ClientConnection::is_congested() const {
 void ClientConnection::redirect_login(std::string_view address) {
   if (transport_ == nullptr) return;
   suggest_redirect(address);
-  write_frame(false);
+  write_pending_fields();
   close_transport();
 }
 
@@ -116,7 +116,7 @@ void ClientConnection::disconnect(const v1::Error& error) {
   if (transport_ == nullptr) return;
   if (v1::ErrorCode_IsValid(error.code())) ++context_.statistics.disconnect_counts[error.code()];
   append_message_field(v1::ServerFrame::kDisconnectFieldNumber, error, pending_fields_);
-  write_frame(false);
+  write_pending_fields();
   close_transport();
 }
 
@@ -179,20 +179,20 @@ void ClientConnection::on_close(const Status& reason) {
   disconnect(make_error(v1::LIMIT_EXCEEDED, "{}", std::string(reason.message())));
 }
 
-void ClientConnection::send_frame() {
+void ClientConnection::send_frame(MonotonicTime now) {
   if (transport_ == nullptr) return;
   if (!is_congested()) {
     congestion_.reset();
-    write_frame(true);
+    write_frame(true, now);
   } else if (is_reader_stalled()) {
     return disconnect(make_error(v1::SLOW_READER, "the client read nothing for {} ms",
                                  kSlowReaderTimeout.count()));
   } else {
-    if (!pending_fields_.empty()) write_frame(false);
+    if (!pending_fields_.empty()) write_pending_fields();
     congestion_->queued_bytes = transport_->get_queued_bytes();
-    send_time_ = context_.loop.get_time();
+    send_time_ = now;
   }
-  update_backpressure(send_time_);
+  update_backpressure(now);
 }
 
 void ClientConnection::prefetch_direct_state() const {
@@ -205,7 +205,7 @@ void ClientConnection::prefetch_indirect_state() const {
   if (session_ != nullptr) session_->prefetch_frame_state();
 }
 
-void ClientConnection::write_frame(bool includes_streams) {
+void ClientConnection::write_frame(bool includes_streams, MonotonicTime now) {
   std::string& frame = context_.frame_buffer;
   frame = pending_fields_;
   pending_fields_.clear();
@@ -219,7 +219,7 @@ void ClientConnection::write_frame(bool includes_streams) {
     if (includes_streams) session_->append_stream_fields(frame);
   }
   transport_->send(frame);
-  send_time_ = context_.loop.get_time();
+  send_time_ = now;
   ++context_.statistics.sent_frame_count;
   context_.statistics.sent_bytes += frame.size();
 }
@@ -248,8 +248,7 @@ void ClientConnection::update_backpressure(MonotonicTime now) {
   }
 }
 
-void ClientConnection::check_liveness() {
-  const MonotonicTime now = context_.loop.get_time();
+void ClientConnection::on_deadline(MonotonicTime now) {
   const Milliseconds timeout(context_.settings.login_timeout_ms());
   // A client cannot send keepalives in the middle of a long frame.
   const uint64_t bytes = transport_->get_received_bytes();
@@ -268,12 +267,13 @@ void ClientConnection::check_liveness() {
     if (session_ != nullptr) schedule_frame(is_overdue ? Urgency::kImmediate : Urgency::kDelivery);
     keepalive_time = now + kPendingKeepaliveInterval;
   }
-  liveness_timer_.start(std::min(keepalive_time, receive_time_ + timeout) - now);
+  context_.liveness_timers.set_deadline(liveness_index_,
+                                        std::min(keepalive_time, receive_time_ + timeout));
 }
 
 void ClientConnection::close_transport() {
   transport_.reset();
-  liveness_timer_.stop();
+  context_.liveness_timers.set_deadline(liveness_index_, MonotonicTime::max());
   owner_.on_closed(*this);
 }
 

@@ -13,7 +13,9 @@ namespace subspace {
 
 // The frames of one client: parsing, assembly, keepalives, timeouts and backpressure in both
 // directions. What the frames mean is its Session's concern.
-class ClientConnection final : private ConnectionHandler, private FrameSender {
+class ClientConnection final : private ConnectionHandler,
+                               private FrameSender,
+                               private DeadlineHandler {
  public:
   class Owner {
    public:
@@ -26,6 +28,7 @@ class ClientConnection final : private ConnectionHandler, private FrameSender {
 
   ClientConnection(uint64_t id, std::unique_ptr<Connection> transport, GatewayContext& context,
                    Owner& owner);
+  ~ClientConnection() override { context_.liveness_timers.remove_owner(liveness_index_); }
 
   uint64_t get_id() const { return id_; }
   bool is_welcomed() const { return is_welcomed_; }
@@ -37,6 +40,9 @@ class ClientConnection final : private ConnectionHandler, private FrameSender {
   // Sends `reply` as the answer to `request_id`.
   void send_reply(uint64_t request_id, const v1::Reply& reply);
   void schedule_frame(Urgency urgency) { context_.scheduler.schedule_frame(*this, urgency); }
+  void schedule_frame(MonotonicTime deadline) {
+    context_.scheduler.schedule_frame(*this, deadline);
+  }
   void schedule_delivery(Duration age) { context_.scheduler.schedule_delivery(*this, age); }
   void suggest_redirect(std::string_view address);
   // The next frame lists the cluster's addresses. None is scheduled, because a keepalive is due.
@@ -57,7 +63,7 @@ class ClientConnection final : private ConnectionHandler, private FrameSender {
 
   void on_frame(std::string_view bytes) override;
   void on_close(const Status& reason) override;
-  void send_frame() override;
+  void send_frame(MonotonicTime now) override;
   void prefetch_direct_state() const override;
   void prefetch_indirect_state() const override;
   void prefetch_view_state(int level) const override {
@@ -67,10 +73,12 @@ class ClientConnection final : private ConnectionHandler, private FrameSender {
   void handle_protobuf_frame(std::string_view bytes);
   void charge_input(size_t request_count, size_t frame_bytes);
   Refusal check_frame(const v1::ClientFrame& frame) const;
-  void write_frame(bool includes_streams);
+  void write_pending_fields() { write_frame(false, context_.loop.get_time()); }
+  void write_frame(bool includes_streams, MonotonicTime now);
   bool is_reader_stalled();
   void update_backpressure(MonotonicTime now);
-  void check_liveness();
+  // Enforces the timeout, and schedules keepalives.
+  void on_deadline(MonotonicTime now);
   void close_transport();
 
   const uint64_t id_;
@@ -92,7 +100,7 @@ class ClientConnection final : private ConnectionHandler, private FrameSender {
   bool has_received_frame_ = false;
   MonotonicTime receive_time_;
   MonotonicTime send_time_;
-  Timer liveness_timer_;
+  const uint32_t liveness_index_;
 
   std::unique_ptr<Session> session_;
 };

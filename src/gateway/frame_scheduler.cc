@@ -19,30 +19,19 @@ constexpr size_t kFramesPerSlice = 16;
 // them, clients take the node for dead, and their handshakes saturate it further.
 constexpr Duration kLatenessPerExtraFrame = 40us;
 constexpr Duration kMaxCompensatedLateness = 80ms;
-// A broadcast's deadlines are spread, or thousands of frames would delay the deliveries behind
-// them.
-constexpr uint32_t kBroadcastSpreadMs = 100;
+// If all readers of a chat message had one deadline, the last would be far past it, and so would
+// the deliveries behind them.
+constexpr Duration kMaxChatDeadlineSpacing = 100us;
+constexpr Duration kMaxChatDeadlineSpread = 100ms;
 // Covers what FrameSender::prefetch_direct_state() reads.
 constexpr size_t kPrefetchedSenderBytes = 256;
 
 }  // namespace
 
 FrameSender::FrameSender(FrameScheduler& scheduler)
-    : scheduler_(scheduler), index_(scheduler.senders_.size()) {
-  if (scheduler.free_indexes_.empty()) {
-    scheduler.senders_.push_back(this);
-    scheduler.deadlines_.push_back(FrameScheduler::kUnscheduled);
-  } else {
-    index_ = scheduler.free_indexes_.back();
-    scheduler.free_indexes_.pop_back();
-    scheduler.senders_[index_] = this;
-  }
-}
+    : scheduler_(scheduler), index_(scheduler.senders_.add_owner(*this)) {}
 
-FrameSender::~FrameSender() {
-  scheduler_.deadlines_[index_] = FrameScheduler::kUnscheduled;
-  scheduler_.free_indexes_.push_back(index_);
-}
+FrameSender::~FrameSender() { scheduler_.senders_.remove_owner(index_); }
 
 FrameScheduler::FrameScheduler(EventLoop& loop, Duration delivery_delay, Duration broadcast_delay)
     : loop_(loop),
@@ -56,36 +45,38 @@ void FrameScheduler::schedule_frame(const FrameSender& sender, Urgency urgency) 
   const uint32_t index = sender.index_;
   switch (urgency) {
     case Urgency::kImmediate:
-      if (std::exchange(deadlines_[index], kImmediate) == kImmediate) return;
+      if (senders_.get_deadline(index) == kImmediate) return;
+      senders_.set_deadline(index, kImmediate);
       if (!std::exchange(is_flush_posted_, true)) tasks_.post([this] { send_immediate_frames(); });
       return immediate_queue_.push_back(index);
-    case Urgency::kEarlyChat:
-      return lower_deadline(index, delivery_delay_ / 8);
-    case Urgency::kChat:
-      return lower_deadline(index, delivery_delay_ / 2);
     case Urgency::kDelivery:
-      return lower_deadline(index, delivery_delay_);
+      return schedule_frame(sender, loop_.get_time() + delivery_delay_);
     case Urgency::kKeepalive:
-      return lower_deadline(index, kPendingKeepaliveInterval * 4 / 5);
-    case Urgency::kBroadcast:
-      return lower_deadline(index, broadcast_delay_ - Milliseconds(index % kBroadcastSpreadMs));
+      return schedule_frame(sender, loop_.get_time() + kPendingKeepaliveInterval * 4 / 5);
   }
+}
+
+void FrameScheduler::schedule_frame(const FrameSender& sender, MonotonicTime deadline) {
+  if (deadline >= senders_.get_deadline(sender.index_)) return;
+  senders_.set_deadline(sender.index_, deadline);
+  if (deadline >= scan_time_) return;
+  scan_time_ = deadline;
+  if (due_queue_.empty()) start_timer();
 }
 
 void FrameScheduler::schedule_delivery(const FrameSender& sender, Duration age) {
   // Output is old when the cluster is overloaded, and more frames would add to that load.
-  lower_deadline(sender.index_,
-                 std::clamp(delivery_delay_ - age, delivery_delay_ / 2, delivery_delay_ * 5 / 4));
+  schedule_frame(sender, loop_.get_time() + std::clamp(delivery_delay_ - age, delivery_delay_ / 2,
+                                                       delivery_delay_ * 5 / 4));
 }
 
-void FrameScheduler::lower_deadline(uint32_t index, Duration delay) {
-  const MonotonicTime now = loop_.get_time();
-  const MonotonicTime deadline = now + delay;
-  if (deadline >= deadlines_[index]) return;
-  deadlines_[index] = deadline;
-  if (deadline >= scan_time_) return;
-  scan_time_ = deadline;
-  if (due_queue_.empty()) start_timer(now);
+DeadlineSeries FrameScheduler::spread_chat_deadlines(bool is_broadcast, size_t reader_count) const {
+  // A chat message has already passed two logs.
+  const Duration delay = is_broadcast ? broadcast_delay_ : delivery_delay_ / 2;
+  const Duration spread = std::min(delay * 3 / 4, kMaxChatDeadlineSpread);
+  const auto divisor = static_cast<int64_t>(std::max<size_t>(reader_count, 1));
+  return {.latest = loop_.get_time() + delay,
+          .spacing = std::min(spread / divisor, kMaxChatDeadlineSpacing)};
 }
 
 void FrameScheduler::send_immediate_frames() {
@@ -100,41 +91,40 @@ void FrameScheduler::send_due_frames() {
       std::clamp(now - expected_slice_time_, Duration(), kMaxCompensatedLateness);
   const size_t batch_count = 1 + lateness / kLatenessPerExtraFrame / kFramesPerSlice;
   for (size_t count = 0; count < batch_count; ++count) send_batch(due_queue_, kDue);
-  start_timer(loop_.get_time());
+  start_timer();
 }
 
 void FrameScheduler::collect_due_senders(MonotonicTime now) {
-  MonotonicTime earliest = kUnscheduled;
-  for (MonotonicTime& deadline : deadlines_) {
-    if (deadline > now + kDeadlineSlack) {
-      earliest = std::min(earliest, deadline);
-    } else if (deadline > kDue) {
-      deadline = kDue;
-      due_queue_.push_back(&deadline - deadlines_.data());
-    }
-  }
-  scan_time_ = earliest;
+  scan_time_ = senders_.scan_deadlines(now + kDeadlineSlack, [this](uint32_t index) {
+    if (senders_.get_deadline(index) <= kDue) return;
+    senders_.set_deadline(index, kDue);
+    due_queue_.push_back(index);
+  });
 }
 
 void FrameScheduler::send_batch(std::deque<uint32_t>& queue, MonotonicTime deadline) {
   absl::InlinedVector<uint32_t, kFramesPerSlice> batch;
   for (; !queue.empty() && batch.size() < kFramesPerSlice; queue.pop_front()) {
-    if (deadlines_[queue.front()] == deadline) batch.push_back(queue.front());
-  }
-  for (const uint32_t index : batch) prefetch_bytes(senders_[index], kPrefetchedSenderBytes);
-  for (const uint32_t index : batch) senders_[index]->prefetch_direct_state();
-  for (const uint32_t index : batch) senders_[index]->prefetch_indirect_state();
-  for (int level = 0; level < Viewer::kPrefetchLevelCount; ++level) {
-    for (const uint32_t index : batch) senders_[index]->prefetch_view_state(level);
+    if (senders_.get_deadline(queue.front()) == deadline) batch.push_back(queue.front());
   }
   for (const uint32_t index : batch) {
-    if (deadlines_[index] != deadline) continue;
-    deadlines_[index] = kUnscheduled;
-    senders_[index]->send_frame();
+    prefetch_bytes(&senders_.get_owner(index), kPrefetchedSenderBytes);
+  }
+  for (const uint32_t index : batch) senders_.get_owner(index).prefetch_direct_state();
+  for (const uint32_t index : batch) senders_.get_owner(index).prefetch_indirect_state();
+  for (int level = 0; level < Viewer::kPrefetchLevelCount; ++level) {
+    for (const uint32_t index : batch) senders_.get_owner(index).prefetch_view_state(level);
+  }
+  const MonotonicTime now = loop_.get_time();
+  for (const uint32_t index : batch) {
+    if (senders_.get_deadline(index) != deadline) continue;
+    senders_.set_deadline(index, kUnscheduled);
+    senders_.get_owner(index).send_frame(now);
   }
 }
 
-void FrameScheduler::start_timer(MonotonicTime now) {
+void FrameScheduler::start_timer() {
+  const MonotonicTime now = loop_.get_time();
   expected_slice_time_ = due_queue_.empty() ? std::max(scan_time_, now) : now;
   if (expected_slice_time_ != kUnscheduled) timer_.start(expected_slice_time_ - now);
 }

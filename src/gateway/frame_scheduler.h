@@ -2,8 +2,8 @@
 
 #include <cstdint>
 #include <deque>
-#include <vector>
 
+#include "common/deadline_table.h"
 #include "common/task_scope.h"
 #include "common/timer.h"
 
@@ -12,11 +12,17 @@ namespace subspace {
 // How long output may wait for other output to share its frame.
 enum class Urgency {
   kImmediate,  // replies and landings: the end of this loop iteration
-  kEarlyChat,  // chat messages with so many readers that the sends themselves take a while
-  kChat,       // chat messages, which have already passed two logs
   kDelivery,   // clock changes and other output without a deadline of its own
   kKeepalive,  // a sign of life while a request is unanswered
-  kBroadcast,  // messages of very large channels
+};
+
+struct DeadlineSeries {
+  MonotonicTime get_deadline(size_t index) const {
+    return latest - static_cast<int64_t>(index) * spacing;
+  }
+
+  MonotonicTime latest;
+  Duration spacing;
 };
 
 class FrameScheduler;
@@ -29,7 +35,7 @@ class FrameSender {
   FrameSender& operator=(const FrameSender&) = delete;
   virtual ~FrameSender();
 
-  virtual void send_frame() = 0;
+  virtual void send_frame(MonotonicTime now) = 0;
   // Each is called for a whole batch before the next, so that the cache misses of its senders
   // overlap: first for what the sender points to, then for what that points to.
   virtual void prefetch_direct_state() const {}
@@ -41,20 +47,21 @@ class FrameSender {
   friend class FrameScheduler;
 
   FrameScheduler& scheduler_;
-  uint32_t index_;
+  const uint32_t index_;
 };
 
 // Decides when each connection writes. Sends are the server's largest cost, so a connection has one
-// deadline, the earliest that its pending output allows, and one frame carries all of it. The
-// deadlines are an array that is scanned, because a queue's links would each be a cache miss.
+// deadline, the earliest that its pending output allows, and one frame carries all of it.
 class FrameScheduler {
  public:
   FrameScheduler(EventLoop& loop, Duration delivery_delay, Duration broadcast_delay);
 
   void schedule_frame(const FrameSender& sender, Urgency urgency);
+  void schedule_frame(const FrameSender& sender, MonotonicTime deadline);
   // For output that has already used `age` of the delivery delay on its way to this gateway. A
   // negative `age` is the time until its wait starts.
   void schedule_delivery(const FrameSender& sender, Duration age);
+  DeadlineSeries spread_chat_deadlines(bool is_broadcast, size_t reader_count) const;
 
  private:
   friend class FrameSender;
@@ -64,21 +71,18 @@ class FrameScheduler {
   static constexpr MonotonicTime kDue = kImmediate + 1ns;
   static constexpr MonotonicTime kUnscheduled = MonotonicTime::max();
 
-  void lower_deadline(uint32_t index, Duration delay);
   void send_immediate_frames();
   void send_due_frames();
   void collect_due_senders(MonotonicTime now);
   // Skips the entries whose deadline is no longer `deadline`.
   void send_batch(std::deque<uint32_t>& queue, MonotonicTime deadline);
-  void start_timer(MonotonicTime now);
+  void start_timer();
 
   EventLoop& loop_;
   const Duration delivery_delay_;
   const Duration broadcast_delay_;
-  // Parallel.
-  std::vector<FrameSender*> senders_;
-  std::vector<MonotonicTime> deadlines_;
-  std::vector<uint32_t> free_indexes_;
+
+  DeadlineTable<FrameSender> senders_;
   std::deque<uint32_t> immediate_queue_;
   std::deque<uint32_t> due_queue_;
   bool is_flush_posted_ = false;

@@ -5,12 +5,15 @@
 
 #include "auth/token.h"
 #include "cluster/router.h"
+#include "common/coarse_timers.h"
 #include "gateway/chat_hub.h"
 #include "gateway/frame_scheduler.h"
 #include "gateway/gateway_statistics.h"
 #include "operations/operator_service.h"
 
 namespace subspace {
+
+inline constexpr Duration kLivenessResolution = 10ms;
 
 // All of these outlive the gateway.
 struct GatewayDependencies {
@@ -46,7 +49,9 @@ struct GatewayContext : GatewayDependencies {
       : GatewayDependencies(dependencies),
         options(initial_options),
         scheduler(loop, options.delivery_delay, options.broadcast_delay),
-        chat(loop, shards, [this](size_t reader_count) { return is_broadcast(reader_count); }) {}
+        liveness_timers(loop, kLivenessResolution),
+        chat(loop, scheduler, shards,
+             [this](size_t reader_count) { return is_broadcast(reader_count); }) {}
 
   // A channel's share of this node's players estimates its share of the cluster's.
   bool is_broadcast(size_t local_reader_count) const {
@@ -56,6 +61,7 @@ struct GatewayContext : GatewayDependencies {
 
   const GatewayOptions options;
   FrameScheduler scheduler;
+  CoarseTimers<> liveness_timers;
   ChatHub chat;
   GatewayStatistics statistics;
   // The client addresses of the cluster's nodes.

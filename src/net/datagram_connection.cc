@@ -118,6 +118,7 @@ void DatagramConnection::on_datagram(const Datagram& datagram, MonotonicTime now
 void DatagramConnection::on_deadline(MonotonicTime now) {
   if (acknowledgement_deadline_ <= now) send_packet(Packet::Type::kAcknowledgement);
   if (repair_deadline_ <= now) repair_loss(now);
+  publish_deadline();
 }
 
 void DatagramConnection::prefetch_receiver() const { prefetch_bytes(handler_, 256); }

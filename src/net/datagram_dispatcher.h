@@ -1,24 +1,21 @@
 #pragma once
 
 #include <span>
-#include <vector>
 
-#include "common/timer.h"
+#include "common/coarse_timers.h"
 #include "net/datagram.h"
 #include "net/tls_record_cipher.h"
 
 namespace subspace {
 
-// Passes datagrams and deadlines to the connections of one network. Nearly every frame moves a
-// deadline, so they are not timers but entries of an array, which is scanned at intervals.
+// Passes datagrams and deadlines to the connections of one network.
 class DatagramDispatcher {
  public:
-  class Target {
+  class Target : public DeadlineHandler {
    public:
     // May destroy any target.
     virtual void on_datagram(const Datagram& datagram, MonotonicTime now) = 0;
-    // Must set the next deadline, and may neither add nor remove a target.
-    virtual void on_deadline(MonotonicTime now) = 0;
+
     virtual void prefetch_receiver() const = 0;
 
    protected:
@@ -31,24 +28,20 @@ class DatagramDispatcher {
   TlsWorkspace& get_workspace() { return workspace_; }
 
   // Returns the connection id with which the target's datagrams begin. Ids are reused.
-  uint32_t add_target(Target& target);
-  void remove_target(uint32_t id);
+  uint32_t add_target(Target& target) { return targets_.add_owner(target); }
+  void remove_target(uint32_t id) { targets_.remove_owner(id); }
   // MonotonicTime::max() clears the deadline.
-  void set_deadline(uint32_t id, MonotonicTime deadline);
+  void set_deadline(uint32_t id, MonotonicTime deadline) { targets_.set_deadline(id, deadline); }
 
   void dispatch_datagrams(std::span<const Datagram> datagrams);
 
  private:
   Target* find_target(const Datagram& datagram) const;
-  void scan_deadlines();
 
   EventLoop& loop_;
   TlsWorkspace workspace_;
-  // Both are indexed by connection id.
-  std::vector<Target*> targets_;
-  std::vector<MonotonicTime> deadlines_;
-  std::vector<uint32_t> free_ids_;
-  Timer scan_timer_;
+  // Indexed by connection id.
+  CoarseTimers<Target> targets_;
 };
 
 }  // namespace subspace

@@ -16,22 +16,13 @@ constexpr Duration kMinWakeCost = 2us;
 }  // namespace
 
 WakeQueue::Alarm::Alarm(WakeQueue& queue, Task on_wake)
-    : queue_(queue), index_(queue.alarms_.size()), waiter_(std::move(on_wake)) {
-  queue.alarms_.push_back(this);
-  queue.times_.push_back(kNever);
-}
+    : queue_(queue), index_(queue.alarms_.add_owner(*this)), waiter_(std::move(on_wake)) {}
 
-WakeQueue::Alarm::~Alarm() {
-  queue_.alarms_.back()->index_ = index_;
-  queue_.alarms_[index_] = queue_.alarms_.back();
-  queue_.times_[index_] = queue_.times_.back();
-  queue_.alarms_.pop_back();
-  queue_.times_.pop_back();
-}
+WakeQueue::Alarm::~Alarm() { queue_.alarms_.remove_owner(index_); }
 
 void WakeQueue::Alarm::set_time(ClusterTime time) {
   if (std::exchange(time_, time) == time) return;
-  queue_.times_[index_] = time;
+  queue_.alarms_.set_deadline(index_, time);
   queue_.schedule_tick(time);
 }
 
@@ -57,15 +48,11 @@ void WakeQueue::schedule_tick(ClusterTime time) {
 void WakeQueue::run_tick() {
   last_tick_time_ = clock_.get_time();
   next_tick_time_ = kNever;
-  ClusterTime earliest = kNever;
-  for (size_t index = 0; index < times_.size(); ++index) {
-    if (times_[index] <= last_tick_time_) {
-      alarms_[index]->time_ = times_[index] = kNever;
-      enqueue_waiter(alarms_[index]->waiter_);
-    }
-    earliest = std::min(earliest, times_[index]);
-  }
-  schedule_tick(earliest);
+  schedule_tick(alarms_.scan_deadlines(last_tick_time_, [this](uint32_t index) {
+    Alarm& alarm = alarms_.get_owner(index);
+    alarm.set_time(kNever);
+    alarm.wake_now();
+  }));
 }
 
 void WakeQueue::request_slice() {

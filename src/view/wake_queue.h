@@ -1,16 +1,14 @@
 #pragma once
 
-#include <vector>
-
 #include "cluster/cluster_clock.h"
+#include "common/deadline_table.h"
 #include "common/timer.h"
 #include "view/signal.h"
 
 namespace subspace {
 
 // Wakes the viewers of a gateway, in slices so that acknowledgements pass a burst of them. Nearly
-// every frame changes its viewer's wake time, so the times are in an array that each tick scans:
-// setting one is a single store, where a timer would cost two heap operations.
+// every frame changes its viewer's wake time, so the times are in a table that each tick scans.
 class WakeQueue {
  public:
   static constexpr ClusterTime kNever{kEndOfTime.value};
@@ -32,8 +30,8 @@ class WakeQueue {
     friend class WakeQueue;
 
     WakeQueue& queue_;
-    size_t index_;
-    // A copy of the entry in `times_`.
+    const uint32_t index_;
+    // A copy of the entry in `alarms_`.
     ClusterTime time_ = kNever;
     Waiter waiter_;
   };
@@ -49,9 +47,8 @@ class WakeQueue {
 
   EventLoop& loop_;
   const ClusterClock& clock_;
-  // Parallel.
-  std::vector<ClusterTime> times_;
-  std::vector<Alarm*> alarms_;
+
+  DeadlineTable<Alarm, ClusterTime> alarms_{kNever};
   ClusterTime last_tick_time_;
   ClusterTime next_tick_time_ = kNever;
   Signal due_waiters_;

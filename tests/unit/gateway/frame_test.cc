@@ -47,7 +47,7 @@ TEST(FrameCodec, CountsNestedFieldsAgainstTheLimit) {
 
 struct CountingSender : FrameSender {
   using FrameSender::FrameSender;
-  void send_frame() override { ++frame_count; }
+  void send_frame(MonotonicTime /*now*/) override { ++frame_count; }
   int frame_count = 0;
 };
 
@@ -63,7 +63,7 @@ TEST_F(FrameSchedulerTest, DeliveriesShareOneFrameAtTheFirstDeadline) {
   scheduler.schedule_frame(sender, Urgency::kDelivery);
   simulation.run_for(40ms);
   scheduler.schedule_frame(sender, Urgency::kDelivery);
-  scheduler.schedule_frame(sender, Urgency::kBroadcast);
+  scheduler.schedule_frame(sender, scheduler.spread_chat_deadlines(true, 1).latest);
   EXPECT_EQ(sender.frame_count, 0);
   simulation.run_for(12ms);
   EXPECT_EQ(sender.frame_count, 1);
@@ -93,8 +93,9 @@ TEST_F(FrameSchedulerTest, OverdueDeliveryStillWaitsHalfTheDelay) {
 
 TEST_F(FrameSchedulerTest, ABroadcastIsSpreadBeforeItsDeadline) {
   std::deque<CountingSender> readers;
-  while (readers.size() < 1000) {
-    scheduler.schedule_frame(readers.emplace_back(scheduler), Urgency::kBroadcast);
+  const DeadlineSeries deadlines = scheduler.spread_chat_deadlines(true, 1000);
+  for (size_t index = 0; index < 1000; ++index) {
+    scheduler.schedule_frame(readers.emplace_back(scheduler), deadlines.get_deadline(index));
   }
   int64_t sent_count = 0;
   for (int step = 0; step < 71; ++step) {
@@ -103,6 +104,15 @@ TEST_F(FrameSchedulerTest, ABroadcastIsSpreadBeforeItsDeadline) {
     EXPECT_LE(count - std::exchange(sent_count, count), 80);
   }
   EXPECT_EQ(sent_count, 1000);
+}
+
+TEST_F(FrameSchedulerTest, ChatDeadlinesFitHalfTheDeliveryDelay) {
+  const MonotonicTime now = machine.get_loop().get_time();
+  for (const size_t reader_count : {1, 10, 5000}) {
+    const DeadlineSeries deadlines = scheduler.spread_chat_deadlines(false, reader_count);
+    EXPECT_EQ(deadlines.get_deadline(0), now + 25ms);
+    EXPECT_GT(deadlines.get_deadline(reader_count - 1), now + (reader_count > 10 ? 6ms : 24ms));
+  }
 }
 
 TEST_F(FrameSchedulerTest, ANewSenderInheritsNoFrameOfADestroyedOne) {
@@ -124,7 +134,7 @@ TEST_F(FrameSchedulerTest, AcknowledgementCarriesPendingOutput) {
 }
 
 TEST_F(FrameSchedulerTest, DeliveryNeverPostponesAnEarlierDeadline) {
-  scheduler.schedule_frame(sender, Urgency::kBroadcast);
+  scheduler.schedule_frame(sender, scheduler.spread_chat_deadlines(true, 1).latest);
   simulation.run_for(340ms);
   scheduler.schedule_frame(sender, Urgency::kDelivery);
   simulation.run_for(12ms);
