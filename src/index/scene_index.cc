@@ -73,20 +73,27 @@ void SceneIndex::erase_scene(uint64_t key) {
 }
 
 std::vector<SceneMatch> SceneIndex::find_matches(
-    const Tube& vessel_tube, absl::FunctionRef<bool(uint64_t key)> is_skipped) const {
-  Candidates candidates = find_candidates(vessel_tube);
+    const Tube& envelope, std::span<const Tube> tubes,
+    absl::FunctionRef<bool(uint64_t key)> is_skipped) const {
+  Candidates candidates = find_candidates(envelope);
   std::ranges::sort(candidates, {}, &SceneSummary::key);
   candidates.erase(std::ranges::unique(candidates, {}, &SceneSummary::key).begin(),
                    candidates.end());
 
-  std::optional<PreparedTube> vessel;
+  absl::InlinedVector<std::optional<PreparedTube>, 2> prepared(tubes.size());
   std::vector<SceneMatch> matches;
   for (const SceneSummary* candidate : candidates) {
-    if (!candidate->interval.overlaps(vessel_tube.interval) || is_skipped(candidate->key)) continue;
+    if (!candidate->interval.overlaps(envelope.interval) || is_skipped(candidate->key)) continue;
     prefetch_object(candidate->tube);
-    if (!vessel) vessel.emplace(system_, vessel_tube);
-    if (const auto time = find_first_contact(*candidate->tube, *vessel))
-      matches.push_back({candidate->key, *time});
+    for (size_t index = 0; index < tubes.size(); ++index) {
+      if (!candidate->interval.overlaps(tubes[index].interval)) continue;
+      std::optional<PreparedTube>& vessel = prepared[index];
+      if (!vessel) vessel.emplace(system_, tubes[index]);
+      if (const auto time = find_first_contact(*candidate->tube, *vessel)) {
+        matches.push_back({candidate->key, *time});
+        break;
+      }
+    }
   }
   return matches;
 }

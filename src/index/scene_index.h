@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <span>
 #include <vector>
 
 #include <absl/container/inlined_vector.h>
@@ -40,13 +41,13 @@ class SceneIndex {
   void erase_scene(uint64_t key);
   size_t get_scene_count() const { return scenes_.size(); }
 
-  // The scenes for which find_first_contact(scene, vessel_tube) holds, in key order. The interval
-  // of `vessel_tube` may be open-ended. Scenes for which `is_skipped` returns true are left out
-  // untested.
-  std::vector<SceneMatch> find_matches(const Tube& vessel_tube,
+  // The scenes that meet any of `tubes`, in key order. `tubes` are in time order, and `envelope`
+  // contains them all; the last interval may be open-ended. Scenes for which `is_skipped` returns
+  // true are left out untested.
+  std::vector<SceneMatch> find_matches(const Tube& envelope, std::span<const Tube> tubes,
                                        absl::FunctionRef<bool(uint64_t key)> is_skipped) const;
-  std::vector<SceneMatch> find_matches(const Tube& vessel_tube) const {
-    return find_matches(vessel_tube, [](uint64_t) { return false; });
+  std::vector<SceneMatch> find_matches(const Tube& tube) const {
+    return find_matches(tube, {&tube, 1}, [](uint64_t) { return false; });
   }
 
  private:

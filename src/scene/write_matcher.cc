@@ -18,6 +18,25 @@ constexpr Duration kMaxIdleDuration = 6s;
 constexpr Milliseconds kMaxUpdateGap = 1s;
 constexpr double kMaxDeviationM = 200;
 
+// A tube around the orbit of `head` that also contains `deferred`, which ends where `head` starts.
+// There, the radius of `deferred` bounds the offset between the two references plus their drift
+// over kMaxUpdateGap.
+std::optional<Tube> make_envelope(const SolarSystem& system, const Tube& deferred,
+                                  const Tube& head) {
+  if (head.reference.body != deferred.reference.body ||
+      head.reference.epoch != deferred.interval.end)
+    return std::nullopt;
+  const Body& body = system.get_body(head.reference.body);
+  const auto [position, velocity] = make_conic(body, head.reference).get_initial_state();
+  const double duration_s = to_seconds(deferred.interval.end - deferred.interval.start);
+  // Gravity is at most four times as strong until the distance has halved.
+  const double max_gravity = 4 * body.mu / dot(position, position);
+  const double radius_m = deferred.radius_m * (2 + duration_s / to_seconds(kMaxUpdateGap)) +
+                          max_gravity * duration_s * duration_s;
+  if (!(norm(velocity) * duration_s + 2 * radius_m < norm(position) / 2)) return std::nullopt;
+  return Tube{head.reference, radius_m, {deferred.interval.start, head.interval.end}};
+}
+
 }  // namespace
 
 WriteMatcher::WriteMatcher(EventLoop& loop, const SolarSystem& system)
@@ -128,15 +147,24 @@ void WriteMatcher::match_vessel(VesselId id, BandTable<ActiveVessel>::Entry entr
     settled.push_back(key);
     return true;
   };
-  for (const Tube& tube : make_deferred_tubes(vessel, end)) {
+  const auto match_tubes = [&](const Tube& envelope, std::span<const Tube> tubes) {
     ++query_count_;
-    for (const auto& [key, first_contact] : index_.find_matches(tube, is_settled)) {
+    for (const auto& [key, first_contact] : index_.find_matches(envelope, tubes, is_settled)) {
       Scene& scene = scenes_.at(key);
       scene.on_contact(id, first_contact);
       if (first_contact <= std::max(*vessel.head_stamp, scene.tube.interval.start))
         settled.push_back(key);
     }
+  };
+  const std::vector<Tube> all_tubes = make_deferred_tubes(vessel, end);
+  std::span<const Tube> tubes = all_tubes;
+  if (tubes.size() > 1 && !vessel.tube.interval.is_empty()) {
+    if (const std::optional<Tube> envelope = make_envelope(system_, tubes[0], tubes[1])) {
+      match_tubes(*envelope, tubes.first(2));
+      tubes = tubes.subspan(2);
+    }
   }
+  for (const Tube& tube : tubes) match_tubes(tube, {&tube, 1});
   std::ranges::sort(settled);
   vessel.settled_scenes.assign(settled.begin(), std::unique(settled.begin(), settled.end()));
   vessel.has_deferred_updates = false;

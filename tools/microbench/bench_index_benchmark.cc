@@ -81,9 +81,8 @@ void find_scenes_of_batch(benchmark::State& state) {
   for (size_t first = 0; state.KeepRunning(); first = (first + kMatchBatchSize) % motions.size()) {
     evict_caches(state);
     for (const Motion& motion : std::span(motions).subspan(first, kMatchBatchSize)) {
-      for (const UniverseTime end : {motion.epoch + 640ms, kEndOfTime}) {
-        scenes.find_matches({motion, 0, {motion.epoch, end}}, is_skipped);
-      }
+      const Tube tube{motion, 100, {motion.epoch - 640ms, kEndOfTime}};
+      scenes.find_matches(tube, {&tube, 1}, is_skipped);
     }
   }
   state.counters["candidates"] = static_cast<double>(candidate_count);
