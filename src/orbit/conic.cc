@@ -154,6 +154,9 @@ double Conic::get_period_s() const {
 
 // The square of position . velocity at `radius`. It is negative if the orbit never gets there.
 double Conic::get_squared_eta(double radius) const {
+  // The general form cancels on a nearly circular orbit, and this one far from the written state.
+  if (std::abs(radius - radius_) < radius / 8)
+    return eta_ * eta_ + (radius - radius_) * (2 * mu_ - beta_ * (radius + radius_));
   const Vector3 momentum = get_angular_momentum();
   return radius * (2 * mu_ - beta_ * radius) - dot(momentum, momentum);
 }

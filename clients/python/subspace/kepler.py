@@ -76,6 +76,10 @@ class Conic:
 
     def _find_crossing_time(self, radius: float) -> float | None:
         squared_eta = radius * (2 * self._mu - self._beta * radius) - self._momentum**2
+        # That form cancels on a nearly circular orbit, and this one far from the written state.
+        if abs(radius - self._radius) < radius / 8:
+            squared_eta = self._eta**2 + (radius - self._radius) * (
+                2 * self._mu - self._beta * (radius + self._radius))
         if squared_eta <= 0:
             return None
         return self._get_time_since_periapsis(radius, math.sqrt(squared_eta))

@@ -173,5 +173,14 @@ TEST(Validation, NamesTheParameterTheValueAndTheLimit) {
               HasSubstr("velocity 4000000 m/s exceeds the limit 3000000 m/s"));
 }
 
+TEST(GrazingEscapeTest, NearlyCircularOrbitEscapesAtTheExactMillisecond) {
+  // The eccentricity is 5.7e-7, and the apoapsis is 10 m outside the sphere of influence. The
+  // expected time is from Kepler's equation, with the elements computed to 50 digits.
+  const Motion motion{.position_mm = {2'495'066'718, 66'152'934'669, 49'516},
+                      .velocity_um_s = {-271'947'156, 10'256'779, 0},
+                      .body = kMoon};
+  EXPECT_NEAR(predict_fate(SolarSystem::get_built_in(), motion).time.value, 958'935'963, 1);
+}
+
 }  // namespace
 }  // namespace subspace
