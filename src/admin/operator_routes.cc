@@ -17,7 +17,6 @@ namespace {
 using google::protobuf::FieldDescriptor;
 
 constexpr size_t kMaxInlineConversionBytes = 4096;
-constexpr int kJsonBatchVesselCount = 1000;
 
 // JSON conversion of a large message takes long enough to delay players, so it leaves the loop.
 void run_conversion(EventLoop& loop, size_t byte_count, Task convert, Task on_done) {
@@ -29,38 +28,10 @@ void run_conversion(EventLoop& loop, size_t byte_count, Task convert, Task on_do
   on_done();
 }
 
-std::string encode_result(const internal::MapPage& page) { return encode_json(page); }
-
-// To print default values, protobuf builds a tree of over 15 KB per vessel. An account's export
-// may hold any number of vessels, so they are encoded in batches and joined into one array.
-std::string encode_result(v1::OperatorResult result) {
-  constexpr std::string_view kArrayStart = R"("vessels": [)";
-  if (result.vessels().vessels_size() <= kJsonBatchVesselCount) return encode_json(result);
-  auto vessels = std::exchange(*result.mutable_vessels()->mutable_vessels(), {});
-  const std::string envelope = encode_json(result);
-  const size_t array_offset = envelope.find(kArrayStart) + kArrayStart.size();
-  std::string text = envelope.substr(0, array_offset);
-  for (int index = 0; index < vessels.size();) {
-    if (index > 0) text += ',';
-    v1::VesselPage batch;
-    while (index < vessels.size() && batch.vessels_size() < kJsonBatchVesselCount) {
-      *batch.add_vessels() = std::move(vessels[index++]);
-    }
-    const std::string batch_text = encode_json(batch);
-    const size_t start = batch_text.find(kArrayStart) + kArrayStart.size();
-    text.append(batch_text, start, batch_text.rfind("\n ]") - start);
-  }
-  text.append(envelope, array_offset);
-  return text;
-}
-
 template <typename Message>
 void send_message(EventLoop& loop, const Message& message, const HttpResponder& respond) {
   run_conversion(
-      loop, message.ByteSizeLong(),
-      [message = message, respond]() mutable {
-        respond({.body = encode_result(std::move(message))});
-      },
+      loop, message.ByteSizeLong(), [message, respond] { respond({.body = encode_json(message)}); },
       [] {});
 }
 

@@ -17,11 +17,18 @@ Status show_account(const AdminSession& session) {
   });
 }
 
+// Prints a JSON array of the pages, each as it arrives.
 Status export_account(const AdminSession& session) {
   v1::OperatorRequest request;
-  request.mutable_export_account()->set_player_id(session.player_id);
-  return session.run_request(request,
-                             [](const v1::OperatorResult& result) { return encode_json(result); });
+  v1::ExportAccount& page_request = *request.mutable_export_account();
+  page_request.set_player_id(session.player_id);
+  do {
+    SUBSPACE_ASSIGN_OR_RETURN(const v1::OperatorResult page, session.send_request(request));
+    SUBSPACE_RETURN_IF_ERROR(
+        print_text((page_request.page_token().empty() ? "[" : ",") + encode_json(page)));
+    page_request.set_page_token(page.next_page_token());
+  } while (!page_request.page_token().empty());
+  return print_text("]\n");
 }
 
 Status erase_account(const AdminSession& session) {

@@ -46,8 +46,11 @@ Status AdminSession::run_request(const v1::OperatorRequest& request, ResultForma
 
 Status AdminSession::print_result(const google::protobuf::Message& message,
                                   const std::string& text) const {
-  const std::string output = prints_json ? encode_json(message) : text;
-  if (std::fputs(output.c_str(), stdout) >= 0 && std::fflush(stdout) == 0) return absl::OkStatus();
+  return print_text(prints_json ? encode_json(message) : text);
+}
+
+Status print_text(const std::string& text) {
+  if (std::fputs(text.c_str(), stdout) >= 0 && std::fflush(stdout) == 0) return absl::OkStatus();
   return absl::ErrnoToStatus(errno, "cannot write to standard output");
 }
 

@@ -63,6 +63,7 @@ AdminCommand add_admin_command(CommandLine& group, const std::string& name,
                                const std::string& description,
                                std::function<Status(const AdminSession&)> action);
 
+Status print_text(const std::string& text);
 // Escapes control characters, so that players' text cannot drive the terminal.
 std::string escape_text(const std::string& text);
 std::string format_accounts(const google::protobuf::RepeatedPtrField<v1::Account>& accounts);

@@ -1,1 +1,1 @@
-subspace_add_library(operations subspace_shard_link subspace_view)
+subspace_add_library(operations subspace_shard_link subspace_view absl::strings)

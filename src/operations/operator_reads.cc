@@ -52,15 +52,6 @@ v1::Reply sum_shard_statuses(const std::vector<v1::Reply>& replies) {
   return sum;
 }
 
-v1::Reply merge_replies(const std::vector<v1::Reply>& replies) {
-  v1::Reply merged;
-  for (const v1::Reply& reply : replies) {
-    if (reply.has_error()) return reply;
-    merged.MergeFrom(reply);
-  }
-  return merged;
-}
-
 }  // namespace
 
 bool OperatorReads::is_read(const v1::OperatorRequest& request) {
@@ -80,7 +71,7 @@ void OperatorReads::execute_read(const v1::OperatorRequest& request, ReplyCallba
     case v1::OperatorRequest::kGetAccount:
       return shards_.read_account(PlayerId(request.get_account().player_id()), std::move(on_reply));
     case v1::OperatorRequest::kExportAccount:
-      return export_account(PlayerId(request.export_account().player_id()), std::move(on_reply));
+      return account_export_.read_page(request.export_account(), std::move(on_reply));
     case v1::OperatorRequest::kReadChat:
       return shards_.read_chat(request.read_chat(), wrap_in_operator_result(std::move(on_reply)));
     case v1::OperatorRequest::kListSubspaces:
@@ -118,52 +109,6 @@ void OperatorReads::read_universe_status(ReplyCallback on_reply) {
   for (uint32_t index = 0; index < settings_.shard_count(); ++index) {
     shards_.read_shard_status(ShardId(index), collector.make_callback(index));
   }
-}
-
-void OperatorReads::export_account(PlayerId player, ReplyCallback on_reply) {
-  const uint32_t shard_count = settings_.shard_count();
-  // The vessels are the largest part. They are added last, because the collector copies replies.
-  const ReplyCollector collector(
-      shard_count + 1, [this, player, on_reply = std::move(on_reply)](const auto& replies) mutable {
-        v1::Reply merged = merge_replies(replies);
-        if (merged.has_error()) return on_reply(merged);
-        v1::ListVessels listing;
-        listing.set_owner_id(player.value);
-        collect_vessels(std::move(listing), std::move(merged), std::move(on_reply));
-      });
-  shards_.read_account(player, collector.make_callback(0));
-  for (uint32_t index = 0; index < shard_count; ++index) {
-    collect_messages(ShardId(index), player, 0, {}, collector.make_callback(index + 1));
-  }
-}
-
-void OperatorReads::collect_vessels(v1::ListVessels listing, v1::Reply collected,
-                                    ReplyCallback on_reply) {
-  auto on_page = [this, listing, collected = std::move(collected),
-                  on_reply = std::move(on_reply)](const v1::Reply& reply) mutable {
-    if (reply.has_error()) return on_reply(reply);
-    const v1::VesselPage& page = reply.vessels();
-    collected.mutable_operator_result()->mutable_vessels()->mutable_vessels()->MergeFrom(
-        page.vessels());
-    if (page.next_after_vessel_id() == 0) return on_reply(collected);
-    listing.set_after_vessel_id(page.next_after_vessel_id());
-    collect_vessels(std::move(listing), std::move(collected), std::move(on_reply));
-  };
-  views_.list_vessels(listing, kMaxUniverseTime, std::move(on_page));
-}
-
-void OperatorReads::collect_messages(ShardId shard, PlayerId sender, uint64_t cursor,
-                                     v1::Reply collected, ReplyCallback on_reply) {
-  auto on_page = [this, shard, sender, collected = std::move(collected),
-                  on_reply = std::move(on_reply)](const v1::Reply& reply) mutable {
-    if (reply.has_error()) return on_reply(reply);
-    const v1::ChatResult& page = reply.chat();
-    collected.mutable_operator_result()->mutable_chat()->mutable_messages()->MergeFrom(
-        page.messages());
-    if (page.sequence() == 0) return on_reply(collected);
-    collect_messages(shard, sender, page.sequence(), std::move(collected), std::move(on_reply));
-  };
-  shards_.read_sent_messages(shard, sender, cursor, std::move(on_page));
 }
 
 }  // namespace subspace

@@ -2,6 +2,7 @@
 
 #include "cluster/cluster_clock.h"
 #include "common/task_scope.h"
+#include "operations/account_export.h"
 #include "shard_link/shard_client.h"
 #include "shard_link/subspace_directory.h"
 #include "view/view_service.h"
@@ -19,6 +20,7 @@ class OperatorReads {
         shards_(shards),
         views_(views),
         directory_(directory),
+        account_export_(settings.shard_count(), shards, views),
         scope_(loop) {}
 
   static bool is_read(const v1::OperatorRequest& request);
@@ -29,11 +31,6 @@ class OperatorReads {
   void list_subspaces(const v1::ListSubspaces& request, MonotonicTime deadline,
                       ReplyCallback on_reply);
   void read_universe_status(ReplyCallback on_reply);
-  void export_account(PlayerId player, ReplyCallback on_reply);
-  // Both add every remaining page to `collected`.
-  void collect_vessels(v1::ListVessels listing, v1::Reply collected, ReplyCallback on_reply);
-  void collect_messages(ShardId shard, PlayerId sender, uint64_t cursor, v1::Reply collected,
-                        ReplyCallback on_reply);
 
   EventLoop& loop_;
   const v1::Settings& settings_;
@@ -41,6 +38,7 @@ class OperatorReads {
   ShardClient& shards_;
   ViewService& views_;
   const SubspaceDirectory& directory_;
+  AccountExport account_export_;
   TaskScope scope_;
 };
 

@@ -302,32 +302,30 @@ TEST_F(SizeLimitsTest, FieldsPerOperatorFrame) {
               HasSubstr("1000000"));
 }
 
-TEST_F(SizeLimitsTest, OperatorReplyPastTheLimitNeedsTheHttpApi) {
+TEST_F(SizeLimitsTest, ExportLargerThanAFrameArrivesInSmallPages) {
   EXPECT_GRANTED(call_operator("create_accounts <accounts <player_id: 1>>"));
-  const auto add_and_export_vessels = [&](size_t count) {
-    v1::CreateVessels request;
-    while (std::cmp_less(request.vessels_size(), count)) {
-      v1::ImportedVessel& imported = *request.add_vessels();
-      imported.set_owner_id(1);
-      *imported.mutable_vessel()->mutable_state() = make_landed_state(0, std::string(1024, 'x'));
+  v1::CreateVessels request;
+  while (request.vessels_size() < 4000) {
+    v1::ImportedVessel& imported = *request.add_vessels();
+    imported.set_owner_id(1);
+    *imported.mutable_vessel()->mutable_state() = make_landed_state(0, std::string(1024, 'x'));
+  }
+  for (int index = 0; index < 4; ++index) EXPECT_GRANTED(get_operator().call_operator(request));
+
+  std::set<uint64_t> exported_ids;
+  auto page_request = format_message<v1::ExportAccount>("player_id: 1");
+  do {
+    const v1::OperatorResult page = get_operator().call_operator(page_request).value();
+    EXPECT_LT(page.ByteSizeLong(), 512 << 10);
+    EXPECT_EQ(page.has_account(), page_request.page_token().empty());
+    for (const auto& record : page.vessels().vessels()) {
+      EXPECT_TRUE(exported_ids.insert(record.version().vessel_id()).second);
     }
-    EXPECT_GRANTED(get_operator().call_operator(request));
-    return call_operator("export_account <player_id: 1>");
-  };
-  constexpr size_t kLimitBytes = 15 << 20;
-  add_and_export_vessels(5000).value();
-  // Later vessels have longer varints, so the count is estimated again near the limit.
-  const size_t near_count =
-      kLimitBytes * 10'000 / add_and_export_vessels(5000)->ByteSizeLong() - 100;
-  const size_t fitting_count =
-      kLimitBytes * near_count / add_and_export_vessels(near_count - 10'000)->ByteSizeLong();
-  EXPECT_GT(add_and_export_vessels(fitting_count - near_count - 2)->ByteSizeLong(),
-            kLimitBytes - 5000);
-  EXPECT_THAT(add_and_export_vessels(4).error().message(), HasSubstr(std::to_string(kLimitBytes)));
-  const auto result =
-      cluster_->get_directory().make_admin_client(NodeId(1)).post_message<v1::OperatorResult>(
-          "/v1/operator/export_account", format_message<v1::ExportAccount>("player_id: 1"));
-  EXPECT_EQ(result.value().vessels().vessels_size(), fitting_count + 2);
+    page_request.set_page_token(page.next_page_token());
+  } while (!page_request.page_token().empty());
+  EXPECT_EQ(exported_ids.size(), 16'000);
+  page_request.set_page_token("9999.0");
+  EXPECT_REFUSED(get_operator().call_operator(page_request), INVALID_ARGUMENT);
 }
 
 TEST_F(LimitsTest, RatesAllowABurstOfTenSeconds) {

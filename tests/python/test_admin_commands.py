@@ -72,7 +72,7 @@ async def test_chat_moderation_export_and_erase(admin, endpoint):
     admin.run_command("chat", "redact", "--channel", "lobby", 1)
     output = admin.run_command("chat", "read", "--channel", "lobby")
     assert "first" not in output and '"last"' in output
-    export = json.loads(admin.run_command("account", "export", 600))
+    [export] = json.loads(admin.run_command("account", "export", 600))
     assert export["chat"]["messages"][-1]["text"] == "last"
 
     assert "--yes" in admin.run_command("account", "erase", 600, exit_code=1)
