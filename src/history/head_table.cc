@@ -128,9 +128,8 @@ RecentVersions HeadTable::find_versions(const VersionQuery& query) const {
   return {.stored_end_sequence = RecentVersions::kUntilRemoval};
 }
 
-void HeadTable::find_recently_listed(const ListingQuery& query,
+void HeadTable::find_recently_listed(const ListingQuery& query, Membership membership,
                                      std::vector<VesselId>& vessels) const {
-  const Membership membership = get_membership(query);
   for (auto entry = listing_changes_.upper_bound({membership, query.after_vessel});
        entry != listing_changes_.end() && vessels.size() <= query.limit; ++entry) {
     const auto& [entry_membership, vessel] = entry->first;
@@ -163,6 +162,8 @@ void HeadTable::record_listing_changes(const Version& version) {
     listing_changes_[{{kind, id}, version.vessel}] = checkpoint_count_;
   };
   record_change(Membership::Kind::kOwner, version.attributes->get_owner().value);
+  if (version.attributes->is_docked())
+    return record_change(kDockedMembership.kind, kDockedMembership.id);
   BodyId body = version.motion.body;
   record_change(Membership::Kind::kBody, body.value);
   if (!may_escape(system_, version.motion)) return;

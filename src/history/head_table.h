@@ -57,9 +57,10 @@ class HeadTable {
   void prefetch_heads(std::span<const VesselId> vessels) const;
   std::vector<Tube> get_current_tubes(VesselId vessel) const;
   RecentVersions find_versions(const VersionQuery& query) const;
-  // Appends the vessels that `query` selects and that the stored memberships may lack, in order,
+  // Appends the members that `query` selects and that the stored memberships may lack, in order,
   // until `vessels` has more than query.limit.
-  void find_recently_listed(const ListingQuery& query, std::vector<VesselId>& vessels) const;
+  void find_recently_listed(const ListingQuery& query, Membership membership,
+                            std::vector<VesselId>& vessels) const;
 
   uint64_t get_live_vessel_count() const { return live_vessel_count_; }
 

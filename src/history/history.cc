@@ -137,7 +137,12 @@ void History::list_vessels(const ListingQuery& query, std::vector<ShardId> shard
   std::ranges::sort(shards);
   std::erase_if(shards, [&](ShardId shard) { return shard < get_shard_id(query.after_vessel); });
   std::vector<VesselId> recent;
-  for (const ShardId shard : shards) find_shard(shard)->heads_.find_recently_listed(query, recent);
+  for (const Membership membership : get_memberships(query)) {
+    std::vector<VesselId> members;
+    for (const ShardId shard : shards)
+      find_shard(shard)->heads_.find_recently_listed(query, membership, members);
+    std::ranges::copy(members, std::back_inserter(recent));
+  }
 
   scope_.run_in_background(
       BackgroundQueue::kRead,

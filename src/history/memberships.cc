@@ -54,6 +54,7 @@ class MembershipCollector {
     if (!definition_hash_.empty()) {
       extend(Membership::Kind::kDefinition, get_hash_prefix(definition_hash_));
     }
+    if (attributes_->is_docked()) return extend(kDockedMembership.kind, kDockedMembership.id);
     for (Motion motion = version.motion;;) {
       extend(Membership::Kind::kBody, motion.body.value);
       const Fate fate = predict_fate(system_, motion);
@@ -98,18 +99,53 @@ StatusOr<bool> has_other_member(const ArchiveContext& context, Membership member
   return false;
 }
 
+StatusOr<ListingCandidates> scan_membership(const KeyValueReader& store, const ListingQuery& query,
+                                            Membership membership,
+                                            std::span<const ShardId> shards) {
+  ListingCandidates candidates;
+  const std::unique_ptr<Cursor> cursor = store.create_cursor(Table::kTubes);
+  size_t scan_count = 0;
+  Slot previous_slot;
+  for (const ShardId shard : shards) {
+    const std::string prefix = make_membership_prefix(shard, membership);
+    cursor->seek_at_or_after(make_membership_key(shard, membership, query.after_vessel) + '\0');
+    for (; is_at_prefix(*cursor, prefix); cursor->move_next()) {
+      const VesselId vessel = parse_trailing_vessel(cursor->get_key());
+      const bool is_scan_exhausted =
+          ++scan_count > kMinScanCount &&
+          (scan_count - kMinScanCount) / kScanCountPerVessel >= query.limit;
+      // The page must not end at the id of a vessel in the reader's future.
+      if (is_scan_exhausted && get_slot(vessel) != previous_slot) {
+        candidates.next_after_vessel = make_vessel_id(previous_slot, ~uint64_t{0} >> kSlotBits);
+        return candidates;
+      }
+      previous_slot = get_slot(vessel);
+      SUBSPACE_ASSIGN_OR_RETURN(const auto interval, decode_interval(cursor->get_value(), vessel));
+      if (interval.start > query.time) continue;
+      if (query.time < interval.end) candidates.vessels.push_back(vessel);
+      if (is_scan_exhausted || candidates.vessels.size() >= query.limit) {
+        candidates.next_after_vessel = vessel;
+        return candidates;
+      }
+    }
+    SUBSPACE_RETURN_IF_ERROR(cursor->get_status());
+  }
+  return candidates;
+}
+
 }  // namespace
 
-Membership get_membership(const ListingQuery& query) {
+std::vector<Membership> get_memberships(const ListingQuery& query) {
   if (const auto* body = std::get_if<BodyId>(&query.filter)) {
-    return {Membership::Kind::kBody, body->value};
+    return {{Membership::Kind::kBody, body->value}, kDockedMembership};
   }
-  return {Membership::Kind::kOwner, std::get<PlayerId>(query.filter).value};
+  return {{Membership::Kind::kOwner, std::get<PlayerId>(query.filter).value}};
 }
 
 bool may_add_listing(const SolarSystem& system, const Version* previous, const Version& version) {
   return previous == nullptr || previous->motion.body != version.motion.body ||
          previous->attributes->get_owner() != version.attributes->get_owner() ||
+         previous->attributes->is_docked() != version.attributes->is_docked() ||
          may_escape(system, version.motion);
 }
 
@@ -117,8 +153,8 @@ bool is_listed(const SolarSystem& system, const ListingQuery& query, const Versi
   if (version.is_removal()) return false;
   const auto* body = std::get_if<BodyId>(&query.filter);
   if (body == nullptr) return version.attributes->get_owner() == std::get<PlayerId>(query.filter);
-  if (version.attributes->is_docked()) return version.motion.body == *body;
-  return locate(system, version.motion, query.time).body == *body;
+  return version.attributes->is_docked() ||
+         locate(system, version.motion, query.time).body == *body;
 }
 
 Status update_memberships(ArchiveContext& context, std::span<const Version> versions,
@@ -177,34 +213,16 @@ StatusOr<ListingCandidates> find_listing_candidates(const KeyValueReader& store,
                                                     const ListingQuery& query,
                                                     std::span<const ShardId> shards) {
   ListingCandidates candidates;
-  const std::unique_ptr<Cursor> cursor = store.create_cursor(Table::kTubes);
-  const Membership membership = get_membership(query);
-  size_t scan_count = 0;
-  Slot previous_slot;
-  for (const ShardId shard : shards) {
-    const std::string prefix = make_membership_prefix(shard, membership);
-    cursor->seek_at_or_after(make_membership_key(shard, membership, query.after_vessel) + '\0');
-    for (; is_at_prefix(*cursor, prefix); cursor->move_next()) {
-      const VesselId vessel = parse_trailing_vessel(cursor->get_key());
-      const bool is_scan_exhausted =
-          ++scan_count > kMinScanCount &&
-          (scan_count - kMinScanCount) / kScanCountPerVessel >= query.limit;
-      // The page must not end at the id of a vessel in the reader's future.
-      if (is_scan_exhausted && get_slot(vessel) != previous_slot) {
-        candidates.next_after_vessel = make_vessel_id(previous_slot, ~uint64_t{0} >> kSlotBits);
-        return candidates;
-      }
-      previous_slot = get_slot(vessel);
-      SUBSPACE_ASSIGN_OR_RETURN(const auto interval, decode_interval(cursor->get_value(), vessel));
-      if (interval.start > query.time) continue;
-      if (query.time < interval.end) candidates.vessels.push_back(vessel);
-      if (is_scan_exhausted || candidates.vessels.size() >= query.limit) {
-        candidates.next_after_vessel = vessel;
-        return candidates;
-      }
-    }
-    SUBSPACE_RETURN_IF_ERROR(cursor->get_status());
+  VesselId& last = candidates.next_after_vessel;
+  for (const Membership membership : get_memberships(query)) {
+    SUBSPACE_ASSIGN_OR_RETURN(const auto scan, scan_membership(store, query, membership, shards));
+    std::ranges::copy(scan.vessels, std::back_inserter(candidates.vessels));
+    if (scan.next_after_vessel != VesselId() &&
+        (last == VesselId() || scan.next_after_vessel < last))
+      last = scan.next_after_vessel;
   }
+  // The union is complete only as far as every scan is.
+  if (last != VesselId()) std::erase_if(candidates.vessels, [&](VesselId id) { return id > last; });
   return candidates;
 }
 

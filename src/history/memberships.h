@@ -12,7 +12,11 @@ namespace subspace {
 // The membership index maps (membership, vessel) to one interval that contains every time at which
 // the vessel is a member. It may contain other times too, so a listing verifies each candidate.
 
-Membership get_membership(const ListingQuery& query);
+// A docked visitor is at its host's body, which its own shard does not know.
+inline constexpr Membership kDockedMembership{Membership::Kind::kBody, 0};
+
+// Each vessel that `query` selects has one of these.
+std::vector<Membership> get_memberships(const ListingQuery& query);
 
 // False only if `version` has no membership that `previous` lacks, definitions aside. `previous` is
 // null for a launch.

@@ -39,8 +39,8 @@ struct VesselContact {
   UniverseTime first_contact;
 };
 
-// A vessel is listed under the body that it orbits at `time`, after any escape, and under the body
-// of its own state while it is docked.
+// A vessel is listed under the body that it orbits at `time`, after any escape. A docked visitor is
+// listed under every body; the caller selects by its host.
 struct ListingQuery {
   std::variant<BodyId, PlayerId> filter;
   UniverseTime time;

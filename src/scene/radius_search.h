@@ -17,6 +17,10 @@ class RadiusSearch {
   // The radius to query; nothing once the search has ended.
   std::optional<double> get_next_radius() const { return next_radius_m_; }
   void add_result(std::vector<VesselContact> contacts);
+  // Once the search has ended: adds contacts that did not count toward the limit.
+  void append_contacts(const std::vector<VesselContact>& contacts) {
+    contacts_.insert(contacts_.end(), contacts.begin(), contacts.end());
+  }
 
   // The best result so far.
   double get_radius() const { return radius_m_; }

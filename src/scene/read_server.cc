@@ -1,9 +1,11 @@
 #include "scene/read_server.h"
 
+#include <algorithm>
 #include <functional>
 
 #include "common/path_counter.h"
 #include "feed/run_format.h"
+#include "orbit/trajectory.h"
 
 namespace subspace {
 namespace {
@@ -57,6 +59,7 @@ bool ReadServer::handle_request(NodeId gateway, const ReadRequest& request) {
 void ReadServer::start_read(ReadPtr read) {
   const ReadRequest& request = read->request;
   if (request.has_get_vessel()) return look_up_vessel(std::move(read));
+  if (request.has_find_bodies()) return find_bodies(std::move(read));
   if (request.has_list_vessels()) return list_vessels(std::move(read));
   if (request.has_list_versions()) return list_versions(std::move(read));
   read_range(std::move(read),
@@ -88,6 +91,31 @@ void ReadServer::look_up_vessel(ReadPtr read) {
     add_versions(*finished, range.versions);
     finish_read(std::move(finished));
   });
+}
+
+void ReadServer::find_bodies(ReadPtr read) {
+  const auto& shards = read->request.shards();
+  std::vector<VersionQuery> queries;
+  for (const uint64_t id : read->request.find_bodies().vessel_ids()) {
+    const ShardId shard = context_.replicas.get_vessel_shard(VesselId(id));
+    if (std::find(shards.begin(), shards.end(), shard.value) != shards.end())
+      queries.push_back(make_state_query(id, read->request.time()));
+  }
+  auto on_read =
+      [this, read = std::move(read)](const StatusOr<std::vector<VersionRange>>& ranges) mutable {
+        if (!ranges.ok()) return finish_read(std::move(read), ranges.status());
+        const UniverseTime time(read->request.time());
+        for (const VersionRange& range : *ranges) {
+          if (range.versions.empty()) continue;
+          const Version& version = *range.versions.front();
+          internal::VesselBody& entry = *read->answer.mutable_read()->add_bodies();
+          entry.set_vessel_id(version.vessel.value);
+          entry.set_body_id(
+              locate(context_.history.get_solar_system(), version.motion, time).body.value);
+        }
+        finish_read(std::move(read));
+      };
+  context_.history.read_versions(std::move(queries), scope_.guard(std::move(on_read)));
 }
 
 void ReadServer::list_vessels(ReadPtr read) {

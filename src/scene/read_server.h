@@ -36,6 +36,7 @@ class ReadServer {
 
   void start_read(ReadPtr read);
   void look_up_vessel(ReadPtr read);
+  void find_bodies(ReadPtr read);
   void list_vessels(ReadPtr read);
   void list_versions(ReadPtr read);
   void read_range(ReadPtr read, const VersionQuery& query,

@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <cmath>
 
+#include "common/path_counter.h"
+#include "scene/boundary_tubes.h"
+
 namespace subspace {
 namespace {
 
@@ -90,6 +93,9 @@ void SubscriptionTable::send_deferred_writes(uint64_t id) {
   const Subscription& subscription = found->second;
   if (subscription.matcher_key != 0)
     context_.matcher.match_deferred_writes(subscription.matcher_key);
+  for (const BoundaryScene& scene : subscription.boundary_scenes) {
+    if (scene.matcher_key != 0) context_.matcher.match_deferred_writes(scene.matcher_key);
+  }
   members_.send_unsent_writes(subscription.members);
 }
 
@@ -99,6 +105,9 @@ bool SubscriptionTable::is_served(VesselId vessel) const {
 
 void SubscriptionTable::release_subscription(const Subscription& subscription) {
   if (subscription.matcher_key != 0) context_.matcher.remove_scene(subscription.matcher_key);
+  for (const BoundaryScene& scene : subscription.boundary_scenes) {
+    if (scene.matcher_key != 0) context_.matcher.remove_scene(scene.matcher_key);
+  }
   --(subscription.is_scene ? context_.statistics.scene_count : context_.statistics.watch_count);
   context_.statistics.member_count -= subscription.members.size();
 }
@@ -160,12 +169,18 @@ void SubscriptionTable::continue_load(uint64_t id) {
   Subscription& subscription = subscriptions_.at(id);
   ++running_job_count_;
   if (subscription.matcher_key != 0) return send_contacts(id);
-  // The scene enters the matcher before the history is queried, so no write falls between the two.
-  subscription.matcher_key = context_.matcher.add_scene(
-      subscription.tube, [this, id](VesselId vessel, UniverseTime first_contact) {
-        on_contact(id, vessel, first_contact);
-      });
+  subscription.matcher_key = add_to_matcher(id, subscription.tube);
+  for (const Tube& tube :
+       make_boundary_tubes(context_.history.get_solar_system(), subscription.tube))
+    subscription.boundary_scenes.push_back({tube});
   query_scene(id);
+}
+
+// A tube enters the matcher before the history is queried, so no write falls between the two.
+uint64_t SubscriptionTable::add_to_matcher(uint64_t id, const Tube& tube) {
+  return context_.matcher.add_scene(tube, [this, id](VesselId vessel, UniverseTime first_contact) {
+    on_contact(id, vessel, first_contact);
+  });
 }
 
 void SubscriptionTable::query_scene(uint64_t id) {
@@ -187,7 +202,22 @@ void SubscriptionTable::on_scene_queried(uint64_t id,
   const double radius_m = subscription.search->get_radius();
   context_.matcher.set_scene_radius(subscription.matcher_key, radius_m);
   if (subscription.search->get_next_radius()) return query_scene(id);
-  send_contacts(id);
+  query_boundary_scene(id, 0);
+}
+
+void SubscriptionTable::query_boundary_scene(uint64_t id, size_t index) {
+  Subscription& subscription = subscriptions_.at(id);
+  if (index == subscription.boundary_scenes.size()) return send_contacts(id);
+  SUBSPACE_COUNT_PATH("boundary_scene_queried");
+  Tube tube = subscription.boundary_scenes[index].tube;
+  tube.radius_m += subscription.search->get_radius();
+  subscription.boundary_scenes[index].matcher_key = add_to_matcher(id, tube);
+  const auto on_queried = [this, id, index](const StatusOr<std::vector<VesselContact>>& contacts) {
+    if (!contacts.ok() || !subscriptions_.contains(id)) return finish_job(contacts.status());
+    subscriptions_.at(id).search->append_contacts(*contacts);
+    query_boundary_scene(id, index + 1);
+  };
+  context_.history.find_vessels(tube, shards_, scope_.guard(on_queried));
 }
 
 void SubscriptionTable::send_contacts(uint64_t id) {

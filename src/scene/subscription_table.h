@@ -26,6 +26,12 @@ class SubscriptionTable {
   void send_deferred_writes(uint64_t id);
 
  private:
+  // A scene's counterpart in the frame of another central body. Its radius excludes the scene's.
+  struct BoundaryScene {
+    Tube tube;
+    uint64_t matcher_key = 0;
+  };
+
   struct Subscription {
     // A watch uses only the interval.
     Tube tube;
@@ -36,6 +42,7 @@ class SubscriptionTable {
     std::unique_ptr<RadiusSearch> search;
     // How many of the search's contacts have been sent.
     size_t sent_contact_count = 0;
+    std::vector<BoundaryScene> boundary_scenes;
   };
 
   bool is_served(VesselId vessel) const;
@@ -48,7 +55,9 @@ class SubscriptionTable {
   void run_slice();
   void start_fetches();
   void continue_load(uint64_t id);
+  uint64_t add_to_matcher(uint64_t id, const Tube& tube);
   void query_scene(uint64_t id);
+  void query_boundary_scene(uint64_t id, size_t index);
   void on_scene_queried(uint64_t id, StatusOr<std::vector<VesselContact>> contacts);
   void send_contacts(uint64_t id);
   void report_loaded(uint64_t id, double radius_m);

@@ -32,6 +32,14 @@ struct DecisionRequest {
   // If set, the visitor holds no intent. The host still has to be asked, because its PARADOX would
   // take precedence.
   Refusal visitor_refusal;
+  // For a trade: the third vessels to which its two vessels are docked, as far as they were read.
+  std::vector<VesselSnapshot> carriers;
+};
+
+// From the host's shard to a carrier's, which adds the carrier to `request` and sends that back.
+struct CarrierQuery {
+  VesselId carrier;
+  DecisionRequest request;
 };
 
 // From the host's shard to that of a visitor that holds an intent.
@@ -81,6 +89,6 @@ struct ChatRequest {
 
 using MailboxMessage =
     std::variant<VesselRequest, DecisionRequest, Decision, Answer, PilotClockChange, PilotLogout,
-                 PilotConfirmation, QuotaRefund, ChatRequest>;
+                 PilotConfirmation, QuotaRefund, ChatRequest, CarrierQuery>;
 
 }  // namespace subspace

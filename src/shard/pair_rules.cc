@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <limits>
 
-#include "orbit/trajectory.h"
+#include "orbit/frames.h"
 #include "shard/request_kinds.h"
 #include "shard/trade_rules.h"
 
@@ -24,16 +24,13 @@ Refusal check_range(const WriteContext& write, const Version& visitor, const Ver
     return refuse_vessel(first.is_crashed ? visitor.vessel : host.vessel, v1::OUT_OF_RANGE,
                          "the vessel has crashed by time {}", write.stamp);
   }
-  if (first.body != second.body) {
-    return make_error(v1::OUT_OF_RANGE, "the visitor is at body_id {} and the host at body_id {}",
-                      first.body, second.body);
-  }
-  const double distance = norm(first.state.position - second.state.position);
+  const StateVector state = convert_to_frame(write.solar_system, first, second.body, write.stamp);
+  const double distance = norm(state.position - second.state.position);
   if (distance > limit.distance_m) {
     return make_error(v1::OUT_OF_RANGE, "distance {:.1f} m exceeds {} {}", distance, limit.name,
                       limit.distance_m);
   }
-  const double speed = norm(first.state.velocity - second.state.velocity);
+  const double speed = norm(state.velocity - second.state.velocity);
   if (speed > limit.speed_m_s) {
     return make_error(v1::OUT_OF_RANGE, "relative speed {:.2f} m/s exceeds dock_speed_m_s {}",
                       speed, limit.speed_m_s);
@@ -99,17 +96,31 @@ void decide_undock(const WriteContext& write, PairDecision& decision) {
   }
 }
 
-// The position of a docked visitor is its host's, which may be on a third shard. It therefore
-// trades only with that host and with the host's other visitors.
-Refusal check_trade_range(const WriteContext& write, const VesselSnapshot& visitor,
+// An undocked vessel is its own carrier.
+VesselId get_carrier(const VesselSnapshot& vessel) {
+  return vessel.head->attributes->is_docked() ? vessel.head->attributes->get_host() : vessel.id;
+}
+
+// Null unless the carrier has been read, and had a position of its own then.
+const VesselSnapshot* find_carrier(const DecisionRequest& message, const VesselSnapshot& vessel) {
+  if (!vessel.head->attributes->is_docked()) return &vessel;
+  for (const VesselSnapshot& carrier : message.carriers) {
+    if (carrier.id == get_carrier(vessel) && carrier.head && !carrier.head->attributes->is_docked())
+      return &carrier;
+  }
+  return nullptr;
+}
+
+Refusal check_trade_range(const WriteContext& write, const DecisionRequest& message,
                           const VesselSnapshot& host) {
-  const auto get_carrier = [](const VesselSnapshot& vessel) {
-    return vessel.head->attributes->is_docked() ? vessel.head->attributes->get_host() : vessel.id;
-  };
-  if (get_carrier(visitor) == get_carrier(host)) return std::nullopt;
-  SUBSPACE_RETURN_IF_REFUSED(check_not_docked(visitor));
-  SUBSPACE_RETURN_IF_REFUSED(check_not_docked(host));
-  return check_range(write, *visitor.head, *host.head,
+  if (get_carrier(message.visitor) == get_carrier(host)) return std::nullopt;
+  const VesselSnapshot* first = find_carrier(message, message.visitor);
+  const VesselSnapshot* second = find_carrier(message, host);
+  SUBSPACE_CHECK(first != nullptr && second != nullptr);
+  // A shard decides from heads alone, and one in the actor's future must not affect the outcome.
+  SUBSPACE_RETURN_IF_REFUSED(check_paradox(write, *first));
+  SUBSPACE_RETURN_IF_REFUSED(check_paradox(write, *second));
+  return check_range(write, *first->head, *second->head,
                      {"trade_distance_m", static_cast<double>(write.settings.trade_distance_m())});
 }
 
@@ -137,6 +148,18 @@ Refusal check_visitor(const WriteContext& write, const VesselSnapshot& visitor,
   return refuse_vessel(visitor.id, v1::NOT_DOCKED, "not docked to host_id {}", named.host.id);
 }
 
+std::optional<VesselId> find_missing_carrier(const DecisionRequest& message,
+                                             const VesselSnapshot& host) {
+  if (!message.write.request.has_trade() || message.visitor_refusal || host.head == nullptr ||
+      get_carrier(message.visitor) == get_carrier(host)) {
+    return std::nullopt;
+  }
+  for (const VesselSnapshot* vessel : {&message.visitor, &host}) {
+    if (find_carrier(message, *vessel) == nullptr) return get_carrier(*vessel);
+  }
+  return std::nullopt;
+}
+
 Refusal decide_pair_write(const WriteContext& write, const DecisionRequest& message,
                           const VesselSnapshot& host, PairDecision& decision) {
   const v1::Request& request = message.write.request;
@@ -162,7 +185,7 @@ Refusal decide_pair_write(const WriteContext& write, const DecisionRequest& mess
     return std::nullopt;
   }
   SUBSPACE_RETURN_IF_REFUSED(check_offer(write, request.trade(), decision.host.attributes));
-  SUBSPACE_RETURN_IF_REFUSED(check_trade_range(write, visitor, host));
+  SUBSPACE_RETURN_IF_REFUSED(check_trade_range(write, message, host));
   return exchange_goods(write.settings, request.trade(), decision.visitor.attributes,
                         decision.host.attributes);
 }

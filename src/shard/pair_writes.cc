@@ -6,6 +6,13 @@
 #include "shard/request_kinds.h"
 
 namespace subspace {
+namespace {
+
+// One for each vessel. A trade that needs more, because its host docked elsewhere meanwhile, is
+// retried.
+constexpr size_t kMaxCarrierCount = 2;
+
+}  // namespace
 
 PairWrites::PairWrites(const ShardContext& context, RecordSet& records, VesselTable& vessels,
                        Mailboxes& mailboxes)
@@ -42,7 +49,15 @@ void PairWrites::prepare_write(VesselRequest message) {
 }
 
 void PairWrites::decide_write(const DecisionRequest& message) {
-  Decision decision = make_decision(message);
+  const VesselSnapshot host = vessels_.read_vessel(get_named_vessels(message.write.request).host.id,
+                                                   message.write.actor.player);
+  const std::optional<VesselId> carrier = find_missing_carrier(message, host);
+  if (carrier && message.carriers.size() < kMaxCarrierCount) {
+    SUBSPACE_COUNT_PATH("trade_awaited_carrier");
+    mailboxes_.send(context_.get_shard(get_slot(*carrier)), CarrierQuery{*carrier, message});
+    return;
+  }
+  Decision decision = make_decision(message, host, carrier.has_value());
   if (message.visitor_refusal) {
     mailboxes_.send_answer(message.write.get_reply_address(), std::move(decision.reply));
   } else {
@@ -50,17 +65,23 @@ void PairWrites::decide_write(const DecisionRequest& message) {
   }
 }
 
-Decision PairWrites::make_decision(const DecisionRequest& message) {
-  const Actor& actor = message.write.actor;
-  const VesselId host = get_named_vessels(message.write.request).host.id;
+void PairWrites::read_carrier(CarrierQuery query) {
+  const VesselRequest& write = query.request.write;
+  const ShardId host_shard = context_.get_shard(get_slot(get_named_vessels(write.request).host.id));
+  query.request.carriers.push_back(vessels_.read_vessel(query.carrier, write.actor.player));
+  mailboxes_.send(host_shard, std::move(query.request));
+}
+
+Decision PairWrites::make_decision(const DecisionRequest& message, const VesselSnapshot& host,
+                                   bool lacks_carrier) {
   // Waiting for the host's own write could close a cycle of intents.
-  if (has_intent(host) && !message.visitor_refusal) {
+  if (lacks_carrier || (has_intent(host.id) && !message.visitor_refusal)) {
     SUBSPACE_COUNT_PATH("pair_write_retried");
     return {message.visitor.id};
   }
   PairDecision decision;
-  if (Refusal refusal = decide_pair_write(vessels_.begin_write(actor), message,
-                                          vessels_.read_vessel(host, actor.player), decision)) {
+  if (Refusal refusal =
+          decide_pair_write(vessels_.begin_write(message.write.actor), message, host, decision)) {
     return {message.visitor.id, nullptr, make_error_reply(*std::move(refusal))};
   }
   vessels_.append_draft(std::move(decision.host));

@@ -24,6 +24,7 @@ class PairWrites {
   // The visitor holds no intent.
   void prepare_write(VesselRequest message);
   void decide_write(const DecisionRequest& message);
+  void read_carrier(CarrierQuery query);
   // Returns the requests that the intent held back, in order of arrival.
   std::vector<VesselRequest> resolve_write(Decision decision);
 
@@ -44,7 +45,8 @@ class PairWrites {
     std::vector<VesselRequest> held_requests;
   };
 
-  Decision make_decision(const DecisionRequest& message);
+  Decision make_decision(const DecisionRequest& message, const VesselSnapshot& host,
+                         bool lacks_carrier);
 
   const ShardContext& context_;
   VesselTable& vessels_;

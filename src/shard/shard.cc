@@ -151,6 +151,7 @@ void Shard::apply_received_messages() {
   const Overloaded handlers{
       [&](VesselRequest& request) { vessels_.accept_request(std::move(request)); },
       [&](DecisionRequest& request) { pair_writes_.decide_write(request); },
+      [&](CarrierQuery& query) { pair_writes_.read_carrier(std::move(query)); },
       [&](Decision& decision) { vessels_.accept_decision(std::move(decision)); },
       [&](Answer& answer) { scheduler_.accept_answer(std::move(answer)); },
       [&](PilotClockChange& change) { vessels_.accept_clock_change(change); },

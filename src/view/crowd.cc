@@ -154,9 +154,7 @@ Bound Crowd::bound_version(const CrowdSlice& slice, const HeldVersion& version) 
   if (!version.has_position()) return {};
   const Motion& motion = version.motion;
   const Body& body = context_.system.get_body(scene_->tube.reference.body);
-  if (motion.body != body.id)
-    return predict_fate(context_.system, motion).time < slice.interval.end ? kUnknownBound
-                                                                           : Bound();
+  if (motion.body != body.id) return kUnknownBound;
 
   Motion coasting = motion;
   coasting.thrust_um_s2 = {};

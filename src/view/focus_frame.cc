@@ -1,5 +1,7 @@
 #include "view/focus_frame.h"
 
+#include "orbit/frames.h"
+
 namespace subspace {
 namespace {
 
@@ -44,6 +46,14 @@ UniverseTime FocusFrame::get_shift_expiry(double max_shift_m) const {
   if (!has_focus()) return kEndOfTime;
   return Separation(system_, reference_sample_, *focus_)
       .get_expiry(std::min(max_shift_m - shift_m_, kMaxDistanceM));
+}
+
+Separation FocusFrame::measure_across_frames(MotionSample sample) const {
+  sample.location.state = convert_to_frame(system_, sample.location, reference_.body, sample.time);
+  sample.location.body = reference_.body;
+  // The bounds on relative acceleration assume one central body, so each survey measures again.
+  if (!sample.location.is_crashed) sample.steady_until = sample.time;
+  return {system_, reference_sample_, sample, focus_->location.state.position};
 }
 
 void FocusFrame::reset_reference() {

@@ -29,11 +29,13 @@ class FocusFrame {
 
   // The distance is from the focus, and its rate of change is relative to the reference.
   Separation measure_separation(const MotionSample& sample) const {
+    if (sample.location.body != reference_.body) return measure_across_frames(sample);
     return {system_, reference_sample_, sample, focus_->location.state.position};
   }
 
  private:
   void reset_reference();
+  Separation measure_across_frames(MotionSample sample) const;
 
   const SolarSystem& system_;
   std::optional<MotionSample> focus_;

@@ -1,6 +1,7 @@
 #include "view/vessel_reads.h"
 
 #include <algorithm>
+#include <set>
 
 #include "model/history_errors.h"
 #include "model/reply.h"
@@ -53,7 +54,47 @@ void VesselReads::list_vessels(const v1::ListVessels& listing, UniverseTime time
   const auto make_reply = [this, time, limit](Answer& answer) {
     return merge_pages(answer, time, limit);
   };
+  if (!listing.has_owner_id()) {
+    on_done = [this, body = BodyId(listing.body_id()), time,
+               on_filtered = std::move(on_done)](v1::Reply page) mutable {
+      filter_visitors(std::move(page), body, time, std::move(on_filtered));
+    };
+  }
   run_read(std::move(shards), std::move(request), make_reply, std::move(on_done));
+}
+
+void VesselReads::filter_visitors(v1::Reply page, BodyId body, UniverseTime time,
+                                  ReplyCallback on_done) {
+  std::set<uint64_t> hosts;
+  std::set<ShardId> shards;
+  for (const v1::VesselRecord& record : page.vessels().vessels()) {
+    const VesselId host(record.version().attributes().host_id());
+    if (host == VesselId()) continue;
+    hosts.insert(host.value);
+    shards.insert(context_.feeds.get_vessel_shard(host));
+  }
+  if (hosts.empty()) return on_done(std::move(page));
+
+  internal::ReadRequest request;
+  request.set_time(time.value);
+  request.mutable_find_bodies()->mutable_vessel_ids()->Add(hosts.begin(), hosts.end());
+  auto make_reply = [page = std::move(page), body](Answer& answer) mutable {
+    std::set<uint64_t> hosts_at_body;
+    for (const internal::ReadResponse& response : answer.responses) {
+      for (const internal::VesselBody& host : response.bodies()) {
+        if (host.body_id() == body.value) hosts_at_body.insert(host.vessel_id());
+      }
+    }
+    const auto is_elsewhere = [&](const v1::VesselRecord& record) {
+      const uint64_t host = record.version().attributes().host_id();
+      return host != 0 && !hosts_at_body.contains(host);
+    };
+    auto& records = *page.mutable_vessels()->mutable_vessels();
+    records.erase(std::remove_if(records.begin(), records.end(), is_elsewhere), records.end());
+    return std::move(page);
+  };
+  run_read({shards.begin(), shards.end()}, std::move(request), std::move(make_reply),
+           std::move(on_done));
 }
 
 void VesselReads::get_definition(VesselId vessel, UniverseTime time, ReplyCallback on_done) {

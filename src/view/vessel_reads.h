@@ -30,6 +30,8 @@ class VesselReads {
 
   void run_read(std::vector<ShardId> shards, internal::ReadRequest request,
                 Callback<v1::Reply(Answer&)> make_reply, ReplyCallback on_done);
+  // Drops the docked visitors of `page` whose hosts are not at `body`.
+  void filter_visitors(v1::Reply page, BodyId body, UniverseTime time, ReplyCallback on_done);
   Answer decode_responses(std::vector<internal::ReadResponse> responses);
   v1::Reply merge_pages(Answer& answer, UniverseTime time, uint32_t limit) const;
   v1::VesselRecord make_record(const HeldVersion& version, UniverseTime time) const;

@@ -2,7 +2,7 @@
 
 #include "client/requests.h"
 #include "orbit/elements.h"
-#include "orbit/propagation.h"
+#include "orbit/frames.h"
 #include "simulation/random_choice.h"
 
 namespace subspace {
@@ -24,13 +24,21 @@ std::vector<Motion> generate_sites(const RunConfig& config, SeededRandom& random
         .mean_anomaly_deg = 360 * random.generate_fraction()};
     return make_motion(id, config.start_time, compute_state(elements, body.mu));
   };
+  const Body& moon = system.get_body(kMoon);
+  const double boundary_altitude_m = moon.sphere_of_influence_m - moon.radius_m - 30;
   std::vector<Motion> sites = {
       make_orbit(kEarth, 400e3, choose_value(random, {0.0, 0.001, 0.7})),
-      make_orbit(kMoon, choose_value(random, {8e3, 100e3}), 0.0),
+      make_orbit(kMoon, choose_value(random, {8e3, 100e3, boundary_altitude_m}), 0.0),
       make_landed_motion(kEarth, config.start_time, {system.get_body(kEarth).radius_m, 0, 0})};
   std::ranges::rotate(sites, sites.begin() + choose_value(random, {0, 0, 1, 2}));
   sites.resize(config.site_count);
   return sites;
+}
+
+bool is_at_lunar_boundary(const Motion& site) {
+  const SolarSystem& system = SolarSystem::get_built_in();
+  return site.body == kMoon && norm(propagate(system, site, site.epoch).position) >
+                                   system.get_body(kMoon).sphere_of_influence_m / 2;
 }
 
 void perturb_velocity(SeededRandom& random, StateVector& state) {
@@ -154,7 +162,12 @@ v1::VesselState World::generate_state(size_t site_index, UniverseTime stamp) {
     StateVector state = propagate(SolarSystem::get_built_in(), motion, stamp);
     state.position = state.position + offset;
     perturb_velocity(random_, state);
-    motion = make_motion(motion.body, stamp, state);
+    // At the edge of the Moon's sphere of influence, neighbours use either frame.
+    const BodyId body =
+        is_at_lunar_boundary(motion) && random_.generate_bool(0.4) ? kEarth : motion.body;
+    motion = make_motion(
+        body, stamp,
+        convert_to_frame(SolarSystem::get_built_in(), {motion.body, state}, body, stamp));
     if (random_.generate_bool(0.15)) {
       random_.choose_element(motion.thrust_um_s2) = choose_value(random_, {-500'000, 30'000'000});
     }
@@ -216,8 +229,12 @@ std::string World::generate_definition() {
 }
 
 size_t World::find_site(const v1::Motion& motion) const {
+  constexpr double kMinLunarDistanceMm = 250e9;
+  const bool is_near_moon =
+      std::hypot(motion.x_mm(), motion.y_mm(), motion.z_mm()) > kMinLunarDistanceMm;
+  const BodyId body = is_near_moon ? kMoon : BodyId(motion.body_id());
   const auto site = std::ranges::find_if(sites_, [&](const Motion& candidate) {
-    return candidate.body.value == motion.body_id() && candidate.is_landed == motion.is_landed();
+    return candidate.body == body && candidate.is_landed == motion.is_landed();
   });
   return site == sites_.end() ? 0 : site - sites_.begin();
 }

@@ -13,6 +13,8 @@ void match_writes(Run& run, Findings& findings);
 void check_history(const Run& run, const Vessel& vessel, Findings& findings);
 // What each event changed, goods and ports, and the other half of two-vessel writes.
 void check_events(const Run& run, const Vessel& vessel, Findings& findings);
+// For check_events(): the docking and trading ranges. `other` is the other half of `event`.
+void check_range(const Run& run, const Version& event, const Version& other, Findings& findings);
 // Control, access and expected_sequence of accepted writes.
 void check_permissions(const Run& run, const Vessel& vessel, Findings& findings);
 // A new login ends the writes of all earlier ones.

@@ -120,26 +120,6 @@ void check_unchanged_fields(const Vessel& vessel, const Version& event,
   }
 }
 
-void check_range(const Run& run, const Version& event, const Version& other, Findings& findings) {
-  const bool is_dock = event.kind == v1::WRITE_KIND_DOCK;
-  const bool is_undocked_trade =
-      event.kind == v1::WRITE_KIND_TRADE && event.host_id == 0 && other.host_id == 0;
-  if (!is_dock && !is_undocked_trade) return;
-  const Location first = run.propagator.locate(*event.motion, event.state_time, event.stamp);
-  const Location second = run.propagator.locate(*other.motion, other.state_time, event.stamp);
-  if (first.is_ambiguous || second.is_ambiguous) return;
-  const double margin = first.error_m + second.error_m;
-  const double distance = (first.state.position - second.state.position).get_length();
-  const double speed = (first.state.velocity - second.state.velocity).get_length();
-  const uint32_t max_distance =
-      is_dock ? run.settings.dock_distance_m() : run.settings.trade_distance_m();
-  if (first.body_id != second.body_id || distance > max_distance + margin ||
-      (is_dock && speed > run.settings.dock_speed_m_s() + margin)) {
-    findings.report(kWriteRules, "{} was accepted at {:.1f} m and {:.2f} m/s from its partner",
-                    describe(event), distance, speed);
-  }
-}
-
 void check_partner(const Run& run, const Vessel& vessel, const Version& event, Findings& findings) {
   const v1::VesselVersion& message = *event.message;
   const Vessel* partner = run.find_vessel(message.partner_id());

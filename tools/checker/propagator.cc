@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 #include <numbers>
+#include <utility>
 
 namespace subspace::checker {
 namespace {
@@ -88,12 +89,39 @@ Location Propagator::locate(const Motion& motion, int64_t state_time, int64_t ti
   return location;
 }
 
+StateVector Propagator::locate_body(const Body& body, int64_t time) const {
+  const double parent_mu = get_body(body.parent_id).mu;
+  const Motion motion = round_to_motion(body.compute_initial_state(parent_mu), body.parent_id);
+  return Conic(to_state(motion), parent_mu).propagate(to_seconds(time));
+}
+
+Location Propagator::convert_to_frame(Location location, uint16_t body_id, int64_t time) const {
+  if (!has_body(location.body_id) || !has_body(body_id)) return {.is_ambiguous = true};
+  const auto add_orbit = [&](uint16_t& id, double sign) {
+    const auto [position, velocity] = locate_body(get_body(id), time);
+    location.state = {location.state.position + position * sign,
+                      location.state.velocity + velocity * sign};
+    location.error_m += 1 + kDriftAfterEscapeMetresPerSecond * to_seconds(time);
+    id = get_body(id).parent_id;
+  };
+  // The table lists a parent before its children.
+  for (uint16_t source_id = std::exchange(location.body_id, body_id); source_id != body_id;) {
+    source_id > body_id ? add_orbit(source_id, 1) : add_orbit(body_id, -1);
+  }
+  return location;
+}
+
+bool Propagator::is_at_boundary(const Location& location, uint16_t body_id, int64_t time) const {
+  const auto [parent_id, child_id] = std::minmax(location.body_id, body_id);
+  if (!has_body(parent_id) || !has_body(child_id) || get_body(child_id).parent_id != parent_id)
+    return false;
+  const double distance_m = convert_to_frame(location, child_id, time).state.position.get_length();
+  return std::abs(distance_m / get_body(child_id).sphere_of_influence_m - 1) <= 0.1;
+}
+
 Location Propagator::locate_after_escape(const Body& body, const StateVector& state,
                                          int64_t escape_time, int64_t time) const {
-  const double parent_mu = get_body(body.parent_id).mu;
-  const Motion body_motion = round_to_motion(body.compute_initial_state(parent_mu), body.parent_id);
-  const StateVector origin =
-      Conic(to_state(body_motion), parent_mu).propagate(to_seconds(escape_time));
+  const StateVector origin = locate_body(body, escape_time);
   const Motion motion = round_to_motion(
       {origin.position + state.position, origin.velocity + state.velocity}, body.parent_id);
   Location location = locate(motion, escape_time, time);

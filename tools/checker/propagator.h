@@ -32,12 +32,19 @@ class Propagator {
 
   // `motion` is the state at `state_time`, which is at most `time`.
   Location locate(const Motion& motion, int64_t state_time, int64_t time) const;
+  // The same point, relative to another body.
+  Location convert_to_frame(Location location, uint16_t body_id, int64_t time) const;
+  // Whether `location` is in the outer tenth of the sphere of influence between its body and
+  // `body_id`, or as far beyond it.
+  bool is_at_boundary(const Location& location, uint16_t body_id, int64_t time) const;
   // Contains every position of `motion`. Empty if it is unbounded or may escape its body.
   std::optional<Envelope> find_envelope(const Motion& motion) const;
 
  private:
   bool has_body(uint16_t body_id) const { return body_id >= 1 && body_id <= bodies_.size(); }
   const Body& get_body(uint16_t body_id) const { return bodies_[body_id - 1]; }
+  // Relative to its parent.
+  StateVector locate_body(const Body& body, int64_t time) const;
   Location locate_after_escape(const Body& body, const StateVector& state, int64_t escape_time,
                                int64_t time) const;
 

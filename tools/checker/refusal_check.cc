@@ -11,12 +11,31 @@ bool names_vessel(const Outcome& request, uint64_t vessel_id) {
   return std::ranges::count(get_named_vessels(request), vessel_id) > 0;
 }
 
+// A trade also depends on the vessels to which its own two are docked.
+bool can_depend_on_host(const Run& run, const Outcome& request, uint64_t host_id, Read read) {
+  if (request.is_update || !static_cast<const SentRequest&>(request).content.has_trade())
+    return false;
+  read.barrier = request.sent_at;
+  read.lag_ms = read.time - request.time_when_sent;
+  return std::ranges::any_of(get_named_vessels(request), [&](uint64_t vessel_id) {
+    const Vessel* vessel = run.find_vessel(vessel_id);
+    if (vessel == nullptr) return false;
+    const Candidates candidates = find_candidates(run, *vessel, read);
+    return candidates.has_gap ||
+           std::ranges::count(candidates.versions, host_id, &Version::host_id) > 0;
+  });
+}
+
 // These return what is untrue about a refusal, or an empty string.
 
 std::string refute_paradox(const Run& run, const Connection& connection, const Outcome& request,
                            const v1::Error& error, const Read& frame) {
   const int64_t stamp = error.earliest_time();
-  if (!names_vessel(request, error.vessel_id())) return "the request does not name that vessel";
+  if (!names_vessel(request, error.vessel_id()) &&
+      (run.find_vessel(error.vessel_id()) == nullptr ||
+       !can_depend_on_host(run, request, error.vessel_id(), frame))) {
+    return "the request does not depend on that vessel";
+  }
   if (stamp <= request.time_when_sent) {
     return fmt::format("the player had reached time {}", request.time_when_sent);
   }

@@ -47,13 +47,48 @@ void check_vessel_record(const Run& run, const SentRequest& sent, const v1::Vess
   check_derived_state(run, record, read, findings);
 }
 
+// The central body of a vessel throughout `read`. Empty if it is uncertain.
+std::optional<uint16_t> find_central_body(const Run& run, const Version& version,
+                                          const Read& read) {
+  std::vector<Location> locations;
+  Read earliest = read;
+  earliest.time -= std::exchange(earliest.lag_ms, 0);
+  earliest.time = std::max(earliest.time, version.stamp);
+  for (const Read& bound : {earliest, read}) {
+    const std::vector<Location> found =
+        version.host_id != 0
+            ? locate_host(run, version.host_id, bound)
+            : std::vector{run.propagator.locate(*version.motion, version.state_time, bound.time)};
+    if (found.empty()) return std::nullopt;
+    locations.insert(locations.end(), found.begin(), found.end());
+  }
+  const auto is_at_first_body = [&](const Location& location) {
+    return !location.is_ambiguous && location.body_id == locations.front().body_id;
+  };
+  if (!std::ranges::all_of(locations, is_at_first_body)) return std::nullopt;
+  return locations.front().body_id;
+}
+
+void check_listed_body(const Run& run, const SentRequest& sent, const v1::VesselRecord& record,
+                       Read read, Findings& findings) {
+  const Vessel* vessel = run.find_vessel(record.version().vessel_id());
+  const Version* version =
+      vessel == nullptr ? nullptr : vessel->find_version(record.version().sequence());
+  if (version == nullptr || version->motion == nullptr) return;
+  read.time = record.time();
+  read.barrier = sent.sent_at;
+  const std::optional<uint16_t> body_id = find_central_body(run, *version, read);
+  if (body_id && body_id != sent.content.list_vessels().body_id()) {
+    findings.report(kCompleteView, "{} lists {}, which is at body {}", describe(sent),
+                    describe(*version), *body_id);
+  }
+}
+
 bool must_be_listed(const Run& run, const Version& version, const v1::ListVessels& listing,
-                    int64_t time) {
+                    const Read& read) {
   if (version.is_removal() || version.message == nullptr || version.motion == nullptr) return false;
   if (listing.has_owner_id()) return version.message->attributes().owner_id() == listing.owner_id();
-  if (version.motion->body_id != listing.body_id()) return false;
-  const Location location = run.propagator.locate(*version.motion, version.state_time, time);
-  return !location.is_ambiguous && location.body_id == listing.body_id();
+  return find_central_body(run, version, read) == listing.body_id();
 }
 
 // Scans all vessels for one that belongs in the id range of `page` and is not there.
@@ -79,7 +114,7 @@ void scan_listing(const Run& run, const SentRequest& sent, const v1::VesselPage&
     const Candidates candidates = find_candidates(run, vessel, read);
     if (!candidates.can_be_absent && !candidates.has_gap &&
         std::ranges::all_of(candidates.versions, [&](const Version& version) {
-          return must_be_listed(run, version, listing, read.time);
+          return must_be_listed(run, version, listing, read);
         })) {
       findings.report(kCompleteView, "{} does not list {}", describe(sent),
                       describe(candidates.versions.front()));
@@ -118,6 +153,8 @@ void check_reply(const Run& run, const Connection& connection, const Outcome& re
   if (reply.has_vessel()) check_vessel_record(run, sent, reply.vessel(), frame, findings);
   for (const v1::VesselRecord& record : reply.vessels().vessels()) {
     check_vessel_record(run, sent, record, frame, findings);
+    if (sent.content.list_vessels().has_body_id())
+      check_listed_body(run, sent, record, frame, findings);
   }
   if (reply.has_vessels()) scan_listing(run, sent, reply.vessels(), frame, findings);
   if (reply.has_definition()) check_definition(run, sent, reply.definition(), frame, findings);

@@ -22,7 +22,7 @@ std::optional<Envelope> find_history_envelope(const Run& run, const Vessel& vess
 
 }  // namespace
 
-ScanIndex::ScanIndex(const Run& run) {
+ScanIndex::ScanIndex(const Run& run) : propagator_(run.propagator) {
   std::vector<std::optional<Envelope>> envelopes(run.vessels.size());
   run_on_threads(run.options.thread_count, envelopes.size(), [&](size_t index, size_t) {
     envelopes[index] = find_history_envelope(run, run.vessels[index]);
@@ -39,13 +39,12 @@ ScanIndex::ScanIndex(const Run& run) {
   }
 }
 
-std::vector<const Vessel*> ScanIndex::find_vessels(const Location& centre,
+std::vector<const Vessel*> ScanIndex::find_vessels(const Location& centre, int64_t time,
                                                    double distance_m) const {
   std::vector<const Vessel*> vessels = unbounded_vessels_;
-  const Vector& position = centre.state.position;
-  const double radius_m = position.get_length();
   for (const auto& [body_id, entries] : entries_) {
-    if (body_id != centre.body_id && std::isfinite(distance_m)) continue;
+    const Vector position = propagator_.convert_to_frame(centre, body_id, time).state.position;
+    const double radius_m = position.get_length();
     for (const auto& [envelope, vessel] : entries) {
       if (envelope.min_radius_m > radius_m + distance_m) break;
       if (envelope.is_near(position, radius_m, distance_m)) vessels.push_back(vessel);

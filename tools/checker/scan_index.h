@@ -9,8 +9,10 @@ class ScanIndex {
  public:
   explicit ScanIndex(const Run& run);
 
-  // A superset of the vessels that are ever within `distance_m` of `centre`, or partly unknown.
-  std::vector<const Vessel*> find_vessels(const Location& centre, double distance_m) const;
+  // A superset of the vessels that are ever within `distance_m` of where `centre` is at `time`, or
+  // partly unknown.
+  std::vector<const Vessel*> find_vessels(const Location& centre, int64_t time,
+                                          double distance_m) const;
 
  private:
   struct Entry {
@@ -18,6 +20,7 @@ class ScanIndex {
     const Vessel* vessel = nullptr;
   };
 
+  const Propagator& propagator_;
   // By body id, in order of min_radius_m.
   std::map<uint16_t, std::vector<Entry>> entries_;
   std::vector<const Vessel*> unbounded_vessels_;

@@ -69,7 +69,8 @@ class ViewScan {
     const double reach_m = 2.0 * run_.settings.view_radius_m() + compute_focus_spread() +
                            run_.settings.position_tolerance_mm() / 1e3;
     std::vector<Neighbour> neighbours;
-    for (const Vessel* vessel : index.find_vessels(focus_.locations.front(), reach_m)) {
+    for (const Vessel* vessel :
+         index.find_vessels(focus_.locations.front(), view_.read.time, reach_m)) {
       const DistanceRange range = find_distance_range(*vessel);
       if (range.min <= reach_m) neighbours.push_back({vessel->id, range});
     }
@@ -222,22 +223,33 @@ class ViewScan {
     if (!location.is_crashed) presence.locations.push_back(location);
   }
 
+  DistanceRange measure_distance(const Location& written, const Location& centre) const {
+    const int64_t time = view_.read.time;
+    const Location location = run_.propagator.convert_to_frame(written, centre.body_id, time);
+    const double distance = (location.state.position - centre.state.position).get_length();
+    const double error =
+        location.error_m + centre.error_m +
+        get_lag_seconds() * (location.state.velocity - centre.state.velocity).get_length();
+    if (written.body_id == centre.body_id) return {distance - error, distance + error};
+    if (run_.propagator.is_at_boundary(centre, written.body_id, time)) {
+      if (distance + error < run_.settings.view_radius_m())
+        findings_.add_count("neighbours_across_a_boundary");
+      return {distance - error, distance + error};
+    }
+    // Away from the boundary, a vessel at another body may be missing however near it is.
+    return {distance - error, kInfinity};
+  }
+
   DistanceRange find_distance_range(const Vessel& vessel) const {
     Presence presence;
     add_vessel_locations(vessel, false, presence);
     if (presence.is_unknown) return {0, kInfinity};
     DistanceRange range{.max =
                             presence.can_be_absent || presence.locations.empty() ? kInfinity : 0};
-    const double lag_s = get_lag_seconds();
     for (const Location& location : presence.locations) {
       for (const Location& centre : focus_.locations) {
-        const double distance =
-            location.body_id != centre.body_id
-                ? kInfinity
-                : (location.state.position - centre.state.position).get_length();
-        const double error = location.error_m + centre.error_m +
-                             lag_s * (location.state.velocity - centre.state.velocity).get_length();
-        range = {std::min(range.min, distance - error), std::max(range.max, distance + error)};
+        const auto [min, max] = measure_distance(location, centre);
+        range = {std::min(range.min, min), std::max(range.max, max)};
       }
     }
     return range;

@@ -95,6 +95,18 @@ Candidates find_candidates(const Run& run, const Vessel& vessel, const Read& rea
   return candidates;
 }
 
+std::vector<Location> locate_host(const Run& run, uint64_t host_id, const Read& read) {
+  const Vessel* host = run.find_vessel(host_id);
+  if (host == nullptr) return {};
+  const Candidates candidates = find_candidates(run, *host, read);
+  std::vector<Location> locations;
+  for (const Version& version : candidates.versions) {
+    if (candidates.has_gap || version.motion == nullptr) return {};
+    locations.push_back(run.propagator.locate(*version.motion, version.state_time, read.time));
+  }
+  return locations;
+}
+
 void check_seen_version(const Run& run, const VersionDigest& seen, const Read& read,
                         Findings& findings) {
   if (seen.stamp > read.time) {

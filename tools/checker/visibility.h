@@ -43,6 +43,9 @@ struct Candidates {
 
 Candidates find_candidates(const Run& run, const Vessel& vessel, const Read& read);
 
+// Everywhere that `read` may find a host. Empty if the record does not tell.
+std::vector<Location> locate_host(const Run& run, uint64_t host_id, const Read& read);
+
 // Checks that `seen` is part of its vessel's history, and not from the reader's future.
 void check_seen_version(const Run& run, const VersionDigest& seen, const Read& read,
                         Findings& findings);

@@ -229,11 +229,11 @@ class ModelTest : public testing::TestWithParam<uint64_t> {
     for (const auto& [id, vessel] : vessels) {
       const VersionPtr version = vessel.find_version(query.time);
       if (!version || version->is_removal()) continue;
-      const BodyId body = version->attributes->is_docked()
-                              ? version->motion.body
-                              : locate(node.system, version->motion, query.time).body;
+      const BodyId body = locate(node.system, version->motion, query.time).body;
+      const bool is_at_any_body =
+          version->attributes->is_docked() && std::holds_alternative<BodyId>(query.filter);
       using Filter = decltype(query.filter);
-      if (query.filter == Filter(body) ||
+      if (is_at_any_body || query.filter == Filter(body) ||
           query.filter == Filter(version->attributes->get_owner())) {
         expected.push_back(id);
       }

@@ -274,6 +274,31 @@ TEST_P(PairWriteTest, DockNeedsRangeAndUndockContinuesFromHost) {
   EXPECT_EQ(run(actor_, undock).error().code(), v1::NOT_DOCKED);
 }
 
+TEST_P(PairWriteTest, DockedVesselsTradeFromTheirHostsPositions) {
+  TestPlayer owner = add_player(2);
+  const std::string fields = fmt::format("{} port_count: 1", kOpenAccess);
+  const VesselId first_carrier = launch_unpiloted(owner, fields);
+  const VesselId second_carrier = launch_unpiloted(visitor_owner_, fields);
+  ASSERT_FALSE(run(actor_, make_dock(visitor_, first_carrier)).has_error());
+  set_orbit(host_owner_, host_, 0, 0);
+  set_orbit(visitor_owner_, second_carrier, 0, 0);
+  set_orbit(owner, first_carrier, 2'501'000, 0);
+  EXPECT_EQ(trade(1), v1::OUT_OF_RANGE);
+  set_orbit(owner, first_carrier, 2'499'000, 0);
+  EXPECT_EQ(trade(1), kAccepted);
+
+  ASSERT_FALSE(run(actor_, make_dock(host_, second_carrier)).has_error());
+  set_orbit(visitor_owner_, second_carrier, 5'000'000, 0);
+  EXPECT_EQ(trade(1), v1::OUT_OF_RANGE);
+  set_orbit(visitor_owner_, second_carrier, 4'998'000, 0);
+  EXPECT_EQ(trade(1), kAccepted);
+  EXPECT_EQ(get_quantity(visitor_, 1), 6U);
+
+  sync(owner, kDayAhead);
+  set_orbit(owner, first_carrier, 9'000'000, 0);
+  EXPECT_EQ(trade(1), v1::PARADOX);
+}
+
 TEST_P(PairWriteTest, ParadoxOfHostPrecedesOtherRefusals) {
   sync(host_owner_, kDayAhead);
   run_text(host_owner_, "change_definition < vessel_id: {} definition: 'module' >", host_);

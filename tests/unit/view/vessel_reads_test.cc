@@ -62,6 +62,23 @@ TEST_F(VesselReadsTest, ListingMergesTheShardsInIdOrder) {
   EXPECT_EQ(listed, expected);
 }
 
+TEST_F(VesselReadsTest, DockedVisitorIsListedUnderItsHostsBody) {
+  const VesselId host = launch_nearby({});
+  write_pair(v1::WRITE_KIND_DOCK, host, launch_nearby({}), 0ms);
+  simulation.run_for(1s);
+  const UniverseTime capture_time = get_time();
+  update_vessel(host, make_motion(kMoon, capture_time, {{2e6, 0, 0}, {0, 1600, 0}}));
+  const auto count_vessels = [&](BodyId body, UniverseTime time) {
+    v1::ListVessels request;
+    request.set_body_id(body.value);
+    return wait_for_reply(&ViewService::list_vessels, request, time).vessels().vessels_size();
+  };
+  EXPECT_EQ(count_vessels(kEarth, capture_time - 1ms), 2);
+  EXPECT_EQ(count_vessels(kMoon, capture_time - 1ms), 0);
+  EXPECT_EQ(count_vessels(kEarth, capture_time), 0);
+  EXPECT_EQ(count_vessels(kMoon, capture_time), 2);
+}
+
 TEST_F(VesselReadsTest, OperatorPagesThroughVersions) {
   const VesselId vessel = launch_nearby({});
   for (int index = 0; index < 4; ++index) apply_thrust(vessel, 1);
