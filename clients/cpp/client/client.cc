@@ -217,7 +217,7 @@ void Client::flush_requests() {
   // These go first, so that the application's unanswered requests override them.
   std::vector<std::string> restorations;
   if (now >= subscriptions_.get_restoration_time()) {
-    restorations = subscriptions_.take_restoration_requests(last_request_id_);
+    restorations = subscriptions_.take_restoration_requests(last_request_id_, now);
   }
   for (const std::string& field : restorations) batcher.add_request(field);
   flush_timer_.expire_by(requests_.send_requests(batcher, max_request_count, clock_, now));

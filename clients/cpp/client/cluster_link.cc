@@ -85,6 +85,7 @@ void ClusterLink::on_frame(NodeConnection& connection, const v1::ServerFrame& fr
   if (&connection == candidate_.get() && frame.has_welcome()) {
     active_ = std::move(candidate_);
     welcome_time_ = now;
+    is_reported_connected_ = true;
     login_id_ = frame.welcome().login_id();
     is_token_unproven_ = false;
   }
@@ -130,7 +131,8 @@ void ClusterLink::on_failure(NodeConnection& connection, const v1::Error& reason
   const bool is_idle = was_active && !owner_.has_unanswered_request();
   idle_delay_ = is_idle ? policy_.choose_idle_delay(loop_.generate_random()) : 0s;
   recover_from_failure(reason, was_active ? loop_.get_time() - *welcome_time_ : 0s);
-  if (was_active && !is_closed_) owner_.on_connection_lost(reason);
+  if (std::exchange(is_reported_connected_, false) && !is_closed_)
+    owner_.on_connection_lost(reason);
 }
 
 void ClusterLink::recover_from_failure(const v1::Error& reason, Duration connection_age) {

@@ -69,6 +69,8 @@ class ClusterLink final : private NodeConnection::Owner {
   // No Welcome has followed the last refresh, so another refusal of the token is final.
   bool is_token_unproven_ = false;
   bool has_declined_redirect_ = false;
+  // The owner has had a Welcome, and no on_connection_lost() since.
+  bool is_reported_connected_ = false;
   bool is_closed_ = false;
   v1::Error last_error_;
 

@@ -25,8 +25,10 @@ void ClientSubscriptions::record_request(const v1::Request& request) {
   const uint64_t id = request.request_id();
   if (request.has_set_focus() || request.sync().has_focus()) {
     newest_focus_id_ = id;
+    is_newest_focus_unanswered_ = true;
   } else if (request.has_track()) {
     newest_track_id_ = id;
+    is_newest_track_unanswered_ = true;
   } else if (request.has_join_channel()) {
     const v1::Channel& channel = request.join_channel().channel();
     auto membership = find_membership(channel);
@@ -41,6 +43,8 @@ void ClientSubscriptions::record_request(const v1::Request& request) {
 }
 
 void ClientSubscriptions::record_reply(const QueuedRequest& request, const v1::Reply& reply) {
+  is_newest_focus_unanswered_ &= request.id != newest_focus_id_;
+  is_newest_track_unanswered_ &= request.id != newest_track_id_;
   if (request.kind == v1::Request::kJoinChannel) {
     return record_join_reply(request.decode_request()->join_channel(), reply);
   }
@@ -93,7 +97,9 @@ void ClientSubscriptions::start_restoration() {
   restoration_time_ = MonotonicTime::min();
 }
 
-std::vector<std::string> ClientSubscriptions::take_restoration_requests(uint64_t& last_request_id) {
+std::vector<std::string> ClientSubscriptions::take_restoration_requests(uint64_t& last_request_id,
+                                                                        MonotonicTime now) {
+  restoration_time_ = kNoDeadline;
   std::vector<std::string> fields;
   const auto add_if_due = [&](Restoration& restoration, v1::Request request) {
     if (!restoration.is_due) return;
@@ -102,17 +108,24 @@ std::vector<std::string> ClientSubscriptions::take_restoration_requests(uint64_t
     request.set_request_id(last_request_id);
     fields.push_back(encode_request_field(request));
   };
+  // A retry would arrive after the application's newer request, and undo it.
+  const auto postpone_retry = [&](const Restoration& restoration, bool has_newer_request) {
+    if (!restoration.is_due || restoration.request_id == 0 || !has_newer_request) return false;
+    restoration_time_ = now + kRestorationRetryDelay;
+    return true;
+  };
   v1::SetFocus set_focus;
   *set_focus.mutable_focus() = focus_;
-  add_if_due(focus_restoration_, make_request(set_focus));
-  add_if_due(track_restoration_, make_request(tracking_));
+  if (!postpone_retry(focus_restoration_, is_newest_focus_unanswered_))
+    add_if_due(focus_restoration_, make_request(set_focus));
+  if (!postpone_retry(track_restoration_, is_newest_track_unanswered_))
+    add_if_due(track_restoration_, make_request(tracking_));
   for (Membership& membership : memberships_) {
     v1::JoinChannel join;
     *join.mutable_channel() = membership.channel;
     if (membership.delivered_sequence) join.set_after_sequence(*membership.delivered_sequence);
     add_if_due(membership.restoration, make_request(join));
   }
-  restoration_time_ = kNoDeadline;
   return fields;
 }
 

@@ -29,7 +29,7 @@ class ClientSubscriptions {
   void start_restoration();
   // When take_restoration_requests() has something to return.
   MonotonicTime get_restoration_time() const { return restoration_time_; }
-  std::vector<std::string> take_restoration_requests(uint64_t& last_request_id);
+  std::vector<std::string> take_restoration_requests(uint64_t& last_request_id, MonotonicTime now);
   bool has_restoration_in_flight() const { return !restoration_ids_.empty(); }
   // Ignores a reply to anything else.
   void accept_restoration_reply(const v1::Reply& reply, MonotonicTime now,
@@ -62,10 +62,12 @@ class ClientSubscriptions {
   v1::Focus focus_;
   bool has_focus_changed_since_login_ = false;
   uint64_t newest_focus_id_ = 0;
+  bool is_newest_focus_unanswered_ = false;
   Restoration focus_restoration_;
 
   v1::Track tracking_;
   uint64_t newest_track_id_ = 0;
+  bool is_newest_track_unanswered_ = false;
   Restoration track_restoration_;
 
   std::vector<Membership> memberships_;

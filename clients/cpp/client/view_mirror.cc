@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "model/version.h"
+#include "orbit/frames.h"
 
 namespace subspace {
 namespace {
@@ -65,10 +66,13 @@ std::vector<VesselId> ViewMirror::list_nearest_first(UniverseTime time) const {
   std::vector<std::pair<double, VesselId>> distances;
   for (const auto& [vessel, version] : vessels_) {
     const std::optional<Location> location = locate_vessel(vessel, time);
-    const bool is_comparable = centre && location && centre->body == location->body;
-    distances.emplace_back(is_comparable ? norm(location->state.position - centre->state.position)
-                                         : std::numeric_limits<double>::infinity(),
-                           vessel);
+    double distance_m = std::numeric_limits<double>::infinity();
+    if (centre && location) {
+      const StateVector state =
+          convert_to_frame(*find_solar_system(), *location, centre->body, time);
+      distance_m = norm(state.position - centre->state.position);
+    }
+    distances.emplace_back(distance_m, vessel);
   }
   std::ranges::sort(distances);
   std::vector<VesselId> vessels;

@@ -48,6 +48,8 @@ class ClusterLink:
         self._token = token
         # No Welcome has followed the last refresh, so another refusal of the token is final.
         self._is_token_unproven = False
+        # The owner has had a Welcome, and no on_connection_lost() or close() since.
+        self._is_reported_connected = False
         self._options = options
         self._owner = owner
         self._policy = FailoverPolicy(urls)
@@ -67,6 +69,7 @@ class ClusterLink:
             if connection:
                 connection.close(v1.Error())
         self.active = self._candidate = None
+        self._is_reported_connected = False
         if self._recovery:
             self._recovery.cancel()
 
@@ -130,10 +133,11 @@ class ClusterLink:
             age_s = 0.0 if welcome_time is None else time.monotonic() - welcome_time
             self._start_recovery(
                 self._reconnect_after(self._policy.choose_backoff_s(reason, age_s), was_active))
-            if was_active:
-                self._owner.on_connection_lost(reason)
         else:
             self._owner.close(reason)
+        if self._is_reported_connected and not is_moving:
+            self._is_reported_connected = False
+            self._owner.on_connection_lost(reason)
 
     def _has_connection(self) -> bool:
         return self.active is not None or self._candidate is not None
@@ -158,6 +162,7 @@ class ClusterLink:
         self.active, self._candidate = connection, None
         self._welcome_time = time.monotonic()
         self._login_id = welcome.login_id
+        self._is_reported_connected = True
         self._is_token_unproven = False
 
     def _record_addresses(self, connection: NodeConnection, frame: v1.ServerFrame) -> None:

@@ -86,10 +86,25 @@ class SolarSystem:
         last = _propagate(body, motion, event_time - epoch)
         if body.orbit is None or impact_s <= escape_s:
             return Location(body.body_id, last.position, last.velocity, is_crashed=True)
-        origin = _propagate(self.bodies[body.orbit.body_id], body.orbit, event_time)
-        escaped = Location(origin.body_id, add_scaled(origin.position, last.position),
-                           add_scaled(origin.velocity, last.velocity))
+        escaped = self.convert_to_frame(last, body.orbit.body_id, event_time)
         return self.locate(escaped.to_motion(), event_time, time)
+
+    def convert_to_frame(self, location: Location, body_id: int, time: int) -> Location:
+        """The same point and motion at `time`, relative to the centre of another body."""
+        position, velocity = location.position, location.velocity
+        source_id, target_id = location.body_id, body_id
+        while source_id != target_id:
+            # A parent's id is below its children's, so the higher id is never the common ancestor.
+            orbit = self.bodies[max(source_id, target_id)].orbit
+            assert orbit is not None
+            origin = _propagate(self.bodies[orbit.body_id], orbit, time)
+            if source_id > target_id:
+                source_id, sign = orbit.body_id, 1
+            else:
+                target_id, sign = orbit.body_id, -1
+            position = add_scaled(position, origin.position, sign)
+            velocity = add_scaled(velocity, origin.velocity, sign)
+        return Location(body_id, position, velocity, location.is_crashed)
 
 
 @functools.lru_cache(maxsize=4)

@@ -32,6 +32,9 @@ class Subscriptions:
         self._login_focus = focus
         self._newest_focus_id = 0
         self._newest_track_id = 0
+        # The subjects whose newest request from the application has no outcome yet.
+        self._changing_subjects: set[_Subject] = set()
+        self._retried_subjects: set[_Subject] = set()
         self._memberships: dict[bytes, _Membership] = {}
         self._due_times: dict[_Subject, float] = {}
         self.restorations_in_flight: dict[int, _Subject] = {}
@@ -45,8 +48,10 @@ class Subscriptions:
     def record_request(self, request: v1.Request) -> None:
         if request.HasField("set_focus") or request.sync.HasField("focus"):
             self._newest_focus_id = request.request_id
+            self._changing_subjects.add("focus")
         elif request.HasField("track"):
             self._newest_track_id = request.request_id
+            self._changing_subjects.add("tracking")
         elif request.HasField("join_channel"):
             key = request.join_channel.channel.SerializeToString()
             membership = self._memberships.setdefault(key, _Membership(request.request_id))
@@ -57,6 +62,10 @@ class Subscriptions:
             self._cancel_restoration(key)
 
     def record_reply(self, request: v1.Request, reply: v1.Reply) -> None:
+        if request.request_id == self._newest_focus_id:
+            self._changing_subjects.discard("focus")
+        elif request.request_id == self._newest_track_id:
+            self._changing_subjects.discard("tracking")
         if request.HasField("join_channel"):
             self._record_join_reply(request.join_channel, reply)
         elif reply.HasField("error"):
@@ -83,6 +92,7 @@ class Subscriptions:
 
     def start_restoration(self) -> None:
         self.restorations_in_flight = {}
+        self._retried_subjects = set()
         self._due_times = {key: 0 for key, entry in self._memberships.items() if entry.is_joined}
         if self.focus != self._login_focus:
             self._due_times["focus"] = 0
@@ -91,6 +101,9 @@ class Subscriptions:
 
     def take_restoration_requests(self, request_ids: Iterator[int]) -> Iterator[v1.Request]:
         for subject, due_time in list(self._due_times.items()):
+            # A retry would arrive after the application's newer request, and undo it.
+            if subject in self._retried_subjects and subject in self._changing_subjects:
+                continue
             if due_time <= time.monotonic():
                 del self._due_times[subject]
                 request = self._make_restoration_request(subject)
@@ -103,6 +116,7 @@ class Subscriptions:
         subject = self.restorations_in_flight.pop(reply.request_id, None)
         if subject is not None and reply.error.code in _TRANSIENT_CODES:
             self._due_times[subject] = time.monotonic() + _RETRY_DELAY_S
+            self._retried_subjects.add(subject)
         elif isinstance(subject, bytes):
             if error := _accept_rejoin_reply(self._memberships[subject], reply):
                 return v1.Channel.FromString(subject), error

@@ -48,9 +48,10 @@ class ViewMirror:
 
         def get_distance(vessel_id: int) -> float:
             location = self.locate_vessel(vessel_id, time)
-            if centre and location and centre.body_id == location.body_id:
-                return math.dist(centre.position, location.position)
-            return math.inf
+            if centre is None or location is None:
+                return math.inf
+            location = self.solar_system.convert_to_frame(location, centre.body_id, time)
+            return math.dist(centre.position, location.position)
 
         return sorted(self.vessels, key=get_distance)
 

@@ -166,6 +166,21 @@ TEST_F(ClientConnectionTest, RequestsUseTheOldNodeUntilAMoveCompletes) {
   EXPECT_EQ(sessions_.size(), 2);
 }
 
+TEST_F(ClientConnectionTest, ViewIsIncompleteOnceBothConnectionsOfAMoveHaveFailed) {
+  connect_client();
+  v1::ServerFrame frame;
+  frame.mutable_view()->set_status(v1::VIEW_STATUS_COMPLETE);
+  sessions_[0].send_frame(frame);
+  handle_login_ = [](ScriptedSession&) {};
+  sessions_[0].send_redirect("node2:1");
+  sessions_[0].disconnect(v1::UNAVAILABLE);
+  simulation_.run_for(10ms);
+  ASSERT_TRUE(client_->get_view().is_complete());
+  sessions_.at(1).disconnect(v1::UNAVAILABLE);
+  simulation_.run_for(10ms);
+  EXPECT_FALSE(client_->get_view().is_complete());
+}
+
 TEST_F(ClientConnectionTest, HintToAPausedNodeChangesNothing) {
   connect_client();
   nodes_[1].pause_process();

@@ -97,6 +97,21 @@ TEST_F(ClientRequestTest, RestoresFocusTrackingAndChannels) {
                           "join_channel { channel { group_id: 2 } after_sequence: 6 }"));
 }
 
+TEST_F(ClientRequestTest, RetriedRestorationDoesNotUndoANewerRequest) {
+  connect_client();
+  send_request(parse_message<v1::Track>("vessel_ids: 4"));
+  wait_for_outcomes(1);
+  ignore_requests();
+  force_reconnection();
+  ScriptedSession& session = sessions_.at(1);
+  session.send_error(session.requests.at(0), v1::RATE_LIMITED);
+  send_request(parse_message<v1::Track>("vessel_ids: 5"));
+  simulation_.run_for(1s);
+  session.send_reply(session.requests.at(1));
+  simulation_.run_for(1s);
+  EXPECT_EQ(session.requests.back().track().vessel_ids(0), 5);
+}
+
 TEST_F(ClientRequestTest, RetriesARejoinUntilItIsDenied) {
   connect_client();
   send_request(parse_message<v1::JoinChannel>("channel { group_id: 2 }"));
