@@ -62,9 +62,4 @@ promises a fresh landing and a stream without gaps, and both hold: a landing pas
 feed resumes at or after the old one. No gateway can tell silence from delay in less than a timeout. It is a
 missed latency target, not a wrong answer.
 
-Three rules are narrower than a reader might expect, because each would need a third shard or a second
-frame of reference on a hot path. The manual states them.
-
-- A docked visitor cannot trade with a vessel that is nearby but not at the same host.
-- A listing by body has a docked visitor under the body at which it docked.
-- Vessels on opposite sides of a sphere of influence do not see each other.
+Three rules were narrower than the requirements. [third-vessels-and-frames.md](third-vessels-and-frames.md) widens them.

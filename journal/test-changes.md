@@ -225,3 +225,16 @@ The review accepted it: liveness is required only once all faults have ended, an
 `flood_links` floods from every node instead of one, with the same sizes and checks, so that a relay's queue
 overflows too. A second reading found it only harsher. `subspace_heap_owner_bytes` now needs `MALLOC_CONF=prof:true`, and the test of documented
 metrics requires it there.
+
+## Carriers, frames and datagrams
+
+The checker follows the wider rules of [third-vessels-and-frames.md](third-vessels-and-frames.md).
+
+- **Stricter.** It checks the range of a trade from a port, which it skipped. It reports a vessel that is listed under
+  a wrong body, and requires escaped and docked ones under the right one. At a boundary it requires the other body's vessels.
+- **Newly accepted.** A trade's `PARADOX` may name a host to which one of its vessels may have been docked; the witness
+  is checked as before. A view may show a vessel of another body if the converted distance, less the error of the
+  body's own position, is in range. That error is 630 m a year, so in year 1,000,000 a vessel at the Moon that is shown to a
+  focus at Earth is **no longer caught**; in years 1 and 30 it is.
+- The simulator has one more fault, for datagrams, and one more site. The test of the 15 MiB limit on an operator's reply
+  reached it through an export, which is now paged; the test that replaces it exports more than that.

@@ -2,6 +2,7 @@
 
 #include "cluster/placement.h"
 #include "common/check.h"
+#include "harness/simulated_datagram_network.h"
 
 namespace subspace {
 
@@ -144,7 +145,8 @@ Status SimulatedCluster::open_node(Member& member) {
     if (member.machine.is_running()) member.machine.kill_process();
   };
   SUBSPACE_ASSIGN_OR_RETURN(member.node, Node::open(std::move(dependencies), std::move(options)));
-  return member.node->listen_for_clients(machine.get_network(), member.record.client_address());
+  SimulatedDatagramNetwork client_network(machine);
+  return member.node->listen_for_clients(client_network, member.record.client_address());
 }
 
 std::vector<NodeId> SimulatedCluster::list_nodes() const {

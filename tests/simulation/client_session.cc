@@ -18,7 +18,12 @@ ClientSession::ClientSession(RunContext& context, World& world, PlayerId player,
     : context_(context),
       world_(world),
       player_(player),
-      client_(machine.get_loop(), machine.get_network(), std::move(options), this) {}
+      datagram_network_(machine),
+      // The others are like a Python client, or one whose UDP is blocked.
+      client_(machine.get_loop(),
+              context.get_random().generate_bool(0.75) ? static_cast<Network&>(datagram_network_)
+                                                       : machine.get_network(),
+              std::move(options), this) {}
 
 void ClientSession::send_request(v1::Request request, ReplyHandler on_reply) {
   World::Removal* removal =

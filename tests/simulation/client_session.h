@@ -4,6 +4,7 @@
 #include <set>
 
 #include "client/client.h"
+#include "harness/simulated_datagram_network.h"
 #include "simulation/run_context.h"
 #include "simulation/world.h"
 
@@ -35,6 +36,7 @@ class ClientSession final : private ClientListener {
   World& world_;
   const PlayerId player_;
   std::set<VesselId> piloted_vessels_;
+  SimulatedDatagramNetwork datagram_network_;
   Client client_;
 };
 

@@ -73,6 +73,7 @@ class FaultInjector {
   void connect_faulty_client(NodeId node);
 
   void disturb_peer_frames(NodeId node);
+  void disturb_datagrams(NodeId node);
   void flood_links(NodeId node);
 
   // fault_sequences.cc

@@ -102,6 +102,14 @@ void FaultInjector::connect_faulty_client(NodeId node) {
   faulty_clients_.emplace_back(context_, random_.choose_element(context_.client_machines), node);
 }
 
+void FaultInjector::disturb_datagrams(NodeId /*node*/) {
+  network_.set_datagram_faults(
+      {.loss_probability = choose_value(random_, {0.0, 0.02, 0.3, 1.0}),
+       .duplication_probability = choose_value(random_, {0.0, 0.3}),
+       .extra_latency = {0ms, choose_value<Duration>(random_, {0ms, 60ms, 1s})}});
+  schedule_repair([this] { network_.set_datagram_faults({}); });
+}
+
 void FaultInjector::disturb_peer_frames(NodeId node) {
   network_.set_frame_faults(
       get_host_name(node),

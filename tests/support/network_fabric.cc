@@ -7,6 +7,14 @@
 
 namespace subspace {
 
+bool SimulatedHost::can_reach(const SimulatedHost& destination) const {
+  if (!destination.is_powered) return false;
+  if (this == &destination) return true;
+  return !is_isolated && !destination.is_isolated &&
+         !(destination.index < blocked_destinations.size() &&
+           blocked_destinations[destination.index]);
+}
+
 void NetworkFabric::partition(const std::vector<std::string>& side,
                               const std::vector<std::string>& other_side) {
   block_paths(side, other_side);
@@ -58,7 +66,9 @@ TrafficCounts NetworkFabric::get_traffic() const {
 
 SimulatedHost& NetworkFabric::find_or_add_host(std::string_view name) {
   SimulatedHost host{.name = std::string(name), .index = hosts_.size()};
-  return hosts_.emplace(name, std::move(host)).first->second;
+  const auto [entry, is_new] = hosts_.emplace(name, std::move(host));
+  if (is_new) hosts_by_index_.push_back(&entry->second);
+  return entry->second;
 }
 
 SimulatedHost* NetworkFabric::find_host(std::string_view name) {

@@ -14,6 +14,7 @@
 
 namespace subspace {
 
+class SimulatedDatagramSocket;
 class SimulatedSocket;
 
 struct FabricOptions {
@@ -46,6 +47,8 @@ struct TrafficCounts {
 
 // The network state of one machine, which outlives its processes.
 struct SimulatedHost {
+  bool can_reach(const SimulatedHost& destination) const;
+
   std::string name;
   size_t index = 0;
   EventLoop* loop = nullptr;  // of the running process, if any
@@ -55,8 +58,9 @@ struct SimulatedHost {
   std::vector<bool> blocked_destinations;  // by host index
   FrameFaults frame_faults;
   TrafficCounts traffic;
-  std::map<uint16_t, std::weak_ptr<Network::AcceptHandler>> listeners;  // by port
-  std::map<uint64_t, std::shared_ptr<SimulatedSocket>> open_sockets;    // in creation order
+  std::map<uint16_t, std::weak_ptr<Network::AcceptHandler>> listeners;          // by port
+  std::map<uint64_t, std::shared_ptr<SimulatedSocket>> open_sockets;            // in creation order
+  std::map<uint16_t, std::weak_ptr<SimulatedDatagramSocket>> datagram_sockets;  // by port
 };
 
 // The network between all simulated machines, and its faults. Hosts are identified by name, and a
@@ -80,6 +84,8 @@ class NetworkFabric {
   // Each connection of the host stays open but never delivers again, as after a NAT timeout.
   void make_connections_half_open(std::string_view host_name);
   void set_frame_faults(std::string_view host_name, const FrameFaults& faults);
+  // For the datagrams of all hosts and ports.
+  void set_datagram_faults(const FrameFaults& faults) { datagram_faults_ = faults; }
 
   // Each connection to `name` goes to a random one of `host_names`, even if that one is down.
   void set_dns_records(const std::string& name, std::vector<std::string> host_names) {
@@ -93,6 +99,7 @@ class NetworkFabric {
   }
 
  private:
+  friend class SimulatedDatagramSocket;
   friend class SimulatedNetwork;
   friend class SimulatedSocket;
 
@@ -107,6 +114,8 @@ class NetworkFabric {
   Scheduler& scheduler_;
   FabricOptions options_;
   std::map<std::string, SimulatedHost, std::less<>> hosts_;
+  std::vector<SimulatedHost*> hosts_by_index_;
+  FrameFaults datagram_faults_;
   std::map<std::string, std::vector<std::string>, std::less<>> dns_records_;
   std::vector<std::shared_ptr<SimulatedSocket>> stalled_sockets_;
   uint64_t last_socket_id_ = 0;

@@ -30,7 +30,7 @@ class SimulatedMachine {
   // These belong to the newest process. Once it has crashed they affect nothing, but they stay
   // valid for the machine's lifetime.
   SimulatedEventLoop& get_loop() { return processes_.back().loop; }
-  Network& get_network() { return processes_.back().network; }
+  SimulatedNetwork& get_network() { return processes_.back().network; }
   FileSystem& get_file_system() { return processes_.back().file_system; }
   KeyValueStore& get_store() { return processes_.back().store; }
 

@@ -74,17 +74,38 @@ StatusOr<std::unique_ptr<Listener>> SimulatedNetwork::listen(std::string_view ad
 }
 
 std::unique_ptr<Connection> SimulatedNetwork::connect(std::string_view address) {
+  return connect_to(resolve_address(address));
+}
+
+SimulatedNetwork::Endpoint SimulatedNetwork::resolve_address(std::string_view address) {
   const HostAndPort remote = split_address(address).value_or(HostAndPort{});
-  const auto socket =
-      std::make_shared<SimulatedSocket>(fabric_, host_, fabric_.resolve_name(remote.host_name));
-  if (!has_exited_) socket->connect(remote.port);
+  return {fabric_.resolve_name(remote.host_name), remote.port};
+}
+
+std::unique_ptr<Connection> SimulatedNetwork::connect_to(const Endpoint& endpoint) {
+  const auto socket = std::make_shared<SimulatedSocket>(fabric_, host_, endpoint.host);
+  if (!has_exited_) socket->connect(endpoint.port);
   return socket->create_connection();
+}
+
+std::shared_ptr<DatagramSender> SimulatedNetwork::open_datagram_socket(
+    uint16_t port, SimulatedDatagramSocket::Receiver receiver) {
+  // Ports are reused at once, so a new connection receives the datagrams of an old one.
+  if (port == 0) {
+    port = kFirstEphemeralPort;
+    while (!host_.datagram_sockets[port].expired()) ++port;
+  }
+  auto socket =
+      std::make_shared<SimulatedDatagramSocket>(fabric_, host_, port, std::move(receiver));
+  if (!has_exited_) host_.datagram_sockets[port] = socket;
+  return socket;
 }
 
 void SimulatedNetwork::handle_process_exit() {
   if (std::exchange(has_exited_, true)) return;
   host_.loop = nullptr;
   host_.listeners.clear();
+  host_.datagram_sockets.clear();
   const auto cause = host_.is_powered ? SimulatedSocket::CloseCause::kProcessKill
                                       : SimulatedSocket::CloseCause::kPowerLoss;
   while (!host_.open_sockets.empty()) host_.open_sockets.begin()->second->close(cause);

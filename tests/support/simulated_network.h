@@ -3,7 +3,7 @@
 #include <string_view>
 
 #include "net/network.h"
-#include "support/network_fabric.h"
+#include "support/simulated_datagram_socket.h"
 
 namespace subspace {
 
@@ -11,6 +11,12 @@ namespace subspace {
 // "<host name>:<port>"; listen() also takes "0.0.0.0" for the local host name.
 class SimulatedNetwork final : public Network {
  public:
+  struct Endpoint {
+    // Null for an unknown name.
+    SimulatedHost* host = nullptr;
+    uint16_t port = 0;
+  };
+
   // Creates the host, or powers it on again.
   SimulatedNetwork(NetworkFabric& fabric, std::string_view host_name, EventLoop& loop);
   SimulatedNetwork(const SimulatedNetwork&) = delete;
@@ -20,6 +26,13 @@ class SimulatedNetwork final : public Network {
   StatusOr<std::unique_ptr<Listener>> listen(std::string_view address,
                                              AcceptHandler on_accept) override;
   std::unique_ptr<Connection> connect(std::string_view address) override;
+
+  // The two steps of connect().
+  Endpoint resolve_address(std::string_view address);
+  std::unique_ptr<Connection> connect_to(const Endpoint& endpoint);
+  // Port 0 selects a free one.
+  std::shared_ptr<DatagramSender> open_datagram_socket(uint16_t port,
+                                                       SimulatedDatagramSocket::Receiver receiver);
 
   // Connections are reset and new ones refused. Nothing that the process does has any effect after
   // this, and no callback follows.

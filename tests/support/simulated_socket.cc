@@ -8,14 +8,6 @@
 namespace subspace {
 namespace {
 
-bool can_reach(const SimulatedHost& source, const SimulatedHost& destination) {
-  if (!destination.is_powered) return false;
-  if (&source == &destination) return true;
-  const std::vector<bool>& blocked = source.blocked_destinations;
-  return !source.is_isolated && !destination.is_isolated &&
-         !(destination.index < blocked.size() && blocked[destination.index]);
-}
-
 Status make_reset_error() { return absl::UnavailableError("connection reset by peer"); }
 
 }  // namespace
@@ -124,8 +116,8 @@ bool SimulatedSocket::is_connecting() const {
 }
 
 bool SimulatedSocket::is_path_blocked() const {
-  if (!can_reach(host_, *remote_host_)) return true;
-  if (can_reach(*remote_host_, host_)) return false;
+  if (!host_.can_reach(*remote_host_)) return true;
+  if (remote_host_->can_reach(host_)) return false;
   // Without an open peer the outcome is a reply, an acceptance or a reset, which cannot arrive.
   const auto peer = peer_.lock();
   return !peer || !peer->is_open();

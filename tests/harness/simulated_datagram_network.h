@@ -1,0 +1,25 @@
+#pragma once
+
+#include "net/datagram_dispatcher.h"
+#include "support/simulated_machine.h"
+
+namespace subspace {
+
+// make_datagram_network() for a machine's running process: production DatagramConnections over
+// simulated streams and datagrams. Keys and probe tokens are not seeded, and decide nothing.
+class SimulatedDatagramNetwork final : public Network {
+ public:
+  explicit SimulatedDatagramNetwork(SimulatedMachine& machine)
+      : network_(machine.get_network()),
+        dispatcher_(std::make_shared<DatagramDispatcher>(machine.get_loop())) {}
+
+  StatusOr<std::unique_ptr<Listener>> listen(std::string_view address,
+                                             AcceptHandler on_accept) override;
+  std::unique_ptr<Connection> connect(std::string_view address) override;
+
+ private:
+  SimulatedNetwork& network_;
+  const std::shared_ptr<DatagramDispatcher> dispatcher_;
+};
+
+}  // namespace subspace
