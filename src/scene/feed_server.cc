@@ -33,7 +33,8 @@ bool FeedServer::Components::handle_feed_request(NodeId gateway,
   if (!opened_shards.empty()) {
     if (feeds.contains(key)) return false;
     feeds.try_emplace(key, context, gateway, request.feed_id(),
-                      std::vector<ShardId>(opened_shards.begin(), opened_shards.end()));
+                      std::vector<ShardId>(opened_shards.begin(), opened_shards.end()),
+                      ClusterTime(request.resume_time()));
   }
   // The feed may have ended while the request was in flight.
   const auto feed = feeds.find(key);
@@ -85,11 +86,12 @@ void FeedServer::prefetch_vessels(ShardId shard, std::span<const VesselId> vesse
 }
 
 void FeedServer::on_version_appended(ShardId shard, const VersionPtr& version) {
-  for (ServedFeed* feed : components_->feeds_by_shard[shard.value]) {
-    feed->on_version_appended(version,
-                              components_->context.replicas.find_replica(shard)->get_log_time());
-  }
-  components_->context.matcher.add_write(*version);
+  // A replica applies entries before it serves, too.
+  const ReadableShard* replica = components_->context.replicas.find_replica(shard);
+  const ClusterTime log_time = replica != nullptr ? replica->get_log_time() : ClusterTime();
+  for (ServedFeed* feed : components_->feeds_by_shard[shard.value])
+    feed->on_version_appended(version, log_time);
+  components_->context.matcher.add_write(*version, log_time);
 }
 
 void FeedServer::on_entry_applied(ShardId shard) {

@@ -45,6 +45,23 @@ void MemberTable::remove_membership(VesselId vessel, uint64_t subscription_id) {
   erase_if_unused(vessel);
 }
 
+void MemberTable::resume_members(std::span<const VesselId> written_vessels) {
+  members_.visit_entries([](VesselId, const std::unique_ptr<Member>& member) {
+    member->sent_head_stamp = kEndOfTime;
+  });
+  std::vector<VesselId> written_members;
+  std::ranges::copy_if(written_vessels, std::back_inserter(written_members),
+                       [this](VesselId vessel) { return find_member(vessel) != nullptr; });
+  internal::MissedWrites& missed = *output_.get_update().mutable_missed_writes();
+  for (const VesselId vessel : written_members) missed.add_vessel_ids(vessel.value);
+  // The heads spare live viewers a fetch.
+  for (const VesselId vessel : written_members) {
+    find_member(vessel)->sent_head_stamp.reset();
+    if (const VersionPtr head = context_.history.find_head(vessel))
+      send_range({vessel, {head->stamp, head->stamp}}, {{head}});
+  }
+}
+
 bool MemberTable::has_sent_versions(VesselId vessel, UniverseTime time) const {
   const std::optional<UniverseTime> head_stamp = find_member(vessel)->sent_head_stamp;
   return head_stamp && *head_stamp <= time + kAssumedRetention;

@@ -29,6 +29,9 @@ class MemberTable {
   Change add_membership(VesselId vessel, uint64_t subscription_id, TimeInterval window,
                         UniverseTime first_contact);
   void remove_membership(VesselId vessel, uint64_t subscription_id);
+  // The gateway keeps the heads that it has from a previous feed, except those of
+  // `written_vessels`.
+  void resume_members(std::span<const VesselId> written_vessels);
 
   // Whether the gateway probably holds the versions of the member `vessel` from `time` on.
   bool has_sent_versions(VesselId vessel, UniverseTime time) const;
@@ -66,7 +69,7 @@ class MemberTable {
     TimeInterval live_window;
     // No membership starts earlier. It does the same for a correction.
     UniverseTime min_window_start = kEndOfTime;
-    // Set while the gateway takes a version that it was sent for the head.
+    // Set while the gateway may take some version for the head. kEndOfTime if its stamp is unknown.
     std::optional<UniverseTime> sent_head_stamp;
     VersionPtr unsent_version;
     // The first write that was coalesced into `unsent_version`.

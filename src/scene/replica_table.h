@@ -13,13 +13,21 @@ namespace subspace {
 // The serving replicas of one node.
 class ReplicaTable {
  public:
-  ReplicaTable(EventLoop& loop, uint32_t shard_count) : replicas_(shard_count), scope_(loop) {}
+  ReplicaTable(EventLoop& loop, uint32_t shard_count)
+      : replicas_(shard_count), opening_log_times_(shard_count), scope_(loop) {}
 
-  void add_replica(ShardId shard, ReadableShard& replica) { replicas_[shard.value] = &replica; }
+  void add_replica(ShardId shard, ReadableShard& replica) {
+    replicas_[shard.value] = &replica;
+    opening_log_times_[shard.value] = replica.get_log_time();
+  }
   void remove_replica(ShardId shard);
 
   ReadableShard* find_replica(ShardId shard) const {
     return shard.value < replicas_.size() ? replicas_[shard.value] : nullptr;
+  }
+  // Whether the shard's replica has reported every write with a log time of at least `time`.
+  bool was_open_before(ShardId shard, ClusterTime time) const {
+    return opening_log_times_[shard.value] < time;
   }
   ShardId get_vessel_shard(VesselId vessel) const {
     return get_shard(get_slot(vessel), replicas_.size());
@@ -37,6 +45,7 @@ class ReplicaTable {
   void record_result(uint64_t barrier_id, ShardId shard, bool has_passed);
 
   std::vector<ReadableShard*> replicas_;
+  std::vector<ClusterTime> opening_log_times_;
   std::map<uint64_t, Barrier> barriers_;
   uint64_t last_barrier_id_ = 0;
   TaskScope scope_;

@@ -8,17 +8,18 @@
 namespace subspace {
 namespace {
 
-// A correction waits for up to two of these.
 constexpr Duration kProgressInterval = 250ms;
+constexpr int kMaxReportsPerCorrection = 2;
 constexpr Duration kBarrierRetryDelay = 50ms;
 
 }  // namespace
 
 ServedFeed::ServedFeed(FeedServerContext& context, NodeId gateway, uint64_t feed_id,
-                       std::vector<ShardId> shards)
+                       std::vector<ShardId> shards, ClusterTime resume_time)
     : context_(context),
       shards_(shards),
       barrier_(std::in_place),
+      resume_time_(resume_time),
       output_(context, gateway, feed_id, [this] { flush_output(); }),
       members_(context, output_),
       subscriptions_(context, shards_, output_, members_,
@@ -68,6 +69,21 @@ void ServedFeed::abandon_shard(ShardId shard) {
   output_.send();
 }
 
+void ServedFeed::start_serving() {
+  const bool can_resume = context_.matcher.get_log().is_complete_from(resume_time_) &&
+                          std::ranges::all_of(shards_, [this](ShardId shard) {
+                            return context_.replicas.was_open_before(shard, resume_time_);
+                          });
+  if (can_resume) {
+    SUBSPACE_COUNT_PATH("feed_resumed");
+    members_.resume_members(context_.matcher.list_written_vessels(resume_time_));
+  } else {
+    output_.get_update().mutable_missed_writes()->set_affects_all_vessels(true);
+  }
+  subscriptions_.start_loading(can_resume ? std::optional(resume_time_) : std::nullopt);
+  progress_timer_.start_periodic(kProgressInterval);
+}
+
 void ServedFeed::start_read_barrier() {
   if (shards_.empty() || !barrier_) return;
   auto on_done = [this, id = barrier_->barrier_id()](bool has_passed) {
@@ -79,10 +95,7 @@ void ServedFeed::start_read_barrier() {
 }
 
 void ServedFeed::on_read_barrier_passed(const internal::FeedBarrier& barrier) {
-  if (!std::exchange(is_current_, true)) {
-    subscriptions_.start_loading();
-    progress_timer_.start_periodic(kProgressInterval);
-  }
+  if (!std::exchange(is_current_, true)) start_serving();
   for (const uint64_t id : barrier.subscription_ids()) subscriptions_.send_deferred_writes(id);
   members_.send_urgent_writes();
   output_.get_update().set_passed_barrier_id(barrier.barrier_id());
@@ -98,8 +111,20 @@ void ServedFeed::on_read_failed(const Status& status) {
 
 void ServedFeed::report_progress() {
   members_.send_corrections();
+  report_settled_time();
   are_log_times_due_ = true;
   flush_output();
+}
+
+void ServedFeed::report_settled_time() {
+  if (--settlement_.remaining_report_count > 0 ||
+      !context_.matcher.has_passed_mark(settlement_.matcher_mark))
+    return;
+  output_.get_update().set_settled_time(settlement_.log_time.value);
+  ClusterTime log_time(std::numeric_limits<int64_t>::max());
+  for (const ShardId shard : shards_)
+    log_time = std::min(log_time, context_.replicas.find_replica(shard)->get_log_time());
+  settlement_ = {log_time, context_.matcher.get_mark(), kMaxReportsPerCorrection};
 }
 
 void ServedFeed::flush_output() {

@@ -11,7 +11,7 @@ namespace subspace {
 class ServedFeed {
  public:
   ServedFeed(FeedServerContext& context, NodeId gateway, uint64_t feed_id,
-             std::vector<ShardId> shards);
+             std::vector<ShardId> shards, ClusterTime resume_time);
 
   // Returns false if `request` is malformed.
   bool handle_request(const internal::FeedRequest& request);
@@ -26,10 +26,19 @@ class ServedFeed {
   const std::vector<ShardId>& get_shards() const { return shards_; }
 
  private:
+  // A log time that is settled once the writes before it have been matched and sent.
+  struct Settlement {
+    ClusterTime log_time;
+    size_t matcher_mark = 0;
+    int remaining_report_count = 0;
+  };
+
+  void start_serving();
   void start_read_barrier();
   void on_read_barrier_passed(const internal::FeedBarrier& barrier);
   void on_read_failed(const Status& status);
   void report_progress();
+  void report_settled_time();
   void flush_output();
 
   FeedServerContext& context_;
@@ -40,6 +49,8 @@ class ServedFeed {
   bool is_current_ = false;
   // The newest barrier that has not passed. The one that opens the feed has no id.
   std::optional<internal::FeedBarrier> barrier_;
+  ClusterTime resume_time_;
+  Settlement settlement_;
   ClusterTime awaited_pair_time_;
   ClusterTime sent_resolved_time_;
   bool are_log_times_due_ = false;

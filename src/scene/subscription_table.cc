@@ -17,6 +17,9 @@ constexpr int64_t kMaxScenesPerSlice = 64;
 constexpr Duration kWaitPerScene = 2ms;
 constexpr size_t kContactsPerSlice = 192;
 constexpr size_t kFetchesPerSlice = 32;
+// Each takes about as long as two queries, because the gateway's views are incomplete meanwhile.
+constexpr size_t kResumedScenesPerStep = 24;
+constexpr size_t kReplayedEntriesPerStep = 128;
 constexpr Duration kCongestionDelay = 2ms;
 // A scene comes with the recorded versions of this much of its window, which a landing needs.
 constexpr Milliseconds kInitialReplay = 1s;
@@ -60,7 +63,11 @@ bool SubscriptionTable::open_subscription(const internal::OpenSubscription& requ
   }
   if (is_scene) {
     subscription.search = std::make_unique<RadiusSearch>(tube.radius_m, request.member_limit());
-    (is_urgent ? urgent_loads_ : background_loads_).push_back(id);
+    if (request.is_resumable() && !is_loading_started_) {
+      resumption_.scene_ids.push_back(id);
+    } else {
+      (is_urgent ? urgent_loads_ : background_loads_).push_back(id);
+    }
     schedule_slice();
   } else {
     report_loaded(id, 0);
@@ -82,7 +89,12 @@ void SubscriptionTable::add_fetch(const internal::Fetch& fetch) {
   schedule_slice();
 }
 
-void SubscriptionTable::start_loading() {
+void SubscriptionTable::start_loading(std::optional<ClusterTime> resume_time) {
+  if (resume_time) {
+    resumption_.start_time = *resume_time;
+  } else {
+    query_resumable_scenes();
+  }
   is_loading_started_ = true;
   schedule_slice();
 }
@@ -129,7 +141,8 @@ void SubscriptionTable::on_contact(uint64_t id, VesselId vessel, UniverseTime fi
 }
 
 void SubscriptionTable::schedule_slice() {
-  const bool has_work = !fetches_.empty() || !urgent_loads_.empty() || !background_loads_.empty();
+  const bool has_work = !fetches_.empty() || !urgent_loads_.empty() || !background_loads_.empty() ||
+                        !resumption_.scene_ids.empty();
   if (has_work && is_loading_started_ && running_job_count_ < kMaxRunningJobs &&
       !slice_timer_.is_running()) {
     slice_requested_at_ = context_.loop.get_time();
@@ -145,6 +158,8 @@ void SubscriptionTable::run_slice() {
   for (int64_t count = 0; count < max_count && !fetches_.empty() && !output_.is_congested();
        count += kMinScenesPerSlice)
     start_fetches();
+  for (int64_t count = 0; count < max_count && !resumption_.scene_ids.empty(); ++count)
+    continue_resumption();
   for (int64_t count = 0; count < max_count && !output_.is_congested(); ++count) {
     std::deque<uint64_t>& loads = urgent_loads_.empty() ? background_loads_ : urgent_loads_;
     if (loads.empty()) break;
@@ -163,6 +178,58 @@ void SubscriptionTable::start_fetches() {
   ++running_job_count_;
   members_.send_versions(reads, [this](const Status& status) { finish_job(status); });
   output_.request_flush();
+}
+
+void SubscriptionTable::continue_resumption() {
+  const MatchLog& log = context_.matcher.get_log();
+  if (!log.is_complete_from(resumption_.start_time)) return query_resumable_scenes();
+  if (resumption_.added_scene_count < resumption_.scene_ids.size()) return add_resumed_scenes();
+
+  uint64_t& index = resumption_.next_log_index;
+  const uint64_t end = std::min(index + kReplayedEntriesPerStep, resumption_.end_log_index);
+  for (; index < end; ++index) {
+    const MatchLog::Entry& entry = log.get_entry(index);
+    if (is_served(entry.vessel)) context_.matcher.replay_entry(entry, resumption_.matcher_keys);
+  }
+  if (index < resumption_.end_log_index) return;
+  for (const uint64_t id : resumption_.scene_ids) {
+    const auto found = subscriptions_.find(id);
+    if (found == subscriptions_.end()) continue;
+    found->second.search.reset();
+    report_loaded(id, found->second.tube.radius_m);
+  }
+  resumption_ = {};
+}
+
+void SubscriptionTable::add_resumed_scenes() {
+  size_t& count = resumption_.added_scene_count;
+  const size_t end = std::min(count + kResumedScenesPerStep, resumption_.scene_ids.size());
+  for (; count < end; ++count) {
+    uint64_t& id = resumption_.scene_ids[count];
+    const auto found = subscriptions_.find(id);
+    if (found == subscriptions_.end()) continue;
+    Subscription& scene = found->second;
+    if (make_boundary_tubes(context_.history.get_solar_system(), scene.tube).empty()) {
+      scene.matcher_key = resumption_.matcher_keys.emplace_back(add_to_matcher(id, scene.tube));
+    } else {
+      // These are few enough to query again.
+      background_loads_.push_back(std::exchange(id, 0));
+    }
+  }
+  resumption_.next_log_index = context_.matcher.get_log().find_index(resumption_.start_time);
+  resumption_.end_log_index = context_.matcher.get_log().get_end_index();
+}
+
+void SubscriptionTable::query_resumable_scenes() {
+  for (const uint64_t id : resumption_.scene_ids) {
+    const auto found = subscriptions_.find(id);
+    if (found == subscriptions_.end()) continue;
+    SUBSPACE_COUNT_PATH("scene_queried_again");
+    if (const uint64_t key = std::exchange(found->second.matcher_key, 0))
+      context_.matcher.remove_scene(key);
+    background_loads_.push_back(id);
+  }
+  resumption_ = {};
 }
 
 void SubscriptionTable::continue_load(uint64_t id) {

@@ -21,8 +21,9 @@ class SubscriptionTable {
   void close_subscription(uint64_t id);
   void add_fetch(const internal::Fetch& fetch);
 
-  // Nothing is read before this call.
-  void start_loading();
+  // Nothing is read before this call. With `resume_time`, resumable scenes are not queried, but
+  // matched with the writes since then.
+  void start_loading(std::optional<ClusterTime> resume_time);
   void send_deferred_writes(uint64_t id);
 
  private:
@@ -45,6 +46,16 @@ class SubscriptionTable {
     std::vector<BoundaryScene> boundary_scenes;
   };
 
+  // The scenes first enter the matcher. Then the log up to that moment is replayed.
+  struct Resumption {
+    ClusterTime start_time;
+    std::vector<uint64_t> scene_ids;
+    size_t added_scene_count = 0;
+    std::vector<uint64_t> matcher_keys;
+    uint64_t next_log_index = 0;
+    uint64_t end_log_index = 0;
+  };
+
   bool is_served(VesselId vessel) const;
   void release_subscription(const Subscription& subscription);
   // Returns false if the gateway already knows of this contact or an earlier one.
@@ -54,6 +65,9 @@ class SubscriptionTable {
   void schedule_slice();
   void run_slice();
   void start_fetches();
+  void continue_resumption();
+  void add_resumed_scenes();
+  void query_resumable_scenes();
   void continue_load(uint64_t id);
   uint64_t add_to_matcher(uint64_t id, const Tube& tube);
   void query_scene(uint64_t id);
@@ -73,6 +87,7 @@ class SubscriptionTable {
   std::deque<uint64_t> urgent_loads_;
   std::deque<uint64_t> background_loads_;
   std::deque<MemberRead> fetches_;
+  Resumption resumption_;
   bool is_loading_started_ = false;
   size_t running_job_count_ = 0;
   MonotonicTime slice_requested_at_;

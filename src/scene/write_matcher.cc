@@ -61,7 +61,9 @@ void WriteMatcher::remove_scene(uint64_t key) {
   index_.erase_scene(key);
 }
 
-void WriteMatcher::add_write(const Version& version) {
+void WriteMatcher::add_write(const Version& version, ClusterTime log_time) {
+  log_.advance_time(log_time);
+  if (scenes_.empty()) log_.mark_incomplete();
   // A scene that opens later finds the write in the history.
   if (scenes_.empty() && vessels_.get_size() == 0) return;
   const auto entry = vessels_.find_or_insert(version.vessel);
@@ -73,7 +75,8 @@ void WriteMatcher::add_write(const Version& version) {
   if (vessel.has_deferred_updates) match_vessel(version.vessel, entry, version.stamp);
 
   vessel.head_stamp.reset();
-  if (scenes_.empty() || version.is_removal() || version.attributes->is_docked()) return;
+  if (scenes_.empty() || version.is_removal() || version.attributes->is_docked())
+    return log_.append_entry(version.vessel, {});
   vessel.head_stamp = version.stamp;
   vessel.head_motion = version.motion;
   match_vessel(version.vessel, entry, kEndOfTime);
@@ -89,6 +92,31 @@ void WriteMatcher::match_deferred_writes(uint64_t scene_key) {
         scene.on_contact(id, *contact);
     }
   }
+}
+
+std::vector<VesselId> WriteMatcher::list_written_vessels(ClusterTime log_time) {
+  std::vector<VesselId> written;
+  for (uint64_t index = log_.find_index(log_time); index < log_.get_end_index(); ++index)
+    written.push_back(log_.get_entry(index).vessel);
+  for (const std::vector<VesselId>& batch : batches_) {
+    std::ranges::copy_if(batch, std::back_inserter(written), [this](VesselId id) {
+      return vessels_.find_or_insert(id).value.has_deferred_updates;
+    });
+  }
+  std::ranges::sort(written);
+  written.erase(std::ranges::unique(written).begin(), written.end());
+  return written;
+}
+
+void WriteMatcher::replay_entry(const MatchLog::Entry& entry,
+                                std::span<const uint64_t> scene_keys) {
+  if (entry.tube.interval.is_empty()) return;
+  ++query_count_;
+  const auto is_skipped = [&](uint64_t key) {
+    return !std::ranges::binary_search(scene_keys, key);
+  };
+  for (const auto& [key, first_contact] : index_.find_matches(entry.tube, is_skipped))
+    scenes_.at(key).on_contact(entry.vessel, first_contact);
 }
 
 // Vessels at about one distance from a body share a batch, because they read the same part of the
@@ -157,6 +185,8 @@ void WriteMatcher::match_vessel(VesselId id, BandTable<ActiveVessel>::Entry entr
     }
   };
   const std::vector<Tube> all_tubes = make_deferred_tubes(vessel, end);
+  if (all_tubes.empty()) log_.append_entry(id, {});
+  for (const Tube& tube : all_tubes) log_.append_entry(id, tube);
   std::span<const Tube> tubes = all_tubes;
   if (tubes.size() > 1 && !vessel.tube.interval.is_empty()) {
     if (const std::optional<Tube> envelope = make_envelope(system_, tubes[0], tubes[1])) {

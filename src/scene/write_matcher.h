@@ -8,6 +8,7 @@
 #include "index/orbit_band.h"
 #include "index/scene_index.h"
 #include "model/version.h"
+#include "scene/match_log.h"
 
 namespace subspace {
 
@@ -28,9 +29,21 @@ class WriteMatcher {
   void prefetch_vessels(std::span<const VesselId> vessels) const {
     vessels_.prefetch_vessels(vessels);
   }
-  void add_write(const Version& version);
+  void add_write(const Version& version, ClusterTime log_time);
   // Reports the contacts of all deferred updates with this scene.
   void match_deferred_writes(uint64_t scene_key);
+
+  // The updates that are deferred now are matched once has_passed_mark() holds for the result.
+  size_t get_mark() const { return next_batch_ + kBatchCount; }
+  bool has_passed_mark(size_t mark) const {
+    return next_batch_ >= mark || vessels_.get_size() == 0;
+  }
+
+  const MatchLog& get_log() const { return log_; }
+  // Sorted. At least the vessels written since `log_time`, from which the log must be complete.
+  std::vector<VesselId> list_written_vessels(ClusterTime log_time);
+  // Reports the contacts of a logged tube with the scenes of the sorted `scene_keys`.
+  void replay_entry(const MatchLog::Entry& entry, std::span<const uint64_t> scene_keys);
 
   uint64_t get_query_count() const { return query_count_; }
 
@@ -75,6 +88,7 @@ class WriteMatcher {
   // Every active vessel is in one of them.
   std::array<std::vector<VesselId>, kBatchCount> batches_;
   size_t next_batch_ = 0;
+  MatchLog log_;
   uint64_t query_count_ = 0;
   Timer batch_timer_;
 };

@@ -43,7 +43,7 @@ void extend_bound(CrowdSlice& slice, uint32_t index, const Bound& other) {
     bound = make_bound(centre + offset * ((radius_m - bound.radius_m) / distance_m),
                        radius_m + kGrowthMarginM);
   }
-  if (!slice.is_ready) return;
+  if (!slice.was_ready) return;
   slice.grown_indexes.push_back(index);
   if (is_jump) slice.change_signal.notify_all();
 }
@@ -89,6 +89,14 @@ void Crowd::add_new_members(CrowdSlice& slice) {
 void Crowd::on_write(uint32_t index, UniverseTime stamp, const HeldVersion* version) {
   for (const std::shared_ptr<CrowdSlice>& slice : slices_) {
     if (stamp >= slice->interval.end || index >= slice->bounds.size()) continue;
+    if (stamp == kDistantPast) {
+      // After a feed has moved, unknown bounds would make all its pilots candidates of every
+      // viewer.
+      slice->unfetched_indexes.push_back(index);
+      if (std::exchange(slice->is_ready, false)) slice->change_signal.notify_all();
+      if (!build_timer_.is_running()) build_timer_.start(0ms);
+      continue;
+    }
     extend_bound(*slice, index,
                  version != nullptr ? bound_version(*slice, *version) : kUnknownBound);
   }
@@ -105,6 +113,7 @@ void Crowd::build_slices() {
       unfetched.pop_back();
     if (budget == 0) return build_timer_.start(0ms);
     slice->is_ready = unfetched.empty();
+    slice->was_ready |= slice->is_ready;
     slice->is_ready ? slice->change_signal.notify_all() : build_timer_.start(kFetchPollInterval);
   }
 }

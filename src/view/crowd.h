@@ -22,12 +22,14 @@ struct CrowdSlice {
   StateVector middle_centre;
   // Parallel to the scene's members. They only grow.
   std::vector<Bound> bounds;
+  // False again while missed writes are fetched.
   bool is_ready = false;
+  bool was_ready = false;
   // Until it is ready: the members whose versions are being fetched.
   std::vector<uint32_t> unfetched_indexes;
-  // Since it became ready: the members that were added or whose bound grew.
+  // Since it first became ready: the members that were added or whose bound grew.
   std::vector<uint32_t> grown_indexes;
-  // Notified when the slice becomes ready, and when a member jumps.
+  // Notified when `is_ready` changes, and when a member jumps.
   Signal change_signal;
 };
 

@@ -13,7 +13,7 @@ constexpr Milliseconds kRequestInterval = 16ms;
 constexpr Duration kCheckInterval = 100ms;
 constexpr Milliseconds kMaxLag = 1s;
 
-// A move reloads every scene, so it must not follow from a short stall or feed on its own load.
+// A move reopens every scene, so it must not follow from a short stall or feed on its own load.
 constexpr int kLagCountBeforeMove = 5;
 // A feed that lags but advances is overloaded, or this gateway is, and a move would add load.
 constexpr Duration kStallTimeout = 1s;
@@ -22,8 +22,7 @@ constexpr Duration kMinAssignmentAge = 1s;
 constexpr Duration kMinLagMoveInterval = 3s;
 constexpr Duration kAvoidDuration = 10s;
 
-// With few scenes, replacing the feeds costs nothing. Otherwise it waits for a long calm, and for
-// failures to have left half as many feeds again as are needed.
+// With few scenes, replacing the feeds costs nothing. Otherwise it waits until routes are stable.
 constexpr size_t kCheapSceneCount = 64;
 constexpr Duration kCheapConsolidationDelay = 1s;
 constexpr Duration kConsolidationDelay = 60s;
@@ -83,8 +82,9 @@ bool FeedSet::apply_progress(Feed& feed, const internal::FeedUpdate& update) {
     max_log_time_ = std::max(max_log_time_, shard.log_time);
   }
   for (const ShardId shard : feed.shards) {
-    ClusterTime& resolved_time = shards_[shard.value].resolved_time;
-    resolved_time = std::max(resolved_time, ClusterTime(update.resolved_time()));
+    ShardState& state = shards_[shard.value];
+    state.resolved_time = std::max(state.resolved_time, ClusterTime(update.resolved_time()));
+    state.settled_time = std::max(state.settled_time, ClusterTime(update.settled_time()));
   }
   const ClusterTime horizon =
       std::ranges::min_element(shards_, {}, &ShardState::resolved_time)->resolved_time;
@@ -189,7 +189,7 @@ void FeedSet::consolidate_feeds() {
   std::vector<ShardId> all_shards;
   for (size_t index = 0; index < shards_.size(); ++index) all_shards.emplace_back(index);
   std::vector<PlannedFeed> plan = plan_feeds(router_, all_shards, preferences_);
-  if (!is_cheap && 2 * feeds_.size() < 3 * plan.size()) return;
+
   for (auto next = feeds_.begin(); next != feeds_.end();) {
     const Feed& feed = (next++)->second;
     if (std::erase(plan, PlannedFeed{feed.node, feed.shards}) == 0) release_feed(feed);
@@ -202,6 +202,7 @@ void FeedSet::release_shard(ShardId shard) {
   ++unassigned_shard_count_;
   std::erase(feed.shards, shard);
   get_request(feed).add_closed_shards(shard.value);
+  observer_.on_shard_released(feed.id);
   if (!feed.shards.empty()) return;
   const uint64_t feed_id = feed.id;
   send_request(feed);
@@ -231,10 +232,13 @@ void FeedSet::open_feed(const PlannedFeed& planned) {
   Feed& feed = feeds_[id] = {id, planned.node, planned.shards};
   internal::FeedRequest& request = get_request(feed);
   request.set_awaited_pair_time(awaited_pair_time_.value);
+  ClusterTime resume_time(std::numeric_limits<int64_t>::max());
   for (const ShardId shard : feed.shards) {
     shards_[shard.value].feed = &feed;
+    resume_time = std::min(resume_time, shards_[shard.value].settled_time);
     request.add_opened_shards(shard.value);
   }
+  request.set_resume_time(resume_time.value);
   unassigned_shard_count_ -= feed.shards.size();
   observer_.on_feed_opened(feed);
 }

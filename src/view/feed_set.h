@@ -34,6 +34,8 @@ class FeedSet {
 
     // Writes to the feed's shards may have been missed since their previous feed.
     virtual void on_feed_opened(Feed& feed) = 0;
+    // Some shard leaves the feed. Precedes on_feed_closed().
+    virtual void on_shard_released(uint64_t feed_id) = 0;
     virtual void on_feed_closed(uint64_t feed_id) = 0;
     virtual void on_completeness_changed() = 0;
     // The number of scenes that a new feed would have to load.
@@ -79,6 +81,8 @@ class FeedSet {
     Feed* feed = nullptr;
     ClusterTime log_time;
     ClusterTime resolved_time;
+    // The next feed resumes from here.
+    ClusterTime settled_time;
     // When `log_time` last advanced.
     MonotonicTime advanced_at;
     // The number of consecutive checks at which the shard lagged although it had a leader.

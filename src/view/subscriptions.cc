@@ -66,7 +66,9 @@ bool Subscriptions::apply_update(const Feed& feed, const internal::FeedUpdate& u
     if (subscription == nullptr) continue;
     std::erase(subscription->loading_feed_ids, feed.id);
     subscription->covered_radius_m = std::min(subscription->covered_radius_m, loaded.radius_m());
-    if (is_loaded(*subscription)) subscription->change_signal.notify_all();
+    if (!is_loaded(*subscription)) continue;
+    subscription->is_resumable = true;
+    subscription->change_signal.notify_all();
   }
   return true;
 }
@@ -100,6 +102,13 @@ void Subscriptions::on_feed_opened(Feed& feed) {
       open_on_feed(*subscription, feed);
       subscription->change_signal.notify_all();
     }
+  }
+}
+
+void Subscriptions::on_shard_released(uint64_t feed_id) {
+  for (const auto& [id, subscription] : subscriptions_) {
+    if (std::ranges::count(subscription->loading_feed_ids, feed_id) != 0)
+      subscription->is_resumable = false;
   }
 }
 
@@ -160,6 +169,7 @@ void Subscriptions::open_on_feed(Subscription& subscription, Feed& feed) {
   encode_motion(subscription.tube.reference, *request.mutable_centre());
   request.set_centre_epoch(subscription.tube.reference.epoch.value);
   request.set_radius_m(subscription.covered_radius_m);
+  request.set_is_resumable(subscription.is_resumable);
   const uint64_t share = subscription.member_limit * feed.shards.size() / shard_count_;
   request.set_member_limit(
       std::max<uint64_t>(share, subscription.member_limit / kMinMemberLimitDivisor + 1));

@@ -36,6 +36,8 @@ struct Subscription : std::enable_shared_from_this<Subscription> {
   // Append-only. A vessel is repeated when its first contact becomes earlier.
   std::vector<Member> members;
   std::vector<uint64_t> loading_feed_ids;
+  // It has loaded, and no shard has since left a feed on which it was loading.
+  bool is_resumable = false;
   // The newest barrier that named this subscription, and the newest that it is known to reflect.
   uint64_t named_barrier_id = 0;
   uint64_t confirmed_barrier_id = 0;
@@ -71,6 +73,7 @@ class Subscriptions {
   // Returns false if `update` is malformed.
   bool apply_update(const Feed& feed, const internal::FeedUpdate& update, MonotonicTime now);
   void on_feed_opened(Feed& feed);
+  void on_shard_released(uint64_t feed_id);
   void on_feed_closed(uint64_t feed_id);
 
  private:

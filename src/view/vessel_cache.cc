@@ -32,6 +32,11 @@ void report_missed_writes(const HeldVessel& vessel) {
     observer->on_write(index, kDistantPast, nullptr);
 }
 
+void invalidate_head(HeldVessel& vessel) {
+  vessel.timeline.invalidate_head();
+  report_missed_writes(vessel);
+}
+
 }  // namespace
 
 VesselCache::VesselCache(EventLoop& loop, FeedSet& feeds, const SolarSystem& system,
@@ -186,23 +191,33 @@ void VesselCache::retain_for_replay(HeldVessel& vessel, UniverseTime time) {
 }
 
 void VesselCache::fetch_versions(HeldVessel& vessel, UniverseTime start) {
-  // A shard's next feed invalidates its vessels, which repeats the request.
-  Feed* feed = feeds_.find_feed(vessel.id);
   const auto covers_start = [&](TimeInterval pending) { return pending.contains(start); };
-  if (feed == nullptr || std::ranges::any_of(vessel.pending_fetches, covers_start)) return;
+  if (std::ranges::any_of(vessel.pending_fetches, covers_start)) return;
   vessel.pending_fetches.push_back({start, start + kFetchSpan});
+  Feed* feed = feeds_.find_feed(vessel.id);
+  if (feed == nullptr) return;
   internal::Fetch& fetch = *feeds_.get_request(*feed).add_fetches();
   fetch.set_vessel_id(vessel.id.value);
   fetch.set_start_time(start.value);
   fetch.set_end_time((start + kFetchSpan).value);
 }
 
-void VesselCache::invalidate_vessels(const Feed& feed) {
+void VesselCache::repeat_fetches(const Feed& feed) {
   vessels_.visit_entries([&](VesselId id, const std::unique_ptr<HeldVessel>& vessel) {
-    if (feeds_.find_feed(id) != &feed) return;
-    vessel->timeline.invalidate_head();
+    if (feeds_.find_feed(id) != &feed || vessel->pending_fetches.empty()) return;
     vessel->pending_fetches.clear();
-    report_missed_writes(*vessel);
+    invalidate_head(*vessel);
+  });
+}
+
+void VesselCache::invalidate_heads(const Feed& feed, const internal::MissedWrites& missed) {
+  const auto invalidate = [&](VesselId id, HeldVessel* vessel) {
+    if (vessel != nullptr && feeds_.find_feed(id) == &feed) invalidate_head(*vessel);
+  };
+  for (const uint64_t id : missed.vessel_ids()) invalidate(VesselId(id), find_vessel(VesselId(id)));
+  if (!missed.affects_all_vessels()) return;
+  vessels_.visit_entries([&](VesselId id, const std::unique_ptr<HeldVessel>& vessel) {
+    invalidate(id, vessel.get());
   });
 }
 

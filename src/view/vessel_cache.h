@@ -58,8 +58,9 @@ class VesselCache {
   void retain_for_replay(HeldVessel& vessel, UniverseTime time);
   // Requests a few seconds of versions from `start` on, unless that is already under way.
   void fetch_versions(HeldVessel& vessel, UniverseTime start);
-  // Makes the viewers of the feed's vessels fetch whatever they may have missed.
-  void invalidate_vessels(const Feed& feed);
+  // Makes viewers send the new `feed` the fetches that its predecessor has not answered.
+  void repeat_fetches(const Feed& feed);
+  void invalidate_heads(const Feed& feed, const internal::MissedWrites& missed);
 
  private:
   HeldVessel* find_vessel(VesselId vessel) const;

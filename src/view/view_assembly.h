@@ -41,7 +41,7 @@ class ViewAssembly {
   RefreshSchedule& get_schedule() { return schedule_; }
   bool has_focus() const { return has_focus_; }
   // False if the view extends beyond its scene, so that vessels may be missing.
-  bool is_covered() const { return is_covered_; }
+  bool is_covered() const { return !has_focus_ || lease_.covers_focus(); }
   // Exact means covered, with the version of every candidate known.
   const CursorSummary& get_summary() const { return summary_; }
   bool is_assembled() const { return landing_ && landing_->is_assembled; }

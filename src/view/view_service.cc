@@ -22,6 +22,7 @@ struct ViewService::Components final : PeerHandler, FeedSet::Observer {
     for (const internal::FeedUpdate& update : message.updates()) {
       Feed* feed = context.feeds.find_feed(update.feed_id());
       if (feed == nullptr || feed->node != sender) continue;
+      if (update.has_missed_writes()) context.cache.invalidate_heads(*feed, update.missed_writes());
       if (!context.subscriptions.apply_update(*feed, update, context.loop.get_time()) ||
           !context.feeds.apply_progress(*feed, update))
         return false;
@@ -37,9 +38,12 @@ struct ViewService::Components final : PeerHandler, FeedSet::Observer {
   void on_feed_opened(Feed& feed) override {
     context.subscriptions.on_feed_opened(feed);
     context.barriers.on_feed_opened(feed);
-    context.cache.invalidate_vessels(feed);
+    context.cache.repeat_fetches(feed);
     // A watch that is loaded may have been waiting only for these shards to get a feed.
     context.barriers.on_feed_progress();
+  }
+  void on_shard_released(uint64_t feed_id) override {
+    context.subscriptions.on_shard_released(feed_id);
   }
   void on_feed_closed(uint64_t feed_id) override { context.subscriptions.on_feed_closed(feed_id); }
   void on_completeness_changed() override { context.completeness_signal.notify_all(); }
