@@ -7,6 +7,8 @@
 
 #include <cerrno>
 #include <cstdint>
+#include <filesystem>
+#include <string>
 
 #include "common/check.h"
 
@@ -25,6 +27,13 @@ struct SchedulingAttributes {
   uint64_t period_ns;
 };
 
+bool try_set_affinity(pid_t thread, std::span<const int> cpus) {
+  cpu_set_t cpu_set;
+  CPU_ZERO(&cpu_set);
+  for (const int cpu : cpus) CPU_SET(cpu, &cpu_set);
+  return ::sched_setaffinity(thread, sizeof(cpu_set), &cpu_set) == 0;
+}
+
 }  // namespace
 
 std::vector<int> get_thread_affinity() {
@@ -38,11 +47,17 @@ std::vector<int> get_thread_affinity() {
 }
 
 Status set_thread_affinity(std::span<const int> cpus) {
-  cpu_set_t cpu_set;
-  CPU_ZERO(&cpu_set);
-  for (const int cpu : cpus) CPU_SET(cpu, &cpu_set);
-  if (::sched_setaffinity(0, sizeof(cpu_set), &cpu_set) == 0) return {};
+  if (try_set_affinity(::gettid(), cpus)) return {};
   return absl::ErrnoToStatus(errno, "cannot run on the configured CPUs");
+}
+
+void set_affinity_of_other_threads(std::span<const int> cpus) {
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/task", error)) {
+    const pid_t thread = std::stoi(entry.path().filename());
+    // It fails for a thread that has just ended.
+    if (thread != ::gettid()) try_set_affinity(thread, cpus);
+  }
 }
 
 void set_thread_time_slice(Duration time_slice) {

@@ -13,6 +13,8 @@ namespace subspace {
 // In ascending order, and never empty.
 std::vector<int> get_thread_affinity();
 Status set_thread_affinity(std::span<const int> cpus);
+// Concerns all threads of the process except the calling one.
+void set_affinity_of_other_threads(std::span<const int> cpus);
 
 // A thread that wakes preempts one with a longer time slice. Linux before 6.12 ignores the slice.
 void set_thread_time_slice(Duration time_slice);

@@ -32,8 +32,16 @@ constexpr Duration kLogTimeSlice = 100us;
 constexpr Duration kLoopTimeSlice = 400us;
 constexpr Duration kBackgroundTimeSlice = 500us;
 constexpr int kBackgroundNiceIncrement = 5;
+// Indexes are still being built for a few seconds after a node has become ready.
+constexpr Duration kStartupCheckInterval = 1s;
+constexpr int kReadyChecksAfterStartup = 5;
 
-Status configure_process(const NodeConfig& config) {
+int choose_loop_cpu(const NodeConfig& config, std::span<const int> cpus) {
+  return cpus[config.loop_cpu_index % cpus.size()];
+}
+
+// Returns the CPUs that the process may use.
+StatusOr<std::vector<int>> configure_process(const NodeConfig& config) {
   set_log_level(config.log_level);
   std::signal(SIGPIPE, SIG_IGN);
   ::umask(S_IRWXG | S_IRWXO);
@@ -48,13 +56,20 @@ Status configure_process(const NodeConfig& config) {
   }
 
   set_thread_time_slice(kBackgroundTimeSlice);
-  return config.cpus.empty() ? Status() : set_thread_affinity(config.cpus);
+  if (!config.cpus.empty()) SUBSPACE_RETURN_IF_ERROR(set_thread_affinity(config.cpus));
+  std::vector<int> cpus = get_thread_affinity();
+  // Until the node has started, all its threads share the loop's CPU. Loading replicas would
+  // otherwise take half of the CPU of some other node's loop.
+  if (config.loop_cpu_index >= 0) {
+    SUBSPACE_RETURN_IF_ERROR(set_thread_affinity(std::array{choose_loop_cpu(config, cpus)}));
+  }
+  return cpus;
 }
 
 class NodeProcess final : private DescriptorHandler {
  public:
-  NodeProcess(NodeConfigSource source, NodeConfig config)
-      : source_(std::move(source)), config_(std::move(config)) {
+  NodeProcess(NodeConfigSource source, NodeConfig config, std::vector<int> cpus)
+      : source_(std::move(source)), config_(std::move(config)), cpus_(std::move(cpus)) {
     config_.node.mesh.boot_id = loop_.generate_random() | 1;
     loop_.handle_signal(SIGHUP, [this] { reload_config(); });
     loop_.handle_signal(SIGINT, [this] { start_shutdown(); });
@@ -91,11 +106,17 @@ class NodeProcess final : private DescriptorHandler {
           queue, [] { lower_thread_priority(kBackgroundNiceIncrement); }, nullptr);
     }
     if (config_.loop_cpu_index >= 0) {
-      const std::vector<int> cpus = get_thread_affinity();
-      SUBSPACE_RETURN_IF_ERROR(loop_.pin_to_cpu(cpus[config_.loop_cpu_index % cpus.size()]));
+      SUBSPACE_RETURN_IF_ERROR(loop_.pin_to_cpu(choose_loop_cpu(config_, cpus_)));
+      startup_timer_.start_periodic(kStartupCheckInterval);
     }
     set_thread_time_slice(kLoopTimeSlice);
     return absl::OkStatus();
+  }
+
+  void release_threads_after_startup() {
+    if (!node_->check_readiness().ok() || ++ready_check_count_ < kReadyChecksAfterStartup) return;
+    startup_timer_.stop();
+    set_affinity_of_other_threads(cpus_);
   }
 
   Status open_node() {
@@ -194,6 +215,8 @@ class NodeProcess final : private DescriptorHandler {
 
   const NodeConfigSource source_;
   NodeConfig config_;
+  const std::vector<int> cpus_;
+  int ready_check_count_ = 0;
   Status exit_status_;
   Credentials credentials_;
   // The loop's destructor finishes background work, which uses these two.
@@ -203,6 +226,7 @@ class NodeProcess final : private DescriptorHandler {
   LoadMonitor load_{loop_, config_.overload_utilization,
                     [this] { return LoadTotals{loop_.get_busy_time(), get_update_waits()}; }};
   Timer shutdown_timer_{loop_, [this] { loop_.stop(); }};
+  Timer startup_timer_{loop_, [this] { release_threads_after_startup(); }};
   Timer damaged_file_timer_{loop_, [this] { expire_damaged_files(); }};
   std::unique_ptr<Network> peer_network_;
   std::unique_ptr<Node> node_;
@@ -219,9 +243,9 @@ Status run_node_process(const NodeConfigSource& source, bool exits_on_stdin_clos
     return absl::InvalidArgumentError("--exit-on-stdin-close requires a pipe as standard input");
   }
   SUBSPACE_ASSIGN_OR_RETURN(NodeConfig config, load_node_config(source));
-  SUBSPACE_RETURN_IF_ERROR(configure_process(config));
+  SUBSPACE_ASSIGN_OR_RETURN(std::vector<int> cpus, configure_process(config));
   SUBSPACE_RETURN_IF_ERROR(configure_allocator());
-  NodeProcess process(source, std::move(config));
+  NodeProcess process(source, std::move(config), std::move(cpus));
   if (exits_on_stdin_close) process.watch_stdin();
   return process.run();
 }
