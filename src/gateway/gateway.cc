@@ -11,6 +11,8 @@ namespace {
 // A move costs a handshake and a landing, so after a failure players return to their leaders
 // slowly.
 constexpr Duration kRedirectInterval = 15s;
+// Of all gateways together, at one leader. A move costs that node about 1.5 ms.
+constexpr Duration kMinArrivalInterval = 12ms;
 constexpr int kRedirectVisitsPerSample = 10;
 constexpr int kVisitsPerSampleUnderPressure = 2;
 constexpr int kDrainingVisitsPerSample = 50;
@@ -164,13 +166,23 @@ void Gateway::suggest_redirects() {
   if (is_draining_) remaining_visits = kDrainingVisitsPerSample;
   auto position = clients_.upper_bound(redirect_cursor_);
   for (; position != clients_.end() && remaining_visits > 0; ++position, --remaining_visits) {
-    Client& client = position->second;
+    if (!visit_for_redirect(position->second)) return;
     redirect_cursor_ = position->first;
-    // A player that followed an interim leader would soon have to move again.
-    if (!client.shard || !(is_draining_ || has_preferred_leader(*client.shard))) continue;
-    try_redirect(client, choose_redirect_address(*client.shard));
   }
   if (position == clients_.end()) redirect_cursor_ = 0;
+}
+
+bool Gateway::visit_for_redirect(Client& client) {
+  // A player that followed an interim leader would soon have to move again.
+  if (!client.shard || !(is_draining_ || has_preferred_leader(*client.shard))) return true;
+  const MonotonicTime now = context_.loop.get_time();
+  MonotonicTime& next_time = next_redirect_times_[preferred_leaders_[client.shard->value]];
+  if (!is_draining_ && now < next_time) return false;
+  if (try_redirect(client, choose_redirect_address(*client.shard)) && !is_draining_) {
+    next_time = std::max(next_time, now - ShardHealth::kSampleInterval) +
+                kMinArrivalInterval * std::ssize(context_.addresses);
+  }
+  return true;
 }
 
 void Gateway::redirect_players(std::string_view address, size_t player_count) {

@@ -57,6 +57,8 @@ class Gateway final : private ClientConnection::Owner {
 
   void disconnect_unreachable_clients();
   void suggest_redirects();
+  // Returns false if the client's leader must not get another player yet.
+  bool visit_for_redirect(Client& client);
   bool try_redirect(Client& client, std::string_view address);
 
   GatewayContext context_;
@@ -69,6 +71,8 @@ class Gateway final : private ClientConnection::Owner {
   uint64_t outage_sample_count_ = 0;
   std::map<uint64_t, Client> clients_;
   uint64_t next_client_id_ = 1;
+  // By leader: when the next player may be sent there.
+  std::map<NodeId, MonotonicTime> next_redirect_times_;
   // The last client that suggest_redirects() visited.
   uint64_t redirect_cursor_ = 0;
   Timer maintenance_timer_;
