@@ -233,8 +233,10 @@ The checker follows the wider rules of [third-vessels-and-frames.md](third-vesse
 - **Stricter.** It checks the range of a trade from a port, which it skipped. It reports a vessel that is listed under
   a wrong body, and requires escaped and docked ones under the right one. At a boundary it requires the other body's vessels.
 - **Newly accepted.** A trade's `PARADOX` may name a host to which one of its vessels may have been docked; the witness
-  is checked as before. A view may show a vessel of another body if the converted distance, less the error of the
-  body's own position, is in range. That error is 630 m a year, so in year 1,000,000 a vessel at the Moon that is shown to a
-  focus at Earth is **no longer caught**; in years 1 and 30 it is.
+  is checked as before. A view may show a vessel of another body if the converted distance, less an error
+  of at most the view's radius, is in range.
 - The simulator has one more fault, for datagrams, and one more site. The test of the 15 MiB limit on an operator's reply
   reached it through an export, which is now paged; the test that replaces it exports more than that.
+
+Three planted bugs, one for each rule, fail 2, 29 and 8 of 80 seeds: no range check from a port, a visitor under
+every body, and no boundary tube for a child body.

@@ -237,7 +237,8 @@ class ViewScan {
       return {distance - error, distance + error};
     }
     // Away from the boundary, a vessel at another body may be missing however near it is.
-    return {distance - error, kInfinity};
+    // The error bound on a body's position grows without limit, and would excuse any vessel.
+    return {distance - std::min<double>(error, run_.settings.view_radius_m()), kInfinity};
   }
 
   DistanceRange find_distance_range(const Vessel& vessel) const {
