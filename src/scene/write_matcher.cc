@@ -115,7 +115,8 @@ void WriteMatcher::replay_entry(const MatchLog::Entry& entry,
   const auto is_skipped = [&](uint64_t key) {
     return !std::ranges::binary_search(scene_keys, key);
   };
-  for (const auto& [key, first_contact] : index_.find_matches(entry.tube, is_skipped))
+  for (const auto& [key, first_contact] :
+       index_.find_matches(entry.tube, {&entry.tube, 1}, is_skipped))
     scenes_.at(key).on_contact(entry.vessel, first_contact);
 }
 
