@@ -3,10 +3,7 @@
 #include <algorithm>
 #include <vector>
 
-#include <openssl/rand.h>
-
 #include "common/bytes.h"
-#include "common/check.h"
 #include "common/path_counter.h"
 #include "common/prefetch.h"
 
@@ -15,11 +12,10 @@ namespace {
 
 using namespace std::string_view_literals;
 
-constexpr std::string_view kRequestPrefix = "\0\1"sv;
-constexpr std::string_view kOfferPrefix = "\0\2"sv;
 constexpr std::string_view kSkipPrefix = "\0\3"sv;
-constexpr uint8_t kVersion = 1;
 
+// The handler does not see control messages, and so cannot charge for their size.
+constexpr size_t kMaxControlMessageBytes = 256;
 // A client asks for datagrams after this many frames, so a redirected login never does.
 constexpr uint64_t kFramesBeforeRequest = 4;
 // About TCP's initial congestion window. A faster flow moves to the stream.
@@ -81,8 +77,12 @@ void DatagramConnection::set_reading_paused(bool is_paused) {
 // An invalid control message is passed on, and the handler refuses it like any malformed frame.
 void DatagramConnection::on_frame(std::string_view frame) {
   if (frame.starts_with('\0') && accept_control_message(frame)) return;
-  if (stream_receive_index_++ < received_count_) return;
-  if (++received_count_ == kFramesBeforeRequest && open_socket_) send_request();
+  if (stream_receive_index_++ < received_count_) {
+    // A longer frame cannot repeat a datagram, and must not evade the handler's rate limit.
+    if (frame.size() <= DatagramPath::kMaxFrameBytes) return;
+  } else if (++received_count_ == kFramesBeforeRequest && negotiation_.needs_offer()) {
+    stream_->send(DatagramNegotiation::encode_request(id_));
+  }
   handler_->on_frame(frame);
 }
 
@@ -124,57 +124,13 @@ void DatagramConnection::on_deadline(MonotonicTime now) {
 void DatagramConnection::prefetch_receiver() const { prefetch_bytes(handler_, 256); }
 
 bool DatagramConnection::accept_control_message(std::string_view message) {
-  if (message.starts_with(kRequestPrefix)) return accept_request(message.substr(2));
-  if (message.starts_with(kOfferPrefix)) return accept_offer(message.substr(2));
-  return message.starts_with(kSkipPrefix) && accept_skip(message.substr(2));
-}
-
-void DatagramConnection::send_request() {
-  std::string request(kRequestPrefix);
-  append_big_endian(request, kVersion);
-  append_big_endian(request, id_);
-  stream_->send(request);
-}
-
-bool DatagramConnection::accept_request(std::string_view message) {
-  ByteReader reader(message);
-  const auto max_version = reader.read_big_endian<uint8_t>();
-  const auto peer_id = reader.read_big_endian<uint32_t>();
-  const std::optional<ServerSocket> socket = std::exchange(server_socket_, std::nullopt);
-  if (reader.has_failed() || !socket || max_version < kVersion) return false;
-  if (socket->sender == nullptr) return true;
-
-  std::array<char, 2 * DatagramPath::kSecretBytes> storage;
-  SUBSPACE_CHECK(RAND_bytes(reinterpret_cast<uint8_t*>(storage.data()), storage.size()) == 1);
-  const std::string_view secrets(storage.data(), storage.size());
-  path_.emplace(
-      DatagramPath::Parameters{.sender = socket->sender,
-                               .peer_connection_id = peer_id,
-                               .write_secret = secrets.substr(DatagramPath::kSecretBytes),
-                               .read_secret = secrets.substr(0, DatagramPath::kSecretBytes)},
-      dispatcher_->get_workspace());
-  std::string offer(kOfferPrefix);
-  append_big_endian(offer, kVersion);
-  append_big_endian(offer, id_);
-  append_big_endian(offer, socket->port);
-  stream_->send(offer.append(secrets));
-  return true;
-}
-
-bool DatagramConnection::accept_offer(std::string_view message) {
-  ByteReader reader(message);
-  const auto version = reader.read_big_endian<uint8_t>();
-  DatagramPath::Parameters parameters{.peer_connection_id = reader.read_big_endian<uint32_t>()};
-  const auto port = reader.read_big_endian<uint16_t>();
-  parameters.write_secret = reader.read_bytes(DatagramPath::kSecretBytes);
-  parameters.read_secret = reader.read_bytes(DatagramPath::kSecretBytes);
-  if (reader.has_failed() || !open_socket_ || version != kVersion) return false;
-
-  // Without a socket, the stream carries everything.
-  if (const auto socket = std::exchange(open_socket_, nullptr)(port); socket.ok()) {
-    parameters.sender = socket->sender;
-    parameters.peer_address = socket->server_address;
-    path_.emplace(std::move(parameters), dispatcher_->get_workspace());
+  if (message.size() > kMaxControlMessageBytes) return false;
+  if (message.starts_with(kSkipPrefix)) return accept_skip(message.substr(kSkipPrefix.size()));
+  auto outcome = negotiation_.accept_message(message, id_);
+  if (!outcome) return false;
+  if (!outcome->reply.empty()) stream_->send(outcome->reply);
+  if (outcome->path) {
+    path_.emplace(std::move(*outcome->path), dispatcher_->get_workspace());
     path_->send_probe_if_due(dispatcher_->get_time());
   }
   return true;

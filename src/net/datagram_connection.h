@@ -5,7 +5,7 @@
 #include <string>
 
 #include "net/datagram_dispatcher.h"
-#include "net/datagram_path.h"
+#include "net/datagram_negotiation.h"
 #include "net/network.h"
 
 namespace subspace {
@@ -20,26 +20,19 @@ class DatagramConnection final : public Connection,
                                  private ConnectionHandler,
                                  private DatagramDispatcher::Target {
  public:
-  struct ServerSocket {
-    // Null if the server declines datagrams.
-    std::shared_ptr<DatagramSender> sender;
-    // Zero if it equals the stream's port.
-    uint16_t port = 0;
-  };
-
-  struct ClientSocket {
-    std::shared_ptr<DatagramSender> sender;
-    DatagramAddress server_address;
-  };
-  using ClientSocketFactory = Callback<StatusOr<ClientSocket>(uint16_t server_port)>;
+  using ServerSocket = DatagramNegotiation::ServerSocket;
+  using ClientSocket = DatagramNegotiation::ClientSocket;
+  using ClientSocketFactory = DatagramNegotiation::ClientSocketFactory;
 
   DatagramConnection(std::unique_ptr<Connection> stream,
                      std::shared_ptr<DatagramDispatcher> dispatcher);
   ~DatagramConnection() override;
 
   // One of these precedes set_handler().
-  void start_as_server(ServerSocket socket) { server_socket_ = std::move(socket); }
-  void start_as_client(ClientSocketFactory open_socket) { open_socket_ = std::move(open_socket); }
+  void start_as_server(ServerSocket socket) { negotiation_.start_as_server(std::move(socket)); }
+  void start_as_client(ClientSocketFactory open_socket) {
+    negotiation_.start_as_client(std::move(open_socket));
+  }
 
   void set_handler(ConnectionHandler& handler, size_t max_frame_bytes) override;
   void send(std::string_view frame) override;
@@ -58,10 +51,7 @@ class DatagramConnection final : public Connection,
 
   // Each returns false if `message` is malformed or not expected.
   bool accept_control_message(std::string_view message);
-  bool accept_request(std::string_view message);
-  bool accept_offer(std::string_view message);
   bool accept_skip(std::string_view message);
-  void send_request();
 
   bool can_send_datagram(size_t frame_size, MonotonicTime now);
   void send_packet(Packet::Type type, uint64_t number = 0, std::string_view frame = {});
@@ -98,9 +88,7 @@ class DatagramConnection final : public Connection,
   // The indexes of the stream's next frames.
   uint64_t stream_send_index_ = 0;
   uint64_t stream_receive_index_ = 0;
-  // Each is reset when its side of the negotiation ends.
-  std::optional<ServerSocket> server_socket_;
-  ClientSocketFactory open_socket_;
+  DatagramNegotiation negotiation_;
 };
 
 }  // namespace subspace

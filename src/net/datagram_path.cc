@@ -13,6 +13,8 @@ namespace {
 constexpr uint16_t kAes128GcmSuite = 0x1301;
 constexpr Duration kMinProbeDelay = 1s;
 constexpr Duration kMaxProbeDelay = 32s;
+// A probe may have met a stalled peer, and the repair timeout grows with the round trip.
+constexpr Duration kMaxRoundTripTime = 1s;
 
 std::span<const uint8_t> to_unsigned_bytes(std::string_view bytes) {
   return {reinterpret_cast<const uint8_t*>(bytes.data()), bytes.size()};
@@ -81,7 +83,7 @@ void DatagramPath::accept_echo(uint64_t token, MonotonicTime now) {
   if (probe_token_ != token) return;
   probe_token_.reset();
   is_validated_ = true;
-  round_trip_time_ = now - probe_time_;
+  round_trip_time_ = std::min(now - probe_time_, kMaxRoundTripTime);
 }
 
 void DatagramPath::record_failure(MonotonicTime now) {

@@ -37,8 +37,8 @@ class DatagramPath {
     // A server learns it from the client's datagrams.
     std::optional<DatagramAddress> peer_address;
     uint32_t peer_connection_id;
-    std::string_view write_secret;
-    std::string_view read_secret;
+    std::string write_secret;
+    std::string read_secret;
   };
 
   DatagramPath(Parameters parameters, TlsWorkspace& workspace);

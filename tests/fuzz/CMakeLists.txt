@@ -28,3 +28,6 @@ target_link_libraries(snapshot_fuzzer PRIVATE subspace_test_support)
 subspace_add_fuzzer(chunk subspace_history history/byte_patch.cc history/chunk.cc
   history/field_coder.cc history/motion_prediction.cc)
 subspace_add_fuzzer(tls_record subspace_net net/tls_record_cipher.cc net/tls_session.cc)
+subspace_add_fuzzer(datagram subspace_net net/datagram_connection.cc net/datagram_dispatcher.cc
+  net/datagram_negotiation.cc net/datagram_path.cc)
+target_link_libraries(datagram_fuzzer PRIVATE subspace_test_support)

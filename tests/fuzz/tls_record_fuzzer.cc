@@ -1,12 +1,13 @@
 #include <openssl/ssl.h>
 
 #include "common/bytes.h"
+#include "fuzz_script.h"
 #include "fuzz_target.h"
 #include "net/tls_session.h"
 
 // Random bytes never pass authentication, so the input is a script for a peer that has the keys:
 //
-//   u8 role and cipher suite | u8 fragment size | (u8 operation | u8 argument | u8 size | bytes)*
+//   u8 role and cipher suite | u8 fragment size | script
 
 namespace subspace {
 namespace {
@@ -167,12 +168,6 @@ class ScriptedPeer {
   std::string expected_reply_;
 };
 
-std::string encode_operation(Operation operation, uint8_t argument, const std::string& bytes = {}) {
-  return std::string{static_cast<char>(operation), static_cast<char>(argument),
-                     static_cast<char>(bytes.size())} +
-         bytes;
-}
-
 }  // namespace
 
 std::vector<std::string> make_seed_inputs() {
@@ -201,13 +196,7 @@ void check_input(std::string_view input) {
   const size_t fragment_root = reader.read_big_endian<uint8_t>();
   ScriptedPeer peer(select_cipher_suite(mode / 2), mode % 2 == 1,
                     1 + fragment_root * fragment_root);
-  while (true) {
-    const auto operation = reader.read_big_endian<uint8_t>() % static_cast<int>(Operation::kCount);
-    const auto argument = reader.read_big_endian<uint8_t>();
-    const std::string_view bytes = reader.read_bytes(reader.read_big_endian<uint8_t>());
-    if (reader.has_failed()) return peer.check_outcome();
-    peer.run_operation(static_cast<Operation>(operation), argument, bytes);
-  }
+  run_script<Operation>(reader, peer);
 }
 
 }  // namespace subspace

@@ -160,6 +160,35 @@ TEST(DatagramConnectionTest, AProbeThatMetAStallDoesNotKeepFramesOnTheStream) {
   EXPECT_GT(pair.client.datagrams.size(), 85);
 }
 
+TEST(DatagramConnectionTest, AProbeThatMetAStallDoesNotPostponeRepairs) {
+  ConnectedPair pair;
+  pair.client.loss_probability = 1;
+  pair.client.send_frame("lost");
+  pair.simulation.run_for(5s);
+  pair.client.loss_probability = 0;
+  pair.client.latency = {5s, 5s};
+  pair.client.send_frame("beside the probe");
+  pair.simulation.run_for(6s);
+  pair.client.loss_probability = 1;
+  pair.client.send_frame("lost again");
+  pair.simulation.run_for(2s);
+  EXPECT_EQ(pair.server.endpoint->frames.size(), 2);
+  pair.simulation.run_for(500ms);
+  EXPECT_EQ(pair.server.endpoint->frames.size(), 3);
+}
+
+TEST(DatagramConnectionTest, NoLongFrameIsDroppedAsARepetitionOrASkip) {
+  for (const std::string& prefix : {"x"s, "\0\3\2"s}) {
+    ConnectedPair pair;
+    pair.client.send_frame("update");
+    pair.simulation.run_for(300ms);
+    const std::string frame = prefix + std::string(2000, 'x');
+    pair.client.stream->send(frame);
+    pair.simulation.run_for(1s);
+    EXPECT_THAT(pair.server.endpoint->frames, ElementsAre("update", frame));
+  }
+}
+
 TEST(DatagramConnectionTest, AForgedSourceAddressGetsNoFrames) {
   ConnectedPair pair;
   pair.client.loss_probability = 1;
