@@ -42,3 +42,25 @@ Random bytes never pass authentication, so `tls_record_fuzzer` scripts a peer th
 key updates, any authentic content, flipped bits, replays and raw bytes, in any fragments. The session must
 return exactly the data before the first corrupt byte, fail only with cause, and emit only authentic records.
 A run of two minutes under AddressSanitizer and UndefinedBehaviorSanitizer, 17,471 inputs, found nothing.
+
+## The cipher's library
+
+With 60,000 players, libcrypto still took 0.6 cores. A fifth of that was `strcmp`: OpenSSL 3 looks up a
+cipher's parameters by name in every call. A microbenchmark (committed and reverted as "Compare four AES-GCM
+libraries on cold keys") seals records under keys spread over 128 MiB, in prefetched batches of 16. CPU time
+in ns, from one run on a shared 8-core machine:
+
+| | state per key | 100 bytes | 400 | 8,000 |
+|---|---|---|---|---|
+| OpenSSL 3.0, rekeyed for each record | 32 bytes | 826 | 1,023 | 2,507 |
+| Nettle 3.8 | 4 KiB | 544 | 918 | 6,709 |
+| Nettle, rekeyed | 32 bytes | 332 | 573 | 6,257 |
+| libsodium 1.0.18, which has only AES-256 | 512 bytes | 384 | 537 | 6,279 |
+| intel-ipsec-mb 1.3 | 1 KiB | 132 | 143 | 694 |
+| intel-ipsec-mb, rekeyed | 32 bytes | 271 | 303 | 1,170 |
+
+We had expected to store expanded keys. They would save another 0.1 cores at most, for up to 240 MB, so we
+chose the last row. Its AVX2 code precomputes fewer hash keys, and was no faster at 400 bytes (391 against
+339). The library exists only for x86-64, so OpenSSL still serves other processors and the other two suites.
+
+Two clusters of 30,000 players ran side by side: the cipher took 0.345 cores before, and 0.143 after.

@@ -28,6 +28,8 @@ constexpr Duration kRepairTimeout = 400ms;
 constexpr Duration kDelayAfterStreamFrame = 30ms;
 // Keeps middleboxes from closing the stream as idle.
 constexpr Duration kMaxStreamIdleTime = 30s;
+constexpr size_t kPrefetchedFrameBytes = 256;
+constexpr size_t kPrefetchedHandlerBytes = 256;
 
 }  // namespace
 
@@ -64,8 +66,9 @@ size_t DatagramConnection::get_queued_bytes() const {
 }
 
 void DatagramConnection::prefetch_send_state() const {
-  prefetch_bytes(&path_, sizeof(path_) / 2 + 64);
-  prefetch_bytes(unacknowledged_frames_.data() + unacknowledged_frames_.size(), 192);
+  prefetch_object(&path_);
+  prefetch_bytes(unacknowledged_frames_.data() + unacknowledged_frames_.size(),
+                 kPrefetchedFrameBytes);
   if (!is_stream_drained_) prefetch_bytes(stream_.get(), 32);
 }
 
@@ -121,7 +124,13 @@ void DatagramConnection::on_deadline(MonotonicTime now) {
   publish_deadline();
 }
 
-void DatagramConnection::prefetch_receiver() const { prefetch_bytes(handler_, 256); }
+void DatagramConnection::prefetch_receive_state(size_t datagram_size) const {
+  prefetch_object(&path_);
+  prefetch_bytes(unacknowledged_frames_.data(),
+                 std::min(unacknowledged_frames_.size(), kPrefetchedFrameBytes));
+  if (datagram_size > DatagramPath::kMaxOverheadBytes)
+    prefetch_bytes(handler_, kPrefetchedHandlerBytes);
+}
 
 bool DatagramConnection::accept_control_message(std::string_view message) {
   if (message.size() > kMaxControlMessageBytes) return false;

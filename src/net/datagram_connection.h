@@ -47,7 +47,7 @@ class DatagramConnection final : public Connection,
   void on_close(const Status& reason) override;
   void on_datagram(const Datagram& datagram, MonotonicTime now) override;
   void on_deadline(MonotonicTime now) override;
-  void prefetch_receiver() const override;
+  void prefetch_receive_state(size_t datagram_size) const override;
 
   // Each returns false if `message` is malformed or not expected.
   bool accept_control_message(std::string_view message);

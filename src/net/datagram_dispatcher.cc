@@ -7,8 +7,8 @@ namespace subspace {
 namespace {
 
 constexpr Duration kDeadlineResolution = 20ms;
-// Covers a DatagramConnection up to its keys.
-constexpr size_t kPrefetchedTargetBytes = 384;
+// Covers a DatagramConnection up to its path.
+constexpr size_t kPrefetchedTargetBytes = 160;
 
 }  // namespace
 
@@ -20,7 +20,9 @@ void DatagramDispatcher::dispatch_datagrams(std::span<const Datagram> datagrams)
     prefetch_bytes(find_target(datagram), kPrefetchedTargetBytes);
   }
   for (const Datagram& datagram : datagrams) {
-    if (const Target* target = find_target(datagram)) target->prefetch_receiver();
+    if (const Target* target = find_target(datagram)) {
+      target->prefetch_receive_state(datagram.bytes.size());
+    }
   }
   const MonotonicTime now = loop_.get_time();
   for (const Datagram& datagram : datagrams) {

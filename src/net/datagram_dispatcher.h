@@ -16,7 +16,7 @@ class DatagramDispatcher {
     // May destroy any target.
     virtual void on_datagram(const Datagram& datagram, MonotonicTime now) = 0;
 
-    virtual void prefetch_receiver() const = 0;
+    virtual void prefetch_receive_state(size_t datagram_size) const = 0;
 
    protected:
     ~Target() = default;

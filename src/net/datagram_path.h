@@ -29,8 +29,9 @@ struct Packet {
 class DatagramPath {
  public:
   static constexpr size_t kSecretBytes = 32;
-  // A datagram's header, record and packet fields take at most 51 bytes.
-  static constexpr size_t kMaxFrameBytes = kMaxDatagramBytes - 51;
+  // A datagram's header, record and packet fields.
+  static constexpr size_t kMaxOverheadBytes = 51;
+  static constexpr size_t kMaxFrameBytes = kMaxDatagramBytes - kMaxOverheadBytes;
 
   struct Parameters {
     std::shared_ptr<DatagramSender> sender;
