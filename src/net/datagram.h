@@ -3,6 +3,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <string_view>
 
 namespace subspace {
@@ -18,6 +19,9 @@ struct Datagram {
   DatagramAddress address;
   std::string_view bytes;
 };
+
+// Yields the bits of keys and probe tokens. Only a simulation may use a predictable one.
+using EntropySource = std::function<uint64_t()>;
 
 class DatagramSender {
  public:

@@ -37,7 +37,8 @@ DatagramConnection::DatagramConnection(std::unique_ptr<Connection> stream,
                                        std::shared_ptr<DatagramDispatcher> dispatcher)
     : stream_(std::move(stream)),
       dispatcher_(std::move(dispatcher)),
-      id_(dispatcher_->add_target(*this)) {}
+      id_(dispatcher_->add_target(*this)),
+      negotiation_(dispatcher_->get_entropy()) {}
 
 DatagramConnection::~DatagramConnection() {
   if (!unacknowledged_frames_.empty()) send_on_stream(std::nullopt, dispatcher_->get_time());
@@ -103,7 +104,7 @@ void DatagramConnection::on_datagram(const Datagram& datagram, MonotonicTime now
   if (packet->type == Packet::Type::kProbe) send_packet(Packet::Type::kEcho, packet->number);
   if (packet->type == Packet::Type::kEcho) path_->accept_echo(packet->number, now);
   if (packet->type == Packet::Type::kGap) repair_loss(now);
-  path_->send_probe_if_due(now);
+  path_->send_probe_if_due(now, dispatcher_->get_entropy());
   if (packet->type != Packet::Type::kFrame || packet->number < received_count_) return;
 
   // The stream's backpressure and size limit apply when the frame is sent again.
@@ -140,7 +141,7 @@ bool DatagramConnection::accept_control_message(std::string_view message) {
   if (!outcome->reply.empty()) stream_->send(outcome->reply);
   if (outcome->path) {
     path_.emplace(std::move(*outcome->path), dispatcher_->get_workspace());
-    path_->send_probe_if_due(dispatcher_->get_time());
+    path_->send_probe_if_due(dispatcher_->get_time(), dispatcher_->get_entropy());
   }
   return true;
 }
@@ -155,7 +156,7 @@ bool DatagramConnection::accept_skip(std::string_view message) {
 
 bool DatagramConnection::can_send_datagram(size_t frame_size, MonotonicTime now) {
   if (!path_ || is_closed_) return false;
-  path_->send_probe_if_due(now);
+  path_->send_probe_if_due(now, dispatcher_->get_entropy());
 
   return path_->is_validated() && frame_size <= DatagramPath::kMaxFrameBytes &&
          unacknowledged_frames_.size() + frame_size <= kMaxUnacknowledgedBytes &&

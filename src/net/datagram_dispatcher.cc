@@ -1,6 +1,9 @@
 #include "net/datagram_dispatcher.h"
 
+#include <openssl/rand.h>
+
 #include "common/bytes.h"
+#include "common/check.h"
 #include "common/prefetch.h"
 
 namespace subspace {
@@ -12,8 +15,8 @@ constexpr size_t kPrefetchedTargetBytes = 160;
 
 }  // namespace
 
-DatagramDispatcher::DatagramDispatcher(EventLoop& loop)
-    : loop_(loop), targets_(loop, kDeadlineResolution) {}
+DatagramDispatcher::DatagramDispatcher(EventLoop& loop, EntropySource entropy)
+    : loop_(loop), entropy_(std::move(entropy)), targets_(loop, kDeadlineResolution) {}
 
 void DatagramDispatcher::dispatch_datagrams(std::span<const Datagram> datagrams) {
   for (const Datagram& datagram : datagrams) {
@@ -28,6 +31,12 @@ void DatagramDispatcher::dispatch_datagrams(std::span<const Datagram> datagrams)
   for (const Datagram& datagram : datagrams) {
     if (Target* target = find_target(datagram)) target->on_datagram(datagram, now);
   }
+}
+
+uint64_t DatagramDispatcher::generate_secure_random() {
+  uint64_t bits = 0;
+  SUBSPACE_CHECK(RAND_bytes(reinterpret_cast<uint8_t*>(&bits), sizeof(bits)) == 1);
+  return bits;
 }
 
 DatagramDispatcher::Target* DatagramDispatcher::find_target(const Datagram& datagram) const {

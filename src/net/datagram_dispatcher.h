@@ -22,9 +22,10 @@ class DatagramDispatcher {
     ~Target() = default;
   };
 
-  explicit DatagramDispatcher(EventLoop& loop);
+  explicit DatagramDispatcher(EventLoop& loop, EntropySource entropy = generate_secure_random);
 
   MonotonicTime get_time() const { return loop_.get_time(); }
+  const EntropySource& get_entropy() const { return entropy_; }
   TlsWorkspace& get_workspace() { return workspace_; }
 
   // Returns the connection id with which the target's datagrams begin. Ids are reused.
@@ -36,9 +37,11 @@ class DatagramDispatcher {
   void dispatch_datagrams(std::span<const Datagram> datagrams);
 
  private:
+  static uint64_t generate_secure_random();
   Target* find_target(const Datagram& datagram) const;
 
   EventLoop& loop_;
+  const EntropySource entropy_;
   TlsWorkspace workspace_;
   // Indexed by connection id.
   CoarseTimers<Target> targets_;

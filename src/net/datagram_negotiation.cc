@@ -1,9 +1,5 @@
 #include "net/datagram_negotiation.h"
 
-#include <openssl/rand.h>
-
-#include "common/check.h"
-
 namespace subspace {
 namespace {
 
@@ -13,10 +9,9 @@ constexpr std::string_view kRequestPrefix = "\0\1"sv;
 constexpr std::string_view kOfferPrefix = "\0\2"sv;
 constexpr uint8_t kVersion = 1;
 
-std::string generate_secret() {
-  std::string secret(DatagramPath::kSecretBytes, '\0');
-  SUBSPACE_CHECK(
-      RAND_bytes(reinterpret_cast<uint8_t*>(secret.data()), DatagramPath::kSecretBytes) == 1);
+std::string generate_secret(const EntropySource& entropy) {
+  std::string secret;
+  while (secret.size() < DatagramPath::kSecretBytes) append_big_endian(secret, entropy());
   return secret;
 }
 
@@ -54,8 +49,8 @@ std::optional<DatagramNegotiation::Outcome> DatagramNegotiation::accept_request(
 
   DatagramPath::Parameters path{.sender = socket->sender,
                                 .peer_connection_id = peer_connection_id,
-                                .write_secret = generate_secret(),
-                                .read_secret = generate_secret()};
+                                .write_secret = generate_secret(entropy_),
+                                .read_secret = generate_secret(entropy_)};
   std::string offer = encode_header(kOfferPrefix, connection_id);
   append_big_endian(offer, socket->port);
   offer.append(path.read_secret).append(path.write_secret);

@@ -36,6 +36,9 @@ class DatagramNegotiation {
     std::string reply;
   };
 
+  // `entropy` must outlive the negotiation.
+  explicit DatagramNegotiation(const EntropySource& entropy) : entropy_(entropy) {}
+
   void start_as_server(ServerSocket socket) { role_ = std::move(socket); }
   void start_as_client(ClientSocketFactory open_socket) { role_ = std::move(open_socket); }
 
@@ -48,6 +51,7 @@ class DatagramNegotiation {
   std::optional<Outcome> accept_request(ByteReader reader, uint32_t connection_id);
   std::optional<Outcome> accept_offer(ByteReader reader);
 
+  const EntropySource& entropy_;
   // Empty once the negotiation has ended.
   std::variant<std::monostate, ServerSocket, ClientSocketFactory> role_;
 };

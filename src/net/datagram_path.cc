@@ -2,10 +2,7 @@
 
 #include <algorithm>
 
-#include <openssl/rand.h>
-
 #include "common/bytes.h"
-#include "common/check.h"
 
 namespace subspace {
 namespace {
@@ -69,10 +66,9 @@ std::optional<Packet> DatagramPath::open_packet(const Datagram& datagram,
   return packet;
 }
 
-void DatagramPath::send_probe_if_due(MonotonicTime now) {
+void DatagramPath::send_probe_if_due(MonotonicTime now, const EntropySource& entropy) {
   if (is_validated_ || !peer_address_ || now < next_probe_time_) return;
-  uint64_t token = 0;
-  SUBSPACE_CHECK(RAND_bytes(reinterpret_cast<uint8_t*>(&token), sizeof(token)) == 1);
+  const uint64_t token = entropy();
   probe_token_ = token;
   probe_time_ = now;
   delay_next_probe(now);

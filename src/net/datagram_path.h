@@ -58,7 +58,7 @@ class DatagramPath {
   }
 
   // Does nothing if the path is validated, or during the delay that follows a probe or a failure.
-  void send_probe_if_due(MonotonicTime now);
+  void send_probe_if_due(MonotonicTime now, const EntropySource& entropy);
   void accept_echo(uint64_t token, MonotonicTime now);
   // Ends the validation. The delay until the next probe doubles with each recent failure, so a
   // congested path is left to TCP.

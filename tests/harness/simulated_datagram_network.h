@@ -6,12 +6,13 @@
 namespace subspace {
 
 // make_datagram_network() for a machine's running process: production DatagramConnections over
-// simulated streams and datagrams. Keys and probe tokens are not seeded, and decide nothing.
+// simulated streams and datagrams. Keys and probe tokens follow the seed.
 class SimulatedDatagramNetwork final : public Network {
  public:
   explicit SimulatedDatagramNetwork(SimulatedMachine& machine)
       : network_(machine.get_network()),
-        dispatcher_(std::make_shared<DatagramDispatcher>(machine.get_loop())) {}
+        dispatcher_(std::make_shared<DatagramDispatcher>(
+            machine.get_loop(), [&loop = machine.get_loop()] { return loop.generate_random(); })) {}
 
   StatusOr<std::unique_ptr<Listener>> listen(std::string_view address,
                                              AcceptHandler on_accept) override;
