@@ -158,7 +158,11 @@ void MemberTable::add_write(const VersionPtr& version, ClusterTime log_time) {
 
 MemberTable::Visibility MemberTable::classify_write(Member& member, const Version& version) {
   if (member.live_window.contains(version.stamp)) return Visibility::kUrgent;
-  if (version.stamp < member.min_window_start && !version.is_event() && !member.memberships.empty())
+  // A gateway hurries only writes that are 2 s in a viewer's past, and windows start 250 ms early.
+  constexpr Milliseconds kMinCorrectionLead = 1750ms;
+  const UniverseTime correction_time =
+      version.is_event() ? kEndOfTime : version.stamp + kMinCorrectionLead;
+  if (correction_time < member.min_window_start && !member.memberships.empty())
     return Visibility::kCorrection;
   Visibility visibility = Visibility::kNone;
   for (const Membership& membership : member.memberships) {
@@ -166,8 +170,11 @@ MemberTable::Visibility MemberTable::classify_write(Member& member, const Versio
       member.live_window = membership.window;
       return Visibility::kUrgent;
     }
-    if (version.stamp < membership.window.start)
-      visibility = version.is_event() ? Visibility::kUrgent : Visibility::kCorrection;
+    if (correction_time < membership.window.start) {
+      visibility = Visibility::kCorrection;
+    } else if (version.stamp < membership.window.start) {
+      return Visibility::kUrgent;
+    }
   }
   return visibility;
 }

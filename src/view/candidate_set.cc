@@ -4,6 +4,7 @@ namespace subspace {
 namespace {
 
 constexpr Milliseconds kWatchRenewalLead = 1min;
+constexpr size_t kMinFreeRowsToCompact = 64;
 
 bool is_pair_change(const Candidate* candidate) {
   // A departure counts too: a visitor has no position until its host shows the dock.
@@ -44,6 +45,75 @@ Candidate* CandidateSet::find_candidate(VesselId vessel) {
   return found == candidates_by_vessel_.end() ? nullptr : found->second;
 }
 
+Candidate* CandidateSet::find_or_promote_vessel(VesselId vessel) {
+  Candidate* candidate = find_candidate(vessel);
+  if (candidate != nullptr || !samples_) return candidate;
+  std::optional<std::pair<Sample, Rank>> taken = samples_->take_sample(vessel);
+  if (!taken) return nullptr;
+  return &promote_sample(std::move(taken->first), taken->second < proximities_.get_rank_limit());
+}
+
+SampleSet& CandidateSet::get_samples() {
+  if (!samples_) samples_ = std::make_unique<SampleSet>();
+  return *samples_;
+}
+
+void CandidateSet::promote_samples() {
+  const std::unique_ptr<SampleSet> samples = std::move(samples_);
+  if (!samples) return;
+  uint32_t index = 0;
+  for (Sample& sample : samples->take_samples()) {
+    const bool is_shown =
+        get_sample_rank(sample.distance_m, index++) < proximities_.get_rank_limit();
+    // It may have a departure to stage, and be dormant in the next scene.
+    if (sample.version) note_candidate(promote_sample(std::move(sample), is_shown));
+  }
+}
+
+Candidate& CandidateSet::promote_sample(Sample sample, bool is_shown) {
+  Candidate& candidate = create_candidate(*sample.member.vessel);
+  candidate.first_contact = sample.member.first_contact;
+  candidate.start_at_version(std::move(sample.version));
+  candidate.staged = std::move(sample.staged);
+  candidate.set_shown(is_shown);
+  get_proximity(candidate) = {.distance_m = sample.distance_m, .is_in_view = is_shown};
+  return candidate;
+}
+
+HeldVersionPtr CandidateSet::remove_candidate(Candidate& candidate) {
+  if (candidate.is_listed_unsettled) std::erase(unsettled_, &candidate);
+  if (candidate.is_listed_due) std::erase(due_, &candidate);
+  if (candidate.is_listed_changed) changed_.erase(std::ranges::find(changed_, &candidate));
+  if (candidate.is_listed_prunable) std::erase(prunable_, &candidate);
+  HeldVersionPtr staged = std::move(candidate.staged);
+  destroy_candidate(candidate);
+  return staged;
+}
+
+void CandidateSet::destroy_candidate(Candidate& candidate) {
+  get_proximity(candidate) = {};
+  candidates_by_vessel_.erase(candidate.get_vessel());
+  candidates_[candidate.get_schedule_index()].reset();
+}
+
+// Otherwise every pass over the rows would keep the cost of the largest set that there ever was.
+void CandidateSet::compact_rows() {
+  std::vector<Proximity>& rows = proximities_.get_rows();
+  std::erase(candidates_, nullptr);
+  for (uint32_t index = 0; index < candidates_.size(); ++index) {
+    Candidate& candidate = *candidates_[index];
+    rows[index] = get_proximity(candidate);
+    schedule_.move_entry(candidate.get_schedule_index(), index);
+    candidate.set_schedule_index(index);
+  }
+  rows.resize(candidates_.size());
+  schedule_.truncate_entries(candidates_.size());
+}
+
+std::vector<uint32_t> CandidateSet::select_vessels() {
+  return proximities_.select_vessels(samples_ ? samples_->get_ranks() : std::span<const Rank>());
+}
+
 void CandidateSet::reset_members(SubscriptionPtr scene) {
   scenes_.push_back(std::move(scene));
   are_members_reset_ = true;
@@ -59,15 +129,23 @@ void CandidateSet::add_members(std::span<const Subscription::Member> members) {
     if (index + kPrefetchDistance < members.size())
       prefetch_object(members[index + kPrefetchDistance].vessel);
     const auto [vessel, first_contact] = members[index];
-    Candidate* candidate = find_candidate(vessel->id);
+    Candidate* candidate = find_or_promote_vessel(vessel->id);
     if (candidate == nullptr) candidate = &create_candidate(*vessel);
     candidate->first_contact = std::min(candidate->first_contact, first_contact);
     if (candidate->was_dormant) mark_due(*candidate);
   }
 }
 
+bool CandidateSet::retain_member(const Subscription::Member& member) {
+  Candidate* candidate = find_candidate(member.vessel->id);
+  if (candidate == nullptr || candidate->is_required) return false;
+  candidate->first_contact = member.first_contact;
+  if (candidate->was_dormant) mark_due(*candidate);
+  return true;
+}
+
 Candidate& CandidateSet::require_vessel(VesselId vessel, bool needs_watch) {
-  Candidate* candidate = find_candidate(vessel);
+  Candidate* candidate = find_or_promote_vessel(vessel);
   if (needs_watch || candidate == nullptr || !candidate->is_scene_member()) {
     SubscriptionPtr& watch = watches_[vessel];
     if (!watch || schedule_.get_time() + kWatchRenewalLead >= watch->tube.interval.end)
@@ -107,11 +185,11 @@ void CandidateSet::prune_candidates() {
       return !candidate->is_listed_prunable;
     }
     if (candidate->staged) departed_.push_back(std::move(candidate->staged));
-    get_proximity(*candidate) = {};
-    candidates_by_vessel_.erase(candidate->get_vessel());
-    candidates_[candidate->get_schedule_index()].reset();
+    destroy_candidate(*candidate);
     return true;
   });
+  if (candidates_.size() >= candidates_by_vessel_.size() * 3 / 2 + kMinFreeRowsToCompact)
+    compact_rows();
   erase_if(watches_, [&](const auto& entry) {
     const Candidate* candidate = find_candidate(entry.first);
     return candidate == nullptr || !candidate->is_required;
@@ -192,7 +270,13 @@ CursorSummary CandidateSet::summarize_cursors() {
   return summary;
 }
 
-bool CandidateSet::has_pair_change() const { return std::ranges::any_of(changed_, is_pair_change); }
+bool CandidateSet::has_pair_change() const {
+  return std::ranges::any_of(changed_, is_pair_change) || has_sample_pair_change();
+}
+
+bool CandidateSet::has_sample_pair_change() const {
+  return samples_ && samples_->has_pair_change(proximities_.get_rank_limit());
+}
 
 void CandidateSet::stage_changes(ViewWriter& writer, bool allows_pair_changes) {
   // A partial change of membership could exceed max_view_size or contradict the cut distance.
@@ -205,7 +289,8 @@ void CandidateSet::stage_changes(ViewWriter& writer, bool allows_pair_changes) {
   // An undocking visitor has no position until both versions are known, but may still be cut.
   const bool ends_cut = has_staged_cut_ && !cut_distance_m;
   const bool allows_membership_changes =
-      allows_pair_changes || (!ends_cut && std::ranges::none_of(changed_, is_withheld));
+      allows_pair_changes || (!ends_cut && std::ranges::none_of(changed_, is_withheld) &&
+                              !(is_cut && has_sample_pair_change()));
   const bool may_repeat_vessels = writer.has_versions() || !departed_.empty();
   if (allows_membership_changes) {
     for (HeldVersionPtr& version : departed_) writer.change_version(std::move(version), nullptr);
@@ -226,10 +311,15 @@ void CandidateSet::stage_changes(ViewWriter& writer, bool allows_pair_changes) {
   changed_.erase(std::remove_if(changed_.begin(), changed_.end(), stage), changed_.end());
   // Only clear() returns to the inline storage.
   if (changed_.empty()) changed_.clear();
+  if (samples_) {
+    samples_->stage_changes(writer, proximities_.get_rank_limit(), allows_pair_changes,
+                            allows_membership_changes);
+  }
   if (may_repeat_vessels) writer.coalesce_changes();
 }
 
 void CandidateSet::stage_empty_view(ViewWriter& writer) {
+  promote_samples();
   for (const auto& candidate : candidates_) {
     if (candidate && candidate->staged) departed_.push_back(std::move(candidate->staged));
   }

@@ -5,12 +5,14 @@
 
 #include "view/candidate.h"
 #include "view/proximity_table.h"
+#include "view/sample_set.h"
 #include "view/view_context.h"
 #include "view/view_writer.h"
 
 namespace subspace {
 
 // The candidates of one view: the members of its scene, and the vessels that it requires by id.
+// In a crowd, a member is either a candidate or a sample.
 class CandidateSet {
  public:
   CandidateSet(ViewContext& context, RefreshSchedule& schedule)
@@ -33,6 +35,19 @@ class CandidateSet {
   // Replaces the members by none. Their vessels stay held until the next prune_candidates().
   void reset_members(SubscriptionPtr scene);
   void add_members(std::span<const Subscription::Member> members);
+  // add_members() for a vessel that has a candidate which is not required. False for any other.
+  bool retain_member(const Subscription::Member& member);
+
+  SampleSet& get_samples();
+  // Call it before the scene of the samples is released.
+  void promote_samples();
+  // Makes `sample` a member and a candidate that continues from the same versions.
+  Candidate& promote_sample(Sample sample, bool is_shown);
+  // `candidate` must not be required. The caller takes over the returned staged version.
+  HeldVersionPtr remove_candidate(Candidate& candidate);
+  // ProximityTable::select_vessels() for the candidates and the samples.
+  std::vector<uint32_t> select_vessels();
+
   // Sets `is_required`. The vessel is watched if the scene does not hold it, or if `needs_watch`.
   Candidate& require_vessel(VesselId vessel, bool needs_watch);
   // Clears every `is_required`. Returns those candidates, and any other that has left the scene.
@@ -92,7 +107,12 @@ class CandidateSet {
   }
 
   Candidate& create_candidate(HeldVessel& vessel);
+  // Promotes the vessel if it is a sample.
+  Candidate* find_or_promote_vessel(VesselId vessel);
   void mark_prunable(Candidate& candidate);
+  void destroy_candidate(Candidate& candidate);
+  void compact_rows();
+  bool has_sample_pair_change() const;
 
   // A refresh that only delivers updates reads the members up to `proximities_`.
   ViewContext& context_;
@@ -104,6 +124,8 @@ class CandidateSet {
   std::vector<Candidate*> due_;
   // The staged versions of pruned candidates.
   std::vector<HeldVersionPtr> departed_;
+  // Null outside a crowd.
+  std::unique_ptr<SampleSet> samples_;
   bool has_staged_cut_ = false;
   // At most the lowest Proximity::max_shift_m.
   float max_shift_m_ = kInfiniteDistance;

@@ -7,12 +7,13 @@
 namespace subspace {
 namespace {
 
-using Bound = CrowdSlice::Bound;
+using Bound = BoundingSphere;
 
 constexpr Milliseconds kSliceDuration = 1s;
 // Players of one subspace differ by the log times of their shards.
 constexpr Milliseconds kSliceLookBack = 100ms;
 constexpr size_t kMembersPerTask = 512;
+constexpr size_t kMaxEventCount = 8192;
 constexpr Duration kFetchPollInterval = 10ms;
 // Lets a bound absorb a few more updates before it grows again.
 constexpr double kGrowthMarginM = 5;
@@ -23,29 +24,22 @@ UniverseTime get_middle(TimeInterval interval) {
   return interval.start + (interval.end - interval.start) / 2;
 }
 
-Bound make_bound(const Vector3& centre, double radius_m) {
-  return {static_cast<float>(centre.x), static_cast<float>(centre.y), static_cast<float>(centre.z),
-          static_cast<float>(radius_m)};
-}
-
-void extend_bound(CrowdSlice& slice, uint32_t index, const Bound& other) {
-  Bound& bound = slice.bounds[index];
+// Returns true if `other` is a jump from `bound`.
+bool extend_bound(Bound& bound, const Bound& other) {
   const Vector3 centre{bound.x, bound.y, bound.z};
   const Vector3 offset = Vector3{other.x, other.y, other.z} - centre;
   const double distance_m = norm(offset);
-  if (distance_m + other.radius_m <= bound.radius_m) return;
+  if (distance_m + other.radius_m <= bound.radius_m) return false;
   const bool is_jump =
       !(distance_m <= bound.radius_m + other.radius_m) || std::isinf(other.radius_m);
   if (distance_m + bound.radius_m <= other.radius_m) {
     bound = other;
   } else {
     const double radius_m = (distance_m + bound.radius_m + other.radius_m) / 2;
-    bound = make_bound(centre + offset * ((radius_m - bound.radius_m) / distance_m),
-                       radius_m + kGrowthMarginM);
+    bound = make_sphere(centre + offset * ((radius_m - bound.radius_m) / distance_m),
+                        radius_m + kGrowthMarginM);
   }
-  if (!slice.was_ready) return;
-  slice.grown_indexes.push_back(index);
-  if (is_jump) slice.change_signal.notify_all();
+  return is_jump;
 }
 
 }  // namespace
@@ -58,7 +52,7 @@ Crowd::Crowd(ViewContext& context, SubscriptionPtr scene)
 }
 
 Crowd::~Crowd() {
-  for (const Subscription::Member& member : std::span(scene_->members).first(observed_count_)) {
+  for (const Subscription::Member& member : members_) {
     std::erase_if(member.vessel->observers,
                   [this](const auto& entry) { return entry.first == this; });
   }
@@ -80,13 +74,49 @@ std::shared_ptr<CrowdSlice> Crowd::get_slice(UniverseTime time) {
   return slice;
 }
 
-void Crowd::add_new_members(CrowdSlice& slice) {
-  append_bounds(slice, scene_->members.size());
-  for (const uint32_t index : std::exchange(slice.unfetched_indexes, {}))
-    extend_bound(slice, index, kUnknownBound);
+void Crowd::add_new_members() {
+  if (added_count_ == scene_->members.size()) return;
+  while (added_count_ < scene_->members.size()) add_member(scene_->members[added_count_++]);
+  for (const std::shared_ptr<CrowdSlice>& slice : slices_) {
+    if (!slice->is_ready) continue;
+    append_bounds(*slice, members_.size());
+    for (const uint32_t index : std::exchange(slice->unfetched_indexes, {}))
+      slice->bounds[index] = kUnknownBound;
+  }
+}
+
+void Crowd::add_member(const Subscription::Member& member) {
+  auto& observers = member.vessel->observers;
+  VesselObserver* observer = this;
+  const auto known = std::ranges::find(observers, observer, [](auto entry) { return entry.first; });
+  if (known == observers.end()) {
+    observers.emplace_back(observer, members_.size());
+    members_.push_back(member);
+    add_event(members_.size() - 1, member.first_contact);
+  } else if (member.first_contact < members_[known->second].first_contact) {
+    members_[known->second] = member;
+    on_write(known->second, member.first_contact, nullptr);
+  }
+}
+
+std::optional<std::span<const CrowdEvent>> Crowd::get_events_after(uint64_t event_count) const {
+  if (event_count < dropped_event_count_) return std::nullopt;
+  return std::span(events_).subspan(event_count - dropped_event_count_);
+}
+
+void Crowd::add_event(uint32_t index, UniverseTime stamp) {
+  if (events_.size() == kMaxEventCount) {
+    events_.erase(events_.begin(), events_.begin() + kMaxEventCount / 2);
+    dropped_event_count_ += kMaxEventCount / 2;
+  }
+  // Every version after a two-vessel write has a pair time.
+  const HeldVersion* head = members_[index].vessel->timeline.find_head();
+  events_.push_back({stamp, index, head == nullptr || head->pair_time != ClusterTime()});
 }
 
 void Crowd::on_write(uint32_t index, UniverseTime stamp, const HeldVersion* version) {
+  bool is_event = version == nullptr || members_[index].vessel->timeline.may_have_event(
+                                            version->sequence - 1, version->stamp);
   for (const std::shared_ptr<CrowdSlice>& slice : slices_) {
     if (stamp >= slice->interval.end || index >= slice->bounds.size()) continue;
     if (stamp == kDistantPast) {
@@ -97,12 +127,16 @@ void Crowd::on_write(uint32_t index, UniverseTime stamp, const HeldVersion* vers
       if (!build_timer_.is_running()) build_timer_.start(0ms);
       continue;
     }
-    extend_bound(*slice, index,
-                 version != nullptr ? bound_version(*slice, *version) : kUnknownBound);
+    const Bound bound = version != nullptr ? bound_version(*slice, *version) : kUnknownBound;
+    if (!extend_bound(slice->bounds[index], bound) || !slice->is_ready) continue;
+    is_event = true;
+    slice->change_signal.notify_all();
   }
+  if (is_event) add_event(index, stamp);
 }
 
 void Crowd::build_slices() {
+  add_new_members();
   size_t budget = kMembersPerTask;
   for (const std::shared_ptr<CrowdSlice>& slice : slices_) {
     if (slice->is_ready) continue;
@@ -113,22 +147,18 @@ void Crowd::build_slices() {
       unfetched.pop_back();
     if (budget == 0) return build_timer_.start(0ms);
     slice->is_ready = unfetched.empty();
-    slice->was_ready |= slice->is_ready;
     slice->is_ready ? slice->change_signal.notify_all() : build_timer_.start(kFetchPollInterval);
   }
 }
 
 size_t Crowd::append_bounds(CrowdSlice& slice, size_t max_count) {
-  const size_t count = std::min(scene_->members.size() - slice.bounds.size(), max_count);
-  const auto members = std::span(scene_->members).subspan(slice.bounds.size(), count);
+  const size_t count = std::min(members_.size() - slice.bounds.size(), max_count);
+  const auto members = std::span(members_).subspan(slice.bounds.size(), count);
   for (const Subscription::Member& member : members) member.vessel->timeline.prefetch_head();
   for (const Subscription::Member& member : members)
     prefetch_object(member.vessel->timeline.find_head());
-  for (const Subscription::Member& member : members) {
+  for (size_t remaining_count = count; remaining_count > 0; --remaining_count) {
     const auto index = static_cast<uint32_t>(slice.bounds.size());
-    VesselObserver* observer = this;
-    if (index == observed_count_)
-      member.vessel->observers.emplace_back(observer, observed_count_++);
     slice.bounds.emplace_back();
     if (!bound_member(slice, index)) slice.unfetched_indexes.push_back(index);
   }
@@ -136,9 +166,9 @@ size_t Crowd::append_bounds(CrowdSlice& slice, size_t max_count) {
 }
 
 bool Crowd::bound_member(CrowdSlice& slice, uint32_t index) {
-  const auto [vessel, first_contact] = scene_->members[index];
+  const auto [vessel, first_contact] = members_[index];
   const auto add_version = [&](const HeldVersion& version) {
-    extend_bound(slice, index, bound_version(slice, version));
+    extend_bound(slice.bounds[index], bound_version(slice, version));
   };
   for (UniverseTime time = std::max(slice.interval.start, first_contact);
        time < slice.interval.end;) {
@@ -148,7 +178,7 @@ bool Crowd::bound_member(CrowdSlice& slice, uint32_t index) {
       context_.cache.fetch_versions(*vessel, time);
       return false;
     }
-    if (!selection.is_exact) extend_bound(slice, index, kUnknownBound);
+    if (!selection.is_exact) slice.bounds[index] = kUnknownBound;
     if (selection.version != nullptr) add_version(*selection.version);
     if (selection.blocked_pair_time != ClusterTime()) {
       const uint64_t sequence = selection.version != nullptr ? selection.version->sequence : 0;
@@ -168,7 +198,8 @@ Bound Crowd::bound_version(const CrowdSlice& slice, const HeldVersion& version) 
   Motion coasting = motion;
   coasting.thrust_um_s2 = {};
   const UniverseTime middle = get_middle(slice.interval);
-  const StateVector state = propagate(context_.system, coasting, middle);
+  const std::optional<StateVector> recent = extrapolate_state(context_.system, coasting, middle);
+  const StateVector state = recent ? *recent : propagate(context_.system, coasting, middle);
   const Vector3 position = state.position - slice.middle_centre.position;
   const double half_duration_s = to_seconds(slice.interval.end - middle);
   double radius_m = (norm(state.velocity - slice.middle_centre.velocity) +
@@ -181,7 +212,7 @@ Bound Crowd::bound_version(const CrowdSlice& slice, const HeldVersion& version) 
     radius_m += get_max_thrust_displacement(motion) * fraction * fraction;
   }
   return norm(position) - radius_m > scene_->tube.radius_m ? Bound()
-                                                           : make_bound(position, radius_m);
+                                                           : make_sphere(position, radius_m);
 }
 
 }  // namespace subspace

@@ -1,6 +1,9 @@
 #include "view/member_selection.h"
 
 #include <algorithm>
+#include <bit>
+
+#include "view/crowd_survey.h"
 
 namespace subspace {
 namespace {
@@ -9,9 +12,13 @@ namespace {
 constexpr size_t kMinSharedCrowdFactor = 3;
 constexpr size_t kMinCrowdFactor = 8;
 
-// Covers the change of the cut distance within a slice.
+// Covers the change of the cut distance between two surveys.
 constexpr double kReachMargin = 1.05;
-constexpr double kWideningFactor = 1.25;
+constexpr double kWideningFactor = 1.1;
+// estimate_radius() reads so few members that about this many of them are in the view.
+constexpr uint32_t kMinEstimatedCount = 48;
+// Longer than the delay of a survey and of its frame.
+constexpr Milliseconds kMaxSurveyAge = 1s;
 
 }  // namespace
 
@@ -26,6 +33,8 @@ MemberSelection::MemberSelection(ViewContext& context, RefreshSchedule& schedule
 bool MemberSelection::follow_scene(const SubscriptionPtr& scene, const MotionSample* focus,
                                    double reach_m) {
   if (scene != scene_) {
+    candidates_.promote_samples();
+    expiry_ = kDistantPast;
     slice_waiter_.unlink();
     next_slice_waiter_.unlink();
     slice_ = next_slice_ = nullptr;
@@ -58,90 +67,118 @@ bool MemberSelection::is_crowd(const SubscriptionPtr& scene) const {
 }
 
 bool MemberSelection::follow_crowd(const MotionSample& focus, double reach_m) {
-  advance_slices(focus.time);
-  // Bounds that grow by motion alone notify nobody.
+  crowd_->add_new_members();
+  // Samples, and bounds that grow by motion alone, notify nobody.
   schedule_.request_survey(focus.time);
+  const auto events =
+      crowd_->get_events_after(std::exchange(event_count_, crowd_->get_event_count()));
+  needs_survey_ |= is_outdated_ || !is_ready_ || !are_slices_ready() || !events ||
+                   focus.time >= expiry_ || is_too_narrow(reach_m) ||
+                   (may_have_jumped_ && has_focus_jumped(focus, reach_m));
+  may_have_jumped_ = false;
+  if (needs_survey_) advance_slices(focus.time);
+  if (!slice_waiter_.is_linked()) slice_->change_signal.add_waiter(slice_waiter_);
+  if (!next_slice_waiter_.is_linked()) next_slice_->change_signal.add_waiter(next_slice_waiter_);
+  if (!std::exchange(needs_survey_, false)) {
+    if (events && !events->empty()) apply_events(*events, focus);
+    return false;
+  }
   is_ready_ = slice_->is_ready;
-  if (!is_ready_) return false;
-  crowd_->add_new_members(*slice_);
-  if (next_slice_->is_ready) crowd_->add_new_members(*next_slice_);
+  is_ready_ ? survey_crowd(focus, reach_m) : candidates_.promote_samples();
+  return is_ready_;
+}
 
-  const StateVector origin = propagate(context_.system, scene_->tube.reference, focus.time);
-  const auto [x, y, z] = focus.location.state.position - origin.position;
-  const auto measure_offset = [&, position = Vector3{x, y, z}] {
-    return norm(position - Vector3{centre_[0], centre_[1], centre_[2]});
-  };
-  const bool is_replaced = std::exchange(is_outdated_, false) || measure_offset() > radius_m_;
-  if (is_replaced) {
-    // The reach is a good estimate unless it belongs to another place, or to too few candidates.
-    const bool is_reach_known = std::max(reach_m, measure_offset()) <= radius_m_;
-    const double drift_m = norm(focus.location.state.velocity - origin.velocity) *
-                           to_seconds(slice_->interval.end - focus.time);
-    centre_ = {static_cast<float>(x), static_cast<float>(y), static_cast<float>(z)};
-    candidates_.reset_members(scene_);
-    considered_count_ = slice_->grown_indexes.size();
-    radius_m_ = -kInfiniteDistance;
-    // Far from the scene, rounding alone moves the centre out of the reach.
-    const double radius_m =
-        kReachMargin * (measure_offset() + (is_reach_known ? reach_m : estimate_radius())) + 1;
-    widen_selection(radius_m + std::min(drift_m, (kWideningFactor - 1) * radius_m));
-  }
-  for (; considered_count_ < slice_->grown_indexes.size(); ++considered_count_) {
-    const uint32_t index = slice_->grown_indexes[considered_count_];
-    if (is_selected(slice_->bounds[index], radius_m_))
-      candidates_.add_members({&scene_->members[index], 1});
-  }
-  focus_offset_m_ = measure_offset();
-  if (!is_replaced && is_too_narrow(reach_m))
-    widen_selection(
-        std::min(kWideningFactor * radius_m_, kReachMargin * (focus_offset_m_ + reach_m)));
-  return is_replaced;
+bool MemberSelection::are_slices_ready() const {
+  return slice_ && slice_->is_ready &&
+         (next_slice_->is_ready || expiry_ <= next_slice_->interval.start);
 }
 
 void MemberSelection::advance_slices(UniverseTime time) {
-  const bool has_slice = slice_ && slice_->interval.contains(time);
-  if (!has_slice) {
-    slice_ = crowd_->get_slice(time);
-    next_slice_ = crowd_->get_slice(slice_->interval.end);
-    is_outdated_ = true;
-  }
-  if (!has_slice || !slice_waiter_.is_linked()) slice_->change_signal.add_waiter(slice_waiter_);
-  if (!has_slice || !next_slice_waiter_.is_linked())
-    next_slice_->change_signal.add_waiter(next_slice_waiter_);
+  if (slice_ && slice_->interval.contains(time)) return;
+  slice_waiter_.unlink();
+  next_slice_waiter_.unlink();
+  slice_ = crowd_->get_slice(time);
+  next_slice_ = crowd_->get_slice(slice_->interval.end);
 }
 
-// The distance within which about a full view of members lies.
+StateVector MemberSelection::get_relative_state(const MotionSample& focus) const {
+  const StateVector origin = propagate(context_.system, scene_->tube.reference, focus.time);
+  const StateVector& state = focus.location.state;
+  return {state.position - origin.position, state.velocity - origin.velocity};
+}
+
+bool MemberSelection::has_focus_jumped(const MotionSample& focus, double reach_m) const {
+  const Vector3 expected =
+      centre_.position + centre_.velocity * to_seconds(focus.time - survey_time_);
+  return norm(get_relative_state(focus).position - expected) > kJumpFraction * reach_m;
+}
+
+// Any other event of a far member waits for the next survey.
+void MemberSelection::apply_events(std::span<const CrowdEvent> events, const MotionSample& focus) {
+  const Vector3 position = get_relative_state(focus).position;
+  const double radius_m = radius_m_ + norm(position - centre_.position);
+  const BoundingSphere view = make_sphere(position, radius_m);
+  const BoundingSphere near_set = make_sphere(
+      position, std::min<double>(radius_m, candidates_.get_proximities().get_near_distance()));
+  for (const CrowdEvent& event : events) {
+    const auto is_met = [&](const CrowdSlice& slice) {
+      return slice.interval.start < expiry_ &&
+             do_spheres_meet(slice.bounds[event.member_index],
+                             event.may_be_pair_write ? view : near_set);
+    };
+    if (event.stamp < expiry_ && (is_met(*slice_) || is_met(*next_slice_)))
+      candidates_.add_members(crowd_->get_members().subspan(event.member_index, 1));
+  }
+}
+
+void MemberSelection::survey_crowd(const MotionSample& focus, double reach_m) {
+  const StateVector previous = std::exchange(centre_, get_relative_state(focus));
+  const double offset_m = norm(centre_.position - previous.position);
+  // The reach is a good estimate unless it belongs to another place, or to too few members.
+  if (offset_m > radius_m_ / 2 || radius_m_ == 0) {
+    reach_m = estimate_radius();
+  } else if (reach_m > radius_m_) {
+    reach_m = std::min(reach_m, std::max(estimate_radius(), kWideningFactor * radius_m_));
+  }
+  radius_m_ = kReachMargin * reach_m + 1;
+  survey_time_ = focus.time;
+  expiry_ = next_slice_->is_ready ? std::min(focus.time + kMaxSurveyAge, next_slice_->interval.end)
+                                  : slice_->interval.end;
+  is_outdated_ = false;
+  candidates_.reset_members(scene_);
+  apply_survey(context_, {crowd_->get_members(), select_members(), focus, radius_m_, expiry_},
+               candidates_);
+}
+
+// The distance within which somewhat more than a full view of members lies.
 double MemberSelection::estimate_radius() const {
+  const uint32_t view_size = context_.settings.max_view_size();
+  const uint32_t stride = std::max(view_size / kMinEstimatedCount, 1U);
   std::vector<double> squares;
-  for (const auto& [x, y, z, radius_m] : slice_->bounds) {
-    const Vector3 offset{x - centre_[0], y - centre_[1], z - centre_[2]};
+  for (size_t index = 0; index < slice_->bounds.size(); index += stride) {
+    const auto& [x, y, z, radius_m] = slice_->bounds[index];
+    const Vector3 offset = Vector3{x, y, z} - centre_.position;
     if (std::isfinite(radius_m)) squares.push_back(dot(offset, offset));
   }
   const double max_radius_m = context_.settings.view_radius_m();
-  const uint32_t view_size = context_.settings.max_view_size();
-  if (squares.size() <= view_size) return max_radius_m;
-  std::ranges::nth_element(squares, squares.begin() + view_size);
-  return std::min(std::sqrt(squares[view_size]), max_radius_m);
+  const uint32_t count = (view_size + view_size / 4) / stride;
+  if (squares.size() <= count) return max_radius_m;
+  std::ranges::nth_element(squares, squares.begin() + count);
+  return std::min(std::sqrt(squares[count]), max_radius_m);
 }
 
-// A `radius_m` of negative infinity selects nothing.
-bool MemberSelection::is_selected(const CrowdSlice::Bound& bound, float radius_m) const {
-  const float x = bound.x - centre_[0];
-  const float y = bound.y - centre_[1];
-  const float z = bound.z - centre_[2];
-  const float limit_m = radius_m + bound.radius_m;
-  return x * x + y * y + z * z <= limit_m * std::abs(limit_m);
-}
-
-void MemberSelection::widen_selection(double radius_m) {
-  std::vector<Subscription::Member> members;
-  for (size_t index = 0; index < slice_->bounds.size(); ++index) {
-    const CrowdSlice::Bound& bound = slice_->bounds[index];
-    if (is_selected(bound, radius_m) && !is_selected(bound, radius_m_))
-      members.push_back(scene_->members[index]);
+std::vector<uint32_t> MemberSelection::select_members() const {
+  const BoundingSphere probe = make_sphere(centre_.position, radius_m_);
+  std::vector<uint64_t> bits(slice_->bounds.size() / 64 + 1);
+  mark_meeting_bounds(slice_->bounds, probe, bits);
+  if (next_slice_->interval.start < expiry_) mark_meeting_bounds(next_slice_->bounds, probe, bits);
+  std::vector<uint32_t> indexes;
+  indexes.reserve(size_t{2} * context_.settings.max_view_size());
+  for (uint32_t word_index = 0; word_index < bits.size(); ++word_index) {
+    for (uint64_t word = bits[word_index]; word != 0; word &= word - 1)
+      indexes.push_back(64 * word_index + std::countr_zero(word));
   }
-  radius_m_ = radius_m;
-  candidates_.add_members(members);
+  return indexes;
 }
 
 }  // namespace subspace

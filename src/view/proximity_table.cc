@@ -14,13 +14,9 @@ namespace {
 constexpr double kBoundaryTolerance = 0.004;
 
 constexpr double kExpectedCutSpread = 0.02;
-constexpr uint32_t kIndexMask = (1U << 31) - 1;
 
-// Pinned first, then by distance, and a host before its visitors. Non-negative floats are ordered
-// like their bits.
-uint64_t get_rank(const Proximity& row, uint32_t index) {
-  return uint64_t{!row.is_pinned} << 63 | uint64_t{std::bit_cast<uint32_t>(row.distance_m)} << 32 |
-         uint64_t{row.is_visitor} << 31 | index;
+float get_rank_distance(Rank rank) {
+  return std::bit_cast<float>(static_cast<uint32_t>(rank << 1 >> 33));
 }
 
 }  // namespace
@@ -40,16 +36,17 @@ bool ProximityTable::set_distance(uint32_t index, float distance_m) {
           (!row.is_pinned && row.is_in_view != (distance_m < get_reach())));
 }
 
-std::vector<uint32_t> ProximityTable::select_vessels() {
+std::vector<uint32_t> ProximityTable::select_vessels(std::span<const Rank> sample_ranks) {
   // The cut rarely moves far, so only the rows near it are ordered at first.
   for (const double fraction : {kExpectedCutSpread, 5 * kExpectedCutSpread}) {
-    if (auto changed_indexes = select_within(fraction * get_reach()))
+    if (auto changed_indexes = select_within(fraction * get_reach(), sample_ranks))
       return *std::move(changed_indexes);
   }
-  return *select_within(radius_m_);
+  return *select_within(radius_m_, sample_ranks);
 }
 
-std::optional<std::vector<uint32_t>> ProximityTable::select_within(double spread_m) {
+std::optional<std::vector<uint32_t>> ProximityTable::select_within(
+    double spread_m, std::span<const Rank> sample_ranks) {
   const double low_m = get_reach() - spread_m;
   const double high_m = std::min(get_reach() + spread_m, radius_m_);
   // One pass without branches sets aside the rows that are already on their side of that band.
@@ -69,7 +66,13 @@ std::optional<std::vector<uint32_t>> ProximityTable::select_within(double spread
   }
   const std::span undecided(indexes.data(), index_count);
 
-  absl::InlinedVector<uint64_t, 128> ranks;
+  const auto find_sample_beyond = [&](double distance_m) {
+    return std::ranges::upper_bound(sample_ranks, distance_m, {}, get_rank_distance);
+  };
+  const auto first_sample = std::ranges::lower_bound(sample_ranks, low_m, {}, get_rank_distance);
+  kept_count += first_sample - sample_ranks.begin();
+  in_range_count += find_sample_beyond(radius_m_) - sample_ranks.begin();
+  absl::InlinedVector<Rank, 128> ranks(first_sample, find_sample_beyond(high_m));
   size_t pinned_count = 0;
   for (const uint32_t index : undecided) {
     const Proximity& row = rows_[index];
@@ -81,7 +84,8 @@ std::optional<std::vector<uint32_t>> ProximityTable::select_within(double spread
       ranks.push_back(get_rank(row, index));
     }
   }
-  uint64_t first_cut_rank = std::numeric_limits<uint64_t>::max();
+  Rank first_cut_rank =
+      get_rank({.distance_m = static_cast<float>(radius_m_)}, std::numeric_limits<uint32_t>::max());
   const size_t view_size = std::max<size_t>(settings_.max_view_size(), pinned_count);
   if (in_range_count > view_size) {
     const bool is_all_pinned = kept_count == pinned_count && kept_count == view_size;
@@ -93,6 +97,7 @@ std::optional<std::vector<uint32_t>> ProximityTable::select_within(double spread
     cut_distance_m_.reset();
   }
 
+  rank_limit_ = first_cut_rank;
   std::vector<uint32_t> changed_indexes;
   for (const uint32_t index : undecided) {
     Proximity& row = rows_[index];
@@ -102,21 +107,19 @@ std::optional<std::vector<uint32_t>> ProximityTable::select_within(double spread
   return changed_indexes;
 }
 
-uint64_t ProximityTable::cut_ranks(std::span<uint64_t> ranks, size_t kept_count) {
+Rank ProximityTable::cut_ranks(std::span<Rank> ranks, size_t kept_count) {
   const auto first_cut = ranks.begin() + static_cast<ptrdiff_t>(kept_count);
   std::ranges::nth_element(ranks, first_cut);
-  const double outer_m = rows_[*first_cut & kIndexMask].distance_m;
+  const double outer_m = get_rank_distance(*first_cut);
   const double inner_m =
-      kept_count == 0 ? outer_m
-                      : rows_[*std::max_element(ranks.begin(), first_cut) & kIndexMask].distance_m;
+      kept_count == 0 ? outer_m : get_rank_distance(*std::max_element(ranks.begin(), first_cut));
   // Halfway between the two sides, the distance stays true for longest as vessels move.
   cut_distance_m_ = (inner_m + outer_m) / 2;
   return *first_cut;
 }
 
 bool ProximityTable::select_near_set() {
-  // The extra quarter covers vessels that change places between two surveys.
-  const ptrdiff_t near_count = settings_.near_set_size() + settings_.near_set_size() / 4;
+  const ptrdiff_t near_count = get_near_count();
   absl::FixedArray<float, 1024> distances(rows_.size());
   ptrdiff_t active_count = 0;
   ptrdiff_t competing_count = 0;

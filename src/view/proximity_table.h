@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bit>
 #include <optional>
 #include <span>
 #include <vector>
@@ -8,6 +9,10 @@
 #include "view/relative_motion.h"
 
 namespace subspace {
+
+// A version that moves its vessel by more than this fraction of the view's reach changes the view
+// at once. Any other is motion, which is measured at the next survey.
+inline constexpr double kJumpFraction = 0.004;
 
 // What ranking needs to know of a candidate.
 struct Proximity {
@@ -24,8 +29,26 @@ struct Proximity {
   bool is_active = false;
 };
 
+// Orders the vessels of a view: pinned first, then by distance, and a host before its visitors.
+// The low bits are the index of a row or a sample.
+using Rank = uint64_t;
+
+inline constexpr uint32_t kSampleRankBit = 1U << 30;
+
+// Non-negative floats are ordered like their bits.
+inline Rank get_rank(const Proximity& row, uint32_t index) {
+  return Rank{!row.is_pinned} << 63 | Rank{std::bit_cast<uint32_t>(row.distance_m)} << 32 |
+         Rank{row.is_visitor} << 31 | index;
+}
+
+inline Rank get_sample_rank(float distance_m, uint32_t index) {
+  return get_rank({.distance_m = distance_m}, kSampleRankBit | index);
+}
+
+inline uint32_t get_rank_index(Rank rank) { return rank & (kSampleRankBit - 1); }
+
 // The candidates of one view by their schedule index, and the distances that divide them. Ranking
-// reads only this array.
+// reads only this array, and the sorted ranks of the samples.
 class ProximityTable {
  public:
   explicit ProximityTable(const v1::Settings& settings)
@@ -47,7 +70,14 @@ class ProximityTable {
   // Returns true if select_vessels() may now give another result.
   bool set_distance(uint32_t index, float distance_m);
   // Sets the cut distance and `is_in_view`. Returns the indexes of the rows that entered or left.
-  std::vector<uint32_t> select_vessels();
+  std::vector<uint32_t> select_vessels(std::span<const Rank> sample_ranks = {});
+  // The samples below it were in the view at the last select_vessels().
+  Rank get_rank_limit() const { return rank_limit_; }
+  // The extra quarter covers vessels that change places between two surveys.
+  ptrdiff_t get_near_count() const {
+    return settings_.near_set_size() + settings_.near_set_size() / 4;
+  }
+  float get_near_distance() const { return near_distance_m_; }
   // Returns true if is_near() may have changed for the active rows.
   bool select_near_set();
   // True if the cut has moved so far that the near set may lack vessels that have entered the view.
@@ -55,15 +85,17 @@ class ProximityTable {
 
  private:
   // select_vessels() for a cut that has moved by at most `spread_m`. Otherwise it changes nothing.
-  std::optional<std::vector<uint32_t>> select_within(double spread_m);
+  std::optional<std::vector<uint32_t>> select_within(double spread_m,
+                                                     std::span<const Rank> sample_ranks);
   // Sets the cut distance after the lowest `kept_count` of `ranks`, and returns the next rank.
-  uint64_t cut_ranks(std::span<uint64_t> ranks, size_t kept_count);
+  Rank cut_ranks(std::span<Rank> ranks, size_t kept_count);
 
   const v1::Settings& settings_;
   double radius_m_;
   std::optional<double> cut_distance_m_;
   float near_distance_m_ = kInfiniteDistance;
   double max_reach_for_near_set_m_ = kInfiniteDistance;
+  Rank rank_limit_ = 0;
   std::vector<Proximity> rows_;
 };
 

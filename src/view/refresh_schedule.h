@@ -94,6 +94,8 @@ class RefreshSchedule {
   }
   // Makes the next refresh a survey, without notifying the owner.
   void force_survey() { survey_deadline_ = kDistantPast; }
+  // request_refresh() for a caller that refreshes at once.
+  void force_refresh() { is_refresh_requested_ = true; }
   // Whether a survey has work at `time`, and a deadline of at most `limit`.
   bool has_survey_by(UniverseTime time, UniverseTime limit) const {
     return survey_time_ <= time && survey_deadline_ <= limit;
@@ -135,6 +137,17 @@ class RefreshSchedule {
     entries_[index] = kEndOfTime;
     event_flags_[index] = true;
     free_entries_.push_back(index);
+  }
+
+  // Compaction: every entry in use is moved below `entry_count`, and then the rest are dropped.
+  void move_entry(uint32_t index, uint32_t new_index) {
+    entries_[new_index] = entries_[index];
+    event_flags_[new_index] = event_flags_[index];
+  }
+  void truncate_entries(size_t entry_count) {
+    entries_.resize(entry_count);
+    event_flags_.resize(entry_count);
+    free_entries_.clear();
   }
 
  private:

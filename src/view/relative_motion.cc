@@ -17,7 +17,8 @@ bool has_thrust(const Motion& motion) {
   return (motion.thrust_um_s2[0] | motion.thrust_um_s2[1] | motion.thrust_um_s2[2]) != 0;
 }
 
-// propagate() for a recent state in flight, at a fifth of the cost. Empty for any other state.
+}  // namespace
+
 std::optional<StateVector> extrapolate_state(const SolarSystem& system, const Motion& motion,
                                              UniverseTime time) {
   if (motion.is_landed || time - motion.epoch > kMaxExtrapolation) return std::nullopt;
@@ -31,8 +32,6 @@ std::optional<StateVector> extrapolate_state(const SolarSystem& system, const Mo
   const Vector3 delta_v = (gravity + to_vector(motion.thrust_um_s2, 1e-6)) * elapsed_s;
   return StateVector{position + (velocity + delta_v * 0.5) * elapsed_s, velocity + delta_v};
 }
-
-}  // namespace
 
 MotionSample sample_motion(const SolarSystem& system, const Motion& motion, UniverseTime fate_time,
                            UniverseTime time) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <optional>
 
 #include "orbit/trajectory.h"
 
@@ -18,6 +19,9 @@ struct MotionSample {
   UniverseTime steady_until;
 };
 
+// propagate() for a recent state in flight, at a fifth of the cost. Empty for any other state.
+std::optional<StateVector> extrapolate_state(const SolarSystem& system, const Motion& motion,
+                                             UniverseTime time);
 // `fate_time` is that of predict_fate().
 MotionSample sample_motion(const SolarSystem& system, const Motion& motion, UniverseTime fate_time,
                            UniverseTime time);

@@ -45,6 +45,13 @@ class Timeline {
                ? entries_.back().version.get()
                : nullptr;
   }
+  // The same, but null if the head is stamped after `time`. It does not load the version.
+  const HeldVersion* find_head_until(UniverseTime time) const {
+    return !entries_.empty() && entries_.back().stamp <= time ? find_head() : nullptr;
+  }
+  void prefetch_last_entry() const {
+    if (!entries_.empty()) prefetch_object(&entries_.back());
+  }
   // Request what a write reads, in this order. A full timeline is evicted first.
   void prefetch_head() const {
     if (is_full()) return prefetch_bytes(entries_.data(), entries_.size() * sizeof(Entry));

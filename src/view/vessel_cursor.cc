@@ -47,12 +47,13 @@ Timeline::Selection VesselCursor::select_version(UniverseTime time, ClusterTime 
   return vessel_.timeline.select_version(time, horizon);
 }
 
-void VesselCursor::fetch_ahead(VesselCache& cache) {
-  if (time_ + kFetchLead < change_time_) return;
-  cache.retain_for_replay(vessel_, time_);
-  for (const UniverseTime time : {change_time_, time_ + kFetchLead}) {
-    if (const std::optional<UniverseTime> gap = vessel_.timeline.find_gap(time)) {
-      return cache.fetch_versions(vessel_, *gap);
+void VesselCursor::fetch_ahead(VesselCache& cache, HeldVessel& vessel, UniverseTime time,
+                               UniverseTime change_time) {
+  if (time + kFetchLead < change_time) return;
+  cache.retain_for_replay(vessel, time);
+  for (const UniverseTime needed_time : {change_time, time + kFetchLead}) {
+    if (const std::optional<UniverseTime> gap = vessel.timeline.find_gap(needed_time)) {
+      return cache.fetch_versions(vessel, *gap);
     }
   }
 }

@@ -23,7 +23,12 @@ class VesselCursor {
   // Returns true if the version changed. If the result is not exact, the version stays as it was.
   bool advance(VesselCache& cache, UniverseTime time, ClusterTime horizon);
   // Call it after advance(), unless the viewer will skip the coming versions.
-  void fetch_ahead(VesselCache& cache);
+  void fetch_ahead(VesselCache& cache) { fetch_ahead(cache, vessel_, time_, change_time_); }
+  // The same for a reader at `time` that has no cursor, and whose version ends at `change_time`.
+  static void fetch_ahead(VesselCache& cache, HeldVessel& vessel, UniverseTime time,
+                          UniverseTime change_time);
+  // Precedes the first advance(), which then selects no older version.
+  void start_at_version(HeldVersionPtr version) { version_ = std::move(version); }
 
   // A prompt cursor is due at each version; any other only at events and surveys.
   void set_prompt(bool is_prompt);
@@ -42,6 +47,8 @@ class VesselCursor {
   }
 
   uint32_t get_schedule_index() const { return schedule_index_; }
+  // Follows RefreshSchedule::move_entry().
+  void set_schedule_index(uint32_t index) { schedule_index_ = index; }
   const RefreshSchedule& get_schedule() const { return schedule_; }
   VesselId get_vessel() const { return vessel_.id; }
   // Null while the vessel does not exist, or is not known to.

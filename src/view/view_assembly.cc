@@ -3,9 +3,6 @@
 namespace subspace {
 namespace {
 
-// A version that moves its vessel by more than this fraction of the view's reach changes the view
-// at once. Any other is motion, which is measured at the next survey.
-constexpr double kJumpFraction = 0.004;
 constexpr double kMaxDeferredStepFraction = 0.01;
 // Longer than the delay of a survey.
 constexpr Milliseconds kContactLead = 1s;
@@ -30,7 +27,8 @@ ViewAssembly::ViewAssembly(ViewContext& context, const v1::Focus& focus,
       focus_vessel_(focus.vessel_id()),
       target_vessel_(focus.target_id()),
       horizon_waiter_([this] { schedule_.request_refresh(); }),
-      barrier_waiter_([this] { schedule_.request_refresh(); }) {
+      // Every feed reports progress many times per barrier, and none of that moves a vessel.
+      barrier_waiter_([this] { schedule_.request_prompt_refresh(kDistantPast, false, {}); }) {
   if (focus.has_surface_point()) focus_motion_ = make_surface_motion(focus.surface_point());
   schedule_.force_survey();
 }
@@ -42,7 +40,9 @@ void ViewAssembly::begin_landing() {
 
 void ViewAssembly::apply_events(UniverseTime time) {
   mark_event_candidates(time);
-  if (candidates_.has_due_candidates()) run_refresh(time);
+  const bool may_lack_event = members_.may_lack_event(time);
+  if (may_lack_event) schedule_.force_refresh();
+  if (may_lack_event || candidates_.has_due_candidates()) run_refresh(time);
 }
 
 void ViewAssembly::mark_event_candidates(UniverseTime time) {
@@ -149,6 +149,7 @@ void ViewAssembly::update_geometry(bool is_survey) {
     prefetch_bytes(rows.data(), rows.size() * sizeof(Proximity));
     candidates_.mark_surveyed_candidates();
     for (Proximity& row : rows) row.is_active = false;
+    members_.request_survey();
     ++context_.statistics.survey_count;
   }
   prefetch_object(lease_.get_scene().get());
@@ -192,6 +193,7 @@ void ViewAssembly::locate_focus(bool is_survey) {
                                (focus_anchor_ != nullptr && focus_anchor_->is_listed_due);
   deferred_shift_m_ += frame_.get_shift() - previous_shift_m;
   if (is_survey || is_reset || may_have_jumped) deferred_shift_m_ = 0;
+  if (is_reset || may_have_jumped) members_.note_possible_jump();
   if (is_reset) {
     candidates_.visit_candidates([this](Candidate& candidate) { candidates_.mark_due(candidate); });
   }
@@ -294,7 +296,7 @@ void ViewAssembly::schedule_candidate(Candidate& candidate, UniverseTime survey_
 void ViewAssembly::select_view() {
   ProximityTable& proximities = candidates_.get_proximities();
   const double previous_reach_m = proximities.get_reach();
-  for (const uint32_t index : proximities.select_vessels()) {
+  for (const uint32_t index : candidates_.select_vessels()) {
     Candidate& candidate = candidates_.get_candidate(index);
     candidate.set_shown(proximities.get_rows()[index].is_in_view);
     candidates_.note_candidate(candidate);

@@ -22,6 +22,7 @@ class ViewWriter {
   void change_version(HeldVersionPtr previous, HeldVersionPtr next) {
     changes_.push_back({std::move(previous), std::move(next)});
   }
+  void reserve_changes(size_t count) { changes_.reserve(changes_.size() + count); }
   // Call it after changing a vessel that may have had a pending change.
   void coalesce_changes();
   void set_status(v1::ViewStatus status) { status_ = status; }

@@ -26,7 +26,11 @@ class FullScanTest : public testing::TestWithParam<uint64_t>, public TestUnivers
     std::map<VesselId, Duration> wrong_since;
   };
 
-  FullScanTest() : TestUniverse(GetParam(), make_settings(GetParam())) {}
+  explicit FullScanTest(const v1::Settings& base_settings = make_settings(GetParam()))
+      : TestUniverse(GetParam(), base_settings) {}
+
+  // The first `pilot_count` vessels send 5 updates a second.
+  void run_traffic(size_t vessel_count, size_t pilot_count);
 
   Vector3 generate_vector(double bound) {
     const auto generate = [&] { return (2 * random.generate_fraction() - 1) * bound; };
@@ -175,9 +179,9 @@ class FullScanTest : public testing::TestWithParam<uint64_t>, public TestUnivers
   size_t skipped_check_count = 0;
 };
 
-TEST_P(FullScanTest, ViewsEqualAFullScan) {
+void FullScanTest::run_traffic(size_t vessel_count, size_t pilot_count) {
   std::vector<VesselId> vessels;
-  for (int index = 0; index < 80; ++index) {
+  for (size_t index = 0; index < vessel_count; ++index) {
     vessels.push_back(launch_nearby(generate_vector(25e3), generate_vector(150)));
   }
   for (const Milliseconds offset : {0ms, 0ms, -300ms, -2500ms, -12'000ms, 4000ms, 60'000ms}) {
@@ -191,7 +195,7 @@ TEST_P(FullScanTest, ViewsEqualAFullScan) {
   constexpr size_t kStepCount = 800;
   for (size_t step = 1; step <= kStepCount && !HasFailure(); ++step) {
     SCOPED_TRACE(step);
-    for (size_t index = step % 4; index < 20; index += 4) {
+    for (size_t index = step % 4; index < pilot_count; index += 4) {
       if (is_flying(vessels[index])) apply_thrust(vessels[index], index % 2 == 0 ? 10 : -3);
     }
     if (random.generate_bool(0.4)) write_random_event();
@@ -212,6 +216,17 @@ TEST_P(FullScanTest, ViewsEqualAFullScan) {
   EXPECT_EQ(sum_statistic(&SceneStatistics::member_count), 0);
 }
 
+TEST_P(FullScanTest, ViewsEqualAFullScan) { run_traffic(80, 20); }
+
+// Every scene is a crowd, and most vessels of a view are samples.
+class CrowdFullScanTest : public FullScanTest {
+ protected:
+  CrowdFullScanTest() : FullScanTest(make_settings(1)) {}
+};
+
+TEST_P(CrowdFullScanTest, ViewsEqualAFullScan) { run_traffic(240, 200); }
+
+INSTANTIATE_TEST_SUITE_P(Seeds, CrowdFullScanTest, testing::Range<uint64_t>(0, 4));
 INSTANTIATE_TEST_SUITE_P(Seeds, FullScanTest, testing::Range<uint64_t>(0, 10));
 INSTANTIATE_TEST_SUITE_P(RareCases, FullScanTest, testing::Values(41, 97, 150));
 
