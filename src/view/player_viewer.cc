@@ -11,6 +11,8 @@ constexpr Milliseconds kPreloadLead = 300ms;
 constexpr Milliseconds kMaxPreloadAge = 2s;
 // A view is late rather than incomplete while it waits this long for a version.
 constexpr Milliseconds kMaxFetchDelay = 350ms;
+// The same for a version that waits for a whole crowd, after it may have waited for a survey.
+constexpr Milliseconds kMaxCrowdDelay = 50ms;
 // The same for a version that the horizon holds back.
 constexpr Milliseconds kMaxHorizonDelay = 900ms;
 // In real time, between two readings of the tracked vessels while the view is suspended.
@@ -245,7 +247,9 @@ void PlayerViewer::stage_changes(UniverseTime time) {
       assembly_->get_summary().is_exact && (!has_pair_change || tracker_.is_exact());
   assembly_->stage_changes(writer_, is_exact);
   tracker_.stage_changes(writer_, is_exact);
-  fetch_deadline_ = is_exact ? kEndOfTime : std::min(fetch_deadline_, time + kMaxFetchDelay);
+  const Milliseconds max_delay =
+      has_pair_change && !assembly_->has_all_members() ? kMaxCrowdDelay : kMaxFetchDelay;
+  fetch_deadline_ = is_exact ? kEndOfTime : std::min(fetch_deadline_, time + max_delay);
   writer_.set_status(get_status(time, is_exact));
 }
 

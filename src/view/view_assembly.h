@@ -42,6 +42,8 @@ class ViewAssembly {
   bool has_focus() const { return has_focus_; }
   // False if the view extends beyond its scene, so that vessels may be missing.
   bool is_covered() const { return !has_focus_ || lease_.covers_focus(); }
+  // False while a crowd is being located.
+  bool has_all_members() const { return has_all_members_; }
   // Exact means covered, with the version of every candidate known.
   const CursorSummary& get_summary() const { return summary_; }
   bool is_assembled() const { return landing_ && landing_->is_assembled; }
