@@ -1,13 +1,15 @@
 #include "view/held_version.h"
 
 #include <algorithm>
+#include <memory>
 
+#include "common/prefetch.h"
 #include "view/wire_fields.h"
 
 namespace subspace {
 namespace {
 
-void encode_motion_fields(const VersionHeader& header, ScalarFields& fields) {
+void encode_motion_fields(const VersionHeader& header, auto& fields) {
   fields.add_varint(v1::Motion::kBodyIdFieldNumber, header.body.value);
   fields.add_varint(v1::Motion::kIsLandedFieldNumber, header.is_landed != 0);
   for (int axis = 0; axis < 3; ++axis)
@@ -18,53 +20,77 @@ void encode_motion_fields(const VersionHeader& header, ScalarFields& fields) {
     fields.add_zigzag(v1::Motion::kAxUmS2FieldNumber + axis, header.thrust_um_s2[axis]);
 }
 
-// The encoding of a v1::VesselVersion without attributes, in parts whose sizes are known before the
-// version is allocated.
+// The encoding of a v1::VesselVersion without attributes. `record` must outlive it.
 class VersionEncoding {
  public:
-  explicit VersionEncoding(const VersionRecord& record) : payload_(record.payload) {
-    using Message = v1::VesselVersion;
-    const VersionHeader& header = record.header;
-    encode_motion_fields(header, state_);
-    ScalarFields motion_start;
-    motion_start.add_length(v1::VesselState::kMotionFieldNumber, state_.get_bytes().size());
-    const size_t motion_size = state_.get_bytes().size();
-    state_.add_fixed64(v1::VesselState::kAttitudeFieldNumber, header.attitude);
-    if (!payload_.empty()) state_.add_length(v1::VesselState::kPayloadFieldNumber, payload_.size());
-
-    leading_.add_fixed64(Message::kVesselIdFieldNumber, header.vessel.value);
-    leading_.add_varint(Message::kSequenceFieldNumber, header.sequence);
-    leading_.add_varint(Message::kStampFieldNumber, header.stamp.value);
-    leading_.add_varint(Message::kWriteKindFieldNumber, header.write_kind);
-    leading_.add_length(
-        Message::kStateFieldNumber,
-        motion_start.get_bytes().size() + state_.get_bytes().size() + payload_.size());
-    leading_.add_length(v1::VesselState::kMotionFieldNumber, motion_size);
-
-    trailing_.add_varint(Message::kStateAgeMsFieldNumber,
-                         static_cast<uint64_t>(header.stamp.value) - header.epoch.value);
-    trailing_.add_varint(Message::kActorIdFieldNumber, record.event.actor.value);
-    trailing_.add_varint(Message::kClusterTimeFieldNumber, record.event.cluster_time.value);
-    trailing_.add_fixed64(Message::kPartnerIdFieldNumber, record.event.partner.value);
-    trailing_.add_varint(Message::kPartnerSequenceFieldNumber, record.event.partner_sequence);
+  explicit VersionEncoding(const VersionRecord& record) : record_(record) {
+    FieldSizeCounter counter;
+    encode_motion_fields(record.header, counter);
+    motion_size_ = counter.get_size();
+    counter.add_length(v1::VesselState::kMotionFieldNumber, motion_size_);
+    encode_state_end(counter);
+    state_size_ = counter.get_size();
+    encode_version_start(counter);
+    encode_version_end(counter);
+    size_ = counter.get_size();
   }
 
-  std::array<std::string_view, 4> get_parts() const {
-    return {leading_.get_bytes(), state_.get_bytes(), payload_, trailing_.get_bytes()};
+  uint32_t get_size() const { return size_; }
+
+  void write_fields(FieldWriter fields) const {
+    encode_version_start(fields);
+    fields.add_length(v1::VesselState::kMotionFieldNumber, motion_size_);
+    encode_motion_fields(record_.header, fields);
+    encode_state_end(fields);
+    encode_version_end(fields);
   }
 
  private:
-  ScalarFields leading_;
-  ScalarFields state_;
-  std::string_view payload_;
-  ScalarFields trailing_;
+  using Message = v1::VesselVersion;
+
+  void encode_version_start(auto& fields) const {
+    const VersionHeader& header = record_.header;
+    fields.add_fixed64(Message::kVesselIdFieldNumber, header.vessel.value);
+    fields.add_varint(Message::kSequenceFieldNumber, header.sequence);
+    fields.add_varint(Message::kStampFieldNumber, header.stamp.value);
+    fields.add_varint(Message::kWriteKindFieldNumber, header.write_kind);
+    fields.add_length(Message::kStateFieldNumber, state_size_);
+  }
+
+  void encode_state_end(auto& fields) const {
+    fields.add_fixed64(v1::VesselState::kAttitudeFieldNumber, record_.header.attitude);
+    fields.add_bytes(v1::VesselState::kPayloadFieldNumber, record_.payload);
+  }
+
+  void encode_version_end(auto& fields) const {
+    const VersionHeader& header = record_.header;
+    const EventFields& event = record_.event;
+    fields.add_varint(Message::kStateAgeMsFieldNumber,
+                      static_cast<uint64_t>(header.stamp.value) - header.epoch.value);
+    fields.add_varint(Message::kActorIdFieldNumber, event.actor.value);
+    fields.add_varint(Message::kClusterTimeFieldNumber, event.cluster_time.value);
+    fields.add_fixed64(Message::kPartnerIdFieldNumber, event.partner.value);
+    fields.add_varint(Message::kPartnerSequenceFieldNumber, event.partner_sequence);
+  }
+
+  const VersionRecord& record_;
+  uint32_t motion_size_ = 0;
+  uint32_t state_size_ = 0;
+  uint32_t size_ = 0;
 };
+
+size_t get_allocation_size(uint32_t encoded_size) {
+  return sizeof(HeldVersion) + encoded_size + FieldWriter::kPaddingBytes;
+}
 
 }  // namespace
 
+// Without the size, the allocator would look it up, which is a cache miss.
 void HeldVersion::destroy_version(const HeldVersion* version) {
+  const size_t size = get_allocation_size(version->encoded_size);
   std::destroy_at(version);
-  ::operator delete(const_cast<HeldVersion*>(version));
+  std::allocator<char>().deallocate(reinterpret_cast<char*>(const_cast<HeldVersion*>(version)),
+                                    size);
 }
 
 bool have_equal_docking(const HeldVersion* previous, const HeldVersion* next) {
@@ -87,26 +113,24 @@ HeldAttributesPtr VersionDecoder::decode_attributes(std::string_view encoded,
   for (const auto& port : scratch_.occupied_ports())
     attributes->visitors.emplace_back(port.visitor_id());
   std::ranges::sort(attributes->visitors);
+  attributes->has_visitors = !attributes->visitors.empty();
   return attributes;
 }
 
-HeldVersionPtr VersionDecoder::decode_version(const VersionRecord& record,
-                                              HeldAttributesPtr attributes) const {
+[[gnu::flatten]] HeldVersionPtr VersionDecoder::decode_version(const VersionRecord& record,
+                                                               HeldAttributesPtr attributes) const {
   const VersionHeader& header = record.header;
   if (!attributes || !system_.find_body(header.body)) return nullptr;
   const VersionEncoding encoding(record);
-  uint32_t size = 0;
-  for (const std::string_view part : encoding.get_parts()) size += part.size();
-
-  void* memory = ::operator new(sizeof(HeldVersion) + size);
-  char* output = static_cast<char*>(memory) + sizeof(HeldVersion);
-  for (const std::string_view part : encoding.get_parts()) output += part.copy(output, part.size());
-  return new (memory) HeldVersion{.encoded_size = size,
+  char* memory = std::allocator<char>().allocate(get_allocation_size(encoding.get_size()));
+  prefetch_bytes(memory, HeldVersion::kPrefetchBytes);
+  encoding.write_fields(FieldWriter(memory + sizeof(HeldVersion)));
+  return new (memory) HeldVersion{.encoded_size = encoding.get_size(),
                                   .is_event = header.write_kind != v1::WRITE_KIND_UPDATE,
                                   .is_removal = header.write_kind == v1::WRITE_KIND_REMOVE,
                                   .has_partner = record.event.partner != VesselId(),
                                   .is_docked = attributes->host != VesselId(),
-                                  .has_visitors = !attributes->visitors.empty(),
+                                  .has_visitors = attributes->has_visitors,
                                   .vessel = header.vessel,
                                   .sequence = header.sequence,
                                   .stamp = header.stamp,

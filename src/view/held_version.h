@@ -16,9 +16,11 @@ namespace subspace {
 inline constexpr Milliseconds kMinCorrectionAge = 2s;
 
 struct HeldAttributes : boost::intrusive_ref_counter<HeldAttributes, boost::thread_unsafe_counter> {
+  // An update reads only these two, which share a cache line with the reference count.
+  bool has_visitors = false;
+  VesselId host;
   // A v1::VesselAttributes.
   std::string encoded;
-  VesselId host;
   // Sorted.
   std::vector<VesselId> visitors;
 };

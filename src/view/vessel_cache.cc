@@ -193,7 +193,7 @@ void VesselCache::retain_for_replay(HeldVessel& vessel, UniverseTime time) {
 void VesselCache::fetch_versions(HeldVessel& vessel, UniverseTime start) {
   const auto covers_start = [&](TimeInterval pending) { return pending.contains(start); };
   if (std::ranges::any_of(vessel.pending_fetches, covers_start)) return;
-  vessel.pending_fetches.push_back({start, start + kFetchSpan});
+  vessel.pending_fetches.push_front({start, start + kFetchSpan});
   Feed* feed = feeds_.find_feed(vessel.id);
   if (feed == nullptr) return;
   internal::Fetch& fetch = *feeds_.get_request(*feed).add_fetches();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <forward_list>
 #include <memory>
 #include <vector>
 
@@ -33,10 +34,13 @@ struct HeldVessel {
   std::vector<std::pair<VesselObserver*, uint32_t>> observers;
   // Until then, live versions are kept for a viewer who trails the writer.
   MonotonicTime trailed_until;
-  std::vector<TimeInterval> pending_fetches;
+  std::forward_list<TimeInterval> pending_fetches;
   uint32_t membership_count = 0;
   bool is_listed_for_eviction = false;
 };
+
+// Each write loads all of it.
+static_assert(sizeof(HeldVessel) <= 128);
 
 // Holds each version once, fetches the missing ones, and evicts those that no viewer needs.
 class VesselCache {
