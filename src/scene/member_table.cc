@@ -30,7 +30,8 @@ MemberTable::Change MemberTable::add_membership(VesselId vessel, uint64_t subscr
     return Change::kEarlierContact;
   }
   member.memberships.insert(position, {subscription_id, window, first_contact});
-  member.min_window_start = std::min(member.min_window_start, window.start);
+  if (member.memberships.size() == 1 || window.start < member.min_window_start)
+    member.min_window_start = window.start;
   // A loaded subscription reflects every write applied before it was opened.
   send_unsent_write(member);
   return Change::kAdded;
@@ -42,6 +43,7 @@ void MemberTable::remove_membership(VesselId vessel, uint64_t subscription_id) {
   std::vector<Membership>& memberships = member.memberships;
   memberships.erase(
       std::ranges::lower_bound(memberships, subscription_id, {}, &Membership::subscription_id));
+  if (memberships.empty()) member.min_window_start = {};
   erase_if_unused(vessel);
 }
 
@@ -124,7 +126,16 @@ void MemberTable::prefetch_slots(std::span<const VesselId> vessels) const {
 }
 
 void MemberTable::prefetch_members(std::span<const VesselId> vessels) const {
+  for (const VesselId vessel : vessels)
+    prefetch_bytes(find_member(vessel), offsetof(Member, first_unsent));
+}
+
+void MemberTable::prefetch_memberships(std::span<const VesselId> vessels) const {
+  prefetch_slots(vessels);
   for (const VesselId vessel : vessels) prefetch_object(find_member(vessel));
+  for (const VesselId vessel : vessels) {
+    if (const Member* member = find_member(vessel)) prefetch_object(member->memberships.data());
+  }
 }
 
 MemberTable::Member* MemberTable::find_member(VesselId vessel) const {
@@ -162,7 +173,7 @@ MemberTable::Visibility MemberTable::classify_write(Member& member, const Versio
   constexpr Milliseconds kMinCorrectionLead = 1750ms;
   const UniverseTime correction_time =
       version.is_event() ? kEndOfTime : version.stamp + kMinCorrectionLead;
-  if (correction_time < member.min_window_start && !member.memberships.empty())
+  if (correction_time < member.min_window_start)
     return Visibility::kCorrection;
   Visibility visibility = Visibility::kNone;
   for (const Membership& membership : member.memberships) {

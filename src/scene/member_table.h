@@ -33,6 +33,9 @@ class MemberTable {
   // `written_vessels`.
   void resume_members(std::span<const VesselId> written_vessels);
 
+  // Overlaps the cache misses of adding or removing a membership of each.
+  void prefetch_memberships(std::span<const VesselId> vessels) const;
+
   // Whether the gateway probably holds the versions of the member `vessel` from `time` on.
   bool has_sent_versions(VesselId vessel, UniverseTime time) const;
   // Reports a contact without a read. The gateway fetches any version that it lacks.
@@ -67,19 +70,21 @@ class MemberTable {
   struct Member {
     // Empty, or the window of one membership. A live write then does not load `memberships`.
     TimeInterval live_window;
-    // No membership starts earlier. It does the same for a correction.
-    UniverseTime min_window_start = kEndOfTime;
+    // No membership starts earlier. It does the same for a correction. Zero if there is none.
+    UniverseTime min_window_start;
     // Set while the gateway may take some version for the head. kEndOfTime if its stamp is unknown.
     std::optional<UniverseTime> sent_head_stamp;
     VersionPtr unsent_version;
-    // The first write that was coalesced into `unsent_version`.
-    WritePosition first_unsent;
-    ClusterTime first_unsent_log_time;
     bool is_unsent_urgent = false;
     // Whether the gateway may lack the attributes of `unsent_version`.
     bool needs_attributes = false;
-    // A background read misses later writes, so they are recorded to correct its next_stamp.
     uint32_t read_count = 0;
+
+    // Most writes read none of the members from here on.
+    // The first write that was coalesced into `unsent_version`.
+    WritePosition first_unsent;
+    ClusterTime first_unsent_log_time;
+    // A background read misses later writes, so they are recorded to correct its next_stamp.
     std::vector<WritePosition> writes_during_reads;
     // Sorted by subscription id.
     std::vector<Membership> memberships;

@@ -78,6 +78,7 @@ bool SubscriptionTable::open_subscription(const internal::OpenSubscription& requ
 void SubscriptionTable::close_subscription(uint64_t id) {
   const auto found = subscriptions_.find(id);
   if (found == subscriptions_.end()) return;
+  members_.prefetch_memberships(found->second.members);
   for (const VesselId vessel : found->second.members) members_.remove_membership(vessel, id);
   release_subscription(found->second);
   subscriptions_.erase(found);
@@ -295,8 +296,12 @@ void SubscriptionTable::send_contacts(uint64_t id) {
   subscription.sent_contact_count += kContactsPerSlice;
 
   const UniverseTime replay_end = subscription.tube.interval.start + kInitialReplay;
+  const auto contacts = is_last_slice ? unsent : unsent.first(kContactsPerSlice);
+  std::vector<VesselId> vessels(contacts.size());
+  std::ranges::transform(contacts, vessels.begin(), &VesselContact::vessel);
+  members_.prefetch_memberships(vessels);
   std::vector<MemberRead> reads;
-  for (const auto& [vessel, contact] : is_last_slice ? unsent : unsent.first(kContactsPerSlice)) {
+  for (const auto& [vessel, contact] : contacts) {
     if (!is_served(vessel) || !add_member(id, subscription, vessel, contact)) continue;
     if (members_.has_sent_versions(vessel, contact)) {
       members_.send_contact(vessel, id, contact);
