@@ -95,9 +95,9 @@ void TubeIndex::mark_stale(const Version& head) {
   const bool has_band = is_new || !(head.is_event() || has_backlog());
   OrbitBand& band = stale_vessels_.find_or_insert(head.vessel).band;
   if (has_band) {
-    band.extend(make_orbit_band(system_, head.motion));
+    band.extend(make_orbit_band(system_, head.motion, head.stamp));
   } else {
-    band = kUnboundedBand;
+    band.extend(make_unbounded_band(head.stamp));
   }
   if (!refresh_timer_.is_running()) refresh_timer_.start(kRefreshInterval);
 }

@@ -27,7 +27,9 @@ bool may_meet_plane(const OrbitBand& band, const Probe& probe) {
 
 void OrbitBand::extend(const OrbitBand& other) {
   if (is_empty()) *this = other;
-  if (body != other.body) *this = kUnboundedBand;
+  const float min_start_ms = std::min(start_ms, other.start_ms);
+  if (body != other.body) *this = make_unbounded_band({});
+  start_ms = min_start_ms;
   min_distance_m = std::min(min_distance_m, other.min_distance_m);
   max_distance_m = std::max(max_distance_m, other.max_distance_m);
   max_tilt =
@@ -35,11 +37,17 @@ void OrbitBand::extend(const OrbitBand& other) {
   margin_m = std::max(margin_m, other.margin_m + std::abs(other.height_m - height_m));
 }
 
-OrbitBand make_orbit_band(const SolarSystem& system, const Motion& motion) {
+OrbitBand make_unbounded_band(UniverseTime stamp) {
+  return {.min_distance_m = 0,
+          .max_distance_m = kUnbounded,
+          .start_ms = static_cast<float>(stamp.value)};
+}
+
+OrbitBand make_orbit_band(const SolarSystem& system, const Motion& motion, UniverseTime stamp) {
   const Body& body = system.get_body(motion.body);
   const Conic conic = make_conic(body, motion);
   const auto& [position, velocity] = conic.get_initial_state();
-  OrbitBand band{.body = motion.body};
+  OrbitBand band{.body = motion.body, .start_ms = static_cast<float>(stamp.value)};
   RadialRange range{norm(position), norm(position)};
   if (motion.is_landed) {
     band.normal = {0, 0, 1};
@@ -47,7 +55,7 @@ OrbitBand make_orbit_band(const SolarSystem& system, const Motion& motion) {
   } else {
     range = {conic.get_periapsis(), conic.get_apoapsis()};
     if (body.has_parent() && range.high * (1 + kRounding) >= body.sphere_of_influence_m)
-      return kUnboundedBand;
+      return make_unbounded_band(stamp);
     // A radial orbit has no plane, and keeps a zero normal.
     const Vector3 momentum = conic.get_angular_momentum();
     if (dot(momentum, momentum) > 1e-14 * dot(position, position) * dot(velocity, velocity)) {
@@ -71,6 +79,7 @@ std::vector<uint32_t> find_bands(const SolarSystem& system, std::span<const Orbi
   // Neither pass branches on a band, since they are in no order.
   const auto low_m = static_cast<float>(range.low);
   const auto high_m = static_cast<float>(range.high);
+  const auto end_ms = static_cast<float>(query.interval.end.value);
   const BodyId body = query.reference.body;
   std::vector<uint32_t> indexes(bands.size());
   size_t count = 0;
@@ -78,7 +87,8 @@ std::vector<uint32_t> find_bands(const SolarSystem& system, std::span<const Orbi
     const OrbitBand& band = bands[index];
     const int matches_body = int{band.body == body} | int{band.body == BodyId()};
     indexes[count] = index;
-    count += matches_body & int{band.min_distance_m <= high_m} & int{low_m <= band.max_distance_m};
+    count += matches_body & int{band.min_distance_m <= high_m} & int{low_m <= band.max_distance_m} &
+             int{band.start_ms <= end_ms};
   }
   for (const uint32_t index : std::span(indexes).first(std::exchange(count, 0))) {
     int may_meet = 0;

@@ -9,8 +9,9 @@
 
 namespace subspace {
 
-// A region that contains some motions at all times: a range of distances from a body, near a plane.
-// It costs a few nanoseconds to make and to test, and the states of one burn share a narrow one.
+// A region that contains some motions from their stamps on: a range of distances from a body, near
+// a plane. It costs a few nanoseconds to make and to test, and the states of one burn share a
+// narrow one.
 struct OrbitBand {
   bool is_empty() const { return min_distance_m > max_distance_m; }
   void extend(const OrbitBand& other);
@@ -24,11 +25,12 @@ struct OrbitBand {
   float height_m = 0;
   float max_tilt = 0;
   float margin_m = 0;
+  // The earliest stamp. Rounding to a float preserves the order of times, but may make them equal.
+  float start_ms = kUnbounded;
 };
 
-inline constexpr OrbitBand kUnboundedBand{.min_distance_m = 0, .max_distance_m = kUnbounded};
-
-OrbitBand make_orbit_band(const SolarSystem& system, const Motion& motion);
+OrbitBand make_unbounded_band(UniverseTime stamp);
+OrbitBand make_orbit_band(const SolarSystem& system, const Motion& motion, UniverseTime stamp);
 // The indexes of at least the bands that `query` meets.
 std::vector<uint32_t> find_bands(const SolarSystem& system, std::span<const OrbitBand> bands,
                                  const Tube& query);

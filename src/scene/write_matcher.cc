@@ -70,7 +70,7 @@ void WriteMatcher::add_write(const Version& version, ClusterTime log_time) {
   ActiveVessel& vessel = entry.value;
   vessel.remaining_idle_count = version.is_event() ? 0 : kMaxIdleDuration / kBatchInterval;
   if (defer_write(vessel, version))
-    return entry.band.extend(make_orbit_band(system_, version.motion));
+    return entry.band.extend(make_orbit_band(system_, version.motion, version.stamp));
   if (!std::exchange(vessel.is_queued, true)) enqueue_vessel(version.vessel, version.motion);
   if (vessel.has_deferred_updates) match_vessel(version.vessel, entry, version.stamp);
 

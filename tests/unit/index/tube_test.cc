@@ -163,10 +163,11 @@ TEST(OrbitBandTest, QueryFindsEveryBandWithAMotionThatMeetsIt) {
     bool has_contact = false;
     for (uint64_t count = 1 + generator.draw_integer(2); count > 0; --count) {
       const Motion motion = generator.draw_neighbour(query).reference;
-      band.extend(make_orbit_band(system, motion));
-      for (int step = 0; step < 32; ++step) {
+      const auto first_step = static_cast<int>(generator.draw_integer(2) * 16);
+      for (int step = first_step; step < 32; ++step) {
         const UniverseTime time =
             query.interval.start + (query.interval.end - query.interval.start) * step / 32;
+        if (step == first_step) band.extend(make_orbit_band(system, motion, time));
         has_contact |= motion.body == query.reference.body &&
                        norm(propagate(system, motion, time).position -
                             propagate(system, query.reference, time).position) <= query.radius_m;
