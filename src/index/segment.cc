@@ -12,6 +12,8 @@ namespace {
 // that wrote a file maps it.
 constexpr char kFileHeader[64] = "subspace orbit index, format 2\n";
 
+constexpr size_t kTypicalLevelSize = 256;
+
 // Finds the leaves whose bounds a probe may meet.
 class LeafSearch {
  public:
@@ -27,22 +29,32 @@ class LeafSearch {
         chord_end_(probe.get_vector(ProbeColumn::kCentreX) +
                    probe.get_vector(ProbeColumn::kHalfChordX)) {}
 
-  // Breadth-first, so that a node is prefetched long before it is tested.
+  // Breadth-first and with no branch on a node, so that the cache misses of a level overlap.
   std::vector<const KdNode*> find_leaves(uint32_t root) const {
     std::vector<const KdNode*> leaves;
     if (!may_meet(nodes_[root])) return leaves;
-    std::vector<const KdNode*> queue{&nodes_[root]};
-    for (size_t index = 0; index < queue.size(); ++index) {
-      const KdNode* node = queue[index];
-      if (!may_meet(*node)) continue;
-      if (node->entry_count > 0) {
-        leaves.push_back(node);
-        continue;
+    leaves.reserve(kTypicalLevelSize);
+    boost::container::small_vector<uint32_t, 4 * kTypicalLevelSize> queue{root};
+    for (size_t index = 0; index < queue.size();) {
+      const size_t level_end = queue.size();
+      size_t queue_size = level_end;
+      size_t leaf_count = leaves.size();
+      queue.resize(level_end + 2 * (level_end - index), boost::container::default_init);
+      leaves.resize(leaf_count + level_end - index);
+      for (; index < level_end; ++index) {
+        const KdNode& node = nodes_[queue[index]];
+        const size_t is_met = may_meet(node) ? 1 : 0;
+        const size_t is_descended = is_met & (node.entry_count == 0 ? 1 : 0);
+        leaves[leaf_count] = &node;
+        leaf_count += is_met - is_descended;
+        for (const uint32_t child : {queue[index] + 1, node.link}) {
+          __builtin_prefetch(&nodes_[child * is_descended]);
+          queue[queue_size] = child;
+          queue_size += is_descended;
+        }
       }
-      for (const KdNode* child : {node + 1, &nodes_[node->link]}) {
-        __builtin_prefetch(child);
-        queue.push_back(child);
-      }
+      queue.resize(queue_size);
+      leaves.resize(leaf_count);
     }
     return leaves;
   }
@@ -60,13 +72,15 @@ class LeafSearch {
     return {std::abs(vector.x), std::abs(vector.y), std::abs(vector.z)};
   }
 
-  bool may_meet(const KdNode& node) const {
-    return distance_.overlaps({node.min_distance, node.max_distance}) &&
-           interval_.overlaps(node.interval) &&
-           may_meet_axes(node.get_low_corner(), node.get_high_corner(), node.max_tube_radius);
+  [[gnu::always_inline]] bool may_meet(const KdNode& node) const {
+    return (int{distance_.low <= node.max_distance} & int{node.min_distance <= distance_.high} &
+            int{interval_.start < node.interval.end} & int{node.interval.start < interval_.end} &
+            int{may_meet_axes(node.get_low_corner(), node.get_high_corner(),
+                              node.max_tube_radius)}) != 0;
   }
 
-  bool may_meet_axes(const Vector3& low, const Vector3& high, double tube_radius) const {
+  [[gnu::always_inline]] bool may_meet_axes(const Vector3& low, const Vector3& high,
+                                            double tube_radius) const {
     const Vector3 centre = (low + high) * 0.5;
     const Vector3 extent = high - centre;
     if (is_landed_) {

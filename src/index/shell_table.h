@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <memory>
 
 #include "index/orbit_key.h"
 #include "index/row_table.h"
@@ -26,25 +27,25 @@ class ShellTable {
       shell = shells_.insert(shell, Shell{.number = shell_number});
     shell->range.extend(range);
     ++row_count_;
-    return {shell_number, shell->rows.insert_row(row, value)};
+    return {shell_number, shell->rows->insert_row(row, value)};
   }
 
   void erase_row(ShellAddress address) {
     const auto shell = std::ranges::lower_bound(shells_, address.shell_number, {}, &Shell::number);
-    shell->rows.erase_row(address.row_index);
+    shell->rows->erase_row(address.row_index);
     --row_count_;
-    if (shell->rows.get_row_count() == 0) shells_.erase(shell);
+    if (shell->rows->get_row_count() == 0) shells_.erase(shell);
   }
 
   // Adds the rows of the shells that overlap `range`.
   void select_rows(const RadialRange& range, Selection<Column, Value>& selection) const {
     for (const Shell& shell : shells_) {
-      if (shell.range.overlaps(range)) shell.rows.select_rows(selection);
+      if (shell.range.overlaps(range)) shell.rows->select_rows(selection);
     }
   }
 
   void select_all_rows(Selection<Column, Value>& selection) const {
-    for (const Shell& shell : shells_) shell.rows.select_rows(selection);
+    for (const Shell& shell : shells_) shell.rows->select_rows(selection);
   }
 
  private:
@@ -52,7 +53,8 @@ class ShellTable {
     int32_t number = 0;
     // Only grows, until the shell is empty and is removed.
     RadialRange range;
-    RowTable<Column, Value> rows;
+    // Not inline, because each query scans all shells.
+    std::unique_ptr<RowTable<Column, Value>> rows = std::make_unique<RowTable<Column, Value>>();
   };
 
   // Sorted by number.
