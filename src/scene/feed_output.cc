@@ -1,11 +1,14 @@
 #include "scene/feed_output.h"
 
+#include "common/prefetch.h"
+
 namespace subspace {
 namespace {
 
 // Just over one replication round, so that a message carries the writes of two.
 constexpr Duration kBatchDelay = 10ms;
 constexpr size_t kMaxUpdateBytes = size_t{64} << 10;
+constexpr size_t kTypicalRunBytes = 320;
 
 }  // namespace
 
@@ -20,14 +23,17 @@ FeedOutput::FeedOutput(FeedServerContext& context, NodeId gateway, uint64_t feed
       scope_(context.loop) {}
 
 internal::FeedUpdate& FeedOutput::get_update() {
-  if (is_empty()) message_.add_updates()->set_feed_id(feed_id_);
+  if (message_.updates().empty()) message_.add_updates()->set_feed_id(feed_id_);
   return *message_.mutable_updates(0);
 }
 
 void FeedOutput::add_run(const RunHeader& header, std::span<const VersionPtr> versions,
                          bool has_attributes) {
-  if (get_update().runs().size() > kMaxUpdateBytes) send();
-  append_run(header, versions, has_attributes, *get_update().mutable_runs());
+  if (runs_.size() > kMaxUpdateBytes) send();
+  append_run(header, versions, has_attributes, runs_);
+  // A node fills many feeds in turn, so the buffer has left the cache since the last send.
+  prefetch_bytes(runs_.data() + runs_.size(),
+                 std::min(kTypicalRunBytes, runs_.capacity() - runs_.size()));
   context_.statistics.sent_version_count += versions.size();
 }
 
@@ -47,13 +53,16 @@ void FeedOutput::request_batched_flush() {
 }
 
 bool FeedOutput::is_congested() const {
-  return context_.network.is_congested(gateway_,
-                                       is_empty() ? 0 : message_.updates(0).runs().size());
+  return context_.network.is_congested(gateway_, runs_.size());
 }
 
 void FeedOutput::send() {
   if (is_empty()) return;
+  std::string& sent_runs = *get_update().mutable_runs();
+  sent_runs.swap(runs_);
   context_.network.send(gateway_, Service::kFeedClient, message_);
+  sent_runs.swap(runs_);
+  runs_.clear();
   message_.Clear();
 }
 

@@ -24,7 +24,7 @@ class FeedOutput {
   // Within a few milliseconds, so that writes share a send.
   void request_batched_flush();
 
-  bool is_empty() const { return message_.updates().empty(); }
+  bool is_empty() const { return runs_.empty() && message_.updates().empty(); }
   // While true, bulk work should wait.
   bool is_congested() const;
   void run_when_uncongested(Task task) { paced_tasks_.run_when_uncongested(std::move(task)); }
@@ -36,6 +36,8 @@ class FeedOutput {
   uint64_t feed_id_;
   Task on_flush_due_;
   internal::FeedClientMessage message_;
+  // Those of `message_`, until it is sent.
+  std::string runs_;
   bool is_flush_posted_ = false;
   Timer batch_timer_;
   PacedSendQueue paced_tasks_;

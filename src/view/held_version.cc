@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <memory>
 
-#include "common/prefetch.h"
 #include "view/wire_fields.h"
 
 namespace subspace {
@@ -123,20 +122,22 @@ HeldAttributesPtr VersionDecoder::decode_attributes(std::string_view encoded,
   if (!attributes || !system_.find_body(header.body)) return nullptr;
   const VersionEncoding encoding(record);
   char* memory = std::allocator<char>().allocate(get_allocation_size(encoding.get_size()));
-  prefetch_bytes(memory, HeldVersion::kPrefetchBytes);
   encoding.write_fields(FieldWriter(memory + sizeof(HeldVersion)));
-  return new (memory) HeldVersion{.encoded_size = encoding.get_size(),
-                                  .is_event = header.write_kind != v1::WRITE_KIND_UPDATE,
-                                  .is_removal = header.write_kind == v1::WRITE_KIND_REMOVE,
-                                  .has_partner = record.event.partner != VesselId(),
-                                  .is_docked = attributes->host != VesselId(),
-                                  .has_visitors = attributes->has_visitors,
-                                  .vessel = header.vessel,
-                                  .sequence = header.sequence,
-                                  .stamp = header.stamp,
-                                  .pair_time = header.pair_time,
-                                  .attributes = std::move(attributes),
-                                  .motion = header.get_motion()};
+  // An initializer list would first zero the object, with a slow string instruction.
+  auto* version = new (memory) HeldVersion;
+  version->encoded_size = encoding.get_size();
+  version->is_event = header.write_kind != v1::WRITE_KIND_UPDATE;
+  version->is_removal = header.write_kind == v1::WRITE_KIND_REMOVE;
+  version->has_partner = record.event.partner != VesselId();
+  version->is_docked = attributes->host != VesselId();
+  version->has_visitors = attributes->has_visitors;
+  version->vessel = header.vessel;
+  version->sequence = header.sequence;
+  version->stamp = header.stamp;
+  version->pair_time = header.pair_time;
+  version->motion = header.get_motion();
+  version->attributes = std::move(attributes);
+  return version;
 }
 
 }  // namespace subspace

@@ -1,6 +1,7 @@
 #include "view/subscriptions.h"
 
 #include "model/version.h"
+#include "view/run_prefetcher.h"
 
 namespace subspace {
 namespace {
@@ -74,23 +75,24 @@ bool Subscriptions::apply_update(const Feed& feed, const internal::FeedUpdate& u
 }
 
 bool Subscriptions::apply_runs(const Feed& feed, std::string_view bytes, MonotonicTime now) {
-  absl::InlinedVector<FeedRun, VesselCache::kPrefetchBatchSize> runs;
-  for (ByteReader reader(bytes); !reader.is_empty(); runs.clear()) {
-    while (!reader.is_empty() && runs.size() < VesselCache::kPrefetchBatchSize)
-      runs.push_back(read_run(reader));
+  std::vector<FeedRun> runs;
+  runs.reserve(bytes.size() / (sizeof(RunHeader) + sizeof(VersionHeader)));
+  for (ByteReader reader(bytes); !reader.is_empty();) {
+    runs.push_back(read_run(reader));
     if (reader.has_failed()) return false;
-    cache_.prefetch_runs(runs, now);
-    for (const FeedRun& run : runs) {
-      if (feeds_.find_feed(run.header.vessel) != &feed) continue;
-      Subscription* scene = run.header.cause == RunCause::kContact
-                                ? find_subscription(run.header.subscription_id)
-                                : nullptr;
-      if (scene != nullptr) {
-        scene->members.push_back({&cache_.add_membership(run.header.vessel), run.header.time});
-        scene->change_signal.notify_all();
-      }
-      if (!cache_.apply_run(run, now)) return false;
+  }
+  RunPrefetcher prefetcher(cache_, runs, now);
+  for (const FeedRun& run : runs) {
+    prefetcher.advance();
+    if (feeds_.find_feed(run.header.vessel) != &feed) continue;
+    Subscription* scene = run.header.cause == RunCause::kContact
+                              ? find_subscription(run.header.subscription_id)
+                              : nullptr;
+    if (scene != nullptr) {
+      scene->members.push_back({&cache_.add_membership(run.header.vessel), run.header.time});
+      scene->change_signal.notify_all();
     }
+    if (!cache_.apply_run(run, now)) return false;
   }
   return true;
 }

@@ -72,36 +72,6 @@ HeldVessel* VesselCache::find_vessel(VesselId vessel) const {
   return held == nullptr ? nullptr : held->get();
 }
 
-void VesselCache::prefetch_runs(std::span<const FeedRun> runs, MonotonicTime now) const {
-  absl::InlinedVector<const HeldVessel*, kPrefetchBatchSize> vessels;
-  for (const FeedRun& run : runs) vessels_.prefetch(run.header.vessel);
-  for (const FeedRun& run : runs) {
-    if (const HeldVessel* vessel = find_vessel(run.header.vessel))
-      prefetch_object(vessels.emplace_back(vessel));
-  }
-  for (const HeldVessel* vessel : vessels) {
-    vessel->timeline.prefetch_head();
-    __builtin_prefetch(vessel->attributes.get());
-    prefetch_bytes(vessel->cursors.data(), vessel->cursors.size() * sizeof(void*));
-  }
-  absl::InlinedVector<const VesselCursor*, 4 * kPrefetchBatchSize> cursors;
-  for (const HeldVessel* vessel : vessels) {
-    if (vessel->timeline.is_full()) vessel->timeline.prefetch_expired_versions(now);
-    cursors.insert(cursors.end(), vessel->cursors.begin(), vessel->cursors.end());
-  }
-  for (const VesselCursor* cursor : cursors) prefetch_bytes(cursor, VesselCursor::kWriteBytes);
-  absl::InlinedVector<const RefreshSchedule*, 4 * kPrefetchBatchSize> schedules;
-  for (const VesselCursor* cursor : cursors) {
-    if (cursor->is_prompt())
-      prefetch_bytes(schedules.emplace_back(&cursor->get_schedule()), RefreshSchedule::kWriteBytes);
-  }
-  for (const RefreshSchedule* schedule : schedules)
-    prefetch_bytes(&schedule->get_owner(), RefreshSchedule::Owner::kPrefetchBytes);
-  for (const int level : {0, 1}) {
-    for (const RefreshSchedule* schedule : schedules) schedule->get_owner().prefetch_host(level);
-  }
-}
-
 bool VesselCache::apply_run(const FeedRun& run, MonotonicTime now) {
   HeldVessel* found = find_vessel(run.header.vessel);
   if (found == nullptr) return true;
@@ -141,7 +111,7 @@ bool VesselCache::decode_run(HeldVessel& vessel, const FeedRun& run) {
                     : vessel.attributes);
     if (!version) return false;
     if (sequence > vessel.attributes_sequence) {
-      vessel.attributes = version->attributes;
+      if (record.attributes) vessel.attributes = version->attributes;
       vessel.attributes_sequence = sequence;
     }
     decoded_.push_back(std::move(version));

@@ -45,8 +45,6 @@ static_assert(sizeof(HeldVessel) <= 128);
 // Holds each version once, fetches the missing ones, and evicts those that no viewer needs.
 class VesselCache {
  public:
-  static constexpr size_t kPrefetchBatchSize = 24;
-
   VesselCache(EventLoop& loop, FeedSet& feeds, const SolarSystem& system,
               ViewStatistics& statistics);
 
@@ -54,8 +52,9 @@ class VesselCache {
   HeldVessel& add_membership(VesselId vessel);
   void remove_membership(HeldVessel& vessel);
 
-  // Overlaps the cache misses that applying `runs` would otherwise take one after another.
-  void prefetch_runs(std::span<const FeedRun> runs, MonotonicTime now) const;
+  void prefetch_slot(VesselId vessel) const { vessels_.prefetch(vessel); }
+  // Null if `vessel` is not held.
+  HeldVessel* find_vessel(VesselId vessel) const;
   // Returns false if `run` is malformed.
   bool apply_run(const FeedRun& run, MonotonicTime now);
   // A viewer at `time` will need the versions up to the head.
@@ -67,7 +66,6 @@ class VesselCache {
   void invalidate_heads(const Feed& feed, const internal::MissedWrites& missed);
 
  private:
-  HeldVessel* find_vessel(VesselId vessel) const;
   bool decode_run(HeldVessel& vessel, const FeedRun& run);
   void apply_write(HeldVessel& vessel, const RunHeader& run, MonotonicTime now);
   void apply_range(HeldVessel& vessel, const RunHeader& run, MonotonicTime now);
