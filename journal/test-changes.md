@@ -240,3 +240,15 @@ The checker follows the wider rules of [third-vessels-and-frames.md](third-vesse
 
 Three planted bugs, one for each rule, fail 2, 29 and 8 of 80 seeds: no range check from a port, a visitor under
 every body, and no boundary tube for a child body.
+
+## Replays of updates that share a stamp
+
+`replay` missed its limit after healed partitions and after a restart of all nodes. Its maximum was 278 ms after
+most returns, which is one update interval plus the usual wait. We first took that for a 250 ms timer. A trace showed
+viewers passing 20 to 170 updates with one stamp: a disconnected client's stamps stand still, and its pilot keeps
+writing. The server sends the last of them, on time. The benchmark assumed that skipped updates were evenly spaced
+since the previous version, and so recorded waits that began before their stamp.
+
+An update now carries its writer's count of repeated stamps, and `replay` leaves out a version whose successor has
+the same stamp, since no time selects it. Those versions are not counted as prompt either. All other skipped
+updates, live deliveries and corrections count as before. The send time lost 6 bits, which adds up to 64 µs to a wait.

@@ -101,6 +101,8 @@ class Session {
   bool is_online_ = false;
   std::string payload_;
   MonotonicTime previous_update_time_;
+  UniverseTime previous_update_stamp_;
+  uint8_t repeated_stamp_count_ = 0;
   // The scheduled time of the oldest update that failed since the last one was decided.
   MonotonicTime write_gap_start_ = kNever;
 };

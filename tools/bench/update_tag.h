@@ -14,8 +14,10 @@ namespace subspace::bench {
 // the delivery without communicating with the writer.
 class UpdateTag {
  public:
-  UpdateTag(MonotonicTime send_time, Duration interval, SubspaceId subspace)
-      : send_time_us_(send_time.time_since_epoch() / 1us),
+  UpdateTag(MonotonicTime send_time, Duration interval, SubspaceId subspace,
+            uint8_t repeated_stamp_count)
+      : send_time_(send_time.time_since_epoch() / kTimeUnit),
+        repeated_stamp_count_(repeated_stamp_count),
         interval_(std::clamp<int64_t>(interval / kIntervalUnit, 0, 255)),
         subspace_hash_(hash_subspace(subspace)) {}
 
@@ -28,19 +30,21 @@ class UpdateTag {
   // Requires a payload of at least 8 bytes.
   void write_to(std::string& payload) const { std::memcpy(payload.data(), this, sizeof(*this)); }
 
-  // The time since the update's scheduled send time, modulo 12 days.
+  // The time since the update's scheduled send time, modulo 3 days. It errs upward.
   Duration get_age(MonotonicTime now) const {
-    const uint64_t now_us = now.time_since_epoch() / 1us;
-    return std::chrono::microseconds((now_us - send_time_us_) % (uint64_t{1} << kTimeBits));
+    const auto unit_count = static_cast<uint32_t>(now.time_since_epoch() / kTimeUnit - send_time_);
+    return unit_count * kTimeUnit + now.time_since_epoch() % kTimeUnit;
   }
   // The time since the vessel's previous update, up to 1.275 s.
   Milliseconds get_interval() const { return static_cast<int>(interval_) * kIntervalUnit; }
+  // How many of the writer's updates so far had the stamp of their predecessor, modulo 256.
+  uint8_t get_repeated_stamp_count() const { return repeated_stamp_count_; }
   bool is_from_subspace(SubspaceId subspace) const {
     return subspace_hash_ == hash_subspace(subspace);
   }
 
  private:
-  static constexpr int kTimeBits = 40;
+  static constexpr Duration kTimeUnit = 64us;
   static constexpr Milliseconds kIntervalUnit = 5ms;
 
   UpdateTag() = default;
@@ -49,9 +53,10 @@ class UpdateTag {
     return static_cast<uint64_t>(subspace.value) * 0x9e3779b97f4a7c15 >> 48;
   }
 
-  uint64_t send_time_us_ : kTimeBits;
-  uint64_t interval_ : 8;
-  uint64_t subspace_hash_ : 16;
+  uint32_t send_time_;
+  uint8_t repeated_stamp_count_;
+  uint8_t interval_;
+  uint16_t subspace_hash_;
 };
 
 static_assert(sizeof(UpdateTag) == 8);

@@ -68,8 +68,9 @@ void ViewMeter::measure_delivery(const v1::VesselVersion& version, const ViewerS
   const std::optional<UpdateTag> tag = UpdateTag::read_from(version.state().payload());
   if (!tag) return;
   MovingVessel& vessel = moving_vessels_[version.vessel_id()];
-  const MovingVessel previous = std::exchange(
-      vessel, {version.sequence(), UniverseTime(version.stamp()), viewer.now, 0, true});
+  const MovingVessel previous =
+      std::exchange(vessel, {version.sequence(), UniverseTime(version.stamp()), viewer.now, 0, true,
+                             tag->get_repeated_stamp_count()});
   bool is_near = true;
   if (moving_vessels_.size() >= viewer.near_set_size) {
     vessel.distance_m = static_cast<float>(norm(get_relative_state(version, viewer).position));
@@ -78,7 +79,7 @@ void ViewMeter::measure_delivery(const v1::VesselVersion& version, const ViewerS
   }
 
   const bool has_previous = previous.sequence != 0 && previous.sequence < version.sequence();
-  const uint64_t coalesced_count = has_previous ? version.sequence() - previous.sequence - 1 : 0;
+  uint64_t coalesced_count = has_previous ? version.sequence() - previous.sequence - 1 : 0;
   Wait wait = Wait::kUpdateDelivery;
   Duration delay = tag->get_age(viewer.now);
   if (tag->is_from_subspace(viewer.subspace)) {
@@ -94,6 +95,10 @@ void ViewMeter::measure_delivery(const v1::VesselVersion& version, const ViewerS
   }
   if (!is_near && wait != Wait::kCorrection) return;
   meter_.record_wait(wait, delay);
+  // A disconnected pilot's stamps stand still. No time selects a version whose successor has the
+  // same stamp, so no replay is due for it.
+  const uint8_t hidden_count = vessel.repeated_stamp_count - previous.repeated_stamp_count;
+  if (wait == Wait::kReplay && hidden_count <= coalesced_count) coalesced_count -= hidden_count;
   if (coalesced_count == 0) return;
   // Past the retention, cleanup has dropped the skipped updates, and nothing is waited for.
   if (viewer.exact_retention > 0ms && tag->get_age(viewer.now) > viewer.exact_retention) return;

@@ -40,6 +40,7 @@ class ViewMeter {
     MonotonicTime receive_time;
     float distance_m = 0;
     bool is_near = false;
+    uint8_t repeated_stamp_count = 0;
   };
 
   void measure_entry(const v1::VesselVersion& version, const ViewerState& viewer);

@@ -52,7 +52,7 @@ class ViewMeterTest : public testing::Test {
 
   // `send_time` and `receive_time` are cluster times. The writer is `lead` ahead of the viewer.
   void deliver_version(uint64_t sequence, Milliseconds lead, Milliseconds send_time,
-                       Milliseconds receive_time) {
+                       Milliseconds receive_time, uint8_t repeated_stamp_count = 0) {
     const SubspaceId writer_subspace(kViewerSubspace.value + lead.count());
     const Motion motion = make_landed_motion(kEarth, UniverseTime(), {6'371'000, 0, 0});
     v1::ViewUpdate update;
@@ -63,7 +63,7 @@ class ViewMeterTest : public testing::Test {
     if (sequence == 1) version.mutable_attributes();
     *version.mutable_state() = make_vessel_state(motion);
     version.mutable_state()->mutable_payload()->resize(128);
-    UpdateTag(kOrigin + send_time, 50ms, writer_subspace)
+    UpdateTag(kOrigin + send_time, 50ms, writer_subspace, repeated_stamp_count)
         .write_to(*version.mutable_state()->mutable_payload());
     view_meter_.measure_update(
         update, {kOrigin + receive_time, UniverseTime(kViewerSubspace.value) + receive_time,
@@ -100,6 +100,20 @@ TEST_F(ViewMeterTest, ReplayCountsFromWhenTheViewerPassesTheStamp) {
   deliver_version(2, 10s, 1s, 11s + 30ms);
   expect_wait(Wait::kReplay, 1, 30);
   expect_wait(Wait::kCorrection, 0, 0);
+}
+
+TEST_F(ViewMeterTest, ReplayCountsSkippedUpdatesUnlessTheirSuccessorHasTheSameStamp) {
+  deliver_version(2, 10s, 1000ms, 11'030ms, 250);
+  deliver_version(33, 10s, 1200ms, 11'230ms, 24);
+  expect_wait(Wait::kReplay, 2, 30);
+  deliver_version(46, 10s, 1400ms, 11'430ms, 34);
+  expect_wait(Wait::kReplay, 5, 130);
+}
+
+TEST_F(ViewMeterTest, LiveDeliveryCountsSkippedUpdatesWithTheSameStamp) {
+  deliver_version(2, 0s, 1000ms, 1020ms);
+  deliver_version(5, 0s, 1150ms, 1170ms, 2);
+  expect_wait(Wait::kUpdateDelivery, 4, 120);
 }
 
 TEST_F(ViewMeterTest, CorrectionCountsFromTheSend) {
