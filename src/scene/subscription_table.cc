@@ -17,9 +17,9 @@ constexpr int64_t kMaxScenesPerSlice = 64;
 constexpr Duration kWaitPerScene = 2ms;
 constexpr size_t kContactsPerSlice = 192;
 constexpr size_t kFetchesPerSlice = 32;
-// Each takes about as long as two queries, because the gateway's views are incomplete meanwhile.
-constexpr size_t kResumedScenesPerStep = 24;
-constexpr size_t kReplayedEntriesPerStep = 128;
+// Each takes about as long as four queries, because the gateway's views are incomplete meanwhile.
+constexpr size_t kResumedScenesPerStep = 48;
+constexpr size_t kReplayedEntriesPerStep = 256;
 constexpr Duration kCongestionDelay = 2ms;
 // A scene comes with the recorded versions of this much of its window, which a landing needs.
 constexpr Milliseconds kInitialReplay = 1s;
