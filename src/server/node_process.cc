@@ -32,9 +32,12 @@ constexpr Duration kLogTimeSlice = 100us;
 constexpr Duration kLoopTimeSlice = 400us;
 constexpr Duration kBackgroundTimeSlice = 500us;
 constexpr int kBackgroundNiceIncrement = 5;
+constexpr Duration kStartupCheckInterval = 250ms;
 // Indexes are still being built for a few seconds after a node has become ready.
-constexpr Duration kStartupCheckInterval = 1s;
-constexpr int kReadyChecksAfterStartup = 5;
+constexpr int kReadyChecksAfterStartup = 20;
+// In a running cluster, a node finds a leader by this check, and gets few players at first.
+constexpr int kChecksUntilAttached = 4;
+constexpr uint64_t kMaxStartupPlayerCount = 100;
 
 int choose_loop_cpu(const NodeConfig& config, std::span<const int> cpus) {
   return cpus[config.loop_cpu_index % cpus.size()];
@@ -114,9 +117,23 @@ class NodeProcess final : private DescriptorHandler {
   }
 
   void release_threads_after_startup() {
-    if (!node_->check_readiness().ok() || ++ready_check_count_ < kReadyChecksAfterStartup) return;
+    ++startup_check_count_;
+    if (node_->check_readiness().ok()) ++ready_check_count_;
+    if (ready_check_count_ < kReadyChecksAfterStartup && !is_cluster_starting()) return;
     startup_timer_.stop();
     set_affinity_of_other_threads(cpus_);
+  }
+
+  // Then no other node needs protection, and players are waiting for this one.
+  bool is_cluster_starting() const {
+    const GatewayServices* services = node_->find_gateway_services();
+    if (services != nullptr) {
+      if (services->gateway.get_statistics().player_count > kMaxStartupPlayerCount) return true;
+      for (uint32_t index = 0; index < node_->find_topology()->settings().shard_count(); ++index) {
+        if (services->shards.is_attached(ShardId(index))) return false;
+      }
+    }
+    return startup_check_count_ >= kChecksUntilAttached;
   }
 
   Status open_node() {
@@ -216,6 +233,7 @@ class NodeProcess final : private DescriptorHandler {
   const NodeConfigSource source_;
   NodeConfig config_;
   const std::vector<int> cpus_;
+  int startup_check_count_ = 0;
   int ready_check_count_ = 0;
   Status exit_status_;
   Credentials credentials_;
