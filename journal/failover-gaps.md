@@ -104,9 +104,53 @@ second. So it depends on the number of feeds that one survivor takes over.
 With the second change and faster queries, the view gap was again 3.9 s, now with 48,000 players. The write
 gap was 1.9 s, which leaves little margin.
 
+## Resuming feeds
+
+At full size on a slow host, saturated before the fault, the view gap was 12 s. Each node's metrics, sampled twice a
+second, showed all players back after 1.5 s, so handshakes were again not the cause and TLS resumption was again not
+built. Two survivors took over four feeds of 2,700 scenes. A scene cost about 230 µs with its reads and fetches, or 0.6 s
+per feed, and got 12% of the loop.
+
+| option | outcome |
+|---|---|
+| Give the reload half of the loop | Not built. Applying writes and serving players took over 55% of it, so acknowledgements would have queued without bound. |
+| Keep every scene open on a second replica | Not built. It doubles the steady cost of scenes. |
+| Log every write on every replica, and match them again | Not built. About four times the entries of the next option. |
+| **Log the tubes that each replica matches anyway** | Chosen. A scene gains members only by writes, and the gateway already has the others. The log takes about 6 MB per node. |
+
+The same log names the vessels that were written, so the gateway fetches no other head; it had invalidated about 25,000
+per feed. A crowd now fetches an invalidated member before it bounds it. An unknown bound would have made every pilot of
+that feed a candidate of every viewer. That was found by reading, and has no figure of its own.
+
+Old and new side by side, with 30,000 players on eight nodes each. One run; the victims served three and four feeds.
+
+| | old | new | change |
+|---|---|---|---|
+| view gap, s | 3.1 | 1.7 | resumption |
+| `landing` p99 in the 5 s after the kill, ms | 2,556 | 1,180 | resumption |
+| write gap, s | 0.84 | 0.96 | |
+| `update_ack` p99 in the 13 s after the restart, ms | 38 | 24 | threads on one CPU, below |
+| the same while players return | 18 | 17 | paced redirects, below |
+| most feeds on one node, two minutes later | not replanned | 4, from 5 | feeds return |
+
+Moves are now cheap enough that feeds return to a restarted node: `update_ack` p99 was 17.9 ms before and during
+those moves. The steps of a resumption were doubled afterwards, because landings on a saturated cluster still waited
+2.5 s for it. That change has no figure of its own.
+
+## A restart that slowed other nodes
+
+The longest write gap of the full-size run, 6 s, came after the restart. We suspected the catch-up, but the nodes that
+stalled shared no shard with the restarted one. Each lost up to half of its CPU for seconds, while the new process used
+a core or more, mostly outside its loop. A starting node now keeps all its threads on its loop's CPU.
+
+With that, a restart of all three nodes on four cores had gaps of 7.6 and 7.8 s, against 5.4 s on six cores before.
+The threads are therefore released when the node finds no leader in its first second, or has over 100 players.
+
+Returning players then came at 300 a second, which saturated the node. Gateways now pace them to 80 a second per leader.
+On eight nodes that gained nothing measurable.
+
 ## What remains
 
-- The view gap grows with the scenes per gateway.
-- Feeds do not return to a restarted node, because a move makes views incomplete while it reloads. Its
-  partners keep serving half as many again. Loading the new feed before closing the old one would allow it.
-- Failover itself waits for 0.6 s of silence.
+- Failover itself waits for 0.6 s of silence. On a saturated machine even a killed process took 1.3 s to close its sockets.
+- A node without scenes matches no writes, so it cannot resume a feed.
+- Under overload, mailboxes resend after a fixed 400 ms, up to 470 times a second in the whole cluster.
