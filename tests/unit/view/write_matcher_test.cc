@@ -1,0 +1,45 @@
+#include "scene/write_matcher.h"
+
+#include <set>
+
+#include <gtest/gtest.h>
+
+#include "support/simulated_machine.h"
+
+namespace subspace {
+namespace {
+
+// The versions alternate between the two sides of an orbital plane, so the orbit of the head misses
+// the scenes of half of the deferred updates by 300 m.
+TEST(WriteMatcherTest, OneQueryFindsTheScenesOfAllDeferredUpdates) {
+  constexpr int kUpdateCount = 10;
+  const SolarSystem& system = SolarSystem::get_built_in();
+  Simulation simulation(1);
+  SimulatedMachine machine(simulation, "node");
+  WriteMatcher matcher(machine.get_loop(), system);
+  const UniverseTime start(1'000'000);
+  const Motion orbit = make_motion(kEarth, start, {{7e6, 0, 0}, {0, 7546, 0}});
+  const auto attributes = std::make_shared<const Attributes>(v1::VesselAttributes());
+
+  std::vector<Version> versions;
+  std::set<int> met_scenes;
+  for (int index = 0; index < kUpdateCount; ++index) {
+    const UniverseTime stamp = start + index * 50ms;
+    StateVector state = propagate(system, orbit, stamp);
+    if (index > 0) state.position.z += index % 2 == 0 ? 150 : -150;
+    const Motion motion = make_motion(kEarth, stamp, state);
+    versions.push_back(
+        {.vessel = VesselId(1), .stamp = stamp, .motion = motion, .attributes = attributes});
+    matcher.add_scene({motion, 1, {stamp, stamp + 50ms}},
+                      [&met_scenes, index](VesselId, UniverseTime) { met_scenes.insert(index); });
+  }
+  for (const Version& version : versions) matcher.add_write(version, ClusterTime(1));
+  EXPECT_EQ(met_scenes.size(), 1);
+
+  simulation.run_for(700ms);
+  EXPECT_EQ(met_scenes.size(), kUpdateCount);
+  EXPECT_EQ(matcher.get_query_count(), 2);
+}
+
+}  // namespace
+}  // namespace subspace
