@@ -1,15 +1,8 @@
 #include "gateway/operator_session.h"
 
-#include "model/protocol.h"
 #include "model/reply.h"
 
 namespace subspace {
-namespace {
-
-// Leaves room for the other replies of the same frame.
-constexpr size_t kMaxReplyBytes = kMaxServerFrameBytes - (size_t{1} << 20);
-
-}  // namespace
 
 void OperatorSession::handle_frame(const v1::ClientFrame& frame) {
   for (const v1::Request& request : frame.requests()) {
@@ -30,12 +23,7 @@ void OperatorSession::handle_frame(const v1::ClientFrame& frame) {
 
 void OperatorSession::send_reply(uint64_t request_id, const v1::Reply& reply) {
   --unanswered_count_;
-  const size_t size = reply.ByteSizeLong();
-  if (size <= kMaxReplyBytes) return connection_.send_reply(request_id, reply);
-  connection_.send_reply(
-      request_id,
-      make_error_reply(make_error(v1::LIMIT_EXCEEDED, "reply size {} exceeds {}; use the HTTP API",
-                                  size, kMaxReplyBytes)));
+  connection_.send_reply(request_id, reply);
 }
 
 }  // namespace subspace

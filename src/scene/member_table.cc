@@ -173,8 +173,7 @@ MemberTable::Visibility MemberTable::classify_write(Member& member, const Versio
   constexpr Milliseconds kMinCorrectionLead = 1750ms;
   const UniverseTime correction_time =
       version.is_event() ? kEndOfTime : version.stamp + kMinCorrectionLead;
-  if (correction_time < member.min_window_start)
-    return Visibility::kCorrection;
+  if (correction_time < member.min_window_start) return Visibility::kCorrection;
   Visibility visibility = Visibility::kNone;
   for (const Membership& membership : member.memberships) {
     if (membership.window.contains(version.stamp)) {
