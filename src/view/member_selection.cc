@@ -139,6 +139,10 @@ void MemberSelection::survey_crowd(const MotionSample& focus, double reach_m) {
     reach_m = estimate_radius();
   } else if (reach_m > radius_m_) {
     reach_m = std::min(reach_m, std::max(estimate_radius(), kWideningFactor * radius_m_));
+  } else {
+    // Without that vessel there is no cut, so every survey would narrow and widen again. That
+    // reopens the watches of far visitors, and a landing would never pass its barrier.
+    reach_m = candidates_.get_proximities().get_first_cut_distance();
   }
   radius_m_ = kReachMargin * reach_m + 1;
   survey_time_ = focus.time;

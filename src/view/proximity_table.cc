@@ -110,7 +110,8 @@ std::optional<std::vector<uint32_t>> ProximityTable::select_within(
 Rank ProximityTable::cut_ranks(std::span<Rank> ranks, size_t kept_count) {
   const auto first_cut = ranks.begin() + static_cast<ptrdiff_t>(kept_count);
   std::ranges::nth_element(ranks, first_cut);
-  const double outer_m = get_rank_distance(*first_cut);
+  first_cut_distance_m_ = get_rank_distance(*first_cut);
+  const double outer_m = first_cut_distance_m_;
   const double inner_m =
       kept_count == 0 ? outer_m : get_rank_distance(*std::max_element(ranks.begin(), first_cut));
   // Halfway between the two sides, the distance stays true for longest as vessels move.

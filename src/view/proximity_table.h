@@ -71,6 +71,10 @@ class ProximityTable {
   bool set_distance(uint32_t index, float distance_m);
   // Sets the cut distance and `is_in_view`. Returns the indexes of the rows that entered or left.
   std::vector<uint32_t> select_vessels(std::span<const Rank> sample_ranks = {});
+  // The distance of the nearest vessel that is cut, or the reach if none is.
+  double get_first_cut_distance() const {
+    return cut_distance_m_ ? first_cut_distance_m_ : radius_m_;
+  }
   // The samples below it were in the view at the last select_vessels().
   Rank get_rank_limit() const { return rank_limit_; }
   // The extra quarter covers vessels that change places between two surveys.
@@ -94,6 +98,7 @@ class ProximityTable {
   double radius_m_;
   std::optional<double> cut_distance_m_;
   float near_distance_m_ = kInfiniteDistance;
+  float first_cut_distance_m_ = 0;
   double max_reach_for_near_set_m_ = kInfiniteDistance;
   Rank rank_limit_ = 0;
   std::vector<Proximity> rows_;
