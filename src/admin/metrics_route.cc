@@ -105,6 +105,11 @@ void add_history_metrics(MetricSet& metrics, const HistoryStatistics& history) {
   metrics.add_counter("history_versions", "Versions sealed into chunks", archived.version_count);
   metrics.add_counter("history_keyframes", "Versions kept as keyframes", archived.keyframe_count);
   metrics.add_counter("history_closed_tubes", "Tubes closed", archived.closed_tube_count);
+  const ReadCounters& reads = history.reads;
+  metrics.add_counter("history_read_jobs", "Batches of versions read from the store",
+                      reads.job_count);
+  metrics.add_counter("history_read_vessels", "Vessels in those batches", reads.vessel_count);
+  metrics.add_counter("history_read_lookups", "Their seeks and point lookups", reads.lookup_count);
   const HistoryDiskBytes& disk = history.disk_bytes;
   for (const auto& [kind, byte_count] : {std::pair("heads", disk.heads),
                                          {"keyframes", disk.keyframes},

@@ -110,20 +110,19 @@ void History::read_versions(std::vector<VersionQuery> queries,
     needs_store |= !reads.back().recent.is_complete();
   }
 
-  auto complete_ranges =
-      [&store = store_, reads = std::move(reads),
-       cutoff =
-           maintenance_->get_detail_cutoff()]() mutable -> StatusOr<std::vector<VersionRange>> {
+  auto complete_ranges = [&store = store_, reads = std::move(reads),
+                          cutoff = maintenance_->get_detail_cutoff()]() mutable {
     VersionReader reader(store, cutoff);
-    std::vector<VersionRange> ranges(reads.size());
-    for (size_t index = 0; index < reads.size(); ++index) {
-      SUBSPACE_ASSIGN_OR_RETURN(ranges[index], reader.read_range(std::move(reads[index])));
-    }
-    return ranges;
+    StatusOr<std::vector<VersionRange>> ranges = reader.read_ranges(std::move(reads));
+    return std::pair(std::move(ranges), reader.get_counters());
   };
-  if (!needs_store) return post_result(std::move(on_done), complete_ranges());
+  if (!needs_store) return post_result(std::move(on_done), complete_ranges().first);
   scope_.run_in_background(BackgroundQueue::kRead, std::move(complete_ranges),
-                           require_attached(std::move(shards), std::move(on_done)));
+                           [this, on_done = require_attached(
+                                      std::move(shards), std::move(on_done))](auto result) mutable {
+                             reads_ += result.second;
+                             on_done(std::move(result.first));
+                           });
 }
 
 void History::list_vessels(const ListingQuery& query, std::vector<ShardId> shards,
@@ -203,7 +202,8 @@ void History::read_definition(VesselId vessel, std::string hash,
 }
 
 HistoryStatistics History::get_statistics() const {
-  HistoryStatistics statistics{.archived = archived_, .disk_bytes = maintenance_->get_disk_bytes()};
+  HistoryStatistics statistics{
+      .archived = archived_, .reads = reads_, .disk_bytes = maintenance_->get_disk_bytes()};
   for (const Attachment& attachment : attachments_) {
     if (attachment.shard == nullptr) continue;
     statistics.live_vessel_count += attachment.shard->get_live_vessel_count();

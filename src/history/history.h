@@ -93,6 +93,7 @@ class History {
   std::vector<Attachment> attachments_;
   uint64_t attach_count_ = 0;
   ArchiveCounters archived_;
+  ReadCounters reads_;
   std::unique_ptr<TubeIndex> tube_index_;
   std::unique_ptr<StoreMaintenance> maintenance_;
   TaskScope scope_;

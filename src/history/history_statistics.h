@@ -18,6 +18,21 @@ struct ArchiveCounters {
   uint64_t closed_tube_count = 0;
 };
 
+// What reading versions has asked of the store.
+struct ReadCounters {
+  ReadCounters& operator+=(const ReadCounters& other) {
+    job_count += other.job_count;
+    vessel_count += other.vessel_count;
+    lookup_count += other.lookup_count;
+    return *this;
+  }
+
+  uint64_t job_count = 0;
+  uint64_t vessel_count = 0;
+  // Seeks and point lookups.
+  uint64_t lookup_count = 0;
+};
+
 struct HistoryDiskBytes {
   uint64_t heads = 0;
   uint64_t keyframes = 0;
@@ -32,6 +47,7 @@ struct HistoryStatistics {
   uint64_t live_vessel_count = 0;
   // Since the process started.
   ArchiveCounters archived;
+  ReadCounters reads;
   // Sampled every few seconds.
   HistoryDiskBytes disk_bytes;
 };

@@ -2,17 +2,27 @@
 
 #include <algorithm>
 #include <numeric>
+#include <ranges>
 
 #include "history/range_collector.h"
 #include "history/record_format.h"
 
 namespace subspace {
 
+StatusOr<std::vector<VersionRange>> VersionReader::read_ranges(std::vector<StoredRead> reads) {
+  std::vector<VersionRange> ranges(reads.size());
+  for (size_t index = 0; index < reads.size(); ++index) {
+    SUBSPACE_ASSIGN_OR_RETURN(ranges[index], read_range(std::move(reads[index])));
+  }
+  return ranges;
+}
+
 StatusOr<VersionRange> VersionReader::read_range(StoredRead read) {
   if (read.recent.stored_end_sequence == RecentVersions::kUntilRemoval) {
     SUBSPACE_ASSIGN_OR_RETURN(read.recent.stored_end_sequence, read_removed_end_sequence(read));
   }
   if (read.recent.is_complete()) return std::move(read.recent.range);
+  ++counters_.vessel_count;
   VesselRecord record;
   if (const std::string* bytes = read.cache->find_record(read.query.vessel)) {
     SUBSPACE_ASSIGN_OR_RETURN(record, decode_vessel_record(*bytes, read.query.vessel));
@@ -44,8 +54,9 @@ StatusOr<VersionRange> VersionReader::read_range(StoredRead read) {
 }
 
 // Zero if the vessel has no version that the query could select.
-StatusOr<uint64_t> VersionReader::read_removed_end_sequence(const StoredRead& read) const {
+StatusOr<uint64_t> VersionReader::read_removed_end_sequence(const StoredRead& read) {
   const VesselId vessel = read.query.vessel;
+  ++counters_.lookup_count;
   SUBSPACE_ASSIGN_OR_RETURN(const auto bytes,
                             store_.get(Table::kHeads, make_vessel_key(read.shard, vessel)));
   if (!bytes) return 0;
@@ -56,11 +67,13 @@ StatusOr<uint64_t> VersionReader::read_removed_end_sequence(const StoredRead& re
 Status VersionReader::read_keyframes(const StoredRead& read, ChunkDecoder& decoder) {
   if (!snapshot_) {
     snapshot_ = store_.create_snapshot();
-    cursor_ = snapshot_->create_cursor(Table::kKeyframes);
+    cursor_ = snapshot_->create_prefix_cursor(Table::kKeyframes);
   }
   const std::string prefix = make_vessel_key(read.shard, read.query.vessel);
-  SUBSPACE_RETURN_IF_ERROR(seek_first_chunk(read, prefix));
-  for (; is_at_prefix(*cursor_, prefix); cursor_->move_next()) {
+  SUBSPACE_ASSIGN_OR_RETURN(const std::string next_key, read_start_chunk(read, prefix, decoder));
+  if (decoder.has_stopped()) return absl::OkStatus();
+  ++counters_.lookup_count;
+  for (cursor_->seek_at_or_after(next_key); is_at_prefix(*cursor_, prefix); cursor_->move_next()) {
     if (is_first_segment_key(cursor_->get_key())) SUBSPACE_RETURN_IF_ERROR(decoder.finish_chunk());
     SUBSPACE_RETURN_IF_ERROR(decoder.decode_segment(cursor_->get_value()));
     if (decoder.has_stopped()) return absl::OkStatus();
@@ -68,6 +81,7 @@ Status VersionReader::read_keyframes(const StoredRead& read, ChunkDecoder& decod
   SUBSPACE_RETURN_IF_ERROR(cursor_->get_status());
 
   // The cached record may be older than the segments of the snapshot.
+  ++counters_.lookup_count;
   SUBSPACE_ASSIGN_OR_RETURN(const VesselRecord record,
                             read_vessel_record(*snapshot_, read.shard, read.query.vessel));
   if (const std::optional<OpenChunk>& chunk = record.open_chunk; chunk && !chunk->segment.empty()) {
@@ -77,13 +91,11 @@ Status VersionReader::read_keyframes(const StoredRead& read, ChunkDecoder& decod
   return decoder.finish_chunk();
 }
 
-// Moves to the last chunk at which the query can start, or else to the vessel's first chunk.
-Status VersionReader::seek_first_chunk(const StoredRead& read, const std::string& prefix) {
+// The last chunk at which the query can start is the last one at or before the result.
+StatusOr<VersionPosition> VersionReader::find_start_position(const StoredRead& read,
+                                                             const std::string& prefix) {
   const VersionQuery& query = read.query;
   Cursor& cursor = *cursor_;
-  const auto make_key = [&](VersionPosition position, uint8_t segment_index) {
-    return make_segment_key(read.shard, query.vessel, position, segment_index);
-  };
   VersionPosition target{query.interval.start, ~uint64_t{0}};
   // Keys are ordered by stamp, so a sequence is found by bisecting the later stamps. The first
   // probe is at `low`, which ends the search at once if the interval's start is the tighter bound.
@@ -91,7 +103,8 @@ Status VersionReader::seek_first_chunk(const StoredRead& read, const std::string
   UniverseTime low = std::min(target.stamp, high) + 1ms;
   for (UniverseTime probe = low; query.after_sequence > 0 && low <= high;
        probe = UniverseTime(std::midpoint(low.value, high.value))) {
-    cursor.seek_at_or_after(make_key({probe, 0}, 0));
+    ++counters_.lookup_count;
+    cursor.seek_at_or_after(make_chunk_key(read.shard, query.vessel, {probe, 0}));
     SUBSPACE_RETURN_IF_ERROR(cursor.get_status());
     if (is_at_prefix(cursor, prefix) &&
         parse_chunk_key(cursor.get_key()).sequence <= query.after_sequence) {
@@ -101,25 +114,45 @@ Status VersionReader::seek_first_chunk(const StoredRead& read, const std::string
       high = probe - 1ms;
     }
   }
-  cursor.seek_at_or_before(make_key(target, UINT8_MAX));
+  return target;
+}
+
+// Decodes the stored segments of the last chunk at which the query can start, if there is one.
+// Returns a key between that chunk and the next.
+StatusOr<std::string> VersionReader::read_start_chunk(const StoredRead& read,
+                                                      const std::string& prefix,
+                                                      ChunkDecoder& decoder) {
+  SUBSPACE_ASSIGN_OR_RETURN(const VersionPosition start, find_start_position(read, prefix));
+  Cursor& cursor = *cursor_;
+  ++counters_.lookup_count;
+  cursor.seek_at_or_before(make_segment_key(read.shard, read.query.vessel, start, UINT8_MAX));
   SUBSPACE_RETURN_IF_ERROR(cursor.get_status());
-  if (!is_at_prefix(cursor, prefix)) {
-    cursor.seek_at_or_after(prefix);
-  } else if (!is_first_segment_key(cursor.get_key())) {
-    cursor.seek_at_or_after(make_key(parse_chunk_key(cursor.get_key()), 0));
+  if (!is_at_prefix(cursor, prefix)) return prefix;
+
+  std::string next_key = std::string(cursor.get_key()) + '\0';
+  std::vector segments{std::string(cursor.get_value())};
+  while (!is_first_segment_key(cursor.get_key())) {
+    cursor.move_previous();
+    SUBSPACE_RETURN_IF_ERROR(cursor.get_status());
+    if (!is_at_prefix(cursor, prefix)) return make_malformed_error("chunk", read.query.vessel);
+    segments.emplace_back(cursor.get_value());
   }
-  return cursor.get_status();
+  for (const std::string& segment : std::views::reverse(segments)) {
+    SUBSPACE_RETURN_IF_ERROR(decoder.decode_segment(segment));
+  }
+  return next_key;
 }
 
 // Detail is never overwritten, so it needs no snapshot.
 Status VersionReader::read_detail(const StoredRead& read, std::span<const DetailChunkEntry> entries,
-                                  ChunkDecoder& decoder) const {
+                                  ChunkDecoder& decoder) {
   auto entry = std::ranges::partition_point(entries, [&](const DetailChunkEntry& chunk) {
     return can_start_at(read.query, chunk.first);
   });
   if (entry != entries.begin()) --entry;
   for (; entry != entries.end() && !decoder.has_stopped(); ++entry) {
     const std::string key = make_chunk_key(read.shard, read.query.vessel, entry->first);
+    ++counters_.lookup_count;
     SUBSPACE_ASSIGN_OR_RETURN(const auto value, store_.get(Table::kDetail, key));
     if (!value) return make_malformed_error("detail chunk", read.query.vessel);
     ByteReader reader(*value);

@@ -5,6 +5,7 @@
 
 #include "history/chunk.h"
 #include "history/head_table.h"
+#include "history/history_statistics.h"
 #include "history/record_cache.h"
 
 namespace subspace {
@@ -28,21 +29,27 @@ class VersionReader {
   VersionReader(KeyValueStore& store, ClusterTime detail_cutoff)
       : store_(store), detail_cutoff_(detail_cutoff) {}
 
-  // Does not use the store if `read.recent` is complete.
-  StatusOr<VersionRange> read_range(StoredRead read);
+  // Does not use the store for a read whose `recent` is complete.
+  StatusOr<std::vector<VersionRange>> read_ranges(std::vector<StoredRead> reads);
+
+  const ReadCounters& get_counters() const { return counters_; }
 
  private:
-  StatusOr<uint64_t> read_removed_end_sequence(const StoredRead& read) const;
+  StatusOr<VersionRange> read_range(StoredRead read);
+  StatusOr<uint64_t> read_removed_end_sequence(const StoredRead& read);
   Status read_keyframes(const StoredRead& read, ChunkDecoder& decoder);
   Status read_detail(const StoredRead& read, std::span<const DetailChunkEntry> entries,
-                     ChunkDecoder& decoder) const;
-  Status seek_first_chunk(const StoredRead& read, const std::string& prefix);
+                     ChunkDecoder& decoder);
+  StatusOr<VersionPosition> find_start_position(const StoredRead& read, const std::string& prefix);
+  StatusOr<std::string> read_start_chunk(const StoredRead& read, const std::string& prefix,
+                                         ChunkDecoder& decoder);
 
   KeyValueStore& store_;
   ClusterTime detail_cutoff_;
   // Null until keyframes are needed.
   std::unique_ptr<KeyValueReader> snapshot_;
   std::unique_ptr<Cursor> cursor_;
+  ReadCounters counters_{.job_count = 1};
 };
 
 }  // namespace subspace

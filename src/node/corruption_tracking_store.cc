@@ -81,6 +81,9 @@ class TrackingSnapshot final : public KeyValueReader {
   std::unique_ptr<Cursor> create_cursor(Table table) const override {
     return std::make_unique<TrackingCursor>(snapshot_->create_cursor(table), tracker_);
   }
+  std::unique_ptr<Cursor> create_prefix_cursor(Table table) const override {
+    return std::make_unique<TrackingCursor>(snapshot_->create_prefix_cursor(table), tracker_);
+  }
 
  private:
   std::unique_ptr<KeyValueReader> snapshot_;

@@ -34,6 +34,9 @@ inline std::string make_shard_prefix(ShardId shard) {
   return prefix;
 }
 
+// The keys of one vessel in kKeyframes share a prefix of this size.
+inline constexpr size_t kVesselPrefixBytes = sizeof(ShardId) + sizeof(VesselId);
+
 // Changes that are applied in order and atomically.
 struct WriteBatch {
   enum class Kind : uint8_t { kPut, kErase, kEraseRange };
@@ -82,6 +85,11 @@ class KeyValueReader {
 
   virtual StatusOr<std::optional<std::string>> get(Table table, std::string_view key) const = 0;
   virtual std::unique_ptr<Cursor> create_cursor(Table table) const = 0;
+  // A cursor that may omit keys whose first kVesselPrefixBytes differ from those of its last seek.
+  // In kKeyframes, a seek then skips the files that lack the vessel.
+  virtual std::unique_ptr<Cursor> create_prefix_cursor(Table table) const {
+    return create_cursor(table);
+  }
 };
 
 // The store has no log of its own. After a crash it holds a prefix of the batches written, which

@@ -157,12 +157,17 @@ std::vector<const WriteBatch::Operation*> sort_operations(const WriteBatch& batc
   return sorted;
 }
 
+enum class SeekMode { kTotalOrder, kPrefix };
+
 class RocksDbCursor final : public Cursor {
  public:
-  RocksDbCursor(std::shared_ptr<Database> database, const rocksdb::ReadOptions& options,
-                Table table)
-      : database_(std::move(database)),
-        iterator_(database_->db->NewIterator(options, database_->get_family(table))) {}
+  RocksDbCursor(std::shared_ptr<Database> database, rocksdb::ReadOptions options, Table table,
+                SeekMode mode = SeekMode::kTotalOrder)
+      : database_(std::move(database)) {
+    options.total_order_seek = mode == SeekMode::kTotalOrder;
+    options.prefix_same_as_start = mode == SeekMode::kPrefix;
+    iterator_.reset(database_->db->NewIterator(options, database_->get_family(table)));
+  }
 
   void seek_at_or_after(std::string_view key) override { iterator_->Seek(key); }
   void seek_at_or_before(std::string_view key) override { iterator_->SeekForPrev(key); }
@@ -190,6 +195,9 @@ class RocksDbSnapshot final : public KeyValueReader {
   }
   std::unique_ptr<Cursor> create_cursor(Table table) const override {
     return std::make_unique<RocksDbCursor>(database_, options_, table);
+  }
+  std::unique_ptr<Cursor> create_prefix_cursor(Table table) const override {
+    return std::make_unique<RocksDbCursor>(database_, options_, table, SeekMode::kPrefix);
   }
 
  private:

@@ -3,6 +3,7 @@
 #include <random>
 
 #include <rocksdb/filter_policy.h>
+#include <rocksdb/slice_transform.h>
 #include <rocksdb/table.h>
 #include <rocksdb/write_buffer_manager.h>
 
@@ -44,10 +45,9 @@ rocksdb::BlockBasedTableOptions make_block_options(Table table,
   // A lookup of detail probes the filter of every file.
   blocks.pin_l0_filter_and_index_blocks_in_cache = true;
   blocks.checksum = rocksdb::kXXH3;
-  // These two are read only through cursors.
-  if (table != Table::kKeyframes && table != Table::kState) {
-    blocks.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
-  }
+  // kState is only scanned, and kKeyframes only searched by vessel.
+  if (table != Table::kState) blocks.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
+  blocks.whole_key_filtering = table != Table::kKeyframes;
   return blocks;
 }
 
@@ -109,6 +109,8 @@ rocksdb::ColumnFamilyOptions make_table_options(Table table, const RocksDbOption
       options.bottommost_compression = rocksdb::kZSTD;
       break;
     case Table::kKeyframes:
+      options.prefix_extractor.reset(rocksdb::NewFixedPrefixTransform(kVesselPrefixBytes));
+      [[fallthrough]];
     case Table::kDefinitions:
       tune_for_insertions(options, 8 << 20);
       break;
