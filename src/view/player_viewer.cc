@@ -278,6 +278,9 @@ void PlayerViewer::update_prepared_landing() {
 }
 
 void PlayerViewer::on_due_earlier() {
+  // Log time has passed the barrier, so a new wake time would replace the alarm that was set for
+  // it.
+  if (is_landing_pending_ && can_stage_landing()) return alarm_.wake_now();
   request_frame_if_due();
   if (!is_frame_requested_ || is_landing_pending_ || prepared_) schedule_wake();
 }

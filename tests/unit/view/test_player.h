@@ -32,7 +32,9 @@ class TestPlayer final : public ViewerHost {
   }
 
   const Clock& get_clock() const override { return clock; }
-  ClusterTime get_log_time() const override { return cluster_.get_log_time(); }
+  ClusterTime get_log_time() const override {
+    return std::min(cluster_.get_log_time(), max_log_time);
+  }
   void on_landing_ready() override { frame_timer_.start(0ms); }
   void on_view_output(Milliseconds age) override {
     output_age = age;
@@ -73,6 +75,7 @@ class TestPlayer final : public ViewerHost {
   }
 
   Clock clock;
+  ClusterTime max_log_time{kEndOfTime.value};
   Duration frame_delay = 30ms;
   Milliseconds output_age{};
   Task on_landing;

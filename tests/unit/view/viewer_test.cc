@@ -134,6 +134,20 @@ TEST_F(ViewerTest, ReplaysEachVersionOnTimeAndHoldsFew) {
   }
 }
 
+TEST_F(ViewerTest, WriteDoesNotPostponeALandingThatWaitedForLogTime) {
+  const VesselId remote = launch_nearby({500e3, 0, 0});
+  TestPlayer lagging(*this, get_time() + 1s, make_focus(remote));
+  lagging.max_log_time = get_log_time();
+  ASSERT_FALSE(lagging.wait_for_landing(1s));
+
+  lagging.max_log_time = ClusterTime(kEndOfTime.value);
+  Version version = make_next_version(remote, v1::WRITE_KIND_UPDATE);
+  version.stamp = lagging.get_time() + 500ms;
+  version.motion = make_nearby_motion({{500e3, 0, 0}, {}}, version.stamp);
+  commit_version(version);
+  EXPECT_TRUE(lagging.wait_for_landing());
+}
+
 TEST_F(ViewerTest, CoalescesCorrectionsFromThePast) {
   const VesselId remote = launch_nearby({500e3, 0, 0});
   TestPlayer future(*this, get_time() + 24h, make_focus(remote));
