@@ -1,6 +1,8 @@
 """`subspace admin` against real nodes, with its effects observed by real clients."""
 
+import asyncio
 import json
+import re
 import subprocess
 
 import pytest
@@ -149,3 +151,22 @@ def test_catalog_import(admin):
 
 def test_program_starts_without_warnings():
     assert subprocess.run([PROGRAM, "--version"], capture_output=True, check=True).stderr == b""
+
+
+async def test_history_counts_the_orbit_index(admin, endpoint):
+    """Each jump closes a tube, and the index moves to a file once it has 4,096 of them."""
+    async def close_tubes(player_id):
+        token = admin.run_command("token", "--player", player_id).strip()
+        async with endpoint.make_client(token) as player:
+            vessels = [make_vessel(), make_vessel()]
+            vessel_id = await player.launch(vessels[1])
+            for index in range(150):
+                await player.update(vessel_id, vessels[index % 2].state)
+
+    def counts_index_files():
+        reported_bytes = int(admin.run_json_command("history")["disk_bytes"].get("orbit_index", 0))
+        return reported_bytes > 4096 * 30
+
+    await asyncio.gather(*map(close_tubes, range(20_000, 20_060)))
+    wait_until(counts_index_files)
+    assert re.search(r"orbit_index +[1-9]", admin.run_command("history"))
