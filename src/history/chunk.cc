@@ -26,6 +26,10 @@ StatusOr<SegmentParts> split_segment(std::string_view segment, VesselId vessel) 
 }  // namespace
 
 void ChunkEncoder::append(const Version& version) {
+  if (is_empty()) {
+    payload_.encode_initial_value(
+        lifetime_ == Lifetime::kPermanent ? std::string_view(version.payload) : "", bits_);
+  }
   payload_.encode(version.payload, fields_.encode(*system_, version, bits_), bits_);
   if (version.attributes == last_attributes_) {
     write_empty_patch(bits_);
@@ -100,6 +104,7 @@ Status ChunkEncoder::restore_state(std::string_view state, std::string_view segm
 Status ChunkDecoder::decode_segment(std::string_view segment) {
   SUBSPACE_ASSIGN_OR_RETURN(const SegmentParts parts, split_segment(segment, vessel_));
   BitReader bits(parts.bits);
+  if (!has_version_) coders_.payload.decode_initial_value(bits);
   for (uint64_t index = 0; index < parts.version_count && !has_stopped_; ++index) {
     const VersionFields previous_fields = coders_.fields.get_fields();
     const PayloadCoder::Step step = coders_.fields.decode(bits);

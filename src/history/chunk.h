@@ -15,7 +15,11 @@ namespace subspace {
 // those before it. It consists of one or more segments. docs/history.md describes the format.
 class ChunkEncoder {
  public:
-  explicit ChunkEncoder(const SolarSystem& system) : system_(&system) {}
+  // Only a permanent chunk repays the compression of its first payload.
+  enum class Lifetime : uint8_t { kTemporary, kPermanent };
+
+  explicit ChunkEncoder(const SolarSystem& system, Lifetime lifetime = Lifetime::kTemporary)
+      : system_(&system), lifetime_(lifetime) {}
 
   void append(const Version& version);
 
@@ -41,6 +45,7 @@ class ChunkEncoder {
   void visit_state(auto&& visit);
 
   const SolarSystem* system_;
+  Lifetime lifetime_;
   FieldCoder fields_;
   PayloadCoder payload_;
   std::string attributes_;

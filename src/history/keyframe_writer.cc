@@ -30,7 +30,7 @@ StatusOr<std::optional<UniverseTime>> KeyframeWriter::erase_superseded(UniverseT
     const bool is_open = !encoder_.is_empty() && position->sequence == position_.sequence;
     if (is_open) {
       if (encoder_.get_segment_size() > 0) segments.push_back(encoder_.finish());
-      encoder_ = ChunkEncoder(context_.system);
+      encoder_ = make_encoder();
     }
     const std::optional<VersionPosition> next = find_next_chunk();
     const UniverseTime end = next ? next->stamp : head_stamp;
@@ -100,7 +100,7 @@ std::optional<OpenChunk> KeyframeWriter::suspend_chunk(const Version& head) {
 
 void KeyframeWriter::close_chunk() {
   if (encoder_.get_segment_size() > 0) write_segment();
-  encoder_ = ChunkEncoder(context_.system);
+  encoder_ = make_encoder();
 }
 
 void KeyframeWriter::write_segment() {

@@ -16,7 +16,7 @@ namespace subspace {
 class KeyframeWriter {
  public:
   KeyframeWriter(ArchiveContext& context, VesselId vessel)
-      : context_(context), vessel_(vessel), encoder_(context.system) {}
+      : context_(context), vessel_(vessel), encoder_(make_encoder()) {}
 
   // `chunk` is the result of suspend_chunk(head).
   Status resume_chunk(const OpenChunk& chunk, const Version& head);
@@ -32,6 +32,9 @@ class KeyframeWriter {
   void close_chunk();
 
  private:
+  ChunkEncoder make_encoder() const {
+    return ChunkEncoder(context_.system, ChunkEncoder::Lifetime::kPermanent);
+  }
   void write_segment();
   // Moves `cursor` past the chunk at `position`, and returns the segments that it erases.
   std::vector<std::string> erase_segments(Cursor& cursor, VersionPosition position);

@@ -1,5 +1,7 @@
 #include "history/payload_coder.h"
 
+#include <zstd.h>
+
 #include "history/byte_patch.h"
 #include "history/residual_coding.h"
 
@@ -7,6 +9,9 @@ namespace subspace {
 namespace {
 
 constexpr size_t kWordBytes = sizeof(uint32_t);
+// A frame's headers take about 20 bytes.
+constexpr size_t kMinCompressedValueBytes = 48;
+constexpr size_t kMaxCompressedValueBytes = size_t{1} << 16;
 
 bool has_word(std::string_view value, size_t index) { return index < value.size() / kWordBytes; }
 
@@ -87,6 +92,31 @@ bool PayloadCoder::encode_words(std::string_view value, Step step, BitWriter& bi
     }
   }
   return !has_other_changes;
+}
+
+void PayloadCoder::encode_initial_value(std::string_view value, BitWriter& bits) {
+  if (value.size() < kMinCompressedValueBytes || value.size() > kMaxCompressedValueBytes) {
+    return bits.write_count(0);
+  }
+  // Compression fails unless it saves more than the frame's size field costs.
+  std::string frame(value.size() - kWordBytes, '\0');
+  const size_t size =
+      ZSTD_compress(frame.data(), frame.size(), value.data(), value.size(), /*compressionLevel=*/1);
+  if (ZSTD_isError(size) != 0) return bits.write_count(0);
+  bits.write_count(size);
+  bits.write_bytes({frame.data(), size});
+  value_ = value;
+}
+
+void PayloadCoder::decode_initial_value(BitReader& bits) {
+  const size_t frame_size = bits.read_count();
+  if (frame_size == 0) return;
+  const std::string_view frame = bits.read_bytes(frame_size);
+  const size_t size = ZSTD_getFrameContentSize(frame.data(), frame.size());
+  value_.resize(std::min(size, kMaxCompressedValueBytes));
+  if (ZSTD_decompress(value_.data(), value_.size(), frame.data(), frame.size()) != value_.size()) {
+    bits.mark_failed();
+  }
 }
 
 void PayloadCoder::encode(std::string_view value, Step step, BitWriter& bits) {

@@ -24,6 +24,10 @@ class PayloadCoder {
   const std::string& get_value() const { return value_; }
   std::string& get_mutable_value() { return value_; }
 
+  // The value against which the first one is coded: `value` if zstd shrinks it, otherwise empty.
+  void encode_initial_value(std::string_view value, BitWriter& bits);
+  void decode_initial_value(BitReader& bits);
+
   void encode(std::string_view value, Step step, BitWriter& bits);
   void decode(Step step, BitReader& bits);
 

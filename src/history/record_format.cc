@@ -3,7 +3,7 @@
 namespace subspace {
 namespace {
 
-constexpr uint8_t kFormatVersion = 3;
+constexpr uint8_t kFormatVersion = 4;
 
 }  // namespace
 

@@ -41,6 +41,8 @@ rocksdb::BlockBasedTableOptions make_block_options(Table table,
   rocksdb::BlockBasedTableOptions blocks;
   blocks.block_cache = cache;
   blocks.block_size = table == Table::kDetail ? 4 << 10 : 8 << 10;
+  // Most chunks, of 8 KiB, then take one read.
+  if (table == Table::kKeyframes) blocks.block_size = 32 << 10;
   blocks.cache_index_and_filter_blocks = true;
   // A lookup of detail probes the filter of every file.
   blocks.pin_l0_filter_and_index_blocks_in_cache = true;

@@ -188,7 +188,27 @@ TEST(ChunkTest, FormatIsStable) {
                         .attributes = Attributes::parse("")});
   }
   const std::string chunk = encode_versions(versions);
-  EXPECT_EQ(XXH3_64bits(chunk.data(), chunk.size()), 18153438275687321699U);
+  EXPECT_EQ(XXH3_64bits(chunk.data(), chunk.size()), 18359865381672119726U);
+}
+
+TEST(ChunkTest, PermanentChunkCompressesItsFirstPayload) {
+  VersionGenerator generator(9);
+  Version version = generate_versions(generator, 1).front();
+  const auto encode_payload = [&](std::string payload) {
+    version.payload = std::move(payload);
+    ChunkEncoder encoder(SolarSystem::get_built_in(), ChunkEncoder::Lifetime::kPermanent);
+    encoder.append(version);
+    EXPECT_EQ(decode_chunk(encoder.finish(), version.vessel).value().at(0)->payload,
+              version.payload);
+    return encoder.finish();
+  };
+  const size_t incompressible_size = encode_payload(generator.generate_bytes(500)).size();
+  EXPECT_EQ(incompressible_size, encode_versions({version}).size());
+  const std::string chunk = encode_payload(generator.generate_bytes(50) + std::string(450, '\0'));
+  EXPECT_LT(chunk.size(), incompressible_size - 400);
+  for (size_t size = 0; size < chunk.size(); ++size) {
+    EXPECT_TRUE(absl::IsDataLoss(decode_chunk(chunk.substr(0, size), version.vessel).status()));
+  }
 }
 
 TEST(ChunkTest, RefusesUnknownFormatVersion) {

@@ -100,6 +100,34 @@ class RocksDbStoreTest : public PosixFileSystemTest {
   std::unique_ptr<KeyValueStore> store;
 };
 
+TEST_F(RocksDbStoreTest, PrefixCursorSeesEveryFileAndErasureOfItsPrefix) {
+  const auto make_key = [](char vessel, char suffix) {
+    return std::string(kVesselPrefixBytes, vessel) + suffix;
+  };
+  put_and_flush(Table::kKeyframes, make_key('b', '1'), "erased");
+  put_and_flush(Table::kKeyframes, make_key('d', '1'), "old");
+  ASSERT_TRUE(store->compact_range(Table::kKeyframes, "a", "z").ok());
+  WriteBatch batch;
+  batch.erase_range(Table::kKeyframes, "a", "c");
+  ASSERT_TRUE(store->write(batch).ok());
+  put_and_flush(Table::kKeyframes, make_key('d', '2'), "new");
+
+  const auto snapshot = store->create_snapshot();
+  EXPECT_THAT(list_keys(*snapshot, Table::kKeyframes),
+              ElementsAre(make_key('d', '1'), make_key('d', '2')));
+  const auto cursor = snapshot->create_prefix_cursor(Table::kKeyframes);
+  cursor->seek_at_or_before(make_key('b', '9'));
+  EXPECT_FALSE(cursor->is_valid());
+  cursor->seek_at_or_before(make_key('d', '9'));
+  EXPECT_EQ(cursor->get_value(), "new");
+  cursor->move_previous();
+  EXPECT_EQ(cursor->get_value(), "old");
+
+  const auto ordered_cursor = snapshot->create_cursor(Table::kKeyframes);
+  ordered_cursor->seek_at_or_after(make_key('c', '1'));
+  EXPECT_EQ(ordered_cursor->get_value(), "old");
+}
+
 TEST_F(RocksDbStoreTest, SnapshotsAndCursorsKeepTheirView) {
   for (const char* key : {"a", "c", "e", "g"}) put_and_flush(Table::kState, key, key);
   const auto snapshot = store->create_snapshot();
