@@ -14,7 +14,7 @@ namespace {
 // Frames this close to their deadline go with those that are due, which saves wake-ups.
 constexpr Duration kDeadlineSlack = 2ms;
 // A quarter of a millisecond of sends, after which requests and commits get their turn.
-constexpr size_t kFramesPerSlice = 48;
+constexpr size_t kFramesPerSlice = 16;
 // A slice that starts late is longer, so that frames keep their share of a saturated loop. Without
 // them, clients take the node for dead, and their handshakes saturate it further.
 constexpr Duration kLatenessPerExtraFrame = 40us;

@@ -22,7 +22,7 @@ class UdpSocket final : public DatagramSender,
  public:
   using Receiver = std::function<void(std::span<const Datagram>)>;
 
-  static constexpr size_t kMaxBatchSize = 96;
+  static constexpr size_t kMaxBatchSize = 32;
 
   // One system call carries at most `batch_size` datagrams. An incomplete batch is sent before the
   // loop waits again.
