@@ -19,6 +19,10 @@ Each comparison is one run.
 
 Both clusters were saturated. The median of `chat` fell from 70 to 57 ms, and no p99 moved.
 
+A later pair measured a fix of the prefetches, which had stopped short of the flag at the end of a
+`std::optional`. The datagram classes went from 0.137 to 0.104 cores, too little to show in the total
+(6.29 before, 6.32 after).
+
 A chat message's deadlines were spread by two rules, one for broadcasts and one for the readers after the
 256th. Now readers are 100 µs apart, or closer if they would not fit in the delay.
 
@@ -38,7 +42,10 @@ socket per client would cache its route, but would be cold and end the batching.
 
 ## What failed
 
-These two were switched during one saturated run at full size.
+**Batches of 48 frames** instead of 16 (committed and reverted as "Send frames in batches of 48"): 1.56 against
+1.58 cores in `sendmmsg`, and 6.38 against 6.32 in all.
+
+The next two were switched during one saturated run at full size.
 
 - **Receive flow steering** on the loopback device, to run that work on the bots' CPUs. `sendmmsg` rose from
   3.8 to 4.3 cores, and the bots from 9 to 12. We presume that an interprocessor interrupt in a virtual
