@@ -145,6 +145,8 @@ a core or more, mostly outside its loop. A starting node now keeps all its threa
 
 With that, a restart of all three nodes on four cores had gaps of 7.6 and 7.8 s, against 5.4 s on six cores before.
 The threads are therefore released when the node finds no leader in its first second, or has over 100 players.
+Three pairs of runs on a saturated machine then had write gaps of 5.8, 7.0 and 8.4 s, against 5.6, 9.2 and 8.1 s without any
+of these changes.
 
 Returning players then came at 300 a second, which saturated the node. Gateways now pace them to 80 a second per leader.
 On eight nodes that gained nothing measurable.
