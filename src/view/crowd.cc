@@ -24,6 +24,10 @@ UniverseTime get_middle(TimeInterval interval) {
   return interval.start + (interval.end - interval.start) / 2;
 }
 
+bool is_near_boundary(const CrowdSlice& slice, const Body& body) {
+  return norm(slice.middle_centre.position) > body.sphere_of_influence_m / 2;
+}
+
 // Returns true if `other` is a jump from `bound`.
 bool extend_bound(Bound& bound, const Bound& other) {
   const Vector3 centre{bound.x, bound.y, bound.z};
@@ -199,6 +203,10 @@ Bound Crowd::bound_version(const CrowdSlice& slice, const HeldVersion& version) 
   coasting.thrust_um_s2 = {};
   const UniverseTime middle = get_middle(slice.interval);
   const std::optional<StateVector> recent = extrapolate_state(context_.system, coasting, middle);
+  // After an escape the vessel has left this orbit, but may still be near the boundary.
+  if (!recent && is_near_boundary(slice, body) &&
+      predict_fate(context_.system, motion).time < slice.interval.end)
+    return kUnknownBound;
   const StateVector state = recent ? *recent : propagate(context_.system, coasting, middle);
   const Vector3 position = state.position - slice.middle_centre.position;
   const double half_duration_s = to_seconds(slice.interval.end - middle);

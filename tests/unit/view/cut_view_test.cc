@@ -40,6 +40,25 @@ TEST_F(CutViewTest, VesselIsNearAsSoonAsTheCutMovesPastIt) {
   }
 }
 
+TEST_F(CutViewTest, LandsInACrowdWithAGapBeyondTheCut) {
+  const VesselId focus = launch_nearby({});
+  for (int index = 1; index <= 2; ++index) launch_nearby({0, 0, 1.0 * index});
+  for (int index = 0; index < 30; ++index) {
+    const Vector3 position{0, 0, 2000.0 + index};
+    const VesselId host = launch_nearby(position);
+    write_pair(v1::WRITE_KIND_DOCK, host, launch_nearby(position), 0ms);
+  }
+  simulation.run_for(2s);
+  TestPlayer player(*this, get_time(), make_focus(focus));
+  ASSERT_TRUE(player.wait_for_landing());
+  EXPECT_EQ(player.view.size(), 3);
+  // Nothing is written, so any further version is fetched for a watch that was opened again.
+  simulation.run_for(2s);
+  const uint64_t version_count = sum_statistic(&SceneStatistics::sent_version_count);
+  simulation.run_for(5s);
+  EXPECT_EQ(sum_statistic(&SceneStatistics::sent_version_count), version_count);
+}
+
 TEST_F(CutViewTest, NoFocusWaitsForWithheldDepartures) {
   const Motion descent = make_motion(kEarth, get_time(), {{6.4e6, 0, 0}, {-1000, 10, 0}});
   const VesselId ship = launch_vessel(descent);
