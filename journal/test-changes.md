@@ -236,10 +236,11 @@ The checker follows the wider rules of [third-vessels-and-frames.md](third-vesse
   is checked as before. A view may show a vessel of another body if the converted distance, less an error
   of at most the view's radius, is in range.
 - The simulator has one more fault, for datagrams, and one more site. The test of the 15 MiB limit on an operator's reply
-  reached it through an export, which is now paged; the test that replaces it exports more than that.
+  reached it through an export, which is now paged; the test that replaces it exports more than that. No other reply
+  comes near the frame limit, so that check is gone.
 
 Three planted bugs, one for each rule, fail 2, 29 and 8 of 80 seeds: no range check from a port, a visitor under
-every body, and no boundary tube for a child body.
+every body, and no boundary tube for a child body. A second reading accepted these changes.
 
 ## Replays of updates that share a stamp
 
@@ -252,3 +253,6 @@ since the previous version, and so recorded waits that began before their stamp.
 An update now carries its writer's count of repeated stamps, and `replay` leaves out a version whose successor has
 the same stamp, since no time selects it. Those versions are not counted as prompt either. All other skipped
 updates, live deliveries and corrections count as before. The send time lost 6 bits, which adds up to 64 µs to a wait.
+
+A review by someone who did not write it accepted the change. If the first skipped update repeats the stamp of the
+previously delivered one, one more version is left out than should be.

@@ -55,3 +55,15 @@ eccentricity of 6e-7, and escaped 213 s late. Near the written radius they now c
 | In both SDKs, if the old connection of a move failed and then the new one, the view stayed marked complete and the application was not told. | The loss is reported once no connection is left. |
 | In both SDKs, a retried restoration of the focus or tracking could follow a newer request of the application, and undo it. | The retry waits for that request's outcome. |
 | Client datagrams had never run under the simulator. | Three clients in four use them, with loss, duplication and reordering. |
+
+## Crowds in every seed
+
+Only 22 of 301 ordinary seeds had a crowd. A temporary build made every scene one: 60 vessels at one site,
+`max_view_size` 4, `near_set_size` 1, and both crowd factors 1.
+
+| failure | cause | fix |
+|---|---|---|
+| In 9 of 181 seeds a landing was late or never completed. | A survey reached 5% beyond the cut distance, which is only halfway to the first cut vessel. With a gap there, each survey narrowed, found no cut and widened, which reopened the watches of docked visitors before their barrier had passed. | The survey reaches the first cut vessel. None of the 181 stalls. |
+| A landing at a boundary lacked a vessel. | The crowd bounded an escaped member by the orbit that it had left. | Such a member has no bound. |
+
+Of 352 seeds after both fixes, one still answers a request later than the 900 ms allowed.
