@@ -242,6 +242,9 @@ The checker follows the wider rules of [third-vessels-and-frames.md](third-vesse
 Three planted bugs, one for each rule, fail 2, 29 and 8 of 80 seeds: no range check from a port, a visitor under
 every body, and no boundary tube for a child body. A second reading accepted these changes.
 
+After that reading, one seed raised a false alarm: cleanup had dropped the dock, so the checker did not know the host that a
+true `PARADOX` named. Such a version now counts as unknown, as it does in the view checks.
+
 ## Replays of updates that share a stamp
 
 `replay` missed its limit after healed partitions and after a restart of all nodes. Its maximum was 278 ms after

@@ -21,8 +21,11 @@ bool can_depend_on_host(const Run& run, const Outcome& request, uint64_t host_id
     const Vessel* vessel = run.find_vessel(vessel_id);
     if (vessel == nullptr) return false;
     const Candidates candidates = find_candidates(run, *vessel, read);
+    // The host of a version that cleanup has dropped is unknown.
     return candidates.has_gap ||
-           std::ranges::count(candidates.versions, host_id, &Version::host_id) > 0;
+           std::ranges::any_of(candidates.versions, [&](const Version& version) {
+             return version.host_id == host_id || version.message == nullptr;
+           });
   });
 }
 
