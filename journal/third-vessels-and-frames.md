@@ -66,6 +66,8 @@ Only 22 of 301 ordinary seeds had a crowd. A temporary build made every scene on
 | In 9 of 181 seeds a landing was late or never completed. | A survey reached 5% beyond the cut distance, which is only halfway to the first cut vessel. With a gap there, each survey narrowed, found no cut and widened, which reopened the watches of docked visitors before their barrier had passed. | The survey reaches the first cut vessel. None of the 181 stalls. |
 | A landing at a boundary lacked a vessel. | The crowd bounded an escaped member by the orbit that it had left. | Such a member has no bound. |
 
-Of 352 seeds after both fixes, one failed, for a reason that is still open and has nothing to do with crowds. For
+Of 352 seeds after both fixes, one failed, for a reason that has nothing to do with crowds. For
 10 s a node received no frame from a client, while its own keepalives kept arriving. That fits a half-open stream
-beside a working datagram path. The client never saw silence, and stayed until its login timed out.
+beside a working datagram path. The client never saw silence, and stayed until its login timed out. A connection now
+refuses datagrams while its stream is stalled. `DatagramsDoNotHideADeadStream` covers it; the seed itself
+could not be repeated, because other changes had altered what it does.

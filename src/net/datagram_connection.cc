@@ -28,6 +28,8 @@ constexpr Duration kRepairTimeout = 400ms;
 constexpr Duration kDelayAfterStreamFrame = 30ms;
 // Keeps middleboxes from closing the stream as idle.
 constexpr Duration kMaxStreamIdleTime = 30s;
+// Just under the time between two keepalives of a node.
+constexpr Duration kStreamStallTimeout = 900ms;
 constexpr size_t kPrefetchedFrameBytes = 256;
 constexpr size_t kPrefetchedHandlerBytes = 256;
 
@@ -80,6 +82,7 @@ void DatagramConnection::set_reading_paused(bool is_paused) {
 
 // An invalid control message is passed on, and the handler refuses it like any malformed frame.
 void DatagramConnection::on_frame(std::string_view frame) {
+  is_stream_stalled_ = false;
   if (frame.starts_with('\0') && accept_control_message(frame)) return;
   if (stream_receive_index_++ < received_count_) {
     // A longer frame cannot repeat a datagram, and must not evade the handler's rate limit.
@@ -101,14 +104,20 @@ void DatagramConnection::on_datagram(const Datagram& datagram, MonotonicTime now
   const std::optional<Packet> packet = path_->open_packet(datagram, buffer);
   if (!packet) return;
   accept_acknowledgement(packet->received_count, now);
-  if (packet->type == Packet::Type::kProbe) send_packet(Packet::Type::kEcho, packet->number);
+  // Refusing datagrams moves the peer to the stream. If that is dead, the owner then sees silence.
+  // A probe states no count.
+  if (packet->type != Packet::Type::kProbe)
+    is_stream_stalled_ = detect_stream_stall(packet->received_count, now);
+  if (packet->type == Packet::Type::kProbe && !is_stream_stalled_)
+    send_packet(Packet::Type::kEcho, packet->number);
   if (packet->type == Packet::Type::kEcho) path_->accept_echo(packet->number, now);
   if (packet->type == Packet::Type::kGap) repair_loss(now);
   path_->send_probe_if_due(now, dispatcher_->get_entropy());
   if (packet->type != Packet::Type::kFrame || packet->number < received_count_) return;
 
   // The stream's backpressure and size limit apply when the frame is sent again.
-  if (packet->number > received_count_ || is_paused_ || packet->frame.size() > max_frame_bytes_) {
+  if (packet->number > received_count_ || is_paused_ || is_stream_stalled_ ||
+      packet->frame.size() > max_frame_bytes_) {
     return send_packet(Packet::Type::kGap);
   }
   ++received_count_;
@@ -213,6 +222,12 @@ void DatagramConnection::accept_acknowledgement(uint64_t received_count, Monoton
   }
   first_unacknowledged_index_ = received_count;
   publish_deadline();
+}
+
+bool DatagramConnection::detect_stream_stall(uint64_t received_count, MonotonicTime now) {
+  if (received_count >= first_unacknowledged_index_) return false;
+  if (std::exchange(lacked_index_, received_count) != received_count) lacked_since_ = now;
+  return now - lacked_since_ >= kStreamStallTimeout;
 }
 
 void DatagramConnection::repair_loss(MonotonicTime now) {

@@ -58,6 +58,8 @@ class DatagramConnection final : public Connection,
   // Sends the unacknowledged frames, and then `frame` if there is one.
   void send_on_stream(std::optional<std::string_view> frame, MonotonicTime now);
   void accept_acknowledgement(uint64_t received_count, MonotonicTime now);
+  // Returns true once the peer has lacked the same frame of the stream for too long.
+  bool detect_stream_stall(uint64_t received_count, MonotonicTime now);
   void repair_loss(MonotonicTime now);
   void restart_repair_deadline(MonotonicTime now);
   void publish_deadline();
@@ -67,6 +69,7 @@ class DatagramConnection final : public Connection,
   const uint32_t id_;
   bool is_paused_ = false;
   bool is_closed_ = false;
+  bool is_stream_stalled_ = false;
   // Spares the usual send a look at the stream, which is not in the cache.
   mutable bool is_stream_drained_ = true;
   ConnectionHandler* handler_ = nullptr;
@@ -88,6 +91,9 @@ class DatagramConnection final : public Connection,
   // The indexes of the stream's next frames.
   uint64_t stream_send_index_ = 0;
   uint64_t stream_receive_index_ = 0;
+  // The last frame of the stream that the peer was found to lack, and when that was first seen.
+  std::optional<uint64_t> lacked_index_;
+  MonotonicTime lacked_since_;
   DatagramNegotiation negotiation_;
 };
 

@@ -103,6 +103,20 @@ TEST(DatagramConnectionTest, SmallFramesNeedNoStreamAndAreEncrypted) {
   EXPECT_THAT(pair.client.datagrams[0], testing::Not(testing::HasSubstr("update")));
 }
 
+TEST(DatagramConnectionTest, DatagramsDoNotHideADeadStream) {
+  ConnectedPair pair;
+  pair.block_stream();
+  pair.client.send_frame(std::string(2000, 'x'));
+  for (int count = 0; count < 9; ++count) {
+    pair.server.send_frame("keepalive");
+    pair.simulation.run_for(1s);
+  }
+  EXPECT_EQ(pair.client.endpoint->frames.size(), 1);
+  pair.simulation.get_network().heal();
+  pair.simulation.run_for(1s);
+  EXPECT_EQ(pair.client.endpoint->frames.size(), 9);
+}
+
 TEST(DatagramConnectionTest, AServerMayDecline) {
   ConnectedPair pair(1, false);
   pair.client.send_frame("update");
