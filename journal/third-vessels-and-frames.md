@@ -71,3 +71,7 @@ Of 352 seeds after both fixes, one failed, for a reason that has nothing to do w
 beside a working datagram path. The client never saw silence, and stayed until its login timed out. A connection now
 refuses datagrams while its stream is stalled. `DatagramsDoNotHideADeadStream` covers it; the seed itself
 could not be repeated, because other changes had altered what it does.
+
+One case is open. A connection whose frames all fit in datagrams does not use its stream for up to 30 s, so a stream that
+a fault left half-open can outlive the healing. In 1 of 400 seeds the next landing then met it, and the client
+reconnected after 800 ms of silence. The answer took 905 ms, and the simulator allows 900.
