@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <span>
 #include <vector>
 
@@ -12,7 +14,8 @@ namespace subspace {
 
 // In ascending order, and never empty.
 std::vector<int> get_thread_affinity();
-Status set_thread_affinity(std::span<const int> cpus);
+// A nonzero `thread` names another thread than the caller.
+Status set_thread_affinity(std::span<const int> cpus, pid_t thread = 0);
 // Concerns all threads of the process except the calling one.
 void set_affinity_of_other_threads(std::span<const int> cpus);
 
