@@ -46,8 +46,8 @@ std::vector<int> get_thread_affinity() {
   return cpus;
 }
 
-Status set_thread_affinity(std::span<const int> cpus, pid_t thread) {
-  if (try_set_affinity(thread, cpus)) return {};
+Status set_thread_affinity(std::span<const int> cpus) {
+  if (try_set_affinity(::gettid(), cpus)) return {};
   return absl::ErrnoToStatus(errno, "cannot run on the configured CPUs");
 }
 

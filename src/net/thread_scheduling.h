@@ -1,7 +1,5 @@
 #pragma once
 
-#include <sys/types.h>
-
 #include <span>
 #include <vector>
 
@@ -14,8 +12,7 @@ namespace subspace {
 
 // In ascending order, and never empty.
 std::vector<int> get_thread_affinity();
-// A nonzero `thread` names another thread than the caller.
-Status set_thread_affinity(std::span<const int> cpus, pid_t thread = 0);
+Status set_thread_affinity(std::span<const int> cpus);
 // Concerns all threads of the process except the calling one.
 void set_affinity_of_other_threads(std::span<const int> cpus);
 

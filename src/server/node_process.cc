@@ -13,7 +13,6 @@
 #include "net/thread_scheduling.h"
 #include "net/websocket/websocket_network.h"
 #include "server/allocator.h"
-#include "server/cpu_binding.h"
 #include "server/credentials.h"
 #include "server/load_monitor.h"
 #include "storage/damaged_files.h"
@@ -131,7 +130,6 @@ class NodeProcess final : private DescriptorHandler {
     if (ready_check_count_ < kReadyChecksAfterStartup && !is_cluster_starting()) return;
     startup_timer_.stop();
     set_affinity_of_other_threads(cpus_);
-    cpu_binding_.emplace(loop_, cpus_, choose_loop_cpu(config_, cpus_));
   }
 
   // Then no other node needs protection, and players are waiting for this one.
@@ -251,7 +249,6 @@ class NodeProcess final : private DescriptorHandler {
   std::unique_ptr<FileSystem> files_;
   std::unique_ptr<KeyValueStore> store_;
   EpollLoop loop_;
-  std::optional<CpuBinding> cpu_binding_;
   LoadMonitor load_{loop_, config_.overload_utilization,
                     [this] { return LoadTotals{loop_.get_busy_time(), get_update_waits()}; }};
   Timer shutdown_timer_{loop_, [this] { loop_.stop(); }};
