@@ -7,15 +7,12 @@ namespace {
 
 constexpr size_t kPrefetchDistance = 4;
 constexpr size_t kMaxRetainedEncodingBytes = 512;
-constexpr size_t kMinShrunkSlotCount = 64;
+constexpr size_t kMaxRetainedSlotCount = 2048;
 
 }  // namespace
 
 std::string& ShardCallQueue::add_call(ShardCall&& call) {
-  if (next_number_ - first_number_ == slots_.size()) {
-    resize_ring(std::max<size_t>(2 * slots_.size(), 1));
-  }
-  peak_slot_count_ = std::max(peak_slot_count_, next_number_ + 1 - first_number_);
+  if (next_number_ - first_number_ == slots_.size()) grow_ring();
   prefetch_object(&slots_[get_index(next_number_ + 2 * kPrefetchDistance)]);
   const std::string& later_encoding = slots_[get_index(next_number_ + kPrefetchDistance)].encoded;
   prefetch_bytes(later_encoding.data(), std::min(later_encoding.size(), kMaxRetainedEncodingBytes));
@@ -26,8 +23,8 @@ std::string& ShardCallQueue::add_call(ShardCall&& call) {
   return slot.encoded;
 }
 
-void ShardCallQueue::resize_ring(size_t slot_count) {
-  std::vector<CallSlot> slots(slot_count);
+void ShardCallQueue::grow_ring() {
+  std::vector<CallSlot> slots(std::max<size_t>(2 * slots_.size(), 1));
   for (uint64_t number = first_number_; number < next_number_; ++number) {
     slots[number % slots.size()] = std::move(slots_[get_index(number)]);
   }
@@ -35,9 +32,9 @@ void ShardCallQueue::resize_ring(size_t slot_count) {
 }
 
 void ShardCallQueue::release_memory() {
-  const size_t half_size = slots_.size() / 2;
-  const size_t peak_slot_count = std::exchange(peak_slot_count_, next_number_ - first_number_);
-  if (half_size >= std::max(2 * peak_slot_count, kMinShrunkSlotCount)) resize_ring(half_size);
+  if (first_number_ == next_number_ && slots_.size() > kMaxRetainedSlotCount) {
+    slots_ = std::vector<CallSlot>();
+  }
 }
 
 const ShardCall* ShardCallQueue::find_call(CallId id) const {

@@ -48,8 +48,7 @@ class ShardCallQueue {
   // Does nothing unless the call has been sent on the current attachment.
   void rewrite_call(CallId id, link::FrameWriter& writer) const;
   void mark_all_unsent();
-  // Halves the ring if at most a quarter was in use since the last call. A ring that a burst has
-  // enlarged reuses each slot only after it has left the CPU cache.
+  // Frees the slots that a burst has left, if no call is unanswered.
   void release_memory();
 
  private:
@@ -61,7 +60,7 @@ class ShardCallQueue {
   };
 
   size_t get_index(uint64_t number) const { return number & (slots_.size() - 1); }
-  void resize_ring(size_t slot_count);
+  void grow_ring();
   void write_call(uint64_t number, link::FrameWriter& writer) const;
 
   // A ring, whose size is zero or a power of two.
@@ -71,7 +70,6 @@ class ShardCallQueue {
   uint64_t next_number_ = 1;
   uint64_t last_sent_number_ = 0;
   size_t sent_bytes_ = 0;
-  size_t peak_slot_count_ = 0;
 };
 
 }  // namespace subspace
