@@ -86,8 +86,6 @@ class RecordMap final : private RecordTable {
   }
 
  private:
-  static constexpr size_t kPrefetchDistance = 4;
-
   struct Entry {
     Value value{};
     bool is_dirty = false;
@@ -112,20 +110,11 @@ class RecordMap final : private RecordTable {
     for (const Key& key : std::exchange(erased_keys_, {})) {
       batch.erase(Table::kState, prefix + encode_record(key));
     }
-    const std::vector<Key> keys = std::exchange(dirty_keys_, {});
-    // Reused, so that each record takes one allocation.
-    std::string encoded_value;
-    for (size_t index = 0; index < keys.size(); ++index) {
-      if constexpr (kIsInstance<Key, StrongType>) {
-        if (index + kPrefetchDistance < keys.size())
-          prefetch_record(keys[index + kPrefetchDistance]);
-      }
-      Entry* entry = entries_.find(keys[index]);
+    for (const Key& key : std::exchange(dirty_keys_, {})) {
+      Entry* entry = entries_.find(key);
       if (entry == nullptr || !std::exchange(entry->is_dirty, false)) continue;
       entry->is_stored = true;
-      encoded_value.clear();
-      append_record(encoded_value, entry->value);
-      batch.put(Table::kState, prefix + encode_record(keys[index]), encoded_value);
+      batch.put(Table::kState, prefix + encode_record(key), encode_record(entry->value));
     }
   }
 
