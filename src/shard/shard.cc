@@ -78,25 +78,17 @@ Status Shard::apply_batch(std::span<const std::string_view> commands) {
   };
   absl::InlinedVector<DecodedUpdate, kBatchSize> updates(commands.size());
   absl::InlinedVector<VesselId, kBatchSize> updated_vessels;
-  absl::InlinedVector<PlayerId, kBatchSize> pilots;
+  PlayerId previous_pilot;
   for (size_t index = 0; index < commands.size(); ++index) {
     auto& [origin, command, is_update] = updates[index];
     is_update = decode_update_command(commands[index], origin, command);
     if (!is_update) continue;
     updated_vessels.push_back(command.update.vessel);
-    if (!pilots.empty() && pilots.back() == command.player) continue;
-    pilots.push_back(command.player);
+    if (std::exchange(previous_pilot, command.player) == command.player) continue;
     players_.sessions.prefetch_record(command.player);
     players_.accounts.prefetch_record(command.player);
   }
   if (!updated_vessels.empty()) vessel_table_.prefetch_vessels(updated_vessels);
-  // A session may lie beyond its first slot, and the stamp check reads its past clocks.
-  for (const PlayerId pilot : pilots) {
-    const SessionState* session = players_.sessions.find(pilot);
-    if (session == nullptr) continue;
-    prefetch_object(session);
-    prefetch_bytes(session->past_clocks.data(), std::span(session->past_clocks).size_bytes());
-  }
   for (size_t index = 0; index < commands.size(); ++index) {
     if (updates[index].is_update) {
       admission_.admit_update(updates[index].origin, updates[index].command);

@@ -6,16 +6,12 @@ namespace subspace {
 
 namespace {
 
-constexpr size_t kPrefetchDistance = 8;
-
 link::FlatPopulation count_population(const PlayerTables& tables, std::span<const PlayerId> players,
                                       ClusterTime now) {
+  for (const PlayerId player : players) prefetch_object(&tables.accounts.get(player).clock);
   std::vector<SubspaceId> subspaces;
-  subspaces.reserve(players.size());
-  for (; !players.empty(); players = players.subspan(1)) {
-    if (players.size() > kPrefetchDistance)
-      tables.accounts.prefetch_record(players[kPrefetchDistance]);
-    const Clock& clock = tables.accounts.get(players.front()).clock;
+  for (const PlayerId player : players) {
+    const Clock& clock = tables.accounts.get(player).clock;
     if (!clock.is_warping(now)) subspaces.push_back(clock.get_final_subspace(now));
   }
   std::ranges::sort(subspaces);
