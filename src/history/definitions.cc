@@ -2,7 +2,6 @@
 
 #include <zstd.h>
 
-#include "common/cooperative_yield.h"
 #include "history/keys.h"
 #include "history/record_format.h"
 
@@ -32,7 +31,6 @@ Status write_definitions(ArchiveContext& context, const DefinitionMap& definitio
   SUBSPACE_CHECK(compressor != nullptr);
   std::string frame;
   for (const auto& [hash, content] : definitions) {
-    yield_if_due();
     frame.resize(std::max(frame.size(), ZSTD_compressBound(content->size())));
     const size_t size = ZSTD_compressCCtx(compressor.get(), frame.data(), frame.size(),
                                           content->data(), content->size(), kCompressionLevel);

@@ -2,7 +2,6 @@
 
 #include <set>
 
-#include "common/cooperative_yield.h"
 #include "history/memberships.h"
 #include "history/record_format.h"
 #include "history/vessel_archiver.h"
@@ -36,7 +35,6 @@ StatusOr<std::set<VesselId>> run_cleanup_queue(ArchiveContext& context) {
   const std::unique_ptr<Cursor> cursor = context.store.create_cursor(Table::kTubes);
   cursor->seek_at_or_after(make_index_prefix(context.shard, IndexKind::kCleanupQueue));
   while (context.has_cleanup_budget() && cursor->is_valid() && cursor->get_key() < end_key) {
-    yield_if_due();
     const CleanupTask task = parse_cleanup_key(cursor->get_key());
     if (task.membership) {
       membership_tasks.push_back(task);
@@ -54,7 +52,6 @@ StatusOr<std::set<VesselId>> run_cleanup_queue(ArchiveContext& context) {
 // `changes` is null for a vessel that only has a cleanup task.
 Status archive_vessel(ArchiveContext& context, VesselId vessel, bool is_cleanup_due,
                       const VesselChanges* changes) {
-  yield_if_due();
   VesselArchiver archiver(context, vessel);
   const bool is_new = changes != nullptr && changes->is_new;
   std::span<const Version> versions;

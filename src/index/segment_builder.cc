@@ -4,8 +4,6 @@
 #include <map>
 #include <span>
 
-#include "common/cooperative_yield.h"
-
 namespace subspace {
 namespace {
 
@@ -85,7 +83,6 @@ class SegmentBuilder {
   SegmentArrays build_arrays() && {
     std::map<TreeClass, std::vector<Point>> points_by_class;
     for (size_t index = 0; index < input_.size(); ++index) {
-      yield_if_due();
       points_by_class[classify_tube(input_[index]->tube)].push_back(make_point(index));
     }
     output_.entries.reserve(input_.size());
@@ -137,7 +134,6 @@ class SegmentBuilder {
   uint32_t build_subtree(std::span<Point> points, const TreeClass& tree_class) {
     const auto node_index = static_cast<uint32_t>(output_.nodes.size());
     if (points.size() <= kLeafSize) {
-      yield_if_due();
       output_.nodes.push_back(build_leaf(points));
       return node_index;
     }

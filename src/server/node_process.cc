@@ -7,7 +7,6 @@
 #include <csignal>
 
 #include "admin/admin_routes.h"
-#include "common/cooperative_yield.h"
 #include "net/datagram_network.h"
 #include "net/epoll_loop.h"
 #include "net/thread_scheduling.h"
@@ -28,12 +27,10 @@ constexpr Duration kShutdownTimeout = 10s;
 // Together with one purge interval, these stay below the day in which redacted text must be gone.
 constexpr Duration kDamagedFileRetention = 12h;
 constexpr Duration kDamagedFileCheckInterval = 10min;
-// A thread that wakes preempts those that follow it here.
+// A log write preempts an event loop, and both preempt a checkpoint or a compaction.
 constexpr Duration kLogTimeSlice = 100us;
 constexpr Duration kLoopTimeSlice = 400us;
-constexpr Duration kReadTimeSlice = 500us;
-// A yield forfeits the rest of the slice, so a yielding thread takes a tenth of its share.
-constexpr Duration kBackgroundTimeSlice = 10 * YieldPolicy::kYieldInterval;
+constexpr Duration kBackgroundTimeSlice = 500us;
 constexpr int kBackgroundNiceIncrement = 5;
 constexpr Duration kStartupCheckInterval = 250ms;
 // Indexes are still being built for a few seconds after a node has become ready.
@@ -106,15 +103,10 @@ class NodeProcess final : private DescriptorHandler {
   Status schedule_threads() {
     loop_.run_in_background(
         BackgroundQueue::kLog, [] { set_thread_time_slice(kLogTimeSlice); }, nullptr);
-    loop_.run_in_background(
-        BackgroundQueue::kRead, [] { set_thread_time_slice(kReadTimeSlice); }, nullptr);
     // At the loop's priority, an index merge or a checkpoint takes half of a loop's CPU.
-    const auto lower_priority = [] {
-      lower_thread_priority(kBackgroundNiceIncrement);
-      enable_cooperative_yield();
-    };
     for (const BackgroundQueue queue : {BackgroundQueue::kStore, BackgroundQueue::kMaintenance}) {
-      loop_.run_in_background(queue, lower_priority, nullptr);
+      loop_.run_in_background(
+          queue, [] { lower_thread_priority(kBackgroundNiceIncrement); }, nullptr);
     }
     if (config_.loop_cpu_index >= 0) {
       SUBSPACE_RETURN_IF_ERROR(loop_.pin_to_cpu(choose_loop_cpu(config_, cpus_)));

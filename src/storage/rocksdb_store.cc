@@ -14,7 +14,6 @@
 #include <rocksdb/db.h>
 #include <rocksdb/listener.h>
 
-#include "common/cooperative_yield.h"
 #include "common/log.h"
 #include "storage/posix_file_system.h"
 #include "storage/rocksdb_tuning.h"
@@ -228,7 +227,6 @@ class RocksDbStore final : public KeyValueStore {
     }
     rocksdb::WriteBatch changes(byte_count);
     for (const WriteBatch::Operation* operation : sort_operations(batch)) {
-      yield_if_due();
       SUBSPACE_RETURN_IF_ERROR(convert_status(add_operation(changes, *operation)));
     }
     rocksdb::WriteOptions options;
@@ -342,9 +340,8 @@ StatusOr<std::unique_ptr<KeyValueStore>> open_database(const std::string& direct
     descriptors.emplace_back(kColumnFamilyNames[index],
                              make_table_options(static_cast<Table>(index), options, cache));
   }
-  descriptors[static_cast<size_t>(Table::kDetail)]
-      .options.table_properties_collector_factories.push_back(
-          std::make_shared<MaxTimeCollectorFactory>());
+  descriptors[static_cast<size_t>(Table::kDetail)].options.table_properties_collector_factories = {
+      std::make_shared<MaxTimeCollectorFactory>()};
   rocksdb::DBOptions database_options = make_database_options(options, cache);
   database_options.listeners = {database->write_gate};
   rocksdb::DB* db = nullptr;

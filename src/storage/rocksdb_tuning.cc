@@ -5,43 +5,10 @@
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/slice_transform.h>
 #include <rocksdb/table.h>
-#include <rocksdb/table_properties.h>
 #include <rocksdb/write_buffer_manager.h>
-
-#include "common/cooperative_yield.h"
 
 namespace subspace {
 namespace {
-
-// Collects nothing. It is the callback that a flush or a compaction makes for each record, while it
-// holds no lock.
-class YieldingCollector final : public rocksdb::TablePropertiesCollector {
- public:
-  const char* Name() const override { return "subspace.yield"; }
-
-  rocksdb::Status AddUserKey(const rocksdb::Slice& /*key*/, const rocksdb::Slice& /*value*/,
-                             rocksdb::EntryType /*type*/, rocksdb::SequenceNumber /*sequence*/,
-                             uint64_t /*file_size*/) override {
-    yield_if_due();
-    return rocksdb::Status::OK();
-  }
-
-  rocksdb::Status Finish(rocksdb::UserCollectedProperties* /*properties*/) override {
-    return rocksdb::Status::OK();
-  }
-
-  rocksdb::UserCollectedProperties GetReadableProperties() const override { return {}; }
-};
-
-class YieldingCollectorFactory final : public rocksdb::TablePropertiesCollectorFactory {
- public:
-  const char* Name() const override { return "subspace.yield"; }
-
-  rocksdb::TablePropertiesCollector* CreateTablePropertiesCollector(Context /*context*/) override {
-    enable_cooperative_yield();
-    return new YieldingCollector();
-  }
-};
 
 // Each checkpoint cycle adds one file to each table. With equal triggers, all tables of all nodes
 // would be compacted within the same cycle.
@@ -118,7 +85,6 @@ rocksdb::ColumnFamilyOptions make_table_options(Table table, const RocksDbOption
                                                 const std::shared_ptr<rocksdb::Cache>& cache) {
   rocksdb::ColumnFamilyOptions options;
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(make_block_options(table, cache)));
-  options.table_properties_collector_factories = {std::make_shared<YieldingCollectorFactory>()};
   options.write_buffer_size = limits.memory_bytes / 2;
   options.arena_block_size = 256 << 10;
   // Only the last level lives long enough to repay compression.
