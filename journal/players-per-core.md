@@ -161,7 +161,8 @@ take 2 ms. A 180 s run dropped 27,723 datagrams; a 90 s run after the fix droppe
 which the loop had slept, for up to 92 ms. We suspect allocator locks held by a preempted low-priority
 thread. Heap sampling is therefore off by default, heap statistics are read at normal priority, and
 checkpoints run at nice 5 instead of 8. None of the three was measured by itself. Nor was lowering their
-priority in the first place: the one run with it also had a heap that was already faulted in.
+priority in the first place: the one run with it also had a heap that was already faulted in. A later
+trace found no such lock ([background-scheduling.md](background-scheduling.md)).
 
 **Smaller changes.** Visiting only the chat cursors that have output took chat's part of frame assembly
 from 0.13 cores at 42,000 players to under 0.03 at 60,000. Frame deadlines in an array, the spread of
