@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <memory>
 
+#include "common/prefetch.h"
 #include "view/wire_fields.h"
 
 namespace subspace {
@@ -79,7 +80,9 @@ class VersionEncoding {
 };
 
 size_t get_allocation_size(uint32_t encoded_size) {
-  return sizeof(HeldVersion) + encoded_size + FieldWriter::kPaddingBytes;
+  constexpr size_t kSizeStep = 64;
+  return (sizeof(HeldVersion) + encoded_size + FieldWriter::kPaddingBytes + kSizeStep - 1) /
+         kSizeStep * kSizeStep;
 }
 
 }  // namespace
@@ -102,6 +105,20 @@ bool have_equal_docking(const HeldVersion* previous, const HeldVersion* next) {
           previous->attributes->visitors == next->attributes->visitors);
 }
 
+VersionDecoder::~VersionDecoder() {
+  if (!spare_memory_.empty())
+    std::allocator<char>().deallocate(spare_memory_.data(), spare_memory_.size());
+}
+
+char* VersionDecoder::allocate_memory(size_t size) {
+  std::allocator<char> allocator;
+  const std::span<char> memory = std::exchange(spare_memory_, {allocator.allocate(size), size});
+  prefetch_bytes(spare_memory_.data(), size);
+  if (memory.size() == size) return memory.data();
+  if (!memory.empty()) allocator.deallocate(memory.data(), memory.size());
+  return allocator.allocate(size);
+}
+
 HeldAttributesPtr VersionDecoder::decode_attributes(std::string_view encoded,
                                                     const HeldAttributes* known) {
   if (known != nullptr && known->encoded == encoded) return known;
@@ -117,11 +134,11 @@ HeldAttributesPtr VersionDecoder::decode_attributes(std::string_view encoded,
 }
 
 [[gnu::flatten]] HeldVersionPtr VersionDecoder::decode_version(const VersionRecord& record,
-                                                               HeldAttributesPtr attributes) const {
+                                                               HeldAttributesPtr attributes) {
   const VersionHeader& header = record.header;
   if (!attributes || !system_.find_body(header.body)) return nullptr;
   const VersionEncoding encoding(record);
-  char* memory = std::allocator<char>().allocate(get_allocation_size(encoding.get_size()));
+  char* memory = allocate_memory(get_allocation_size(encoding.get_size()));
   encoding.write_fields(FieldWriter(memory + sizeof(HeldVersion)));
   // An initializer list would first zero the object, with a slow string instruction.
   auto* version = new (memory) HeldVersion;

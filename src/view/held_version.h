@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <string>
 #include <vector>
 
@@ -100,15 +101,22 @@ bool have_equal_docking(const HeldVersion* previous, const HeldVersion* next);
 class VersionDecoder {
  public:
   explicit VersionDecoder(const SolarSystem& system) : system_(system) {}
+  VersionDecoder(const VersionDecoder&) = delete;
+  VersionDecoder& operator=(const VersionDecoder&) = delete;
+  ~VersionDecoder();
 
   // Both return null if their input is malformed. The result is `known` if that is equal.
   HeldAttributesPtr decode_attributes(std::string_view encoded,
                                       const HeldAttributes* known = nullptr);
-  HeldVersionPtr decode_version(const VersionRecord& record, HeldAttributesPtr attributes) const;
+  HeldVersionPtr decode_version(const VersionRecord& record, HeldAttributesPtr attributes);
 
  private:
+  char* allocate_memory(size_t size);
+
   const SolarSystem& system_;
   v1::VesselAttributes scratch_;
+  // Allocated and prefetched one version ahead, since most have the same size.
+  std::span<char> spare_memory_;
 };
 
 }  // namespace subspace

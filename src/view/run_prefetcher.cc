@@ -40,9 +40,8 @@ void RunPrefetcher::advance() {
     __builtin_prefetch(vessel->attributes.get());
     prefetch_bytes(vessel->cursors.data(), vessel->cursors.size() * sizeof(void*));
   }
-  // The next versions will reuse the memory of those that are evicted.
   if (const HeldVessel* vessel = find_vessel(3); vessel != nullptr && vessel->timeline.is_full())
-    vessel->timeline.prefetch_expired_versions(now_, HeldVersion::kPrefetchBytes);
+    vessel->timeline.prefetch_expired_versions(now_);
   for (const VesselCursor* cursor : get_cursors(3))
     prefetch_bytes(cursor, VesselCursor::kWriteBytes);
   visit_prompt_schedules(4, [](const RefreshSchedule& schedule) {

@@ -91,7 +91,7 @@ void Timeline::invalidate_head() {
 void Timeline::evict_versions(MonotonicTime now) {
   if (entries_.empty()) return;
   const uint64_t newest_sequence = entries_.back().sequence;
-  prefetch_expired_versions(now, offsetof(HeldVersion, motion));
+  prefetch_expired_versions(now);
   std::erase_if(entries_, [&](const Entry& entry) {
     return entry.expiry <= now && entry.sequence != newest_sequence &&
            entry.version->reference_count == 1;

@@ -57,9 +57,9 @@ class Timeline {
     if (is_full()) return prefetch_bytes(entries_.data(), entries_.size() * sizeof(Entry));
     if (!entries_.empty()) prefetch_bytes(&entries_.back(), 2 * sizeof(Entry));
   }
-  void prefetch_expired_versions(MonotonicTime now, size_t byte_count) const {
+  void prefetch_expired_versions(MonotonicTime now) const {
     for (const Entry& entry : entries_) {
-      if (entry.expiry <= now) prefetch_bytes(entry.version.get(), byte_count);
+      if (entry.expiry <= now) prefetch_bytes(entry.version.get(), offsetof(HeldVersion, motion));
     }
   }
 
