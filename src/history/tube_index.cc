@@ -93,9 +93,12 @@ void TubeIndex::mark_stale(const Version& head) {
   // Any other event may end the vessel's tubes, which queries should not go on finding.
   // In a backlog, most vessels are indexed before any query reads their bands.
   const bool has_band = is_new || !(head.is_event() || has_backlog());
-  stale_vessels_.find_or_insert(head.vessel)
-      .band.extend(has_band ? make_orbit_band(system_, head.motion, head.stamp)
-                            : make_unbounded_band(head.stamp));
+  OrbitBand& band = stale_vessels_.find_or_insert(head.vessel).band;
+  if (has_band) {
+    band.extend(make_orbit_band(system_, head.motion, head.stamp));
+  } else {
+    band.extend(make_unbounded_band(head.stamp));
+  }
   if (!refresh_timer_.is_running()) refresh_timer_.start(kRefreshInterval);
 }
 

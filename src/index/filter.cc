@@ -271,28 +271,6 @@ void filter_probe_blocks(const OrbitKey& key, bool is_landed, ProbeSelection& pr
   run_stages(probes, is_landed, key);
 }
 
-void append_overlapping_ranges(std::span<const PackedRange> ranges, int32_t low, int32_t high,
-                               std::vector<uint32_t>& indexes) {
-  constexpr size_t kGroupSize = 64;
-  const simd::CappedTag<int32_t, kBlockRowCount> tag;
-  size_t first = 0;
-  for (; first + kGroupSize <= ranges.size(); first += kGroupSize) {
-    uint64_t passed = 0;
-    for (size_t lane = 0; lane < kGroupSize; lane += Lanes(tag)) {
-      const auto packed = LoadU(tag, &ranges[first + lane]);
-      const auto is_above = And(packed, Set(tag, 0xffff)) > Set(tag, high);
-      const auto is_below = simd::ShiftRight<16>(packed) < Set(tag, low);
-      uint8_t bits[8] = {};
-      StoreMaskBits(tag, Not(Or(is_above, is_below)), bits);
-      passed |= static_cast<uint64_t>(bits[0] | bits[1] << 8) << lane;
-    }
-    for (; passed != 0; passed &= passed - 1) indexes.push_back(first + std::countr_zero(passed));
-  }
-  for (; first < ranges.size(); ++first) {
-    if ((ranges[first] & 0xffff) <= high && ranges[first] >> 16 >= low) indexes.push_back(first);
-  }
-}
-
 }  // namespace
 }  // namespace subspace::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
@@ -302,15 +280,6 @@ namespace subspace {
 
 HWY_EXPORT(filter_key_blocks);
 HWY_EXPORT(filter_probe_blocks);
-HWY_EXPORT(append_overlapping_ranges);
-
-std::vector<uint32_t> find_overlapping_ranges(std::span<const PackedRange> ranges,
-                                              PackedRange query) {
-  std::vector<uint32_t> indexes;
-  indexes.reserve(ranges.size() / 4);
-  HWY_DYNAMIC_DISPATCH(append_overlapping_ranges)(ranges, query & 0xffff, query >> 16, indexes);
-  return indexes;
-}
 
 void filter_keys(KeySelection& keys, bool is_landed, const Probe& probe) {
   HWY_DYNAMIC_DISPATCH(filter_key_blocks)(keys, is_landed, probe);

@@ -1,8 +1,5 @@
 #pragma once
 
-#include <span>
-#include <vector>
-
 #include "index/orbit_key.h"
 #include "index/probe.h"
 
@@ -18,11 +15,5 @@ using ProbeSelection = Selection<ProbeColumn, SceneSummary>;
 // indexed tube cannot meet the query during the probe's arc. `is_landed` describes the keys.
 void filter_keys(KeySelection& keys, bool is_landed, const Probe& probe);
 void filter_probes(const OrbitKey& key, bool is_landed, ProbeSelection& probes);
-
-// Two distances on a logarithmic scale of 15 bits each, the higher one in the upper half.
-using PackedRange = int32_t;
-// The indexes of the elements of `ranges` that overlap `query`.
-std::vector<uint32_t> find_overlapping_ranges(std::span<const PackedRange> ranges,
-                                              PackedRange query);
 
 }  // namespace subspace

@@ -1,9 +1,7 @@
 #include "index/orbit_band.h"
 
 #include <algorithm>
-#include <bit>
-
-#include "index/filter.h"
+#include <utility>
 
 namespace subspace {
 namespace {
@@ -23,18 +21,6 @@ bool may_meet_plane(const OrbitBand& band, const Probe& probe) {
   return std::abs(height_m - band.height_m) <=
          std::abs(change_m) + probe[kChordMargin] + band.margin_m +
              (band.max_tilt + float{kRounding}) * (probe[kDistance] + probe[kDistanceMargin]);
-}
-
-// Truncation preserves order, so ranges that overlap still do when they are packed.
-PackedRange pack_range(float low_m, float high_m) {
-  const auto truncate = [](float distance_m) {
-    return std::max(0, std::bit_cast<int32_t>(distance_m) >> 16);
-  };
-  return truncate(low_m) | truncate(high_m) << 16;
-}
-
-PackedRange pack_range(const OrbitBand& band) {
-  return pack_range(band.min_distance_m, band.max_distance_m);
 }
 
 }  // namespace
@@ -84,45 +70,31 @@ OrbitBand make_orbit_band(const SolarSystem& system, const Motion& motion, Unive
   return band;
 }
 
-void BandArray::append_empty_band() { packed_ranges_.push_back(pack_range(bands_.emplace_back())); }
-
-void BandArray::extend_band(size_t index, const OrbitBand& other) {
-  bands_[index].extend(other);
-  packed_ranges_[index] = pack_range(bands_[index]);
-}
-
-void BandArray::clear_band(size_t index) {
-  bands_[index] = {};
-  packed_ranges_[index] = pack_range(bands_[index]);
-}
-
-void BandArray::erase_band(size_t index) {
-  bands_[index] = bands_.back();
-  bands_.pop_back();
-  packed_ranges_[index] = packed_ranges_.back();
-  packed_ranges_.pop_back();
-}
-
-std::vector<uint32_t> BandArray::find_bands(const SolarSystem& system, const Tube& query) const {
+std::vector<uint32_t> find_bands(const SolarSystem& system, std::span<const OrbitBand> bands,
+                                 const Tube& query) {
   const std::vector<Probe> probes = make_probes(PreparedTube(system, query));
   RadialRange range;
   for (const Probe& probe : probes) range.extend(get_radial_range(probe));
 
-  std::vector<uint32_t> indexes = find_overlapping_ranges(
-      packed_ranges_, pack_range(static_cast<float>(range.low), static_cast<float>(range.high)));
-
-  // This pass does not branch on a band, since they are in no order.
+  // Neither pass branches on a band, since they are in no order.
+  const auto low_m = static_cast<float>(range.low);
+  const auto high_m = static_cast<float>(range.high);
   const auto end_ms = static_cast<float>(query.interval.end.value);
+  const BodyId body = query.reference.body;
+  std::vector<uint32_t> indexes(bands.size());
   size_t count = 0;
-  for (const uint32_t index : indexes) {
-    const OrbitBand& band = bands_[index];
-    const int matches_body = int{band.body == query.reference.body} | int{band.body == BodyId()};
-    const int matches_range = int{band.min_distance_m <= range.high} &
-                              int{range.low <= band.max_distance_m} & int{!band.is_empty()};
-    int may_meet = 0;
-    for (const Probe& probe : probes) may_meet |= int{may_meet_plane(band, probe)};
+  for (uint32_t index = 0; index < bands.size(); ++index) {
+    const OrbitBand& band = bands[index];
+    const int matches_body = int{band.body == body} | int{band.body == BodyId()};
     indexes[count] = index;
-    count += may_meet & matches_body & matches_range & int{band.start_ms <= end_ms};
+    count += matches_body & int{band.min_distance_m <= high_m} & int{low_m <= band.max_distance_m} &
+             int{band.start_ms <= end_ms};
+  }
+  for (const uint32_t index : std::span(indexes).first(std::exchange(count, 0))) {
+    int may_meet = 0;
+    for (const Probe& probe : probes) may_meet |= int{may_meet_plane(bands[index], probe)};
+    indexes[count] = index;
+    count += may_meet & int{!bands[index].is_empty()};
   }
   indexes.resize(count);
   return indexes;

@@ -31,36 +31,9 @@ struct OrbitBand {
 
 OrbitBand make_unbounded_band(UniverseTime stamp);
 OrbitBand make_orbit_band(const SolarSystem& system, const Motion& motion, UniverseTime stamp);
-// An array of bands. A query scans a compact copy of their radial ranges first.
-class BandArray {
- public:
-  void prefetch_band(size_t index) const {
-    prefetch_object(&bands_[index]);
-    prefetch_object(&packed_ranges_[index]);
-  }
-
-  void append_empty_band();
-  void extend_band(size_t index, const OrbitBand& other);
-  void clear_band(size_t index);
-  // The last band takes its index.
-  void erase_band(size_t index);
-
-  // The indexes of at least the bands that `query` meets.
-  std::vector<uint32_t> find_bands(const SolarSystem& system, const Tube& query) const;
-
- private:
-  // Parallel.
-  std::vector<OrbitBand> bands_;
-  std::vector<int32_t> packed_ranges_;
-};
-
-struct BandReference {
-  void extend(const OrbitBand& other) const { bands.extend_band(index, other); }
-  void clear() const { bands.clear_band(index); }
-
-  BandArray& bands;
-  size_t index;
-};
+// The indexes of at least the bands that `query` meets.
+std::vector<uint32_t> find_bands(const SolarSystem& system, std::span<const OrbitBand> bands,
+                                 const Tube& query);
 
 // Recently written vessels, each with a band and a value. The bands are contiguous, so a query
 // scans thousands in microseconds. Insertion and erasure invalidate all entries.
@@ -68,11 +41,11 @@ template <typename Value>
 class BandTable {
  public:
   struct Entry {
-    BandReference band;
+    OrbitBand& band;
     Value& value;
   };
 
-  size_t get_size() const { return rows_.size(); }
+  size_t get_size() const { return bands_.size(); }
   VesselId get_vessel(size_t index) const { return rows_[index].vessel; }
 
   // The first step, which waits for no load.
@@ -85,33 +58,32 @@ class BandTable {
     for (const VesselId vessel : vessels) {
       const uint32_t* index = indexes_.find(vessel);
       if (index == nullptr) continue;
-      bands_.prefetch_band(*index);
+      prefetch_object(&bands_[*index]);
       if constexpr (!std::is_empty_v<Value>) prefetch_object(&rows_[*index]);
     }
   }
 
   // A new entry has an empty band.
   Entry find_or_insert(VesselId vessel) {
-    if (const uint32_t* index = indexes_.find(vessel))
-      return {{bands_, *index}, rows_[*index].value};
-    indexes_[vessel] = rows_.size();
+    if (const uint32_t* index = indexes_.find(vessel)) return {bands_[*index], rows_[*index].value};
+    indexes_[vessel] = bands_.size();
     rows_.push_back({vessel});
-    bands_.append_empty_band();
-    return {{bands_, rows_.size() - 1}, rows_.back().value};
+    return {bands_.emplace_back(), rows_.back().value};
   }
 
   void erase_vessel(VesselId vessel) {
     const uint32_t index = *indexes_.find(vessel);
     indexes_[rows_.back().vessel] = index;
     indexes_.erase(vessel);
-    bands_.erase_band(index);
+    bands_[index] = bands_.back();
+    bands_.pop_back();
     if (index + 1 < rows_.size()) rows_[index] = std::move(rows_.back());
     rows_.pop_back();
   }
 
   std::vector<VesselId> find_vessels(const SolarSystem& system, const Tube& query) const {
     std::vector<VesselId> vessels;
-    for (const uint32_t index : bands_.find_bands(system, query))
+    for (const uint32_t index : find_bands(system, bands_, query))
       vessels.push_back(rows_[index].vessel);
     return vessels;
   }
@@ -123,7 +95,7 @@ class BandTable {
   };
 
   // Parallel.
-  BandArray bands_;
+  std::vector<OrbitBand> bands_;
   std::vector<VesselRow> rows_;
   IdMap<VesselId, uint32_t> indexes_;
 };

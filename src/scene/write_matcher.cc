@@ -201,7 +201,7 @@ void WriteMatcher::match_vessel(VesselId id, BandTable<ActiveVessel>::Entry entr
   vessel.has_deferred_updates = false;
   vessel.tube = {.reference = vessel.head_motion};
   vessel.tube.reference.thrust_um_s2 = {};
-  entry.band.clear();
+  entry.band = {};
 }
 
 void WriteMatcher::match_next_batch() {

@@ -157,14 +157,9 @@ TEST(OrbitBandTest, QueryFindsEveryBandWithAMotionThatMeetsIt) {
   TubeGenerator generator(11);
   size_t contact_count = 0;
   size_t excluded_count = 0;
-  // Enough for the vectorized scan and for its remainder.
-  constexpr uint32_t kBandCount = 100;
-  BandArray bands;
-  for (uint32_t index = 0; index < kBandCount; ++index) bands.append_empty_band();
-  for (uint32_t trial = 0; trial < 5000; ++trial) {
+  for (int trial = 0; trial < 5000; ++trial) {
     const Tube query = generator.draw_query();
-    const uint32_t index = trial % kBandCount;
-    bands.clear_band(index);
+    OrbitBand band;
     bool has_contact = false;
     for (uint64_t count = 1 + generator.draw_integer(2); count > 0; --count) {
       const Motion motion = generator.draw_neighbour(query).reference;
@@ -172,13 +167,13 @@ TEST(OrbitBandTest, QueryFindsEveryBandWithAMotionThatMeetsIt) {
       for (int step = first_step; step < 32; ++step) {
         const UniverseTime time =
             query.interval.start + (query.interval.end - query.interval.start) * step / 32;
-        if (step == first_step) bands.extend_band(index, make_orbit_band(system, motion, time));
+        if (step == first_step) band.extend(make_orbit_band(system, motion, time));
         has_contact |= motion.body == query.reference.body &&
                        norm(propagate(system, motion, time).position -
                             propagate(system, query.reference, time).position) <= query.radius_m;
       }
     }
-    const bool is_found = std::ranges::binary_search(bands.find_bands(system, query), index);
+    const bool is_found = !find_bands(system, {&band, 1}, query).empty();
     ASSERT_TRUE(is_found || !has_contact) << "trial " << trial;
     contact_count += has_contact;
     excluded_count += !is_found;
