@@ -60,3 +60,33 @@ the noise.
   the noise.
 - Fetching 15 s instead of 6 during a replay. It could save 0.1 cores of disk reads (estimated), but
   exceeds the tested bound on the versions that a replay holds.
+
+## Result
+
+Cores in full-size profiles about 50 s into `steady`, one run each. The bots took 7.6 cores in both, so
+the hosts were about equally fast. The later build also has changes to other subsystems.
+
+| work | before | after |
+|---|---|---|
+| feed intake | 0.94 | 0.78 |
+| of that: decoding; applying writes, with deallocation; prefetching | 0.22; 0.35; 0.22 | 0.16; 0.23; 0.24 |
+| member tables: writes | 0.14 | 0.09 |
+| member tables: contacts and closed scenes | 0.15 | 0.11 |
+| matching | 0.54 | 0.49 |
+| queries of heads | 0.42 | 0.38 |
+| queries of the past | 0.10 | 0.07 |
+| refreshing stale vessels, with their band scan | 0.20 | 0.19 |
+| all band scans, with packed ranges | 0.12 | 0.15 |
+| **scenes and feeds in all** | **3.40** | **3.00** |
+
+That is **0.4 cores, a third of the aim**. Matching now also appends to the log from which feeds resume,
+which hides part of its gain.
+
+- The packed ranges lost, and were reverted after this run. Probably too many bands pass the radial
+  test, and the second pass then reads them with gaps.
+- The "after" build allocates and prefetches each version one write ahead. A build with neither that
+  nor the pipeline ran next, and is scaled here by the cost of unchanged code: decoding took 0.29 cores
+  against 0.16, and the rest of the intake 0.57 against 0.63. So the pipeline has shown no gain of its
+  own.
+- One more full-size run gave no usable profile: it saturated the server, links timed out, and the bots
+  lagged 4.6 s.
