@@ -1,6 +1,6 @@
-// Writes ten hours of one shard's share of 60,000 players' traffic in virtual time, with all
-// history pinned in real files, and reports the process's memory and the size of the files after
-// each hour.
+// Writes 30 hours of one shard's share of 60,000 players' traffic in virtual time, with all
+// history pinned in real files, and reports the process's memory and the size of the files every
+// 2 hours.
 
 #include <malloc.h>
 #include <unistd.h>
@@ -21,7 +21,9 @@ namespace subspace {
 namespace {
 
 constexpr size_t kPlayerCount = 625;
-constexpr int kHourCount = 10;
+constexpr int kHourCount = 30;
+// Keeps the number of live vessels level.
+constexpr double kRemovalsPerHour = 12;
 constexpr Milliseconds kCheckpointInterval = 10s;
 // Smaller than one hour of history.
 constexpr size_t kStoreMemoryBytes = size_t{8} << 20;
@@ -110,7 +112,7 @@ class PinnedHistory {
   History history_{machine_.get_loop(), *store_, *index_files_, system_, options_};
   std::unique_ptr<ShardHistory> shard_ =
       ShardHistory::load(system_, options_, ShardId(), *store_).value();
-  HistoryTraffic traffic_{kPlayerCount};
+  HistoryTraffic traffic_{kPlayerCount, kRemovalsPerHour};
   ClusterTime time_;
   size_t write_count_ = 0;
   std::vector<VersionPtr> samples_;
@@ -121,8 +123,9 @@ void benchmark_memory_over_time(benchmark::State& state) {
       std::filesystem::temp_directory_path() / fmt::format("history_memory_benchmark_{}", getpid());
   while (state.KeepRunning()) {
     PinnedHistory history(directory);
-    for (int hour = 1; hour <= kHourCount; ++hour) {
-      history.run_for(1h);
+    for (int hour = 2; hour <= kHourCount; hour += 2) {
+      history.run_for(2h);
+      malloc_trim(0);  // a node's allocator returns free pages by itself
       const struct mallinfo2 heap = mallinfo2();
       state.counters[fmt::format("allocated/{:02}h", hour)] =
           static_cast<double>(heap.uordblks + heap.hblkhd);

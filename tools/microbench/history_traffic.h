@@ -21,7 +21,9 @@ class HistoryTraffic {
  public:
   static constexpr Milliseconds kTick = 50ms;
 
-  explicit HistoryTraffic(size_t player_count) : players_(player_count) {
+  // A player creates 6 vessels an hour. With as many removals, their number is a random walk.
+  explicit HistoryTraffic(size_t player_count, double removals_per_hour = 6)
+      : removals_per_hour_(removals_per_hour), players_(player_count) {
     for (Player& player : players_) {
       player.id = 1 + random_.generate_below(500000);
       player.time = UniverseTime() + Milliseconds(random_.generate_below((3650 * kDay).count()));
@@ -41,7 +43,7 @@ class HistoryTraffic {
       if (is_due(4)) change_definition(player);
       // Half a dock, half an undock and one trade, each on two vessels.
       if (is_due(4)) trade_goods(player);
-      if (is_due(6)) remove_vessel(player);
+      if (is_due(removals_per_hour_)) remove_vessel(player);
     }
     return std::exchange(writes_, {});
   }
@@ -157,6 +159,7 @@ class HistoryTraffic {
     player.idle_vessels.pop_front();
   }
 
+  double removals_per_hour_;
   VersionGenerator random_{1};
   std::vector<Player> players_;
   std::vector<HistoryWrite> writes_;
