@@ -28,8 +28,11 @@ constexpr Duration kRepairTimeout = 400ms;
 constexpr Duration kDelayAfterStreamFrame = 30ms;
 // Keeps middleboxes from closing the stream as idle.
 constexpr Duration kMaxStreamIdleTime = 30s;
+// A stream that has been idle for this long may have died unnoticed.
+constexpr Duration kMaxUnannouncedIdleTime = 2s;
 // Just under the time between two keepalives of a node.
 constexpr Duration kStreamStallTimeout = 900ms;
+constexpr Duration kMaxDeadlineLateness = 50ms;
 constexpr size_t kPrefetchedFrameBytes = 256;
 constexpr size_t kPrefetchedHandlerBytes = 256;
 
@@ -55,7 +58,11 @@ void DatagramConnection::set_handler(ConnectionHandler& handler, size_t max_fram
 
 void DatagramConnection::send(std::string_view frame) {
   const MonotonicTime now = dispatcher_->get_time();
-  if (!can_send_datagram(frame.size(), now)) return send_on_stream(frame, now);
+  if (!can_send_datagram(frame.size(), now)) {
+    if (path_ && now > stream_idle_time_ + kMaxUnannouncedIdleTime)
+      send_packet(Packet::Type::kAnnouncement, sent_count_);
+    return send_on_stream(frame, now);
+  }
   if (unacknowledged_frames_.empty()) restart_repair_deadline(now);
   append_length_prefixed(unacknowledged_frames_, frame);
   datagram_send_time_ = now;
@@ -77,12 +84,15 @@ void DatagramConnection::prefetch_send_state() const {
 
 void DatagramConnection::set_reading_paused(bool is_paused) {
   is_paused_ = is_paused;
+  if (is_paused) stream_deadline_ = MonotonicTime::max();
   stream_->set_reading_paused(is_paused);
 }
 
 // An invalid control message is passed on, and the handler refuses it like any malformed frame.
 void DatagramConnection::on_frame(std::string_view frame) {
+  if (is_closed_) return;
   is_stream_stalled_ = false;
+  stream_deadline_ = MonotonicTime::max();
   if (frame.starts_with('\0') && accept_control_message(frame)) return;
   if (stream_receive_index_++ < received_count_) {
     // A longer frame cannot repeat a datagram, and must not evade the handler's rate limit.
@@ -94,8 +104,7 @@ void DatagramConnection::on_frame(std::string_view frame) {
 }
 
 void DatagramConnection::on_close(const Status& reason) {
-  is_closed_ = true;
-  handler_->on_close(reason);
+  if (!std::exchange(is_closed_, true)) handler_->on_close(reason);
 }
 
 void DatagramConnection::on_datagram(const Datagram& datagram, MonotonicTime now) {
@@ -103,6 +112,7 @@ void DatagramConnection::on_datagram(const Datagram& datagram, MonotonicTime now
   std::array<char, kMaxDatagramBytes> buffer;
   const std::optional<Packet> packet = path_->open_packet(datagram, buffer);
   if (!packet) return;
+  if (packet->type == Packet::Type::kReset) return reset_connection();
   accept_acknowledgement(packet->received_count, now);
   // Refusing datagrams moves the peer to the stream. If that is dead, the owner then sees silence.
   // A probe states no count.
@@ -112,6 +122,8 @@ void DatagramConnection::on_datagram(const Datagram& datagram, MonotonicTime now
     send_packet(Packet::Type::kEcho, packet->number);
   if (packet->type == Packet::Type::kEcho) path_->accept_echo(packet->number, now);
   if (packet->type == Packet::Type::kGap) repair_loss(now);
+  if (packet->type == Packet::Type::kAnnouncement && packet->number >= received_count_)
+    await_stream_bytes(now);
   path_->send_probe_if_due(now, dispatcher_->get_entropy());
   if (packet->type != Packet::Type::kFrame || packet->number < received_count_) return;
 
@@ -131,6 +143,7 @@ void DatagramConnection::on_datagram(const Datagram& datagram, MonotonicTime now
 void DatagramConnection::on_deadline(MonotonicTime now) {
   if (acknowledgement_deadline_ <= now) send_packet(Packet::Type::kAcknowledgement);
   if (repair_deadline_ <= now) repair_loss(now);
+  if (stream_deadline_ <= now) check_stream_progress(now);
   publish_deadline();
 }
 
@@ -230,6 +243,32 @@ bool DatagramConnection::detect_stream_stall(uint64_t received_count, MonotonicT
   return now - lacked_since_ >= kStreamStallTimeout;
 }
 
+void DatagramConnection::await_stream_bytes(MonotonicTime now) {
+  if (is_paused_) return;
+  stream_received_bytes_ = stream_->get_received_bytes();
+  stream_deadline_ = now + get_repair_timeout();
+  publish_deadline();
+}
+
+void DatagramConnection::check_stream_progress(MonotonicTime now) {
+  const Duration lateness = now - std::exchange(stream_deadline_, MonotonicTime::max());
+  if (is_closed_ || stream_->get_received_bytes() != stream_received_bytes_) return;
+  // After a stall of this loop, the bytes may be waiting in the socket.
+  if (lateness > kMaxDeadlineLateness) return await_stream_bytes(now);
+  // A deadline must not destroy a connection, so the peer's answer closes this one.
+  send_packet(Packet::Type::kReset);
+}
+
+void DatagramConnection::reset_connection() {
+  SUBSPACE_COUNT_PATH("dead_stream_reset");
+  send_packet(Packet::Type::kReset);
+  on_close(absl::UnavailableError("datagrams arrive, but the stream delivers no bytes"));
+}
+
+Duration DatagramConnection::get_repair_timeout() const {
+  return kRepairTimeout + 2 * path_->get_round_trip_time();
+}
+
 void DatagramConnection::repair_loss(MonotonicTime now) {
   if (unacknowledged_frames_.empty()) return;
   SUBSPACE_COUNT_PATH("datagram_repair");
@@ -238,11 +277,12 @@ void DatagramConnection::repair_loss(MonotonicTime now) {
 }
 
 void DatagramConnection::restart_repair_deadline(MonotonicTime now) {
-  repair_deadline_ = now + kRepairTimeout + 2 * path_->get_round_trip_time();
+  repair_deadline_ = now + get_repair_timeout();
 }
 
 void DatagramConnection::publish_deadline() {
-  dispatcher_->set_deadline(id_, std::min(repair_deadline_, acknowledgement_deadline_));
+  dispatcher_->set_deadline(
+      id_, std::min({repair_deadline_, acknowledgement_deadline_, stream_deadline_}));
 }
 
 }  // namespace subspace

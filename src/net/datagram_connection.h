@@ -60,6 +60,11 @@ class DatagramConnection final : public Connection,
   void accept_acknowledgement(uint64_t received_count, MonotonicTime now);
   // Returns true once the peer has lacked the same frame of the stream for too long.
   bool detect_stream_stall(uint64_t received_count, MonotonicTime now);
+  // The peer has announced a frame that it sent on the stream.
+  void await_stream_bytes(MonotonicTime now);
+  void check_stream_progress(MonotonicTime now);
+  void reset_connection();
+  Duration get_repair_timeout() const;
   void repair_loss(MonotonicTime now);
   void restart_repair_deadline(MonotonicTime now);
   void publish_deadline();
@@ -83,6 +88,8 @@ class DatagramConnection final : public Connection,
   std::string unacknowledged_frames_;
   MonotonicTime repair_deadline_ = MonotonicTime::max();
   MonotonicTime acknowledgement_deadline_ = MonotonicTime::max();
+  // The stream is dead if it has received only `stream_received_bytes_` by then.
+  MonotonicTime stream_deadline_ = MonotonicTime::max();
   MonotonicTime datagram_send_time_;
   // When the frames sent on the stream are expected to have left.
   MonotonicTime stream_idle_time_;
@@ -94,6 +101,7 @@ class DatagramConnection final : public Connection,
   // The last frame of the stream that the peer was found to lack, and when that was first seen.
   std::optional<uint64_t> lacked_index_;
   MonotonicTime lacked_since_;
+  uint64_t stream_received_bytes_ = 0;
   DatagramNegotiation negotiation_;
 };
 

@@ -13,7 +13,15 @@ namespace subspace {
 
 // The content of one datagram. docs/datagrams.md has the format.
 struct Packet {
-  enum class Type : uint8_t { kFrame = 1, kAcknowledgement, kGap, kProbe, kEcho };
+  enum class Type : uint8_t {
+    kFrame = 1,
+    kAcknowledgement,
+    kGap,
+    kProbe,
+    kEcho,
+    kAnnouncement,
+    kReset
+  };
 
   Type type;
   // The number of frames that its sender has received, by either route.

@@ -117,6 +117,40 @@ TEST(DatagramConnectionTest, DatagramsDoNotHideADeadStream) {
   EXPECT_EQ(pair.client.endpoint->frames.size(), 9);
 }
 
+TEST(DatagramConnectionTest, TheFirstFrameOnAStreamThatDiedWhileIdleClosesBothEnds) {
+  for (const bool is_from_client : {true, false}) {
+    ConnectedPair pair;
+    pair.block_stream();
+    pair.simulation.run_for(1s);
+    (is_from_client ? pair.client : pair.server).send_frame(std::string(2000, 'x'));
+    pair.simulation.run_for(450ms);
+    EXPECT_TRUE(pair.client.endpoint->close_reason.has_value());
+    EXPECT_TRUE(pair.server.endpoint->close_reason.has_value());
+    pair.simulation.get_network().heal();
+    pair.simulation.run_for(1s);
+    EXPECT_THAT(pair.client.endpoint->frames, IsEmpty());
+    EXPECT_THAT(pair.server.endpoint->frames, IsEmpty());
+  }
+}
+
+TEST(DatagramConnectionTest, AnIdleStreamSurvivesARetransmissionAndAPausedReader) {
+  ConnectedPair pair;
+  pair.simulation.run_for(1s);
+  pair.block_stream();
+  pair.server.send_frame(std::string(2000, 'x'));
+  pair.simulation.run_for(200ms);
+  pair.simulation.get_network().heal();
+  pair.simulation.run_for(3s);
+
+  pair.client.endpoint->connection->set_reading_paused(true);
+  pair.server.send_frame(std::string(2000, 'x'));
+  pair.simulation.run_for(3s);
+  pair.client.endpoint->connection->set_reading_paused(false);
+  pair.simulation.run_for(1s);
+  EXPECT_EQ(pair.client.endpoint->frames.size(), 2);
+  EXPECT_FALSE(pair.client.endpoint->close_reason.has_value());
+}
+
 TEST(DatagramConnectionTest, AServerMayDecline) {
   ConnectedPair pair(1, false);
   pair.client.send_frame("update");
