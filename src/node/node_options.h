@@ -8,6 +8,7 @@
 #include "shard_link/shard_server_context.h"
 #include "storage/file_system.h"
 #include "storage/key_value_store.h"
+#include "view/view_options.h"
 
 namespace subspace {
 
@@ -34,6 +35,7 @@ struct NodeOptions {
   HistoryOptions history;
   ShardServerOptions shard_server;
   ControlOptions control;
+  ViewOptions view;
   // `epoch` is taken from the topology, and a gateway-only node never redirects players.
   GatewayOptions gateway;
 };

@@ -96,7 +96,7 @@ void Crowd::add_member(const Subscription::Member& member) {
   if (known == observers.end()) {
     observers.emplace_back(observer, members_.size());
     members_.push_back(member);
-    add_event(members_.size() - 1, member.first_contact);
+    add_event({member.first_contact, static_cast<uint32_t>(members_.size() - 1)});
   } else if (member.first_contact < members_[known->second].first_contact) {
     members_[known->second] = member;
     on_write(known->second, member.first_contact, nullptr);
@@ -108,19 +108,18 @@ std::optional<std::span<const CrowdEvent>> Crowd::get_events_after(uint64_t even
   return std::span(events_).subspan(event_count - dropped_event_count_);
 }
 
-void Crowd::add_event(uint32_t index, UniverseTime stamp) {
+void Crowd::add_event(const CrowdEvent& event) {
   if (events_.size() == kMaxEventCount) {
     events_.erase(events_.begin(), events_.begin() + kMaxEventCount / 2);
     dropped_event_count_ += kMaxEventCount / 2;
   }
-  // Every version after a two-vessel write has a pair time.
-  const HeldVersion* head = members_[index].vessel->timeline.find_head();
-  events_.push_back({stamp, index, head == nullptr || head->pair_time != ClusterTime()});
+  events_.push_back(event);
 }
 
 void Crowd::on_write(uint32_t index, UniverseTime stamp, const HeldVersion* version) {
-  bool is_event = version == nullptr || members_[index].vessel->timeline.may_have_event(
-                                            version->sequence - 1, version->stamp);
+  const bool is_event = version == nullptr || members_[index].vessel->timeline.may_have_event(
+                                                  version->sequence - 1, version->stamp);
+  bool is_jump = false;
   for (const std::shared_ptr<CrowdSlice>& slice : slices_) {
     if (stamp >= slice->interval.end || index >= slice->bounds.size()) continue;
     if (stamp == kDistantPast) {
@@ -132,11 +131,10 @@ void Crowd::on_write(uint32_t index, UniverseTime stamp, const HeldVersion* vers
       continue;
     }
     const Bound bound = version != nullptr ? bound_version(*slice, *version) : kUnknownBound;
-    if (!extend_bound(slice->bounds[index], bound) || !slice->is_ready) continue;
-    is_event = true;
-    slice->change_signal.notify_all();
+    is_jump |= extend_bound(slice->bounds[index], bound) && slice->is_ready;
+    if (slice->is_ready && (is_event || is_jump)) slice->change_signal.notify_all();
   }
-  if (is_event) add_event(index, stamp);
+  if (is_event || is_jump) add_event({stamp, index, !is_event});
 }
 
 void Crowd::build_slices() {

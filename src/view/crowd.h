@@ -21,7 +21,7 @@ struct CrowdSlice {
   bool is_ready = false;
   // Until it is ready: the members whose versions are being fetched.
   std::vector<uint32_t> unfetched_indexes;
-  // Notified when `is_ready` changes, and when a member jumps.
+  // Notified when `is_ready` changes, and when a member jumps or has an event.
   Signal change_signal;
 };
 
@@ -29,7 +29,8 @@ struct CrowdSlice {
 struct CrowdEvent {
   UniverseTime stamp;
   uint32_t member_index = 0;
-  bool may_be_pair_write = false;
+  // An update that has moved the member out of its bound.
+  bool is_jump = false;
 };
 
 // Locates the members of a large scene once for all its viewers. Each of them then follows only the
@@ -53,7 +54,7 @@ class Crowd final : private VesselObserver {
  private:
   void on_write(uint32_t index, UniverseTime stamp, const HeldVersion* version) override;
 
-  void add_event(uint32_t index, UniverseTime stamp);
+  void add_event(const CrowdEvent& event);
   void add_member(const Subscription::Member& member);
 
   void build_slices();

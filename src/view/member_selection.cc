@@ -63,7 +63,7 @@ bool MemberSelection::is_crowd(const SubscriptionPtr& scene) const {
   const size_t view_size = context_.settings.max_view_size();
   if (!scene || scene->members.size() <= kMinSharedCrowdFactor * view_size) return false;
   return scene->members.size() > kMinCrowdFactor * view_size ||
-         scene->estimate_viewer_count() >= kMinCrowdViewerCount;
+         scene->estimate_viewer_count() >= context_.options.min_crowd_viewer_count;
 }
 
 bool MemberSelection::follow_crowd(const MotionSample& focus, double reach_m) {
@@ -113,7 +113,7 @@ bool MemberSelection::has_focus_jumped(const MotionSample& focus, double reach_m
   return norm(get_relative_state(focus).position - expected) > kJumpFraction * reach_m;
 }
 
-// Any other event of a far member waits for the next survey.
+// A jump of a far member waits for the next survey.
 void MemberSelection::apply_events(std::span<const CrowdEvent> events, const MotionSample& focus) {
   const Vector3 position = get_relative_state(focus).position;
   const double radius_m = radius_m_ + norm(position - centre_.position);
@@ -123,8 +123,7 @@ void MemberSelection::apply_events(std::span<const CrowdEvent> events, const Mot
   for (const CrowdEvent& event : events) {
     const auto is_met = [&](const CrowdSlice& slice) {
       return slice.interval.start < expiry_ &&
-             do_spheres_meet(slice.bounds[event.member_index],
-                             event.may_be_pair_write ? view : near_set);
+             do_spheres_meet(slice.bounds[event.member_index], event.is_jump ? near_set : view);
     };
     if (event.stamp < expiry_ && (is_met(*slice_) || is_met(*next_slice_)))
       candidates_.add_members(crowd_->get_members().subspan(event.member_index, 1));

@@ -134,7 +134,7 @@ void SceneLease::update_member_limit(const Motion& centre, UniverseTime time) {
        context_.subscriptions.find_scenes(centre, context_.settings.view_radius_m(), time)) {
     viewer_count += scene->estimate_viewer_count();
   }
-  if (viewer_count >= kMinCrowdViewerCount)
+  if (viewer_count >= context_.options.min_crowd_viewer_count)
     member_limit_ = std::max(member_limit_, kCrowdLimitFactor * view_size);
 }
 

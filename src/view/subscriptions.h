@@ -11,9 +11,6 @@ namespace subspace {
 
 class Crowd;
 
-// This many viewers of one place share one large scene rather than open small ones.
-inline constexpr size_t kMinCrowdViewerCount = 16;
-
 // A scene or a watch. It is open on the feeds for as long as a SubscriptionPtr refers to it.
 struct Subscription : std::enable_shared_from_this<Subscription> {
   struct Member {

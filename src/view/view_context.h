@@ -3,6 +3,7 @@
 #include "subspace/v1/settings.pb.h"
 #include "view/barrier_batcher.h"
 #include "view/delivery_waits.h"
+#include "view/view_options.h"
 #include "view/wake_queue.h"
 
 namespace subspace {
@@ -25,6 +26,7 @@ struct ViewContext {
   const ClusterClock& clock;
   const v1::Settings& settings;
   const SolarSystem& system;
+  ViewOptions options;
   ViewStatistics statistics;
   WaitSampler frame_sampler;
   FeedSet feeds;

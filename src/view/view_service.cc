@@ -59,8 +59,10 @@ struct ViewService::Components final : PeerHandler, FeedSet::Observer {
 
 ViewService::ViewService(EventLoop& loop, PeerNetwork& network, Router& router,
                          const ClusterClock& clock, const v1::Settings& settings,
-                         const SolarSystem& system)
-    : components_(std::make_unique<Components>(loop, network, router, clock, settings, system)) {}
+                         const SolarSystem& system, ViewOptions options)
+    : components_(std::make_unique<Components>(loop, network, router, clock, settings, system)) {
+  components_->context.options = options;
+}
 
 ViewService::~ViewService() = default;
 

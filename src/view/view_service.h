@@ -9,6 +9,7 @@
 #include "subspace/v1/request.pb.h"
 #include "subspace/v1/settings.pb.h"
 #include "view/delivery_waits.h"
+#include "view/view_options.h"
 #include "view/view_statistics.h"
 #include "view/viewer.h"
 
@@ -23,7 +24,7 @@ class ViewService {
   using ReplyCallback = Callback<void(v1::Reply)>;
 
   ViewService(EventLoop& loop, PeerNetwork& network, Router& router, const ClusterClock& clock,
-              const v1::Settings& settings, const SolarSystem& system);
+              const v1::Settings& settings, const SolarSystem& system, ViewOptions options = {});
   ~ViewService();
 
   // `host` must outlive the viewer, and must already have the player's clock.

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "orbit/frames.h"
 #include "test_universe.h"
 
 namespace subspace {
@@ -59,6 +60,25 @@ TEST_F(CutViewTest, LandsInACrowdWithAGapBeyondTheCut) {
   EXPECT_EQ(sum_statistic(&SceneStatistics::sent_version_count), version_count);
 }
 
+TEST_F(CutViewTest, CrowdHoldsAMemberThatHasEscaped) {
+  const Vector3 boundary{0, 0, system.get_body(kMoon).sphere_of_influence_m};
+  const VesselId escaped =
+      launch_vessel(make_motion(kMoon, get_time(), {boundary - Vector3{0, 0, 10}, {0, 20, 1}}));
+  // By then the vessel is inside the sphere again, kilometres from the orbit that it left.
+  const UniverseTime time = get_time() + 2h;
+  const Location location = locate(system, find_version(escaped)->motion, time);
+  ASSERT_EQ(location.body, kEarth);
+  const StateVector state = convert_to_frame(system, location, kMoon, time);
+  std::vector<VesselId> vessels;
+  for (int index = 1; index <= 40; ++index) {
+    const Vector3 position = state.position + Vector3{0, 0, 1.0 * index};
+    vessels.push_back(launch_vessel(make_motion(kMoon, time, {position, state.velocity})));
+  }
+  TestPlayer player(*this, time, make_focus(vessels[0]));
+  ASSERT_TRUE(player.wait_for_landing());
+  EXPECT_TRUE(player.view.contains(escaped));
+}
+
 TEST_F(CutViewTest, NoFocusWaitsForWithheldDepartures) {
   const Motion descent = make_motion(kEarth, get_time(), {{6.4e6, 0, 0}, {-1000, 10, 0}});
   const VesselId ship = launch_vessel(descent);
@@ -84,6 +104,33 @@ TEST_F(CutViewTest, NoFocusWaitsForWithheldDepartures) {
   for (size_t index = 0; index < kShardCount; ++index) set_node_paused(index, false);
   ASSERT_TRUE(simulation.run_until(has_no_focus, 5s));
   EXPECT_TRUE(player.view.empty());
+}
+
+TEST(CrowdEventTest, LiveEventOfAFarMemberDoesNotWaitForASurvey) {
+  v1::Settings settings;
+  settings.set_max_view_size(16);
+  settings.set_near_set_size(1);
+  TestUniverse universe(1, settings);
+  const VesselId focus = universe.launch_nearby({});
+  std::vector<VesselId> far_vessels;
+  for (int index = 1; index <= 140; ++index) {
+    const VesselId vessel = universe.launch_nearby({0, 0, index < 16 ? 300.0 * index : 5e3});
+    if (index < 16) far_vessels.push_back(vessel);
+  }
+  TestPlayer player(universe, universe.get_time(), make_focus(focus));
+  ASSERT_TRUE(player.wait_for_landing());
+  for (; far_vessels.size() > 8; far_vessels.pop_back()) {
+    for (int step = 0; step < 20; ++step) {
+      for (const VesselId vessel : far_vessels)
+        universe.update_vessel(vessel, universe.get_current_motion(vessel));
+      universe.simulation.run_for(100ms);
+    }
+    const VesselId removed = far_vessels.back();
+    ASSERT_TRUE(player.view.contains(removed));
+    universe.commit_version(universe.make_next_version(removed, v1::WRITE_KIND_REMOVE));
+    universe.simulation.run_for(150ms);
+    EXPECT_FALSE(player.view.contains(removed)) << far_vessels.size();
+  }
 }
 
 }  // namespace
