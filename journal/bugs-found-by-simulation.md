@@ -117,6 +117,33 @@ One of 10,000 failed, seed 57176. After the fix, all passed.
 `flood_links` had not reached `relay_queue_overflowed` in 400 seeds: a tunnel's window keeps one sender from
 filling a relay's queue. Now every node floods its links, and 12 of the 10,000 seeds reach it.
 
+## A stream that died while idle
+
+In 1 of 400 seeds, a stream that a fault had left half-open outlived the healing, because every frame fitted in a
+datagram. The next landing met it, and took 905 ms of the 900 allowed: 800 of silence, and a reconnection.
+
+| option, compared on paper | why not |
+|---|---|
+| Send on the stream every second. | 60,000 more TCP segments a second, and detection would still take over 3 s. |
+| Shorten the client's timeout. | It cannot tell a dead stream from a slow node, so overload would cause reconnections. |
+| Close when a gap in the datagrams is not repaired soon. | The repair waits for the peer's loop, so a slow peer looks the same. |
+| **Announce in a datagram the first frame on a stream that was idle for 2 s.** | Chosen. The frame has been sent already, so only the network can delay it. |
+
+Both ends now close about 420 ms after that frame. It costs a datagram per 2 s and side at most, which we have not measured
+at scale, and a reconnection if that one segment is lost twice. 368 of 10,000 seeds reach the reset.
+Test: `TheFirstFrameOnAStreamThatDiedWhileIdleClosesBothEnds`.
+
+## Crowds
+
+`--crowd` replaces the temporary build of [third-vessels-and-frames.md](third-vessels-and-frames.md). With it, 1,994 of
+2,000 seeds have a crowd and 1,650 sample its members. Of 10,000 ordinary seeds, 1,608 and 587 do.
+
+Sampling had deferred a far member's launch or removal to the next survey, although the checker requires a live event at
+once. We kept the checker's rule. An event now wakes the crowd's viewers, and only jumps wait. A viewer is woken at most
+once per refresh; the cost in a storm was not measured by itself.
+Tests: `LiveEventOfAFarMemberDoesNotWaitForASurvey`, and `CrowdHoldsAMemberThatHasEscaped` for an earlier fix. Two versions
+of the latter passed without that fix, because their focus had escaped too.
+
 ## Unexplained
 
 These appeared in 5,700 seeds of an older view implementation. The first two fit the stale head above,

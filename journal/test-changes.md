@@ -244,6 +244,8 @@ every body, and no boundary tube for a child body. A second reading accepted the
 
 After that reading, one seed raised a false alarm: cleanup had dropped the dock, so the checker did not know the host that a
 true `PARADOX` named. Such a version now counts as unknown, as it does in the view checks.
+A second reading accepted that too. A version lacks its attributes only after cleanup, and the named vessel must still have a
+write with the stated stamp. The rule is slightly wider than necessary: it also covers a dropped dock whose request names the host.
 
 ## Replays of updates that share a stamp
 
@@ -258,4 +260,6 @@ the same stamp, since no time selects it. Those versions are not counted as prom
 updates, live deliveries and corrections count as before. The send time lost 6 bits, which adds up to 64 µs to a wait.
 
 A review by someone who did not write it accepted the change. If the first skipped update repeats the stamp of the
-previously delivered one, one more version is left out than should be.
+previously delivered one, one more version is left out than should be. A further reading agreed. It noted that the
+count includes refused updates, which can hide as many skipped versions between the same two deliveries, and that a count which
+wraps errs toward longer waits. The delivered version is always timed.

@@ -72,6 +72,6 @@ beside a working datagram path. The client never saw silence, and stayed until i
 refuses datagrams while its stream is stalled. `DatagramsDoNotHideADeadStream` covers it; the seed itself
 could not be repeated, because other changes had altered what it does.
 
-One case is open. A connection whose frames all fit in datagrams does not use its stream for up to 30 s, so a stream that
+One case remained, which [bugs-found-by-simulation.md](bugs-found-by-simulation.md#a-stream-that-died-while-idle) resolves. A connection whose frames all fit in datagrams does not use its stream for up to 30 s, so a stream that
 a fault left half-open can outlive the healing. In 1 of 400 seeds the next landing then met it, and the client
 reconnected after 800 ms of silence. The answer took 905 ms, and the simulator allows 900.

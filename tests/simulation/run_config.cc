@@ -83,6 +83,15 @@ void generate_small_cluster(SeededRandom& random, RunConfig& config) {
   config.player_count = generate_between(random, 3, 9);
 }
 
+void generate_crowd(SeededRandom& random, RunConfig& config) {
+  config.cluster.settings.set_max_view_size(choose_value(random, {3, 4, 8, 12}));
+  config.cluster.settings.set_near_set_size(choose_value(random, {1, 2}));
+  config.cluster.settings.set_max_vessels_per_account(10'000);
+  config.cluster.node.view.min_crowd_viewer_count = choose_value(random, {0, 0, 2});
+  config.target_vessel_count = 60;
+  config.site_count = 1;
+}
+
 // Production queue sizes: the small ones are below what this many peers need.
 void configure_large_cluster(size_t node_count, RunConfig& config) {
   SimulatedClusterOptions& cluster = config.cluster;
@@ -135,6 +144,7 @@ RunConfig generate_run_config(uint64_t seed, const RunOptions& options) {
 
   config.ends_with_cut_link = config.options.has_faults && random.generate_bool(0.3);
   generate_small_cluster(random, config);
+  if (options.has_crowd) generate_crowd(random, config);
   if (options.node_count > 0) configure_large_cluster(options.node_count, config);
   return config;
 }

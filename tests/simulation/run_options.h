@@ -9,6 +9,8 @@ struct RunOptions {
   // Zero lets the seed choose from 3 to 7.
   size_t node_count = 0;
   bool has_faults = true;
+  // One site with many more vessels than a view holds, so that scenes are crowds.
+  bool has_crowd = false;
   // Prints faults, client frames and node logs to stderr. It does not change the run.
   bool is_traced = false;
 };
