@@ -144,6 +144,19 @@ once per refresh; the cost in a storm was not measured by itself.
 Tests: `LiveEventOfAFarMemberDoesNotWaitForASurvey`, and `CrowdHoldsAMemberThatHasEscaped` for an earlier fix. Two versions
 of the latter passed without that fix, because their focus had escaped too.
 
+## Seeds 60,001 to 72,000
+
+The last 2,000 ran with `--crowd`, and passed. Seeds 61034 and 68698 failed, and pass with one fix.
+
+- **Symptom:** a replica never caught up, although an intact one could send it a snapshot. In 68698 the shard changed
+  leaders about four times a second for a minute.
+- **Cause:** a receiver keeps to one sender, so that two cannot displace each other. A sender with a corrupt record
+  sent the first chunks, failed, and started again each time it regained the leadership, before the receiver's timeout.
+- **Fix:** a sender that cannot read its snapshot tells the receiver, which ends the transfer.
+- **Test:** `SenderThatCannotReadItsSnapshotDoesNotBlockAnother`.
+- **Not explained:** in 61034 the sender still could not read a snapshot after it had installed one. A cursor stops at the
+  first record of the next shard, so that record was probably the corrupt one. Such a replica serves, but cannot be copied.
+
 ## Unexplained
 
 These appeared in 5,700 seeds of an older view implementation. The first two fit the stale head above,

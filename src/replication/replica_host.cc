@@ -281,6 +281,7 @@ class MultiRaftHost final : public ReplicaHost, ReplicaHostContext, PeerHandler 
       return absl::InvalidArgumentError("SnapshotMessage is malformed");
     }
     if (message.has_chunk()) return snapshot_receiver_.on_chunk(sender, message);
+    if (message.has_refusal()) snapshot_receiver_.on_refusal(sender, message);
     if (!message.has_request()) {
       snapshot_sender_.on_response(sender, message);
     } else if (const ShardId shard(message.shard()); has_group(shard)) {

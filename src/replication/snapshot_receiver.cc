@@ -50,6 +50,15 @@ Status SnapshotReceiver::on_chunk(NodeId peer, internal::SnapshotMessage& messag
   return absl::OkStatus();
 }
 
+void SnapshotReceiver::on_refusal(NodeId peer, const internal::SnapshotMessage& message) {
+  const ShardId shard(message.shard());
+  const auto found = transfers_.find(shard);
+  if (found != transfers_.end() && found->second.peer == peer &&
+      found->second.id == message.transfer_id()) {
+    cancel_transfer(shard);
+  }
+}
+
 void SnapshotReceiver::on_link_down(NodeId peer) {
   for (auto& [shard, transfer] : transfers_) {
     if (transfer.peer == peer) transfer.deadline_tick = 0;

@@ -20,6 +20,7 @@ class SnapshotReceiver {
 
   // Fails if the chunk is malformed.
   Status on_chunk(NodeId peer, internal::SnapshotMessage& message);
+  void on_refusal(NodeId peer, const internal::SnapshotMessage& message);
   void on_link_down(NodeId peer);
   void on_tick();
   void cancel_transfer(ShardId shard);

@@ -84,10 +84,16 @@ void SnapshotSender::read_chunk(Transfer& transfer) {
 void SnapshotSender::send_chunk(Transfer& transfer, StatusOr<std::string> block) {
   ReplicaGroup* group = host_.find_group(transfer.shard);
   if (!group) return;
+  internal::SnapshotMessage message;
+  message.set_shard(transfer.shard.value);
+  message.set_transfer_id(transfer.id);
   if (!block.ok()) {
     log_warning("shard {}: cannot read a snapshot for node {}: {}", transfer.shard, transfer.peer,
                 block.status().ToString());
     if (absl::IsDataLoss(block.status())) group->mark_damaged(block.status());
+    // The receiver refuses every other sender until this transfer has ended.
+    message.mutable_refusal();
+    host_.outbox.send_snapshot_message(transfer.peer, message);
     return set_deadline(transfer, host_.options.election_timeout);
   }
   const auto bytes_per_second = static_cast<int64_t>(host_.options.snapshot_bytes_per_second);
@@ -97,9 +103,6 @@ void SnapshotSender::send_chunk(Transfer& transfer, StatusOr<std::string> block)
   transfer.is_awaiting_response = true;
   set_deadline(transfer, host_.options.snapshot_timeout);
 
-  internal::SnapshotMessage message;
-  message.set_shard(transfer.shard.value);
-  message.set_transfer_id(transfer.id);
   message.mutable_chunk()->set_sequence(transfer.sequence);
   message.mutable_chunk()->set_block(*std::move(block));
   host_.outbox.send_snapshot_message(transfer.peer, message);

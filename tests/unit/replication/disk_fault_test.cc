@@ -138,6 +138,22 @@ TEST_F(DiskFaultTest, RebuildNeverErasesTheLastCopy) {
   EXPECT_TRUE(cluster.wait_until_converged());
 }
 
+TEST(SnapshotCorruptionTest, SenderThatCannotReadItsSnapshotDoesNotBlockAnother) {
+  ReplicationOptions options = make_small_options();
+  options.snapshot_timeout = 10min;
+  ReplicationTestCluster cluster(1, 1, options);
+  cluster.set_load_enabled(true);
+  cluster.run_for(5s);
+  cluster.set_load_enabled(false);
+  cluster.stop_node(kNode3);
+  cluster.get_machine(kNode3).get_disk().wipe();
+  cluster.run_for(15s);
+  corrupt_first_command(cluster.get_machine(kNode1));
+  ASSERT_TRUE(cluster.start_node(kNode3).ok());
+  EXPECT_TRUE(cluster.wait_until_converged());
+  EXPECT_EQ(cluster.get_host(kNode1).get_counters().replicas_damaged, 1);
+}
+
 TEST(SnapshotCrashTest, ReceiverSurvivesAPowerLossAtEveryDiskOperation) {
   const PathCounter& resumptions = path_counter<"snapshot_installation_resumed">;
   const uint64_t initial_resumption_count = resumptions.get_count();
