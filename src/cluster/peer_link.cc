@@ -100,8 +100,6 @@ Status PeerLink::receive_messages(std::string_view bytes) {
   return absl::OkStatus();
 }
 
-const bool kHasCrewAffinity = std::getenv("SUBSPACE_CREW_AFFINITY") != nullptr;
-
 void PeerLink::on_message_appended(Service service) {
   ++context_.counters.messages_sent;
   if (get_bounded_bytes() > context_.options.max_queued_bytes) {
@@ -111,10 +109,6 @@ void PeerLink::on_message_appended(Service service) {
         get_queued_bytes(), context_.options.max_queued_bytes, static_cast<int>(service)));
   } else if (frame_.get_message_bytes() >= kPeerFrameFlushBytes) {
     send_frame();
-  } else if (service == Service::kShardServer && kHasCrewAffinity) {
-    // Forwarded commands leave together, 2 ms before the next round.
-    if (is_flush_posted_ || std::exchange(has_deferred_command_, true)) return;
-    return deferred_flush_timer_.start(8ms - (context_.clock.get_precise_time() + 2ms) % 8ms);
   } else if (service == Service::kFeedServer || service == Service::kFeedClient) {
     if (is_flush_posted_ || deferred_flush_timer_.is_running()) return;
     const MonotonicTime flush_time = send_time_ + context_.options.feed_frame_interval;
@@ -141,7 +135,6 @@ void PeerLink::send_frame() {
   context_.counters.bytes_sent += bytes.size();
   frame_.clear();
   deferred_flush_timer_.stop();
-  has_deferred_command_ = false;
   send_time_ = context_.loop.get_time();
   time_since_send_ = {};
 }

@@ -120,7 +120,6 @@ class PeerLink final : private ConnectionHandler {
   PeerFrameBuilder frame_;
   size_t largest_message_bytes_ = 0;
   bool is_flush_posted_ = false;
-  bool has_deferred_command_ = false;
   // A queue overflow, which the posted flush reports because send() may not call the owner.
   Status send_status_;
   uint64_t sent_sequence_ = 0;

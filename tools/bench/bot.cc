@@ -83,11 +83,6 @@ void Bot::log_in(MonotonicTime time) {
   ClientOptions options =
       session_.get_environment().access.make_client_options({session_.get_player_id()}).value();
   options.observer = this;
-  if (std::getenv("SUBSPACE_CREW_AFFINITY") != nullptr && session_.get_cohort().crew_size > 1) {
-    options.addresses = {
-        options.addresses[session_.get_bot().site_index % options.addresses.size()]};
-    options.follows_redirects = false;
-  }
   if (!writer_) options.focus = pilot_.get_focus();
   // A stalled reader must not rescue itself by reconnecting.
   const bool may_stall = has_stall_step(session_.get_cohort());
