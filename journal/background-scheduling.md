@@ -58,9 +58,9 @@ The unchanged cluster had the shorter tail each time. Its profiles also had fewe
 against 10, 7 and 6), and we do not know whether that is chance. The watchdog moved a loop 182 to 344 times a run,
 several times more often than there are long gaps, and each move takes CPU from another busy loop.
 
-Every variant that lost had the bound log. **Yielding alone was never compared with no change**, and pair 4
-suggests that it deserves that run. Fewer nodes than CPUs, which would leave background work a CPU of its own,
-is not measured either.
+Every variant that lost had the bound log. Yielding alone then ran against no change, in two 60 s pairs with swapped
+sides on a slow host: `update_ack` p99 was 63 and 65 ms against 76 and 61, p99.9 143 and 156 against 131 and 123,
+and CPU 7.38 and 7.35 cores against 7.32 and 7.24. It gains nothing either.
 
 ## CPU
 

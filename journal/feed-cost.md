@@ -34,7 +34,7 @@ They disposed of several plans before any was built:
   should cost about as much as the query.
 
 The largest cost is fan-out: an update reaches 6.3 gateways, with 1.5 cursors on each. Only putting the
-players of one subspace on one gateway would change that. It was not tried.
+players of one subspace on one gateway would change that: [crew-affinity.md](crew-affinity.md).
 
 ## Changes
 

@@ -187,4 +187,4 @@ One 20 s profile with 60,000 players on 16 nodes, of the build without profile-g
 
 That is 14.7 cores, and the waits hold up to about 13. The largest option that is left is to serve a group
 from one gateway: a version that a gateway receives makes only 1.2 deliveries, of a possible five. It
-conflicts with serving each player from their shard's leader.
+conflicts with serving each player from their shard's leader, and did not pay: [crew-affinity.md](crew-affinity.md).
