@@ -45,6 +45,7 @@ bool MemberSelection::follow_scene(const SubscriptionPtr& scene, const MotionSam
   if (!crowd_ && is_crowd(scene)) {
     crowd_ = scene->crowd.lock();
     if (!crowd_) scene->crowd = crowd_ = std::make_shared<Crowd>(context_, scene);
+    event_count_ = crowd_->get_event_count();
   }
   if (crowd_) return follow_crowd(*focus, reach_m);
 
