@@ -78,7 +78,7 @@ class ClientConnection final : private ConnectionHandler,
   bool is_reader_stalled();
   void update_backpressure(MonotonicTime now);
   // Enforces the timeout, and schedules keepalives.
-  void on_deadline(MonotonicTime now);
+  void on_deadline(MonotonicTime now) override;
   void close_transport();
 
   const uint64_t id_;
