@@ -263,3 +263,10 @@ A review by someone who did not write it accepted the change. If the first skipp
 previously delivered one, one more version is left out than should be. A further reading agreed. It noted that the
 count includes refused updates, which can hide as many skipped versions between the same two deliveries, and that a count which
 wraps errs toward longer waits. The delivered version is always timed.
+
+## A host that escapes after one millisecond
+
+In seed 85434 the checker missed a docked visitor in a listing of the Earth. The listing was right. Its time was exactly the
+stamp of a version that put the host around the Moon, but beyond the sphere of influence, and an escape takes effect 1 ms after the stamp.
+The checker had located the host only at the two ends of the request, where it was at the Earth. It now also locates it at each stamp between
+them, and as before requires a visitor whose body is the same at all of these times.

@@ -54,7 +54,14 @@ std::optional<uint16_t> find_central_body(const Run& run, const Version& version
   Read earliest = read;
   earliest.time -= std::exchange(earliest.lag_ms, 0);
   earliest.time = std::max(earliest.time, version.stamp);
-  for (const Read& bound : {earliest, read}) {
+  std::vector bounds{earliest, read};
+  // A host that is written beyond a sphere of influence has that body only at its stamp.
+  if (const Vessel* host = version.host_id != 0 ? run.find_vessel(version.host_id) : nullptr) {
+    for (const Version& candidate : find_candidates(run, *host, read).versions) {
+      if (candidate.stamp > earliest.time) bounds.emplace_back(earliest).time = candidate.stamp;
+    }
+  }
+  for (const Read& bound : bounds) {
     const std::vector<Location> found =
         version.host_id != 0
             ? locate_host(run, version.host_id, bound)
