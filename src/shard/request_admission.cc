@@ -100,7 +100,10 @@ void RequestAdmission::admit_request(const Origin& origin, RequestCommand comman
     return;
   }
   clocks_.extend_warp(player, players_.accounts.get(player), *session);
-  if (Refusal refusal = check_rate(*session, is_update)) {
+  // A logout ends the login, so it cannot flood the log, and a refusal would keep the player
+  // online.
+  if (Refusal refusal =
+          command.request.has_logout() ? Refusal() : check_rate(*session, is_update)) {
     const uint32_t rate = context_.settings.max_commands_per_second();
     if (!is_update && !session->refusal_limiter.take_token(context_.now, rate, kRefusalBurst)) {
       // Without a record, a retry might be applied, so this must not be a refusal.

@@ -271,6 +271,14 @@ TEST_F(DeduplicationTest, RateLimitSparesRetriesAndRecordsItsRefusals) {
   EXPECT_EQ(run_text(player, "request_id: 111 stop_warp <>"), kAccepted);
 }
 
+TEST_F(DeduplicationTest, RateLimitSparesALogout) {
+  settings_.set_max_commands_per_second(1);
+  TestPlayer player = add_player(0);
+  for (int index = 0; index < 10; ++index) ASSERT_EQ(run_text(player, "stop_warp <>"), kAccepted);
+  ASSERT_EQ(run_text(player, "stop_warp <>"), v1::RATE_LIMITED);
+  EXPECT_EQ(run_text(player, "logout <>"), kAccepted);
+}
+
 TEST_F(DeduplicationTest, UpdateRateIsLimited) {
   settings_.set_max_updates_per_second(2);
   TestPlayer player = add_player(0);
