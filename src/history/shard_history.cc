@@ -99,6 +99,8 @@ void ShardHistory::set_cleanup_floor(UniverseTime floor) {
   history_->tube_index_->erase_before(floor);
 }
 
+bool ShardHistory::is_index_loading() const { return history_->tube_index_->is_loading(shard_); }
+
 bool ShardHistory::needs_checkpoint() const { return created_bytes_ > kMaxCreatedBytes; }
 
 Checkpoint ShardHistory::begin_checkpoint() {

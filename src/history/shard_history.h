@@ -52,6 +52,9 @@ class ShardHistory {
   // No account of any shard is or will be earlier than `floor`. A lower value is ignored.
   void set_cleanup_floor(UniverseTime floor);
 
+  // Whether scene queries still wait for the stored tubes. Requires attach().
+  bool is_index_loading() const;
+
   // As StateMachine::needs_checkpoint().
   bool needs_checkpoint() const;
   // As StateMachine::begin_checkpoint(). Both callbacks are set.

@@ -39,6 +39,7 @@ class TubeIndex {
   void erase_before(UniverseTime floor);
 
   void find_vessels(const Tube& scene, std::vector<ShardId> shards, ContactCallback on_done);
+  bool is_loading(ShardId shard) const { return loading_shards_.contains(shard); }
 
  private:
   struct WaitingQuery {

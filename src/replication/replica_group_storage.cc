@@ -51,7 +51,7 @@ void ReplicaGroup::load_state_machine(bool is_after_snapshot) {
         if (!state_machine.ok()) return host_.report_fatal_error(state_machine.status());
         driver_ = std::make_unique<StateMachineDriver>(
             host_, shard_, raft_, *std::move(state_machine), record_.checkpoint);
-        driver_->start();
+        driver_->start(is_after_snapshot);
         host_.schedule_group(shard_);
       });
 }

@@ -57,6 +57,9 @@ class StateMachine {
   // Replica::is_leader() or is_serving() has changed.
   virtual void on_role_change() = 0;
 
+  // True while some reads wait for data that is loaded after start().
+  virtual bool is_loading() const { return false; }
+
   // True if the changes hold too much memory to wait for the periodic checkpoint.
   virtual bool needs_checkpoint() const { return false; }
 

@@ -29,7 +29,8 @@ StateMachineDriver::StateMachineDriver(ReplicaHostContext& host, ShardId shard, 
       state_machine_(std::move(state_machine)),
       scope_(host.loop) {}
 
-void StateMachineDriver::start() {
+void StateMachineDriver::start(bool is_after_snapshot) {
+  is_after_snapshot_ = is_after_snapshot;
   state_machine_->start(*this, applied_position_.index, applied_time_);
 }
 
@@ -82,7 +83,9 @@ void StateMachineDriver::on_tick() {
 void StateMachineDriver::update_lag() {
   const bool was_lagging = host_.router.is_lagging(shard_, host_.network.get_local_node());
   const Duration max_age = host_.options.tick_interval * idle_ticks_ + kLagMargin;
-  const bool is_lagging = host_.clock.get_time() - applied_time_ > max_age / (was_lagging ? 2 : 1);
+  const bool is_lagging =
+      host_.clock.get_time() - applied_time_ > max_age / (was_lagging ? 2 : 1) ||
+      (is_after_snapshot_ && state_machine_->is_loading());
   if (is_lagging != was_lagging) host_.router.announce_lag(shard_, is_lagging);
 }
 

@@ -17,7 +17,9 @@ class StateMachineDriver final : public Replica {
                      std::unique_ptr<StateMachine> state_machine,
                      const SnapshotMetadata& checkpoint);
 
-  void start();
+  // After a snapshot, the replica announces a lag until its state machine has loaded. After a
+  // restart it does not, since all may be loading, and the first to finish would get every feed.
+  void start(bool is_after_snapshot);
   // Tells the state machine and the router that the replica neither leads nor serves.
   void stop();
 
@@ -64,6 +66,7 @@ class StateMachineDriver final : public Replica {
 
   std::string pending_commands_;  // length-prefixed, all accepted in leader_term_
   BufferTrimmer trimmer_;
+  bool is_after_snapshot_ = false;
   bool is_entry_due_ = false;
   uint32_t idle_ticks_;
   uint64_t last_entry_tick_ = 0;

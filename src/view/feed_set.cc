@@ -15,6 +15,8 @@ constexpr Milliseconds kMaxLag = 1s;
 
 // A move reopens every scene, so it must not follow from a short stall or feed on its own load.
 constexpr int kLagCountBeforeMove = 5;
+// For a stall that the replica confirms, and that another replica does not share.
+constexpr int kLagCountAfterAnnouncement = 2;
 // A feed that lags but advances is overloaded, or this gateway is, and a move would add load.
 constexpr Duration kStallTimeout = 1s;
 constexpr int kLagCountWhileAdvancing = 300;
@@ -26,6 +28,11 @@ constexpr Duration kAvoidDuration = 10s;
 constexpr size_t kCheapSceneCount = 64;
 constexpr Duration kCheapConsolidationDelay = 1s;
 constexpr Duration kConsolidationDelay = 60s;
+
+size_t count_lagging_replicas(const Router& router, ShardId shard) {
+  return std::ranges::count_if(router.get_serving_nodes(shard),
+                               [&](NodeId node) { return router.is_lagging(shard, node); });
+}
 
 }  // namespace
 
@@ -159,7 +166,13 @@ void FeedSet::release_lagging_shards() {
         shard.feed && shard.log_time < min_log_time &&
         (router_.find_leader(ShardId(index)) || shard.feed->node == preferences_.local_node);
     shard.lag_count = is_lagging ? shard.lag_count + 1 : 0;
-    is_move_due |= is_movable(index) && shard.lag_count >= kLagCountBeforeMove;
+    if (!is_movable(index)) continue;
+    const ShardId id(index);
+    const bool is_confirmed =
+        now - shard.advanced_at >= kStallTimeout && router_.is_lagging(id, shard.feed->node) &&
+        count_lagging_replicas(router_, id) < router_.get_serving_nodes(id).size();
+    is_move_due |=
+        shard.lag_count >= (is_confirmed ? kLagCountAfterAnnouncement : kLagCountBeforeMove);
   }
   if (!is_move_due || now < next_lag_move_) return;
 
@@ -184,10 +197,13 @@ void FeedSet::consolidate_feeds() {
   const Duration jitter(preferences_.seed % kConsolidationDelay.count());
   const Duration delay = is_cheap ? kCheapConsolidationDelay : kConsolidationDelay + jitter;
   if (loop_.get_time() - routes_changed_at_ < delay) return;
-  is_consolidated_ = true;
 
   std::vector<ShardId> all_shards;
   for (size_t index = 0; index < shards_.size(); ++index) all_shards.emplace_back(index);
+  // The plan omits lagging replicas, and no listener is told when they recover.
+  routes_changed_at_ = loop_.get_time();
+  is_consolidated_ = std::ranges::none_of(
+      all_shards, [this](ShardId shard) { return count_lagging_replicas(router_, shard) > 0; });
   std::vector<PlannedFeed> plan = plan_feeds(router_, all_shards, preferences_);
 
   for (auto next = feeds_.begin(); next != feeds_.end();) {

@@ -480,6 +480,16 @@ TEST_F(ViewerTest, NoFeedOpensOnALaggingReplica) {
   EXPECT_TRUE(views->is_complete());
 }
 
+TEST_F(ViewerTest, FeedsLeaveAStalledReplicaSoonerIfItAnnouncesTheLag) {
+  simulation.run_for(3s);
+  size_t stalled = 0;
+  while (get_scene_statistics(stalled).feed_count == 0) ++stalled;
+  set_node_stalled(stalled, true);
+  announce_lag(stalled);
+  EXPECT_TRUE(
+      simulation.run_until([&] { return get_scene_statistics(stalled).feed_count == 0; }, 1200ms));
+}
+
 TEST_F(ViewerTest, FeedsLeaveAClosedReplica) {
   close_replicas(get_scene_statistics(0).feed_count > 0 ? 0 : 1);
   for (size_t shard = 0; shard < kShardCount; ++shard) launch_nearby({0, 0, 100});
