@@ -16,7 +16,7 @@ files hold other vessels. Blocks read from disk, by RocksDB's own count:
 | Bloom filters of the vessel prefix | 7 | 60 | 57 |
 | And blocks of 32 KiB instead of 8 | 2 | 15 | 40 |
 
-The counts are the same for 1 and 32 shards. I had expected the second seek per vessel, back to the chunk's first
+The first column is the same for 1 and 32 shards. I had expected the second seek per vessel, back to the chunk's first
 segment, to be the cost. It is gone, but it only ever hit the cache. The cost was the files that lack the vessel.
 
 **The count still grows with the vessels in view that were written after the landing's time.** Others come from memory.
@@ -38,7 +38,11 @@ to reach its barrier, on an alarm that fires up to 13 ms late. A write in those 
 was then in the past and left out, so the write's own deadline replaced it, which is 330 ms for a correction.
 Such a write now wakes the viewer at once.
 
+In four runs of 3,000 players, the worst window's p99 went from 434, 401, 109 and 442 ms to 90, 100, 98 and 100. One wait of
+1,032 ms remains with seed 2, which had it before too. It is probably that run's one `NOT_FOUND`: a sync to a subspace
+that the directory lacks is retried for a second before it is refused.
+
 ## `replay`
 
 This one was the meter's; see [test-changes.md](test-changes.md#replays-of-updates-that-share-a-stamp). The clue was that it
-lasted 20 s after the restart, which is how far groups trail each other.
+lasted 20 s after the restart, which is how far groups trail each other. The worst window went from 156 to 193 ms to at most 82.

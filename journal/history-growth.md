@@ -106,6 +106,35 @@ The reference workload fixes neither the shape of burns nor whether debris has a
 scenario parameters, with unchanged defaults. With the lighter value of both, growth is 1.10 GB/h. I had
 expected 0.8, and had overlooked the three keyframes that every burn needs at its start and end, and the launches.
 
+## Third attempt: 1.72 and 1.25 GB/h
+
+The aim was the light reading under 1 GB/h, and it is missed. I decoded a light run's store after 700 s:
+
+| | share of keyframe bytes | bytes each |
+|---|---|---|
+| Within a burn, and its end | 54% | 22 to 33 |
+| Start of a burn, which includes each account's first payload | 13% | 56 |
+| First version of a chunk | 25% | 213 |
+| Events, landed and coasting states | 7% | |
+
+Only one change was worth making: zstd on a chunk's first payload takes a launch from 212 to 140 bytes, or 0.03 GB/h.
+Its gain depends on the game: a launched payload has two random bits per byte here, and the later chunks of flying ships shrank by only 2 bytes.
+Keyframes measured 0.82 instead of 0.86 GB/h, and 0.62 instead of 0.64 in the light run.
+
+**The light sum rose from 1.10 to 1.25.** Heads measured 0.13 instead of -0.02, and -0.02 again in a third run: the fit aliases
+with their compactions. Counting only tombstones, and adding the orbit index, the sums are about 1.62 and 1.15.
+
+Estimated and not built, in GB/h of the light reading:
+
+- **Not forcing the coasting state after a burn:** about 0. The error bound needs it, or its successor, anyway.
+- **Not forcing the last state under thrust:** 0.03, but it is promised and checked.
+- **Shorter keys, and no record for a removed vessel:** 0.015.
+- **A definition coded against its predecessor, or a dictionary:** 0.01. The bots' definitions share only 32 bytes of text.
+  Real craft files should gain much more, but we have none to measure.
+- **Really straight burns:** 0.08. The light bots reverse their thrust halfway, which I had overlooked. That changes the traffic, not the system.
+
+Even all of them would leave about 1.0.
+
 ## Memory
 
 These were the first measurements; [memory.md](memory.md) continues them.

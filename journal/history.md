@@ -98,4 +98,4 @@ and so could return, as the version in effect, an event that an update had super
 
 - A listing skips entries that do not exist at the reader's time. Each call is bounded, but a reader
   for whom few vessels exist gets many short pages.
-- Tombstones stay in memory while the floor is pinned: an estimated 15 MB an hour per replica.
+- Tombstones stayed in memory at first; [memory.md](memory.md#tombstones) moved them to disk.

@@ -89,3 +89,18 @@ Our unverified explanation is that bots launch beside their sites, and first rem
 
 The other 59 MiB are mostly free parts of huge pages. On nodes this small, the new allocator is no gain: an earlier run
 with mimalloc went from 360 to 445 MiB.
+
+## History by itself
+
+A cluster run cannot separate history from everything else that warms up, so `history_memory_benchmark` runs the module alone
+in virtual time. Its first ten hours went from 17 to 24 MB allocated and from 31 to 58 MB resident, which looked like a leak.
+
+- With equal rates of launches and removals, the number of live vessels is a random walk that is reflected at zero, so it rises.
+  The benchmark now removes faster.
+- glibc kept freed memory, probably that of index merges. The benchmark now trims, as the node's allocator does for whole pages.
+- A heap profile showed the head index collecting removed ids. It drops them at its next merge, which makes a sawtooth of 4 MB.
+
+The first two were changed together. History then grew from 28 to 351 MB, and resident memory stayed between 22 and 26 MB.
+
+On a node, 11 times the keyframes (`sleeper_long_exact`) gave no more growth than the light run: 46 against 45 MiB resident,
+of which 36 and 31 are free parts of huge pages. That remains open, and belongs to the allocator.
