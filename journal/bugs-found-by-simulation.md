@@ -157,6 +157,22 @@ The last 2,000 ran with `--crowd`, and passed. Seeds 61034 and 68698 failed, and
 - **Not explained:** in 61034 the sender still could not read a snapshot after it had installed one. A cursor stops at the
   first record of the next shard, so that record was probably the corrupt one. Such a replica serves, but cannot be copied.
 
+## Seeds 80,001 to 112,000
+
+Seeds 80,001 to 90,000 had four failures before a time limit ended their run early. 90,001 to 93,000 passed with `--crowd`.
+Seed 85434 was a false alarm, which `test-changes.md` describes.
+
+| symptom | cause | fix | test |
+|---|---|---|---|
+| A player stayed online after `Logout` (82881). | The command rate refused it. | `Logout` is exempt. | `RateLimitSparesALogout` |
+| A landing took 2 s in a healthy cluster (81190). | Its gateway had just moved its feed to a replica that had installed a snapshot. The query waited in the index, evidently for its pages to load. | Such a replica announces a lag until it has loaded. A gateway plans again while any replica lags. | campaign |
+| A node was not ready 2 s after a link was cut (81956). | Its replica awaited a snapshot. The link took 0.6 s to fail, and the feed 1.5 s more to move. | A feed moves after 1.2 s if its replica has announced the lag, and has stalled for 1 s. | `FeedsLeaveAStalledReplicaSoonerIfItAnnouncesTheLag` |
+
+A restarted replica loads its index too, but announces nothing: after a restart of all nodes, the first to finish would get every feed.
+
+Of seeds 100,001 to 110,000, three then failed; `docs/testing.md` lists them. **The last fix above caused one**, 103476. Lag moves
+are 3 s apart, and the longer wait had let all shards of a stalled node qualify for the same move.
+
 ## Unexplained
 
 These appeared in 5,700 seeds of an older view implementation. The first two fit the stale head above,
