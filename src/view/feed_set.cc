@@ -171,10 +171,11 @@ void FeedSet::release_lagging_shards() {
     const bool is_confirmed =
         now - shard.advanced_at >= kStallTimeout && router_.is_lagging(id, shard.feed->node) &&
         count_lagging_replicas(router_, id) < router_.get_serving_nodes(id).size();
-    is_move_due |=
-        shard.lag_count >= (is_confirmed ? kLagCountAfterAnnouncement : kLagCountBeforeMove);
+    // The shards of one node stall a few checks apart, so the first must not postpone the others.
+    is_move_due |= is_confirmed ? shard.lag_count >= kLagCountAfterAnnouncement
+                                : shard.lag_count >= kLagCountBeforeMove && now >= next_lag_move_;
   }
-  if (!is_move_due || now < next_lag_move_) return;
+  if (!is_move_due) return;
 
   next_lag_move_ = now + kMinLagMoveInterval;
   for (size_t index = 0; index < shards_.size(); ++index) {
