@@ -43,6 +43,7 @@ class ScriptedPeer final : private ConnectionHandler, public DatagramSender {
   }
 
   void run_operation(Operation operation, uint8_t argument, std::string_view bytes) {
+    if (is_closed_) return;
     ByteReader fields(bytes);
     switch (operation) {
       case Operation::kStreamFrame:
@@ -101,7 +102,7 @@ class ScriptedPeer final : private ConnectionHandler, public DatagramSender {
   };
 
   void on_frame(std::string_view frame) override { delivered_frames_.emplace_back(frame); }
-  void on_close(const Status& /*reason*/) override {}
+  void on_close(const Status& /*reason*/) override { is_closed_ = true; }
 
   void adopt_secrets(std::string_view offer) {
     constexpr size_t kOffset = 9;
@@ -131,13 +132,14 @@ class ScriptedPeer final : private ConnectionHandler, public DatagramSender {
     path_->send_packet(packet);
     dispatcher_->dispatch_datagrams({{{address_, outbox_->bytes}}});
     SUBSPACE_CHECK(delivered_frames_.size() == (is_next ? count + 1 : count));
+    SUBSPACE_CHECK(!is_closed_ || packet.type == Packet::Type::kReset);
     SUBSPACE_CHECK(!is_next || delivered_frames_.back() == packet.frame);
   }
 
   void send_invalid_datagram(std::string_view bytes) {
     const size_t event_count = output_count_ + delivered_frames_.size();
     dispatcher_->dispatch_datagrams({{{address_, bytes}}});
-    SUBSPACE_CHECK(output_count_ + delivered_frames_.size() == event_count);
+    SUBSPACE_CHECK(!is_closed_ && output_count_ + delivered_frames_.size() == event_count);
   }
 
   void check_stream_output(std::string_view frame) {
@@ -191,6 +193,7 @@ class ScriptedPeer final : private ConnectionHandler, public DatagramSender {
   uint64_t acknowledged_count_ = 0;
   size_t output_count_ = 0;
   bool is_paused_ = false;
+  bool is_closed_ = false;
   std::optional<DatagramConnection> connection_;
 };
 
