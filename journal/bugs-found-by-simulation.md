@@ -170,8 +170,20 @@ Seed 85434 was a false alarm, which `test-changes.md` describes.
 
 A restarted replica loads its index too, but announces nothing: after a restart of all nodes, the first to finish would get every feed.
 
-Of seeds 100,001 to 110,000, three then failed; `docs/testing.md` lists them. **The last fix above caused one**, 103476. Lag moves
-are 3 s apart, and the longer wait had let all shards of a stalled node qualify for the same move.
+Of seeds 100,001 to 110,000, three then failed:
+
+| seed | failure |
+|---|---|
+| 101690 | A near update from the viewer's subspace took 620 ms, where the checker allows 400. After a warp, its pilot had stamped it 20 s in the past, so it was sent as a correction. |
+| 103476 | A node was not ready 2 s after a link was cut. It had moved one shard off a stalled replica, which postponed moving two more by 3 s. |
+| 104800 | The same check, missed by about 0.1 s. A replica that awaited a snapshot advanced once, which restarted the gateway's wait. |
+
+**The last fix above caused 103476.** Lag moves were 3 s apart, and the longer wait had let all shards of a stalled node
+qualify for the same move. A stall that the replica confirms is now exempt from that interval; only that seed covers this.
+The other two are not fixed. Nor is the one failure among seeds 120,001 to 130,000, which has not been investigated.
+
+AddressSanitizer's build found one more bug in CI's seeds. A viewer that changed crowds kept its index into the old
+crowd's events, and formed an out-of-range span, which it never read.
 
 ## Unexplained
 

@@ -151,6 +151,13 @@ of these changes.
 Returning players then came at 300 a second, which saturated the node. Gateways now pace them to 80 a second per leader.
 On eight nodes that gained nothing measurable.
 
+## A suspected regression
+
+After feed resumption, `faults --scale 0.05` with seeds 41 and 42 had write gaps of up to 3.2 s, and 7.5 and 8.0 s after the
+restart of all nodes. The bots' own lag was three times the usual. So the same seeds ran again on another host, beside the
+build from before these changes. Both builds had at most 1.8 s, and 5.6 to 5.8 s after that restart. The host was the
+likely cause, which means that the 2 s have little margin.
+
 ## What remains
 
 - Failover itself waits for 0.6 s of silence. On a saturated machine even a killed process took 1.3 s to close its sockets.

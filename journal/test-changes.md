@@ -270,3 +270,10 @@ In seed 85434 the checker missed a docked visitor in a listing of the Earth. The
 stamp of a version that put the host around the Moon, but beyond the sphere of influence, and an escape takes effect 1 ms after the stamp.
 The checker had located the host only at the two ends of the request, where it was at the Earth. It now also locates it at each stamp between
 them, and as before requires a visitor whose body is the same at all of these times.
+
+A second reading accepted it: a visitor whose body differs within the request was already exempt.
+
+## Resets in the datagram fuzzer
+
+The fuzzer predates the reset packet, and expected frames to be delivered after one. It now ends a script when the connection
+closes, and checks that no other packet closes it. This change has had no second reading.
