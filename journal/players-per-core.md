@@ -188,3 +188,16 @@ One 20 s profile with 60,000 players on 16 nodes, of the build without profile-g
 That is 14.7 cores, and the waits hold up to about 13. The largest option that is left is to serve a group
 from one gateway: a version that a gateway receives makes only 1.2 deliveries, of a possible five. It
 conflicts with serving each player from their shard's leader, and did not pay: [crew-affinity.md](crew-affinity.md).
+
+## Meeting the target
+
+We aimed to remove 2.5 cores, and the changes' own measurements add up to about 1.1: [frame-path.md](frame-path.md) 0.6,
+[feed-cost.md](feed-cost.md) 0.4 and [background-scheduling.md](background-scheduling.md) 0.14. The checked 10-minute run went
+from 13.7 to 12.3 cores, and its worst `update_ack` window from 26.6 to 17.9 ms. **Part of that is the host:** the bots, which
+share the cheaper cipher, went from 8.1 to 7.4 cores. Side by side at 3,000 players, the new build takes 5% less CPU.
+
+The first attempt at that run never started, because the host withheld a fifth of the CPUs and admission control stopped at
+55,000 players.
+
+Fewer nodes are cheaper: in 30 s runs, 14 took 10.6 cores and 12 took 10.1, against 11.4 for 16 in the first 10 s of another run. We presume that
+this is the fewer feeds and links, and the larger batches.
