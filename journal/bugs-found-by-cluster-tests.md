@@ -65,6 +65,10 @@ of what was written, on the guess that a mutation never matches a 64-bit checksu
 comparisons, and within a minute it produced a changed payload with a valid checksum. The fuzzer now
 asserts that each record read is byte for byte what the writer would store at that offset.
 
+Much later, a 10,000-input run found undefined behavior: cpp-jwt casts a token's `exp` of 4e80 to an unsigned
+integer. By the same cast, a signed token with a negative `exp` would never have expired. Both time claims are now
+checked for range first, and the token fuzzer starts by testing that.
+
 ## libfaketime under AddressSanitizer
 
 A sanitized program aborted at start-up with libfaketime preloaded. The likely cause is that the

@@ -70,6 +70,18 @@ bool has_valid_hmac(std::string_view token, const std::string& secret) {
          CRYPTO_memcmp(signature.data(), expected.data(), expected.size()) == 0;
 }
 
+// cpp-jwt casts these claims to uint64_t, so a negative exp would never expire.
+Status check_time_claims(const nlohmann::json& claims) {
+  constexpr double kMaxSeconds = 1e18;
+  for (const char* name : {"exp", "nbf"}) {
+    const double seconds = claims.contains(name) ? claims.at(name).get<double>() : 0;
+    if (seconds >= 0 && seconds <= kMaxSeconds) continue;
+    return absl::InvalidArgumentError(
+        fmt::format("the token's {} claim {} is outside 0 to {}", name, seconds, kMaxSeconds));
+  }
+  return absl::OkStatus();
+}
+
 StatusOr<Identity> read_identity(const nlohmann::json& claims, const std::string& audience) {
   if (!claims.contains("exp")) return absl::InvalidArgumentError("the token has no exp claim");
   // Iterating over a JSON string yields that one string, so this accepts both forms of the claim.
@@ -156,6 +168,10 @@ StatusOr<Identity> TokenKey::verify_token(std::string_view token,
   }
   try {
     std::error_code error;
+    const jwt::jwt_object unverified =
+        jwt::decode(std::string(token), jwt::params::algorithms({algorithm_}), error,
+                    jwt::params::verify(false));
+    if (!error) SUBSPACE_RETURN_IF_ERROR(check_time_claims(unverified.payload().create_json_obj()));
     const jwt::jwt_object decoded =
         jwt::decode(std::string(token), jwt::params::algorithms({algorithm_}), error,
                     jwt::params::secret(material_));

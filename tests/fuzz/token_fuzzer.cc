@@ -33,6 +33,10 @@ StatusOr<Identity> verify_token(std::string_view token) {
 std::vector<std::string> make_seed_inputs() {
   const std::string claims = R"({"sub":"7","exp":4000000000,"nbf":5,"aud":"game"})";
   SUBSPACE_CHECK(verify_token(sign_claims(claims)).ok());
+  for (const std::string times : {R"("exp":-1})", R"("exp":4e80})", R"("exp":4e9,"nbf":4e80})"}) {
+    SUBSPACE_CHECK(absl::IsInvalidArgument(
+        verify_token(sign_claims(R"({"sub":"7","aud":"game",)" + times)).status()));
+  }
   return {claims, sign_claims(claims), R"({"role":"operator","exp":4e9,"aud":["game"]})"};
 }
 
