@@ -276,4 +276,5 @@ A second reading accepted it: a visitor whose body differs within the request wa
 ## Resets in the datagram fuzzer
 
 The fuzzer predates the reset packet, and expected frames to be delivered after one. It now ends a script when the connection
-closes, and checks that no other packet closes it. This change has had no second reading.
+closes, and checks that no other packet closes it. It also predates the refusal of datagrams while the stream is stalled, and
+now requires exactly that refusal. These changes have had no second reading.

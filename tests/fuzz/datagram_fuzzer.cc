@@ -127,13 +127,23 @@ class ScriptedPeer final : private ConnectionHandler, public DatagramSender {
       validated_address_ = probed_address_;
     }
     const size_t count = delivered_frames_.size();
+    const bool is_stalled =
+        packet.type != Packet::Type::kProbe && track_stall(packet.received_count);
     const bool is_next =
-        packet.type == Packet::Type::kFrame && packet.number == count && !is_paused_;
+        packet.type == Packet::Type::kFrame && packet.number == count && !is_paused_ && !is_stalled;
     path_->send_packet(packet);
     dispatcher_->dispatch_datagrams({{{address_, outbox_->bytes}}});
     SUBSPACE_CHECK(delivered_frames_.size() == (is_next ? count + 1 : count));
     SUBSPACE_CHECK(!is_closed_ || packet.type == Packet::Type::kReset);
     SUBSPACE_CHECK(!is_next || delivered_frames_.back() == packet.frame);
+  }
+
+  // Whether this peer has reported for 900 ms that it lacks the same frame of the stream.
+  bool track_stall(uint64_t received_count) {
+    if (received_count >= std::max(stream_index_, acknowledged_count_)) return false;
+    const MonotonicTime now = machine_.get_loop().get_time();
+    if (std::exchange(lacked_index_, received_count) != received_count) lacked_since_ = now;
+    return now - lacked_since_ >= 900ms;
   }
 
   void send_invalid_datagram(std::string_view bytes) {
@@ -191,6 +201,8 @@ class ScriptedPeer final : private ConnectionHandler, public DatagramSender {
   std::vector<std::string> delivered_frames_;
   uint64_t stream_index_ = 0;
   uint64_t acknowledged_count_ = 0;
+  std::optional<uint64_t> lacked_index_;
+  MonotonicTime lacked_since_;
   size_t output_count_ = 0;
   bool is_paused_ = false;
   bool is_closed_ = false;
