@@ -18,6 +18,18 @@ enum class BackgroundQueue {
   kMaintenance,  // index builds, cleanup, snapshots, replica loading
 };
 
+// Work that may run late, so that it delays neither acknowledgements nor the other classes. A task
+// of any class but kUrgent is one short slice, and schedules the next slice itself.
+enum class SchedulingClass : uint8_t {
+  kUrgent,      // I/O, replication, acknowledgements, commands, clocks and chat
+  kHandshake,   // accepting connections
+  kLanding,     // scene loads, and views that a player awaits
+  kNearUpdate,  // live writes on feeds, and the frames that deliver them
+  kFarUpdate,   // relevancy passes, deferred matches and corrections
+  kRead,        // look-ups, listings and definitions
+  kBackground,  // eviction and cleanup
+};
+
 // The only source of time, randomness and concurrency for everything below `node`, so that the
 // simulator can run the production code. All methods must be called on the loop's thread, and none
 // runs a task before it returns. Objects that may be destroyed before the loop use it through
@@ -37,8 +49,9 @@ class EventLoop {
 
   // A zero `delay` lets pending I/O run first.
   virtual TimerId start_timer(Duration delay, Task task) = 0;
-  // The same for one slice of long work, which may run late so that everything else runs first.
-  virtual TimerId start_bulk_timer(Duration delay, Task task) {
+  // The same for a task that then waits for the turn of its class.
+  virtual TimerId start_class_timer(SchedulingClass /*scheduling_class*/, Duration delay,
+                                    Task task) {
     return start_timer(delay, std::move(task));
   }
   // Does nothing if the timer has already fired.

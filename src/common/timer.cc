@@ -14,8 +14,9 @@ void Timer::schedule(Duration delay, std::optional<Duration> period) {
     if (period) schedule(*period, period);
     on_expiry_();
   };
-  id_ = priority_ == TimerPriority::kBulk ? loop_.start_bulk_timer(delay, task)
-                                          : loop_.start_timer(delay, task);
+  id_ = scheduling_class_ == SchedulingClass::kUrgent
+            ? loop_.start_timer(delay, task)
+            : loop_.start_class_timer(scheduling_class_, delay, task);
 }
 
 }  // namespace subspace

@@ -6,14 +6,12 @@
 
 namespace subspace {
 
-// See EventLoop::start_bulk_timer().
-enum class TimerPriority : uint8_t { kNormal, kBulk };
-
 // A restartable timer that is cancelled by its destructor. `on_expiry` may restart or stop it.
 class Timer {
  public:
-  Timer(EventLoop& loop, Task on_expiry, TimerPriority priority = TimerPriority::kNormal)
-      : loop_(loop), priority_(priority), on_expiry_(std::move(on_expiry)) {}
+  Timer(EventLoop& loop, Task on_expiry,
+        SchedulingClass scheduling_class = SchedulingClass::kUrgent)
+      : loop_(loop), scheduling_class_(scheduling_class), on_expiry_(std::move(on_expiry)) {}
   Timer(const Timer&) = delete;
   Timer& operator=(const Timer&) = delete;
   ~Timer() { stop(); }
@@ -29,7 +27,7 @@ class Timer {
   void schedule(Duration delay, std::optional<Duration> period);
 
   EventLoop& loop_;
-  const TimerPriority priority_;
+  const SchedulingClass scheduling_class_;
   Task on_expiry_;
   std::optional<TimerId> id_;
 };

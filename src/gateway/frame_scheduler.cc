@@ -38,7 +38,7 @@ FrameScheduler::FrameScheduler(EventLoop& loop, Duration delivery_delay, Duratio
       delivery_delay_(delivery_delay),
       broadcast_delay_(broadcast_delay),
       timer_(
-          loop, [this] { send_due_frames(); }, TimerPriority::kBulk),
+          loop, [this] { send_due_frames(); }, SchedulingClass::kNearUpdate),
       tasks_(loop) {}
 
 void FrameScheduler::schedule_frame(const FrameSender& sender, Urgency urgency) {

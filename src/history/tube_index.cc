@@ -60,9 +60,9 @@ TubeIndex::TubeIndex(EventLoop& loop, const KeyValueReader& store, FileSystem& f
       heads_(loop, system),
       past_(loop, system, files),
       refresh_timer_(
-          loop, [this] { refresh_slice(); }, TimerPriority::kBulk),
+          loop, [this] { refresh_slice(); }, SchedulingClass::kLanding),
       resume_timer_(
-          loop, [this] { resume_queries(); }, TimerPriority::kBulk),
+          loop, [this] { resume_queries(); }, SchedulingClass::kLanding),
       load_timer_(loop, [this] { load_next_page(); }),
       past_query_timer_(loop, [this] { start_past_queries(); }),
       scope_(loop) {}

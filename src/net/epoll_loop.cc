@@ -150,7 +150,8 @@ TimerId EpollLoop::start_timer(Duration delay, Task task) {
   return add_timer(timers_, delay, std::move(task));
 }
 
-TimerId EpollLoop::start_bulk_timer(Duration delay, Task task) {
+TimerId EpollLoop::start_class_timer(SchedulingClass /*scheduling_class*/, Duration delay,
+                                     Task task) {
   return add_timer(bulk_timers_, delay, std::move(task));
 }
 

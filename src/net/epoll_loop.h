@@ -68,7 +68,7 @@ class EpollLoop final : public EventLoop {
   uint64_t generate_random() override { return random_(); }
   void post(Task task) override { posted_.push_back(std::move(task)); }
   TimerId start_timer(Duration delay, Task task) override;
-  TimerId start_bulk_timer(Duration delay, Task task) override;
+  TimerId start_class_timer(SchedulingClass scheduling_class, Duration delay, Task task) override;
   void cancel_timer(TimerId timer) override;
   void run_in_background(BackgroundQueue queue, Task work, Task on_done) override;
 

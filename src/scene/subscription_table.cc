@@ -35,7 +35,7 @@ SubscriptionTable::SubscriptionTable(FeedServerContext& context, const std::vect
       members_(members),
       on_failure_(std::move(on_failure)),
       slice_timer_(
-          context.loop, [this] { run_slice(); }, TimerPriority::kBulk),
+          context.loop, [this] { run_slice(); }, SchedulingClass::kLanding),
       scope_(context.loop) {}
 
 SubscriptionTable::~SubscriptionTable() {

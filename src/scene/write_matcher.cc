@@ -42,7 +42,7 @@ std::optional<Tube> make_envelope(const SolarSystem& system, const Tube& deferre
 WriteMatcher::WriteMatcher(EventLoop& loop, const SolarSystem& system)
     : system_(system),
       index_(system),
-      batch_timer_(loop, [this] { match_next_batch(); }, TimerPriority::kBulk) {}
+      batch_timer_(loop, [this] { match_next_batch(); }, SchedulingClass::kFarUpdate) {}
 
 uint64_t WriteMatcher::add_scene(const Tube& tube, ContactCallback on_contact) {
   const uint64_t key = ++last_scene_key_;

@@ -51,7 +51,7 @@ bool extend_bound(Bound& bound, const Bound& other) {
 Crowd::Crowd(ViewContext& context, SubscriptionPtr scene)
     : context_(context),
       scene_(std::move(scene)),
-      build_timer_(context.loop, [this] { build_slices(); }, TimerPriority::kBulk) {
+      build_timer_(context.loop, [this] { build_slices(); }, SchedulingClass::kFarUpdate) {
   SUBSPACE_COUNT_PATH("crowd_created");
 }
 

@@ -30,7 +30,7 @@ WakeQueue::WakeQueue(EventLoop& loop, const ClusterClock& clock)
     : loop_(loop),
       clock_(clock),
       tick_timer_(loop, [this] { run_tick(); }),
-      slice_timer_(loop, [this] { run_slice(); }, TimerPriority::kBulk) {}
+      slice_timer_(loop, [this] { run_slice(); }, SchedulingClass::kNearUpdate) {}
 
 void WakeQueue::enqueue_waiter(Waiter& waiter) {
   if (waiter.is_linked()) return;

@@ -60,12 +60,13 @@ TEST(EpollLoopTest, BulkTimersRunLastAndStarveNothing) {
   std::string order;
   std::function<void()> run_slice = [&] {
     order += 'b';
-    loop.start_bulk_timer(0s, run_slice);
+    loop.start_class_timer(SchedulingClass::kFarUpdate, 0s, run_slice);
   };
-  loop.cancel_timer(loop.start_bulk_timer(0s, [] { ADD_FAILURE(); }));
-  loop.start_bulk_timer(0s, run_slice);
+  loop.cancel_timer(loop.start_class_timer(SchedulingClass::kFarUpdate, 0s, [] { ADD_FAILURE(); }));
+  loop.start_class_timer(SchedulingClass::kFarUpdate, 0s, run_slice);
   loop.start_timer(0s, [&] { loop.post([&] { order += 'p'; }); });
-  loop.start_bulk_timer(1ms, [&] { loop.start_timer(0s, [&] { loop.stop(); }); });
+  loop.start_class_timer(SchedulingClass::kFarUpdate, 1ms,
+                         [&] { loop.start_timer(0s, [&] { loop.stop(); }); });
   loop.run();
   EXPECT_EQ(order.substr(0, 2), "pb");
 }
