@@ -30,7 +30,8 @@ StatusOr<PeerIdentity> decode_peer_hello(std::string_view bytes) {
   }
   if (hello.protocol_version() != kPeerProtocolVersion) {
     return absl::FailedPreconditionError(
-        fmt::format("peer protocol_version {} is not the supported version {}",
+        fmt::format("peer protocol_version {} is not the supported version {}; to upgrade, stop "
+                    "all nodes, install the same release on each, and start them again",
                     hello.protocol_version(), kPeerProtocolVersion));
   }
   if (hello.node_id() == 0) return absl::InvalidArgumentError("peer hello has node_id 0");

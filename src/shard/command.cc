@@ -14,13 +14,13 @@ namespace {
 constexpr char kUpdateIndex = 0;
 
 struct CommandHeader {
-  uint8_t version = kShardFormatVersion;
+  uint8_t version = 0;
   boost::endian::little_uint64_t gateway_id;
   boost::endian::little_uint64_t call_number;
 };
 
-void append_header(std::string& output, const Origin& origin) {
-  const CommandHeader header{.gateway_id = origin.gateway_id, .call_number = origin.call_number};
+void append_header(std::string& output, const Origin& origin, uint8_t version) {
+  const CommandHeader header{version, origin.gateway_id, origin.call_number};
   output.append(reinterpret_cast<const char*>(&header), sizeof(header));
 }
 
@@ -30,7 +30,7 @@ bool remove_header(std::string_view& input, Origin& origin) {
   std::memcpy(&header, input.data(), sizeof(header));
   input.remove_prefix(sizeof(header));
   origin = {header.gateway_id, header.call_number};
-  return header.version == kShardFormatVersion;
+  return is_supported_shard_format(header.version);
 }
 
 }  // namespace
@@ -42,36 +42,46 @@ size_t hash_value(const RequestKey& key) {
   return hash;
 }
 
-std::string encode_command(const Origin& origin, const Command& command) {
+std::string encode_command(const Origin& origin, const Command& command, uint8_t version) {
   std::string output;
   if (const auto* update = std::get_if<kUpdateIndex>(&command)) {
-    append_update_command(output, origin, *update);
+    append_update_command(output, origin, *update, version);
   } else {
-    append_header(output, origin);
-    append_record(output, command);
+    append_header(output, origin, version);
+    append_record(output, command, version);
   }
   return output;
 }
 
-void append_update_command(std::string& output, const Origin& origin,
-                           const UpdateCommand& command) {
-  append_header(output, origin);
+void append_update_command(std::string& output, const Origin& origin, const UpdateCommand& command,
+                           uint8_t version) {
+  append_header(output, origin, version);
   output.push_back(kUpdateIndex);
   append_update_body(output, command);
 }
 
-Status check_command_version(std::string_view input) {
-  const uint64_t version = ByteReader(input).read_varint();
-  if (version == kShardFormatVersion) return absl::OkStatus();
-  return absl::FailedPreconditionError(
-      fmt::format("a command is in format version {}; this program reads version {}", version,
-                  kShardFormatVersion));
+bool decode_command(std::string_view input, Origin& origin, Command& command) {
+  std::string_view body = input;
+  if (!remove_header(body, origin)) return false;
+  if (body.starts_with(kUpdateIndex)) {
+    return decode_update_body(body.substr(1), command.emplace<kUpdateIndex>());
+  }
+  return decode_versioned_record(body, get_command_version(input), command);
 }
 
-bool decode_command(std::string_view input, Origin& origin, Command& command) {
-  if (!remove_header(input, origin)) return false;
-  if (!input.starts_with(kUpdateIndex)) return decode_record(input, command);
-  return decode_update_body(input.substr(1), command.emplace<kUpdateIndex>());
+bool is_decodable_command(std::string_view input) {
+  Origin origin;
+  Command command;
+  return decode_command(input, origin, command);
+}
+
+Status explain_undecodable_command(std::string_view input) {
+  if (input.empty() || is_supported_shard_format(get_command_version(input))) {
+    return absl::DataLossError(fmt::format("a command of {} bytes is malformed", input.size()));
+  }
+  return absl::FailedPreconditionError(
+      fmt::format("a command is in format version {}; this program reads versions {} to {}",
+                  get_command_version(input), kOldestShardFormatVersion, kShardFormatVersion));
 }
 
 bool decode_update_command(std::string_view input, Origin& origin, UpdateCommand& command) {

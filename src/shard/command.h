@@ -11,6 +11,7 @@
 #include "model/refusal.h"
 #include "model/vessel_update.h"
 #include "orbit/motion.h"
+#include "shard/format_version.h"
 #include "shard/operator_command.h"
 #include "subspace/v1/request.pb.h"
 
@@ -100,11 +101,19 @@ using Command =
     std::variant<UpdateCommand, RequestCommand, LoginCommand, KeepaliveCommand, LoginTimeoutCommand,
                  DeliveryCommand, OperatorCommand, PromiseFloorCommand, CommitFloorCommand>;
 
-std::string encode_command(const Origin& origin, const Command& command);
-void append_update_command(std::string& output, const Origin& origin, const UpdateCommand& command);
-Status check_command_version(std::string_view input);
+std::string encode_command(const Origin& origin, const Command& command,
+                           uint8_t version = kShardFormatVersion);
+void append_update_command(std::string& output, const Origin& origin, const UpdateCommand& command,
+                           uint8_t version = kShardFormatVersion);
 
-// `command` may refer to `input`. Returns false if `input` is malformed or of another version.
+// The version of the command's format, and of the rules that decide it. `input` is not empty.
+inline uint8_t get_command_version(std::string_view input) {
+  return static_cast<uint8_t>(input.front());
+}
+bool is_decodable_command(std::string_view input);
+Status explain_undecodable_command(std::string_view input);
+
+// `command` may refer to `input`. Returns false if `input` is malformed or of an unknown version.
 [[nodiscard]] bool decode_command(std::string_view input, Origin& origin, Command& command);
 // The same, but false for any other command too.
 [[nodiscard]] bool decode_update_command(std::string_view input, Origin& origin,

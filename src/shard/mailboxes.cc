@@ -1,8 +1,31 @@
 #include "shard/mailboxes.h"
 
+#include "common/log.h"
 #include "common/path_counter.h"
 
 namespace subspace {
+namespace {
+
+// An outbox outlasts an upgrade, so each message starts with this bit and its own version. One of
+// version 1 starts with its variant index instead.
+constexpr uint8_t kVersionFlag = 0x80;
+
+std::string encode_mailbox_message(const MailboxMessage& message, uint8_t version) {
+  std::string encoded;
+  if (version > 1) encoded.push_back(static_cast<char>(kVersionFlag | version));
+  append_record(encoded, message, version);
+  return encoded;
+}
+
+bool decode_mailbox_message(std::string_view encoded, MailboxMessage& message) {
+  const auto first_byte = ByteReader(encoded).read_big_endian<uint8_t>();
+  if (first_byte < kVersionFlag) return decode_versioned_record(encoded, 1, message);
+  const uint8_t version = first_byte - kVersionFlag;
+  return is_supported_shard_format(version) &&
+         decode_versioned_record(encoded.substr(1), version, message);
+}
+
+}  // namespace
 
 Mailboxes::Mailboxes(const ShardContext& context, RecordSet& records)
     : context_(context),
@@ -16,7 +39,7 @@ void Mailboxes::send(ShardId destination, MailboxMessage message) {
   }
   MailboxPosition& position = positions_.get_mutable(destination);
   std::string& encoded = outbox_messages_.get_mutable({destination, ++position.last_sent_sequence});
-  encoded = encode_record(message);
+  encoded = encode_mailbox_message(message, context_.rules_version);
   position.outbox_bytes += encoded.size();
   active_destinations_.insert(destination);
 }
@@ -44,7 +67,10 @@ void Mailboxes::accept_delivery(const DeliveryCommand& delivery) {
       SUBSPACE_COUNT_PATH("mailbox_message_out_of_sequence");
       continue;
     }
-    if (!decode_record(encoded, received_messages_.emplace_back())) {
+    if (!decode_mailbox_message(encoded, received_messages_.emplace_back())) {
+      // It is not skipped: it stays unconfirmed, and no later message passes it.
+      log_error("shard {} cannot decode message {} of shard {}", context_.shard, sequence - 1,
+                delivery.source);
       received_messages_.pop_back();
       return;
     }

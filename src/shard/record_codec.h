@@ -17,14 +17,12 @@
 #include "common/bytes.h"
 #include "common/strong_type.h"
 #include "model/attributes.h"
+#include "shard/format_version.h"
 
 // Encodes a plain struct as its fields in declaration order, without tags. The order of fields and
 // of variant alternatives is therefore part of the formats in docs/shard-records.md.
 
 namespace subspace {
-
-// The version of log commands, mailbox messages, shard link frames and stored records.
-inline constexpr uint8_t kShardFormatVersion = 1;
 
 template <typename Type, template <typename...> typename Template>
 inline constexpr bool kIsInstance = false;
@@ -36,11 +34,26 @@ concept Collection =
     kIsInstance<Type, std::vector> || kIsInstance<Type, std::set> || kIsInstance<Type, std::map>;
 
 template <typename Type>
+concept VersionMarker = requires { Type::kFirstVersion; };
+
+template <typename Type>
 concept ByteString = std::same_as<Type, std::string> || std::same_as<Type, std::string_view>;
 
+// Visits the fields that `record` has in format `version`.
+void visit_record_fields(auto& record, uint8_t version, auto visit) {
+  bool is_present = true;
+  boost::pfr::for_each_field(record, [&]<typename Field>(Field& field) {
+    if constexpr (VersionMarker<Field>) {
+      is_present = version >= Field::kFirstVersion;
+    } else if (is_present) {
+      visit(field);
+    }
+  });
+}
+
 template <typename Value>
-void append_record(std::string& output, const Value& value) {
-  const auto append_part = [&](const auto& part) { append_record(output, part); };
+void append_record(std::string& output, const Value& value, uint8_t version = kShardFormatVersion) {
+  const auto append_part = [&](const auto& part) { append_record(output, part, version); };
   if constexpr (std::unsigned_integral<Value> || std::is_enum_v<Value>) {
     append_varint(output, static_cast<uint64_t>(value));
   } else if constexpr (std::signed_integral<Value>) {
@@ -66,14 +79,15 @@ void append_record(std::string& output, const Value& value) {
     if constexpr (Collection<Value>) append_part(value.size());
     for (const auto& element : value) append_part(element);
   } else {
-    boost::pfr::for_each_field(value, append_part);
+    visit_record_fields(value, version, append_part);
   }
 }
 
 // Decodes untrusted bytes. A decoded std::string_view points into the input.
 class RecordReader {
  public:
-  explicit RecordReader(std::string_view input) : bytes_(input) {}
+  explicit RecordReader(std::string_view input, uint8_t version = kShardFormatVersion)
+      : bytes_(input), version_(version) {}
 
   bool has_failed() const { return has_failed_ || bytes_.has_failed(); }
   bool is_empty() const { return bytes_.is_empty(); }
@@ -110,7 +124,7 @@ class RecordReader {
     } else if constexpr (requires { value.begin(); }) {
       for (auto& element : value) read_value(element);
     } else {
-      boost::pfr::for_each_field(value, [this](auto& field) { this->read_value(field); });
+      visit_record_fields(value, version_, [this](auto& field) { this->read_value(field); });
     }
   }
 
@@ -143,6 +157,7 @@ class RecordReader {
   }
 
   ByteReader bytes_;
+  uint8_t version_;
   bool has_failed_ = false;
 };
 
@@ -153,12 +168,18 @@ std::string encode_record(const Values&... values) {
   return output;
 }
 
-// Returns false unless `input` is exactly the encoding of `values`.
+// Returns false unless `input` is exactly the encoding of `values` in format `version`.
 template <typename... Values>
-[[nodiscard]] bool decode_record(std::string_view input, Values&... values) {
-  RecordReader reader(input);
+[[nodiscard]] bool decode_versioned_record(std::string_view input, uint8_t version,
+                                           Values&... values) {
+  RecordReader reader(input, version);
   (reader.read_value(values), ...);
   return !reader.has_failed() && reader.is_empty();
+}
+
+template <typename... Values>
+[[nodiscard]] bool decode_record(std::string_view input, Values&... values) {
+  return decode_versioned_record(input, kShardFormatVersion, values...);
 }
 
 }  // namespace subspace

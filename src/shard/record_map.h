@@ -98,12 +98,14 @@ class RecordMap final : private RecordTable {
     return entry.value;
   }
 
-  bool load_record(std::string_view encoded_key, std::string_view encoded_value) override {
+  bool load_record(std::string_view encoded_key, std::string_view encoded_value,
+                   uint8_t version) override {
     Key key{};
     if (!decode_record(encoded_key, key)) return false;
     Entry& entry = entries_[key];
     entry.is_stored = true;
-    return decode_record(encoded_value, entry.value);
+    if (version != kShardFormatVersion) mark_dirty(key, entry);
+    return decode_versioned_record(encoded_value, version, entry.value);
   }
 
   void collect_changes(const std::string& prefix, WriteBatch& batch) override {
@@ -139,8 +141,9 @@ class RecordValue final : private RecordTable {
   }
 
  private:
-  bool load_record(std::string_view key, std::string_view value) override {
-    return key.empty() && decode_record(value, value_);
+  bool load_record(std::string_view key, std::string_view value, uint8_t version) override {
+    is_dirty_ = version != kShardFormatVersion;
+    return key.empty() && decode_versioned_record(value, version, value_);
   }
 
   void collect_changes(const std::string& prefix, WriteBatch& batch) override {

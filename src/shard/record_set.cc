@@ -19,13 +19,16 @@ Status RecordSet::load_records(const KeyValueReader& store) {
 Status RecordSet::load_record(RecordKind kind, std::string_view key, std::string_view value) {
   if (kind == RecordKind::kFormatVersion) {
     const uint64_t version = ByteReader(value).read_varint();
-    if (version == kShardFormatVersion) return absl::OkStatus();
+    stored_version_ = static_cast<uint8_t>(version);
+    if (is_supported_shard_format(version)) return absl::OkStatus();
     return absl::FailedPreconditionError(
-        fmt::format("shard {} is stored in format version {}; this program reads version {}",
-                    shard_, version, kShardFormatVersion));
+        fmt::format("shard {} is stored in format version {}; this program reads versions {} to {}",
+                    shard_, version, kOldestShardFormatVersion, kShardFormatVersion));
   }
   const auto table = tables_.find(kind);
-  if (table != tables_.end() && table->second->load_record(key, value)) return absl::OkStatus();
+  if (table != tables_.end() && table->second->load_record(key, value, stored_version_)) {
+    return absl::OkStatus();
+  }
   return absl::DataLossError(
       fmt::format("shard {} has a malformed record of kind {}", shard_, static_cast<int>(kind)));
 }

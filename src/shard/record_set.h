@@ -4,6 +4,7 @@
 #include <string>
 #include <string_view>
 
+#include "shard/format_version.h"
 #include "storage/key_value_store.h"
 
 namespace subspace {
@@ -26,6 +27,7 @@ enum class RecordKind : uint8_t {
   kOwnerSubspace = 13,
   kChannel = 14,
   kChatCounters = 15,
+  kRulesVersion = 16,
 };
 
 // The in-memory records of one kind.
@@ -33,8 +35,9 @@ class RecordTable {
  public:
   virtual ~RecordTable() = default;
 
-  // Returns false if `key` or `value` is malformed.
-  virtual bool load_record(std::string_view key, std::string_view value) = 0;
+  // Returns false if `key` or `value` is malformed. A record of an older `version` counts as
+  // changed, so the next checkpoint converts all records and the stored version in one batch.
+  virtual bool load_record(std::string_view key, std::string_view value, uint8_t version) = 0;
   // Adds the changes since the previous call to `batch`, under keys that start with `prefix`.
   virtual void collect_changes(const std::string& prefix, WriteBatch& batch) = 0;
 };
@@ -54,6 +57,8 @@ class RecordSet {
   std::string make_prefix(RecordKind kind) const;
 
   ShardId shard_;
+  // Of the records being loaded. Its own record sorts first.
+  uint8_t stored_version_ = kShardFormatVersion;
   std::map<RecordKind, RecordTable*> tables_;
 };
 

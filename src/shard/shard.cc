@@ -23,6 +23,8 @@ StatusOr<std::unique_ptr<Shard>> Shard::load(ShardId shard, const v1::Settings& 
                             ShardHistory::load(solar_system, history_options, shard, store));
   std::unique_ptr<Shard> loaded(new Shard({shard, settings, solar_system}, std::move(history)));
   SUBSPACE_RETURN_IF_ERROR(loaded->records_.load_records(store));
+  loaded->context_.rules_version =
+      std::max(loaded->stored_rules_version_.get(), kOldestShardFormatVersion);
   loaded->outcomes_.rebuild_index();
   loaded->scheduler_.rebuild_index();
   loaded->pair_writes_.rebuild_index();
@@ -32,6 +34,7 @@ StatusOr<std::unique_ptr<Shard>> Shard::load(ShardId shard, const v1::Settings& 
 Shard::Shard(const ShardContext& context, std::unique_ptr<ShardHistory> history)
     : context_(context),
       records_(context.shard),
+      stored_rules_version_(records_, RecordKind::kRulesVersion),
       history_(std::move(history)),
       mailboxes_(context_, records_),
       events_(context_, records_),
@@ -91,6 +94,7 @@ Status Shard::apply_batch(std::span<const std::string_view> commands) {
   if (!updated_vessels.empty()) vessel_table_.prefetch_vessels(updated_vessels);
   for (size_t index = 0; index < commands.size(); ++index) {
     if (updates[index].is_update) {
+      select_rules(commands[index]);
       admission_.admit_update(updates[index].origin, updates[index].command);
     } else {
       SUBSPACE_RETURN_IF_ERROR(apply_command(commands[index]));
@@ -98,6 +102,13 @@ Status Shard::apply_batch(std::span<const std::string_view> commands) {
     if (mailboxes_.has_received_message()) apply_received_messages();
   }
   return absl::OkStatus();
+}
+
+void Shard::select_rules(std::string_view encoded_command) {
+  const uint8_t version = get_command_version(encoded_command);
+  if (version != context_.rules_version) {
+    context_.rules_version = stored_rules_version_.get_mutable() = version;
+  }
 }
 
 void Shard::advance_time(ClusterTime time) {
@@ -113,14 +124,10 @@ void Shard::advance_time(ClusterTime time) {
 }
 
 Status Shard::apply_command(std::string_view encoded) {
-  SUBSPACE_RETURN_IF_ERROR(check_command_version(encoded));
   Origin origin;
   Command command;
-  if (!decode_command(encoded, origin, command)) {
-    // Every replica that knows this version skips the same command.
-    log_error("shard {} skips a malformed command of {} bytes", context_.shard, encoded.size());
-    return absl::OkStatus();
-  }
+  if (!decode_command(encoded, origin, command)) return explain_undecodable_command(encoded);
+  select_rules(encoded);
   const Overloaded handlers{
       [&](UpdateCommand& update) { admission_.admit_update(origin, update); },
       [&](RequestCommand& request) { admission_.admit_request(origin, std::move(request)); },

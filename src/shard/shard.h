@@ -21,7 +21,7 @@ class Shard {
 
   // The first call on the loop. `time` is the log time of the checkpoint.
   void start(History& history, ClusterTime time);
-  // Fails on a command of another format version, after which the shard must be discarded.
+  // Fails on a command that it cannot decode, after which the shard must be discarded.
   Status apply_entry(ClusterTime time, std::span<const std::string_view> commands);
   // As StateMachine::begin_checkpoint().
   Checkpoint begin_checkpoint();
@@ -43,6 +43,7 @@ class Shard {
  private:
   Shard(const ShardContext& context, std::unique_ptr<ShardHistory> history);
 
+  void select_rules(std::string_view encoded_command);
   void advance_time(ClusterTime time);
   Status apply_batch(std::span<const std::string_view> commands);
   Status apply_command(std::string_view encoded);
@@ -50,6 +51,8 @@ class Shard {
 
   ShardContext context_;
   RecordSet records_;
+  // Stored, because an entry without commands also starts and times out requests.
+  RecordValue<uint8_t> stored_rules_version_;
   std::unique_ptr<ShardHistory> history_;
   Mailboxes mailboxes_;
   EventTable events_;

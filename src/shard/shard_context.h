@@ -22,6 +22,9 @@ struct ShardContext {
   const SolarSystem& solar_system;
   // The log time of the newest entry.
   ClusterTime now;
+  // The version of the newest applied command. A changed decision tests it, so that the log of an
+  // older release replays to the outcomes that were acknowledged.
+  uint8_t rules_version = kOldestShardFormatVersion;
   // Null unless this replica leads.
   ShardListener* listener = nullptr;
   // Null unless this replica serves.

@@ -6,6 +6,7 @@
 #include "model/clock.h"
 #include "model/refusal.h"
 #include "model/version.h"
+#include "shard/format_version.h"
 #include "subspace/v1/settings.pb.h"
 
 // The checks that vessel writes share, as pure functions.
@@ -45,6 +46,8 @@ struct WriteContext {
   const Actor& actor;
   ClusterTime now;
   UniverseTime stamp;
+  // As in ShardContext.
+  uint8_t rules_version = kShardFormatVersion;
 };
 
 enum class Right { kOwnership, kPiloting, kDocking, kTrading };

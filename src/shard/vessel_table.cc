@@ -18,8 +18,12 @@ VesselTable::VesselTable(const ShardContext& context, RecordSet& records, ShardH
 
 WriteContext VesselTable::begin_write(const Actor& actor,
                                       std::optional<UniverseTime> client_stamp) const {
-  return {context_.settings, context_.solar_system, actor, context_.now,
-          client_stamp ? *client_stamp : actor.clock.get_time(context_.now)};
+  return {context_.settings,
+          context_.solar_system,
+          actor,
+          context_.now,
+          client_stamp ? *client_stamp : actor.clock.get_time(context_.now),
+          context_.rules_version};
 }
 
 VesselSnapshot VesselTable::read_vessel(VesselId vessel, PlayerId actor, VersionPtr head) const {

@@ -67,8 +67,8 @@ bool ShardLeader::handle_message(Attachment& attachment, const link::GatewayMess
   const uint64_t gateway_id = attachment.writer.get_header().gateway_id;
   bool is_well_formed = true;
   const Overloaded handlers{[&](const link::Propose& propose) {
-                              // In the log, a command of another version would stop every replica.
-                              is_well_formed = check_command_version(propose.encoded_command).ok();
+                              // In the log, an undecodable command would stop every replica.
+                              is_well_formed = is_decodable_command(propose.encoded_command);
                               if (!is_well_formed || attachment.has_dropped_command) return;
                               if (proposals_.propose_command(propose.encoded_command)) return;
                               SUBSPACE_COUNT_PATH("proposal_queue_full");

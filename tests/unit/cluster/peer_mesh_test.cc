@@ -31,7 +31,7 @@ TEST(PeerFrameTest, UnknownProtocolVersionIsNamed) {
   internal::PeerHello hello;
   hello.set_protocol_version(99);
   EXPECT_THAT(decode_peer_hello(hello.SerializeAsString()).status().ToString(),
-              HasSubstr("protocol_version 99"));
+              testing::AllOf(HasSubstr("protocol_version 99"), HasSubstr("stop all nodes")));
 }
 
 using PeerMeshTest = ClusterFixture;

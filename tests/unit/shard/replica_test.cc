@@ -14,7 +14,7 @@ TEST_F(FormatTest, UpdateCommandHasDocumentedLayout) {
   const std::string encoded = encode_command(
       {1, 2}, UpdateCommand{PlayerId(3), 4, 5, true, {VesselId(300), 7, 8, motion, 9, "xy"}});
   EXPECT_EQ(encoded,
-            "\x01\x01\0\0\0\0\0\0\0\x02\0\0\0\0\0\0\0"
+            "\x02\x01\0\0\0\0\0\0\0\x02\0\0\0\0\0\0\0"
             "\x00\x00\x10\x00\x00\x00\x00\x00\x00\x03\x04\x05\x01\x2c\x01\x07\x08"
             "\xff\x01\x02\x03\x04\x05\x06\x07\x08\x09\x04\x01\x09\x02xy"sv);
   for (size_t size = 0; size <= encoded.size(); ++size) {
@@ -57,17 +57,60 @@ TEST_F(FormatTest, UnknownVersionAndMalformedRecordAreRefused) {
         .status();
   };
   EXPECT_EQ(load_with_record("\x01\x01", "x").code(), absl::StatusCode::kDataLoss);
-  EXPECT_EQ(load_with_record("\x00"sv, "\x02").message(),
-            "shard 0 is stored in format version 2; this program reads version 1");
+  EXPECT_EQ(load_with_record("\x00"sv, "\x03").message(),
+            "shard 0 is stored in format version 3; this program reads versions 1 to 2");
 }
 
-TEST_F(FormatTest, CommandOfAnUnknownVersionFailsItsEntry) {
-  std::string encoded = encode_command({}, KeepaliveCommand{});
-  encoded[0] = 2;
-  const std::string_view command = encoded;
-  Shard& shard = get_replica(ShardId(0)).get_shard();
-  EXPECT_EQ(shard.apply_entry(shard.get_context().now, {&command, 1}).message(),
-            "a command is in format version 2; this program reads version 1");
+TEST_F(FormatTest, UndecodableCommandFailsItsEntry) {
+  const auto apply_command = [&](std::string_view command) {
+    return get_shard(ShardId(0)).apply_entry(now_, {&command, 1});
+  };
+  EXPECT_EQ(apply_command(encode_command({}, KeepaliveCommand{}, 3)).message(),
+            "a command is in format version 3; this program reads versions 1 to 2");
+  EXPECT_EQ(apply_command(encode_command({}, KeepaliveCommand{}) + "x").message(),
+            "a command of 21 bytes is malformed");
+}
+
+struct ExtendedRecord {
+  uint64_t old_field = 0;
+  FieldsSince<2> since_version_2;
+  uint64_t new_field = 7;
+};
+
+TEST_F(FormatTest, AddedFieldIsAbsentFromOlderVersions) {
+  const std::vector<ExtendedRecord> records{{.old_field = 1, .new_field = 2}, {.old_field = 3}};
+  for (const uint8_t version : {1, 2}) {
+    std::string encoded;
+    append_record(encoded, records, version);
+    EXPECT_EQ(encoded, version == 1 ? "\2\1\3" : "\2\1\2\3\7");
+    std::vector<ExtendedRecord> decoded;
+    ASSERT_TRUE(decode_versioned_record(encoded, version, decoded));
+    EXPECT_EQ(decoded[0].new_field, version == 1 ? 7U : 2U);
+    EXPECT_EQ(decoded[1].old_field, 3U);
+  }
+}
+
+TEST_F(FormatTest, RulesFollowTheNewestCommandAcrossCheckpoints) {
+  for (const uint8_t version : {1, 2}) {
+    command_version_ = version;
+    add_player(0);
+    reload_all();
+    advance_time(1ms);
+    EXPECT_EQ(get_shard(ShardId(0)).get_context().rules_version, version);
+  }
+}
+
+TEST_F(MailboxTest, DeliversMessagesThatAnOlderVersionSent) {
+  command_version_ = 1;
+  TestPlayer owner = add_player(0);
+  TestPlayer actor = add_player(1);
+  const VesselId host = launch(owner, fmt::format("port_count: 1 {}", kOpenAccess));
+  const uint64_t call_number =
+      submit(actor, parse_text("dock < visitor_id: {} host_id: {} >", launch(actor), host));
+  reload_all();
+  command_version_ = kShardFormatVersion;
+  deliver_all();
+  EXPECT_EQ(get_code(call_number), kAccepted);
 }
 
 TEST_F(MailboxTest, AppliesEachMessageOnceInOrderAndNotBeforeItWasSent) {

@@ -55,7 +55,7 @@ TestUniverse::TestUniverse() {
 }
 
 uint64_t TestUniverse::apply(ShardId shard, const Command& command) {
-  apply_encoded(shard, encode_command({1, ++last_call_number_}, command));
+  apply_encoded(shard, encode_command({1, ++last_call_number_}, command, command_version_));
   return last_call_number_;
 }
 

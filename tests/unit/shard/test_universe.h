@@ -118,6 +118,8 @@ class TestUniverse : public testing::Test, public ShardListener {
   void on_events_changed() override {}
 
   v1::Settings settings_;
+  // Of the commands that apply() encodes.
+  uint8_t command_version_ = kShardFormatVersion;
   ClusterTime now_{100'000};
   std::map<uint64_t, v1::Reply> replies_;
   Login last_login_;

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "shard/command.h"
 #include "shard_link/link_frame.h"
 #include "shard_link/subspace_directory.h"
 #include "unit/shard/requests.h"
@@ -332,7 +333,7 @@ TEST_F(ShardLinkTest, FloorFollowsEarliestAccountAfterDelayAndNeedsEveryShard) {
 TEST_F(ShardLinkTest, MalformedPeerMessagesResetOnlyTheLink) {
   const auto player = log_in(2);
   for (const Service service : {Service::kShardServer, Service::kShardClient, Service::kMailbox}) {
-    for (const char* message : {"", "\x01", "\x02\x01\x01\x01"}) {
+    for (const char* message : {"", "\x02", "\x03\x01\x01\x01"}) {
       get_node(2).network.send_bytes(NodeId(1), service, message);
       simulation.run_for(100ms);
       ++expected_malformed_count_;
@@ -341,14 +342,18 @@ TEST_F(ShardLinkTest, MalformedPeerMessagesResetOnlyTheLink) {
   EXPECT_NE(launch(*player), VesselId());
 }
 
-TEST_F(ShardLinkTest, CommandOfAnUnknownVersionNeverEntersTheLog) {
+TEST_F(ShardLinkTest, UndecodableCommandNeverEntersTheLog) {
   const auto player = log_in(2);
-  link::FrameWriter writer(get_node(3).network, NodeId(1), Service::kShardServer, {kShard, 77, 1});
-  writer.append_gateway_message(link::Attach{});
-  writer.append_gateway_message(link::Propose{"\x02"});
-  writer.send_frame();
-  ++expected_malformed_count_;
-  simulation.run_for(100ms);
+  for (const std::string& command :
+       {encode_command({}, KeepaliveCommand{}, 3), encode_command({}, KeepaliveCommand{}) + "x"}) {
+    link::FrameWriter writer(get_node(3).network, NodeId(1), Service::kShardServer,
+                             {kShard, 77, 1});
+    writer.append_gateway_message(link::Attach{});
+    writer.append_gateway_message(link::Propose{command});
+    writer.send_frame();
+    ++expected_malformed_count_;
+    simulation.run_for(100ms);
+  }
   EXPECT_NE(launch(*player), VesselId());
 }
 
