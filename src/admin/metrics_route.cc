@@ -4,6 +4,7 @@
 
 #include "admin/heap_monitor.h"
 #include "admin/metric_set.h"
+#include "common/class_scheduler.h"
 #include "common/path_counter.h"
 
 namespace subspace {
@@ -19,6 +20,12 @@ void add_process_metrics(MetricSet& metrics, const AdminContext& context) {
                     context.node.check_readiness().ok());
   metrics.add_counter("loop_busy_seconds", "Time that the event loop spent outside its wait",
                       context.get_busy_time());
+  for (size_t index = 0; index < kSchedulingClassCount; ++index) {
+    const auto scheduling_class = static_cast<SchedulingClass>(index);
+    metrics.add_counter("loop_class_seconds", "The event loop's busy time by scheduling class",
+                        context.node.get_context().loop.get_class_time(scheduling_class),
+                        {{"class", std::string(get_class_name(scheduling_class))}});
+  }
 
   rusage usage{};
   ::getrusage(RUSAGE_SELF, &usage);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 
 #include "common/callback.h"
@@ -29,6 +30,8 @@ enum class SchedulingClass : uint8_t {
   kRead,        // look-ups, listings and definitions
   kBackground,  // eviction and cleanup
 };
+inline constexpr size_t kSchedulingClassCount =
+    static_cast<size_t>(SchedulingClass::kBackground) + 1;
 
 // The only source of time, randomness and concurrency for everything below `node`, so that the
 // simulator can run the production code. All methods must be called on the loop's thread, and none
@@ -49,17 +52,22 @@ class EventLoop {
 
   // A zero `delay` lets pending I/O run first.
   virtual TimerId start_timer(Duration delay, Task task) = 0;
-  // The same for a task that then waits for the turn of its class.
-  virtual TimerId start_class_timer(SchedulingClass /*scheduling_class*/, Duration delay,
-                                    Task task) {
-    return start_timer(delay, std::move(task));
-  }
+  // The same for a task that then waits for the turn of its class, which is not kUrgent. The tasks
+  // of one class run in the order of their deadlines.
+  virtual TimerId start_class_timer(SchedulingClass scheduling_class, Duration delay,
+                                    Task task) = 0;
   // Does nothing if the timer has already fired.
   virtual void cancel_timer(TimerId timer) = 0;
 
   // Runs `work` on another thread and then `on_done` on the loop. `work` may block, and must own
   // its data or share it immutably.
   virtual void run_in_background(BackgroundQueue queue, Task work, Task on_done) = 0;
+
+  // The total time spent on tasks and I/O handlers, the running task possibly aside. Its rate of
+  // increase is the loop's utilization.
+  virtual Duration get_busy_time() const = 0;
+  // The part of the busy time that `scheduling_class` took.
+  virtual Duration get_class_time(SchedulingClass scheduling_class) const = 0;
 };
 
 }  // namespace subspace

@@ -20,11 +20,6 @@ namespace {
 constexpr int kMaxEventsPerIteration = 4096;
 // Tasks that keep posting tasks yield to I/O after this many generations.
 constexpr int kMaxPostGenerations = 32;
-// An acknowledgement waits for five polls on two nodes, so bulk work must not keep a loop from
-// polling.
-constexpr Duration kMinBulkBudget = 150us;
-// About one TLS handshake. An acknowledgement waits for this in each of several iterations.
-constexpr Duration kMinLowPriorityBudget = 300us;
 // Covers a SocketStream up to its keys.
 constexpr size_t kPrefetchedHandlerBytes = 448;
 // Keeps deadlines from overflowing.
@@ -68,12 +63,10 @@ EpollLoop::~EpollLoop() {
   for (auto& thread : background_threads_) thread.reset();
   collect_foreign_tasks();
   // A task may own an object whose destructor queues another task.
-  while (!posted_.empty() || !low_priority_tasks_.empty() || timers_.find_next_deadline() ||
-         bulk_timers_.find_next_deadline()) {
+  while (!posted_.empty() || timers_.find_next_deadline() || classes_.find_next_deadline()) {
     std::exchange(posted_, {}).clear();
-    std::exchange(low_priority_tasks_, {}).clear();
     timers_.pop_expired(MonotonicTime::max());
-    bulk_timers_.pop_expired(MonotonicTime::max());
+    classes_.discard_tasks();
   }
 }
 
@@ -98,9 +91,7 @@ void EpollLoop::run_once(Duration max_wait) {
   }
   run_expired_timers();
   run_posted_tasks();
-  run_bulk_timers(start_time);
-  run_low_priority_tasks(start_time);
-  busy_time_ += get_time() - start_time;
+  run_class_quantum(start_time);
 }
 
 void EpollLoop::stop() {
@@ -147,36 +138,31 @@ void EpollLoop::watch_descriptor(int descriptor, uint32_t events, DescriptorHand
 }
 
 TimerId EpollLoop::start_timer(Duration delay, Task task) {
-  return add_timer(timers_, delay, std::move(task));
+  ++last_timer_.value;
+  timers_.add(last_timer_, compute_deadline(delay), std::move(task));
+  return last_timer_;
 }
 
-TimerId EpollLoop::start_class_timer(SchedulingClass /*scheduling_class*/, Duration delay,
-                                     Task task) {
-  return add_timer(bulk_timers_, delay, std::move(task));
+TimerId EpollLoop::start_class_timer(SchedulingClass scheduling_class, Duration delay, Task task) {
+  return classes_.add_timer(scheduling_class, compute_deadline(delay), std::move(task));
 }
 
 void EpollLoop::cancel_timer(TimerId timer) {
-  timers_.cancel(timer);
-  bulk_timers_.cancel(timer);
+  ClassScheduler::is_class_timer(timer) ? classes_.cancel_timer(timer) : timers_.cancel(timer);
 }
 
 void EpollLoop::run_in_background(BackgroundQueue queue, Task work, Task on_done) {
   run_on_thread(static_cast<size_t>(queue), std::move(work), std::move(on_done));
 }
 
-TimerId EpollLoop::add_timer(TimerQueue& queue, Duration delay, Task task) {
-  ++last_timer_.value;
-  queue.add(last_timer_, get_time() + std::clamp(delay, Duration(), kMaxTimerDelay),
-            std::move(task));
-  return last_timer_;
+MonotonicTime EpollLoop::compute_deadline(Duration delay) const {
+  return get_time() + std::clamp(delay, Duration(), kMaxTimerDelay);
 }
 
 Duration EpollLoop::get_wait_time(Duration max_wait) {
-  if (!posted_.empty() || !low_priority_tasks_.empty()) return {};
-  for (TimerQueue* queue : {&timers_, &bulk_timers_}) {
-    if (const auto deadline = queue->find_next_deadline()) {
-      max_wait = std::min(max_wait, *deadline - get_time());
-    }
+  if (!posted_.empty()) return {};
+  for (const auto deadline : {timers_.find_next_deadline(), classes_.find_next_deadline()}) {
+    if (deadline) max_wait = std::min(max_wait, *deadline - get_time());
   }
   return std::max(max_wait, Duration());
 }
@@ -195,29 +181,17 @@ void EpollLoop::run_posted_tasks() {
   }
 }
 
-// At least one runs, and more in a long iteration, so that a saturated loop starves none.
-void EpollLoop::run_bulk_timers(MonotonicTime iteration_start) {
+// A class also pays for the tasks that it posts, which flush its output.
+void EpollLoop::run_class_quantum(MonotonicTime iteration_start) {
   MonotonicTime now = get_time();
-  const MonotonicTime deadline = now + std::max(kMinBulkBudget, (now - iteration_start) / 3);
-  while (Task task = now < deadline ? bulk_timers_.pop_expired(now) : nullptr) {
+  busy_time_ += now - iteration_start;
+  classes_.run_quantum(now, now - iteration_start, [&](Task& task) {
     task();
     run_posted_tasks();
-    now = get_time();
-  }
-}
-
-// The budget grows with the iteration, so a saturated loop still gives this work half. With less,
-// the players of a failed node take over a second to reconnect.
-void EpollLoop::run_low_priority_tasks(MonotonicTime iteration_start) {
-  if (low_priority_tasks_.empty()) return;
-  const MonotonicTime now = get_time();
-  const MonotonicTime deadline = now + std::max(kMinLowPriorityBudget, now - iteration_start);
-  do {
-    Task task = std::move(low_priority_tasks_.front());
-    low_priority_tasks_.pop_front();
-    task();
-  } while (!low_priority_tasks_.empty() && get_time() < deadline);
-  run_posted_tasks();
+    const MonotonicTime start_time = std::exchange(now, get_time());
+    busy_time_ += now - start_time;
+    return now;
+  });
 }
 
 void EpollLoop::collect_foreign_tasks() {

@@ -3,15 +3,15 @@
 #include <array>
 #include <atomic>
 #include <cstdint>
-#include <deque>
 #include <memory>
 #include <mutex>
 #include <random>
 #include <vector>
 
+#include "common/class_scheduler.h"
 #include "common/event_loop.h"
 #include "common/status.h"
-#include "net/timer_queue.h"
+#include "common/timer_queue.h"
 #include "net/unique_descriptor.h"
 
 namespace subspace {
@@ -28,8 +28,8 @@ class DescriptorHandler {
 };
 
 // The production event loop. One iteration waits, then runs I/O handlers, expired timers, posted
-// tasks and some bulk work. It must outlive everything that uses it. The destructor finishes queued
-// background work, and discards its completions.
+// tasks and one quantum of the scheduling classes. It must outlive everything that uses it. The
+// destructor finishes queued background work, and discards its completions.
 class EpollLoop final : public EventLoop {
  public:
   EpollLoop();
@@ -52,12 +52,10 @@ class EpollLoop final : public EventLoop {
   // Binds the calling thread to `cpu`. The background threads keep its previous CPUs.
   Status pin_to_cpu(int cpu);
 
-  // Total time spent outside the wait. Its rate of increase is the loop's utilization.
-  Duration get_busy_time() const { return busy_time_; }
-
-  // Queues CPU-heavy work such as a TLS handshake step. Each iteration spends only a fraction of
-  // its time on this queue.
-  void post_low_priority(Task task) { low_priority_tasks_.push_back(std::move(task)); }
+  // Queues an accept or a TLS handshake step.
+  void post_low_priority(Task task) {
+    start_class_timer(SchedulingClass::kHandshake, {}, std::move(task));
+  }
   // Like run_in_background(), on a thread where a slow name server delays no disk work.
   void run_name_lookup(Task work, Task on_done);
 
@@ -71,6 +69,10 @@ class EpollLoop final : public EventLoop {
   TimerId start_class_timer(SchedulingClass scheduling_class, Duration delay, Task task) override;
   void cancel_timer(TimerId timer) override;
   void run_in_background(BackgroundQueue queue, Task work, Task on_done) override;
+  Duration get_busy_time() const override { return busy_time_; }
+  Duration get_class_time(SchedulingClass scheduling_class) const override {
+    return classes_.get_class_time(scheduling_class, busy_time_);
+  }
 
  private:
   class Notifier;
@@ -80,12 +82,11 @@ class EpollLoop final : public EventLoop {
     uint32_t events = 0;
   };
 
-  TimerId add_timer(TimerQueue& queue, Duration delay, Task task);
+  MonotonicTime compute_deadline(Duration delay) const;
   Duration get_wait_time(Duration max_wait);
   void run_expired_timers();
   void run_posted_tasks();
-  void run_bulk_timers(MonotonicTime iteration_start);
-  void run_low_priority_tasks(MonotonicTime iteration_start);
+  void run_class_quantum(MonotonicTime iteration_start);
   void collect_foreign_tasks();
   BackgroundThread& get_background_thread(size_t thread_index);
   void run_on_thread(size_t thread_index, Task work, Task on_done);
@@ -94,11 +95,10 @@ class EpollLoop final : public EventLoop {
   // Indexed by descriptor, so an event for a handler destroyed earlier in its batch finds null.
   std::vector<Watch> watches_;
   TimerQueue timers_;
-  TimerQueue bulk_timers_;
   TimerId last_timer_;
+  ClassScheduler classes_;
   std::vector<Task> posted_;
   std::vector<Task> running_;
-  std::deque<Task> low_priority_tasks_;
   std::mt19937_64 random_;
   Duration busy_time_{};
 

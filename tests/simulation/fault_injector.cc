@@ -18,6 +18,7 @@ FaultInjector::FaultInjector(RunContext& context, NodeSupervisor& supervisor)
   SUBSPACE_ADD_FAULT(1, pause_clients);
   SUBSPACE_ADD_FAULT(1, step_clock);
   SUBSPACE_ADD_FAULT(1, overload_nodes);
+  SUBSPACE_ADD_FAULT(3, throttle_cpus);
   SUBSPACE_ADD_FAULT(1, fail_sync);
   SUBSPACE_ADD_FAULT(1, fill_disk);
   SUBSPACE_ADD_FAULT(2, slow_disk);

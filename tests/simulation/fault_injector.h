@@ -53,6 +53,7 @@ class FaultInjector {
   void pause_clients(NodeId node);
   void step_clock(NodeId node);
   void overload_nodes(NodeId node);
+  void throttle_cpus(NodeId node);
 
   // disk_faults.cc
   void fail_sync(NodeId node);

@@ -59,6 +59,20 @@ void FaultInjector::overload_nodes(NodeId /*node*/) {
   schedule_repair([this] { context_.cluster.set_overloaded(false); });
 }
 
+// From a cost that only makes tasks yield to one that saturates an idle node.
+void FaultInjector::throttle_cpus(NodeId node) {
+  context_.simulation.count_fault("cpus_throttled");
+  const Duration cost =
+      random_.generate_duration({1us, choose_value<Duration>(random_, {30us, 150us, 600us})});
+  context_.write_trace("fault charges {} us per operation", cost / 1us);
+  for (const NodeId id :
+       random_.generate_bool(0.5) ? context_.list_active_nodes() : std::vector{node}) {
+    SimulatedEventLoop& loop = get_machine(id).get_loop();
+    loop.set_operation_cost(cost);
+    schedule_repair([&loop] { loop.set_operation_cost({}); });
+  }
+}
+
 void FaultInjector::step_clock(NodeId node) {
   const Duration step =
       random_.generate_duration({1ms, choose_value<Duration>(random_, {500ms, 15s})});

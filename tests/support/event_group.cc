@@ -40,6 +40,15 @@ void EventGroup::cancel(TimerId id) {
 
 void EventGroup::resume() {
   is_paused_ = false;
+  requeue_overdue_events();
+}
+
+void EventGroup::unblock() {
+  is_blocked_ = false;
+  requeue_overdue_events();
+}
+
+void EventGroup::requeue_overdue_events() {
   for (const Scheduler::Event& event : overdue_events_) scheduler_.push_event(event);
   overdue_events_.clear();
 }
@@ -55,7 +64,7 @@ void EventGroup::discard_tasks() {
 
 Task EventGroup::take_due_task(const Scheduler::Event& event) {
   if (is_stopped_ || tasks_[event.task_index].sequence != event.sequence) return nullptr;
-  if (!is_paused_) return take_task(event.task_index);
+  if (!is_paused_ && !is_blocked_) return take_task(event.task_index);
   overdue_events_.push_back(event);
   return nullptr;
 }

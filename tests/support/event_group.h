@@ -25,6 +25,11 @@ class EventGroup {
   void pause() { is_paused_ = true; }
   void resume();
   bool is_paused() const { return is_paused_; }
+  // The same for a busy CPU, independently of a pause.
+  void block() { is_blocked_ = true; }
+  void unblock();
+
+  bool is_task_running() const { return scheduler_.running_group_ == this; }
 
   // No task starts after this. Pending tasks are kept, because a running task may still use
   // objects that they own.
@@ -45,6 +50,7 @@ class EventGroup {
   // Returns null if the event was cancelled or may not run now.
   Task take_due_task(const Scheduler::Event& event);
   Task take_task(uint32_t task_index);
+  void requeue_overdue_events();
 
   Scheduler& scheduler_;
   uint32_t group_index_;
@@ -53,6 +59,7 @@ class EventGroup {
   std::vector<Scheduler::Event> overdue_events_;
   uint64_t scheduled_count_ = 0;
   bool is_paused_ = false;
+  bool is_blocked_ = false;
   bool is_stopped_ = false;
 };
 

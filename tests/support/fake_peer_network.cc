@@ -56,7 +56,8 @@ void FakePeerHub::send_message(Message message) {
   const Duration now = scheduler_.get_time();
   const bool is_local = message.sender == message.receiver;
   const Duration latency = is_local ? 0ns : scheduler_.get_random().generate_duration(latency_);
-  channel.last_arrival_time = std::max(channel.last_arrival_time, now + latency);
+  const Duration send_time = now + networks_.at(message.sender)->loop_.get_output_delay();
+  channel.last_arrival_time = std::max(channel.last_arrival_time, send_time + latency);
   events_.schedule(channel.last_arrival_time - now, [this, message = std::move(message)]() mutable {
     const auto receiver = networks_.find(message.receiver);
     if (receiver == networks_.end()) return;

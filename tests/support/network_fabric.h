@@ -7,10 +7,10 @@
 #include <string_view>
 #include <vector>
 
-#include "common/event_loop.h"
 #include "net/network.h"
 #include "support/event_group.h"
 #include "support/scheduler.h"
+#include "support/simulated_event_loop.h"
 
 namespace subspace {
 
@@ -51,7 +51,7 @@ struct SimulatedHost {
 
   std::string name;
   size_t index = 0;
-  EventLoop* loop = nullptr;  // of the running process, if any
+  SimulatedEventLoop* loop = nullptr;  // of the running process, if any
   bool is_powered = true;
   uint64_t power_loss_count = 0;
   bool is_isolated = false;

@@ -57,7 +57,9 @@ bool Scheduler::run_next_event(Duration deadline) {
     ++event_count_;
     static_assert(std::has_unique_object_representations_v<Event>);
     add_to_trace({reinterpret_cast<const char*>(&event), sizeof(event)});
+    running_group_ = group;
     task();
+    running_group_ = nullptr;
     return true;
   }
   time_ = std::max(time_, deadline);

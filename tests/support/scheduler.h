@@ -61,6 +61,7 @@ class Scheduler {
   Duration time_{0};
   std::vector<Event> heap_;
   std::vector<EventGroup*> groups_;  // null once destroyed
+  const EventGroup* running_group_ = nullptr;
   uint64_t last_sequence_ = 0;
   uint64_t event_count_ = 0;
   uint64_t trace_hash_ = 0;

@@ -26,7 +26,7 @@ void SimulatedDatagramSocket::schedule_arrival(SimulatedHost& destination,
       destination.datagram_sockets[datagram.address[1]];
   if (socket.expired() || destination.loop == nullptr) return;
   SeededRandom& random = fabric_.scheduler_.get_random();
-  Duration latency = random.generate_duration(fabric_.options_.latency);
+  Duration latency = loop_->get_output_delay() + random.generate_duration(fabric_.options_.latency);
   latency += random.generate_duration(fabric_.datagram_faults_.extra_latency);
   destination.loop->start_timer(
       latency, [socket, source = make_address(host_, port_), bytes = std::string(datagram.bytes)] {

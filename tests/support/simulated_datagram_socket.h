@@ -34,7 +34,7 @@ class SimulatedDatagramSocket final : public DatagramSender {
 
   NetworkFabric& fabric_;
   SimulatedHost& host_;
-  EventLoop* const loop_;
+  SimulatedEventLoop* const loop_;
   const uint16_t port_;
   const Receiver receiver_;
 };

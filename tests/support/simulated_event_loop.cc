@@ -22,7 +22,8 @@ SimulatedEventLoop::SimulatedEventLoop(Scheduler& scheduler, const SimulatedLoop
       events_(scheduler) {}
 
 MonotonicTime SimulatedEventLoop::get_time() const {
-  const __int128_t true_time = scheduler_.get_time().count();
+  cpu_.consume_time(operation_cost_);
+  const __int128_t true_time = get_true_time().time_since_epoch().count();
   return clock_origin_ + Duration(static_cast<int64_t>(true_time * clock_rate_ppm_ / kMillion));
 }
 
@@ -31,11 +32,23 @@ void SimulatedEventLoop::step_clock(Duration step) {
   clock_origin_ += step;
 }
 
+void SimulatedEventLoop::post(Task task) { schedule_task(0ns, std::move(task)); }
+
 TimerId SimulatedEventLoop::start_timer(Duration delay, Task task) {
-  const __int128_t local_delay = std::clamp(delay, kMinTimerDelay, kMaxTimerDelay).count();
-  // Rounded up, so that a timer never fires early by the local clock.
-  const auto true_delay = (local_delay * kMillion + clock_rate_ppm_ - 1) / clock_rate_ppm_;
-  return events_.schedule(Duration(static_cast<int64_t>(true_delay)), std::move(task));
+  return schedule_task(convert_to_true_delay(delay), std::move(task));
+}
+
+TimerId SimulatedEventLoop::start_class_timer(SchedulingClass scheduling_class, Duration delay,
+                                              Task task) {
+  cpu_.consume_time(operation_cost_);
+  const TimerId timer = classes_.add_timer(
+      scheduling_class, get_true_time() + convert_to_true_delay(delay), std::move(task));
+  schedule_quantum();
+  return timer;
+}
+
+void SimulatedEventLoop::cancel_timer(TimerId timer) {
+  ClassScheduler::is_class_timer(timer) ? classes_.cancel_timer(timer) : events_.cancel(timer);
 }
 
 void SimulatedEventLoop::run_in_background(BackgroundQueue queue, Task work, Task on_done) {
@@ -47,7 +60,44 @@ void SimulatedEventLoop::run_in_background(BackgroundQueue queue, Task work, Tas
 void SimulatedEventLoop::discard_tasks() {
   crash();
   for (JobQueue& queue : job_queues_) std::list<BackgroundJob>().swap(queue.jobs);
-  events_.discard_tasks();
+  // A task may own an object whose destructor starts a timer.
+  do {
+    classes_.discard_tasks();
+    events_.discard_tasks();
+  } while (classes_.find_next_deadline());
+}
+
+// Rounded up, so that a timer never fires early by the local clock.
+Duration SimulatedEventLoop::convert_to_true_delay(Duration local_delay) const {
+  const __int128_t delay_ns = std::clamp(local_delay, kMinTimerDelay, kMaxTimerDelay).count();
+  return Duration(
+      static_cast<int64_t>((delay_ns * kMillion + clock_rate_ppm_ - 1) / clock_rate_ppm_));
+}
+
+TimerId SimulatedEventLoop::schedule_task(Duration true_delay, Task task) {
+  cpu_.consume_time(operation_cost_);
+  return events_.schedule(cpu_.get_lead() + true_delay, std::move(task));
+}
+
+// The quantum follows the urgent tasks that have become due by the end of the running task.
+void SimulatedEventLoop::schedule_quantum() {
+  const std::optional<MonotonicTime> deadline = classes_.find_next_deadline();
+  if (!deadline || (quantum_deadline_ && *quantum_deadline_ <= *deadline)) return;
+  quantum_deadline_ = deadline;
+  events_.cancel(quantum_event_);
+  const Duration start_time = std::max(*deadline + 1ns, get_true_time()).time_since_epoch();
+  quantum_event_ = events_.schedule(start_time - scheduler_.get_time(), [this] { run_quantum(); });
+}
+
+void SimulatedEventLoop::run_quantum() {
+  classes_.run_quantum(get_true_time(), get_busy_time() - busy_time_after_quantum_,
+                       [this](Task& task) {
+                         if (!has_crashed()) task();
+                         return get_true_time();
+                       });
+  busy_time_after_quantum_ = get_busy_time();
+  quantum_deadline_.reset();
+  schedule_quantum();
 }
 
 Duration SimulatedEventLoop::generate_background_latency() {

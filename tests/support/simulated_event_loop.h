@@ -3,10 +3,13 @@
 #include <array>
 #include <cstdint>
 #include <list>
+#include <optional>
 
+#include "common/class_scheduler.h"
 #include "common/event_loop.h"
 #include "support/event_group.h"
 #include "support/scheduler.h"
+#include "support/simulated_cpu.h"
 
 namespace subspace {
 
@@ -18,7 +21,7 @@ struct SimulatedLoopOptions {
   DurationRange slow_disk_latency{10ms, 250ms};
 };
 
-// The event loop and background threads of one process. Tasks take no virtual time.
+// The event loop and background threads of one process. By default, tasks take no virtual time.
 class SimulatedEventLoop final : public EventLoop {
  public:
   // A shorter delay is raised to this, so a chain of zero-delay timers cannot stop virtual time.
@@ -29,10 +32,23 @@ class SimulatedEventLoop final : public EventLoop {
 
   MonotonicTime get_time() const override;
   uint64_t generate_random() override { return random_.generate_bits(); }
-  void post(Task task) override { events_.schedule(0ns, std::move(task)); }
+  void post(Task task) override;
   TimerId start_timer(Duration delay, Task task) override;
-  void cancel_timer(TimerId timer) override { events_.cancel(timer); }
+  TimerId start_class_timer(SchedulingClass scheduling_class, Duration delay, Task task) override;
+  void cancel_timer(TimerId timer) override;
   void run_in_background(BackgroundQueue queue, Task work, Task on_done) override;
+  Duration get_busy_time() const override { return cpu_.get_busy_time(); }
+  Duration get_class_time(SchedulingClass scheduling_class) const override {
+    return classes_.get_class_time(scheduling_class, get_busy_time());
+  }
+
+  // Each clock reading, posted task and timer then takes `cost` of the calling task's CPU time.
+  void set_operation_cost(Duration cost) { operation_cost_ = cost; }
+  // Advances the clock within the running task, and delays all later tasks.
+  void consume_cpu_time(Duration duration) { cpu_.consume_time(duration); }
+  // The CPU time that the running task has consumed so far. Its output must be delayed by as much,
+  // or the cluster time in a message would be ahead of every clock.
+  Duration get_output_delay() const { return cpu_.get_lead(); }
 
   // Like SIGSTOP and SIGCONT: the background queues stop too, and the clock does not.
   void pause() { events_.pause(); }
@@ -60,6 +76,14 @@ class SimulatedEventLoop final : public EventLoop {
     Duration last_completion_time{0};
   };
 
+  // The clock of `classes_`, which neither drifts nor steps.
+  MonotonicTime get_true_time() const {
+    return MonotonicTime(scheduler_.get_time() + cpu_.get_lead());
+  }
+  Duration convert_to_true_delay(Duration local_delay) const;
+  TimerId schedule_task(Duration true_delay, Task task);
+  void schedule_quantum();
+  void run_quantum();
   Duration generate_background_latency();
   void schedule_first_job(JobQueue& queue);
   void run_first_job(JobQueue& queue);
@@ -71,7 +95,13 @@ class SimulatedEventLoop final : public EventLoop {
   int64_t clock_rate_ppm_;
   bool is_disk_slow_ = false;
   std::array<JobQueue, static_cast<size_t>(BackgroundQueue::kMaintenance) + 1> job_queues_;
+  Duration operation_cost_{};
+  ClassScheduler classes_;
+  TimerId quantum_event_;
+  std::optional<MonotonicTime> quantum_deadline_;
+  Duration busy_time_after_quantum_{};
   EventGroup events_;
+  mutable SimulatedCpu cpu_{scheduler_, events_};
 };
 
 }  // namespace subspace

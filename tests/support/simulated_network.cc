@@ -45,7 +45,7 @@ class SimulatedListener final : public Listener {
 }  // namespace
 
 SimulatedNetwork::SimulatedNetwork(NetworkFabric& fabric, std::string_view host_name,
-                                   EventLoop& loop)
+                                   SimulatedEventLoop& loop)
     : fabric_(fabric), host_(fabric.find_or_add_host(host_name)) {
   const bool is_host_name_in_use = host_.loop != nullptr;
   SUBSPACE_CHECK(!is_host_name_in_use);

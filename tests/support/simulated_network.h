@@ -18,7 +18,7 @@ class SimulatedNetwork final : public Network {
   };
 
   // Creates the host, or powers it on again.
-  SimulatedNetwork(NetworkFabric& fabric, std::string_view host_name, EventLoop& loop);
+  SimulatedNetwork(NetworkFabric& fabric, std::string_view host_name, SimulatedEventLoop& loop);
   SimulatedNetwork(const SimulatedNetwork&) = delete;
   SimulatedNetwork& operator=(const SimulatedNetwork&) = delete;
   ~SimulatedNetwork() override { handle_process_exit(); }

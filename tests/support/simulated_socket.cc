@@ -155,7 +155,8 @@ void SimulatedSocket::send_frame(std::string_view frame) {
 }
 
 void SimulatedSocket::enqueue_segment(Segment::Kind kind, std::string_view bytes) {
-  output_.push_back({kind, fabric_.scheduler_.get_time() + generate_latency(), std::string(bytes)});
+  const Duration delay = generate_latency() + (is_open() ? loop_->get_output_delay() : 0ns);
+  output_.push_back({kind, fabric_.scheduler_.get_time() + delay, std::string(bytes)});
   output_bytes_ += bytes.size();
   schedule_transmission();
 }

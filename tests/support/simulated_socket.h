@@ -76,7 +76,7 @@ class SimulatedSocket : public std::enable_shared_from_this<SimulatedSocket> {
   uint64_t id_;
   uint64_t host_power_loss_count_;
   uint16_t listener_port_ = 0;
-  EventLoop* loop_ = nullptr;
+  SimulatedEventLoop* loop_ = nullptr;
   std::weak_ptr<SimulatedSocket> peer_;
 
   std::list<Segment> output_;

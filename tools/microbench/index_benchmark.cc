@@ -28,7 +28,10 @@ class IdleLoop final : public EventLoop {
   uint64_t generate_random() override { return 0; }
   void post(Task) override {}
   TimerId start_timer(Duration, Task) override { return {}; }
+  TimerId start_class_timer(SchedulingClass, Duration, Task) override { return {}; }
   void cancel_timer(TimerId) override {}
+  Duration get_busy_time() const override { return {}; }
+  Duration get_class_time(SchedulingClass) const override { return {}; }
   void run_in_background(BackgroundQueue, Task, Task) override { SUBSPACE_CHECK(false); }
 };
 

@@ -55,7 +55,7 @@ TEST(EpollLoopTest, PostedTasksRunInThisIterationAndZeroDelayTimersInTheNext) {
   EXPECT_EQ(order, "pt");
 }
 
-TEST(EpollLoopTest, BulkTimersRunLastAndStarveNothing) {
+TEST(EpollLoopTest, ClassTimersRunLastAndStarveNothing) {
   EpollLoop loop;
   std::string order;
   std::function<void()> run_slice = [&] {

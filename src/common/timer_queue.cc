@@ -1,4 +1,4 @@
-#include "net/timer_queue.h"
+#include "common/timer_queue.h"
 
 #include <algorithm>
 #include <functional>

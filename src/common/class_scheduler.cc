@@ -1,0 +1,104 @@
+#include "common/class_scheduler.h"
+
+#include <algorithm>
+
+#include "common/check.h"
+
+namespace subspace {
+namespace {
+
+struct ClassProperties {
+  std::string_view name;
+  int shares;
+};
+
+// Indexed by SchedulingClass. With fewer shares for handshakes, the players of a failed node take
+// over a second to reconnect.
+constexpr auto kClasses = std::to_array<ClassProperties>({{"urgent", 24},
+                                                          {"handshake", 16},
+                                                          {"landing", 4},
+                                                          {"near_update", 6},
+                                                          {"far_update", 3},
+                                                          {"read", 1},
+                                                          {"background", 1}});
+static_assert(kClasses.size() == kSchedulingClassCount);
+
+// The low bits of a timer's id hold its class.
+constexpr int kClassBits = 3;
+static_assert(kSchedulingClassCount <= 1 << kClassBits);
+
+}  // namespace
+
+std::string_view get_class_name(SchedulingClass scheduling_class) {
+  return kClasses[static_cast<size_t>(scheduling_class)].name;
+}
+
+TimerId ClassScheduler::add_timer(SchedulingClass scheduling_class, MonotonicTime deadline,
+                                  Task task) {
+  SUBSPACE_CHECK(scheduling_class != SchedulingClass::kUrgent);
+  const auto class_index = static_cast<size_t>(scheduling_class);
+  const TimerId timer(kClassTimerBit | ++timer_count_ << kClassBits | class_index);
+  queues_[class_index].timers.add(timer, deadline, std::move(task));
+  return timer;
+}
+
+void ClassScheduler::cancel_timer(TimerId timer) {
+  queues_.at(timer.value % (1 << kClassBits)).timers.cancel(timer);
+}
+
+std::optional<MonotonicTime> ClassScheduler::find_next_deadline() {
+  std::optional<MonotonicTime> earliest;
+  for (ClassQueue& queue : queues_) {
+    const auto deadline = queue.timers.find_next_deadline();
+    if (deadline && (!earliest || *deadline < *earliest)) earliest = deadline;
+  }
+  return earliest;
+}
+
+// A task may own an object whose destructor adds another task.
+void ClassScheduler::discard_tasks() {
+  while (find_next_deadline()) {
+    for (ClassQueue& queue : queues_) queue.timers.pop_expired(MonotonicTime::max());
+  }
+}
+
+void ClassScheduler::run_quantum(MonotonicTime now, Duration urgent_time, TaskRunner run_task) {
+  int runnable_shares = 0;
+  for (size_t index = 1; index < queues_.size(); ++index) {
+    if (queues_[index].is_runnable(now)) runnable_shares += kClasses[index].shares;
+  }
+  if (runnable_shares == 0) return;
+  const MonotonicTime end_time =
+      now + std::max(kMinQuantum, urgent_time * runnable_shares / kClasses[0].shares);
+  while (now < end_time) {
+    const std::optional<size_t> index = select_class(now);
+    if (!index) break;
+    ClassQueue& queue = queues_[*index];
+    virtual_time_ = std::max(virtual_time_, queue.virtual_finish_time);
+    Task task = queue.timers.pop_expired(now);
+    const Duration run_time = run_task(task) - now;
+    now += run_time;
+    queue.run_time += run_time;
+    queue.virtual_finish_time = virtual_time_ + run_time / kClasses[*index].shares;
+  }
+}
+
+Duration ClassScheduler::get_class_time(SchedulingClass scheduling_class,
+                                        Duration busy_time) const {
+  if (scheduling_class != SchedulingClass::kUrgent)
+    return queues_[static_cast<size_t>(scheduling_class)].run_time;
+  for (const ClassQueue& queue : queues_) busy_time -= queue.run_time;
+  return busy_time;
+}
+
+std::optional<size_t> ClassScheduler::select_class(MonotonicTime now) {
+  std::optional<size_t> selected;
+  for (size_t index = 1; index < queues_.size(); ++index) {
+    if (selected && queues_[*selected].virtual_finish_time <= queues_[index].virtual_finish_time)
+      continue;
+    if (queues_[index].is_runnable(now)) selected = index;
+  }
+  return selected;
+}
+
+}  // namespace subspace

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "common/time.h"
+
+// Every delay that feeds and views add on purpose, and the bounds that follow from them.
+// docs/views.md states the results.
+
+namespace subspace::lag {
+
+// A feed collects writes for just over one replication round, so that a message carries two.
+inline constexpr Milliseconds kFeedBatchDelay = 10ms;
+// Busy gateways all send requests at multiples of this in cluster time, so a data node handles
+// their scenes in one batch and their barriers in one round.
+inline constexpr Milliseconds kFeedRequestInterval = 16ms;
+// Each barrier costs a ReadIndex round on every shard.
+inline constexpr Milliseconds kMinBarrierInterval = 3 * kFeedRequestInterval;
+
+// A feed reports its log times, and releases corrections, at this interval.
+inline constexpr Milliseconds kReportInterval = 250ms;
+// A view is incomplete while the log time of a shard, or a write to a member of its scene, is
+// this late.
+inline constexpr Milliseconds kMaxFeedLag = 1s;
+static_assert(kMaxFeedLag >= 4 * kReportInterval, "one late report must not exceed kMaxFeedLag");
+
+// An update is a correction if it is stamped this long before every window that it could affect.
+inline constexpr Milliseconds kMinCorrectionLead = 1750ms;
+// A correction that follows another within kMaxCorrectionDelay waits for this many reports.
+inline constexpr int kReportsPerCorrection = 2;
+inline constexpr Milliseconds kMaxCorrectionDelay = kReportsPerCorrection * kReportInterval;
+
+// An update close to its vessel's matched orbit is matched against the scenes within this time.
+inline constexpr Milliseconds kMaxMatchDelay = 640ms;
+
+// A log time is settled at the first report after its corrections and matches, and the next one is
+// then taken.
+inline constexpr Milliseconds kSettlementInterval = (kReportsPerCorrection + 1) * kReportInterval;
+static_assert(kMaxMatchDelay <= kSettlementInterval);
+// The longest time from a replica's stall until its feed has reopened elsewhere.
+inline constexpr Milliseconds kMaxFeedMoveDelay = 5s;
+// A feed can resume from a settled time of this age.
+inline constexpr Milliseconds kMatchLogRetention = 8s;
+static_assert(kMatchLogRetention > 2 * kSettlementInterval + kMaxFeedMoveDelay);
+
+}  // namespace subspace::lag
