@@ -24,6 +24,7 @@ class PlayerViewer final : public Viewer, private RefreshSchedule::Owner {
   void cancel_prepared_landing() override { prepared_.reset(); }
   void adopt_prepared_landing() override;
   bool is_landing_pending() const override { return is_landing_pending_; }
+  size_t get_scene_size() const override { return assembly_ ? assembly_->get_scene_size() : 0; }
   void append_output(UniverseTime time, std::string& frame) override;
   void prefetch_output(int level) const override;
 

@@ -40,6 +40,9 @@ class ViewAssembly {
 
   RefreshSchedule& get_schedule() { return schedule_; }
   bool has_focus() const { return has_focus_; }
+  size_t get_scene_size() const {
+    return lease_.get_scene() ? lease_.get_scene()->members.size() : 0;
+  }
   // False if the view extends beyond its scene, so that vessels may be missing.
   bool is_covered() const { return !has_focus_ || lease_.covers_focus(); }
   // False while a crowd is being located.

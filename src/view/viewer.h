@@ -61,6 +61,9 @@ class Viewer {
   // that must follow the landing are held while this is true. A landing is written only with a
   // status other than INCOMPLETE, so it waits for as long as a shard is unreachable.
   virtual bool is_landing_pending() const = 0;
+  // The number of vessels from which the view is selected. A landing's cost is proportional to it,
+  // so the gateway reads it when a landing has been written, and charges the account.
+  virtual size_t get_scene_size() const = 0;
 
   // Appends the encoded ServerFrame fields `view` and `tracked_versions`, if there is any change,
   // to the frame that states `time`, which is the player's time now. The frame must then be sent.
