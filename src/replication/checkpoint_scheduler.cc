@@ -48,6 +48,7 @@ void CheckpointScheduler::schedule_step() {
 void CheckpointScheduler::run_step() {
   if (host_.has_failed) return;
   if (remaining_shards_.empty()) {
+    host_.log_budget.on_flush_queued();
     scope_.run_in_background(
         BackgroundQueue::kStore, [&store = host_.store] { return store.flush(); },
         [this](const Status& status) {
@@ -58,16 +59,22 @@ void CheckpointScheduler::run_step() {
   }
   ReplicaGroup* group = host_.find_group(remaining_shards_.back());
   remaining_shards_.pop_back();
-  if (group) group->start_checkpoint();
+  if (group && !group->checkpoint_and_rewrite_log()) first_needed_segment_.reset();
   // The queue is ordered, so this completes after the checkpoint, even if the group is removed.
   host_.loop.run_in_background(
-      BackgroundQueue::kStore, [] {}, scope_.guard([this] { schedule_step(); }));
+      BackgroundQueue::kStore, [] {}, scope_.guard([this] { finish_step(); }));
+}
+
+// While replicas load, nothing else syncs the entries that the steps rewrite.
+void CheckpointScheduler::finish_step() {
+  if (host_.log->get_unsynced_bytes() < host_.options.max_entry_bytes) return schedule_step();
+  host_.log->commit(scope_.guard([this] { schedule_step(); }));
 }
 
 void CheckpointScheduler::finish_cycle() {
   if (host_.has_failed) return;
   ++host_.counters.checkpoint_rounds;
-  host_.log->release_segments_before(first_needed_segment_);
+  if (first_needed_segment_) host_.log->release_segments_before(*first_needed_segment_);
 
   std::vector<Task> requests = std::exchange(current_requests_, {});
   start_cycle();

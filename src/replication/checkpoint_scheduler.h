@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "common/task_scope.h"
@@ -22,10 +23,12 @@ class CheckpointScheduler {
   Duration choose_cycle_duration();
   void schedule_step();
   void run_step();
+  void finish_step();
   void finish_cycle();
 
   ReplicaHostContext& host_;
-  SegmentNumber first_needed_segment_;
+  // Empty if some group still needs the earlier segments.
+  std::optional<SegmentNumber> first_needed_segment_;
   std::vector<ShardId> remaining_shards_;
   bool has_had_groups_ = false;
   Duration step_interval_{};

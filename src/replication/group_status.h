@@ -74,6 +74,8 @@ struct ReplicationCounters {
   uint64_t log_syncs = 0;
   uint64_t log_bytes = 0;
   Duration log_sync_time{};
+  // Proposals and appends that LogBudget did not admit.
+  uint64_t log_budget_waits = 0;
 };
 
 }  // namespace subspace

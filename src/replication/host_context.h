@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "replication/log_budget.h"
 #include "replication/outbox.h"
 #include "replication/replica_host.h"
 
@@ -32,6 +33,7 @@ class ReplicaHostContext : public ReplicaHostDependencies {
 
   const ReplicationOptions options;
   std::unique_ptr<WriteAheadLog> log;
+  LogBudget log_budget{options};
   ReplicationOutbox outbox;
   ReplicationCounters counters;
   uint64_t tick_count = 0;

@@ -14,6 +14,7 @@ constexpr Term kFoundingTerm{1};
 // A disk keeps up while its lag is below this fraction of slow_disk_timeout, and lags at twice
 // that.
 constexpr int kDiskLagDivisor = 10;
+constexpr ClusterTime kBeforeAllEntries{-1};
 
 RaftOptions make_raft_options(const ReplicaHostContext& host) {
   return {.heartbeat_ticks = host.convert_to_ticks(host.options.heartbeat_interval),
@@ -94,9 +95,20 @@ void ReplicaGroup::on_tick() {
 void ReplicaGroup::on_message(RaftMessage message) {
   // What remains is a heartbeat, and the leader resends the entries as after any message loss.
   auto* append = std::get_if<AppendRequest>(&message.body);
-  if (append && host_.is_log_full()) append->entries.clear();
+  if (append && !append->entries.empty() && !can_append_entries(append->entries)) {
+    append->entries.clear();
+  }
   raft_.step(std::move(message), host_.clock.get_time());
   host_.schedule_group(shard_);
+}
+
+bool ReplicaGroup::can_append_entries(std::span<const RaftEntry> entries) {
+  if (host_.is_log_full()) return false;
+  size_t byte_count = 0;
+  for (const RaftEntry& entry : entries) byte_count += entry.get_data().size();
+  if (host_.log_budget.can_append(log_usage_, byte_count, driver_ && !is_damaged_)) return true;
+  ++host_.counters.log_budget_waits;
+  return false;
 }
 
 void ReplicaGroup::on_link_down(NodeId peer) { raft_.on_link_down(peer); }
@@ -109,9 +121,12 @@ void ReplicaGroup::propose_entry() {
 
 size_t ReplicaGroup::apply_entries(size_t max_bytes) {
   if (!driver_) return 0;
-  const size_t applied_bytes = driver_->apply_entries(max_bytes, capture_time_);
+  // A group that waits for the budget tries again at the next tick.
+  const std::optional<ClusterTime> max_time =
+      host_.log_budget.can_apply(log_usage_) ? capture_time_ : kBeforeAllEntries;
+  const size_t applied_bytes = driver_->apply_entries(max_bytes, max_time);
   if (driver_->get_applied_index() < raft_.get_applicable_index() &&
-      !(capture_time_ && driver_->is_next_entry_after(*capture_time_))) {
+      !(max_time && driver_->is_next_entry_after(*max_time))) {
     host_.schedule_group(shard_);
   }
   if (driver_->can_propose_entry()) host_.request_round();
@@ -127,6 +142,7 @@ void ReplicaGroup::execute_output() {
   // The state machine may just have removed its own replica, and a successor owns the shard's log.
   if (!is_created_ || host_.find_group(shard_) != this) return;
   raft_.take_output(output_);
+  update_log_usage();
   if (output_.write_id != 0) {
     host_.clock.raise_to(raft_.get_log().get_last_time());
     if (output_.log_reset_index)

@@ -16,6 +16,7 @@ class ReplicaGroup {
 
   ReplicaGroup(ReplicaHostContext& host, SnapshotSender& snapshot_sender, ShardId shard,
                StoredReplica stored, Origin origin);
+  ~ReplicaGroup() { host_.log_budget.update_usage(log_usage_, {}); }
 
   // Destroys the state machine, after telling it and the router that it no longer serves.
   void unload_state_machine();
@@ -30,9 +31,20 @@ class ReplicaGroup {
   // Returns the entry bytes that it applied.
   size_t apply_entries(size_t max_bytes);
 
-  // Queues the checkpoint on BackgroundQueue::kStore. Once the store is flushed and the log synced,
-  // the replica needs nothing that it logged before this call.
+  // Queues a checkpoint on BackgroundQueue::kStore, if the replica can write one now.
   void start_checkpoint();
+  // The same, and logs the entries after that checkpoint again. Once the store is flushed and the
+  // log synced, the replica needs nothing that it logged before this call. Returns false, and
+  // promises nothing, if those entries exceed max_unsynced_bytes.
+  bool checkpoint_and_rewrite_log();
+
+  const LogUsage& get_log_usage() const { return log_usage_; }
+  // Reports the size of the log to LogBudget.
+  void update_log_usage();
+  // The entry bytes that start_checkpoint() would cover.
+  size_t get_checkpointable_bytes() const;
+  bool has_snapshot_recipient() const { return !snapshot_recipients_.empty(); }
+  void drop_retained_entries();
 
   // See ReplicaHost::capture_state().
   void request_capture(ClusterTime time, CaptureCallback on_done);
@@ -55,6 +67,8 @@ class ReplicaGroup {
   void create_record();
   void flush_new_record();
   void load_state_machine(bool is_after_snapshot = false);
+  bool can_start_checkpoint() const;
+  bool can_append_entries(std::span<const RaftEntry> entries);
   void finish_checkpoint(const Status& status, const SnapshotMetadata& checkpoint, Task on_written);
   void compact_log();
   void advance_capture();
@@ -87,6 +101,8 @@ class ReplicaGroup {
   Raft raft_;
   RaftOutput output_;
   GroupLogWriter log_writer_;
+  LogUsage log_usage_;  // as last reported
+  size_t checkpointing_bytes_ = 0;
 
   // The followers for which the last compaction applied snapshot_retained_log_bytes.
   std::vector<NodeId> snapshot_recipients_;

@@ -50,7 +50,7 @@ void ReplicaGroup::load_state_machine(bool is_after_snapshot) {
         }
         if (!state_machine.ok()) return host_.report_fatal_error(state_machine.status());
         driver_ = std::make_unique<StateMachineDriver>(
-            host_, shard_, raft_, *std::move(state_machine), record_.checkpoint);
+            host_, shard_, raft_, log_usage_, *std::move(state_machine), record_.checkpoint);
         driver_->start(is_after_snapshot);
         host_.schedule_group(shard_);
       });
@@ -64,24 +64,45 @@ void ReplicaGroup::unload_state_machine() {
   driver_.reset();
 }
 
-void ReplicaGroup::start_checkpoint() {
+// A damaged replica's checkpoint must not overtake the snapshot that it is receiving.
+bool ReplicaGroup::can_start_checkpoint() const {
+  return driver_ && !is_store_busy_ && !(is_damaged_ && has_remote_leader());
+}
+
+size_t ReplicaGroup::get_checkpointable_bytes() const {
+  if (!can_start_checkpoint()) return 0;
+  return raft_.get_log().count_bytes(get_checkpoint_index(), driver_->get_applied_index());
+}
+
+bool ReplicaGroup::checkpoint_and_rewrite_log() {
   // The rewritten log must not run ahead of hard_state_.
   if (is_created_) execute_output();
-  // A damaged replica's checkpoint must not overtake the snapshot that it is receiving.
-  if (!driver_ || is_store_busy_ || (is_damaged_ && has_remote_leader())) {
-    return rewrite_log_after(get_checkpoint_index());
-  }
+  const RaftLog& log = raft_.get_log();
+  const LogIndex index =
+      can_start_checkpoint() ? driver_->get_applied_index() : get_checkpoint_index();
+  const bool can_rewrite =
+      log.count_bytes(index, log.get_last_index()) <= host_.options.max_unsynced_bytes;
+  if (can_rewrite) rewrite_log_after(index);
+  start_checkpoint();
+  return can_rewrite;
+}
+
+void ReplicaGroup::start_checkpoint() {
+  if (!can_start_checkpoint()) return;
   ReplicaRecord record = record_;
   record.checkpoint = raft_.get_log().get_snapshot_metadata(driver_->get_applied_index());
-  rewrite_log_after(driver_->get_applied_index());
+  checkpointing_bytes_ = get_checkpointable_bytes();
+  update_log_usage();
   Checkpoint changes = driver_->begin_checkpoint();
   run_store_work(
       BackgroundQueue::kStore,
-      [&store = host_.store, shard = shard_, record, encode = std::move(changes.encode)]() mutable {
+      [&store = host_.store, shard = shard_, record, encode = std::move(changes.encode),
+       needs_flush = host_.log_budget.record_checkpoint(checkpointing_bytes_)]() mutable {
         WriteBatch batch;
         if (encode) SUBSPACE_RETURN_IF_ERROR(encode(store, batch));
         put_replica_record(batch, shard, record);
-        return store.write(batch);
+        SUBSPACE_RETURN_IF_ERROR(store.write(batch));
+        return needs_flush ? store.flush() : absl::OkStatus();
       },
       [this, checkpoint = record.checkpoint,
        on_written = std::move(changes.on_written)](const Status& status) mutable {
@@ -91,6 +112,7 @@ void ReplicaGroup::start_checkpoint() {
 
 void ReplicaGroup::finish_checkpoint(const Status& status, const SnapshotMetadata& checkpoint,
                                      Task on_written) {
+  checkpointing_bytes_ = 0;
   if (status.ok()) {
     record_.checkpoint = checkpoint;
     compact_log();
@@ -163,6 +185,24 @@ void ReplicaGroup::compact_log() {
     index = index + 1;
   }
   if (index > log.get_base_index()) raft_.compact_log(index);
+  update_log_usage();
+}
+
+void ReplicaGroup::drop_retained_entries() {
+  raft_.compact_log(get_checkpoint_index());
+  update_log_usage();
+}
+
+void ReplicaGroup::update_log_usage() {
+  const RaftLog& log = raft_.get_log();
+  const size_t uncommitted_bytes = log.count_bytes(log.get_commit_index(), log.get_last_index());
+  host_.log_budget.update_usage(
+      log_usage_,
+      {.retained_bytes = log.count_bytes(log.get_base_index(), get_checkpoint_index()),
+       .committed_bytes = log.count_bytes(get_checkpoint_index(), log.get_commit_index()),
+       .checkpointing_bytes = checkpointing_bytes_,
+       .uncommitted_bytes = uncommitted_bytes,
+       .proposed_bytes = raft_.get_role() == RaftRole::kLeader ? uncommitted_bytes : 0});
 }
 
 bool ReplicaGroup::needs_snapshot(const SnapshotMetadata& snapshot) const {

@@ -1,5 +1,8 @@
 #include "replication/replica_host.h"
 
+#include <algorithm>
+#include <functional>
+
 #include <boost/container/flat_map.hpp>
 #include <boost/container/flat_set.hpp>
 
@@ -102,6 +105,8 @@ class MultiRaftHost final : public ReplicaHost, ReplicaHostContext, PeerHandler 
     return totals;
   }
 
+  size_t get_log_memory_bytes() const override { return log_budget.get_used_bytes(); }
+
   bool reconfigure_group(ShardId shard, std::span<const NodeId> voters) override {
     ReplicaGroup* group = find_group(shard);
     return group && group->reconfigure(voters);
@@ -156,12 +161,14 @@ class MultiRaftHost final : public ReplicaHost, ReplicaHostContext, PeerHandler 
     ReplicaHostContext& context = *this;
     groups_.emplace(shard, std::make_unique<ReplicaGroup>(context, snapshot_sender_, shard,
                                                           std::move(replica), origin));
+    log_budget.set_group_count(groups_.size());
   }
 
   // The group is destroyed later, because its state machine may be the caller.
   void detach_group(ShardId shard) {
     detached_groups_.push_back(std::move(groups_.at(shard)));
     groups_.erase(shard);
+    log_budget.set_group_count(groups_.size());
     removed_shards_.insert(shard);
     scope_.post([this] {
       for (const auto& group : std::exchange(detached_groups_, {})) group->unload_state_machine();
@@ -231,6 +238,31 @@ class MultiRaftHost final : public ReplicaHost, ReplicaHostContext, PeerHandler 
     for (const auto& [shard, group] : groups_) group->on_tick();
     snapshot_sender_.on_tick();
     snapshot_receiver_.on_tick();
+    if (!groups_.empty()) enforce_log_budget();
+  }
+
+  void enforce_log_budget() {
+    while (log_budget.has_excess_retention()) {
+      // A snapshot whose later entries are dropped was sent in vain.
+      ReplicaGroup& group = find_highest_group([](const ReplicaGroup& candidate) {
+        const size_t byte_count = candidate.get_log_usage().retained_bytes;
+        return std::pair(byte_count > 0 && !candidate.has_snapshot_recipient(), byte_count);
+      });
+      if (group.get_log_usage().retained_bytes == 0) break;
+      SUBSPACE_COUNT_PATH("retained_log_dropped_for_budget");
+      group.drop_retained_entries();
+    }
+    if (!log_budget.needs_early_checkpoint()) return;
+    ReplicaGroup& group = find_highest_group(&ReplicaGroup::get_checkpointable_bytes);
+    if (!log_budget.is_worth_early_checkpoint(group.get_checkpointable_bytes())) return;
+    SUBSPACE_COUNT_PATH("checkpoint_started_for_budget");
+    group.start_checkpoint();
+  }
+
+  ReplicaGroup& find_highest_group(auto get_rank) const {
+    return *std::ranges::max_element(groups_, {}, [&](const auto& entry) {
+              return std::invoke(get_rank, *entry.second);
+            })->second;
   }
 
   bool on_message(NodeId sender, std::string_view message) override {

@@ -58,6 +58,8 @@ class ReplicaHost {
   virtual std::vector<ShardId> list_groups() const = 0;
   virtual std::optional<GroupStatus> get_group_status(ShardId shard) const = 0;
   virtual ReplicationCounters get_counters() const = 0;
+  // The used part of ReplicationOptions::log_memory_bytes.
+  virtual size_t get_log_memory_bytes() const = 0;
 
   // On the leader, takes the next step toward exactly `voters` and no learners: adds a learner,
   // promotes it once it has caught up, removes another member or transfers leadership. Call it

@@ -27,11 +27,14 @@ struct ReplicationOptions {
 
   // Per group. A single command may exceed max_entry_bytes, up to kMaxCommandBytes.
   size_t max_entry_bytes = size_t{1} << 20;
+  // For all groups that the node leads.
   size_t max_uncommitted_bytes = size_t{16} << 20;
+  // For the entries that all groups hold in memory; see LogBudget.
+  size_t log_memory_bytes = size_t{256} << 20;
   // Per group and follower. The sum over one link must stay below the bound of its queue.
   size_t max_inflight_bytes = size_t{512} << 10;
   // Checkpointed entries that each group keeps in memory, so that a slow follower needs no
-  // snapshot.
+  // snapshot, as far as log_memory_bytes allows.
   size_t retained_log_bytes = size_t{16} << 20;
   // The same bound while a follower receives a snapshot, after which it needs the entries since.
   size_t snapshot_retained_log_bytes = size_t{128} << 20;
@@ -51,7 +54,7 @@ struct ReplicationOptions {
   // While one sync of the log has taken longer than this, the node gives up its leaderships.
   Duration slow_disk_timeout = 1s;
   // While more than this awaits a sync, the node accepts no proposals and no entries.
-  size_t max_unsynced_bytes = size_t{64} << 20;
+  size_t max_unsynced_bytes = size_t{32} << 20;
 
   WriteAheadLogOptions log;
 };

@@ -17,11 +17,13 @@ constexpr size_t kEntryOverheadBytes = 128;
 }  // namespace
 
 StateMachineDriver::StateMachineDriver(ReplicaHostContext& host, ShardId shard, Raft& raft,
+                                       const LogUsage& log_usage,
                                        std::unique_ptr<StateMachine> state_machine,
                                        const SnapshotMetadata& checkpoint)
     : host_(host),
       shard_(shard),
       raft_(raft),
+      log_usage_(log_usage),
       applied_position_(checkpoint.position),
       applied_time_(checkpoint.time),
       min_serving_index_(raft.get_log().get_commit_index()),
@@ -38,17 +40,27 @@ void StateMachineDriver::stop() { set_role(std::nullopt, false); }
 
 bool StateMachineDriver::propose(std::string_view command) {
   if (pending_commands_.size() + command.size() > host_.options.max_entry_bytes) {
-    propose_entry();
-    host_.schedule_group(shard_);
+    propose_full_entry();
   }
   if (!is_term_current() || !raft_.can_propose() || host_.is_log_full() ||
       command.size() > kMaxCommandBytes) {
     return false;
   }
+  if (!host_.log_budget.can_propose(log_usage_, pending_commands_.size() + command.size())) {
+    ++host_.counters.log_budget_waits;
+    return false;
+  }
   append_length_prefixed(pending_commands_, command);
   ++host_.counters.proposed_commands;
   if (!std::exchange(is_entry_due_, true)) host_.request_round();
+  if (pending_commands_.size() >= host_.options.max_entry_bytes) propose_full_entry();
   return true;
+}
+
+void StateMachineDriver::propose_full_entry() {
+  propose_entry();
+  if (ReplicaGroup* group = host_.find_group(shard_)) group->update_log_usage();
+  host_.schedule_group(shard_);
 }
 
 void StateMachineDriver::set_idle_interval(Duration interval) {

@@ -13,7 +13,7 @@ namespace subspace {
 class StateMachineDriver final : public Replica {
  public:
   // `state_machine` was loaded from `checkpoint`.
-  StateMachineDriver(ReplicaHostContext& host, ShardId shard, Raft& raft,
+  StateMachineDriver(ReplicaHostContext& host, ShardId shard, Raft& raft, const LogUsage& log_usage,
                      std::unique_ptr<StateMachine> state_machine,
                      const SnapshotMetadata& checkpoint);
 
@@ -48,6 +48,8 @@ class StateMachineDriver final : public Replica {
 
  private:
   bool is_term_current() const;
+  // Does not wait for the next round.
+  void propose_full_entry();
   Status apply_entry(const RaftEntry& entry);
   void update_lag();
   void update_role();
@@ -56,6 +58,7 @@ class StateMachineDriver final : public Replica {
   ReplicaHostContext& host_;
   const ShardId shard_;
   Raft& raft_;
+  const LogUsage& log_usage_;
 
   LogPosition applied_position_;
   ClusterTime applied_time_;

@@ -1,0 +1,57 @@
+#include "replication/log_budget.h"
+
+namespace subspace {
+
+void LogBudget::update_usage(LogUsage& group, const LogUsage& usage) {
+  for (const auto field :
+       {&LogUsage::retained_bytes, &LogUsage::committed_bytes, &LogUsage::checkpointing_bytes,
+        &LogUsage::uncommitted_bytes, &LogUsage::proposed_bytes}) {
+    total_.*field += usage.*field - group.*field;
+  }
+  group = usage;
+}
+
+size_t LogBudget::get_used_bytes() const {
+  return total_.retained_bytes + 2 * (total_.committed_bytes + total_.uncommitted_bytes);
+}
+
+// Leaders stop before followers do, because a refused append is sent again and again.
+bool LogBudget::can_propose(const LogUsage& group, size_t byte_count) const {
+  return (total_.committed_bytes < max_committed_bytes_ / 4 * 3 ||
+          fits_in_reserve(group, byte_count)) &&
+         (total_.proposed_bytes < max_proposed_bytes_ ||
+          group.proposed_bytes + byte_count <= get_reserve(max_proposed_bytes_));
+}
+
+// A group that cannot checkpoint frees nothing, so it leaves half of the limit to the others.
+bool LogBudget::can_append(const LogUsage& group, size_t byte_count, bool can_checkpoint) const {
+  return total_.committed_bytes < max_committed_bytes_ / (can_checkpoint ? 1 : 2) ||
+         fits_in_reserve(group, byte_count);
+}
+
+bool LogBudget::can_apply(const LogUsage& group) const {
+  return total_.committed_bytes < max_committed_bytes_ || fits_in_reserve(group, 0) ||
+         total_.checkpointing_bytes <= max_committed_bytes_ / 4;
+}
+
+// A quarter is always allowed. Otherwise a burst would cost each slower follower a snapshot.
+bool LogBudget::has_excess_retention() const {
+  return total_.retained_bytes > capacity_bytes_ / 4 && get_used_bytes() > capacity_bytes_;
+}
+
+bool LogBudget::needs_early_checkpoint() const {
+  return total_.committed_bytes > total_.checkpointing_bytes + max_committed_bytes_ / 8 * 5;
+}
+
+bool LogBudget::is_worth_early_checkpoint(size_t byte_count) const {
+  return byte_count > get_reserve(max_committed_bytes_) / 2;
+}
+
+bool LogBudget::record_checkpoint(size_t byte_count) {
+  unflushed_bytes_ += byte_count;
+  if (unflushed_bytes_ <= max_committed_bytes_) return false;
+  on_flush_queued();
+  return true;
+}
+
+}  // namespace subspace

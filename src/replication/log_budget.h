@@ -1,0 +1,73 @@
+#pragma once
+
+#include <cstddef>
+
+#include "replication/replication_options.h"
+
+namespace subspace {
+
+// The memory of log entries, of one group or of all.
+struct LogUsage {
+  // Checkpointed, and kept for members that lack them.
+  size_t retained_bytes = 0;
+  // Committed, and not checkpointed.
+  size_t committed_bytes = 0;
+  // The part of committed_bytes whose checkpoint is in progress.
+  size_t checkpointing_bytes = 0;
+  size_t uncommitted_bytes = 0;
+  // The part of uncommitted_bytes in groups that this node leads.
+  size_t proposed_bytes = 0;
+};
+
+// Keeps the logs of all groups of a node within log_memory_bytes, in steps: it drops retained
+// entries, checkpoints early, stops proposing, and at last stops appending. Until its checkpoint an
+// entry counts twice, because the state machine holds its effect.
+//
+// Two rules keep backpressure from becoming an outage. Every group has a reserve, so that one
+// group's bulk data stops no other's updates. And a follower refuses entries only because of
+// committed ones, which it frees without any peer, so that nodes never wait for each other.
+class LogBudget {
+ public:
+  explicit LogBudget(const ReplicationOptions& options)
+      : capacity_bytes_(options.log_memory_bytes),
+        max_committed_bytes_(options.log_memory_bytes / 2),
+        max_proposed_bytes_(options.max_uncommitted_bytes) {}
+
+  void set_group_count(size_t group_count) { group_count_ = group_count; }
+  // Replaces `group`, which starts and must end empty, by `usage`.
+  void update_usage(LogUsage& group, const LogUsage& usage);
+  size_t get_used_bytes() const;
+
+  bool can_propose(const LogUsage& group, size_t byte_count) const;
+  // On a follower.
+  bool can_append(const LogUsage& group, size_t byte_count, bool can_checkpoint) const;
+  // False while the effects would only queue for the store, as when a restart replays a long log.
+  bool can_apply(const LogUsage& group) const;
+
+  bool has_excess_retention() const;
+  bool needs_early_checkpoint() const;
+  // Whether a checkpoint of `byte_count` frees enough to be worth its fixed cost.
+  bool is_worth_early_checkpoint(size_t byte_count) const;
+
+  // Returns whether the store must be flushed after the checkpoint, because a restart would
+  // otherwise read more entries than the budget holds.
+  bool record_checkpoint(size_t byte_count);
+  void on_flush_queued() { unflushed_bytes_ = 0; }
+
+ private:
+  // The reserves of all groups together are a quarter of `limit`.
+  size_t get_reserve(size_t limit) const { return limit / (4 * group_count_ + 1); }
+  bool fits_in_reserve(const LogUsage& group, size_t byte_count) const {
+    return group.committed_bytes + byte_count <= get_reserve(max_committed_bytes_);
+  }
+
+  const size_t capacity_bytes_;
+  const size_t max_committed_bytes_;
+  const size_t max_proposed_bytes_;
+  size_t group_count_ = 0;
+  LogUsage total_;
+  // Of the entries whose checkpoints began after the last flush.
+  size_t unflushed_bytes_ = 0;
+};
+
+}  // namespace subspace

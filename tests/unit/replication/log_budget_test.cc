@@ -1,0 +1,62 @@
+#include <gtest/gtest.h>
+
+#include "unit/replication/test_cluster.h"
+
+namespace subspace {
+namespace {
+
+class LogBudgetTest : public testing::Test {
+ protected:
+  static constexpr uint16_t kShardCount = 6;
+  static constexpr size_t kCapacityBytes = 1 << 20;
+  static constexpr size_t kCommandBytes = 20'000;
+
+  void SetUp() override { ASSERT_TRUE(cluster.wait_until_converged()); }
+
+  // Offers every leader all that it accepts, until 20 times the capacity has been accepted. Returns
+  // the highest memory use of any of `nodes`.
+  size_t flood_leaders(const std::vector<NodeId>& nodes) {
+    size_t accepted_bytes = 0;
+    size_t peak_bytes = 0;
+    for (int round = 0; round < 10'000 && accepted_bytes < 20 * kCapacityBytes; ++round) {
+      for (const NodeId node : nodes) {
+        for (ShardId shard; shard.value < kShardCount; ++shard.value) {
+          TestStateMachine* replica = cluster.find_state_machine(node, shard);
+          if (replica == nullptr || !replica->get_replica().is_leader()) continue;
+          while (replica->propose_command(kCommandBytes)) accepted_bytes += kCommandBytes;
+        }
+        peak_bytes = std::max(peak_bytes, cluster.get_host(node).get_log_memory_bytes());
+      }
+      cluster.run_for(10ms);
+    }
+    EXPECT_GE(accepted_bytes, 20 * kCapacityBytes);
+    return peak_bytes;
+  }
+
+  ReplicationTestCluster cluster{1,
+                                 kShardCount,
+                                 {.max_entry_bytes = 8 << 10,
+                                  .max_uncommitted_bytes = 32 << 10,
+                                  .log_memory_bytes = kCapacityBytes,
+                                  .checkpoint_interval = 1h}};
+};
+
+TEST_F(LogBudgetTest, GroupsShareTheBudgetWhileAMemberIsAbsent) {
+  cluster.stop_node(kNode3);
+  // The groups' reserves and the minimum retention come on top of the capacity.
+  EXPECT_LT(flood_leaders({kNode1, kNode2}), kCapacityBytes * 3 / 2);
+  ASSERT_TRUE(cluster.start_node(kNode3).ok());
+  EXPECT_TRUE(cluster.wait_until_converged());
+}
+
+TEST_F(LogBudgetTest, RestartReadsABoundedLog) {
+  flood_leaders({kNode1, kNode2, kNode3});
+  cluster.stop_node(kNode1);
+  ASSERT_TRUE(cluster.start_node(kNode1).ok());
+  EXPECT_FALSE(cluster.run_until(
+      [&] { return cluster.get_host(kNode1).get_log_memory_bytes() > 3 * kCapacityBytes; }, 2s));
+  EXPECT_TRUE(cluster.wait_until_converged());
+}
+
+}  // namespace
+}  // namespace subspace
