@@ -24,13 +24,32 @@ struct ConnectionChecks {
   StampCheck stamp;
 };
 
+// The connections of one stream whose index is `index` modulo `count`.
+struct StreamPart {
+  size_t stream_index = 0;
+  size_t index = 0;
+  size_t count = 1;
+  std::vector<ViewSample> samples;
+};
+
+// Each part decodes its whole stream, which costs less than checking it.
+std::vector<StreamPart> divide_streams(const Record& record, size_t thread_count) {
+  size_t total_bytes = 1;
+  for (const Stream& stream : record) total_bytes += stream.bytes.size();
+  std::vector<StreamPart> parts;
+  for (size_t stream_index = 0; stream_index < record.size(); ++stream_index) {
+    const size_t count = record[stream_index].bytes.size() * thread_count / total_bytes + 1;
+    for (size_t index = 0; index < count; ++index) parts.push_back({stream_index, index, count});
+  }
+  return parts;
+}
+
 class FrameChecker final : public StreamVisitor {
  public:
-  FrameChecker(const Run& run, size_t stream_index, std::vector<ViewSample>& samples,
-               Findings& findings)
+  FrameChecker(const Run& run, StreamPart& part, Findings& findings)
       : run_(run),
-        connections_(run.streams[stream_index].connections),
-        samples_(samples),
+        connections_(run.streams[part.stream_index].connections),
+        part_(part),
         findings_(findings),
         checks_(connections_.size()) {}
 
@@ -46,8 +65,9 @@ class FrameChecker final : public StreamVisitor {
   void on_frame(const EntryHeader& header, const RecordedFrame& frame) override {
     const Connection& connection = connections_[header.connection_index];
     auto& checks = checks_[header.connection_index];
-    if (frame.welcome && connection.player_id != 0) {
-      checks = std::make_unique<ConnectionChecks>(run_, connection, samples_, findings_);
+    if (frame.welcome && connection.player_id != 0 &&
+        header.connection_index % part_.count == part_.index) {
+      checks = std::make_unique<ConnectionChecks>(run_, connection, part_.samples, findings_);
     }
     if (!checks) return;
     checks->clock.on_frame(frame);
@@ -88,9 +108,9 @@ class FrameChecker final : public StreamVisitor {
 
   const Run& run_;
   const std::deque<Connection>& connections_;
-  std::vector<ViewSample>& samples_;
+  StreamPart& part_;
   Findings& findings_;
-  // By connection index. Null for operators, and before the Welcome.
+  // By connection index. Null for operators and other parts, and before the Welcome.
   std::vector<std::unique_ptr<ConnectionChecks>> checks_;
   uint64_t delivery_count_ = 0;
 };
@@ -98,20 +118,22 @@ class FrameChecker final : public StreamVisitor {
 }  // namespace
 
 void check_frames(const Run& run, const Record& record, Findings& findings) {
-  std::vector<std::vector<ViewSample>> stream_samples(record.size());
-  findings.run_in_parallel(record.size(), [&](size_t index, Findings& thread_findings) {
-    FrameChecker checker(run, index, stream_samples[index], thread_findings);
+  std::vector<StreamPart> parts = divide_streams(record, run.options.thread_count);
+  findings.run_in_parallel(parts.size(), [&](size_t index, Findings& thread_findings) {
+    FrameChecker checker(run, parts[index], thread_findings);
     // The first pass has read the same bytes.
-    const Status status = read_stream(record[index], checker);
+    const Status status = read_stream(record[parts[index].stream_index], checker);
     SUBSPACE_CHECK(status.ok());
     thread_findings.add_count("deliveries", checker.get_delivery_count());
   });
   const ScanIndex scan_index(run);
-  for (const std::vector<ViewSample>& samples : stream_samples) {
-    findings.run_in_parallel(samples.size(), [&](size_t index, Findings& thread_findings) {
-      scan_view(run, scan_index, samples[index], thread_findings);
-    });
+  std::vector<const ViewSample*> samples;
+  for (const StreamPart& part : parts) {
+    for (const ViewSample& sample : part.samples) samples.push_back(&sample);
   }
+  findings.run_in_parallel(samples.size(), [&](size_t index, Findings& thread_findings) {
+    scan_view(run, scan_index, *samples[index], thread_findings);
+  });
 }
 
 }  // namespace subspace::checker

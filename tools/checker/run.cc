@@ -1,6 +1,7 @@
 #include "checker/run.h"
 
 #include <algorithm>
+#include <span>
 
 namespace subspace::checker {
 
@@ -28,6 +29,17 @@ const Version* Vessel::find_version(uint64_t sequence) const {
 
 size_t Vessel::count_versions_until(int64_t time) const {
   return std::ranges::upper_bound(versions, time, {}, &Version::stamp) - versions.begin();
+}
+
+size_t Vessel::count_versions_until(int64_t time, MonotonicTime real_time) const {
+  const auto is_sent_later = [&](size_t index) {
+    return versions[index].write != nullptr && versions[index].write->sent_at > real_time;
+  };
+  const auto stamped = std::span(versions).first(count_versions_until(time));
+  size_t end =
+      std::ranges::upper_bound(stamped, real_time, {}, &Version::suffix_sent_at) - stamped.begin();
+  while (end > 0 && is_sent_later(end - 1)) --end;
+  return end;
 }
 
 bool Vessel::has_gap_before(size_t index) const {

@@ -80,6 +80,8 @@ struct Version : VersionDigest {
   bool is_first_in_page = false;
   int64_t state_time = 0;
   uint64_t host_id = 0;
+  // The earliest send time of this version and all later ones; min() if any is unknown.
+  MonotonicTime suffix_sent_at = MonotonicTime::min();
   // Each of these is null if it is unknown.
   const Outcome* write = nullptr;
   const Motion* motion = nullptr;
@@ -91,6 +93,8 @@ struct Vessel {
   const Version* find_version(uint64_t sequence) const;
   // The number of versions that are stamped at or before `time`.
   size_t count_versions_until(int64_t time) const;
+  // The same without the trailing versions whose writes were sent after `real_time`.
+  size_t count_versions_until(int64_t time, MonotonicTime real_time) const;
   // Whether unknown versions may lie just before versions[index], or after the last one.
   bool has_gap_before(size_t index) const;
 
@@ -120,6 +124,7 @@ struct Connection {
   uint64_t player_id = 0;
   uint64_t client_id = 0;
   bool is_read_back = false;
+  bool accepts_degraded_views = false;
   MonotonicTime login_sent_at;
   MonotonicTime welcomed_at = kNever;
   // Of the updates acknowledged on this connection, the one that was sent last.

@@ -22,6 +22,10 @@ class StatedClock {
   }
   // At least the highest rate of the last kMaxLag.
   uint32_t get_recent_rate() const { return recent_rate_; }
+  // Whether the clock may have run faster than 1x within the last `duration`.
+  bool has_warped_within(Milliseconds duration) const {
+    return last_warp_cluster_time_ && cluster_time_ - *last_warp_cluster_time_ <= duration.count();
+  }
   // Whether the clock was replaced within the last kMaxLag.
   bool has_changed_recently() const { return has_changed_recently_; }
   // The clock of a warp that has reached its stop_time after the last landing before this frame,
@@ -38,7 +42,8 @@ class StatedClock {
   int64_t last_change_time_ = 0;
   int64_t last_change_cluster_time_ = 0;
   uint32_t recent_rate_ = 1;
-  int64_t last_warp_cluster_time_ = 0;
+  int64_t cluster_time_ = 0;
+  std::optional<int64_t> last_warp_cluster_time_;
   std::optional<v1::Clock> finished_warp_;
 };
 

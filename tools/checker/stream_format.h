@@ -41,6 +41,8 @@ enum class FrameField : uint8_t {
   // An update that a read-back listed. It is left out of the reply, and its stamp is relative to
   // that of the stream's previous one.
   kRetainedUpdate = 10,
+  // Follows the kView that it belongs to.
+  kViewDegradation = 11,
 };
 
 // The first byte of a view holds the v1::ViewStatus above these bits.

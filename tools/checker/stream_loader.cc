@@ -20,6 +20,7 @@ class StreamLoader final : public StreamVisitor {
     if (login.focus().centre_case() != v1::Focus::CENTRE_NOT_SET) ++run_.focus_request_count;
     storage_.connections.push_back({.client_id = login.client_id(),
                                     .is_read_back = is_read_back,
+                                    .accepts_degraded_views = login.accepts_degraded_views(),
                                     .login_sent_at = header.real_time,
                                     .outcomes = &storage_.outcomes[{0, login.client_id()}]});
   }

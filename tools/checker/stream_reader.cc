@@ -106,6 +106,7 @@ class EntryDecoder {
     view.is_landing = (flags & kViewIsLanding) != 0;
     if (view.is_landing) view.focus = read_message<v1::Focus>();
     view.cut_distance_m.reset();
+    view.degradation.reset();
     if ((flags & kViewIsCut) != 0) view.cut_distance_m = input_.read_varint();
     view.versions.clear();
     for (uint64_t count = input_.read_varint(); count > 0 && is_valid(); --count) {
@@ -135,6 +136,10 @@ class EntryDecoder {
         break;
       case FrameField::kView:
         read_view();
+        break;
+      case FrameField::kViewDegradation:
+        frame_.view.degradation = ViewQuality{Milliseconds(input_.read_varint()),
+                                              input_.read_varint(), input_.read_varint()};
         break;
       case FrameField::kTrackedVersion:
         frame_.tracked_versions.push_back(read_version(frame_.universe_time));

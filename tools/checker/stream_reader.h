@@ -25,11 +25,19 @@ struct RecordedUpdate {
   Motion motion;
 };
 
+// What a view owes: the values of a v1::ViewDegradation, or else the usual ones.
+struct ViewQuality {
+  Milliseconds far_lag{};
+  uint64_t near_set_size = 0;
+  uint64_t max_view_size = 0;
+};
+
 struct RecordedView {
   v1::ViewStatus status = v1::VIEW_STATUS_INCOMPLETE;
   bool is_landing = false;
   v1::Focus focus;
   std::optional<uint32_t> cut_distance_m;
+  std::optional<ViewQuality> degradation;
   std::vector<VersionDigest> versions;
   std::vector<uint64_t> left_vessel_ids;
 };

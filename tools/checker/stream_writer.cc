@@ -130,6 +130,11 @@ void StreamWriter::append_view(const v1::ViewUpdate& view, int64_t universe_time
   for (const v1::VesselVersion& version : view.versions()) append_version(version, universe_time);
   append_varint(buffer_, view.left_vessel_ids().size());
   for (const uint64_t vessel_id : view.left_vessel_ids()) append_big_endian(buffer_, vessel_id);
+  if (!view.has_degradation()) return;
+  begin_field(FrameField::kViewDegradation);
+  append_varint(buffer_, view.degradation().far_lag_ms());
+  append_varint(buffer_, view.degradation().near_set_size());
+  append_varint(buffer_, view.degradation().max_view_size());
 }
 
 void StreamWriter::append_reply(const v1::Reply& reply, const Connection& connection) {

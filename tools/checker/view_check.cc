@@ -7,6 +7,11 @@
 #include "checker/clock_formula.h"
 
 namespace subspace::checker {
+namespace {
+
+constexpr ViewQuality kLowestQuality{.far_lag = 5s, .near_set_size = 8, .max_view_size = 32};
+
+}  // namespace
 
 bool is_sampled(const CheckOptions& options, const Read& frame, uint64_t population_size) {
   return hash_sample(options.sampling_seed, frame.player_id, frame.time) % population_size <
@@ -38,9 +43,13 @@ void ViewCheck::on_frame(MonotonicTime received_at, const RecordedFrame& frame) 
 }
 
 void ViewCheck::check_lag() {
-  const uint32_t rate =
-      std::min(clock_.get_recent_rate(), std::max(run_.settings.max_view_warp_rate(), 1U));
-  check_whole_view(make_lagged_read(run_, make_read("view"), clock_.get_clock(), rate), true);
+  Read read = make_read("view");
+  read.far_lag = view_.quality.far_lag;
+  uint32_t rate = std::max(run_.settings.max_view_warp_rate(), 1U);
+  if (read.far_lag == kMaxLag || !clock_.has_warped_within(read.far_lag)) {
+    rate = std::min(rate, clock_.get_recent_rate());
+  }
+  check_whole_view(make_lagged_read(run_, read, clock_.get_clock(), rate), true);
   // Tracking has no status of its own for an unreachable shard. After a sync, it may still be at
   // the time before it.
   if (view_.status != v1::VIEW_STATUS_INCOMPLETE && !clock_.has_changed_recently()) {
@@ -99,10 +108,34 @@ MonotonicTime ViewCheck::find_landing_barrier(const RecordedFrame& frame) const 
   return barrier;
 }
 
+void ViewCheck::apply_degradation(const RecordedView& update, const Read& read) {
+  const ViewQuality usual{kMaxLag, run_.settings.near_set_size(), run_.settings.max_view_size()};
+  view_.quality = usual;
+  if (!update.degradation) return;
+  findings_.add_count("degraded_view_updates");
+  const auto& [far_lag, near_set_size, max_view_size] = *update.degradation;
+  view_.quality = {std::max(far_lag, usual.far_lag), std::min(near_set_size, usual.near_set_size),
+                   std::min(max_view_size, usual.max_view_size)};
+  if (far_lag > kLowestQuality.far_lag ||
+      near_set_size < std::min(kLowestQuality.near_set_size, usual.near_set_size) ||
+      max_view_size < std::min(kLowestQuality.max_view_size, usual.max_view_size)) {
+    findings_.report(kCompleteView,
+                     "{} is degraded beyond the limits: far_lag_ms {}, near_set_size {}, "
+                     "max_view_size {}",
+                     describe(read), far_lag.count(), near_set_size, max_view_size);
+  }
+  if (update.status == v1::VIEW_STATUS_COMPLETE && !connection_.accepts_degraded_views) {
+    findings_.report(kCompleteView,
+                     "{} is degraded and marked complete, without Login.accepts_degraded_views",
+                     describe(read));
+  }
+}
+
 void ViewCheck::apply_update(const RecordedView& update) {
   view_.status = update.status;
   view_.cut_distance_m = update.cut_distance_m;
   const Read read = make_read(update.is_landing ? "landing" : "view");
+  apply_degradation(update, read);
   boost::container::small_vector<uint64_t, 32> previous_sequences;
   for (const VersionDigest& seen : update.versions) {
     previous_sequences.push_back(store_version(seen, read, view_.versions));

@@ -25,6 +25,7 @@ class ViewCheck {
   Read make_read(std::string_view kind) const;
   MonotonicTime find_landing_barrier(const RecordedFrame& frame) const;
   void check_tracking_lag();
+  void apply_degradation(const RecordedView& update, const Read& read);
   void apply_update(const RecordedView& update);
   // Returns the sequence that `seen` replaces, or zero.
   uint64_t store_version(VersionDigest seen, const Read& read,

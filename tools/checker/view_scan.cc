@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <utility>
 
 #include <boost/container/small_vector.hpp>
 
@@ -11,6 +12,7 @@ namespace {
 constexpr double kInfinity = std::numeric_limits<double>::infinity();
 // The share of a distance limit within which a vessel may be in or out.
 constexpr double kBoundaryShare = 0.01;
+constexpr uint64_t kNewestSequence = std::numeric_limits<uint64_t>::max();
 constexpr double kMaxFocusDistanceMetres = 1e15;
 
 // Everywhere that a vessel may be for a read, given the writes in flight.
@@ -26,9 +28,14 @@ struct DistanceRange {
   double max = 0;
 };
 
+// Until `is_exact`, the range covers only the likeliest version of the vessel and of the focus. It
+// is then part of the exact range, which makes every check stricter, so the exact range is computed
+// only before a violation is reported. It costs the product of both vessels' writes in flight.
 struct Neighbour {
-  uint64_t vessel_id = 0;
+  const Vessel* vessel = nullptr;
   DistanceRange range;
+  bool is_shown = false;
+  bool is_exact = false;
 };
 
 class ViewScan {
@@ -53,94 +60,123 @@ class ViewScan {
   }
 
   void check_members() {
-    size_t cuttable_count = 0;
     for (const auto& [vessel_id, seen] : view_.versions) {
       const Vessel* vessel = run_.find_vessel(vessel_id);
       if (vessel == nullptr) continue;
-      const DistanceRange range = find_distance_range(*vessel);
-      if (!is_eligible({vessel_id, range})) report_vessel("shows", {vessel_id, range});
-      if (vessel_id != view_.focus.target_id() && range.min > 0) ++cuttable_count;
+      Neighbour& member = neighbours_.emplace_back(estimate_neighbour(*vessel, seen.sequence));
+      member.is_shown = true;
+      if (!is_eligible(member) && !is_eligible(make_exact(member))) report_vessel("shows", member);
     }
-    if (cuttable_count > run_.settings.max_view_size()) report("exceeds max_view_size");
+    const auto exceeds_size = [this] {
+      const auto cuttable_count = std::ranges::count_if(neighbours_, [&](const Neighbour& member) {
+        return !is_target(member) && member.range.min > 0;
+      });
+      return std::cmp_greater(cuttable_count, view_.quality.max_view_size);
+    };
+    if (confirm_violation(exceeds_size)) report("exceeds max_view_size");
   }
 
+  // Requires check_members().
   void check_neighbours(const ScanIndex& index) {
     findings_.add_count(is_landing() ? "scanned_landings" : "scanned_views_between_landings");
     const double reach_m = 2.0 * run_.settings.view_radius_m() + compute_focus_spread() +
                            run_.settings.position_tolerance_mm() / 1e3;
-    std::vector<Neighbour> neighbours;
     for (const Vessel* vessel :
          index.find_vessels(focus_.locations.front(), view_.read.time, reach_m)) {
-      const DistanceRange range = find_distance_range(*vessel);
-      if (range.min <= reach_m) neighbours.push_back({vessel->id, range});
+      if (view_.versions.contains(vessel->id)) continue;
+      neighbours_.push_back(estimate_neighbour(*vessel, kNewestSequence));
     }
-    std::ranges::sort(neighbours, {}, get_min_distance);
-    check_required_vessels(neighbours);
-    if (!is_landing()) check_near_set(neighbours);
+    if (!is_landing()) check_near_set(reach_m);
+    check_required_vessels();
+    if (!view_.cut_distance_m) return;
+    findings_.add_count("scanned_cut_views");
+    const auto is_cut_early = [this] {
+      const auto eligible_count = std::ranges::count_if(
+          neighbours_, [this](const Neighbour& neighbour) { return is_eligible(neighbour); });
+      return std::cmp_less(eligible_count, view_.quality.max_view_size);
+    };
+    if (confirm_violation(is_cut_early)) report("is cut to fewer than max_view_size vessels");
   }
 
  private:
   static double get_min_distance(const Neighbour& neighbour) { return neighbour.range.min; }
 
   bool is_landing() const { return view_.read.lag_ms == 0; }
+  bool is_target(const Neighbour& neighbour) const {
+    return neighbour.vessel->id == view_.focus.target_id();
+  }
+
+  template <typename Predicate>
+  bool confirm_violation(Predicate is_violated) {
+    if (!is_violated()) return false;
+    for (Neighbour& neighbour : neighbours_) make_exact(neighbour);
+    return is_violated();
+  }
 
   bool is_eligible(const Neighbour& neighbour) const {
-    const bool can_be_cut = view_.cut_distance_m && neighbour.vessel_id != view_.focus.target_id();
+    const bool can_be_cut = view_.cut_distance_m && !is_target(neighbour);
     const double limit = can_be_cut ? *view_.cut_distance_m : run_.settings.view_radius_m();
     // The cut distance is rounded to a metre.
     return neighbour.range.min <= (limit + 1) * (1 + kBoundaryShare);
   }
 
+  bool is_required(const Neighbour& neighbour, double uncut_distance_m) const {
+    const double limit = is_target(neighbour) ? run_.settings.view_radius_m() : uncut_distance_m;
+    return neighbour.range.max < (limit - 1) * (1 - kBoundaryShare);
+  }
+
   // A distance within which no vessel can have been cut at any time within the lag. Between
   // landings, the stated cut distance may have grown by motion, so it proves nothing.
-  double find_uncut_distance(const std::vector<Neighbour>& neighbours) const {
+  double find_uncut_distance() {
     const double radius_m = run_.settings.view_radius_m();
-    const size_t slot_count =
-        run_.settings.max_view_size() - (view_.focus.target_id() != 0 ? 1 : 0);
-    if (!view_.cut_distance_m || neighbours.size() <= slot_count) return radius_m;
-    const double distance_m = std::min(neighbours[slot_count].range.min, radius_m);
+    const size_t slot_count = view_.quality.max_view_size - (view_.focus.target_id() != 0 ? 1 : 0);
+    if (!view_.cut_distance_m || neighbours_.size() <= slot_count) return radius_m;
+    const auto first_cut = neighbours_.begin() + static_cast<ptrdiff_t>(slot_count);
+    std::ranges::nth_element(neighbours_, first_cut, {}, get_min_distance);
+    const double distance_m = std::min(first_cut->range.min, radius_m);
     return is_landing() ? std::max<double>(distance_m, *view_.cut_distance_m) : distance_m;
   }
 
-  void check_required_vessels(const std::vector<Neighbour>& neighbours) {
-    const double uncut_distance_m = find_uncut_distance(neighbours);
-    size_t eligible_count = 0;
-    for (const Neighbour& neighbour : neighbours) {
-      const double limit = neighbour.vessel_id == view_.focus.target_id()
-                               ? run_.settings.view_radius_m()
-                               : uncut_distance_m;
-      const bool is_required = neighbour.range.max < (limit - 1) * (1 - kBoundaryShare);
-      if (is_eligible(neighbour)) ++eligible_count;
-      if (view_.versions.contains(neighbour.vessel_id)) {
-        findings_.add_count(is_required ? "required_view_entries" : "optional_view_entries");
-      } else if (is_required) {
-        report_vessel("lacks", neighbour);
-      }
+  void check_required_vessels() {
+    double uncut_distance_m = 0;
+    const auto is_missing = [&](Neighbour& neighbour) {
+      return !neighbour.is_shown && is_required(neighbour, uncut_distance_m) &&
+             is_required(make_exact(neighbour), uncut_distance_m);
+    };
+    const bool lacks_vessel = confirm_violation([&] {
+      uncut_distance_m = find_uncut_distance();
+      return std::ranges::any_of(neighbours_, is_missing);
+    });
+    size_t required_count = 0;
+    for (Neighbour& neighbour : neighbours_) {
+      if (neighbour.is_shown && is_required(neighbour, uncut_distance_m)) ++required_count;
+      if (lacks_vessel && is_missing(neighbour)) report_vessel("lacks", neighbour);
     }
-    if (!view_.cut_distance_m) return;
-    findings_.add_count("scanned_cut_views");
-    if (eligible_count < run_.settings.max_view_size()) {
-      report("is cut to fewer than max_view_size vessels");
-    }
+    findings_.add_count("required_view_entries", required_count);
+    findings_.add_count("optional_view_entries", view_.versions.size() - required_count);
   }
 
   // A vessel among the nearest of all is among the nearest of those that move.
-  void check_near_set(const std::vector<Neighbour>& neighbours) {
+  void check_near_set(double reach_m) {
+    for (Neighbour& neighbour : neighbours_) make_exact(neighbour);
+    std::erase_if(neighbours_,
+                  [&](const Neighbour& neighbour) { return neighbour.range.min > reach_m; });
+    std::ranges::sort(neighbours_, {}, get_min_distance);
     Read read = view_.read;
     read.kind = "near set";
     read.is_near = true;
-    for (const auto& [vessel_id, range] : neighbours) {
-      const auto rank = std::ranges::upper_bound(neighbours, range.max, {}, get_min_distance) -
-                        neighbours.begin();
-      const auto seen = view_.versions.find(vessel_id);
-      if (rank > run_.settings.near_set_size() || seen == view_.versions.end()) continue;
+    for (const Neighbour& neighbour : neighbours_) {
+      const size_t rank =
+          std::ranges::upper_bound(neighbours_, neighbour.range.max, {}, get_min_distance) -
+          neighbours_.begin();
+      if (rank > view_.quality.near_set_size || !neighbour.is_shown) continue;
       findings_.add_count("near_view_entries");
-      check_freshness(run_, seen->second, read, findings_);
+      check_freshness(run_, view_.versions.at(neighbour.vessel->id), read, findings_);
     }
   }
 
   void report_vessel(std::string_view verb, const Neighbour& neighbour) {
-    report(fmt::format("{} vessel {}, which is {:.0f} to {:.0f} m away", verb, neighbour.vessel_id,
+    report(fmt::format("{} vessel {}, which is {:.0f} to {:.0f} m away", verb, neighbour.vessel->id,
                        neighbour.range.min, neighbour.range.max));
   }
 
@@ -158,8 +194,12 @@ class ViewScan {
                           .body_id = static_cast<uint16_t>(point.body_id()),
                           .is_landed = true};
       focus_.locations.push_back(run_.propagator.locate(motion, 0, view_.read.time));
+      likeliest_focus_ = focus_;
     } else if (const Vessel* vessel = run_.find_vessel(view_.focus.vessel_id())) {
-      add_vessel_locations(*vessel, false, focus_);
+      add_vessel_locations(*vessel, std::nullopt, false, focus_);
+      const auto seen = view_.versions.find(vessel->id);
+      if (seen == view_.versions.end()) return;
+      add_vessel_locations(*vessel, seen->second.sequence, false, likeliest_focus_);
     } else {
       focus_.can_be_absent = true;
     }
@@ -180,8 +220,12 @@ class ViewScan {
 
   double get_lag_seconds() const { return static_cast<double>(view_.read.optional_lag_ms) / 1000; }
 
-  void add_vessel_locations(const Vessel& vessel, bool is_host, Presence& presence) const {
-    const Candidates candidates = find_candidates(run_, vessel, view_.read);
+  // With `sequence`, it uses only the candidate that is closest to that.
+  void add_vessel_locations(const Vessel& vessel, std::optional<uint64_t> sequence, bool is_host,
+                            Presence& presence) const {
+    Candidates candidates = find_candidates_from(run_, vessel, view_.read, sequence.value_or(0));
+    if (sequence && !candidates.versions.empty())
+      candidates.versions = candidates.versions.first(1);
     presence.can_be_absent |= candidates.can_be_absent;
     presence.is_unknown |= candidates.has_gap;
     for (const Version& version : candidates.versions) {
@@ -190,7 +234,8 @@ class ViewScan {
       } else if (const Vessel* host =
                      version.host_id == 0 ? nullptr : run_.find_vessel(version.host_id)) {
         // A vessel is never a host and a visitor at once.
-        if (!is_host) add_vessel_locations(*host, true, presence);
+        if (is_host) continue;
+        add_vessel_locations(*host, sequence ? kNewestSequence : sequence, true, presence);
       } else if (version.motion == nullptr) {
         presence.is_unknown = true;
       } else {
@@ -241,14 +286,26 @@ class ViewScan {
     return {distance - std::min<double>(error, run_.settings.view_radius_m()), kInfinity};
   }
 
-  DistanceRange find_distance_range(const Vessel& vessel) const {
+  Neighbour estimate_neighbour(const Vessel& vessel, uint64_t sequence) const {
+    return {&vessel, find_distance_range(vessel, sequence, likeliest_focus_)};
+  }
+
+  Neighbour& make_exact(Neighbour& neighbour) const {
+    if (!std::exchange(neighbour.is_exact, true)) {
+      neighbour.range = find_distance_range(*neighbour.vessel, std::nullopt, focus_);
+    }
+    return neighbour;
+  }
+
+  DistanceRange find_distance_range(const Vessel& vessel, std::optional<uint64_t> sequence,
+                                    const Presence& focus) const {
     Presence presence;
-    add_vessel_locations(vessel, false, presence);
+    add_vessel_locations(vessel, sequence, false, presence);
     if (presence.is_unknown) return {0, kInfinity};
     DistanceRange range{.max =
                             presence.can_be_absent || presence.locations.empty() ? kInfinity : 0};
     for (const Location& location : presence.locations) {
-      for (const Location& centre : focus_.locations) {
+      for (const Location& centre : focus.locations) {
         const auto [min, max] = measure_distance(location, centre);
         range = {std::min(range.min, min), std::max(range.max, max)};
       }
@@ -260,6 +317,8 @@ class ViewScan {
   const ViewSample& view_;
   Findings& findings_;
   Presence focus_;
+  Presence likeliest_focus_;
+  std::vector<Neighbour> neighbours_;
 };
 
 }  // namespace

@@ -11,6 +11,7 @@ struct ViewSample {
   v1::ViewStatus status = v1::VIEW_STATUS_INCOMPLETE;
   v1::Focus focus;
   std::optional<uint32_t> cut_distance_m;
+  ViewQuality quality;
   HashMap<uint64_t, VersionDigest> versions;
 };
 

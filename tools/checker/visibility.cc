@@ -46,7 +46,7 @@ bool is_live(const Read& read, const Version& version) {
 bool is_overdue(const Read& read, const Version& version, bool is_immediate) {
   if (version.write == nullptr) return false;
   return version.write->acknowledged_at <
-             read.barrier + (is_immediate && is_live(read, version) ? kMaxLag : 0ms) &&
+             read.barrier + (is_immediate && is_live(read, version) ? read.far_lag : 0ms) &&
          version.stamp <= read.time - read.lag_ms + (is_immediate ? read.optional_lag_ms : 0);
 }
 
@@ -67,8 +67,8 @@ bool must_reflect(const Run& run, const Read& read, const Vessel& vessel, const 
 }  // namespace
 
 Read make_lagged_read(const Run& run, Read frame, const v1::Clock& clock, uint32_t rate) {
-  frame.barrier = frame.received_at - run.options.max_delivery_delay - kMaxLag;
-  frame.optional_lag_ms = kMaxLag.count() * rate;
+  frame.barrier = frame.received_at - run.options.max_delivery_delay - frame.far_lag;
+  frame.optional_lag_ms = frame.far_lag.count() * rate;
   frame.lag_ms =
       frame.optional_lag_ms + run.get_max_cluster_ms(run.options.max_delivery_delay) * rate;
   if (rate == 1) frame.subspace_id = frame.time - to_cluster_time(clock, frame.time);
@@ -76,12 +76,13 @@ Read make_lagged_read(const Run& run, Read frame, const v1::Clock& clock, uint32
 }
 
 Candidates find_candidates(const Run& run, const Vessel& vessel, const Read& read) {
+  return find_candidates_from(run, vessel, read, 0);
+}
+
+Candidates find_candidates_from(const Run& run, const Vessel& vessel, const Read& read,
+                                uint64_t min_sequence) {
   const std::vector<Version>& versions = vessel.versions;
-  size_t end = vessel.count_versions_until(read.time);
-  while (end > 0 && versions[end - 1].write != nullptr &&
-         versions[end - 1].write->sent_at > read.received_at) {
-    --end;
-  }
+  const size_t end = vessel.count_versions_until(read.time, read.received_at);
   Candidates candidates{.can_be_absent = true, .has_gap = vessel.has_gap_before(end)};
   size_t first = end;
   while (first > 0 && candidates.can_be_absent) {
@@ -90,6 +91,7 @@ Candidates find_candidates(const Run& run, const Vessel& vessel, const Read& rea
     candidates.has_gap |= candidates.can_be_absent && vessel.has_gap_before(first);
     candidates.can_be_thinned |=
         first + 1 < versions.size() && run.can_be_thinned(version, read.received_at);
+    if (version.sequence <= min_sequence) candidates.can_be_absent = false;
   }
   candidates.versions = std::span(versions).subspan(first, end - first);
   return candidates;

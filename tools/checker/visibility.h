@@ -20,8 +20,9 @@ struct Read {
   MonotonicTime barrier = MonotonicTime::min();
   int64_t lag_ms = 0;
   // Between landings, what must be sent at once has this much less lag, and a barrier that is
-  // kMaxLag later.
+  // `far_lag` later.
   int64_t optional_lag_ms = 0;
+  Milliseconds far_lag = kMaxLag;
   // The reader's subspace, whose writes are live.
   std::optional<int64_t> subspace_id;
   // The vessel is certainly in the near set.
@@ -42,6 +43,11 @@ struct Candidates {
 };
 
 Candidates find_candidates(const Run& run, const Vessel& vessel, const Read& read);
+
+// The candidates from `min_sequence` on, and at least the newest, with what follows from them
+// alone.
+Candidates find_candidates_from(const Run& run, const Vessel& vessel, const Read& read,
+                                uint64_t min_sequence);
 
 // Everywhere that `read` may find a host. Empty if the record does not tell.
 std::vector<Location> locate_host(const Run& run, uint64_t host_id, const Read& read);

@@ -104,6 +104,14 @@ void sort_retained_versions(Vessel& vessel) {
   vessel.versions.erase(duplicates.begin(), duplicates.end());
 }
 
+void index_send_times(Vessel& vessel) {
+  MonotonicTime earliest = kNever;
+  for (auto version = vessel.versions.rbegin(); version != vessel.versions.rend(); ++version) {
+    if (version->write == nullptr) return;
+    version->suffix_sent_at = earliest = std::min(earliest, version->write->sent_at);
+  }
+}
+
 // What the threads of match_writes() share.
 struct SharedMatches {
   // Guards `unknown_creations` and Run::inferred_requests.
@@ -144,6 +152,7 @@ class WriteMatcher {
     match_unknown_events(vessel);
     merge_dropped_versions(vessel);
     derive_inherited_fields(vessel);
+    index_send_times(vessel);
   }
 
  private:

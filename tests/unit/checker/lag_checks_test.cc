@@ -69,6 +69,98 @@ TEST_P(LagTest, VesselEntersByMotionWithinOneSecond) {
   expect_violations({"complete-view"}, {get_launch()});
 }
 
+std::string make_degradation(int far_lag_ms, int near_set_size, int max_view_size) {
+  return fmt::format(" degradation {{ far_lag_ms: {} near_set_size: {} max_view_size: {} }}",
+                     far_lag_ms, near_set_size, max_view_size);
+}
+
+// Vessel 7 + n is 100 n metres from the focus.
+class DegradedViewTest : public LagTest {
+ protected:
+  DegradedViewTest() {
+    for (int64_t index = 1; index < 40; ++index)
+      launches_.push_back(launch_vessel(7 + index, 100 * index));
+  }
+
+  void land_with(ptrdiff_t vessel_count, const std::string& fields) {
+    log_in(2, 2000);
+    receive_landing(2, {launches_.begin(), launches_.begin() + vessel_count}, fields);
+  }
+
+  void update_neighbour(int64_t index) {
+    call(1, make_update(7 + index, 2000, 100 * index), "write { sequence: 2 }");
+    launches_.push_back({static_cast<uint64_t>(7 + index), 2, 2000, 100 * index});
+  }
+
+  void expect_view_violation() { expect_violations({"complete-view"}, launches_); }
+
+ private:
+  std::vector<TestVersion> launches_{get_launch()};
+};
+
+INSTANTIATE_TEST_SUITE_P(CorrectAndFaulty, DegradedViewTest, testing::Bool());
+
+TEST_P(DegradedViewTest, FarLagIsAtMostFiveSeconds) {
+  land_with(40, make_degradation(is_faulty() ? 5001 : 5000, 32, 256));
+  expect_view_violation();
+}
+
+TEST_P(DegradedViewTest, NearSetHoldsAtLeastEight) {
+  land_with(40, make_degradation(5000, is_faulty() ? 7 : 8, 256));
+  expect_view_violation();
+}
+
+TEST_P(DegradedViewTest, CapIsAtLeast32) {
+  const int size = is_faulty() ? 31 : 32;
+  land_with(size, "cut_distance_m: 3100" + make_degradation(5000, 8, size));
+  expect_view_violation();
+}
+
+TEST_P(DegradedViewTest, IsCompleteWithinItsCutDistance) {
+  land_with(32, fmt::format("cut_distance_m: {}", is_faulty() ? 3300 : 3200) +
+                    make_degradation(5000, 8, 32));
+  expect_view_violation();
+}
+
+TEST_P(DegradedViewTest, HoldsItsStatedCap) {
+  land_with(32, "cut_distance_m: 3100" + make_degradation(5000, 8, is_faulty() ? 34 : 32));
+  expect_view_violation();
+}
+
+TEST_P(DegradedViewTest, IsCompleteOnlyForAClientThatAcceptsIt) {
+  accepts_degraded_views = !is_faulty();
+  land_with(40, make_degradation(5000, 32, 256));
+  expect_view_violation();
+}
+
+TEST_P(DegradedViewTest, UnstatedLowerCapMakesTheViewIncomplete) {
+  accepts_degraded_views = false;
+  land_with(32, is_faulty() ? "cut_distance_m: 3100"
+                            : "cut_distance_m: 3100 status: VIEW_STATUS_INCOMPLETE");
+  expect_view_violation();
+}
+
+TEST_P(DegradedViewTest, FarUpdateArrivesWithinTheStatedLag) {
+  land_with(40, make_degradation(3000, 8, 256));
+  update_neighbour(20);
+  receive_after(is_faulty() ? 3150ms : 3050ms);
+  expect_view_violation();
+}
+
+TEST_P(DegradedViewTest, StatedNearSetArrivesAtOnce) {
+  land_with(40, make_degradation(3000, 8, 256));
+  update_neighbour(is_faulty() ? 7 : 8);
+  receive_after(150ms);
+  expect_view_violation();
+}
+
+TEST_P(DegradedViewTest, FullQualityNeedsAFreshView) {
+  land_with(40, make_degradation(3000, 8, 256));
+  update_neighbour(39);
+  receive_after(is_faulty() ? 1150ms : 1050ms, "view {}");
+  expect_view_violation();
+}
+
 TEST_P(LagTest, TrackedVesselArrivesWithinOneSecond) {
   log_in(2, 2000);
   receive(2, "view { status: VIEW_STATUS_NO_FOCUS }");

@@ -159,6 +159,15 @@ TEST_P(CheckerTest, CutViewHoldsNearestVessels) {
   expect_violations({"complete-view"}, {get_launch(), near, far});
 }
 
+TEST_P(CheckerTest, LandingMayOmitVesselThatEntersByWriteInFlight) {
+  const TestVersion distant = launch_vessel(8, 30'000);
+  if (!is_faulty()) log_in(2, 2000);
+  call(1, make_update(8, 1500, 100), "write { sequence: 2 }");
+  if (is_faulty()) log_in(2, 2000);
+  receive_landing(2, {get_launch()});
+  expect_violations({"complete-view"}, {get_launch(), distant, {8, 2, 1500, 100}});
+}
+
 TEST_P(CheckerTest, ViewIsCutOnlyAtMaxViewSize) {
   settings = is_faulty() ? "max_view_size: 3" : "max_view_size: 2";
   const TestVersion near = launch_vessel(8, 100);

@@ -24,6 +24,7 @@ void RecordBuilder::log_in(uint64_t player_id, int64_t time) {
   client.observer = is_read_back ? recorder_.add_read_back_observer() : recorder_.add_observer();
   v1::ClientFrame frame;
   frame.mutable_login()->set_client_id(player_id + 1);
+  frame.mutable_login()->set_accepts_degraded_views(accepts_degraded_views);
   client.observer->on_frame_sent(++client.connection_number, frame, {});
   receive(player_id,
           fmt::format("universe_time: {0} welcome {{ player_id: {1} settings {{ {2} }} }}"

@@ -31,6 +31,7 @@ class RecordBuilder {
 
   // A v1::Settings.
   std::string settings;
+  bool accepts_degraded_views = true;
   CheckOptions options;
 
  private:
