@@ -108,6 +108,8 @@ void DatagramConnection::on_close(const Status& reason) {
 }
 
 void DatagramConnection::on_datagram(const Datagram& datagram, MonotonicTime now) {
+  ++received_datagram_count_;
+  received_datagram_bytes_ += datagram.bytes.size();
   if (!path_ || is_closed_) return;
   std::array<char, kMaxDatagramBytes> buffer;
   const std::optional<Packet> packet = path_->open_packet(datagram, buffer);

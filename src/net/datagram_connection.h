@@ -33,6 +33,9 @@ class DatagramConnection final : public Connection,
   void start_as_client(ClientSocketFactory open_socket) {
     negotiation_.start_as_client(std::move(open_socket));
   }
+  const Connection& get_stream() const { return *stream_; }
+  uint64_t get_received_datagram_count() const { return received_datagram_count_; }
+  uint64_t get_received_datagram_bytes() const { return received_datagram_bytes_; }
 
   void set_handler(ConnectionHandler& handler, size_t max_frame_bytes) override;
   void send(std::string_view frame) override;
@@ -79,6 +82,8 @@ class DatagramConnection final : public Connection,
   mutable bool is_stream_drained_ = true;
   ConnectionHandler* handler_ = nullptr;
   size_t max_frame_bytes_ = 0;
+  uint64_t received_datagram_count_ = 0;
+  uint64_t received_datagram_bytes_ = 0;
 
   // Frames are numbered from zero in each direction.
   uint64_t sent_count_ = 0;

@@ -13,6 +13,7 @@ namespace {
 constexpr Duration kOfflineDuration = 1s;
 constexpr Duration kLogoutPollInterval = 50ms;
 constexpr Milliseconds kMinSyncJump = 1min;
+constexpr uint32_t kSamplesPerDeliveryCheck = 5;
 constexpr double kFirstRampIntervalFraction = 0.3;
 
 bool has_stall_step(const Cohort& cohort) {
@@ -23,12 +24,15 @@ bool has_stall_step(const Cohort& cohort) {
 
 Bot::Bot(BotEnvironment& environment, const BotPlan& plan, Meter& meter, Network& network,
          ClientObserver* observer)
-    : network_(network),
+    : network_(network, meter),
       observer_(observer),
       session_(environment, plan, meter),
       view_meter_(meter, environment.cluster_time) {
   if (session_.get_cohort().pipeline_depth > 0) {
     writer_ = std::make_unique<PipelinedWriter>(session_);
+  }
+  if (session_.get_cohort().downloads != Downloads::kNone) {
+    downloader_ = std::make_unique<DefinitionDownloader>(session_);
   }
 }
 
@@ -60,9 +64,18 @@ void Bot::schedule_scenario(MonotonicTime start_time) {
   for (const Step& step : cohort.steps) schedule_step(step, start_time + to_duration(step.at_s));
 }
 
-void Bot::sample_view_size() {
-  if (!landing_meter_.is_view_complete()) return;
-  session_.get_meter().record_view_size(view_meter_.get_view_size());
+void Bot::take_samples(MonotonicTime now) {
+  Meter& meter = session_.get_meter();
+  network_.sample_traffic();
+  landing_meter_.sample_open_waits(pilot_.get_sync_time(), now);
+  if (pilot_.get_sync_time() < now - 1s) {
+    const double rate = session_.get_cohort().get_mean_update_rate(pilot_.get_activity_mix());
+    meter.add_count(Counter::kSkippedUpdates, std::llround(rate));
+  }
+  if (landing_meter_.is_view_complete()) meter.record_view_size(view_meter_.get_view_size());
+  if ((++sample_count_ + session_.get_bot().index) % kSamplesPerDeliveryCheck == 0) {
+    view_meter_.expire_deliveries(now);
+  }
 }
 
 bool Bot::is_waiting(MonotonicTime end_time) const {
@@ -73,6 +86,7 @@ bool Bot::is_waiting(MonotonicTime end_time) const {
 
 void Bot::finish_run(MonotonicTime end_time) {
   landing_meter_.abandon_waits(end_time);
+  view_meter_.abandon_deliveries(session_.get_time());
   if (session_.has_client()) session_.get_client().close();
   session_.close_write_gap();
 }
@@ -85,11 +99,9 @@ void Bot::log_in(MonotonicTime time) {
   options.observer = this;
   if (!writer_) options.focus = pilot_.get_focus();
   // A stalled reader must not rescue itself by reconnecting.
-  const bool may_stall = has_stall_step(session_.get_cohort());
-  if (may_stall) options.silence_timeout = 24h;
+  if (has_stall_step(session_.get_cohort())) options.silence_timeout = 24h;
   landing_meter_.on_login_start(time);
-  session_.start_client(may_stall ? network_ : network_.get_wrapped_network(), std::move(options),
-                        *this);
+  session_.start_client(network_, std::move(options), *this);
 }
 
 void Bot::log_out(MonotonicTime time) {
@@ -204,6 +216,11 @@ void Bot::run_step(const Step& step, MonotonicTime time) {
     network_.stall_connections();
   } else if (step.kind == StepKind::kSetTradeRate) {
     trader_.set_rate(step.trades_per_second, time);
+  } else if (step.kind == StepKind::kSwitchCraft) {
+    const Plan& plan = session_.get_plan();
+    Random crew_random = plan.make_crew_random(session_.get_bot(), step);
+    const std::string& region = step.regions[crew_random.draw_index(step.regions.size())];
+    pilot_.switch_craft(plan.list_site_indexes(region).front(), time);
   } else if (step.kind == StepKind::kSync) {
     v1::Sync sync;
     sync.set_subspace_name(step.event);
@@ -242,6 +259,7 @@ void Bot::on_view_update(const v1::ViewUpdate& update) {
                                       .exact_retention = session_.get_environment().exact_retention,
                                       .is_warping = client.is_warping()});
   landing_meter_.on_view_update(update, frame_time_);
+  if (downloader_) downloader_->on_view_update(update, frame_time_);
   if (landing_meter_.is_view_complete() && !client.is_warping()) pilot_.on_landing();
 }
 
@@ -260,6 +278,7 @@ void Bot::on_close(const v1::Error&) {
   session_.set_online(false);
   pilot_.stop_activity(now);
   landing_meter_.abandon_waits(now);
+  view_meter_.abandon_deliveries(now);
   if (stays_offline_) return;
   if (std::exchange(is_logging_out_, false)) change_account();
   schedule_login(now + kOfflineDuration);
@@ -279,7 +298,6 @@ void Bot::on_frame_received(uint64_t number, const v1::ServerFrame& frame, std::
   prefetch_bytes(this, sizeof(*this));
   frame_time_ = session_.get_time();
   prefetch_bytes(observer_, 64);
-  if (frame.has_view()) view_meter_.prefetch_vessels();
   session_.get_meter().add_count(Counter::kFrames);
   session_.get_meter().add_count(Counter::kReceivedBytes, bytes.size());
   // A move to another node ends the older connection, and refuses nothing.

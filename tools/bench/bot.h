@@ -2,10 +2,11 @@
 
 #include <memory>
 
+#include "bench/bot_network.h"
+#include "bench/definition_downloader.h"
 #include "bench/group_moves.h"
 #include "bench/landing_meter.h"
 #include "bench/pipelined_writer.h"
-#include "bench/stallable_network.h"
 #include "bench/tour.h"
 #include "bench/trader.h"
 #include "bench/vessel_actions.h"
@@ -25,7 +26,8 @@ class Bot final : private ClientListener, private ClientObserver {
   void schedule_ramp_login(MonotonicTime ramp_start_time);
   // Schedules everything that the scenario times relative to the start of the measurement.
   void schedule_scenario(MonotonicTime start_time);
-  void sample_view_size();
+  // Call it once a second.
+  void take_samples(MonotonicTime now);
 
   // True if a reply, or a view that was due by `end_time`, is outstanding.
   bool is_waiting(MonotonicTime end_time) const;
@@ -59,7 +61,7 @@ class Bot final : private ClientListener, private ClientObserver {
                          std::string_view bytes) override;
   void on_connection_close(uint64_t number, const v1::Error& reason) override;
 
-  StallableNetwork network_;
+  BotNetwork network_;
   ClientObserver* observer_;
   Session session_;
   Pilot pilot_{session_};
@@ -70,7 +72,9 @@ class Bot final : private ClientListener, private ClientObserver {
   LandingMeter landing_meter_{session_};
   ViewMeter view_meter_;
   std::unique_ptr<PipelinedWriter> writer_;
+  std::unique_ptr<DefinitionDownloader> downloader_;
   MonotonicTime frame_time_;
+  uint32_t sample_count_ = 0;
   uint64_t newest_connection_number_ = 0;
   bool has_started_ = false;
   bool is_logging_out_ = false;

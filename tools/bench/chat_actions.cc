@@ -20,9 +20,9 @@ v1::Channel get_channel(const Session& session, ChannelKind kind, size_t bot_ind
 size_t estimate_reader_count(const Plan& plan, const v1::Channel& channel) {
   if (channel.has_player_id()) return 1;
   if (channel.name() == kGlobalChannelName) return plan.bots.size();
-  const ChatSpec& chat = plan.scenario.chat;
-  return plan.bots.size() /
-         (channel.has_group_id() ? chat.group_channel_count : chat.regional_channel_count);
+  if (channel.has_group_id())
+    return plan.chat_group_sizes.at(channel.group_id() - plan.first_player_id);
+  return plan.bots.size() / plan.scenario.chat.regional_channel_count;
 }
 
 // A small global channel counts for both waits, so that a scaled-down run has samples of each.

@@ -1,6 +1,7 @@
 #include "bench/coordinator.h"
 
 #include <fstream>
+#include <future>
 #include <thread>
 
 #include <absl/cleanup/cleanup.h>
@@ -22,7 +23,8 @@ namespace fs = std::filesystem;
 
 constexpr size_t kNodesPerImporter = 2;
 constexpr size_t kMaxImporterCount = 8;
-// The ramp fails if no further bot logs in for this long.
+// The ramp fails if logins stay below this share of the offered rate for kRampStallTimeout.
+constexpr double kMinRampRateShare = 0.02;
 constexpr Duration kRampStallTimeout = 60s;
 constexpr Duration kProgressInterval = 5s;
 
@@ -53,6 +55,14 @@ StatusOr<Plan> load_plan(const RunOptions& options) {
   if (plan.scenario.node_count == 0) {
     plan.scenario.node_count =
         choose_node_count(MachineLimits::read_current(), plan.bots.size(), options);
+  }
+  if (const uint32_t machine_count = plan.scenario.machine_count; machine_count != 0) {
+    plan.scenario.nodes_per_machine =
+        (plan.scenario.node_count + machine_count - 1) / machine_count;
+    plan.scenario.node_count = plan.scenario.nodes_per_machine * machine_count;
+  }
+  for (Fault& fault : plan.scenario.faults) {
+    if (fault.machine != 0) fault.node = (fault.machine - 1) * plan.scenario.nodes_per_machine + 1;
   }
   return plan;
 }
@@ -107,21 +117,42 @@ class Coordinator {
                                                     std::bind_front(run_worker, input)));
     SUBSPACE_RETURN_IF_ERROR(wait_for_ramp());
     SUBSPACE_RETURN_IF_ERROR(measure_scenario(ids));
-    if (!options_.skips_check) {
-      fmt::print("Reading everything back\n");
-      replace_node_cpus(options_.server_cpus, list_all_cpus(options_));
-      SUBSPACE_RETURN_IF_ERROR(read_back_universe(options_.record_directory, access));
-      cluster_.reset();
-      fmt::print("Checking the record, {} MiB\n",
-                 measure_disk_bytes(options_.record_directory) >> 20);
-      SUBSPACE_ASSIGN_OR_RETURN(
-          result_.check, check_recording(options_.record_directory, options_.addresses.empty(),
-                                         list_touring_players(plan_)));
-    }
+    if (!options_.skips_check) SUBSPACE_RETURN_IF_ERROR(check_run(access));
     return make_report(plan_, shared_, result_);
   }
 
  private:
+  Status check_run(const ClusterAccess& access) {
+    const fs::path directory = options_.record_directory;
+    fmt::print("Reading everything back\n");
+    replace_node_cpus(options_.server_cpus, list_all_cpus(options_));
+    SUBSPACE_RETURN_IF_ERROR(
+        run_interruptibly(std::bind_front(read_back_universe, directory, access)));
+    cluster_.reset();
+    fmt::print("Checking the record, {} MiB\n", measure_disk_bytes(directory) >> 20);
+    const MonotonicTime start_time = get_time();
+    SUBSPACE_ASSIGN_OR_RETURN(
+        result_.check,
+        run_interruptibly(std::bind_front(check_recording, directory, options_.addresses.empty(),
+                                          list_touring_players(plan_))));
+    fmt::print("Checked it in {:.1f} s\n", (get_time() - start_time) / kSecond);
+    return absl::OkStatus();
+  }
+
+  // After an interrupt `function` keeps running on its thread, so it must own all that it uses.
+  template <typename Function>
+  std::invoke_result_t<Function> run_interruptibly(Function function) {
+    std::packaged_task<std::invoke_result_t<Function>()> task(std::move(function));
+    auto result = task.get_future();
+    std::jthread thread(std::move(task));
+    while (result.wait_for(100ms) != std::future_status::ready) {
+      if (!is_interrupted_) continue;
+      thread.detach();
+      return absl::CancelledError("interrupted");
+    }
+    return result.get();
+  }
+
   StatusOr<ClusterAccess> open_cluster() {
     if (!options_.addresses.empty()) return ClusterAccess::read_from_options(options_);
     fmt::print("Starting {} nodes{} in {}\n", plan_.scenario.node_count,
@@ -190,15 +221,22 @@ class Coordinator {
     uint64_t ramp_count = 0;
     for (const Cohort& cohort : plan_.scenario.cohorts)
       ramp_count += cohort.login_at_s ? 0 : cohort.count;
-    Sample last_increase = printed_sample_ = sampler_->take_sample();
-    while (last_increase.started_count < ramp_count) {
-      SUBSPACE_ASSIGN_OR_RETURN(const Sample sample, take_sample_at(get_time() + 250ms, "login"));
+    const double min_increase = kMinRampRateShare * (kRampStallTimeout / kSecond) *
+                                plan_.scenario.ramp_logins_per_node_second *
+                                plan_.scenario.node_count;
+    SUBSPACE_ASSIGN_OR_RETURN(printed_sample_, sampler_->take_sample());
+    for (Sample sample = printed_sample_, last_increase = sample;
+         sample.started_count < ramp_count;) {
+      const uint64_t increase = sample.started_count - last_increase.started_count;
+      if (static_cast<double>(increase) >= min_increase) last_increase = sample;
+      if (sample.time - last_increase.time >= kRampStallTimeout) {
+        return absl::UnavailableError(
+            fmt::format("the logins have stalled: {} of {} bots have logged in, {} of them in the "
+                        "last {} s",
+                        sample.started_count, ramp_count, increase, kRampStallTimeout / 1s));
+      }
+      SUBSPACE_ASSIGN_OR_RETURN(sample, take_sample_at(get_time() + 250ms, "login"));
       if (cluster_) SUBSPACE_RETURN_IF_ERROR(cluster_->check_processes());
-      if (sample.started_count > last_increase.started_count) last_increase = sample;
-      if (sample.time - last_increase.time < kRampStallTimeout) continue;
-      return absl::UnavailableError(
-          fmt::format("the bots could not offer the load: only {} of {} logged in",
-                      sample.started_count, ramp_count));
     }
     return absl::OkStatus();
   }
@@ -224,7 +262,7 @@ class Coordinator {
 
   StatusOr<Sample> take_sample_at(MonotonicTime time, std::string_view label) {
     SUBSPACE_RETURN_IF_ERROR(wait_until(time));
-    const Sample sample = sampler_->take_sample();
+    SUBSPACE_ASSIGN_OR_RETURN(const Sample sample, sampler_->take_sample());
     if (time >= next_progress_time_) {
       fmt::print("{:>6}: {}\n", label, format_progress(printed_sample_, sample));
       printed_sample_ = sample;
@@ -282,12 +320,15 @@ Status run_benchmark(RunOptions options, const std::atomic<bool>& is_interrupted
     SUBSPACE_RETURN_IF_ERROR(create_empty_directory("--record", options.record_directory));
   }
 
-  SUBSPACE_ASSIGN_OR_RETURN(const Report report,
-                            Coordinator(options, plan, is_interrupted).run_scenario());
-  fmt::print("\n{}", report.summary);
-  if (!(report_stream << report.json << std::flush))
+  const StatusOr<Report> report = Coordinator(options, plan, is_interrupted).run_scenario();
+  if (!report.ok()) {
+    report_stream << format_failure_report(report.status());
+    return report.status();
+  }
+  fmt::print("\n{}", report->summary);
+  if (!(report_stream << report->json << std::flush))
     return make_file_error("write", options.report_file, errno);
-  return report.verdict;
+  return report->verdict;
 }
 
 }  // namespace subspace::bench

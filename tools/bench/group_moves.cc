@@ -23,7 +23,7 @@ void GroupMoves::schedule_periodic_moves(MonotonicTime time) {
 
 void GroupMoves::schedule_split(const Step& step, MonotonicTime time) {
   const uint32_t leader_index = session_.get_bot().crew_leader_index;
-  Random crew_random(session_.get_plan().seed + std::bit_cast<uint64_t>(step.at_s), leader_index);
+  Random crew_random = session_.get_plan().make_crew_random(session_.get_bot(), step);
   const Milliseconds jump = to_milliseconds(crew_random.draw_uniform(step.jump_s));
   schedule_move(leader_index, jump,
                 time + to_duration(crew_random.draw_fraction() * step.spread_s));

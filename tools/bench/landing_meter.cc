@@ -14,7 +14,11 @@ void LandingMeter::on_login_refused() {
 void LandingMeter::on_view_update(const v1::ViewUpdate& update, MonotonicTime now) {
   Meter& meter = session_.get_meter();
   const Client& client = session_.get_client();
-  is_view_complete_ = update.status() == v1::VIEW_STATUS_COMPLETE;
+  if (update.status() != status_ || update.has_degradation() != is_degraded_) {
+    add_state_durations(now);
+    status_ = update.status();
+    is_degraded_ = update.has_degradation();
+  }
   if (update.status() == v1::VIEW_STATUS_INCOMPLETE) {
     if (!client.is_warping()) gap_start_ = std::min(gap_start_, now);
     return;
@@ -25,7 +29,7 @@ void LandingMeter::on_view_update(const v1::ViewUpdate& update, MonotonicTime no
   }
   if (update.status() == v1::VIEW_STATUS_SUSPENDED && client.is_warping()) {
     warp_end_ = client.get_clock().get_warp_end();
-  } else if (is_view_complete_ && warp_end_) {
+  } else if (is_view_complete() && warp_end_) {
     gap_start_ = get_warp_end_time();
     meter.record_wait(Wait::kLanding, now - gap_start_);
     meter.add_count(Counter::kWarpEnds);
@@ -36,9 +40,21 @@ void LandingMeter::on_view_update(const v1::ViewUpdate& update, MonotonicTime no
 
 // A paused node stops serving the view well before the client gives up on it.
 void LandingMeter::on_connection_lost(MonotonicTime last_frame_time) {
-  is_view_complete_ = false;
+  add_state_durations(session_.get_time());
+  if (is_view_complete()) status_ = v1::VIEW_STATUS_INCOMPLETE;
+  is_degraded_ = false;
   gap_start_ =
       std::min(gap_start_, std::max(last_frame_time, session_.get_meter().get_fault_time()));
+}
+
+void LandingMeter::sample_open_waits(MonotonicTime request_time, MonotonicTime now) {
+  add_state_durations(now);
+  const auto sample_wait = [&](Wait wait, MonotonicTime start) {
+    const Duration limit = to_duration(kP999LimitFactor * kP99LimitsMs[wait] / 1e3);
+    if (start < now - limit) session_.get_meter().record_wait(wait, now - start);
+  };
+  sample_wait(Wait::kLogin, login_time_);
+  sample_wait(Wait::kLanding, std::min(request_time, get_warp_end_time()));
 }
 
 void LandingMeter::abandon_waits(MonotonicTime time) {
@@ -49,13 +65,26 @@ void LandingMeter::abandon_waits(MonotonicTime time) {
     gap_start_ = get_warp_end_time();
   }
   close_view_gap(session_.get_time());
-  is_view_complete_ = false;
+  add_state_durations(session_.get_time());
+  status_ = v1::VIEW_STATUS_NO_FOCUS;
   login_time_ = kNever;
   warp_end_.reset();
 }
 
 MonotonicTime LandingMeter::get_warp_end_time() const {
   return warp_end_ ? session_.get_environment().cluster_time.to_monotonic_time(*warp_end_) : kNever;
+}
+
+void LandingMeter::add_state_durations(MonotonicTime now) {
+  if (now <= state_time_) return;
+  const Duration duration = now - std::exchange(state_time_, now);
+  if (!session_.is_online() || session_.get_environment().is_stopping) return;
+  Meter& meter = session_.get_meter();
+  meter.add_state_duration(BotState::kOnline, duration);
+  if (!is_view_complete() && status_ != v1::VIEW_STATUS_INCOMPLETE) return;
+  meter.add_state_duration(BotState::kViewing, duration);
+  if (is_degraded_) meter.add_state_duration(BotState::kViewDegraded, duration);
+  if (!is_view_complete()) meter.add_state_duration(BotState::kViewIncomplete, duration);
 }
 
 void LandingMeter::close_view_gap(MonotonicTime now) {

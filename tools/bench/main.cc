@@ -1,6 +1,7 @@
 #include <sched.h>
 
 #include <csignal>
+#include <cstdlib>
 
 #include <absl/strings/numbers.h>
 #include <fmt/core.h>
@@ -123,5 +124,6 @@ int main(int argument_count, char** arguments) {
   std::signal(SIGTERM, bench::handle_interrupt);
   const subspace::Status status = bench::run_benchmark(options, bench::is_interrupted);
   if (!status.ok()) fmt::print(stderr, "error: {}\n", std::string(status.message()));
+  if (!status.ok() && bench::is_interrupted) std::quick_exit(1);
   return status.ok() ? 0 : 1;
 }

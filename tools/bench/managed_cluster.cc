@@ -4,6 +4,7 @@
 
 #include "common/slot.h"
 #include "deployment/cluster_calls.h"
+#include "net/address.h"
 
 namespace subspace::bench {
 namespace {
@@ -61,6 +62,8 @@ void ManagedCluster::refresh_footprint() {
   for (const NodeId node : nodes_->list_nodes()) {
     footprint_.data_directories.emplace_back(
         nodes_->get_directory().get_node(node).data_directory());
+    const auto address = parse_address(nodes_->get_directory().get_node(node).peer_address());
+    footprint_.peer_ports.push_back(address.value().port);
   }
 }
 

@@ -16,6 +16,7 @@ class ManagedCluster {
   struct Footprint {
     std::vector<pid_t> pids;
     std::vector<std::filesystem::path> data_directories;
+    std::vector<uint16_t> peer_ports;
   };
 
   // Peer links go through a proxy only if `scenario` has a partition.

@@ -20,8 +20,15 @@ class Meter {
   void select_segment(size_t segment_index) {
     statistics_ = &shared_.get_statistics(worker_index_, segment_index)[cohort_index_];
   }
+  // Spares each sample a read of the clock.
+  void set_time(MonotonicTime now) { now_ = now; }
 
   RecordedWrites& get_recorded_writes() const { return shared_.get_recorded_writes(); }
+  // Null if there is no such bot.
+  AcknowledgedUpdates* find_acknowledged_updates(size_t bot_index) const {
+    const std::span<AcknowledgedUpdates> updates = shared_.get_acknowledged_updates();
+    return bot_index < updates.size() ? &updates[bot_index] : nullptr;
+  }
   WorkerProgress& get_progress() const { return shared_.get_progress()[worker_index_]; }
 
   void add_count(Counter counter, uint64_t amount = 1) {
@@ -34,8 +41,7 @@ class Meter {
     const RunControl& control = shared_.get_control();
     const int fault_index = control.fault_index;
     if (fault_index < 0 || !is_measured_) return;
-    const Duration time_since_return =
-        std::chrono::steady_clock::now() - control.return_time.load();
+    const Duration time_since_return = now_ - control.return_time.load();
     // The start of an infinite wait is unknown, so it counts if it ends after the return.
     if (time_since_return >= (duration == Duration::max() ? 0s : duration)) {
       add_duration(shared_.get_gaps(worker_index_, fault_index).waits_after_return[wait], duration);
@@ -44,6 +50,9 @@ class Meter {
   void record_infinite_wait(Wait wait) { record_wait(wait, Duration::max()); }
   void publish_subspace(size_t bot_index, SubspaceId subspace) {
     shared_.get_subspaces()[bot_index] = subspace.value;
+  }
+  void add_state_duration(BotState state, Duration duration) {
+    statistics_->state_durations[state] += duration / 1us;
   }
   void record_lag(Duration lag) { add_duration(statistics_->bot_lag, lag); }
   void record_view_size(size_t size) { statistics_->view_size.add_sample(size); }
@@ -74,6 +83,7 @@ class Meter {
   size_t worker_index_;
   size_t cohort_index_;
   bool is_measured_;
+  MonotonicTime now_;
   Statistics* statistics_ = nullptr;
 };
 

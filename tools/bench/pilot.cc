@@ -8,7 +8,14 @@ namespace {
 constexpr double kMainEngineAccelerationMS2 = 5;
 constexpr double kCloseFlyingAccelerationMS2 = 0.3;
 constexpr Duration kControlRetryDelay = 250ms;
+constexpr Duration kRetryDelay = 1s;
 constexpr size_t kMaxDeferredTasks = 64;
+
+v1::SetFocus make_focus_request(v1::Focus focus) {
+  v1::SetFocus request;
+  *request.mutable_focus() = std::move(focus);
+  return request;
+}
 
 }  // namespace
 
@@ -19,13 +26,13 @@ Pilot::Pilot(Session& session)
       mix_(&session.get_cohort().activity) {}
 
 v1::Focus Pilot::get_focus() const {
-  return make_focus(is_focus_on_station_ ? session_.get_environment().ids.stations[site_index_]
-                                         : session_.get_ship());
+  return make_focus(focus_site_index_ ? session_.get_environment().ids.stations[*focus_site_index_]
+                                      : session_.get_ship());
 }
 
 const Motion& Pilot::get_focus_motion() const {
-  return is_focus_on_station_ ? session_.get_plan().sites[site_index_].get_motion()
-                              : flight_.get_motion();
+  return focus_site_index_ ? session_.get_plan().sites[*focus_site_index_].get_motion()
+                           : flight_.get_motion();
 }
 
 void Pilot::start_flying() {
@@ -35,7 +42,7 @@ void Pilot::start_flying() {
 
 void Pilot::on_account_change() {
   is_ship_elsewhere_ = true;
-  is_focus_on_station_ = true;
+  focus_site_index_ = site_index_;
 }
 
 void Pilot::take_control() {
@@ -74,12 +81,14 @@ void Pilot::on_landing() {
   if (is_changing_clock_) resume_activities();
 }
 
-void Pilot::resume_activities() {
+// Deferred tasks count as scheduled no earlier than `time`.
+void Pilot::resume_activities(MonotonicTime time) {
   const Client& client = session_.get_client();
   is_changing_clock_ = client.is_warping() || client.is_clock_change_pending();
-  const MonotonicTime now = session_.get_time();
-  for (auto& task : std::exchange(deferred_tasks_, {})) run_when_ready(now, std::move(task));
-  start_next_activity(now);
+  for (DeferredTask& task : std::exchange(deferred_tasks_, {})) {
+    run_when_ready(is_changing_clock_ ? task.time : std::max(task.time, time), std::move(task.run));
+  }
+  start_next_activity(session_.get_time());
 }
 
 // All activities have the same duration distribution, so their shares of time are those of the mix.
@@ -138,22 +147,81 @@ void Pilot::advance_flight(MonotonicTime time) {
 void Pilot::send_update(MonotonicTime time) {
   if (session_.get_environment().is_stopping) return;
   if (!has_control_) return session_.get_meter().add_count(Counter::kSkippedUpdates);
-  session_.get_client().send_in_place(
-      session_.prepare_update(session_.get_ship(), flight_.get_motion(), flight_.draw_attitude(),
-                              time),
-      [this, time](const v1::Reply& reply) { session_.record_update_reply(reply, time); });
+  Client& client = session_.get_client();
+  const VesselId ship = session_.get_ship();
+  client.send_in_place(
+      session_.prepare_update(ship, flight_.get_motion(), flight_.draw_attitude(), time),
+      [this, time, ship, stamp = flight_.get_motion().epoch,
+       subspace = client.get_subspace()](const v1::Reply& reply) {
+        session_.record_update_reply(reply, time);
+        if (reply.write().sequence() == 0) return;
+        const MonotonicTime now = session_.get_time();
+        session_.publish_update(ship, {reply.write().sequence(), stamp, now, subspace});
+        if (!is_ship_focus_scheduled_ || is_changing_clock_ ||
+            subspace != session_.get_client().get_subspace()) {
+          return;
+        }
+        is_ship_focus_scheduled_ = false;
+        focus_site_index_.reset();
+        land_at_focus(now);
+      });
 }
 
 void Pilot::toggle_focus(MonotonicTime time) {
-  is_focus_on_station_ = !is_focus_on_station_;
-  v1::SetFocus request;
-  *request.mutable_focus() = get_focus();
-  session_.send_request(std::move(request), time);
+  const bool is_distant = session_.get_cohort().has_distant_focus;
+  if (focus_site_index_) {
+    focus_site_index_.reset();
+  } else {
+    const ZipfDistribution& stations = session_.get_environment().station_distribution;
+    focus_site_index_ = is_distant ? stations.draw_index(session_.get_random()) : site_index_;
+  }
+  if (is_distant) return land_at_focus(time);
+  session_.send_request(make_focus_request(get_focus()), time);
+}
+
+void Pilot::land_at_focus(MonotonicTime time) {
+  const auto retry_on_failure = [this](const v1::Reply& reply) {
+    if (!is_server_failure(reply)) return;
+    schedule_when_ready(session_.get_time() + kRetryDelay,
+                        std::bind_front(&Pilot::land_at_focus, this));
+  };
+  session_.send_request(make_focus_request(get_focus()), time, retry_on_failure, Wait::kLanding);
+}
+
+void Pilot::switch_craft(uint32_t site_index, MonotonicTime time) {
+  Random& random = session_.get_random();
+  const Plan& plan = session_.get_plan();
+  const Flight flight(plan.sites[site_index], session_.get_client().get_stamp(),
+                      Random(random.draw_bits()));
+  const auto on_reply = [this, site_index, flight](const v1::Reply& reply) {
+    if (reply.has_error()) {
+      return schedule_when_ready(session_.get_time() + kRetryDelay,
+                                 std::bind_front(&Pilot::switch_craft, this, site_index));
+    }
+    const VesselId ship(reply.write().vessel_id());
+    // A logout has released the ship, and the next login is another account's.
+    if (session_.is_online()) board_ship(ship, site_index, flight);
+  };
+  session_.send_request(draw_ship_launch(plan.scenario.universe, flight.get_motion(), random), time,
+                        on_reply);
+}
+
+void Pilot::board_ship(VesselId ship, uint32_t site_index, const Flight& flight) {
+  const MonotonicTime now = session_.get_time();
+  stop_activity(now);
+  session_.set_ship(ship);
+  session_.get_meter().add_count(Counter::kCraftSwitches);
+  site_index_ = site_index;
+  flight_ = flight;
+  focus_site_index_.reset();
+  land_at_focus(now);
+  start_next_activity(now);
 }
 
 void Pilot::run_when_ready(MonotonicTime time, Callback<void(MonotonicTime)> task) {
   if (session_.is_online() && has_control_ && !is_changing_clock_) return task(time);
-  if (deferred_tasks_.size() < kMaxDeferredTasks) deferred_tasks_.push_back(std::move(task));
+  if (deferred_tasks_.size() < kMaxDeferredTasks)
+    deferred_tasks_.push_back({time, std::move(task)});
 }
 
 void Pilot::schedule_when_ready(MonotonicTime time, Callback<void(MonotonicTime)> task) {
@@ -179,13 +247,26 @@ void Pilot::start_sync(v1::Sync sync, MonotonicTime time, std::optional<uint32_t
   if (site_index) {
     *sync.mutable_focus() = make_focus(session_.get_environment().ids.stations[*site_index]);
   }
-  session_.send_request(std::move(sync), time, [this, site_index](const v1::Reply& reply) {
-    if (site_index && !reply.has_error()) {
-      site_index_ = *site_index;
-      is_focus_on_station_ = true;
-    }
-    resume_activities();
-  });
+  sync_time_ = time;
+  session_.send_request(sync, time, std::bind_front(&Pilot::finish_sync, this, sync, site_index));
+}
+
+void Pilot::finish_sync(const v1::Sync& sync, std::optional<uint32_t> site_index,
+                        const v1::Reply& reply) {
+  const MonotonicTime now = session_.get_time();
+  const MonotonicTime deadline =
+      std::exchange(sync_time_, kNever) + to_duration(kP99LimitsMs[Wait::kLanding] / 1e3);
+  if (site_index && !reply.has_error()) {
+    site_index_ = *site_index;
+    focus_site_index_ = site_index;
+    is_ship_focus_scheduled_ = session_.get_cohort().focuses_on_ship;
+  }
+  // Otherwise a server that turns a crowd away would be spared its load.
+  if (is_server_failure(reply)) {
+    schedule_when_ready(now + kRetryDelay,
+                        [=, this](MonotonicTime time) { start_sync(sync, time, site_index); });
+  }
+  resume_activities(std::min(now, deadline));
 }
 
 }  // namespace subspace::bench

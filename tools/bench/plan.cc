@@ -50,6 +50,11 @@ Site draw_plan_site(const Plan& plan, uint32_t region_index, Random& random) {
   return Site::draw_site(plan.scenario.regions[region_index], random);
 }
 
+// True for `share` of all indexes, evenly spaced.
+bool is_in_share(uint32_t index, double share) {
+  return std::floor((index + 1) * share) > std::floor(index * share);
+}
+
 class BotPlanner {
  public:
   BotPlanner(Plan& plan, Random& random) : plan_(plan), random_(random) {}
@@ -60,10 +65,11 @@ class BotPlanner {
         cohort.subspace_count == 0 ? cohort.count : std::min(cohort.subspace_count, cohort.count);
     const std::vector<uint32_t> sizes =
         ZipfDistribution(group_count, cohort.subspace_zipf_exponent).divide_total(cohort.count);
+    site_indexes_ = plan_.list_site_indexes(cohort.region);
+    site_distribution_ = ZipfDistribution(site_indexes_.size(), cohort.site_zipf_exponent);
     BotPlan leader;
     for (uint32_t rank = 0; rank < group_count; ++rank) {
-      const bool is_trailing = rank > 0 && std::floor((rank + 1) * cohort.trailing_share) >
-                                               std::floor(rank * cohort.trailing_share);
+      const bool is_trailing = rank > 0 && is_in_share(rank, cohort.trailing_share);
       leader = is_trailing ? plan_trailing_leader(cohort, leader) : plan_leader(cohort_index);
       if (!leader.first_move_s && cohort.moves_per_hour > 0 &&
           rank >= cohort.stationary_subspace_count) {
@@ -96,6 +102,7 @@ class BotPlanner {
     bot.group_leader_index = bot.crew_leader_index = plan_.bots.size();
     for (uint64_t member = 0; member < size; ++member) {
       bot.index = plan_.bots.size();
+      bot.uses_datagrams = is_in_share(bot.index, cohort.datagram_share);
       const uint64_t crew_index = member * crew_count / size;
       if (member > 0 && crew_index != (member - 1) * crew_count / size) {
         bot.crew_leader_index = bot.index;
@@ -105,8 +112,9 @@ class BotPlanner {
     }
   }
 
-  // Round-robin, which keeps the crews of a group at different sites.
   uint32_t take_site_index(const Cohort& cohort) {
+    if (cohort.site_zipf_exponent > 0) return site_indexes_[site_distribution_.draw_index(random_)];
+    // Round-robin keeps the crews of a group at different sites.
     while (true) {
       const uint32_t index = site_cursor_++ % plan_.get_hot_site_index();
       const Region& region = plan_.scenario.regions[plan_.site_region_indexes[index]];
@@ -117,7 +125,23 @@ class BotPlanner {
   Plan& plan_;
   Random& random_;
   uint64_t site_cursor_ = 0;
+  // Of the current cohort.
+  std::vector<uint32_t> site_indexes_;
+  ZipfDistribution site_distribution_{0, 0};
 };
+
+void plan_chat_groups(Plan& plan) {
+  const ChatSpec& chat = plan.scenario.chat;
+  const size_t group_count = std::min<size_t>(chat.group_channel_count, plan.bots.size());
+  plan.chat_group_sizes = ZipfDistribution(group_count, chat.group_channel_zipf_exponent)
+                              .divide_total(plan.bots.size());
+  auto bot = plan.bots.begin();
+  for (uint32_t index = 0; index < group_count; ++index) {
+    for (const auto end = bot + plan.chat_group_sizes[index]; bot != end; ++bot) {
+      bot->chat_group_index = index;
+    }
+  }
+}
 
 void add_account(const BotPlan& bot, SubspaceId subspace, Plan& plan) {
   const auto index = static_cast<uint32_t>(plan.accounts.size());
@@ -141,6 +165,15 @@ void plan_accounts(Plan& plan, Random& random) {
 }
 
 }  // namespace
+
+std::vector<uint32_t> Plan::list_site_indexes(std::string_view region_name) const {
+  std::vector<uint32_t> indexes;
+  for (uint32_t index = 0; index < get_hot_site_index(); ++index) {
+    const Region& region = scenario.regions[site_region_indexes[index]];
+    if (region_name.empty() || region_name == region.name) indexes.push_back(index);
+  }
+  return indexes;
+}
 
 SubspaceId Plan::get_subspace_at_lag(double lag_s) const {
   double max_lag_s = kMaxLagOverP99 * scenario.universe.lag_p99_s;
@@ -169,6 +202,7 @@ Plan make_plan(Scenario scenario, uint64_t seed, std::vector<CatalogEntry> catal
   }
   BotPlanner planner(plan, random);
   for (uint32_t index = 0; index < plan.scenario.cohorts.size(); ++index) planner.add_cohort(index);
+  plan_chat_groups(plan);
   plan_accounts(plan, random);
   return plan;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <bit>
 #include <vector>
 
 #include "bench/scenario.h"
@@ -19,6 +20,8 @@ struct BotPlan {
   SubspaceId subspace;
   // Seconds into the measurement. Empty if the group never moves.
   std::optional<double> first_move_s;
+  uint32_t chat_group_index = 0;
+  bool uses_datagrams = true;
 };
 
 // An account that a bot plays. After a logout the bot continues with the next one.
@@ -34,8 +37,14 @@ struct AccountPlan {
 struct Plan {
   // The hot station is the last site. No bot starts there.
   uint32_t get_hot_site_index() const { return sites.size() - 1; }
+  // In index order, without the hot station. An empty `region_name` selects all regions.
+  std::vector<uint32_t> list_site_indexes(std::string_view region_name) const;
   SubspaceId get_subspace_at_lag(double lag_s) const;
   SubspaceId draw_subspace(Random& random) const;
+  // All members of the crew of `bot` draw the same values for `step`.
+  Random make_crew_random(const BotPlan& bot, const Step& step) const {
+    return Random(seed + std::bit_cast<uint64_t>(step.at_s), bot.crew_leader_index);
+  }
   size_t get_account_count() const {
     return std::max<size_t>(scenario.universe.account_count, accounts.size());
   }
@@ -43,7 +52,7 @@ struct Plan {
     return PlayerId(first_player_id + account_index);
   }
   GroupId get_chat_group(size_t bot_index) const {
-    return GroupId(first_player_id + bot_index * scenario.chat.group_channel_count / bots.size());
+    return GroupId(first_player_id + bots[bot_index].chat_group_index);
   }
 
   Scenario scenario;
@@ -57,6 +66,7 @@ struct Plan {
   // A bot's first account has the bot's index. The accounts beyond these stay offline.
   std::vector<AccountPlan> accounts;
   uint32_t owned_vessel_count = 0;
+  std::vector<uint32_t> chat_group_sizes;
 };
 
 // The ids that the cluster gave to the imported vessels which bots use.

@@ -16,11 +16,8 @@ std::string format_cohort(const Plan& plan, size_t cohort_index) {
   for (const BotPlan& bot : plan.bots) {
     if (bot.cohort_index == cohort_index) subspaces.insert(bot.subspace);
   }
-  const auto& shares = cohort.activity.values;
   const auto& action_rates = cohort.actions_per_hour.values;
-  const double update_rate = std::inner_product(shares.begin(), shares.end(),
-                                                cohort.updates_per_second.values.begin(), 0.0) /
-                             std::reduce(shares.begin(), shares.end());
+  const double update_rate = cohort.get_mean_update_rate(cohort.activity);
   return fmt::format("{:<20}{:>10}{:>11}{:>11.1f}{:>11.2f}{:>7}\n", cohort.name, cohort.count,
                      subspaces.size(), cohort.count * update_rate,
                      cohort.count * std::reduce(action_rates.begin(), action_rates.end()) / 3600,

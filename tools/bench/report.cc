@@ -19,6 +19,10 @@ struct Selection {
   double wait_limit_factor = 1;
 };
 
+std::string format_json(const Json& json) {
+  return json.dump(2, ' ', false, Json::error_handler_t::replace) + "\n";
+}
+
 double round_value(double value) { return std::round(value * 1e3) / 1e3; }
 
 double compute_ratio(auto numerator, auto denominator) {
@@ -65,6 +69,33 @@ Json describe_usage(std::span<const Sample> samples, ProcessUsage Sample::* usag
       {"cpu_us_per_update", compute_ratio(cpu_s * 1e6, update_count)},
       {"peak_memory_bytes", peak_bytes},
       {"final_memory_bytes", (samples.back().*usage).memory_bytes}};
+}
+
+Json describe_peer_traffic(std::span<const Sample> samples) {
+  const Traffic& first = samples.front().peer_traffic;
+  const Traffic& last = samples.back().peer_traffic;
+  const double elapsed_s = (samples.back().time - samples.front().time) / kSecond;
+  return {{"peer_ip_bytes_per_second", compute_ratio(last.bytes - first.bytes, elapsed_s)},
+          {"peer_packets_per_second",
+           compute_ratio(last.packet_count - first.packet_count, elapsed_s)}};
+}
+
+// It is not rounded, so zero means never.
+double compute_view_share(const Statistics& statistics, BotState state) {
+  const auto& durations = statistics.state_durations;
+  return static_cast<double>(durations[state]) /
+         static_cast<double>(std::max<uint64_t>(durations[BotState::kViewing], 1));
+}
+
+Json describe_player_traffic(const Statistics& statistics) {
+  const double online_s = static_cast<double>(statistics.state_durations[BotState::kOnline]) / 1e6;
+  const auto get_rate = [&](Counter counter) {
+    return compute_ratio(statistics.counts[counter], online_s);
+  };
+  return {{"bytes_per_player_second", get_rate(Counter::kReceivedBytes)},
+          {"ip_bytes_per_player_second", get_rate(Counter::kReceivedIpBytes)},
+          {"frames_per_player_second", get_rate(Counter::kFrames)},
+          {"packets_per_player_second", get_rate(Counter::kReceivedPackets)}};
 }
 
 Json describe_windows(std::span<const Sample> samples) {
@@ -154,7 +185,8 @@ class ReportBuilder {
       const double limit_ms = kP99LimitsMs[wait] * selection.wait_limit_factor;
       if (limit_ms == 0) continue;
       entry["p99_limit"] = limit_ms;
-      entry["is_met"] = worst_p99_ms <= limit_ms && worst_p999_ms[wait] <= 4 * limit_ms;
+      entry["is_met"] =
+          worst_p99_ms <= limit_ms && worst_p999_ms[wait] <= kP999LimitFactor * limit_ms;
     }
     return waits;
   }
@@ -172,6 +204,14 @@ class ReportBuilder {
       traffic[fmt::format("{}_per_second", kCounterNames[counter])] =
           compute_ratio(counts[counter], selection.end_s - selection.start_s);
     }
+    traffic.update(describe_player_traffic(*total));
+    const auto outside_faults =
+        sum_statistics({selection.start_s, selection.end_s, selection.is_selected, false});
+    traffic["degraded_view_share"] = compute_view_share(*outside_faults, BotState::kViewDegraded);
+    traffic["degraded_view_share_with_faults"] =
+        compute_view_share(*total, BotState::kViewDegraded);
+    traffic["incomplete_view_share"] =
+        compute_view_share(*outside_faults, BotState::kViewIncomplete);
     traffic["live_viewers_per_update"] =
         compute_ratio(counts[Counter::kLiveDeliveries] + counts[Counter::kCoalescedLiveDeliveries],
                       counts[Counter::kUpdates]);
@@ -200,6 +240,7 @@ class ReportBuilder {
     interval.update(describe_traffic(selection));
     interval["server"] =
         result_.has_server_usage ? describe_usage(samples, &Sample::server) : Json();
+    if (result_.has_server_usage) interval["server"].update(describe_peer_traffic(samples));
     interval["labels"] = Json::object();
     for (const Cohort& cohort : scenario_.cohorts) {
       selection.is_selected = [&](const Cohort& other) { return &other == &cohort; };
@@ -252,7 +293,7 @@ class ReportBuilder {
       Json& entry = waits[kWaitNames[wait]] = describe_wait(total);
       const double limit_ms = kP99LimitsMs[wait];
       if (limit_ms != 0)
-        entry["is_met"] = entry["p99"] <= limit_ms && entry["p999"] <= 4 * limit_ms;
+        entry["is_met"] = entry["p99"] <= limit_ms && entry["p999"] <= kP999LimitFactor * limit_ms;
     }
     return waits;
   }
@@ -297,10 +338,16 @@ class ReportBuilder {
 
 }  // namespace
 
+std::string format_failure_report(const Status& failure) {
+  const Json json{{"error", std::string(failure.message())},
+                  {"violation_count", nullptr},
+                  {"is_load_offered", false}};
+  return format_json(json);
+}
+
 Report make_report(const Plan& plan, const SharedState& shared, const RunResult& result) {
   const Json json = ReportBuilder(plan, shared, result).build_report();
-  Report report{json.dump(2, ' ', false, Json::error_handler_t::replace) + "\n",
-                format_summary(json)};
+  Report report{format_json(json), format_summary(json)};
   if (result.check && result.check->violation_count > 0) {
     report.verdict = absl::InternalError(
         fmt::format("the record has {} violations", result.check->violation_count));

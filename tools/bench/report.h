@@ -14,6 +14,8 @@ struct Report {
   Status verdict;
 };
 
+// The JSON for a run that ended without a result.
+std::string format_failure_report(const Status& failure);
 // Requires that the workers have exited.
 Report make_report(const Plan& plan, const SharedState& shared, const RunResult& result);
 

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "bench/resource_monitor.h"
+#include "bench/socket_traffic.h"
 #include "bench/statistics.h"
 #include "checker/checker.h"
 #include "common/ids.h"
@@ -23,6 +24,7 @@ struct Sample {
   ProcessUsage server;
   uint64_t disk_bytes_per_replica = 0;
   double steal_time_s = 0;
+  Traffic peer_traffic;
 };
 
 struct InjectedFault {

@@ -9,7 +9,7 @@ constexpr size_t kReplicaCount = 3;
 
 }  // namespace
 
-Sample Sampler::take_sample() {
+StatusOr<Sample> Sampler::take_sample() {
   Sample sample{.time = std::chrono::steady_clock::now(),
                 .bots = bot_monitor_.sample_usage(workers_.get_pids()),
                 .steal_time_s = read_steal_time_s()};
@@ -20,7 +20,8 @@ Sample Sampler::take_sample() {
       sample.counts[counter] += progress.counts[counter];
   }
   if (cluster_ != nullptr) {
-    const auto [pids, directories] = cluster_->get_footprint();
+    const auto [pids, directories, peer_ports] = cluster_->get_footprint();
+    SUBSPACE_ASSIGN_OR_RETURN(sample.peer_traffic, peer_monitor_.sample_traffic(peer_ports));
     sample.server = server_monitor_.sample_usage(pids);
     for (const auto& directory : directories) {
       sample.disk_bytes_per_replica +=

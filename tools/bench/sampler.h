@@ -14,7 +14,7 @@ class Sampler {
   Sampler(const ManagedCluster* cluster, const WorkerPool& workers, const SharedState& shared)
       : cluster_(cluster), workers_(workers), shared_(shared) {}
 
-  Sample take_sample();
+  StatusOr<Sample> take_sample();
 
  private:
   const ManagedCluster* cluster_;
@@ -22,6 +22,7 @@ class Sampler {
   const SharedState& shared_;
   ProcessMonitor server_monitor_;
   ProcessMonitor bot_monitor_;
+  ListenerMonitor peer_monitor_;
 };
 
 // One line with the rates between two samples.

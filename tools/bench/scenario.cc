@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 #include <set>
 
 #include <fmt/ranges.h>
@@ -86,12 +87,18 @@ void read_entries(TomlReader& root, std::string_view key, std::vector<Entry>& en
 }
 
 template <typename Entry>
+void check_reference(TomlReader& table, std::string_view key, const std::vector<Entry>& entries,
+                     const std::string& name) {
+  if (std::ranges::count(entries, name, &Entry::name) == 0) {
+    table.add_error(key, fmt::format("\"{}\" is not defined", name));
+  }
+}
+
+template <typename Entry>
 void read_reference(TomlReader& table, std::string_view key, const std::vector<Entry>& entries,
                     std::string& name) {
   table.read_string(key, name);
-  if (table.has_key(key) && std::ranges::count(entries, name, &Entry::name) == 0) {
-    table.add_error(key, fmt::format("\"{}\" is not defined", name));
-  }
+  if (table.has_key(key)) check_reference(table, key, entries, name);
 }
 
 void read_universe(TomlReader table, UniverseSpec& universe) {
@@ -99,6 +106,7 @@ void read_universe(TomlReader table, UniverseSpec& universe) {
   table.read_integer("vessel_count", universe.vessel_count, 0, kMaxCount);
   table.read_integer("station_count", universe.station_count, 1, kMaxCount);
   table.read_integer("large_station_count", universe.large_station_count, 0, kMaxCount);
+  table.read_boolean("is_hot_station_large", universe.is_hot_station_large);
   table.read_integer("payload_bytes", universe.payload_bytes, 8, 65'536);
   table.read_number("debris_share", universe.debris_share, 0, 1);
   table.read_number("station_zipf_exponent", universe.station_zipf_exponent, 0, 10);
@@ -122,12 +130,17 @@ void read_universe(TomlReader table, UniverseSpec& universe) {
 void read_chat(TomlReader table, ChatSpec& chat) {
   table.read_integer("regional_channel_count", chat.regional_channel_count, 1, kMaxCount);
   table.read_integer("group_channel_count", chat.group_channel_count, 1, kMaxCount);
+  table.read_number("group_channel_zipf_exponent", chat.group_channel_zipf_exponent, 0, 10);
   read_shares(table, "shares", kChannelKindNames, chat.shares);
 }
 
 void read_cluster(TomlReader table, Scenario& scenario) {
   table.read_integer("node_count", scenario.node_count, 1, 1000);
   table.read_integer("nodes_per_machine", scenario.nodes_per_machine, 1, 1000);
+  table.read_integer("machine_count", scenario.machine_count, 1, 1000);
+  if (scenario.machine_count != 0 && scenario.nodes_per_machine != 1) {
+    table.add_error("machine_count", "cannot be combined with nodes_per_machine");
+  }
   table.read_strings("node_config", scenario.node_config);
   table.get_table("settings").read_message(scenario.settings);
 }
@@ -172,6 +185,12 @@ Step read_step(TomlReader& table, const Scenario& scenario) {
   } else if (step.kind == StepKind::kSetTradeRate) {
     table.require_key("trades_per_second");
     table.read_number("trades_per_second", step.trades_per_second, 0, 1000);
+  } else if (step.kind == StepKind::kSwitchCraft) {
+    table.read_strings("regions", step.regions);
+    if (step.regions.empty()) table.add_error("regions", "must name at least one region");
+    for (const std::string& name : step.regions) {
+      check_reference(table, "regions", scenario.regions, name);
+    }
   }
   return step;
 }
@@ -188,6 +207,7 @@ void read_cohort_placement(TomlReader& table, const Scenario& scenario, Cohort& 
   table.read_number("subspace_zipf_exponent", cohort.subspace_zipf_exponent, 0, 10);
   table.read_integer("crew_size", cohort.crew_size, 1, kMaxCount);
   table.read_integer("crews_per_site", cohort.crews_per_site, 1, kMaxCount);
+  table.read_number("site_zipf_exponent", cohort.site_zipf_exponent, 0, 10);
   read_reference(table, "region", scenario.regions, cohort.region);
   if (table.has_key("lag_s"))
     table.read_number("lag_s", cohort.lag_s.emplace(), -kMaxLagS, kMaxLagS);
@@ -220,6 +240,10 @@ void read_cohort(TomlReader& table, const Scenario& scenario, Cohort& cohort) {
   table.read_integer("trades_per_visit", cohort.trades_per_visit, 1, 100'000);
   table.read_boolean("visits_hot_station", cohort.visits_hot_station);
   table.read_integer("owned_vessel_count", cohort.owned_vessel_count, 0, 100'000);
+  read_enum(table, "downloads", kDownloadsNames, cohort.downloads);
+  table.read_boolean("has_distant_focus", cohort.has_distant_focus);
+  table.read_boolean("focuses_on_ship", cohort.focuses_on_ship);
+  table.read_number("datagram_share", cohort.datagram_share, 0, 1);
   table.read_integer("pipeline_depth", cohort.pipeline_depth, 0, 10'000);
   table.read_number("pipeline_zipf_exponent", cohort.pipeline_zipf_exponent, 0, 10);
   if (cohort.pipeline_depth > 0 && cohort.owned_vessel_count == 0) {
@@ -253,6 +277,7 @@ Fault read_fault(TomlReader& table) {
     table.read_boolean("drops_page_cache", fault.drops_page_cache);
   read_enum(table, "target", kFaultTargetNames, fault.target);
   table.read_integer("node", fault.node, 1, 1000);
+  if (fault.node == 0) table.read_integer("machine", fault.machine, 1, 1000);
   return fault;
 }
 
@@ -299,6 +324,12 @@ Status apply_file(const std::filesystem::path& path, int depth, Scenario& scenar
 std::string describe_fault(const Fault& fault) {
   if (fault.kind != FaultKind::kPartition) return std::string(kFaultKindNames[fault.kind]);
   return fmt::format("partition ({})", kPartitionShapeNames[fault.shape]);
+}
+
+double Cohort::get_mean_update_rate(const ActivityMix& mix) const {
+  const auto& shares = mix.values;
+  return std::inner_product(shares.begin(), shares.end(), updates_per_second.values.begin(), 0.0) /
+         std::reduce(shares.begin(), shares.end());
 }
 
 bool Scenario::has_fault(FaultKind kind) const {

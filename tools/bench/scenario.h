@@ -49,10 +49,14 @@ enum class StepKind {
   kStall,
   kLogout,
   kSetTradeRate,
+  kSwitchCraft,
   kCount
 };
 inline constexpr EnumNames<StepKind> kStepKindNames{
-    "set_activity", "split", "gather", "sync", "stall", "logout", "set_trade_rate"};
+    "set_activity", "split", "gather", "sync", "stall", "logout", "set_trade_rate", "switch_craft"};
+
+enum class Downloads { kNone, kHotStation, kAll, kCount };
+inline constexpr EnumNames<Downloads> kDownloadsNames{"none", "hot_station", "all"};
 
 enum class FaultKind {
   kKill,
@@ -111,11 +115,13 @@ struct UniverseSpec {
   double definition_p99_bytes = 120'000;
   double debris_definition_share = 0;
   uint32_t large_station_count = 0;
+  bool is_hot_station_large = false;
 };
 
 struct ChatSpec {
   uint32_t regional_channel_count = 1;
   uint32_t group_channel_count = 1;
+  double group_channel_zipf_exponent = 0;
   EnumArray<ChannelKind, double> shares{0.02, 0.08, 0.5, 0.4};
 };
 
@@ -129,6 +135,7 @@ struct Step {
   bool moves_to_hot_station = false;
   std::optional<ActivityMix> activity;
   double trades_per_second = 0;
+  std::vector<std::string> regions;
 };
 
 struct TourSpec {
@@ -138,6 +145,9 @@ struct TourSpec {
 };
 
 struct Cohort {
+  // Per bot and second.
+  double get_mean_update_rate(const ActivityMix& mix) const;
+
   std::string name;
   uint32_t count = 0;
   // Zero gives each player a subspace.
@@ -145,6 +155,8 @@ struct Cohort {
   double subspace_zipf_exponent = 0;
   uint32_t crew_size = 1;
   uint32_t crews_per_site = 1;
+  // Zero spreads the crews evenly.
+  double site_zipf_exponent = 0;
   // Empty selects all regions.
   std::string region;
   std::optional<double> lag_s;
@@ -169,6 +181,10 @@ struct Cohort {
   uint32_t trades_per_visit = 1;
   bool visits_hot_station = false;
   uint32_t owned_vessel_count = 2;
+  Downloads downloads = Downloads::kNone;
+  bool has_distant_focus = false;
+  bool focuses_on_ship = false;
+  double datagram_share = 1;
 
   // If positive, each bot keeps this many updates of its owned vessels in flight.
   uint32_t pipeline_depth = 0;
@@ -198,6 +214,8 @@ struct Fault {
   FaultTarget target = FaultTarget::kRandom;
   // Counts from 1, and overrides `target` unless it is zero.
   uint32_t node = 0;
+  // The same for the first node of a machine.
+  uint32_t machine = 0;
   bool drops_page_cache = false;
 };
 
@@ -214,6 +232,8 @@ struct Scenario {
   // Zero leaves it to choose_node_count().
   uint32_t node_count = 0;
   uint32_t nodes_per_machine = 1;
+  // Unless it is zero, it determines nodes_per_machine, and node_count is rounded up to match.
+  uint32_t machine_count = 0;
   std::vector<std::string> node_config;
   v1::Settings settings;
   UniverseSpec universe;

@@ -19,6 +19,8 @@ Wait get_wait(v1::Request::KindCase kind, const v1::Reply& reply) {
     case v1::Request::kSync:
       // Following a warp is a warp request. Its landing is timed when the warp ends.
       return reply.clock().is_warping() ? Wait::kCommand : Wait::kLanding;
+    case v1::Request::kGetDefinition:
+      return Wait::kDefinition;
     default:
       return Wait::kOtherRequest;
   }
@@ -29,6 +31,7 @@ std::optional<Counter> find_success_counter(v1::Request::KindCase kind) {
   if (kind == v1::Request::kDock) return Counter::kDocks;
   if (kind == v1::Request::kTrade) return Counter::kTrades;
   if (kind == v1::Request::kSync) return Counter::kSyncs;
+  if (kind == v1::Request::kGetDefinition) return Counter::kDefinitions;
   if (kind == v1::Request::kSendChat) return Counter::kChatMessages;
   return std::nullopt;
 }
@@ -54,6 +57,7 @@ Session::Session(BotEnvironment& environment, const BotPlan& bot, Meter& meter)
       ship_(environment.ids.ships[bot.index]),
       payload_(environment.plan.scenario.universe.payload_bytes, '\0') {
   for (char& byte : payload_) byte = static_cast<char>(random_.draw_bits());
+  write_writer_index(bot.index, payload_);
 }
 
 void Session::select_next_account() {
@@ -111,11 +115,11 @@ void Session::close_write_gap() {
 }
 
 void Session::send_timed_request(v1::Request request, MonotonicTime scheduled_time,
-                                 ReplyHandler on_reply) {
+                                 ReplyHandler on_reply, std::optional<Wait> wait) {
   if (!is_online_ || environment_.is_stopping) return;
-  client_->send_in_place(request, [this, kind = request.kind_case(), scheduled_time,
+  client_->send_in_place(request, [this, kind = request.kind_case(), scheduled_time, wait,
                                    on_reply = std::move(on_reply)](const v1::Reply& reply) mutable {
-    record_reply(reply, get_wait(kind, reply), scheduled_time);
+    record_reply(reply, wait.value_or(get_wait(kind, reply)), scheduled_time);
     const std::optional<Counter> counter = find_success_counter(kind);
     if (counter && !reply.has_error()) meter_.add_count(*counter);
     if (is_station_request(kind) && !is_server_failure(reply))

@@ -48,6 +48,8 @@ class Session {
   }
   void select_next_account();
   VesselId get_ship() const { return ship_; }
+  // Until the next account.
+  void set_ship(VesselId ship) { ship_ = ship; }
   std::span<const VesselId> get_imported_vessels() const;
   Meter& get_meter() const { return meter_; }
   Random& get_random() { return random_; }
@@ -75,21 +77,27 @@ class Session {
     });
   }
 
-  // Sends a request, and times its reply from `scheduled_time`. Does nothing while offline.
+  // Sends a request, and times its reply from `scheduled_time`, by default as the wait of its kind.
+  // Does nothing while offline.
   template <typename Message>
-  void send_request(Message message, MonotonicTime scheduled_time,
-                    ReplyHandler on_reply = nullptr) {
-    send_timed_request(make_request(std::move(message)), scheduled_time, std::move(on_reply));
+  void send_request(Message message, MonotonicTime scheduled_time, ReplyHandler on_reply = nullptr,
+                    std::optional<Wait> wait = {}) {
+    send_timed_request(make_request(std::move(message)), scheduled_time, std::move(on_reply), wait);
   }
   // Fills BotEnvironment::update_request. The caller sends it, and calls record_update_reply().
   v1::Request& prepare_update(VesselId vessel, const Motion& motion, uint64_t attitude,
                               MonotonicTime scheduled_time);
   void record_update_reply(const v1::Reply& reply, MonotonicTime scheduled_time);
+  // Tells the viewers in all workers that `update` is due.
+  void publish_update(VesselId vessel, const AcknowledgedUpdate& update) {
+    meter_.find_acknowledged_updates(bot_.index)->add_update(vessel, update);
+  }
   // Records the write gap that is open, if any.
   void close_write_gap();
 
  private:
-  void send_timed_request(v1::Request request, MonotonicTime scheduled_time, ReplyHandler on_reply);
+  void send_timed_request(v1::Request request, MonotonicTime scheduled_time, ReplyHandler on_reply,
+                          std::optional<Wait> wait);
   void record_reply(const v1::Reply& reply, Wait wait, MonotonicTime scheduled_time);
 
   BotEnvironment& environment_;

@@ -7,6 +7,7 @@
 #include <numeric>
 #include <span>
 
+#include "bench/acknowledged_updates.h"
 #include "bench/recorded_writes.h"
 #include "bench/statistics.h"
 #include "bench/timeline.h"
@@ -76,6 +77,7 @@ class SharedState {
         progress_(worker_count),
         subspaces_(bot_count),
         account_indexes_(bot_count),
+        acknowledged_updates_(bot_count),
         gaps_(worker_count * scenario.faults.size()),
         statistics_(worker_count * (segments_.size() + 1) * cohort_count_) {
     std::iota(account_indexes_.begin(), account_indexes_.end(), 0U);
@@ -95,6 +97,10 @@ class SharedState {
   std::atomic<uint32_t>& get_account_index(size_t bot_index) const {
     return account_indexes_[bot_index];
   }
+  // By bot index.
+  std::span<AcknowledgedUpdates> get_acknowledged_updates() const {
+    return acknowledged_updates_.subspan(0);
+  }
   FaultObservation& get_gaps(size_t worker_index, size_t fault_index) const {
     return gaps_[fault_index * get_worker_count() + worker_index];
   }
@@ -112,6 +118,7 @@ class SharedState {
   SharedArray<WorkerProgress> progress_;
   SharedArray<std::atomic<int64_t>> subspaces_;
   SharedArray<std::atomic<uint32_t>> account_indexes_;
+  SharedArray<AcknowledgedUpdates> acknowledged_updates_;
   SharedArray<FaultObservation> gaps_;
   SharedArray<Statistics> statistics_;
 };

@@ -58,19 +58,20 @@ std::string format_missed_waits(const Json& waits) {
 
 std::string format_traffic_columns(const Json& traffic) {
   const Json& waits = traffic["latency_ms"];
-  return fmt::format("{:>13.0f}{:>12.0f}{:>9.1f}{:>9.1f}{:>9.1f}  {}\n",
-                     get_number(traffic, "deliveries_per_second"),
-                     get_number(traffic, "station_decisions_per_second"),
-                     get_ms(waits["update_ack"], "p99"), get_ms(waits["command"], "p99"),
-                     get_ms(waits["landing"], "p99"), format_missed_waits(waits));
+  return fmt::format(
+      "{:>13.0f}{:>11.0f}{:>9.1f}%{:>12.0f}{:>9.1f}{:>9.1f}{:>9.1f}  {}\n",
+      get_number(traffic, "deliveries_per_second"), get_number(traffic, "bytes_per_player_second"),
+      100 * get_number(traffic, "degraded_view_share"),
+      get_number(traffic, "station_decisions_per_second"), get_ms(waits["update_ack"], "p99"),
+      get_ms(waits["command"], "p99"), get_ms(waits["landing"], "p99"), format_missed_waits(waits));
 }
 
 std::string format_phase_table(const Json& phases) {
   if (phases.empty()) return "";
-  std::string text =
-      fmt::format("\n{:<16}{:>8}{:>10}{:>7}{:>7}{:>13}{:>12}{:>9}{:>9}{:>9}  {}\n",
-                  "phase (p99, ms)", "players", "subspaces", "cores", "MiB", "deliveries/s",
-                  "decisions/s", "update", "command", "landing", "missed waits");
+  std::string text = fmt::format(
+      "\n{:<16}{:>8}{:>10}{:>7}{:>7}{:>13}{:>11}{:>10}{:>12}{:>9}{:>9}{:>9}  {}\n",
+      "phase (p99, ms)", "players", "subspaces", "cores", "MiB", "deliveries/s", "B/player/s",
+      "degraded", "decisions/s", "update", "command", "landing", "missed waits");
   for (const auto& item : phases.items()) {
     const Json& phase = item.value();
     const Json server = phase["server"].is_null() ? Json::object() : phase["server"];
@@ -122,6 +123,14 @@ std::string format_summary(const Json& report) {
       get_number(report["view_size"], "p50"), get_number(report["view_size"], "p90"),
       100 * get_number(report, "crossing_entry_share"),
       get_number(report, "live_viewers_per_update"));
+  text += fmt::format("View time outside faults: {:.3g}% degraded, {:.3g}% incomplete\n",
+                      100 * get_number(report, "degraded_view_share"),
+                      100 * get_number(report, "incomplete_view_share"));
+  text += fmt::format(
+      "Per player and second: {:.0f} bytes in {:.1f} frames, {:.0f} IP bytes in {:.1f} packets\n",
+      get_number(report, "bytes_per_player_second"), get_number(report, "frames_per_player_second"),
+      get_number(report, "ip_bytes_per_player_second"),
+      get_number(report, "packets_per_player_second"));
   text += fmt::format("Refusals: {}\nBots: {:.2f} cores, p99 lag {:.1f} ms\n",
                       format_counts(report["refusals"]), get_number(report["bots"], "cpu_cores"),
                       get_number(report, "bot_lag_p99_ms"));
@@ -129,6 +138,9 @@ std::string format_summary(const Json& report) {
     text += fmt::format("Server: {:.2f} cores, {:.1f} us per update, peak memory {:.0f} MiB\n",
                         get_number(server, "cpu_cores"), get_number(server, "cpu_us_per_update"),
                         get_number(server, "peak_memory_bytes") / (1 << 20));
+    text += fmt::format("Between nodes: {:.2f} MB/s in {:.0f} packets/s\n",
+                        get_number(server, "peer_ip_bytes_per_second") / 1e6,
+                        get_number(server, "peer_packets_per_second"));
   }
   if (report.contains("tour")) text += fmt::format("Tour: {}\n", format_counts(report["tour"]));
   for (const Json& fault : report["faults"]) text += format_fault(fault);

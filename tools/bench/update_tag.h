@@ -61,4 +61,19 @@ class UpdateTag {
 
 static_assert(sizeof(UpdateTag) == 8);
 
+// The 4 bytes after the tag, if the payload has them, are the index of the bot that wrote it.
+inline constexpr uint32_t kNoWriterIndex = UINT32_MAX;
+
+inline void write_writer_index(uint32_t index, std::string& payload) {
+  if (payload.size() < sizeof(UpdateTag) + sizeof(index)) return;
+  std::memcpy(&payload[sizeof(UpdateTag)], &index, sizeof(index));
+}
+
+inline uint32_t read_writer_index(std::string_view payload) {
+  uint32_t index = kNoWriterIndex;
+  if (payload.size() < sizeof(UpdateTag) + sizeof(index)) return index;
+  std::memcpy(&index, &payload[sizeof(UpdateTag)], sizeof(index));
+  return index;
+}
+
 }  // namespace subspace::bench

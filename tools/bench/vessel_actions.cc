@@ -42,20 +42,12 @@ void VesselActions::launch_vessel(MonotonicTime time) {
   const Motion parked = pilot_.get_site().make_parked_motion(
       session_.get_client().get_stamp(), random.draw_vector(kMaxLaunchOffsetM), 0);
   const Motion motion = add_random_impulse(parked, random);
-  session_.send_request(draw_launch(motion), time, [this, motion](const v1::Reply& reply) {
-    if (reply.has_error()) return;
-    schedule_separation(VesselId(reply.write().vessel_id()), motion,
-                        session_.get_cohort().debris_per_launch);
-  });
-}
-
-v1::Launch VesselActions::draw_launch(const Motion& motion) {
-  Random& random = session_.get_random();
-  v1::Launch launch;
-  launch.set_stamp(motion.epoch.value);
-  *launch.mutable_vessel() = draw_vessel(get_universe(), v1::VESSEL_KIND_SHIP, motion, random);
-  launch.mutable_vessel()->set_definition(draw_definition(get_universe(), random));
-  return launch;
+  session_.send_request(draw_ship_launch(get_universe(), motion, random), time,
+                        [this, motion](const v1::Reply& reply) {
+                          if (reply.has_error()) return;
+                          schedule_separation(VesselId(reply.write().vessel_id()), motion,
+                                              session_.get_cohort().debris_per_launch);
+                        });
 }
 
 void VesselActions::schedule_separation(VesselId parent, const Motion& motion,
@@ -74,7 +66,8 @@ void VesselActions::shed_debris(VesselId parent, Motion motion, uint32_t debris_
   request.set_vessel_id(parent.value);
   request.set_stamp(motion.epoch.value);
   *request.mutable_state() = make_vessel_state(motion);
-  *request.mutable_part() = draw_launch(add_random_impulse(motion, random)).vessel();
+  *request.mutable_part() =
+      draw_ship_launch(get_universe(), add_random_impulse(motion, random), random).vessel();
   request.mutable_part()->set_kind(v1::VESSEL_KIND_DEBRIS);
   if (!session_.get_cohort().debris_has_definition) request.mutable_part()->clear_definition();
   session_.send_request(std::move(request), time, [=, this](const v1::Reply& reply) {

@@ -36,7 +36,6 @@ class VesselActions {
 
   const UniverseSpec& get_universe() const { return session_.get_plan().scenario.universe; }
   size_t draw_station_index();
-  v1::Launch draw_launch(const Motion& motion);
   void schedule_separation(VesselId parent, const Motion& motion, uint32_t debris_count);
   void shed_debris(VesselId parent, Motion motion, uint32_t debris_count, MonotonicTime time);
   void remove_visitor(Visit visit, MonotonicTime time);

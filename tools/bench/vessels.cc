@@ -202,7 +202,9 @@ class VesselGenerator {
     if (!outline.name.empty()) vessel.set_name(std::string(outline.name));
     const bool is_station = outline.kind == v1::VESSEL_KIND_STATION;
     if (is_station) equip_station(vessel);
-    if (is_station && index < universe_.large_station_count) {
+    const bool is_large = index < universe_.large_station_count ||
+                          (universe_.is_hot_station_large && index == plan_.get_hot_site_index());
+    if (is_station && is_large) {
       vessel.set_definition(draw_definition_bytes(kLargeDefinitionBytes, random));
     } else if (outline.kind != v1::VESSEL_KIND_DEBRIS ||
                random.draw_bernoulli(universe_.debris_definition_share)) {
@@ -242,6 +244,14 @@ v1::NewVessel draw_vessel(const UniverseSpec& universe, v1::VesselKind kind, con
   *vessel.mutable_state() = make_vessel_state(motion);
   vessel.mutable_state()->set_payload(draw_bytes(universe.payload_bytes, random));
   return vessel;
+}
+
+v1::Launch draw_ship_launch(const UniverseSpec& universe, const Motion& motion, Random& random) {
+  v1::Launch launch;
+  launch.set_stamp(motion.epoch.value);
+  *launch.mutable_vessel() = draw_vessel(universe, v1::VESSEL_KIND_SHIP, motion, random);
+  launch.mutable_vessel()->set_definition(draw_definition(universe, random));
+  return launch;
 }
 
 v1::Launch draw_visitor_launch(const UniverseSpec& universe, const Motion& motion,

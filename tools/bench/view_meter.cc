@@ -1,7 +1,5 @@
 #include "bench/view_meter.h"
 
-#include "bench/update_tag.h"
-#include "common/prefetch.h"
 #include "model/version.h"
 #include "orbit/propagation.h"
 
@@ -11,89 +9,160 @@ namespace {
 // Above the relative speed of two ships that manoeuvre around one site.
 constexpr double kMinCrossingSpeedMS = 150;
 constexpr Duration kRankingInterval = 500ms;
-constexpr Duration kMovingTimeout = 10s;
-constexpr size_t kMaxPrefetchedCount = 16;
+constexpr Milliseconds kMovingTimeout = 10s;
+constexpr Milliseconds kUsualFarLag = 1s;
+// A vessel may have become far since it was last ranked, so an update is certainly overdue only
+// this long after the far lag.
+constexpr Milliseconds kOverdueMargin = 500ms;
 
-StateVector get_relative_state(const v1::VesselVersion& version, const ViewerState& viewer) {
+template <typename Integer>
+Vector3 scale_components(const std::array<Integer, 3>& values, double factor) {
+  return Vector3{static_cast<double>(values[0]), static_cast<double>(values[1]),
+                 static_cast<double>(values[2])} *
+         factor;
+}
+
+// A young state is extrapolated at constant acceleration, which in low orbit errs by under 1 m.
+StateVector estimate_state(const Motion& motion, UniverseTime time) {
   const SolarSystem& system = SolarSystem::get_built_in();
-  const UniverseTime epoch(version.stamp() - version.state_age_ms());
-  const StateVector state =
-      propagate(system, decode_motion(version.state().motion(), epoch), viewer.time);
-  const StateVector focus = propagate(system, viewer.focus_motion, viewer.time);
-  return {state.position - focus.position, state.velocity - focus.velocity};
+  if (motion.is_landed || std::chrono::abs(time - motion.epoch) > kThrustDuration) {
+    return propagate(system, motion, time);
+  }
+  const Vector3 position = scale_components(motion.position_mm, 1e-3);
+  const Vector3 velocity = scale_components(motion.velocity_um_s, 1e-6);
+  const double radius = norm(position);
+  const Vector3 acceleration =
+      scale_components(motion.thrust_um_s2, 1e-6) -
+      position * (system.get_body(motion.body).mu / (radius * radius * radius));
+  const double age_s = to_seconds(time - motion.epoch);
+  return {position + (velocity + acceleration * (age_s / 2)) * age_s,
+          velocity + acceleration * age_s};
 }
 
 }  // namespace
 
-void ViewMeter::measure_update(const v1::ViewUpdate& update, const ViewerState& viewer) {
-  if (update.is_landing() || update.status() == v1::VIEW_STATUS_SUSPENDED ||
-      update.status() == v1::VIEW_STATUS_NO_FOCUS) {
-    vessel_ids_.clear();
-    moving_vessels_.clear();
+// Locates the versions of one frame relative to the focus.
+class ViewMeter::RelativeLocator {
+ public:
+  explicit RelativeLocator(const ViewerState& viewer) : viewer_(viewer) {}
+
+  StateVector locate_version(const v1::VesselVersion& version) {
+    if (!focus_) focus_ = estimate_state(viewer_.focus_motion, viewer_.time);
+    const UniverseTime epoch(version.stamp() - version.state_age_ms());
+    const StateVector state =
+        estimate_state(decode_motion(version.state().motion(), epoch), viewer_.time);
+    return {state.position - focus_->position, state.velocity - focus_->velocity};
   }
+
+ private:
+  const ViewerState& viewer_;
+  std::optional<StateVector> focus_;
+};
+
+void ViewMeter::measure_update(const v1::ViewUpdate& update, const ViewerState& viewer) {
+  // A landing in the same subspace, as after a reconnection, delivers what the old view was owed.
+  if ((update.is_landing() && viewer.subspace != subspace_) ||
+      update.status() == v1::VIEW_STATUS_SUSPENDED || update.status() == v1::VIEW_STATUS_NO_FOCUS) {
+    abandon_deliveries(viewer.now);
+  }
+  // Between the grant of a sync and its landing, the view is still the old subspace's.
+  if (update.is_landing() || update.status() != v1::VIEW_STATUS_INCOMPLETE ||
+      viewer.subspace == subspace_) {
+    update_time_ = viewer.now;
+    universe_time_ = viewer.time;
+    subspace_ = viewer.subspace;
+  }
+  exact_retention_ = viewer.exact_retention;
+  apply_degradation(update, viewer);
+
   meter_.add_count(Counter::kDeliveries, update.versions_size());
-  for (const v1::VesselVersion& version : update.versions()) {
-    if (version.has_attributes() && vessel_ids_.insert(version.vessel_id()).second) {
-      measure_entry(version, viewer);
-    } else if (version.write_kind() != v1::WRITE_KIND_UPDATE) {
-      moving_vessels_.erase(version.vessel_id());
-    } else if (version.vessel_id() != viewer.own_ship.value) {
-      measure_delivery(version, viewer);
-    }
+  RelativeLocator locator(viewer);
+  for (const auto& version : update.versions()) measure_version(version, viewer, locator);
+  if (update.is_landing()) {
+    next_ranking_time_ = viewer.now;
+    boost::unordered::erase_if(vessels_, [&](auto& entry) {
+      if (entry.second.receive_time == viewer.now) return false;
+      record_departure(entry.first, entry.second, viewer.now);
+      return true;
+    });
   }
   for (const uint64_t id : update.left_vessel_ids()) {
-    vessel_ids_.erase(id);
-    moving_vessels_.erase(id);
+    const auto entry = vessels_.find(id);
+    if (entry == vessels_.end()) continue;
+    record_departure(id, entry->second, viewer.now);
+    vessels_.erase(entry);
   }
-  if (moving_vessels_.size() >= viewer.near_set_size && viewer.now >= next_ranking_time_) {
-    rank_moving_vessels(viewer);
-  }
+  if (has_far_vessels() && viewer.now >= next_ranking_time_) rank_moving_vessels(viewer.now);
 }
 
-void ViewMeter::prefetch_vessels() const {
-  if (moving_vessels_.empty()) return;
-  const auto& first = *moving_vessels_.begin();
-  prefetch_bytes(&first, std::min(moving_vessels_.size(), kMaxPrefetchedCount) * sizeof(first));
+void ViewMeter::expire_deliveries(MonotonicTime now) {
+  for (auto& [id, vessel] : vessels_) count_missing_updates(id, vessel, now - kDeliveryTimeout);
 }
 
-void ViewMeter::measure_entry(const v1::VesselVersion& version, const ViewerState& viewer) {
-  meter_.add_count(Counter::kViewEntries);
-  if (!version.state().motion().is_landed() &&
-      norm(get_relative_state(version, viewer).velocity) > kMinCrossingSpeedMS) {
-    meter_.add_count(Counter::kCrossingEntries);
+void ViewMeter::abandon_deliveries(MonotonicTime now) {
+  for (auto& [id, vessel] : vessels_) {
+    count_missing_updates(id, vessel, now - far_lag_ - kOverdueMargin);
   }
+  vessels_.clear();
+  moving_count_ = 0;
 }
 
-void ViewMeter::measure_delivery(const v1::VesselVersion& version, const ViewerState& viewer) {
+void ViewMeter::apply_degradation(const v1::ViewUpdate& update, const ViewerState& viewer) {
+  const bool was_degraded = std::exchange(is_degraded_, update.has_degradation());
+  if (was_degraded && !is_degraded_) return;
+  const size_t size = is_degraded_ ? update.degradation().near_set_size() : viewer.near_set_size;
+  far_lag_ = std::max(Milliseconds(update.degradation().far_lag_ms()), kUsualFarLag);
+  if (size < std::exchange(near_set_size_, size)) rank_moving_vessels(viewer.now);
+}
+
+void ViewMeter::measure_version(const v1::VesselVersion& version, const ViewerState& viewer,
+                                RelativeLocator& locator) {
+  ViewedVessel& vessel = vessels_[version.vessel_id()];
+  vessel.receive_time = viewer.now;
+  if (version.sequence() <= vessel.sequence) return;
+  const ViewedVessel previous = vessel;
   const std::optional<UpdateTag> tag = UpdateTag::read_from(version.state().payload());
-  if (!tag) return;
-  MovingVessel& vessel = moving_vessels_[version.vessel_id()];
-  const MovingVessel previous =
-      std::exchange(vessel, {version.sequence(), UniverseTime(version.stamp()), viewer.now, 0, true,
-                             tag->get_repeated_stamp_count()});
-  bool is_near = true;
-  if (moving_vessels_.size() >= viewer.near_set_size) {
-    vessel.distance_m = static_cast<float>(norm(get_relative_state(version, viewer).position));
-    vessel.is_near = vessel.distance_m <= near_distance_m_;
-    is_near = vessel.is_near && previous.is_near;
+  const bool is_own_ship = version.vessel_id() == viewer.own_ship.value;
+  vessel.sequence = version.sequence();
+  vessel.stamp = UniverseTime(version.stamp());
+  vessel.writer_index = is_own_ship ? kNoWriterIndex : read_writer_index(version.state().payload());
+  vessel.repeated_stamp_count = tag ? tag->get_repeated_stamp_count() : 0;
+  const bool is_entry = previous.sequence == 0;
+  set_moving(vessel, !is_own_ship && version.write_kind() == v1::WRITE_KIND_UPDATE &&
+                         (!is_entry || viewer.time - vessel.stamp <= kMovingTimeout));
+  const StateVector relative_state = locator.locate_version(version);
+  vessel.distance_m = static_cast<float>(norm(relative_state.position));
+  vessel.is_near =
+      vessel.is_moving && (!has_far_vessels() || vessel.distance_m <= near_distance_m_);
+  if (is_entry) {
+    meter_.add_count(Counter::kViewEntries);
+    if (!version.state().motion().is_landed() &&
+        norm(relative_state.velocity) > kMinCrossingSpeedMS) {
+      meter_.add_count(Counter::kCrossingEntries);
+    }
+  } else if (tag && vessel.is_moving) {
+    measure_delivery(*tag, previous, vessel, viewer);
   }
+}
 
-  const bool has_previous = previous.sequence != 0 && previous.sequence < version.sequence();
-  uint64_t coalesced_count = has_previous ? version.sequence() - previous.sequence - 1 : 0;
+void ViewMeter::measure_delivery(const UpdateTag& tag, const ViewedVessel& previous,
+                                 const ViewedVessel& vessel, const ViewerState& viewer) {
+  uint64_t coalesced_count = vessel.sequence - previous.sequence - 1;
   Wait wait = Wait::kUpdateDelivery;
-  Duration delay = tag->get_age(viewer.now);
-  if (tag->is_from_subspace(viewer.subspace)) {
+  Duration delay = tag.get_age(viewer.now);
+  if (tag.is_from_subspace(viewer.subspace)) {
     meter_.add_count(Counter::kLiveDeliveries);
     meter_.add_count(Counter::kCoalescedLiveDeliveries, coalesced_count);
   } else {
-    const ClusterTime due_time(version.stamp() - viewer.subspace.value);
+    const ClusterTime due_time(vessel.stamp.value - viewer.subspace.value);
     const Duration time_since_due =
         viewer.is_warping ? Duration(std::min<Milliseconds>(viewer.time - vessel.stamp, 1h))
                           : viewer.now - cluster_time_.to_monotonic_time(due_time);
     wait = time_since_due < delay ? Wait::kReplay : Wait::kCorrection;
     delay = std::min(delay, time_since_due);
   }
-  if (!is_near && wait != Wait::kCorrection) return;
+  const bool is_near = !has_far_vessels() || (vessel.is_near && previous.is_near);
+  if (!is_near && (wait != Wait::kCorrection || far_lag_ > kUsualFarLag)) return;
   meter_.record_wait(wait, delay);
   // A disconnected pilot's stamps stand still. No time selects a version whose successor has the
   // same stamp, so no replay is due for it.
@@ -101,29 +170,59 @@ void ViewMeter::measure_delivery(const v1::VesselVersion& version, const ViewerS
   if (wait == Wait::kReplay && hidden_count <= coalesced_count) coalesced_count -= hidden_count;
   if (coalesced_count == 0) return;
   // Past the retention, cleanup has dropped the skipped updates, and nothing is waited for.
-  if (viewer.exact_retention > 0ms && tag->get_age(viewer.now) > viewer.exact_retention) return;
+  if (exact_retention_ > 0ms && tag.get_age(viewer.now) > exact_retention_) return;
   // An update that the server coalesced has waited for this newer one. All of them followed the
   // previous version, which bounds their spacing if the writer has just slowed down.
   const Milliseconds interval = std::min(
-      tag->get_interval(), (vessel.stamp - previous.stamp) / static_cast<int64_t>(coalesced_count));
+      tag.get_interval(), (vessel.stamp - previous.stamp) / static_cast<int64_t>(coalesced_count));
   for (uint64_t index = 0; index < coalesced_count; ++index) {
     meter_.record_wait(wait, delay += interval);
   }
 }
 
-// Only the nearer half of the near set is timed, since the server ranks at other moments.
-void ViewMeter::rank_moving_vessels(const ViewerState& viewer) {
-  next_ranking_time_ = viewer.now + kRankingInterval;
-  for (auto entry = moving_vessels_.begin(); entry != moving_vessels_.end();) {
-    const bool has_stopped = viewer.now - entry->second.receive_time > kMovingTimeout;
-    entry = has_stopped ? moving_vessels_.erase(entry) : entry + 1;
+// Counts the updates that were acknowledged by `due_time`, and not in the viewer's future then.
+void ViewMeter::count_missing_updates(uint64_t id, ViewedVessel& vessel, MonotonicTime due_time) {
+  if (has_far_vessels() && !vessel.is_near) return;
+  const AcknowledgedUpdates* updates = meter_.find_acknowledged_updates(vessel.writer_index);
+  if (updates == nullptr) return;
+  const UniverseTime max_stamp =
+      universe_time_ + std::chrono::floor<Milliseconds>(due_time - update_time_);
+  const auto due = updates->find_newest(VesselId(id), max_stamp, due_time);
+  if (!due || due->sequence <= vessel.sequence) return;
+  Wait wait = due->subspace < subspace_ ? Wait::kCorrection : Wait::kUpdateDelivery;
+  if (due->subspace > subspace_) {
+    if (exact_retention_ > 0ms && due_time - due->acknowledgement_time > exact_retention_) return;
+    wait = Wait::kReplay;
   }
+  meter_.add_count(Counter::kMissingDeliveries, due->sequence - vessel.sequence);
+  for (; vessel.sequence < due->sequence; ++vessel.sequence) meter_.record_infinite_wait(wait);
+  vessel.stamp = due->stamp;
+}
+
+void ViewMeter::record_departure(uint64_t id, ViewedVessel& vessel, MonotonicTime now) {
+  count_missing_updates(id, vessel, now - far_lag_ - kOverdueMargin);
+  set_moving(vessel, false);
+}
+
+void ViewMeter::set_moving(ViewedVessel& vessel, bool is_moving) {
+  if (std::exchange(vessel.is_moving, is_moving) == is_moving) return;
+  moving_count_ = is_moving ? moving_count_ + 1 : moving_count_ - 1;
+}
+
+// Only the nearer half of the near set is timed, since the server ranks at other moments.
+void ViewMeter::rank_moving_vessels(MonotonicTime now) {
+  next_ranking_time_ = now + kRankingInterval;
   std::vector<float> distances;
-  for (const auto& [id, vessel] : moving_vessels_) distances.push_back(vessel.distance_m);
-  const auto rank = static_cast<ptrdiff_t>(viewer.near_set_size / 2);
-  if (rank >= std::ssize(distances)) return;
+  distances.reserve(moving_count_);
+  for (auto& [id, vessel] : vessels_) {
+    if (now - vessel.receive_time > kMovingTimeout) set_moving(vessel, false);
+    if (vessel.is_moving) distances.push_back(vessel.distance_m);
+  }
+  const auto rank = static_cast<ptrdiff_t>(near_set_size_ / 2);
+  if (rank >= std::ssize(distances) || !has_far_vessels()) return;
   std::ranges::nth_element(distances, distances.begin() + rank);
   near_distance_m_ = distances[rank];
+  for (auto& [id, vessel] : vessels_) vessel.is_near &= vessel.distance_m <= near_distance_m_;
 }
 
 }  // namespace subspace::bench

@@ -1,14 +1,16 @@
 #pragma once
 
-#include <boost/container/flat_map.hpp>
-
 #include "bench/cluster_time_estimator.h"
 #include "bench/meter.h"
+#include "bench/update_tag.h"
 #include "common/hash_map.h"
 #include "orbit/motion.h"
 #include "subspace/v1/view.pb.h"
 
 namespace subspace::bench {
+
+// An update that a near viewer still lacks after this long counts as an infinite wait.
+inline constexpr Milliseconds kDeliveryTimeout = 10s;
 
 struct ViewerState {
   MonotonicTime now;
@@ -30,29 +32,55 @@ class ViewMeter {
       : meter_(meter), cluster_time_(cluster_time) {}
 
   void measure_update(const v1::ViewUpdate& update, const ViewerState& viewer);
-  void prefetch_vessels() const;
-  size_t get_view_size() const { return vessel_ids_.size(); }
+  // Counts the updates that have been due for kDeliveryTimeout as infinite waits.
+  void expire_deliveries(MonotonicTime now);
+  // The same for all that are overdue, since they can no longer arrive. It empties the view.
+  void abandon_deliveries(MonotonicTime now);
+  size_t get_view_size() const { return vessels_.size(); }
 
  private:
-  struct MovingVessel {
+  class RelativeLocator;
+
+  struct ViewedVessel {
+    // Of the newest version that has arrived or was counted as missing.
     uint64_t sequence = 0;
     UniverseTime stamp;
     MonotonicTime receive_time;
+    // The bot that the payload names.
+    uint32_t writer_index = 0;
     float distance_m = 0;
+    bool is_moving = false;
+    // Applies only while has_far_vessels().
     bool is_near = false;
     uint8_t repeated_stamp_count = 0;
   };
 
-  void measure_entry(const v1::VesselVersion& version, const ViewerState& viewer);
-  void measure_delivery(const v1::VesselVersion& version, const ViewerState& viewer);
-  void rank_moving_vessels(const ViewerState& viewer);
+  bool has_far_vessels() const { return moving_count_ >= near_set_size_; }
+  void apply_degradation(const v1::ViewUpdate& update, const ViewerState& viewer);
+  void measure_version(const v1::VesselVersion& version, const ViewerState& viewer,
+                       RelativeLocator& locator);
+  void measure_delivery(const UpdateTag& tag, const ViewedVessel& previous,
+                        const ViewedVessel& vessel, const ViewerState& viewer);
+  void count_missing_updates(uint64_t id, ViewedVessel& vessel, MonotonicTime due_time);
+  void record_departure(uint64_t id, ViewedVessel& vessel, MonotonicTime now);
+  void set_moving(ViewedVessel& vessel, bool is_moving);
+  void rank_moving_vessels(MonotonicTime now);
 
   Meter& meter_;
   const ClusterTimeEstimator& cluster_time_;
-  HashSet<uint64_t> vessel_ids_;
-  // Contiguous, so that it can be prefetched.
-  boost::container::flat_map<uint64_t, MovingVessel> moving_vessels_;
-  // Applies only while there are more moving vessels than the near set holds.
+  HashMap<uint64_t, ViewedVessel> vessels_;
+  size_t moving_count_ = 0;
+
+  // As of the last update.
+  MonotonicTime update_time_;
+  UniverseTime universe_time_;
+  SubspaceId subspace_;
+  Milliseconds exact_retention_{};
+  bool is_degraded_ = false;
+  // What the view owes. The update that ends a degradation still has the degraded values.
+  size_t near_set_size_ = 0;
+  Milliseconds far_lag_{};
+
   float near_distance_m_ = 0;
   MonotonicTime next_ranking_time_;
 };

@@ -70,14 +70,17 @@ class Worker {
   Status create_bots() {
     const Plan& plan = input_.plan;
     SUBSPACE_ASSIGN_OR_RETURN(auto tls, input_.access.make_tls_context());
-    network_ = make_datagram_network(
-        loop_, {.tls = std::move(tls), .source_host = select_source_host(input_.access, index_)});
+    const TcpOptions options{.tls = std::move(tls),
+                             .source_host = select_source_host(input_.access, index_)};
+    datagram_network_ = make_datagram_network(loop_, options);
+    tcp_network_ = make_tcp_network(loop_, options);
     const size_t worker_count = input_.shared.get_worker_count();
     const size_t block_size = std::clamp<size_t>(
         plan.bots.size() / (worker_count * kMinBlocksPerWorker), 1, kMaxBlockSize);
     for (const BotPlan& bot : plan.bots) {
       if (bot.index / block_size % worker_count != index_) continue;
-      bots_.emplace_back(environment_, bot, meters_[bot.cohort_index], *network_,
+      bots_.emplace_back(environment_, bot, meters_[bot.cohort_index],
+                         bot.uses_datagrams ? *datagram_network_ : *tcp_network_,
                          recording_.add_observer());
     }
     const MonotonicTime ramp_start_time = loop_.get_time();
@@ -85,13 +88,14 @@ class Worker {
     return absl::OkStatus();
   }
 
-  // Samples views one at a time, evenly spread, so that sampling delays no bot.
+  // Samples bots one at a time, evenly spread, so that sampling delays no bot.
   void run_until(MonotonicTime deadline) {
     for (MonotonicTime now = loop_.get_time(); now < deadline; now = loop_.get_time()) {
-      for (; next_sample_time_ <= now;
+      for (; next_sample_time_ <= now && !environment_.is_stopping;
            next_sample_time_ += kViewSampleInterval / std::ssize(bots_)) {
-        bots_[sample_count_++ % bots_.size()].sample_view_size();
+        bots_[sample_count_++ % bots_.size()].take_samples(now);
       }
+      for (Meter& meter : meters_) meter.set_time(now);
       loop_.run_once(0s);
       std::this_thread::sleep_until(now + kMinIterationInterval);
     }
@@ -111,7 +115,8 @@ class Worker {
   const WorkerInput& input_;
   size_t index_;
   EpollLoop loop_;
-  std::unique_ptr<Network> network_;
+  std::unique_ptr<Network> datagram_network_;
+  std::unique_ptr<Network> tcp_network_;
   Recording recording_;
   BotEnvironment environment_;
   std::vector<Meter> meters_;

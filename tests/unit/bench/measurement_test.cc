@@ -52,27 +52,61 @@ class ViewMeterTest : public testing::Test {
 
   // `send_time` and `receive_time` are cluster times. The writer is `lead` ahead of the viewer.
   void deliver_version(uint64_t sequence, Milliseconds lead, Milliseconds send_time,
-                       Milliseconds receive_time, uint8_t repeated_stamp_count = 0) {
+                       Milliseconds receive_time, uint8_t repeated_stamp_count = 0,
+                       const v1::ViewUpdate& other_fields = {}) {
     const SubspaceId writer_subspace(kViewerSubspace.value + lead.count());
-    const Motion motion = make_landed_motion(kEarth, UniverseTime(), {6'371'000, 0, 0});
     v1::ViewUpdate update;
     v1::VesselVersion& version = *update.add_versions();
     version.set_vessel_id(7);
     version.set_sequence(sequence);
     version.set_stamp(writer_subspace.value + send_time.count());
     if (sequence == 1) version.mutable_attributes();
-    *version.mutable_state() = make_vessel_state(motion);
+    *version.mutable_state() = make_vessel_state(make_motion_at(100));
     version.mutable_state()->mutable_payload()->resize(128);
     UpdateTag(kOrigin + send_time, 50ms, writer_subspace, repeated_stamp_count)
         .write_to(*version.mutable_state()->mutable_payload());
+    write_writer_index(0, *version.mutable_state()->mutable_payload());
+    update.MergeFrom(other_fields);
     view_meter_.measure_update(
         update, {kOrigin + receive_time, UniverseTime(kViewerSubspace.value) + receive_time,
-                 kViewerSubspace, VesselId(1), motion, 32});
+                 kViewerSubspace, VesselId(1), make_motion_at(0), 32});
+  }
+
+  void acknowledge_update(uint64_t sequence, Milliseconds lead, Milliseconds time) {
+    const SubspaceId subspace(kViewerSubspace.value + lead.count());
+    shared_.get_acknowledged_updates()[0].add_update(
+        VesselId(7), {sequence, UniverseTime(subspace.value) + time, kOrigin + time, subspace});
+  }
+
+  // A degraded view in which 8 vessels move at the focus.
+  static v1::ViewUpdate make_degraded_update() {
+    v1::ViewUpdate update;
+    update.mutable_degradation()->set_far_lag_ms(5000);
+    update.mutable_degradation()->set_near_set_size(8);
+    for (uint64_t id = 100; id < 108; ++id) {
+      v1::VesselVersion& version = *update.add_versions();
+      version.set_vessel_id(id);
+      version.set_sequence(2);
+      version.set_stamp(kViewerSubspace.value);
+      *version.mutable_state() = make_vessel_state(make_motion_at(0));
+    }
+    return update;
+  }
+
+  static Motion make_motion_at(double offset_m) {
+    return make_landed_motion(kEarth, UniverseTime(), {6'371'000, offset_m, 0});
+  }
+
+  ViewMeter& get_view_meter() { return view_meter_; }
+
+  uint64_t get_infinite_count(Wait wait) const { return get_histogram(wait).get_infinite_count(); }
+
+  const Histogram& get_histogram(Wait wait) const {
+    return shared_.get_statistics(0, shared_.get_warmup_index())[0].waits[wait];
   }
 
   void expect_wait(Wait wait, uint64_t expected_count, double expected_max_ms) const {
-    const Histogram& histogram =
-        shared_.get_statistics(0, shared_.get_warmup_index())[0].waits[wait];
+    const Histogram& histogram = get_histogram(wait);
     EXPECT_EQ(histogram.get_count(), expected_count);
     EXPECT_NEAR(histogram.get_quantile(1) / 1e3, expected_max_ms, expected_max_ms * 0.04);
   }
@@ -122,6 +156,39 @@ TEST_F(ViewMeterTest, CorrectionCountsFromTheSend) {
   expect_wait(Wait::kReplay, 0, 0);
 }
 
+TEST_F(ViewMeterTest, UpdatesThatNeverArriveAreInfiniteOnce) {
+  acknowledge_update(4, 0s, 1s);
+  get_view_meter().expire_deliveries(kOrigin + kDeliveryTimeout);
+  EXPECT_EQ(get_infinite_count(Wait::kUpdateDelivery), 0);
+  get_view_meter().expire_deliveries(kOrigin + 1s + kDeliveryTimeout);
+  EXPECT_EQ(get_infinite_count(Wait::kUpdateDelivery), 3);
+  deliver_version(4, 0s, 1s, 12s);
+  get_view_meter().abandon_deliveries(kOrigin + 20s);
+  EXPECT_EQ(get_histogram(Wait::kUpdateDelivery).get_count(), 3);
+}
+
+TEST_F(ViewMeterTest, EndOfViewAbandonsOnlyOverdueReplays) {
+  acknowledge_update(2, 20s, 1s);
+  acknowledge_update(3, 20s, 3s);
+  get_view_meter().abandon_deliveries(kOrigin + 23s);
+  EXPECT_EQ(get_infinite_count(Wait::kReplay), 1);
+}
+
+TEST_F(ViewMeterTest, LandingAfterReconnectionEndsTheWaitsOfTheOldView) {
+  v1::ViewUpdate landing;
+  landing.set_is_landing(true);
+  deliver_version(61, 0s, 3000ms, 3020ms, 0, landing);
+  expect_wait(Wait::kUpdateDelivery, 60, 2970);
+}
+
+TEST_F(ViewMeterTest, DegradedViewOwesOnlyItsStatedNearSet) {
+  deliver_version(1, 0s, 0s, 0s, 0, make_degraded_update());
+  deliver_version(2, 0s, 1s, 5s, 0, make_degraded_update());
+  acknowledge_update(3, 0s, 2s);
+  get_view_meter().abandon_deliveries(kOrigin + 9s);
+  expect_wait(Wait::kUpdateDelivery, 0, 0);
+}
+
 struct ReportTest : testing::Test {
   nlohmann::json make_json() const {
     return nlohmann::json::parse(make_report(plan, shared, result).json);
@@ -169,6 +236,20 @@ TEST_F(ReportTest, PhaseHasItsOwnLimitsAndLabelSumsItsCohorts) {
   const nlohmann::json& wait = phases["overloaded"]["labels"]["all"]["latency_ms"]["update_ack"];
   EXPECT_EQ(wait["is_met"], true);
   EXPECT_EQ(wait["count"], 2);
+}
+
+TEST_F(ReportTest, DegradedViewShareExcludesFaultsAndBytesArePerOnlinePlayer) {
+  for (const size_t segment_index : {0, 1}) {
+    meter.select_segment(segment_index);
+    meter.add_state_duration(BotState::kOnline, 5s);
+    meter.add_state_duration(BotState::kViewing, 4s);
+    meter.add_state_duration(BotState::kViewDegraded, segment_index == 0 ? 1s : 3s);
+    meter.add_count(Counter::kReceivedBytes, 4000);
+  }
+  const nlohmann::json report = make_json();
+  EXPECT_EQ(report["degraded_view_share"], 0.25);
+  EXPECT_EQ(report["degraded_view_share_with_faults"], 0.5);
+  EXPECT_EQ(report["bytes_per_player_second"], 800);
 }
 
 TEST_F(ReportTest, VerdictFailsOnViolationOrBotLag) {

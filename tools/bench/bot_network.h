@@ -2,17 +2,19 @@
 
 #include <set>
 
+#include "bench/meter.h"
 #include "net/network.h"
 
 namespace subspace::bench {
 
-// A network whose outgoing connections can stop reading, like those of a hung game client. It must
-// outlive its connections.
-class StallableNetwork final : public Network {
+// One bot's outgoing connections. It counts their IP packets, and can make them stop reading, like
+// those of a hung game client. It must outlive them.
+class BotNetwork final : public Network {
  public:
-  explicit StallableNetwork(Network& network) : network_(network) {}
+  BotNetwork(Network& network, Meter& meter) : network_(network), meter_(meter) {}
 
-  Network& get_wrapped_network() const { return network_; }
+  // Adds what has arrived since the last call to the meter. So does the end of a connection.
+  void sample_traffic();
   // The connections that exist now never read again.
   void stall_connections();
 
@@ -23,8 +25,11 @@ class StallableNetwork final : public Network {
   std::unique_ptr<Connection> connect(std::string_view address) override;
 
  private:
+  class MeteredConnection;
+
   Network& network_;
-  std::set<Connection*> connections_;
+  Meter& meter_;
+  std::set<MeteredConnection*> connections_;
 };
 
 }  // namespace subspace::bench
