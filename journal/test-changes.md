@@ -278,3 +278,9 @@ A second reading accepted it: a visitor whose body differs within the request wa
 The fuzzer predates the reset packet, and expected frames to be delivered after one. It now ends a script when the connection
 closes, and checks that no other packet closes it. It also predates the refusal of datagrams while the stream is stalled, and
 now requires exactly that refusal. These changes have had no second reading.
+
+## Log records of 4 KiB
+
+Records grew from 512 bytes to 4 KiB, so `WriteAheadLogTest` and `GroupWithoutAQuorumRetainsNoLogSegments` multiply their segment sizes
+by eight, which keeps the records per segment. Their limits are unchanged. Two tests of the simulated disk expect the new outcome, a scrambled block.
+The topology's power loss test covers 13 disk operations instead of 8, because two files are written. These changes have had no second reading.

@@ -54,3 +54,35 @@ writes the last record again before it syncs. Without that write, two fault test
 
 With the second, a cycle releases everything from before its start, with no bookkeeping. Only the second
 was built.
+
+## Whole blocks
+
+**Symptom.** With the 4 KiB block at the end of the log scrambled on all three nodes, acknowledged chat was lost
+without a warning in 5 of 6 runs.
+
+**Cause.** Records were padded to 512 bytes, but a disk writes 4 KiB blocks, so each commit wrote up to seven
+acknowledged records again. The simulated disk tore only sectors, and ignored a write of unchanged bytes. Two more
+writes had the same fault: the rewrite of the last record described above, and RocksDB's appends to its `MANIFEST`.
+
+| option | verdict |
+|---|---|
+| Pad each record to 4 KiB | chosen |
+| Write the partial block to two locations in turn | Saves space but no written byte, and recovery must choose between copies. Not built. |
+| At a start, sync the last record without writing it | Wrong after a failed sync. |
+| At a start, move the last record to a new segment | Chosen. The new header ends the old segment before that record, so the rename switches both. |
+| `max_manifest_file_size = 1`, so that each flush or compaction writes a new `MANIFEST` | Chosen. It costs two more syncs for each, off the log's thread. |
+
+I expected the padding to multiply the bytes written. It lowers them, because a record no longer straddles a block
+that it does not need. These are computed from the sizes of 1,000 consecutive records of one node under `steady --scale 0.01`:
+
+| bytes per sync | payload | written before | written now | space before | space now |
+|---|---|---|---|---|---|
+| as recorded | 1,187 | 5,071 | 4,137 | 1,461 | 4,137 |
+| multiplied by 19, about a node's share at full size | 22,562 | 26,407 | 24,572 | 22,830 | 24,572 |
+
+The cost is space: at most 4 KiB more for each of 125 rounds a second, or 10 MB for the 20 s that a log covers.
+
+**Tests.** `LogFilesTest` scrambles real files, and the simulated disk now scrambles written blocks. That alone did not
+catch the planted bug `rewrite_acknowledged_blocks` in 40 seeds: a crash of all nodes never fell between a write and its
+sync. Cutting all power during writes did not either, in 131 cuts, while each disk scrambled by chance, because one intact
+replica repairs the others. With all of them scrambling, one of 60 seeds catches it.

@@ -17,7 +17,10 @@ class MappedFile {
   virtual std::string_view get_bytes() const = 0;
 };
 
-// Until sync() succeeds, a power loss may drop or tear any write, sector by sector.
+inline constexpr size_t kDiskBlockBytes = 4096;
+
+// Until sync() succeeds, a power loss may leave any bytes in each block that a write has touched,
+// even in the part of the block that was synced before.
 class File {
  public:
   virtual ~File() = default;

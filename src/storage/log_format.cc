@@ -4,6 +4,7 @@
 #include <optional>
 
 #include <xxhash.h>
+#include <boost/align/align_up.hpp>
 
 #include "common/bytes.h"
 #include "common/check.h"
@@ -13,15 +14,16 @@ namespace {
 
 constexpr std::string_view kMagic = "SUBSPLOG";
 constexpr size_t kRecordHeaderBytes = 16;
-// The header's checksum ends its sector in every format version, so that an unknown version can be
+// The header's checksum has this offset in every format version, so that an unknown version can be
 // told from a damaged version field.
-constexpr size_t kHeaderChecksumOffset = kLogSectorBytes - sizeof(uint64_t);
+constexpr size_t kHeaderChecksumOffset = kSegmentHeaderBytes - sizeof(uint64_t);
+constexpr size_t kVersion1RecordAlignment = 512;
 
 uint64_t compute_checksum(std::string_view bytes, uint64_t seed) {
   return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
 }
 
-// Its low half is stored, so a scan rejects a sector without hashing a payload of arbitrary size.
+// Its low half is stored, so a scan rejects a block without hashing a payload of arbitrary size.
 uint64_t compute_record_seed(uint64_t salt, uint64_t offset, uint32_t payload_size) {
   std::string position;
   append_big_endian(position, offset);
@@ -45,37 +47,39 @@ std::optional<std::string_view> decode_log_record(uint64_t salt, uint64_t offset
 }  // namespace
 
 std::string encode_segment_header(const SegmentHeader& header) {
-  std::string sector(kMagic);
-  append_big_endian(sector, kLogFormatVersion);
-  append_big_endian(sector, header.number.value);
-  append_big_endian(sector, header.salt);
-  append_big_endian(sector, header.previous_end_offset);
-  sector.resize(kHeaderChecksumOffset);
-  append_big_endian(sector, compute_checksum(sector, 0));
-  return sector;
+  std::string block(kMagic);
+  append_big_endian(block, header.format_version);
+  append_big_endian(block, header.number.value);
+  append_big_endian(block, header.salt);
+  append_big_endian(block, header.previous_end_offset);
+  block.resize(kHeaderChecksumOffset);
+  append_big_endian(block, compute_checksum(block, 0));
+  block.resize(kDiskBlockBytes);
+  return block;
 }
 
 StatusOr<SegmentHeader> decode_segment_header(std::string_view segment) {
-  ByteReader sector(segment);
-  const std::string_view fields = sector.read_bytes(kHeaderChecksumOffset);
+  ByteReader block(segment);
+  const std::string_view fields = block.read_bytes(kHeaderChecksumOffset);
   ByteReader reader(fields);
-  if (sector.read_big_endian<uint64_t>() != compute_checksum(fields, 0) ||
+  if (block.read_big_endian<uint64_t>() != compute_checksum(fields, 0) ||
       reader.read_bytes(kMagic.size()) != kMagic) {
     return absl::DataLossError("segment header is truncated or fails its checksum");
   }
-  if (const auto version = reader.read_big_endian<uint32_t>(); version != kLogFormatVersion) {
+  const auto version = reader.read_big_endian<uint32_t>();
+  if (version < 1 || version > kLogFormatVersion) {
     return absl::FailedPreconditionError(
-        fmt::format("log format version {} is not supported; this build reads version {}", version,
-                    kLogFormatVersion));
+        fmt::format("log format version {} is not supported; this build reads versions 1 to {}",
+                    version, kLogFormatVersion));
   }
   return SegmentHeader{.number = SegmentNumber(reader.read_big_endian<uint64_t>()),
                        .salt = reader.read_big_endian<uint64_t>(),
-                       .previous_end_offset = reader.read_big_endian<uint64_t>()};
+                       .previous_end_offset = reader.read_big_endian<uint64_t>(),
+                       .format_version = version};
 }
 
 size_t get_log_record_size(size_t payload_size) {
-  const size_t size = kRecordHeaderBytes + payload_size;
-  return (size + kLogSectorBytes - 1) / kLogSectorBytes * kLogSectorBytes;
+  return boost::alignment::align_up(kRecordHeaderBytes + payload_size, kDiskBlockBytes);
 }
 
 std::string encode_log_record_header(uint64_t salt, uint64_t offset, std::string_view payload) {
@@ -95,15 +99,18 @@ std::string encode_log_record(uint64_t salt, uint64_t offset, std::string_view p
   return record;
 }
 
-SegmentRecords decode_log_records(uint64_t salt, std::string_view segment) {
-  SegmentRecords records;
-  while (const auto payload = decode_log_record(salt, records.end_offset, segment)) {
+SegmentRecords decode_log_records(const SegmentHeader& header, std::string_view segment) {
+  const size_t alignment = header.format_version == 1 ? kVersion1RecordAlignment : kDiskBlockBytes;
+  SegmentRecords records{.last_record_offset = alignment, .end_offset = alignment};
+  while (const auto payload = decode_log_record(header.salt, records.end_offset, segment)) {
     records.payloads.push_back(*payload);
-    records.end_offset += get_log_record_size(payload->size());
+    records.last_record_offset = records.end_offset;
+    records.end_offset +=
+        boost::alignment::align_up(kRecordHeaderBytes + payload->size(), alignment);
   }
-  for (uint64_t offset = records.end_offset + kLogSectorBytes;
-       offset < segment.size() && !records.has_record_after_end; offset += kLogSectorBytes) {
-    records.has_record_after_end = decode_log_record(salt, offset, segment).has_value();
+  for (uint64_t offset = records.end_offset + alignment;
+       offset < segment.size() && !records.has_record_after_end; offset += alignment) {
+    records.has_record_after_end = decode_log_record(header.salt, offset, segment).has_value();
   }
   return records;
 }

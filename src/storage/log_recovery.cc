@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <charconv>
 #include <optional>
+#include <span>
 
 namespace subspace {
 namespace {
@@ -34,21 +35,38 @@ Status check_continuity(const LogRecovery& recovery, SegmentNumber segment,
   return absl::OkStatus();
 }
 
-// Adds the segment to `recovery` if it continues the log. Returns kDataLoss for corruption.
-Status read_segment(FileSystem& files, SegmentNumber segment, bool is_last, LogRecovery& recovery,
-                    Callback<Status(std::string_view)>& on_record) {
+// Empty if the header of `segment` is damaged, which read_segment() reports when it gets there.
+StatusOr<std::optional<uint64_t>> read_previous_end_offset(FileSystem& files,
+                                                           SegmentNumber segment) {
   SUBSPACE_ASSIGN_OR_RETURN(const auto file, files.open_file(make_segment_name(segment)));
-  SUBSPACE_ASSIGN_OR_RETURN(const uint64_t size, file->get_size());
+  SUBSPACE_ASSIGN_OR_RETURN(const std::string bytes, file->read(0, kSegmentHeaderBytes));
+  const StatusOr<SegmentHeader> header = decode_segment_header(bytes);
+  if (!header.ok() || header->number != segment) return std::nullopt;
+  return header->previous_end_offset;
+}
+
+// Adds the first of `segments` to `recovery` if it continues the log. Returns kDataLoss for
+// corruption.
+Status read_segment(FileSystem& files, std::span<const SegmentNumber> segments,
+                    LogRecovery& recovery, Callback<Status(std::string_view)>& on_record) {
+  const SegmentNumber segment = segments.front();
+  const bool is_last = segments.size() == 1;
+  SUBSPACE_ASSIGN_OR_RETURN(const auto file, files.open_file(make_segment_name(segment)));
+  SUBSPACE_ASSIGN_OR_RETURN(uint64_t size, file->get_size());
+  if (!is_last && segments[1].value == segment.value + 1) {
+    SUBSPACE_ASSIGN_OR_RETURN(const auto end_offset, read_previous_end_offset(files, segments[1]));
+    size = std::min(size, end_offset.value_or(size));
+  }
   SUBSPACE_ASSIGN_OR_RETURN(const std::string bytes, file->read(0, size));
   SUBSPACE_ASSIGN_OR_RETURN(const SegmentHeader header, decode_segment_header(bytes));
   SUBSPACE_RETURN_IF_ERROR(check_continuity(recovery, segment, header));
 
-  const SegmentRecords records = decode_log_records(header.salt, bytes);
+  const SegmentRecords records = decode_log_records(header, bytes);
   recovery.segments.push_back(segment);
-  recovery.last_record_offset = recovery.end_offset = records.end_offset;
+  recovery.last_payload = records.payloads.empty() ? "" : records.payloads.back();
+  recovery.last_record_offset = records.last_record_offset;
+  recovery.end_offset = records.end_offset;
   for (const std::string_view payload : records.payloads) {
-    recovery.last_record_offset =
-        (payload.data() - bytes.data()) / kLogSectorBytes * kLogSectorBytes;
     SUBSPACE_RETURN_IF_ERROR(on_record(payload));
   }
   // The end of any other segment is checked against its successor's header.
@@ -76,7 +94,8 @@ StatusOr<LogRecovery> read_log(FileSystem& files, Callback<Status(std::string_vi
   }
 
   for (const SegmentNumber segment : segments) {
-    Status status = read_segment(files, segment, segment == segments.back(), recovery, on_record);
+    const auto unread_segments = std::span(segments).subspan(recovery.segments.size());
+    Status status = read_segment(files, unread_segments, recovery, on_record);
     if (status.ok()) continue;
     status =
         Status(status.code(), make_segment_name(segment) + ": " + std::string(status.message()));

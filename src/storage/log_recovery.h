@@ -18,7 +18,8 @@ std::string make_segment_name(SegmentNumber segment);
 struct LogRecovery {
   // The segments whose records were read: consecutive and ascending.
   std::vector<SegmentNumber> segments;
-  // The extent of the last valid record of the last segment; empty if it has none.
+  // The payload and extent of the last valid record of the last segment; empty if it has none.
+  std::string last_payload;
   uint64_t last_record_offset = 0;
   uint64_t end_offset = 0;
   std::vector<std::string> spare_files;

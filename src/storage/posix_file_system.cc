@@ -66,7 +66,7 @@ class PosixFile final : public File {
   Status write(uint64_t offset, std::string_view bytes) override {
     while (!bytes.empty()) {
       const auto address = reinterpret_cast<uintptr_t>(bytes.data());
-      set_direct((address | offset | bytes.size()) % kDirectWriteAlignment == 0);
+      set_direct((address | offset | bytes.size()) % kDiskBlockBytes == 0);
       const ssize_t count =
           ::pwrite(descriptor_, bytes.data(), bytes.size(), static_cast<off_t>(offset));
       if (count < 0 && errno == EINTR) continue;

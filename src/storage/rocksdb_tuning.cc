@@ -74,7 +74,9 @@ rocksdb::DBOptions make_database_options(const RocksDbOptions& limits,
   options.info_log_level = rocksdb::WARN_LEVEL;
   options.max_log_file_size = 4 << 20;
   options.keep_log_file_num = 2;
-  options.max_manifest_file_size = 16 << 20;
+  // Each change replaces the MANIFEST. An append would rewrite the block that records the last
+  // flush, whose log segments have been released.
+  options.max_manifest_file_size = 1;
   options.allow_fallocate = false;
   options.stats_dump_period_sec = 0;
   options.stats_persist_period_sec = 0;

@@ -7,14 +7,20 @@
 namespace subspace {
 
 Status SegmentWriter::resume_log(const LogRecovery& recovery) {
-  spare_files_ = recovery.spare_files;
+  for (const std::string& name : recovery.spare_files) {
+    SUBSPACE_RETURN_IF_ERROR(files_.remove_file(name));
+  }
   if (!recovery.corruption.ok()) SUBSPACE_RETURN_IF_ERROR(quarantine_segments(recovery));
   if (!recovery.segments.empty()) {
-    SUBSPACE_RETURN_IF_ERROR(rewrite_last_record(recovery));
     first_segment_ = recovery.segments.front();
     header_.number = recovery.segments.back();
-    end_offset_ = recovery.end_offset;
+    end_offset_ = recovery.last_record_offset;
   }
+  // The last record may be acknowledged, so its blocks must not be written again. It may also exist
+  // only in the page cache, in pages that a failed sync has marked clean. It moves to a new
+  // segment.
+  if (!recovery.last_payload.empty())
+    SUBSPACE_RETURN_IF_ERROR(start_segment(recovery.last_payload));
   return purge_segments();
 }
 
@@ -58,63 +64,43 @@ Status SegmentWriter::quarantine_segments(const LogRecovery& recovery) {
   return files_.sync_directory();
 }
 
-// The last record may exist only in the page cache. If its sync failed, its pages are even marked
-// clean, so they must be written again before a sync covers them.
-Status SegmentWriter::rewrite_last_record(const LogRecovery& recovery) {
-  const std::string name = make_segment_name(recovery.segments.back());
-  const uint64_t offset = recovery.last_record_offset;
-  SUBSPACE_ASSIGN_OR_RETURN(const auto file, files_.open_file(name));
-  SUBSPACE_ASSIGN_OR_RETURN(const auto record, file->read(offset, recovery.end_offset - offset));
-  SUBSPACE_RETURN_IF_ERROR(file->write(offset, record));
-  return file->sync();
-}
-
 // The header is synced before the rename, so a file with a segment's name has a valid header.
-Status SegmentWriter::start_segment() {
+Status SegmentWriter::start_segment(std::string_view first_payload) {
   if (spare_files_.empty()) spare_files_.push_back(fmt::format("{}new", kSpareSegmentPrefix));
   const std::string spare_name = std::move(spare_files_.back());
   spare_files_.pop_back();
   header_ = {.number = SegmentNumber(header_.number.value + 1),
              .salt = header_.salt + 1,
              .previous_end_offset = end_offset_};
-  end_offset_ = kLogSectorBytes;
+  end_offset_ = kDiskBlockBytes;
 
   SUBSPACE_ASSIGN_OR_RETURN(file_, files_.open_file(spare_name));
-  const std::string header = encode_segment_header(header_);
-  buffer_.assign(header.begin(), header.end());
-  SUBSPACE_RETURN_IF_ERROR(file_->write(0, header));
-  SUBSPACE_RETURN_IF_ERROR(file_->sync());
+  SUBSPACE_RETURN_IF_ERROR(file_->write(0, encode_segment_header(header_)));
   SUBSPACE_ASSIGN_OR_RETURN(file_size_, file_->get_size());
+  SUBSPACE_RETURN_IF_ERROR(first_payload.empty() ? file_->sync() : write_record(first_payload));
   SUBSPACE_RETURN_IF_ERROR(files_.rename_file(spare_name, make_segment_name(header_.number)));
   return files_.sync_directory();
 }
 
-// Aligned writes bypass the page cache. Like its writeback, they repeat the block's earlier
-// sectors.
 Status SegmentWriter::write_record(std::string_view payload) {
-  const ptrdiff_t repeated_size = std::ssize(buffer_);
-  const uint64_t write_start = end_offset_ - repeated_size;
+  const uint64_t write_start = end_offset_;
   const std::string header = encode_log_record_header(header_.salt, end_offset_, payload);
   end_offset_ += get_log_record_size(payload.size());
   uint64_t write_end = end_offset_;
   if (end_offset_ > file_size_ && end_offset_ < options_.segment_bytes) {
     write_end = std::min(end_offset_ + options_.prewrite_bytes, options_.segment_bytes);
   }
-  write_end = boost::alignment::align_up(write_end, kDirectWriteAlignment);
+  write_end = boost::alignment::align_up(write_end, kDiskBlockBytes);
   file_size_ = std::max(file_size_, write_end);
 
   buffer_.resize(write_end - write_start);
-  auto position = buffer_.begin() + repeated_size;
-  position = std::copy_n(header.data(), header.size(), position);
+  auto position = std::copy_n(header.data(), header.size(), buffer_.begin());
   position = std::copy_n(payload.data(), payload.size(), position);
   std::fill(position, buffer_.end(), '\0');
   SUBSPACE_RETURN_IF_ERROR(file_->write(write_start, {buffer_.data(), buffer_.size()}));
   SUBSPACE_RETURN_IF_ERROR(file_->sync());
 
   trimmer_.record_use(buffer_);
-  buffer_.resize(end_offset_ - write_start);
-  buffer_.erase(buffer_.begin(),
-                buffer_.end() - static_cast<ptrdiff_t>(end_offset_ % kDirectWriteAlignment));
   return absl::OkStatus();
 }
 

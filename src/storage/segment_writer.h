@@ -9,7 +9,6 @@
 #include <boost/core/noinit_adaptor.hpp>
 
 #include "common/buffer_trimmer.h"
-#include "storage/posix_file_system.h"
 #include "storage/write_ahead_log.h"
 
 namespace subspace {
@@ -35,8 +34,8 @@ class SegmentWriter {
 
  private:
   Status quarantine_segments(const LogRecovery& recovery);
-  Status rewrite_last_record(const LogRecovery& recovery);
-  Status start_segment();
+  // The segment appears together with a record that holds `first_payload`, unless that is empty.
+  Status start_segment(std::string_view first_payload = {});
   Status write_record(std::string_view payload);
   Status release_first_segment();
 
@@ -51,9 +50,9 @@ class SegmentWriter {
   std::unique_ptr<File> file_;
   uint64_t end_offset_ = 0;
   uint64_t file_size_ = 0;
-  // Between writes, the bytes of the file from the last aligned offset to end_offset_.
-  std::vector<
-      char, boost::noinit_adaptor<boost::alignment::aligned_allocator<char, kDirectWriteAlignment>>>
+  // Aligned, so that writes bypass the page cache.
+  std::vector<char,
+              boost::noinit_adaptor<boost::alignment::aligned_allocator<char, kDiskBlockBytes>>>
       buffer_;
   BufferTrimmer trimmer_;
 };

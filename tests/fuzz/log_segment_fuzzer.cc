@@ -19,8 +19,9 @@ std::vector<std::string> make_seed_inputs() {
 // Each record that is read is, but for its padding, exactly what the writer stores at that offset.
 void check_input(std::string_view input) {
   decode_segment_header(input).IgnoreError();
-  const SegmentRecords records = decode_log_records(kSalt, input);
-  uint64_t offset = kLogSectorBytes;
+  decode_log_records({.salt = kSalt, .format_version = 1}, input);
+  const SegmentRecords records = decode_log_records({.salt = kSalt}, input);
+  uint64_t offset = kDiskBlockBytes;
   for (const std::string_view payload : records.payloads) {
     const std::string record = encode_log_record(kSalt, offset, payload);
     SUBSPACE_CHECK(record.starts_with(std::string_view(input.begin() + offset, payload.end())));

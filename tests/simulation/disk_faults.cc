@@ -4,6 +4,17 @@ namespace subspace {
 
 void FaultInjector::fail_sync(NodeId node) { get_machine(node).get_disk().fail_next_sync(); }
 
+// A node's next two disk operations are nearly always a write to its log and the sync.
+void FaultInjector::cut_all_power_during_writes(NodeId /*node*/) {
+  context_.simulation.count_fault("all_nodes_lost_power_during_writes");
+  for (const NodeId node : context_.list_active_nodes()) {
+    SimulatedMachine& machine = get_machine(node);
+    if (!machine.is_running()) continue;
+    machine.get_disk().scramble_at_next_power_loss();
+    machine.cut_power_after_disk_operations(1);
+  }
+}
+
 void FaultInjector::fill_disk(NodeId node) {
   SimulatedDisk& disk = get_machine(node).get_disk();
   disk.set_full(true);

@@ -13,6 +13,7 @@ FaultInjector::FaultInjector(RunContext& context, NodeSupervisor& supervisor)
   SUBSPACE_ADD_FAULT(3, cut_power);
   SUBSPACE_ADD_FAULT(4, crash_in_disk_operation);
   SUBSPACE_ADD_FAULT(1, crash_all_nodes);
+  SUBSPACE_ADD_FAULT(1, cut_all_power_during_writes);
   SUBSPACE_ADD_FAULT(2, shut_down_gracefully);
   SUBSPACE_ADD_FAULT(3, pause_process);
   SUBSPACE_ADD_FAULT(1, pause_clients);

@@ -48,6 +48,7 @@ class FaultInjector {
   void cut_power(NodeId node);
   void crash_in_disk_operation(NodeId node);
   void crash_all_nodes(NodeId node);
+  void cut_all_power_during_writes(NodeId node);
   void shut_down_gracefully(NodeId node);
   void pause_process(NodeId node);
   void pause_clients(NodeId node);

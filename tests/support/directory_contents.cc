@@ -26,7 +26,7 @@ void DirectoryContents::sync() {
   unsynced_operations_.clear();
 }
 
-void DirectoryContents::lose_power(Scheduler& scheduler) {
+void DirectoryContents::lose_power(Scheduler& scheduler, double scramble_probability) {
   files_ = synced_files_;
   std::set<std::string_view> lost_names;
   for (const Operation& operation : unsynced_operations_) {
@@ -41,7 +41,9 @@ void DirectoryContents::lose_power(Scheduler& scheduler) {
   }
   sync();
   for (const auto& [name, file] : files_) {
-    if (file->lose_power(scheduler.get_random())) scheduler.count_fault("unsynced_write_lost");
+    const PowerLossEffects effects = file->lose_power(scheduler.get_random(), scramble_probability);
+    if (effects.has_lost_write) scheduler.count_fault("unsynced_write_lost");
+    if (effects.has_scrambled_block) scheduler.count_fault("written_block_scrambled");
   }
 }
 

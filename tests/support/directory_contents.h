@@ -28,7 +28,7 @@ class DirectoryContents {
 
   // Any subset of the unsynced operations survives, except that those on one name stay in order.
   // A rename is atomic.
-  void lose_power(Scheduler& scheduler);
+  void lose_power(Scheduler& scheduler, double scramble_probability);
 
   // An independent, fully synced copy of what readers see.
   DirectoryContents clone() const;

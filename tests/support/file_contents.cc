@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "common/check.h"
+#include "storage/file_system.h"
 
 namespace subspace {
 
@@ -26,6 +27,7 @@ void FileContents::write(uint64_t offset, std::string_view bytes) {
   while (!bytes.empty()) {
     const std::string_view part = bytes.substr(0, kSectorBytes - offset % kSectorBytes);
     write_sector(offset / kSectorBytes, offset % kSectorBytes, part);
+    written_blocks_.insert(offset / kDiskBlockBytes);
     bytes.remove_prefix(part.size());
     offset += part.size();
     size_ = std::max(size_, offset);
@@ -34,6 +36,7 @@ void FileContents::write(uint64_t offset, std::string_view bytes) {
 
 void FileContents::sync() {
   dirty_sectors_.clear();
+  written_blocks_.clear();
   synced_size_ = size_;
 }
 
@@ -43,7 +46,7 @@ void FileContents::fail_sync(SeededRandom& random) {
   if (random.generate_bool(0.5)) evict_unwritten_sectors();
 }
 
-bool FileContents::lose_power(SeededRandom& random) {
+PowerLossEffects FileContents::lose_power(SeededRandom& random, double scramble_probability) {
   bool has_lost_data = !unwritten_sectors_.empty();
   evict_unwritten_sectors();
 
@@ -66,8 +69,22 @@ bool FileContents::lose_power(SeededRandom& random) {
     size_ = new_size;
     has_lost_data = true;
   }
+  const bool has_scrambled_block = scramble_written_blocks(random, scramble_probability);
   sync();
-  return has_lost_data;
+  return {.has_lost_write = has_lost_data, .has_scrambled_block = has_scrambled_block};
+}
+
+bool FileContents::scramble_written_blocks(SeededRandom& random, double probability) {
+  bool has_scrambled_block = false;
+  for (const uint64_t block : std::exchange(written_blocks_, {})) {
+    const uint64_t offset = block * kDiskBlockBytes;
+    if (offset >= size_ || !random.generate_bool(probability)) continue;
+    std::string bytes(std::min<uint64_t>(kDiskBlockBytes, size_ - offset), '\0');
+    std::ranges::generate(bytes, [&] { return static_cast<char>(random.generate_bits()); });
+    write(offset, bytes);
+    has_scrambled_block = true;
+  }
+  return has_scrambled_block;
 }
 
 void FileContents::flip_bit(uint64_t offset, SeededRandom& random) {

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -11,6 +12,11 @@
 #include "support/seeded_random.h"
 
 namespace subspace {
+
+struct PowerLossEffects {
+  bool has_lost_write = false;
+  bool has_scrambled_block = false;
+};
 
 // One simulated file: what readers see, and what a power loss may leave of it. Sectors of zeros
 // take no memory, and copies share their sectors.
@@ -26,8 +32,9 @@ class FileContents {
   // As on Linux, the dirty sectors are marked clean without being written. They may stay readable
   // until a power loss.
   void fail_sync(SeededRandom& random);
-  // Each unsynced sector keeps any of its versions. Returns whether written data was lost.
-  bool lose_power(SeededRandom& random);
+  // Each unsynced sector keeps any of its versions, and each block of kDiskBlockBytes with an
+  // unsynced write is filled with random bytes with `scramble_probability`.
+  PowerLossEffects lose_power(SeededRandom& random, double scramble_probability);
 
   // Inverts one bit of the byte at `offset`, which must be below get_size().
   void flip_bit(uint64_t offset, SeededRandom& random);
@@ -42,12 +49,15 @@ class FileContents {
   void set_sector(uint64_t index, Sector sector);
   void write_sector(uint64_t index, size_t offset, std::string_view bytes);
   void evict_unwritten_sectors();
+  bool scramble_written_blocks(SeededRandom& random, double probability);
 
   std::map<uint64_t, Sector> sectors_;
   // The earlier versions of each dirty sector, starting with the durable one.
   std::map<uint64_t, std::vector<Sector>> dirty_sectors_;
   // The durable version of each sector that a failed sync marked clean.
   std::map<uint64_t, Sector> unwritten_sectors_;
+  // Blocks with an unsynced write, even one that changed no byte.
+  std::set<uint64_t> written_blocks_;
   uint64_t size_ = 0;
   uint64_t synced_size_ = 0;
 };

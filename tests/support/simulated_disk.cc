@@ -69,6 +69,12 @@ void SimulatedDisk::handle_process_exit() {
     scheduler_.count_fault("unflushed_batch_lost");
 }
 
+void SimulatedDisk::handle_power_loss() {
+  constexpr double kScrambleProbability = 0.2;
+  contents_.directory.lose_power(scheduler_,
+                                 std::exchange(should_scramble_, false) ? 1 : kScrambleProbability);
+}
+
 Status SimulatedDisk::begin_operation(const SimulatedEventLoop& process, Operation operation) {
   if (!process.has_crashed() && crash_ && operation_count_ == crash_operation_count_) {
     scheduler_.count_fault("crash_between_disk_operations");

@@ -29,6 +29,8 @@ class SimulatedDisk {
   void set_full(bool is_full);
   // Fails the next File::sync(), sync_directory() or KeyValueStore::flush().
   void fail_next_sync() { should_fail_sync_ = true; }
+  // The next power loss scrambles every block with an unsynced write, instead of some.
+  void scramble_at_next_power_loss() { should_scramble_ = true; }
 
   // Flips one bit. The file and the offset must exist.
   void corrupt_file(std::string_view name, uint64_t offset);
@@ -51,7 +53,7 @@ class SimulatedDisk {
   // Calls `crash` at the start of the operation that follows `operation_count` further ones.
   void set_crash_trigger(uint64_t operation_count, Task crash);
   void handle_process_exit();
-  void handle_power_loss() { contents_.directory.lose_power(scheduler_); }
+  void handle_power_loss();
 
   // The operation must have no effect unless this succeeds.
   Status begin_operation(const SimulatedEventLoop& process, Operation operation);
@@ -64,6 +66,7 @@ class SimulatedDisk {
   DiskImage contents_;
   bool is_full_ = false;
   bool should_fail_sync_ = false;
+  bool should_scramble_ = false;
   uint64_t operation_count_ = 0;
   uint64_t crash_operation_count_ = 0;
   Task crash_;

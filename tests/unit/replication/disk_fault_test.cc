@@ -17,7 +17,7 @@ std::vector<std::string> list_files(SimulatedMachine& machine) {
 }
 
 void corrupt_first_log_record(SimulatedMachine& machine) {
-  machine.get_disk().corrupt_file(list_files(machine).front(), kLogSectorBytes + 8);
+  machine.get_disk().corrupt_file(list_files(machine).front(), kDiskBlockBytes + 8);
 }
 
 void corrupt_first_command(SimulatedMachine& machine) {

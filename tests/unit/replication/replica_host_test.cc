@@ -233,9 +233,15 @@ TEST_F(ReplicaHostTest, MovedReplicaGetsASnapshotAndItsOldCopyIsErased) {
   }
 }
 
-TEST_F(ReplicaHostTest, GroupWithoutAQuorumRetainsNoLogSegments) {
+TEST(LogRetentionTest, GroupWithoutAQuorumRetainsNoLogSegments) {
+  constexpr size_t kRecordsPerSegment = 64;
+  ReplicationOptions options = make_small_options();
+  options.log.segment_bytes = kRecordsPerSegment * kDiskBlockBytes;
+  ReplicationTestCluster cluster(/*seed=*/1, /*shard_count=*/3, options);
+  ASSERT_TRUE(cluster.wait_until_converged());
   cluster.set_placement(ShardId(1), {kNode1});
-  run_load(3s);
+  cluster.set_load_enabled(true);
+  cluster.run_for(3s);
   cluster.stop_node(kNode2);
   cluster.stop_node(kNode3);
   cluster.run_for(20s);

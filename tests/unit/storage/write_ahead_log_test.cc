@@ -22,40 +22,43 @@ std::string make_segment(std::initializer_list<std::string_view> payloads) {
 
 TEST(LogFormatTest, RecordIsValidOnlyWithItsSaltAndOffset) {
   std::string segment = make_segment({"first", "second"});
-  EXPECT_THAT(decode_log_records(kSalt, segment).payloads, ElementsAre("first", "second"));
-  EXPECT_THAT(decode_log_records(kSalt + 1, segment).payloads, IsEmpty());
-  EXPECT_FALSE(decode_log_records(kSalt + 1, segment).has_record_after_end);
-  segment.erase(kLogSectorBytes, kLogSectorBytes);
-  EXPECT_THAT(decode_log_records(kSalt, segment).payloads, IsEmpty());
+  EXPECT_THAT(decode_log_records({.salt = kSalt}, segment).payloads,
+              ElementsAre("first", "second"));
+  EXPECT_THAT(decode_log_records({.salt = kSalt + 1}, segment).payloads, IsEmpty());
+  EXPECT_FALSE(decode_log_records({.salt = kSalt + 1}, segment).has_record_after_end);
+  segment.erase(kDiskBlockBytes, kDiskBlockBytes);
+  EXPECT_THAT(decode_log_records({.salt = kSalt}, segment).payloads, IsEmpty());
 }
 
 TEST(LogFormatTest, EveryBitFlipBeforeTheLastRecordIsDetected) {
-  const std::string payload(kLogSectorBytes - 16, 'x');  // leaves no padding
-  for (size_t bit = 0; bit < 2 * kLogSectorBytes * 8; ++bit) {
+  const std::string payload(kDiskBlockBytes - 16, 'x');  // leaves no padding
+  for (size_t bit = 0; bit < 2 * kDiskBlockBytes * 8; ++bit) {
+    if (bit == kSegmentHeaderBytes * 8) bit = kDiskBlockBytes * 8;  // skips the header's padding
     std::string segment = make_segment({payload, payload});
     segment[bit / 8] ^= static_cast<char>(1 << bit % 8);
     EXPECT_TRUE(absl::IsDataLoss(decode_segment_header(segment).status()) ||
-                decode_log_records(kSalt, segment).has_record_after_end)
+                decode_log_records({.salt = kSalt}, segment).has_record_after_end)
         << "bit " << bit;
   }
 }
 
 TEST(LogFormatTest, TruncatedRecordIsATornTail) {
   const std::string segment = make_segment({"first", std::string(1000, 'x')});
-  for (size_t size = 0; size < 2 * kLogSectorBytes + 1000; ++size) {
-    const auto records = decode_log_records(kSalt, std::string_view(segment).substr(0, size));
-    EXPECT_EQ(records.payloads.size(), size >= kLogSectorBytes + 21 ? 1 : 0);
+  for (size_t size = 0; size < 2 * kDiskBlockBytes + 1000; ++size) {
+    const auto records =
+        decode_log_records({.salt = kSalt}, std::string_view(segment).substr(0, size));
+    EXPECT_EQ(records.payloads.size(), size >= kDiskBlockBytes + 21 ? 1 : 0);
     EXPECT_FALSE(records.has_record_after_end);
   }
 }
 
 TEST(LogFormatTest, UnknownVersionIsRefusedAndNotTakenForCorruption) {
-  std::string header = make_segment({}).substr(0, kLogSectorBytes - 8);
-  header[11] = 2;
+  std::string header = make_segment({}).substr(0, kSegmentHeaderBytes - 8);
+  header[11] = 3;
   append_big_endian<uint64_t>(header, XXH3_64bits(header.data(), header.size()));
   const Status status = decode_segment_header(header).status();
   EXPECT_TRUE(absl::IsFailedPrecondition(status));
-  EXPECT_THAT(status.ToString(), HasSubstr("version 2 is not supported"));
+  EXPECT_THAT(status.ToString(), HasSubstr("version 3 is not supported"));
 }
 
 // A log on a simulated machine whose record n holds make_payload(n).
@@ -66,7 +69,7 @@ class LogFixture {
   static std::string make_payload(uint64_t number) {
     std::string payload;
     append_varint(payload, number);
-    return payload.append(number * 397 % 1500, 'x');
+    return payload.append(number * 397 % 1500 * 8, 'x');
   }
 
   // Recovers the log in a new process, and continues its numbering.
@@ -81,8 +84,9 @@ class LogFixture {
                  EXPECT_EQ(payload, make_payload(next_number++));
                  return absl::OkStatus();
                }).value();
-    const WriteAheadLogOptions options{
-        .segment_bytes = 4096, .prewrite_bytes = 1024, .max_spare_segments = 1};
+    const WriteAheadLogOptions options{.segment_bytes = 8 * kDiskBlockBytes,
+                                       .prewrite_bytes = 2 * kDiskBlockBytes,
+                                       .max_spare_segments = 1};
     const auto on_failure = [this](const Status& status) { failure = status; };
     log = WriteAheadLog::open(machine.get_loop(), machine.get_file_system(), options, recovery,
                               on_failure)
@@ -167,6 +171,26 @@ TEST(WriteAheadLogTest, PowerLossAtAnyOperationKeepsEveryCommittedRecord) {
   }
 }
 
+TEST(WriteAheadLogTest, PowerLossDuringRecoveryKeepsEveryCommittedRecord) {
+  for (uint64_t seed = 0; seed < 200; ++seed) {
+    SCOPED_TRACE(seed);
+    LogFixture fixture(seed);
+    ASSERT_TRUE(fixture.commit_records(3));
+    SimulatedMachine& machine = fixture.machine;
+    machine.kill_process();
+    fixture.log.reset();
+    machine.start_process();
+    FileSystem& files = machine.get_file_system();
+    const auto recovery = read_log(files, [](std::string_view) { return absl::OkStatus(); });
+    machine.cut_power_after_disk_operations(seed % 12);
+    WriteAheadLog::open(machine.get_loop(), files, {}, recovery.value(), nullptr).IgnoreError();
+
+    fixture.reopen_log();
+    ASSERT_EQ(fixture.recovery.corruption, absl::OkStatus());
+    ASSERT_EQ(fixture.recovered_count, 3);
+  }
+}
+
 TEST(WriteAheadLogTest, ReleasedSegmentsAreReusedOrRemoved) {
   LogFixture fixture;
   for (int round = 0; round < 20; ++round) {
@@ -196,7 +220,7 @@ TEST(WriteAheadLogTest, FailedSyncIsFinalAndARecoveredRecordIsMadeDurable) {
 }
 
 TEST(WriteAheadLogTest, CorruptionInAnySegmentIsReportedOnceAndTheLogContinues) {
-  for (const uint64_t offset : {size_t{20}, kLogSectorBytes + 8}) {
+  for (const uint64_t offset : {size_t{20}, kDiskBlockBytes + 8}) {
     for (SegmentNumber segment(1); segment.value <= 4; ++segment.value) {
       LogFixture fixture;
       while (fixture.log->get_current_segment().value < 4) ASSERT_TRUE(fixture.commit_records(1));

@@ -12,14 +12,19 @@ using Outcomes = std::set<std::string>;
 constexpr size_t kSectorBytes = FileContents::kSectorBytes;
 
 struct DiskFixture : testing::Test {
-  // The distinct results of running `scenario` many times, each on an empty disk.
+  // The distinct results of running `scenario` many times, each on an empty disk. Runs that
+  // scramble a block share one result.
   Outcomes collect_outcomes(Callback<std::string()> scenario) {
     Outcomes outcomes;
     for (int index = 0; index < 500; ++index) {
       machine.kill_process();
       machine.get_disk().wipe();
       machine.start_process();
-      outcomes.insert(scenario());
+      const uint64_t scrambled_count = simulation.get_fault_count("written_block_scrambled");
+      const std::string outcome = scenario();
+      const bool is_scrambled =
+          simulation.get_fault_count("written_block_scrambled") > scrambled_count;
+      outcomes.insert(is_scrambled ? "scrambled" : outcome);
     }
     return outcomes;
   }
@@ -89,8 +94,21 @@ TEST_F(SimulatedFileSystemTest, PowerLossTearsUnsyncedWritesBySector) {
     const std::string bytes = read_file("log");
     return std::string{bytes.at(0), bytes.at(kSectorBytes), bytes.at(2 * kSectorBytes)};
   });
-  EXPECT_EQ(outcomes, (Outcomes{"ooo", "ono", "oon", "onn"}));
+  EXPECT_EQ(outcomes, (Outcomes{"ooo", "ono", "oon", "onn", "scrambled"}));
   EXPECT_GT(simulation.get_fault_count("unsynced_write_lost"), 0);
+}
+
+TEST_F(SimulatedFileSystemTest, PowerLossMayScrambleExactlyTheWrittenBlocks) {
+  const std::string block(kDiskBlockBytes, 'o');
+  int scrambled_count = 0;
+  for (int index = 0; index < 50; ++index) {
+    EXPECT_TRUE(create_durable_file("log", block + block)->write(kDiskBlockBytes + 4000, "o").ok());
+    cycle_power();
+    EXPECT_TRUE(read_file("log").starts_with(block));
+    if (!read_file("log").starts_with(block + "oooo")) ++scrambled_count;
+  }
+  EXPECT_GT(scrambled_count, 0);
+  EXPECT_EQ(simulation.get_fault_count("written_block_scrambled"), scrambled_count);
 }
 
 TEST_F(SimulatedFileSystemTest, UnsyncedAppendSurvivesKillButNotAlwaysPowerLoss) {
@@ -102,7 +120,7 @@ TEST_F(SimulatedFileSystemTest, UnsyncedAppendSurvivesKillButNotAlwaysPowerLoss)
     cycle_power();
     return read_file("log");
   });
-  EXPECT_EQ(outcomes, (Outcomes{"a", "ab", std::string("a\0", 2)}));
+  EXPECT_EQ(outcomes, (Outcomes{"a", "ab", std::string("a\0", 2), "scrambled"}));
 }
 
 TEST_F(SimulatedFileSystemTest, PowerLossReordersUnsyncedDirectoryOperations) {
