@@ -5,6 +5,7 @@
 #include "deployment/backup_files.h"
 #include "deployment/backup_transfer.h"
 #include "deployment/cluster_calls.h"
+#include "deployment/settings_changes.h"
 
 namespace subspace {
 namespace {
@@ -12,6 +13,7 @@ namespace {
 struct BackupArguments {
   ConnectionArguments connection;
   PlacementArguments placement;
+  SettingsArguments settings;
   std::string backup_directory;
 };
 
@@ -42,8 +44,11 @@ Status run_create(const BackupArguments& arguments) {
 
 Status run_restore(const BackupArguments& arguments) {
   SUBSPACE_ASSIGN_OR_RETURN(const auto manifest, read_backup_manifest(arguments.backup_directory));
+  SUBSPACE_ASSIGN_OR_RETURN(const auto requested, arguments.settings.load_settings());
+  SUBSPACE_ASSIGN_OR_RETURN(const auto settings,
+                            merge_restored_settings(manifest.settings(), requested));
   SUBSPACE_ASSIGN_OR_RETURN(const auto nodes, arguments.connection.list_nodes());
-  SUBSPACE_ASSIGN_OR_RETURN(const auto topology, plan_cluster(nodes, manifest.settings()));
+  SUBSPACE_ASSIGN_OR_RETURN(const auto topology, plan_cluster(nodes, settings));
   SUBSPACE_RETURN_IF_ERROR(arguments.placement.check_placement(topology));
   SUBSPACE_RETURN_IF_ERROR(
       restore_backup(nodes, topology, arguments.backup_directory, make_progress_printer()));
@@ -68,6 +73,7 @@ void add_backup_commands(CommandLine& program) {
                      "The result of `subspace backup create`", Presence::kRequired);
   restore_arguments.connection.add_options(restore);
   restore_arguments.placement.add_options(restore);
+  restore_arguments.settings.add_options(restore);
 }
 
 }  // namespace subspace

@@ -1,20 +1,23 @@
+#include <algorithm>
 #include <csignal>
 
 #include "cli/commands.h"
 #include "cli/shared_arguments.h"
 #include "cli/text_table.h"
 #include "deployment/local_cluster.h"
+#include "net/address.h"
 
 namespace subspace {
 namespace {
 
 constexpr auto kTokenLifetime = 30 * 24h;
+constexpr uint64_t kAbsent = UINT64_MAX;
 
 struct UpArguments {
   std::string directory = kDefaultClusterDirectory;
-  uint64_t node_count = 0;
-  uint64_t gateway_count = 0;
-  uint64_t first_port = 0;
+  uint64_t node_count = kAbsent;
+  uint64_t gateway_count = kAbsent;
+  uint64_t first_port = kAbsent;
   bool is_plaintext = false;
   bool prints_json = false;
   SettingsArguments settings;
@@ -22,17 +25,48 @@ struct UpArguments {
   std::vector<std::string> config_overrides;
 };
 
+// These options take effect only when the directory is created.
+Status check_restart_options(const UpArguments& arguments) {
+  SUBSPACE_ASSIGN_OR_RETURN(const auto directory, ClusterDirectory::open(arguments.directory));
+  const internal::ClusterManifest& manifest = directory.get_manifest();
+  const auto make_error = [&](const std::string& option, const auto& stored_value) {
+    return absl::FailedPreconditionError(
+        fmt::format("{} cannot change the cluster in {}, which has {}; omit the option, or pass it "
+                    "with --restore and a new directory",
+                    option, arguments.directory, stored_value));
+  };
+  if (arguments.is_plaintext && manifest.has_client_tls()) return make_error("--no-tls", "TLS");
+  if (manifest.nodes().empty()) return absl::OkStatus();
+
+  const auto check_option = [&](std::string_view name, uint64_t value, uint64_t stored_value) {
+    if (value == kAbsent || value == stored_value) return absl::OkStatus();
+    return make_error(fmt::format("{} {}", name, value), stored_value);
+  };
+  const uint64_t gateway_count =
+      std::ranges::count_if(manifest.nodes(), &internal::NodeManifest::is_gateway_only);
+  SUBSPACE_ASSIGN_OR_RETURN(const Address address,
+                            parse_address(manifest.nodes(0).client_address()));
+  SUBSPACE_RETURN_IF_ERROR(
+      check_option("--nodes", arguments.node_count, manifest.nodes_size() - gateway_count));
+  SUBSPACE_RETURN_IF_ERROR(check_option("--gateways", arguments.gateway_count, gateway_count));
+  return check_option("--first-port", arguments.first_port, address.port);
+}
+
 StatusOr<std::unique_ptr<LocalCluster>> open_cluster(const UpArguments& arguments) {
   LocalClusterOptions options{.directory = arguments.directory,
                               .program = std::filesystem::read_symlink("/proc/self/exe"),
                               .config_overrides = arguments.config_overrides,
-                              .has_client_tls = !arguments.is_plaintext,
-                              .first_port = static_cast<uint16_t>(arguments.first_port)};
+                              .has_client_tls = !arguments.is_plaintext};
+  if (arguments.first_port != kAbsent)
+    options.first_port = static_cast<uint16_t>(arguments.first_port);
   options.backup_directory = arguments.backup_directory;
-  if (arguments.node_count != 0) options.nodes.resize(arguments.node_count);
-  options.nodes.insert(options.nodes.end(), arguments.gateway_count, {.is_gateway_only = true});
+  if (arguments.node_count != kAbsent) options.nodes.resize(arguments.node_count);
+  if (arguments.gateway_count != kAbsent) {
+    options.nodes.insert(options.nodes.end(), arguments.gateway_count, {.is_gateway_only = true});
+  }
   SUBSPACE_ASSIGN_OR_RETURN(options.settings, arguments.settings.load_settings());
   if (ClusterDirectory::has_manifest(options.directory)) {
+    SUBSPACE_RETURN_IF_ERROR(check_restart_options(arguments));
     fmt::print(stderr, "Restarting the cluster in {} with its own nodes, ports and settings...\n",
                arguments.directory);
   } else {

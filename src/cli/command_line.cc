@@ -74,7 +74,7 @@ void CommandLine::add_option(const std::string& name, uint64_t& value, IntegerRa
   command_->add_option(name, value, description)
       ->required(presence == Presence::kRequired)
       ->transform(make_range_validator(range))
-      ->default_str(value == 0 ? "" : std::to_string(value));
+      ->default_str(value == 0 || value > range.maximum ? "" : std::to_string(value));
 }
 
 void CommandLine::add_option(const std::string& name, std::vector<uint64_t>& values,

@@ -1,1 +1,2 @@
-subspace_add_library(deployment subspace_auth subspace_backup subspace_config subspace_http)
+subspace_add_library(deployment subspace_auth subspace_backup subspace_config subspace_http
+  subspace_node)

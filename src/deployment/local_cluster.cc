@@ -12,6 +12,7 @@
 #include "deployment/backup_files.h"
 #include "deployment/backup_transfer.h"
 #include "deployment/cluster_calls.h"
+#include "deployment/settings_changes.h"
 #include "net/socket.h"
 #include "net/thread_scheduling.h"
 
@@ -97,12 +98,19 @@ Status LocalCluster::found_cluster() {
   const std::vector<AdminClient> nodes = directory_.make_admin_clients();
   if (!options_.backup_directory.empty()) {
     SUBSPACE_ASSIGN_OR_RETURN(const auto manifest, read_backup_manifest(options_.backup_directory));
-    SUBSPACE_ASSIGN_OR_RETURN(const auto topology, plan_cluster(nodes, manifest.settings()));
+    SUBSPACE_ASSIGN_OR_RETURN(const auto settings,
+                              merge_restored_settings(manifest.settings(), options_.settings));
+    SUBSPACE_ASSIGN_OR_RETURN(const auto topology, plan_cluster(nodes, settings));
     return restore_backup(nodes, topology, options_.backup_directory,
                           [](const TransferProgress& /*progress*/) {});
   }
   const StatusOr<internal::Topology> topology = plan_cluster(nodes, options_.settings);
-  if (absl::IsAlreadyExists(topology.status())) return absl::OkStatus();
+  if (absl::IsAlreadyExists(topology.status())) {
+    SUBSPACE_ASSIGN_OR_RETURN(const AdminClient member, find_cluster_member(nodes));
+    SUBSPACE_ASSIGN_OR_RETURN(const auto stored,
+                              member.get_message<internal::Topology>("/v1/cluster/topology"));
+    return check_restart_settings(stored.settings(), options_.settings);
+  }
   SUBSPACE_RETURN_IF_ERROR(topology.status());
   return initialize_cluster(nodes, *topology);
 }

@@ -37,8 +37,9 @@ struct LocalClusterOptions {
   // For every node, before its own.
   std::vector<std::string> config_overrides;
 
-  // These three apply to a new cluster only.
+  // The fields that are present override those of a backup, and must match an existing cluster.
   v1::Settings settings;
+  // These two apply to a new cluster only.
   bool has_client_tls = true;
   // Each node takes kPortsPerNode consecutive ports from here. Zero selects free ones.
   uint16_t first_port = 0;
