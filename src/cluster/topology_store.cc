@@ -1,6 +1,7 @@
 #include "cluster/topology_store.h"
 
 #include <algorithm>
+#include <array>
 
 #include "common/log.h"
 #include "common/path_counter.h"
@@ -9,7 +10,9 @@
 namespace subspace {
 namespace {
 
-constexpr std::string_view kFileName = "topology";
+// Without a topology a node cannot ask its peers for one, so it keeps two copies. The first is
+// never older than the second.
+constexpr std::array<std::string_view, 2> kFileNames = {"topology", "topology.copy"};
 constexpr std::string_view kTemporaryFileName = "topology.tmp";
 constexpr Duration kWriteRetryDelay = 1s;
 constexpr size_t kMaxDurabilityWaiters = 64;
@@ -19,14 +22,24 @@ StatusOr<bool> has_file(FileSystem& file_system, std::string_view name) {
   return std::ranges::find(names, name) != names.end();
 }
 
-Status replace_topology_file(FileSystem& file_system, std::string_view bytes) {
+StatusOr<internal::Topology> read_topology_file(FileSystem& file_system, std::string_view name) {
+  SUBSPACE_ASSIGN_OR_RETURN(const bool is_present, has_file(file_system, name));
+  if (!is_present) return absl::NotFoundError("the file is missing");
+  SUBSPACE_ASSIGN_OR_RETURN(const auto file, file_system.open_file(name));
+  SUBSPACE_ASSIGN_OR_RETURN(const uint64_t size, file->get_size());
+  SUBSPACE_ASSIGN_OR_RETURN(const std::string bytes, file->read(0, size));
+  return decode_topology_file(bytes);
+}
+
+Status replace_topology_file(FileSystem& file_system, std::string_view name,
+                             std::string_view bytes) {
   // An interrupted write may have left a longer file.
   SUBSPACE_ASSIGN_OR_RETURN(const bool has_stale_file, has_file(file_system, kTemporaryFileName));
   if (has_stale_file) SUBSPACE_RETURN_IF_ERROR(file_system.remove_file(kTemporaryFileName));
   SUBSPACE_ASSIGN_OR_RETURN(const auto file, file_system.open_file(kTemporaryFileName));
   SUBSPACE_RETURN_IF_ERROR(file->write(0, bytes));
   SUBSPACE_RETURN_IF_ERROR(file->sync());
-  SUBSPACE_RETURN_IF_ERROR(file_system.rename_file(kTemporaryFileName, kFileName));
+  SUBSPACE_RETURN_IF_ERROR(file_system.rename_file(kTemporaryFileName, name));
   return file_system.sync_directory();
 }
 
@@ -39,12 +52,17 @@ Status check_cluster_id(uint64_t actual, uint64_t expected) {
 }  // namespace
 
 StatusOr<std::optional<internal::Topology>> read_stored_topology(FileSystem& file_system) {
-  SUBSPACE_ASSIGN_OR_RETURN(const bool is_present, has_file(file_system, kFileName));
-  if (!is_present) return std::nullopt;
-  SUBSPACE_ASSIGN_OR_RETURN(const auto file, file_system.open_file(kFileName));
-  SUBSPACE_ASSIGN_OR_RETURN(const uint64_t size, file->get_size());
-  SUBSPACE_ASSIGN_OR_RETURN(const std::string bytes, file->read(0, size));
-  return decode_topology_file(bytes);
+  const auto first = read_topology_file(file_system, kFileNames[0]);
+  if (first.ok()) return *first;
+  // An unknown format version is no damage.
+  if (absl::IsFailedPrecondition(first.status())) return first.status();
+  const auto second = read_topology_file(file_system, kFileNames[1]);
+  if (second.ok()) return *second;
+  if (absl::IsNotFound(first.status()) && absl::IsNotFound(second.status())) return std::nullopt;
+  return absl::DataLossError(fmt::format(
+      "{}: {}; {}: {}; the topology file of any running node of the cluster can replace them",
+      kFileNames[0], std::string(first.status().message()), kFileNames[1],
+      std::string(second.status().message())));
 }
 
 TopologyStore::TopologyStore(EventLoop& loop, FileSystem& file_system, PeerNetwork& peers)
@@ -62,6 +80,14 @@ Status TopologyStore::load() {
   if (!topology) return absl::OkStatus();
   // The previous process may have ended between the rename and the sync.
   SUBSPACE_RETURN_IF_ERROR(file_system_.sync_directory());
+  for (const std::string_view name : kFileNames) {
+    const Status status = read_topology_file(file_system_, name).status();
+    if (status.ok()) continue;
+    SUBSPACE_COUNT_PATH("topology_file_repaired");
+    log_warning("writing {} from its copy: {}", name, std::string(status.message()));
+    SUBSPACE_RETURN_IF_ERROR(
+        replace_topology_file(file_system_, name, encode_topology_file(*topology)));
+  }
   newest_ = *topology;
   for (const uint32_t id : newest_.fenced_node_ids()) on_fenced_(NodeId(id));
   publish_topology(newest_);
@@ -135,7 +161,10 @@ void TopologyStore::start_write() {
   scope_.run_in_background(
       BackgroundQueue::kLog,
       [&file_system = file_system_, bytes = encode_topology_file(newest_)] {
-        return replace_topology_file(file_system, bytes);
+        for (const std::string_view name : kFileNames) {
+          SUBSPACE_RETURN_IF_ERROR(replace_topology_file(file_system, name, bytes));
+        }
+        return absl::OkStatus();
       },
       [this, topology = newest_](const Status& status) mutable {
         if (!status.ok()) {

@@ -12,12 +12,12 @@ namespace subspace {
 StatusOr<std::vector<VersionRange>> VersionReader::read_ranges(std::vector<StoredRead> reads) {
   std::vector<VersionRange> ranges(reads.size());
   for (size_t index = 0; index < reads.size(); ++index) {
-    SUBSPACE_ASSIGN_OR_RETURN(ranges[index], read_range(std::move(reads[index])));
+    SUBSPACE_ASSIGN_OR_RETURN(ranges[index], read_range(std::move(reads[index]), detail_cutoff_));
   }
   return ranges;
 }
 
-StatusOr<VersionRange> VersionReader::read_range(StoredRead read) {
+StatusOr<VersionRange> VersionReader::read_range(StoredRead read, ClusterTime detail_cutoff) {
   if (read.recent.stored_end_sequence == RecentVersions::kUntilRemoval) {
     SUBSPACE_ASSIGN_OR_RETURN(read.recent.stored_end_sequence, read_removed_end_sequence(read));
   }
@@ -27,7 +27,7 @@ StatusOr<VersionRange> VersionReader::read_range(StoredRead read) {
   if (const std::string* bytes = read.cache->find_record(read.query.vessel)) {
     SUBSPACE_ASSIGN_OR_RETURN(record, decode_vessel_record(*bytes, read.query.vessel));
   }
-  const std::span detail(std::ranges::upper_bound(record.detail_chunks, detail_cutoff_, {},
+  const std::span detail(std::ranges::upper_bound(record.detail_chunks, detail_cutoff, {},
                                                   &DetailChunkEntry::write_time),
                          record.detail_chunks.end());
 
@@ -48,7 +48,8 @@ StatusOr<VersionRange> VersionReader::read_range(StoredRead read) {
   if (!detail.empty() && !collector.is_complete()) {
     const auto visitor = make_visitor(end_sequence);
     ChunkDecoder decoder(read.query.vessel, read.query.interval.start, visitor);
-    SUBSPACE_RETURN_IF_ERROR(read_detail(read, detail, decoder));
+    SUBSPACE_ASSIGN_OR_RETURN(const auto* expired_chunk, read_detail(read, detail, decoder));
+    if (expired_chunk != nullptr) return read_range(std::move(read), expired_chunk->write_time);
   }
   return collector.finish(read.recent.range);
 }
@@ -143,9 +144,10 @@ StatusOr<std::string> VersionReader::read_start_chunk(const StoredRead& read,
   return next_key;
 }
 
-// Detail is never overwritten, so it needs no snapshot.
-Status VersionReader::read_detail(const StoredRead& read, std::span<const DetailChunkEntry> entries,
-                                  ChunkDecoder& decoder) {
+// Detail is never overwritten, so it needs no snapshot. Returns the first chunk that has expired,
+// if any: the retention was shorter then, or the source of a snapshot was ahead of this replica.
+StatusOr<const DetailChunkEntry*> VersionReader::read_detail(
+    const StoredRead& read, std::span<const DetailChunkEntry> entries, ChunkDecoder& decoder) {
   auto entry = std::ranges::partition_point(entries, [&](const DetailChunkEntry& chunk) {
     return can_start_at(read.query, chunk.first);
   });
@@ -154,13 +156,13 @@ Status VersionReader::read_detail(const StoredRead& read, std::span<const Detail
     const std::string key = make_chunk_key(read.shard, read.query.vessel, entry->first);
     ++counters_.lookup_count;
     SUBSPACE_ASSIGN_OR_RETURN(const auto value, store_.get(Table::kDetail, key));
-    if (!value) return make_malformed_error("detail chunk", read.query.vessel);
+    if (!value) return &*entry;
     ByteReader reader(*value);
     reader.read_bytes(sizeof(ClusterTime));
     SUBSPACE_RETURN_IF_ERROR(decoder.decode_segment(reader.get_remainder()));
     SUBSPACE_RETURN_IF_ERROR(decoder.finish_chunk());
   }
-  return absl::OkStatus();
+  return nullptr;
 }
 
 }  // namespace subspace

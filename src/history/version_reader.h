@@ -35,11 +35,12 @@ class VersionReader {
   const ReadCounters& get_counters() const { return counters_; }
 
  private:
-  StatusOr<VersionRange> read_range(StoredRead read);
+  StatusOr<VersionRange> read_range(StoredRead read, ClusterTime detail_cutoff);
   StatusOr<uint64_t> read_removed_end_sequence(const StoredRead& read);
   Status read_keyframes(const StoredRead& read, ChunkDecoder& decoder);
-  Status read_detail(const StoredRead& read, std::span<const DetailChunkEntry> entries,
-                     ChunkDecoder& decoder);
+  StatusOr<const DetailChunkEntry*> read_detail(const StoredRead& read,
+                                                std::span<const DetailChunkEntry> entries,
+                                                ChunkDecoder& decoder);
   StatusOr<VersionPosition> find_start_position(const StoredRead& read, const std::string& prefix);
   StatusOr<std::string> read_start_chunk(const StoredRead& read, const std::string& prefix,
                                          ChunkDecoder& decoder);

@@ -33,13 +33,26 @@ Status remove_staged_snapshots(FileSystem& files) {
   return absl::OkStatus();
 }
 
-Status check_other_copies_exist(const RecoveredDisk& disk, NodeId local_node) {
+// Fails if `log` may lack acknowledged entries of `replica`.
+Status check_log_is_complete(const LogRecovery& log, const StoredReplica& replica) {
+  SUBSPACE_RETURN_IF_ERROR(log.corruption);
+  if (log.segments.empty()) return absl::DataLossError("every log-* file is missing");
+  // Only the founding checkpoint, at index 1, can be durable before the log has a base.
+  if (replica.has_base || replica.record.checkpoint.position.index <= LogIndex(1)) {
+    return absl::OkStatus();
+  }
+  return absl::DataLossError(
+      fmt::format("the segment before {} is missing, or the store is older than the log",
+                  make_segment_name(log.segments.front())));
+}
+
+Status check_sole_voters(const RecoveredDisk& disk, NodeId local_node) {
   for (const auto& [shard, replica] : disk.replicas) {
-    if (replica.record.checkpoint.configuration.voters == std::vector{local_node}) {
-      return absl::DataLossError(
-          fmt::format("the log is corrupt and shard {} has no other voter; restore a backup: {}",
-                      shard, std::string(disk.log.corruption.message())));
-    }
+    if (replica.record.checkpoint.configuration.voters != std::vector{local_node}) continue;
+    const Status status = check_log_is_complete(disk.log, replica);
+    if (status.ok()) continue;
+    return absl::DataLossError(fmt::format("the log is damaged and shard {} has no other voter: {}",
+                                           shard, std::string(status.message())));
   }
   return absl::OkStatus();
 }
@@ -60,8 +73,8 @@ StatusOr<RecoveredDisk> recover_disk(FileSystem& files, KeyValueStore& store, No
     return replay_log_record(record, disk.replicas);
   };
   SUBSPACE_ASSIGN_OR_RETURN(disk.log, read_log(files, replay_record));
+  SUBSPACE_RETURN_IF_ERROR(check_sole_voters(disk, local_node));
   if (!disk.log.corruption.ok()) {
-    SUBSPACE_RETURN_IF_ERROR(check_other_copies_exist(disk, local_node));
     SUBSPACE_COUNT_PATH("log_corruption_detected");
     log_error("the log is corrupt; peers will resend the entries after the damage: {}",
               disk.log.corruption.ToString());

@@ -137,6 +137,7 @@ StatusOr<NodeConfig> load_node_config(const NodeConfigSource& source) {
   root.read_integer("node_id", config.node.mesh.local_node.value, 1);
   root.read_path("data_directory", config.data_directory);
   root.read_string("machine", config.machine);
+  config.has_explicit_machine = root.has_key("machine");
   root.read_boolean("gateway_only", config.is_gateway_only);
   root.read_integers("cpus", config.cpus, 0, CPU_SETSIZE - 1);
   root.read_integer("loop_cpu_index", config.loop_cpu_index, 0, CPU_SETSIZE - 1);

@@ -28,6 +28,7 @@ struct NodeConfig {
   // Without its boot id.
   NodeOptions node;
   std::string machine;
+  bool has_explicit_machine = false;
   bool is_gateway_only = false;
   std::filesystem::path data_directory;
   std::vector<int> cpus;

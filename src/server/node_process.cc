@@ -13,10 +13,10 @@
 #include "net/websocket/websocket_network.h"
 #include "server/allocator.h"
 #include "server/credentials.h"
+#include "server/data_directory.h"
 #include "server/load_monitor.h"
 #include "storage/damaged_files.h"
 #include "storage/posix_file_system.h"
-#include "storage/rocksdb_store.h"
 
 namespace subspace {
 namespace {
@@ -26,7 +26,7 @@ constexpr size_t kReservedDescriptors = 2048;
 constexpr Duration kShutdownTimeout = 10s;
 // Together with one purge interval, these stay below the day in which redacted text must be gone.
 constexpr Duration kDamagedFileRetention = 12h;
-constexpr Duration kDamagedFileCheckInterval = 10min;
+constexpr Duration kDamagedFileCheckInterval = 1min;
 // A log write preempts an event loop, and both preempt a checkpoint or a compaction.
 constexpr Duration kLogTimeSlice = 100us;
 constexpr Duration kLoopTimeSlice = 400us;
@@ -83,10 +83,10 @@ class NodeProcess final : private DescriptorHandler {
 
   Status run() {
     SUBSPACE_RETURN_IF_ERROR(credentials_.load_files(config_));
-    SUBSPACE_RETURN_IF_ERROR(open_node());
+    SUBSPACE_RETURN_IF_ERROR(add_damage_remedies(config_, open_node()));
     SUBSPACE_RETURN_IF_ERROR(listen_for_clients());
     SUBSPACE_RETURN_IF_ERROR(start_admin_server());
-    expire_damaged_files();
+    damaged_file_timer_.start_periodic(kDamagedFileCheckInterval);
     log_info("node {}: clients on {}, peers on {}, HTTP API on {}", config_.node.mesh.local_node,
              config_.client.listen_address, config_.peer.listen_address,
              config_.admin.listen_address);
@@ -138,12 +138,7 @@ class NodeProcess final : private DescriptorHandler {
 
   Status open_node() {
     SUBSPACE_ASSIGN_OR_RETURN(files_, open_posix_file_system(config_.data_directory));
-    SUBSPACE_ASSIGN_OR_RETURN(const auto topology, read_stored_topology(*files_));
-    const RocksDbOptions store_options{
-        .memory_bytes = config_.store_memory_mib << 20,
-        .replace_if_corrupt = topology && topology->placements(0).nodes_size() > 2};
-    SUBSPACE_ASSIGN_OR_RETURN(store_,
-                              open_rocksdb_store(config_.data_directory / "store", store_options));
+    SUBSPACE_ASSIGN_OR_RETURN(store_, open_node_store(config_, *files_));
 
     peer_network_ = make_tcp_network(loop_, {.tls = credentials_.peer_tls});
     NodeDependencies dependencies{loop_, *peer_network_, *files_, *store_, credentials_.tokens};
@@ -153,6 +148,11 @@ class NodeProcess final : private DescriptorHandler {
       loop_.stop();
     };
     SUBSPACE_ASSIGN_OR_RETURN(node_, Node::open(std::move(dependencies), config_.node));
+    // A member with an empty disk learns its record from a peer.
+    node_->get_context().topologies.add_listener([this](const internal::Topology& topology) {
+      const Status status = check_fixed_keys(config_, topology);
+      if (!status.ok()) node_->get_context().on_fatal_error(status);
+    });
     return absl::OkStatus();
   }
 
@@ -162,13 +162,13 @@ class NodeProcess final : private DescriptorHandler {
   }
 
   void expire_damaged_files() {
+    if (!has_recovered_replicas(*node_)) return;
     const auto remove_files = [directory = config_.data_directory] {
       const Status status =
           remove_damaged_files(directory, std::chrono::system_clock::now() - kDamagedFileRetention);
       if (!status.ok()) log_error("cannot expire damaged files: {}", status.ToString());
     };
     loop_.run_in_background(BackgroundQueue::kMaintenance, remove_files, [] {});
-    damaged_file_timer_.start(kDamagedFileCheckInterval);
   }
 
   Status listen_for_clients() {
@@ -215,7 +215,8 @@ class NodeProcess final : private DescriptorHandler {
       return log_error("the reload changed nothing: {}", std::string(status.message()));
     }
     set_log_level(config->log_level);
-    log_info("reloaded the certificates and {} token keys", credentials_.tokens.keys.size());
+    log_info("reloaded log_level, the certificates and {} token keys; other keys need a restart",
+             credentials_.tokens.keys.size());
   }
 
   void start_shutdown() {

@@ -101,6 +101,7 @@ class KeyValueStore : public KeyValueReader {
   virtual std::unique_ptr<KeyValueReader> create_snapshot() = 0;
 
   // Frees kDetail records older than `time`, whole files at once; some may remain until later.
+  // A snapshot keeps every record that had not expired when it was created.
   virtual Status expire_detail(ClusterTime time) = 0;
   // Increases with each write. It does not block.
   virtual uint64_t get_write_position() const = 0;

@@ -8,8 +8,10 @@
 #include <map>
 #include <mutex>
 #include <ranges>
+#include <set>
 
 #include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
 #include <rocksdb/cache.h>
 #include <rocksdb/db.h>
 #include <rocksdb/listener.h>
@@ -29,17 +31,20 @@ constexpr char kMaxTimeProperty[] = "subspace.max_cluster_time";
 // RocksDB refuses all writes once a compaction has read a corrupt block, and would do so again soon
 // after each restart. This file records that.
 constexpr char kCorruptionMarkerName[] = "CORRUPT";
+constexpr char kCurrentFileName[] = "CURRENT";
 
 // RocksDB reports an unreadable sector as an I/O error, which only its text tells from a failed
 // write.
 bool is_data_loss(const rocksdb::Status& status) {
-  return status.IsCorruption() ||
+  return status.IsCorruption() || status.IsPathNotFound() ||
          (status.IsIOError() && absl::StrContains(status.ToString(), "While pread"));
 }
 
 Status convert_status(const rocksdb::Status& status) {
   if (status.ok()) return absl::OkStatus();
-  const std::string message = "key-value store: " + status.ToString();
+  // A missing table file is reported under the LevelDB name that RocksDB tries last.
+  const std::string message =
+      "key-value store: " + absl::StrReplaceAll(status.ToString(), {{".ldb:", ".sst:"}});
   if (is_data_loss(status)) return absl::DataLossError(message);
   if (status.IsNoSpace()) return absl::ResourceExhaustedError(message);
   return absl::InternalError(message);
@@ -111,6 +116,35 @@ class WriteGate final : public rocksdb::EventListener {
   std::atomic<bool> is_open_ = true;
 };
 
+// DB::DeleteFile() ignores snapshots, so each snapshot pins the expiry time at which it was
+// created.
+class DetailExpiry {
+ public:
+  using Pin = std::multiset<ClusterTime>::const_iterator;
+
+  Pin add_pin() {
+    const std::scoped_lock lock(mutex_);
+    return pins_.insert(requested_time_);
+  }
+
+  void remove_pin(Pin pin) {
+    const std::scoped_lock lock(mutex_);
+    pins_.erase(pin);
+  }
+
+  // Returns the time before which records may be deleted now.
+  ClusterTime request_expiry(ClusterTime time) {
+    const std::scoped_lock lock(mutex_);
+    requested_time_ = time;
+    return pins_.empty() ? time : std::min(time, *pins_.begin());
+  }
+
+ private:
+  std::mutex mutex_;
+  ClusterTime requested_time_;
+  std::multiset<ClusterTime> pins_;
+};
+
 // Shared by the store, its snapshots and its cursors. The last of them closes it.
 struct Database {
   ~Database() {
@@ -123,6 +157,7 @@ struct Database {
 
   std::unique_ptr<FileSystem> files;
   std::shared_ptr<WriteGate> write_gate = std::make_shared<WriteGate>();
+  DetailExpiry detail_expiry;
   std::unique_ptr<rocksdb::DB> db;
   std::vector<rocksdb::ColumnFamilyHandle*> families;
 };
@@ -185,10 +220,14 @@ class RocksDbCursor final : public Cursor {
 
 class RocksDbSnapshot final : public KeyValueReader {
  public:
-  explicit RocksDbSnapshot(std::shared_ptr<Database> database) : database_(std::move(database)) {
+  explicit RocksDbSnapshot(std::shared_ptr<Database> database)
+      : database_(std::move(database)), pin_(database_->detail_expiry.add_pin()) {
     options_.snapshot = database_->db->GetSnapshot();
   }
-  ~RocksDbSnapshot() override { database_->db->ReleaseSnapshot(options_.snapshot); }
+  ~RocksDbSnapshot() override {
+    database_->db->ReleaseSnapshot(options_.snapshot);
+    database_->detail_expiry.remove_pin(pin_);
+  }
 
   StatusOr<std::optional<std::string>> get(Table table, std::string_view key) const override {
     return get_value(*database_, options_, table, key);
@@ -202,6 +241,7 @@ class RocksDbSnapshot final : public KeyValueReader {
 
  private:
   std::shared_ptr<Database> database_;
+  const DetailExpiry::Pin pin_;
   rocksdb::ReadOptions options_;
 };
 
@@ -243,6 +283,7 @@ class RocksDbStore final : public KeyValueStore {
 
   Status expire_detail(ClusterTime time) override {
     const std::scoped_lock lock(expiry_mutex_);
+    time = database_->detail_expiry.request_expiry(time);
     rocksdb::ColumnFamilyMetaData metadata;
     database_->db->GetColumnFamilyMetaData(database_->get_family(Table::kDetail), &metadata);
     SUBSPACE_ASSIGN_OR_RETURN(const auto max_times, read_detail_max_times());
@@ -324,15 +365,26 @@ class RocksDbStore final : public KeyValueStore {
   std::mutex compaction_mutex_;
 };
 
-StatusOr<std::unique_ptr<KeyValueStore>> open_database(const std::string& directory,
-                                                       const RocksDbOptions& options) {
-  auto database = std::make_shared<Database>();
-  SUBSPACE_ASSIGN_OR_RETURN(database->files, open_posix_file_system(directory));
-  SUBSPACE_ASSIGN_OR_RETURN(const auto names, database->files->list_files());
+Status check_store_files(FileSystem& files, const std::string& directory, bool must_exist) {
+  SUBSPACE_ASSIGN_OR_RETURN(const auto names, files.list_files());
   if (std::ranges::count(names, kCorruptionMarkerName) > 0) {
     return absl::DataLossError(fmt::format("{}/{} exists: a compaction has read a corrupt block",
                                            directory, kCorruptionMarkerName));
   }
+  // RocksDB would create an empty store, and then delete every table file as obsolete.
+  const auto is_table_file = [](const std::string& name) { return name.ends_with(".sst"); };
+  if (std::ranges::count(names, kCurrentFileName) == 0 &&
+      (must_exist || std::ranges::any_of(names, is_table_file))) {
+    return absl::DataLossError(fmt::format("{}/{} is missing", directory, kCurrentFileName));
+  }
+  return absl::OkStatus();
+}
+
+StatusOr<std::unique_ptr<KeyValueStore>> open_database(const std::string& directory,
+                                                       const RocksDbOptions& options) {
+  auto database = std::make_shared<Database>();
+  SUBSPACE_ASSIGN_OR_RETURN(database->files, open_posix_file_system(directory));
+  SUBSPACE_RETURN_IF_ERROR(check_store_files(*database->files, directory, options.must_exist));
 
   const auto cache = rocksdb::NewLRUCache(options.memory_bytes, /*num_shard_bits=*/2);
   std::vector<rocksdb::ColumnFamilyDescriptor> descriptors;
@@ -378,7 +430,9 @@ StatusOr<std::unique_ptr<KeyValueStore>> open_rocksdb_store(const std::string& d
   SUBSPACE_ASSIGN_OR_RETURN(const std::string new_path, quarantine_directory(directory));
   log_error("moved the corrupt store to {} and created an empty one: {}", new_path,
             store.status().ToString());
-  return open_database(directory, options);
+  RocksDbOptions new_options = options;
+  new_options.must_exist = false;
+  return open_database(directory, new_options);
 }
 
 }  // namespace subspace

@@ -15,10 +15,13 @@ struct RocksDbOptions {
   // If set, a store that is too corrupt to open is renamed to `<directory>.damaged-<n>` and
   // replaced by an empty one. Set it only if peers hold other copies.
   bool replace_if_corrupt = false;
+  // If set, an absent or empty directory counts as a corrupt store.
+  bool must_exist = false;
 };
 
 // Creates the store if it does not exist. Fails if another process has it open, and with kDataLoss
-// if it is corrupt. Cursors and snapshots may outlive the returned object.
+// if a file is corrupt or missing, in which case no data is deleted. Cursors and snapshots may
+// outlive the returned object.
 StatusOr<std::unique_ptr<KeyValueStore>> open_rocksdb_store(const std::string& directory,
                                                             const RocksDbOptions& options = {});
 

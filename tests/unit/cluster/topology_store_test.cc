@@ -84,7 +84,7 @@ TEST_F(TopologyStoreTest, WriteIsRetriedAfterAFullDisk) {
 TEST_F(TopologyStoreTest, PowerLossAtAnyStepKeepsThePublishedVersion) {
   start_node(1);
   for (uint64_t version = 1; version <= 100; ++version) {
-    get_machine(1).cut_power_after_disk_operations(version % 8);
+    get_machine(1).cut_power_after_disk_operations(version % 13);
     offer_topology(1, make_topology(1, version % 3, version));
     const uint64_t published_version = get_node(1).get_topology_version();
     if (get_machine(1).is_running()) get_machine(1).cut_power();

@@ -1,1 +1,1 @@
-subspace_add_test(history subspace_history subspace_test_support)
+subspace_add_test(history subspace_history subspace_replication subspace_test_support)

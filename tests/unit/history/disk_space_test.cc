@@ -1,6 +1,8 @@
 #include <filesystem>
 
+#include "replication/snapshot_format.h"
 #include "storage/rocksdb_store.h"
+#include "support/temporary_directory.h"
 #include "unit/history/history_node.h"
 #include "unit/history/version_generator.h"
 
@@ -51,6 +53,12 @@ class DiskSpaceTest : public testing::Test {
     }
   }
 
+  static size_t count_versions(HistoryNode& reader) {
+    return reader.read_versions({VesselId(1), {UniverseTime(), kMaxUniverseTime}})
+        .value()
+        .versions.size();
+  }
+
   std::string directory = testing::TempDir() + "subspace-history-XXXXXX";
   std::unique_ptr<KeyValueStore> store;
   std::optional<HistoryNode> node;
@@ -77,6 +85,42 @@ TEST_F(DiskSpaceTest, FilesShrinkOnceTheFloorHasPassedTheHistory) {
   const VersionPtr head = node->shards[0]->find_head(VesselId(1));
   EXPECT_TRUE(
       node->read_definition(VesselId(1), head->attributes->decode().definition_hash()).ok());
+}
+
+// Backups and replica transfers both use SnapshotReader.
+TEST_F(DiskSpaceTest, PausedSnapshotHoldsEveryExactVersion) {
+  append_flight(VesselId(1));
+  node->checkpoint_all();
+  WriteBatch batch;
+  put_replica_record(batch, ShardId(), {});
+  ASSERT_EQ(store->write(batch), absl::OkStatus());
+  SnapshotReader snapshot(*store, ShardId());
+  ASSERT_EQ(snapshot.read_block(1).status(), absl::OkStatus());
+  node->set_log_time(ClusterTime() + 1h);
+  node->simulation.run_for(1min);
+
+  const TemporaryDirectory copy_directory;
+  const auto copy = open_rocksdb_store(copy_directory.get_path()).value();
+  while (!snapshot.is_finished()) {
+    const std::string payload = snapshot.read_block(4096)->substr(kSnapshotBlockHeaderBytes);
+    ASSERT_EQ(copy->write(decode_snapshot_records(ShardId(), payload).value()), absl::OkStatus());
+  }
+  HistoryNode restored_node(1, node->options, copy.get());
+  EXPECT_EQ(count_versions(restored_node), 201);
+}
+
+TEST_F(DiskSpaceTest, LongerRetentionReadsKeyframesWhereDetailHasExpired) {
+  append_flight(VesselId(1));
+  node->checkpoint_all();
+  node->set_log_time(ClusterTime() + 1h);
+  node->simulation.run_for(1min);
+  const size_t keyframe_count = count_versions(*node);
+  ASSERT_LT(keyframe_count, 201);
+
+  node->options.exact_retention = 2h;
+  node->restart_process();
+  node->set_log_time(ClusterTime() + 1h);
+  EXPECT_EQ(count_versions(*node), keyframe_count);
 }
 
 }  // namespace

@@ -87,6 +87,19 @@ class RocksDbStoreTest : public PosixFileSystemTest {
     return keys;
   }
 
+  static std::string make_detail(uint64_t time) {
+    std::string value;
+    append_big_endian(value, time);
+    return value + "chunk";
+  }
+
+  std::set<std::string> find_files(std::string_view name_part) {
+    std::vector<std::string> names = files->list_files().value();
+    std::erase_if(names,
+                  [&](const auto& name) { return name.find(name_part) == std::string::npos; });
+    return {names.begin(), names.end()};
+  }
+
   // Changes `bytes` in the first file that holds them. Returns false if none does.
   bool corrupt_bytes(std::string_view bytes) {
     const std::vector<std::string> names = files->list_files().value();
@@ -164,18 +177,13 @@ TEST_F(RocksDbStoreTest, MemoryPressureFlushesAllTablesAtTheSameBatch) {
 }
 
 TEST_F(RocksDbStoreTest, DetailFilesExpireByTheirHighestTime) {
-  const auto make_value = [](uint64_t time) {
-    std::string value;
-    append_big_endian(value, time);
-    return value + "chunk";
-  };
-  put_and_flush(Table::kDetail, "a", make_value(100));
+  put_and_flush(Table::kDetail, "a", make_detail(100));
   WriteBatch batch;
-  batch.put(Table::kDetail, "b", make_value(300));
+  batch.put(Table::kDetail, "b", make_detail(300));
   ASSERT_TRUE(store->write(batch).ok());
-  put_and_flush(Table::kDetail, "c", make_value(200));
-  put_and_flush(Table::kDetail, "d", make_value(400));
-  put_and_flush(Table::kKeyframes, "e", make_value(100));
+  put_and_flush(Table::kDetail, "c", make_detail(200));
+  put_and_flush(Table::kDetail, "d", make_detail(400));
+  put_and_flush(Table::kKeyframes, "e", make_detail(100));
   ASSERT_TRUE(store->compact_range(Table::kDetail, "a", "z").ok());
   reopen_store();
 
@@ -186,6 +194,65 @@ TEST_F(RocksDbStoreTest, DetailFilesExpireByTheirHighestTime) {
   ASSERT_EQ(store->expire_detail(ClusterTime(401)), absl::OkStatus());
   EXPECT_THAT(list_keys(*store, Table::kDetail), IsEmpty());
   EXPECT_THAT(list_keys(*store, Table::kKeyframes), ElementsAre("e"));
+}
+
+TEST_F(RocksDbStoreTest, SnapshotKeepsTheDetailThatHadNotExpiredAtItsCreation) {
+  put_and_flush(Table::kDetail, "a", make_detail(100));
+  put_and_flush(Table::kDetail, "b", make_detail(200));
+  auto snapshot = store->create_snapshot();
+  ASSERT_EQ(store->expire_detail(ClusterTime(150)), absl::OkStatus());
+  EXPECT_THAT(list_keys(*snapshot, Table::kDetail), ElementsAre("a", "b"));
+
+  // Snapshots that overlap do not prevent expiry.
+  snapshot = store->create_snapshot();
+  ASSERT_EQ(store->expire_detail(ClusterTime(250)), absl::OkStatus());
+  EXPECT_THAT(list_keys(*snapshot, Table::kDetail), ElementsAre("b"));
+  snapshot.reset();
+  ASSERT_EQ(store->expire_detail(ClusterTime(250)), absl::OkStatus());
+  EXPECT_THAT(list_keys(*store, Table::kDetail), IsEmpty());
+}
+
+TEST_F(RocksDbStoreTest, FlushAppendsToNoManifest) {
+  put_and_flush(Table::kHeads, "first", "value");
+  const auto manifest = files->open_file(*find_files("MANIFEST").rbegin()).value();
+  const uint64_t size = manifest->get_size().value();
+  put_and_flush(Table::kHeads, "second", "value");
+  EXPECT_EQ(manifest->get_size().value(), size);
+}
+
+TEST_F(RocksDbStoreTest, MissingFileIsNamedAndDeletesNothing) {
+  put_and_flush(Table::kHeads, "vessel", "value");
+  for (const char* name_part : {"CURRENT", "MANIFEST", ".sst"}) {
+    store.reset();
+    const std::string name = *find_files(name_part).rbegin();
+    std::filesystem::rename(directory + "/" + name, root_directory + "/saved");
+    for (int attempt = 0; attempt < 2; ++attempt) {
+      const Status status = open_rocksdb_store(directory).status();
+      EXPECT_TRUE(absl::IsDataLoss(status)) << status;
+      EXPECT_THAT(status.ToString(), HasSubstr(name));
+    }
+    std::filesystem::rename(root_directory + "/saved", directory + "/" + name);
+    reopen_store();
+    EXPECT_THAT(list_keys(*store, Table::kHeads), ElementsAre("vessel"));
+  }
+}
+
+TEST_F(RocksDbStoreTest, TruncatedManifestHidesAndDeletesNoTableFile) {
+  for (const char* key : {"a", "b"}) put_and_flush(Table::kHeads, key, "value");
+  store.reset();
+  const std::filesystem::path copy = root_directory + "/copy";
+  const std::string manifest = *find_files("MANIFEST").rbegin();
+  for (size_t size = 0; size < std::filesystem::file_size(directory + "/" + manifest); size += 23) {
+    SCOPED_TRACE(size);
+    std::filesystem::remove_all(copy);
+    std::filesystem::copy(directory, copy);
+    std::filesystem::resize_file(copy / manifest, size);
+    const auto damaged_store = open_rocksdb_store(copy);
+    if (!absl::IsDataLoss(damaged_store.status())) {
+      EXPECT_THAT(list_keys(*damaged_store.value(), Table::kHeads), ElementsAre("a", "b"));
+    }
+    for (const auto& name : find_files(".sst")) EXPECT_TRUE(std::filesystem::exists(copy / name));
+  }
 }
 
 TEST_F(RocksDbStoreTest, CompactionRemovesAnOverwrittenValueFromTheDisk) {

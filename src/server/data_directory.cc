@@ -1,0 +1,86 @@
+#include "server/data_directory.h"
+
+#include <algorithm>
+
+#include <absl/strings/numbers.h>
+
+#include "config/text_file.h"
+#include "config/toml_reader.h"
+#include "storage/rocksdb_store.h"
+
+namespace subspace {
+namespace {
+
+// Under another id, the node would erase each replica that the topology does not place on that id.
+Status record_node_id(const NodeConfig& config, bool is_member) {
+  const std::filesystem::path file = config.data_directory / "node-id";
+  const NodeId node = config.node.mesh.local_node;
+  NodeId stored_node;
+  if (absl::SimpleAtoi(read_text_file(file).value_or(""), &stored_node.value)) {
+    if (stored_node == node) return absl::OkStatus();
+    if (is_member) {
+      return absl::FailedPreconditionError(fmt::format(
+          "node_id {} differs from {} in {}; a new node needs an empty data_directory. If that "
+          "file is wrong, remove it",
+          node, stored_node, file.string()));
+    }
+  }
+  return write_text_file(file, fmt::format("{}\n", node));
+}
+
+Status make_fixed_key_error(std::string_view key, const auto& value, const auto& fixed_value) {
+  return absl::FailedPreconditionError(
+      fmt::format("{} {} differs from {}, with which this node joined the cluster; to change it, "
+                  "drain and remove the node, and add a new one",
+                  key, value, fixed_value));
+}
+
+}  // namespace
+
+StatusOr<std::unique_ptr<KeyValueStore>> open_node_store(const NodeConfig& config,
+                                                         FileSystem& files) {
+  SUBSPACE_ASSIGN_OR_RETURN(const auto topology, read_stored_topology(files));
+  SUBSPACE_RETURN_IF_ERROR(record_node_id(config, topology.has_value()));
+  RocksDbOptions options{.memory_bytes = config.store_memory_mib << 20};
+  if (topology) {
+    SUBSPACE_RETURN_IF_ERROR(check_fixed_keys(config, *topology));
+    options.replace_if_corrupt = config.is_gateway_only || topology->placements(0).nodes_size() > 2;
+    options.must_exist = true;
+  }
+  return open_rocksdb_store(config.data_directory / "store", options);
+}
+
+Status check_fixed_keys(const NodeConfig& config, const internal::Topology& topology) {
+  const internal::NodeRecord* record = find_node_record(topology, config.node.mesh.local_node);
+  if (record == nullptr) return absl::OkStatus();
+  if (record->is_gateway_only() != config.is_gateway_only) {
+    return make_fixed_key_error("gateway_only", config.is_gateway_only, record->is_gateway_only());
+  }
+  // The default is the host name, which a container changes at each start.
+  if (config.has_explicit_machine && record->machine() != config.machine) {
+    return make_fixed_key_error("machine", quote_toml_string(config.machine),
+                                quote_toml_string(record->machine()));
+  }
+  return absl::OkStatus();
+}
+
+bool has_recovered_replicas(Node& node) {
+  if (!node.check_membership().ok()) return false;
+  if (node.find_data_services() == nullptr) return true;
+  const ReplicaHost& replicas = *node.find_data_services()->replicas;
+  return std::ranges::all_of(replicas.list_groups(), [&](ShardId group) {
+    const GroupStatus status = replicas.get_group_status(group).value_or(GroupStatus());
+    return status.is_serving && !status.is_damaged;
+  });
+}
+
+Status add_damage_remedies(const NodeConfig& config, const Status& status) {
+  if (!absl::IsDataLoss(status)) return status;
+  return absl::DataLossError(fmt::format(
+      "data_directory {} is damaged: {}. Nothing was deleted. Replace the file; or, if other nodes "
+      "hold a majority of each shard, start this one with an empty data_directory; or restore a "
+      "backup",
+      config.data_directory.string(), std::string(status.message())));
+}
+
+}  // namespace subspace

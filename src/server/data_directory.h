@@ -1,0 +1,27 @@
+#pragma once
+
+#include <memory>
+
+#include "node/node.h"
+#include "server/node_config.h"
+
+// The decisions of a node process about its data directory. Damage never makes it delete data that
+// it has not recovered from its peers.
+
+namespace subspace {
+
+// Fails if the directory belongs to a member with another node_id. A damaged store is replaced only
+// if the other replicas are a majority. Blocks.
+StatusOr<std::unique_ptr<KeyValueStore>> open_node_store(const NodeConfig& config,
+                                                         FileSystem& files);
+
+// Fails if `config` sets a key that was fixed, with another value, when the node joined.
+Status check_fixed_keys(const NodeConfig& config, const internal::Topology& topology);
+
+// Whether quarantined files are no longer needed, because every replica of `node` has caught up.
+bool has_recovered_replicas(Node& node);
+
+// Adds the data directory and the remedies to a kDataLoss error, and returns any other unchanged.
+Status add_damage_remedies(const NodeConfig& config, const Status& status);
+
+}  // namespace subspace
