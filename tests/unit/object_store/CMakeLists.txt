@@ -1,0 +1,1 @@
+subspace_add_test(object_store subspace_object_store subspace_deployment subspace_test_support)
