@@ -8,6 +8,7 @@
 #include "model/version.h"
 #include "orbit/solar_system.h"
 #include "storage/key_value_store.h"
+#include "tiering/cold_segment.h"
 
 namespace subspace {
 
@@ -30,6 +31,7 @@ struct ArchiveContext {
   const RecordCache& cache;
   const KeyValueReader& store;
   WriteBatch& batch;
+  TieringChanges tiering;
 
   ArchiveCounters counters;
   size_t erased_record_count = 0;

@@ -10,17 +10,46 @@
 #include "history/store_maintenance.h"
 #include "history/tube_index.h"
 #include "history/version_reader.h"
+#include "tiering/cold_tier.h"
 
 namespace subspace {
 
+// A batch of queries on its way between the loop and the read queue.
+struct History::VersionBatch {
+  Status complete_reads(BlockSet& blocks) {
+    VersionReader reader(store, blocks, detail_cutoff);
+    Status status = reader.complete_reads(reads);
+    counters += reader.get_counters();
+    return status;
+  }
+
+  StatusOr<std::vector<VersionRange>> take_ranges(const Status& status) {
+    SUBSPACE_RETURN_IF_ERROR(status);
+    std::vector<VersionRange> ranges;
+    ranges.reserve(reads.size());
+    for (StoredRead& read : reads) {
+      ranges.push_back(std::move(read.recent.range));
+      ranges.back().needs_object_store = !read.recent.is_complete();
+    }
+    return ranges;
+  }
+
+  KeyValueStore& store;
+  ClusterTime detail_cutoff;
+  std::vector<StoredRead> reads;
+  ReadCounters counters;
+};
+
 History::History(EventLoop& loop, KeyValueStore& store, FileSystem& index_files,
-                 const SolarSystem& system, const HistoryOptions& options)
+                 const SolarSystem& system, const HistoryOptions& options,
+                 ColdTierDependencies cold_tier)
     : loop_(loop),
       store_(store),
       system_(system),
       options_(options),
       attachments_(options.shard_count),
       maintenance_(std::make_unique<StoreMaintenance>(loop, store, options_)),
+      cold_tier_(std::make_unique<ColdTier>(loop, std::move(cold_tier), options.tiering)),
       scope_(loop) {
   tube_index_ = std::make_unique<TubeIndex>(
       loop, store, index_files, system, options_, [this](VesselId vessel) {
@@ -91,8 +120,18 @@ std::optional<VersionRange> History::find_versions_in_memory(const VersionQuery&
   return recent.is_complete() ? std::optional(std::move(recent.range)) : std::nullopt;
 }
 
-void History::read_versions(std::vector<VersionQuery> queries,
+void History::read_versions(const std::vector<VersionQuery>& queries,
                             ResultCallback<std::vector<VersionRange>> on_done) {
+  read_batch(queries, /*awaits_object_store=*/true, std::move(on_done));
+}
+
+void History::read_local_versions(const std::vector<VersionQuery>& queries,
+                                  ResultCallback<std::vector<VersionRange>> on_done) {
+  read_batch(queries, /*awaits_object_store=*/false, std::move(on_done));
+}
+
+void History::read_batch(const std::vector<VersionQuery>& queries, bool awaits_object_store,
+                         ResultCallback<std::vector<VersionRange>> on_done) {
   std::vector<ShardId> shards;
   for (const VersionQuery& query : queries) shards.push_back(get_shard_id(query.vessel));
   if (const Status status = check_attached(shards, attach_count_); !status.ok()) {
@@ -100,7 +139,9 @@ void History::read_versions(std::vector<VersionQuery> queries,
   }
   // Memory starts at each vessel's stored head, so the store holds everything before it, whether
   // the job runs before or after the checkpoint in flight. So do the chunks that the cache lists.
-  std::vector<StoredRead> reads;
+  const auto batch =
+      std::make_shared<VersionBatch>(VersionBatch{store_, maintenance_->get_detail_cutoff()});
+  std::vector<StoredRead>& reads = batch->reads;
   reads.reserve(queries.size());
   bool needs_store = false;
   for (size_t index = 0; index < queries.size(); ++index) {
@@ -110,19 +151,24 @@ void History::read_versions(std::vector<VersionQuery> queries,
     needs_store |= !reads.back().recent.is_complete();
   }
 
-  auto complete_ranges = [&store = store_, reads = std::move(reads),
-                          cutoff = maintenance_->get_detail_cutoff()]() mutable {
-    VersionReader reader(store, cutoff);
-    StatusOr<std::vector<VersionRange>> ranges = reader.read_ranges(std::move(reads));
-    return std::pair(std::move(ranges), reader.get_counters());
+  if (!needs_store) return post_result(std::move(on_done), batch->take_ranges(absl::OkStatus()));
+
+  auto finish = [this, batch, on_done = require_attached(std::move(shards), std::move(on_done))](
+                    const Status& status) mutable {
+    reads_ += batch->counters;
+    on_done(batch->take_ranges(status));
   };
-  if (!needs_store) return post_result(std::move(on_done), complete_ranges().first);
-  scope_.run_in_background(BackgroundQueue::kRead, std::move(complete_ranges),
-                           [this, on_done = require_attached(
-                                      std::move(shards), std::move(on_done))](auto result) mutable {
-                             reads_ += result.second;
-                             on_done(std::move(result.first));
-                           });
+  if (awaits_object_store) {
+    return cold_tier_->run_read([batch](BlockSet& blocks) { return batch->complete_reads(blocks); },
+                                std::move(finish));
+  }
+  const std::shared_ptr<BlockSet> blocks = cold_tier_->create_block_set();
+  scope_.run_in_background(
+      BackgroundQueue::kRead, [batch, blocks] { return batch->complete_reads(*blocks); },
+      [this, blocks, finish = std::move(finish)](const Status& status) mutable {
+        cold_tier_->fetch_missing_blocks(blocks, [](const Status& /*status*/) {});
+        finish(status);
+      });
 }
 
 void History::list_vessels(const ListingQuery& query, std::vector<ShardId> shards,
@@ -181,11 +227,11 @@ void History::verify_listing(const ListingQuery& query, ListingCandidates candid
     }
     on_done(std::move(page));
   };
-  read_versions(std::move(queries), std::move(on_read));
+  read_versions(queries, std::move(on_read));
 }
 
 void History::read_definition(VesselId vessel, std::string hash,
-                              ResultCallback<std::string> on_done) {
+                              ResultCallback<std::string> on_done, Task on_wait) {
   const ShardId shard = get_shard_id(vessel);
   if (const Status status = check_attached({shard}, attach_count_); !status.ok()) {
     return post_result(std::move(on_done), status);
@@ -193,12 +239,11 @@ void History::read_definition(VesselId vessel, std::string hash,
   if (const std::string* content = find_shard(shard)->find_recent_definition(hash)) {
     return post_result(std::move(on_done), *content);
   }
-  scope_.run_in_background(
-      BackgroundQueue::kRead,
-      [&store = store_, shard, vessel, hash = std::move(hash)] {
-        return read_stored_definition(store, shard, vessel, hash);
+  cold_tier_->run_read(
+      [&store = store_, shard, vessel, hash = std::move(hash)](BlockSet& blocks) {
+        return read_stored_definition(*store.create_snapshot(), blocks, shard, vessel, hash);
       },
-      require_attached({shard}, std::move(on_done)));
+      require_attached({shard}, std::move(on_done)), std::move(on_wait));
 }
 
 HistoryStatistics History::get_statistics() const {

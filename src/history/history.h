@@ -13,9 +13,11 @@
 #include "index/tube.h"
 #include "storage/file_system.h"
 #include "storage/key_value_store.h"
+#include "tiering/cold_tier_dependencies.h"
 
 namespace subspace {
 
+class ColdTier;
 class ShardHistory;
 class StoreMaintenance;
 class TubeIndex;
@@ -26,8 +28,8 @@ struct ListingCandidates;
 //
 // An answer includes everything appended before the call. A callback never runs before the call
 // returns, nor after the History is destroyed; guard it with the caller's TaskScope. It receives
-// kUnavailable if a shard is not attached, and the store's error if a read fails. Answers for times
-// before the cleanup floor may lack versions.
+// kUnavailable if a shard is not attached or the object store fails, and the store's error if a
+// read fails. Answers for times before the cleanup floor may lack versions.
 class History {
  public:
   template <typename Result>
@@ -36,11 +38,12 @@ class History {
   // `store`, `index_files` and `system` must outlive the loop's background work. The History must
   // outlive every ShardHistory attached to it.
   History(EventLoop& loop, KeyValueStore& store, FileSystem& index_files, const SolarSystem& system,
-          const HistoryOptions& options);
+          const HistoryOptions& options, ColdTierDependencies cold_tier = {});
   ~History();
 
   const SolarSystem& get_solar_system() const { return system_; }
   const HistoryOptions& get_options() const { return options_; }
+  ColdTier& get_cold_tier() const { return *cold_tier_; }
 
   // The vessels of `shards` that may meet `scene`, once each and in id order. It omits none that
   // does, other than docked visitors, which have no position of their own.
@@ -52,21 +55,29 @@ class History {
 
   // Returns nothing if the answer needs read_versions().
   std::optional<VersionRange> find_versions_in_memory(const VersionQuery& query) const;
-  // One range per query, from at most one background job. Versions appended after the call are not
-  // included, not even in `next_stamp`.
-  void read_versions(std::vector<VersionQuery> queries,
+  // One range per query. Versions appended after the call are not included, not even in
+  // `next_stamp`.
+  void read_versions(const std::vector<VersionQuery>& queries,
                      ResultCallback<std::vector<VersionRange>> on_done);
+  // The same from at most one background job. It marks the ranges that would have to wait for the
+  // object store, and starts to fetch their blocks into the cache.
+  void read_local_versions(const std::vector<VersionQuery>& queries,
+                           ResultCallback<std::vector<VersionRange>> on_done);
 
   void list_vessels(const ListingQuery& query, std::vector<ShardId> shards,
                     ResultCallback<ListingPage> on_done);
 
   // The uncompressed definition that a retained version of `vessel` names; otherwise kNotFound.
-  void read_definition(VesselId vessel, std::string hash, ResultCallback<std::string> on_done);
+  // `on_wait` runs first if the read has to wait for the object store.
+  void read_definition(VesselId vessel, std::string hash, ResultCallback<std::string> on_done,
+                       Task on_wait = nullptr);
 
   HistoryStatistics get_statistics() const;
 
  private:
   friend class ShardHistory;
+
+  struct VersionBatch;
 
   struct Attachment {
     ShardHistory* shard = nullptr;
@@ -82,6 +93,8 @@ class History {
                                           ResultCallback<Result> on_done) const;
   template <typename Result>
   void post_result(ResultCallback<Result> on_done, std::type_identity_t<StatusOr<Result>> result);
+  void read_batch(const std::vector<VersionQuery>& queries, bool awaits_object_store,
+                  ResultCallback<std::vector<VersionRange>> on_done);
   void verify_listing(const ListingQuery& query, ListingCandidates candidates,
                       ResultCallback<ListingPage> on_done);
 
@@ -96,6 +109,7 @@ class History {
   ReadCounters reads_;
   std::unique_ptr<TubeIndex> tube_index_;
   std::unique_ptr<StoreMaintenance> maintenance_;
+  std::unique_ptr<ColdTier> cold_tier_;
   TaskScope scope_;
 };
 

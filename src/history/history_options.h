@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "common/time.h"
+#include "tiering/tiering_options.h"
 
 namespace subspace {
 
@@ -24,6 +25,8 @@ struct HistoryOptions {
   size_t cleanup_record_limit = 4096;
   // The closed tubes that one background job reads while the orbit index is rebuilt.
   size_t tube_page_size = 16384;
+
+  TieringOptions tiering;
 };
 
 // Returns `options` with the fields that `settings` determines.

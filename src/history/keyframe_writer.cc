@@ -1,5 +1,11 @@
 #include "history/keyframe_writer.h"
 
+#include <algorithm>
+#include <utility>
+
+#include "history/keyframe_source.h"
+#include "tiering/upload_queue.h"
+
 namespace subspace {
 namespace {
 
@@ -13,92 +19,142 @@ constexpr size_t kChunkBytes = 8192;
 Status KeyframeWriter::resume_chunk(const OpenChunk& chunk, const Version& head) {
   position_ = chunk.position;
   stored_segment_count_ = chunk.stored_segment_count;
+  ends_with_burn_ = chunk.ends_with_burn;
   return encoder_.restore_state(chunk.encoder_state, chunk.segment, head);
 }
 
 StatusOr<std::optional<UniverseTime>> KeyframeWriter::erase_superseded(UniverseTime head_stamp) {
-  const std::string prefix = make_vessel_key(context_.shard, vessel_);
-  const std::unique_ptr<Cursor> cursor = context_.store.create_cursor(Table::kKeyframes);
-  const auto find_next_chunk = [&]() -> std::optional<VersionPosition> {
-    if (is_at_prefix(*cursor, prefix)) return parse_chunk_key(cursor->get_key());
-    return encoder_.is_empty() ? std::nullopt : std::optional(position_);
-  };
-  cursor->seek_at_or_after(prefix);
-  while (const std::optional<VersionPosition> position = find_next_chunk()) {
-    std::vector<std::string> segments = erase_segments(*cursor, *position);
-    SUBSPACE_RETURN_IF_ERROR(cursor->get_status());
-    const bool is_open = !encoder_.is_empty() && position->sequence == position_.sequence;
-    if (is_open) {
-      if (encoder_.get_segment_size() > 0) segments.push_back(encoder_.finish());
-      encoder_ = make_encoder();
-    }
-    const std::optional<VersionPosition> next = find_next_chunk();
+  ChunkScanner chunks = scan_chunks(std::nullopt);
+  while (chunks.find_next_position()) {
+    SUBSPACE_ASSIGN_OR_RETURN(const KeyframeChunk chunk, erase_next_chunk(chunks));
+    const std::optional<VersionPosition> next = chunks.find_next_position();
     const UniverseTime end = next ? next->stamp : head_stamp;
     if (end >= context_.cleanup_floor) {
-      if (is_open) return rewrite_chunk(*position, segments, end);
+      if (chunk.is_open) return rewrite_chunk(chunk, end);
       KeyframeWriter writer(context_, vessel_);
-      const StatusOr<UniverseTime> next_time = writer.rewrite_chunk(*position, segments, end);
+      const StatusOr<UniverseTime> next_time = writer.rewrite_chunk(chunk, end);
       writer.close_chunk();
       return next_time;
     }
     if (next && !context_.has_cleanup_budget()) return std::optional(end);
   }
-  SUBSPACE_RETURN_IF_ERROR(cursor->get_status());
+  SUBSPACE_RETURN_IF_ERROR(chunks.get_status());
   return std::optional<UniverseTime>();
 }
 
-std::vector<std::string> KeyframeWriter::erase_segments(Cursor& cursor, VersionPosition position) {
-  std::vector<std::string> segments;
-  const std::string prefix = make_chunk_key(context_.shard, vessel_, position);
-  for (; is_at_prefix(cursor, prefix); cursor.move_next()) {
-    segments.emplace_back(cursor.get_value());
-    context_.erase_record(Table::kKeyframes, cursor.get_key(), segments.back().size());
+// What remains of the chunks is small, so it is merged, with an adjacent open chunk too.
+Status KeyframeWriter::drop_cold_runs(std::span<const ColdRun> runs) {
+  const auto get_first_sequence = [](const ColdRun& run) { return run.first.sequence; };
+  const uint64_t end_sequence = std::ranges::max(runs, {}, &ColdRun::end_sequence).end_sequence;
+  ChunkScanner chunks = scan_chunks(std::ranges::min(runs, {}, get_first_sequence).first);
+  std::vector<VersionPtr> keyframes;
+  std::optional<VersionPosition> next = chunks.find_next_position();
+  for (; next && (next->sequence <= end_sequence || chunks.is_next_chunk_open());
+       next = chunks.find_next_position()) {
+    SUBSPACE_ASSIGN_OR_RETURN(const KeyframeChunk chunk, erase_next_chunk(chunks));
+    SUBSPACE_ASSIGN_OR_RETURN(std::vector<VersionPtr> versions, chunk.decode_versions());
+    std::ranges::move(versions, std::back_inserter(keyframes));
   }
-  return segments;
+  SUBSPACE_RETURN_IF_ERROR(chunks.get_status());
+
+  KeyframeWriter closed_writer(context_, vessel_);
+  KeyframeWriter& writer = next ? closed_writer : *this;
+  writer.reopened_keyframes_ = std::move(keyframes);
+  writer.cold_runs_ = runs;
+  closed_writer.finish_last_chunk();
+  return absl::OkStatus();
 }
 
-StatusOr<UniverseTime> KeyframeWriter::rewrite_chunk(VersionPosition position,
-                                                     const std::vector<std::string>& segments,
-                                                     UniverseTime end) {
-  position_ = position;
-  stored_segment_count_ = 0;
-  size_t kept_count = 0;
-  const auto keep_version = [&](const VersionPtr& version) {
-    encoder_.append(*version);
-    if (++kept_count == 2) end = version->stamp;
-    return true;
-  };
-  ChunkDecoder decoder(vessel_, context_.cleanup_floor - 1ms, keep_version);
-  for (const std::string& segment : segments) {
-    SUBSPACE_RETURN_IF_ERROR(decoder.decode_segment(segment));
+ChunkScanner KeyframeWriter::scan_chunks(std::optional<VersionPosition> start) const {
+  std::optional<OpenChunk> open_chunk;
+  if (!encoder_.is_empty()) {
+    open_chunk = {.position = position_, .segment = get_open_segment()};
   }
-  SUBSPACE_RETURN_IF_ERROR(decoder.finish_chunk());
-  return end;
+  return {context_.store, context_.shard, vessel_, std::move(open_chunk), start};
+}
+
+StatusOr<KeyframeChunk> KeyframeWriter::erase_next_chunk(ChunkScanner& chunks) {
+  SUBSPACE_ASSIGN_OR_RETURN(KeyframeChunk chunk, chunks.read_next_chunk());
+  for (size_t index = 0; index < chunk.stored_segment_count; ++index) {
+    context_.erase_record(Table::kKeyframes,
+                          make_segment_key(context_.shard, vessel_, chunk.position, index),
+                          chunk.segments[index].size());
+  }
+  if (context_.tiering.has_object_store) {
+    UploadQueue(context_.shard, ColdKind::kKeyframes)
+        .erase_entry(context_.batch, make_queued_chunk_name(vessel_, chunk.position));
+  }
+  if (chunk.is_open) {
+    encoder_ = make_encoder();
+    ends_with_burn_ = false;
+  }
+  return chunk;
+}
+
+StatusOr<UniverseTime> KeyframeWriter::rewrite_chunk(const KeyframeChunk& chunk, UniverseTime end) {
+  position_ = chunk.position;
+  stored_segment_count_ = 0;
+  SUBSPACE_ASSIGN_OR_RETURN(const std::vector<VersionPtr> versions,
+                            chunk.decode_versions(context_.cleanup_floor - 1ms));
+  for (const VersionPtr& version : versions) extend_chunk(*version);
+  return versions.size() > 1 ? versions[1]->stamp : end;
 }
 
 std::optional<Motion> KeyframeWriter::find_last_motion() const {
+  if (!reopened_keyframes_.empty()) return reopened_keyframes_.back()->motion;
   return encoder_.is_empty() ? std::nullopt : std::optional(encoder_.get_last_motion());
 }
 
-// A full chunk stays open until now, because its encoder holds the last motion.
 void KeyframeWriter::append_keyframe(const Version& version) {
+  ++context_.counters.keyframe_count;
+  if (cold_runs_.empty()) return encode_keyframe(version);
+  reopened_keyframes_.push_back(std::make_shared<const Version>(version));
+}
+
+std::optional<OpenChunk> KeyframeWriter::suspend_chunk(const Version& head) {
+  encode_reopened_keyframes();
+  if (encoder_.is_empty()) return std::nullopt;
+  if (encoder_.get_segment_size() >= kSegmentBytes) write_segment();
+  return OpenChunk{position_, stored_segment_count_, encoder_.save_state(head), get_open_segment(),
+                   ends_with_burn_};
+}
+
+void KeyframeWriter::finish_last_chunk() {
+  encode_reopened_keyframes();
+  close_chunk();
+}
+
+void KeyframeWriter::encode_reopened_keyframes() {
+  replace_cold_runs(reopened_keyframes_, cold_runs_);
+  for (const VersionPtr& version : reopened_keyframes_) encode_keyframe(*version);
+}
+
+// A full chunk stays open until now, because its encoder holds the last motion.
+void KeyframeWriter::encode_keyframe(const Version& version) {
   if (encoder_.is_full(kChunkBytes) || stored_segment_count_ == UINT8_MAX) close_chunk();
   if (encoder_.is_empty()) {
     position_ = {version.stamp, version.sequence};
     stored_segment_count_ = 0;
   }
-  encoder_.append(version);
-  ++context_.counters.keyframe_count;
+  extend_chunk(version);
 }
 
-std::optional<OpenChunk> KeyframeWriter::suspend_chunk(const Version& head) {
-  if (encoder_.is_empty()) return std::nullopt;
-  if (encoder_.get_segment_size() >= kSegmentBytes) write_segment();
-  return OpenChunk{position_, stored_segment_count_, encoder_.save_state(head),
-                   encoder_.get_segment_size() > 0 ? encoder_.finish() : std::string()};
+void KeyframeWriter::extend_chunk(const Version& version) {
+  queue_chunk_if_movable();
+  encoder_.append(version);
+  ends_with_burn_ = is_burn_keyframe(version);
+}
+
+void KeyframeWriter::queue_chunk_if_movable() {
+  if (!context_.tiering.has_object_store || has_queued_chunk_ || !ends_with_burn_) return;
+  has_queued_chunk_ = true;
+  UploadQueue(context_.shard, ColdKind::kKeyframes)
+      .add_entry(context_.batch, make_queued_chunk_name(vessel_, position_));
 }
 
 void KeyframeWriter::close_chunk() {
+  queue_chunk_if_movable();
+  has_queued_chunk_ = ends_with_burn_ = false;
   if (encoder_.get_segment_size() > 0) write_segment();
   encoder_ = make_encoder();
 }

@@ -1,18 +1,21 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
 #include "history/archive_context.h"
 #include "history/chunk.h"
-#include "history/vessel_record.h"
+#include "history/chunk_scanner.h"
+#include "history/cold_run.h"
 
 namespace subspace {
 
 // Makes one checkpoint's changes to one vessel's keyframes. A checkpoint adds too few of them for a
 // chunk, so the vessel's record carries the encoder's state and its current segment. A segment
-// enters kKeyframes once it is complete, and only cleanup reads or rewrites it.
+// enters kKeyframes once it is complete. Only cleanup and a move to the object store rewrite it,
+// and never both in one checkpoint.
 class KeyframeWriter {
  public:
   KeyframeWriter(ArchiveContext& context, VesselId vessel)
@@ -23,32 +26,49 @@ class KeyframeWriter {
   // Erases the keyframes superseded before the floor, as far as the cleanup budget allows. Returns
   // the time that the floor must pass for more to be erased, or nothing if no keyframe is left.
   StatusOr<std::optional<UniverseTime>> erase_superseded(UniverseTime head_stamp);
+  // Replaces `runs` by stubs, also among the keyframes that are appended afterwards. `runs` is not
+  // empty, and outlives the writer.
+  Status drop_cold_runs(std::span<const ColdRun> runs);
 
   std::optional<Motion> find_last_motion() const;
   void append_keyframe(const Version& version);
 
-  // The last call is one of these. close_chunk() is for a removed vessel.
+  // The last call is one of these. finish_last_chunk() is for a removed vessel.
   std::optional<OpenChunk> suspend_chunk(const Version& head);
-  void close_chunk();
+  void finish_last_chunk();
 
  private:
   ChunkEncoder make_encoder() const {
     return ChunkEncoder(context_.system, ChunkEncoder::Lifetime::kPermanent);
   }
+  std::string get_open_segment() const {
+    return encoder_.get_segment_size() > 0 ? encoder_.finish() : std::string();
+  }
+  ChunkScanner scan_chunks(std::optional<VersionPosition> start) const;
+  StatusOr<KeyframeChunk> erase_next_chunk(ChunkScanner& chunks);
+  // Starts a chunk with the versions of `chunk` from the floor on. Returns the stamp of the second
+  // one, or else `end`.
+  StatusOr<UniverseTime> rewrite_chunk(const KeyframeChunk& chunk, UniverseTime end);
+
+  void encode_reopened_keyframes();
+  void encode_keyframe(const Version& version);
+  void extend_chunk(const Version& version);
+  // Call it when the last keyframe gets a successor.
+  void queue_chunk_if_movable();
+  void close_chunk();
   void write_segment();
-  // Moves `cursor` past the chunk at `position`, and returns the segments that it erases.
-  std::vector<std::string> erase_segments(Cursor& cursor, VersionPosition position);
-  // Starts a chunk with the versions of `segments` from the floor on. Returns the stamp of the
-  // second one, or else `end`.
-  StatusOr<UniverseTime> rewrite_chunk(VersionPosition position,
-                                       const std::vector<std::string>& segments, UniverseTime end);
 
   ArchiveContext& context_;
   VesselId vessel_;
   ChunkEncoder encoder_;
-  // Both describe the open chunk, unless encoder_ is empty.
+  // These describe the open chunk, unless encoder_ is empty.
   VersionPosition position_;
   uint8_t stored_segment_count_ = 0;
+  bool ends_with_burn_ = false;
+  bool has_queued_chunk_ = false;
+  // If not empty, the vessel's last keyframes, which are encoded once `cold_runs_` are replaced.
+  std::vector<VersionPtr> reopened_keyframes_;
+  std::span<const ColdRun> cold_runs_;
 };
 
 }  // namespace subspace

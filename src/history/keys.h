@@ -6,7 +6,7 @@
 
 #include "common/ids.h"
 #include "common/time.h"
-#include "storage/key_value_store.h"
+#include "storage/key_prefix.h"
 
 namespace subspace {
 
@@ -31,8 +31,13 @@ std::string make_segment_key(ShardId shard, VesselId vessel, VersionPosition fir
                              uint8_t segment_index);
 inline bool is_first_segment_key(std::string_view key) { return key.ends_with('\0'); }
 
-// The three indexes that share kTubes.
-enum class IndexKind : char { kMembership = 'm', kCleanupQueue = 'q', kClosedTube = 't' };
+// The records that share kTubes, with those of TieringRecordKind.
+enum class IndexKind : char {
+  kDictionary = 'd',
+  kMembership = 'm',
+  kCleanupQueue = 'q',
+  kClosedTube = 't'
+};
 std::string make_index_prefix(ShardId shard, IndexKind kind);
 
 // Ordered by end time, so that cleanup erases a prefix.
@@ -62,9 +67,5 @@ struct CleanupTask {
 };
 std::string make_cleanup_key(ShardId shard, const CleanupTask& task);
 CleanupTask parse_cleanup_key(std::string_view key);
-
-inline bool is_at_prefix(const Cursor& cursor, std::string_view prefix) {
-  return cursor.is_valid() && cursor.get_key().starts_with(prefix);
-}
 
 }  // namespace subspace

@@ -31,6 +31,8 @@ struct VersionRange {
   std::vector<VersionPtr> versions;
   // The stamp of the first version that interval.end or `limit` excluded; kEndOfTime if none.
   UniverseTime next_stamp = kEndOfTime;
+  // Only from History::read_local_versions(). If set, the other fields are not valid.
+  bool needs_object_store = false;
 };
 
 struct VesselContact {

@@ -4,18 +4,26 @@
 
 namespace subspace {
 
+bool RangeCollector::has_room_at(UniverseTime stamp) const {
+  return stamp <= query_.interval.start ||
+         (stamp < query_.interval.end && range_.versions.size() < query_.limit);
+}
+
 void RangeCollector::add_version(const VersionPtr& version) {
   if (is_complete()) return;
-  const bool is_in_effect_at_start = version->stamp <= query_.interval.start;
-  if (is_in_effect_at_start) range_.versions.clear();
+  if (version->stamp <= query_.interval.start) range_.versions.clear();
   if (version->sequence <= query_.after_sequence) return;
   if (query_.events_only && !version->is_event()) return;
-  if (is_in_effect_at_start ||
-      (version->stamp < query_.interval.end && range_.versions.size() < query_.limit)) {
+  if (has_room_at(version->stamp)) {
     range_.versions.push_back(version);
   } else {
     range_.next_stamp = version->stamp;
   }
+}
+
+bool RangeCollector::add_version_before(const VersionPtr& version, uint64_t end_sequence) {
+  if (version->sequence < end_sequence) add_version(version);
+  return version->sequence + 1 < end_sequence && !is_complete();
 }
 
 VersionRange RangeCollector::finish(const VersionRange& later) {

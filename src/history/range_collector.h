@@ -18,9 +18,15 @@ class RangeCollector {
  public:
   explicit RangeCollector(const VersionQuery& query) : query_(query) {}
 
+  const VersionQuery& get_query() const { return query_; }
   bool is_complete() const { return range_.has_next(); }
+  // False if a version with `stamp` would complete the range instead of entering it.
+  bool has_room_at(UniverseTime stamp) const;
   // Does nothing once the range is complete.
   void add_version(const VersionPtr& version);
+  // Adds `version` if it is below `end_sequence`. Returns whether its successor may be added too.
+  bool add_version_before(const VersionPtr& version, uint64_t end_sequence);
+  void discard_versions() { range_.versions.clear(); }
   // `later` is the answer to the same query from all the remaining versions.
   VersionRange finish(const VersionRange& later = {});
 

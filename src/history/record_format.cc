@@ -29,4 +29,13 @@ UniverseTime read_time(ByteReader& reader) {
   return UniverseTime(static_cast<int64_t>(reader.read_varint()));
 }
 
+void append_position(std::string& output, VersionPosition position, VersionPosition base) {
+  append_varint(output, (position.stamp - base.stamp).count());
+  append_varint(output, position.sequence - base.sequence);
+}
+
+VersionPosition read_position(ByteReader& reader, VersionPosition base) {
+  return {base.stamp + Milliseconds(reader.read_varint()), base.sequence + reader.read_varint()};
+}
+
 }  // namespace subspace

@@ -5,6 +5,7 @@
 
 #include "common/bytes.h"
 #include "common/status.h"
+#include "history/keys.h"
 #include "index/tube_format.h"
 
 namespace subspace {
@@ -19,5 +20,7 @@ Status make_malformed_error(std::string_view record_name, VesselId vessel);
 
 void append_time(std::string& output, UniverseTime time);
 UniverseTime read_time(ByteReader& reader);
+void append_position(std::string& output, VersionPosition position, VersionPosition base = {});
+VersionPosition read_position(ByteReader& reader, VersionPosition base = {});
 
 }  // namespace subspace

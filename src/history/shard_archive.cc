@@ -2,10 +2,13 @@
 
 #include <set>
 
+#include "history/definition_source.h"
+#include "history/keyframe_source.h"
 #include "history/memberships.h"
 #include "history/record_format.h"
 #include "history/vessel_archiver.h"
 #include "index/head_index.h"
+#include "tiering/segment_catalog.h"
 
 namespace subspace {
 namespace {
@@ -49,15 +52,36 @@ StatusOr<std::set<VesselId>> run_cleanup_queue(ArchiveContext& context) {
   return due_vessels;
 }
 
-// `changes` is null for a vessel that only has a cleanup task.
-Status archive_vessel(ArchiveContext& context, VesselId vessel, bool is_cleanup_due,
+// What a checkpoint does to the versions that a vessel has stored already.
+struct VesselRewrite {
+  bool is_cleanup_due = false;
+  std::vector<ColdRun> cold_runs;
+};
+
+StatusOr<std::map<VesselId, VesselRewrite>> plan_rewrites(ArchiveContext& context,
+                                                          bool runs_cleanup) {
+  std::map<VesselId, VesselRewrite> rewrites;
+  if (runs_cleanup) {
+    SUBSPACE_ASSIGN_OR_RETURN(const std::set<VesselId> due_vessels, run_cleanup_queue(context));
+    for (const VesselId vessel : due_vessels) rewrites[vessel].is_cleanup_due = true;
+  }
+  SUBSPACE_ASSIGN_OR_RETURN(auto cold_runs, decode_cold_runs(context.tiering));
+  for (auto& [vessel, runs] : cold_runs) rewrites[vessel].cold_runs = std::move(runs);
+  return rewrites;
+}
+
+// `changes` is null for a vessel that only has a rewrite.
+Status archive_vessel(ArchiveContext& context, VesselId vessel, const VesselRewrite& rewrite,
                       const VesselChanges* changes) {
   VesselArchiver archiver(context, vessel);
   const bool is_new = changes != nullptr && changes->is_new;
   std::span<const Version> versions;
   if (changes) versions = changes->versions.unpack_versions(context.version_buffer);
   if (!is_new) SUBSPACE_RETURN_IF_ERROR(archiver.read_record(versions.data()));
-  if (is_cleanup_due) SUBSPACE_RETURN_IF_ERROR(archiver.erase_superseded());
+  if (rewrite.is_cleanup_due) SUBSPACE_RETURN_IF_ERROR(archiver.erase_superseded());
+  if (!rewrite.cold_runs.empty()) {
+    SUBSPACE_RETURN_IF_ERROR(archiver.drop_cold_runs(rewrite.cold_runs));
+  }
   if (changes) SUBSPACE_RETURN_IF_ERROR(archiver.append_versions(versions, changes->tubes));
   archiver.write_record();
   return absl::OkStatus();
@@ -71,24 +95,27 @@ StatusOr<ArchiveResult> archive_changes(const SolarSystem& system, const History
   ShardSummary summary = changes.summary;
   ArchiveContext context{
       system,         options, changes.shard, summary.log_time, summary.cleanup_floor,
-      *changes.cache, store,   batch};
+      *changes.cache, store,   batch,         changes.tiering};
   ArchiveResult result;
 
-  std::set<VesselId> due_vessels;
-  if (changes.runs_cleanup) {
-    SUBSPACE_ASSIGN_OR_RETURN(due_vessels, run_cleanup_queue(context));
-    SUBSPACE_RETURN_IF_ERROR(erase_closed_tubes(context));
-  }
+  SUBSPACE_RETURN_IF_ERROR(
+      SegmentCatalog(changes.shard, store).write_changes(changes.tiering, batch));
+  SUBSPACE_RETURN_IF_ERROR(backfill_keyframe_queue(context));
+  SUBSPACE_RETURN_IF_ERROR(backfill_definition_queue(context));
+  SUBSPACE_ASSIGN_OR_RETURN(auto rewrites, plan_rewrites(context, changes.runs_cleanup));
+  if (changes.runs_cleanup) SUBSPACE_RETURN_IF_ERROR(erase_closed_tubes(context));
   for (const VesselChanges& vessel_changes : *changes.vessels) {
     const VesselId vessel = vessel_changes.vessel;
-    const bool is_cleanup_due = due_vessels.erase(vessel) != 0;
-    SUBSPACE_RETURN_IF_ERROR(archive_vessel(context, vessel, is_cleanup_due, &vessel_changes));
+    const auto entry = rewrites.extract(vessel);
+    const VesselRewrite rewrite = entry ? std::move(entry.mapped()) : VesselRewrite();
+    SUBSPACE_RETURN_IF_ERROR(archive_vessel(context, vessel, rewrite, &vessel_changes));
   }
-  for (const VesselId vessel : due_vessels) {
-    SUBSPACE_RETURN_IF_ERROR(archive_vessel(context, vessel, /*is_cleanup_due=*/true, nullptr));
+  for (const auto& [vessel, rewrite] : rewrites) {
+    SUBSPACE_RETURN_IF_ERROR(archive_vessel(context, vessel, rewrite, nullptr));
   }
   for (const IndexEntry& entry : changes.closed_tubes) write_closed_tube(context, entry);
   SUBSPACE_RETURN_IF_ERROR(write_definitions(context, changes.definitions));
+  SUBSPACE_RETURN_IF_ERROR(write_dictionary(context, changes.dictionary));
   summary.uncompacted_bytes += context.erased_bytes;
   batch.put(Table::kHeads, make_shard_prefix(changes.shard), encode_summary(summary));
 

@@ -30,6 +30,11 @@ struct ShardChanges {
   CapturedVessels vessels;
   std::vector<IndexEntry> closed_tubes;
   DefinitionMap definitions;
+  // Empty unless one was committed.
+  std::string dictionary;
+  // If it has segments, `runs_cleanup` is false: both rewrite records that they read from the
+  // store.
+  TieringChanges tiering;
 };
 
 struct ArchiveResult {

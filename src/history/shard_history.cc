@@ -1,7 +1,11 @@
 #include "history/shard_history.h"
 
+#include "history/definition_source.h"
+#include "history/keyframe_source.h"
 #include "history/store_maintenance.h"
 #include "history/tube_index.h"
+#include "tiering/cold_tier.h"
+#include "tiering/segment_catalog.h"
 
 namespace subspace {
 namespace {
@@ -21,8 +25,10 @@ StatusOr<std::unique_ptr<ShardHistory>> ShardHistory::load(const SolarSystem& sy
   std::unique_ptr<ShardHistory> result(new ShardHistory(system, shard));
   SUBSPACE_ASSIGN_OR_RETURN(result->loaded_,
                             load_archive(system, options, shard, store, result->heads_));
+  SUBSPACE_ASSIGN_OR_RETURN(result->catalog_revision_,
+                            SegmentCatalog(shard, store).read_revision());
   result->cleanup_floor_ = result->loaded_.summary.cleanup_floor;
-  result->log_time_ = result->loaded_.summary.log_time;
+  result->log_time_ = result->checkpoint_time_ = result->loaded_.summary.log_time;
   result->record_cache_ = std::move(result->loaded_.cache);
   return result;
 }
@@ -81,13 +87,14 @@ void ShardHistory::index_head(const Version& head, bool have_tubes_changed, size
 
 void ShardHistory::store_definition(std::string hash, std::string content) {
   created_bytes_ += content.size();
-  new_definitions_[std::move(hash)] = std::make_shared<const std::string>(std::move(content));
+  new_definitions_[std::move(hash)] = {std::make_shared<const std::string>(std::move(content)),
+                                       catalog_revision_};
 }
 
 const std::string* ShardHistory::find_recent_definition(std::string_view hash) const {
   for (const DefinitionMap* definitions : {&new_definitions_, &captured_definitions_}) {
     const auto entry = definitions->find(hash);
-    if (entry != definitions->end()) return entry->second.get();
+    if (entry != definitions->end()) return entry->second.content.get();
   }
   return nullptr;
 }
@@ -99,9 +106,32 @@ void ShardHistory::set_cleanup_floor(UniverseTime floor) {
   history_->tube_index_->erase_before(floor);
 }
 
+void ShardHistory::offer_dictionary(std::string dictionary) {
+  if (offered_dictionary_.empty()) offered_dictionary_ = std::move(dictionary);
+}
+
+void ShardHistory::apply_segment_change(SegmentChange change) {
+  if (change.segment.revision != catalog_revision_ + 1) return;
+  ++catalog_revision_;
+  segment_changes_.push_back(std::make_shared<const SegmentChange>(std::move(change)));
+}
+
+TieringChanges ShardHistory::get_tiering_changes() const {
+  return {history_->cold_tier_->has_object_store(), segment_changes_};
+}
+
+ColdSources ShardHistory::create_cold_sources() const {
+  return {{ColdKind::kKeyframes,
+           std::make_shared<KeyframeSource>(history_->system_, shard_, cleanup_floor_)},
+          {ColdKind::kDefinitions, std::make_shared<DefinitionSource>(shard_)}};
+}
+
 bool ShardHistory::is_index_loading() const { return history_->tube_index_->is_loading(shard_); }
 
-bool ShardHistory::needs_checkpoint() const { return created_bytes_ > kMaxCreatedBytes; }
+// The leader builds its next segment from the store.
+bool ShardHistory::needs_checkpoint() const {
+  return created_bytes_ > kMaxCreatedBytes || !segment_changes_.empty();
+}
 
 Checkpoint ShardHistory::begin_checkpoint() {
   created_bytes_ = 0;
@@ -111,12 +141,16 @@ Checkpoint ShardHistory::begin_checkpoint() {
 
       .summary = {cleanup_floor_, history_->maintenance_->get_uncompacted_bytes(), log_time_},
       .cache = record_cache_,
-      .runs_cleanup = needs_cleanup_,
+      .runs_cleanup = needs_cleanup_ && segment_changes_.empty(),
       .vessels = heads_.begin_checkpoint(),
       .closed_tubes = std::exchange(closed_tubes_, {}),
-      .definitions = captured_definitions_};
+      .definitions = captured_definitions_,
+      .dictionary = std::exchange(offered_dictionary_, {}),
+      .tiering = get_tiering_changes()};
+  segment_changes_.clear();
   // The cleanup tasks that this checkpoint queues become readable in the next one.
-  needs_cleanup_ = std::exchange(has_write_below_floor_, false);
+  needs_cleanup_ =
+      std::exchange(has_write_below_floor_, false) || (needs_cleanup_ && !changes.runs_cleanup);
 
   auto result = std::make_shared<ArchiveResult>();
   auto encode = [&system = history_->system_, options = history_->options_,
@@ -125,7 +159,10 @@ Checkpoint ShardHistory::begin_checkpoint() {
     SUBSPACE_ASSIGN_OR_RETURN(*result, archive_changes(system, options, changes, store, batch));
     return absl::OkStatus();
   };
-  return {std::move(encode), scope_->guard([this, result] { finish_checkpoint(*result); })};
+  return {std::move(encode), scope_->guard([this, result, time = log_time_] {
+            checkpoint_time_ = time;
+            finish_checkpoint(*result);
+          })};
 }
 
 void ShardHistory::pack_idle_vessels() {

@@ -8,6 +8,7 @@
 #include "history/history.h"
 #include "history/shard_archive.h"
 #include "storage/checkpoint.h"
+#include "tiering/cold_source.h"
 
 namespace subspace {
 
@@ -52,6 +53,18 @@ class ShardHistory {
   // No account of any shard is or will be earlier than `floor`. A lower value is ignored.
   void set_cleanup_floor(UniverseTime floor);
 
+  // Only the first dictionary in a shard's log takes effect.
+  void offer_dictionary(std::string dictionary);
+
+  // The log time of the newest checkpoint that the store holds.
+  ClusterTime get_checkpoint_time() const { return checkpoint_time_; }
+  uint64_t get_catalog_revision() const { return catalog_revision_; }
+  // The next checkpoint drops the records that `change` replaces, unless it is stale.
+  void apply_segment_change(SegmentChange change);
+  // Those of the next checkpoint.
+  TieringChanges get_tiering_changes() const;
+  ColdSources create_cold_sources() const;
+
   // Whether scene queries still wait for the stored tubes. Requires attach().
   bool is_index_loading() const;
 
@@ -77,7 +90,9 @@ class ShardHistory {
   LoadedShard loaded_;
   History* history_ = nullptr;
   ClusterTime log_time_;
+  ClusterTime checkpoint_time_;
   UniverseTime cleanup_floor_;
+  uint64_t catalog_revision_ = 0;
   // False if the store is known to hold nothing to delete.
   bool needs_cleanup_ = true;
   bool has_write_below_floor_ = false;
@@ -85,6 +100,8 @@ class ShardHistory {
   // Since the last begin_checkpoint().
   std::vector<IndexEntry> closed_tubes_;
   DefinitionMap new_definitions_;
+  std::string offered_dictionary_;
+  std::vector<std::shared_ptr<const SegmentChange>> segment_changes_;
   // The memory of new vessels and definitions.
   size_t created_bytes_ = 0;
   // Those of the checkpoint in flight.

@@ -4,24 +4,21 @@
 #include <numeric>
 #include <ranges>
 
-#include "history/range_collector.h"
+#include "history/cold_run_expander.h"
 #include "history/record_format.h"
 
 namespace subspace {
 
-StatusOr<std::vector<VersionRange>> VersionReader::read_ranges(std::vector<StoredRead> reads) {
-  std::vector<VersionRange> ranges(reads.size());
-  for (size_t index = 0; index < reads.size(); ++index) {
-    SUBSPACE_ASSIGN_OR_RETURN(ranges[index], read_range(std::move(reads[index]), detail_cutoff_));
-  }
-  return ranges;
+Status VersionReader::complete_reads(std::span<StoredRead> reads) {
+  for (StoredRead& read : reads) SUBSPACE_RETURN_IF_ERROR(complete_read(read, detail_cutoff_));
+  return absl::OkStatus();
 }
 
-StatusOr<VersionRange> VersionReader::read_range(StoredRead read, ClusterTime detail_cutoff) {
+Status VersionReader::complete_read(StoredRead& read, ClusterTime detail_cutoff) {
   if (read.recent.stored_end_sequence == RecentVersions::kUntilRemoval) {
     SUBSPACE_ASSIGN_OR_RETURN(read.recent.stored_end_sequence, read_removed_end_sequence(read));
   }
-  if (read.recent.is_complete()) return std::move(read.recent.range);
+  if (read.recent.is_complete()) return absl::OkStatus();
   ++counters_.vessel_count;
   VesselRecord record;
   if (const std::string* bytes = read.cache->find_record(read.query.vessel)) {
@@ -32,26 +29,26 @@ StatusOr<VersionRange> VersionReader::read_range(StoredRead read, ClusterTime de
                          record.detail_chunks.end());
 
   RangeCollector collector(read.query);
-  const auto make_visitor = [&collector](uint64_t end_sequence) {
-    return [&collector, end_sequence](const VersionPtr& version) {
-      if (version->sequence < end_sequence) collector.add_version(version);
-      return version->sequence + 1 < end_sequence && !collector.is_complete();
-    };
-  };
   const uint64_t end_sequence = read.recent.stored_end_sequence;
   if (detail.empty() || !can_start_at(read.query, detail.front().first)) {
-    const auto visitor = make_visitor(
+    ColdRunExpander expander(
+        store_, read.shard, blocks_, collector,
         detail.empty() ? end_sequence : std::min(detail.front().first.sequence, end_sequence));
+    const auto visitor = [&](const VersionPtr& version) { return expander.add_version(version); };
     ChunkDecoder decoder(read.query.vessel, read.query.interval.start, visitor);
     SUBSPACE_RETURN_IF_ERROR(read_keyframes(read, decoder));
+    if (expander.lacks_block() || !expander.get_status().ok()) return expander.get_status();
   }
   if (!detail.empty() && !collector.is_complete()) {
-    const auto visitor = make_visitor(end_sequence);
+    const auto visitor = [&](const VersionPtr& version) {
+      return collector.add_version_before(version, end_sequence);
+    };
     ChunkDecoder decoder(read.query.vessel, read.query.interval.start, visitor);
     SUBSPACE_ASSIGN_OR_RETURN(const auto* expired_chunk, read_detail(read, detail, decoder));
-    if (expired_chunk != nullptr) return read_range(std::move(read), expired_chunk->write_time);
+    if (expired_chunk != nullptr) return complete_read(read, expired_chunk->write_time);
   }
-  return collector.finish(read.recent.range);
+  read.recent = {collector.finish(read.recent.range)};
+  return absl::OkStatus();
 }
 
 // Zero if the vessel has no version that the query could select.

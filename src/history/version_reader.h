@@ -7,6 +7,7 @@
 #include "history/head_table.h"
 #include "history/history_statistics.h"
 #include "history/record_cache.h"
+#include "tiering/block_set.h"
 
 namespace subspace {
 
@@ -26,16 +27,17 @@ struct StoredRead {
 class VersionReader {
  public:
   // Ignores detail written at or before `detail_cutoff`.
-  VersionReader(KeyValueStore& store, ClusterTime detail_cutoff)
-      : store_(store), detail_cutoff_(detail_cutoff) {}
+  VersionReader(KeyValueStore& store, BlockSet& blocks, ClusterTime detail_cutoff)
+      : store_(store), blocks_(blocks), detail_cutoff_(detail_cutoff) {}
 
-  // Does not use the store for a read whose `recent` is complete.
-  StatusOr<std::vector<VersionRange>> read_ranges(std::vector<StoredRead> reads);
+  // Does not use the store for a read whose `recent` is complete. Completes `recent` of each
+  // read that lacks no block of the object store.
+  Status complete_reads(std::span<StoredRead> reads);
 
   const ReadCounters& get_counters() const { return counters_; }
 
  private:
-  StatusOr<VersionRange> read_range(StoredRead read, ClusterTime detail_cutoff);
+  Status complete_read(StoredRead& read, ClusterTime detail_cutoff);
   StatusOr<uint64_t> read_removed_end_sequence(const StoredRead& read);
   Status read_keyframes(const StoredRead& read, ChunkDecoder& decoder);
   StatusOr<const DetailChunkEntry*> read_detail(const StoredRead& read,
@@ -46,6 +48,7 @@ class VersionReader {
                                          ChunkDecoder& decoder);
 
   KeyValueStore& store_;
+  BlockSet& blocks_;
   ClusterTime detail_cutoff_;
   // Null until keyframes are needed.
   std::unique_ptr<KeyValueReader> snapshot_;

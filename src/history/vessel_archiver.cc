@@ -110,7 +110,7 @@ void VesselArchiver::write_record() {
   if (head_) {
     record_.open_chunk = keyframes_.suspend_chunk(*head_);
   } else {
-    keyframes_.close_chunk();
+    keyframes_.finish_last_chunk();
     record_.open_chunk.reset();
   }
   std::string key = make_vessel_key(context_.shard, vessel_);

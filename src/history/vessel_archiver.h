@@ -19,6 +19,8 @@ class VesselArchiver {
   Status read_record(const Version* stored_head);
   // Runs the vessel's cleanup task, and queues the next one.
   Status erase_superseded();
+  // Not together with erase_superseded().
+  Status drop_cold_runs(std::span<const ColdRun> runs) { return keyframes_.drop_cold_runs(runs); }
   // `versions` start with the stored head, if there is one, and end with the new head. They must
   // outlive the archiver.
   Status append_versions(std::span<const Version> versions, const TubeState& tubes);

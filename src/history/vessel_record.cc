@@ -9,15 +9,7 @@ namespace {
 constexpr uint8_t kHasOpenChunk = 1;
 constexpr uint8_t kWasThrusting = 2;
 constexpr uint8_t kIsInCleanupQueue = 4;
-
-void append_position(std::string& output, VersionPosition position, VersionPosition base = {}) {
-  append_varint(output, (position.stamp - base.stamp).count());
-  append_varint(output, position.sequence - base.sequence);
-}
-
-VersionPosition read_position(ByteReader& reader, VersionPosition base = {}) {
-  return {base.stamp + Milliseconds(reader.read_varint()), base.sequence + reader.read_varint()};
-}
+constexpr uint8_t kEndsWithBurn = 8;
 
 }  // namespace
 
@@ -50,9 +42,11 @@ std::string encode_vessel_record(const VesselRecord& record) {
   bytes.reserve(record.packed_head.size() + (record.open_chunk ? kExpectedOpenChunkBytes : 8));
   append_length_prefixed(bytes, record.packed_head);
   if (record.is_removed()) append_position(bytes, record.tombstone);
-  append_varint(bytes, (record.open_chunk ? kHasOpenChunk : 0) |
-                           (record.was_thrusting ? kWasThrusting : 0) |
-                           (record.is_in_cleanup_queue ? kIsInCleanupQueue : 0));
+  append_varint(bytes,
+                (record.open_chunk ? kHasOpenChunk : 0) |
+                    (record.open_chunk && record.open_chunk->ends_with_burn ? kEndsWithBurn : 0) |
+                    (record.was_thrusting ? kWasThrusting : 0) |
+                    (record.is_in_cleanup_queue ? kIsInCleanupQueue : 0));
   if (const std::optional<OpenChunk>& chunk = record.open_chunk) {
     append_position(bytes, chunk->position);
     append_big_endian(bytes, chunk->stored_segment_count);
@@ -79,7 +73,7 @@ StatusOr<VesselRecord> decode_vessel_record(std::string_view bytes, VesselId ves
   if ((flags & kHasOpenChunk) != 0) {
     record.open_chunk = {read_position(reader), reader.read_big_endian<uint8_t>(),
                          std::string(reader.read_length_prefixed()),
-                         std::string(reader.read_length_prefixed())};
+                         std::string(reader.read_length_prefixed()), (flags & kEndsWithBurn) != 0};
   }
   constexpr size_t kMinEntryBytes = 3;
   record.detail_chunks.reserve(reader.get_remainder().size() / kMinEntryBytes);

@@ -34,6 +34,8 @@ struct OpenChunk {
   std::string encoder_state;
   // Follows the stored segments. May be empty.
   std::string segment;
+  // Whether is_burn_keyframe() holds for its last version.
+  bool ends_with_burn = false;
 };
 
 // A vessel's value in kHeads. It is all that a checkpoint needs to continue the vessel's history.

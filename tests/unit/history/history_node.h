@@ -4,6 +4,7 @@
 
 #include "history/shard_history.h"
 #include "support/simulated_machine.h"
+#include "support/simulated_object_store.h"
 
 namespace subspace {
 
@@ -12,11 +13,12 @@ class HistoryNode {
  public:
   // A `real_store` replaces the machine's.
   HistoryNode(uint64_t seed, const HistoryOptions& history_options,
-              KeyValueStore* real_store = nullptr)
+              KeyValueStore* real_store = nullptr, SimulatedBucket* bucket = nullptr)
       : simulation(seed),
         machine(simulation, "node"),
         options(history_options),
-        real_store_(real_store) {
+        real_store_(real_store),
+        bucket_(bucket) {
     start_history();
   }
 
@@ -118,8 +120,10 @@ class HistoryNode {
   void start_history() {
     is_checkpointing = false;
     shard_ids.clear();
+    if (bucket_) object_store_.emplace(simulation, machine.get_loop(), *bucket_);
     history = std::make_unique<History>(machine.get_loop(), get_store(), machine.get_file_system(),
-                                        system, options);
+                                        system, options,
+                                        ColdTierDependencies{bucket_ ? &*object_store_ : nullptr});
     for (uint32_t index = 0; index < options.shard_count; ++index) {
       const ShardId shard = shard_ids.emplace_back(index);
       shards.push_back(ShardHistory::load(system, options, shard, get_store()).value());
@@ -128,6 +132,8 @@ class HistoryNode {
   }
 
   KeyValueStore* real_store_;
+  SimulatedBucket* bucket_;
+  std::optional<SimulatedObjectStore> object_store_;
 };
 
 }  // namespace subspace

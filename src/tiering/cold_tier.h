@@ -1,0 +1,80 @@
+#pragma once
+
+#include <memory>
+#include <utility>
+
+#include "tiering/block_fetcher.h"
+#include "tiering/node_registry.h"
+#include "tiering/tiering_options.h"
+
+namespace subspace {
+
+struct TieringStatistics {
+  ObjectStoreCounters requests;
+  // The reads among those that served a query, rather than a verification, rewrite or backup.
+  uint64_t block_fetch_count = 0;
+  size_t cache_bytes = 0;
+  bool can_upload = false;
+};
+
+// What the replicas of one node share of the object store. It belongs to the event loop.
+class ColdTier {
+ public:
+  explicit ColdTier(EventLoop& loop, ColdTierDependencies dependencies = {},
+                    const TieringOptions& options = {});
+
+  const TieringOptions& get_options() const { return options_; }
+  ClusterBucket& get_bucket() { return bucket_; }
+  bool has_object_store() const { return bucket_.is_configured(); }
+  bool can_upload() const { return registry_.has_all_nodes(); }
+  TieringStatistics get_statistics() const;
+
+  // One shard at a time holds a segment in memory. Null while another holds the permit.
+  std::shared_ptr<void> acquire_upload_permit();
+
+  std::shared_ptr<BlockSet> create_block_set() const { return std::make_shared<BlockSet>(cache_); }
+  // Adds the missing blocks to `blocks`. `on_done` may run before this returns.
+  void fetch_missing_blocks(const std::shared_ptr<BlockSet>& blocks,
+                            Callback<void(Status)> on_done);
+
+  // Runs `attempt(BlockSet&)`, which returns a Status or StatusOr, on the read queue until it lacks
+  // no block, and passes that result or kUnavailable to `on_done`. `on_wait` runs before the first
+  // fetch.
+  template <typename Attempt, typename OnDone>
+  void run_read(Attempt attempt, OnDone on_done, Task on_wait = nullptr) {
+    repeat_read(create_block_set(), std::make_shared<Attempt>(std::move(attempt)),
+                std::move(on_done), std::move(on_wait));
+  }
+
+ private:
+  template <typename Attempt, typename OnDone>
+  void repeat_read(const std::shared_ptr<BlockSet>& blocks, const std::shared_ptr<Attempt>& attempt,
+                   OnDone on_done, Task on_wait) {
+    auto on_attempted = [this, blocks, attempt, on_done = std::move(on_done),
+                         on_wait = std::move(on_wait)](auto result) mutable {
+      if (!blocks->has_missing_blocks()) return on_done(std::move(result));
+      if (on_wait) on_wait();
+      fetch_missing_blocks(
+          blocks, [this, blocks, attempt, on_done = std::move(on_done)](Status status) mutable {
+            if (!status.ok()) return on_done(std::move(status));
+            repeat_read(blocks, attempt, std::move(on_done), nullptr);
+          });
+    };
+    scope_.run_in_background(
+        BackgroundQueue::kRead, [blocks, attempt] { return (*attempt)(*blocks); },
+        std::move(on_attempted));
+  }
+
+  const TieringOptions options_;
+  ClusterBucket bucket_;
+  NodeRegistry registry_;
+  // Shared with background work, which may outlive the tier.
+  const std::shared_ptr<BlockCache> cache_;
+  // Views wait for keyframes, which must not queue behind definitions or chat.
+  BlockFetcher keyframe_fetcher_;
+  BlockFetcher bulk_fetcher_;
+  std::weak_ptr<void> upload_permit_;
+  TaskScope scope_;
+};
+
+}  // namespace subspace

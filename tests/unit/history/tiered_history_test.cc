@@ -1,0 +1,297 @@
+// Compares two replicas that move history to an object store with one that keeps all of it.
+
+#include <map>
+
+#include <gtest/gtest.h>
+
+#include "common/slot.h"
+#include "history/dictionary_training.h"
+#include "tiering/cold_tier.h"
+#include "tiering/object_names.h"
+#include "tiering/segment_planner.h"
+#include "unit/history/history_node.h"
+#include "unit/history/version_generator.h"
+
+namespace subspace {
+namespace {
+
+class TieredHistoryTest : public testing::TestWithParam<uint64_t> {
+ protected:
+  static HistoryOptions make_options() {
+    constexpr std::array<Milliseconds, 3> kRetentions = {-1ms, 0ms, 20s};
+    return {.shard_count = 1,
+            .exact_retention = kRetentions[GetParam() % kRetentions.size()],
+            .cleanup_record_limit = 16,
+            .tiering = {.cache_bytes = GetParam() % 2 * 20'000}};
+  }
+
+  void apply_to_all(const auto& apply) {
+    for (HistoryNode* node : {&first, &second, &untiered}) apply(*node->shards[0]);
+  }
+
+  void append_version(const Version& version) {
+    const VersionPtr& head =
+        vessels[version.vessel].emplace_back(std::make_shared<Version>(version));
+    apply_to_all([&](ShardHistory& shard) { shard.append(head); });
+  }
+
+  VesselId launch_vessel() {
+    const VesselId vessel = make_vessel_id(Slot(), vessels.size() + 1);
+    append_version(random.make_launch(vessel, random.generate_orbit(kEarth, floor), {}));
+    return vessel;
+  }
+
+  void change_definition(VesselId vessel, const std::string& hash, const std::string& content) {
+    const Version& head = *vessels[vessel].back();
+    v1::VesselAttributes attributes;
+    attributes.set_definition_hash(hash);
+    definitions[hash] = content;
+    apply_to_all([&](ShardHistory& shard) { shard.store_definition(hash, content); });
+    append_version(VersionGenerator::make_event(head, v1::WRITE_KIND_CHANGE_DEFINITION, head.stamp,
+                                                log_time, attributes));
+  }
+
+  void write_randomly() {
+    log_time = log_time + 200ms;
+    apply_to_all([&](ShardHistory& shard) { shard.set_log_time(log_time); });
+    const auto& [vessel, versions] = random.choose_element(vessels);
+    if (random.generate_bool(0.2)) {
+      const std::string hash(32, static_cast<char>(random.generate_below(12)));
+      return change_definition(vessel, hash, hash + "craft");
+    }
+    for (uint64_t count = 1 << random.generate_below(9); count > 0; --count) {
+      const Version& head = *versions.back();
+      append_version(random.make_update(head, random.generate_next_motion(head)));
+    }
+  }
+
+  // Calls `plan(SegmentPlanner)` as the uploader of `leader` would.
+  static auto run_planner(HistoryNode& leader, const auto& plan) {
+    leader.checkpoint_all();
+    const ShardHistory& shard = *leader.shards[0];
+    return plan(SegmentPlanner{ShardId(), leader.machine.get_store(), shard.create_cold_sources(),
+                               shard.get_catalog_revision() + 1, /*segment_bytes=*/20'000});
+  }
+
+  static std::optional<SegmentUpload> build_move(HistoryNode& leader, ColdKind kind) {
+    return run_planner(
+        leader, [&](const auto& planner) { return planner.build_new_segment(kind).value(); });
+  }
+
+  std::optional<SegmentUpload> build_rewrite(HistoryNode& leader, uint64_t first_id) {
+    return run_planner(leader, [&](const SegmentPlanner& planner) -> std::optional<SegmentUpload> {
+      const auto rewrite = planner.audit_segments(first_id).value().rewrite;
+      if (!rewrite) return std::nullopt;
+      const std::string& content = bucket.objects.at(get_object_name(rewrite->segment));
+      return planner.build_rewrite(*rewrite, content).value();
+    });
+  }
+
+  static std::string get_object_name(const ColdSegment& segment) {
+    return make_cluster_prefix(0) + make_segment_name(ShardId(), segment);
+  }
+
+  bool commit_upload(const std::optional<SegmentUpload>& upload) {
+    if (!upload) return false;
+    bucket.objects[get_object_name(upload->change.segment)] = *upload->content;
+    for (HistoryNode* replica : {&first, &second})
+      replica->shards[0]->apply_segment_change(upload->change);
+    return true;
+  }
+
+  void move_everything(HistoryNode& leader) {
+    for (const ColdKind kind : {ColdKind::kKeyframes, ColdKind::kDefinitions}) {
+      for (int count = 0; commit_upload(build_move(leader, kind)); ++count) ASSERT_LT(count, 500);
+    }
+  }
+
+  HistoryNode& choose_replica() { return random.generate_bool(0.5) ? first : second; }
+
+  static std::vector<std::string> describe_range(const VersionRange& range) {
+    std::vector descriptions{std::to_string(range.next_stamp.value)};
+    for (const VersionPtr& version : range.versions)
+      descriptions.push_back(serialize_version(*version));
+    return descriptions;
+  }
+
+  void check_random_read() {
+    HistoryNode& replica = choose_replica();
+    const auto& [vessel, versions] = random.choose_element(vessels);
+    const auto generate_time = [&, &all_versions = versions] {
+      const Milliseconds offset(random.generate_below(3));
+      return std::max(floor, random.choose_element(all_versions)->stamp + offset - 1ms);
+    };
+    const UniverseTime time = generate_time();
+    const Version& expected =
+        **std::prev(std::ranges::upper_bound(versions, time, {}, &Version::stamp));
+    const VersionRange state = replica.read_versions({vessel, {time, time}}).value();
+    ASSERT_EQ(state.versions.size(), 1);
+    const StateVector exact = locate(replica.system, expected.motion, time).state;
+    const StateVector thinned = locate(replica.system, state.versions[0]->motion, time).state;
+    ASSERT_LE(norm(exact.position - thinned.position), 25);
+    ASSERT_LE(norm(exact.velocity - thinned.velocity), 1);
+    if (const std::string hash = expected.attributes->decode().definition_hash(); !hash.empty()) {
+      ASSERT_EQ(replica.read_definition(vessel, hash).value(), definitions.at(hash));
+    }
+
+    // Otherwise, what a replica retains depends on when it checkpoints.
+    if (!replica.options.is_exact_for_ever() &&
+        (floor != UniverseTime() || replica.options.exact_retention > 0ms)) {
+      return;
+    }
+    VersionQuery query{vessel, {time, random.generate_bool(0.2) ? kEndOfTime : generate_time()}};
+    if (random.generate_bool(0.4)) query.after_sequence = random.generate_below(versions.size());
+    if (random.generate_bool(0.9)) query.limit = 1 + random.generate_below(100);
+    query.events_only = random.generate_bool(0.1);
+    if (!replica.options.is_exact_for_ever()) replica.checkpoint_all();
+    untiered.checkpoint_all();
+    ASSERT_TRUE(describe_range(replica.read_versions(query).value()) ==
+                describe_range(untiered.read_versions(query).value()));
+  }
+
+  void run_random_step(bool raises_floor) {
+    write_randomly();
+    if (random.generate_bool(0.1)) choose_replica().start_checkpoint(0);
+    // Some of these are repeated or stale by the time that they commit.
+    if (random.generate_bool(0.3)) commit_upload(pending_upload);
+    if (random.generate_bool(0.1)) {
+      pending_upload =
+          build_move(choose_replica(), static_cast<ColdKind>(random.generate_below(2)));
+    } else if (random.generate_bool(0.05)) {
+      pending_upload = build_rewrite(choose_replica(), random.generate_below(20));
+    }
+    if (!raises_floor || !random.generate_bool(0.03)) return;
+    floor = std::max(floor, random.choose_element(random.choose_element(vessels).second)->stamp);
+    apply_to_all([&](ShardHistory& shard) { shard.set_cleanup_floor(floor); });
+  }
+
+  SimulatedBucket bucket;
+  HistoryNode first{GetParam(), make_options(), nullptr, &bucket};
+  HistoryNode second{GetParam() + 1, make_options(), nullptr, &bucket};
+  HistoryNode untiered{GetParam() + 2, make_options()};
+  VersionGenerator random{GetParam()};
+  std::map<VesselId, std::vector<VersionPtr>> vessels;
+  std::map<std::string, std::string> definitions;
+  std::optional<SegmentUpload> pending_upload;
+  ClusterTime log_time;
+  UniverseTime floor;
+};
+
+TEST_P(TieredHistoryTest, ReadsAreUnchangedAndCleanupLeavesNothing) {
+  for (int count = 0; count < 4; ++count) launch_vessel();
+  for (int step = 0; step < 500; ++step) {
+    run_random_step(/*raises_floor=*/step >= 250);
+    ASSERT_NO_FATAL_FAILURE(check_random_read()) << "step " << step;
+  }
+  for (HistoryNode* replica : {&first, &second}) {
+    EXPECT_GT(replica->history->get_cold_tier().get_statistics().block_fetch_count, 10);
+    ASSERT_NO_FATAL_FAILURE(move_everything(*replica));
+  }
+
+  for (const auto& [vessel, versions] : vessels) {
+    const Version& head = *versions.back();
+    append_version(
+        VersionGenerator::make_event(head, v1::WRITE_KIND_REMOVE, head.stamp, log_time, {}));
+  }
+  apply_to_all([&](ShardHistory& shard) { shard.set_cleanup_floor(kMaxUniverseTime); });
+  for (int round = 0; round < 300; ++round) {
+    commit_upload(build_rewrite(first, 0));
+    second.checkpoint_all();
+  }
+  for (HistoryNode* replica : {&first, &second}) {
+    EXPECT_EQ(replica->list_keys(Table::kKeyframes).size(), 0);
+    EXPECT_EQ(replica->list_keys(Table::kDefinitions).size(), 0);
+    // The catalog's revision, and the positions of two backfills.
+    EXPECT_EQ(replica->list_keys(Table::kTubes).size(), 3);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, TieredHistoryTest, testing::Range<uint64_t>(0, 12));
+
+using ThinnedTieredHistoryTest = TieredHistoryTest;
+INSTANTIATE_TEST_SUITE_P(Seeds, ThinnedTieredHistoryTest, testing::Values(4));
+
+TEST_P(ThinnedTieredHistoryTest, OnlyTimesInsideABurnNeedTheObjectStore) {
+  const VesselId vessel = launch_vessel();
+  for (int second_count = 10; second_count < 40; ++second_count) {
+    const Version& head = *vessels[vessel].back();
+    const Vector3 thrust{second_count < 30 ? second_count * 3.0 : 0, 0, 0};
+    const UniverseTime stamp(second_count * int64_t{1000});
+    append_version(random.make_update(head, random.continue_motion(head.motion, stamp, thrust)));
+  }
+  move_everything(first);
+  second.checkpoint_all();  // It has the burn and its move in one checkpoint.
+
+  for (const ObjectStoreFaults& faults :
+       {ObjectStoreFaults{.failure_probability = 1}, {.corruption_probability = 1}}) {
+    bucket.faults = faults;
+    const auto read_state = [&](int64_t time) {
+      return second.read_versions({vessel, {UniverseTime(time), UniverseTime(time)}});
+    };
+    EXPECT_EQ(read_state(9'999).value().next_stamp, UniverseTime(10'000));
+    EXPECT_TRUE(absl::IsUnavailable(read_state(10'000).status()));
+    EXPECT_TRUE(absl::IsUnavailable(read_state(29'999).status()));
+    EXPECT_EQ(read_state(30'000).value().versions.at(0)->stamp, UniverseTime(30'000));
+    EXPECT_EQ(second.read_versions({.vessel = vessel, .events_only = true})->versions.size(), 1);
+  }
+}
+
+TEST_P(ThinnedTieredHistoryTest, DefinitionStoredAgainOutlivesItsDeletedBlock) {
+  const VesselId vessel = launch_vessel();
+  const std::string hash(32, 'h');
+  change_definition(vessel, hash, "craft");
+  second.checkpoint_all();
+  move_everything(first);
+  change_definition(launch_vessel(), hash, "craft");
+  ASSERT_TRUE(commit_upload(build_rewrite(first, 0)));
+  second.checkpoint_all();
+  bucket.objects.clear();
+  EXPECT_EQ(second.read_definition(vessel, hash).value(), "craft");
+}
+
+TEST_P(ThinnedTieredHistoryTest, DictionaryShrinksDefinitionsThatShareParts) {
+  std::vector<std::string> parts(40);
+  for (std::string& part : parts) part = random.generate_bytes(100);
+  const VesselId vessel = launch_vessel();
+  const auto store_definitions = [&] {
+    for (int count = 0; count < 400; ++count) {
+      std::string content;
+      while (content.size() < 500) content += random.choose_element(parts);
+      change_definition(vessel, random.generate_bytes(32), content);
+    }
+    first.checkpoint_all();
+    return sample_definitions(first.machine.get_store(), ShardId(), true).value();
+  };
+  const auto count_blocks_per_segment = [&] {
+    return build_move(first, ColdKind::kDefinitions)->change.segment.blocks.size();
+  };
+  const std::vector<std::string> samples = store_definitions();
+  const size_t plain_block_count = count_blocks_per_segment();
+  move_everything(first);
+
+  // Replicas agree on the first of two dictionaries, wherever their checkpoints fall.
+  for (const size_t sample_count : {400, 200}) {
+    const std::string dictionary = train_dictionary(std::span(samples).first(sample_count)).value();
+    apply_to_all([&](ShardHistory& shard) { shard.offer_dictionary(dictionary); });
+    first.checkpoint_all();
+  }
+  EXPECT_TRUE(store_definitions().empty());
+  EXPECT_GT(count_blocks_per_segment(), 4 * plain_block_count);
+  move_everything(first);
+  second.checkpoint_all();
+  for (const auto& [hash, content] : definitions) {
+    ASSERT_EQ(second.read_definition(vessel, hash).value(), content);
+  }
+}
+
+TEST(DictionaryTrainingTest, RejectsADictionaryForUnrelatedDefinitions) {
+  VersionGenerator random(1);
+  for (const size_t size : {1, 500}) {
+    std::vector<std::string> samples(400);
+    for (std::string& sample : samples) sample = random.generate_bytes(size);
+    EXPECT_EQ(train_dictionary(samples).value(), "");
+  }
+}
+
+}  // namespace
+}  // namespace subspace
