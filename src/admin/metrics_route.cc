@@ -102,6 +102,10 @@ void add_scene_metrics(MetricSet& metrics, const SceneStatistics& scenes) {
   metrics.add_counter("scene_match_queries", "Look-ups of a written vessel among open scenes",
                       scenes.match_query_count);
   metrics.add_counter("scene_sent_versions", "Versions sent on feeds", scenes.sent_version_count);
+  metrics.add_counter("scene_sent_bytes", "Bytes of versions and contacts sent on feeds",
+                      scenes.sent_run_bytes);
+  metrics.add_counter("scene_coalesced_writes", "Updates that feeds skipped for lack of credit",
+                      scenes.coalesced_write_count);
   metrics.add_counter("scene_barriers", "Barriers served", scenes.barrier_count);
   metrics.add_counter("scene_reads", "One-shot reads served", scenes.read_count);
 }

@@ -63,6 +63,11 @@ class BandTable {
     }
   }
 
+  const Value* find_value(VesselId vessel) const {
+    const uint32_t* index = indexes_.find(vessel);
+    return index == nullptr ? nullptr : &rows_[*index].value;
+  }
+
   // A new entry has an empty band.
   Entry find_or_insert(VesselId vessel) {
     if (const uint32_t* index = indexes_.find(vessel)) return {bands_[*index], rows_[*index].value};

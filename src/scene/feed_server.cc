@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "scene/read_server.h"
+#include "scene/reads/read_server.h"
 #include "scene/served_feed.h"
 
 namespace subspace {

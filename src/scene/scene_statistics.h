@@ -17,6 +17,9 @@ struct SceneStatistics {
   // Look-ups of a written vessel in the index of open scenes.
   uint64_t match_query_count = 0;
   uint64_t sent_version_count = 0;
+  uint64_t sent_run_bytes = 0;
+  // Updates that a later write replaced while their feed had no credit.
+  uint64_t coalesced_write_count = 0;
   uint64_t barrier_count = 0;
   uint64_t read_count = 0;
 };

@@ -8,8 +8,8 @@
 namespace subspace {
 namespace {
 
-constexpr Duration kProgressInterval = 250ms;
-constexpr int kMaxReportsPerCorrection = 2;
+// About 300 MiB. The players that fit on a gateway need a fraction of it.
+constexpr size_t kMaxSubscriptionCount = size_t{1} << 20;
 constexpr Duration kBarrierRetryDelay = 50ms;
 
 }  // namespace
@@ -22,8 +22,9 @@ ServedFeed::ServedFeed(FeedServerContext& context, NodeId gateway, uint64_t feed
       resume_time_(resume_time),
       output_(context, gateway, feed_id, [this] { flush_output(); }),
       members_(context, output_),
-      subscriptions_(context, shards_, output_, members_,
-                     [this](const Status& status) { on_read_failed(status); }),
+      subscriptions_(context, shards_, output_, members_),
+      loader_(context, output_, members_, subscriptions_,
+              [this](const Status& status) { abandon_all_shards(status); }),
       progress_timer_(context.loop, [this] { report_progress(); }),
       barrier_timer_(context.loop, [this] { start_read_barrier(); }),
       scope_(context.loop) {
@@ -31,21 +32,29 @@ ServedFeed::ServedFeed(FeedServerContext& context, NodeId gateway, uint64_t feed
   for (const ShardId shard : shards) {
     if (context.replicas.find_replica(shard) == nullptr) abandon_shard(shard);
   }
-  start_read_barrier();
 }
 
 bool ServedFeed::handle_request(const internal::FeedRequest& request) {
   for (const uint32_t shard : request.closed_shards()) std::erase(shards_, ShardId(shard));
-  // The first request reopens every scene of the gateway, and must not delay new landings.
-  const bool is_urgent = request.opened_shards().empty();
+  if (subscriptions_.get_size() > kMaxSubscriptionCount) {
+    abandon_all_shards(absl::ResourceExhaustedError(
+        fmt::format("{} subscriptions exceed the limit of {}", subscriptions_.get_size(),
+                    kMaxSubscriptionCount)));
+  }
+  if (shards_.empty()) return true;
   for (const internal::OpenSubscription& subscription : request.opened_subscriptions()) {
-    if (!subscriptions_.open_subscription(subscription, is_urgent)) return false;
+    if (!loader_.open_subscription(subscription)) return false;
   }
   for (const uint64_t id : request.closed_subscription_ids()) subscriptions_.close_subscription(id);
-  for (const internal::Fetch& fetch : request.fetches()) subscriptions_.add_fetch(fetch);
-  if (request.has_barrier()) {
-    barrier_ = request.barrier();
-    start_read_barrier();
+  for (const internal::Fetch& fetch : request.fetches()) loader_.add_fetch(fetch);
+  if (request.has_barrier()) barrier_ = request.barrier();
+  if (request.ends_reopening() && state_ == State::kReopening) state_ = State::kCatchingUp;
+  if (request.has_barrier() || request.ends_reopening()) start_read_barrier();
+  if (request.has_credit()) {
+    const bool had_load_credit = output_.has_credit(Lane::kLoads);
+    if (!output_.accept_credit(request.credit())) return false;
+    members_.schedule_sends();
+    if (!had_load_credit) loader_.schedule_slice();
   }
   if (ClusterTime(request.awaited_pair_time()) > awaited_pair_time_) {
     awaited_pair_time_ = ClusterTime(request.awaited_pair_time());
@@ -55,7 +64,9 @@ bool ServedFeed::handle_request(const internal::FeedRequest& request) {
 }
 
 void ServedFeed::on_version_appended(const VersionPtr& version, ClusterTime log_time) {
-  if (is_current_) members_.add_write(version, log_time);
+  if (state_ != State::kServing) return;
+  loader_.record_write(*version);
+  members_.add_write(version, log_time);
 }
 
 void ServedFeed::on_entry_applied() {
@@ -65,8 +76,7 @@ void ServedFeed::on_entry_applied() {
 void ServedFeed::abandon_shard(ShardId shard) {
   if (std::erase(shards_, shard) == 0) return;
   SUBSPACE_COUNT_PATH("feed_shard_abandoned");
-  output_.get_update().add_lost_shards(shard.value);
-  output_.send();
+  output_.send_lost_shard(shard);
 }
 
 void ServedFeed::start_serving() {
@@ -80,12 +90,12 @@ void ServedFeed::start_serving() {
   } else {
     output_.get_update().mutable_missed_writes()->set_affects_all_vessels(true);
   }
-  subscriptions_.start_loading(can_resume ? std::optional(resume_time_) : std::nullopt);
-  progress_timer_.start_periodic(kProgressInterval);
+  loader_.start_loading(can_resume ? std::optional(resume_time_) : std::nullopt);
+  progress_timer_.start_periodic(lag::kReportInterval);
 }
 
 void ServedFeed::start_read_barrier() {
-  if (shards_.empty() || !barrier_) return;
+  if (shards_.empty() || !barrier_ || state_ == State::kReopening) return;
   auto on_done = [this, id = barrier_->barrier_id()](bool has_passed) {
     if (!barrier_ || barrier_->barrier_id() != id) return;
     if (!has_passed) return barrier_timer_.start(kBarrierRetryDelay);
@@ -95,59 +105,70 @@ void ServedFeed::start_read_barrier() {
 }
 
 void ServedFeed::on_read_barrier_passed(const internal::FeedBarrier& barrier) {
-  if (!std::exchange(is_current_, true)) start_serving();
-  for (const uint64_t id : barrier.subscription_ids()) subscriptions_.send_deferred_writes(id);
-  members_.send_urgent_writes();
-  output_.get_update().set_passed_barrier_id(barrier.barrier_id());
+  if (std::exchange(state_, State::kServing) != State::kServing) start_serving();
   ++context_.statistics.barrier_count;
-  are_log_times_due_ = true;
-  flush_output();
+  report_log_times();
+  output_.get_update().set_passed_barrier_id(barrier.barrier_id());
+  for (const uint64_t id : barrier.subscription_ids())
+    loader_.confirm_subscription(id, barrier.barrier_id());
+  // The first confirmation flushes this too.
+  barrier.subscription_ids().empty() ? output_.request_flush() : output_.request_batched_flush();
 }
 
-void ServedFeed::on_read_failed(const Status& status) {
-  if (!absl::IsUnavailable(status)) log_warning("closing a feed: {}", status.ToString());
+void ServedFeed::abandon_all_shards(const Status& reason) {
+  if (!shards_.empty() && !absl::IsUnavailable(reason))
+    log_warning("closing a feed: {}", reason.ToString());
   while (!shards_.empty()) abandon_shard(shards_.back());
 }
 
 void ServedFeed::report_progress() {
-  members_.send_corrections();
+  members_.advance_report_index();
   report_settled_time();
-  are_log_times_due_ = true;
-  flush_output();
+  report_log_times();
+  output_.request_flush();
 }
 
 void ServedFeed::report_settled_time() {
-  if (--settlement_.remaining_report_count > 0 ||
+  if (members_.get_oldest_report_index(kMaxSizeClass) <= settlement_.report_index ||
       !context_.matcher.has_passed_mark(settlement_.matcher_mark))
     return;
   output_.get_update().set_settled_time(settlement_.log_time.value);
   ClusterTime log_time(std::numeric_limits<int64_t>::max());
   for (const ShardId shard : shards_)
     log_time = std::min(log_time, context_.replicas.find_replica(shard)->get_log_time());
-  settlement_ = {log_time, context_.matcher.get_mark(), kMaxReportsPerCorrection};
+  settlement_ = {log_time, context_.matcher.get_mark(),
+                 members_.get_report_index() + lag::kReportsPerCorrection};
+}
+
+// Log times overtake the writes that await credit, so that only the scenes of those writes lag.
+void ServedFeed::report_log_times() {
+  internal::FeedUpdate& update = output_.get_update();
+  update.clear_shards();
+  update.clear_log_times();
+  update.clear_lagging_scene_ids();
+  for (const ShardId shard : shards_) {
+    update.add_shards(shard.value);
+    update.add_log_times(context_.replicas.find_replica(shard)->get_log_time().value);
+  }
+  subscriptions_.report_lagging_scenes();
 }
 
 void ServedFeed::flush_output() {
-  if (!is_current_ || shards_.empty()) return;
-  members_.send_urgent_writes();
-
+  if (output_.has_overflowed())
+    abandon_all_shards(absl::ResourceExhaustedError("the gateway has not applied its backlog"));
+  if (state_ != State::kServing || shards_.empty()) return;
   ClusterTime resolved_time(std::numeric_limits<int64_t>::max());
-  for (const ShardId shard : shards_) {
-    const ReadableShard& replica = *context_.replicas.find_replica(shard);
-    resolved_time = std::min(resolved_time, replica.get_resolved_time());
-    if (are_log_times_due_) {
-      output_.get_update().add_shards(shard.value);
-      output_.get_update().add_log_times(replica.get_log_time().value);
-    }
-  }
-  are_log_times_due_ = false;
+  for (const ShardId shard : shards_)
+    resolved_time =
+        std::min(resolved_time, context_.replicas.find_replica(shard)->get_resolved_time());
+  resolved_time = members_.send_events(resolved_time);
 
   const bool is_awaited =
       sent_resolved_time_ <= awaited_pair_time_ && sent_resolved_time_ < resolved_time;
   if (output_.is_empty() && !is_awaited) return;
   output_.get_update().set_resolved_time(resolved_time.value);
   sent_resolved_time_ = resolved_time;
-  output_.send();
+  output_.send_update();
 }
 
 }  // namespace subspace

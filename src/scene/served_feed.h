@@ -3,7 +3,7 @@
 #include <optional>
 #include <vector>
 
-#include "scene/subscription_table.h"
+#include "scene/loading/feed_loader.h"
 
 namespace subspace {
 
@@ -26,37 +26,45 @@ class ServedFeed {
   const std::vector<ShardId>& get_shards() const { return shards_; }
 
  private:
+  enum class State {
+    // The gateway is still sending the subscriptions that it had on the previous feed.
+    kReopening,
+    // The replicas may be behind those of the previous feed until a read barrier has passed.
+    kCatchingUp,
+    kServing,
+  };
+
   // A log time that is settled once the writes before it have been matched and sent.
   struct Settlement {
     ClusterTime log_time;
     size_t matcher_mark = 0;
-    int remaining_report_count = 0;
+    // Every such write has been queued for credit by this report.
+    uint64_t report_index = 0;
   };
 
   void start_serving();
   void start_read_barrier();
   void on_read_barrier_passed(const internal::FeedBarrier& barrier);
-  void on_read_failed(const Status& status);
+  void abandon_all_shards(const Status& reason);
   void report_progress();
   void report_settled_time();
+  void report_log_times();
   void flush_output();
 
   FeedServerContext& context_;
   // Sorted. Each has a local replica.
   std::vector<ShardId> shards_;
-  // Set by the first read barrier. Until then the replicas may be behind those of the gateway's
-  // previous feed, so nothing is read from them.
-  bool is_current_ = false;
+  State state_ = State::kReopening;
   // The newest barrier that has not passed. The one that opens the feed has no id.
   std::optional<internal::FeedBarrier> barrier_;
   ClusterTime resume_time_;
   Settlement settlement_;
   ClusterTime awaited_pair_time_;
   ClusterTime sent_resolved_time_;
-  bool are_log_times_due_ = false;
   FeedOutput output_;
   MemberTable members_;
   SubscriptionTable subscriptions_;
+  FeedLoader loader_;
   Timer progress_timer_;
   Timer barrier_timer_;
   TaskScope scope_;

@@ -1,22 +1,30 @@
 #pragma once
 
+#include <algorithm>
+
 #include "cluster/peer_network.h"
 #include "history/history.h"
+#include "scene/matching/write_matcher.h"
 #include "scene/replica_table.h"
 #include "scene/scene_statistics.h"
-#include "scene/write_matcher.h"
 #include "subspace/internal/feed.pb.h"
 
 namespace subspace {
 
 // What the feeds and the reads of one FeedServer share.
 struct FeedServerContext {
+  // Feeds and answers wait while this holds, so that a Raft message queues behind little.
+  bool is_link_busy(NodeId gateway) const {
+    return network.get_queued_bytes(gateway) >= congestion_bytes;
+  }
+
   EventLoop& loop;
   PeerNetwork& network;
   History& history;
   ReplicaTable replicas;
   WriteMatcher matcher;
   SceneStatistics statistics;
+  const size_t congestion_bytes = std::min(network.get_congestion_bytes(), size_t{512} << 10);
 };
 
 }  // namespace subspace

@@ -3,26 +3,31 @@
 #include <algorithm>
 
 #include "common/path_counter.h"
+#include "common/time_slice.h"
+#include "feed/lag_bounds.h"
 
 namespace subspace {
 namespace {
 
-// Busy gateways all send at multiples of this in cluster time, so a data node handles their scenes
-// in one batch and their barriers in one round.
-constexpr Milliseconds kRequestInterval = 16ms;
 constexpr Duration kCheckInterval = 100ms;
-constexpr Milliseconds kMaxLag = 1s;
+constexpr Duration kReopenPollInterval = 2ms;
+constexpr size_t kReopenedSubscriptionsPerStep = 16;
 
 // A move reopens every scene, so it must not follow from a short stall or feed on its own load.
 constexpr int kLagCountBeforeMove = 5;
 // For a stall that the replica confirms, and that another replica does not share.
 constexpr int kLagCountAfterAnnouncement = 2;
-// A feed that lags but advances is overloaded, or this gateway is, and a move would add load.
-constexpr Duration kStallTimeout = 1s;
+// A replica that lags but advances twice within this time is busy, and a move would add load. Once
+// proves nothing: a replica that awaits a snapshot applies its last entries when its link returns,
+// and a new feed's first report may be ahead of the previous feed's last.
+constexpr Duration kStallTimeout = 1s + lag::kReportInterval;
+constexpr Duration kMinAdvanceInterval = lag::kReportInterval * 4 / 5;
 constexpr int kLagCountWhileAdvancing = 300;
 constexpr Duration kMinAssignmentAge = 1s;
 constexpr Duration kMinLagMoveInterval = 3s;
 constexpr Duration kAvoidDuration = 10s;
+static_assert(lag::kMaxFeedLag + kLagCountBeforeMove * kCheckInterval + kMinLagMoveInterval <
+              lag::kMaxFeedMoveDelay);
 
 // With few scenes, replacing the feeds costs nothing. Otherwise it waits until routes are stable.
 constexpr size_t kCheapSceneCount = 64;
@@ -50,6 +55,8 @@ FeedSet::FeedSet(EventLoop& loop, PeerNetwork& network, Router& router, const Cl
       routes_changed_at_(loop.get_time()),
       send_timer_(loop, [this] { send_requests(); }),
       check_timer_(loop, [this] { check_feeds(); }),
+      reopen_timer_(
+          loop, [this] { reopen_subscriptions(); }, SchedulingClass::kLanding),
       scope_(loop) {
   router.add_listener(scope_.guard([this](ShardId) {
     routes_changed_at_ = loop_.get_time();
@@ -65,27 +72,32 @@ Feed* FeedSet::find_feed(uint64_t feed_id) {
 
 internal::FeedRequest& FeedSet::get_request(Feed& feed) {
   if (!send_timer_.is_running()) {
-    const bool is_busy = loop_.get_time() - sent_at_ < 2 * kRequestInterval;
-    send_timer_.start(is_busy ? kRequestInterval -
-                                    Milliseconds(clock_.get_time().value) % kRequestInterval
+    const bool is_busy = loop_.get_time() - sent_at_ < 2 * lag::kFeedRequestInterval;
+    send_timer_.start(is_busy ? lag::kFeedRequestInterval - Milliseconds(clock_.get_time().value) %
+                                                                lag::kFeedRequestInterval
                               : 0ms);
   }
   return *feed.unsent.mutable_feed();
 }
 
-bool FeedSet::apply_progress(Feed& feed, const internal::FeedUpdate& update) {
-  const auto is_shard = [&](uint32_t shard) { return shard < shards_.size(); };
-  if (update.shards_size() != update.log_times_size() ||
-      !std::ranges::all_of(update.shards(), is_shard) ||
-      !std::ranges::all_of(update.lost_shards(), is_shard)) {
-    return false;
+bool FeedSet::record_arrival(const Feed& feed, const internal::FeedUpdate& update) {
+  if (update.shards_size() != update.log_times_size()) return false;
+  const MonotonicTime now = update.shards().empty() ? MonotonicTime() : loop_.get_time();
+  for (int index = 0; index < update.shards_size(); ++index) {
+    if (update.shards(index) >= shards_.size()) return false;
+    ShardState& shard = shards_[update.shards(index)];
+    const ClusterTime log_time(update.log_times(index));
+    if (shard.feed == &feed && std::exchange(shard.arrived_log_time, log_time) < log_time &&
+        now - shard.advanced_at[1] >= kMinAdvanceInterval)
+      shard.advanced_at = {shard.advanced_at[1], now};
   }
+  return true;
+}
+
+void FeedSet::apply_progress(Feed& feed, const internal::FeedUpdate& update) {
   for (int index = 0; index < update.shards_size(); ++index) {
     ShardState& shard = shards_[update.shards(index)];
-    if (const ClusterTime log_time(update.log_times(index)); shard.feed == &feed) {
-      if (log_time > shard.log_time) shard.advanced_at = loop_.get_time();
-      shard.log_time = log_time;
-    }
+    if (shard.feed == &feed) shard.log_time = ClusterTime(update.log_times(index));
     max_log_time_ = std::max(max_log_time_, shard.log_time);
   }
   for (const ShardId shard : feed.shards) {
@@ -97,16 +109,21 @@ bool FeedSet::apply_progress(Feed& feed, const internal::FeedUpdate& update) {
       std::ranges::min_element(shards_, {}, &ShardState::resolved_time)->resolved_time;
   if (std::exchange(horizon_, horizon) != horizon) horizon_signal_.notify_all();
   feed.passed_barrier_id = std::max(feed.passed_barrier_id, update.passed_barrier_id());
-
-  for (const uint32_t shard : update.lost_shards()) {
-    const Feed* current = shards_[shard].feed;
-    if (current == nullptr || current->id != update.feed_id()) continue;
-    preferences_.avoided_nodes[shard] = current->node;
-    shards_[shard].avoid_until = loop_.get_time() + kAvoidDuration;
-    release_shard(ShardId(shard));
-  }
   if (!update.shards().empty() && !is_complete_) update_completeness();
-  return true;
+  if (!feed.input.is_credit_due()) return;
+  feed.unsent.mutable_feed();
+  send_request(feed);
+}
+
+void FeedSet::on_shard_lost(NodeId sender, const internal::LostShard& lost) {
+  const Feed* feed = find_feed(lost.feed_id());
+  if (feed != nullptr && feed->node == sender &&
+      std::ranges::binary_search(feed->shards, ShardId(lost.shard())))
+    abandon_shard(ShardId(lost.shard()));
+}
+
+void FeedSet::abandon_feed(const Feed& feed) {
+  for (const ShardId shard : std::vector(feed.shards)) abandon_shard(shard);
 }
 
 void FeedSet::on_link_down(NodeId node) {
@@ -144,32 +161,30 @@ void FeedSet::check_feeds() {
 
 void FeedSet::release_lagging_shards() {
   const MonotonicTime now = loop_.get_time();
-  const ClusterTime min_log_time = clock_.get_time() - kMaxLag;
+  const ClusterTime min_log_time = clock_.get_time() - lag::kMaxFeedLag;
+  const auto is_stalled = [&](const ShardState& shard) {
+    return now - shard.advanced_at[0] >= kStallTimeout;
+  };
   const auto is_movable = [&](size_t index) {
     const ShardState& shard = shards_[index];
-    if (shard.lag_count == 0) return false;
-    // A replica that awaits a snapshot applies its last entries when its link returns.
-    const bool has_announced_lag = router_.is_lagging(ShardId(index), shard.feed->node);
-    // A new feed's first report may advance the log time although its replica is stalled.
-    const bool is_stalled =
-        now - shard.advanced_at >= kStallTimeout / (has_announced_lag ? 2 : 1) ||
-        shard.advanced_at - shard.assigned_at < kMinAssignmentAge / 2;
-    return shard.lag_count > (is_stalled ? 0 : kLagCountWhileAdvancing) &&
+    return shard.lag_count > (is_stalled(shard) ? 0 : kLagCountWhileAdvancing) &&
            now - shard.assigned_at >= kMinAssignmentAge;
   };
   bool is_move_due = false;
   for (size_t index = 0; index < shards_.size(); ++index) {
     ShardState& shard = shards_[index];
     if (now >= shard.avoid_until) preferences_.avoided_nodes[index] = NodeId();
-    // Without a leader every replica lags, unless it is only this node that cannot reach it.
+    // Without a leader every replica lags, unless it is only this node that cannot reach it. Nor
+    // is it the replica's fault if its feed waits for this gateway.
     const bool is_lagging =
-        shard.feed && shard.log_time < min_log_time &&
+        shard.feed && shard.arrived_log_time < min_log_time && !shard.feed->reopening_ids &&
+        !shard.feed->input.is_full() &&
         (router_.find_leader(ShardId(index)) || shard.feed->node == preferences_.local_node);
     shard.lag_count = is_lagging ? shard.lag_count + 1 : 0;
     if (!is_movable(index)) continue;
     const ShardId id(index);
     const bool is_confirmed =
-        now - shard.advanced_at >= kStallTimeout && router_.is_lagging(id, shard.feed->node) &&
+        is_stalled(shard) && router_.is_lagging(id, shard.feed->node) &&
         count_lagging_replicas(router_, id) < router_.get_serving_nodes(id).size();
     // The shards of one node stall a few checks apart, so the first must not postpone the others.
     is_move_due |= is_confirmed ? shard.lag_count >= kLagCountAfterAnnouncement
@@ -186,9 +201,7 @@ void FeedSet::release_lagging_shards() {
       continue;
     }
     SUBSPACE_COUNT_PATH("feed_shard_moved_for_lag");
-    preferences_.avoided_nodes[index] = shard.feed->node;
-    shard.avoid_until = now + kAvoidDuration;
-    release_shard(ShardId(index));
+    abandon_shard(ShardId(index));
   }
 }
 
@@ -212,6 +225,13 @@ void FeedSet::consolidate_feeds() {
     if (std::erase(plan, PlannedFeed{feed.node, feed.shards}) == 0) release_feed(feed);
   }
   for (const PlannedFeed& planned : plan) open_feed(planned);
+}
+
+void FeedSet::abandon_shard(ShardId shard) {
+  ShardState& state = shards_[shard.value];
+  preferences_.avoided_nodes[shard.value] = state.feed->node;
+  state.avoid_until = loop_.get_time() + kAvoidDuration;
+  release_shard(shard);
 }
 
 void FeedSet::release_shard(ShardId shard) {
@@ -257,11 +277,37 @@ void FeedSet::open_feed(const PlannedFeed& planned) {
   }
   request.set_resume_time(resume_time.value);
   unassigned_shard_count_ -= feed.shards.size();
+  feed.reopening_ids.emplace();
   observer_.on_feed_opened(feed);
+  reopen_timer_.start(0ms);
+}
+
+void FeedSet::reopen_subscriptions() {
+  const TimeSlice slice(loop_);
+  for (auto& [id, feed] : feeds_) {
+    if (!feed.reopening_ids) continue;
+    if (network_.is_congested(feed.node)) {
+      reopen_timer_.start(kReopenPollInterval);
+      continue;
+    }
+    std::vector<uint64_t>& ids = *feed.reopening_ids;
+    for (size_t count = 1; !ids.empty(); ++count) {
+      observer_.reopen_subscription(feed, ids.back());
+      ids.pop_back();
+      if (count % kReopenedSubscriptionsPerStep == 0 && slice.has_expired()) break;
+    }
+    if (ids.empty()) {
+      feed.reopening_ids.reset();
+      get_request(feed).set_ends_reopening(true);
+    }
+    // Small requests also keep the data node's tasks short.
+    send_request(feed);
+    if (feed.reopening_ids) return reopen_timer_.start(0ms);
+  }
 }
 
 void FeedSet::update_completeness() {
-  const ClusterTime min_log_time = clock_.get_time() - kMaxLag;
+  const ClusterTime min_log_time = clock_.get_time() - lag::kMaxFeedLag;
   const bool is_complete = std::ranges::all_of(shards_, [&](const ShardState& shard) {
     return shard.feed && shard.log_time > ClusterTime() && shard.log_time >= min_log_time;
   });
@@ -276,6 +322,8 @@ void FeedSet::send_requests() {
 void FeedSet::send_request(Feed& feed) {
   if (!feed.unsent.has_feed()) return;
   feed.unsent.mutable_feed()->set_feed_id(feed.id);
+  if (feed.input.has_credit())
+    *feed.unsent.mutable_feed()->mutable_credit() = feed.input.take_credit();
   network_.send(feed.node, Service::kFeedServer, feed.unsent);
   feed.unsent.Clear();
 }

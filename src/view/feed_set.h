@@ -1,6 +1,8 @@
 #pragma once
 
+#include <array>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "cluster/cluster_clock.h"
@@ -9,6 +11,7 @@
 #include "common/task_scope.h"
 #include "common/timer.h"
 #include "subspace/internal/feed.pb.h"
+#include "view/feed_input.h"
 #include "view/feed_plan.h"
 #include "view/signal.h"
 
@@ -22,6 +25,11 @@ struct Feed {
   std::vector<ShardId> shards;
   uint64_t passed_barrier_id = 0;
   internal::FeedServerMessage unsent;
+  FeedInput input;
+  // While the feed is new: the subscriptions that predate it and have not been sent to it yet.
+  std::optional<std::vector<uint64_t>> reopening_ids;
+  // From the feed's last report.
+  std::vector<uint64_t> lagging_scene_ids;
 };
 
 // Assigns every shard to at most one feed, moves shards whose feed fails or lags, and derives the
@@ -32,8 +40,10 @@ class FeedSet {
    public:
     virtual ~Observer() = default;
 
-    // Writes to the feed's shards may have been missed since their previous feed.
+    // Writes to the feed's shards may have been missed since their previous feed. The observer
+    // fills `feed.reopening_ids`, and later gets reopen_subscription() for each.
     virtual void on_feed_opened(Feed& feed) = 0;
+    virtual void reopen_subscription(Feed& feed, uint64_t subscription_id) = 0;
     // Some shard leaves the feed. Precedes on_feed_closed().
     virtual void on_shard_released(uint64_t feed_id) = 0;
     virtual void on_feed_closed(uint64_t feed_id) = 0;
@@ -53,14 +63,21 @@ class FeedSet {
   ShardId get_vessel_shard(VesselId vessel) const {
     return get_shard(get_slot(vessel), shards_.size());
   }
+  bool is_local(const Feed& feed) const { return feed.node == preferences_.local_node; }
   uint64_t get_opened_feed_count() const { return last_feed_id_; }
 
   // The request is sent with the others of the next few milliseconds.
   internal::FeedRequest& get_request(Feed& feed);
 
-  // Call it after the update's versions have been applied. It may destroy `feed`, and returns false
-  // if `update` is malformed.
-  bool apply_progress(Feed& feed, const internal::FeedUpdate& update);
+  // Call it when `update` arrives, so that the wait for its turn does not count against its source.
+  // Returns false if it is malformed.
+  bool record_arrival(const Feed& feed, const internal::FeedUpdate& update);
+  // Call it after the update's versions have been applied, and it has left `feed.input`.
+  void apply_progress(Feed& feed, const internal::FeedUpdate& update);
+
+  // These three may destroy feeds.
+  void on_shard_lost(NodeId sender, const internal::LostShard& lost);
+  void abandon_feed(const Feed& feed);
   void on_link_down(NodeId node);
 
   bool covers_all_shards() const { return unassigned_shard_count_ == 0; }
@@ -83,8 +100,10 @@ class FeedSet {
     ClusterTime resolved_time;
     // The next feed resumes from here.
     ClusterTime settled_time;
-    // When `log_time` last advanced.
-    MonotonicTime advanced_at;
+    // Ahead of `log_time` while updates wait in the feed's input.
+    ClusterTime arrived_log_time;
+    // The last two distinct moments at which that advanced, the earlier one first.
+    std::array<MonotonicTime, 2> advanced_at;
     // The number of consecutive checks at which the shard lagged although it had a leader.
     int lag_count = 0;
     // When the shard last got a feed after having none. Its lag at that time is not that feed's.
@@ -95,10 +114,13 @@ class FeedSet {
   void check_feeds();
   void release_lagging_shards();
   void consolidate_feeds();
+  // Releases `shard`, and avoids its node for a while.
+  void abandon_shard(ShardId shard);
   void release_shard(ShardId shard);
   void release_feed(const Feed& feed);
   void assign_shards();
   void open_feed(const PlannedFeed& planned);
+  void reopen_subscriptions();
   void update_completeness();
   void send_requests();
   void send_request(Feed& feed);
@@ -124,6 +146,7 @@ class FeedSet {
   MonotonicTime sent_at_;
   Timer send_timer_;
   Timer check_timer_;
+  Timer reopen_timer_;
   TaskScope scope_;
 };
 

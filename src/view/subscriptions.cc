@@ -59,28 +59,44 @@ Subscription* Subscriptions::find_subscription(uint64_t id) const {
   return found == subscriptions_.end() ? nullptr : found->second;
 }
 
-bool Subscriptions::apply_update(const Feed& feed, const internal::FeedUpdate& update,
-                                 MonotonicTime now) {
-  if (!apply_runs(feed, update.runs(), now)) return false;
+bool Subscriptions::belongs_on_feed(const Subscription& subscription, const Feed& feed) const {
+  return subscription.is_scene() || feeds_.find_feed(subscription.members[0].vessel->id) == &feed;
+}
+
+bool Subscriptions::apply_update(Feed& feed, const internal::FeedUpdate& update) {
+  bool has_loaded = !update.shards().empty() && apply_lagging_scenes(feed, update);
   for (const internal::LoadedSubscription& loaded : update.loaded_subscriptions()) {
     Subscription* subscription = find_subscription(loaded.subscription_id());
     if (subscription == nullptr) continue;
     std::erase(subscription->loading_feed_ids, feed.id);
     subscription->covered_radius_m = std::min(subscription->covered_radius_m, loaded.radius_m());
-    if (!is_loaded(*subscription)) continue;
+    if (!subscription->loading_feed_ids.empty() || !feeds_.covers_all_shards()) continue;
+    has_loaded = true;
     subscription->is_resumable = true;
     subscription->change_signal.notify_all();
   }
-  return true;
+  return has_loaded;
 }
 
-bool Subscriptions::apply_runs(const Feed& feed, std::string_view bytes, MonotonicTime now) {
-  std::vector<FeedRun> runs;
-  runs.reserve(bytes.size() / (sizeof(RunHeader) + sizeof(VersionHeader)));
-  for (ByteReader reader(bytes); !reader.is_empty();) {
-    runs.push_back(read_run(reader));
-    if (reader.has_failed()) return false;
+bool Subscriptions::apply_lagging_scenes(Feed& feed, const internal::FeedUpdate& update) {
+  std::vector<uint64_t> lagging_ids(update.lagging_scene_ids().begin(),
+                                    update.lagging_scene_ids().end());
+  std::ranges::sort(lagging_ids);
+  std::vector<uint64_t> changed_ids;
+  std::ranges::set_symmetric_difference(feed.lagging_scene_ids, lagging_ids,
+                                        std::back_inserter(changed_ids));
+  feed.lagging_scene_ids = std::move(lagging_ids);
+  for (const uint64_t id : changed_ids) {
+    Subscription* scene = find_subscription(id);
+    if (scene == nullptr) continue;
+    if (std::erase(scene->lagging_feed_ids, feed.id) == 0)
+      scene->lagging_feed_ids.push_back(feed.id);
+    scene->change_signal.notify_all();
   }
+  return !changed_ids.empty();
+}
+
+bool Subscriptions::apply_runs(const Feed& feed, std::span<const FeedRun> runs, MonotonicTime now) {
   RunPrefetcher prefetcher(cache_, runs, now);
   for (const FeedRun& run : runs) {
     prefetcher.advance();
@@ -99,12 +115,18 @@ bool Subscriptions::apply_runs(const Feed& feed, std::string_view bytes, Monoton
 
 void Subscriptions::on_feed_opened(Feed& feed) {
   for (const auto& [id, subscription] : subscriptions_) {
-    if (subscription->is_scene() ||
-        feeds_.find_feed(subscription->members[0].vessel->id) == &feed) {
-      open_on_feed(*subscription, feed);
-      subscription->change_signal.notify_all();
-    }
+    if (!belongs_on_feed(*subscription, feed)) continue;
+    feed.reopening_ids->push_back(id);
+    subscription->loading_feed_ids.push_back(feed.id);
+    subscription->change_signal.notify_all();
   }
+  // The last is sent first, and a data node appends memberships in the order of their ids.
+  std::ranges::sort(*feed.reopening_ids, std::greater());
+}
+
+void Subscriptions::reopen_subscription(Feed& feed, uint64_t id) {
+  if (const Subscription* subscription = find_subscription(id))
+    add_open_request(*subscription, feed).set_is_reopened(true);
 }
 
 void Subscriptions::on_shard_released(uint64_t feed_id) {
@@ -117,6 +139,7 @@ void Subscriptions::on_shard_released(uint64_t feed_id) {
 void Subscriptions::on_feed_closed(uint64_t feed_id) {
   for (const auto& [id, subscription] : subscriptions_) {
     std::erase(subscription->loading_feed_ids, feed_id);
+    std::erase(subscription->lagging_feed_ids, feed_id);
   }
 }
 
@@ -158,6 +181,11 @@ void Subscriptions::close_subscription(Subscription& subscription) {
 
 void Subscriptions::open_on_feed(Subscription& subscription, Feed& feed) {
   subscription.loading_feed_ids.push_back(feed.id);
+  add_open_request(subscription, feed);
+}
+
+internal::OpenSubscription& Subscriptions::add_open_request(const Subscription& subscription,
+                                                            Feed& feed) {
   internal::OpenSubscription& request = *feeds_.get_request(feed).add_opened_subscriptions();
   request.set_subscription_id(subscription.id);
   request.set_start_time(subscription.tube.interval.start.value);
@@ -166,7 +194,7 @@ void Subscriptions::open_on_feed(Subscription& subscription, Feed& feed) {
     if (feeds_.find_feed(member.vessel->id) == &feed)
       request.add_vessel_ids(member.vessel->id.value);
   }
-  if (!subscription.is_scene()) return;
+  if (!subscription.is_scene()) return request;
 
   encode_motion(subscription.tube.reference, *request.mutable_centre());
   request.set_centre_epoch(subscription.tube.reference.epoch.value);
@@ -175,6 +203,7 @@ void Subscriptions::open_on_feed(Subscription& subscription, Feed& feed) {
   const uint64_t share = subscription.member_limit * feed.shards.size() / shard_count_;
   request.set_member_limit(
       std::max<uint64_t>(share, subscription.member_limit / kMinMemberLimitDivisor + 1));
+  return request;
 }
 
 }  // namespace subspace

@@ -33,6 +33,8 @@ struct Subscription : std::enable_shared_from_this<Subscription> {
   // Append-only. A vessel is repeated when its first contact becomes earlier.
   std::vector<Member> members;
   std::vector<uint64_t> loading_feed_ids;
+  // The feeds on which a write to a member has waited for credit for over a second.
+  std::vector<uint64_t> lagging_feed_ids;
   // It has loaded, and no shard has since left a feed on which it was loading.
   bool is_resumable = false;
   // The newest barrier that named this subscription, and the newest that it is known to reflect.
@@ -63,21 +65,29 @@ class Subscriptions {
   SubscriptionPtr watch_vessel(VesselId vessel, UniverseTime time);
 
   Subscription* find_subscription(uint64_t id) const;
+  size_t get_size() const { return subscriptions_.size(); }
+  // A scene that has loaded is unloaded again while one of its feeds moves or lags.
   bool is_loaded(const Subscription& subscription) const {
-    return subscription.loading_feed_ids.empty() && feeds_.covers_all_shards();
+    return subscription.loading_feed_ids.empty() && subscription.lagging_feed_ids.empty() &&
+           feeds_.covers_all_shards();
   }
 
-  // Returns false if `update` is malformed.
-  bool apply_update(const Feed& feed, const internal::FeedUpdate& update, MonotonicTime now);
+  bool belongs_on_feed(const Subscription& subscription, const Feed& feed) const;
+  // Returns false if a run is malformed.
+  bool apply_runs(const Feed& feed, std::span<const FeedRun> runs, MonotonicTime now);
+  // Follows the update's runs. Returns true if a subscription has become loaded.
+  bool apply_update(Feed& feed, const internal::FeedUpdate& update);
   void on_feed_opened(Feed& feed);
+  void reopen_subscription(Feed& feed, uint64_t id);
   void on_shard_released(uint64_t feed_id);
   void on_feed_closed(uint64_t feed_id);
 
  private:
-  bool apply_runs(const Feed& feed, std::string_view bytes, MonotonicTime now);
+  bool apply_lagging_scenes(Feed& feed, const internal::FeedUpdate& update);
   SubscriptionPtr create_subscription(const Tube& tube, uint32_t member_limit);
   void close_subscription(Subscription& subscription);
   void open_on_feed(Subscription& subscription, Feed& feed);
+  internal::OpenSubscription& add_open_request(const Subscription& subscription, Feed& feed);
 
   FeedSet& feeds_;
   VesselCache& cache_;

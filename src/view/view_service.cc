@@ -1,5 +1,6 @@
 #include "view/view_service.h"
 
+#include "view/feed_intake.h"
 #include "view/player_viewer.h"
 #include "view/vessel_reads.h"
 
@@ -19,16 +20,10 @@ struct ViewService::Components final : PeerHandler, FeedSet::Observer {
 
   bool on_message(NodeId sender, std::string_view bytes) override {
     if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) return false;
-    for (const internal::FeedUpdate& update : message.updates()) {
-      Feed* feed = context.feeds.find_feed(update.feed_id());
-      if (feed == nullptr || feed->node != sender) continue;
-      if (update.has_missed_writes()) context.cache.invalidate_heads(*feed, update.missed_writes());
-      if (!context.subscriptions.apply_update(*feed, update, context.loop.get_time()) ||
-          !context.feeds.apply_progress(*feed, update))
-        return false;
-      if (update.passed_barrier_id() != 0 || !update.loaded_subscriptions().empty())
-        context.barriers.on_feed_progress();
+    for (internal::FeedUpdate& update : *message.mutable_updates()) {
+      if (!intake.accept_update(sender, update)) return false;
     }
+    if (message.has_lost_shard()) context.feeds.on_shard_lost(sender, message.lost_shard());
     if (message.has_read()) read_client.accept_response(std::move(*message.mutable_read()));
     return true;
   }
@@ -42,6 +37,9 @@ struct ViewService::Components final : PeerHandler, FeedSet::Observer {
     // A watch that is loaded may have been waiting only for these shards to get a feed.
     context.barriers.on_feed_progress();
   }
+  void reopen_subscription(Feed& feed, uint64_t subscription_id) override {
+    context.subscriptions.reopen_subscription(feed, subscription_id);
+  }
   void on_shard_released(uint64_t feed_id) override {
     context.subscriptions.on_shard_released(feed_id);
   }
@@ -53,6 +51,8 @@ struct ViewService::Components final : PeerHandler, FeedSet::Observer {
   ViewContext context;
   ReadClient read_client;
   VesselReads reads;
+  FeedIntake intake{context.loop, context.feeds, context.cache, context.subscriptions,
+                    context.barriers};
   // Reused, to keep its memory.
   internal::FeedClientMessage message;
 };

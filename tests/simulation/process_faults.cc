@@ -63,7 +63,7 @@ void FaultInjector::overload_nodes(NodeId /*node*/) {
 void FaultInjector::throttle_cpus(NodeId node) {
   context_.simulation.count_fault("cpus_throttled");
   const Duration cost =
-      random_.generate_duration({1us, choose_value<Duration>(random_, {30us, 150us, 600us})});
+      random_.generate_duration({1us, choose_value<Duration>(random_, {30us, 150us, 600us, 3ms})});
   context_.write_trace("fault charges {} us per operation", cost / 1us);
   for (const NodeId id :
        random_.generate_bool(0.5) ? context_.list_active_nodes() : std::vector{node}) {

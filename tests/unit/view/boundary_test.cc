@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "orbit/frames.h"
-#include "scene/boundary_tubes.h"
+#include "scene/loading/boundary_tubes.h"
 #include "test_universe.h"
 
 namespace subspace {

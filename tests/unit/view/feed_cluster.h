@@ -25,6 +25,7 @@ class FeedCluster {
   ~FeedCluster();
 
   ClusterTime get_log_time() const { return log_time_; }
+  FakePeerHub& get_peer_hub() { return peer_hub_; }
   VesselId allocate_vessel_id();
   // The write counts as acknowledged when this returns.
   void commit_version(Version version);
@@ -77,7 +78,7 @@ class FeedCluster {
   FakeRouter gateway_router_{router_hub_, gateway_machine_.get_loop(), NodeId(9)};
 
  public:
-  EventLoop& gateway_loop = gateway_machine_.get_loop();
+  SimulatedEventLoop& gateway_loop = gateway_machine_.get_loop();
   std::unique_ptr<ViewService> views;
 };
 

@@ -1,4 +1,4 @@
-#include "scene/write_matcher.h"
+#include "scene/matching/write_matcher.h"
 
 #include <set>
 

@@ -1,4 +1,4 @@
-#include "scene/read_server.h"
+#include "scene/reads/read_server.h"
 
 #include <algorithm>
 #include <functional>
@@ -35,7 +35,8 @@ size_t get_payload_bytes(const internal::ReadResponse& response) {
 ReadServer::ReadServer(FeedServerContext& context, DataLossCallback on_data_loss)
     : context_(context),
       on_data_loss_(std::move(on_data_loss)),
-      resume_timer_(context.loop, [this] { resume_waiting_reads(); }),
+      resume_timer_(
+          context.loop, [this] { resume_waiting_reads(); }, SchedulingClass::kRead),
       scope_(context.loop) {}
 
 bool ReadServer::handle_request(NodeId gateway, const ReadRequest& request) {
@@ -50,10 +51,15 @@ bool ReadServer::handle_request(NodeId gateway, const ReadRequest& request) {
   const std::vector<ShardId> shards(request.shards().begin(), request.shards().end());
   context_.replicas.pass_read_barrier(
       shards, scope_.guard([this, read = std::move(read)](bool has_passed) mutable {
-        if (has_passed) return start_read(std::move(read));
-        finish_read(std::move(read), absl::UnavailableError("the read barrier failed"));
+        if (!has_passed)
+          return finish_read(std::move(read), absl::UnavailableError("the read barrier failed"));
+        schedule_step([this, read = std::move(read)]() mutable { start_read(std::move(read)); });
       }));
   return true;
+}
+
+void ReadServer::schedule_step(Task step) {
+  context_.loop.start_class_timer(SchedulingClass::kRead, 0ms, scope_.guard(std::move(step)));
 }
 
 void ReadServer::start_read(ReadPtr read) {
@@ -169,7 +175,9 @@ void ReadServer::queue_definition(ReadPtr read, const VersionRange& range) {
   if (range.versions.empty() || range.versions[0]->is_removal())
     return finish_read(std::move(read));
   std::string hash = range.versions[0]->attributes->decode().definition_hash();
-  if (hash.empty()) return finish_read(std::move(read));
+  read->answer.mutable_read()->set_definition_hash(hash);
+  if (hash.empty() || hash == read->request.cached_definition_hash())
+    return finish_read(std::move(read));
   if (definition_reads_.size() >= kMaxQueuedDefinitions) {
     return finish_read(std::move(read), absl::UnavailableError("too many definitions are queued"));
   }
@@ -230,10 +238,12 @@ void ReadServer::finish_read(ReadPtr read, const Status& status) {
   response.set_read_id(read->request.read_id());
   const NodeId gateway = read->gateway;
   queued_answer_bytes_[gateway] += get_payload_bytes(response);
-  auto is_congested = [this, gateway] { return context_.network.is_congested(gateway); };
+  auto is_congested = [this, gateway] { return context_.is_link_busy(gateway); };
   PacedSendQueue& queue =
       answer_queues_.try_emplace(gateway, context_.loop, is_congested).first->second;
-  queue.run_when_uncongested([this, read = std::move(read)] { send_answer(*read); });
+  schedule_step([this, &queue, read = std::move(read)]() mutable {
+    queue.run_when_uncongested([this, read = std::move(read)] { send_answer(*read); });
+  });
 }
 
 void ReadServer::send_answer(const Read& read) {

@@ -8,7 +8,7 @@
 #include "index/orbit_band.h"
 #include "index/scene_index.h"
 #include "model/version.h"
-#include "scene/match_log.h"
+#include "scene/matching/match_log.h"
 
 namespace subspace {
 
@@ -30,11 +30,14 @@ class WriteMatcher {
     vessels_.prefetch_vessels(vessels);
   }
   void add_write(const Version& version, ClusterTime log_time);
-  // Reports the contacts of all deferred updates with this scene.
-  void match_deferred_writes(uint64_t scene_key);
+  // At least the vessels whose deferred updates meet one of the scenes.
+  std::vector<VesselId> list_deferred_vessels(std::span<const uint64_t> scene_keys) const;
+  // Reports the contacts of the deferred updates of `vessels` with the scenes.
+  void match_deferred_writes(std::span<const uint64_t> scene_keys,
+                             std::span<const VesselId> vessels);
 
   // The updates that are deferred now are matched once has_passed_mark() holds for the result.
-  size_t get_mark() const { return next_batch_ + kBatchCount; }
+  size_t get_mark() const { return next_batch_ + kBatchCount + (next_index_in_batch_ > 0 ? 1 : 0); }
   bool has_passed_mark(size_t mark) const {
     return next_batch_ >= mark || vessels_.get_size() == 0;
   }
@@ -78,8 +81,9 @@ class WriteMatcher {
   std::vector<Tube> make_deferred_tubes(const ActiveVessel& vessel, UniverseTime end) const;
   // The head is in effect until `end`.
   void match_vessel(VesselId id, BandTable<ActiveVessel>::Entry entry, UniverseTime end);
-  void match_next_batch();
+  void match_batch_slice();
 
+  EventLoop& loop_;
   const SolarSystem& system_;
   SceneIndex index_;
   HashMap<uint64_t, Scene> scenes_;
@@ -88,6 +92,8 @@ class WriteMatcher {
   // Every active vessel is in one of them.
   std::array<std::vector<VesselId>, kBatchCount> batches_;
   size_t next_batch_ = 0;
+  size_t next_index_in_batch_ = 0;
+  MonotonicTime batch_due_time_;
   MatchLog log_;
   uint64_t query_count_ = 0;
   Timer batch_timer_;

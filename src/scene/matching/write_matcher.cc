@@ -1,14 +1,17 @@
-#include "scene/write_matcher.h"
+#include "scene/matching/write_matcher.h"
 
 #include <algorithm>
 #include <bit>
 
+#include "common/time_slice.h"
+#include "feed/lag_bounds.h"
 #include "orbit/propagation.h"
 
 namespace subspace {
 namespace {
 
-constexpr Duration kBatchInterval = 640ms;
+constexpr Duration kBatchInterval = lag::kMaxMatchDelay;
+constexpr size_t kMatchesPerStep = 8;
 // About half a millisecond of matching. Batches grow beyond it only if all are that large.
 constexpr size_t kPreferredBatchSize = 160;
 // Long enough for the updates of a coasting vessel to be deferred too.
@@ -40,9 +43,10 @@ std::optional<Tube> make_envelope(const SolarSystem& system, const Tube& deferre
 }  // namespace
 
 WriteMatcher::WriteMatcher(EventLoop& loop, const SolarSystem& system)
-    : system_(system),
+    : loop_(loop),
+      system_(system),
       index_(system),
-      batch_timer_(loop, [this] { match_next_batch(); }, SchedulingClass::kFarUpdate) {}
+      batch_timer_(loop, [this] { match_batch_slice(); }, SchedulingClass::kFarUpdate) {}
 
 uint64_t WriteMatcher::add_scene(const Tube& tube, ContactCallback on_contact) {
   const uint64_t key = ++last_scene_key_;
@@ -82,14 +86,29 @@ void WriteMatcher::add_write(const Version& version, ClusterTime log_time) {
   match_vessel(version.vessel, entry, kEndOfTime);
 }
 
-void WriteMatcher::match_deferred_writes(uint64_t scene_key) {
-  Scene& scene = scenes_.at(scene_key);
-  for (const VesselId id : vessels_.find_vessels(system_, scene.tube)) {
-    const ActiveVessel& vessel = vessels_.find_or_insert(id).value;
-    if (std::ranges::binary_search(vessel.settled_scenes, scene_key)) continue;
-    for (const Tube& tube : make_deferred_tubes(vessel, kEndOfTime)) {
-      if (const auto contact = find_first_contact(system_, scene.tube, tube))
-        scene.on_contact(id, *contact);
+std::vector<VesselId> WriteMatcher::list_deferred_vessels(
+    std::span<const uint64_t> scene_keys) const {
+  std::vector<VesselId> deferred;
+  for (const uint64_t key : scene_keys)
+    std::ranges::copy(vessels_.find_vessels(system_, scenes_.at(key).tube),
+                      std::back_inserter(deferred));
+  return deferred;
+}
+
+void WriteMatcher::match_deferred_writes(std::span<const uint64_t> scene_keys,
+                                         std::span<const VesselId> vessels) {
+  vessels_.prefetch_vessels(vessels);
+  for (const uint64_t key : scene_keys) {
+    Scene& scene = scenes_.at(key);
+    for (const VesselId id : vessels) {
+      const ActiveVessel* vessel = vessels_.find_value(id);
+      if (vessel == nullptr || !vessel->has_deferred_updates ||
+          std::ranges::binary_search(vessel->settled_scenes, key))
+        continue;
+      for (const Tube& tube : make_deferred_tubes(*vessel, kEndOfTime)) {
+        if (const auto contact = find_first_contact(system_, scene.tube, tube))
+          scene.on_contact(id, *contact);
+      }
     }
   }
 }
@@ -129,7 +148,9 @@ void WriteMatcher::enqueue_vessel(VesselId id, const Motion& motion) {
   const size_t max_size = std::max(kPreferredBatchSize, vessels_.get_size() / kBatchCount);
   while (batches_[index % kBatchCount].size() > max_size) ++index;
   batches_[index % kBatchCount].push_back(id);
-  if (!batch_timer_.is_running()) batch_timer_.start_periodic(kBatchInterval / kBatchCount);
+  if (batch_timer_.is_running()) return;
+  batch_due_time_ = loop_.get_time() + kBatchInterval / kBatchCount;
+  batch_timer_.start(kBatchInterval / kBatchCount);
 }
 
 bool WriteMatcher::defer_write(ActiveVessel& vessel, const Version& version) const {
@@ -204,22 +225,34 @@ void WriteMatcher::match_vessel(VesselId id, BandTable<ActiveVessel>::Entry entr
   entry.band = {};
 }
 
-void WriteMatcher::match_next_batch() {
-  std::vector<VesselId>& batch = batches_[next_batch_++ % kBatchCount];
-  vessels_.prefetch_vessels(batch);
-  std::erase_if(batch, [this](VesselId id) {
-    const auto entry = vessels_.find_or_insert(id);
-    if (entry.value.has_deferred_updates) {
-      match_vessel(id, entry, kEndOfTime);
-    } else if (entry.value.remaining_idle_count-- == 0) {
-      vessels_.erase_vessel(id);
-      return true;
+void WriteMatcher::match_batch_slice() {
+  const TimeSlice slice(loop_);
+  std::vector<VesselId>& batch = batches_[next_batch_ % kBatchCount];
+  size_t& index = next_index_in_batch_;
+  for (size_t count = 0; index < batch.size(); ++count) {
+    if (count % kMatchesPerStep == 0) {
+      if (count > 0 && slice.has_expired()) return batch_timer_.start(0ms);
+      vessels_.prefetch_vessels(
+          std::span(batch).subspan(index, std::min(kMatchesPerStep, batch.size() - index)));
     }
-    return false;
-  });
+    const auto entry = vessels_.find_or_insert(batch[index]);
+    if (entry.value.has_deferred_updates) {
+      match_vessel(batch[index++], entry, kEndOfTime);
+    } else if (entry.value.remaining_idle_count-- > 0) {
+      ++index;
+    } else {
+      vessels_.erase_vessel(std::exchange(batch[index], VesselId(batch.back())));
+      batch.pop_back();
+    }
+  }
   // An import passes millions of vessels through here.
   if (batch.capacity() > 4 * std::max(batch.size(), kPreferredBatchSize)) batch.shrink_to_fit();
-  if (vessels_.get_size() == 0) batch_timer_.stop();
+  index = 0;
+  ++next_batch_;
+  // A matcher that is late does not catch up. It matches each vessel less often instead.
+  const MonotonicTime now = loop_.get_time();
+  batch_due_time_ = std::max<MonotonicTime>(batch_due_time_ + kBatchInterval / kBatchCount, now);
+  if (vessels_.get_size() > 0) batch_timer_.start(batch_due_time_ - now);
 }
 
 }  // namespace subspace

@@ -24,7 +24,7 @@ class RadiusSearch {
 
   // The best result so far.
   double get_radius() const { return radius_m_; }
-  const std::vector<VesselContact>& get_contacts() const { return contacts_; }
+  std::vector<VesselContact>& get_contacts() { return contacts_; }
 
  private:
   double member_limit_;

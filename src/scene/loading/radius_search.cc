@@ -1,4 +1,4 @@
-#include "scene/radius_search.h"
+#include "scene/loading/radius_search.h"
 
 #include <cmath>
 

@@ -34,6 +34,8 @@ class ReadServer {
   };
   using ReadPtr = std::unique_ptr<Read>;
 
+  // Runs `step` in the scheduling class of reads.
+  void schedule_step(Task step);
   void start_read(ReadPtr read);
   void look_up_vessel(ReadPtr read);
   void find_bodies(ReadPtr read);

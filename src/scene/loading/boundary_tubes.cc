@@ -1,4 +1,4 @@
-#include "scene/boundary_tubes.h"
+#include "scene/loading/boundary_tubes.h"
 
 #include <algorithm>
 #include <cmath>

@@ -1,0 +1,322 @@
+#include "scene/loading/feed_loader.h"
+
+#include <algorithm>
+#include <array>
+
+#include "common/path_counter.h"
+#include "common/time_slice.h"
+#include "scene/loading/boundary_tubes.h"
+
+namespace subspace {
+namespace {
+
+using Confirming = ServedSubscription::Confirming;
+using Searching = ServedSubscription::Searching;
+using SendingContacts = ServedSubscription::SendingContacts;
+
+constexpr size_t kMaxRunningQueryCount = 32;
+constexpr size_t kContactsPerStep = 48;
+constexpr size_t kFetchesPerStep = 16;
+constexpr size_t kResultsPerStep = 32;
+constexpr size_t kConfirmedVesselsPerStep = 64;
+// 2.5 MiB.
+constexpr size_t kMaxPendingFetchCount = 65'536;
+// About 200 MiB on a node. Beyond it, new scenes shrink to the size of an ordinary one.
+constexpr uint64_t kMembershipBudget = 4'000'000;
+constexpr uint32_t kMemberLimitOverBudget = 256;
+// A scene comes with the recorded versions of this much of its window, which a landing needs.
+constexpr Milliseconds kInitialReplay = 1s;
+
+}  // namespace
+
+FeedLoader::FeedLoader(FeedServerContext& context, FeedOutput& output, MemberTable& members,
+                       SubscriptionTable& subscriptions, Callback<void(Status)> on_failure)
+    : context_(context),
+      output_(output),
+      members_(members),
+      subscriptions_(subscriptions),
+      on_failure_(std::move(on_failure)),
+      reader_(
+          context, members,
+          [this](const Status& status) { status.ok() ? schedule_slice() : on_failure_(status); }),
+      slice_timer_(
+          context.loop, [this] { run_slice(); }, SchedulingClass::kLanding),
+      scope_(context.loop) {}
+
+bool FeedLoader::open_subscription(const internal::OpenSubscription& request) {
+  ServedSubscription* subscription = subscriptions_.open_subscription(request);
+  if (subscription == nullptr) return false;
+  if (!subscription->is_scene()) {
+    for (const VesselId vessel : subscription->members) members_.send_unsent_writes(vessel);
+    finish_load(*subscription);
+  } else if (request.is_resumable() && !is_started_ &&
+             make_boundary_tubes(context_.history.get_solar_system(), subscription->tube).empty()) {
+    subscription->state = ServedSubscription::Resuming();
+    resuming_scene_ids_.push_back(subscription->id);
+  } else {
+    // A new feed reopens every scene of the gateway, which must not delay new landings.
+    start_search(*subscription, request.is_reopened() ? kMaxSizeClass : 0);
+  }
+  return true;
+}
+
+void FeedLoader::add_fetch(const internal::Fetch& fetch) {
+  const VesselId vessel(fetch.vessel_id());
+  const Member* member = members_.find_member(vessel);
+  fetches_.push_item(member != nullptr ? member->get_size_class() : 0,
+                     {vessel, {UniverseTime(fetch.start_time()), UniverseTime(fetch.end_time())}});
+  schedule_slice();
+  if (fetches_.get_size() <= kMaxPendingFetchCount || !is_started_) return;
+  // This answer states nothing, so a viewer that still needs the versions asks again.
+  const MemberRead dropped = fetches_.pop_from_largest_class();
+  output_.add_run(Lane::kEvents,
+                  {.cause = RunCause::kFetch,
+                   .vessel = dropped.vessel,
+                   .time = dropped.interval.start,
+                   .next_stamp = UniverseTime()},
+                  {});
+}
+
+void FeedLoader::confirm_subscription(uint64_t id, uint64_t barrier_id) {
+  ServedSubscription* subscription = subscriptions_.find_subscription(id);
+  if (subscription == nullptr) return;
+  if (std::exchange(subscription->next_barrier_id, barrier_id) == 0 &&
+      std::holds_alternative<ServedSubscription::Live>(subscription->state))
+    make_live(*subscription);
+}
+
+void FeedLoader::start_loading(std::optional<ClusterTime> resume_time) {
+  if (resume_time) resumption_.emplace(context_, subscriptions_, *resume_time);
+  is_started_ = true;
+  schedule_slice();
+}
+
+void FeedLoader::schedule_slice() {
+  if (is_started_ && !slice_timer_.is_running()) slice_timer_.start(0ms);
+}
+
+void FeedLoader::run_slice() {
+  static constexpr std::array kSteps = {
+      &FeedLoader::run_query_step,        &FeedLoader::run_contact_step,
+      &FeedLoader::run_fetch_step,        &FeedLoader::run_result_step,
+      &FeedLoader::run_confirmation_step, &FeedLoader::run_resumption_step};
+  const TimeSlice slice(context_.loop);
+  for (size_t idle_count = 0; idle_count < kSteps.size();) {
+    const bool has_worked = (this->*kSteps[next_step_index_++ % kSteps.size()])();
+    if (has_worked && slice.has_expired()) return schedule_slice();
+    idle_count = has_worked ? 0 : idle_count + 1;
+  }
+  slice_timer_.stop();
+}
+
+// A tube enters the matcher before the history is queried, so no write falls between the two.
+bool FeedLoader::run_query_step() {
+  if (running_query_count_ == kMaxRunningQueryCount) return false;
+  ServedSubscription* scene = dequeue_subscription(query_queue_);
+  if (scene == nullptr) return false;
+  auto& [search, boundary_tubes] = std::get<Searching>(scene->state);
+  Tube tube = scene->tube;
+  if (scene->matcher_keys.empty()) {
+    subscriptions_.match_writes(*scene, tube);
+    boundary_tubes = make_boundary_tubes(context_.history.get_solar_system(), tube);
+  }
+  if (const std::optional<double> radius_m = search.get_next_radius()) {
+    tube.radius_m = *radius_m;
+    ++context_.statistics.scene_query_count;
+  } else {
+    SUBSPACE_COUNT_PATH("boundary_scene_queried");
+    tube = boundary_tubes.back();
+    boundary_tubes.pop_back();
+    tube.radius_m += search.get_radius();
+    subscriptions_.match_writes(*scene, tube);
+  }
+  ++running_query_count_;
+  context_.history.find_vessels(tube, subscriptions_.get_shards(),
+                                scope_.guard([this, id = scene->id](auto contacts) {
+                                  on_scene_queried(id, std::move(contacts));
+                                }));
+  return true;
+}
+
+bool FeedLoader::run_contact_step() {
+  if (!output_.has_credit(Lane::kLoads) || !reader_.has_capacity(RunCause::kContact)) return false;
+  ServedSubscription* scene = dequeue_subscription(contact_queue_);
+  if (scene == nullptr) return false;
+  auto& [contacts, index, pending_read_count] = std::get<SendingContacts>(scene->state);
+  const size_t end = std::min(index + kContactsPerStep, contacts.size());
+  std::array<VesselId, kContactsPerStep> vessels;
+  std::ranges::transform(std::span(contacts).subspan(index, end - index), vessels.begin(),
+                         &VesselContact::vessel);
+  members_.prefetch_memberships(std::span(vessels).first(end - index));
+
+  const UniverseTime replay_end = scene->tube.interval.start + kInitialReplay;
+  for (; index < end && output_.has_credit(Lane::kLoads); ++index) {
+    const auto [vessel, time] = contacts[index];
+    if (!subscriptions_.is_served(vessel)) continue;
+    const bool is_new_contact = subscriptions_.add_member(*scene, vessel, time);
+    // A loaded subscription reflects every write applied before it was opened.
+    members_.send_unsent_writes(vessel);
+    if (!is_new_contact) continue;
+    if (members_.find_member(vessel)->has_sent_versions(time)) {
+      members_.send_contact(Lane::kLoads, vessel, scene->id, time);
+    } else if (!reader_.start_read({vessel, {time, std::max(time, replay_end)}, scene->id},
+                                   scene->get_size_class())) {
+      ++pending_read_count;
+    }
+  }
+  reader_.submit_batch();
+  if (index < contacts.size())
+    enqueue_subscription(contact_queue_, scene->get_size_class(), scene->id);
+  finish_contacts_if_sent(*scene);
+  return true;
+}
+
+bool FeedLoader::run_fetch_step() {
+  size_t count = 0;
+  for (; count < kFetchesPerStep && !fetches_.is_empty() && output_.has_credit(Lane::kLoads) &&
+         reader_.has_capacity(RunCause::kFetch);
+       ++count) {
+    const MemberRead read = fetches_.pop_item();
+    const Member* member = members_.find_member(read.vessel);
+    if (member != nullptr && subscriptions_.is_served(read.vessel) &&
+        reader_.start_read(read, member->get_size_class()))
+      output_.request_flush();
+  }
+  reader_.submit_batch();
+  return count > 0;
+}
+
+bool FeedLoader::run_result_step() {
+  size_t count = 0;
+  for (; count < kResultsPerStep && reader_.has_results() && output_.has_credit(Lane::kLoads);
+       ++count) {
+    const uint64_t id = reader_.send_next_result().subscription_id;
+    if (id == 0) {
+      output_.request_flush();
+    } else if (ServedSubscription* scene = subscriptions_.find_subscription(id)) {
+      --std::get<SendingContacts>(scene->state).pending_read_count;
+      finish_contacts_if_sent(*scene);
+    }
+  }
+  return count > 0;
+}
+
+bool FeedLoader::run_confirmation_step() {
+  if (!output_.has_credit(Lane::kLoads)) return false;
+  ServedSubscription* subscription = dequeue_subscription(confirmation_queue_);
+  if (subscription == nullptr) return false;
+  if (!std::holds_alternative<Confirming>(subscription->state)) {
+    subscription->state =
+        Confirming{std::exchange(subscription->next_barrier_id, 0),
+                   context_.matcher.list_deferred_vessels(subscription->matcher_keys)};
+  }
+  auto& [barrier_id, unmatched, index] = std::get<Confirming>(subscription->state);
+  const size_t match_count = std::min(unmatched.size(), kConfirmedVesselsPerStep);
+  context_.matcher.match_deferred_writes(subscription->matcher_keys,
+                                         std::span(unmatched).last(match_count));
+  unmatched.resize(unmatched.size() - match_count);
+
+  const std::span<const VesselId> members = subscription->members;
+  if (unmatched.empty()) {
+    if (!members_.has_unsent_writes()) index = members.size();
+    const size_t end = std::min(index + kConfirmedVesselsPerStep, members.size());
+    members_.prefetch_members(members.subspan(index, end - index));
+    while (index < end && output_.has_credit(Lane::kLoads))
+      members_.send_unsent_writes(members[index++]);
+  }
+
+  if (!unmatched.empty() || index < members.size()) {
+    enqueue_subscription(confirmation_queue_, subscription->get_size_class(), subscription->id);
+    return true;
+  }
+  output_.get_update().add_confirmed_subscription_ids(subscription->id);
+  output_.get_update().add_confirmed_barrier_ids(barrier_id);
+  output_.request_flush();
+  make_live(*subscription);
+  return true;
+}
+
+bool FeedLoader::run_resumption_step() {
+  using enum SceneResumption::Result;
+  if (resuming_scene_ids_.empty() || !output_.has_credit(Lane::kLoads)) return false;
+  const auto result = resumption_ ? resumption_->run_step(resuming_scene_ids_) : kLogExpired;
+  if (result == kUnfinished) return true;
+  for (const uint64_t id : std::exchange(resuming_scene_ids_, {})) {
+    ServedSubscription* scene = subscriptions_.find_subscription(id);
+    if (scene == nullptr) continue;
+    if (result == kResumed) {
+      finish_load(*scene);
+    } else {
+      SUBSPACE_COUNT_PATH("scene_queried_again");
+      subscriptions_.stop_matching(*scene);
+      start_search(*scene, kMaxSizeClass);
+    }
+  }
+  resumption_.reset();
+  return true;
+}
+
+void FeedLoader::enqueue_subscription(SubscriptionQueue& queue, SizeClass size_class, uint64_t id) {
+  if (queue.get_size() > 2 * subscriptions_.get_size()) {
+    queue.erase_items(
+        [this](uint64_t queued) { return subscriptions_.find_subscription(queued) == nullptr; });
+  }
+  queue.push_item(size_class, id);
+  schedule_slice();
+}
+
+ServedSubscription* FeedLoader::dequeue_subscription(SubscriptionQueue& queue) {
+  while (!queue.is_empty()) {
+    if (auto* subscription = subscriptions_.find_subscription(queue.pop_item()))
+      return subscription;
+  }
+  return nullptr;
+}
+
+void FeedLoader::start_search(ServedSubscription& scene, SizeClass size_class) {
+  if (context_.statistics.member_count > kMembershipBudget)
+    scene.member_limit = std::min(scene.member_limit, kMemberLimitOverBudget);
+  scene.state = Searching{RadiusSearch(scene.tube.radius_m, scene.member_limit)};
+  enqueue_subscription(query_queue_, size_class, scene.id);
+}
+
+void FeedLoader::on_scene_queried(uint64_t id, StatusOr<std::vector<VesselContact>> contacts) {
+  --running_query_count_;
+  if (!contacts.ok()) return on_failure_(contacts.status());
+  ServedSubscription* scene = subscriptions_.find_subscription(id);
+  if (scene == nullptr) return schedule_slice();
+  auto& [search, boundary_tubes] = std::get<Searching>(scene->state);
+  if (search.get_next_radius()) {
+    search.add_result(*std::move(contacts));
+    scene->tube.radius_m = search.get_radius();
+    context_.matcher.set_scene_radius(scene->matcher_keys[0], search.get_radius());
+  } else {
+    search.append_contacts(*contacts);
+  }
+  scene->contact_count = std::max(scene->contact_count, search.get_contacts().size());
+  const bool has_next_query = search.get_next_radius() || !boundary_tubes.empty();
+  if (!has_next_query) scene->state = SendingContacts{std::move(search.get_contacts())};
+  enqueue_subscription(has_next_query ? query_queue_ : contact_queue_, scene->get_size_class(), id);
+}
+
+void FeedLoader::finish_contacts_if_sent(ServedSubscription& scene) {
+  const auto& state = std::get<SendingContacts>(scene.state);
+  if (state.next_index == state.contacts.size() && state.pending_read_count == 0)
+    finish_load(scene);
+}
+
+void FeedLoader::finish_load(ServedSubscription& subscription) {
+  internal::LoadedSubscription& loaded = *output_.get_update().add_loaded_subscriptions();
+  loaded.set_subscription_id(subscription.id);
+  loaded.set_radius_m(subscription.tube.radius_m);
+  output_.request_flush();
+  make_live(subscription);
+}
+
+void FeedLoader::make_live(ServedSubscription& subscription) {
+  subscription.state = ServedSubscription::Live();
+  if (subscription.next_barrier_id != 0)
+    enqueue_subscription(confirmation_queue_, subscription.get_size_class(), subscription.id);
+}
+
+}  // namespace subspace

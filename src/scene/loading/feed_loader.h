@@ -1,0 +1,73 @@
+#pragma once
+
+#include <optional>
+
+#include "scene/loading/member_reader.h"
+#include "scene/loading/scene_resumption.h"
+
+namespace subspace {
+
+// Does what the gateway of one feed asks for: loads subscriptions, confirms them after barriers and
+// answers fetches. It works in short steps, takes the kinds of work in turn, and prefers small
+// scenes within each kind.
+class FeedLoader {
+ public:
+  // `on_failure` must not destroy the loader.
+  FeedLoader(FeedServerContext& context, FeedOutput& output, MemberTable& members,
+             SubscriptionTable& subscriptions, Callback<void(Status)> on_failure);
+
+  // Returns false if `request` is malformed.
+  bool open_subscription(const internal::OpenSubscription& request);
+  void add_fetch(const internal::Fetch& fetch);
+  // The replicas have passed `barrier_id`.
+  void confirm_subscription(uint64_t id, uint64_t barrier_id);
+
+  // Nothing is read before this call. With `resume_time`, resumable scenes are not queried, but
+  // matched with the writes since then.
+  void start_loading(std::optional<ClusterTime> resume_time);
+  // Call it when the feed has got credit.
+  void schedule_slice();
+  void record_write(const Version& version) { reader_.record_write(version); }
+
+ private:
+  using SubscriptionQueue = SizeClassQueue<uint64_t>;
+
+  void run_slice();
+  // Each returns false if it has no work, or must wait.
+  bool run_query_step();
+  bool run_contact_step();
+  bool run_fetch_step();
+  bool run_result_step();
+  bool run_confirmation_step();
+  bool run_resumption_step();
+
+  void enqueue_subscription(SubscriptionQueue& queue, SizeClass size_class, uint64_t id);
+  // Skips those that have closed. Null if there is none.
+  ServedSubscription* dequeue_subscription(SubscriptionQueue& queue);
+  void start_search(ServedSubscription& scene, SizeClass size_class);
+  void on_scene_queried(uint64_t id, StatusOr<std::vector<VesselContact>> contacts);
+  void finish_contacts_if_sent(ServedSubscription& scene);
+  void finish_load(ServedSubscription& subscription);
+  void make_live(ServedSubscription& subscription);
+
+  FeedServerContext& context_;
+  FeedOutput& output_;
+  MemberTable& members_;
+  SubscriptionTable& subscriptions_;
+  Callback<void(Status)> on_failure_;
+  MemberReader reader_;
+  // A subscription is in at most one of these, according to its state.
+  SubscriptionQueue query_queue_;
+  SubscriptionQueue contact_queue_;
+  SubscriptionQueue confirmation_queue_;
+  std::vector<uint64_t> resuming_scene_ids_;
+  SizeClassQueue<MemberRead> fetches_;
+  std::optional<SceneResumption> resumption_;
+  bool is_started_ = false;
+  size_t running_query_count_ = 0;
+  size_t next_step_index_ = 0;
+  Timer slice_timer_;
+  TaskScope scope_;
+};
+
+}  // namespace subspace

@@ -1,0 +1,87 @@
+#include "scene/loading/member_reader.h"
+
+#include <algorithm>
+
+#include "common/path_counter.h"
+
+namespace subspace {
+namespace {
+
+constexpr size_t kMaxRunLength = 128;
+constexpr size_t kMaxStoreReadCount = 256;
+
+VersionQuery make_query(const MemberRead& read) {
+  return {.vessel = read.vessel, .interval = read.interval, .limit = kMaxRunLength};
+}
+
+}  // namespace
+
+MemberReader::MemberReader(FeedServerContext& context, MemberTable& members,
+                           Callback<void(Status)> on_batch_read)
+    : context_(context),
+      members_(members),
+      on_batch_read_(std::move(on_batch_read)),
+      scope_(context.loop) {}
+
+bool MemberReader::has_capacity(RunCause cause) const {
+  const size_t unfinished_contact_count = next_stamps_.size() - unfinished_fetch_count_;
+  return (cause == RunCause::kFetch ? unfinished_fetch_count_ : unfinished_contact_count) <
+         kMaxStoreReadCount;
+}
+
+bool MemberReader::start_read(const MemberRead& read, SizeClass size_class) {
+  const std::optional<VersionRange> range =
+      context_.history.find_versions_in_memory(make_query(read));
+  if (range) {
+    send_range(read, *range);
+  } else {
+    unfinished_fetch_count_ += read.is_fetch();
+    batch_.push_back({read, size_class, next_stamps_.emplace(read.vessel, kEndOfTime)});
+  }
+  return range.has_value();
+}
+
+void MemberReader::submit_batch() {
+  if (batch_.empty()) return;
+  std::vector<VersionQuery> queries(batch_.size());
+  std::ranges::transform(batch_, queries.begin(), make_query, &StoreRead::request);
+  auto on_read = [this, reads = std::exchange(batch_, {})](
+                     StatusOr<std::vector<VersionRange>> ranges) mutable {
+    for (size_t index = 0; ranges.ok() && index < reads.size(); ++index) {
+      const SizeClass size_class = reads[index].size_class;
+      reads[index].range = std::move((*ranges)[index]);
+      results_.push_item(size_class, std::move(reads[index]));
+    }
+    on_batch_read_(ranges.status());
+  };
+  context_.history.read_versions(std::move(queries), scope_.guard(std::move(on_read)));
+}
+
+MemberRead MemberReader::send_next_result() {
+  StoreRead read = results_.pop_item();
+  if (!read.range.has_next() && read.next_stamp->second != kEndOfTime) {
+    SUBSPACE_COUNT_PATH("feed_read_overtaken_by_write");
+    read.range.next_stamp = read.next_stamp->second;
+  }
+  unfinished_fetch_count_ -= read.request.is_fetch();
+  next_stamps_.erase(read.next_stamp);
+  if (members_.find_member(read.request.vessel) != nullptr) send_range(read.request, read.range);
+  return read.request;
+}
+
+void MemberReader::record_write(const Version& version) {
+  for (auto [entry, end] = next_stamps_.equal_range(version.vessel); entry != end; ++entry)
+    entry->second = std::min(entry->second, version.stamp);
+}
+
+void MemberReader::send_range(const MemberRead& read, const VersionRange& range) {
+  members_.send_versions(Lane::kLoads,
+                         {.cause = read.is_fetch() ? RunCause::kFetch : RunCause::kContact,
+                          .vessel = read.vessel,
+                          .time = read.interval.start,
+                          .next_stamp = range.next_stamp,
+                          .subscription_id = read.subscription_id},
+                         range.versions);
+}
+
+}  // namespace subspace

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "scene/stream/member_table.h"
+
+namespace subspace {
+
+// A read of recorded versions: for a new member of a scene, or with no subscription for a Fetch.
+struct MemberRead {
+  bool is_fetch() const { return subscription_id == 0; }
+
+  VesselId vessel;
+  TimeInterval interval;
+  uint64_t subscription_id = 0;
+};
+
+// Sends recorded versions of one feed's members, from memory or from the store.
+class MemberReader {
+ public:
+  // `on_batch_read` runs when results have arrived from the store, or with the error.
+  MemberReader(FeedServerContext& context, MemberTable& members,
+               Callback<void(Status)> on_batch_read);
+
+  // Bounds the results that await credit, and how long a read waits in the background queue.
+  // Contacts and fetches each have their own capacity.
+  bool has_capacity(RunCause cause) const;
+  // Returns true if the read is finished. Otherwise it joins the next batch.
+  bool start_read(const MemberRead& read, SizeClass size_class);
+  void submit_batch();
+
+  bool has_results() const { return !results_.is_empty(); }
+  // Returns the read that it has finished.
+  MemberRead send_next_result();
+
+  // A background read misses later writes, so they are recorded to correct its next_stamp.
+  void record_write(const Version& version);
+
+ private:
+  using NextStamps = std::multimap<VesselId, UniverseTime>;
+
+  struct StoreRead {
+    MemberRead request;
+    SizeClass size_class = 0;
+    // Of the first write since the read was started.
+    NextStamps::iterator next_stamp;
+    VersionRange range;
+  };
+
+  void send_range(const MemberRead& read, const VersionRange& range);
+
+  FeedServerContext& context_;
+  MemberTable& members_;
+  Callback<void(Status)> on_batch_read_;
+  // One entry for each unfinished StoreRead.
+  NextStamps next_stamps_;
+  size_t unfinished_fetch_count_ = 0;
+  std::vector<StoreRead> batch_;
+  SizeClassQueue<StoreRead> results_;
+  TaskScope scope_;
+};
+
+}  // namespace subspace

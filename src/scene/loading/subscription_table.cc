@@ -1,0 +1,141 @@
+#include "scene/loading/subscription_table.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "common/time_slice.h"
+
+namespace subspace {
+namespace {
+
+constexpr size_t kRemovalsPerStep = 128;
+
+}  // namespace
+
+SubscriptionTable::SubscriptionTable(FeedServerContext& context, const std::vector<ShardId>& shards,
+                                     FeedOutput& output, MemberTable& members)
+    : context_(context),
+      shards_(shards),
+      output_(output),
+      members_(members),
+      release_timer_(
+          context.loop, [this] { release_closed_scenes(); }, SchedulingClass::kLanding) {}
+
+SubscriptionTable::~SubscriptionTable() {
+  SceneStatistics& statistics = context_.statistics;
+  for (auto& [id, subscription] : subscriptions_) {
+    stop_matching(subscription);
+    --(subscription.is_scene() ? statistics.scene_count : statistics.watch_count);
+    statistics.member_count -= subscription.members.size();
+  }
+  for (const ClosedScene& scene : closed_scenes_) statistics.member_count -= scene.members.size();
+}
+
+bool SubscriptionTable::is_served(VesselId vessel) const {
+  return std::ranges::binary_search(shards_, context_.replicas.get_vessel_shard(vessel));
+}
+
+ServedSubscription* SubscriptionTable::open_subscription(
+    const internal::OpenSubscription& request) {
+  const uint64_t id = request.subscription_id();
+  const bool is_scene = request.has_centre();
+  const Tube tube{decode_motion(request.centre(), UniverseTime(request.centre_epoch())),
+                  request.radius_m(),
+                  {UniverseTime(request.start_time()), UniverseTime(request.end_time())}};
+  if (id == 0 || subscriptions_.contains(id) || tube.interval.is_empty() ||
+      is_scene != (request.member_limit() > 0))
+    return nullptr;
+  if (is_scene && (!context_.history.get_solar_system().find_body(tube.reference.body) ||
+                   !std::isfinite(tube.radius_m) || tube.radius_m < 0))
+    return nullptr;
+
+  ServedSubscription& subscription = subscriptions_[id];
+  subscription = {.id = id, .tube = tube, .member_limit = request.member_limit()};
+  subscription.contact_count = request.vessel_ids_size();
+  ++(is_scene ? context_.statistics.scene_count : context_.statistics.watch_count);
+  for (const uint64_t vessel : request.vessel_ids())
+    add_member(subscription, VesselId(vessel), kEndOfTime);
+  return &subscription;
+}
+
+ServedSubscription* SubscriptionTable::find_subscription(uint64_t id) {
+  const auto found = subscriptions_.find(id);
+  return found == subscriptions_.end() ? nullptr : &found->second;
+}
+
+void SubscriptionTable::close_subscription(uint64_t id) {
+  ServedSubscription* subscription = find_subscription(id);
+  if (subscription == nullptr) return;
+  stop_matching(*subscription);
+  --(subscription->is_scene() ? context_.statistics.scene_count : context_.statistics.watch_count);
+  remove_memberships(id, subscription->members);
+  if (!subscription->members.empty()) {
+    closed_scenes_.push_back({id, std::move(subscription->members)});
+    if (!release_timer_.is_running()) release_timer_.start(0ms);
+  }
+  subscriptions_.erase(id);
+}
+
+bool SubscriptionTable::add_member(ServedSubscription& subscription, VesselId vessel,
+                                   UniverseTime first_contact) {
+  Membership membership{subscription.id, subscription.tube.interval, first_contact};
+  if (subscription.is_scene()) membership.size_class = subscription.get_size_class();
+  const Member::Change change = members_.add_membership(vessel, membership);
+  if (change == Member::Change::kAdded) {
+    subscription.members.push_back(vessel);
+    ++context_.statistics.member_count;
+  }
+  return change != Member::Change::kNone;
+}
+
+void SubscriptionTable::match_writes(ServedSubscription& scene, const Tube& tube) {
+  const auto on_contact = [this, id = scene.id](VesselId vessel, UniverseTime first_contact) {
+    ServedSubscription& met_scene = subscriptions_.at(id);
+    if (!is_served(vessel) || !add_member(met_scene, vessel, first_contact)) return;
+    members_.add_contact(vessel, id, first_contact);
+    // A replayed write may precede the settled time, so its contact belongs to the load.
+    if (std::holds_alternative<ServedSubscription::Resuming>(met_scene.state))
+      members_.send_unsent_writes(vessel);
+  };
+  scene.matcher_keys.push_back(context_.matcher.add_scene(tube, on_contact));
+}
+
+void SubscriptionTable::stop_matching(ServedSubscription& scene) {
+  for (const uint64_t key : scene.matcher_keys) context_.matcher.remove_scene(key);
+  scene.matcher_keys.clear();
+}
+
+// A member is queued under its smallest scene, so a late one may be in any scene at least as large.
+void SubscriptionTable::report_lagging_scenes() {
+  constexpr uint64_t kMaxReportCount = lag::kMaxFeedLag / lag::kReportInterval;
+  const auto is_lagging = [this](SizeClass size_class) {
+    return members_.get_oldest_report_index(size_class) + kMaxReportCount <=
+           members_.get_report_index();
+  };
+  if (!is_lagging(kMaxSizeClass)) return;
+  SizeClass min_size_class = 0;
+  while (!is_lagging(min_size_class)) ++min_size_class;
+  for (const auto& [id, subscription] : subscriptions_) {
+    if (subscription.is_scene() && subscription.get_size_class() >= min_size_class)
+      output_.get_update().add_lagging_scene_ids(id);
+  }
+}
+
+void SubscriptionTable::remove_memberships(uint64_t id, std::vector<VesselId>& members) {
+  const auto removed = std::span(members).last(std::min(members.size(), kRemovalsPerStep));
+  members_.prefetch_memberships(removed);
+  for (const VesselId vessel : removed) members_.remove_membership(vessel, id);
+  context_.statistics.member_count -= removed.size();
+  members.resize(members.size() - removed.size());
+}
+
+void SubscriptionTable::release_closed_scenes() {
+  for (const TimeSlice slice(context_.loop); !closed_scenes_.empty();) {
+    ClosedScene& scene = closed_scenes_.front();
+    remove_memberships(scene.id, scene.members);
+    if (scene.members.empty()) closed_scenes_.pop_front();
+    if (slice.has_expired()) return release_timer_.start(0ms);
+  }
+}
+
+}  // namespace subspace

@@ -1,0 +1,97 @@
+#pragma once
+
+#include <array>
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "common/id_map.h"
+#include "feed/lag_bounds.h"
+#include "scene/stream/feed_output.h"
+#include "scene/stream/member.h"
+
+namespace subspace {
+
+// The vessels that one feed streams. Invariant: once the gateway has been sent a version without a
+// next_stamp, it is told of the vessel's next write. All else it can fetch.
+//
+// A write that finds no credit stays with its member, where the next write replaces it. The queues
+// therefore hold each vessel once at most, however far the gateway falls behind.
+class MemberTable {
+ public:
+  MemberTable(FeedServerContext& context, FeedOutput& output);
+
+  Member::Change add_membership(VesselId vessel, const Membership& membership);
+  void remove_membership(VesselId vessel, uint64_t subscription_id);
+  // Overlaps the cache misses of adding or removing a membership of each.
+  void prefetch_memberships(std::span<const VesselId> vessels) const;
+  // The gateway keeps the heads that it has from a previous feed, except those of
+  // `written_vessels`.
+  void resume_members(std::span<const VesselId> written_vessels);
+
+  // Null unless `vessel` has a membership.
+  const Member* find_member(VesselId vessel) const;
+  // Reports a contact without a read. The gateway fetches any version that it lacks.
+  void send_contact(Lane lane, VesselId vessel, uint64_t subscription_id,
+                    UniverseTime first_contact);
+  // The same for a contact that a write has caused, which waits for credit like the write.
+  void add_contact(VesselId vessel, uint64_t subscription_id, UniverseTime first_contact);
+  // Sends recorded versions of a member. `header.next_stamp` must reflect every write so far.
+  void send_versions(Lane lane, const RunHeader& header, std::span<const VersionPtr> versions);
+
+  // The first of these waits for no load.
+  void prefetch_slots(std::span<const VesselId> vessels) const;
+  void prefetch_members(std::span<const VesselId> vessels) const;
+  // Does nothing unless the vessel is a member.
+  void add_write(const VersionPtr& version, ClusterTime log_time);
+
+  // These two include contacts. The second sends them ahead of their turn.
+  bool has_unsent_writes() const;
+  void send_unsent_writes(VesselId vessel);
+  // Sends the events for which there is credit. Returns the replicas' `resolved_time` if no event
+  // is left, and otherwise an earlier one that covers none of them.
+  ClusterTime send_events(ClusterTime resolved_time);
+  void schedule_sends();
+
+  // Call it before each report. It releases the corrections from before the previous one.
+  void advance_report_index();
+  uint64_t get_report_index() const { return report_index_; }
+  // The lowest report index at which a write that still awaits credit was queued, or else the
+  // current one. Only members of scenes up to `max_size_class` count.
+  uint64_t get_oldest_report_index(SizeClass max_size_class) const;
+
+ private:
+  struct QueuedWrite {
+    VesselId vessel;
+    uint64_t report_index;
+    // It covers no write that was applied after this one was queued.
+    ClusterTime resolved_time;
+  };
+
+  // A member without memberships stays in the table until it has left all queues.
+  Member* find_entry(VesselId vessel) const;
+  WritePriority choose_priority(Member& member, const Version& version, Visibility visibility);
+  bool should_send_separately(const UnsentWrite& unsent, const Version& next,
+                              WritePriority next_priority) const;
+  bool can_bypass_queue(const Member& member) const;
+  void enqueue_member(VesselId vessel, Member& member, WritePriority priority);
+  void dequeue_member(VesselId vessel, WritePriority priority);
+  void send_unsent_output(Lane lane, VesselId vessel, Member& member);
+  void send_unsent_write(Lane lane, Member& member);
+  void send_update_slice();
+
+  FeedServerContext& context_;
+  FeedOutput& output_;
+  IdMap<VesselId, std::unique_ptr<Member>> members_;
+  SizeClassQueue<QueuedWrite> events_;
+  SizeClassQueue<QueuedWrite> updates_;
+  // The first list is released next.
+  std::array<std::vector<VesselId>, lag::kReportsPerCorrection> corrections_;
+  uint64_t report_index_ = 0;
+  ClusterTime log_time_;
+  ClusterTime resolved_time_;
+  Timer update_timer_;
+};
+
+}  // namespace subspace

@@ -1,0 +1,89 @@
+#include "view/feed_intake.h"
+
+#include <algorithm>
+
+#include "common/log.h"
+#include "common/time_slice.h"
+
+namespace subspace {
+namespace {
+
+constexpr size_t kRunsPerStep = 48;
+constexpr size_t kMaxSpareUpdateCount = 8;
+
+}  // namespace
+
+FeedIntake::FeedIntake(EventLoop& loop, FeedSet& feeds, VesselCache& cache,
+                       Subscriptions& subscriptions, BarrierBatcher& barriers)
+    : loop_(loop),
+      feeds_(feeds),
+      cache_(cache),
+      subscriptions_(subscriptions),
+      barriers_(barriers),
+      slice_timer_(loop, [this] { run_slice(); }, SchedulingClass::kNearUpdate) {}
+
+bool FeedIntake::accept_update(NodeId sender, internal::FeedUpdate& update) {
+  Feed* feed = feeds_.find_feed(update.feed_id());
+  if (feed == nullptr || feed->node != sender) return true;
+  if (update.confirmed_subscription_ids_size() != update.confirmed_barrier_ids_size() ||
+      !feeds_.record_arrival(*feed, update))
+    return false;
+  if (spare_updates_.empty()) spare_updates_.push_back(std::make_unique<internal::FeedUpdate>());
+  spare_updates_.back()->Swap(&update);
+  feed->input.push_update(std::move(spare_updates_.back()), loop_.get_time());
+  spare_updates_.pop_back();
+  if (slice_timer_.is_running()) return true;
+  // One slice of the local feed runs at once, so that a pilot's own version shares the frame of its
+  // acknowledgement.
+  feeds_.is_local(*feed) ? run_slice() : slice_timer_.start(0ms);
+  return true;
+}
+
+void FeedIntake::run_slice() {
+  const TimeSlice slice(loop_);
+  while (Feed* feed = find_next_feed()) {
+    last_feed_id_ = feed->id;
+    if (!run_step(*feed)) {
+      log_error("feed {} from node {} has a malformed run", feed->id, feed->node);
+      feeds_.abandon_feed(*feed);
+    }
+    if (slice.has_expired() && find_next_feed() != nullptr) return slice_timer_.start(0ms);
+  }
+}
+
+Feed* FeedIntake::find_next_feed() {
+  Feed* first = nullptr;
+  for (auto& [id, feed] : feeds_.get_feeds()) {
+    if (feed.input.is_empty()) continue;
+    if (id > last_feed_id_) return &feed;
+    if (first == nullptr) first = &feed;
+  }
+  return first;
+}
+
+bool FeedIntake::run_step(Feed& feed) {
+  FeedInput::Entry& entry = feed.input.get_first_entry();
+  const internal::FeedUpdate& update = *entry.update;
+  if (entry.applied_run_bytes == 0 && update.has_missed_writes())
+    cache_.invalidate_heads(feed, update.missed_writes());
+
+  ByteReader reader(std::string_view(update.runs()).substr(entry.applied_run_bytes));
+  runs_.clear();
+  while (!reader.is_empty() && runs_.size() < kRunsPerStep) runs_.push_back(read_run(reader));
+  entry.applied_run_bytes = update.runs().size() - reader.get_remainder().size();
+  const MonotonicTime now = loop_.get_time();
+  if (reader.has_failed() || !subscriptions_.apply_runs(feed, runs_, now)) return false;
+  if (reader.is_empty()) finish_update(feed, now);
+  return true;
+}
+
+void FeedIntake::finish_update(Feed& feed, MonotonicTime now) {
+  std::unique_ptr<internal::FeedUpdate> update = feed.input.pop_update(now);
+  const bool has_loaded = subscriptions_.apply_update(feed, *update);
+  feeds_.apply_progress(feed, *update);
+  barriers_.apply_confirmations(feed, *update);
+  if (has_loaded) barriers_.on_feed_progress();
+  if (spare_updates_.size() < kMaxSpareUpdateCount) spare_updates_.push_back(std::move(update));
+}
+
+}  // namespace subspace
