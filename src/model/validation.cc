@@ -63,6 +63,18 @@ Refusal check_pair(const PairRequest& request) {
 
 }  // namespace
 
+Refusal check_offers_for_kind(v1::VesselKind kind,
+                              const google::protobuf::RepeatedPtrField<v1::Offer>& offers) {
+  for (const v1::Offer& offer : offers) {
+    if (offer.is_standing() && kind != v1::VESSEL_KIND_STATION) {
+      return make_error(v1::INVALID_ARGUMENT,
+                        "offer_id {} is a standing offer, which only a station may have",
+                        offer.offer_id());
+    }
+  }
+  return std::nullopt;
+}
+
 Refusal RequestValidator::check_request(const v1::Request& request) const {
   SUBSPACE_RETURN_IF_REFUSED(check_id("request_id", request.request_id()));
   switch (request.kind_case()) {
@@ -265,7 +277,8 @@ Refusal RequestValidator::check_new_vessel(const v1::NewVessel& vessel, int64_t 
   SUBSPACE_RETURN_IF_REFUSED(
       check_limit("port_count", vessel.port_count(), "max_port_count", settings_.max_port_count()));
   SUBSPACE_RETURN_IF_REFUSED(check_access(vessel.access()));
-  return check_offers(vessel.offers());
+  SUBSPACE_RETURN_IF_REFUSED(check_offers(vessel.offers()));
+  return check_offers_for_kind(vessel.kind(), vessel.offers());
 }
 
 Refusal RequestValidator::check_goods(

@@ -10,6 +10,10 @@ class SolarSystem;
 struct Motion;
 struct UpdateRequest;
 
+// The rule for the offers of a vessel of `kind`, whichever request sets them.
+Refusal check_offers_for_kind(v1::VesselKind kind,
+                              const google::protobuf::RepeatedPtrField<v1::Offer>& offers);
+
 // Checks everything about a request that needs no state: required fields, sizes, counts, ranges of
 // times and quantities, and possible motion. The gateway calls it on every request, operator
 // requests included, so the layers below may rely on it. A retry gets the same result.

@@ -1,5 +1,6 @@
 #include "shard/write_rules.h"
 
+#include "model/validation.h"
 #include "shard/goods.h"
 #include "shard/request_kinds.h"
 
@@ -60,13 +61,8 @@ Refusal decide_removal(const VesselSnapshot& vessel, EventDecision& decision) {
 }
 
 Refusal decide_offers(const WriteContext& write, const v1::SetOffers& request, EventDraft& draft) {
-  for (const v1::Offer& offer : request.offers()) {
-    if (offer.is_standing() && draft.attributes.kind() != v1::VESSEL_KIND_STATION) {
-      return refuse_vessel(draft.version.vessel, v1::INVALID_ARGUMENT,
-                           "offer_id {} is a standing offer, which only a station may have",
-                           offer.offer_id());
-    }
-  }
+  SUBSPACE_RETURN_IF_REFUSED(attribute_refusal(
+      draft.version.vessel, check_offers_for_kind(draft.attributes.kind(), request.offers())));
   draft.set_offers(request.offers(), write.get_actor_subspace());
   return std::nullopt;
 }
