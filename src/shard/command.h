@@ -96,10 +96,16 @@ struct CommitFloorCommand {
   UniverseTime floor;
 };
 
+struct SampleFloorCommand {
+  // Of all accounts; kEndOfTime if there are none.
+  UniverseTime earliest_time;
+  uint64_t delay_ms = 0;
+};
+
 // Applying any command a second time has no further effect, so a sender may always resend.
-using Command =
-    std::variant<UpdateCommand, RequestCommand, LoginCommand, KeepaliveCommand, LoginTimeoutCommand,
-                 DeliveryCommand, OperatorCommand, PromiseFloorCommand, CommitFloorCommand>;
+using Command = std::variant<UpdateCommand, RequestCommand, LoginCommand, KeepaliveCommand,
+                             LoginTimeoutCommand, DeliveryCommand, OperatorCommand,
+                             PromiseFloorCommand, CommitFloorCommand, SampleFloorCommand>;
 
 std::string encode_command(const Origin& origin, const Command& command,
                            uint8_t version = kShardFormatVersion);

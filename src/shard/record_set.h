@@ -28,6 +28,7 @@ enum class RecordKind : uint8_t {
   kChannel = 14,
   kChatCounters = 15,
   kRulesVersion = 16,
+  kFloorSamples = 17,
 };
 
 // The in-memory records of one kind.

@@ -45,6 +45,7 @@ Shard::Shard(const ShardContext& context, std::unique_ptr<ShardHistory> history)
       players_(records_),
       clocks_(context_, players_, events_.get_events(), mailboxes_),
       floor_promise_(records_, players_, clocks_),
+      floor_delay_(context_, records_),
       logins_(context_, records_, players_, clocks_, floor_promise_, mailboxes_),
       outcomes_(context_, records_),
       scheduler_(context_, players_, clocks_, logins_, outcomes_, mailboxes_),
@@ -142,6 +143,9 @@ Status Shard::apply_command(std::string_view encoded) {
       [&](DeliveryCommand& delivery) { mailboxes_.accept_delivery(delivery); },
       [&](OperatorCommand& request) {
         context_.send_reply(origin, operator_commands_.apply_command(request));
+      },
+      [&](SampleFloorCommand& sample) {
+        context_.send_reply(origin, make_floor_reply(floor_delay_.add_sample(sample)));
       },
       [&](PromiseFloorCommand& promise) {
         context_.send_reply(origin, make_floor_reply(floor_promise_.raise_floor(promise.floor)));

@@ -3,6 +3,7 @@
 #include <memory>
 #include <span>
 
+#include "shard/floor_delay.h"
 #include "shard/operator_commands.h"
 #include "shard/request_admission.h"
 
@@ -67,6 +68,7 @@ class Shard {
   PlayerTables players_;
   PlayerClocks clocks_;
   FloorPromise floor_promise_;
+  FloorDelay floor_delay_;
   Logins logins_;
   OutcomeTable outcomes_;
   RequestScheduler scheduler_;

@@ -5,26 +5,36 @@
 #include "shard_link/shard_client.h"
 
 namespace subspace {
+namespace {
+
+// Before a coordinator's first round, and after a failed one. With the whole floor_interval,
+// recurring faults could prevent every round.
+constexpr Duration kFloorRetryDelay = 1s;
+
+}  // namespace
 
 FloorCoordinator::FloorCoordinator(const ShardServerContext& context)
     : context_(context),
       round_timer_(context.loop, [this] { start_phase(Phase::kSurvey, UniverseTime()); }),
       tasks_(context.loop) {
-  round_timer_.start(context.options.floor_interval);
+  round_timer_.start(std::min(kFloorRetryDelay, context.options.floor_interval));
 }
 
 void FloorCoordinator::start_phase(Phase phase, UniverseTime floor) {
   phase_ = phase;
   lowest_time_ = kEndOfTime;
-  awaited_reply_count_ = context_.settings.shard_count();
+  awaited_reply_count_ = phase == Phase::kSample ? 1 : context_.settings.shard_count();
   for (uint32_t index = 0; index < awaited_reply_count_; ++index) {
     const auto on_reply = tasks_.guard([this](const v1::Reply& reply) { accept_reply(reply); });
     if (phase == Phase::kSurvey) {
       context_.client.read_shard_status(ShardId(index), on_reply);
+    } else if (phase == Phase::kSample) {
+      const auto delay_ms = static_cast<uint64_t>(context_.options.floor_delay / 1ms);
+      context_.client.run_command(ShardId(0), SampleFloorCommand{floor, delay_ms}, on_reply);
     } else if (phase == Phase::kPromise) {
-      context_.client.promise_floor(ShardId(index), floor, on_reply);
+      context_.client.run_command(ShardId(index), PromiseFloorCommand{floor}, on_reply);
     } else {
-      context_.client.commit_floor(ShardId(index), floor, on_reply);
+      context_.client.run_command(ShardId(index), CommitFloorCommand{floor}, on_reply);
     }
   }
 }
@@ -42,29 +52,14 @@ void FloorCoordinator::accept_reply(const v1::Reply& reply) {
 }
 
 void FloorCoordinator::finish_phase() {
-  std::optional<UniverseTime> floor = lowest_time_;
-  if (floor && phase_ == Phase::kSurvey) floor = choose_target(*floor);
-  if (floor && phase_ != Phase::kCommit) {
-    start_phase(phase_ == Phase::kSurvey ? Phase::kPromise : Phase::kCommit, *floor);
-  } else {
+  const bool has_no_target = phase_ == Phase::kSample && lowest_time_ == UniverseTime();
+  if (!lowest_time_) {
+    round_timer_.start(std::min(kFloorRetryDelay, context_.options.floor_interval));
+  } else if (has_no_target || phase_ == Phase::kCommit) {
     round_timer_.start(context_.options.floor_interval);
+  } else {
+    start_phase(static_cast<Phase>(static_cast<int>(phase_) + 1), *lowest_time_);
   }
-}
-
-std::optional<UniverseTime> FloorCoordinator::choose_target(UniverseTime earliest_time) {
-  // A universe without accounts keeps its floor, and the delay counts from its first account.
-  if (earliest_time == kEndOfTime) {
-    samples_.clear();
-    return std::nullopt;
-  }
-  const MonotonicTime now = context_.loop.get_time();
-  const auto is_due = [&](const Sample& sample) {
-    return now - sample.time >= context_.options.floor_delay;
-  };
-  samples_.push_back({now, earliest_time});
-  while (samples_.size() > 1 && is_due(samples_[1])) samples_.pop_front();
-  if (!is_due(samples_.front())) return std::nullopt;
-  return std::ranges::min(samples_, {}, &Sample::earliest_time).earliest_time;
 }
 
 }  // namespace subspace

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <optional>
 
 #include "common/task_scope.h"
@@ -10,28 +9,22 @@
 
 namespace subspace {
 
-// Raises the cleanup floor, on the leader of shard 0. A round finds the earliest account, has every
-// shard promise a floor, and commits the lowest promise. Promises only rise, so a round may be
-// abandoned at any step or overlap with that of another coordinator.
+// Raises the cleanup floor, on the leader of shard 0. A round finds the earliest account, passes
+// its time through the FloorDelay, has every shard promise a floor, and commits the lowest promise.
+// Promises only rise, so a round may be abandoned at any step or overlap with that of another
+// coordinator.
 class FloorCoordinator {
  public:
   explicit FloorCoordinator(const ShardServerContext& context);
 
  private:
-  enum class Phase { kSurvey, kPromise, kCommit };
-  struct Sample {
-    MonotonicTime time;
-    UniverseTime earliest_time;
-  };
+  enum class Phase { kSurvey, kSample, kPromise, kCommit };
 
   void start_phase(Phase phase, UniverseTime floor);
   void accept_reply(const v1::Reply& reply);
   void finish_phase();
-  // The earliest account time of the last floor_delay, once the samples cover that long.
-  std::optional<UniverseTime> choose_target(UniverseTime earliest_time);
 
   const ShardServerContext& context_;
-  std::deque<Sample> samples_;
   Phase phase_ = Phase::kSurvey;
   uint32_t awaited_reply_count_ = 0;
   // Over the replies of the current phase; nothing if a shard has failed to answer.

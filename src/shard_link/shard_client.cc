@@ -7,10 +7,6 @@ namespace {
 
 constexpr Duration kTickInterval = 50ms;
 
-ShardCall make_operator_call(ReplyCallback on_reply) {
-  return {.kind = ShardCall::Kind::kOperatorCommand, .on_reply = std::move(on_reply)};
-}
-
 }  // namespace
 
 ShardClient::ShardClient(EventLoop& loop, PeerNetwork& network, Router& router,
@@ -72,17 +68,12 @@ void ShardClient::read_shard_status(ShardId shard, ReplyCallback on_reply) {
 
 void ShardClient::run_operator_command(ShardId shard, const OperatorCommand& command,
                                        ReplyCallback on_reply) {
-  get_connection(shard).submit_command(command, make_operator_call(std::move(on_reply)));
+  run_command(shard, command, std::move(on_reply));
 }
 
-void ShardClient::promise_floor(ShardId shard, UniverseTime floor, ReplyCallback on_reply) {
-  get_connection(shard).submit_command(PromiseFloorCommand{floor},
-                                       make_operator_call(std::move(on_reply)));
-}
-
-void ShardClient::commit_floor(ShardId shard, UniverseTime floor, ReplyCallback on_reply) {
-  get_connection(shard).submit_command(CommitFloorCommand{floor},
-                                       make_operator_call(std::move(on_reply)));
+void ShardClient::run_command(ShardId shard, const Command& command, ReplyCallback on_reply) {
+  get_connection(shard).submit_command(
+      command, {.kind = ShardCall::Kind::kOperatorCommand, .on_reply = std::move(on_reply)});
 }
 
 ClusterTime ShardClient::get_log_time(ShardId shard) const {

@@ -8,7 +8,7 @@
 #include "common/task_scope.h"
 #include "common/timer.h"
 #include "shard/channel_key.h"
-#include "shard/operator_command.h"
+#include "shard/command.h"
 #include "shard_link/listeners.h"
 #include "shard_link/player_link.h"
 
@@ -53,10 +53,9 @@ class ShardClient : private PeerHandler {
   // Reply.operator_result or a refusal. Retried for request_timeout_ms, then OUTCOME_UNKNOWN.
   void run_operator_command(ShardId shard, const OperatorCommand& command, ReplyCallback on_reply);
 
-  // The two phases of raising the cleanup floor. Reply.operator_result.universe_status has the
-  // shard's promised or effective floor as cleanup_floor.
-  void promise_floor(ShardId shard, UniverseTime floor, ReplyCallback on_reply);
-  void commit_floor(ShardId shard, UniverseTime floor, ReplyCallback on_reply);
+  // The same for a command of a coordinator. The reply to one about the cleanup floor has the
+  // resulting time in Reply.operator_result.universe_status.cleanup_floor.
+  void run_command(ShardId shard, const Command& command, ReplyCallback on_reply);
 
   // Advances with every entry while this node has a player on `shard`, otherwise every 250 ms.
   ClusterTime get_log_time(ShardId shard) const;

@@ -1,0 +1,28 @@
+#include "simulated_fixture.h"
+
+namespace subspace {
+namespace {
+
+using CleanupFloorTest = SimulatedClusterTest;
+
+TEST_F(CleanupFloorTest, DelayContinuesAcrossChangesOfTheCoordinator) {
+  options_.settings.set_shard_count(2);
+  options_.node.shard_server.floor_delay = 60s;
+  create_player(1, 20);
+  for (int round = 1; round <= 5; ++round) {
+    // Shorter than both the floor_delay and the floor_interval.
+    run_for(20s);
+    const int64_t floor =
+        call_operator("get_universe_status <>").value().universe_status().cleanup_floor();
+    if (round <= 2) {
+      EXPECT_EQ(floor, 0);
+    } else if (round == 5) {
+      EXPECT_GE(floor, get_day_start(20).value);
+    }
+    for (const NodeId node : get_cluster().list_nodes())
+      SUBSPACE_ASSERT_OK(get_cluster().restart_node(node));
+  }
+}
+
+}  // namespace
+}  // namespace subspace
