@@ -28,6 +28,7 @@ struct AdminArguments {
   std::string kind;
   bool is_undo = false;
   bool is_ceiling = false;
+  bool is_reference = false;
   bool is_operator = false;
   bool is_monitor = false;
   bool is_confirmed = false;

@@ -49,18 +49,19 @@ Status show_history(const AdminSession& session) {
   const v1::UniverseStatus& universe = history.universe();
   return session.print_result(
       history,
-      fmt::format(
-          "{} vessels, {} accounts, {} online\n\n{}\ncleanup floor: {}\nearliest accounts:\n{}",
-          universe.vessel_count(), universe.account_count(), universe.online_count(),
-          format_storage(history), format_time(universe.cleanup_floor()),
-          format_accounts(universe.floor_holders())));
+      fmt::format("{} vessels, {} accounts, {} online\n\n{}\nreference time: {}\ncleanup floor: "
+                  "{}\nearliest accounts:\n{}",
+                  universe.vessel_count(), universe.account_count(), universe.online_count(),
+                  format_storage(history), format_time(universe.reference_time()),
+                  format_time(universe.cleanup_floor()),
+                  format_accounts(universe.floor_holders())));
 }
 
 Status list_subspaces(SubspaceFilter filter, const AdminSession& session) {
   v1::OperatorRequest request;
   v1::ListSubspaces& listing = *request.mutable_list_subspaces();
   v1::SubspacePage selected;
-  TextTable table({"subspace", "time", "online", "ceiling", "event"});
+  TextTable table({"subspace", "time", "online", "ceiling", "reference", "event"});
   for (bool has_more = true; has_more;) {
     SUBSPACE_ASSIGN_OR_RETURN(const v1::OperatorResult page, session.send_request(request));
     for (const v1::Subspace& subspace : page.subspaces().subspaces()) {
@@ -68,7 +69,7 @@ Status list_subspaces(SubspaceFilter filter, const AdminSession& session) {
       if (filter == SubspaceFilter::kEvents && subspace.name().empty()) continue;
       *selected.add_subspaces() = subspace;
       table.add_row(subspace.subspace_id(), format_time(subspace.time()), subspace.online_count(),
-                    subspace.is_ceiling(), escape_text(subspace.name()));
+                    subspace.is_ceiling(), subspace.is_reference(), escape_text(subspace.name()));
     }
     has_more = page.subspaces().has_more();
   }
@@ -84,6 +85,7 @@ Status set_event(const AdminSession& session) {
   v1::SetEvent& event = *request.mutable_set_event();
   event.set_name(session.name);
   event.set_is_ceiling(session.is_ceiling);
+  event.set_is_reference(session.is_reference);
   if (int64_t id = 0; absl::SimpleAtoi(session.subspace_id, &id)) {
     event.set_subspace_id(id);
   } else if (session.time.empty()) {
@@ -109,7 +111,8 @@ void add_event_commands(CommandLine& admin) {
   AdminCommand set = add_admin_command(event, "set", "Create or move an event", set_event);
   set.add_option("--time", set.arguments.time, "Its universe time now, such as 300d");
   set.add_option("--subspace", set.arguments.subspace_id, "Its subspace id");
-  set.add_flag("--ceiling", set.arguments.is_ceiling, "Let no new warp pass it");
+  set.add_flag("--ceiling", set.arguments.is_ceiling, "Let no new warp or sync pass it");
+  set.add_flag("--reference", set.arguments.is_reference, "Pin the reference time to it");
   for (AdminCommand command :
        {set, add_admin_command(event, "delete", "Delete an event", delete_event)}) {
     command.add_option("name", command.arguments.name, "The event's name", Presence::kRequired);

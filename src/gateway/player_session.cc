@@ -19,7 +19,7 @@ PlayerSession::PlayerSession(GatewayContext& context, ClientConnection& connecti
       link_(context.shards.log_in({.player = player,
                                    .client_id = login.client_id(),
                                    .previous_login_id = login.previous_login_id(),
-                                   .initial_subspace = context.directory.get_most_populated(),
+                                   .initial_subspace = context.directory.find_initial_subspace(),
                                    .requires_reconnection = requires_reconnection},
                                   *this)),
       read_budget_(Duration(1s) / context.settings.max_reads_per_second(), 10s),

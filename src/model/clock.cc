@@ -22,8 +22,7 @@ ClusterTime Clock::get_warp_end() const {
 }
 
 SubspaceId Clock::get_final_subspace(ClusterTime now) const {
-  return rate > 1 ? get_subspace_at(stop_time, get_warp_end())
-                  : get_subspace_at(get_time(now), now);
+  return rate > 1 ? get_subspace_at(stop_time, get_warp_end()) : get_subspace(now);
 }
 
 Clock decode_clock(const v1::Clock& message) {

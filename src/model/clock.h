@@ -32,6 +32,8 @@ struct Clock {
   uint32_t get_rate(ClusterTime now) const;
   // The first cluster time at which a warp has reached stop_time. Requires rate > 1.
   ClusterTime get_warp_end() const;
+  // The subspace that has the clock's time at `now`.
+  SubspaceId get_subspace(ClusterTime now) const { return get_subspace_at(get_time(now), now); }
   // The subspace that the clock is in once any warp has ended. A stopped clock is in the subspace
   // that is passing it.
   SubspaceId get_final_subspace(ClusterTime now) const;

@@ -197,8 +197,8 @@ Refusal RequestValidator::check_operator_request(const v1::OperatorRequest& requ
       SUBSPACE_RETURN_IF_REFUSED(check_time("time", request.set_event().time()));
       // Without either field, the request deletes the event.
       SUBSPACE_RETURN_IF_REFUSED(
-          check_present("a ceiling's time or subspace_id",
-                        !request.set_event().is_ceiling() ||
+          check_present("the time or subspace_id of a ceiling or reference",
+                        !(request.set_event().is_ceiling() || request.set_event().is_reference()) ||
                             request.set_event().subspace_case() != v1::SetEvent::SUBSPACE_NOT_SET));
       return check_subspace_id(request.set_event().subspace_id());
     case v1::OperatorRequest::kGetAccount:

@@ -26,6 +26,7 @@ Status check_ranges(const v1::Settings& settings) {
       SUBSPACE_RANGE(warp_timeout_ms, 100, kDayMs),
       SUBSPACE_RANGE(login_timeout_ms, 100, kDayMs),
       SUBSPACE_RANGE(max_stamp_age_ms, 1, kDayMs),
+      SUBSPACE_RANGE(reference_window_ms, 0, kMaxIntervalMs),
       SUBSPACE_RANGE(request_timeout_ms, 100, kDayMs),
       SUBSPACE_RANGE(request_retention_ms, settings.request_timeout_ms(), kDayMs),
       SUBSPACE_RANGE(max_updates_per_second, 1, 1'000'000),

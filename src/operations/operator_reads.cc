@@ -29,6 +29,10 @@ v1::Reply sum_shard_statuses(const std::vector<v1::Reply>& replies) {
   v1::Reply sum;
   v1::UniverseStatus& total = *sum.mutable_operator_result()->mutable_universe_status();
   total.set_cleanup_floor(kEndOfTime.value);
+  const v1::UniverseStatus& first = replies.front().operator_result().universe_status();
+  total.set_reference_time(first.reference_time());
+  total.set_reference_subspace_id(first.reference_subspace_id());
+  if (first.has_median_subspace_id()) total.set_median_subspace_id(first.median_subspace_id());
   for (const v1::Reply& reply : replies) {
     if (reply.has_error()) return reply;
     const v1::UniverseStatus& part = reply.operator_result().universe_status();

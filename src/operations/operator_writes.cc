@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "model/reply.h"
+#include "shard_link/reference_coordinator.h"
 
 namespace subspace {
 namespace {
@@ -46,6 +47,15 @@ Refusal check_floor(const OperatorCommand& command, UniverseTime floor) {
     }
   }
   return {};
+}
+
+// The first accounts of a universe define its reference time, and their players may act at once.
+ReplyCallback reply_after_median_update(ShardClient& shards, ReplyCallback on_reply) {
+  return [&shards, on_reply = std::move(on_reply)](const v1::Reply& reply) mutable {
+    if (reply.has_error()) return on_reply(reply);
+    update_median_subspace(
+        shards, [reply, on_updated = std::move(on_reply)](uint64_t) mutable { on_updated(reply); });
+  };
 }
 
 v1::Reply make_unknown_outcome(v1::Reply failure) {
@@ -93,6 +103,10 @@ void OperatorWrites::create_accounts(OperatorCommand command, ReplyCallback on_r
     const UniverseTime floor(status.operator_result().universe_status().cleanup_floor());
     if (const Refusal refusal = check_floor(command, floor))
       return on_reply(make_error_reply(*refusal));
+    if (!status.has_error() &&
+        !status.operator_result().universe_status().has_median_subspace_id()) {
+      on_reply = reply_after_median_update(shards_, std::move(on_reply));
+    }
     RequestsByShard parts;
     for (const v1::NewAccount& account : command.request.create_accounts().accounts()) {
       const ShardId shard = get_shard(get_slot(PlayerId(account.player_id())), shard_count_);

@@ -27,7 +27,7 @@ void limit_warp(Clock& warp, SubspaceId ceiling, ClusterTime now) {
 }
 
 Refusal apply_ceiling(Clock& warp, const EventsByName& events, ClusterTime now) {
-  const SubspaceId subspace = get_subspace_at(warp.get_time(now), now);
+  const SubspaceId subspace = warp.get_subspace(now);
   const std::optional<SubspaceId> ceiling = find_ceiling(events, subspace);
   if (ceiling == subspace) {
     return make_error(v1::TOO_FAR_AHEAD, "subspace_id {} is an event's ceiling", subspace);
@@ -103,6 +103,12 @@ Refusal ClockRules::sync_clock(Clock& clock, const v1::Sync& sync, const Clock& 
   if (target_time < time) {
     return make_error(v1::TARGET_IN_PAST, "target time {} is earlier than the player's time {}",
                       target_time, time);
+  }
+  if (const std::optional<SubspaceId> ceiling = find_ceiling(events, clock.get_subspace(now));
+      rules_version >= 2 && ceiling && target.get_subspace(now) > *ceiling) {
+    return make_error(v1::TOO_FAR_AHEAD,
+                      "target subspace_id {} is past an event's ceiling at subspace_id {}",
+                      target.get_subspace(now), *ceiling);
   }
   Clock next = is_following ? target : continue_at_rate(target, 1, now);
   if (is_following) SUBSPACE_RETURN_IF_REFUSED(apply_ceiling(next, events, now));

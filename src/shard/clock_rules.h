@@ -24,6 +24,8 @@ struct ClockRules {
   const v1::Settings& settings;
   const EventsByName& events;
   ClusterTime now;
+  // As in ShardContext.
+  uint8_t rules_version = kShardFormatVersion;
 };
 
 }  // namespace subspace

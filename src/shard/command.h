@@ -57,6 +57,15 @@ struct RequestCommand {
   Refusal refusal;
 };
 
+// Where a login creates a missing account, unless that is before the cleanup floor.
+enum class AccountStart : uint8_t {
+  kInitialSubspace,
+  // The earlier of initial_subspace and ReferenceTime::get_latest_start().
+  kBoundedByReference,
+  // Nowhere: the login is refused with NOT_FOUND.
+  kNone,
+};
+
 struct LoginCommand {
   PlayerId player;
   uint64_t client_id = 0;
@@ -64,6 +73,8 @@ struct LoginCommand {
   SubspaceId initial_subspace;
   // The gateway is overloaded, and admits only a client that the shard knows to be reconnecting.
   bool requires_reconnection = false;
+  FieldsSince<2> since_version_2;
+  AccountStart account_start = AccountStart::kInitialSubspace;
 };
 
 // Client activity, which extends an open-ended warp.
@@ -102,10 +113,18 @@ struct SampleFloorCommand {
   uint64_t delay_ms = 0;
 };
 
+struct SetMedianCommand {
+  // Empty in a universe without accounts.
+  std::optional<SubspaceId> subspace;
+  // The earliest log time at which a shard was sampled. An older command is ignored.
+  ClusterTime sample_time;
+};
+
 // Applying any command a second time has no further effect, so a sender may always resend.
-using Command = std::variant<UpdateCommand, RequestCommand, LoginCommand, KeepaliveCommand,
-                             LoginTimeoutCommand, DeliveryCommand, OperatorCommand,
-                             PromiseFloorCommand, CommitFloorCommand, SampleFloorCommand>;
+using Command =
+    std::variant<UpdateCommand, RequestCommand, LoginCommand, KeepaliveCommand, LoginTimeoutCommand,
+                 DeliveryCommand, OperatorCommand, PromiseFloorCommand, CommitFloorCommand,
+                 SampleFloorCommand, SetMedianCommand>;
 
 std::string encode_command(const Origin& origin, const Command& command,
                            uint8_t version = kShardFormatVersion);

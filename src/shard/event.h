@@ -4,6 +4,7 @@
 #include <string>
 
 #include "common/ids.h"
+#include "shard/format_version.h"
 
 namespace subspace {
 
@@ -13,6 +14,8 @@ struct Event {
 
   SubspaceId subspace;
   bool is_ceiling = false;
+  FieldsSince<2> since_version_2;
+  bool is_reference = false;
 };
 
 using EventsByName = std::map<std::string, Event>;

@@ -17,12 +17,18 @@ Refusal EventTable::set_event(const v1::SetEvent& request, ClusterTime receive_t
     const SubspaceId subspace = request.has_time()
                                     ? get_subspace_at(UniverseTime(request.time()), receive_time)
                                     : SubspaceId(request.subspace_id());
-    events[request.name()] = {subspace, request.is_ceiling()};
+    if (request.is_reference()) {
+      for (auto& [name, event] : events) event.is_reference = false;
+    }
+    events[request.name()] = {.subspace = subspace,
+                              .is_ceiling = request.is_ceiling(),
+                              .is_reference = request.is_reference()};
     v1::Subspace& entry = *result.mutable_subspaces()->add_subspaces();
     entry.set_subspace_id(subspace.value);
     entry.set_time(get_subspace_time(subspace, context_.now).value);
     entry.set_name(request.name());
     entry.set_is_ceiling(request.is_ceiling());
+    entry.set_is_reference(request.is_reference());
   }
   if (context_.listener != nullptr) context_.listener->on_events_changed();
   return std::nullopt;

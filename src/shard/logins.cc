@@ -26,11 +26,13 @@ v1::Error explain_fence(const Account* account, uint64_t client_id, const v1::Se
 }
 
 Logins::Logins(const ShardContext& context, RecordSet& records, PlayerTables& players,
-               PlayerClocks& clocks, const FloorPromise& floor, Mailboxes& mailboxes)
+               PlayerClocks& clocks, const FloorPromise& floor, const ReferenceTime& reference,
+               Mailboxes& mailboxes)
     : context_(context),
       players_(players),
       clocks_(clocks),
       floor_(floor),
+      reference_(reference),
       mailboxes_(mailboxes),
       last_login_id_(records, RecordKind::kLastLoginId) {}
 
@@ -45,6 +47,9 @@ void Logins::log_in(const Origin& origin, const LoginCommand& command) {
   if (command.previous_login_id != 0 && command.previous_login_id < last_login_id_.get() &&
       (existing == nullptr || existing->login_id == 0)) {
     return context_.send_reply(origin, make_error_reply(make_replaced_error()));
+  }
+  if (existing == nullptr && command.account_start == AccountStart::kNone) {
+    return context_.send_reply(origin, make_error_reply(make_unknown_player_error(command.player)));
   }
   Account& account = find_or_create_account(command);
   SessionState& session = players_.sessions.get_mutable(command.player);
@@ -73,6 +78,11 @@ Refusal Logins::check_login(const Origin& origin, const LoginCommand& command,
   if (account.is_banned) {
     return make_error(v1::PERMISSION_DENIED, "player_id {} is banned", command.player);
   }
+  if (session.must_stop_warp) {
+    return make_error(v1::UNAVAILABLE,
+                      "the warp of player_id {} ends once another shard has answered",
+                      command.player);
+  }
   if (session.login && session.login->origin.gateway_id == origin.gateway_id &&
       session.login->origin.call_number > origin.call_number) {
     return explain_fence(&account, command.client_id, context_.settings);
@@ -93,8 +103,11 @@ Refusal Logins::check_login(const Origin& origin, const LoginCommand& command,
 Account& Logins::find_or_create_account(const LoginCommand& command) {
   if (Account* account = players_.accounts.find_mutable(command.player)) return *account;
   const UniverseTime floor = floor_.get_floor();
-  const SubspaceId subspace =
-      std::max(command.initial_subspace, get_subspace_at(floor, context_.now));
+  SubspaceId subspace = command.initial_subspace;
+  if (command.account_start == AccountStart::kBoundedByReference) {
+    subspace = std::min(subspace, reference_.get_latest_start());
+  }
+  subspace = std::max(subspace, get_subspace_at(floor, context_.now));
   return players_.accounts.get_mutable(command.player) = {
              .clock = Clock::make_running(subspace, context_.now), .min_stamp = floor};
 }
@@ -148,6 +161,7 @@ void Logins::end_login(PlayerId player, const v1::Error& reason) {
 
 void Logins::revoke_login(PlayerId player) {
   end_login(player, make_error(v1::LOGIN_REPLACED, "the operator has ended this login"));
+  if (context_.rules_version >= 2) clocks_.revoke_warp(player);
   Account& account = players_.accounts.get_mutable(player);
   account.login_id = ++last_login_id_.get_mutable();
   account.client_id = 0;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "shard/floor_promise.h"
+#include "shard/reference_time.h"
 
 namespace subspace {
 
@@ -14,12 +15,13 @@ class Logins {
   static constexpr size_t kMaxClientCount = 1000;
 
   Logins(const ShardContext& context, RecordSet& records, PlayerTables& players,
-         PlayerClocks& clocks, const FloorPromise& floor, Mailboxes& mailboxes);
+         PlayerClocks& clocks, const FloorPromise& floor, const ReferenceTime& reference,
+         Mailboxes& mailboxes);
 
   void log_in(const Origin& origin, const LoginCommand& command);
   // Does nothing for an offline player.
   void end_login(PlayerId player, const v1::Error& reason);
-  // Also refuses the client's automatic reconnection.
+  // Also ends any warp, and refuses the client's automatic reconnection.
   void revoke_login(PlayerId player);
 
   void erase_expired_sessions();
@@ -38,6 +40,7 @@ class Logins {
   PlayerTables& players_;
   PlayerClocks& clocks_;
   const FloorPromise& floor_;
+  const ReferenceTime& reference_;
   Mailboxes& mailboxes_;
   // Login ids are unique within the shard, so they also rise across the erasure of an account.
   RecordValue<uint64_t> last_login_id_;

@@ -53,12 +53,22 @@ void PlayerClocks::apply_login(PlayerId player, SessionState& session) {
 }
 
 void PlayerClocks::apply_logout(PlayerId player, SessionState& session) {
+  if (!session.pending_requests.empty()) return;
+  const bool must_stop_warp = std::exchange(session.must_stop_warp, false);
   Account* account = players_.accounts.find_mutable(player);
-  if (account == nullptr || !session.pending_requests.empty()) return;
+  if (account == nullptr) return;
   Clock clock = account->clock;
+  if (must_stop_warp) get_rules().stop_warp(clock);
   get_rules().apply_logout(clock, account->stops_offline);
   replace_clock(*account, session, clock);
   schedule_stop(player, *account);
+}
+
+void PlayerClocks::revoke_warp(PlayerId player) {
+  if (!players_.accounts.get(player).clock.is_warping(context_.now)) return;
+  SessionState& session = players_.sessions.get_mutable(player);
+  session.must_stop_warp = true;
+  apply_logout(player, session);
 }
 
 void PlayerClocks::schedule_stop(PlayerId player, const Account& account) {

@@ -26,6 +26,8 @@ class PlayerClocks {
   // Does nothing while requests are pending, because other shards may still stamp writes with the
   // current clock. Call it again when the last one has finished.
   void apply_logout(PlayerId player, SessionState& session);
+  // Stops any warp of an offline player, when apply_logout() can.
+  void revoke_warp(PlayerId player);
   // Call before the commands of each entry. A clock that stops offline, but was in a warp at the
   // logout, stops at the warp's stop_time.
   void stop_offline_clocks();
@@ -39,7 +41,9 @@ class PlayerClocks {
   void report_departure(const Account& account) const;
 
  private:
-  ClockRules get_rules() const { return {context_.settings, events_, context_.now}; }
+  ClockRules get_rules() const {
+    return {context_.settings, events_, context_.now, context_.rules_version};
+  }
   void schedule_stop(PlayerId player, const Account& account);
   void replace_clock(Account& account, SessionState& session, const Clock& clock) const;
   void notify_gateway(const Account& account, const SessionState& session) const;

@@ -29,6 +29,7 @@ enum class RecordKind : uint8_t {
   kChatCounters = 15,
   kRulesVersion = 16,
   kFloorSamples = 17,
+  kMedianSubspace = 18,
 };
 
 // The in-memory records of one kind.

@@ -79,6 +79,9 @@ struct SessionState {
   RateLimiter refusal_limiter;
   uint64_t last_ticket = 0;
   std::map<uint64_t, PastClient> past_clients;
+  FieldsSince<2> since_version_2;
+  // The operator has ended the login during a warp, which stops after the last pending request.
+  bool must_stop_warp = false;
 };
 
 // A player with a login always has an account. A session may outlast an erased account.

@@ -38,6 +38,7 @@ Shard::Shard(const ShardContext& context, std::unique_ptr<ShardHistory> history)
       history_(std::move(history)),
       mailboxes_(context_, records_),
       events_(context_, records_),
+      reference_(context_, records_, events_.get_events()),
       controls_(records_),
       vessel_table_(context_, records_, *history_, controls_),
       pair_writes_(context_, records_, vessel_table_, mailboxes_),
@@ -46,7 +47,7 @@ Shard::Shard(const ShardContext& context, std::unique_ptr<ShardHistory> history)
       clocks_(context_, players_, events_.get_events(), mailboxes_),
       floor_promise_(records_, players_, clocks_),
       floor_delay_(context_, records_),
-      logins_(context_, records_, players_, clocks_, floor_promise_, mailboxes_),
+      logins_(context_, records_, players_, clocks_, floor_promise_, reference_, mailboxes_),
       outcomes_(context_, records_),
       scheduler_(context_, players_, clocks_, logins_, outcomes_, mailboxes_),
       admission_(context_, players_, clocks_, outcomes_, scheduler_, vessels_),
@@ -143,6 +144,10 @@ Status Shard::apply_command(std::string_view encoded) {
       [&](DeliveryCommand& delivery) { mailboxes_.accept_delivery(delivery); },
       [&](OperatorCommand& request) {
         context_.send_reply(origin, operator_commands_.apply_command(request));
+      },
+      [&](SetMedianCommand& median) {
+        reference_.set_median(median);
+        context_.send_reply(origin, {});
       },
       [&](SampleFloorCommand& sample) {
         context_.send_reply(origin, make_floor_reply(floor_delay_.add_sample(sample)));

@@ -5,6 +5,7 @@
 
 #include "shard/floor_delay.h"
 #include "shard/operator_commands.h"
+#include "shard/reference_time.h"
 #include "shard/request_admission.h"
 
 namespace subspace {
@@ -35,6 +36,7 @@ class Shard {
   const ShardHistory& get_history() const { return *history_; }
   const PlayerTables& get_players() const { return players_; }
   const EventsByName& get_events() const { return events_.get_events(); }
+  const ReferenceTime& get_reference() const { return reference_; }
   const Controls& get_controls() const { return controls_; }
   const PairWrites& get_pair_writes() const { return pair_writes_; }
   const ChatService& get_chat() const { return chat_; }
@@ -57,6 +59,7 @@ class Shard {
   std::unique_ptr<ShardHistory> history_;
   Mailboxes mailboxes_;
   EventTable events_;
+  ReferenceTime reference_;
 
   // The side of a request's vessel.
   Controls controls_;

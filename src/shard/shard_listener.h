@@ -29,6 +29,7 @@ class ShardListener {
   // Every message that `sender` has sent so far is redacted.
   virtual void on_sender_redacted(PlayerId sender) = 0;
   virtual void on_events_changed() = 0;
+  virtual void on_median_changed() {}
 };
 
 }  // namespace subspace

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "shard/account_sample.h"
+
 namespace subspace {
 namespace {
 
@@ -19,6 +21,21 @@ void add_floor_holders(const PlayerTables& players, ClusterTime now, v1::Univers
   }
 }
 
+v1::UniverseStatus describe_reference(const Shard& shard) {
+  const ClusterTime now = shard.get_context().now;
+  const SubspaceId reference =
+      shard.get_reference().get_subspace(shard.get_history().get_cleanup_floor());
+  v1::UniverseStatus status;
+  status.set_cluster_time(now.value);
+  status.set_account_count(shard.get_players().accounts.get_size());
+  status.set_reference_subspace_id(reference.value);
+  status.set_reference_time(get_subspace_time(reference, now).value);
+  if (const std::optional<SubspaceId> median = shard.get_reference().find_median()) {
+    status.set_median_subspace_id(median->value);
+  }
+  return status;
+}
+
 }  // namespace
 
 v1::UniverseStatus describe_shard(const Shard& shard) {
@@ -26,9 +43,7 @@ v1::UniverseStatus describe_shard(const Shard& shard) {
   const auto is_online = [](PlayerId, const SessionState& session) {
     return session.login.has_value();
   };
-  v1::UniverseStatus status;
-  status.set_cluster_time(shard.get_context().now.value);
-  status.set_account_count(players.accounts.get_size());
+  v1::UniverseStatus status = describe_reference(shard);
   status.set_online_count(players.sessions.select_keys(is_online).size());
   status.set_vessel_count(shard.get_history().get_live_vessel_count());
   status.set_piloted_vessel_count(shard.get_controls().get_piloted_vessel_count());
@@ -37,6 +52,14 @@ v1::UniverseStatus describe_shard(const Shard& shard) {
   status.set_cleanup_floor(shard.get_history().get_cleanup_floor().value);
   add_floor_holders(players, shard.get_context().now, status);
   return status;
+}
+
+v1::OperatorResult describe_account_sample(const Shard& shard, bool includes_inactive) {
+  v1::OperatorResult result;
+  *result.mutable_subspaces() =
+      sample_accounts(shard.get_context(), shard.get_players(), includes_inactive);
+  *result.mutable_universe_status() = describe_reference(shard);
+  return result;
 }
 
 }  // namespace subspace

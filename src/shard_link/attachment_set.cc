@@ -23,7 +23,8 @@ void AttachmentSet::attach_gateway(NodeId node, const link::Header& header,
   Attachment attachment{{network_, node, Service::kShardClient, header}, progress_.index};
   link::Attached snapshot{.progress = progress_,
                           .population = {population_.begin(), population_.end()},
-                          .events = shard_.get_events()};
+                          .events = shard_.get_events(),
+                          .latest_start = {shard_.get_reference().get_latest_start()}};
   const PlayerTables& players = shard_.get_players();
   for (const link::Claim& claim : request.claims) {
     const Account* account = players.accounts.find(claim.player);
@@ -146,7 +147,15 @@ void AttachmentSet::on_chat_message(const v1::ChatMessage& message) {
   }
 }
 
-void AttachmentSet::on_events_changed() { broadcast_message(shard_.get_events()); }
+void AttachmentSet::on_events_changed() {
+  broadcast_message(shard_.get_events());
+  on_median_changed();
+}
+
+void AttachmentSet::on_median_changed() {
+  if (shard_.get_context().shard != ShardId(0)) return;
+  broadcast_message(link::LatestStart{shard_.get_reference().get_latest_start()});
+}
 
 void AttachmentSet::report_progress(Attachment& attachment) const {
   if (std::exchange(attachment.reported_index, progress_.index) != progress_.index) {

@@ -52,6 +52,7 @@ class AttachmentSet final : public ShardListener {
   void on_chat_message(const v1::ChatMessage& message) override;
   void on_sender_redacted(PlayerId sender) override { redacted_senders_.push_back(sender); }
   void on_events_changed() override;
+  void on_median_changed() override;
 
  private:
   void report_progress(Attachment& attachment) const;

@@ -33,8 +33,11 @@ struct SentMessagesQuery {
   PlayerId sender;
   uint64_t cursor = 0;
 };
+struct AccountSampleQuery {
+  bool includes_inactive = false;
+};
 using Query = std::variant<PlayerClockQuery, AccountQuery, v1::ReadChat, SentMessagesQuery,
-                           v1::GetUniverseStatus>;
+                           v1::GetUniverseStatus, AccountSampleQuery>;
 
 // A connection that the gateway serves.
 struct Claim {
@@ -100,6 +103,11 @@ struct Fence {
 // Online players who are not warping.
 using Population = std::map<SubspaceId, uint32_t>;
 
+// ReferenceTime::get_latest_start(). Only shard 0 reports its changes.
+struct LatestStart {
+  SubspaceId subspace;
+};
+
 // The state at one log position. Each claim is in `players` or in `fences`.
 struct Attached {
   Progress progress;
@@ -107,6 +115,7 @@ struct Attached {
   std::vector<Fence> fences;
   Population population;
   EventsByName events;
+  LatestStart latest_start;
 };
 
 struct UpdateApplied {
@@ -135,8 +144,8 @@ struct PopulationChange {
   Population counts;
 };
 
-using LeaderMessage =
-    std::variant<Progress, UpdateApplied, CallReply, LoginGranted, PlayerState, Fence,
-                 v1::ChatMessage, Subscribed, PopulationChange, EventsByName, Attached, Detach>;
+using LeaderMessage = std::variant<Progress, UpdateApplied, CallReply, LoginGranted, PlayerState,
+                                   Fence, v1::ChatMessage, Subscribed, PopulationChange,
+                                   EventsByName, Attached, Detach, LatestStart>;
 
 }  // namespace subspace::link

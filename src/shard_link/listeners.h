@@ -61,6 +61,8 @@ class DirectoryListener {
   // unreachable shard keeps its last counts.
   virtual void on_population_changed(SubspaceId subspace, int64_t change) = 0;
   virtual void on_events_changed(const EventsByName& events) = 0;
+  // The latest subspace in which a new account may start.
+  virtual void on_latest_start_changed(SubspaceId /*subspace*/) {}
 };
 
 }  // namespace subspace

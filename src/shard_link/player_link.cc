@@ -15,14 +15,47 @@ RequestKey make_request_key(const LoginParameters& login, const v1::Request& req
 
 }  // namespace
 
-PlayerLink::PlayerLink(ShardConnection& connection, const LoginParameters& login,
-                       PlayerListener& listener)
-    : connection_(connection), listener_(listener), login_(login) {
-  login_call_ = connection_.submit_command(
-      LoginCommand{login.player, login.client_id, login.previous_login_id, login.initial_subspace,
-                   login.requires_reconnection},
-      {.kind = ShardCall::Kind::kLogin});
+PlayerLink::PlayerLink(ShardClient& client, ShardConnection& connection,
+                       const LoginParameters& login, PlayerListener& listener)
+    : client_(client), connection_(connection), listener_(listener), login_(login) {
+  if (login.start_beside == PlayerId()) {
+    submit_default_login();
+  } else {
+    // The login of an existing account must not depend on the other player's shard.
+    submit_login(AccountStart::kNone, {});
+  }
+}
+
+void PlayerLink::submit_login(AccountStart account_start, SubspaceId subspace) {
+  login_call_ =
+      connection_.submit_command(LoginCommand{.player = login_.player,
+                                              .client_id = login_.client_id,
+                                              .previous_login_id = login_.previous_login_id,
+                                              .initial_subspace = subspace,
+                                              .requires_reconnection = login_.requires_reconnection,
+                                              .account_start = account_start},
+                                 {.kind = ShardCall::Kind::kLogin});
   connection_.get_players().add_pending_login(*this);
+}
+
+void PlayerLink::submit_default_login() {
+  submit_login(AccountStart::kBoundedByReference,
+               login_.initial_subspace.value_or(SubspaceId(kMaxUniverseTime.value)));
+}
+
+void PlayerLink::handle_login_refusal(const v1::Error& error) {
+  if (error.code() != v1::NOT_FOUND) return listener_.on_login_ended(error);
+  const auto on_clock = [this](const v1::Reply& reply) {
+    if (reply.error().code() == v1::NOT_FOUND) return submit_default_login();
+    if (reply.has_error()) return listener_.on_login_ended(reply.error());
+    // Beside a player who warps means where the warp began: too early can be undone by a sync.
+    const Clock clock = decode_clock(reply.clock().clock());
+    submit_login(AccountStart::kInitialSubspace, reply.clock().is_warping()
+                                                     ? clock.get_subspace(clock.start_cluster_time)
+                                                     : SubspaceId(reply.clock().subspace_id()));
+  };
+  client_.read_player_clock(login_.start_beside,
+                            tasks_.emplace(connection_.get_loop()).guard(on_clock));
 }
 
 PlayerLink::~PlayerLink() {

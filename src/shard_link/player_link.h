@@ -1,25 +1,31 @@
 #pragma once
 
+#include <optional>
 #include <span>
 #include <vector>
 
+#include "common/task_scope.h"
 #include "model/clock.h"
 #include "model/vessel_update.h"
+#include "shard/command.h"
 #include "shard_link/listeners.h"
 #include "shard_link/payload_patcher.h"
 
 namespace subspace {
 
+class ShardClient;
 class ShardConnection;
 
 struct LoginParameters {
   PlayerId player;
   uint64_t client_id = 0;
   uint64_t previous_login_id = 0;
-  // Where a new account starts, unless that is before the cleanup floor.
-  SubspaceId initial_subspace;
+  // Where a new account starts, within the bounds that its shard knows; by default at the latest.
+  std::optional<SubspaceId> initial_subspace;
   // The gateway is overloaded, and admits only a client that the shard knows to be reconnecting.
   bool requires_reconnection = false;
+  // If this player has an account, a new account starts at their time instead.
+  PlayerId start_beside;
 };
 
 // One connection's login at its player's shard. Destroying it releases the player: requests already
@@ -27,7 +33,8 @@ struct LoginParameters {
 // It must not outlive its ShardClient. Methods other than get_shard() require on_login_granted().
 class PlayerLink {
  public:
-  PlayerLink(ShardConnection& connection, const LoginParameters& login, PlayerListener& listener);
+  PlayerLink(ShardClient& client, ShardConnection& connection, const LoginParameters& login,
+             PlayerListener& listener);
   PlayerLink(const PlayerLink&) = delete;
   PlayerLink& operator=(const PlayerLink&) = delete;
   ~PlayerLink();
@@ -65,6 +72,11 @@ class PlayerLink {
  private:
   friend class PlayerRegistry;
 
+  void submit_login(AccountStart account_start, SubspaceId subspace);
+  void submit_default_login();
+  void handle_login_refusal(const v1::Error& error);
+
+  ShardClient& client_;
   ShardConnection& connection_;
   PlayerListener& listener_;
   LoginParameters login_;
@@ -76,6 +88,8 @@ class PlayerLink {
   const ClusterTime* log_time_ = &frozen_log_time_;
   ClusterTime next_keepalive_time_;
   PayloadPatcher patcher_;
+  // Guards the read of the clock of login_.start_beside.
+  std::optional<TaskScope> tasks_;
 };
 
 }  // namespace subspace

@@ -65,7 +65,7 @@ void PlayerRegistry::refuse_login(CallId call, const v1::Error& error) {
   if (pending == pending_logins_.end()) return;
   PlayerLink& player = *pending->second;
   remove_player(player);
-  player.listener_.on_login_ended(error);
+  player.handle_login_refusal(error);
 }
 
 void PlayerRegistry::update_player(const link::PlayerState& state) {

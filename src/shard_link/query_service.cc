@@ -43,6 +43,12 @@ void QueryService::answer_query(const Origin& origin, const link::Query& query) 
       [&](const link::SentMessagesQuery& sent) {
         answer_chat_query(origin, chat.prepare_sender_read(sent.sender, sent.cursor));
       },
+      [&](const link::AccountSampleQuery& sample) {
+        v1::Reply reply;
+        *reply.mutable_operator_result() =
+            describe_account_sample(shard_, sample.includes_inactive);
+        send_reply(origin, reply);
+      },
       [&](const v1::GetUniverseStatus&) {
         v1::Reply reply;
         *reply.mutable_operator_result()->mutable_universe_status() = describe_shard(shard_);

@@ -29,7 +29,8 @@ ShardClient::~ShardClient() { context_->network.set_handler(Service::kShardClien
 
 std::unique_ptr<PlayerLink> ShardClient::log_in(const LoginParameters& login,
                                                 PlayerListener& listener) {
-  return std::make_unique<PlayerLink>(get_connection(get_slot(login.player)), login, listener);
+  return std::make_unique<PlayerLink>(*this, get_connection(get_slot(login.player)), login,
+                                      listener);
 }
 
 void ShardClient::subscribe(const v1::Channel& channel, ChannelListener& listener) {
@@ -64,6 +65,12 @@ void ShardClient::read_sent_messages(ShardId shard, PlayerId sender, uint64_t cu
 
 void ShardClient::read_shard_status(ShardId shard, ReplyCallback on_reply) {
   get_connection(shard).submit_query(v1::GetUniverseStatus(), std::move(on_reply));
+}
+
+void ShardClient::read_account_sample(ShardId shard, bool includes_inactive,
+                                      ReplyCallback on_reply) {
+  get_connection(shard).submit_query(link::AccountSampleQuery{includes_inactive},
+                                     std::move(on_reply));
 }
 
 void ShardClient::run_operator_command(ShardId shard, const OperatorCommand& command,

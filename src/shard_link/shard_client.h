@@ -49,6 +49,8 @@ class ShardClient : private PeerHandler {
   void read_sent_messages(ShardId shard, PlayerId sender, uint64_t cursor, ReplyCallback on_reply);
   // Reply.operator_result.universe_status, for this shard alone.
   void read_shard_status(ShardId shard, ReplyCallback on_reply);
+  // Reply.operator_result, from describe_account_sample().
+  void read_account_sample(ShardId shard, bool includes_inactive, ReplyCallback on_reply);
 
   // Reply.operator_result or a refusal. Retried for request_timeout_ms, then OUTCOME_UNKNOWN.
   void run_operator_command(ShardId shard, const OperatorCommand& command, ReplyCallback on_reply);
@@ -57,6 +59,7 @@ class ShardClient : private PeerHandler {
   // resulting time in Reply.operator_result.universe_status.cleanup_floor.
   void run_command(ShardId shard, const Command& command, ReplyCallback on_reply);
 
+  uint32_t get_shard_count() const { return connections_.size(); }
   // Advances with every entry while this node has a player on `shard`, otherwise every 250 ms.
   ClusterTime get_log_time(ShardId shard) const;
   // How long ago get_log_time() last advanced, or this client was constructed.

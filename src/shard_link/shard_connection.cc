@@ -167,6 +167,7 @@ void ShardConnection::handle_message(link::LeaderMessage& message) {
       [&](link::Subscribed& subscribed) { subscriptions_.confirm_subscription(subscribed); },
       [&](link::PopulationChange& change) { apply_population_change(change); },
       [&](EventsByName& events) { report_events(events); },
+      [&](link::LatestStart& start) { report_latest_start(start); },
       [&](link::Attached& snapshot) { complete_attachment(snapshot); },
       [&](link::Detach&) { leave_former_leader(); }};
   std::visit(handlers, message);
@@ -185,6 +186,7 @@ void ShardConnection::complete_attachment(const link::Attached& snapshot) {
   apply_population_change(link::compare_populations(
       population_, {snapshot.population.begin(), snapshot.population.end()}));
   report_events(snapshot.events);
+  report_latest_start(snapshot.latest_start);
 }
 
 void ShardConnection::note_progress(const link::Progress& progress) {
@@ -259,6 +261,12 @@ void ShardConnection::apply_population_change(const link::PopulationChange& chan
 void ShardConnection::report_events(const EventsByName& events) const {
   if (shard_ == ShardId(0) && context_.directory_listener != nullptr) {
     context_.directory_listener->on_events_changed(events);
+  }
+}
+
+void ShardConnection::report_latest_start(const link::LatestStart& start) const {
+  if (shard_ == ShardId(0) && context_.directory_listener != nullptr) {
+    context_.directory_listener->on_latest_start_changed(start.subspace);
   }
 }
 

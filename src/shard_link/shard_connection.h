@@ -30,6 +30,7 @@ class ShardConnection {
 
   ShardId get_shard() const { return shard_; }
   const v1::Settings& get_settings() const { return context_.settings; }
+  EventLoop& get_loop() const { return context_.loop; }
   PlayerRegistry& get_players() { return players_; }
   bool is_attached() const { return is_attached_; }
   bool is_changing_leader() const { return context_.loop.get_time() < transfer_deadline_; }
@@ -68,6 +69,7 @@ class ShardConnection {
   void expire_call(CallId id);
   void apply_population_change(const link::PopulationChange& change);
   void report_events(const EventsByName& events) const;
+  void report_latest_start(const link::LatestStart& start) const;
 
   const ShardClientContext& context_;
   ShardId shard_;

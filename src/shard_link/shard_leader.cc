@@ -26,7 +26,10 @@ ShardLeader::ShardLeader(const ShardServerContext& context, Shard& shard, Replic
       mailbox_transport_(context, shard.get_mailboxes(), proposals_),
       tasks_(context.loop) {
   shard.set_listener(&attachments_);
-  if (shard.get_context().shard == ShardId(0)) floor_coordinator_.emplace(context);
+  if (shard.get_context().shard == ShardId(0)) {
+    floor_coordinator_.emplace(context);
+    reference_coordinator_.emplace(context.loop, context.client);
+  }
   scan_logins();
   mailbox_transport_.tick();
 }

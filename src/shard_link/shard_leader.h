@@ -6,6 +6,7 @@
 #include "shard_link/login_monitor.h"
 #include "shard_link/mailbox_transport.h"
 #include "shard_link/query_service.h"
+#include "shard_link/reference_coordinator.h"
 
 namespace subspace {
 
@@ -47,6 +48,7 @@ class ShardLeader {
   QueryService queries_;
   MailboxTransport mailbox_transport_;
   std::optional<FloorCoordinator> floor_coordinator_;
+  std::optional<ReferenceCoordinator> reference_coordinator_;
   ShardLoad load_;
   bool is_flush_scheduled_ = false;
   TaskScope tasks_;

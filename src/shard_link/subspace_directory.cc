@@ -1,5 +1,7 @@
 #include "shard_link/subspace_directory.h"
 
+#include <limits>
+
 #include "model/clock.h"
 
 namespace subspace {
@@ -32,7 +34,9 @@ void SubspaceDirectory::on_events_changed(const EventsByName& events) {
     if (entry.online_count == 0 && entry.expiry_time <= loop_.get_time()) entries_.erase(position);
   }
   events_ = events;
+  pinned_reference_.reset();
   for (const auto& named_event : events_) {
+    if (named_event.second.is_reference) pinned_reference_ = named_event.second.subspace;
     // A subspace is listed with one of its names, which must not hide a ceiling.
     auto& listed = entries_[named_event.second.subspace].event;
     if (listed == nullptr || !listed->second.is_ceiling) listed = &named_event;
@@ -56,8 +60,14 @@ std::optional<SubspaceId> SubspaceDirectory::find_at_or_after(SubspaceId subspac
   return position->first;
 }
 
-SubspaceId SubspaceDirectory::get_most_populated() const {
-  return by_population_.empty() ? SubspaceId() : by_population_.rbegin()->second;
+std::optional<SubspaceId> SubspaceDirectory::find_initial_subspace() const {
+  constexpr SubspaceId kEarliest(std::numeric_limits<int64_t>::min());
+  // Visits only the earliest subspace of each population, in descending order of population.
+  for (auto position = by_population_.end(); position != by_population_.begin();) {
+    position = by_population_.lower_bound({std::prev(position)->first, kEarliest});
+    if (position->second <= latest_start_) return position->second;
+  }
+  return std::nullopt;
 }
 
 v1::SubspacePage SubspaceDirectory::list_subspaces(const v1::ListSubspaces& request,
@@ -77,6 +87,7 @@ v1::SubspacePage SubspaceDirectory::list_subspaces(const v1::ListSubspaces& requ
     if (entry.event != nullptr) {
       subspace.set_name(entry.event->first);
       subspace.set_is_ceiling(entry.event->second.is_ceiling);
+      subspace.set_is_reference(id == pinned_reference_);
     }
   }
   page.set_has_more(position != entries_.rend());

@@ -21,13 +21,15 @@ class SubspaceDirectory final : public DirectoryListener {
 
   void on_population_changed(SubspaceId subspace, int64_t change) override;
   void on_events_changed(const EventsByName& events) override;
+  void on_latest_start_changed(SubspaceId subspace) override { latest_start_ = subspace; }
 
   bool contains(SubspaceId subspace) const { return entries_.contains(subspace); }
   std::optional<SubspaceId> find_event(const std::string& name) const;
   std::optional<SubspaceId> find_latest() const;
   std::optional<SubspaceId> find_at_or_after(SubspaceId subspace) const;
-  // Subspace 0 if nobody is online.
-  SubspaceId get_most_populated() const;
+  // For a new account: the most populated subspace that is not after the reference time or any
+  // ceiling, and the earliest on a tie.
+  std::optional<SubspaceId> find_initial_subspace() const;
 
   v1::SubspacePage list_subspaces(const v1::ListSubspaces& request, uint32_t max_page_size,
                                   ClusterTime now) const;
@@ -53,6 +55,8 @@ class SubspaceDirectory final : public DirectoryListener {
   absl::btree_set<std::pair<int64_t, SubspaceId>> by_population_;
   int64_t total_population_ = 0;
   EventsByName events_;
+  std::optional<SubspaceId> pinned_reference_;
+  std::optional<SubspaceId> latest_start_;
   std::deque<std::pair<MonotonicTime, SubspaceId>> expiry_queue_;
   Timer expiry_timer_;
 };

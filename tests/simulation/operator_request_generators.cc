@@ -94,6 +94,7 @@ v1::Request generate_set_event(const RequestSource& source) {
     request.set_subspace_id(source.other_client.get_subspace().value);
   }
   request.set_is_ceiling(source.random.generate_bool(0.5));
+  request.set_is_reference(source.random.generate_bool(0.2));
   return make_request(request);
 }
 

@@ -76,6 +76,8 @@ class ShardLinkTest : public testing::Test, protected FakeCluster {
 
   std::unique_ptr<RecordingPlayer> log_in(uint32_t node, uint64_t client_id = 1) {
     auto player = std::make_unique<RecordingPlayer>();
+    get_node(node).client.run_command(kShard, SetMedianCommand{kHome, ClusterTime() + kDay},
+                                      [](const v1::Reply&) {});
     player->link = get_node(node).client.log_in({player_id_, client_id, 0, kHome}, *player);
     EXPECT_TRUE(simulation.run_until([&] { return player->welcome || player->end_code; }));
     return player;

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <optional>
+
+#include "shard/event.h"
+#include "shard/record_map.h"
+#include "shard/shard_context.h"
+
+namespace subspace {
+
+// This shard's copy of the reference time, which the ReferenceCoordinator keeps up to date.
+class ReferenceTime {
+ public:
+  ReferenceTime(const ShardContext& context, RecordSet& records, const EventsByName& events)
+      : context_(context), events_(events), median_(records, RecordKind::kMedianSubspace) {}
+
+  void set_median(const SetMedianCommand& command);
+  std::optional<SubspaceId> find_median() const { return median_.get().subspace; }
+
+  // The pinned subspace, or else the median, or else subspace 0; but not before `floor`.
+  SubspaceId get_subspace(UniverseTime floor) const;
+  // The latest subspace for a new account: the reference subspace, or any ceiling before it.
+  SubspaceId get_latest_start() const;
+
+ private:
+  SubspaceId get_nominal_subspace() const;
+
+  const ShardContext& context_;
+  const EventsByName& events_;
+  RecordValue<SetMedianCommand> median_;
+};
+
+}  // namespace subspace
