@@ -87,8 +87,24 @@ struct ChatRequest {
   v1::SendChat request;
 };
 
-using MailboxMessage =
-    std::variant<VesselRequest, DecisionRequest, Decision, Answer, PilotClockChange, PilotLogout,
-                 PilotConfirmation, QuotaRefund, ChatRequest, CarrierQuery>;
+// From the shard that decides a write to that of the owner of `vessel`, and back. For a write to
+// one vessel, an intent holds the request meanwhile.
+struct OwnerClockQuery {
+  VesselId vessel;
+  PlayerId owner;
+  ShardId source;
+  std::optional<DecisionRequest> pair_write;
+};
+
+struct OwnerClockAnswer {
+  OwnerClockQuery query;
+  // Empty if the owner has no account.
+  std::optional<Clock> clock;
+  ClusterTime read_time;
+};
+
+using MailboxMessage = std::variant<VesselRequest, DecisionRequest, Decision, Answer,
+                                    PilotClockChange, PilotLogout, PilotConfirmation, QuotaRefund,
+                                    ChatRequest, CarrierQuery, OwnerClockQuery, OwnerClockAnswer>;
 
 }  // namespace subspace

@@ -1,6 +1,9 @@
 #include "shard/pair_writes.h"
 
+#include <span>
+
 #include "common/path_counter.h"
+#include "shard/lead_limit.h"
 #include "shard/pair_rules.h"
 #include "shard/replies.h"
 #include "shard/request_kinds.h"
@@ -41,8 +44,7 @@ void PairWrites::prepare_write(VesselRequest message) {
   if (refusal) {
     visitor = {};
   } else {
-    intents_.get_mutable(visitor.id) = {context_.now, message.get_reply_address()};
-    prepare_times_.insert(context_.now);
+    add_intent(visitor.id, message.get_reply_address());
   }
   mailboxes_.send(host_shard,
                   DecisionRequest{std::move(message), std::move(visitor), std::move(refusal)});
@@ -58,11 +60,26 @@ void PairWrites::decide_write(const DecisionRequest& message) {
     return;
   }
   Decision decision = make_decision(message, host, carrier.has_value());
+  if (query_owner_clock(message, host, decision)) return;
   if (message.visitor_refusal) {
     mailboxes_.send_answer(message.write.get_reply_address(), std::move(decision.reply));
   } else {
     mailboxes_.send(context_.get_shard(get_slot(message.visitor.id)), std::move(decision));
   }
+}
+
+bool PairWrites::query_owner_clock(const DecisionRequest& message, const VesselSnapshot& host,
+                                   const Decision& decision) {
+  if (!decision.reply || !decision.reply->has_error()) return false;
+  const v1::Error& refusal = decision.reply->error();
+  const VesselSnapshot& vessel = refusal.vessel_id() == host.id.value ? host : message.visitor;
+  const std::optional<PlayerId> owner =
+      find_unread_owner(vessels_.begin_write(message.write.actor), vessel, refusal);
+  if (!owner) return false;
+  SUBSPACE_COUNT_PATH("pair_write_awaited_owner_clock");
+  mailboxes_.send(context_.get_shard(get_slot(*owner)),
+                  OwnerClockQuery{vessel.id, *owner, context_.shard, message});
+  return true;
 }
 
 void PairWrites::read_carrier(CarrierQuery query) {
@@ -91,12 +108,40 @@ Decision PairWrites::make_decision(const DecisionRequest& message, const VesselS
 
 std::vector<VesselRequest> PairWrites::resolve_write(Decision decision) {
   if (!has_intent(decision.visitor)) return {};
-  Intent intent = std::move(intents_.get_mutable(decision.visitor));
-  intents_.erase(decision.visitor);
-  prepare_times_.erase(prepare_times_.find(intent.prepare_time));
+  Intent intent = take_intent(decision.visitor);
   if (decision.visitor_version != nullptr) vessels_.append_version(decision.visitor_version);
   mailboxes_.send_answer(intent.address, std::move(decision.reply));
   return std::move(intent.held_requests);
+}
+
+void PairWrites::await_owner_clock(VesselId vessel, PlayerId owner, VesselRequest message) {
+  SUBSPACE_COUNT_PATH("write_awaited_owner_clock");
+  add_intent(vessel, {});
+  hold_request(vessel, std::move(message));
+  mailboxes_.send(context_.get_shard(get_slot(owner)),
+                  OwnerClockQuery{vessel, owner, context_.shard});
+}
+
+std::vector<VesselRequest> PairWrites::resume_requests(VesselId vessel,
+                                                       const OwnerClock& owner_clock) {
+  if (!has_intent(vessel)) return {};
+  Intent intent = take_intent(vessel);
+  for (VesselRequest& held : std::span(intent.held_requests).first(intent.initial_request_count)) {
+    held.actor.owner_clocks = {owner_clock};
+  }
+  return std::move(intent.held_requests);
+}
+
+void PairWrites::add_intent(VesselId vessel, const ReplyAddress& address) {
+  intents_.get_mutable(vessel) = {context_.now, address};
+  prepare_times_.insert(context_.now);
+}
+
+PairWrites::Intent PairWrites::take_intent(VesselId vessel) {
+  Intent intent = std::move(intents_.get_mutable(vessel));
+  intents_.erase(vessel);
+  prepare_times_.erase(prepare_times_.find(intent.prepare_time));
+  return intent;
 }
 
 bool PairWrites::has_intent(VesselId vessel) const {
@@ -106,9 +151,11 @@ bool PairWrites::has_intent(VesselId vessel) const {
 
 void PairWrites::hold_request(VesselId vessel, VesselRequest message) {
   SUBSPACE_COUNT_PATH("request_held_by_intent");
-  std::vector<VesselRequest>& held_requests = intents_.get_mutable(vessel).held_requests;
-  if (held_requests.size() < kMaxHeldRequestCount) {
-    held_requests.push_back(std::move(message));
+  Intent& intent = intents_.get_mutable(vessel);
+  if (intent.held_requests.size() < kMaxHeldRequestCount) {
+    intent.held_requests.push_back(std::move(message));
+    if (context_.rules_version >= 2 && context_.now == intent.prepare_time)
+      ++intent.initial_request_count;
     return;
   }
   const Refusal refusal =

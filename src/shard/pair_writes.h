@@ -28,6 +28,12 @@ class PairWrites {
   // Returns the requests that the intent held back, in order of arrival.
   std::vector<VesselRequest> resolve_write(Decision decision);
 
+  // Holds `message`, a write to `vessel` alone, and all later ones until the clock of `owner` has
+  // been read. The vessel holds no intent.
+  void await_owner_clock(VesselId vessel, PlayerId owner, VesselRequest message);
+  // Ends that wait. Returns the held requests; those that preceded the read have the clock.
+  std::vector<VesselRequest> resume_requests(VesselId vessel, const OwnerClock& owner_clock);
+
   bool has_intent(VesselId vessel) const;
   // `vessel` holds an intent.
   void hold_request(VesselId vessel, VesselRequest message);
@@ -43,8 +49,16 @@ class PairWrites {
     ClusterTime prepare_time;
     ReplyAddress address;
     std::vector<VesselRequest> held_requests;
+    FieldsSince<2> since_version_2;
+    // How many of the held requests arrived at `prepare_time`.
+    uint32_t initial_request_count = 0;
   };
 
+  void add_intent(VesselId vessel, const ReplyAddress& address);
+  Intent take_intent(VesselId vessel);
+  // Returns false if `decision` is final.
+  bool query_owner_clock(const DecisionRequest& message, const VesselSnapshot& host,
+                         const Decision& decision);
   Decision make_decision(const DecisionRequest& message, const VesselSnapshot& host,
                          bool lacks_carrier);
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "history/shard_history.h"
+
 namespace subspace {
 
 void ReferenceTime::set_median(const SetMedianCommand& command) {
@@ -10,8 +12,9 @@ void ReferenceTime::set_median(const SetMedianCommand& command) {
   if (context_.listener != nullptr) context_.listener->on_median_changed();
 }
 
-SubspaceId ReferenceTime::get_subspace(UniverseTime floor) const {
-  return std::max(get_nominal_subspace(), get_subspace_at(floor, context_.now));
+SubspaceId ReferenceTime::get_subspace() const {
+  return std::max(get_nominal_subspace(),
+                  get_subspace_at(history_.get_cleanup_floor(), context_.now));
 }
 
 SubspaceId ReferenceTime::get_latest_start() const {

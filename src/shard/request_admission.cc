@@ -33,6 +33,13 @@ bool join_pending_request(const ShardContext& context, SessionState& session, co
   return true;
 }
 
+RequestCommand make_request_command(const UpdateCommand& command, const SessionState& session) {
+  RequestCommand request{.key = {command.player, session.client_id, command.request_id},
+                         .login_id = command.login_id};
+  encode_update(command.update, *request.request.mutable_update());
+  return request;
+}
+
 }  // namespace
 
 void RequestAdmission::admit_update(const Origin& origin, UpdateCommand& command) {
@@ -41,10 +48,7 @@ void RequestAdmission::admit_update(const Origin& origin, UpdateCommand& command
   if (session == nullptr) return;
   if (command.has_payload_patch && !restore_payload(origin, *session, command)) return;
   if (!session->pending_requests.empty() || !vessels_.can_write_now(command.update.vessel)) {
-    RequestCommand request{.key = {player, session->client_id, command.request_id},
-                           .login_id = command.login_id};
-    encode_update(command.update, *request.request.mutable_update());
-    admit_request(origin, std::move(request));
+    admit_request(origin, make_request_command(command, *session));
     return;
   }
   if (answer_update_retry(origin, *session, command.update.update_number)) return;
@@ -82,7 +86,9 @@ void RequestAdmission::decide_update(const Origin& origin, const UpdateCommand& 
   Refusal refusal = check_rate(session, true);
   if (!refusal) refusal = clocks_.check_stamp(account, session, update.motion.epoch);
   if (!refusal) refusal = vessels_.apply_update(actor, update, sequence);
-  if (refusal) {
+  if (refusal && vessels_.find_owner_to_read(actor, *refusal)) {
+    scheduler_.submit_request(origin, make_request_command(command, session), session);
+  } else if (refusal) {
     session.updates.record_refusal(update.update_number, *refusal);
     context_.send_reply(origin, make_error_reply(*std::move(refusal)));
   } else if (context_.listener != nullptr) {

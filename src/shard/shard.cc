@@ -38,9 +38,9 @@ Shard::Shard(const ShardContext& context, std::unique_ptr<ShardHistory> history)
       history_(std::move(history)),
       mailboxes_(context_, records_),
       events_(context_, records_),
-      reference_(context_, records_, events_.get_events()),
+      reference_(context_, records_, events_.get_events(), *history_),
       controls_(records_),
-      vessel_table_(context_, records_, *history_, controls_),
+      vessel_table_(context_, records_, *history_, controls_, reference_),
       pair_writes_(context_, records_, vessel_table_, mailboxes_),
       vessels_(context_, vessel_table_, controls_, pair_writes_, mailboxes_),
       players_(records_),
@@ -168,6 +168,8 @@ void Shard::apply_received_messages() {
       [&](VesselRequest& request) { vessels_.accept_request(std::move(request)); },
       [&](DecisionRequest& request) { pair_writes_.decide_write(request); },
       [&](CarrierQuery& query) { pair_writes_.read_carrier(std::move(query)); },
+      [&](OwnerClockQuery& query) { answer_owner_clock_query(std::move(query)); },
+      [&](OwnerClockAnswer& answer) { vessels_.accept_owner_clock(std::move(answer)); },
       [&](Decision& decision) { vessels_.accept_decision(std::move(decision)); },
       [&](Answer& answer) { scheduler_.accept_answer(std::move(answer)); },
       [&](PilotClockChange& change) { vessels_.accept_clock_change(change); },
@@ -182,6 +184,13 @@ void Shard::apply_received_messages() {
   while (std::optional<MailboxMessage> message = mailboxes_.take_received_message()) {
     std::visit(handlers, *message);
   }
+}
+
+void Shard::answer_owner_clock_query(OwnerClockQuery query) {
+  const ShardId source = query.source;
+  std::optional<Clock> clock;
+  if (const Account* account = players_.accounts.find(query.owner)) clock = account->clock;
+  mailboxes_.send(source, OwnerClockAnswer{std::move(query), clock, context_.now});
 }
 
 Checkpoint Shard::begin_checkpoint() {

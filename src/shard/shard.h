@@ -51,6 +51,7 @@ class Shard {
   Status apply_batch(std::span<const std::string_view> commands);
   Status apply_command(std::string_view encoded);
   void apply_received_messages();
+  void answer_owner_clock_query(OwnerClockQuery query);
 
   ShardContext context_;
   RecordSet records_;

@@ -23,8 +23,7 @@ void add_floor_holders(const PlayerTables& players, ClusterTime now, v1::Univers
 
 v1::UniverseStatus describe_reference(const Shard& shard) {
   const ClusterTime now = shard.get_context().now;
-  const SubspaceId reference =
-      shard.get_reference().get_subspace(shard.get_history().get_cleanup_floor());
+  const SubspaceId reference = shard.get_reference().get_subspace();
   v1::UniverseStatus status;
   status.set_cluster_time(now.value);
   status.set_account_count(shard.get_players().accounts.get_size());

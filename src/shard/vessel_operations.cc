@@ -5,14 +5,17 @@
 namespace subspace {
 namespace {
 
-// A vessel that no owner has written to has no lead limit unless its policy states one, which then
-// counts from the subspace of the draft's stamp.
-void anchor_lead_limit(EventDraft& draft) {
+// The explicit lead limit of an ownerless vessel counts from the subspace of the version that sets
+// it.
+void anchor_lead_limit(EventDraft& draft, uint8_t rules_version) {
   v1::VesselAttributes& attributes = draft.attributes;
-  if (attributes.has_owner_subspace_id() || !attributes.access().has_lead_limit_ms() ||
-      attributes.access().lead_limit_ms() < 0) {
-    return;
+  const bool has_explicit_limit =
+      attributes.access().has_lead_limit_ms() && attributes.access().lead_limit_ms() >= 0;
+  if (rules_version >= 2) {
+    if (attributes.owner_id() != 0) return;
+    if (!has_explicit_limit) attributes.clear_owner_subspace_id();
   }
+  if (attributes.has_owner_subspace_id() || !has_explicit_limit) return;
   attributes.set_owner_subspace_id(
       get_subspace_at(draft.version.stamp, draft.version.cluster_time).value);
 }
@@ -30,7 +33,7 @@ void VesselOperations::create_vessels(const v1::CreateVessels& request,
     EventDraft draft =
         EventDraft::create_vessel(vessels_.begin_write(actor), imported.vessel(),
                                   PlayerId(imported.owner_id()), v1::WRITE_KIND_LAUNCH);
-    anchor_lead_limit(draft);
+    anchor_lead_limit(draft, context_.rules_version);
     result.add_vessel_ids(append_new_vessel(std::move(draft)).value);
   }
 }
@@ -70,7 +73,7 @@ Refusal VesselOperations::set_lead_limit(const v1::SetLeadLimit& request,
   v1::AccessPolicy& access = *draft.attributes.mutable_access();
   access.clear_lead_limit_ms();
   if (request.has_lead_limit_ms()) access.set_lead_limit_ms(request.lead_limit_ms());
-  anchor_lead_limit(draft);
+  anchor_lead_limit(draft, context_.rules_version);
   encode_version(*vessels_.append_draft(std::move(draft)), *result.add_versions());
   return std::nullopt;
 }

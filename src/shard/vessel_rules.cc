@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "model/history_errors.h"
+#include "shard/lead_limit.h"
 
 namespace subspace {
 namespace {
@@ -32,21 +33,12 @@ Refusal check_pilot_subspace(const WriteContext& write, const VesselSnapshot& ve
   return refuse_vessel(vessel.id, v1::PILOTED, "the vessel has a pilot in another subspace");
 }
 
-Refusal check_lead_limit(const WriteContext& write, const VesselSnapshot& vessel,
-                         const v1::VesselAttributes& attributes) {
-  const std::optional<SubspaceId> owner_subspace = find_owner_subspace(vessel, attributes);
-  if (!owner_subspace || has_right(write.actor, attributes, Right::kOwnership)) return std::nullopt;
-  const v1::AccessPolicy& access = attributes.access();
-  const Milliseconds limit(access.has_lead_limit_ms() ? access.lead_limit_ms()
-                                                      : write.settings.lead_limit_ms());
-  const Milliseconds lead = write.stamp - get_subspace_time(*owner_subspace, write.now);
-  if (limit < 0ms || lead <= limit) return std::nullopt;
-  return refuse_vessel(vessel.id, v1::TOO_FAR_AHEAD,
-                       "a lead of {} ms over the owner's subspace exceeds lead_limit_ms {}",
-                       lead.count(), limit.count());
-}
-
 }  // namespace
+
+const OwnerClock* Actor::find_owner_clock(PlayerId owner) const {
+  const auto entry = std::ranges::find(owner_clocks, owner, &OwnerClock::owner);
+  return entry == owner_clocks.end() ? nullptr : &*entry;
+}
 
 Refusal attribute_refusal(VesselId vessel, Refusal refusal) {
   if (!refusal) return std::nullopt;
@@ -118,14 +110,6 @@ Refusal check_subspace(const WriteContext& write, const VesselSnapshot& vessel,
                        const v1::VesselAttributes& attributes) {
   SUBSPACE_RETURN_IF_REFUSED(check_pilot_subspace(write, vessel));
   return check_lead_limit(write, vessel, attributes);
-}
-
-std::optional<SubspaceId> find_owner_subspace(const VesselSnapshot& vessel,
-                                              const v1::VesselAttributes& attributes) {
-  if (vessel.owner_update_subspace || !attributes.has_owner_subspace_id()) {
-    return vessel.owner_update_subspace;
-  }
-  return SubspaceId(attributes.owner_subspace_id());
 }
 
 }  // namespace subspace

@@ -13,15 +13,28 @@
 
 namespace subspace {
 
+class ReferenceTime;
 class SolarSystem;
+
+// The clock of a vessel's owner, read from their shard after a request arrived.
+struct OwnerClock {
+  PlayerId owner;
+  // Empty if the owner has no account.
+  std::optional<Clock> clock;
+};
 
 // A player who makes a request, as the shard of a vessel knows them.
 struct Actor {
+  const OwnerClock* find_owner_clock(PlayerId owner) const;
+
   PlayerId player;
   uint64_t first_login_id = 0;
   Clock clock;
   // Sorted.
   std::vector<GroupId> groups;
+  FieldsSince<2> since_version_2;
+  // Those that were read for the lead limits of this request.
+  std::vector<OwnerClock> owner_clocks;
 };
 
 // Everything about one vessel that a decision depends on.
@@ -32,7 +45,8 @@ struct VesselSnapshot {
   // Zero if there is none.
   PlayerId pilot;
   Clock pilot_clock;
-  // The owner's subspace at their last update, if that followed their last event on the vessel.
+  // The owner's subspace when it was last observed, if that followed their last event on the
+  // vessel.
   std::optional<SubspaceId> owner_update_subspace;
 };
 
@@ -43,6 +57,7 @@ struct WriteContext {
 
   const v1::Settings& settings;
   const SolarSystem& solar_system;
+  const ReferenceTime& reference;
   const Actor& actor;
   ClusterTime now;
   UniverseTime stamp;
@@ -72,8 +87,6 @@ Refusal check_no_visitors(const VesselSnapshot& vessel);
 // Whether the actor's subspace may write to the vessel: PILOTED or TOO_FAR_AHEAD.
 Refusal check_subspace(const WriteContext& write, const VesselSnapshot& vessel,
                        const v1::VesselAttributes& attributes);
-std::optional<SubspaceId> find_owner_subspace(const VesselSnapshot& vessel,
-                                              const v1::VesselAttributes& attributes);
 
 template <typename... Arguments>
 Refusal refuse_vessel(VesselId vessel, v1::ErrorCode code, fmt::format_string<Arguments...> format,

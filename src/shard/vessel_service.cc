@@ -1,5 +1,6 @@
 #include "shard/vessel_service.h"
 
+#include "shard/lead_limit.h"
 #include "shard/payload_patch.h"
 #include "shard/replies.h"
 #include "shard/request_kinds.h"
@@ -27,6 +28,14 @@ Refusal VesselService::apply_update(const Actor& actor, const VesselUpdate& upda
   return std::nullopt;
 }
 
+std::optional<PlayerId> VesselService::find_owner_to_read(const Actor& actor,
+                                                          const v1::Error& refusal) const {
+  if (refusal.code() != v1::TOO_FAR_AHEAD) return std::nullopt;
+  return find_unread_owner(vessels_.begin_write(actor),
+                           vessels_.read_vessel(VesselId(refusal.vessel_id()), actor.player),
+                           refusal);
+}
+
 void VesselService::accept_request(VesselRequest message) {
   const VesselId vessel = get_named_vessels(message.request).vessel.id;
   if (pair_writes_.has_intent(vessel)) {
@@ -36,6 +45,9 @@ void VesselService::accept_request(VesselRequest message) {
   } else {
     v1::Reply reply;
     if (Refusal refusal = apply_request(message.actor, message.request, reply)) {
+      if (const std::optional<PlayerId> owner = find_owner_to_read(message.actor, *refusal)) {
+        return pair_writes_.await_owner_clock(vessel, *owner, std::move(message));
+      }
       reply = make_error_reply(*std::move(refusal));
     }
     mailboxes_.send_answer(message.get_reply_address(), std::move(reply));
@@ -44,6 +56,22 @@ void VesselService::accept_request(VesselRequest message) {
 
 void VesselService::accept_decision(Decision decision) {
   for (VesselRequest& held : pair_writes_.resolve_write(std::move(decision))) {
+    accept_request(std::move(held));
+  }
+}
+
+void VesselService::accept_owner_clock(OwnerClockAnswer answer) {
+  OwnerClockQuery& query = answer.query;
+  if (answer.clock) {
+    vessels_.record_owner_subspace(query.vessel, query.owner,
+                                   answer.clock->get_subspace(answer.read_time));
+  }
+  const OwnerClock owner_clock{query.owner, answer.clock};
+  if (query.pair_write) {
+    query.pair_write->write.actor.owner_clocks.push_back(owner_clock);
+    return pair_writes_.decide_write(*query.pair_write);
+  }
+  for (VesselRequest& held : pair_writes_.resume_requests(query.vessel, owner_clock)) {
     accept_request(std::move(held));
   }
 }

@@ -23,9 +23,12 @@ class VesselService {
   bool restore_payload(const VesselUpdate& update, std::string& payload) const;
   // Requires can_write_now(). Sets `sequence` to that of the new version.
   Refusal apply_update(const Actor& actor, const VesselUpdate& update, uint64_t& sequence);
+  // As find_unread_owner(), for the refusal of a write to one vessel.
+  std::optional<PlayerId> find_owner_to_read(const Actor& actor, const v1::Error& refusal) const;
 
   void accept_request(VesselRequest message);
   void accept_decision(Decision decision);
+  void accept_owner_clock(OwnerClockAnswer answer);
   void accept_clock_change(const PilotClockChange& message);
   void accept_logout(const PilotLogout& message);
 

@@ -9,10 +9,11 @@ constexpr int kSerialBitsPerMillisecond = 6;
 }  // namespace
 
 VesselTable::VesselTable(const ShardContext& context, RecordSet& records, ShardHistory& history,
-                         const Controls& controls)
+                         const Controls& controls, const ReferenceTime& reference)
     : context_(context),
       history_(history),
       controls_(controls),
+      reference_(reference),
       last_serials_(records, RecordKind::kVesselSerial),
       owner_subspaces_(records, RecordKind::kOwnerSubspace) {}
 
@@ -20,6 +21,7 @@ WriteContext VesselTable::begin_write(const Actor& actor,
                                       std::optional<UniverseTime> client_stamp) const {
   return {context_.settings,
           context_.solar_system,
+          reference_,
           actor,
           context_.now,
           client_stamp ? *client_stamp : actor.clock.get_time(context_.now),
@@ -55,10 +57,21 @@ VesselId VesselTable::allocate_vessel_id(Slot slot) {
   return make_vessel_id(slot, serial);
 }
 
+void VesselTable::record_owner_subspace(VesselId vessel, PlayerId owner, SubspaceId subspace) {
+  const VersionPtr head = history_.find_head(vessel);
+  if (head != nullptr && head->attributes->get_owner() == owner) {
+    owner_subspaces_.get_mutable(vessel) = subspace;
+  }
+}
+
 void VesselTable::append_version(const VersionPtr& version) {
   const bool is_by_owner = version->actor == version->attributes->get_owner() ||
                            version->write_kind == v1::WRITE_KIND_TRANSFER_OWNERSHIP;
   if (version->is_event() && is_by_owner) owner_subspaces_.erase(version->vessel);
+  if (context_.rules_version >= 2 && version->write_kind == v1::WRITE_KIND_TRANSFER_OWNERSHIP) {
+    // The attributes hold the previous owner's subspace, and the new owner may be at any time.
+    owner_subspaces_.get_mutable(version->vessel) = get_subspace_at(UniverseTime(), context_.now);
+  }
   history_.append(version);
   if (context_.observer != nullptr) context_.observer->on_version_appended(context_.shard, version);
 }

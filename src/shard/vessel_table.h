@@ -11,7 +11,7 @@ namespace subspace {
 class VesselTable {
  public:
   VesselTable(const ShardContext& context, RecordSet& records, ShardHistory& history,
-              const Controls& controls);
+              const Controls& controls, const ReferenceTime& reference);
 
   // The stamp is the actor's time unless `client_stamp` is given.
   WriteContext begin_write(const Actor& actor,
@@ -28,6 +28,9 @@ class VesselTable {
   // been launched in their future.
   VesselId allocate_vessel_id(Slot slot);
 
+  // Does nothing unless `vessel` is a vessel of `owner` on this shard.
+  void record_owner_subspace(VesselId vessel, PlayerId owner, SubspaceId subspace);
+
   void append_version(const VersionPtr& version);
   VersionPtr append_draft(EventDraft draft);
   void append_update(const WriteContext& write, const VesselSnapshot& vessel,
@@ -37,6 +40,7 @@ class VesselTable {
   const ShardContext& context_;
   ShardHistory& history_;
   const Controls& controls_;
+  const ReferenceTime& reference_;
   RecordMap<Slot, uint64_t> last_serials_;
   // VesselSnapshot::owner_update_subspace.
   RecordMap<VesselId, SubspaceId> owner_subspaces_;
