@@ -215,6 +215,10 @@ void ClientConnection::write_frame(bool includes_streams, MonotonicTime now) {
       has_unsent_addresses_ = false;
       append_address_fields(context_, frame);
     }
+    if (now >= next_cluster_time_report_) {
+      next_cluster_time_report_ = now + kIdleFrameInterval;
+      append_cluster_time_field(context_.clock.get_time(), frame);
+    }
     session_->append_clock_fields(frame);
     if (includes_streams) session_->append_stream_fields(frame);
   }

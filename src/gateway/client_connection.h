@@ -100,6 +100,7 @@ class ClientConnection final : private ConnectionHandler,
   bool has_received_frame_ = false;
   MonotonicTime receive_time_;
   MonotonicTime send_time_;
+  MonotonicTime next_cluster_time_report_ = MonotonicTime::min();
   const uint32_t liveness_index_;
 
   std::unique_ptr<Session> session_;

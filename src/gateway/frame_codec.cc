@@ -79,6 +79,11 @@ void append_time_field(UniverseTime time, std::string& frame) {
   append_varint(frame, time.value);
 }
 
+void append_cluster_time_field(ClusterTime time, std::string& frame) {
+  append_varint(frame, v1::ServerFrame::kClusterTimeFieldNumber << 3 | kVarint);
+  append_varint(frame, time.value);
+}
+
 void append_bytes_field(int field_number, std::string_view bytes, std::string& frame) {
   append_varint(frame, field_number << 3 | kLengthDelimited);
   append_length_prefixed(frame, bytes);

@@ -17,6 +17,7 @@ inline constexpr size_t kMaxPlayerFrameFields = 65'536;
 inline constexpr size_t kMaxOperatorFrameFields = 1'000'000;
 
 void append_time_field(UniverseTime time, std::string& frame);
+void append_cluster_time_field(ClusterTime time, std::string& frame);
 void append_bytes_field(int field_number, std::string_view bytes, std::string& frame);
 void append_message_field(int field_number, const google::protobuf::MessageLite& message,
                           std::string& frame);

@@ -26,6 +26,7 @@ struct GatewayDependencies {
   const SubspaceDirectory& directory;
   ViewService& views;
   OperatorService& operations;
+  const ClusterClock& clock;
 };
 
 struct GatewayOptions {

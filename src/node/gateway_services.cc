@@ -34,7 +34,7 @@ GatewayServices::GatewayServices(NodeContext& node, const UniverseRules& rules,
       operations(node.loop, rules.settings, validator, node.clock, shards, views, directory),
       pressures(node.loop, node.mesh, [&node] { return node.get_pressure(); }),
       gateway({node.loop, rules.settings, validator, node.tokens, node.router, shards, directory,
-               views, operations},
+               views, operations, node.clock},
               node.id, make_gateway_options(node), [this] { return pressures.get_pressure(); }),
       connection_balancer(node, channel, gateway) {
   shards.set_directory_listener(&directory);

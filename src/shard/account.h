@@ -6,6 +6,7 @@
 
 #include "model/clock.h"
 #include "model/refusal.h"
+#include "shard/format_version.h"
 #include "subspace/v1/operator.pb.h"
 #include "subspace/v1/settings.pb.h"
 
@@ -44,6 +45,12 @@ struct Account {
   bool is_muted = false;
   bool stops_offline = false;
   bool was_advanced = false;
+
+  FieldsSince<2> since_version_2;
+  // The highest request id and update number of `client_id` whose outcome has expired. No other
+  // client can reconnect, so these keep a retry of any age from taking effect again.
+  uint64_t highest_expired_request_id = 0;
+  uint64_t highest_expired_update_number = 0;
 };
 
 // Charges one new vessel with `goods_count` new units of goods to the quota and the allowance.

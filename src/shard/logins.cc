@@ -124,7 +124,7 @@ void Logins::begin_connection(const Origin& origin, const LoginCommand& command,
   } else {
     end_login(command.player, make_replaced_error());
     clocks_.apply_login(command.player, session);
-    switch_client(session, command.client_id);
+    switch_client(account, session, command.client_id);
     session.login = Login{.first_login_id = login_id,
                           .was_advanced = std::exchange(account.was_advanced, false)};
   }
@@ -135,12 +135,17 @@ void Logins::begin_connection(const Origin& origin, const LoginCommand& command,
   account.is_online = true;
 }
 
-void Logins::switch_client(SessionState& session, uint64_t client_id) const {
+void Logins::switch_client(Account& account, SessionState& session, uint64_t client_id) const {
+  if (account.client_id != client_id) {
+    account.highest_expired_request_id = account.highest_expired_update_number = 0;
+  }
   if (session.updates.highest_number != 0) {
     session.past_clients[session.client_id] = {std::move(session.updates), context_.now};
   }
   auto past = session.past_clients.extract(client_id);
-  session.updates = past ? std::move(past.mapped().updates) : UpdateWindow();
+  const uint64_t expired_number = account.highest_expired_update_number;
+  session.updates =
+      past ? std::move(past.mapped().updates) : UpdateWindow{expired_number, expired_number};
   session.client_id = client_id;
 }
 
@@ -174,6 +179,12 @@ void Logins::erase_expired_sessions() {
     return account == nullptr || has_expired(account->logout_time);
   };
   for (const PlayerId player : players_.sessions.select_keys(is_expired)) {
+    const SessionState& session = players_.sessions.get(player);
+    if (Account* account = players_.accounts.find_mutable(player);
+        context_.rules_version >= 2 && account != nullptr &&
+        account->client_id == session.client_id) {
+      account->highest_expired_update_number = session.updates.highest_number;
+    }
     players_.sessions.erase(player);
   }
 }

@@ -33,7 +33,7 @@ class Logins {
   Account& find_or_create_account(const LoginCommand& command);
   void begin_connection(const Origin& origin, const LoginCommand& command, Account& account,
                         SessionState& session);
-  void switch_client(SessionState& session, uint64_t client_id) const;
+  void switch_client(Account& account, SessionState& session, uint64_t client_id) const;
   bool has_expired(ClusterTime end_time) const;
 
   const ShardContext& context_;

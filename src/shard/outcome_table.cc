@@ -4,8 +4,8 @@
 
 namespace subspace {
 
-OutcomeTable::OutcomeTable(const ShardContext& context, RecordSet& records)
-    : context_(context), outcomes_(records, RecordKind::kOutcome) {}
+OutcomeTable::OutcomeTable(const ShardContext& context, RecordSet& records, PlayerTables& players)
+    : context_(context), players_(players), outcomes_(records, RecordKind::kOutcome) {}
 
 void OutcomeTable::rebuild_index() {
   outcomes_.visit_records([&](const RequestKey& key, const Outcome& outcome) {
@@ -31,7 +31,13 @@ void OutcomeTable::erase_expired_outcomes() {
   const ClusterTime oldest_time =
       context_.now - Milliseconds(context_.settings.request_retention_ms());
   while (!keys_by_time_.empty() && keys_by_time_.front().first < oldest_time) {
-    outcomes_.erase(keys_by_time_.front().second);
+    const RequestKey& key = keys_by_time_.front().second;
+    if (Account* account = players_.accounts.find_mutable(key.player);
+        context_.rules_version >= 2 && account != nullptr && account->client_id == key.client_id) {
+      account->highest_expired_request_id =
+          std::max(account->highest_expired_request_id, key.request_id);
+    }
+    outcomes_.erase(key);
     keys_by_time_.pop_front();
   }
 }

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "shard/record_map.h"
+#include "shard/session_state.h"
 #include "shard/shard_context.h"
 
 namespace subspace {
@@ -11,7 +12,7 @@ namespace subspace {
 // The replies to the requests of the last request_retention_ms, updates aside.
 class OutcomeTable {
  public:
-  OutcomeTable(const ShardContext& context, RecordSet& records);
+  OutcomeTable(const ShardContext& context, RecordSet& records, PlayerTables& players);
 
   // Call once, after the records are loaded.
   void rebuild_index();
@@ -28,6 +29,7 @@ class OutcomeTable {
   };
 
   const ShardContext& context_;
+  PlayerTables& players_;
   RecordMap<RequestKey, Outcome> outcomes_;
   std::deque<std::pair<ClusterTime, RequestKey>> keys_by_time_;
 };

@@ -165,8 +165,15 @@ bool RequestAdmission::answer_request_retry(const Origin& origin, SessionState& 
     context_.send_reply(origin, *outcome);
     return true;
   }
-  return join_pending_request(context_, session, origin,
-                              [&](const RequestCommand& command) { return command.key == key; });
+  const auto is_same_request = [&](const RequestCommand& command) { return command.key == key; };
+  if (join_pending_request(context_, session, origin, is_same_request)) return true;
+  if (key.request_id > players_.accounts.get(key.player).highest_expired_request_id) return false;
+  context_.send_reply(origin, make_error_reply(make_error(
+                                  v1::OUTCOME_UNKNOWN,
+                                  "request_id {} is older than request_retention_ms {}, so its "
+                                  "outcome is no longer recorded",
+                                  key.request_id, context_.settings.request_retention_ms())));
+  return true;
 }
 
 Refusal RequestAdmission::check_rate(SessionState& session, bool is_update) const {

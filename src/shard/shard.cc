@@ -48,7 +48,7 @@ Shard::Shard(const ShardContext& context, std::unique_ptr<ShardHistory> history)
       floor_promise_(records_, players_, clocks_),
       floor_delay_(context_, records_),
       logins_(context_, records_, players_, clocks_, floor_promise_, reference_, mailboxes_),
-      outcomes_(context_, records_),
+      outcomes_(context_, records_, players_),
       scheduler_(context_, players_, clocks_, logins_, outcomes_, mailboxes_),
       admission_(context_, players_, clocks_, outcomes_, scheduler_, vessels_),
       chat_(context_, records_, players_, mailboxes_),

@@ -163,6 +163,25 @@ async def test_idle_client_delays_its_reconnection_until_it_has_a_request():
         assert len(cluster.sessions) == 2
 
 
+@pytest.mark.parametrize("sleep_ms, expected_request_count", [(1000, 2), (700_000, 1)])
+async def test_request_is_not_resent_after_a_long_sleep(
+    sleep_ms: int, expected_request_count: int
+) -> None:
+    """Only the server's clock shows the sleep."""
+    async with connect_to_script() as (cluster, client):
+        def disconnect_once(session: ScriptedSession, request: v1.Request) -> None:
+            cluster.handle_request = ScriptedSession.send_reply
+            session.disconnect()
+
+        cluster.handle_request = disconnect_once
+        cluster.handle_login = lambda session: session.send_frame(
+            welcome=cluster.welcome, cluster_time=sleep_ms)
+        with contextlib.suppress(RequestError):
+            await client.trade(1, 2, v1.Offer())
+        await client.stop_warp()
+        assert len(cluster.sessions[1].requests) == expected_request_count
+
+
 async def test_new_epoch_resends_nothing():
     async with connect_to_script() as (cluster, client):
         cluster.welcome.epoch = 2

@@ -89,6 +89,7 @@ void Client::on_frame(const v1::ServerFrame& frame, MonotonicTime now) {
   if (frame.has_welcome()) accept_welcome(frame.welcome(), is_new_epoch);
   clock_.accept_time(UniverseTime(frame.universe_time()), now);
   if (frame.has_clock()) clock_.accept_clock(decode_clock(frame.clock()));
+  if (frame.cluster_time() != 0) requests_.set_cluster_time(ClusterTime(frame.cluster_time()));
   if (view_) view_->apply_frame(frame);
 
   if (is_new_epoch) {
@@ -97,6 +98,7 @@ void Client::on_frame(const v1::ServerFrame& frame, MonotonicTime now) {
     listener_->on_epoch_change();
   }
   dispatch_frame(frame, now);
+  if (frame.cluster_time() != 0) expire_requests_by_cluster_time();
   if (requests_.has_unsent_request() || subscriptions_.get_restoration_time() != kNoDeadline) {
     schedule_flush();
   }
@@ -190,10 +192,23 @@ void Client::expire_requests(MonotonicTime now) {
   }
 }
 
-// A retry that arrives after the server has forgotten the first attempt would take effect again.
+// The monotonic clock omits a system sleep, during which the server may forget a request.
+void Client::expire_requests_by_cluster_time() {
+  const Milliseconds max_age = get_max_retry_age();
+  while (const QueuedRequest* request = requests_.find_older_than(max_age)) {
+    fail_request(*request,
+                 make_error(v1::OUTCOME_UNKNOWN,
+                            "no outcome within {} ms of cluster time, half of request_retention_ms",
+                            max_age.count()));
+  }
+}
+
+Milliseconds Client::get_max_retry_age() const {
+  return Milliseconds(get_settings().request_retention_ms() / 2);
+}
+
 Duration Client::get_request_timeout() const {
-  const Milliseconds retention(get_settings().request_retention_ms());
-  return std::min<Duration>(options_.request_timeout, retention / 2);
+  return std::min<Duration>(options_.request_timeout, get_max_retry_age());
 }
 
 void Client::schedule_flush() {

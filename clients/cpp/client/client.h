@@ -92,6 +92,8 @@ class Client final : private ClusterLink::Owner {
   void fail_request(const QueuedRequest& request, const v1::Error& cause);
   void fail_all_requests(const v1::Error& cause);
   void expire_requests(MonotonicTime now);
+  void expire_requests_by_cluster_time();
+  Milliseconds get_max_retry_age() const;
   Duration get_request_timeout() const;
   void schedule_flush();
   void flush_requests();

@@ -65,6 +65,13 @@ void RequestQueue::rewind() {
   first_unsent_id_ = 0;
 }
 
+// First attempts are made in the order of the ids.
+const QueuedRequest* RequestQueue::find_older_than(Milliseconds max_age) const {
+  const QueuedRequest* oldest = find_oldest();
+  if (oldest == nullptr || oldest->attempt_count == 0) return nullptr;
+  return cluster_time_ - oldest->first_attempt_time > max_age ? oldest : nullptr;
+}
+
 bool RequestQueue::has_unsent_request() const { return requests_.size() > in_flight_count_; }
 
 MonotonicTime RequestQueue::send_requests(FrameBatcher& batcher, size_t max_in_flight_count,
@@ -91,7 +98,7 @@ MonotonicTime RequestQueue::send_requests(FrameBatcher& batcher, size_t max_in_f
 
 void RequestQueue::send_request(QueuedRequest& request, FrameBatcher& batcher) {
   batcher.add_request(request.field);
-  ++request.attempt_count;
+  if (request.attempt_count++ == 0) request.first_attempt_time = cluster_time_;
   request.is_in_flight = true;
   ++in_flight_count_;
   if (is_large(request)) ++large_in_flight_count_;

@@ -23,6 +23,8 @@ struct QueuedRequest {
   MonotonicTime submit_time;
   ReplyHandler on_reply;
   int attempt_count = 0;
+  // The cluster time that the server had stated before the first attempt.
+  ClusterTime first_attempt_time;
   bool is_in_flight = false;
 };
 
@@ -44,6 +46,9 @@ class RequestQueue {
   void schedule_retry(uint64_t id, MonotonicTime now);
   // For a new connection: every request is to be sent again.
   void rewind();
+  void set_cluster_time(ClusterTime time) { cluster_time_ = time; }
+  // A request whose first attempt is more than `max_age` old in cluster time, or null.
+  const QueuedRequest* find_older_than(Milliseconds max_age) const;
 
   bool has_unsent_request() const;
   // Returns when to call it again, unless a reply or a request comes first.
@@ -60,6 +65,7 @@ class RequestQueue {
   // They are sent together at `retry_time_`, which keeps them in order.
   std::set<uint64_t> retry_ids_;
   MonotonicTime retry_time_;
+  ClusterTime cluster_time_;
   size_t in_flight_count_ = 0;
   size_t large_in_flight_count_ = 0;
 };

@@ -59,6 +59,8 @@ class QueuedRequest:
     submit_time: float
     outcome: asyncio.Future[v1.Reply]
     attempt_count: int = 0
+    # The cluster time that the server had stated before the first attempt.
+    first_attempt_time: int = 0
 
     def get_stamp(self) -> int:
         """Zero if the request has none."""
@@ -76,6 +78,7 @@ class RequestQueue:
         self._unsent: dict[int, QueuedRequest] = {}
         self._retries: dict[int, QueuedRequest] = {}
         self._retry_time = 0.0
+        self.cluster_time = 0
 
     def add_request(self, queued: QueuedRequest) -> None:
         request_id = queued.request.request_id
@@ -97,6 +100,11 @@ class RequestQueue:
         """For a new connection: every request is to be sent again."""
         self.in_flight, self._retries, self._unsent = {}, {}, dict(self.unanswered)
 
+    def list_older_than(self, max_age_ms: int) -> list[QueuedRequest]:
+        """The requests whose first attempt is more than `max_age_ms` old, in cluster time."""
+        return [queued for queued in self.unanswered.values() if queued.attempt_count
+                and self.cluster_time - queued.first_attempt_time > max_age_ms]
+
     def take_sendable_fields(self, max_in_flight_count: int, clock: PlayerClock) -> list[bytes]:
         sendable = sorted(self._retries.items()) if time.monotonic() >= self._retry_time else []
         free_count = max_in_flight_count - len(self.in_flight) - len(self._retries)
@@ -108,5 +116,7 @@ class RequestQueue:
             self._retries.pop(request_id, None)
             self._unsent.pop(request_id, None)
             self.in_flight[request_id] = queued
+            if not queued.attempt_count:
+                queued.first_attempt_time = self.cluster_time
             queued.attempt_count += 1
         return [queued.field for _, queued in sendable]

@@ -106,6 +106,8 @@ class Session:
             _notify_listener(self._listener.on_chat_message, message)
         for message in frame.chat_redactions:
             _notify_listener(self._listener.on_chat_redaction, message)
+        if frame.cluster_time:
+            self._expire_requests_by_cluster_time(frame.cluster_time)
         self._schedule_flush()
         self.changed.set()
 
@@ -172,10 +174,19 @@ class Session:
         for queued in list(self._requests.unanswered.values()):
             self._fail_request(queued, cause)
 
+    def _get_max_retry_age_ms(self) -> int:
+        return self.welcome.settings.request_retention_ms // 2
+
+    def _expire_requests_by_cluster_time(self, cluster_time: int) -> None:
+        # time.monotonic() omits a system sleep, during which the server may forget a request.
+        self._requests.cluster_time = cluster_time
+        max_age_ms = self._get_max_retry_age_ms()
+        message = f"no outcome within {max_age_ms} ms of cluster time, half of request_retention_ms"
+        for queued in self._requests.list_older_than(max_age_ms):
+            self._fail_request(queued, v1.Error(code=v1.OUTCOME_UNKNOWN, message=message))
+
     def _expire_requests(self) -> None:
-        # A retry that arrives after the server has forgotten the request would take effect again.
-        timeout_s = min(self._options.request_timeout_s,
-                        self.welcome.settings.request_retention_ms / 1000 / 2)
+        timeout_s = min(self._options.request_timeout_s, self._get_max_retry_age_ms() / 1000)
         while oldest := next(iter(self._requests.unanswered.values()), None):
             if time.monotonic() < oldest.submit_time + timeout_s:
                 return

@@ -193,7 +193,7 @@ TEST_F(ClockTest, ClockChangeWaitsForWritesInFlightAndThenTimesOut) {
   EXPECT_EQ(replies_.at(write).write().stamp(), get_time(actor).value);
 }
 
-TEST_F(DeduplicationTest, RetriedLaunchHasOneEffectAcrossLoginsUntilRetentionEnds) {
+TEST_F(DeduplicationTest, RetriedLaunchHasOneEffectAcrossLoginsAndPastTheRetention) {
   TestPlayer player = add_player(0);
   const v1::Request request = parse_text("request_id: 77 launch < stamp: {} vessel < {} > >",
                                          get_time(player), kOrbitState);
@@ -204,7 +204,7 @@ TEST_F(DeduplicationTest, RetriedLaunchHasOneEffectAcrossLoginsUntilRetentionEnd
   ASSERT_EQ(log_in(player), kAccepted);
   EXPECT_EQ(run(player, request).write().vessel_id(), vessel_id);
   advance_time(2min);
-  EXPECT_EQ(run(player, request).error().code(), v1::INVALID_STAMP);
+  EXPECT_EQ(run(player, request).error().code(), v1::OUTCOME_UNKNOWN);
   EXPECT_EQ(get_account(player).vessel_count, 1U);
 }
 
