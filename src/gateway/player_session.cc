@@ -77,6 +77,9 @@ void PlayerSession::handle_request(const v1::Request& request, MonotonicTime now
   switch (request.kind_case()) {
     case v1::Request::kSendChat:
       return submit_request(request, now, context_.statistics.chat);
+    case v1::Request::kDetach:
+      submit_request(request, now, context_.statistics.command);
+      return reads_.add_host_read(request);
     case v1::Request::kSync:
       return syncs_->add_request(request);
     case v1::Request::kGetPlayerClock:

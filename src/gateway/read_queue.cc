@@ -1,5 +1,6 @@
 #include "gateway/read_queue.h"
 
+#include "gateway/host_reader.h"
 #include "gateway/joined_channels.h"
 #include "model/reply.h"
 
@@ -15,6 +16,20 @@ void ReadQueue::add_request(const v1::Request& request) {
 void ReadQueue::add_provisional_refusal(uint64_t request_id, const v1::Error& error) {
   reads_.waiting.push_back(
       {request_id, std::bind_front(&ViewService::finalize_refusal, &context_.views, error)});
+  resume_reads();
+}
+
+void ReadQueue::add_host_read(const v1::Request& request) {
+  const auto start = [this, request_id = request.request_id(),
+                      visitor = VesselId(request.detach().visitor_id())](ReplyCallback on_reply) {
+    read_host(context_.views, visitor, link_.get_clock(), link_.get_log_time(),
+              tasks_.guard([this, request_id,
+                            on_done = std::move(on_reply)](const HostReading& reading) mutable {
+                link_.submit_host_reading(request_id, reading);
+                on_done({});
+              }));
+  };
+  reads_.waiting.push_back({0, start});
   resume_reads();
 }
 
@@ -35,7 +50,7 @@ void ReadQueue::start_reads() {
                        start_time = context_.loop.get_time()](const v1::Reply& reply) {
         --lane->running_count;
         context_.statistics.read.add_sample(context_.loop.get_time() - start_time);
-        send_reply_(request_id, reply);
+        if (request_id != 0) send_reply_(request_id, reply);
         resume_reads();
       };
       read.start(tasks_.guard(on_reply));

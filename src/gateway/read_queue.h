@@ -25,6 +25,8 @@ class ReadQueue {
   void add_request(const v1::Request& request);
   // Answers a refused write, once a read has settled the reason.
   void add_provisional_refusal(uint64_t request_id, const v1::Error& error);
+  // Reads what the shard needs to decide `request`, a Detach that has been submitted.
+  void add_host_read(const v1::Request& request);
   // Call it when the client has caught up.
   void resume_reads();
 
@@ -32,6 +34,7 @@ class ReadQueue {
 
  private:
   struct Read {
+    // Zero if the client gets no reply from this read.
     uint64_t request_id;
     Callback<void(ReplyCallback)> start;
   };

@@ -145,6 +145,8 @@ Refusal RequestValidator::check_write(const v1::Request& request) const {
       return check_pair(request.dock());
     case v1::Request::kUndock:
       return check_pair(request.undock());
+    case v1::Request::kDetach:
+      return check_id("visitor_id", request.detach().visitor_id());
     case v1::Request::kSetOffers:
       SUBSPACE_RETURN_IF_REFUSED(check_id("vessel_id", request.set_offers().vessel_id()));
       return check_offers(request.set_offers().offers());

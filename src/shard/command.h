@@ -12,6 +12,7 @@
 #include "model/vessel_update.h"
 #include "orbit/motion.h"
 #include "shard/format_version.h"
+#include "shard/host_reading.h"
 #include "shard/operator_command.h"
 #include "subspace/v1/request.pb.h"
 
@@ -120,11 +121,17 @@ struct SetMedianCommand {
   ClusterTime sample_time;
 };
 
+// Completes a pending Detach. The request itself enters the log first, to keep its order.
+struct HostReadingCommand {
+  RequestKey key;
+  HostReading reading;
+};
+
 // Applying any command a second time has no further effect, so a sender may always resend.
 using Command =
     std::variant<UpdateCommand, RequestCommand, LoginCommand, KeepaliveCommand, LoginTimeoutCommand,
                  DeliveryCommand, OperatorCommand, PromiseFloorCommand, CommitFloorCommand,
-                 SampleFloorCommand, SetMedianCommand>;
+                 SampleFloorCommand, SetMedianCommand, HostReadingCommand>;
 
 std::string encode_command(const Origin& origin, const Command& command,
                            uint8_t version = kShardFormatVersion);

@@ -1,8 +1,11 @@
 #include "shard/event_draft.h"
 
+#include <algorithm>
+
 #include <openssl/sha.h>
 
 #include "common/check.h"
+#include "orbit/frames.h"
 #include "shard/goods.h"
 
 namespace subspace {
@@ -34,8 +37,9 @@ void set_partner(Version& version, const Version& partner) {
 
 }  // namespace
 
-EventDraft EventDraft::follow_head(const WriteContext& write, const Version& head,
+EventDraft EventDraft::follow_head(const WriteContext& write, const VesselSnapshot& vessel,
                                    v1::WriteKind kind) {
+  const Version& head = *vessel.head;
   EventDraft draft{.version = {.vessel = head.vessel,
                                .sequence = head.sequence + 1,
                                .motion = head.motion,
@@ -44,6 +48,9 @@ EventDraft EventDraft::follow_head(const WriteContext& write, const Version& hea
                                .pair_time = head.pair_time},
                    .attributes = head.attributes->decode()};
   stamp_event(write, kind, draft);
+  for (const DetachedVisitor& visitor : vessel.detached_visitors) {
+    if (visitor.stamp <= write.stamp) draft.free_port(visitor.id);
+  }
   return draft;
 }
 
@@ -82,6 +89,27 @@ void EventDraft::set_offers(const google::protobuf::RepeatedPtrField<v1::Offer>&
                             SubspaceId subspace) {
   *attributes.mutable_offers() = offers;
   for (v1::Offer& offer : *attributes.mutable_offers()) offer.set_subspace_id(subspace.value);
+}
+
+void EventDraft::free_port(VesselId visitor) {
+  auto& ports = *attributes.mutable_occupied_ports();
+  const auto holds_visitor = [&](const v1::OccupiedPort& port) {
+    return port.visitor_id() == visitor.value;
+  };
+  ports.erase(std::remove_if(ports.begin(), ports.end(), holds_visitor), ports.end());
+}
+
+void EventDraft::leave_host(const SolarSystem& solar_system, const Motion& host_motion) {
+  attributes.clear_host_id();
+  version.motion = host_motion;
+  if (host_motion.is_landed) {
+    version.motion.epoch = version.stamp;
+    return;
+  }
+  // The visitor of a crashed host keeps the host's motion, and so has crashed with it.
+  const Location location = locate(solar_system, host_motion, version.stamp);
+  const Motion motion = make_motion(location.body, version.stamp, location.state);
+  if (!location.is_crashed && validate_motion(solar_system, motion).ok()) version.motion = motion;
 }
 
 VersionPtr EventDraft::make_version() && {

@@ -9,8 +9,10 @@ namespace subspace {
 
 // The version that an event will append, while it is being decided. A refusal discards it.
 struct EventDraft {
-  // The successor of a live `head`, with the same state and attributes.
-  static EventDraft follow_head(const WriteContext& write, const Version& head, v1::WriteKind kind);
+  // The successor of a live head, with the same state and attributes. It frees the ports of the
+  // visitors that have detached by its stamp.
+  static EventDraft follow_head(const WriteContext& write, const VesselSnapshot& vessel,
+                                v1::WriteKind kind);
   // The first version of a vessel, which has no id yet.
   static EventDraft create_vessel(const WriteContext& write, const v1::NewVessel& vessel,
                                   PlayerId owner, v1::WriteKind kind);
@@ -19,6 +21,9 @@ struct EventDraft {
   // `content` must outlive the draft.
   void set_definition(const std::string& content);
   void set_offers(const google::protobuf::RepeatedPtrField<v1::Offer>& offers, SubspaceId subspace);
+  void free_port(VesselId visitor);
+  // Continues from where a host with `host_motion` is at the draft's stamp.
+  void leave_host(const SolarSystem& solar_system, const Motion& host_motion);
 
   VersionPtr make_version() &&;
 

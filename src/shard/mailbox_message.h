@@ -3,6 +3,7 @@
 #include <optional>
 #include <variant>
 
+#include "shard/host_reading.h"
 #include "shard/vessel_rules.h"
 #include "subspace/v1/request.pb.h"
 
@@ -23,6 +24,9 @@ struct VesselRequest {
   Actor actor;
   uint64_t ticket = 0;
   v1::Request request;
+  FieldsSince<2> since_version_2;
+  // Detach only.
+  std::optional<HostReading> host_reading;
 };
 
 // From the visitor's shard to the host's.
@@ -103,8 +107,17 @@ struct OwnerClockAnswer {
   ClusterTime read_time;
 };
 
-using MailboxMessage = std::variant<VesselRequest, DecisionRequest, Decision, Answer,
-                                    PilotClockChange, PilotLogout, PilotConfirmation, QuotaRefund,
-                                    ChatRequest, CarrierQuery, OwnerClockQuery, OwnerClockAnswer>;
+// From a detached visitor's shard to its host's, which passes `answer` on. So the host's shard
+// knows of every acknowledged Detach.
+struct DetachNotice {
+  VesselId host;
+  DetachedVisitor visitor;
+  Answer answer;
+};
+
+using MailboxMessage =
+    std::variant<VesselRequest, DecisionRequest, Decision, Answer, PilotClockChange, PilotLogout,
+                 PilotConfirmation, QuotaRefund, ChatRequest, CarrierQuery, OwnerClockQuery,
+                 OwnerClockAnswer, DetachNotice>;
 
 }  // namespace subspace

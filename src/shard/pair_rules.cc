@@ -65,7 +65,7 @@ Refusal decide_dock(const WriteContext& write, const v1::Dock& request,
                     const VesselSnapshot& visitor, const VesselSnapshot& host,
                     PairDecision& decision) {
   SUBSPACE_RETURN_IF_REFUSED(check_not_docked(visitor));
-  SUBSPACE_RETURN_IF_REFUSED(check_no_visitors(visitor));
+  SUBSPACE_RETURN_IF_REFUSED(check_no_visitors(visitor.id, decision.visitor.attributes));
   SUBSPACE_RETURN_IF_REFUSED(check_not_docked(host));
   const RangeLimit limit{"dock_distance_m", static_cast<double>(write.settings.dock_distance_m()),
                          static_cast<double>(write.settings.dock_speed_m_s())};
@@ -75,25 +75,8 @@ Refusal decide_dock(const WriteContext& write, const v1::Dock& request,
 }
 
 void decide_undock(const WriteContext& write, PairDecision& decision) {
-  Version& visitor = decision.visitor.version;
-  auto& ports = *decision.host.attributes.mutable_occupied_ports();
-  const auto holds_visitor = [&](const v1::OccupiedPort& port) {
-    return port.visitor_id() == visitor.vessel.value;
-  };
-  ports.erase(std::remove_if(ports.begin(), ports.end(), holds_visitor), ports.end());
-  decision.visitor.attributes.clear_host_id();
-
-  visitor.motion = decision.host.version.motion;
-  if (visitor.motion.is_landed) {
-    visitor.motion.epoch = write.stamp;
-    return;
-  }
-  // The visitor of a crashed host keeps the host's motion, and so has crashed with it.
-  const Location location = locate(write.solar_system, visitor.motion, write.stamp);
-  const Motion motion = make_motion(location.body, write.stamp, location.state);
-  if (!location.is_crashed && validate_motion(write.solar_system, motion).ok()) {
-    visitor.motion = motion;
-  }
+  decision.host.free_port(decision.visitor.version.vessel);
+  decision.visitor.leave_host(write.solar_system, decision.host.version.motion);
 }
 
 // An undocked vessel is its own carrier.
@@ -172,8 +155,8 @@ Refusal decide_pair_write(const WriteContext& write, const DecisionRequest& mess
   const v1::WriteKind kind = request.has_dock()     ? v1::WRITE_KIND_DOCK
                              : request.has_undock() ? v1::WRITE_KIND_UNDOCK
                                                     : v1::WRITE_KIND_TRADE;
-  decision = {EventDraft::follow_head(write, *visitor.head, kind),
-              EventDraft::follow_head(write, *host.head, kind)};
+  decision = {EventDraft::follow_head(write, visitor, kind),
+              EventDraft::follow_head(write, host, kind)};
   pair_drafts(decision.visitor, decision.host);
   SUBSPACE_RETURN_IF_REFUSED(check_host_permission(write.actor, request, decision));
   SUBSPACE_RETURN_IF_REFUSED(check_subspace(write, visitor, decision.visitor.attributes));

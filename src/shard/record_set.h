@@ -30,6 +30,7 @@ enum class RecordKind : uint8_t {
   kRulesVersion = 16,
   kFloorSamples = 17,
   kMedianSubspace = 18,
+  kDetachedVisitors = 19,
 };
 
 // The in-memory records of one kind.

@@ -55,6 +55,9 @@ Refusal RequestDispatcher::send_vessel_request(const PendingRequest& pending,
   if (is_pair_write(request) && account.clock.is_warping(context_.now)) {
     return make_error(v1::WARPING, "a write to two vessels is not allowed during a warp");
   }
+  if (request.has_detach() && account.clock.is_warping(context_.now)) {
+    return make_error(v1::WARPING, "a detach is not allowed during a warp");
+  }
   if (const std::optional<UniverseTime> stamp = get_client_stamp(request)) {
     SUBSPACE_RETURN_IF_REFUSED(clocks_.check_stamp(account, session, *stamp));
   }
@@ -68,7 +71,8 @@ Refusal RequestDispatcher::send_vessel_request(const PendingRequest& pending,
   if (grants_control(request)) session.login->control_shards.insert(shard);
   const std::set<GroupId>& groups = account.get_lists().groups;
   Actor actor{player, pending.first_login_id, account.clock, {groups.begin(), groups.end()}};
-  mailboxes_.send(shard, VesselRequest{std::move(actor), pending.ticket, request});
+  mailboxes_.send(
+      shard, VesselRequest{std::move(actor), pending.ticket, request, {}, pending.host_reading});
   return std::nullopt;
 }
 

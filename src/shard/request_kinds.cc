@@ -34,6 +34,8 @@ NamedVessels get_named_vessels(const v1::Request& request) {
       return {{VesselId(request.take_control().vessel_id())}};
     case v1::Request::kReleaseControl:
       return {{VesselId(request.release_control().vessel_id())}};
+    case v1::Request::kDetach:
+      return {{VesselId(request.detach().visitor_id())}};
     case v1::Request::kDock:
       return name_pair(request.dock());
     case v1::Request::kUndock:

@@ -98,6 +98,15 @@ void RequestScheduler::record_outcome(const RequestCommand& command, SessionStat
   }
 }
 
+void RequestScheduler::accept_host_reading(const HostReadingCommand& command) {
+  SessionState* session = players_.sessions.find_mutable(command.key.player);
+  if (session == nullptr) return;
+  for (PendingRequest& pending : session->pending_requests) {
+    if (pending.command.key == command.key) pending.host_reading = command.reading;
+  }
+  start_queued_requests(command.key.player, *session);
+}
+
 void RequestScheduler::accept_answer(Answer answer) {
   SessionState& session = players_.sessions.get_mutable(answer.address.player);
   const auto pending = find_in_flight(session, answer.address.ticket);
@@ -154,7 +163,7 @@ void RequestScheduler::start_queued_requests(PlayerId player, SessionState& sess
     if (!pending->is_in_flight()) {
       refusal = check_queued_request(*pending, session);
       is_started = !refusal && pending->retry_time <= context_.now &&
-                   order.can_start(pending->command.request);
+                   !pending->awaits_host_reading() && order.can_start(pending->command.request);
     }
     if (is_started) refusal = dispatcher_.start_request(*pending, session);
     if (refusal) pending->reply = make_error_reply(*refusal);

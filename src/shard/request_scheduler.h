@@ -24,6 +24,7 @@ class RequestScheduler {
   // `command` is new. If it carries a refusal, that is its outcome.
   void submit_request(const Origin& origin, RequestCommand command, SessionState& session);
 
+  void accept_host_reading(const HostReadingCommand& command);
   void accept_answer(Answer answer);
   void accept_confirmation(const PilotConfirmation& confirmation);
   // Call with each entry: retries and timeouts depend on log time.

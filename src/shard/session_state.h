@@ -29,6 +29,7 @@ struct Login {
 // An admitted request without an outcome yet.
 struct PendingRequest {
   bool is_in_flight() const { return awaited_answer_count > 0; }
+  bool awaits_host_reading() const { return command.request.has_detach() && !host_reading; }
 
   // Names the request in mailbox messages.
   uint64_t ticket = 0;
@@ -44,6 +45,8 @@ struct PendingRequest {
   uint32_t awaited_answer_count = 0;
   // The outcome of a clock change or logout that awaits confirmations.
   v1::Reply reply;
+  FieldsSince<2> since_version_2;
+  std::optional<HostReading> host_reading;
 };
 
 struct PastClock {

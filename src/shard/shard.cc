@@ -134,6 +134,10 @@ Status Shard::apply_command(std::string_view encoded) {
       [&](UpdateCommand& update) { admission_.admit_update(origin, update); },
       [&](RequestCommand& request) { admission_.admit_request(origin, std::move(request)); },
       [&](KeepaliveCommand& keepalive) { admission_.admit_keepalive(keepalive); },
+      [&](HostReadingCommand& reading) {
+        scheduler_.accept_host_reading(reading);
+        context_.send_reply(origin, {});
+      },
       [&](LoginCommand& login) { logins_.log_in(origin, login); },
       [&](LoginTimeoutCommand& timeout) {
         if (players_.has_connection(timeout.player, timeout.login_id)) {
@@ -170,6 +174,7 @@ void Shard::apply_received_messages() {
       [&](CarrierQuery& query) { pair_writes_.read_carrier(std::move(query)); },
       [&](OwnerClockQuery& query) { answer_owner_clock_query(std::move(query)); },
       [&](OwnerClockAnswer& answer) { vessels_.accept_owner_clock(std::move(answer)); },
+      [&](DetachNotice& notice) { vessels_.accept_detach_notice(std::move(notice)); },
       [&](Decision& decision) { vessels_.accept_decision(std::move(decision)); },
       [&](Answer& answer) { scheduler_.accept_answer(std::move(answer)); },
       [&](PilotClockChange& change) { vessels_.accept_clock_change(change); },

@@ -84,12 +84,12 @@ Actor VesselOperations::make_actor(UniverseTime stamp) const {
 
 Refusal VesselOperations::begin_event(VesselId vessel, v1::WriteKind kind,
                                       EventDraft& draft) const {
-  const VersionPtr head = vessels_.read_vessel(vessel, PlayerId()).head;
-  if (head == nullptr) {
+  const VesselSnapshot snapshot = vessels_.read_vessel(vessel, PlayerId());
+  if (snapshot.head == nullptr) {
     return refuse_vessel(vessel, v1::NOT_FOUND, "the vessel does not exist or has been removed");
   }
-  const Actor actor = make_actor(head->stamp);
-  draft = EventDraft::follow_head(vessels_.begin_write(actor), *head, kind);
+  const Actor actor = make_actor(snapshot.head->stamp);
+  draft = EventDraft::follow_head(vessels_.begin_write(actor), snapshot, kind);
   return std::nullopt;
 }
 

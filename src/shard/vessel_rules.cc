@@ -101,9 +101,9 @@ Refusal check_not_docked(const VesselSnapshot& vessel) {
   return refuse_vessel(vessel.id, v1::DOCKED, "docked to host_id {}", attributes.get_host());
 }
 
-Refusal check_no_visitors(const VesselSnapshot& vessel) {
-  if (!vessel.head->attributes->has_visitors()) return std::nullopt;
-  return refuse_vessel(vessel.id, v1::DOCKED, "a visitor is docked to the vessel");
+Refusal check_no_visitors(VesselId vessel, const v1::VesselAttributes& attributes) {
+  if (attributes.occupied_ports().empty()) return std::nullopt;
+  return refuse_vessel(vessel, v1::DOCKED, "a visitor is docked to the vessel");
 }
 
 Refusal check_subspace(const WriteContext& write, const VesselSnapshot& vessel,

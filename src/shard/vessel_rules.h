@@ -37,6 +37,12 @@ struct Actor {
   std::vector<OwnerClock> owner_clocks;
 };
 
+// A visitor that has left by a Detach, but that its host's head still lists.
+struct DetachedVisitor {
+  VesselId id;
+  UniverseTime stamp;
+};
+
 // Everything about one vessel that a decision depends on.
 struct VesselSnapshot {
   VesselId id;
@@ -48,6 +54,8 @@ struct VesselSnapshot {
   // The owner's subspace when it was last observed, if that followed their last event on the
   // vessel.
   std::optional<SubspaceId> owner_update_subspace;
+  FieldsSince<2> since_version_2;
+  std::vector<DetachedVisitor> detached_visitors;
 };
 
 // One write, at the log time of the shard that decides it.
@@ -82,7 +90,8 @@ Refusal check_right(const Actor& actor, VesselId vessel, const v1::VesselAttribu
 
 Refusal check_is_pilot(const Actor& actor, const VesselSnapshot& vessel);
 Refusal check_not_docked(const VesselSnapshot& vessel);
-Refusal check_no_visitors(const VesselSnapshot& vessel);
+// `attributes` are those of a draft, which no longer lists the visitors that have detached.
+Refusal check_no_visitors(VesselId vessel, const v1::VesselAttributes& attributes);
 
 // Whether the actor's subspace may write to the vessel: PILOTED or TOO_FAR_AHEAD.
 Refusal check_subspace(const WriteContext& write, const VesselSnapshot& vessel,

@@ -42,6 +42,8 @@ void VesselService::accept_request(VesselRequest message) {
     pair_writes_.hold_request(vessel, std::move(message));
   } else if (is_pair_write(message.request)) {
     pair_writes_.prepare_write(std::move(message));
+  } else if (message.request.has_detach()) {
+    apply_detach(message);
   } else {
     v1::Reply reply;
     if (Refusal refusal = apply_request(message.actor, message.request, reply)) {
@@ -102,6 +104,28 @@ Refusal VesselService::apply_request(const Actor& actor, const v1::Request& requ
     return std::nullopt;
   }
   return apply_event(write, vessel, request, reply);
+}
+
+void VesselService::apply_detach(const VesselRequest& message) {
+  const VesselSnapshot visitor =
+      vessels_.read_vessel(VesselId(message.request.detach().visitor_id()), message.actor.player);
+  const HostReading reading = message.host_reading.value_or(HostReading());
+  EventDraft draft;
+  if (Refusal refusal =
+          decide_detach(vessels_.begin_write(message.actor), visitor, reading, draft)) {
+    return mailboxes_.send_answer(message.get_reply_address(),
+                                  make_error_reply(*std::move(refusal)));
+  }
+  const VersionPtr version = vessels_.append_draft(std::move(draft));
+  mailboxes_.send(context_.get_shard(get_slot(reading.host)),
+                  DetachNotice{reading.host,
+                               {visitor.id, version->stamp},
+                               {message.get_reply_address(), make_write_reply(*version)}});
+}
+
+void VesselService::accept_detach_notice(DetachNotice notice) {
+  vessels_.record_detached_visitor(notice.host, notice.visitor);
+  mailboxes_.send_answer(notice.answer.address, std::move(notice.answer.reply));
 }
 
 v1::Reply VesselService::apply_launch(const Actor& actor, const v1::Launch& launch) {

@@ -29,11 +29,13 @@ class VesselService {
   void accept_request(VesselRequest message);
   void accept_decision(Decision decision);
   void accept_owner_clock(OwnerClockAnswer answer);
+  void accept_detach_notice(DetachNotice notice);
   void accept_clock_change(const PilotClockChange& message);
   void accept_logout(const PilotLogout& message);
 
  private:
   Refusal apply_request(const Actor& actor, const v1::Request& request, v1::Reply& reply);
+  void apply_detach(const VesselRequest& message);
   v1::Reply apply_launch(const Actor& actor, const v1::Launch& launch);
   Refusal apply_event(const WriteContext& write, const VesselSnapshot& vessel,
                       const v1::Request& request, v1::Reply& reply);

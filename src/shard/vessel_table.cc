@@ -1,10 +1,19 @@
 #include "shard/vessel_table.h"
 
+#include <algorithm>
+
 namespace subspace {
 namespace {
 
 // Leaves 42 bits, or 139 years, for log time. A larger batch borrows from later milliseconds.
 constexpr int kSerialBitsPerMillisecond = 6;
+
+bool lists_visitor(const Version& host, VesselId visitor) {
+  const v1::VesselAttributes attributes = host.attributes->decode();
+  return std::any_of(
+      attributes.occupied_ports().begin(), attributes.occupied_ports().end(),
+      [&](const v1::OccupiedPort& port) { return port.visitor_id() == visitor.value; });
+}
 
 }  // namespace
 
@@ -15,7 +24,8 @@ VesselTable::VesselTable(const ShardContext& context, RecordSet& records, ShardH
       controls_(controls),
       reference_(reference),
       last_serials_(records, RecordKind::kVesselSerial),
-      owner_subspaces_(records, RecordKind::kOwnerSubspace) {}
+      owner_subspaces_(records, RecordKind::kOwnerSubspace),
+      detached_visitors_(records, RecordKind::kDetachedVisitors) {}
 
 WriteContext VesselTable::begin_write(const Actor& actor,
                                       std::optional<UniverseTime> client_stamp) const {
@@ -36,7 +46,10 @@ VesselSnapshot VesselTable::read_vessel(VesselId vessel, PlayerId actor, Version
   if (const SubspaceId* subspace = owner_subspaces_.find(vessel)) {
     snapshot.owner_update_subspace = *subspace;
   }
-
+  if (snapshot.head != nullptr && snapshot.head->attributes->has_visitors()) {
+    if (const auto* visitors = detached_visitors_.find(vessel))
+      snapshot.detached_visitors = *visitors;
+  }
   return snapshot;
 }
 
@@ -64,6 +77,23 @@ void VesselTable::record_owner_subspace(VesselId vessel, PlayerId owner, Subspac
   }
 }
 
+void VesselTable::record_detached_visitor(VesselId host, const DetachedVisitor& visitor) {
+  const VersionPtr head = history_.find_head(host);
+  if (head != nullptr && lists_visitor(*head, visitor.id))
+    detached_visitors_.get_mutable(host).push_back(visitor);
+}
+
+// The stamp does not tell: an event that was decided on another shard may precede the notice.
+void VesselTable::erase_freed_visitors(const Version& event) {
+  std::vector<DetachedVisitor>* visitors = detached_visitors_.find_mutable(event.vessel);
+  if (visitors == nullptr) return;
+  std::erase_if(*visitors, [&](const DetachedVisitor& visitor) {
+    const bool docks_again = event.write_kind == v1::WRITE_KIND_DOCK && event.partner == visitor.id;
+    return docks_again || !lists_visitor(event, visitor.id);
+  });
+  if (visitors->empty()) detached_visitors_.erase(event.vessel);
+}
+
 void VesselTable::append_version(const VersionPtr& version) {
   const bool is_by_owner = version->actor == version->attributes->get_owner() ||
                            version->write_kind == v1::WRITE_KIND_TRANSFER_OWNERSHIP;
@@ -72,6 +102,7 @@ void VesselTable::append_version(const VersionPtr& version) {
     // The attributes hold the previous owner's subspace, and the new owner may be at any time.
     owner_subspaces_.get_mutable(version->vessel) = get_subspace_at(UniverseTime(), context_.now);
   }
+  erase_freed_visitors(*version);
   history_.append(version);
   if (context_.observer != nullptr) context_.observer->on_version_appended(context_.shard, version);
 }

@@ -30,6 +30,7 @@ class VesselTable {
 
   // Does nothing unless `vessel` is a vessel of `owner` on this shard.
   void record_owner_subspace(VesselId vessel, PlayerId owner, SubspaceId subspace);
+  void record_detached_visitor(VesselId host, const DetachedVisitor& visitor);
 
   void append_version(const VersionPtr& version);
   VersionPtr append_draft(EventDraft draft);
@@ -37,6 +38,8 @@ class VesselTable {
                      const VesselUpdate& update);
 
  private:
+  void erase_freed_visitors(const Version& event);
+
   const ShardContext& context_;
   ShardHistory& history_;
   const Controls& controls_;
@@ -44,6 +47,8 @@ class VesselTable {
   RecordMap<Slot, uint64_t> last_serials_;
   // VesselSnapshot::owner_update_subspace.
   RecordMap<VesselId, SubspaceId> owner_subspaces_;
+  // By host.
+  RecordMap<VesselId, std::vector<DetachedVisitor>> detached_visitors_;
 };
 
 }  // namespace subspace

@@ -2,6 +2,7 @@
 
 #include "model/validation.h"
 #include "shard/goods.h"
+#include "shard/lead_limit.h"
 #include "shard/request_kinds.h"
 
 namespace subspace {
@@ -55,7 +56,7 @@ Refusal decide_separation(const WriteContext& write, const VesselSnapshot& vesse
 
 Refusal decide_removal(const VesselSnapshot& vessel, EventDecision& decision) {
   SUBSPACE_RETURN_IF_REFUSED(check_not_docked(vessel));
-  SUBSPACE_RETURN_IF_REFUSED(check_no_visitors(vessel));
+  SUBSPACE_RETURN_IF_REFUSED(check_no_visitors(vessel.id, decision.draft.attributes));
   decision.ends_control = true;
   return std::nullopt;
 }
@@ -111,7 +112,7 @@ Refusal decide_event(const WriteContext& write, const VesselSnapshot& vessel,
   SUBSPACE_RETURN_IF_REFUSED(
       check_history(write, vessel, get_named_vessels(request).vessel.expected_sequence));
   EventDraft& draft = decision.draft;
-  draft = EventDraft::follow_head(write, *vessel.head, get_write_kind(request));
+  draft = EventDraft::follow_head(write, vessel, get_write_kind(request));
   SUBSPACE_RETURN_IF_REFUSED(check_permission(write.actor, vessel, draft.attributes, request));
   SUBSPACE_RETURN_IF_REFUSED(check_subspace(write, vessel, draft.attributes));
   switch (request.kind_case()) {
@@ -131,6 +132,24 @@ Refusal decide_event(const WriteContext& write, const VesselSnapshot& vessel,
       decide_access(vessel, request.set_access().access(), decision);
       return std::nullopt;
   }
+}
+
+Refusal decide_detach(const WriteContext& write, const VesselSnapshot& visitor,
+                      const HostReading& reading, EventDraft& draft) {
+  SUBSPACE_RETURN_IF_REFUSED(check_history(write, visitor, 0));
+  draft = EventDraft::follow_head(write, visitor, v1::WRITE_KIND_DETACH);
+  SUBSPACE_RETURN_IF_REFUSED(
+      check_right(write.actor, visitor.id, draft.attributes, Right::kOwnership));
+  const VesselId host = visitor.head->attributes->get_host();
+  if (host == VesselId())
+    return refuse_vessel(visitor.id, v1::NOT_DOCKED, "not docked to any host");
+  SUBSPACE_RETURN_IF_REFUSED(check_subspace(write, visitor, draft.attributes));
+  if (reading.host != host || reading.subspace != write.get_actor_subspace()) {
+    return refuse_vessel(visitor.id, v1::UNAVAILABLE, "host_id {} could not be read at time {}",
+                         host, write.stamp);
+  }
+  draft.leave_host(write.solar_system, reading.motion);
+  return std::nullopt;
 }
 
 Refusal check_take_control(const WriteContext& write, const VesselSnapshot& vessel) {

@@ -24,6 +24,9 @@ Refusal check_update(const WriteContext& write, const VesselSnapshot& vessel,
 Refusal decide_event(const WriteContext& write, const VesselSnapshot& vessel,
                      const v1::Request& request, EventDecision& decision);
 
+Refusal decide_detach(const WriteContext& write, const VesselSnapshot& visitor,
+                      const HostReading& reading, EventDraft& draft);
+
 Refusal check_take_control(const WriteContext& write, const VesselSnapshot& vessel);
 Refusal check_release_control(const WriteContext& write, const VesselSnapshot& vessel);
 

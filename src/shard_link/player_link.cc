@@ -94,6 +94,11 @@ CallId PlayerLink::submit_refusal(const v1::Request& request, const v1::Error& e
       {.login_id = login_id_, .request_id = request.request_id()});
 }
 
+void PlayerLink::submit_host_reading(uint64_t request_id, const HostReading& reading) const {
+  connection_.submit_command(
+      HostReadingCommand{{login_.player, login_.client_id, request_id}, reading}, {});
+}
+
 void PlayerLink::abandon(CallId call) { connection_.abandon_call(call); }
 
 void PlayerLink::report_activity() {

@@ -61,6 +61,8 @@ class PlayerLink {
   CallId submit_sync(const v1::Request& request, const Clock& target);
   // Records `error` as the outcome of `request`, unless an earlier attempt already has one.
   CallId submit_refusal(const v1::Request& request, const v1::Error& error);
+  // Lets the submitted Detach with `request_id` start.
+  void submit_host_reading(uint64_t request_id, const HostReading& reading) const;
   // Stops resending a request and drops its reply. It may still take effect.
   void abandon(CallId call);
 

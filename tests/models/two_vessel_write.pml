@@ -5,6 +5,8 @@
  * which covers a cycle, both chains and a shared host. Vessel 1 also gets one ordinary update. Each
  * step is one log entry, and the shards' log times advance independently.
  *
+ * Write 0 may be a trade whose host first queries shard 2, for a carrier or an owner's clock.
+ *
  * A message that was ever sent may arrive at any later step, any number of times, or never: that is
  * loss, repetition, reordering and resending. A version is the set of the writes that it reflects.
  *
@@ -45,6 +47,8 @@ typedef Write {
 
 Shard shards[SHARD_COUNT];
 Write writes[2];
+Mailbox queries, query_answers;  /* of write 0 */
+bool has_query;
 bool is_updated;
 hidden byte horizon, cursor, visible_index;
 hidden byte shown[SHARD_COUNT];
@@ -114,16 +118,42 @@ inline check_view() {
   assert(IS_WHOLE(0) && IS_WHOLE(1))
 }
 
-inline decide_attempt(attempt) {
-  CAN_APPLY(writes[id].prepares, attempt) ->
-  apply_message(writes[id].prepares, attempt, HOST(id));
+#define HAS_QUERY (id == 0 && has_query)
+
+#ifdef IGNORE_INTENT_AFTER_QUERY
+#define SKIPS_INTENT_CHECK HAS_QUERY
+#define CAN_QUERY CAN_DECIDE(HOST(id))
+#else
+#define SKIPS_INTENT_CHECK false
+#define CAN_QUERY true
+#endif
+
+inline forward_message(inbox, attempt, shard, outbox) {
+  apply_message(inbox, attempt, shard);
+  inbox.send_time[attempt] = 0;
+  outbox.sent_count = attempt;
+  send_message(outbox, shard)
+}
+
+inline send_query(attempt) {
+  HAS_QUERY && CAN_QUERY && CAN_APPLY(writes[id].prepares, attempt) ->
+  forward_message(writes[id].prepares, attempt, HOST(id), queries)
+}
+
+inline answer_query(attempt) {
+  HAS_QUERY && CAN_APPLY(queries, attempt) -> forward_message(queries, attempt, 2, query_answers)
+}
+
+inline decide_attempt(is_enabled, inbox, attempt) {
+  is_enabled && CAN_APPLY(inbox, attempt) ->
+  apply_message(inbox, attempt, HOST(id));
   if
-  :: CAN_DECIDE(HOST(id)) ->
+  :: SKIPS_INTENT_CHECK || CAN_DECIDE(HOST(id)) ->
      append_version(HOST(id), BIT(id), shards[HOST(id)].log_time);
      writes[id].is_accepted[attempt] = true
   :: else
   fi;
-  writes[id].prepares.send_time[attempt] = 0;
+  inbox.send_time[attempt] = 0;
   writes[id].decisions.sent_count = attempt;
   send_message(writes[id].decisions, HOST(id))
 }
@@ -153,8 +183,14 @@ end:
        writes[id].prepared_head = shards[VISITOR(id)].head;
        send_message(writes[id].prepares, VISITOR(id))
      }
-  :: d_step { decide_attempt(0) }
-  :: d_step { decide_attempt(1) }
+  :: d_step { decide_attempt(!HAS_QUERY, writes[id].prepares, 0) }
+  :: d_step { decide_attempt(!HAS_QUERY, writes[id].prepares, 1) }
+  :: d_step { send_query(0) }
+  :: d_step { send_query(1) }
+  :: d_step { answer_query(0) }
+  :: d_step { answer_query(1) }
+  :: d_step { decide_attempt(HAS_QUERY, query_answers, 0) }
+  :: d_step { decide_attempt(HAS_QUERY, query_answers, 1) }
   :: d_step { resolve_attempt(0) }
   :: d_step { resolve_attempt(1) }
   od
@@ -188,6 +224,7 @@ init {
   byte number;
   atomic {
     HOST(0) = 1;
+    select (has_query : 0 .. 1);
     select (number : 1 .. 5);
     VISITOR(1) = number / 2;
     HOST(1) = (number / 2 + 1 + number % 2) % SHARD_COUNT;

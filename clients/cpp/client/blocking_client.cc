@@ -167,6 +167,12 @@ Result<v1::WriteResult> BlockingClient::undock(VesselId visitor, VesselId host) 
   return extract_result(call(request), &v1::Reply::write);
 }
 
+Result<v1::WriteResult> BlockingClient::detach(VesselId visitor) {
+  v1::Detach request;
+  request.set_visitor_id(visitor.value);
+  return extract_result(call(request), &v1::Reply::write);
+}
+
 Result<v1::WriteResult> BlockingClient::set_offers(VesselId vessel,
                                                    const std::vector<v1::Offer>& offers) {
   v1::SetOffers request;

@@ -45,6 +45,8 @@ class BlockingClient final : private ClientListener {
   Result<v1::WriteResult> remove(VesselId vessel);
   Result<v1::WriteResult> dock(VesselId visitor, VesselId host, std::optional<uint32_t> port = {});
   Result<v1::WriteResult> undock(VesselId visitor, VesselId host);
+  // Leaves a host that refuses undock().
+  Result<v1::WriteResult> detach(VesselId visitor);
   Result<v1::WriteResult> set_offers(VesselId vessel, const std::vector<v1::Offer>& offers);
   Result<v1::WriteResult> trade(VesselId visitor, VesselId host, const v1::Offer& offer,
                                 uint32_t lot_count = 1);
