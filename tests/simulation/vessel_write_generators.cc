@@ -137,6 +137,16 @@ v1::Request generate_undock(const RequestSource& source) {
   return make_request(make_pair_write<v1::Undock>(source, visitor, host));
 }
 
+v1::Request generate_detach(const RequestSource& source) {
+  const Vessel& visitor = source.world.choose_vessel([&](const Vessel& vessel) {
+    return vessel.attributes.host_id() != 0 &&
+           vessel.attributes.owner_id() == source.session.get_player().value;
+  });
+  v1::Detach detach;
+  detach.set_visitor_id(visitor.id.value);
+  return make_request(detach);
+}
+
 v1::Request generate_set_offers(const RequestSource& source) {
   const Vessel& vessel = choose_owned_vessel(source);
   auto request = make_write<v1::SetOffers>(source, vessel);
@@ -179,6 +189,7 @@ void add_vessel_writes(RequestMix& mix, SeededRandom& random) {
   mix.add_varied(random, 3, generate_remove);
   mix.add_varied(random, 25, generate_dock);
   mix.add_varied(random, 20, generate_undock);
+  mix.add_varied(random, 12, generate_detach);
   mix.add_varied(random, 6, generate_set_offers);
   mix.add_varied(random, 25, generate_trade);
   mix.add_varied(random, 4, generate_transfer);

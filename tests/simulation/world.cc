@@ -94,7 +94,7 @@ void World::record_write(const v1::Request& request, const v1::WriteResult& resu
   vessel.sequence = result.sequence();
   vessel.is_removed = request.has_remove();
   if (request.has_dock()) vessel.attributes.set_host_id(request.dock().host_id());
-  if (request.has_undock()) vessel.attributes.clear_host_id();
+  if (request.has_undock() || request.has_detach()) vessel.attributes.clear_host_id();
   if (request.has_set_offers()) *vessel.attributes.mutable_offers() = request.set_offers().offers();
   if (request.has_transfer_ownership()) {
     vessel.attributes.set_owner_id(request.transfer_ownership().new_owner_id());

@@ -22,4 +22,10 @@ void check_login_fences(const Player& player, Findings& findings);
 // The second pass, over everything that players received.
 void check_frames(const Run& run, const Record& record, Findings& findings);
 
+// `before`, without the ports that `event` of `host` frees because their visitors have detached.
+v1::VesselAttributes free_detached_ports(const Run& run, const Vessel& host, const Version& event,
+                                         v1::VesselAttributes before);
+void check_detach_position(const Run& run, const Version& detach, uint64_t host_id,
+                           Findings& findings);
+
 }  // namespace subspace::checker

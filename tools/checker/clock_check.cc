@@ -38,14 +38,26 @@ bool is_in_force(const Run& run, const SentRequest& event, const SentRequest& se
              });
 }
 
+// The latest subspace in which the player can have been before the granted request, unless a later
+// request of theirs moved them.
+int64_t get_max_start_subspace(const Run& run, const SentRequest& sent) {
+  const v1::ClockResult& result = sent.reply.clock();
+  if (!sent.content.has_sync() ||
+      can_be_moved_by_operator(run, sent.player_id, sent.acknowledged_at)) {
+    return result.time() - to_cluster_time(result.clock(), result.time());
+  }
+  return std::max(sent.offset_when_sent,
+                  get_max_subspace(run.players.at(sent.player_id), sent.sent_at - 1ns));
+}
+
 void check_against_events(const Run& run, const SentRequest& sent, Findings& findings) {
   const v1::ClockResult& result = sent.reply.clock();
-  const int64_t start_offset = result.time() - to_cluster_time(result.clock(), result.time());
+  const int64_t start_offset = get_max_start_subspace(run, sent);
   for (const SentRequest* event : run.events) {
     for (const v1::Subspace& subspace : event->reply.operator_result().subspaces().subspaces()) {
       const int64_t id = subspace.subspace_id();
-      const bool passes_ceiling = sent.content.has_warp() && subspace.is_ceiling() &&
-                                  start_offset <= id && result.subspace_id() > id;
+      const bool passes_ceiling =
+          subspace.is_ceiling() && start_offset <= id && result.subspace_id() > id;
       const bool misses_target = sent.content.sync().has_subspace_name() &&
                                  sent.content.sync().subspace_name() == subspace.name() &&
                                  result.subspace_id() != id;

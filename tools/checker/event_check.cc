@@ -93,6 +93,7 @@ void check_ports(const Version& event, const v1::VesselAttributes& before, Findi
   if (event.kind == v1::WRITE_KIND_DOCK) is_valid = differs_by_one_link(before, after, partner_id);
   if (event.kind == v1::WRITE_KIND_UNDOCK)
     is_valid = differs_by_one_link(after, before, partner_id);
+  if (event.kind == v1::WRITE_KIND_DETACH) is_valid = before.host_id() != 0 && after.host_id() == 0;
   if (event.is_removal()) is_valid = before.host_id() == 0 && before.occupied_ports().empty();
   if (!is_valid) {
     findings.report(kConservation, "{} makes an invalid change of ports, from {{{}}} to {{{}}}",
@@ -106,6 +107,7 @@ void check_unchanged_fields(const Vessel& vessel, const Version& event,
   const v1::VesselAttributes& after = event.message->attributes();
   const Version* previous = vessel.find_version(event.sequence - 1);
   const bool has_state = event.kind == v1::WRITE_KIND_SEPARATE ||
+                         event.kind == v1::WRITE_KIND_DETACH ||
                          (event.kind == v1::WRITE_KIND_UNDOCK && before.host_id() != 0);
   if (!has_state && previous != nullptr &&
       (previous->state_hash != event.state_hash || previous->state_time != event.state_time)) {
@@ -162,7 +164,9 @@ void check_events(const Run& run, const Vessel& vessel, Findings& findings) {
     if (const v1::VesselAttributes* before = run.find_previous_attributes(vessel, version)) {
       findings.add_count("events");
       check_cargo(vessel, version, *before, findings);
-      check_ports(version, *before, findings);
+      check_ports(version, free_detached_ports(run, vessel, version, *before), findings);
+      if (version.kind == v1::WRITE_KIND_DETACH)
+        check_detach_position(run, version, before->host_id(), findings);
       check_unchanged_fields(vessel, version, *before, findings);
     }
   }

@@ -64,19 +64,35 @@ void check_pilot_change(const Vessel& vessel, const Outcome& previous, const Ver
   }
 }
 
+// The latest subspace from which the lead of `write` can have been measured. Empty where that may
+// have been the reference time, which no client observes.
+std::optional<int64_t> find_max_lead_origin(const Run& run, const Outcome& write,
+                                            const v1::VesselAttributes& before) {
+  if (before.owner_id() == 0) {
+    if (!before.has_owner_subspace_id() || !before.access().has_lead_limit_ms())
+      return std::nullopt;
+    return before.owner_subspace_id();
+  }
+  const auto owner = run.players.find(before.owner_id());
+  if (owner == run.players.end() || owner->second.clocks.empty() ||
+      owner->second.clocks.front().received_at > write.sent_at ||
+      can_be_moved_by_operator(run, before.owner_id(), write.acknowledged_at)) {
+    return std::nullopt;
+  }
+  const int64_t subspace = get_max_subspace(owner->second, write.acknowledged_at);
+  return before.has_owner_subspace_id() ? std::max(subspace, before.owner_subspace_id()) : subspace;
+}
+
 void check_lead_limit(const Run& run, const Version& version, const v1::VesselAttributes& before,
                       Findings& findings) {
   const Outcome& write = *version.write;
-  const auto owner = run.players.find(before.owner_id());
   const int64_t limit = before.access().has_lead_limit_ms() ? before.access().lead_limit_ms()
                                                             : run.settings.lead_limit_ms();
-  if (limit < 0 || !before.has_owner_subspace_id() || owner == run.players.end() ||
-      !write.is_acknowledged() || version.kind == v1::WRITE_KIND_UNDOCK) {
-    return;
-  }
+  if (limit < 0 || !write.is_acknowledged() || version.kind == v1::WRITE_KIND_UNDOCK) return;
+  const std::optional<int64_t> origin = find_max_lead_origin(run, write, before);
+  if (!origin) return;
   findings.add_count("lead_limits");
-  const int64_t owner_subspace =
-      std::max(before.owner_subspace_id(), get_max_subspace(owner->second, write.acknowledged_at));
+  const int64_t owner_subspace = *origin;
   // The limit applies to the stamp, which falls behind the writer while the write is in flight.
   const int64_t offset = version.stamp - run.get_max_cluster_time(write.acknowledged_at);
   if (offset - limit > owner_subspace) {

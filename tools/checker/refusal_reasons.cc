@@ -1,6 +1,7 @@
 #include "checker/refusal_reasons.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "checker/clock_check.h"
 
@@ -50,6 +51,8 @@ class RefusalReasons {
           return attributes.host_id() != 0 || !attributes.occupied_ports().empty();
         });
       case v1::NOT_DOCKED:
+        if (content_.has_detach())
+          return can_any_vessel_have(std::not_fn(&v1::VesselAttributes::host_id));
         return can_have(content_.undock().visitor_id(), [&](const v1::VesselAttributes& visitor) {
           return visitor.host_id() != content_.undock().host_id();
         });

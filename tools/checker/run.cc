@@ -125,6 +125,8 @@ std::vector<uint64_t> get_named_vessels(const v1::Request& request) {
       return {request.dock().visitor_id(), request.dock().host_id()};
     case v1::Request::kUndock:
       return {request.undock().visitor_id(), request.undock().host_id()};
+    case v1::Request::kDetach:
+      return {request.detach().visitor_id()};
     case v1::Request::kTrade:
       return {request.trade().visitor_id(), request.trade().host_id()};
     case v1::Request::kSetOffers:
@@ -173,6 +175,8 @@ std::optional<v1::WriteKind> get_write_kind(const v1::Request& request) {
       return v1::WRITE_KIND_DOCK;
     case v1::Request::kUndock:
       return v1::WRITE_KIND_UNDOCK;
+    case v1::Request::kDetach:
+      return v1::WRITE_KIND_DETACH;
     case v1::Request::kTrade:
       return v1::WRITE_KIND_TRADE;
     case v1::Request::kSetOffers:

@@ -367,7 +367,8 @@ class WriteMatcher {
       const bool has_gap = vessel.has_gap_before(index);
       if (!version.is_event()) {
         if (!has_gap || previous.stamp > run_.cleanup_floor) version.message = previous.message;
-      } else if (version.motion == nullptr && !has_gap && version.kind != v1::WRITE_KIND_UNDOCK) {
+      } else if (version.motion == nullptr && !has_gap && version.kind != v1::WRITE_KIND_UNDOCK &&
+                 version.kind != v1::WRITE_KIND_DETACH) {
         version.motion = previous.motion;
         version.state_time = previous.state_time;
         if (version.host_id == 0) version.host_id = previous.host_id;
