@@ -55,3 +55,17 @@ The apply includes the history's append but no checkpoint. The goal of 1 µs hol
 tables are in cache. With 10,000 pilots the profile is led by the first access to the head (21%),
 the session (7%) and the attributes (6%), which suggests cache misses. Prefetching for all commands
 of an entry has not been tried.
+
+## A trade applied twice after a sleep
+
+**Symptom.** The reply was lost, the laptop slept past `request_retention_ms`, and the SDK resent the trade.
+**Cause.** The SDKs timed their retries with a monotonic clock, which omits a sleep.
+
+`CLOCK_BOOTTIME` would cover Linux laptops, but not a suspended virtual machine or a client that somebody else
+wrote. So the server decides. An account keeps the highest expired request id and update number of its newest
+client, in 16 bytes, and answers anything up to them with `OUTCOME_UNKNOWN`. Older clients need none, because
+their reconnection is refused. Updates had the mirror image of the bug: a late retry of an applied update was
+refused with `INVALID_STAMP`. A unit test expected the same of a launch, and now expects `OUTCOME_UNKNOWN`.
+
+Operators have no account, and any number of client ids. For them, and to fail at once, frames state the cluster
+time about once a second, and the SDKs give up by that. The test is `tests/cluster/late_retry_test.cc`.
