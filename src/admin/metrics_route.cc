@@ -78,6 +78,9 @@ void add_view_metrics(MetricSet& metrics, const ViewService& service) {
   const ViewStatistics views = service.get_statistics();
   metrics.add_gauge("view_complete", "1 if every shard has a current feed", service.is_complete());
   metrics.add_gauge("view_viewers", "Viewers on this gateway", views.viewer_count);
+  metrics.add_gauge("view_degraded_viewers", "Viewers whose view overload has degraded",
+                    views.degraded_viewer_count);
+  metrics.add_gauge("view_tables", "Scene tables that the viewers share", views.table_count);
   metrics.add_gauge("view_feeds", "Feeds that this gateway reads", views.feed_count);
   metrics.add_gauge("view_scenes", "Scenes that this gateway has open", views.scene_count);
   metrics.add_gauge("view_watches", "Watches that this gateway has open", views.watch_count);

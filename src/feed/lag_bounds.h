@@ -41,4 +41,38 @@ inline constexpr Milliseconds kMaxFeedMoveDelay = 5s;
 inline constexpr Milliseconds kMatchLogRetention = 8s;
 static_assert(kMatchLogRetention > 2 * kSettlementInterval + kMaxFeedMoveDelay);
 
+// Far vessels, and entering or leaving by motion, at full quality and in a degraded view.
+inline constexpr Milliseconds kMaxFarLag = 1s;
+inline constexpr Milliseconds kMaxDegradedFarLag = 3s;
+
+// From a viewer's due time to its frame: one log entry, one wake-up and the delivery delay.
+inline constexpr Milliseconds kMaxFrameDelay = 110ms;
+// Viewers share a table while the log times of their shards are this close.
+inline constexpr Milliseconds kMaxLogTimeSkew = 60ms;
+
+// A tick advances every row of a table, and is followed by each viewer's relevancy pass.
+constexpr Milliseconds get_tick_interval(Milliseconds far_lag) {
+  return far_lag - kMaxLogTimeSkew - kMaxFrameDelay;
+}
+
+// A view is late rather than incomplete while it waits this long for a version.
+inline constexpr Milliseconds kMaxFetchDelay = 350ms;
+// The same for a version that the horizon holds back.
+inline constexpr Milliseconds kMaxHorizonDelay = 900ms;
+// Each tick fetches the versions up to this long after the next one.
+inline constexpr Milliseconds kFetchLead = 1200ms;
+// How long a gateway collects corrections.
+inline constexpr Milliseconds kGatewayCorrectionDelay = 320ms;
+static_assert(kMaxCorrectionDelay + kGatewayCorrectionDelay + kMaxLogTimeSkew + kMaxFrameDelay <=
+              kMaxFarLag);
+// To a gateway, an update is a correction if the viewer passed its stamp this long ago.
+inline constexpr Milliseconds kMinCorrectionAge = 2s;
+// A scene's window starts this long before its first viewer's time, for viewers on other shards.
+inline constexpr Milliseconds kWindowLookBack = kMinCorrectionAge - kMinCorrectionLead;
+static_assert(kWindowLookBack > kMaxLogTimeSkew);
+
+static_assert(kMaxDegradedFarLag <= 5s, "the protocol's limit on ViewDegradation.far_lag_ms");
+static_assert(kFetchLead >= 3 * kMaxFetchDelay, "a slow fetch must not interrupt a replay");
+static_assert(kMaxHorizonDelay < kMaxFarLag && kMaxFetchDelay < kMaxFarLag);
+
 }  // namespace subspace::lag

@@ -15,10 +15,11 @@ namespace {
 constexpr Duration kDeadlineSlack = 2ms;
 // A quarter of a millisecond of sends, after which requests and commits get their turn.
 constexpr size_t kFramesPerSlice = 16;
-// A slice that starts late is longer, so that frames keep their share of a saturated loop. Without
-// them, clients take the node for dead, and their handshakes saturate it further.
-constexpr Duration kLatenessPerExtraFrame = 40us;
-constexpr Duration kMaxCompensatedLateness = 80ms;
+using Batch = absl::InlinedVector<uint32_t, kFramesPerSlice>;
+// Deadlines below any other, of the senders that are queued.
+constexpr MonotonicTime kImmediate = MonotonicTime::min();
+constexpr MonotonicTime kDue = kImmediate + 1ns;
+constexpr MonotonicTime kUnscheduled = MonotonicTime::max();
 // If all readers of a chat message had one deadline, the last would be far past it, and so would
 // the deliveries behind them.
 constexpr Duration kMaxChatDeadlineSpacing = 100us;
@@ -29,24 +30,29 @@ constexpr size_t kPrefetchedSenderBytes = 256;
 }  // namespace
 
 FrameSender::FrameSender(FrameScheduler& scheduler)
-    : scheduler_(scheduler), index_(scheduler.senders_.add_owner(*this)) {}
+    : scheduler_(scheduler), index_(scheduler.near_queue_.get_senders().add_owner(*this)) {
+  scheduler.far_queue_.get_senders().add_owner(*this);
+}
 
-FrameSender::~FrameSender() { scheduler_.senders_.remove_owner(index_); }
+FrameSender::~FrameSender() {
+  scheduler_.near_queue_.get_senders().remove_owner(index_);
+  scheduler_.far_queue_.get_senders().remove_owner(index_);
+}
 
-FrameScheduler::FrameScheduler(EventLoop& loop, Duration delivery_delay, Duration broadcast_delay)
+FrameScheduler::FrameScheduler(EventLoop& loop, Duration delivery_delay, Duration broadcast_delay,
+                               Callback<void(Duration)> on_frame_sent)
     : loop_(loop),
       delivery_delay_(delivery_delay),
       broadcast_delay_(broadcast_delay),
-      timer_(
-          loop, [this] { send_due_frames(); }, SchedulingClass::kNearUpdate),
+      on_frame_sent_(std::move(on_frame_sent)),
       tasks_(loop) {}
 
 void FrameScheduler::schedule_frame(const FrameSender& sender, Urgency urgency) {
   const uint32_t index = sender.index_;
   switch (urgency) {
     case Urgency::kImmediate:
-      if (senders_.get_deadline(index) == kImmediate) return;
-      senders_.set_deadline(index, kImmediate);
+      if (near_queue_.get_senders().get_deadline(index) == kImmediate) return;
+      near_queue_.get_senders().set_deadline(index, kImmediate);
       if (!std::exchange(is_flush_posted_, true)) tasks_.post([this] { send_immediate_frames(); });
       return immediate_queue_.push_back(index);
     case Urgency::kDelivery:
@@ -57,17 +63,16 @@ void FrameScheduler::schedule_frame(const FrameSender& sender, Urgency urgency) 
 }
 
 void FrameScheduler::schedule_frame(const FrameSender& sender, MonotonicTime deadline) {
-  if (deadline >= senders_.get_deadline(sender.index_)) return;
-  senders_.set_deadline(sender.index_, deadline);
-  if (deadline >= scan_time_) return;
-  scan_time_ = deadline;
-  if (due_queue_.empty()) start_timer();
+  near_queue_.lower_deadline(sender.index_, deadline);
 }
 
-void FrameScheduler::schedule_delivery(const FrameSender& sender, Duration age) {
+void FrameScheduler::schedule_delivery(const FrameSender& sender, Duration age,
+                                       SchedulingClass scheduling_class) {
   // Output is old when the cluster is overloaded, and more frames would add to that load.
-  schedule_frame(sender, loop_.get_time() + std::clamp(delivery_delay_ - age, delivery_delay_ / 2,
-                                                       delivery_delay_ * 5 / 4));
+  const Duration delay =
+      std::clamp(delivery_delay_ - age, delivery_delay_ / 2, delivery_delay_ * 5 / 4);
+  (scheduling_class == SchedulingClass::kFarUpdate ? far_queue_ : near_queue_)
+      .lower_deadline(sender.index_, loop_.get_time() + delay);
 }
 
 DeadlineSeries FrameScheduler::spread_chat_deadlines(bool is_broadcast, size_t reader_count) const {
@@ -80,53 +85,72 @@ DeadlineSeries FrameScheduler::spread_chat_deadlines(bool is_broadcast, size_t r
 }
 
 void FrameScheduler::send_immediate_frames() {
-  while (!immediate_queue_.empty()) send_batch(immediate_queue_, kImmediate);
+  while (!immediate_queue_.empty()) {
+    Batch batch;
+    for (; !immediate_queue_.empty() && batch.size() < kFramesPerSlice;
+         immediate_queue_.pop_front()) {
+      const uint32_t index = immediate_queue_.front();
+      if (near_queue_.get_senders().get_deadline(index) == kImmediate) batch.push_back(index);
+    }
+    send_batch(batch);
+  }
   is_flush_posted_ = false;
 }
 
-void FrameScheduler::send_due_frames() {
+void FrameScheduler::send_batch(std::span<const uint32_t> indexes) {
+  DeadlineTable<FrameSender>& senders = near_queue_.get_senders();
+  for (const uint32_t index : indexes)
+    prefetch_bytes(&senders.get_owner(index), kPrefetchedSenderBytes);
+  for (const uint32_t index : indexes) senders.get_owner(index).prefetch_direct_state();
+  for (const uint32_t index : indexes) senders.get_owner(index).prefetch_indirect_state();
+  for (int level = 0; level < Viewer::kPrefetchLevelCount; ++level) {
+    for (const uint32_t index : indexes) senders.get_owner(index).prefetch_view_state(level);
+  }
   const MonotonicTime now = loop_.get_time();
-  if (scan_time_ <= now) collect_due_senders(now);
-  const Duration lateness =
-      std::clamp(now - expected_slice_time_, Duration(), kMaxCompensatedLateness);
-  const size_t batch_count = 1 + lateness / kLatenessPerExtraFrame / kFramesPerSlice;
-  for (size_t count = 0; count < batch_count; ++count) send_batch(due_queue_, kDue);
+  for (const uint32_t index : indexes) {
+    senders.set_deadline(index, kUnscheduled);
+    far_queue_.get_senders().set_deadline(index, kUnscheduled);
+    if (FrameSender* sender = senders.find_owner(index)) sender->send_frame(now);
+  }
+}
+
+FrameScheduler::DeadlineQueue::DeadlineQueue(FrameScheduler& scheduler,
+                                             SchedulingClass scheduling_class)
+    : scheduler_(scheduler),
+      timer_(scheduler.loop_, [this] { send_due_frames(); }, scheduling_class) {}
+
+void FrameScheduler::DeadlineQueue::lower_deadline(uint32_t index, MonotonicTime deadline) {
+  if (deadline >= senders_.get_deadline(index)) return;
+  senders_.set_deadline(index, deadline);
+  if (deadline >= scan_time_) return;
+  scan_time_ = deadline;
+  if (due_senders_.empty()) start_timer();
+}
+
+void FrameScheduler::DeadlineQueue::send_due_frames() {
+  const MonotonicTime now = scheduler_.loop_.get_time();
+  if (scan_time_ <= now) {
+    scan_time_ = senders_.scan_deadlines(now + kDeadlineSlack, [this](uint32_t index) {
+      if (senders_.get_deadline(index) <= kDue) return;
+      due_senders_.emplace_back(index, senders_.get_deadline(index));
+      senders_.set_deadline(index, kDue);
+    });
+  }
+  Batch batch;
+  for (; !due_senders_.empty() && batch.size() < kFramesPerSlice; due_senders_.pop_front()) {
+    const auto [index, deadline] = due_senders_.front();
+    // An immediate frame may have taken its place, which is late all the same.
+    scheduler_.on_frame_sent_(now - deadline);
+    if (senders_.get_deadline(index) == kDue) batch.push_back(index);
+  }
+  scheduler_.send_batch(batch);
   start_timer();
 }
 
-void FrameScheduler::collect_due_senders(MonotonicTime now) {
-  scan_time_ = senders_.scan_deadlines(now + kDeadlineSlack, [this](uint32_t index) {
-    if (senders_.get_deadline(index) <= kDue) return;
-    senders_.set_deadline(index, kDue);
-    due_queue_.push_back(index);
-  });
-}
-
-void FrameScheduler::send_batch(std::deque<uint32_t>& queue, MonotonicTime deadline) {
-  absl::InlinedVector<uint32_t, kFramesPerSlice> batch;
-  for (; !queue.empty() && batch.size() < kFramesPerSlice; queue.pop_front()) {
-    if (senders_.get_deadline(queue.front()) == deadline) batch.push_back(queue.front());
-  }
-  for (const uint32_t index : batch) {
-    prefetch_bytes(&senders_.get_owner(index), kPrefetchedSenderBytes);
-  }
-  for (const uint32_t index : batch) senders_.get_owner(index).prefetch_direct_state();
-  for (const uint32_t index : batch) senders_.get_owner(index).prefetch_indirect_state();
-  for (int level = 0; level < Viewer::kPrefetchLevelCount; ++level) {
-    for (const uint32_t index : batch) senders_.get_owner(index).prefetch_view_state(level);
-  }
-  const MonotonicTime now = loop_.get_time();
-  for (const uint32_t index : batch) {
-    if (senders_.get_deadline(index) != deadline) continue;
-    senders_.set_deadline(index, kUnscheduled);
-    senders_.get_owner(index).send_frame(now);
-  }
-}
-
-void FrameScheduler::start_timer() {
-  const MonotonicTime now = loop_.get_time();
-  expected_slice_time_ = due_queue_.empty() ? std::max(scan_time_, now) : now;
-  if (expected_slice_time_ != kUnscheduled) timer_.start(expected_slice_time_ - now);
+void FrameScheduler::DeadlineQueue::start_timer() {
+  if (!due_senders_.empty()) return timer_.start(0s);
+  if (scan_time_ != kUnscheduled)
+    timer_.start(std::max(scan_time_ - scheduler_.loop_.get_time(), Duration()));
 }
 
 }  // namespace subspace

@@ -2,6 +2,8 @@
 
 #include <cstdint>
 #include <deque>
+#include <span>
+#include <utility>
 
 #include "common/deadline_table.h"
 #include "common/task_scope.h"
@@ -54,42 +56,55 @@ class FrameSender {
 // deadline, the earliest that its pending output allows, and one frame carries all of it.
 class FrameScheduler {
  public:
-  FrameScheduler(EventLoop& loop, Duration delivery_delay, Duration broadcast_delay);
+  // `on_frame_sent` gets the time since the deadline, for each frame that had one.
+  FrameScheduler(
+      EventLoop& loop, Duration delivery_delay, Duration broadcast_delay,
+      Callback<void(Duration)> on_frame_sent = [](Duration) {});
 
   void schedule_frame(const FrameSender& sender, Urgency urgency);
   void schedule_frame(const FrameSender& sender, MonotonicTime deadline);
   // For output that has already used `age` of the delivery delay on its way to this gateway. A
-  // negative `age` is the time until its wait starts.
-  void schedule_delivery(const FrameSender& sender, Duration age);
+  // negative `age` is the time until its wait starts. Deliveries of kFarUpdate queue apart, so that
+  // they delay no others.
+  void schedule_delivery(const FrameSender& sender, Duration age,
+                         SchedulingClass scheduling_class = SchedulingClass::kNearUpdate);
   DeadlineSeries spread_chat_deadlines(bool is_broadcast, size_t reader_count) const;
 
  private:
   friend class FrameSender;
 
-  // Deadlines below any other, of the senders in the queues of the same name.
-  static constexpr MonotonicTime kImmediate = MonotonicTime::min();
-  static constexpr MonotonicTime kDue = kImmediate + 1ns;
-  static constexpr MonotonicTime kUnscheduled = MonotonicTime::max();
+  // The deadlines of one scheduling class. A sender has the same index in each.
+  class DeadlineQueue {
+   public:
+    DeadlineQueue(FrameScheduler& scheduler, SchedulingClass scheduling_class);
+
+    DeadlineTable<FrameSender>& get_senders() { return senders_; }
+    void lower_deadline(uint32_t index, MonotonicTime deadline);
+
+   private:
+    void send_due_frames();
+    void start_timer();
+
+    FrameScheduler& scheduler_;
+    DeadlineTable<FrameSender> senders_;
+    // Indexes and deadlines.
+    std::deque<std::pair<uint32_t, MonotonicTime>> due_senders_;
+    // No other sender has an earlier deadline.
+    MonotonicTime scan_time_ = MonotonicTime::max();
+    Timer timer_;
+  };
 
   void send_immediate_frames();
-  void send_due_frames();
-  void collect_due_senders(MonotonicTime now);
-  // Skips the entries whose deadline is no longer `deadline`.
-  void send_batch(std::deque<uint32_t>& queue, MonotonicTime deadline);
-  void start_timer();
+  void send_batch(std::span<const uint32_t> indexes);
 
   EventLoop& loop_;
   const Duration delivery_delay_;
   const Duration broadcast_delay_;
-
-  DeadlineTable<FrameSender> senders_;
+  Callback<void(Duration)> on_frame_sent_;
+  DeadlineQueue near_queue_{*this, SchedulingClass::kNearUpdate};
+  DeadlineQueue far_queue_{*this, SchedulingClass::kFarUpdate};
   std::deque<uint32_t> immediate_queue_;
-  std::deque<uint32_t> due_queue_;
   bool is_flush_posted_ = false;
-  // No sender outside the queues has an earlier deadline.
-  MonotonicTime scan_time_ = kUnscheduled;
-  MonotonicTime expected_slice_time_;
-  Timer timer_;
   TaskScope tasks_;
 };
 

@@ -49,7 +49,8 @@ struct GatewayContext : GatewayDependencies {
   GatewayContext(const GatewayDependencies& dependencies, const GatewayOptions& initial_options)
       : GatewayDependencies(dependencies),
         options(initial_options),
-        scheduler(loop, options.delivery_delay, options.broadcast_delay),
+        scheduler(loop, options.delivery_delay, options.broadcast_delay,
+                  [this](Duration lateness) { views.report_frame_lateness(lateness); }),
         liveness_timers(loop, kLivenessResolution),
         chat(loop, scheduler, shards,
              [this](size_t reader_count) { return is_broadcast(reader_count); }) {}

@@ -15,6 +15,7 @@ PlayerSession::PlayerSession(GatewayContext& context, ClientConnection& connecti
     : context_(context),
       connection_(connection),
       initial_focus_(login.focus()),
+      viewer_features_{login.accepts_degraded_views(), login.accepts_differences()},
       login_time_(context.loop.get_time()),
       link_(context.shards.log_in({.player = player,
                                    .client_id = login.client_id(),
@@ -33,7 +34,7 @@ PlayerSession::PlayerSession(GatewayContext& context, ClientConnection& connecti
 PlayerSession::~PlayerSession() { --context_.statistics.player_count; }
 
 void PlayerSession::on_login_granted(const v1::Welcome& welcome) {
-  viewer_ = context_.views.create_viewer(*this);
+  viewer_ = context_.views.create_viewer(*this, viewer_features_);
   viewer_->set_focus(initial_focus_);
   syncs_.emplace(context_, *link_, *viewer_,
                  [this](uint64_t request_id, MonotonicTime start_time, const v1::Reply& reply) {
@@ -169,7 +170,9 @@ void PlayerSession::on_clock_changed() {
   connection_.schedule_frame(Urgency::kDelivery);
 }
 
-void PlayerSession::on_view_output(Milliseconds age) { connection_.schedule_delivery(age); }
+void PlayerSession::on_view_output(Milliseconds age, SchedulingClass scheduling_class) {
+  connection_.schedule_delivery(age, scheduling_class);
+}
 
 void PlayerSession::on_landing_ready() { connection_.schedule_frame(Urgency::kImmediate); }
 

@@ -55,9 +55,9 @@ class PlayerSession final : public Session, private PlayerListener, private View
 
   const Clock& get_clock() const override { return link_->get_clock(); }
   ClusterTime get_log_time() const override { return link_->get_log_time(); }
-  void on_view_output(Milliseconds age) override;
+  ShardId get_shard() const override { return link_->get_shard(); }
+  void on_view_output(Milliseconds age, SchedulingClass scheduling_class) override;
   void on_landing_ready() override;
-  void prefetch_output_request() const override { __builtin_prefetch(&connection_); }
 
   void handle_request(const v1::Request& request, MonotonicTime now);
   void handle_update(const UpdateRequest& request, MonotonicTime now);
@@ -72,6 +72,7 @@ class PlayerSession final : public Session, private PlayerListener, private View
   GatewayContext& context_;
   ClientConnection& connection_;
   const v1::Focus initial_focus_;
+  const ViewerFeatures viewer_features_;
   // Until the first landing is written.
   std::optional<MonotonicTime> login_time_;
   bool has_unsent_clock_ = false;

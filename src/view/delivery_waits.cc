@@ -1,5 +1,6 @@
 #include "view/delivery_waits.h"
 
+#include "feed/lag_bounds.h"
 #include "view/held_version.h"
 
 namespace subspace {
@@ -8,7 +9,7 @@ void DeliveryWaits::add_sample(const HeldVersion& version, UniverseTime viewer_t
                                ClusterTime now) {
   const Milliseconds age = viewer_time - version.stamp;
   const bool is_live = version.log_time != ClusterTime();
-  if (age > kMinCorrectionAge) {
+  if (age > lag::kMinCorrectionAge) {
     if (is_live) correction.add_sample(now - version.log_time, WaitSampler::kPeriod);
   } else if (is_live && version.log_time + age >= now) {
     update_delivery.add_sample(age, WaitSampler::kPeriod);

@@ -13,8 +13,9 @@
 
 namespace subspace {
 
-// An update that arrives this long after the viewer has passed its stamp is a correction.
-inline constexpr Milliseconds kMinCorrectionAge = 2s;
+// A vessel competes for the near set for this long after an update. Others are delivered promptly
+// too, because their versions are rare.
+inline constexpr Milliseconds kMovingDuration = 2s;
 
 struct HeldAttributes : boost::intrusive_ref_counter<HeldAttributes, boost::thread_unsafe_counter> {
   // An update reads only these two, which share a cache line with the reference count.
@@ -35,9 +36,9 @@ struct HeldVersion {
   static constexpr size_t kPrefetchBytes = 384;
 
   bool has_position() const { return !is_removal && !is_docked; }
-  // Only vessels with such a version occupy the near set. Others are delivered promptly too,
-  // because their versions are rare.
-  bool is_recent_update(UniverseTime time) const { return !is_event && time - stamp < 2s; }
+  bool is_recent_update(UniverseTime time) const {
+    return !is_event && time - stamp < kMovingDuration;
+  }
   MotionSample get_sample(const SolarSystem& system, UniverseTime time) const {
     if (fate_time == UniverseTime()) fate_time = predict_fate(system, motion).time;
     return sample_motion(system, motion, fate_time, time);

@@ -9,7 +9,7 @@ namespace subspace {
 namespace {
 
 constexpr double kMaxExpirySeconds = 3600;
-// Within this time, gravity is so nearly constant that extrapolate_state() errs by centimetres.
+// Within this time, gravity is so nearly constant that approximate_state() errs by centimetres.
 constexpr Milliseconds kMaxExtrapolation = 2s;
 constexpr double kMaxExtrapolatedSpeedMS = 50e3;
 
@@ -17,14 +17,13 @@ bool has_thrust(const Motion& motion) {
   return (motion.thrust_um_s2[0] | motion.thrust_um_s2[1] | motion.thrust_um_s2[2]) != 0;
 }
 
-}  // namespace
-
-std::optional<StateVector> extrapolate_state(const SolarSystem& system, const Motion& motion,
-                                             UniverseTime time) {
-  if (motion.is_landed || time - motion.epoch > kMaxExtrapolation) return std::nullopt;
+// propagate(), at a fifth of the cost for a recent state in flight.
+StateVector approximate_state(const SolarSystem& system, const Motion& motion, UniverseTime time) {
   const auto [position, velocity] = get_written_state(motion);
-  if (dot(velocity, velocity) > kMaxExtrapolatedSpeedMS * kMaxExtrapolatedSpeedMS)
-    return std::nullopt;
+  if (motion.is_landed || std::chrono::abs(time - motion.epoch) > kMaxExtrapolation ||
+      dot(velocity, velocity) > kMaxExtrapolatedSpeedMS * kMaxExtrapolatedSpeedMS) {
+    return propagate(system, motion, time);
+  }
   const double distance_m = norm(position);
   const double elapsed_s = to_seconds(time - motion.epoch);
   const Vector3 gravity =
@@ -33,23 +32,29 @@ std::optional<StateVector> extrapolate_state(const SolarSystem& system, const Mo
   return StateVector{position + (velocity + delta_v * 0.5) * elapsed_s, velocity + delta_v};
 }
 
+}  // namespace
+
+StateVector coast_backward(const SolarSystem& system, Motion motion, UniverseTime time) {
+  motion.thrust_um_s2 = {};
+  return approximate_state(system, motion, time);
+}
+
 MotionSample sample_motion(const SolarSystem& system, const Motion& motion, UniverseTime fate_time,
                            UniverseTime time) {
-  MotionSample sample{time, {motion.body}, motion.is_landed, std::max(fate_time, time)};
+  MotionSample sample{time,
+                      {motion.body},
+                      motion.is_landed,
+                      has_thrust(motion) && time <= motion.epoch + kThrustDuration};
   if (time >= fate_time) {
     sample.location = locate(system, motion, time);
-  } else if (const std::optional<StateVector> state = extrapolate_state(system, motion, time)) {
-    sample.location.state = *state;
   } else {
-    sample.location.state = propagate(system, motion, time);
+    sample.location.state = approximate_state(system, motion, time);
   }
-  if (has_thrust(motion) && time <= motion.epoch + kThrustDuration) sample.steady_until = time;
-  if (sample.location.is_crashed) sample.steady_until = kEndOfTime;
   return sample;
 }
 
 MotionSample sample_reference(const SolarSystem& system, const Motion& motion, UniverseTime time) {
-  return {time, {motion.body, propagate(system, motion, time)}, motion.is_landed, kEndOfTime};
+  return {time, {motion.body, propagate(system, motion, time)}, motion.is_landed};
 }
 
 Motion make_coasting_motion(const SolarSystem& system, const MotionSample& sample) {
@@ -60,50 +65,45 @@ Motion make_coasting_motion(const SolarSystem& system, const MotionSample& sampl
 }
 
 bool is_continuation(const SolarSystem& system, const Motion& previous, const Motion& next,
-                     UniverseTime time, double tolerance_m) {
-  // Most events repeat the previous state.
-  if (previous == next) return true;
+                     double tolerance_m) {
   if (previous.body != next.body || previous.is_landed != next.is_landed) return false;
-  const auto get_state = [&](const Motion& motion) {
-    return motion.is_landed ? get_written_state(motion) : extrapolate_state(system, motion, time);
-  };
-  const std::optional<StateVector> expected = get_state(previous);
-  const std::optional<StateVector> actual = get_state(next);
-  return expected && actual && norm(actual->position - expected->position) <= tolerance_m;
+  const StateVector expected = next.is_landed ? get_written_state(previous)
+                                              : approximate_state(system, previous, next.epoch);
+  const Vector3 error = get_written_state(next).position - expected.position;
+  return dot(error, error) <= tolerance_m * tolerance_m;
 }
 
-double get_max_relative_acceleration(const Body& body) {
-  const double centripetal = body.rotation_rad_s * body.rotation_rad_s * body.radius_m;
-  return 2 * (body.mu / (body.radius_m * body.radius_m) + centripetal);
+// The gradient is greatest at the surface, 2 g / R. Twice that also covers a chord through the
+// body.
+double get_max_gravity_gradient(const Body& body) {
+  return 4 * body.mu / (body.radius_m * body.radius_m * body.radius_m);
 }
 
 Separation::Separation(const SolarSystem& system, const MotionSample& first,
-                       const MotionSample& second, const Vector3& origin)
-    : time_(first.time), steady_until_(std::min(first.steady_until, second.steady_until)) {
+                       const MotionSample& second)
+    : time_(first.time) {
   if (first.location.is_crashed || second.location.is_crashed ||
       first.location.body != second.location.body) {
     return;
   }
-  distance_m_ = norm(origin - second.location.state.position);
+  distance_m_ = norm(first.location.state.position - second.location.state.position);
   if (first.is_landed && second.is_landed) return;
-  motion_distance_m_ = norm(first.location.state.position - second.location.state.position);
   speed_m_s_ = norm(first.location.state.velocity - second.location.state.velocity);
 
-  // Gravity and its gradient are greatest at the surface. Two orbiting vessels differ only by the
-  // gradient, which is 2 g / R; twice that also covers a chord through the body.
   const Body& body = system.get_body(first.location.body);
-  const double gravity = body.mu / (body.radius_m * body.radius_m);
-  acceleration_m_s2_ = static_cast<float>(get_max_relative_acceleration(body));
+  const double centripetal = body.rotation_rad_s * body.rotation_rad_s * body.radius_m;
+  acceleration_m_s2_ =
+      static_cast<float>(2 * (body.mu / (body.radius_m * body.radius_m) + centripetal));
   gradient_per_s2_ = first.is_landed || second.is_landed
                          ? std::numeric_limits<float>::max()
-                         : static_cast<float>(4 * gravity / body.radius_m);
+                         : static_cast<float>(get_max_gravity_gradient(body));
 }
 
 UniverseTime Separation::get_coasting_expiry(double margin_m) const {
   if (acceleration_m_s2_ == 0) return kEndOfTime;
   if (margin_m <= 0) return time_;
   const double acceleration =
-      std::min<double>(acceleration_m_s2_, gradient_per_s2_ * (motion_distance_m_ + margin_m));
+      std::min<double>(acceleration_m_s2_, gradient_per_s2_ * (distance_m_ + margin_m));
   const double seconds =
       2 * margin_m /
       (speed_m_s_ + std::sqrt(speed_m_s_ * speed_m_s_ + 2 * acceleration * margin_m));

@@ -1,7 +1,6 @@
 #include "view/subscriptions.h"
 
 #include "model/version.h"
-#include "view/run_prefetcher.h"
 
 namespace subspace {
 namespace {
@@ -97,9 +96,11 @@ bool Subscriptions::apply_lagging_scenes(Feed& feed, const internal::FeedUpdate&
 }
 
 bool Subscriptions::apply_runs(const Feed& feed, std::span<const FeedRun> runs, MonotonicTime now) {
-  RunPrefetcher prefetcher(cache_, runs, now);
-  for (const FeedRun& run : runs) {
-    prefetcher.advance();
+  constexpr size_t kBatchSize = 12;
+  for (size_t index = 0; index < runs.size(); ++index) {
+    if (index % kBatchSize == 0)
+      cache_.prefetch_runs(runs.subspan(index, std::min(kBatchSize, runs.size() - index)));
+    const FeedRun& run = runs[index];
     if (feeds_.find_feed(run.header.vessel) != &feed) continue;
     Subscription* scene = run.header.cause == RunCause::kContact
                               ? find_subscription(run.header.subscription_id)

@@ -9,7 +9,7 @@
 
 namespace subspace {
 
-class Crowd;
+class SceneTable;
 
 // A scene or a watch. It is open on the feeds for as long as a SubscriptionPtr refers to it.
 struct Subscription : std::enable_shared_from_this<Subscription> {
@@ -19,10 +19,11 @@ struct Subscription : std::enable_shared_from_this<Subscription> {
   };
 
   bool is_scene() const { return member_limit > 0; }
+  bool is_current() const { return loading_feed_ids.empty() && lagging_feed_ids.empty(); }
   bool is_crowded() const { return covered_radius_m < tube.radius_m; }
 
-  // A viewer holds one reference to a scene that is loading, and three to one that it follows.
-  size_t estimate_viewer_count() const { return weak_from_this().use_count() / 2; }
+  // Each viewer and each table holds one reference.
+  size_t estimate_viewer_count() const { return weak_from_this().use_count() - tables.size(); }
 
   uint64_t id = 0;
   // A watch uses only the interval.
@@ -44,7 +45,8 @@ struct Subscription : std::enable_shared_from_this<Subscription> {
   uint64_t loaded_barrier_id = 0;
   // Notified when any of the above changes, in scenes only.
   Signal change_signal;
-  std::weak_ptr<Crowd> crowd;
+  // Each adds and removes itself.
+  std::vector<SceneTable*> tables;
 };
 
 using SubscriptionPtr = std::shared_ptr<Subscription>;
@@ -68,8 +70,7 @@ class Subscriptions {
   size_t get_size() const { return subscriptions_.size(); }
   // A scene that has loaded is unloaded again while one of its feeds moves or lags.
   bool is_loaded(const Subscription& subscription) const {
-    return subscription.loading_feed_ids.empty() && subscription.lagging_feed_ids.empty() &&
-           feeds_.covers_all_shards();
+    return subscription.is_current() && feeds_.covers_all_shards();
   }
 
   bool belongs_on_feed(const Subscription& subscription, const Feed& feed) const;

@@ -6,9 +6,12 @@
 
 #include "common/prefetch.h"
 #include "view/held_version.h"
-#include "view/refresh_schedule.h"
 
 namespace subspace {
+
+// Earlier than every player's time, with a margin for arithmetic.
+inline constexpr UniverseTime kDistantPast{-kMaxUniverseTime.value};
+inline constexpr ClusterTime kEndOfClusterTime{kEndOfTime.value};
 
 // The versions of one vessel that a gateway holds, for viewers at any number of times. Each is
 // known to be in effect from its stamp up to a next stamp; the times in between are gaps.
@@ -44,13 +47,6 @@ class Timeline {
     return !entries_.empty() && entries_.back().next_stamp == kEndOfTime
                ? entries_.back().version.get()
                : nullptr;
-  }
-  // The same, but null if the head is stamped after `time`. It does not load the version.
-  const HeldVersion* find_head_until(UniverseTime time) const {
-    return !entries_.empty() && entries_.back().stamp <= time ? find_head() : nullptr;
-  }
-  void prefetch_last_entry() const {
-    if (!entries_.empty()) prefetch_object(&entries_.back());
   }
   // Request what a write reads, in this order. A full timeline is evicted first.
   void prefetch_head() const {

@@ -2,34 +2,28 @@
 
 #include <algorithm>
 
-#include "view/vessel_cursor.h"
+#include "feed/lag_bounds.h"
 
 namespace subspace {
 namespace {
 
-using WriteType = VesselCursor::WriteType;
-
 constexpr Milliseconds kFetchSpan = 6s;
 // Viewers in the writer's subspace need a live version at once; any others can fetch it again.
 constexpr Duration kLiveRetention = 300ms;
-constexpr Duration kFetchedRetention = 9s;
+constexpr Duration kFetchedRetention = kFetchSpan + lag::kFetchLead + lag::kMaxDegradedFarLag;
 // Writes evict the versions of their own vessel, so the periodic pass only takes the leftovers.
 constexpr Duration kEvictionInterval = 100ms;
 constexpr size_t kEvictionSliceCount = 40;
 
 // Empty if the newest version is not known. Zero if the vessel is known to have none.
 std::optional<uint64_t> find_head_sequence(const Timeline& timeline) {
-  const Timeline::Selection head =
-      timeline.select_version(kEndOfTime - 1ms, ClusterTime(kEndOfTime.value));
+  const Timeline::Selection head = timeline.select_version(kEndOfTime - 1ms, kEndOfClusterTime);
   if (!head.is_exact) return std::nullopt;
   return head.version != nullptr ? head.version->sequence : 0;
 }
 
 void report_missed_writes(const HeldVessel& vessel) {
-  for (VesselCursor* cursor : vessel.cursors)
-    cursor->on_write(kDistantPast, WriteType::kEvent, nullptr);
-  for (const auto& [observer, index] : vessel.observers)
-    observer->on_write(index, kDistantPast, nullptr);
+  for (const auto& [observer, index] : vessel.observers) observer->on_write(index, {kDistantPast});
 }
 
 void invalidate_head(HeldVessel& vessel) {
@@ -61,7 +55,7 @@ HeldVessel& VesselCache::add_membership(VesselId vessel) {
 
 void VesselCache::remove_membership(HeldVessel& vessel) {
   if (--vessel.membership_count > 0) return;
-  SUBSPACE_CHECK(vessel.cursors.empty());
+  SUBSPACE_CHECK(vessel.observers.empty());
   --statistics_.held_vessel_count;
   statistics_.held_version_count -= vessel.timeline.get_version_count();
   vessels_.erase(VesselId(vessel.id));
@@ -70,6 +64,21 @@ void VesselCache::remove_membership(HeldVessel& vessel) {
 HeldVessel* VesselCache::find_vessel(VesselId vessel) const {
   const std::unique_ptr<HeldVessel>* held = vessels_.find(vessel);
   return held == nullptr ? nullptr : held->get();
+}
+
+void VesselCache::prefetch_runs(std::span<const FeedRun> runs) const {
+  absl::InlinedVector<const HeldVessel*, 16> vessels;
+  for (const FeedRun& run : runs) vessels_.prefetch(run.header.vessel);
+  for (const FeedRun& run : runs) {
+    if (const HeldVessel* vessel = find_vessel(run.header.vessel))
+      prefetch_object(vessels.emplace_back(vessel));
+  }
+  for (const HeldVessel* vessel : vessels) {
+    vessel->timeline.prefetch_head();
+    __builtin_prefetch(vessel->attributes.get());
+    if (!vessel->observers.empty())
+      prefetch_bytes(vessel->observers[0].observer, VesselObserver::kWriteBytes);
+  }
 }
 
 bool VesselCache::apply_run(const FeedRun& run, MonotonicTime now) {
@@ -114,6 +123,7 @@ bool VesselCache::decode_run(HeldVessel& vessel, const FeedRun& run) {
       if (record.attributes) vessel.attributes = version->attributes;
       vessel.attributes_sequence = sequence;
     }
+    has_decoded_attributes_ = record.attributes.has_value();
     decoded_.push_back(std::move(version));
   }
   return true;
@@ -121,20 +131,17 @@ bool VesselCache::decode_run(HeldVessel& vessel, const FeedRun& run) {
 
 void VesselCache::apply_write(HeldVessel& vessel, const RunHeader& run, MonotonicTime now) {
   Timeline& timeline = vessel.timeline;
+  const HeldVersion* previous_head = timeline.find_head();
   timeline.add_successor(run.first_sequence, run.time);
-  WriteType type = WriteType::kUnknown;
   if (!decoded_.empty()) {
-    if (decoded_[0]->sequence == run.first_sequence) type = WriteType::kUpdate;
-    if (decoded_[0]->is_event) type = WriteType::kEvent;
     decoded_[0]->log_time = run.log_time;
     if (timeline.is_full()) timeline.evict_versions(now);
     timeline.add_head(decoded_[0], run.first_sequence,
                       now + (now < vessel.trailed_until ? kFetchedRetention : kLiveRetention));
   }
-  const HeldVersion* head = timeline.find_head();
-  for (VesselCursor* cursor : vessel.cursors) cursor->on_write(run.time, type, head);
-  for (const auto& [observer, index] : vessel.observers)
-    observer->on_write(index, run.time, decoded_.empty() ? nullptr : decoded_[0].get());
+  const ReportedWrite write{run.time, run.log_time, previous_head, timeline.find_head(),
+                            decoded_.empty() || has_decoded_attributes_};
+  for (const auto& [observer, index] : vessel.observers) observer->on_write(index, write);
 }
 
 void VesselCache::apply_range(HeldVessel& vessel, const RunHeader& run, MonotonicTime now) {
@@ -150,7 +157,7 @@ void VesselCache::apply_range(HeldVessel& vessel, const RunHeader& run, Monotoni
   timeline.add_run(decoded_, run.next_stamp, now + kFetchedRetention);
   // A run that was sent for a closed subscription may have passed an old version off as the head.
   if (assumed_head && assumed_head != find_head_sequence(timeline)) report_missed_writes(vessel);
-  for (VesselCursor* cursor : vessel.cursors) cursor->on_range_added();
+  for (const auto& [observer, index] : vessel.observers) observer->on_range_added(index);
 }
 
 void VesselCache::retain_for_replay(HeldVessel& vessel, UniverseTime time) {

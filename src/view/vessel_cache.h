@@ -3,7 +3,11 @@
 #include <deque>
 #include <forward_list>
 #include <memory>
+#include <optional>
+#include <span>
 #include <vector>
+
+#include <absl/container/inlined_vector.h>
 
 #include "common/id_map.h"
 #include "view/feed_set.h"
@@ -12,26 +16,52 @@
 
 namespace subspace {
 
-class VesselCursor;
+struct ReportedWrite {
+  // Whether the write moved the vessel by more than `min_jump_m`, which must be the same in each
+  // call.
+  bool is_jump(const SolarSystem& system, double min_jump_m) const {
+    if (!known_is_jump) {
+      known_is_jump = previous_head != nullptr && head != nullptr &&
+                      !is_continuation(system, previous_head->motion, head->motion, min_jump_m);
+    }
+    return *known_is_jump;
+  }
 
+  // The vessel has changed from then on.
+  UniverseTime stamp;
+  // Zero if it is not known.
+  ClusterTime log_time;
+  // Timeline::find_head(), before and after the write.
+  const HeldVersion* previous_head = nullptr;
+  const HeldVersion* head = nullptr;
+  bool may_be_event = true;
+  mutable std::optional<bool> known_is_jump;
+};
+
+// `index` is the one that the observer registered with the vessel.
 class VesselObserver {
  public:
-  virtual ~VesselObserver() = default;
+  // Covers what on_write() reads of the observer itself.
+  static constexpr size_t kWriteBytes = 56;
 
-  // The vessel that was registered with `index` has changed from `stamp` on. `version` is null if
-  // the change is not known.
-  virtual void on_write(uint32_t index, UniverseTime stamp, const HeldVersion* version) = 0;
+  virtual ~VesselObserver() = default;
+  virtual void on_write(uint32_t index, const ReportedWrite& write) = 0;
+  virtual void on_range_added(uint32_t index) = 0;
 };
 
 // A vessel that is a member of some scene or watch of this gateway.
 struct HeldVessel {
+  struct Observation {
+    VesselObserver* observer;
+    uint32_t index;
+  };
+
   VesselId id;
   Timeline timeline;
   // Of the version with the highest sequence so far, for the updates that follow it.
   HeldAttributesPtr attributes;
   uint64_t attributes_sequence = 0;
-  absl::InlinedVector<VesselCursor*, 2> cursors;
-  std::vector<std::pair<VesselObserver*, uint32_t>> observers;
+  absl::InlinedVector<Observation, 2> observers;
   // Until then, live versions are kept for a viewer who trails the writer.
   MonotonicTime trailed_until;
   std::forward_list<TimeInterval> pending_fetches;
@@ -48,13 +78,14 @@ class VesselCache {
   VesselCache(EventLoop& loop, FeedSet& feeds, const SolarSystem& system,
               ViewStatistics& statistics);
 
-  // A vessel must have no cursors when its last membership is removed.
+  // A vessel must have no observers when its last membership is removed.
   HeldVessel& add_membership(VesselId vessel);
   void remove_membership(HeldVessel& vessel);
 
-  void prefetch_slot(VesselId vessel) const { vessels_.prefetch(vessel); }
   // Null if `vessel` is not held.
   HeldVessel* find_vessel(VesselId vessel) const;
+  // Overlaps the cache misses of applying about a dozen runs.
+  void prefetch_runs(std::span<const FeedRun> runs) const;
   // Returns false if `run` is malformed.
   bool apply_run(const FeedRun& run, MonotonicTime now);
   // A viewer at `time` will need the versions up to the head.
@@ -79,6 +110,8 @@ class VesselCache {
   // The vessels with more than one version.
   std::deque<VesselId> eviction_list_;
   std::vector<HeldVersionPtr> decoded_;
+  // A feed omits the attributes only if no event has been written since it last sent them.
+  bool has_decoded_attributes_ = false;
   Timer eviction_timer_;
 };
 

@@ -3,6 +3,7 @@
 #include "subspace/v1/settings.pb.h"
 #include "view/barrier_batcher.h"
 #include "view/delivery_waits.h"
+#include "view/table/quality_controller.h"
 #include "view/view_options.h"
 #include "view/wake_queue.h"
 
@@ -20,7 +21,8 @@ struct ViewContext {
         cache(loop, feeds, system, statistics),
         subscriptions(feeds, cache, system, settings.shard_count(), statistics),
         barriers(loop, feeds, subscriptions),
-        wake_queue(loop, clock) {}
+        quality(loop, options),
+        wake_queue(loop, clock, quality) {}
 
   EventLoop& loop;
   const ClusterClock& clock;
@@ -33,6 +35,7 @@ struct ViewContext {
   VesselCache cache;
   Subscriptions subscriptions;
   BarrierBatcher barriers;
+  QualityController quality;
   WakeQueue wake_queue;
   // Notified when FeedSet::is_complete() changes.
   Signal completeness_signal;

@@ -7,6 +7,9 @@ namespace subspace {
 struct ViewOptions {
   // This many viewers of one place share one large scene rather than open small ones.
   size_t min_crowd_viewer_count = 16;
+  // Overload never degrades a view whose selection and deliveries take fewer cores than this. An
+  // ordinary view takes a tenth as much.
+  double min_degradable_cost = 30e-6;
 };
 
 }  // namespace subspace

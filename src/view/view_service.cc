@@ -1,7 +1,7 @@
 #include "view/view_service.h"
 
 #include "view/feed_intake.h"
-#include "view/player_viewer.h"
+#include "view/player/player_viewer.h"
 #include "view/vessel_reads.h"
 
 namespace subspace {
@@ -66,8 +66,12 @@ ViewService::ViewService(EventLoop& loop, PeerNetwork& network, Router& router,
 
 ViewService::~ViewService() = default;
 
-std::unique_ptr<Viewer> ViewService::create_viewer(ViewerHost& host) {
-  return std::make_unique<PlayerViewer>(components_->context, host);
+std::unique_ptr<Viewer> ViewService::create_viewer(ViewerHost& host, ViewerFeatures features) {
+  return std::make_unique<PlayerViewer>(components_->context, host, features);
+}
+
+void ViewService::report_frame_lateness(Duration lateness) {
+  components_->context.quality.report_lateness(lateness);
 }
 
 void ViewService::get_vessel(VesselId vessel, UniverseTime time, ReplyCallback on_done) {
@@ -100,6 +104,7 @@ const DeliveryWaits& ViewService::get_delivery_waits() const {
 ViewStatistics ViewService::get_statistics() const {
   ViewContext& context = components_->context;
   ViewStatistics statistics = context.statistics;
+  statistics.degraded_viewer_count = context.quality.count_degraded_viewers();
   statistics.feed_count = context.feeds.get_feeds().size();
   statistics.opened_feed_count = context.feeds.get_opened_feed_count();
   return statistics;

@@ -28,7 +28,9 @@ class ViewService {
   ~ViewService();
 
   // `host` must outlive the viewer, and must already have the player's clock.
-  std::unique_ptr<Viewer> create_viewer(ViewerHost& host);
+  std::unique_ptr<Viewer> create_viewer(ViewerHost& host, ViewerFeatures features = {});
+  // How long after its deadline a frame was sent. Views degrade while many are late.
+  void report_frame_lateness(Duration lateness);
 
   // One-shot reads, which reflect every write acknowledged before the call. For a player, `time` is
   // their time now; an operator may name any. They set Reply.vessel, .vessels and .definition.

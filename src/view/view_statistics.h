@@ -7,6 +7,8 @@ namespace subspace {
 struct ViewStatistics {
   // Current values.
   uint64_t viewer_count = 0;
+  uint64_t degraded_viewer_count = 0;
+  uint64_t table_count = 0;
   uint64_t feed_count = 0;
   uint64_t scene_count = 0;
   uint64_t watch_count = 0;
@@ -20,7 +22,7 @@ struct ViewStatistics {
   // Versions written to players, in views and by tracking.
   uint64_t delivery_count = 0;
   uint64_t landing_count = 0;
-  uint64_t survey_count = 0;
+  uint64_t relevancy_pass_count = 0;
   uint64_t propagation_count = 0;
   uint64_t read_count = 0;
 };

@@ -4,10 +4,17 @@
 #include <string>
 
 #include "common/callback.h"
+#include "common/event_loop.h"
 #include "model/clock.h"
 #include "subspace/v1/clock.pb.h"
 
 namespace subspace {
+
+// What the client asked for at login.
+struct ViewerFeatures {
+  bool accepts_degraded_views = false;
+  bool accepts_differences = false;
+};
 
 // The player that a Viewer serves. The gateway implements it.
 class ViewerHost {
@@ -18,16 +25,15 @@ class ViewerHost {
   UniverseTime get_time() const { return get_clock().get_time(get_log_time()); }
 
   virtual const Clock& get_clock() const = 0;
+  virtual ShardId get_shard() const = 0;
   // The newest committed log time of the player's shard. Its changes need no notification.
   virtual ClusterTime get_log_time() const = 0;
 
   // Both ask for a call of Viewer::append_output(). Any Viewer method may call them,
   // append_output() included, so they must only schedule the frame. `age` is the part of its
   // delivery wait that the output has used; a repeated call can only advance the frame's deadline.
-  virtual void on_view_output(Milliseconds age) = 0;
+  virtual void on_view_output(Milliseconds age, SchedulingClass scheduling_class) = 0;
   virtual void on_landing_ready() = 0;
-  // A hint that on_view_output() is called soon.
-  virtual void prefetch_output_request() const {}
 };
 
 // The view and the tracked vessels of one connection; ViewService creates it. It notices the start
@@ -73,7 +79,7 @@ class Viewer {
 
   // What append_output() reads lies along a chain of pointers. To overlap the cache misses of a
   // batch of frames, call this with each level for all its viewers before the next level.
-  static constexpr int kPrefetchLevelCount = 4;
+  static constexpr int kPrefetchLevelCount = 5;
   virtual void prefetch_output(int level) const = 0;
 };
 

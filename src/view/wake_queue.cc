@@ -5,72 +5,75 @@
 namespace subspace {
 namespace {
 
-constexpr Milliseconds kMinTickInterval = 8ms;
-// A slice takes a quarter of the time that it has waited, within these limits. A fixed length would
-// starve the landings of a loop whose iterations are long.
-constexpr Duration kMinSliceDuration = 300us;
-constexpr Duration kMaxSliceDuration = 10ms;
+constexpr Milliseconds kMinScanInterval = 8ms;
+constexpr Duration kSliceDuration = 200us;
 // Ends a slice in simulated time too.
 constexpr Duration kMinWakeCost = 2us;
 
 }  // namespace
 
 WakeQueue::Alarm::Alarm(WakeQueue& queue, Task on_wake)
-    : queue_(queue), index_(queue.alarms_.add_owner(*this)), waiter_(std::move(on_wake)) {}
+    : queue_(queue),
+      index_(queue.alarms_.add_owner(*this)),
+      on_wake_(std::move(on_wake)),
+      waiter_([this] {
+        queue_.quality_.report_lateness(queue_.now_ - queued_at_);
+        on_wake_();
+      }) {}
 
 WakeQueue::Alarm::~Alarm() { queue_.alarms_.remove_owner(index_); }
 
-void WakeQueue::Alarm::set_time(ClusterTime time) {
+void WakeQueue::Alarm::set_time(ClusterTime time, SchedulingClass scheduling_class) {
+  scheduling_class_ = scheduling_class;
   if (std::exchange(time_, time) == time) return;
   queue_.alarms_.set_deadline(index_, time);
-  queue_.schedule_tick(time);
+  queue_.schedule_scan(time);
 }
 
-WakeQueue::WakeQueue(EventLoop& loop, const ClusterClock& clock)
-    : loop_(loop),
-      clock_(clock),
-      tick_timer_(loop, [this] { run_tick(); }),
-      slice_timer_(loop, [this] { run_slice(); }, SchedulingClass::kNearUpdate) {}
-
-void WakeQueue::enqueue_waiter(Waiter& waiter) {
-  if (waiter.is_linked()) return;
-  due_waiters_.add_waiter(waiter);
-  if (!slice_timer_.is_running()) request_slice();
+void WakeQueue::Alarm::wake_now(SchedulingClass scheduling_class) {
+  if (std::exchange(queued_class_, scheduling_class) == scheduling_class && waiter_.is_linked())
+    return;
+  queued_at_ = queue_.loop_.get_time();
+  RunQueue& run_queue = queue_.get_run_queue(scheduling_class);
+  run_queue.waiters.add_waiter(waiter_);
+  if (!run_queue.timer.is_running()) run_queue.timer.start(0ms);
 }
 
-void WakeQueue::schedule_tick(ClusterTime time) {
-  time = std::max(time, last_tick_time_ + kMinTickInterval);
-  if (time >= next_tick_time_) return;
-  next_tick_time_ = time;
-  tick_timer_.start(std::max(time - clock_.get_time(), 0ms));
+WakeQueue::WakeQueue(EventLoop& loop, const ClusterClock& clock, QualityController& quality)
+    : loop_(loop), clock_(clock), quality_(quality), scan_timer_(loop, [this] { run_scan(); }) {}
+
+WakeQueue::RunQueue& WakeQueue::get_run_queue(SchedulingClass scheduling_class) {
+  if (scheduling_class == SchedulingClass::kLanding) return landing_queue_;
+  return scheduling_class == SchedulingClass::kNearUpdate ? near_queue_ : far_queue_;
 }
 
-void WakeQueue::run_tick() {
-  last_tick_time_ = clock_.get_time();
-  next_tick_time_ = kNever;
-  schedule_tick(alarms_.scan_deadlines(last_tick_time_, [this](uint32_t index) {
+void WakeQueue::schedule_scan(ClusterTime time) {
+  time = std::max(time, last_scan_time_ + kMinScanInterval);
+  if (time >= next_scan_time_) return;
+  next_scan_time_ = time;
+  scan_timer_.start(std::max(time - clock_.get_time(), 0ms));
+}
+
+void WakeQueue::run_scan() {
+  last_scan_time_ = clock_.get_time();
+  next_scan_time_ = kEndOfClusterTime;
+  schedule_scan(alarms_.scan_deadlines(last_scan_time_, [this](uint32_t index) {
     Alarm& alarm = alarms_.get_owner(index);
-    alarm.set_time(kNever);
-    alarm.wake_now();
+    alarm.set_time(kEndOfClusterTime, alarm.scheduling_class_);
+    alarm.wake_now(alarm.scheduling_class_);
   }));
 }
 
-void WakeQueue::request_slice() {
-  slice_requested_at_ = loop_.get_time();
-  slice_timer_.start(0ms);
-}
-
-void WakeQueue::run_slice() {
-  const MonotonicTime now = loop_.get_time();
-  const Duration duration =
-      std::clamp((now - slice_requested_at_) / 4, kMinSliceDuration, kMaxSliceDuration);
-  const MonotonicTime deadline = now + duration;
+void WakeQueue::run_slice(RunQueue& queue) {
+  now_ = loop_.get_time();
+  const MonotonicTime deadline = now_ + kSliceDuration;
   for (int count = 0;
-       count < duration / kMinWakeCost && due_waiters_.has_waiters() && loop_.get_time() < deadline;
+       count < kSliceDuration / kMinWakeCost && queue.waiters.has_waiters() && now_ < deadline;
        ++count) {
-    due_waiters_.notify_first();
+    queue.waiters.notify_first();
+    now_ = loop_.get_time();
   }
-  if (due_waiters_.has_waiters()) request_slice();
+  if (queue.waiters.has_waiters()) queue.timer.start(0ms);
 }
 
 }  // namespace subspace

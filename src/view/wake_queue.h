@@ -4,15 +4,15 @@
 #include "common/deadline_table.h"
 #include "common/timer.h"
 #include "view/signal.h"
+#include "view/table/quality_controller.h"
+#include "view/timeline.h"
 
 namespace subspace {
 
 // Wakes the viewers of a gateway, in slices so that acknowledgements pass a burst of them. Nearly
-// every frame changes its viewer's wake time, so the times are in a table that each tick scans.
+// every frame changes its viewer's wake time, so the times are in a table that is scanned.
 class WakeQueue {
  public:
-  static constexpr ClusterTime kNever{kEndOfTime.value};
-
   // The wake time of one viewer.
   class Alarm {
    public:
@@ -21,10 +21,10 @@ class WakeQueue {
     Alarm& operator=(const Alarm&) = delete;
     ~Alarm();
 
-    // Replaces the previous time. The wake-up is up to a tick late.
-    void set_time(ClusterTime time);
-    // An alarm that is already queued keeps its position.
-    void wake_now() { queue_.enqueue_waiter(waiter_); }
+    // Replaces the previous time. The wake-up is up to 8 ms late.
+    void set_time(ClusterTime time, SchedulingClass scheduling_class);
+    // An alarm that is already queued in that class keeps its position.
+    void wake_now(SchedulingClass scheduling_class);
 
    private:
     friend class WakeQueue;
@@ -32,29 +32,45 @@ class WakeQueue {
     WakeQueue& queue_;
     const uint32_t index_;
     // A copy of the entry in `alarms_`.
-    ClusterTime time_ = kNever;
+    ClusterTime time_ = kEndOfClusterTime;
+    SchedulingClass scheduling_class_ = SchedulingClass::kLanding;
+    // While `waiter_` is linked.
+    SchedulingClass queued_class_ = SchedulingClass::kLanding;
+    MonotonicTime queued_at_;
+    Task on_wake_;
     Waiter waiter_;
   };
 
-  WakeQueue(EventLoop& loop, const ClusterClock& clock);
+  WakeQueue(EventLoop& loop, const ClusterClock& clock, QualityController& quality);
 
  private:
-  void enqueue_waiter(Waiter& waiter);
-  void schedule_tick(ClusterTime time);
-  void run_tick();
-  void request_slice();
-  void run_slice();
+  // The alarms of one class that are due.
+  struct RunQueue {
+    RunQueue(WakeQueue& owner, SchedulingClass scheduling_class)
+        : timer(owner.loop_, [this, &owner] { owner.run_slice(*this); }, scheduling_class) {}
+
+    Signal waiters;
+    Timer timer;
+  };
+
+  RunQueue& get_run_queue(SchedulingClass scheduling_class);
+  void schedule_scan(ClusterTime time);
+  void run_scan();
+  void run_slice(RunQueue& queue);
 
   EventLoop& loop_;
   const ClusterClock& clock_;
+  QualityController& quality_;
 
-  DeadlineTable<Alarm, ClusterTime> alarms_{kNever};
-  ClusterTime last_tick_time_;
-  ClusterTime next_tick_time_ = kNever;
-  Signal due_waiters_;
-  MonotonicTime slice_requested_at_;
-  Timer tick_timer_;
-  Timer slice_timer_;
+  DeadlineTable<Alarm, ClusterTime> alarms_{kEndOfClusterTime};
+  ClusterTime last_scan_time_;
+  ClusterTime next_scan_time_ = kEndOfClusterTime;
+  // Read once for each wake-up.
+  MonotonicTime now_;
+  Timer scan_timer_;
+  RunQueue landing_queue_{*this, SchedulingClass::kLanding};
+  RunQueue near_queue_{*this, SchedulingClass::kNearUpdate};
+  RunQueue far_queue_{*this, SchedulingClass::kFarUpdate};
 };
 
 }  // namespace subspace

@@ -39,7 +39,8 @@ class DiscardingPlayer final : public ViewerHost {
   const Clock& get_clock() const override { return clock_; }
   ClusterTime get_log_time() const override { return universe_.get_log_time(); }
   void on_landing_ready() override { frame_timer_.start(0ms); }
-  void on_view_output(Milliseconds /*age*/) override {
+  ShardId get_shard() const override { return {}; }
+  void on_view_output(Milliseconds /*age*/, SchedulingClass /*scheduling_class*/) override {
     if (!frame_timer_.is_running()) frame_timer_.start(60ms);
   }
 

@@ -79,7 +79,7 @@ TEST_F(CutViewTest, CrowdHoldsAMemberThatHasEscaped) {
   EXPECT_TRUE(player.view.contains(escaped));
 }
 
-TEST_F(CutViewTest, NoFocusWaitsForWithheldDepartures) {
+TEST_F(CutViewTest, NoFocusComesWithAllDeparturesWhileATradeIsWithheld) {
   const Motion descent = make_motion(kEarth, get_time(), {{6.4e6, 0, 0}, {-1000, 10, 0}});
   const VesselId ship = launch_vessel(descent);
   for (int index = 1; index <= 4; ++index) {
@@ -90,23 +90,23 @@ TEST_F(CutViewTest, NoFocusWaitsForWithheldDepartures) {
   simulation.run_for(1s);
   TestPlayer player(*this, get_time(), make_focus(ship));
   const auto has_no_focus = [&] { return player.last_update.status() == v1::VIEW_STATUS_NO_FOCUS; };
-  // Until shortly before the survey that detects the crash.
+  // Until shortly before the tick that detects the crash.
   simulation.run_for(predict_crash_time(system, descent) - get_time() + 150ms);
   ASSERT_EQ(player.view.size(), 3);
 
-  // The trade, and with it the end of the cut, is withheld until all tracked vessels are fetched.
+  // The trade is withheld until all tracked vessels are fetched.
   for (size_t index = 0; index < kShardCount; ++index) set_node_paused(index, true);
   player.viewer->set_tracked_vessels(std::array{ship, partner});
   player.receive_frame();
-  EXPECT_FALSE(simulation.run_until(has_no_focus, 1500ms));
-  EXPECT_EQ(player.view.size(), 3);
+  ASSERT_TRUE(simulation.run_until(has_no_focus, 850ms));
+  EXPECT_TRUE(player.view.empty());
+  EXPECT_TRUE(player.tracked.empty());
 
   for (size_t index = 0; index < kShardCount; ++index) set_node_paused(index, false);
-  ASSERT_TRUE(simulation.run_until(has_no_focus, 5s));
-  EXPECT_TRUE(player.view.empty());
+  EXPECT_TRUE(simulation.run_until([&] { return player.tracked.size() == 2; }, 5s));
 }
 
-TEST(CrowdEventTest, LiveEventOfAFarMemberDoesNotWaitForASurvey) {
+TEST(CrowdEventTest, LiveEventOfAFarMemberDoesNotWaitForATick) {
   v1::Settings settings;
   settings.set_max_view_size(16);
   settings.set_near_set_size(1);

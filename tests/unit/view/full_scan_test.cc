@@ -9,7 +9,6 @@ constexpr double kInfinity = std::numeric_limits<double>::infinity();
 
 v1::Settings make_settings(uint64_t seed) {
   v1::Settings settings;
-  // With the smallest size, every large scene is a crowd.
   settings.set_max_view_size(seed % 2 == 0 ? 256 : seed % 4 == 1 ? 12 : 6);
   settings.set_near_set_size(3);
   return settings;
@@ -28,6 +27,11 @@ class FullScanTest : public testing::TestWithParam<uint64_t>, public TestUnivers
 
   explicit FullScanTest(const v1::Settings& base_settings = make_settings(GetParam()))
       : TestUniverse(GetParam(), base_settings) {}
+
+  // How far each player is ahead of the writers.
+  std::vector<Milliseconds> player_offsets{0ms, 0ms, -300ms, -2500ms, -12'000ms, 4000ms, 60'000ms};
+  // All players then have one focus, and the log times of their shards drift apart and together.
+  bool shares_tables = false;
 
   // The first `pilot_count` vessels send 5 updates a second.
   void run_traffic(size_t vessel_count, size_t pilot_count);
@@ -74,7 +78,12 @@ class FullScanTest : public testing::TestWithParam<uint64_t>, public TestUnivers
     if (player.viewer->is_landing_pending() || player.clock.is_warping(get_log_time() - 1s)) return;
     checked.request_time = simulation.get_time();
     player.viewer->cancel_prepared_landing();
-    const v1::Focus focus = make_focus(choose_vessel(), choose_vessel());
+    v1::Focus focus = make_focus(choose_vessel(), choose_vessel());
+    if (shares_tables) {
+      const VesselId shared(random.choose_element(players).player->viewer->get_focus().vessel_id());
+      if (!find_version(shared)->is_removal()) focus.set_vessel_id(shared.value);
+      return player.viewer->set_focus(focus);
+    }
     const uint64_t choice = random.generate_below(4);
     if (choice < 2) return player.start_warp(choice == 0 ? 3 : 10, 3s);
     if (choice == 2) return player.viewer->set_focus(focus);
@@ -83,6 +92,11 @@ class FullScanTest : public testing::TestWithParam<uint64_t>, public TestUnivers
       player.clock = clock;
       player.viewer->adopt_prepared_landing();
     });
+  }
+
+  void change_log_time_lag(TestPlayer& player) {
+    player.min_log_time = player.get_log_time();
+    player.log_time_lag = Milliseconds(random.generate_below(random.generate_bool(0.02) ? 80 : 25));
   }
 
   // The versions that a view at `time` may show if it reflects the commits before `commit_time`.
@@ -184,10 +198,11 @@ void FullScanTest::run_traffic(size_t vessel_count, size_t pilot_count) {
   for (size_t index = 0; index < vessel_count; ++index) {
     vessels.push_back(launch_nearby(generate_vector(25e3), generate_vector(150)));
   }
-  for (const Milliseconds offset : {0ms, 0ms, -300ms, -2500ms, -12'000ms, 4000ms, 60'000ms}) {
+  for (const Milliseconds offset : player_offsets) {
     CheckedPlayer& checked = players.emplace_back();
-    checked.player = std::make_unique<TestPlayer>(*this, get_time() + offset,
-                                                  make_focus(vessels[players.size()]));
+    checked.player = std::make_unique<TestPlayer>(
+        *this, get_time() + offset, make_focus(vessels[shares_tables ? 0 : players.size()]));
+    checked.player->shard = ShardId(players.size());
     checked.player->on_landing = [this, &checked] { check_landing(checked); };
     checked.player->viewer->set_tracked_vessels(std::span(vessels).subspan(10, 20));
   }
@@ -203,6 +218,7 @@ void FullScanTest::run_traffic(size_t vessel_count, size_t pilot_count) {
     if (step % 60 == 0) start_checkpoints();
     if (step % 100 == 30) set_node_reachable(step / 100 % kShardCount, false);
     if (step % 100 == 70) set_node_reachable(step / 100 % kShardCount, true);
+    if (shares_tables) change_log_time_lag(*random.choose_element(players).player);
     simulation.run_for(50ms);
     for (CheckedPlayer& checked : players) check_lag(checked);
   }
@@ -218,7 +234,7 @@ void FullScanTest::run_traffic(size_t vessel_count, size_t pilot_count) {
 
 TEST_P(FullScanTest, ViewsEqualAFullScan) { run_traffic(80, 20); }
 
-// Every scene is a crowd, and most vessels of a view are samples.
+// Every view is cut, and most of its vessels move.
 class CrowdFullScanTest : public FullScanTest {
  protected:
   CrowdFullScanTest() : FullScanTest(make_settings(1)) {}
@@ -226,6 +242,15 @@ class CrowdFullScanTest : public FullScanTest {
 
 TEST_P(CrowdFullScanTest, ViewsEqualAFullScan) { run_traffic(240, 200); }
 
+class SharedTableFullScanTest : public FullScanTest {};
+
+TEST_P(SharedTableFullScanTest, ViewsEqualAFullScan) {
+  player_offsets = {0ms, 0ms, 0ms, 0ms, -2500ms, -2500ms, -2500ms, 4000ms, 4000ms};
+  shares_tables = true;
+  run_traffic(80, 40);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SharedTableFullScanTest, testing::Range<uint64_t>(0, 6));
 INSTANTIATE_TEST_SUITE_P(Seeds, CrowdFullScanTest, testing::Range<uint64_t>(0, 4));
 INSTANTIATE_TEST_SUITE_P(Seeds, FullScanTest, testing::Range<uint64_t>(0, 10));
 INSTANTIATE_TEST_SUITE_P(RareCases, FullScanTest, testing::Values(41, 97, 150));

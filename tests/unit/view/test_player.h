@@ -23,20 +23,22 @@ class TestPlayer final : public ViewerHost {
  public:
   using Versions = std::map<VesselId, VersionPtr>;
 
-  TestPlayer(FeedCluster& cluster, UniverseTime time, const v1::Focus& focus)
+  TestPlayer(FeedCluster& cluster, UniverseTime time, const v1::Focus& focus,
+             ViewerFeatures features = {})
       : clock{cluster.get_log_time(), time},
         cluster_(cluster),
         frame_timer_(cluster.gateway_loop, [this] { receive_frame(); }) {
-    viewer = cluster.views->create_viewer(*this);
+    viewer = cluster.views->create_viewer(*this, features);
     viewer->set_focus(focus);
   }
 
   const Clock& get_clock() const override { return clock; }
   ClusterTime get_log_time() const override {
-    return std::min(cluster_.get_log_time(), max_log_time);
+    return std::clamp(cluster_.get_log_time() - log_time_lag, min_log_time, max_log_time);
   }
+  ShardId get_shard() const override { return shard; }
   void on_landing_ready() override { frame_timer_.start(0ms); }
-  void on_view_output(Milliseconds age) override {
+  void on_view_output(Milliseconds age, SchedulingClass /*scheduling_class*/) override {
     output_age = age;
     if (!frame_timer_.is_running()) frame_timer_.start(frame_delay);
   }
@@ -63,7 +65,8 @@ class TestPlayer final : public ViewerHost {
     ASSERT_TRUE(frame.ParseFromString(bytes));
     ++frame_count;
     if (frame.has_view()) last_update = frame.view();
-    if (frame.view().is_landing()) view.clear();
+    if (frame.view().is_landing() || frame.view().status() == v1::VIEW_STATUS_SUSPENDED)
+      view.clear();
     landing_count += frame.view().is_landing();
     for (const auto& version : frame.view().versions()) apply_version(version, view);
     for (const uint64_t id : frame.view().left_vessel_ids()) EXPECT_EQ(view.erase(VesselId(id)), 1);
@@ -75,6 +78,10 @@ class TestPlayer final : public ViewerHost {
   }
 
   Clock clock;
+  // Players of one shard must have one log time.
+  ShardId shard;
+  Milliseconds log_time_lag{};
+  ClusterTime min_log_time;
   ClusterTime max_log_time{kEndOfTime.value};
   Duration frame_delay = 30ms;
   Milliseconds output_age{};

@@ -1,8 +1,9 @@
-#include "view/scene_lease.h"
+#include "view/player/scene_lease.h"
 
 #include <cmath>
 
 #include "common/path_counter.h"
+#include "feed/lag_bounds.h"
 
 namespace subspace {
 namespace {
@@ -16,11 +17,9 @@ constexpr Milliseconds kShortWindow = 40s;
 constexpr Milliseconds kFlyingWindow = 100s;
 constexpr Milliseconds kLandedWindow = 400s;
 
-// Players of one subspace differ by the log times of their shards.
-constexpr Milliseconds kWindowLookBack = 250ms;
-// A successor is requested this long before the sphere would leave the scene, or once it comes
-// within kReachMargin of its edge.
-constexpr Milliseconds kRenewalLead = 3s;
+// A successor is requested at least this long before the sphere would leave the scene, or once it
+// comes within kReachMargin of its edge.
+constexpr Milliseconds kRenewalLead = 2200ms;
 constexpr double kReachMargin = 1.02;
 // A scene is shared only if it will last.
 constexpr Milliseconds kMinSharedDuration = 10s;
@@ -35,39 +34,32 @@ constexpr Milliseconds kAcquisitionBurst = 4s;
 
 }  // namespace
 
-SceneLease::SceneLease(ViewContext& context, RefreshSchedule& schedule)
+SceneLease::SceneLease(ViewContext& context, ViewOwner& owner)
     : context_(context),
-      scene_waiter_([&schedule] { schedule.request_refresh(); }),
-      successor_waiter_([&schedule] { schedule.request_refresh(); }),
+      successor_waiter_([&owner] { owner.request_refresh(); }),
       member_limit_(2 * context.settings.max_view_size()),
       acquisition_budget_(kAcquisitionInterval, kAcquisitionBurst) {}
 
-bool SceneLease::adopt_successor() {
-  if (!successor_ || !context_.subscriptions.is_loaded(*successor_)) return false;
+void SceneLease::adopt_successor() {
+  if (!successor_) return;
+  if (!context_.subscriptions.is_loaded(*successor_))
+    return successor_->change_signal.add_waiter(successor_waiter_);
   scene_ = std::exchange(successor_, nullptr);
-  scene_waiter_.unlink();
   successor_waiter_.unlink();
-  return true;
 }
 
-void SceneLease::follow_focus(const MotionSample& focus, double reach_m) {
+void SceneLease::follow_focus(const MotionSample& focus, double reach_m, Milliseconds interval) {
   covers_focus_ = false;
-  due_time_ = kEndOfTime;
   if (scene_) {
     const Separation offset = measure_offset(*scene_, focus);
     const double available_m = scene_->covered_radius_m - offset.get_distance();
-    const auto get_exit_time = [&](double needed_m) {
-      if (available_m < needed_m) return focus.time;
-      // Under thrust there is no bound, but a new measurement follows at each survey.
-      return std::min(scene_->tube.interval.end,
-                      offset.get_coasting_expiry(available_m - needed_m));
-    };
     covers_focus_ = available_m >= reach_m && scene_->tube.interval.contains(focus.time);
-    const UniverseTime renewal_time = get_exit_time(reach_m * kReachMargin) - kRenewalLead;
-    if (covers_focus_) {
-      due_time_ = std::min(focus.steady_until,
-                           focus.time < renewal_time ? renewal_time : get_exit_time(reach_m));
-      if (focus.time < renewal_time) return;
+    // Under thrust there is no bound, but each call measures again.
+    const double margin_m = available_m - reach_m * kReachMargin;
+    if (covers_focus_ && margin_m >= 0 &&
+        focus.time + interval + kRenewalLead <
+            std::min(scene_->tube.interval.end, offset.get_coasting_expiry(margin_m))) {
+      return;
     }
   }
   if (!successor_) acquire_successor(focus);
@@ -76,15 +68,8 @@ void SceneLease::follow_focus(const MotionSample& focus, double reach_m) {
 void SceneLease::release_scenes() {
   scene_.reset();
   successor_.reset();
-  scene_waiter_.unlink();
   successor_waiter_.unlink();
   covers_focus_ = false;
-  due_time_ = kEndOfTime;
-}
-
-void SceneLease::await_changes() {
-  if (scene_ && !scene_waiter_.is_linked()) scene_->change_signal.add_waiter(scene_waiter_);
-  if (successor_) successor_->change_signal.add_waiter(successor_waiter_);
 }
 
 Separation SceneLease::measure_offset(const Subscription& scene, const MotionSample& focus) const {
@@ -95,7 +80,6 @@ Separation SceneLease::measure_offset(const Subscription& scene, const MotionSam
 void SceneLease::acquire_successor(const MotionSample& focus) {
   if (acquisition_budget_.is_exhausted(focus.time)) {
     SUBSPACE_COUNT_PATH("scene_acquisition_delayed");
-    due_time_ = focus.time;
     return;
   }
   acquisition_budget_.consume_tokens(1, focus.time);
@@ -105,8 +89,7 @@ void SceneLease::acquire_successor(const MotionSample& focus) {
   successor_ = find_shared_scene(centre, focus);
   if (successor_) return;
 
-  const double radius_factor =
-      focus.steady_until > focus.time ? kCoastingRadiusFactor : kThrustingRadiusFactor;
+  const double radius_factor = focus.is_thrusting ? kThrustingRadiusFactor : kCoastingRadiusFactor;
   Milliseconds window = std::exchange(prefers_short_scene_, false) ? kShortWindow : kFlyingWindow;
   if (focus.is_landed) window = kLandedWindow;
   // Players who land together, as after a restart, would otherwise renew together.
@@ -116,7 +99,7 @@ void SceneLease::acquire_successor(const MotionSample& focus) {
   successor_ =
       context_.subscriptions.open_scene({centre,
                                          radius_factor * context_.settings.view_radius_m(),
-                                         {focus.time - kWindowLookBack, focus.time + window}},
+                                         {focus.time - lag::kWindowLookBack, focus.time + window}},
                                         member_limit_);
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "common/token_bucket.h"
+#include "view/player/view_owner.h"
 #include "view/view_context.h"
 
 namespace subspace {
@@ -9,25 +10,21 @@ namespace subspace {
 // successor before the focus or the time leaves it.
 class SceneLease {
  public:
-  SceneLease(ViewContext& context, RefreshSchedule& schedule);
+  SceneLease(ViewContext& context, ViewOwner& owner);
 
   // Null until the first scene has loaded.
   const SubscriptionPtr& get_scene() const { return scene_; }
 
-  // Switches to the successor if it has loaded, and returns whether it did.
-  bool adopt_successor();
-  // `reach_m` is how far from `focus` the view extends.
-  void follow_focus(const MotionSample& focus, double reach_m);
+  // Switches to the successor if it has loaded.
+  void adopt_successor();
+  // `reach_m` is how far from `focus` the view extends. The next call follows within `interval`.
+  void follow_focus(const MotionSample& focus, double reach_m, Milliseconds interval);
   void release_scenes();
   // Applies to the next scene that it opens.
   void prefer_short_scene() { prefers_short_scene_ = true; }
 
   // Whether the scene held the whole sphere at the last follow_focus().
   bool covers_focus() const { return covers_focus_; }
-  // When follow_focus() is needed again, if the focus and the reach stay as they are.
-  UniverseTime get_due_time() const { return due_time_; }
-  // Makes the next change of either scene request a refresh.
-  void await_changes();
 
  private:
   Separation measure_offset(const Subscription& scene, const MotionSample& focus) const;
@@ -35,18 +32,16 @@ class SceneLease {
   void acquire_successor(const MotionSample& focus);
   SubscriptionPtr find_shared_scene(const Motion& centre, const MotionSample& focus) const;
 
-  ViewContext& context_;
   SubscriptionPtr scene_;
   SubscriptionPtr successor_;
-  Waiter scene_waiter_;
+  bool covers_focus_ = false;
+  ViewContext& context_;
   Waiter successor_waiter_;
   // Doubles whenever a crowded scene proves too small.
   uint32_t member_limit_;
   UniverseTime acquired_at_;
   TokenBucket<UniverseTime> acquisition_budget_;
   bool prefers_short_scene_ = false;
-  bool covers_focus_ = false;
-  UniverseTime due_time_ = kDistantPast;
 };
 
 }  // namespace subspace

@@ -1,0 +1,256 @@
+#include "view/player/focus_view.h"
+
+#include <algorithm>
+
+#include "common/path_counter.h"
+
+namespace subspace {
+namespace {
+
+// A vessel of the view may have drifted this far past its boundary since the last pass.
+constexpr double kJumpReachFactor = 1.1;
+
+Motion make_surface_motion(const v1::SurfacePoint& point) {
+  return {.position_mm = {point.x_mm(), point.y_mm(), point.z_mm()},
+          .body = BodyId(point.body_id()),
+          .is_landed = true};
+}
+
+}  // namespace
+
+FocusView::FocusView(ViewContext& context, const ViewerHost& host, const v1::Focus& focus,
+                     ViewOwner& owner)
+    : visible_(owner),
+      context_(context),
+      table_waiter_([this, &owner] {
+        if (!is_refreshing_) owner.request_refresh();
+      }),
+      lease_(context, owner),
+      host_(host),
+      focus_vessel_(focus.vessel_id()),
+      target_vessel_(focus.target_id()),
+      barrier_waiter_([&owner] { owner.request_refresh(); }) {
+  if (focus.has_surface_point()) surface_point_ = make_surface_motion(focus.surface_point());
+}
+
+FocusView::~FocusView() {
+  if (table_) table_->get_viewers().remove_viewer(host_);
+}
+
+void FocusView::begin_landing() {
+  landing_ = std::make_unique<Landing>(Landing{context_.barriers.get_next_barrier_id()});
+}
+
+void FocusView::refresh(const RefreshRequest& request) {
+  is_refreshing_ = true;
+  lease_.adopt_successor();
+  // This repeats only if the pass lost the focus, or acquired a scene that is already loaded.
+  do {
+    if (!fits_table(request)) change_table(request);
+    update_table(request);
+    follow_table(request.depth == RefreshDepth::kExact);
+    lease_.adopt_successor();
+  } while (lease_.get_scene() != table_->get_scene());
+
+  is_selection_exact_ = pending_pass_ == PendingPass::kNone && table_->is_exact() && is_covered();
+  if (landing_) check_landing();
+  change_count_ = table_->get_change_count();
+  if (!table_waiter_.is_linked()) table_->get_change_signal().add_waiter(table_waiter_);
+  is_refreshing_ = false;
+}
+
+Milliseconds FocusView::get_log_time_skew(const RefreshRequest& request) const {
+  const ViewerGroup& viewers = table_->get_viewers();
+  if (viewers.get_size() == 1) return 0ms;
+  return std::max(request.log_time - viewers.get_min_log_time(), 0ms);
+}
+
+bool FocusView::fits_table(const RefreshRequest& request) const {
+  return table_ && table_->get_scene() == lease_.get_scene() &&
+         table_->get_subspace() == request.subspace &&
+         get_log_time_skew(request) <= lag::kMaxLogTimeSkew;
+}
+
+void FocusView::change_table(const RefreshRequest& request) {
+  const SubscriptionPtr& scene = lease_.get_scene();
+  std::shared_ptr<SceneTable> table;
+  if (scene && request.subspace)
+    table = SceneTable::find_table(*scene, *request.subspace, request.log_time);
+  if (table) {
+    SUBSPACE_COUNT_PATH("scene_table_shared");
+  } else if (table_ && table_->get_scene() == scene && table_->get_viewers().get_size() == 1 &&
+             table_->get_time() <= request.time) {
+    return table_->set_subspace(request.subspace);
+  } else {
+    table =
+        std::make_shared<SceneTable>(context_, scene, request.subspace, request.time, degradation_);
+  }
+  // The view must not step back behind the events that it has shown.
+  table->advance_time(std::max(table->get_time(), time_));
+  if (table->get_tick_count() == 0) table->run_tick();
+  visible_.move_to_table(*table);
+  if (table_) table_->get_viewers().remove_viewer(host_);
+  table->get_viewers().add_viewer(host_);
+  table_waiter_.unlink();
+  table_ = std::move(table);
+  tick_count_ = table_->get_tick_count();
+  jump_count_ = table_->get_jump_count();
+  event_revision_ = table_->get_cursors().get_event_revision();
+  visible_.mark_changed_entries(0);
+  pending_pass_ = PendingPass::kOnceExact;
+}
+
+// A shared table follows its slowest viewer, so that all of them may be shown what it holds.
+void FocusView::update_table(const RefreshRequest& request) {
+  const bool is_exact = request.depth == RefreshDepth::kExact;
+  const UniverseTime time =
+      std::max(table_->get_time(), request.time - (is_exact ? 0ms : get_log_time_skew(request)));
+  table_->advance_time(time);
+  lead_ = request.time - time;
+  time_ = std::min(request.time, time);
+
+  const Milliseconds early =
+      request.frame_interval / static_cast<int64_t>(table_->get_viewers().get_size());
+  const UniverseTime tick_time = table_->get_next_tick_time();
+  const Milliseconds max_early = (tick_time - table_->get_last_tick_time()) / 2;
+  if (request.depth != RefreshDepth::kPrompt && time + std::min(early, max_early) >= tick_time) {
+    table_->run_tick();
+  } else if (is_exact) {
+    table_->update_all_rows();
+  }
+  if (request.log_time + early >= table_->get_correction_deadline()) table_->apply_corrections();
+}
+
+void FocusView::follow_table(bool is_exact_refresh) {
+  const CursorTable& cursors = table_->get_cursors();
+  const bool has_ticked =
+      std::exchange(tick_count_, table_->get_tick_count()) != table_->get_tick_count();
+  if (has_ticked || is_exact_refresh) {
+    pending_pass_ = PendingPass::kNow;
+    visible_.mark_changed_entries(0);
+    event_revision_ = cursors.get_event_revision();
+  }
+  // A pass may add rows, and the rows that it makes near may jump when they advance.
+  while (true) {
+    if (event_revision_ != cursors.get_event_revision())
+      visible_.mark_changed_entries(std::exchange(event_revision_, cursors.get_event_revision()) +
+                                    1);
+    visible_.advance_near_rows();
+    if (pending_pass_ == PendingPass::kNone && jump_count_ != table_->get_jump_count()) {
+      const double reach_m =
+          target_vessel_ != VesselId() ? context_.settings.view_radius_m() : get_reach();
+      if (!has_focus_ || !lease_.covers_focus() ||
+          table_->get_positions().may_have_jump(jump_count_, focus_offset_,
+                                                kJumpReachFactor * reach_m + 1))
+        pending_pass_ = PendingPass::kOnceExact;
+      jump_count_ = table_->get_jump_count();
+    }
+    // Until it has landed, a view shows nothing of a table that is ahead of the player.
+    if (pending_pass_ == PendingPass::kNone || (is_behind_table() && !landing_) ||
+        (pending_pass_ == PendingPass::kOnceExact && !cursors.is_exact())) {
+      return;
+    }
+    run_relevancy_pass();
+    jump_count_ = table_->get_jump_count();
+    pending_pass_ = cursors.is_exact() ? PendingPass::kNone : PendingPass::kOnceExact;
+  }
+}
+
+void FocusView::run_relevancy_pass() {
+  ++context_.statistics.relevancy_pass_count;
+  const RowIndex anchor = focus_vessel_ != VesselId() ? require_anchor(focus_vessel_) : kNoRow;
+  const std::optional<MotionSample> focus = sample_focus(anchor);
+  if (!focus && !table_->get_cursors().is_exact()) return;
+  has_focus_ = focus.has_value();
+  degradation_ = table_->get_degradation();
+  tick_time_ = table_->get_last_tick_time();
+  if (!has_focus_) {
+    cut_distance_m_.reset();
+    visible_.set_relevant_rows({});
+    return lease_.release_scenes();
+  }
+  if (target_vessel_ != VesselId()) require_anchor(target_vessel_);
+  if (table_->get_scene()) select_vessels(anchor);
+  lease_.follow_focus(*focus, get_reach(), lag::get_tick_interval(get_far_lag(degradation_)));
+}
+
+RowIndex FocusView::require_anchor(VesselId vessel) {
+  const RowIndex row = table_->require_vessel(vessel);
+  const HeldVersionPtr& version = table_->get_cursors().get_rows()[row].version;
+  return version && version->is_docked ? table_->require_vessel(version->get_host()) : row;
+}
+
+std::optional<MotionSample> FocusView::sample_focus(RowIndex anchor) const {
+  if (surface_point_) return sample_reference(context_.system, *surface_point_, table_->get_time());
+  if (anchor == kNoRow) return std::nullopt;
+  const HeldVersionPtr& version = table_->get_cursors().get_rows()[anchor].version;
+  if (!version || !version->has_position()) return std::nullopt;
+  const MotionSample sample = version->get_sample(context_.system, table_->get_time());
+  // No scene can have its centre beyond kMaxDistanceM.
+  if (sample.location.is_crashed || norm(sample.location.state.position) > kMaxDistanceM)
+    return std::nullopt;
+  return sample;
+}
+
+void FocusView::select_vessels(RowIndex anchor) {
+  const PositionTable& positions = table_->get_positions();
+  std::vector<RowIndex> pinned_rows;
+  if (anchor == kNoRow) {
+    focus_offset_ = positions.locate_landed(*surface_point_).offset;
+  } else {
+    focus_offset_ = positions.get_positions()[anchor].offset;
+    pinned_rows = table_->list_visitors(anchor);
+    pinned_rows.push_back(anchor);
+  }
+  if (target_vessel_ != VesselId()) {
+    const RowIndex target = table_->find_row(target_vessel_);
+    if (std::ranges::count(pinned_rows, target) == 0) pinned_rows.push_back(target);
+  }
+  const Relevancy relevancy = select_relevant_rows(
+      positions.get_positions(),
+      {focus_offset_, static_cast<double>(context_.settings.view_radius_m()),
+       get_view_quality(context_.settings, degradation_), pinned_rows, get_reach()});
+  cut_distance_m_ = relevancy.cut_distance_m;
+  visible_.set_relevant_rows(relevancy.rows);
+  table_->record_relevancy_pass(get_reach());
+}
+
+void FocusView::check_landing() {
+  const auto confirm = [this](Subscription& subscription) {
+    return context_.barriers.confirm_subscription(subscription, landing_->barrier_id,
+                                                  barrier_waiter_);
+  };
+  // A scene passes its barrier after it has loaded, and the watches wait to share that barrier.
+  const SubscriptionPtr& scene = table_->get_scene();
+  bool is_confirmed = scene ? confirm(*scene) : is_selection_exact_;
+  if (scene || is_selection_exact_)
+    table_->visit_watches([&](Subscription& watch) { is_confirmed &= confirm(watch); });
+  if (is_confirmed && !landing_->barrier_time)
+    landing_->barrier_time = context_.feeds.get_max_log_time();
+  const std::optional<ClusterTime> blocked = table_->get_cursors().get_blocked_pair_time();
+  landing_->is_assembled =
+      is_confirmed && is_selection_exact_ && (!blocked || blocked > landing_->barrier_time);
+}
+
+ClusterTime FocusView::get_horizon_deadline() const {
+  const auto blocked = table_ ? table_->get_cursors().get_blocked_pair_time() : std::nullopt;
+  return blocked ? *blocked + lag::kMaxHorizonDelay : kEndOfClusterTime;
+}
+
+UniverseTime FocusView::get_due_time() const {
+  if (is_behind_table()) return time_ - lead_;
+  if (!table_ || change_count_ != table_->get_change_count()) return kDistantPast;
+  return std::min({table_->get_next_tick_time(), table_->get_cursors().get_event_time(),
+                   visible_.get_output_time()}) +
+         lead_;
+}
+
+UniverseTime FocusView::get_tick_due_time() const {
+  return table_ ? table_->get_next_tick_time() + std::max(lead_, 0ms) : kDistantPast;
+}
+
+ClusterTime FocusView::get_correction_deadline() const {
+  return table_ ? table_->get_correction_deadline() : kEndOfClusterTime;
+}
+
+}  // namespace subspace

@@ -1,0 +1,139 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "subspace/v1/clock.pb.h"
+#include "view/player/scene_lease.h"
+#include "view/player/visible_set.h"
+
+namespace subspace {
+
+enum class RefreshDepth : uint8_t {
+  // Events and near updates. A tick that is due waits for another refresh.
+  kPrompt,
+  kDue,
+  // No lag at all: the versions and the selection are those of the player's time.
+  kExact,
+};
+
+struct RefreshRequest {
+  // It never decreases.
+  UniverseTime time;
+  ClusterTime log_time;
+  // Empty unless the clock runs at 1x.
+  std::optional<SubspaceId> subspace;
+  RefreshDepth depth = RefreshDepth::kDue;
+  // Work that would be due within this time is done now, so that it shares a frame.
+  Milliseconds frame_interval{};
+};
+
+// The view around one focus as time moves forward. It shows nothing by itself, so a landing can be
+// assembled while the player still has another view.
+class FocusView {
+ public:
+  // Covers what a frame reads.
+  static constexpr size_t kFrameBytes = 320;
+
+  FocusView(ViewContext& context, const ViewerHost& host, const v1::Focus& focus, ViewOwner& owner);
+  FocusView(const FocusView&) = delete;
+  FocusView& operator=(const FocusView&) = delete;
+  ~FocusView();
+
+  // From now on, is_assembled() requires every write acknowledged before this call.
+  void begin_landing();
+  bool is_assembled() const { return landing_ && landing_->is_assembled; }
+  // Requires is_assembled(). No write acknowledged before the landing has a later log time.
+  ClusterTime get_barrier_time() const { return *landing_->barrier_time; }
+  void end_landing() { landing_.reset(); }
+  // The player has just warped, and so is likely to warp again before a long window ends.
+  void prefer_short_scene() { lease_.prefer_short_scene(); }
+
+  void refresh(const RefreshRequest& request);
+
+  // The rest describes the last refresh.
+
+  // The time up to which the view has applied all events. It is not after the player's.
+  UniverseTime get_time() const { return time_; }
+  // Another viewer's landing has moved the table past the player's time.
+  bool is_behind_table() const { return lead_ < 0ms; }
+  bool has_focus() const { return has_focus_; }
+  // False if the view extends beyond its scene, so that vessels may be missing.
+  bool is_covered() const { return !has_focus_ || lease_.covers_focus(); }
+  // The selection is current, and every version in it is known and may be shown.
+  bool is_exact() const { return is_selection_exact_ && !is_behind_table(); }
+  std::optional<double> get_cut_distance() const { return cut_distance_m_; }
+  Degradation get_degradation() const { return degradation_; }
+  // From then on, the view would lag more than its quality allows.
+  UniverseTime get_expiry() const { return tick_time_ + get_far_lag(degradation_); }
+  // When a version that the horizon holds back makes the view incomplete.
+  ClusterTime get_horizon_deadline() const;
+
+  // The player's times, and the log time, at which refresh() has work.
+  UniverseTime get_due_time() const;
+  UniverseTime get_tick_due_time() const;
+  ClusterTime get_correction_deadline() const;
+
+  VisibleSet& get_visible_set() { return visible_; }
+  const VisibleSet& get_visible_set() const { return visible_; }
+  // Null before the first refresh.
+  const std::shared_ptr<SceneTable>& get_table() const { return table_; }
+
+ private:
+  // A pass that only a jump has caused waits until the table is exact.
+  enum class PendingPass : uint8_t { kNone, kOnceExact, kNow };
+
+  struct Landing {
+    uint64_t barrier_id = 0;
+    // Set once the barrier has passed. No write acknowledged before it has a later pair time.
+    std::optional<ClusterTime> barrier_time;
+    bool is_assembled = false;
+  };
+
+  Milliseconds get_log_time_skew(const RefreshRequest& request) const;
+  bool fits_table(const RefreshRequest& request) const;
+  void change_table(const RefreshRequest& request);
+  void update_table(const RefreshRequest& request);
+  void follow_table(bool is_exact_refresh);
+
+  void run_relevancy_pass();
+  // The row of `vessel`, or of its host if it is docked.
+  RowIndex require_anchor(VesselId vessel);
+  std::optional<MotionSample> sample_focus(RowIndex anchor) const;
+  void select_vessels(RowIndex anchor);
+  double get_reach() const { return cut_distance_m_.value_or(context_.settings.view_radius_m()); }
+  void check_landing();
+
+  // In the order of how often frames read them.
+  std::shared_ptr<SceneTable> table_;
+  VisibleSet visible_;
+  ViewContext& context_;
+  UniverseTime time_ = kDistantPast;
+  // The player's time minus the table's.
+  Milliseconds lead_{};
+  // Of the table, when the view last followed it.
+  uint32_t tick_count_ = 0;
+  uint32_t jump_count_ = 0;
+  uint32_t event_revision_ = 0;
+  uint32_t change_count_ = 0;
+  PendingPass pending_pass_ = PendingPass::kOnceExact;
+  bool is_refreshing_ = false;
+  bool is_selection_exact_ = false;
+  // The results of the last relevancy pass.
+  bool has_focus_ = false;
+  Degradation degradation_ = Degradation::kNone;
+  UniverseTime tick_time_ = kDistantPast;
+  std::optional<double> cut_distance_m_;
+  Offset focus_offset_{};
+  std::unique_ptr<Landing> landing_;
+  Waiter table_waiter_;
+  SceneLease lease_;
+
+  const ViewerHost& host_;
+  const VesselId focus_vessel_;
+  const VesselId target_vessel_;
+  std::optional<Motion> surface_point_;
+  Waiter barrier_waiter_;
+};
+
+}  // namespace subspace

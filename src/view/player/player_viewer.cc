@@ -1,0 +1,266 @@
+#include "view/player/player_viewer.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace subspace {
+namespace {
+
+// A landing any later than this after the warp's end has another cause.
+constexpr Milliseconds kMaxPreloadAge = 2s;
+// In real time, between two readings of the tracked vessels while the view is suspended.
+constexpr Milliseconds kSamplingInterval = 400ms;
+constexpr Milliseconds kFrameJitter = 40ms;
+// Covers the members that every frame reads.
+constexpr size_t kFrameBytes = 256;
+
+RefreshRequest make_request(const Clock& clock, ClusterTime now) {
+  RefreshRequest request{.time = clock.get_time(now), .log_time = now};
+  if (clock.get_rate(now) == 1) request.subspace = get_subspace_at(request.time, now);
+  return request;
+}
+
+}  // namespace
+
+PlayerViewer::PlayerViewer(ViewContext& context, ViewerHost& host, ViewerFeatures features)
+    : context_(context),
+      host_(host),
+      clock_(host.get_clock()),
+      is_warping_(clock_.is_warping(host.get_log_time())),
+      writer_(features),
+      alarm_(context.wake_queue, [this] { on_wake(); }),
+      completeness_waiter_([this] { alarm_.wake_now(get_scheduling_class()); }) {
+  ++context_.statistics.viewer_count;
+}
+
+PlayerViewer::~PlayerViewer() { --context_.statistics.viewer_count; }
+
+void PlayerViewer::set_focus(const v1::Focus& focus) {
+  if (prepared_) prepared_->needs_new_barrier = true;
+  focus_ = focus;
+  if (is_suspended()) view_.reset();
+  start_landing();
+}
+
+void PlayerViewer::on_clock_changed() {
+  const ClusterTime now = host_.get_log_time();
+  const Clock previous = std::exchange(clock_, host_.get_clock());
+  is_warping_ |= clock_.is_warping(now);
+  if (prepared_) prepared_->needs_new_barrier |= clock_.rate > 1;
+  if (previous.get_time(now) != clock_.get_time(now) &&
+      clock_.get_rate(now) <= context_.settings.max_view_warp_rate()) {
+    start_landing();
+  }
+  alarm_.wake_now(get_scheduling_class());
+}
+
+void PlayerViewer::set_tracked_vessels(std::span<const VesselId> vessels) {
+  ViewOwner& owner = *this;
+  tracker_ = vessels.empty() ? nullptr
+                             : std::make_unique<Tracker>(context_, owner, vessels,
+                                                         get_tracking_time(), tracker_.get());
+  request_refresh();
+}
+
+void PlayerViewer::prepare_landing(const Clock& clock, const v1::Focus& focus, Task on_assembled) {
+  prepared_.reset(new PreparedLanding{clock, focus, create_view(focus), std::move(on_assembled),
+                                      TaskScope(context_.loop)});
+  prepared_->needs_new_barrier = clock_.is_warping(host_.get_log_time());
+  prepared_->view->begin_landing();
+  alarm_.wake_now(SchedulingClass::kLanding);
+}
+
+void PlayerViewer::adopt_prepared_landing() {
+  const std::unique_ptr<PreparedLanding> prepared = std::move(prepared_);
+  const ClusterTime now = host_.get_log_time();
+  clock_ = host_.get_clock();
+  is_warping_ = clock_.is_warping(now);
+  set_focus(prepared->focus);
+  if (prepared->clock.get_time(now) != clock_.get_time(now)) return;
+  view_ = std::move(prepared->view);
+  if (prepared->needs_new_barrier) view_->begin_landing();
+}
+
+std::unique_ptr<FocusView> PlayerViewer::create_view(const v1::Focus& focus) {
+  ViewOwner& owner = *this;
+  return std::make_unique<FocusView>(context_, host_, focus, owner);
+}
+
+void PlayerViewer::start_landing() {
+  const Milliseconds age = is_suspended() && view_ ? host_.get_time() - view_->get_time() : -1ms;
+  if (age < 0ms || age >= kMaxPreloadAge) {
+    if (view_ && view_->get_table()) previous_table_ = view_->get_table();
+    view_ = create_view(focus_);
+  }
+  view_->begin_landing();
+  state_ = State::kLanding;
+  alarm_.wake_now(SchedulingClass::kLanding);
+}
+
+bool PlayerViewer::is_ready_to_land(const FocusView& view) const {
+  return view.is_assembled() && (!view.has_focus() || context_.feeds.is_complete());
+}
+
+// Until the player's shard has reached the barrier, an acknowledged write of their own subspace
+// may still be in their future.
+bool PlayerViewer::can_finish_landing() const {
+  return state_ == State::kLandingSuspended ||
+         (state_ == State::kLanding && is_ready_to_land(*view_) && !view_->is_behind_table() &&
+          is_tracker_exact() && host_.get_log_time() >= view_->get_barrier_time());
+}
+
+bool PlayerViewer::finish_landing() {
+  if (!can_finish_landing()) return false;
+  if (state_ == State::kLanding) {
+    update_view(RefreshDepth::kExact, 0ms);
+    if (!can_finish_landing()) return false;
+    view_->end_landing();
+    previous_table_.reset();
+  }
+  state_ = state_ == State::kLanding ? State::kStreaming : State::kSuspended;
+  ++context_.statistics.landing_count;
+  return true;
+}
+
+void PlayerViewer::update_view(RefreshDepth depth, Milliseconds frame_interval) {
+  const ClusterTime now = update_log_time_ = host_.get_log_time();
+  const bool is_too_fast = clock_.get_rate(now) > context_.settings.max_view_warp_rate();
+  const bool has_warp_ended = is_warping_ && !clock_.is_warping(now);
+  is_warping_ &= !has_warp_ended;
+  if (has_warp_ended || (is_suspended() && !is_too_fast)) start_landing();
+  if (is_too_fast) {
+    suspend_view();
+  } else {
+    RefreshRequest request = make_request(clock_, now);
+    request.depth = depth;
+    request.frame_interval = frame_interval;
+    view_->refresh(request);
+  }
+  if (tracker_) {
+    tracker_->refresh(get_tracking_time(), now,
+                      is_too_fast ? kSamplingInterval * int64_t{clock_.rate} : 0ms);
+  }
+  is_refresh_requested_ = false;
+}
+
+void PlayerViewer::suspend_view() {
+  if (!is_suspended()) {
+    state_ = state_ == State::kLanding ? State::kLandingSuspended : State::kSuspended;
+    view_.reset();
+    previous_table_.reset();
+  }
+  const ClusterTime now = host_.get_log_time();
+  const bool is_ending = now + kPreloadLead >= clock_.get_warp_end();
+  if (view_ && (!is_ending || view_->get_time() != clock_.stop_time)) view_.reset();
+  if (!is_ending) return;
+  if (!view_) {
+    view_ = create_view(focus_);
+    view_->prefer_short_scene();
+  }
+  view_->refresh({.time = clock_.stop_time, .log_time = now});
+}
+
+void PlayerViewer::update_prepared_landing() {
+  if (!prepared_ || !prepared_->on_assembled) return;
+  prepared_->view->refresh(make_request(prepared_->clock, host_.get_log_time()));
+  if (is_ready_to_land(*prepared_->view))
+    prepared_->tasks.post(std::exchange(prepared_->on_assembled, nullptr));
+}
+
+void PlayerViewer::prefetch_output(int level) const {
+  if (level == 0) return prefetch_bytes(this, kFrameBytes);
+  if (state_ != State::kStreaming) return;
+  if (level == 1) return prefetch_bytes(view_.get(), FocusView::kFrameBytes);
+  const VisibleSet& visible = view_->get_visible_set();
+  if (level == 2) {
+    prefetch_bytes(view_->get_table().get(), SceneTable::kFrameBytes);
+    return visible.prefetch_entries();
+  }
+  level == 3 ? visible.prefetch_rows() : visible.prefetch_versions();
+}
+
+// Acknowledgements come through here, so a degraded view leaves its ticks to a wake-up.
+void PlayerViewer::append_output(UniverseTime time, std::string& frame) {
+  const ClusterTime now = host_.get_log_time();
+  update_view(is_degraded() ? RefreshDepth::kPrompt : RefreshDepth::kDue,
+              std::min(now - frame_log_time_, lag::kMaxFarLag) + kFrameJitter);
+  const bool is_landing = finish_landing();
+  const OutputPlan plan = plan_output(time);
+
+  ViewChanges changes;
+  if (state_ == State::kStreaming)
+    view_->get_visible_set().take_changes(plan.view_scope, time, changes);
+  if (plan.view_scope == ChangeScope::kAll) complete_until_ = view_->get_expiry();
+  if (context_.frame_sampler.should_sample()) sample_delivery_waits(changes);
+  uint64_t& delivery_count = context_.statistics.delivery_count;
+  if (is_landing || !changes.empty() || writer_.is_worth_sending(plan.header)) {
+    delivery_count += writer_.append_update(context_, plan.header, is_landing ? &focus_ : nullptr,
+                                            changes, time, frame);
+  }
+  if (tracker_) delivery_count += tracker_->append_changes(plan.tracker_scope, time, frame);
+
+  is_frame_requested_ = false;
+  schedule_wake();
+  frame_log_time_ = now;
+}
+
+// One version of a two-vessel write is shown only if the other is certain to be shown with it.
+PlayerViewer::OutputPlan PlayerViewer::plan_output(UniverseTime time) {
+  OutputPlan plan{.header = writer_.get_sent_header()};
+  if (state_ != State::kStreaming) {
+    plan.header.status = v1::VIEW_STATUS_INCOMPLETE;
+    if (is_suspended()) plan.header = {.status = v1::VIEW_STATUS_SUSPENDED};
+    // Until a landing, the client keeps its old view, which cannot follow a two-vessel write.
+    if (state_ == State::kSuspended && is_tracker_exact()) plan.tracker_scope = ChangeScope::kAll;
+    return plan;
+  }
+  const bool is_exact = view_->is_exact() && time < view_->get_expiry() &&
+                        (is_tracker_exact() || !view_->get_visible_set().has_pair_change());
+  if (is_exact) {
+    plan.view_scope = ChangeScope::kAll;
+    if (is_tracker_exact()) plan.tracker_scope = ChangeScope::kAll;
+    plan.header.degradation = view_->get_degradation();
+    plan.header.cut_distance_m.reset();
+    if (const auto distance_m = view_->get_cut_distance())
+      plan.header.cut_distance_m = static_cast<uint32_t>(std::lround(*distance_m));
+  } else {
+    complete_until_ = std::min(complete_until_, time + lag::kMaxFetchDelay);
+  }
+  plan.header.status = get_status(time, is_exact);
+  return plan;
+}
+
+v1::ViewStatus PlayerViewer::get_status(UniverseTime time, bool is_exact) const {
+  if (!view_->has_focus() && focus_.centre_case() == v1::Focus::CENTRE_NOT_SET)
+    return v1::VIEW_STATUS_NO_FOCUS;
+  if ((view_->has_focus() && !context_.feeds.is_complete()) || !view_->is_covered() ||
+      update_log_time_ >= view_->get_horizon_deadline()) {
+    return v1::VIEW_STATUS_INCOMPLETE;
+  }
+  // A view that withholds changes may keep its status for a moment, but not gain it: NO_FOCUS would
+  // make the client discard vessels whose departure has not been sent.
+  const auto status = view_->has_focus() ? v1::VIEW_STATUS_COMPLETE : v1::VIEW_STATUS_NO_FOCUS;
+  return is_exact || (writer_.get_sent_header().status == status && time < complete_until_)
+             ? status
+             : v1::VIEW_STATUS_INCOMPLETE;
+}
+
+// The mere start of a landing is not worth a frame.
+bool PlayerViewer::has_output(const OutputPlan& plan, UniverseTime time) const {
+  if (tracker_ && tracker_->has_changes(plan.tracker_scope)) return true;
+  if (is_landing_pending()) return false;
+  return writer_.is_worth_sending(plan.header) ||
+         (state_ == State::kStreaming &&
+          view_->get_visible_set().has_changes(plan.view_scope, time));
+}
+
+void PlayerViewer::sample_delivery_waits(const ViewChanges& changes) {
+  if (is_warping_) return;
+  const ClusterTime now = context_.clock.get_time();
+  for (const auto& [sent, next, is_near] : changes) {
+    if (is_near && sent && next != nullptr && !next->is_event)
+      context_.delivery_waits.add_sample(*next, clock_.get_time(now), now);
+  }
+}
+
+}  // namespace subspace

@@ -1,0 +1,78 @@
+#include "view/player/view_writer.h"
+
+#include <cmath>
+
+#include "subspace/v1/frame.pb.h"
+#include "view/release.h"
+#include "view/wire_fields.h"
+
+namespace subspace {
+namespace {
+
+// A smaller change of the cut distance is not worth a frame.
+constexpr double kCutDistanceTolerance = 0.002;
+
+}  // namespace
+
+bool ViewWriter::is_worth_sending(const ViewHeader& header) const {
+  if (header.status != sent_header_.status || header.degradation != sent_header_.degradation)
+    return true;
+  const std::optional<uint32_t> distance_m = header.cut_distance_m;
+  const std::optional<uint32_t> sent_distance_m = sent_header_.cut_distance_m;
+  if (!distance_m || !sent_distance_m) return distance_m != sent_distance_m;
+  return std::abs(double(*distance_m) - *sent_distance_m) > kCutDistanceTolerance * *distance_m;
+}
+
+size_t ViewWriter::append_update(ViewContext& context, const ViewHeader& header,
+                                 const v1::Focus* landing_focus, const ViewChanges& changes,
+                                 UniverseTime player_time, std::string& frame) {
+  sent_header_ = header;
+  frame.push_back(kMessageTag<v1::ServerFrame::kViewFieldNumber>);
+  const size_t start = frame.size();
+  size_t version_count = 0;
+  for (const auto& [sent, next, is_near] : changes) {
+    if (next == nullptr) continue;
+    frame.push_back(kMessageTag<v1::ViewUpdate::kVersionsFieldNumber>);
+    release_version(*next, player_time, !have_equal_attributes(sent.get(), *next), frame);
+    ++version_count;
+  }
+  if (version_count < changes.size() || landing_focus != nullptr || header.cut_distance_m ||
+      header.status != v1::VIEW_STATUS_COMPLETE || header.degradation != Degradation::kNone) {
+    append_other_fields(context.settings, landing_focus, changes, frame);
+  }
+  std::string length;
+  append_varint(length, frame.size() - start);
+  frame.insert(start, length);
+  return version_count;
+}
+
+void ViewWriter::append_other_fields(const v1::Settings& settings, const v1::Focus* landing_focus,
+                                     const ViewChanges& changes, std::string& frame) const {
+  v1::ViewUpdate update;
+  update.set_status(sent_header_.status);
+  if (sent_header_.degradation != Degradation::kNone) {
+    if (features_.accepts_degraded_views) {
+      const ViewQuality quality = get_view_quality(settings, sent_header_.degradation);
+      update.mutable_degradation()->set_far_lag_ms(quality.far_lag.count());
+      update.mutable_degradation()->set_near_set_size(quality.near_set_size);
+      update.mutable_degradation()->set_max_view_size(quality.max_view_size);
+    } else if (update.status() == v1::VIEW_STATUS_COMPLETE) {
+      update.set_status(v1::VIEW_STATUS_INCOMPLETE);
+    }
+  }
+  if (sent_header_.cut_distance_m) update.set_cut_distance_m(*sent_header_.cut_distance_m);
+  update.set_is_landing(landing_focus != nullptr);
+  if (landing_focus != nullptr) *update.mutable_focus() = *landing_focus;
+  for (const ViewChange& change : changes) {
+    if (change.next == nullptr) update.add_left_vessel_ids(change.sent->vessel.value);
+  }
+  update.AppendToString(&frame);
+}
+
+void append_tracked_version(const HeldVersion& version, UniverseTime player_time,
+                            std::string& frame) {
+  frame.push_back(kMessageTag<v1::ServerFrame::kTrackedVersionsFieldNumber>);
+  release_version(version, player_time, true, frame);
+}
+
+}  // namespace subspace

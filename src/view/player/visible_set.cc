@@ -1,0 +1,206 @@
+#include "view/player/visible_set.h"
+
+#include <algorithm>
+
+#include <absl/container/fixed_array.h>
+
+namespace subspace {
+namespace {
+
+// After a move to another table, a row may be behind the client.
+bool is_change(const HeldVersion* sent, const HeldVersion* next) {
+  return sent != next && (sent == nullptr || next == nullptr || next->sequence > sent->sequence);
+}
+
+bool is_in_scope(const HeldVersion* sent, const HeldVersion* next, ChangeScope scope,
+                 UniverseTime player_time) {
+  return scope == ChangeScope::kAll ||
+         (sent != nullptr && next != nullptr && next->stamp <= player_time &&
+          !reveals_pair_write(sent, *next));
+}
+
+}  // namespace
+
+VisibleSet::~VisibleSet() {
+  for (uint32_t index = 0; index < entries_.size(); ++index) set_near(index, false);
+}
+
+void VisibleSet::move_to_table(SceneTable& table) {
+  std::vector<uint32_t> near_indexes;
+  for (uint32_t index = 0; index < entries_.size(); ++index) {
+    Entry& entry = entries_[index];
+    const bool was_near = entry.is_near;
+    set_near(index, false);
+    if (!entry.sent) {
+      entry = {};
+      continue;
+    }
+    // A new scene omits a docked visitor, perhaps before its host's feed has reported the dock.
+    const bool may_dock =
+        entry.row != kNoRow && get_row(entry).is_in_event_list && table.get_scene();
+    entry.row =
+        may_dock ? table.require_vessel(entry.sent->vessel) : table.find_row(entry.sent->vessel);
+    entry.is_relevant &= entry.row != kNoRow;
+    if (was_near && entry.is_relevant) near_indexes.push_back(index);
+  }
+  table_ = &table;
+  for (const uint32_t index : near_indexes) set_near(index, true);
+}
+
+void VisibleSet::set_relevant_rows(std::span<const RelevantRow> rows) {
+  enum class Relevance : uint8_t { kNone, kFar, kNear };
+  absl::FixedArray<Relevance, 8192> unmatched(table_->get_cursors().get_rows().size(),
+                                              Relevance::kNone);
+  for (const auto [row, is_near] : rows)
+    unmatched[row] = is_near ? Relevance::kNear : Relevance::kFar;
+
+  const auto take_relevance = [&](RowIndex row) {
+    return row == kNoRow ? Relevance::kNone : std::exchange(unmatched[row], Relevance::kNone);
+  };
+  for (uint32_t index = 0; index < entries_.size(); ++index) {
+    Entry& entry = entries_[index];
+    Relevance relevance = take_relevance(entry.row);
+    if (relevance == Relevance::kNone && entry.sent &&
+        (entry.row == kNoRow || get_row(entry).state == CursorTable::RowState::kReleased)) {
+      // The vessel may have gained a row since it lost one.
+      set_near(index, false);
+      entry.row = table_->find_row(entry.sent->vessel);
+      relevance = take_relevance(entry.row);
+    }
+    set_relevance(index, relevance != Relevance::kNone, relevance == Relevance::kNear);
+  }
+
+  if (entries_.empty()) entries_.reserve(rows.size() + rows.size() / 4);
+  uint32_t index = 0;
+  for (const auto [row, is_near] : rows) {
+    if (unmatched[row] == Relevance::kNone) continue;
+    while (index < entries_.size() && (entries_[index].is_relevant || entries_[index].sent))
+      ++index;
+    if (index == entries_.size()) {
+      entries_.emplace_back();
+      marks_.resize(index / 64 + 1);
+    }
+    entries_[index].row = row;
+    set_relevance(index, true, is_near);
+  }
+}
+
+void VisibleSet::set_relevance(uint32_t index, bool is_relevant, bool is_near) {
+  Entry& entry = entries_[index];
+  set_near(index, is_near);
+  entry.is_relevant = is_relevant;
+  if (is_relevant != (entry.sent != nullptr)) mark_entry(index);
+  if (!is_relevant && !entry.sent) entry.row = kNoRow;
+}
+
+void VisibleSet::set_near(uint32_t index, bool is_near) {
+  Entry& entry = entries_[index];
+  if (std::exchange(entry.is_near, is_near) == is_near) return;
+  if (!is_near) return table_->get_cursors().remove_near_reader(entry.row, *this);
+  table_->get_cursors().add_near_reader(entry.row, *this, index);
+  mark_entry(index);
+}
+
+void VisibleSet::mark_changed_entries(uint32_t min_event_revision) {
+  const UniverseTime look_ahead_end = table_->get_cursors().get_look_ahead_end();
+  for (uint32_t index = 0; index < entries_.size(); ++index) {
+    const Entry& entry = entries_[index];
+    if (!entry.is_relevant) continue;
+    const CursorTable::Row& row = get_row(entry);
+    if (row.event_revision >= min_event_revision &&
+        (row.version != entry.sent || (entry.is_near && row.change_time <= look_ahead_end))) {
+      mark_entry(index);
+    }
+  }
+}
+
+void VisibleSet::advance_near_rows() {
+  UniverseTime output_time = kEndOfTime;
+  visit_marked_entries([&](uint32_t index) {
+    const Entry& entry = entries_[index];
+    if (!entry.is_near) return;
+    table_->get_cursors().advance_row(entry.row);
+    output_time = std::min(output_time, get_row(entry).change_time);
+  });
+  if (output_time > table_->get_cursors().get_look_ahead_end()) output_time = kEndOfTime;
+  if (std::exchange(output_time_, output_time) != output_time) output_log_time_ = {};
+}
+
+void VisibleSet::on_near_write(uint32_t entry_index, UniverseTime stamp, ClusterTime log_time) {
+  mark_entry(entry_index);
+  if (stamp >= output_time_) return;
+  output_time_ = stamp;
+  output_log_time_ = log_time;
+  owner_.on_output_earlier();
+}
+
+const HeldVersion* VisibleSet::find_next_version(const Entry& entry) const {
+  const HeldVersion* version = entry.is_relevant ? get_row(entry).version.get() : nullptr;
+  return version == nullptr || version->is_removal ? nullptr : version;
+}
+
+bool VisibleSet::has_pair_change() const {
+  bool has_change = false;
+  visit_marked_entries([&](uint32_t index) {
+    const HeldVersion* sent = entries_[index].sent.get();
+    const HeldVersion* next = find_next_version(entries_[index]);
+    has_change |= next != nullptr && is_change(sent, next) && reveals_pair_write(sent, *next);
+  });
+  return has_change;
+}
+
+bool VisibleSet::has_changes(ChangeScope scope, UniverseTime player_time) const {
+  bool has_change = false;
+  visit_marked_entries([&](uint32_t index) {
+    if (has_change) return;
+    const HeldVersion* sent = entries_[index].sent.get();
+    const HeldVersion* next = find_next_version(entries_[index]);
+    has_change = is_change(sent, next) && is_in_scope(sent, next, scope, player_time);
+  });
+  return has_change;
+}
+
+void VisibleSet::take_changes(ChangeScope scope, UniverseTime player_time, ViewChanges& changes) {
+  const UniverseTime look_ahead_end = table_->get_cursors().get_look_ahead_end();
+  visit_marked_entries([&](uint32_t index) {
+    const Entry& entry = entries_[index];
+    __builtin_prefetch(entry.sent.get());
+    if (entry.is_relevant) __builtin_prefetch(get_row(entry).version.get());
+  });
+  visit_marked_entries([&](uint32_t index) {
+    Entry& entry = entries_[index];
+    const HeldVersion* next = find_next_version(entry);
+    if (is_change(entry.sent.get(), next)) {
+      if (!is_in_scope(entry.sent.get(), next, scope, player_time)) return;
+      changes.push_back({std::exchange(entry.sent, next), next, entry.is_near});
+      if (!entry.is_relevant) entry.row = kNoRow;
+    }
+    if (!entry.is_near || get_row(entry).change_time > look_ahead_end)
+      marks_[index / 64] &= ~(uint64_t{1} << index % 64);
+  });
+  table_->record_deliveries(changes.size());
+}
+
+void VisibleSet::prefetch_entries() const {
+  visit_marked_entries([this](uint32_t index) { prefetch_object(&entries_[index]); });
+}
+
+void VisibleSet::prefetch_rows() const {
+  visit_marked_entries([this](uint32_t index) {
+    if (entries_[index].is_near) prefetch_object(&get_row(entries_[index]));
+  });
+}
+
+void VisibleSet::prefetch_versions() const {
+  visit_marked_entries([this](uint32_t index) {
+    if (!entries_[index].is_near) return;
+    // Otherwise another viewer has just read both.
+    const CursorTable::Row& row = get_row(entries_[index]);
+    if (row.change_time == kEndOfTime) return;
+    prefetch_bytes(row.version.get(), HeldVersion::kPrefetchBytes);
+    row.head != nullptr ? prefetch_bytes(row.head, HeldVersion::kPrefetchBytes)
+                        : prefetch_object(row.vessel);
+  });
+}
+
+}  // namespace subspace

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <bit>
+#include <span>
+#include <vector>
+
+#include <absl/container/inlined_vector.h>
+
+#include "view/player/view_owner.h"
+#include "view/player/view_writer.h"
+#include "view/table/relevancy.h"
+#include "view/table/scene_table.h"
+
+namespace subspace {
+
+// Which changes a frame may carry.
+enum class ChangeScope : uint8_t {
+  kAll,
+  // Newer versions of vessels that stay in view, unless they may reveal a two-vessel write.
+  kIndependentVersions,
+};
+
+// The rows of a table that one player sees, and the version of each that the client holds. It is
+// state, not a queue: a frame costs the same however many writes it is behind.
+class VisibleSet final : private NearReader {
+ public:
+  explicit VisibleSet(ViewOwner& owner) : owner_(owner) {}
+  VisibleSet(const VisibleSet&) = delete;
+  VisibleSet& operator=(const VisibleSet&) = delete;
+  ~VisibleSet() override;
+
+  // The previous table must still exist, and `table` must last until the next call.
+  void move_to_table(SceneTable& table);
+  void set_relevant_rows(std::span<const RelevantRow> rows);
+
+  // Marks the entries whose rows have changed since an event revision, or with zero at all.
+  void mark_changed_entries(uint32_t min_event_revision);
+  void advance_near_rows();
+
+  // The earliest stamp that a near vessel has ahead of it, and the log time of that write or zero.
+  UniverseTime get_output_time() const { return output_time_; }
+  ClusterTime get_output_log_time() const { return output_log_time_; }
+
+  bool has_pair_change() const;
+  bool has_changes(ChangeScope scope, UniverseTime player_time) const;
+  // The client is assumed to get them.
+  void take_changes(ChangeScope scope, UniverseTime player_time, ViewChanges& changes);
+
+  void prefetch_entries() const;
+  void prefetch_rows() const;
+  void prefetch_versions() const;
+
+ private:
+  // An entry is free if it is neither relevant nor sent.
+  struct Entry {
+    // Null if the client's view lacks the vessel.
+    HeldVersionPtr sent;
+    RowIndex row = kNoRow;
+    bool is_relevant = false;
+    bool is_near = false;
+  };
+
+  void on_near_write(uint32_t entry_index, UniverseTime stamp, ClusterTime log_time) override;
+
+  const CursorTable::Row& get_row(const Entry& entry) const {
+    return table_->get_cursors().get_rows()[entry.row];
+  }
+  // Null if the client should not have the vessel.
+  const HeldVersion* find_next_version(const Entry& entry) const;
+  void set_relevance(uint32_t index, bool is_relevant, bool is_near);
+  void set_near(uint32_t index, bool is_near);
+
+  void mark_entry(uint32_t index) { marks_[index / 64] |= uint64_t{1} << index % 64; }
+  void visit_marked_entries(const auto& visit) const {
+    for (uint32_t word = 0; word < marks_.size(); ++word) {
+      for (uint64_t bits = marks_[word]; bits != 0; bits &= bits - 1)
+        visit(64 * word + std::countr_zero(bits));
+    }
+  }
+
+  ViewOwner& owner_;
+  UniverseTime output_time_ = kEndOfTime;
+  ClusterTime output_log_time_;
+  // A bit for each entry that may differ from its row, or is near and has a version ahead.
+  absl::InlinedVector<uint64_t, 5> marks_;
+  SceneTable* table_ = nullptr;
+  std::vector<Entry> entries_;
+};
+
+}  // namespace subspace

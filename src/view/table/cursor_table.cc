@@ -1,0 +1,244 @@
+#include "view/table/cursor_table.h"
+
+#include <algorithm>
+
+#include "common/check.h"
+#include "feed/lag_bounds.h"
+#include "view/table/visit_prefetched.h"
+
+namespace subspace {
+
+CursorTable::CursorTable(ViewContext& context, Owner& owner, UniverseTime time)
+    : time_(time), look_ahead_end_(time), context_(context), owner_(owner), horizon_waiter_([this] {
+        lower_event_time(kDistantPast);
+      }) {}
+
+void CursorTable::clear_rows() {
+  visit_prefetched(
+      rows_, [](const Row& row) { prefetch_object(row.vessel); },
+      [this](const Row& row) { stop_observing(row); });
+  rows_.clear();
+}
+
+RowIndex CursorTable::add_row(HeldVessel& vessel, UniverseTime first_time) {
+  const auto index = static_cast<RowIndex>(rows_.size());
+  rows_.push_back({.change_time = kEndOfTime, .vessel = &vessel});
+  vessel.observers.push_back({this, index});
+  lower_first_time(index, first_time);
+  return index;
+}
+
+void CursorTable::lower_first_time(RowIndex index, UniverseTime first_time) {
+  Row& row = rows_[index];
+  if (row.state != RowState::kDormant || first_time >= row.change_time) return;
+  row.change_time = first_time;
+  if (first_time <= time_ || may_have_event(row)) add_to_event_list(index);
+}
+
+void CursorTable::release_row(RowIndex index) {
+  Row& row = rows_[index];
+  stop_observing(row);
+  set_state(row, RowState::kReleased);
+  row.change_time = kEndOfTime;
+  row.is_blocked = false;
+  owner_.on_version_changed(index, std::exchange(row.version, nullptr).get());
+}
+
+void CursorTable::stop_observing(const Row& row) {
+  if (row.state == RowState::kReleased) return;
+  auto& observers = row.vessel->observers;
+  const VesselObserver* self = this;
+  *std::ranges::find(observers, self, &HeldVessel::Observation::observer) = observers.back();
+  observers.pop_back();
+}
+
+void CursorTable::add_near_reader(RowIndex row, NearReader& reader, uint32_t entry_index) {
+  rows_[row].near_readers.emplace_back(&reader, entry_index);
+}
+
+void CursorTable::remove_near_reader(RowIndex row, const NearReader& reader) {
+  auto& readers = rows_[row].near_readers;
+  *std::ranges::find(readers, &reader, [](auto entry) { return entry.first; }) = readers.back();
+  readers.pop_back();
+}
+
+void CursorTable::set_time(UniverseTime time) {
+  SUBSPACE_CHECK(time >= time_);
+  time_ = time;
+}
+
+void CursorTable::advance_all_rows() {
+  absl::InlinedVector<RowIndex, 256> due_rows;
+  for (RowIndex index = 0; index < rows_.size(); ++index) {
+    if (rows_[index].change_time <= time_) due_rows.push_back(index);
+  }
+  visit_prefetched(
+      due_rows,
+      [this](RowIndex index) {
+        const Row& row = rows_[index];
+        __builtin_prefetch(row.version.get());
+        row.head != nullptr ? prefetch_object(row.head) : prefetch_object(row.vessel);
+      },
+      [this](RowIndex index) { select_version(index); });
+}
+
+void CursorTable::select_version(RowIndex index) {
+  Row& row = rows_[index];
+  const ClusterTime horizon = context_.feeds.get_horizon();
+  const Timeline::Selection selection =
+      row.head != nullptr && row.head->stamp <= time_ && is_below_horizon(*row.head, horizon)
+          ? Timeline::Selection{.is_exact = true, .version = row.head, .next_stamp = kEndOfTime}
+          : row.vessel->timeline.select_version(time_, horizon);
+  set_state(row, selection.is_exact ? RowState::kKnown : RowState::kMissing);
+  row.change_time = selection.next_stamp;
+  if (row.change_time <= time_) {
+    context_.cache.fetch_versions(*row.vessel, time_);
+    row.change_time = kEndOfTime;
+  }
+  fetch_ahead(row);
+
+  row.is_blocked = selection.blocked_pair_time != ClusterTime();
+  if (row.is_blocked) {
+    blocked_pair_time_ =
+        std::min(selection.blocked_pair_time, blocked_pair_time_.value_or(kEndOfClusterTime));
+    context_.feeds.await_horizon(selection.blocked_pair_time, horizon_waiter_);
+  }
+  if (row.is_blocked || !selection.is_exact) add_to_event_list(index);
+
+  // Only cleanup takes a version away, or leaves an older keyframe in its place.
+  const HeldVersion* next = selection.version;
+  if (!selection.is_exact || next == row.version ||
+      (next != nullptr && row.version && next->sequence <= row.version->sequence)) {
+    return;
+  }
+  owner_.on_version_changed(index, std::exchange(row.version, next).get());
+}
+
+void CursorTable::set_state(Row& row, RowState state) {
+  missing_count_ -= row.state == RowState::kMissing;
+  missing_count_ += state == RowState::kMissing;
+  row.state = state;
+}
+
+void CursorTable::look_ahead(UniverseTime end_time) {
+  look_ahead_end_ = end_time;
+  for (RowIndex index = 0; index < rows_.size(); ++index) {
+    const Row& row = rows_[index];
+    if (row.change_time > end_time) continue;
+    fetch_ahead(row);
+    if (may_have_event(row)) add_to_event_list(index);
+  }
+}
+
+void CursorTable::fetch_ahead(const Row& row) {
+  if (row.change_time > look_ahead_end_) return;
+  context_.cache.retain_for_replay(*row.vessel, time_);
+  for (const UniverseTime needed_time : {row.change_time, look_ahead_end_}) {
+    if (const std::optional<UniverseTime> gap = row.vessel->timeline.find_gap(needed_time))
+      return context_.cache.fetch_versions(*row.vessel, std::max(*gap, row.change_time));
+  }
+}
+
+bool CursorTable::may_have_event(const Row& row) const {
+  if (row.change_time > look_ahead_end_) return false;
+  const Timeline& timeline = row.vessel->timeline;
+  if (row.state != RowState::kDormant)
+    return timeline.may_have_event(row.version ? row.version->sequence : 0, look_ahead_end_);
+  // Motion reaches a scene before it reaches a view, but a launch or a jump reaches both at once.
+  const HeldVersion* first = timeline.select_version(row.change_time, kEndOfClusterTime).version;
+  return first == nullptr || first->stamp == row.change_time;
+}
+
+void CursorTable::add_to_event_list(RowIndex index) {
+  if (!std::exchange(rows_[index].is_in_event_list, true)) event_list_.push_back(index);
+  lower_event_time(rows_[index].change_time);
+}
+
+void CursorTable::lower_event_time(UniverseTime time) {
+  if (time >= event_time_) return;
+  const bool was_due = std::exchange(event_time_, time) <= time_;
+  if (!was_due) owner_.on_due_earlier();
+}
+
+void CursorTable::apply_events() {
+  if (event_time_ > time_) return;
+  const uint32_t revision = event_revision_ + 1;
+  UniverseTime next_time = kEndOfTime;
+  blocked_pair_time_.reset();
+  std::erase_if(event_list_, [&](RowIndex index) {
+    Row& row = rows_[index];
+    if (row.change_time <= time_ || row.is_blocked) {
+      const HeldVersionPtr previous = row.version;
+      const RowState previous_state = row.state;
+      select_version(index);
+      if (row.version != previous || row.state != previous_state)
+        row.event_revision = event_revision_ = revision;
+      row.is_in_event_list = may_have_event(row);
+    } else {
+      row.is_in_event_list = row.change_time <= look_ahead_end_;
+    }
+    row.is_in_event_list |= row.is_blocked || row.state == RowState::kMissing;
+    if (row.is_in_event_list) next_time = std::min(next_time, row.change_time);
+    return !row.is_in_event_list;
+  });
+  event_time_ = next_time;
+}
+
+void CursorTable::apply_corrections() {
+  if (correction_list_.empty()) return;
+  ++event_revision_;
+  for (const RowIndex index : correction_list_) {
+    advance_row(index);
+    rows_[index].event_revision = event_revision_;
+    rows_[index].is_in_correction_list = false;
+  }
+  correction_list_.clear();
+  correction_deadline_ = kEndOfClusterTime;
+}
+
+std::vector<VesselId> CursorTable::list_withheld_visitors() const {
+  std::vector<VesselId> visitors;
+  for (const RowIndex index : event_list_) {
+    const Row& row = rows_[index];
+    if (!row.is_blocked) continue;
+    std::span<const VesselId> listed;
+    if (row.version) listed = row.version->attributes->visitors;
+    row.vessel->timeline.visit_versions(
+        row.version ? row.version->sequence : 0, time_, [&](const HeldVersion& version) {
+          std::ranges::set_difference(version.attributes->visitors, listed,
+                                      std::back_inserter(visitors));
+        });
+  }
+  return visitors;
+}
+
+void CursorTable::on_write(uint32_t index, const ReportedWrite& write) {
+  Row& row = rows_[index];
+  ++write_count_;
+  row.head = write.head;
+  if (row.state != RowState::kDormant) row.change_time = std::min(row.change_time, write.stamp);
+  if (std::max(row.change_time, write.stamp) > look_ahead_end_) return;
+  if (write.may_be_event || row.state == RowState::kMissing) return add_to_event_list(index);
+  if (write.stamp + lag::kMinCorrectionAge >= time_) {
+    if (row.near_readers.empty() &&
+        write.is_jump(context_.system, get_min_jump(context_.settings.view_radius_m())))
+      add_to_event_list(index);
+    for (const auto& [reader, entry_index] : row.near_readers)
+      reader->on_near_write(entry_index, write.stamp, write.log_time);
+  } else if (!std::exchange(row.is_in_correction_list, true)) {
+    correction_list_.push_back(index);
+    if (correction_deadline_ != kEndOfClusterTime) return;
+    correction_deadline_ = context_.clock.get_time() + lag::kGatewayCorrectionDelay;
+    owner_.on_due_earlier();
+  }
+}
+
+void CursorTable::on_range_added(uint32_t index) {
+  Row& row = rows_[index];
+  row.head = nullptr;
+  if (row.state != RowState::kMissing) return;
+  row.change_time = kDistantPast;
+  add_to_event_list(index);
+}
+
+}  // namespace subspace

@@ -1,0 +1,89 @@
+#include "view/table/quality_controller.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "common/path_counter.h"
+
+namespace subspace {
+namespace {
+
+constexpr Duration kAdjustmentInterval = 250ms;
+// An interval is overloaded if more than this share of its view tasks were late.
+constexpr double kMaxLateShare = 0.1;
+// A single stall of the process degrades nothing.
+constexpr int kMinOverloadedIntervalCount = 3;
+constexpr int kMinCalmIntervalCount = 4;
+constexpr double kMaxCalmUtilization = 0.9;
+constexpr double kDegradedShare = 0.5;
+// Restores every view within 12 intervals.
+constexpr double kRestoredShare = 0.25;
+
+}  // namespace
+
+QualityController::QualityController(EventLoop& loop, const ViewOptions& options)
+    : loop_(loop),
+      options_(options),
+      interval_start_(loop.get_time()),
+      timer_(loop, [this] { adjust_quality(); }) {
+  timer_.start_periodic(kAdjustmentInterval);
+}
+
+void QualityController::report_cost(Account& account, double cost, size_t viewer_count) {
+  const double viewer_cost = cost / static_cast<double>(std::max<size_t>(viewer_count, 1));
+  // Loading a scene is expensive once.
+  account.sustained_cost = std::min(viewer_cost, std::exchange(account.last_cost, viewer_cost));
+  account.viewer_count = viewer_count;
+  if (account.sustained_cost < options_.min_degradable_cost &&
+      account.degradation == Degradation::kNone) {
+    account.unlink();
+  } else if (!account.is_linked()) {
+    accounts_.push_back(account);
+  }
+}
+
+size_t QualityController::count_degraded_viewers() const {
+  size_t count = 0;
+  for (const Account& account : accounts_)
+    count += account.degradation == Degradation::kNone ? 0 : account.viewer_count;
+  return count;
+}
+
+void QualityController::adjust_quality() {
+  const MonotonicTime now = loop_.get_time();
+  const Duration total_busy_time = loop_.get_busy_time();
+  const Duration busy_time = total_busy_time - std::exchange(busy_time_, total_busy_time);
+  const bool has_spare_time = busy_time < kMaxCalmUtilization * (now - interval_start_);
+  const bool is_overloaded =
+      static_cast<double>(late_task_count_) > kMaxLateShare * static_cast<double>(task_count_);
+  interval_start_ = now;
+  task_count_ = late_task_count_ = 0;
+
+  overloaded_interval_count_ = is_overloaded ? overloaded_interval_count_ + 1 : 0;
+  calm_interval_count_ = !is_overloaded && has_spare_time ? calm_interval_count_ + 1 : 0;
+  if (overloaded_interval_count_ >= kMinOverloadedIntervalCount)
+    change_degradation(1, kDegradedShare);
+  if (calm_interval_count_ >= kMinCalmIntervalCount) change_degradation(-1, kRestoredShare);
+}
+
+void QualityController::change_degradation(int step, double share) {
+  const Degradation last_step = step > 0 ? Degradation::kSmallView : Degradation::kNone;
+  std::vector<Account*> candidates;
+  double remaining_count = 0;
+  for (Account& account : accounts_) {
+    remaining_count += share * static_cast<double>(account.viewer_count);
+    if (account.degradation != last_step) candidates.push_back(&account);
+  }
+  std::ranges::stable_sort(candidates, {},
+                           [&](const Account* account) { return -step * account->sustained_cost; });
+  for (Account* account : candidates) {
+    if (remaining_count < 0) return;
+    remaining_count -= static_cast<double>(account->viewer_count);
+    account->degradation = static_cast<Degradation>(static_cast<int>(account->degradation) + step);
+    if (account->degradation == Degradation::kSmallView) SUBSPACE_COUNT_PATH("view_fully_degraded");
+    if (account->degradation == Degradation::kNone) SUBSPACE_COUNT_PATH("view_quality_restored");
+    account->on_degradation_changed();
+  }
+}
+
+}  // namespace subspace

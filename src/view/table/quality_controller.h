@@ -1,0 +1,59 @@
+#pragma once
+
+#include <boost/intrusive/list.hpp>
+
+#include "common/timer.h"
+#include "view/table/view_quality.h"
+#include "view/view_options.h"
+
+namespace subspace {
+
+// Degrades the most expensive views of a gateway while view work runs late, and restores the
+// cheapest first once the loop has time again.
+class QualityController {
+ public:
+  // What the views of one table cost, and the quality that they are granted.
+  struct Account : boost::intrusive::list_base_hook<
+                       boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+    Degradation degradation = Degradation::kNone;
+    Task on_degradation_changed;
+    size_t viewer_count = 0;
+    // Cores per viewer, in the last two reports.
+    double last_cost = 0;
+    double sustained_cost = 0;
+  };
+
+  QualityController(EventLoop& loop, const ViewOptions& options);
+
+  // `cost` is in cores, for all `viewer_count` views together.
+  void report_cost(Account& account, double cost, size_t viewer_count);
+  // How long after its deadline a frame was sent or a viewer was woken.
+  void report_lateness(Duration lateness) {
+    ++task_count_;
+    late_task_count_ += lateness > kMaxLateness;
+  }
+
+  size_t count_degraded_viewers() const;
+
+ private:
+  // What the delivery delay leaves of the delivery wait.
+  static constexpr Duration kMaxLateness = 25ms;
+
+  void adjust_quality();
+  // Changes by `step` the accounts that hold a `share` of all listed viewers.
+  void change_degradation(int step, double share);
+
+  EventLoop& loop_;
+  const ViewOptions& options_;
+  // Those that are degraded, or expensive enough to be.
+  boost::intrusive::list<Account, boost::intrusive::constant_time_size<false>> accounts_;
+  size_t task_count_ = 0;
+  size_t late_task_count_ = 0;
+  int overloaded_interval_count_ = 0;
+  int calm_interval_count_ = 0;
+  MonotonicTime interval_start_;
+  Duration busy_time_{};
+  Timer timer_;
+};
+
+}  // namespace subspace
