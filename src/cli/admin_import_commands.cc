@@ -165,8 +165,9 @@ void add_import_commands(CommandLine& admin) {
   CommandLine group = admin.add_group("import", "Create accounts or vessels from a file");
   add_import_command(group, "accounts", "Import JSON Lines of NewAccount", read_accounts);
   add_import_command(group, "vessels", "Import JSON Lines of ImportedVessel", read_vessels);
-  AdminCommand catalog = add_import_command(
-      group, "catalog", "Import two-line element sets at time 0", read_element_sets);
+  AdminCommand catalog =
+      add_import_command(group, "catalog", "Import TLE, OMM CSV or OMM JSON element sets at time 0",
+                         read_element_sets);
   catalog.arguments.name = "Earth";
   catalog.arguments.kind = "debris";
   catalog.add_option("--body", catalog.arguments.name, "The central body");

@@ -101,6 +101,51 @@ TEST(Catalog, ReportsFileLineAndCause) {
               HasSubstr("absent.tle: No such file"));
 }
 
+const std::string omm_header =
+    "OBJECT_NAME,EPOCH,MEAN_MOTION,ECCENTRICITY,INCLINATION,RA_OF_ASC_NODE,ARG_OF_PERICENTER,"
+    "MEAN_ANOMALY,NORAD_CAT_ID,MEAN_MOTION_DOT\n";
+const std::string omm_values = ",2027-01-01T12:00:00,15,.001,45,10,20,30,400001,-.29E-4\n";
+
+TEST(Catalog, ReadsOmmLikeTheSameElementsAsTle) {
+  const CatalogEntry expected = parse_catalog(first_line + second_line, "a.tle", earth)->front();
+  const std::string row = R"("É ""1"", R/B")" + omm_values;
+  const std::string files[] = {
+      omm_header + row,
+      "\xef\xbb\xbf"
+      "Active satellites\r\n\r\n" +
+          omm_header + row + ",,,\r\n" + omm_header + row,
+      "norad cat id;Mean_Anomaly;arg_of_pericenter;ra_of_asc_node;inclination;eccentricity;"
+      "mean_motion;note;object_name\n400001; 30,0 ;20;10;45;1,0E-03;15;\"a\nb\";É \"1\", R/B",
+      R"([{"OBJECT_NAME": "É \"1\", R/B", "NORAD_CAT_ID": 400001.0, "MEAN_MOTION": "15.0",
+           "ECCENTRICITY": 0.001, "INCLINATION": 45, "RA_OF_ASC_NODE": 10, "DECAY_DATE": null,
+           "ARG_OF_PERICENTER": 20, "MEAN_ANOMALY": 30}])"};
+  for (const std::string& text : files) {
+    const auto entries = parse_catalog(text, "a", earth);
+    ASSERT_TRUE(entries.ok()) << entries.status();
+    ASSERT_EQ(entries->size(), 1);
+    EXPECT_EQ(entries->front().name, "É \"1\", R/B");
+    EXPECT_EQ(entries->front().catalog_number, 400'001);
+    EXPECT_EQ(entries->front().motion, expected.motion);
+  }
+}
+
+TEST(Catalog, ReportsThePositionOfAnOmmError) {
+  const std::pair<std::string, std::string> cases[] = {
+      {omm_header, "a:1: the file has no element sets"},
+      {omm_header + "\nA, B" + omm_values, "a:3: the row has 11 fields, but the header has 10"},
+      {omm_header + "\"A" + omm_values, "a:2: a quoted field is malformed"},
+      {omm_header + "A,,15,,45,10,20,30,1,0", "a:2: eccentricity \"\" is not a number"},
+      {omm_header + "A,,15,0,45,10,20,30,4E5,0", "a:2: catalog number \"4E5\" is not an integer"},
+      {"NORAD_CAT_ID,ECCENTRICITY\n1,0", "a:2: MEAN_MOTION is missing"},
+      {"CCSDS_OMM_VERS = 2.0\nECCENTRICITY = .001", "a:2: an OMM catalog must be CSV or JSON"},
+      {R"([{"ECCENTRICITY": 0}])", "a: record 1: NORAD_CAT_ID is missing"},
+      {"[\n{\"ECCENTRICITY\": 0", "line 2"},
+  };
+  for (const auto& [text, expected] : cases) {
+    EXPECT_THAT(parse_catalog(text, "a", earth).status().ToString(), HasSubstr(expected));
+  }
+}
+
 TEST(Catalog, ReadsRealCatalogs) {
   for (const auto& [path, expected_count] :
        {std::pair{"../shared/data/active-satellites.tle", 11741},
