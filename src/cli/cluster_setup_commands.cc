@@ -30,9 +30,16 @@ struct InitArguments {
   PlacementArguments placement;
 };
 
+// A host that has moved keeps its label, so that all its nodes remain one failure domain.
+std::string find_machine(const internal::ClusterManifest& manifest, const std::string& host) {
+  const auto node = std::ranges::find(manifest.nodes(), host, get_node_host);
+  return node != manifest.nodes().end() ? node->machine() : host;
+}
+
 // `manifest` has the nodes that exist already.
 StatusOr<std::vector<NodePlan>> plan_nodes(const ConfigureArguments& arguments,
-                                           const internal::ClusterManifest& manifest) {
+                                           const internal::ClusterManifest& manifest,
+                                           NodeId first_id) {
   const std::string& dns_name = arguments.dns_name;
   if (!dns_name.empty() && !is_ip_address(dns_name) && !is_host_name(dns_name)) {
     return absl::InvalidArgumentError(
@@ -43,7 +50,8 @@ StatusOr<std::vector<NodePlan>> plan_nodes(const ConfigureArguments& arguments,
   std::vector<NodePlan> plans;
   for (const std::string& entry : arguments.hosts) {
     const std::string host = entry.substr(0, entry.find('='));
-    const std::string machine = entry.substr(entry.find('=') + 1);
+    const std::string machine =
+        host == entry ? find_machine(manifest, host) : entry.substr(host.size() + 1);
     if (machine.empty() || (!is_ip_address(host) && !is_host_name(host))) {
       return absl::InvalidArgumentError(fmt::format("\"{}\" is not HOST or HOST=MACHINE", entry));
     }
@@ -56,7 +64,7 @@ StatusOr<std::vector<NodePlan>> plan_nodes(const ConfigureArguments& arguments,
         return absl::InvalidArgumentError(
             fmt::format("{} already has a node at port {}; pass another --first-port", host, port));
       }
-      const size_t id = manifest.nodes_size() + plans.size() + 1;
+      const size_t id = first_id.value + plans.size();
       plans.push_back({host, port, machine, arguments.is_gateway_only,
                        std::filesystem::path(arguments.data_root) / fmt::format("node{}", id),
                        old_count + index});
@@ -66,7 +74,8 @@ StatusOr<std::vector<NodePlan>> plan_nodes(const ConfigureArguments& arguments,
 }
 
 StatusOr<ClusterDirectory> create_directory(const ConfigureArguments& arguments) {
-  SUBSPACE_ASSIGN_OR_RETURN(const std::vector<NodePlan> plans, plan_nodes(arguments, {}));
+  SUBSPACE_ASSIGN_OR_RETURN(const std::vector<NodePlan> plans,
+                            plan_nodes(arguments, {}, NodeId(1)));
   std::vector<internal::NodeRecord> records(plans.size());
   for (size_t index = 0; index < plans.size(); ++index) {
     records[index].set_id(index + 1);
@@ -85,7 +94,8 @@ Status configure_cluster(const ConfigureArguments& arguments) {
       is_new ? create_directory(arguments) : ClusterDirectory::open(arguments.directory));
   const internal::ClusterManifest& manifest = directory.get_manifest();
   const int old_node_count = manifest.nodes_size();
-  SUBSPACE_ASSIGN_OR_RETURN(const std::vector<NodePlan> plans, plan_nodes(arguments, manifest));
+  SUBSPACE_ASSIGN_OR_RETURN(const std::vector<NodePlan> plans,
+                            plan_nodes(arguments, manifest, directory.get_next_node_id()));
   if (!arguments.dns_name.empty()) directory.set_dns_name(arguments.dns_name);
   SUBSPACE_RETURN_IF_ERROR(directory.add_nodes(plans));
   if (arguments.prints_json) {

@@ -10,6 +10,7 @@ void add_token_command(CommandLine& program);
 void add_cluster_up_command(CommandLine& cluster);
 void add_cluster_configure_command(CommandLine& cluster);
 void add_cluster_init_command(CommandLine& cluster);
+void add_cluster_host_commands(CommandLine& cluster);
 // status, add, drain, remove and recover.
 void add_cluster_operation_commands(CommandLine& cluster);
 void add_backup_commands(CommandLine& program);

@@ -33,7 +33,10 @@ StatusOr<std::vector<AdminClient>> ConnectionArguments::list_nodes() const {
           "there is no cluster in ./{}; pass --cluster, or --url and --token", directory));
     }
     SUBSPACE_ASSIGN_OR_RETURN(const auto cluster, ClusterDirectory::open(directory));
-    if (token.empty()) client.token = cluster.sign_token(Identity::make_operator());
+    if (token.empty()) {
+      client.token = cluster.sign_token(Identity::make_operator());
+      client.token_key_file = cluster.get_manifest().token_key_file();
+    }
     client.trusted_certificates_pem = cluster.get_ca_certificate_pem();
     for (const internal::NodeManifest& node : cluster.get_manifest().nodes()) {
       if (urls.empty()) node_urls.push_back(node.admin_url());

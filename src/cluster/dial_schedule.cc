@@ -15,11 +15,12 @@ constexpr Duration kRelayedDialDelay = 200ms;
 
 }  // namespace
 
-DialSchedule::DialSchedule(EventLoop& loop, NodeId local_node,
+DialSchedule::DialSchedule(EventLoop& loop, NodeId local_node, std::string advertised_address,
                            std::vector<std::string> seed_addresses,
                            std::map<NodeId, std::string> address_overrides)
     : loop_(loop),
       local_node_(local_node),
+      advertised_address_(std::move(advertised_address)),
       seed_addresses_(std::move(seed_addresses)),
       address_overrides_(std::move(address_overrides)),
       targets_(list_seed_targets()) {}
@@ -33,6 +34,7 @@ void DialSchedule::set_topology(const internal::Topology& topology) {
     });
     if (previous != targets_.end()) {
       target.node = previous->node;
+      target.responder = previous->responder;
       target.next_attempt_time = previous->next_attempt_time;
       target.link = previous->link;
     } else if (target.is_fallback || target.is_relayed) {
@@ -50,6 +52,7 @@ bool DialSchedule::confirm_target(const PeerLink& link, NodeId node) {
   const auto target = std::ranges::find(targets_, &link, &DialTarget::link);
   if (target == targets_.end()) return has_target(node);
   if (target->is_seed) target->node = node;
+  target->responder = node;
   return target->node == node;
 }
 
@@ -73,6 +76,9 @@ std::vector<DialTarget> DialSchedule::list_targets(const internal::Topology& top
   if (local == nullptr) return list_seed_targets();
 
   std::vector<DialTarget> targets;
+  if (!advertised_address_.empty() && advertised_address_ != local->peer_address()) {
+    targets = list_seed_targets();
+  }
   for (const internal::NodeRecord& peer : topology.nodes()) {
     if (&peer == local || (peer.is_gateway_only() && local->is_gateway_only())) continue;
     const auto entry = address_overrides_.find(NodeId(peer.id()));

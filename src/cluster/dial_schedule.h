@@ -20,6 +20,9 @@ struct DialTarget {
   std::string address;
   // Zero for a seed that has not answered yet.
   NodeId node;
+  // The node that last answered at `address`, which may have taken it over from `node`. Dialing it
+  // again would replace its link.
+  NodeId responder;
   bool is_seed = false;
   bool is_fallback = false;
   // Reached through a tunnel instead of at `address`.
@@ -32,10 +35,12 @@ struct DialTarget {
 // Which peers a node dials, and when. Two nodes have a link unless both are gateway-only. The
 // gateway-only end dials, or else the higher id. The other end dials as a slow fallback, because a
 // peer with an empty disk may know no address. A node that is in no topology dials its seeds.
+// So does one whose address has changed, because the addresses of its peers may have changed too.
 // While a link is down, the end that dials first also tries tunnels through other nodes.
 class DialSchedule {
  public:
-  DialSchedule(EventLoop& loop, NodeId local_node, std::vector<std::string> seed_addresses,
+  DialSchedule(EventLoop& loop, NodeId local_node, std::string advertised_address,
+               std::vector<std::string> seed_addresses,
                std::map<NodeId, std::string> address_overrides);
 
   void set_topology(const internal::Topology& topology);
@@ -55,6 +60,7 @@ class DialSchedule {
 
   EventLoop& loop_;
   const NodeId local_node_;
+  const std::string advertised_address_;
   const std::vector<std::string> seed_addresses_;
   const std::map<NodeId, std::string> address_overrides_;
   std::vector<DialTarget> targets_;

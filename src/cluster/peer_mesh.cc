@@ -23,8 +23,8 @@ PeerMesh::PeerMesh(EventLoop& loop, Network& network, ClusterClock& clock, PeerM
                .owner = *this,
                .options = options_.link,
                .identity = {.node = options_.local_node, .boot_id = options_.boot_id}},
-      dial_schedule_(loop, options_.local_node, options_.seed_addresses,
-                     options_.address_overrides),
+      dial_schedule_(loop, options_.local_node, options_.advertised_address,
+                     options_.seed_addresses, options_.address_overrides),
       relay_(context_, *this),
       maintenance_timer_(loop, [this] { run_maintenance(); }),
       scope_(loop) {
@@ -235,7 +235,8 @@ void PeerMesh::dial_peers() {
     if (target.link != nullptr || now < target.next_attempt_time) continue;
     if (target.is_relayed) {
       if (!is_link_up(target.node)) dial_through_relay(target);
-    } else if (target.node != options_.local_node && find_direct_link(target.node) == nullptr) {
+    } else if (target.node != options_.local_node && find_direct_link(target.node) == nullptr &&
+               find_direct_link(target.responder) == nullptr) {
       target.link = &add_link(network_.connect(target.address), /*is_outgoing=*/true, NodeId());
     }
   }

@@ -25,7 +25,9 @@ struct PeerMeshOptions {
   // Random, and different for each run of the process.
   uint64_t boot_id = 0;
   std::string listen_address;
-  // Dialed while the node is in no topology that it knows.
+  // Where peers reach this process. Empty means the topology's peer_address.
+  std::string advertised_address;
+  // Dialed until a topology lists the node at its advertised address.
   std::vector<std::string> seed_addresses;
   // Replaces the topology's peer_address, so that a proxy can be put on each link. Either end of a
   // link may dial, so both need an override.

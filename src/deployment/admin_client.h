@@ -42,6 +42,8 @@ struct AdminClient {
   std::string trusted_certificates_pem;
   Duration timeout = 60s;
   std::string idempotency_key;
+  // The file whose key signed `token`, if it is known. Errors name it.
+  std::string token_key_file;
 };
 
 }  // namespace subspace

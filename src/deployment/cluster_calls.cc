@@ -30,6 +30,7 @@ Status retry_until_available(Duration timeout, const std::function<Status()>& at
 
 StatusOr<AdminClient> find_cluster_member(const std::vector<AdminClient>& nodes) {
   Status first_failure;
+  Status token_refusal;
   bool has_answer = false;
   for (const AdminClient& node : nodes) {
     AdminClient probe = node;
@@ -38,7 +39,9 @@ StatusOr<AdminClient> find_cluster_member(const std::vector<AdminClient>& nodes)
     if (identity.ok() && identity->is_member()) return node;
     has_answer |= identity.ok();
     first_failure.Update(identity.status());
+    if (absl::IsUnauthenticated(identity.status())) token_refusal.Update(identity.status());
   }
+  SUBSPACE_RETURN_IF_ERROR(token_refusal);
   if (!has_answer && !first_failure.ok()) return first_failure;
   return absl::FailedPreconditionError(
       "no reachable node belongs to a cluster; run `subspace cluster init`");

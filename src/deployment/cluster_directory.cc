@@ -1,5 +1,11 @@
 #include "deployment/cluster_directory.h"
 
+#include <algorithm>
+#include <set>
+
+#include <absl/strings/str_replace.h>
+#include <fmt/format.h>
+
 #include "common/check.h"
 #include "config/text_file.h"
 #include "config/toml_reader.h"
@@ -58,7 +64,50 @@ std::string format_config(const NodePlan& plan, const internal::NodeManifest& no
                      fmt::arg("admin_tls", url.starts_with("https") ? kCertificateKeys : ""));
 }
 
+// The part of an address before its port, such as "[::1]:".
+std::string format_host_prefix(const std::string& host) {
+  const std::string address = format_address({host});
+  return address.substr(0, address.rfind(':') + 1);
+}
+
+void replace_host(internal::NodeManifest& node, const std::string& new_host) {
+  const std::string old_prefix = format_host_prefix(get_node_host(node));
+  for (std::string* address : {node.mutable_client_address(), node.mutable_websocket_address(),
+                               node.mutable_peer_address(), node.mutable_admin_url()}) {
+    const size_t offset = address->rfind(old_prefix);
+    if (offset == std::string::npos) continue;
+    address->replace(offset, old_prefix.size(), format_host_prefix(new_host));
+  }
+}
+
+// The configuration of `node` at `new_host`, with the data nodes of `manifest` as its seeds.
+StatusOr<std::string> rewrite_config(const internal::NodeManifest& node,
+                                     const std::string& new_host,
+                                     const internal::ClusterManifest& manifest) {
+  SUBSPACE_ASSIGN_OR_RETURN(std::string text, read_text_file(node.config_file()));
+  const int address_count = absl::StrReplaceAll(
+      {{'"' + format_host_prefix(get_node_host(node)), '"' + format_host_prefix(new_host)}}, &text);
+  if (const size_t offset = text.find("\nseeds"); offset != std::string::npos) {
+    text.erase(offset, text.find('\n', offset + 1) - offset);
+  }
+  std::vector<std::string> seeds;
+  for (const internal::NodeManifest& peer : manifest.nodes()) {
+    if (peer.id() == node.id() || peer.is_gateway_only()) continue;
+    seeds.push_back(quote_toml_string(peer.peer_address()));
+  }
+  const int table_count = absl::StrReplaceAll(
+      {{"\n[peer]", fmt::format("\n[peer]\nseeds = [{}]", fmt::join(seeds, ", "))}}, &text);
+  if (address_count > 0 && table_count == 1 && TomlReader::parse_text(text, {}).ok()) return text;
+  return absl::FailedPreconditionError(fmt::format(
+      "{} must have addresses of the host {}, a [peer] table, and any peer.seeds on one line",
+      node.config_file(), get_node_host(node)));
+}
+
 }  // namespace
+
+std::string get_node_host(const internal::NodeManifest& node) {
+  return parse_address(node.client_address()).value_or(Address()).host;
+}
 
 bool ClusterDirectory::has_manifest(const std::filesystem::path& directory) {
   std::error_code ignored;
@@ -101,8 +150,8 @@ StatusOr<ClusterDirectory> ClusterDirectory::open(const std::filesystem::path& p
                                                manifest.format_version(), kManifestFormatVersion));
   }
   for (int index = 0; status.ok() && index < manifest.nodes_size(); ++index) {
-    if (manifest.nodes(index).id() == index + 1U) continue;
-    status = absl::InvalidArgumentError("node ids must count from 1");
+    if (manifest.nodes(index).id() > (index == 0 ? 0 : manifest.nodes(index - 1).id())) continue;
+    status = absl::InvalidArgumentError("node ids must be positive and ascending");
   }
   if (!status.ok()) {
     return absl::InvalidArgumentError(
@@ -137,7 +186,7 @@ ClusterDirectory::ClusterDirectory(const std::filesystem::path& directory,
 
 Status ClusterDirectory::add_nodes(const std::vector<NodePlan>& plans) {
   for (const NodePlan& plan : plans) {
-    internal::NodeManifest node = make_node_manifest(NodeId(manifest_.nodes_size() + 1), plan);
+    internal::NodeManifest node = make_node_manifest(get_next_node_id(), plan);
     SUBSPACE_RETURN_IF_ERROR(write_node_files(plan, node));
     *manifest_.add_nodes() = std::move(node);
   }
@@ -145,8 +194,60 @@ Status ClusterDirectory::add_nodes(const std::vector<NodePlan>& plans) {
 }
 
 Status ClusterDirectory::record_pid(NodeId node, int pid) {
-  manifest_.mutable_nodes(static_cast<int>(get_node(node).id() - 1))->set_pid(pid);
+  manifest_.mutable_nodes(get_node_index(node))->set_pid(pid);
   return write_manifest();
+}
+
+Status ClusterDirectory::move_nodes(const std::map<NodeId, std::string>& new_hosts) {
+  internal::ClusterManifest moved = manifest_;
+  for (const auto& [node, host] : new_hosts) {
+    const std::string old_host = get_node_host(get_node(node));
+    if (is_loopback({old_host}) && !is_loopback({host})) {
+      return absl::InvalidArgumentError(
+          fmt::format("node {} is configured for the loopback address {}, so it cannot move to {}",
+                      node, old_host, host));
+    }
+    replace_host(*moved.mutable_nodes(get_node_index(node)), host);
+  }
+  std::set<std::string> addresses;
+  for (const internal::NodeManifest& node : moved.nodes()) {
+    if (addresses.insert(node.client_address()).second) continue;
+    return absl::InvalidArgumentError(
+        fmt::format("two nodes would have the address {}", node.client_address()));
+  }
+  std::map<NodeId, std::string> configs;
+  for (const auto& [node, host] : new_hosts) {
+    SUBSPACE_ASSIGN_OR_RETURN(configs[node], rewrite_config(get_node(node), host, moved));
+  }
+  for (const auto& [node, host] : new_hosts) {
+    SUBSPACE_RETURN_IF_ERROR(write_node_certificate(node, host));
+    SUBSPACE_RETURN_IF_ERROR(write_text_file(get_node(node).config_file(), configs[node]));
+  }
+  manifest_ = std::move(moved);
+  return write_manifest();
+}
+
+void ClusterDirectory::erase_nodes(const std::vector<NodeId>& nodes) {
+  for (const NodeId node : std::set(nodes.begin(), nodes.end())) {
+    manifest_.mutable_nodes()->DeleteSubrange(get_node_index(node), 1);
+    manifest_.set_max_removed_node_id(std::max(manifest_.max_removed_node_id(), node.value));
+  }
+}
+
+NodeId ClusterDirectory::get_next_node_id() const {
+  const uint32_t max_id = manifest_.nodes().empty() ? 0 : manifest_.nodes().rbegin()->id();
+  return NodeId(std::max(max_id, manifest_.max_removed_node_id()) + 1);
+}
+
+StatusOr<std::vector<NodeId>> ClusterDirectory::list_host_nodes(const std::string& host) const {
+  std::vector<NodeId> nodes;
+  std::set<std::string> hosts;
+  for (const internal::NodeManifest& node : manifest_.nodes()) {
+    if (*hosts.insert(get_node_host(node)).first == host) nodes.emplace_back(node.id());
+  }
+  if (!nodes.empty()) return nodes;
+  return absl::NotFoundError(fmt::format("{} has no host \"{}\"; its hosts are {}", kManifestFile,
+                                         host, fmt::join(hosts, ", ")));
 }
 
 internal::NodeManifest ClusterDirectory::make_node_manifest(NodeId id, const NodePlan& plan) const {
@@ -166,20 +267,24 @@ internal::NodeManifest ClusterDirectory::make_node_manifest(NodeId id, const Nod
   return node;
 }
 
-Status ClusterDirectory::write_node_files(const NodePlan& plan,
-                                          const internal::NodeManifest& node) const {
+Status ClusterDirectory::write_node_certificate(NodeId node, const std::string& host) const {
   SUBSPACE_ASSIGN_OR_RETURN(const std::string ca_key, read_text_file(directory_ / kCaKeyFile));
-  SUBSPACE_ASSIGN_OR_RETURN(const std::string secret, read_text_file(directory_ / kTokenKeyFile));
-  std::vector<std::string> hosts{plan.host};
+  std::vector<std::string> hosts{host};
   if (!manifest_.dns_name().empty()) hosts.push_back(manifest_.dns_name());
   SUBSPACE_ASSIGN_OR_RETURN(const CertifiedKey identity,
                             issue_certificate({ca_certificate_pem_, ca_key},
-                                              fmt::format("subspace node {}", node.id()), hosts));
+                                              fmt::format("subspace node {}", node), hosts));
+  const std::filesystem::path directory = get_node_directory(node);
+  SUBSPACE_RETURN_IF_ERROR(write_text_file(directory / "node.crt", identity.certificate_pem));
+  return write_text_file(directory / "node.key", identity.private_key_pem, FileAccess::kOwnerOnly);
+}
+
+Status ClusterDirectory::write_node_files(const NodePlan& plan,
+                                          const internal::NodeManifest& node) const {
+  SUBSPACE_ASSIGN_OR_RETURN(const std::string secret, read_text_file(directory_ / kTokenKeyFile));
+  SUBSPACE_RETURN_IF_ERROR(write_node_certificate(NodeId(node.id()), plan.host));
   const std::filesystem::path directory = get_node_directory(NodeId(node.id()));
   SUBSPACE_RETURN_IF_ERROR(write_text_file(directory / kCaCertificateFile, ca_certificate_pem_));
-  SUBSPACE_RETURN_IF_ERROR(write_text_file(directory / "node.crt", identity.certificate_pem));
-  SUBSPACE_RETURN_IF_ERROR(
-      write_text_file(directory / "node.key", identity.private_key_pem, FileAccess::kOwnerOnly));
   SUBSPACE_RETURN_IF_ERROR(
       write_text_file(directory / kTokenKeyFile, secret, FileAccess::kOwnerOnly));
   return write_text_file(node.config_file(), format_config(plan, node, manifest_.has_client_tls()));
@@ -201,9 +306,15 @@ std::filesystem::path ClusterDirectory::get_log_file(NodeId node) const {
   return get_node_directory(node) / "node.log";
 }
 
+int ClusterDirectory::get_node_index(NodeId node) const {
+  const auto& nodes = manifest_.nodes();
+  const auto position = std::ranges::find(nodes, node.value, &internal::NodeManifest::id);
+  SUBSPACE_CHECK(position != nodes.end());
+  return static_cast<int>(position - nodes.begin());
+}
+
 const internal::NodeManifest& ClusterDirectory::get_node(NodeId node) const {
-  SUBSPACE_CHECK(node.value - 1 < static_cast<uint32_t>(manifest_.nodes_size()));
-  return manifest_.nodes(static_cast<int>(node.value - 1));
+  return manifest_.nodes(get_node_index(node));
 }
 
 std::vector<std::string> ClusterDirectory::list_client_addresses() const {
@@ -218,7 +329,10 @@ std::string ClusterDirectory::sign_token(const Identity& identity,
 }
 
 AdminClient ClusterDirectory::make_admin_client(NodeId node) const {
-  return {get_node(node).admin_url(), sign_token(Identity::make_operator()), ca_certificate_pem_};
+  return {.url = get_node(node).admin_url(),
+          .token = sign_token(Identity::make_operator()),
+          .trusted_certificates_pem = ca_certificate_pem_,
+          .token_key_file = manifest_.token_key_file()};
 }
 
 std::vector<AdminClient> ClusterDirectory::make_admin_clients() const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -25,6 +26,8 @@ struct NodePlan {
   std::optional<size_t> loop_cpu_index;
 };
 
+std::string get_node_host(const internal::NodeManifest& node);
+
 // The files that describe one cluster:
 //
 //   cluster.json                       the manifest
@@ -44,6 +47,16 @@ class ClusterDirectory {
   // Writes the files of one node per plan, with the next ids, and then the manifest.
   Status add_nodes(const std::vector<NodePlan>& plans);
   Status record_pid(NodeId node, int pid);
+  // Writes the certificates and addresses of nodes whose host has changed, and then the manifest.
+  // The rest of each configuration file is preserved.
+  Status move_nodes(const std::map<NodeId, std::string>& new_hosts);
+  // Changes no file until write_manifest().
+  void erase_nodes(const std::vector<NodeId>& nodes);
+  Status write_manifest() const;
+
+  NodeId get_next_node_id() const;
+  // Fails if there is none.
+  StatusOr<std::vector<NodeId>> list_host_nodes(const std::string& host) const;
 
   const internal::ClusterManifest& get_manifest() const { return manifest_; }
   std::filesystem::path get_manifest_file() const;
@@ -66,7 +79,8 @@ class ClusterDirectory {
   std::filesystem::path get_node_directory(NodeId node) const;
   internal::NodeManifest make_node_manifest(NodeId node, const NodePlan& plan) const;
   Status write_node_files(const NodePlan& plan, const internal::NodeManifest& node) const;
-  Status write_manifest() const;
+  Status write_node_certificate(NodeId node, const std::string& host) const;
+  int get_node_index(NodeId node) const;
 
   std::filesystem::path directory_;
   internal::ClusterManifest manifest_;

@@ -249,7 +249,7 @@ StatusOr<NodeId> LocalCluster::create_node(const LocalNodeOptions& options) {
   SUBSPACE_ASSIGN_OR_RETURN(const uint16_t first_port, allocate_ports());
   SUBSPACE_RETURN_IF_ERROR(
       directory_.add_nodes({{kHost, first_port, options.machine, options.is_gateway_only}}));
-  const NodeId node(directory_.get_manifest().nodes_size());
+  const NodeId node(directory_.get_manifest().nodes().rbegin()->id());
   members_[node].options = options;
   return node;
 }

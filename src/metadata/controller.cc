@@ -97,7 +97,8 @@ void Controller::propose_if_changed(internal::Topology topology, ControlCallback
   if (!has_changed) return on_done(result);
   metadata_.propose_topology(
       std::move(topology),
-      scope_.guard([result, on_done = std::move(on_done)](const Status& status) mutable {
+      scope_.guard([this, result, on_done = std::move(on_done)](const Status& status) mutable {
+        if (!changes_.empty()) scope_.post([this] { start_round(); });
         if (!status.ok()) return on_done(status);
         on_done(result);
       }));

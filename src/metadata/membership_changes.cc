@@ -108,15 +108,30 @@ Status remove_node(internal::Topology& topology, const internal::ClusterStatus& 
   return absl::OkStatus();
 }
 
+// Two nodes may have swapped addresses, so a conflict with another member is no reason to refuse.
+Status set_addresses(internal::Topology& topology, const internal::SetAddresses& request) {
+  SUBSPACE_RETURN_IF_ERROR(check_is_member(topology, request.node_id()));
+  internal::NodeRecord& record =
+      *std::ranges::find(*topology.mutable_nodes(), request.node_id(), &internal::NodeRecord::id);
+  record.set_peer_address(request.peer_address());
+  record.set_client_address(request.client_address());
+  record.set_admin_url(request.admin_url());
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 bool is_membership_change(const internal::ControlRequest& request) {
-  return request.has_add_nodes() || request.has_drain_nodes() || request.has_remove_nodes();
+  return request.has_add_nodes() || request.has_drain_nodes() || request.has_remove_nodes() ||
+         request.has_set_addresses();
 }
 
 StatusOr<internal::Topology> apply_membership_change(internal::Topology topology,
                                                      const internal::ClusterStatus& status,
                                                      const internal::ControlRequest& request) {
+  if (request.has_set_addresses()) {
+    SUBSPACE_RETURN_IF_ERROR(set_addresses(topology, request.set_addresses()));
+  }
   SUBSPACE_RETURN_IF_ERROR(add_nodes(topology, request.add_nodes()));
   SUBSPACE_RETURN_IF_ERROR(drain_nodes(topology, status, request.drain_nodes()));
   for (const uint32_t id : request.remove_nodes().node_ids()) {

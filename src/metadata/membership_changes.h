@@ -8,7 +8,7 @@ namespace subspace {
 
 bool is_membership_change(const internal::ControlRequest& request);
 
-// `topology` after an add_nodes, drain_nodes or remove_nodes request, or the reason to refuse it.
+// `topology` after a membership change, or the reason to refuse it.
 // `status` summarizes the same topology. Repeating a request changes nothing.
 StatusOr<internal::Topology> apply_membership_change(internal::Topology topology,
                                                      const internal::ClusterStatus& status,

@@ -4,6 +4,7 @@
 #include <string_view>
 #include <vector>
 
+#include "node/address_announcer.h"
 #include "node/control_service.h"
 #include "node/data_services.h"
 #include "node/gateway_services.h"
@@ -54,6 +55,7 @@ class Node {
 
   NodeContext context_;
   ControlService control_{*this};
+  AddressAnnouncer address_announcer_{context_, control_};
   std::shared_ptr<const UniverseRules> rules_;
   std::unique_ptr<GatewayServices> gateway_services_;
   std::unique_ptr<DataServices> data_services_;

@@ -38,6 +38,9 @@ struct NodeOptions {
   ViewOptions view;
   // `epoch` is taken from the topology, and a gateway-only node never redirects players.
   GatewayOptions gateway;
+  // With mesh.advertised_address, the addresses that the topology should list for this node.
+  std::string client_address;
+  std::string admin_url;
 };
 
 }  // namespace subspace

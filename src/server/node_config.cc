@@ -59,6 +59,7 @@ void read_endpoint(TomlReader table, EndpointConfig& endpoint) {
 
 void read_client_table(TomlReader table, NodeConfig& config) {
   read_endpoint(table, config.client);
+  config.node.client_address = config.client.advertised_address;
   if (table.has_key("websocket_listen")) {
     read_listen_address(table, "websocket_listen", config.client, config.websocket_address);
   }
@@ -76,6 +77,13 @@ void read_peer_table(TomlReader table, NodeConfig& config) {
   if (config.peer.has_tls()) table.require_key("ca_file");
   if (table.has_key("ca_file")) table.require_key("certificate_file");
   config.node.mesh.listen_address = config.peer.listen_address;
+  config.node.mesh.advertised_address = config.peer.advertised_address;
+  table.read_strings("seeds", config.node.mesh.seed_addresses);
+  for (const std::string& seed : config.node.mesh.seed_addresses) {
+    if (parse_address(seed).ok()) continue;
+    table.add_error("seeds",
+                    fmt::format("has {}, which is not host:port", quote_toml_string(seed)));
+  }
 
   TomlReader overrides = table.get_table("address_overrides");
   for (const std::string& key : overrides.list_keys()) {
@@ -83,6 +91,12 @@ void read_peer_table(TomlReader table, NodeConfig& config) {
     if (!absl::SimpleAtoi(key, &peer.value)) overrides.add_error(key, "is not a node id");
     read_address(overrides, key, config.node.mesh.address_overrides[peer]);
   }
+}
+
+void read_admin_table(TomlReader table, NodeConfig& config) {
+  read_endpoint(std::move(table), config.admin);
+  const bool is_https = config.admin.has_tls() || config.admin.is_behind_tls_proxy;
+  config.node.admin_url = (is_https ? "https://" : "http://") + config.admin.advertised_address;
 }
 
 void read_replication_table(TomlReader table, NodeOptions& options) {
@@ -145,7 +159,7 @@ StatusOr<NodeConfig> load_node_config(const NodeConfigSource& source) {
   read_log_level(root, config.log_level);
   read_client_table(root.get_table("client"), config);
   read_peer_table(root.get_table("peer"), config);
-  read_endpoint(root.get_table("admin"), config.admin);
+  read_admin_table(root.get_table("admin"), config);
   read_tokens_table(root.get_table("tokens"), config);
   read_storage_table(root.get_table("storage"), config);
   read_replication_table(root.get_table("replication"), config.node);

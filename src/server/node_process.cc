@@ -182,13 +182,12 @@ class NodeProcess final : private DescriptorHandler {
   }
 
   internal::NodeRecord make_record() const {
-    const bool is_https = config_.admin.has_tls() || config_.admin.is_behind_tls_proxy;
     internal::NodeRecord record;
     record.set_id(config_.node.mesh.local_node.value);
     record.set_machine(config_.machine);
     record.set_peer_address(config_.peer.advertised_address);
     record.set_client_address(config_.client.advertised_address);
-    record.set_admin_url((is_https ? "https://" : "http://") + config_.admin.advertised_address);
+    record.set_admin_url(config_.node.admin_url);
     record.set_is_gateway_only(config_.is_gateway_only);
     record.set_founding_boot_id(config_.node.mesh.boot_id);
     return record;

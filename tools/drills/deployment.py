@@ -31,6 +31,8 @@ def wait_until(condition: Callable[[], bool], timeout_s: float = 600) -> None:
 class Deployment:
     """Machine N is the address 127.0.0.N."""
 
+    subnet = "127.0.0"
+
     def __init__(self, arguments: argparse.Namespace, directory: Path) -> None:
         self.arguments = arguments
         self.directory = directory
@@ -48,7 +50,7 @@ class Deployment:
     def start_machines(self, numbers: list[int]) -> None:
         old_count = len(self.manifest["nodes"])
         self.manifest = json.loads(self.run_command(
-            "cluster", "configure", *(f"127.0.0.{number}" for number in numbers), "--json",
+            "cluster", "configure", *(f"{self.subnet}.{number}" for number in numbers), "--json",
             "--nodes-per-host", self.arguments.nodes_per_machine,
             "--first-port", self.arguments.first_port, "--data-root", self.directory / "data"))
         self.start_nodes(self.manifest["nodes"][old_count:])
