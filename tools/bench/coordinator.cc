@@ -131,10 +131,10 @@ class Coordinator {
     cluster_.reset();
     fmt::print("Checking the record, {} MiB\n", measure_disk_bytes(directory) >> 20);
     const MonotonicTime start_time = get_time();
-    SUBSPACE_ASSIGN_OR_RETURN(
-        result_.check,
-        run_interruptibly(std::bind_front(check_recording, directory, options_.addresses.empty(),
-                                          list_touring_players(plan_))));
+    SUBSPACE_ASSIGN_OR_RETURN(result_.check, run_interruptibly(std::bind_front(
+                                                 check_recording, directory,
+                                                 options_.addresses.empty() && !options_.is_aged,
+                                                 list_touring_players(plan_))));
     fmt::print("Checked it in {:.1f} s\n", (get_time() - start_time) / kSecond);
     return absl::OkStatus();
   }
@@ -313,7 +313,9 @@ Status run_benchmark(RunOptions options, const std::atomic<bool>& is_interrupted
     fs::remove_all(temporary_directory, ignored_error);
   };
   if (options.data_directory.empty()) options.data_directory = temporary_directory + "/cluster";
-  SUBSPACE_RETURN_IF_ERROR(create_empty_directory("--data-directory", options.data_directory));
+  SUBSPACE_RETURN_IF_ERROR(
+      options.is_aged ? ClusterDirectory::open(options.data_directory).status()
+                      : create_empty_directory("--data-directory", options.data_directory));
   if (!options.skips_check) {
     if (options.record_directory.empty())
       options.record_directory = temporary_directory + "/record";

@@ -4,6 +4,12 @@
 
 namespace subspace::bench {
 
+// In m/s^2. Zero unless `activity` is a burn.
+constexpr double get_acceleration(Activity activity) {
+  if (activity == Activity::kThrusting) return 5;
+  return activity == Activity::kCloseFlying ? 0.3 : 0;
+}
+
 // The coasting Motion that continues `motion` from `time`.
 Motion advance_motion(Motion motion, UniverseTime time);
 

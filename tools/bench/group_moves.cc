@@ -7,7 +7,6 @@ constexpr Milliseconds kStartDelay = 2s;
 constexpr Milliseconds kWarpDuration = 3s;
 // From the leader's request until it has certainly landed.
 constexpr Milliseconds kMoveDuration = kStartDelay + kWarpDuration + 1s;
-constexpr Milliseconds kPeriodicJump = 1h;
 constexpr int64_t kMinWarpRate = 10;
 constexpr int64_t kMaxWarpRate = 100'000;
 constexpr Range kReactionTimeS{0.3, 1.8};

@@ -4,6 +4,8 @@
 
 namespace subspace::bench {
 
+inline constexpr Milliseconds kPeriodicJump = 1h;
+
 // One bot's part in the clock changes that a group or crew makes together. Every member derives
 // the same schedule from the plan, so members may be in different workers.
 class GroupMoves {

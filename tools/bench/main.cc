@@ -89,6 +89,9 @@ void add_cluster_options(CLI::App& command, RunOptions& options) {
       .add_option("--data-directory", options.data_directory,
                   "Directory that keeps their data and logs")
       ->excludes(connect);
+  command
+      .add_flag("--aged", options.is_aged, "Use the cluster that subspace-age has created there")
+      ->needs("--data-directory");
   command.add_option("--server", options.server_program, "The subspace program to start")
       ->excludes(connect);
   command

@@ -5,8 +5,6 @@
 namespace subspace::bench {
 namespace {
 
-constexpr double kMainEngineAccelerationMS2 = 5;
-constexpr double kCloseFlyingAccelerationMS2 = 0.3;
 constexpr Duration kControlRetryDelay = 250ms;
 constexpr Duration kRetryDelay = 1s;
 constexpr size_t kMaxDeferredTasks = 64;
@@ -133,8 +131,7 @@ void Pilot::advance_flight(MonotonicTime time) {
   prefetch_bytes(&session_.get_client().get_settings(), sizeof(v1::Settings));
   const UniverseTime stamp = session_.get_client().get_stamp();
   if (is_burning()) {
-    const bool is_close = activity_ == Activity::kCloseFlying;
-    flight_.apply_thrust(stamp, is_close ? kCloseFlyingAccelerationMS2 : kMainEngineAccelerationMS2,
+    flight_.apply_thrust(stamp, get_acceleration(activity_),
                          session_.get_cohort().burn_turn_rate_rad_s,
                          (activity_end_time_ - time) / kSecond);
   } else {

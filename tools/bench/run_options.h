@@ -22,6 +22,7 @@ struct RunOptions {
 
   std::optional<uint32_t> node_count;
   std::string data_directory;
+  bool is_aged = false;
   std::string server_program;
   std::vector<std::string> node_config;
   std::vector<int> server_cpus;

@@ -7,16 +7,6 @@ namespace {
 
 constexpr Duration kSeparationInterval = 2s;
 constexpr Duration kDockedDuration = 1s;
-constexpr double kMaxLaunchOffsetM = 2000;
-constexpr double kMaxSeparationSpeedUmS = 5e6;
-
-Motion add_random_impulse(Motion motion, Random& random) {
-  if (motion.is_landed) return motion;
-  for (int64_t& component : motion.velocity_um_s) {
-    component += static_cast<int64_t>(random.draw_symmetric(kMaxSeparationSpeedUmS));
-  }
-  return motion;
-}
 
 template <typename Message>
 Message make_pair_request(VesselId visitor, VesselId host) {
@@ -39,9 +29,8 @@ void VesselActions::reset_removable_vessels() {
 
 void VesselActions::launch_vessel(MonotonicTime time) {
   Random& random = session_.get_random();
-  const Motion parked = pilot_.get_site().make_parked_motion(
-      session_.get_client().get_stamp(), random.draw_vector(kMaxLaunchOffsetM), 0);
-  const Motion motion = add_random_impulse(parked, random);
+  const Motion motion =
+      draw_launch_motion(pilot_.get_site(), session_.get_client().get_stamp(), random);
   session_.send_request(draw_ship_launch(get_universe(), motion, random), time,
                         [this, motion](const v1::Reply& reply) {
                           if (reply.has_error()) return;
@@ -62,14 +51,8 @@ void VesselActions::shed_debris(VesselId parent, Motion motion, uint32_t debris_
                                 MonotonicTime time) {
   Random& random = session_.get_random();
   motion = advance_motion(motion, session_.get_client().get_stamp());
-  v1::Separate request;
-  request.set_vessel_id(parent.value);
-  request.set_stamp(motion.epoch.value);
-  *request.mutable_state() = make_vessel_state(motion);
-  *request.mutable_part() =
-      draw_ship_launch(get_universe(), add_random_impulse(motion, random), random).vessel();
-  request.mutable_part()->set_kind(v1::VESSEL_KIND_DEBRIS);
-  if (!session_.get_cohort().debris_has_definition) request.mutable_part()->clear_definition();
+  v1::Separate request =
+      draw_separation(get_universe(), session_.get_cohort(), parent, motion, random);
   session_.send_request(std::move(request), time, [=, this](const v1::Reply& reply) {
     if (reply.has_error()) return removable_vessels_.push_back(parent);
     removable_vessels_.emplace_back(reply.write().vessel_id());

@@ -15,6 +15,8 @@ constexpr uint64_t kFirstContentStream = uint64_t{5} << 32;
 constexpr size_t kLargeDefinitionBytes = 1'000'000;
 constexpr double kFormationRadiusM = 20'000;
 constexpr double kMaxFormationSize = 400;
+constexpr double kMaxLaunchOffsetM = 2000;
+constexpr double kMaxSeparationSpeedUmS = 5e6;
 constexpr uint32_t kStationPortCount = 64;
 constexpr uint32_t kSoldGoodId = 1;
 constexpr uint32_t kPaymentGoodId = 2;
@@ -47,6 +49,14 @@ std::string draw_definition_bytes(size_t size, Random& random) {
   }
   bytes.resize(size);
   return bytes;
+}
+
+Motion add_random_impulse(Motion motion, Random& random) {
+  if (motion.is_landed) return motion;
+  for (int64_t& component : motion.velocity_um_s) {
+    component += static_cast<int64_t>(random.draw_symmetric(kMaxSeparationSpeedUmS));
+  }
+  return motion;
 }
 
 v1::Offer make_station_offer() {
@@ -252,6 +262,24 @@ v1::Launch draw_ship_launch(const UniverseSpec& universe, const Motion& motion, 
   *launch.mutable_vessel() = draw_vessel(universe, v1::VESSEL_KIND_SHIP, motion, random);
   launch.mutable_vessel()->set_definition(draw_definition(universe, random));
   return launch;
+}
+
+Motion draw_launch_motion(const Site& site, UniverseTime time, Random& random) {
+  return add_random_impulse(site.make_parked_motion(time, random.draw_vector(kMaxLaunchOffsetM), 0),
+                            random);
+}
+
+v1::Separate draw_separation(const UniverseSpec& universe, const Cohort& cohort, VesselId parent,
+                             const Motion& motion, Random& random) {
+  v1::Separate request;
+  request.set_vessel_id(parent.value);
+  request.set_stamp(motion.epoch.value);
+  *request.mutable_state() = make_vessel_state(motion);
+  *request.mutable_part() =
+      draw_ship_launch(universe, add_random_impulse(motion, random), random).vessel();
+  request.mutable_part()->set_kind(v1::VESSEL_KIND_DEBRIS);
+  if (!cohort.debris_has_definition) request.mutable_part()->clear_definition();
+  return request;
 }
 
 v1::Launch draw_visitor_launch(const UniverseSpec& universe, const Motion& motion,

@@ -20,6 +20,11 @@ std::string draw_definition(const UniverseSpec& universe, Random& random);
 v1::NewVessel draw_vessel(const UniverseSpec& universe, v1::VesselKind kind, const Motion& motion,
                           Random& random);
 v1::Launch draw_ship_launch(const UniverseSpec& universe, const Motion& motion, Random& random);
+// Near `site`, and drifting away from it.
+Motion draw_launch_motion(const Site& site, UniverseTime time, Random& random);
+// One piece of debris from `parent`, which has `motion`.
+v1::Separate draw_separation(const UniverseSpec& universe, const Cohort& cohort, VesselId parent,
+                             const Motion& motion, Random& random);
 // A vessel without a definition that can pay for `trade_count` station trades.
 v1::Launch draw_visitor_launch(const UniverseSpec& universe, const Motion& motion,
                                uint32_t trade_count, Random& random);
