@@ -1,7 +1,7 @@
 #include "view/delivery_waits.h"
 
 #include "feed/lag_bounds.h"
-#include "view/held_version.h"
+#include "view/cache/held_version.h"
 
 namespace subspace {
 

@@ -4,7 +4,7 @@
 
 #include "common/bytes.h"
 #include "subspace/v1/request.pb.h"
-#include "view/held_version.h"
+#include "view/cache/held_version.h"
 #include "view/wire_fields.h"
 
 namespace subspace {

@@ -1,11 +1,11 @@
 #pragma once
 
 #include "subspace/v1/settings.pb.h"
-#include "view/barrier_batcher.h"
 #include "view/delivery_waits.h"
+#include "view/feeds/barrier_batcher.h"
+#include "view/player/wake_queue.h"
 #include "view/table/quality_controller.h"
 #include "view/view_options.h"
-#include "view/wake_queue.h"
 
 namespace subspace {
 

@@ -1,8 +1,8 @@
 #include "view/view_service.h"
 
-#include "view/feed_intake.h"
+#include "view/feeds/feed_intake.h"
 #include "view/player/player_viewer.h"
-#include "view/vessel_reads.h"
+#include "view/reads/vessel_reads.h"
 
 namespace subspace {
 

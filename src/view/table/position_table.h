@@ -6,7 +6,7 @@
 #include <span>
 #include <vector>
 
-#include "view/held_version.h"
+#include "view/cache/held_version.h"
 
 namespace subspace {
 

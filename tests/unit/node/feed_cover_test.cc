@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "cluster/placement.h"
-#include "view/feed_plan.h"
+#include "view/feeds/feed_plan.h"
 
 namespace subspace {
 namespace {

@@ -1,4 +1,4 @@
-#include "view/held_version.h"
+#include "view/cache/held_version.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "view/subscriptions.h"
+#include "view/feeds/subscriptions.h"
 
 #include "model/version.h"
 

@@ -1,4 +1,4 @@
-#include "view/read_client.h"
+#include "view/reads/read_client.h"
 
 #include <algorithm>
 

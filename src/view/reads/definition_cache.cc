@@ -1,4 +1,4 @@
-#include "view/definition_cache.h"
+#include "view/reads/definition_cache.h"
 
 namespace subspace {
 namespace {

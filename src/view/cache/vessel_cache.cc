@@ -1,4 +1,4 @@
-#include "view/vessel_cache.h"
+#include "view/cache/vessel_cache.h"
 
 #include <algorithm>
 

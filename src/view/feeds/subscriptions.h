@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "index/scene_index.h"
-#include "view/vessel_cache.h"
+#include "view/cache/vessel_cache.h"
 
 namespace subspace {
 

@@ -1,4 +1,4 @@
-#include "view/feed_input.h"
+#include "view/feeds/feed_input.h"
 
 #include <algorithm>
 #include <utility>

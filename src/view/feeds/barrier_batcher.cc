@@ -1,4 +1,4 @@
-#include "view/barrier_batcher.h"
+#include "view/feeds/barrier_batcher.h"
 
 #include <algorithm>
 

@@ -1,4 +1,4 @@
-#include "view/relative_motion.h"
+#include "view/cache/relative_motion.h"
 
 #include <algorithm>
 #include <cmath>

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "common/prefetch.h"
-#include "view/held_version.h"
+#include "view/cache/held_version.h"
 
 namespace subspace {
 

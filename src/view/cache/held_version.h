@@ -9,7 +9,7 @@
 
 #include "feed/run_format.h"
 #include "subspace/v1/vessel.pb.h"
-#include "view/relative_motion.h"
+#include "view/cache/relative_motion.h"
 
 namespace subspace {
 

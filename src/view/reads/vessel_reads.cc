@@ -1,4 +1,4 @@
-#include "view/vessel_reads.h"
+#include "view/reads/vessel_reads.h"
 
 #include <algorithm>
 #include <set>

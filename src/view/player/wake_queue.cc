@@ -1,4 +1,4 @@
-#include "view/wake_queue.h"
+#include "view/player/wake_queue.h"
 
 #include <algorithm>
 

@@ -3,7 +3,7 @@
 #include <map>
 #include <vector>
 
-#include "view/subscriptions.h"
+#include "view/feeds/subscriptions.h"
 
 namespace subspace {
 

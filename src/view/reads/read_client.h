@@ -3,7 +3,7 @@
 #include <map>
 #include <vector>
 
-#include "view/definition_cache.h"
+#include "view/reads/definition_cache.h"
 #include "view/view_context.h"
 
 namespace subspace {

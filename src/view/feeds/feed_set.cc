@@ -1,4 +1,4 @@
-#include "view/feed_set.h"
+#include "view/feeds/feed_set.h"
 
 #include <algorithm>
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "view/read_client.h"
+#include "view/reads/read_client.h"
 #include "view/view_service.h"
 
 namespace subspace {

@@ -3,7 +3,7 @@
 #include <memory>
 #include <vector>
 
-#include "view/barrier_batcher.h"
+#include "view/feeds/barrier_batcher.h"
 
 namespace subspace {
 

@@ -1,4 +1,4 @@
-#include "view/timeline.h"
+#include "view/cache/timeline.h"
 
 #include <algorithm>
 

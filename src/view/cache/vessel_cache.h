@@ -10,8 +10,8 @@
 #include <absl/container/inlined_vector.h>
 
 #include "common/id_map.h"
-#include "view/feed_set.h"
-#include "view/timeline.h"
+#include "view/cache/timeline.h"
+#include "view/feeds/feed_set.h"
 #include "view/view_statistics.h"
 
 namespace subspace {

@@ -11,8 +11,8 @@
 #include "common/task_scope.h"
 #include "common/timer.h"
 #include "subspace/internal/feed.pb.h"
-#include "view/feed_input.h"
-#include "view/feed_plan.h"
+#include "view/feeds/feed_input.h"
+#include "view/feeds/feed_plan.h"
 #include "view/signal.h"
 
 namespace subspace {

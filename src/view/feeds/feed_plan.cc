@@ -1,4 +1,4 @@
-#include "view/feed_plan.h"
+#include "view/feeds/feed_plan.h"
 
 #include <algorithm>
 #include <limits>

@@ -3,9 +3,9 @@
 #include "cluster/cluster_clock.h"
 #include "common/deadline_table.h"
 #include "common/timer.h"
+#include "view/cache/timeline.h"
 #include "view/signal.h"
 #include "view/table/quality_controller.h"
-#include "view/timeline.h"
 
 namespace subspace {
 

@@ -1,4 +1,4 @@
-#include "view/feed_intake.h"
+#include "view/feeds/feed_intake.h"
 
 #include <algorithm>
 
