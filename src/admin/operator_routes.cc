@@ -174,18 +174,12 @@ StatusOr<internal::IssuedToken> issue_token(const TokenVerifier& tokens,
         "exactly one of player_id, is_operator and is_monitor must be set");
   }
   const std::chrono::seconds lifetime = request.lifetime_s() != 0 ? request.lifetime_s() * 1s : 24h;
-  for (const TokenKey& key : tokens.keys) {
-    const auto token =
-        key.sign_token({PlayerId(request.player_id()), request.is_operator(), request.is_monitor()},
-                       lifetime, tokens.audience);
-    if (!token.ok()) continue;
-    log_info("operator: issue_token {{ {} }}", request.ShortDebugString());
-    internal::IssuedToken issued;
-    issued.set_token(*token);
-    return issued;
-  }
-  return absl::FailedPreconditionError(
-      "tokens.key_files holds only public keys, which cannot sign");
+  const Identity identity{PlayerId(request.player_id()), request.is_operator(),
+                          request.is_monitor()};
+  internal::IssuedToken issued;
+  SUBSPACE_ASSIGN_OR_RETURN(*issued.mutable_token(), tokens.issue_token(identity, lifetime));
+  log_info("operator: issue_token {{ {} }}", request.ShortDebugString());
+  return issued;
 }
 
 }  // namespace

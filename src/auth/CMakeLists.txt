@@ -1,2 +1,1 @@
-subspace_add_library(auth subspace_common nlohmann_json::nlohmann_json OpenSSL::Crypto)
-target_compile_definitions(subspace_auth PRIVATE OPENSSL_SUPPRESS_DEPRECATED)
+subspace_add_library(auth subspace_net nlohmann_json::nlohmann_json)

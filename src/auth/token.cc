@@ -1,132 +1,152 @@
 #include "auth/token.h"
 
 #include <algorithm>
-#include <array>
 #include <charconv>
-#include <memory>
+#include <optional>
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
-#include <openssl/decoder.h>
-#include <openssl/err.h>
-#include <openssl/hmac.h>
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
+#include <fmt/core.h>
 #include <openssl/rand.h>
-#include <jwt/jwt.hpp>
+#include <nlohmann/json.hpp>
 
 #include "common/check.h"
 
 namespace subspace {
 namespace {
 
-constexpr size_t kMinSecretBytes = 32;
-constexpr int kMinRsaBits = 2048;
+using Json = nlohmann::json;
+using FractionalSeconds = std::chrono::duration<double>;
 
-bool is_p256_key(const EVP_PKEY* key) {
-  std::array<char, 64> name{};
-  return EVP_PKEY_get_group_name(key, name.data(), name.size(), nullptr) == 1 &&
-         std::string_view(name.data()) == SN_X9_62_prime256v1;
+// How far the issuer's clock may be ahead of this node's.
+constexpr FractionalSeconds kNotBeforeLeeway = 60s;
+constexpr FractionalSeconds kMaxRemainingLifetime = 365 * kDay;
+constexpr double kMaxTimeClaim = 1e18;
+
+// The JWS compact serialization (RFC 7515, section 7.1), decoded from base64url.
+struct TokenParts {
+  std::string_view signed_content;
+  std::string header;
+  std::string claims;
+  std::string signature;
+};
+
+// Accepts only the canonical encoding, so that a token has one spelling.
+bool decode_part(const std::string& text, std::string& bytes) {
+  return absl::WebSafeBase64Unescape(text, &bytes) && !bytes.empty() &&
+         absl::WebSafeBase64Escape(bytes) == text;
 }
 
-StatusOr<std::string> choose_algorithm(const std::string& pem) {
-  EVP_PKEY* decoded = nullptr;
-  const std::unique_ptr<OSSL_DECODER_CTX, decltype(&OSSL_DECODER_CTX_free)> decoder(
-      OSSL_DECODER_CTX_new_for_pkey(&decoded, "PEM", nullptr, nullptr, 0, nullptr, nullptr),
-      OSSL_DECODER_CTX_free);
-  const auto* data = reinterpret_cast<const unsigned char*>(pem.data());
-  size_t size = pem.size();
-  OSSL_DECODER_from_data(decoder.get(), &data, &size);
-  ERR_clear_error();  // otherwise the thread's next OpenSSL failure reports this call's reason
-  const std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)> key(decoded, EVP_PKEY_free);
-  if (key != nullptr) {
-    const int bits = EVP_PKEY_get_bits(key.get());
-    if (EVP_PKEY_is_a(key.get(), "RSA") == 1 && bits >= kMinRsaBits) return "RS256";
-    if (is_p256_key(key.get())) return "ES256";
+std::optional<TokenParts> split_token(std::string_view token) {
+  const std::vector<std::string> texts =
+      absl::StrSplit(std::string(token), absl::MaxSplits('.', 2));
+  TokenParts parts{.signed_content = token.substr(0, token.rfind('.'))};
+  if (texts.size() == 3 && decode_part(texts[0], parts.header) &&
+      decode_part(texts[1], parts.claims) && decode_part(texts[2], parts.signature)) {
+    return parts;
   }
-  return absl::InvalidArgumentError(fmt::format(
-      "the PEM text is neither a P-256 key nor an RSA key of at least {} bits", kMinRsaBits));
+  return std::nullopt;
 }
 
-// cpp-jwt indexes a table with each byte and asserts on empty parts, so it gets only this shape.
-bool has_token_syntax(std::string_view token) {
-  const auto is_allowed = [](unsigned char character) {
-    return absl::ascii_isalnum(character) || character == '-' || character == '_' ||
-           character == '.';
-  };
-  return std::all_of(token.begin(), token.end(), is_allowed) &&
-         std::count(token.begin(), token.end(), '.') == 2 && !token.starts_with('.') &&
-         !token.ends_with('.') && token.find("..") == std::string_view::npos;
-}
-
-// cpp-jwt compares an HMAC with memcmp(), whose duration depends on the matching prefix.
-bool has_valid_hmac(std::string_view token, const std::string& secret) {
-  const size_t signed_size = token.rfind('.');
-  std::string digest(EVP_MD_get_size(EVP_sha256()), '\0');
-  SUBSPACE_CHECK(HMAC(EVP_sha256(), secret.data(), static_cast<int>(secret.size()),
-                      reinterpret_cast<const unsigned char*>(token.data()), signed_size,
-                      reinterpret_cast<unsigned char*>(digest.data()), nullptr) != nullptr);
-  const std::string expected = absl::WebSafeBase64Escape(digest);
-  const std::string_view signature = token.substr(signed_size + 1);
-  return signature.size() == expected.size() &&
-         CRYPTO_memcmp(signature.data(), expected.data(), expected.size()) == 0;
-}
-
-// cpp-jwt casts these claims to uint64_t, so a negative exp would never expire.
-Status check_time_claims(const nlohmann::json& claims) {
-  constexpr double kMaxSeconds = 1e18;
-  for (const char* name : {"exp", "nbf"}) {
-    const double seconds = claims.contains(name) ? claims.at(name).get<double>() : 0;
-    if (seconds >= 0 && seconds <= kMaxSeconds) continue;
-    return absl::InvalidArgumentError(
-        fmt::format("the token's {} claim {} is outside 0 to {}", name, seconds, kMaxSeconds));
+const SigningKey* find_signer(const std::vector<TokenKey>& keys, const TokenParts& parts) {
+  for (const TokenKey& key : keys) {
+    const SigningKey& signer = key.get_signing_key();
+    if (signer.verify_signature(parts.signed_content, parts.signature)) return &signer;
   }
-  return absl::OkStatus();
+  return nullptr;
 }
 
-StatusOr<Identity> read_identity(const nlohmann::json& claims, const std::string& audience) {
+// JSON null if `object` lacks the member, or is no object.
+const Json& get_member(const Json& object, const char* name) {
+  static const Json kNull;
+  const auto position = object.find(name);
+  return position == object.end() ? kNull : *position;
+}
+
+Status check_header(const Json& header, std::string_view algorithm) {
+  if (get_member(header, "alg") != std::string(algorithm)) {
+    return absl::InvalidArgumentError(fmt::format("the token's alg header is not {}", algorithm));
+  }
+  if (header.contains("crit")) {
+    return absl::InvalidArgumentError("the token has a crit header, and no extension is supported");
+  }
+  const Json& type = get_member(header, "typ");
+  if (type.is_null()) return absl::OkStatus();
+  const std::string media_type =
+      absl::AsciiStrToLower(type.is_string() ? type.get<std::string>() : "");
+  const auto subtype = absl::StripPrefix(media_type, "application/");
+  if (subtype == "jwt" || subtype == "at+jwt") return absl::OkStatus();
+  return absl::InvalidArgumentError("the token's typ header is neither JWT nor at+jwt");
+}
+
+// Returns the time since the Unix epoch, or zero if the claim is absent.
+StatusOr<FractionalSeconds> read_time_claim(const Json& claims, const char* name) {
+  const Json& claim = get_member(claims, name);
+  if (claim.is_null()) return FractionalSeconds(0);
+  const double seconds = claim.is_number() ? claim.get<double>() : -1;
+  if (seconds >= 0 && seconds <= kMaxTimeClaim) return FractionalSeconds(seconds);
+  return absl::InvalidArgumentError(
+      fmt::format("the token's {} claim is not a number from 0 to {}", name, kMaxTimeClaim));
+}
+
+StatusOr<Duration> read_remaining_lifetime(const Json& claims) {
   if (!claims.contains("exp")) return absl::InvalidArgumentError("the token has no exp claim");
-  // Iterating over a JSON string yields that one string, so this accepts both forms of the claim.
-  const nlohmann::json audiences = claims.value("aud", nlohmann::json());
-  if (!audience.empty() &&
-      std::find(audiences.begin(), audiences.end(), audience) == audiences.end()) {
-    return absl::InvalidArgumentError(fmt::format("the token's aud claim lacks \"{}\"", audience));
+  SUBSPACE_ASSIGN_OR_RETURN(const FractionalSeconds expiry_time, read_time_claim(claims, "exp"));
+  SUBSPACE_ASSIGN_OR_RETURN(const FractionalSeconds start_time, read_time_claim(claims, "nbf"));
+  const FractionalSeconds now = std::chrono::system_clock::now().time_since_epoch();
+  if (expiry_time <= now) return absl::InvalidArgumentError("the token has expired");
+  if (start_time > now + kNotBeforeLeeway) {
+    return absl::InvalidArgumentError(fmt::format(
+        "the token's nbf claim is {:.0f} s ahead of this node's clock; the limit is {} s",
+        (start_time - now).count(), kNotBeforeLeeway.count()));
   }
-  const nlohmann::json role = claims.value("role", nlohmann::json());
+  return std::chrono::ceil<Milliseconds>(std::min(expiry_time - now, kMaxRemainingLifetime));
+}
+
+bool has_audience(const Json& claims, const std::string& audience) {
+  // Iterating over a JSON string yields that one string, so this accepts both forms of the claim.
+  const Json& audiences = get_member(claims, "aud");
+  return std::find(audiences.begin(), audiences.end(), audience) != audiences.end();
+}
+
+Status check_audience(const Json& claims, const std::string& audience) {
+  if (audience.empty() ? get_member(claims, "aud").empty() : has_audience(claims, audience)) {
+    return absl::OkStatus();
+  }
+  return absl::InvalidArgumentError(
+      audience.empty() ? "the token has an aud claim, but tokens.audience is not set"
+                       : fmt::format("the token's aud claim lacks \"{}\"", audience));
+}
+
+StatusOr<Identity> read_identity(const Json& claims) {
+  const Json& role = get_member(claims, "role");
   if (role == "operator") return Identity::make_operator();
   if (role == "monitor") return Identity{.is_monitor = true};
 
-  const nlohmann::json subject = claims.value("sub", nlohmann::json());
-  const std::string digits = subject.is_string() ? subject.get<std::string>() : subject.dump();
+  const Json& subject = get_member(claims, "sub");
+  std::string digits;
+  if (subject.is_string()) digits = subject.get<std::string>();
+  if (subject.is_number()) digits = subject.dump();
   Identity identity;
   const char* end = digits.data() + digits.size();
   if (std::from_chars(digits.data(), end, identity.player.value).ptr != end ||
-      identity.player == PlayerId()) {
+      !identity.is_player()) {
     return absl::InvalidArgumentError("the token's sub claim is not a positive 64-bit integer");
   }
   return identity;
 }
 
+std::string encode_part(const Json& part) {
+  return absl::WebSafeBase64Escape(part.dump(-1, ' ', false, Json::error_handler_t::replace));
+}
+
 }  // namespace
 
 StatusOr<TokenKey> TokenKey::parse(std::string_view text) {
-  std::string material(text);
-  absl::StripAsciiWhitespace(&material);
-  if (const size_t start = material.find("-----BEGIN"); start != std::string::npos) {
-    material.erase(0, start);
-    SUBSPACE_ASSIGN_OR_RETURN(std::string algorithm, choose_algorithm(material));
-    return TokenKey(std::move(algorithm), std::move(material));
-  }
-  // A public key in another encoding must never be taken for a secret: anyone could sign with it.
-  const auto is_allowed = [](unsigned char character) {
-    return absl::ascii_isgraph(character) && character != '"';
-  };
-  if (material.size() < kMinSecretBytes ||
-      !std::all_of(material.begin(), material.end(), is_allowed)) {
-    return absl::InvalidArgumentError(
-        fmt::format("a token key is a PEM key, or a secret of at least {} printable characters "
-                    "without spaces or quotes",
-                    kMinSecretBytes));
-  }
-  return TokenKey("HS256", std::move(material));
+  SUBSPACE_ASSIGN_OR_RETURN(SigningKey key, SigningKey::parse(text));
+  return TokenKey(std::move(key));
 }
 
 std::string TokenKey::generate_secret() {
@@ -143,54 +163,64 @@ StatusOr<std::string> TokenKey::sign_token(const Identity& identity, std::chrono
 StatusOr<std::string> TokenKey::sign_token(const Identity& identity,
                                            std::chrono::system_clock::time_point expiry_time,
                                            const std::string& audience) const {
-  jwt::jwt_object token{jwt::params::algorithm(algorithm_), jwt::params::secret(material_)};
-  token.add_claim("exp", expiry_time);
-  if (!audience.empty()) token.add_claim("aud", audience);
+  Json claims = {{"exp", expiry_time.time_since_epoch() / 1s}};
+  if (!audience.empty()) claims["aud"] = audience;
   if (identity.is_operator) {
-    token.add_claim("role", "operator");
+    claims["role"] = "operator";
   } else if (identity.is_monitor) {
-    token.add_claim("role", "monitor");
+    claims["role"] = "monitor";
   } else {
-    token.add_claim("sub", std::to_string(identity.player.value));
+    claims["sub"] = std::to_string(identity.player.value);
   }
-  std::error_code error;
-  std::string text = token.signature(error);
-  if (!error) return text;
-  return absl::InvalidArgumentError("signing a token needs a secret or a private key");
+  const Json header = {{"alg", key_.get_algorithm()}, {"typ", "JWT"}};
+  const std::string content = encode_part(header) + "." + encode_part(claims);
+  SUBSPACE_ASSIGN_OR_RETURN(const std::string signature, key_.sign_content(content));
+  return content + "." + absl::WebSafeBase64Escape(signature);
 }
 
-StatusOr<Identity> TokenKey::verify_token(std::string_view token,
-                                          const std::string& audience) const {
-  const Status malformed = absl::InvalidArgumentError("the token is not a signed JWT");
-  if (!has_token_syntax(token)) return malformed;
-  if (algorithm_ == "HS256" && !has_valid_hmac(token, material_)) {
-    return absl::UnauthenticatedError("the token's signature does not match the key");
-  }
-  try {
-    std::error_code error;
-    const jwt::jwt_object unverified =
-        jwt::decode(std::string(token), jwt::params::algorithms({algorithm_}), error,
-                    jwt::params::verify(false));
-    if (!error) SUBSPACE_RETURN_IF_ERROR(check_time_claims(unverified.payload().create_json_obj()));
-    const jwt::jwt_object decoded =
-        jwt::decode(std::string(token), jwt::params::algorithms({algorithm_}), error,
-                    jwt::params::secret(material_));
-    if (error == jwt::VerificationErrc::TokenExpired) {
-      return absl::InvalidArgumentError("the token has expired");
-    }
-    if (error) return absl::UnauthenticatedError(error.message());
-    return read_identity(decoded.payload().create_json_obj(), audience);
-  } catch (const std::exception&) {
-    return malformed;
-  }
+std::vector<TokenKey> TokenVerifier::select_secrets(std::vector<TokenKey> keys) {
+  std::erase_if(keys, [](const TokenKey& key) { return !key.get_signing_key().is_secret(); });
+  return keys;
 }
 
-StatusOr<Identity> TokenVerifier::verify_token(std::string_view token) const {
-  for (const TokenKey& key : keys) {
-    StatusOr<Identity> identity = key.verify_token(token, audience);
-    if (!absl::IsUnauthenticated(identity.status())) return identity;
+StatusOr<VerifiedToken> TokenVerifier::verify_token(std::string_view token) const {
+  const std::optional<TokenParts> parts = split_token(token);
+  if (!parts) return absl::InvalidArgumentError("the token is not a signed JWT");
+  const SigningKey* player_signer = find_signer(keys, *parts);
+  const SigningKey* operator_signer = find_signer(operator_keys, *parts);
+  const SigningKey* signer = player_signer != nullptr ? player_signer : operator_signer;
+  if (signer == nullptr) {
+    return absl::UnauthenticatedError("the token is not valid under any key of this cluster");
   }
-  return absl::UnauthenticatedError("the token is not valid under any key of this cluster");
+
+  SUBSPACE_RETURN_IF_ERROR(check_header(
+      Json::parse(parts->header, nullptr, /*allow_exceptions=*/false), signer->get_algorithm()));
+  const Json claims = Json::parse(parts->claims, nullptr, /*allow_exceptions=*/false);
+  if (!claims.is_object())
+    return absl::InvalidArgumentError("the token's claims are not a JSON object");
+  SUBSPACE_ASSIGN_OR_RETURN(const Duration remaining_lifetime, read_remaining_lifetime(claims));
+  if (operator_signer == nullptr || !has_audience(claims, kToolAudience)) {
+    SUBSPACE_RETURN_IF_ERROR(check_audience(claims, audience));
+  }
+  SUBSPACE_ASSIGN_OR_RETURN(const Identity identity, read_identity(claims));
+  if (identity.is_player() && player_signer == nullptr) {
+    return absl::InvalidArgumentError("only a key of tokens.key_files can sign a player's token");
+  }
+  if (!identity.is_player() && operator_signer == nullptr) {
+    return absl::InvalidArgumentError(
+        "only a key of tokens.operator_key_files can sign a token with this role");
+  }
+  return VerifiedToken{identity, remaining_lifetime};
+}
+
+StatusOr<std::string> TokenVerifier::issue_token(const Identity& identity,
+                                                 std::chrono::seconds lifetime) const {
+  for (const TokenKey& key : identity.is_player() ? keys : operator_keys) {
+    if (auto token = key.sign_token(identity, lifetime, audience); token.ok()) return token;
+  }
+  return absl::FailedPreconditionError(
+      fmt::format("tokens.{} holds only public keys, which cannot sign",
+                  identity.is_player() ? "key_files" : "operator_key_files"));
 }
 
 }  // namespace subspace

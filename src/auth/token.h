@@ -5,29 +5,43 @@
 #include <string_view>
 #include <vector>
 
+#include "auth/signing_key.h"
 #include "common/ids.h"
 #include "common/status.h"
+#include "common/time.h"
 
 namespace subspace {
+
+// The `aud` claim of the tokens that the command-line tools sign for themselves. They cannot know a
+// node's configured audience, so every node accepts this one too, from an operator key only.
+inline constexpr char kToolAudience[] = "urn:subspace:tools";
 
 // Whom a token identifies: a player, the operator, or a monitor, which reads only metrics and
 // cluster health.
 struct Identity {
   static Identity make_operator() { return {.is_operator = true}; }
 
+  bool is_player() const { return player != PlayerId(); }
+
   PlayerId player;
   bool is_operator = false;
   bool is_monitor = false;
 };
 
-// A PEM key (RS256 or ES256; public to verify, private to sign) or a shared secret (HS256). The key
-// decides the algorithm, so a token cannot choose a weaker one.
+struct VerifiedToken : Identity {
+  // Until `exp`, but at most a year.
+  Duration remaining_lifetime{};
+};
+
+// A key that signs and verifies JWTs.
 class TokenKey {
  public:
-  // `text` is the contents of a key file. Surrounding white space is ignored.
+  // `text` is the contents of a key file.
   static StatusOr<TokenKey> parse(std::string_view text);
   // The text of a new random secret.
   static std::string generate_secret();
+
+  const SigningKey& get_signing_key() const { return key_; }
 
   // An empty `audience` omits the `aud` claim.
   StatusOr<std::string> sign_token(const Identity& identity, std::chrono::seconds lifetime,
@@ -35,25 +49,32 @@ class TokenKey {
   StatusOr<std::string> sign_token(const Identity& identity,
                                    std::chrono::system_clock::time_point expiry_time,
                                    const std::string& audience = {}) const;
-  // kUnauthenticated if this key did not sign `token`; kInvalidArgument if its claims are bad.
-  StatusOr<Identity> verify_token(std::string_view token, const std::string& audience) const;
 
  private:
-  TokenKey(std::string algorithm, std::string material)
-      : algorithm_(std::move(algorithm)), material_(std::move(material)) {}
+  explicit TokenKey(SigningKey key) : key_(std::move(key)) {}
 
-  std::string algorithm_;
-  std::string material_;
+  SigningKey key_;
 };
 
-// Checks tokens against several keys, so that old and new ones can overlap. Expiry is the only use
-// of the wall clock in the server.
+// Checks tokens against several keys, so that old and new ones can overlap. No JSON is parsed
+// before a key has verified the signature. `exp` and `nbf` are the only uses of the wall clock in
+// the server.
 struct TokenVerifier {
-  StatusOr<Identity> verify_token(std::string_view token) const;
+  // The default for `operator_keys`. The account service holds the private half of a public key,
+  // and must not be able to make operators.
+  static std::vector<TokenKey> select_secrets(std::vector<TokenKey> keys);
 
+  // kUnauthenticated if no key signed `token`; kInvalidArgument for any other fault.
+  StatusOr<VerifiedToken> verify_token(std::string_view token) const;
+  // Signs with the first secret or private key that is valid for `identity`.
+  StatusOr<std::string> issue_token(const Identity& identity, std::chrono::seconds lifetime) const;
+
+  // These sign players' tokens.
   std::vector<TokenKey> keys;
-  // If not empty, the `aud` claim must contain it.
+  // The `aud` claim must contain it. If it is empty, the claim must be absent.
   std::string audience;
+  // These sign every other token.
+  std::vector<TokenKey> operator_keys = select_secrets(keys);
 };
 
 }  // namespace subspace

@@ -325,7 +325,7 @@ std::vector<std::string> ClusterDirectory::list_client_addresses() const {
 
 std::string ClusterDirectory::sign_token(const Identity& identity,
                                          std::chrono::seconds lifetime) const {
-  return token_key_.sign_token(identity, lifetime).value();
+  return token_key_.sign_token(identity, lifetime, kToolAudience).value();
 }
 
 AdminClient ClusterDirectory::make_admin_client(NodeId node) const {

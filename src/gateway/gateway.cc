@@ -78,7 +78,7 @@ void Gateway::on_closed(ClientConnection& connection) {
 
 void Gateway::on_login(ClientConnection& connection, const v1::Login& login) {
   if (const Refusal refusal = check_login(login)) return connection.disconnect(*refusal);
-  const StatusOr<Identity> identity = context_.tokens.verify_token(login.token());
+  const StatusOr<VerifiedToken> identity = context_.tokens.verify_token(login.token());
   if (!identity.ok()) {
     return connection.disconnect(
         make_error(v1::UNAUTHENTICATED, "{}", std::string(identity.status().message())));
@@ -89,7 +89,8 @@ void Gateway::on_login(ClientConnection& connection, const v1::Login& login) {
   if (!identity->is_operator) return admit_player(connection, identity->player, login);
   if (shard_health_.is_node_isolated()) return connection.disconnect(make_unreachable_error({}));
   connection.start_session(
-      std::make_unique<OperatorSession>(context_, connection, login.client_id()),
+      std::make_unique<OperatorSession>(context_, connection, login.client_id(),
+                                        identity->remaining_lifetime),
       /*is_operator=*/true);
   connection.send_welcome({});
 }

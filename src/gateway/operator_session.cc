@@ -4,6 +4,20 @@
 
 namespace subspace {
 
+OperatorSession::OperatorSession(GatewayContext& context, ClientConnection& connection,
+                                 uint64_t client_id, Duration token_lifetime)
+    : context_(context),
+      connection_(connection),
+      client_id_(client_id),
+      expiry_timer_(
+          context.loop,
+          [this] {
+            connection_.disconnect(make_error(v1::UNAUTHENTICATED, "the token has expired"));
+          }),
+      tasks_(context.loop) {
+  expiry_timer_.start(token_lifetime);
+}
+
 void OperatorSession::handle_frame(const v1::ClientFrame& frame) {
   for (const v1::Request& request : frame.requests()) {
     const uint64_t request_id = request.request_id();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "common/timer.h"
 #include "gateway/client_connection.h"
 
 namespace subspace {
@@ -7,8 +8,9 @@ namespace subspace {
 // An operator's connection. It has no clock and no view, and accepts only operator requests.
 class OperatorSession final : public Session {
  public:
-  OperatorSession(GatewayContext& context, ClientConnection& connection, uint64_t client_id)
-      : context_(context), connection_(connection), client_id_(client_id), tasks_(context.loop) {}
+  // Disconnects after `token_lifetime`.
+  OperatorSession(GatewayContext& context, ClientConnection& connection, uint64_t client_id,
+                  Duration token_lifetime);
 
   void handle_frame(const v1::ClientFrame& frame) override;
   size_t get_unanswered_count() const override { return unanswered_count_; }
@@ -20,6 +22,7 @@ class OperatorSession final : public Session {
   ClientConnection& connection_;
   const uint64_t client_id_;
   size_t unanswered_count_ = 0;
+  Timer expiry_timer_;
   TaskScope tasks_;
 };
 

@@ -115,6 +115,7 @@ bool FramedConnection::deliver_frames(std::string_view& input) {
   while (can_deliver()) {
     FrameCodec::DecodeResult result = codec_->decode_frame(input, max_frame_bytes_, storage);
     if (result.frame) {
+      stream_->get_overhead_meter().on_frame_delivered();
       if (!run_callback([&] { handler_->on_frame(*result.frame); })) return false;
       continue;
     }

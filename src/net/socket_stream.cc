@@ -100,7 +100,7 @@ void SocketStream::run_handshake_step() {
     return end_input(absl::UnavailableError("connection closed by the peer"));
   }
   if (context_->options.tls != nullptr && !tls_) {
-    tls_.emplace(*context_->options.tls, server_host_, context_->tls);
+    tls_.emplace(*context_->options.tls, server_host_, context_->tls, overhead_meter_);
   }
   receive_bytes();
   update_watch();

@@ -57,6 +57,7 @@ class SocketStream final : public std::enable_shared_from_this<SocketStream>,
   size_t get_queued_bytes() const { return early_output_.size() + output_.size() - output_offset_; }
   uint64_t get_received_bytes() const { return received_bytes_; }
   bool is_connecting() const { return connector_ && connector_->is_connecting(); }
+  OverheadMeter& get_overhead_meter() { return overhead_meter_; }
   void set_reading_enabled(bool is_enabled);
 
   // No callback follows. An established stream sends its queue and then discards input until the
@@ -90,6 +91,7 @@ class SocketStream final : public std::enable_shared_from_this<SocketStream>,
   bool has_input_ended_ = false;
   bool is_batching_ = false;
   uint64_t received_bytes_ = 0;
+  OverheadMeter overhead_meter_;
 
   // Bytes that the socket has not accepted, from `output_offset_` on.
   std::string output_;

@@ -31,8 +31,9 @@ Status make_alert_error(std::string_view direction, int description) {
 }  // namespace
 
 TlsSession::TlsSession(const TlsContext& context, const std::string& server_host,
-                       TlsWorkspace& workspace)
+                       TlsWorkspace& workspace, OverheadMeter& meter)
     : workspace_(workspace),
+      meter_(meter),
       is_server_(server_host.empty()),
       handshake_(std::make_unique<TlsHandshake>(context, server_host, workspace.output)) {}
 
@@ -52,7 +53,9 @@ std::string_view TlsSession::decrypt(std::string_view ciphertext, std::span<char
         kTlsHeaderBytes + ByteReader(ciphertext.substr(3)).read_big_endian<uint16_t>();
     if (record_size > kMaxTlsRecordBytes) send_fatal_alert(SSL_AD_RECORD_OVERFLOW);
     if (!status_.ok() || record_size > ciphertext.size()) break;
-    size += receive_record(ciphertext.substr(0, record_size), &plaintext[size]);
+    const size_t data_size = receive_record(ciphertext.substr(0, record_size), &plaintext[size]);
+    status_.Update(meter_.count_record(data_size));
+    size += data_size;
     ciphertext.remove_prefix(record_size);
   }
   if (status_.ok() && !ciphertext.empty()) partial_record_ = ciphertext;
@@ -154,8 +157,9 @@ void TlsSession::receive_key_update(std::string_view message) {
 }
 
 void TlsSession::send_record(TlsContentType type, std::string_view content) {
-  // A peer that has closed its direction may still read, but nothing follows a failure.
-  if (status_.ok() || absl::IsUnavailable(status_))
+  // A peer that has closed its direction or exceeded a limit may still read, but nothing follows
+  // an alert.
+  if (status_.ok() || absl::IsUnavailable(status_) || absl::IsResourceExhausted(status_))
     writer_->seal_record({type, content}, workspace_.output);
 }
 

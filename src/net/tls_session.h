@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "common/status.h"
+#include "net/overhead_meter.h"
 #include "net/tls_handshake.h"
 #include "net/tls_record_cipher.h"
 
@@ -17,8 +18,10 @@ namespace subspace {
 // connection object serves only the handshake.
 class TlsSession {
  public:
-  // An empty `server_host` selects the server side. `workspace` must outlive the session.
-  TlsSession(const TlsContext& context, const std::string& server_host, TlsWorkspace& workspace);
+  // An empty `server_host` selects the server side. `workspace` and `meter` must outlive the
+  // session.
+  TlsSession(const TlsContext& context, const std::string& server_host, TlsWorkspace& workspace,
+             OverheadMeter& meter);
 
   bool is_established() const { return writer_.has_value(); }
   // Not OK once the session has failed or the peer has closed it.
@@ -43,6 +46,7 @@ class TlsSession {
   void send_fatal_alert(int description);
 
   TlsWorkspace& workspace_;
+  OverheadMeter& meter_;
   Status status_;
   size_t max_content_bytes_ = kMaxTlsContentBytes;
   const bool is_server_;

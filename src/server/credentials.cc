@@ -29,6 +29,29 @@ Status prepare_update(EndpointUpdate& update, const std::string& groups) {
   return add_file_name(config.certificate_file, created.status());
 }
 
+StatusOr<std::vector<TokenKey>> read_token_keys(const std::vector<std::filesystem::path>& files) {
+  std::vector<TokenKey> keys;
+  for (const std::filesystem::path& file : files) {
+    SUBSPACE_ASSIGN_OR_RETURN(TokenKey key, read_token_key(file));
+    keys.push_back(std::move(key));
+  }
+  return keys;
+}
+
+StatusOr<TokenVerifier> load_token_verifier(const NodeConfig& config) {
+  SUBSPACE_ASSIGN_OR_RETURN(auto keys, read_token_keys(config.token_key_files));
+  TokenVerifier tokens{.keys = std::move(keys), .audience = config.token_audience};
+  if (!config.operator_key_files.empty()) {
+    SUBSPACE_ASSIGN_OR_RETURN(tokens.operator_keys, read_token_keys(config.operator_key_files));
+  }
+  if (tokens.operator_keys.empty()) {
+    log_warning(
+        "no operator token is valid on this node: tokens.key_files holds no secret, and "
+        "tokens.operator_key_files is not set");
+  }
+  return tokens;
+}
+
 }  // namespace
 
 StatusOr<TokenKey> read_token_key(const std::filesystem::path& file) {
@@ -39,11 +62,7 @@ StatusOr<TokenKey> read_token_key(const std::filesystem::path& file) {
 }
 
 Status Credentials::load_files(const NodeConfig& config) {
-  TokenVerifier new_tokens{.audience = config.token_audience};
-  for (const std::filesystem::path& file : config.token_key_files) {
-    SUBSPACE_ASSIGN_OR_RETURN(TokenKey key, read_token_key(file));
-    new_tokens.keys.push_back(std::move(key));
-  }
+  SUBSPACE_ASSIGN_OR_RETURN(TokenVerifier new_tokens, load_token_verifier(config));
   const bool is_reload = !tokens.keys.empty();
   EndpointUpdate updates[] = {
       {config.client, client_tls}, {config.peer, peer_tls}, {config.admin, admin_tls}};

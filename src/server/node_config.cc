@@ -123,6 +123,10 @@ void read_storage_table(TomlReader table, NodeConfig& config) {
 
 void read_tokens_table(TomlReader table, NodeConfig& config) {
   table.read_paths("key_files", config.token_key_files);
+  table.read_paths("operator_key_files", config.operator_key_files);
+  if (table.has_key("operator_key_files") && config.operator_key_files.empty()) {
+    table.add_error("operator_key_files", "must name at least one file, or be absent");
+  }
   table.read_string("audience", config.token_audience);
   if (config.token_key_files.empty()) {
     table.add_error("key_files", "must name at least one file: there is no default secret");

@@ -47,6 +47,8 @@ struct NodeConfig {
   double overload_utilization = 0.75;
 
   std::vector<std::filesystem::path> token_key_files;
+  // Empty selects the secrets among `token_key_files`.
+  std::vector<std::filesystem::path> operator_key_files;
   std::string token_audience;
 };
 

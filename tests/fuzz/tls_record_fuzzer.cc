@@ -45,7 +45,7 @@ const TlsContext& select_cipher_suite(size_t index) {
 class ScriptedPeer {
  public:
   ScriptedPeer(const TlsContext& context, bool is_session_server, size_t fragment_bytes)
-      : session_(context, is_session_server ? "" : "localhost", workspace_),
+      : session_(context, is_session_server ? "" : "localhost", workspace_, meter_),
         fragment_bytes_(fragment_bytes) {
     TlsHandshake handshake(context, is_session_server ? "localhost" : "", undelivered_);
     for (int flight = 0; flight < 3; ++flight) {
@@ -95,7 +95,8 @@ class ScriptedPeer {
   void check_outcome() {
     deliver_records();
     const bool has_failed = !session_.get_status().ok();
-    SUBSPACE_CHECK(!has_failed || may_fail_ || is_stream_corrupt_);
+    SUBSPACE_CHECK(!has_failed || may_fail_ || is_stream_corrupt_ ||
+                   record_count_ > OverheadMeter::kEmptyRecordBurst);
     SUBSPACE_CHECK(has_failed ? expected_data_.starts_with(received_data_)
                               : expected_data_ == received_data_);
     SUBSPACE_CHECK(open_session_records() == expected_reply_);
@@ -103,6 +104,7 @@ class ScriptedPeer {
 
  private:
   void seal_record(TlsContentType type, std::string_view content) {
+    ++record_count_;
     previous_record_.clear();
     writer_->seal_record({type, content}, previous_record_);
     undelivered_ += previous_record_;
@@ -154,6 +156,7 @@ class ScriptedPeer {
   }
 
   TlsWorkspace workspace_;
+  OverheadMeter meter_;
   TlsSession session_;
   const size_t fragment_bytes_;
   std::optional<TlsRecordCipher> writer_;
@@ -163,6 +166,7 @@ class ScriptedPeer {
   // The session must return no data from the first corrupt byte on.
   bool is_stream_corrupt_ = false;
   bool may_fail_ = false;
+  int record_count_ = 0;
   std::string expected_data_;
   std::string received_data_;
   std::string expected_reply_;

@@ -24,8 +24,9 @@ std::string sign_claims(std::string_view claims) {
                           absl::WebSafeBase64Escape(std::string(claims)));
 }
 
-StatusOr<Identity> verify_token(std::string_view token) {
-  return TokenKey::parse(kSecret)->verify_token(token, "game");
+StatusOr<VerifiedToken> verify_token(std::string_view token) {
+  static const TokenVerifier kVerifier{{TokenKey::parse(kSecret).value()}, "game"};
+  return kVerifier.verify_token(token);
 }
 
 }  // namespace
@@ -43,7 +44,7 @@ std::vector<std::string> make_seed_inputs() {
 void check_input(std::string_view input) {
   SUBSPACE_CHECK(!verify_token(input).ok() ||
                  input == append_signature(std::string(input.substr(0, input.rfind('.')))));
-  const StatusOr<Identity> identity = verify_token(sign_claims(input));
+  const StatusOr<VerifiedToken> identity = verify_token(sign_claims(input));
   SUBSPACE_CHECK(!identity.ok() || identity->is_operator || identity->player != PlayerId());
 }
 

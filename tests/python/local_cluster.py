@@ -35,10 +35,11 @@ class LocalCluster:
 
 
 @contextlib.contextmanager
-def run_cluster(has_tls):
-    with tempfile.TemporaryDirectory() as directory:
+def run_cluster(has_tls, arguments=(), directory=None):
+    with tempfile.TemporaryDirectory() as default_directory:
+        directory = directory or default_directory
         command = [PROGRAM, "cluster", "up", "--json", "--data-directory", directory,
-                   "--setting", "shard_count=6", *([] if has_tls else ["--no-tls"])]
+                   "--setting", "shard_count=6", *([] if has_tls else ["--no-tls"]), *arguments]
         with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
             try:
                 assert process.stdout.readline(), "`subspace cluster up` exited before it was ready"

@@ -28,7 +28,8 @@ class Client:
     def __init__(
         self, addresses: str | Iterable[str], token: str, options: Options = Options()
     ) -> None:
-        urls = [normalize_address(address.strip())
+        default_scheme = "tcp" if options.ssl_context is None else "tls"
+        urls = [normalize_address(address.strip(), default_scheme)
                 for address in (addresses.split(",") if isinstance(addresses, str) else addresses)]
         if not urls:
             raise ValueError("addresses is empty")

@@ -27,10 +27,10 @@ class TransportHandler(Protocol):
         """A whole frame has arrived."""
 
 
-def normalize_address(address: str) -> str:
-    """Returns `address` as a URL; a plain "host:port" means TCP."""
-    url = address if "://" in address else f"tcp://{address}"
-    parts = urlsplit(url)
+def normalize_address(address: str, default_scheme: str) -> str:
+    """Returns `address` as a URL whose scheme is in lower case."""
+    parts = urlsplit(address if "://" in address else f"{default_scheme}://{address}")
+    url = parts.geturl()
     is_stream = parts.scheme in ("tcp", "tls") and parts.port is not None
     if not parts.hostname or not (is_stream or is_websocket(url)):
         raise ValueError(
@@ -44,7 +44,7 @@ def is_websocket(url: str) -> bool:
 
 async def run_transport(url: str, context: SSLContext | None, handler: TransportHandler) -> None:
     """Connects, and delivers frames until it is cancelled or raises one of TRANSPORT_ERRORS."""
-    tls = (context or True) if url.startswith(("tls://", "wss://")) else None
+    tls = None if url.startswith(("tcp://", "ws://")) else context or True
     await (_run_websocket if is_websocket(url) else _run_stream)(url, tls, handler)
 
 

@@ -17,7 +17,9 @@ namespace websocket = boost::beast::websocket;
 
 // A browser includes all cookies of the domain.
 constexpr size_t kMaxUpgradeRequestBytes = size_t{16} << 10;
-constexpr size_t kMaxQueuedPongBytes = size_t{64} << 10;
+// Of a client's frame, with its mask.
+constexpr int64_t kMinHeaderBytes = 6;
+constexpr int64_t kMaxHeaderBytes = 14;
 
 // Shared by the connections of one network. A read fills `read_buffer` and completes in one step.
 struct WebSocketContext {
@@ -36,6 +38,9 @@ class WebSocketCodec final : public FrameCodec {
     websocket_.auto_fragment(false);
     // Beast's own limit would close the connection before the owner can state the reason.
     websocket_.read_message_max(0);
+    websocket_.control_callback([this](websocket::frame_type, boost::beast::string_view payload) {
+      overhead_bytes_ -= std::ssize(payload);
+    });
   }
 
   // Beast would read the request through a buffer of 1,536 bytes, too small for one long field, and
@@ -58,7 +63,6 @@ class WebSocketCodec final : public FrameCodec {
                             std::string& storage) override {
     if (!is_open_) return {};
     max_frame_bytes_ = max_frame_bytes;
-    const size_t queued_bytes = stream_.get_queued_bytes();
     while (status_.ok() && !is_message_complete_) {
       if (!is_reading_) {
         start_read();
@@ -66,7 +70,6 @@ class WebSocketCodec final : public FrameCodec {
         break;
       }
     }
-    limit_queued_pongs(queued_bytes);
     if (!std::exchange(is_message_complete_, false)) return {.status = status_};
     storage = std::string(std::move(message_));
     message_.clear();
@@ -100,7 +103,10 @@ class WebSocketCodec final : public FrameCodec {
   }
 
   bool supply_input(std::string_view& input) {
-    if (!websocket_.next_layer().supply_input(input)) return false;
+    count_empty_frames();
+    const int64_t input_size = std::ssize(input);
+    if (!status_.ok() || !websocket_.next_layer().supply_input(input)) return false;
+    overhead_bytes_ += input_size - std::ssize(input);
     context_->completions.run_tasks();
     return true;
   }
@@ -123,15 +129,18 @@ class WebSocketCodec final : public FrameCodec {
     }
     message_.append(context_->read_buffer.data(), size);
     is_message_complete_ = websocket_.is_message_done();
+    overhead_bytes_ -= static_cast<int64_t>(size) + kMaxHeaderBytes;
+    if (!is_message_complete_) status_ = stream_.get_overhead_meter().count_record(size);
   }
 
-  // Beast answers each ping, whether or not the client reads the answers.
-  void limit_queued_pongs(size_t previous_queued_bytes) {
-    if (previous_queued_bytes == 0) queued_pong_bytes_ = 0;
-    queued_pong_bytes_ += stream_.get_queued_bytes() - previous_queued_bytes;
-    if (queued_pong_bytes_ <= kMaxQueuedPongBytes) return;
-    status_ = absl::UnavailableError(fmt::format("{} bytes of unread pongs exceed the limit {}",
-                                                 queued_pong_bytes_, kMaxQueuedPongBytes));
+  // Beast skips empty fragments without a callback. So they, and control frames, are counted from
+  // the bytes that no data frame accounts for. Call it when Beast has parsed all of its input.
+  void count_empty_frames() {
+    overhead_bytes_ = std::max<int64_t>(overhead_bytes_, 0);
+    // The remainder may be the header of a data frame whose payload has not arrived.
+    for (; status_.ok() && overhead_bytes_ > kMaxHeaderBytes; overhead_bytes_ -= kMinHeaderBytes) {
+      status_ = stream_.get_overhead_meter().count_record(0);
+    }
   }
 
   bool check_error(BoostError error) {
@@ -146,7 +155,7 @@ class WebSocketCodec final : public FrameCodec {
   bool is_reading_ = false;
   bool is_message_complete_ = false;
   size_t max_frame_bytes_ = 0;
-  size_t queued_pong_bytes_ = 0;
+  int64_t overhead_bytes_ = 0;
   std::string message_;
   Status status_;
 };

@@ -106,6 +106,20 @@ TEST(Token, ChecksAudience) {
   EXPECT_FALSE(verifier.verify_token(*key.sign_token({PlayerId(1)}, 1h)).ok());
 }
 
+TEST(Token, EachKindOfTokenHasItsOwnKeys) {
+  const TokenKey player_key = *TokenKey::parse(TokenKey::generate_secret());
+  const TokenKey operator_key = *TokenKey::parse(TokenKey::generate_secret());
+  const TokenVerifier verifier{{player_key}, "", {operator_key}};
+  for (const Identity& identity :
+       {Identity{PlayerId(1)}, Identity::make_operator(), Identity{.is_monitor = true}}) {
+    EXPECT_EQ(verifier.verify_token(*player_key.sign_token(identity, 1h)).ok(),
+              identity.is_player());
+    EXPECT_NE(verifier.verify_token(*operator_key.sign_token(identity, 1h)).ok(),
+              identity.is_player());
+    EXPECT_TRUE(verifier.verify_token(*verifier.issue_token(identity, 1h)).ok());
+  }
+}
+
 TEST(Token, RefusesWeakAndAmbiguousKeys) {
   EXPECT_FALSE(TokenKey::parse("short").ok());
   EXPECT_FALSE(TokenKey::parse(encode_key_pair(EVP_EC_gen("secp256k1")).public_key).ok());

@@ -25,7 +25,7 @@ class TlsSessionTest : public testing::TestWithParam<std::tuple<std::string, boo
     const auto context = TlsContext::create({issue_certificate(authority, "test", hosts).value(),
                                              authority.certificate_pem})
                              .value();
-    session_.emplace(*context, is_server ? "" : "localhost", workspace_);
+    session_.emplace(*context, is_server ? "" : "localhost", workspace_, meter_);
     peer_.reset(SSL_new(context->get_native_context().get()));
     SSL_CTX* peer_context = SSL_get_SSL_CTX(peer_.get());
     SSL_CTX_set_keylog_callback(peer_context, [](const SSL* ssl, const char* line) {
@@ -63,6 +63,14 @@ class TlsSessionTest : public testing::TestWithParam<std::tuple<std::string, boo
     std::string record;
     peer_cipher_->seal_record({type, content}, record);
     return decrypt(record);
+  }
+
+  void expect_limit_on_repeated_record(TlsContentType type, std::string_view content) {
+    complete_handshake_without_tickets();
+    std::string records;
+    for (int index = 0; index < 2000; ++index) peer_cipher_->seal_record({type, content}, records);
+    decrypt(records);
+    EXPECT_TRUE(absl::IsResourceExhausted(session_->get_status())) << session_->get_status();
   }
 
   void expect_sent_alert(int description) {
@@ -107,6 +115,7 @@ class TlsSessionTest : public testing::TestWithParam<std::tuple<std::string, boo
   }
 
   TlsWorkspace workspace_;
+  OverheadMeter meter_;
   std::optional<TlsSession> session_;
   std::optional<TlsRecordCipher> peer_cipher_;
   std::unique_ptr<SSL, OpenSslDeleter<SSL_free>> peer_;
@@ -270,6 +279,26 @@ TEST_P(TlsSessionTest, AcceptsAFragmentedKeyUpdate) {
   }
   peer_cipher_->update_key();
   EXPECT_EQ(receive_from_peer(TlsContentType::kApplicationData, "text"), "text");
+}
+
+TEST_P(TlsSessionTest, LimitsKeyUpdatesAndCanStillStateTheLimit) {
+  complete_handshake();
+  for (int index = 0; index < 2000; ++index) {
+    SSL_key_update(peer_.get(), SSL_KEY_UPDATE_NOT_REQUESTED);
+    SSL_do_handshake(peer_.get());
+  }
+  EXPECT_EQ(decrypt(encrypt_at_peer("text")), "");
+  EXPECT_THAT(session_->get_status().ToString(), HasSubstr("without data exceed 100 a second"));
+  session_->encrypt("limit");
+  EXPECT_EQ(receive_at_peer(), "limit");
+}
+
+TEST_P(TlsSessionTest, LimitsEmptyRecords) {
+  expect_limit_on_repeated_record(TlsContentType::kApplicationData, "");
+}
+
+TEST_P(TlsSessionTest, LimitsIgnoredAlerts) {
+  expect_limit_on_repeated_record(TlsContentType::kAlert, "\x01\x5a");
 }
 
 TEST_P(TlsSessionTest, ClosesNormallyAfterUserCanceled) {

@@ -19,6 +19,7 @@ constexpr uint8_t kFinal = 0x80;
 constexpr uint8_t kBinary = 0x02;
 constexpr uint8_t kClose = 0x08;
 constexpr uint8_t kPing = 0x09;
+constexpr uint8_t kPong = 0x0a;
 
 std::string encode_client_frame(uint8_t first_byte, std::string payload) {
   constexpr char kMask = 0x55;
@@ -49,6 +50,17 @@ class WebSocketTest : public TransportFixture {
       client_.send_bytes(bytes.substr(offset, piece_size));
       loop_.run_once(1ms);
     }
+  }
+
+  void expect_limit_on_repeated_frame(const std::string& frame) {
+    Endpoint& server = upgrade_connection();
+    client_.send_bytes(encode_client_frame(kBinary, "start"));
+    std::string frames;
+    for (int index = 0; index < 4000; ++index) frames += frame;
+    for (int index = 0; index < 1000 && !server.close_reason; ++index) {
+      send_in_pieces(frames, frames.size());
+    }
+    EXPECT_THAT(wait_for_close(server).ToString(), HasSubstr("without data"));
   }
 
   RawClient client_{start_listener(*make_websocket_network(loop_, {.handshake_timeout = 60s}))};
@@ -86,6 +98,30 @@ TEST_F(WebSocketTest, OversizedMessageLeavesSendUsable) {
   server.connection->send("limit");
   server.connection.reset();
   EXPECT_TRUE(wait_for_suffix("\x82\x05limit\x88\x02\x03\xf1"));
+}
+
+TEST_F(WebSocketTest, LimitsPings) {
+  expect_limit_on_repeated_frame(encode_client_frame(kFinal | kPing, "p"));
+}
+
+TEST_F(WebSocketTest, LimitsPongs) {
+  expect_limit_on_repeated_frame(encode_client_frame(kFinal | kPong, ""));
+}
+
+TEST_F(WebSocketTest, LimitsEmptyFragments) {
+  expect_limit_on_repeated_frame(encode_client_frame(0, ""));
+}
+
+TEST_F(WebSocketTest, ShortAndEmptyMessagesAreNoOverhead) {
+  Endpoint& server = upgrade_connection();
+  std::string frames;
+  for (int index = 0; index < 1000; ++index) {
+    frames += encode_client_frame(kBinary, "a") + encode_client_frame(kFinal, "") +
+              encode_client_frame(kFinal | kBinary, "") +
+              encode_client_frame(kFinal | kBinary, std::string(100, 'x'));
+  }
+  send_in_pieces(frames, 13);
+  EXPECT_TRUE(wait_for_frames(server, 3000));
 }
 
 TEST_F(WebSocketTest, EchoesTheCloseFrame) {
