@@ -3,12 +3,14 @@ if(SUBSPACE_SANITIZERS)
   return()
 endif()
 
-foreach(source IN ITEMS locate_motions.cc ${PROJECT_SOURCE_DIR}/examples/cpp/first_flight.cc)
+foreach(source IN ITEMS locate_motions.cc print_differences.cc
+    ${PROJECT_SOURCE_DIR}/examples/cpp/first_flight.cc)
   cmake_path(GET source STEM program)
   add_executable(${program} ${source})
   target_link_libraries(${program} PRIVATE subspace_client)
   set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test)
 endforeach()
+target_include_directories(print_differences PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 
 file(GLOB test_files CONFIGURE_DEPENDS test_*.py)
 if(NOT TARGET subspace)

@@ -53,6 +53,8 @@ ClientSession& Workload::open_session(PlayerId player) {
   if (!is_operator) {
     options.focus = world_.generate_focus();
     options.mirrors_view = true;
+    options.accepts_differences = random_.generate_bool(0.8);
+    options.accepts_degraded_views = random_.generate_bool(0.8);
     options.follows_redirects = random_.generate_bool(0.7);
     if (is_active_ && random_.generate_bool(0.2)) options.request_timeout = 1s;
   }

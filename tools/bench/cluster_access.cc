@@ -15,8 +15,9 @@ StatusOr<ClusterAccess> ClusterAccess::read_from_options(const RunOptions& optio
 }
 
 StatusOr<ClientOptions> ClusterAccess::make_client_options(const Identity& identity) const {
-  SUBSPACE_ASSIGN_OR_RETURN(std::string token, token_key.sign_token(identity, 72h));
-  return ClientOptions{.addresses = addresses, .token = std::move(token)};
+  SUBSPACE_ASSIGN_OR_RETURN(std::string token, token_key.sign_token(identity, 72h, kToolAudience));
+  return ClientOptions{
+      .addresses = addresses, .token = std::move(token), .accepts_degraded_views = true};
 }
 
 // Bulk requests take longer than the default timeouts allow.

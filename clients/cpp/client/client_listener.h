@@ -43,6 +43,7 @@ class ClientObserver {
   virtual void on_connection_open(uint64_t connection_number, std::string_view address) = 0;
   virtual void on_frame_sent(uint64_t connection_number, const v1::ClientFrame& frame,
                              std::string_view bytes) = 0;
+  // `frame` is `bytes` with its differences decoded into versions.
   virtual void on_frame_received(uint64_t connection_number, const v1::ServerFrame& frame,
                                  std::string_view bytes) = 0;
   // The code is ERROR_CODE_UNSPECIFIED if nothing failed.

@@ -26,6 +26,11 @@ struct ClientOptions {
   v1::Focus focus;
   // Maintains Client::get_view(), at the cost of one copy of every version received.
   bool mirrors_view = false;
+  // Receives updates as differences, in about a sixth of the bytes. The listener and the observer
+  // get whole versions either way.
+  bool accepts_differences = true;
+  // The application understands ViewUpdate.degradation. Otherwise a degraded view is incomplete.
+  bool accepts_degraded_views = false;
 
   // With both false the client connects only to `addresses`, as it must behind a load balancer.
   bool follows_redirects = true;

@@ -68,13 +68,15 @@ void ClusterLink::start_login(const std::string& address, bool declines_redirect
   *login.mutable_focus() = owner_.prepare_login_focus();
   login.set_declines_redirect(declines_redirect);
   login.set_previous_login_id(login_id_);
+  login.set_accepts_differences(options_.accepts_differences);
+  login.set_accepts_degraded_views(options_.accepts_degraded_views);
 
   has_declined_redirect_ = declines_redirect;
   reconnect_time_ = kNoDeadline;
   NodeConnection::Owner& owner = *this;
   candidate_.reset();
   candidate_ = std::make_unique<NodeConnection>(loop_, network_, address, ++connection_count_,
-                                                options_.observer, owner);
+                                                options_, owner);
   candidate_->send_frame(frame.SerializeAsString());
   schedule_check();
 }

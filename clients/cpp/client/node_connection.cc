@@ -32,16 +32,17 @@ class StackMessage {
 }  // namespace
 
 NodeConnection::NodeConnection(EventLoop& loop, Network& network, std::string address,
-                               uint64_t number, ClientObserver* observer, Owner& owner)
+                               uint64_t number, const ClientOptions& options, Owner& owner)
     : loop_(loop),
       address_(std::move(address)),
       number_(number),
-      observer_(observer),
+      observer_(options.observer),
       owner_(owner),
       transport_(network.connect(address_)),
       send_time_(loop.get_time()),
       receive_time_(send_time_),
       await_start_time_(send_time_) {
+  if (options.accepts_differences) decoder_.emplace();
   transport_->set_handler(*this, kMaxServerFrameBytes);
   if (observer_ != nullptr) observer_->on_connection_open(number_, address_);
 }
@@ -101,8 +102,13 @@ void NodeConnection::on_frame(std::string_view bytes) {
   __builtin_prefetch(&owner_);
   record_progress();
   StackMessage<v1::ServerFrame> storage;
-  const v1::ServerFrame* frame = storage.parse_bytes(bytes);
+  v1::ServerFrame* frame = storage.parse_bytes(bytes);
   if (frame == nullptr) return on_close(absl::DataLossError("a frame is not a ServerFrame"));
+  DecodingBuffer buffer;
+  if (decoder_ && frame->has_view()) {
+    const Status status = decoder_->decode_update(*frame->mutable_view(), buffer);
+    if (!status.ok()) return on_close(status);
+  }
   if (observer_ != nullptr) observer_->on_frame_received(number_, *frame, bytes);
   owner_.on_frame(*this, *frame);
 }

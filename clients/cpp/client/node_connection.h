@@ -1,10 +1,13 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "client/client_listener.h"
+#include "client/client_options.h"
 #include "client/deadline_timer.h"
+#include "client/difference_decoder.h"
 #include "net/network.h"
 
 namespace subspace {
@@ -21,7 +24,7 @@ class NodeConnection final : private ConnectionHandler {
   };
 
   NodeConnection(EventLoop& loop, Network& network, std::string address, uint64_t number,
-                 ClientObserver* observer, Owner& owner);
+                 const ClientOptions& options, Owner& owner);
   ~NodeConnection() override { report_close({}); }
 
   const std::string& get_address() const { return address_; }
@@ -55,6 +58,7 @@ class NodeConnection final : private ConnectionHandler {
   ClientObserver* observer_;
   Owner& owner_;
   std::unique_ptr<Connection> transport_;
+  std::optional<DifferenceDecoder> decoder_;
 
   MonotonicTime send_time_;
   MonotonicTime receive_time_;

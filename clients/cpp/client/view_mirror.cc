@@ -110,13 +110,12 @@ void ViewMirror::apply_update(const v1::ViewUpdate& update) {
   status_ = update.status();
   cut_distance_m_.reset();
   if (update.has_cut_distance_m()) cut_distance_m_ = update.cut_distance_m();
+  degradation_.reset();
+  if (update.has_degradation()) degradation_ = update.degradation();
 
   // A vessel that stays in view through a landing may keep its attributes too.
   Versions replaced;
-  if (update.is_landing() || status_ == v1::VIEW_STATUS_SUSPENDED ||
-      status_ == v1::VIEW_STATUS_NO_FOCUS) {
-    replaced.swap(vessels_);
-  }
+  if (clears_view(update)) replaced.swap(vessels_);
   if (update.is_landing()) {
     ++landing_count_;
     focus_ = update.focus();

@@ -9,6 +9,12 @@
 
 namespace subspace {
 
+// Whether only the vessels of `update` are in view after it.
+inline bool clears_view(const v1::ViewUpdate& update) {
+  return update.is_landing() || update.status() == v1::VIEW_STATUS_SUSPENDED ||
+         update.status() == v1::VIEW_STATUS_NO_FOCUS;
+}
+
 // The player's view and tracked vessels, rebuilt from server frames. Every version in it has its
 // attributes. Pointers into it are valid until the next frame.
 class ViewMirror {
@@ -19,6 +25,8 @@ class ViewMirror {
   v1::ViewStatus get_status() const { return status_; }
   bool is_complete() const { return status_ == v1::VIEW_STATUS_COMPLETE; }
   std::optional<uint32_t> get_cut_distance_m() const { return cut_distance_m_; }
+  // Set while the view is coarser because of overload; see ClientOptions::accepts_degraded_views.
+  const std::optional<v1::ViewDegradation>& get_degradation() const { return degradation_; }
   uint64_t get_landing_count() const { return landing_count_; }
   // Of the newest landing.
   const v1::Focus& get_focus() const { return focus_; }
@@ -54,6 +62,7 @@ class ViewMirror {
   std::optional<StatusOr<SolarSystem>> custom_system_;
   v1::ViewStatus status_ = v1::VIEW_STATUS_INCOMPLETE;
   std::optional<uint32_t> cut_distance_m_;
+  std::optional<v1::ViewDegradation> degradation_;
   uint64_t landing_count_ = 0;
   v1::Focus focus_;
   Versions vessels_;

@@ -8,6 +8,7 @@ from typing import Protocol
 from google.protobuf.message import DecodeError
 
 from . import messages as v1
+from .differences import DifferenceDecoder
 from .options import Options
 from .protocol import CLIENT_KEEPALIVE_INTERVAL_S, SERVER_KEEPALIVE_INTERVAL_S
 from .transport import TRANSPORT_ERRORS, run_transport
@@ -40,6 +41,7 @@ class NodeConnection:
         self._number = number
         self._options = options
         self._owner = owner
+        self._decoder = DifferenceDecoder()
         self._is_closed = False
         self._send_time = time.monotonic()
         self._silence_s = 0.0
@@ -86,6 +88,8 @@ class NodeConnection:
             return
         self.on_progress()
         frame = v1.ServerFrame.FromString(data)
+        if self.login.accepts_differences and frame.HasField("view"):
+            self._decoder.decode_update(frame.view)
         self._options.observer.on_frame_received(self._number, frame, data)
         self._owner.on_frame(self, frame)
         self.was_frame_late = False

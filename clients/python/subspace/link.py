@@ -149,7 +149,8 @@ class ClusterLink:
         login = v1.Login(
             protocol_version=PROTOCOL_VERSION, token=self._token, client_id=self._client_id,
             focus=self._owner.prepare_login_focus(), declines_redirect=declines_redirect,
-            previous_login_id=self._login_id)
+            previous_login_id=self._login_id, accepts_differences=self._options.accepts_differences,
+            accepts_degraded_views=self._options.accepts_degraded_views)
         if self._candidate:
             self._candidate.close(v1.Error())
         self._connection_count += 1

@@ -51,7 +51,7 @@ class Observer:
         """`data` is an encoded ClientFrame."""
 
     def on_frame_received(self, number: int, frame: v1.ServerFrame, data: bytes) -> None:
-        """Before the client acts on `frame`."""
+        """Before the client acts on `frame`, which is `data` with its differences decoded."""
 
     def on_connection_close(self, number: int, reason: v1.Error) -> None:
         """The code is ERROR_CODE_UNSPECIFIED if nothing failed."""
@@ -61,11 +61,17 @@ class Observer:
 class Options:
     # Awaited when the server refuses the token. Without it a refused token closes the client.
     refresh_token: Callable[[], Awaitable[str]] | None = None
-    # For tls:// and wss:// addresses. None trusts the system's certificate authorities.
+    # For tls:// and wss:// addresses, where None trusts the system's certificate authorities. If it
+    # is set, an address without a scheme means tls:// too.
     ssl_context: SSLContext | None = None
     focus: v1.Focus = field(default_factory=v1.Focus)
     listener: Listener = field(default_factory=Listener)
     observer: Observer = field(default_factory=Observer)
+    # Receives updates as differences, in about a sixth of the bytes. The listener and the observer
+    # get whole versions either way.
+    accepts_differences: bool = True
+    # The application understands ViewUpdate.degradation. Otherwise a degraded view is incomplete.
+    accepts_degraded_views: bool = False
     # With both false the client connects only to its given addresses, as it must behind a load
     # balancer. A WebSocket client always does, because nodes advertise only their TCP addresses.
     follows_redirects: bool = True

@@ -16,6 +16,8 @@ class ViewMirror:
         # Across a reconnection the view is incomplete, and keeps its vessels until it lands again.
         self.status = v1.VIEW_STATUS_INCOMPLETE
         self.cut_distance_m: int | None = None
+        # Set while the view is coarser because of overload; see Options.accepts_degraded_views.
+        self.degradation: v1.ViewDegradation | None = None
         self.landing_count = 0
         # Of the newest landing.
         self.focus = v1.Focus()
@@ -64,7 +66,7 @@ class ViewMirror:
         if frame.HasField("view"):
             self._apply_update(frame.view)
         for version in frame.tracked_versions:
-            self.tracked_vessels[version.vessel_id] = _copy_version(version)
+            self.tracked_vessels[version.vessel_id] = copy_version(version)
 
     def mark_incomplete(self) -> None:
         self.status = v1.VIEW_STATUS_INCOMPLETE
@@ -76,13 +78,14 @@ class ViewMirror:
     def _apply_update(self, update: v1.ViewUpdate) -> None:
         self.status = update.status
         self.cut_distance_m = update.cut_distance_m if update.HasField("cut_distance_m") else None
+        self.degradation = update.degradation if update.HasField("degradation") else None
         previous = self.vessels
-        if update.is_landing or update.status in _EMPTY_STATUSES:
+        if clears_view(update):
             self.vessels = {}
         if update.is_landing:
             self.landing_count += 1
             self.focus = update.focus
-        for version in map(_copy_version, update.versions):
+        for version in map(copy_version, update.versions):
             if not version.HasField("attributes") and version.vessel_id in previous:
                 version.attributes.CopyFrom(previous[version.vessel_id].attributes)
             self.vessels[version.vessel_id] = version
@@ -103,7 +106,11 @@ class ViewMirror:
         return self.solar_system.locate(motion, time, time)
 
 
-def _copy_version(version: v1.VesselVersion) -> v1.VesselVersion:
+def clears_view(update: v1.ViewUpdate) -> bool:
+    return update.is_landing or update.status in _EMPTY_STATUSES
+
+
+def copy_version(version: v1.VesselVersion) -> v1.VesselVersion:
     """A reference into a frame would keep the whole frame in memory."""
     copy = v1.VesselVersion()
     copy.CopyFrom(version)
