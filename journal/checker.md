@@ -118,3 +118,21 @@ They also found two bugs in the server:
 - **A view stated a cut distance of 56 m, with members at 81 m** (1 of 60 seeds). The focus had moved by a
   step that was negligible for the old reach of 7.7 km, and the same selection shrank the reach. That code
   was rewritten meanwhile, and 250 seeds without faults pass on the new code. No unit test covers it.
+
+## Crowds
+
+**Problem.** The check of a 2.2 GiB record of a collapse had not finished after 12 minutes, with one thread busy.
+
+A landing may reflect any write that is in flight, and a landing that takes a minute has hundreds per vessel. A scan
+measured each of them against each of the focus's, for every vessel at the site. Finding them also stepped over every
+version that an earlier subspace wrote later in the run.
+
+| option | result |
+|---|---|
+| Scan fewer views, or assume that the server selected by the versions that it shows | Rejected: the first is weaker, and the second is not promised. |
+| Measure one version of each vessel first | Chosen. That range lies within the exact one, which makes every rule stricter. So a pass is final, and only a failure needs the exact ranges. |
+| Binary search over the earliest send time of each suffix of a history | Chosen. It finds the same versions. |
+| Several threads per stream, each for some connections | Chosen. Each decodes the whole stream. |
+
+On a 56 MiB record of `crowd_moving` in collapse, the three together cut the CPU time from 57 s at `-O2` to 17 s at `-O1`.
+They were not measured apart, and the large record was not available. The rest is linear in scans times vessels at the site.

@@ -9,16 +9,15 @@ import math
 from pathlib import Path
 from typing import Iterator
 
+from svg import format_document, format_text
+
 DOCS_DIRECTORY = Path(__file__).resolve().parents[2] / "docs"
 LIMITS_MS = {"update_ack": 25, "update_delivery": 100, "landing": 250}
 NODE_COUNT = 16
 MAX_PLAYER_COUNT = 60_000
 PANEL_WIDTH, HEIGHT = 320, 330
+WIDTH = PANEL_WIDTH * len(LIMITS_MS)
 LEFT, RIGHT, TOP, BOTTOM = 55, 300, 70, 280
-
-
-def format_text(x: float, y: float, text: str, anchor: str = "middle", color: str = "#222") -> str:
-    return f'<text x="{x:.1f}" y="{y:.1f}" text-anchor="{anchor}" fill="{color}">{text}</text>'
 
 
 def draw_panel(wait_name: str, limit_ms: int, runs: list[dict[str, str]]) -> Iterator[str]:
@@ -50,24 +49,19 @@ def draw_panel(wait_name: str, limit_ms: int, runs: list[dict[str, str]]) -> Ite
 
 
 def draw_figure(runs: list[dict[str, str]]) -> Iterator[str]:
-    width = PANEL_WIDTH * len(LIMITS_MS)
-    yield (f'<svg xmlns="http://www.w3.org/2000/svg" width="{width}" height="{HEIGHT}" '
-           f'viewBox="0 0 {width} {HEIGHT}" font-family="sans-serif" font-size="13">')
-    yield '<rect width="100%" height="100%" fill="white"/>'
     yield format_text(
-        width / 2, 24, f"p99 latency in ms (log scale) on {NODE_COUNT} cores, one point per run; "
+        WIDTH / 2, 24, f"p99 latency in ms (log scale) on {NODE_COUNT} cores, one point per run; "
         "hollow: the bots could not offer the load")
     for index, (wait_name, limit_ms) in enumerate(LIMITS_MS.items()):
         yield f'<g transform="translate({index * PANEL_WIDTH})">'
         yield from draw_panel(wait_name, limit_ms, runs)
         yield "</g>"
-    yield "</svg>"
 
 
 def main() -> None:
     with open(DOCS_DIRECTORY / "capacity.csv", newline="", encoding="utf-8-sig") as csv_file:
         runs = [run for run in csv.DictReader(csv_file) if int(run["node_count"]) == NODE_COUNT]
-    (DOCS_DIRECTORY / "capacity.svg").write_text("\n".join(draw_figure(runs)) + "\n")
+    (DOCS_DIRECTORY / "capacity.svg").write_text(format_document(WIDTH, HEIGHT, draw_figure(runs)))
 
 
 if __name__ == "__main__":
