@@ -62,3 +62,29 @@ In a cluster, a scene query took 127 µs among only 225,000 vessels, 90 of them 
 | fewer splits on the normal (extent 0.05), for 125 s windows | 97, 98, beside 73, 86 | | no |
 
 Collecting blocks one by one at first cost as much as the stages saved in matching; a table now keeps its list ready to copy. Both costs grow with the square of the population. The second pass of `find_bands()` also lost its branch, which was not measured.
+
+## Queries during a flood of updates
+
+**Problem.** `writes` had no viewer, so nothing read the index. With ten warping viewers an update cost 10.2 µs instead of
+6.3, and landings took 2.4 s.
+
+**Cause.** Above 16,384 stale vessels, updates got no orbit band, to save 0.26 µs each. So a query could rule out none of
+them: it refreshed the backlog, and then all 16,384 that remained, while updates made them stale again. Every query thus
+rebuilt the index of all flying vessels. Refreshes took 6.6% of the CPU, and the merges that they caused 7.1%.
+
+**Fix.** Every update gets a band, and a query refreshes only the vessels whose bands it meets. It scans all bands, so it
+also owes one refresh per 2,048 of them: frequent queries shrink a backlog, and rare ones leave it. That ratio is an estimate.
+Refreshes and merges now take 1.4%, and bands 5.7% instead of 1.6%, at `-O1`. Matching writes against open scenes takes 5.6%.
+
+`writes --scale 0.5`, alternately, on a heavily loaded 8-core machine, at `-O1`:
+
+| | µs per update | `landing` p99, ms |
+|---|---|---|
+| before | 14.8, 12.9, 13.4 | 590, 918, 754 |
+| after | 10.9, 11.1, 9.0 | 451, 143, 152 |
+| without viewers | 9.8 before, 8.2 after | |
+
+The rates differed, from 93,000 to 379,000 updates a second, and a higher rate lowers the cost of checkpoints. The profile
+is the better evidence. `TubeIndexTest` bounds the refreshes of one query.
+
+The scenario had put all 96,000 vessels at two sites, where a viewer measures a crowd instead of the index. It now has 2,000.

@@ -9,12 +9,14 @@
 namespace subspace {
 namespace {
 
-// Stale vessels are refreshed in slices. Above kMaxIdleStaleCount a query would block the loop for
-// milliseconds, so it waits for slices that are larger than what one round of the log can add.
+// A query scans the bands of all stale vessels, and refreshes those that it may meet. The others
+// are refreshed in slices: slowly, or without delay while there is both a backlog and a refresh
+// debt.
 constexpr size_t kRefreshSliceSize = 64;
 constexpr size_t kDrainingRefreshSliceSize = 256;
-constexpr size_t kUrgentRefreshSliceSize = 4096;
 constexpr size_t kMaxIdleStaleCount = 16384;
+// A refresh, with its share of later merges, costs about as much as scanning this many bands.
+constexpr size_t kBandScansPerRefresh = 2048;
 constexpr Duration kRefreshInterval = 100ms;
 
 constexpr Duration kPastQueryDelay = 500us;
@@ -89,10 +91,9 @@ void TubeIndex::erase_before(UniverseTime floor) {
 
 void TubeIndex::mark_stale(const Version& head) {
   const bool is_new = head.sequence == 1;
-  is_draining_ |= is_new;
+  if (is_new) add_refresh_debt(1);
   // Any other event may end the vessel's tubes, which queries should not go on finding.
-  // In a backlog, most vessels are indexed before any query reads their bands.
-  const bool has_band = is_new || !(head.is_event() || has_backlog());
+  const bool has_band = is_new || !head.is_event();
   OrbitBand& band = stale_vessels_.find_or_insert(head.vessel).band;
   if (has_band) {
     band.extend(make_orbit_band(system_, head.motion, head.stamp));
@@ -109,17 +110,23 @@ void TubeIndex::refresh_vessel(VesselId vessel) {
 
 bool TubeIndex::has_backlog() const { return stale_vessels_.get_size() > kMaxIdleStaleCount; }
 
+void TubeIndex::add_refresh_debt(size_t vessel_count) {
+  if (!has_backlog()) return;
+  if (refresh_debt_ == 0) refresh_timer_.start(0ms);
+  refresh_debt_ = std::min(refresh_debt_ + vessel_count, stale_vessels_.get_size());
+}
+
 void TubeIndex::refresh_slice() {
-  const bool had_backlog = has_backlog();
-  size_t count = is_draining_ && had_backlog ? kDrainingRefreshSliceSize : kRefreshSliceSize;
-  if (had_backlog && !waiting_queries_.empty()) count = kUrgentRefreshSliceSize;
+  size_t count = std::min(refresh_debt_, kDrainingRefreshSliceSize);
+  refresh_debt_ -= count;
+  if (count == 0) count = kRefreshSliceSize;
   for (; count > 0 && stale_vessels_.get_size() > 0; --count) {
     if (++refresh_index_ >= stale_vessels_.get_size()) refresh_index_ = 0;
     refresh_vessel(stale_vessels_.get_vessel(refresh_index_));
   }
-  is_draining_ &= has_backlog();
-  if (stale_vessels_.get_size() > 0) refresh_timer_.start(is_draining_ ? 0ms : kRefreshInterval);
-  if (had_backlog && !has_backlog()) resume_queries();
+  if (!has_backlog()) refresh_debt_ = 0;
+  if (stale_vessels_.get_size() > 0)
+    refresh_timer_.start(refresh_debt_ > 0 ? 0ms : kRefreshInterval);
 }
 
 void TubeIndex::add_page(ShardId shard, ClosedTubePage page) {
@@ -170,15 +177,10 @@ void TubeIndex::fail_query(ContactCallback on_done, Status status) {
 
 void TubeIndex::find_vessels(const Tube& scene, std::vector<ShardId> shards,
                              ContactCallback on_done) {
-  if (has_backlog()) {
-    is_draining_ = true;
-    refresh_timer_.start(0ms);
-  }
   // Tubes cover the exact history, and a reader may be given keyframes instead.
   Tube query = scene;
   query.radius_m += options_.position_tolerance_m;
-  if (has_backlog() ||
-      std::ranges::any_of(shards, [&](ShardId shard) { return loading_shards_.contains(shard); }) ||
+  if (std::ranges::any_of(shards, [&](ShardId shard) { return loading_shards_.contains(shard); }) ||
       !refresh_for_query(query)) {
     if (waiting_queries_.size() == kMaxWaitingQueryCount) {
       return fail_query(std::move(on_done), absl::UnavailableError("the orbit index is loading"));
@@ -196,6 +198,7 @@ void TubeIndex::find_vessels(const Tube& scene, std::vector<ShardId> shards,
 // The limit grows with each yield, so writes cannot starve a query.
 bool TubeIndex::refresh_for_query(const Tube& query) {
   std::vector<VesselId> vessels = stale_vessels_.find_vessels(system_, query);
+  add_refresh_debt(stale_vessels_.get_size() / kBandScansPerRefresh);
   const size_t limit = kDrainingRefreshSliceSize + kRefreshSliceSize * yield_count_;
   yield_count_ = vessels.size() > limit ? yield_count_ + 1 : 0;
   if (yield_count_ > 0) {

@@ -60,6 +60,7 @@ class TubeIndex {
   bool refresh_for_query(const Tube& query);
   void start_past_queries();
   bool has_backlog() const;
+  void add_refresh_debt(size_t vessel_count);
   void refresh_slice();
   void load_next_page();
   void add_page(ShardId shard, ClosedTubePage page);
@@ -77,9 +78,9 @@ class TubeIndex {
   // Each band covers the versions since the vessel was last refreshed.
   BandTable<std::monostate> stale_vessels_;
   size_t refresh_index_ = 0;
-  // Whether a backlog is refreshed without delay. Only a query or a new vessel sets it: vessels
-  // that keep being updated would be stale again before anything reads them.
-  bool is_draining_ = false;
+  // How many vessels of a backlog to refresh without delay. Queries and new vessels add to it, and
+  // updates do not: their vessels would be stale again before anything reads them.
+  size_t refresh_debt_ = 0;
   Timer refresh_timer_;
   // How many queries in a row have had to yield before their vessels were refreshed.
   size_t yield_count_ = 0;

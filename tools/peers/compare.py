@@ -34,6 +34,9 @@ def measure_subspace(program: Path, duration_s: int, data_directory: Path) -> Re
          str(duration_s), "--data-directory", data_directory / "cluster", "--report", report_file],
         check=True)
     phase = json.loads(report_file.read_text())["phases"]["measured"]
+    landings = phase["latency_ms"]["landing"]
+    if phase["warp_ends_per_second"] == 0 or landings["infinite_count"] > 0:
+        raise RuntimeError(f"the orbit index did not serve the viewers; landings: {landings}")
     return Result(cpu_us_per_update=phase["server"]["cpu_us_per_update"],
                   updates_per_second=phase["updates_per_second"])
 

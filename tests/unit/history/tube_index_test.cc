@@ -1,0 +1,41 @@
+#include "history/tube_index.h"
+
+#include <gtest/gtest.h>
+
+#include "history/tube_fitting.h"
+#include "unit/history/history_node.h"
+#include "unit/history/version_generator.h"
+
+namespace subspace {
+namespace {
+
+TEST(TubeIndexTest, QueryRefreshesOnlyTheStaleVesselsThatItMayMeet) {
+  constexpr uint64_t kVesselCount = 40'000;
+  const SolarSystem& system = SolarSystem::get_built_in();
+  HistoryNode node(1, {.shard_count = 1});
+  VersionGenerator generator(1);
+  std::vector<Version> heads;
+  size_t refresh_count = 0;
+  TubeIndex index(node.machine.get_loop(), node.machine.get_store(), node.machine.get_file_system(),
+                  system, node.options, [&](VesselId vessel) {
+                    ++refresh_count;
+                    const Version& head = heads[vessel.value - 1];
+                    return make_current_tubes(system, head, {.head_start = head.stamp});
+                  });
+  for (uint64_t id = 1; id <= kVesselCount; ++id) {
+    // One vessel every 100 m along the axis.
+    const double height_m = 100.0 * static_cast<double>(id);
+    const Motion motion = make_landed_motion(kEarth, UniverseTime(0), {6'371'000, 0, height_m});
+    const Version launch = generator.make_launch(VesselId(id), motion, {});
+    index.mark_stale(heads.emplace_back(generator.make_update(launch, motion)));
+  }
+
+  const Tube scene{heads[kVesselCount / 2].motion, 1000, {UniverseTime(0), UniverseTime(1)}};
+  const auto contacts = node.wait_for_result<std::vector<VesselContact>>(
+      [&](auto on_done) { index.find_vessels(scene, node.shard_ids, std::move(on_done)); });
+  EXPECT_GE(contacts.value().size(), 21);
+  EXPECT_LT(refresh_count, kVesselCount / 100);
+}
+
+}  // namespace
+}  // namespace subspace
