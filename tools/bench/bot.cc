@@ -97,6 +97,7 @@ void Bot::log_in(MonotonicTime time) {
   ClientOptions options =
       session_.get_environment().access.make_client_options({session_.get_player_id()}).value();
   options.observer = this;
+  options.accepts_degraded_views = true;
   if (!writer_) options.focus = pilot_.get_focus();
   // A stalled reader must not rescue itself by reconnecting.
   if (has_stall_step(session_.get_cohort())) options.silence_timeout = 24h;
