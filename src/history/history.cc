@@ -231,19 +231,21 @@ void History::verify_listing(const ListingQuery& query, ListingCandidates candid
 }
 
 void History::read_definition(VesselId vessel, std::string hash,
-                              ResultCallback<std::string> on_done, Task on_wait) {
+                              ResultCallback<std::string> on_done, Task on_local_read) {
   const ShardId shard = get_shard_id(vessel);
   if (const Status status = check_attached({shard}, attach_count_); !status.ok()) {
+    scope_.post(std::move(on_local_read));
     return post_result(std::move(on_done), status);
   }
   if (const std::string* content = find_shard(shard)->find_recent_definition(hash)) {
+    scope_.post(std::move(on_local_read));
     return post_result(std::move(on_done), *content);
   }
   cold_tier_->run_read(
       [&store = store_, shard, vessel, hash = std::move(hash)](BlockSet& blocks) {
         return read_stored_definition(*store.create_snapshot(), blocks, shard, vessel, hash);
       },
-      require_attached({shard}, std::move(on_done)), std::move(on_wait));
+      require_attached({shard}, std::move(on_done)), std::move(on_local_read));
 }
 
 HistoryStatistics History::get_statistics() const {

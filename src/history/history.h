@@ -68,9 +68,10 @@ class History {
                     ResultCallback<ListingPage> on_done);
 
   // The uncompressed definition that a retained version of `vessel` names; otherwise kNotFound.
-  // `on_wait` runs first if the read has to wait for the object store.
-  void read_definition(VesselId vessel, std::string hash, ResultCallback<std::string> on_done,
-                       Task on_wait = nullptr);
+  // `on_local_read` runs before `on_done`, and before any wait for the object store.
+  void read_definition(
+      VesselId vessel, std::string hash, ResultCallback<std::string> on_done,
+      Task on_local_read = [] {});
 
   HistoryStatistics get_statistics() const;
 

@@ -82,19 +82,10 @@ struct S3Client::Request {
   size_t response_bytes = 0;
 };
 
-S3Client::S3Client(EpollLoop& loop, S3Config config)
-    : config_(std::move(config)), thread_(std::make_unique<TransferThread>(loop)) {}
+S3Client::S3Client(EpollLoop& loop, const S3Config& config)
+    : config_(config), thread_(std::make_unique<TransferThread>(loop)) {}
 
 S3Client::~S3Client() = default;
-
-Status S3Client::reload_config(S3Config config) {
-  if (config.url != config_.url) {
-    return absl::FailedPreconditionError(fmt::format(
-        "changing object_store.url from {} to {} requires a restart", config_.url, config.url));
-  }
-  config_ = std::move(config);
-  return absl::OkStatus();
-}
 
 void S3Client::put_object(std::string name, SharedBytes content, Callback<void(Status)> on_done) {
   send_request({.method = "PUT", .target = std::move(name), .body = std::move(content)},

@@ -15,12 +15,10 @@ class TransferThread;
 // redirect, uses no proxy, and discovers no credentials. It retries nothing.
 class S3Client final : public ObjectStore {
  public:
-  // `config` is a result of load_secret_key().
-  S3Client(EpollLoop& loop, S3Config config);
+  // `config` is a result of load_secret_key(). It outlives the client, and may be replaced at any
+  // time, on the loop.
+  S3Client(EpollLoop& loop, const S3Config& config);
   ~S3Client() override;
-
-  // Applies to later requests. Fails if `config` names another bucket.
-  Status reload_config(S3Config config);
 
   void put_object(std::string name, SharedBytes content, Callback<void(Status)> on_done) override;
   void read_range(ObjectRange range, Callback<void(StatusOr<std::string>)> on_done) override;
@@ -33,7 +31,7 @@ class S3Client final : public ObjectStore {
 
   void send_request(const Request& request, Callback<void(StatusOr<std::string>)> on_done);
 
-  S3Config config_;
+  const S3Config& config_;
   std::unique_ptr<TransferThread> thread_;
 };
 

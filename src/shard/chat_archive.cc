@@ -1,6 +1,7 @@
 #include "shard/chat_archive.h"
 
 #include "shard/channel_key.h"
+#include "tiering/segment_catalog.h"
 
 namespace subspace {
 namespace {
@@ -13,13 +14,15 @@ std::pair<std::string, uint64_t> make_index_key(const v1::ChatMessage& message) 
 }
 
 Status write_changes(const ChatStore& store, const ChatOverlay& changes,
-                     std::optional<ClusterTime> expiry_time, WriteBatch& batch) {
+                     std::optional<ClusterTime> expiry_time, ChatBatch& batch) {
+  SUBSPACE_RETURN_IF_ERROR(store.backfill_upload_queue(batch));
   for (const Redaction& redaction : changes.redactions) {
     SUBSPACE_RETURN_IF_ERROR(store.write_redaction(redaction, batch));
   }
   for (const StoredMessage& stored : changes.messages) {
     store.write_message(stored, expiry_time.has_value(), batch);
   }
+  if (!batch.tiering.segments.empty()) return store.drop_moved_texts(changes, batch);
   if (!expiry_time) return absl::OkStatus();
   return store.delete_expired_messages(*expiry_time,
                                        changes.messages.size() + kMaxExpiredMessageCount, batch);
@@ -77,17 +80,24 @@ SenderRead ChatArchive::prepare_sender_read(PlayerId sender, uint64_t after_seri
   return read;
 }
 
-Checkpoint ChatArchive::begin_checkpoint() {
+Checkpoint ChatArchive::begin_checkpoint(TieringChanges tiering) {
   ChatOverlay changes{.redactions = redactions_};
   for (const StoredMessage& stored : tail_) {
     if (stored.serial > checkpointed_serial_) changes.messages.push_back(stored);
   }
   if (!tail_.empty()) checkpointed_serial_ = tail_.back().serial;
-  return {.encode =
-              [shard = context_.shard, changes = std::move(changes),
-               expiry_time = get_expiry_time()](const KeyValueReader& store, WriteBatch& batch) {
-                return write_changes(ChatStore(shard, store), changes, expiry_time, batch);
-              },
+  auto encode = [shard = context_.shard, now = context_.now, changes = std::move(changes),
+                 tiering = std::move(tiering), expiry_time = get_expiry_time()](
+                    const KeyValueReader& store, WriteBatch& records) {
+    ChatBatch batch{records, tiering};
+    SUBSPACE_RETURN_IF_ERROR(write_changes(ChatStore(shard, store), changes, expiry_time, batch));
+    for (const uint64_t id : batch.purged_segment_ids) {
+      SUBSPACE_RETURN_IF_ERROR(
+          SegmentCatalog(shard, store).write_purge_request({id, now}, records));
+    }
+    return absl::OkStatus();
+  };
+  return {.encode = std::move(encode),
           .on_written = [this, count = redactions_.size()] { release_written(count); }};
 }
 

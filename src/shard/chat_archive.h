@@ -25,7 +25,7 @@ class ChatArchive {
   SenderRead prepare_sender_read(PlayerId sender, uint64_t after_serial,
                                  uint64_t newest_serial) const;
 
-  Checkpoint begin_checkpoint();
+  Checkpoint begin_checkpoint(TieringChanges tiering);
 
  private:
   std::optional<ClusterTime> get_expiry_time() const;

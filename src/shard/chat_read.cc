@@ -6,10 +6,12 @@ namespace subspace {
 namespace {
 
 // Continues `page`, which was read from the store, with the overlay, and moves it into a result.
-v1::ChatResult merge_page(std::vector<StoredMessage>& page, ChatOverlay& overlay, size_t limit) {
+StatusOr<v1::ChatResult> merge_page(const ChatStore& store, std::vector<StoredMessage>& page,
+                                    ChatOverlay& overlay, size_t limit) {
   for (const Redaction& redaction : overlay.redactions) {
     for (StoredMessage& stored : page) redaction.apply_to(stored);
   }
+  SUBSPACE_RETURN_IF_ERROR(store.load_texts(page));
   std::ranges::move(overlay.messages, std::back_inserter(page));
   page.resize(std::min(page.size(), limit));
   v1::ChatResult result;
@@ -40,7 +42,7 @@ StatusOr<v1::ChatResult> ChannelRead::finish_read(const ChatStore& store) && {
           fmt::format("chat messages after sequence {} are not in the store", after_sequence));
     }
   }
-  v1::ChatResult result = merge_page(page, overlay, limit);
+  SUBSPACE_ASSIGN_OR_RETURN(v1::ChatResult result, merge_page(store, page, overlay, limit));
   result.set_sequence(newest_sequence);
   result.set_expired_sequence(expired_sequence);
   return result;
@@ -52,7 +54,7 @@ StatusOr<v1::ChatResult> SenderRead::finish_read(const ChatStore& store) && {
     SUBSPACE_ASSIGN_OR_RETURN(
         page, store.read_sent_messages(sender, after_serial + 1, last_stored_serial, limit));
   }
-  v1::ChatResult result = merge_page(page, overlay, limit);
+  SUBSPACE_ASSIGN_OR_RETURN(v1::ChatResult result, merge_page(store, page, overlay, limit));
   if (page.size() == limit) result.set_sequence(page.back().serial);
   return result;
 }

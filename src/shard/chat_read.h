@@ -7,12 +7,6 @@
 
 namespace subspace {
 
-// What the store may not hold yet.
-struct ChatOverlay {
-  std::vector<StoredMessage> messages;
-  std::vector<Redaction> redactions;
-};
-
 struct ChannelRead {
   // If false, finish_read() does not touch the store.
   bool needs_store() const;

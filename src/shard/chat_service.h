@@ -37,7 +37,9 @@ class ChatService {
   SenderRead prepare_sender_read(PlayerId sender, uint64_t after_serial) const;
   uint64_t get_redaction_count() const { return counters_.get().redaction_count; }
 
-  Checkpoint begin_checkpoint() { return archive_.begin_checkpoint(); }
+  Checkpoint begin_checkpoint(TieringChanges tiering) {
+    return archive_.begin_checkpoint(std::move(tiering));
+  }
 
  private:
   struct Counters {

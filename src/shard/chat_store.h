@@ -1,18 +1,25 @@
 #pragma once
 
 #include <optional>
+#include <set>
+#include <span>
 #include <string>
 #include <vector>
 
 #include "storage/key_value_store.h"
 #include "subspace/v1/chat.pb.h"
+#include "tiering/cold_segment.h"
 
 namespace subspace {
+
+class BlockSet;
 
 struct StoredMessage {
   // 1, 2, 3, ... over all channels of the shard.
   uint64_t serial = 0;
   v1::ChatMessage message;
+  // Set if the text is in the object store instead of `message`.
+  std::optional<BlockReference> text_block;
 };
 
 // Selects a range of one channel's messages or, if `sender` is set, that sender's messages.
@@ -27,12 +34,30 @@ struct Redaction {
   uint64_t last_serial = 0;
 };
 
+// What the store may not hold yet.
+struct ChatOverlay {
+  std::vector<StoredMessage> messages;
+  std::vector<Redaction> redactions;
+};
+
+// One checkpoint's changes to chat.
+struct ChatBatch {
+  WriteBatch& records;
+  const TieringChanges& tiering;
+  // The segments that hold a text which has been redacted or has expired.
+  std::set<uint64_t> purged_segment_ids;
+};
+
 // One shard's records in Table::kChat. Calls block.
 class ChatStore {
  public:
-  ChatStore(ShardId shard, const KeyValueReader& store)
-      : shard_prefix_(make_shard_prefix(shard)), store_(store) {}
+  // Only load_texts() needs `blocks`, and only if a text has moved.
+  ChatStore(ShardId shard, const KeyValueReader& store, BlockSet* blocks = nullptr)
+      : shard_(shard), shard_prefix_(make_shard_prefix(shard)), store_(store), blocks_(blocks) {}
 
+  StatusOr<std::optional<StoredMessage>> find_message(std::string_view message_key) const;
+  // As load_cold_texts().
+  Status load_texts(std::span<StoredMessage> messages) const;
   // The messages from `first_sequence` to `last_sequence` that have not been deleted.
   StatusOr<std::vector<StoredMessage>> read_messages(const std::string& channel_key,
                                                      uint64_t first_sequence,
@@ -44,9 +69,12 @@ class ChatStore {
   StatusOr<uint64_t> find_expired_sequence(const std::string& channel_key, uint64_t last_sequence,
                                            ClusterTime expiry_time) const;
 
-  void write_message(const StoredMessage& stored, bool can_expire, WriteBatch& batch) const;
-  Status write_redaction(const Redaction& redaction, WriteBatch& batch) const;
-  Status delete_expired_messages(ClusterTime expiry_time, size_t limit, WriteBatch& batch) const;
+  // A checkpoint calls these in order, but not both of the last two: reads do not reflect `batch`.
+  Status backfill_upload_queue(ChatBatch& batch) const;
+  Status write_redaction(const Redaction& redaction, ChatBatch& batch) const;
+  void write_message(const StoredMessage& stored, bool can_expire, ChatBatch& batch) const;
+  Status drop_moved_texts(const ChatOverlay& overlay, ChatBatch& batch) const;
+  Status delete_expired_messages(ClusterTime expiry_time, size_t limit, ChatBatch& batch) const;
 
  private:
   std::string make_message_key(const std::string& channel_key, uint64_t sequence) const;
@@ -54,15 +82,19 @@ class ChatStore {
   std::string make_sender_key(PlayerId sender, uint64_t serial) const;
   std::string make_expiry_key(uint64_t serial) const;
 
-  StatusOr<std::optional<StoredMessage>> find_message(std::string_view message_key) const;
+  void queue_text(const StoredMessage& stored, ChatBatch& batch) const;
+  // For a message that loses its text.
+  void release_text(uint64_t serial, std::optional<BlockReference> block, ChatBatch& batch) const;
   // Calls `visit` with the message of each record from `first_key` to `last_key`, until it returns
   // false. If `is_index`, the records hold the keys of the messages.
   template <typename Visit>
   Status scan_messages(const std::string& first_key, const std::string& last_key, bool is_index,
                        Visit visit) const;
 
+  ShardId shard_;
   std::string shard_prefix_;
   const KeyValueReader& store_;
+  BlockSet* blocks_;
 };
 
 }  // namespace subspace

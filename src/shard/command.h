@@ -15,6 +15,7 @@
 #include "shard/host_reading.h"
 #include "shard/operator_command.h"
 #include "subspace/v1/request.pb.h"
+#include "tiering/cold_segment.h"
 
 // The commands of a shard's log.
 
@@ -127,11 +128,16 @@ struct HostReadingCommand {
   HostReading reading;
 };
 
+struct DictionaryCommand {
+  std::string dictionary;
+};
+
 // Applying any command a second time has no further effect, so a sender may always resend.
 using Command =
     std::variant<UpdateCommand, RequestCommand, LoginCommand, KeepaliveCommand, LoginTimeoutCommand,
                  DeliveryCommand, OperatorCommand, PromiseFloorCommand, CommitFloorCommand,
-                 SampleFloorCommand, SetMedianCommand, HostReadingCommand>;
+                 SampleFloorCommand, SetMedianCommand, HostReadingCommand, SegmentChange,
+                 DictionaryCommand>;
 
 std::string encode_command(const Origin& origin, const Command& command,
                            uint8_t version = kShardFormatVersion);

@@ -153,6 +153,8 @@ Status Shard::apply_command(std::string_view encoded) {
         reference_.set_median(median);
         context_.send_reply(origin, {});
       },
+      [&](SegmentChange& change) { history_->apply_segment_change(std::move(change)); },
+      [&](DictionaryCommand& offer) { history_->offer_dictionary(std::move(offer.dictionary)); },
       [&](SampleFloorCommand& sample) {
         context_.send_reply(origin, make_floor_reply(floor_delay_.add_sample(sample)));
       },
@@ -199,8 +201,8 @@ void Shard::answer_owner_clock_query(OwnerClockQuery query) {
 }
 
 Checkpoint Shard::begin_checkpoint() {
+  Checkpoint chat = chat_.begin_checkpoint(history_->get_tiering_changes());
   Checkpoint history = history_->begin_checkpoint();
-  Checkpoint chat = chat_.begin_checkpoint();
   auto encode = [records = records_.collect_changes(), encode_history = std::move(history.encode),
                  encode_chat = std::move(chat.encode)](const KeyValueReader& store,
                                                        WriteBatch& batch) mutable {

@@ -5,6 +5,7 @@
 #include "common/path_counter.h"
 #include "shard/replies.h"
 #include "shard/shard_status.h"
+#include "tiering/cold_tier.h"
 
 namespace subspace {
 
@@ -83,21 +84,22 @@ void QueryService::answer_chat_query(const Origin& origin, Read read) {
 
 template <typename Read>
 void QueryService::finish_chat_read(Read read, ChatCallback on_done) {
-  const ChatStore store(shard_.get_context().shard, context_.store);
-  if (!read.needs_store()) return on_done(std::move(read).finish_read(store));
+  const ShardId shard = shard_.get_context().shard;
+  if (!read.needs_store()) return on_done(std::move(read).finish_read({shard, context_.store}));
   ++store_read_count_;
-  tasks_.run_in_background(
-      BackgroundQueue::kRead,
-      [store, read = std::move(read)]() mutable { return std::move(read).finish_read(store); },
-      [this, on_done = std::move(on_done)](StatusOr<v1::ChatResult> result) mutable {
-        --store_read_count_;
-        if (!result.ok()) {
-          log_warning("shard {} cannot read chat: {}", shard_.get_context().shard,
-                      result.status().ToString());
-        }
-        if (absl::IsDataLoss(result.status())) replica_.request_rebuild(result.status());
-        on_done(std::move(result));
-      });
+  auto on_read = [this, on_done = std::move(on_done)](StatusOr<v1::ChatResult> result) mutable {
+    if (!result.ok()) {
+      log_warning("shard {} cannot read chat: {}", shard_.get_context().shard,
+                  result.status().ToString());
+    }
+    if (absl::IsDataLoss(result.status())) replica_.request_rebuild(result.status());
+    on_done(std::move(result));
+  };
+  context_.history.get_cold_tier().run_read(
+      [&store = context_.store, shard, read = std::move(read)](BlockSet& blocks) {
+        return Read(read).finish_read({shard, *store.create_snapshot(), &blocks});
+      },
+      tasks_.guard(std::move(on_read)), tasks_.guard([this] { --store_read_count_; }));
 }
 
 void QueryService::announce_redactions(PlayerId sender, uint64_t cursor) {

@@ -3,6 +3,7 @@
 #include "common/overloaded.h"
 #include "common/path_counter.h"
 #include "shard/channel_key.h"
+#include "shard_link/shard_tiering.h"
 
 namespace subspace {
 namespace {
@@ -29,6 +30,9 @@ ShardLeader::ShardLeader(const ShardServerContext& context, Shard& shard, Replic
   if (shard.get_context().shard == ShardId(0)) {
     floor_coordinator_.emplace(context);
     reference_coordinator_.emplace(context.loop, context.client);
+  }
+  if (context.history.get_cold_tier().has_object_store()) {
+    tiering_ = std::make_unique<ShardTiering>(context, shard, proposals_);
   }
   scan_logins();
   mailbox_transport_.tick();

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 
+#include "shard_link/dictionary_trainer.h"
 #include "shard_link/floor_coordinator.h"
 #include "shard_link/login_monitor.h"
 #include "shard_link/mailbox_transport.h"
@@ -9,6 +11,8 @@
 #include "shard_link/reference_coordinator.h"
 
 namespace subspace {
+
+class ShardTiering;
 
 // Everything that a replica does only as leader. It exists for one term, and holds only soft state:
 // destroying it detaches the gateways, which resend to the next leader.
@@ -49,6 +53,9 @@ class ShardLeader {
   MailboxTransport mailbox_transport_;
   std::optional<FloorCoordinator> floor_coordinator_;
   std::optional<ReferenceCoordinator> reference_coordinator_;
+  DictionaryTrainer dictionary_trainer_{context_, shard_.get_context().shard, proposals_};
+  // Null without an object store.
+  std::unique_ptr<ShardTiering> tiering_;
   ShardLoad load_;
   bool is_flush_scheduled_ = false;
   TaskScope tasks_;

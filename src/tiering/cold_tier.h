@@ -38,22 +38,22 @@ class ColdTier {
                             Callback<void(Status)> on_done);
 
   // Runs `attempt(BlockSet&)`, which returns a Status or StatusOr, on the read queue until it lacks
-  // no block, and passes that result or kUnavailable to `on_done`. `on_wait` runs before the first
-  // fetch.
+  // no block, and passes that result or kUnavailable to `on_done`. `on_local_read` runs after the
+  // first attempt, so that a caller's limit on local reads need not count the wait.
   template <typename Attempt, typename OnDone>
-  void run_read(Attempt attempt, OnDone on_done, Task on_wait = nullptr) {
+  void run_read(Attempt attempt, OnDone on_done, Task on_local_read = nullptr) {
     repeat_read(create_block_set(), std::make_shared<Attempt>(std::move(attempt)),
-                std::move(on_done), std::move(on_wait));
+                std::move(on_done), std::move(on_local_read));
   }
 
  private:
   template <typename Attempt, typename OnDone>
   void repeat_read(const std::shared_ptr<BlockSet>& blocks, const std::shared_ptr<Attempt>& attempt,
-                   OnDone on_done, Task on_wait) {
+                   OnDone on_done, Task on_local_read) {
     auto on_attempted = [this, blocks, attempt, on_done = std::move(on_done),
-                         on_wait = std::move(on_wait)](auto result) mutable {
+                         on_local_read = std::move(on_local_read)](auto result) mutable {
+      if (on_local_read) on_local_read();
       if (!blocks->has_missing_blocks()) return on_done(std::move(result));
-      if (on_wait) on_wait();
       fetch_missing_blocks(
           blocks, [this, blocks, attempt, on_done = std::move(on_done)](Status status) mutable {
             if (!status.ok()) return on_done(std::move(status));

@@ -10,6 +10,7 @@ import collections
 import contextlib
 import functools
 import json
+import os
 import re
 import statistics
 import time
@@ -48,6 +49,16 @@ def read_memory_bytes(store_lock: Path) -> int:
     return 1024 * sum(map(int, re.findall(r"(?:RssAnon|RssShmem|VmSwap):\s*(\d+)", status)))
 
 
+def measure_object_bytes(directory: Path) -> int:
+    """Includes MinIO's metadata, a few hundred bytes for each object."""
+    byte_count = 0
+    for parent, _, names in os.walk(directory):
+        for name in names if ".minio.sys" not in parent else []:
+            with contextlib.suppress(OSError):
+                byte_count += Path(parent, name).stat().st_size
+    return byte_count
+
+
 def sample_cluster(arguments: argparse.Namespace) -> None:
     start_time = time.monotonic()
     while (elapsed_s := time.monotonic() - start_time) < arguments.duration:
@@ -57,6 +68,8 @@ def sample_cluster(arguments: argparse.Namespace) -> None:
             for path in node_directory.rglob("*"):
                 with contextlib.suppress(OSError):
                     sizes[classify_file(path)] += path.stat().st_blocks * 512
+            if arguments.object_directory:
+                sizes["object_store"] = measure_object_bytes(arguments.object_directory)
             sample = {"time_s": round(elapsed_s), "node": str(node_directory), "bytes": sizes}
             print(json.dumps(sample), flush=True)
         time.sleep(SAMPLE_INTERVAL_S)
@@ -87,10 +100,10 @@ def fit_growth(arguments: argparse.Namespace) -> None:
             slope = statistics.linear_regression(times, sizes).slope
             rows.append((sizes[0] / 1e6, sizes[-1] / 1e6, slope * 3600 / arguments.scale / 1e9))
         first, last, growth = map(statistics.fmean, zip(*rows, strict=True))
-        total += 0 if kind in BOUNDED_KINDS else growth
+        total += 0 if kind in (*BOUNDED_KINDS, "object_store") else growth
         label = f"{kind} (bounded)" if kind in BOUNDED_KINDS else kind
         print(f"{label:20}{first:10.2f}{last:10.2f}{growth:20.3f}")
-    print(f"{'all unbounded kinds':40}{total:20.3f}")
+    print(f"{'all unbounded kinds on a node':40}{total:20.3f}")
 
 
 def main() -> None:
@@ -99,6 +112,7 @@ def main() -> None:
     sample = commands.add_parser("sample")
     sample.add_argument("data_directory", type=Path)
     sample.add_argument("--duration", type=int, required=True, help="seconds")
+    sample.add_argument("--object-directory", type=Path, help="as given to local_store.py")
     sample.set_defaults(run=sample_cluster)
     fit = commands.add_parser("fit")
     fit.add_argument("samples", type=Path)

@@ -9,6 +9,9 @@ namespace {
 
 constexpr size_t kMaxRunLength = 128;
 constexpr size_t kMaxStoreReadCount = 256;
+constexpr size_t kMaxColdFetchCount = 1024;
+// Paces a gateway that repeats a fetch while the object store fails.
+constexpr Duration kFailedFetchDelay = 200ms;
 
 VersionQuery make_query(const MemberRead& read) {
   return {.vessel = read.vessel, .interval = read.interval, .limit = kMaxRunLength};
@@ -24,7 +27,8 @@ MemberReader::MemberReader(FeedServerContext& context, MemberTable& members,
       scope_(context.loop) {}
 
 bool MemberReader::has_capacity(RunCause cause) const {
-  const size_t unfinished_contact_count = next_stamps_.size() - unfinished_fetch_count_;
+  const size_t unfinished_contact_count =
+      next_stamps_.size() - unfinished_fetch_count_ - cold_fetch_count_;
   return (cause == RunCause::kFetch ? unfinished_fetch_count_ : unfinished_contact_count) <
          kMaxStoreReadCount;
 }
@@ -48,13 +52,40 @@ void MemberReader::submit_batch() {
   auto on_read = [this, reads = std::exchange(batch_, {})](
                      StatusOr<std::vector<VersionRange>> ranges) mutable {
     for (size_t index = 0; ranges.ok() && index < reads.size(); ++index) {
-      const SizeClass size_class = reads[index].size_class;
-      reads[index].range = std::move((*ranges)[index]);
-      results_.push_item(size_class, std::move(reads[index]));
+      StoreRead& read = reads[index];
+      read.range = std::move((*ranges)[index]);
+      if (read.range.needs_object_store && read.request.is_fetch() &&
+          cold_fetch_count_ < kMaxColdFetchCount) {
+        start_cold_fetch(std::move(read));
+      } else {
+        add_result(std::move(read));
+      }
     }
     on_batch_read_(ranges.status());
   };
-  context_.history.read_versions(std::move(queries), scope_.guard(std::move(on_read)));
+  context_.history.read_local_versions(queries, scope_.guard(std::move(on_read)));
+}
+
+void MemberReader::add_result(StoreRead read) {
+  const SizeClass size_class = read.size_class;
+  results_.push_item(size_class, std::move(read));
+}
+
+void MemberReader::start_cold_fetch(StoreRead read) {
+  --unfinished_fetch_count_;
+  ++cold_fetch_count_;
+  read.is_cold_fetch = true;
+  auto on_read = [this, read](StatusOr<std::vector<VersionRange>> ranges) mutable {
+    if (ranges.ok()) read.range = std::move(ranges->front());
+    auto finish = [this, finished = std::move(read)]() mutable {
+      add_result(std::move(finished));
+      on_batch_read_(absl::OkStatus());
+    };
+    if (ranges.ok()) return finish();
+    SUBSPACE_COUNT_PATH("cold_fetch_failed");
+    context_.loop.start_timer(kFailedFetchDelay, scope_.guard(std::move(finish)));
+  };
+  context_.history.read_versions({make_query(read.request)}, scope_.guard(std::move(on_read)));
 }
 
 MemberRead MemberReader::send_next_result() {
@@ -63,7 +94,7 @@ MemberRead MemberReader::send_next_result() {
     SUBSPACE_COUNT_PATH("feed_read_overtaken_by_write");
     read.range.next_stamp = read.next_stamp->second;
   }
-  unfinished_fetch_count_ -= read.request.is_fetch();
+  (read.is_cold_fetch ? cold_fetch_count_ : unfinished_fetch_count_) -= read.request.is_fetch();
   next_stamps_.erase(read.next_stamp);
   if (members_.find_member(read.request.vessel) != nullptr) send_range(read.request, read.range);
   return read.request;
@@ -75,6 +106,12 @@ void MemberReader::record_write(const Version& version) {
 }
 
 void MemberReader::send_range(const MemberRead& read, const VersionRange& range) {
+  if (range.needs_object_store) {
+    // This answer states nothing, so a viewer that still needs the versions asks again.
+    if (read.is_fetch()) return send_range(read, {.next_stamp = UniverseTime()});
+    return members_.send_contact(Lane::kLoads, read.vessel, read.subscription_id,
+                                 read.interval.start);
+  }
   members_.send_versions(Lane::kLoads,
                          {.cause = read.is_fetch() ? RunCause::kFetch : RunCause::kContact,
                           .vessel = read.vessel,

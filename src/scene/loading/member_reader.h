@@ -16,7 +16,8 @@ struct MemberRead {
   uint64_t subscription_id = 0;
 };
 
-// Sends recorded versions of one feed's members, from memory or from the store.
+// Sends recorded versions of one feed's members, from memory or from the store. Only a fetch waits
+// for the object store, by itself: a contact that would have to is sent without its versions.
 class MemberReader {
  public:
   // `on_batch_read` runs when results have arrived from the store, or with the error.
@@ -46,8 +47,11 @@ class MemberReader {
     // Of the first write since the read was started.
     NextStamps::iterator next_stamp;
     VersionRange range;
+    bool is_cold_fetch = false;
   };
 
+  void add_result(StoreRead read);
+  void start_cold_fetch(StoreRead read);
   void send_range(const MemberRead& read, const VersionRange& range);
 
   FeedServerContext& context_;
@@ -56,6 +60,8 @@ class MemberReader {
   // One entry for each unfinished StoreRead.
   NextStamps next_stamps_;
   size_t unfinished_fetch_count_ = 0;
+  // These take no capacity from the others.
+  size_t cold_fetch_count_ = 0;
   std::vector<StoreRead> batch_;
   SizeClassQueue<StoreRead> results_;
   TaskScope scope_;

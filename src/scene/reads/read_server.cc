@@ -121,7 +121,7 @@ void ReadServer::find_bodies(ReadPtr read) {
         }
         finish_read(std::move(read));
       };
-  context_.history.read_versions(std::move(queries), scope_.guard(std::move(on_read)));
+  context_.history.read_versions(queries, scope_.guard(std::move(on_read)));
 }
 
 void ReadServer::list_vessels(ReadPtr read) {
@@ -201,13 +201,17 @@ void ReadServer::start_definition_reads() {
     }
     ++running_definition_count_;
     const VesselId vessel(read->request.get_definition().vessel_id());
-    auto on_done = [this, read = std::move(read)](StatusOr<std::string> content) mutable {
+    // A read that waits for the object store must not hold back local ones.
+    const auto release_slot = [this] {
       --running_definition_count_;
-      if (content.ok()) read->answer.mutable_read()->set_definition(std::move(*content));
-      finish_read(std::move(read), content.status());
       start_definition_reads();
     };
-    context_.history.read_definition(vessel, std::move(hash), scope_.guard(std::move(on_done)));
+    auto on_done = [this, read = std::move(read)](StatusOr<std::string> content) mutable {
+      if (content.ok()) read->answer.mutable_read()->set_definition(std::move(*content));
+      finish_read(std::move(read), content.status());
+    };
+    context_.history.read_definition(vessel, std::move(hash), scope_.guard(std::move(on_done)),
+                                     scope_.guard(release_slot));
   }
 }
 

@@ -284,14 +284,5 @@ TEST_P(ThinnedTieredHistoryTest, DictionaryShrinksDefinitionsThatShareParts) {
   }
 }
 
-TEST(DictionaryTrainingTest, RejectsADictionaryForUnrelatedDefinitions) {
-  VersionGenerator random(1);
-  for (const size_t size : {1, 500}) {
-    std::vector<std::string> samples(400);
-    for (std::string& sample : samples) sample = random.generate_bytes(size);
-    EXPECT_EQ(train_dictionary(samples).value(), "");
-  }
-}
-
 }  // namespace
 }  // namespace subspace

@@ -4,6 +4,7 @@
 
 #include <csignal>
 #include <optional>
+#include <utility>
 
 #include <fmt/format.h>
 #include <gtest/gtest.h>
@@ -95,21 +96,16 @@ TEST_F(S3ClientTest, PutsReadsListsAndDeletesObjects) {
 }
 
 TEST_F(S3ClientTest, ExplainsEachMisconfiguration) {
-  S3Config wrong_secret = config;
-  wrong_secret.secret_key = "a-wrong-secret";
-  SUBSPACE_ASSERT_OK(client->reload_config(wrong_secret));
+  const std::string secret_key = std::exchange(config.secret_key, "a-wrong-secret");
   const Status denial = put_object("a", "b");
   EXPECT_TRUE(absl::IsPermissionDenied(denial));
   EXPECT_THAT(denial,
               testing::AllOf(FailsWith("SignatureDoesNotMatch"), FailsWith("secret_key_file"),
-                             testing::Not(FailsWith(wrong_secret.secret_key))));
-  SUBSPACE_ASSERT_OK(client->reload_config(config));
+                             testing::Not(FailsWith(config.secret_key))));
+  config.secret_key = secret_key;
   SUBSPACE_EXPECT_OK(put_object("a", "b"));
 
-  S3Config wrong_bucket = config;
-  wrong_bucket.url += "-absent";
-  EXPECT_THAT(client->reload_config(wrong_bucket), FailsWith("requires a restart"));
-  client.emplace(loop, wrong_bucket);
+  config.url += "-absent";
   EXPECT_THAT(list_objects("a/", "").status(), FailsWith("NoSuchBucket"));
 }
 
