@@ -18,10 +18,23 @@ constexpr bool is_releasable(UniverseTime stamp, UniverseTime player_time) {
   return stamp <= player_time;
 }
 
-// The only reader of a held version's bytes: appends them to `output` as a length-prefixed
-// v1::VesselVersion. It aborts rather than release a version early.
-void release_version(const HeldVersion& version, UniverseTime player_time, bool has_attributes,
-                     std::string& output);
+// A version that a player may be sent. Only release_version() makes one.
+class ReleasedVersion {
+ public:
+  // Appends a length-prefixed v1::VesselVersion.
+  void append_message(bool has_attributes, std::string& output) const;
+  // Appends a record of ViewUpdate.differences. The player must hold `base`.
+  void append_difference(const HeldVersion& base, std::string& output) const;
+
+ private:
+  friend ReleasedVersion release_version(const HeldVersion& version, UniverseTime player_time);
+  explicit ReleasedVersion(const HeldVersion& version) : version_(version) {}
+
+  const HeldVersion& version_;
+};
+
+// The only way to encode a held version. It aborts rather than release one early.
+ReleasedVersion release_version(const HeldVersion& version, UniverseTime player_time);
 
 // release_version(), with attributes, for a reply.
 v1::VesselVersion release_message(const HeldVersion& version, UniverseTime player_time);

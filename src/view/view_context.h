@@ -40,6 +40,8 @@ struct ViewContext {
   // Notified when FeedSet::is_complete() changes.
   Signal completeness_signal;
   DeliveryWaits delivery_waits;
+  // Reused by every frame, to keep its memory.
+  std::string difference_buffer;
 };
 
 }  // namespace subspace

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+#include <memory>
 #include <span>
 #include <string>
 #include <vector>
@@ -29,11 +31,18 @@ struct HeldAttributes : boost::intrusive_ref_counter<HeldAttributes, boost::thre
 
 using HeldAttributesPtr = boost::intrusive_ptr<const HeldAttributes>;
 
-// A version as a gateway holds it, in one allocation: the fields that select it, and after them the
-// bytes that players are sent.
+// A version as a gateway holds it, in one allocation: these fields, the payload, and for an event
+// its EventFields.
 struct HeldVersion {
-  // Covers the bytes of a version with a typical payload.
-  static constexpr size_t kPrefetchBytes = 384;
+  // Covers a version with a typical payload.
+  static constexpr size_t kPrefetchBytes = 296;
+
+  // The last difference that was encoded for a version that has several viewers.
+  struct SharedDifference {
+    uint64_t base_sequence;
+    uint8_t size;
+    std::array<char, 87> bytes;
+  };
 
   bool has_position() const { return !is_removal && !is_docked; }
   bool is_recent_update(UniverseTime time) const {
@@ -45,10 +54,10 @@ struct HeldVersion {
   }
   // Zero unless the vessel is docked.
   VesselId get_host() const { return is_docked ? attributes->host : VesselId(); }
-  // A v1::VesselVersion without attributes.
-  std::string_view get_encoded() const {
-    return {reinterpret_cast<const char*>(this + 1), encoded_size};
+  std::string_view get_payload() const {
+    return {reinterpret_cast<const char*>(this + 1), payload_size};
   }
+  EventFields get_event_fields() const;
 
   friend void intrusive_ptr_add_ref(const HeldVersion* version) { ++version->reference_count; }
   friend void intrusive_ptr_release(const HeldVersion* version) {
@@ -57,7 +66,9 @@ struct HeldVersion {
   static void destroy_version(const HeldVersion* version);
 
   mutable uint32_t reference_count = 0;
-  uint32_t encoded_size = 0;
+  uint32_t payload_size = 0;
+  // A v1::WriteKind.
+  uint8_t write_kind = 0;
   bool is_event = false;
   bool is_removal = false;
   bool has_partner = false;
@@ -69,7 +80,9 @@ struct HeldVersion {
   UniverseTime stamp;
   ClusterTime pair_time;
   HeldAttributesPtr attributes;
+  mutable std::unique_ptr<SharedDifference> difference;
   Motion motion;
+  uint64_t attitude = 0;
   // Zero until a viewer needs it.
   mutable UniverseTime fate_time;
   // Zero unless a feed reported the version as a write.

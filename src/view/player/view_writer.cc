@@ -4,6 +4,7 @@
 
 #include "subspace/v1/frame.pb.h"
 #include "view/release.h"
+#include "view/table/visit_prefetched.h"
 #include "view/wire_fields.h"
 
 namespace subspace {
@@ -11,6 +12,13 @@ namespace {
 
 // A smaller change of the cut distance is not worth a frame.
 constexpr double kCutDistanceTolerance = 0.002;
+
+void prefetch_change(const ViewChange& change) {
+  if (change.next == nullptr) return;
+  if (change.sent && change.next->difference) return prefetch_object(change.next->difference.get());
+  prefetch_bytes(change.sent.get(), HeldVersion::kPrefetchBytes);
+  prefetch_bytes(change.next, HeldVersion::kPrefetchBytes);
+}
 
 }  // namespace
 
@@ -30,11 +38,21 @@ size_t ViewWriter::append_update(ViewContext& context, const ViewHeader& header,
   frame.push_back(kMessageTag<v1::ServerFrame::kViewFieldNumber>);
   const size_t start = frame.size();
   size_t version_count = 0;
-  for (const auto& [sent, next, is_near] : changes) {
-    if (next == nullptr) continue;
-    frame.push_back(kMessageTag<v1::ViewUpdate::kVersionsFieldNumber>);
-    release_version(*next, player_time, !have_equal_attributes(sent.get(), *next), frame);
+  std::string& differences = context.difference_buffer;
+  differences.clear();
+  visit_prefetched(changes, prefetch_change, [&](const ViewChange& change) {
+    if (change.next == nullptr) return;
     ++version_count;
+    const ReleasedVersion released = release_version(*change.next, player_time);
+    const bool has_attributes = !have_equal_attributes(change.sent.get(), *change.next);
+    if (features_.accepts_differences && !has_attributes && !change.next->is_event)
+      return released.append_difference(*change.sent, differences);
+    frame.push_back(kMessageTag<v1::ViewUpdate::kVersionsFieldNumber>);
+    released.append_message(has_attributes, frame);
+  });
+  if (!differences.empty()) {
+    frame.push_back(kMessageTag<v1::ViewUpdate::kDifferencesFieldNumber>);
+    append_length_prefixed(frame, differences);
   }
   if (version_count < changes.size() || landing_focus != nullptr || header.cut_distance_m ||
       header.status != v1::VIEW_STATUS_COMPLETE || header.degradation != Degradation::kNone) {
@@ -72,7 +90,7 @@ void ViewWriter::append_other_fields(const v1::Settings& settings, const v1::Foc
 void append_tracked_version(const HeldVersion& version, UniverseTime player_time,
                             std::string& frame) {
   frame.push_back(kMessageTag<v1::ServerFrame::kTrackedVersionsFieldNumber>);
-  release_version(version, player_time, true, frame);
+  release_version(version, player_time).append_message(true, frame);
 }
 
 }  // namespace subspace

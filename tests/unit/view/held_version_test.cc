@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "view/release.h"
+
 namespace subspace {
 namespace {
 
@@ -51,7 +53,9 @@ TEST(HeldVersionTest, EncodingEqualsThatOfTheGeneratedMessage) {
 
     v1::VesselVersion expected;
     encode_version_without_attributes(version, expected);
-    EXPECT_EQ(held->get_encoded(), expected.SerializeAsString());
+    std::string released;
+    release_version(*held, kEndOfTime).append_message(false, released);
+    EXPECT_EQ(ByteReader(released).read_length_prefixed(), expected.SerializeAsString());
     EXPECT_EQ(held->motion, version.motion);
     EXPECT_EQ(held->pair_time, version.pair_time);
     EXPECT_EQ(held->attributes->encoded, version.attributes->get_encoded());
