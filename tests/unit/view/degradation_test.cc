@@ -1,0 +1,86 @@
+#include <gtest/gtest.h>
+
+#include <list>
+
+#include "test_universe.h"
+
+namespace subspace {
+namespace {
+
+// 300 pilots at one site, and a bystander with one neighbour at another.
+class DegradationTest : public testing::Test, public TestUniverse {
+ protected:
+  static constexpr ViewerFeatures kAcceptsDegradation{.accepts_degraded_views = true};
+
+  DegradationTest() {
+    for (int index = 0; index < 300; ++index) pilots.push_back(launch_nearby({0, 0, 10.0 * index}));
+    const VesselId remote = launch_nearby({200e3, 0, 0});
+    pilots.push_back(launch_nearby({200e3, 0, 100}));
+    member = &players.emplace_back(*this, get_time(), make_focus(pilots[0]), kAcceptsDegradation);
+    released_client = &players.emplace_back(*this, get_time(), make_focus(pilots[0]));
+    bystander = &players.emplace_back(*this, get_time(), make_focus(remote), kAcceptsDegradation);
+    run_traffic(3s, 0ms);
+  }
+
+  void run_traffic(Duration duration, Duration frame_lateness) {
+    for (; duration > 0ms; duration -= 200ms) {
+      for (const VesselId vessel : pilots) apply_thrust(vessel, 1);
+      for (int count = 0; count < 100; ++count) views->report_frame_lateness(frame_lateness);
+      simulation.run_for(200ms);
+    }
+  }
+
+  std::vector<VesselId> pilots;
+  std::list<TestPlayer> players;
+  TestPlayer* member;
+  TestPlayer* released_client;
+  TestPlayer* bystander;
+};
+
+TEST_F(DegradationTest, OneStallDegradesNothing) {
+  run_traffic(200ms, 1s);
+  run_traffic(600ms, 0ms);
+  EXPECT_EQ(views->get_statistics().degraded_viewer_count, 0);
+}
+
+TEST_F(DegradationTest, ExpensiveViewsDegradeInStepsAndSaySo) {
+  std::vector<std::array<uint32_t, 3>> steps;
+  for (int index = 0; index < 25; ++index) {
+    run_traffic(200ms, 100ms);
+    const v1::ViewDegradation& stated = member->last_update.degradation();
+    const std::array step{stated.far_lag_ms(), stated.near_set_size(), stated.max_view_size()};
+    if (steps.empty() || steps.back() != step) steps.push_back(step);
+    EXPECT_EQ(member->last_update.status(), v1::VIEW_STATUS_COMPLETE);
+    EXPECT_EQ(member->view.size(), stated.max_view_size() == 32 ? 32 : 256);
+  }
+  EXPECT_EQ(steps, (decltype(steps){{0, 0, 0}, {3000, 32, 256}, {3000, 8, 256}, {3000, 8, 32}}));
+  for (size_t index = 0; index < 32; ++index) EXPECT_TRUE(member->view.contains(pilots[index]));
+  EXPECT_EQ(released_client->last_update.status(), v1::VIEW_STATUS_INCOMPLETE);
+  EXPECT_FALSE(released_client->last_update.has_degradation());
+  EXPECT_EQ(bystander->last_update.status(), v1::VIEW_STATUS_COMPLETE);
+  EXPECT_FALSE(bystander->last_update.has_degradation());
+  EXPECT_EQ(views->get_statistics().degraded_viewer_count, 2);
+}
+
+TEST_F(DegradationTest, DegradedViewStillDeliversNearUpdatesAndEventsPromptly) {
+  run_traffic(5s, 100ms);
+  apply_thrust(pilots[5], 1);
+  write_pair(v1::WRITE_KIND_TRADE, pilots[30], pilots[31], 10ms);
+  simulation.run_for(200ms);
+  ASSERT_TRUE(member->last_update.has_degradation());
+  for (const size_t index : {5, 30, 31})
+    EXPECT_EQ(member->view.at(pilots[index]), find_version(pilots[index])) << index;
+}
+
+TEST_F(DegradationTest, ViewsReturnToFullQuality) {
+  run_traffic(5s, 100ms);
+  run_traffic(5s, 0ms);
+  for (const TestPlayer* player : {member, released_client}) {
+    EXPECT_EQ(player->last_update.status(), v1::VIEW_STATUS_COMPLETE);
+    EXPECT_FALSE(player->last_update.has_degradation());
+    EXPECT_EQ(player->view.size(), 256);
+  }
+}
+
+}  // namespace
+}  // namespace subspace
