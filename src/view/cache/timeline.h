@@ -55,7 +55,7 @@ class Timeline {
   }
   void prefetch_expired_versions(MonotonicTime now) const {
     for (const Entry& entry : entries_) {
-      if (entry.expiry <= now) prefetch_bytes(entry.version.get(), offsetof(HeldVersion, motion));
+      if (entry.expiry <= now) __builtin_prefetch(entry.version.get());
     }
   }
 
