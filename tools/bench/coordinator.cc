@@ -23,8 +23,9 @@ namespace fs = std::filesystem;
 
 constexpr size_t kNodesPerImporter = 2;
 constexpr size_t kMaxImporterCount = 8;
-// The ramp fails if logins stay below this share of the offered rate for kRampStallTimeout.
-constexpr double kMinRampRateShare = 0.02;
+// The ramp fails if, at the rate of the last kRampStallTimeout, it needs over this many such
+// periods.
+constexpr uint64_t kMaxRemainingRampPeriods = 5;
 constexpr Duration kRampStallTimeout = 60s;
 constexpr Duration kProgressInterval = 5s;
 
@@ -221,14 +222,12 @@ class Coordinator {
     uint64_t ramp_count = 0;
     for (const Cohort& cohort : plan_.scenario.cohorts)
       ramp_count += cohort.login_at_s ? 0 : cohort.count;
-    const double min_increase = kMinRampRateShare * (kRampStallTimeout / kSecond) *
-                                plan_.scenario.ramp_logins_per_node_second *
-                                plan_.scenario.node_count;
     SUBSPACE_ASSIGN_OR_RETURN(printed_sample_, sampler_->take_sample());
     for (Sample sample = printed_sample_, last_increase = sample;
          sample.started_count < ramp_count;) {
       const uint64_t increase = sample.started_count - last_increase.started_count;
-      if (static_cast<double>(increase) >= min_increase) last_increase = sample;
+      if (increase * kMaxRemainingRampPeriods >= ramp_count - last_increase.started_count)
+        last_increase = sample;
       if (sample.time - last_increase.time >= kRampStallTimeout) {
         return absl::UnavailableError(
             fmt::format("the logins have stalled: {} of {} bots have logged in, {} of them in the "
