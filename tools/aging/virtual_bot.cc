@@ -27,9 +27,9 @@ VirtualBot::VirtualBot(const Plan& plan, const BotPlan& bot, ShardHistory& histo
       random_(plan.seed, kFirstVirtualBotStream + bot.index),
       station_distribution_(plan.get_hot_site_index(),
                             plan.scenario.universe.station_zipf_exponent),
+      player_(get_player_id(plan, bot)),
+      subspace_(bot.subspace),
       flight_(make_initial_flight(plan, bot)) {
-  actor_.player = get_player_id(plan, bot);
-  actor_.clock = {.start_time = UniverseTime(bot.subspace.value), .rate = 1};
   next_action_time_ = now_ + draw_action_delay();
   if (bot.first_move_s) next_move_time_ = now_ + to_milliseconds(*bot.first_move_s);
   const v1::Launch launch = draw_ship_launch(plan.scenario.universe, flight_.get_motion(), random_);
@@ -53,10 +53,6 @@ void VirtualBot::play_until(ClusterTime time) {
 void VirtualBot::remove_all_vessels() {
   removable_vessels_.push_back(ship_);
   while (!removable_vessels_.empty()) remove_oldest_vessel();
-}
-
-WriteContext VirtualBot::begin_write() const {
-  return {plan_.scenario.settings, SolarSystem::get_built_in(), actor_, now_, get_stamp()};
 }
 
 Milliseconds VirtualBot::draw_action_delay() {
@@ -160,14 +156,34 @@ VesselId VirtualBot::launch_vessel(const v1::Launch& launch) {
 
 // As in a shard, serials follow the cluster time, so the cluster never repeats one.
 EventDraft VirtualBot::draft_vessel(const v1::NewVessel& vessel, v1::WriteKind kind) {
-  EventDraft draft = EventDraft::create_vessel(begin_write(), vessel, actor_.player, kind);
   last_serial_ = std::max<uint64_t>(last_serial_ + 1, now_.value * 64);
-  draft.version.vessel = make_vessel_id(get_slot(actor_.player), last_serial_);
+  EventDraft draft =
+      stamp_draft({.version = {.vessel = make_vessel_id(get_slot(player_), last_serial_)}}, kind);
+  draft.attributes.set_name(vessel.name());
+  draft.attributes.set_kind(vessel.kind());
+  draft.attributes.set_owner_id(player_.value);
+  draft.attributes.set_launcher_id(player_.value);
+  draft.set_state(vessel.state());
+  draft.set_definition(vessel.definition());
   return draft;
 }
 
 EventDraft VirtualBot::draft_event(VesselId vessel, v1::WriteKind kind) const {
-  return EventDraft::follow_head(begin_write(), *history_.find_head(vessel), kind);
+  const VersionPtr head = history_.find_head(vessel);
+  return stamp_draft({.version = *head, .attributes = head->attributes->decode()}, kind);
+}
+
+EventDraft VirtualBot::stamp_draft(EventDraft draft, v1::WriteKind kind) const {
+  Version& version = draft.version;
+  ++version.sequence;
+  version.stamp = get_stamp();
+  version.write_kind = kind;
+  version.actor = player_;
+  version.cluster_time = now_;
+  version.partner = {};
+  version.partner_sequence = 0;
+  draft.attributes.set_owner_subspace_id(subspace_.value);
+  return draft;
 }
 
 void VirtualBot::append_draft(EventDraft draft) {

@@ -28,11 +28,8 @@ class VirtualBot {
   ClusterTime get_time() const { return now_; }
 
  private:
-  UniverseTime get_stamp() const { return actor_.clock.get_time(now_); }
-  void advance_clock(Milliseconds jump) {
-    actor_.clock.start_time = actor_.clock.start_time + jump;
-  }
-  WriteContext begin_write() const;
+  UniverseTime get_stamp() const { return UniverseTime(subspace_.value + now_.value); }
+  void advance_clock(Milliseconds jump) { subspace_.value += jump.count(); }
   Milliseconds draw_action_delay();
 
   void run_activity();
@@ -43,6 +40,7 @@ class VirtualBot {
   VesselId launch_vessel(const v1::Launch& launch);
   EventDraft draft_vessel(const v1::NewVessel& vessel, v1::WriteKind kind);
   EventDraft draft_event(VesselId vessel, v1::WriteKind kind) const;
+  EventDraft stamp_draft(EventDraft draft, v1::WriteKind kind) const;
   void append_draft(EventDraft draft);
   void remove_oldest_vessel();
 
@@ -53,7 +51,8 @@ class VirtualBot {
   uint64_t& last_serial_;
   Random random_;
   ZipfDistribution station_distribution_;
-  Actor actor_;
+  PlayerId player_;
+  SubspaceId subspace_;
   Flight flight_;
   ClusterTime now_;
   ClusterTime previous_update_time_;
