@@ -22,7 +22,7 @@ void add_probe_route(RouteTable& routes, std::string path, std::string summary,
 }
 
 Status check_accepts_players(const AdminContext& context) {
-  SUBSPACE_RETURN_IF_ERROR(context.node.check_readiness());
+  SUBSPACE_RETURN_IF_ERROR(context.node.check_local_readiness());
   const NodeId id(context.record.id());
   if (!find_node_record(*context.node.find_topology(), id)->is_draining()) return absl::OkStatus();
   return absl::UnavailableError(fmt::format("node {} is draining", id));
@@ -44,6 +44,13 @@ void add_node_routes(RouteTable& routes, const AdminContext& context) {
   add_probe_route(routes, "/healthz", "Succeeds while the event loop runs", absl::OkStatus);
   add_probe_route(routes, "/readyz", "Succeeds while the node should receive players",
                   [&] { return check_accepts_players(context); });
+  routes.add_json_route<NoBody, NoBody>(
+      "/v1/cluster/ready", "Succeeds while this node reaches every shard and its replicas serve",
+      [&](const NoBody& /*request*/, const auto& respond) {
+        const Status status = context.node.check_readiness();
+        if (!status.ok()) return respond(status);
+        respond(NoBody());
+      });
   routes.add_json_route<NoBody, internal::NodeIdentity>(
       "/v1/node", "This process's id, addresses and cluster",
       [&](const NoBody& /*request*/, const auto& respond) { respond(get_identity(context)); });

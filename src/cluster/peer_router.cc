@@ -38,7 +38,7 @@ bool PeerRouter::is_lagging(ShardId shard, NodeId node) const {
 
 std::string_view PeerRouter::get_client_address(NodeId node) const {
   const auto entry = client_addresses_.find(node);
-  return entry == client_addresses_.end() ? std::string_view() : entry->second;
+  return entry == client_addresses_.end() || is_stopping(node) ? std::string_view() : entry->second;
 }
 
 void PeerRouter::add_listener(Callback<void(ShardId)> on_change) {
@@ -53,6 +53,17 @@ void PeerRouter::announce_lag(ShardId shard, bool is_lagging) {
   Claim claim = local_claims_[shard];
   claim.is_lagging = is_lagging;
   set_local_claim(shard, claim);
+}
+
+void PeerRouter::announce_stop() {
+  set_stopping(peers_.get_local_node(), true);
+  broadcast_claims();
+}
+
+void PeerRouter::set_stopping(NodeId node, bool is_stopping) {
+  const bool has_changed =
+      is_stopping ? stopping_nodes_.insert(node).second : stopping_nodes_.erase(node) > 0;
+  if (has_changed) on_stop_changed_();
 }
 
 void PeerRouter::set_local_claim(ShardId shard, Claim claim) {
@@ -70,12 +81,14 @@ bool PeerRouter::on_message(NodeId sender, std::string_view message) {
     set_claim(ShardId(claim.shard()), sender,
               {Term(claim.term()), claim.is_leader(), claim.is_serving(), claim.is_lagging()});
   }
+  set_stopping(sender, announcement.is_stopping());
   return true;
 }
 
 void PeerRouter::on_link_up(NodeId peer) {
   connected_peers_.insert(peer);
-  if (local_claims_.empty()) return;
+  set_stopping(peer, false);
+  if (local_claims_.empty() && !is_stopping(peers_.get_local_node())) return;
   peers_.send_bytes(peer, Service::kRouting, encode_claims(local_claims_));
 }
 
@@ -113,17 +126,20 @@ void PeerRouter::schedule_flush() {
 
 void PeerRouter::flush_changes() {
   is_flush_posted_ = false;
-  if (!unsent_claims_.empty()) {
-    const std::string message = encode_claims(std::exchange(unsent_claims_, {}));
-    for (const NodeId peer : connected_peers_) peers_.send_bytes(peer, Service::kRouting, message);
-  }
+  if (!unsent_claims_.empty()) broadcast_claims();
   for (const ShardId shard : std::exchange(changed_shards_, {})) {
     for (auto& listener : listeners_) listener(shard);
   }
 }
 
-std::string PeerRouter::encode_claims(const std::map<ShardId, Claim>& claims) {
+void PeerRouter::broadcast_claims() {
+  const std::string message = encode_claims(std::exchange(unsent_claims_, {}));
+  for (const NodeId peer : connected_peers_) peers_.send_bytes(peer, Service::kRouting, message);
+}
+
+std::string PeerRouter::encode_claims(const std::map<ShardId, Claim>& claims) const {
   internal::RouteAnnouncement announcement;
+  announcement.set_is_stopping(is_stopping(peers_.get_local_node()));
   for (const auto& [shard, claim] : claims) {
     internal::ReplicaClaim& encoded = *announcement.add_claims();
     encoded.set_shard(shard.value);

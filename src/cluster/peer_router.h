@@ -28,6 +28,13 @@ class PeerRouter final : public Router, private PeerHandler {
   // Supplies the client addresses.
   void set_topology(const internal::Topology& topology);
 
+  // Tells all peers that this node is about to exit.
+  void announce_stop();
+  // True from that announcement until a link to the node's next process comes up.
+  bool is_stopping(NodeId node) const { return stopping_nodes_.contains(node); }
+  // `on_change` runs whenever is_stopping() has changed for some node.
+  void set_stop_listener(Task on_change) { on_stop_changed_ = std::move(on_change); }
+
   std::optional<NodeId> find_leader(ShardId shard) const override;
   // In ascending order.
   std::span<const NodeId> get_serving_nodes(ShardId shard) const override;
@@ -63,13 +70,17 @@ class PeerRouter final : public Router, private PeerHandler {
   void update_route(ShardId shard);
   void schedule_flush();
   void flush_changes();
-  static std::string encode_claims(const std::map<ShardId, Claim>& claims);
+  void set_stopping(NodeId node, bool is_stopping);
+  void broadcast_claims();
+  std::string encode_claims(const std::map<ShardId, Claim>& claims) const;
 
   PeerNetwork& peers_;
   // Indexed by shard.
   std::vector<Route> routes_;
   std::map<NodeId, std::string> client_addresses_;
   std::set<NodeId> connected_peers_;
+  std::set<NodeId> stopping_nodes_;
+  Task on_stop_changed_ = [] {};
   // A list, because a listener may add another.
   std::list<Callback<void(ShardId)>> listeners_;
 

@@ -21,7 +21,7 @@ class Router {
   // Whether `node` says that its replica of `shard` has applied no recent entry. Without a leader,
   // all replicas lag. Listeners are not told of changes.
   virtual bool is_lagging(ShardId shard, NodeId node) const = 0;
-  // The "host:port" that clients of `node` connect to; empty if unknown or draining.
+  // The "host:port" that clients of `node` connect to; empty if unknown, draining or stopping.
   virtual std::string_view get_client_address(NodeId node) const = 0;
 
   // `on_change` is called when a shard's leader or serving nodes change, for the router's lifetime.

@@ -143,7 +143,7 @@ Status LocalCluster::wait_until_ready() {
     for (const internal::NodeRecord& record : topology.nodes()) {
       const NodeId node(record.id());
       if (is_running(node) && !record.is_draining()) {
-        SUBSPACE_RETURN_IF_ERROR(check_endpoint(node, "/readyz"));
+        SUBSPACE_RETURN_IF_ERROR(check_endpoint(node, "/v1/cluster/ready"));
       }
     }
     return absl::OkStatus();

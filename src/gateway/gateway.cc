@@ -20,6 +20,10 @@ constexpr int kDrainingVisitsPerSample = 50;
 // gradually, or stay if the partition is short.
 constexpr uint64_t kIdleDisconnectDelaySamples = 4;
 constexpr uint64_t kIdleDisconnectSpreadSamples = 10;
+// A client that follows no redirects reconnects by itself, which interrupts it for longer.
+constexpr Duration kHandoverTimeout = 2s;
+
+v1::Error make_stop_error() { return make_error(v1::UNAVAILABLE, "this node is stopping"); }
 
 // An operator has no shard.
 v1::Error make_unreachable_error(std::optional<ShardId> shard) {
@@ -77,6 +81,7 @@ void Gateway::on_closed(ClientConnection& connection) {
 }
 
 void Gateway::on_login(ClientConnection& connection, const v1::Login& login) {
+  if (is_stopping_) return connection.disconnect(make_stop_error());
   if (const Refusal refusal = check_login(login)) return connection.disconnect(*refusal);
   const StatusOr<VerifiedToken> identity = context_.tokens.verify_token(login.token());
   if (!identity.ok()) {
@@ -133,7 +138,7 @@ std::string_view Gateway::choose_redirect_address(ShardId shard) const {
     const std::string_view address = context_.router.get_client_address(*leader);
     if (!address.empty()) return address;
   }
-  if (!is_draining_ || context_.addresses.empty()) return {};
+  if (!(is_draining_ || is_stopping_) || context_.addresses.empty()) return {};
   return context_.addresses[context_.loop.generate_random() % context_.addresses.size()];
 }
 
@@ -162,6 +167,7 @@ void Gateway::disconnect_unreachable_clients() {
 }
 
 void Gateway::suggest_redirects() {
+  if (is_stopping_) return;
   int remaining_visits =
       admission_.is_under_pressure() ? kVisitsPerSampleUnderPressure : kRedirectVisitsPerSample;
   if (is_draining_) remaining_visits = kDrainingVisitsPerSample;
@@ -190,6 +196,28 @@ void Gateway::redirect_players(std::string_view address, size_t player_count) {
   for (auto& [id, client] : clients_) {
     if (player_count == 0) return;
     if (client.shard && try_redirect(client, address)) --player_count;
+  }
+}
+
+void Gateway::hand_over_players(size_t player_count) {
+  const MonotonicTime now = context_.loop.get_time();
+  for (auto position = clients_.upper_bound(handover_cursor_);
+       position != clients_.end() && player_count > 0; ++position) {
+    const auto& [id, client] = *position;
+    handover_cursor_ = id;
+    if (!client.shard) continue;
+    --player_count;
+    if (client.connection->is_welcomed()) {
+      client.connection->suggest_redirect(choose_redirect_address(*client.shard));
+      handover_deadlines_.emplace_back(id, now + kHandoverTimeout);
+    } else {
+      client.connection->disconnect(make_stop_error());
+    }
+  }
+  while (!handover_deadlines_.empty() && handover_deadlines_.front().second <= now) {
+    const auto client = clients_.find(handover_deadlines_.front().first);
+    handover_deadlines_.pop_front();
+    if (client != clients_.end()) client->second.connection->disconnect(make_stop_error());
   }
 }
 

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "gateway/admission_control.h"
@@ -22,8 +24,8 @@ class Gateway final : private ClientConnection::Owner {
   // Takes over a connection from any client listener.
   void accept_connection(std::unique_ptr<Connection> transport);
 
-  // The client addresses of all nodes that are neither draining nor fenced. Each client is told
-  // some.
+  // The client addresses of all nodes that are not draining, stopping or fenced. Each client is
+  // told some.
   void set_cluster_addresses(std::vector<std::string> addresses);
   // By shard: the node that will lead it once the cluster has settled.
   void set_preferred_leaders(std::vector<NodeId> leaders) {
@@ -34,6 +36,16 @@ class Gateway final : private ClientConnection::Owner {
 
   // Suggests `address` to up to `player_count` players that have not moved recently.
   void redirect_players(std::string_view address, size_t player_count);
+
+  // A stopping gateway admits nobody.
+  void set_stopping() { is_stopping_ = true; }
+  // Suggests another node to the next `player_count` players, and disconnects those that have not
+  // followed an earlier suggestion. Call it periodically after set_stopping().
+  void hand_over_players(size_t player_count);
+  // False if no player is left, or no other node could take one.
+  bool can_hand_over_players() const {
+    return context_.statistics.player_count > 0 && !context_.addresses.empty();
+  }
 
   const GatewayStatistics& get_statistics() const { return context_.statistics; }
 
@@ -66,6 +78,11 @@ class Gateway final : private ClientConnection::Owner {
   AdmissionControl admission_;
   ShardHealth shard_health_;
   bool is_draining_ = false;
+  bool is_stopping_ = false;
+  // By client: when a player that was told of the stop is disconnected.
+  std::deque<std::pair<uint64_t, MonotonicTime>> handover_deadlines_;
+  // The last client that hand_over_players() visited.
+  uint64_t handover_cursor_ = 0;
   std::vector<NodeId> preferred_leaders_;
   // Consecutive samples in which some shard was unreachable.
   uint64_t outage_sample_count_ = 0;

@@ -22,6 +22,26 @@ std::vector<NodeId> list_preferred_leaders(const internal::Topology& topology) {
   return leaders;
 }
 
+// The nodes that clients may move to. Gateway-only nodes do not hear of each other's stop. So a
+// stopping node avoids its own machine, and takes the stop of all data nodes for the cluster's.
+std::vector<std::string> list_client_addresses(const NodeContext& node) {
+  const internal::Topology& topology = *node.topologies.find_topology();
+  const internal::NodeRecord* local_record = find_node_record(topology, node.id);
+  const bool is_stopping = local_record != nullptr && node.router.is_stopping(node.id);
+  std::vector<std::string> addresses;
+  std::vector<std::string> avoided_addresses;
+  bool has_data_node = false;
+  for (const internal::NodeRecord& record : topology.nodes()) {
+    if (node.router.is_stopping(NodeId(record.id()))) continue;
+    has_data_node |= !record.is_gateway_only();
+    if (record.is_draining() || is_fenced(topology, record.id())) continue;
+    const bool is_avoided = is_stopping && record.machine() == local_record->machine();
+    (is_avoided ? avoided_addresses : addresses).push_back(record.client_address());
+  }
+  if (!has_data_node) return {};
+  return addresses.empty() ? avoided_addresses : addresses;
+}
+
 }  // namespace
 
 GatewayServices::GatewayServices(NodeContext& node, const UniverseRules& rules,
@@ -58,16 +78,12 @@ std::vector<std::pair<const char*, const WaitHistogram*>> GatewayServices::list_
   };
 }
 
-void GatewayServices::apply_topology(const internal::Topology& topology, NodeId local_node) {
-  std::vector<std::string> addresses;
-  for (const internal::NodeRecord& record : topology.nodes()) {
-    if (record.is_draining() || is_fenced(topology, record.id())) continue;
-    addresses.push_back(record.client_address());
-  }
+void GatewayServices::apply_topology(const NodeContext& node) {
+  const internal::Topology& topology = *node.topologies.find_topology();
   pressures.set_topology(topology);
-  gateway.set_cluster_addresses(std::move(addresses));
+  gateway.set_cluster_addresses(list_client_addresses(node));
   gateway.set_preferred_leaders(list_preferred_leaders(topology));
-  const internal::NodeRecord* record = find_node_record(topology, local_node);
+  const internal::NodeRecord* record = find_node_record(topology, node.id);
   gateway.set_draining(record == nullptr || record->is_draining());
 }
 

@@ -17,7 +17,8 @@ namespace subspace {
 struct GatewayServices {
   GatewayServices(NodeContext& node, const UniverseRules& rules, ControlChannel& channel);
 
-  void apply_topology(const internal::Topology& topology, NodeId local_node);
+  // Call it after the topology has changed, or some node has begun or ceased to stop.
+  void apply_topology(const NodeContext& node);
   std::vector<std::pair<const char*, const WaitHistogram*>> list_waits() const;
 
   RequestValidator validator;

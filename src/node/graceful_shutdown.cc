@@ -1,46 +1,98 @@
 #include "node/graceful_shutdown.h"
 
-#include <vector>
+#include <algorithm>
+#include <span>
+#include <utility>
 
 namespace subspace {
 namespace {
 
-constexpr Duration kPollInterval = 20ms;
+constexpr Duration kStepInterval = 20ms;
 constexpr Duration kTransferTimeout = 1s;
+// Gateways reopen their scenes on other replicas before the players' landings add to that load.
+constexpr Duration kFeedMoveTime = 300ms;
+// A move costs its target about 1.5 ms. If one of four machines stops, 500 players a second from
+// each of its nodes take a quarter of the other loops.
+constexpr size_t kMinPlayersPerStep = 10;
+constexpr Duration kMaxRedirectTime = 10s;
+// Includes the time that the last players have to follow.
+constexpr Duration kPlayerTimeout = kMaxRedirectTime + 5s;
 
 }  // namespace
 
-GracefulShutdown::GracefulShutdown(NodeContext& node, ReplicaHost& replicas, Task on_done)
+GracefulShutdown::GracefulShutdown(NodeContext& node, Gateway& gateway, ReplicaHost* replicas,
+                                   Task on_done)
     : node_(node),
+      gateway_(gateway),
       replicas_(replicas),
       on_done_(std::move(on_done)),
-      deadline_(node.loop.get_time() + kTransferTimeout),
-      timer_(node.loop, [this] { advance_transfers(); }) {
-  timer_.start_periodic(kPollInterval);
+      players_per_step_(std::max<size_t>(
+          kMinPlayersPerStep,
+          gateway.get_statistics().player_count / (kMaxRedirectTime / kStepInterval) + 1)),
+      timer_(node.loop, [this] { advance_phase(); }) {
+  node.router.announce_stop();
+  gateway.set_stopping();
+  if (replicas != nullptr) {
+    enter_phase(Phase::kLeaderships, kTransferTimeout);
+  } else {
+    enter_phase(Phase::kPlayers, kPlayerTimeout);
+  }
+  timer_.start_periodic(kStepInterval);
+}
+
+void GracefulShutdown::advance_phase() {
+  const bool is_overdue = node_.loop.get_time() >= phase_deadline_;
+  switch (phase_) {
+    case Phase::kLeaderships:
+      if (transfer_leaderships() && !is_overdue) return;
+      release_feeds();
+      return enter_phase(Phase::kFeeds, kFeedMoveTime);
+    case Phase::kFeeds:
+      if (gateway_.can_hand_over_players() && !is_overdue) return;
+      return enter_phase(Phase::kPlayers, kPlayerTimeout);
+    case Phase::kPlayers:
+      // The node may have won an election since the first phase.
+      if (replicas_ != nullptr) transfer_leaderships();
+      if (gateway_.can_hand_over_players() && !is_overdue) {
+        return gateway_.hand_over_players(players_per_step_);
+      }
+      timer_.stop();
+      if (replicas_ == nullptr) return node_.loop.post(std::move(on_done_));
+      return replicas_->checkpoint_groups(std::move(on_done_));
+  }
+}
+
+void GracefulShutdown::enter_phase(Phase phase, Duration timeout) {
+  phase_ = phase;
+  phase_deadline_ = node_.loop.get_time() + timeout;
 }
 
 // A repeated call picks the same successor unless it lags, and so continues the same transfer.
-void GracefulShutdown::start_transfer(const GroupStatus& group) {
-  const std::span<const NodeId> serving_nodes = node_.router.get_serving_nodes(group.shard);
-  std::vector<NodeId> candidates(serving_nodes.begin(), serving_nodes.end());
-  std::erase(candidates, node_.id);
-  for (size_t index = 0; index < candidates.size(); ++index) {
-    const NodeId successor = candidates[(group.shard.value + index) % candidates.size()];
-    if (replicas_.transfer_leadership(group.shard, successor).ok()) return;
+bool GracefulShutdown::transfer_leaderships() {
+  bool is_transferring = false;
+  for (const ShardId shard : replicas_->list_groups()) {
+    if (replicas_->get_group_status(shard)->role != ReplicaRole::kLeader) continue;
+    const std::vector<NodeId> successors = list_successors(shard);
+    is_transferring |= !successors.empty();
+    for (size_t index = 0; index < successors.size(); ++index) {
+      const NodeId successor = successors[(shard.value + index) % successors.size()];
+      if (replicas_->transfer_leadership(shard, successor).ok()) break;
+    }
+  }
+  return is_transferring;
+}
+
+void GracefulShutdown::release_feeds() {
+  for (const ShardId shard : replicas_->list_groups()) {
+    if (!list_successors(shard).empty()) replicas_->stop_serving(shard);
   }
 }
 
-void GracefulShutdown::advance_transfers() {
-  bool is_leading = false;
-  for (const ShardId shard : replicas_.list_groups()) {
-    const GroupStatus group = *replicas_.get_group_status(shard);
-    if (group.role != ReplicaRole::kLeader || group.voters.size() == 1) continue;
-    is_leading = true;
-    start_transfer(group);
-  }
-  if (is_leading && node_.loop.get_time() < deadline_) return;
-  timer_.stop();
-  replicas_.checkpoint_groups(std::move(on_done_));
+std::vector<NodeId> GracefulShutdown::list_successors(ShardId shard) const {
+  const std::span<const NodeId> serving_nodes = node_.router.get_serving_nodes(shard);
+  std::vector<NodeId> successors(serving_nodes.begin(), serving_nodes.end());
+  std::erase_if(successors, [this](NodeId node) { return node_.router.is_stopping(node); });
+  return successors;
 }
 
 }  // namespace subspace

@@ -1,24 +1,39 @@
 #pragma once
 
+#include <vector>
+
 #include "common/timer.h"
+#include "gateway/gateway.h"
 #include "node/node_context.h"
 #include "replication/replica_host.h"
 
 namespace subspace {
 
-// Transfers a node's leaderships, and then checkpoints its replicas.
+// Hands over a node's leaderships, feeds and players, and then checkpoints its replicas. Players
+// come last, so that they move only once: to their shards' new leaders, whose feeds have settled.
 class GracefulShutdown {
  public:
-  GracefulShutdown(NodeContext& node, ReplicaHost& replicas, Task on_done);
+  // `replicas` is null on a gateway-only node.
+  GracefulShutdown(NodeContext& node, Gateway& gateway, ReplicaHost* replicas, Task on_done);
 
  private:
-  void advance_transfers();
-  void start_transfer(const GroupStatus& group);
+  enum class Phase { kLeaderships, kFeeds, kPlayers };
+
+  void advance_phase();
+  void enter_phase(Phase phase, Duration timeout);
+  // Returns whether any transfer is in progress.
+  bool transfer_leaderships();
+  void release_feeds();
+  // The nodes that serve `shard` and are not stopping.
+  std::vector<NodeId> list_successors(ShardId shard) const;
 
   NodeContext& node_;
-  ReplicaHost& replicas_;
+  Gateway& gateway_;
+  ReplicaHost* const replicas_;
   Task on_done_;
-  const MonotonicTime deadline_;
+  const size_t players_per_step_;
+  Phase phase_ = Phase::kLeaderships;
+  MonotonicTime phase_deadline_;
   Timer timer_;
 };
 

@@ -6,6 +6,12 @@
 #include "common/log.h"
 
 namespace subspace {
+namespace {
+
+// A starting node has heard from every shard that has a leader within this time.
+constexpr Duration kShardLossTimeout = 3s;
+
+}  // namespace
 
 StatusOr<std::unique_ptr<Node>> Node::open(NodeDependencies dependencies, NodeOptions options) {
   std::unique_ptr<Node> node(new Node(std::move(dependencies), std::move(options)));
@@ -17,6 +23,9 @@ StatusOr<std::unique_ptr<Node>> Node::open(NodeDependencies dependencies, NodeOp
   }
   context.topologies.add_listener(
       [&node = *node](const internal::Topology& topology) { node.on_topology_changed(topology); });
+  context.router.set_stop_listener([&node = *node] {
+    if (node.gateway_services_) node.gateway_services_->apply_topology(node.context_);
+  });
   SUBSPACE_RETURN_IF_ERROR(context.mesh.start());
   return node;
 }
@@ -76,20 +85,46 @@ Status Node::check_readiness() const {
   if (!gateway_services_->views.is_complete()) {
     return absl::UnavailableError("some shard has no current feed");
   }
+  return check_replicas([](const GroupStatus& /*group*/) { return false; });
+}
+
+Status Node::check_local_readiness() const {
+  SUBSPACE_RETURN_IF_ERROR(check_membership());
+  if (shutdown_) return absl::UnavailableError(fmt::format("node {} is stopping", context_.id));
+  const ShardClient& shards = gateway_services_->shards;
+  const bool is_starting = context_.loop.get_time() - services_start_time_ < kShardLossTimeout;
+  uint32_t reachable_count = 0;
+  for (ShardId shard; shard.value < rules_->settings.shard_count(); ++shard.value) {
+    reachable_count += shards.is_attached(shard) || shards.is_changing_leader(shard);
+    if (is_starting && shards.get_log_time(shard) == ClusterTime()) return check_readiness();
+  }
+  if (reachable_count == 0) return absl::UnavailableError("no shard has a reachable leader");
+  // Without a leader no replica can catch up, on any node.
+  return check_replicas([&](const GroupStatus& group) {
+    return !is_starting && group.role != ReplicaRole::kLoading &&
+           !context_.router.find_leader(group.shard);
+  });
+}
+
+Status Node::check_replicas(Callback<bool(const GroupStatus&)> is_excused) const {
   if (!data_services_) return absl::OkStatus();
   const ReplicaHost& replicas = *data_services_->replicas;
   for (int index = 0; index < find_topology()->placements_size(); ++index) {
     const std::optional<GroupStatus> status = replicas.get_group_status(ShardId(index));
-    if (!status || status->is_serving || is_moving(find_topology()->placements(index))) continue;
+    if (!status || status->is_serving || is_moving(find_topology()->placements(index)) ||
+        is_excused(*status)) {
+      continue;
+    }
     return absl::UnavailableError(fmt::format("the replica of group {} has not caught up", index));
   }
   return absl::OkStatus();
 }
 
 void Node::prepare_shutdown(Task on_done) {
-  if (!data_services_) return on_done();
-  shutdown_ =
-      std::make_unique<GracefulShutdown>(context_, *data_services_->replicas, std::move(on_done));
+  if (!gateway_services_) return on_done();
+  shutdown_ = std::make_unique<GracefulShutdown>(
+      context_, gateway_services_->gateway,
+      data_services_ ? data_services_->replicas.get() : nullptr, std::move(on_done));
 }
 
 void Node::on_topology_changed(const internal::Topology& topology) {
@@ -100,7 +135,7 @@ void Node::on_topology_changed(const internal::Topology& topology) {
   if (const Status status = start_services(topology); !status.ok()) {
     return context_.on_fatal_error(status);
   }
-  if (gateway_services_) gateway_services_->apply_topology(topology, context_.id);
+  if (gateway_services_) gateway_services_->apply_topology(context_);
   if (!data_services_) return;
   data_services_->reconciler->on_topology_changed();
   data_services_->update_vacated_shards(context_);
@@ -112,11 +147,13 @@ Status Node::start_services(const internal::Topology& topology) {
   SUBSPACE_ASSIGN_OR_RETURN(rules_, make_universe_rules(topology.settings()));
   context_.clock.raise_to(ClusterTime(topology.start_time()));
   gateway_services_ = std::make_unique<GatewayServices>(context_, *rules_, control_.get_channel());
-  if (record->is_gateway_only()) return absl::OkStatus();
-  auto data_services = std::make_unique<DataServices>(context_, *rules_, gateway_services_->shards,
-                                                      control_.get_channel());
-  SUBSPACE_RETURN_IF_ERROR(data_services->open_replicas(context_));
-  data_services_ = std::move(data_services);
+  if (!record->is_gateway_only()) {
+    auto data_services = std::make_unique<DataServices>(
+        context_, *rules_, gateway_services_->shards, control_.get_channel());
+    SUBSPACE_RETURN_IF_ERROR(data_services->open_replicas(context_));
+    data_services_ = std::move(data_services);
+  }
+  services_start_time_ = context_.loop.get_time();
   return absl::OkStatus();
 }
 

@@ -33,9 +33,11 @@ class Node {
   Status check_membership() const;
   // OK if the node reaches every shard and its own replicas serve; otherwise says what is missing.
   Status check_readiness() const;
+  // The same, but OK despite shards that are lost elsewhere, and not while the node is stopping.
+  Status check_local_readiness() const;
 
-  // Transfers the node's leaderships and writes a checkpoint, so that its exit causes no election
-  // and its next start replays little. Call it once. `on_done` never runs if the disk fails.
+  // Hands over the node's work and writes a checkpoint, so that its exit interrupts nobody and its
+  // next start replays little. Call it once. `on_done` never runs if the disk fails.
   void prepare_shutdown(Task on_done);
 
   NodeContext& get_context() { return context_; }
@@ -50,6 +52,8 @@ class Node {
  private:
   Node(NodeDependencies dependencies, NodeOptions options);
 
+  // Ignores the replicas that `is_excused` selects.
+  Status check_replicas(Callback<bool(const GroupStatus&)> is_excused) const;
   void on_topology_changed(const internal::Topology& topology);
   Status start_services(const internal::Topology& topology);
 
@@ -59,6 +63,7 @@ class Node {
   std::shared_ptr<const UniverseRules> rules_;
   std::unique_ptr<GatewayServices> gateway_services_;
   std::unique_ptr<DataServices> data_services_;
+  MonotonicTime services_start_time_;
   std::unique_ptr<GracefulShutdown> shutdown_;
   std::vector<std::unique_ptr<Listener>> client_listeners_;
 };

@@ -253,6 +253,11 @@ Status ReplicaGroup::transfer_leadership(NodeId node) {
       fmt::format("node {} is not an up-to-date voter of shard {}", node, shard_));
 }
 
+void ReplicaGroup::stop_serving() {
+  if (driver_) driver_->stop_serving();
+  host_.schedule_group(shard_);
+}
+
 void ReplicaGroup::override_restart_rule() {
   for (const NodeId node : raft_.get_awaited_nodes()) {
     log_warning("shard {}: recovering without node {} on the operator's command", shard_, node);

@@ -59,6 +59,7 @@ class ReplicaGroup {
   void set_member_hint(std::vector<NodeId> nodes);
   bool reconfigure(std::span<const NodeId> voters);
   Status transfer_leadership(NodeId node);
+  void stop_serving();
   void override_restart_rule();
   void replace_lost_voter(NodeId node) { raft_.replace_lost_voter(node, record_.member_hint); }
   GroupStatus get_status() const;

@@ -117,6 +117,10 @@ class MultiRaftHost final : public ReplicaHost, ReplicaHostContext, PeerHandler 
     return group->transfer_leadership(node);
   }
 
+  void stop_serving(ShardId shard) override {
+    if (ReplicaGroup* group = find_group(shard)) group->stop_serving();
+  }
+
   Status override_restart_rule(ShardId shard) override {
     SUBSPACE_ASSIGN_OR_RETURN(ReplicaGroup * group, get_group(shard));
     group->override_restart_rule();

@@ -68,6 +68,10 @@ class ReplicaHost {
   // OK means that the transfer has started, or that `node` is this leader.
   virtual Status transfer_leadership(ShardId shard, NodeId node) = 0;
 
+  // From now on the replica serves only while it leads, so that its readers move to other replicas.
+  // It still votes and stores entries.
+  virtual void stop_serving(ShardId shard) = 0;
+
   // The operator's override: stops waiting for voters that have not answered the restart rule's
   // query. Acknowledged writes are lost if only those voters hold them.
   virtual Status override_restart_rule(ShardId shard) = 0;

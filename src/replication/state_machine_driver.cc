@@ -195,7 +195,7 @@ void StateMachineDriver::update_role() {
     const bool is_voter =
         raft_.get_log().get_configuration().is_voter(host_.network.get_local_node());
     set_role(std::nullopt,
-             is_voter && catch_up_index &&
+             is_voter && can_serve_as_follower_ && catch_up_index &&
                  applied_position_.index >= std::max(*catch_up_index, min_serving_index_));
   }
 }

@@ -22,6 +22,8 @@ class StateMachineDriver final : public Replica {
   void start(bool is_after_snapshot);
   // Tells the state machine and the router that the replica neither leads nor serves.
   void stop();
+  // See ReplicaHost::stop_serving().
+  void stop_serving() { can_serve_as_follower_ = false; }
 
   bool is_leader() const override { return leader_term_.has_value(); }
   bool is_serving() const override { return is_serving_; }
@@ -66,6 +68,7 @@ class StateMachineDriver final : public Replica {
   const LogIndex min_serving_index_;
   std::optional<Term> leader_term_;
   bool is_serving_ = false;
+  bool can_serve_as_follower_ = true;
 
   std::string pending_commands_;  // length-prefixed, all accepted in leader_term_
   BufferTrimmer trimmer_;

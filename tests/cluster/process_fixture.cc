@@ -16,6 +16,11 @@ constexpr rlim_t kMemoryCapBytes = RLIM_INFINITY;
 constexpr rlim_t kMemoryCapBytes = rlim_t{1} << 30;
 #endif
 
+void cap_memory(pid_t process) {
+  const rlimit memory_cap{kMemoryCapBytes, kMemoryCapBytes};
+  ASSERT_EQ(::prlimit(process, RLIMIT_DATA, &memory_cap, nullptr), 0);
+}
+
 }  // namespace
 
 void ProcessClusterTest::SetUp() {
@@ -24,12 +29,10 @@ void ProcessClusterTest::SetUp() {
   options.settings.set_shard_count(3);
   options.settings.set_login_timeout_ms(kLoginTimeout.count());
   options.settings.set_warp_timeout_ms(kLoginTimeout.count());
+  adjust_options(options);
   cluster_ = LocalCluster::open(std::move(options)).value();
   SUBSPACE_ASSERT_OK(cluster_->start());
-  const rlimit memory_cap{kMemoryCapBytes, kMemoryCapBytes};
-  for (const NodeId node : cluster_->list_nodes()) {
-    ASSERT_EQ(::prlimit(cluster_->get_pid(node), RLIMIT_DATA, &memory_cap, nullptr), 0);
-  }
+  for (const NodeId node : cluster_->list_nodes()) cap_memory(cluster_->get_pid(node));
   runtime_.emplace(make_tls_runtime(cluster_->get_directory().get_ca_certificate_pem()).value());
 }
 
@@ -39,6 +42,11 @@ void ProcessClusterTest::TearDown() {
   for (const NodeId node : cluster_->list_nodes()) {
     SUBSPACE_EXPECT_OK(cluster_->check_process(node));
   }
+}
+
+void ProcessClusterTest::restart_node(NodeId node) {
+  SUBSPACE_ASSERT_OK(cluster_->restart_node(node));
+  cap_memory(cluster_->get_pid(node));
 }
 
 ClientOptions ProcessClusterTest::make_client_options(const Identity& identity) {

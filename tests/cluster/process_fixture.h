@@ -7,8 +7,8 @@
 
 namespace subspace {
 
-// Three `subspace node` processes, with real disks and TLS on loopback. Until it is restarted,
-// each has a memory cap of 1 GiB.
+// Three `subspace node` processes, with real disks and TLS on loopback. Each has a memory cap of
+// 1 GiB, unless it is restarted in another way than by restart_node().
 class ProcessClusterTest : public EndToEndTest {
  protected:
   static constexpr Milliseconds kLoginTimeout = 6s;
@@ -17,6 +17,10 @@ class ProcessClusterTest : public EndToEndTest {
   void TearDown() override;
   ClientRuntime get_runtime() override { return *runtime_; }
   ClientOptions make_client_options(const Identity& identity) override;
+
+  virtual void adjust_options(LocalClusterOptions& /*options*/) {}
+  // Does not wait for the node.
+  void restart_node(NodeId node);
 
   TemporaryDirectory directory_;
   std::unique_ptr<LocalCluster> cluster_;
