@@ -5,6 +5,7 @@
 
 #include "common/log.h"
 #include "common/path_counter.h"
+#include "storage/whole_file.h"
 #include "subspace/internal/peer.pb.h"
 
 namespace subspace {
@@ -13,34 +14,12 @@ namespace {
 // Without a topology a node cannot ask its peers for one, so it keeps two copies. The first is
 // never older than the second.
 constexpr std::array<std::string_view, 2> kFileNames = {"topology", "topology.copy"};
-constexpr std::string_view kTemporaryFileName = "topology.tmp";
 constexpr Duration kWriteRetryDelay = 1s;
 constexpr size_t kMaxDurabilityWaiters = 64;
 
-StatusOr<bool> has_file(FileSystem& file_system, std::string_view name) {
-  SUBSPACE_ASSIGN_OR_RETURN(const auto names, file_system.list_files());
-  return std::ranges::find(names, name) != names.end();
-}
-
 StatusOr<internal::Topology> read_topology_file(FileSystem& file_system, std::string_view name) {
-  SUBSPACE_ASSIGN_OR_RETURN(const bool is_present, has_file(file_system, name));
-  if (!is_present) return absl::NotFoundError("the file is missing");
-  SUBSPACE_ASSIGN_OR_RETURN(const auto file, file_system.open_file(name));
-  SUBSPACE_ASSIGN_OR_RETURN(const uint64_t size, file->get_size());
-  SUBSPACE_ASSIGN_OR_RETURN(const std::string bytes, file->read(0, size));
+  SUBSPACE_ASSIGN_OR_RETURN(const std::string bytes, read_whole_file(file_system, name));
   return decode_topology_file(bytes);
-}
-
-Status replace_topology_file(FileSystem& file_system, std::string_view name,
-                             std::string_view bytes) {
-  // An interrupted write may have left a longer file.
-  SUBSPACE_ASSIGN_OR_RETURN(const bool has_stale_file, has_file(file_system, kTemporaryFileName));
-  if (has_stale_file) SUBSPACE_RETURN_IF_ERROR(file_system.remove_file(kTemporaryFileName));
-  SUBSPACE_ASSIGN_OR_RETURN(const auto file, file_system.open_file(kTemporaryFileName));
-  SUBSPACE_RETURN_IF_ERROR(file->write(0, bytes));
-  SUBSPACE_RETURN_IF_ERROR(file->sync());
-  SUBSPACE_RETURN_IF_ERROR(file_system.rename_file(kTemporaryFileName, name));
-  return file_system.sync_directory();
 }
 
 Status check_cluster_id(uint64_t actual, uint64_t expected) {
@@ -86,7 +65,7 @@ Status TopologyStore::load() {
     SUBSPACE_COUNT_PATH("topology_file_repaired");
     log_warning("writing {} from its copy: {}", name, std::string(status.message()));
     SUBSPACE_RETURN_IF_ERROR(
-        replace_topology_file(file_system_, name, encode_topology_file(*topology)));
+        replace_whole_file(file_system_, name, encode_topology_file(*topology)));
   }
   newest_ = *topology;
   for (const uint32_t id : newest_.fenced_node_ids()) on_fenced_(NodeId(id));
@@ -162,7 +141,7 @@ void TopologyStore::start_write() {
       BackgroundQueue::kLog,
       [&file_system = file_system_, bytes = encode_topology_file(newest_)] {
         for (const std::string_view name : kFileNames) {
-          SUBSPACE_RETURN_IF_ERROR(replace_topology_file(file_system, name, bytes));
+          SUBSPACE_RETURN_IF_ERROR(replace_whole_file(file_system, name, bytes));
         }
         return absl::OkStatus();
       },

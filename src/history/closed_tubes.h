@@ -3,8 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "history/archive_context.h"
-#include "index/index_entry.h"
+#include "history/tube_journal.h"
 
 namespace subspace {
 
@@ -23,5 +22,13 @@ struct ClosedTubePage {
 // An empty `start_key` selects the first page.
 StatusOr<ClosedTubePage> read_closed_tubes(const KeyValueReader& store, ShardId shard,
                                            const std::string& start_key, size_t limit);
+
+// What loading a shard reads of its closed tubes, however many there are.
+struct LoadedClosedTubes {
+  SourcePosition position;
+  std::vector<TubeJournalRecord> journal;
+  // It spares a new shard the background job.
+  ClosedTubePage first_page;
+};
 
 }  // namespace subspace

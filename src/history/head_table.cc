@@ -22,6 +22,8 @@ void prefetch_shared(const std::shared_ptr<Object>& pointer) {
                  kCountBytes + sizeof(Object));
 }
 
+uint64_t get_serial(VesselId vessel) { return vessel.value << kSlotBits >> kSlotBits; }
+
 bool can_supersede(const Version& head, UniverseTime stamp) {
   return !head.is_removal() && stamp >= head.stamp;
 }
@@ -98,6 +100,7 @@ void HeadTable::prefetch_heads(std::span<const VesselId> vessels) const {
 void HeadTable::record_removal(VesselId vessel) {
   VesselId& last_removed = last_removed_vessels_[get_slot(vessel)];
   last_removed = std::max(last_removed, vessel);
+  max_removed_serial_ = std::max(max_removed_serial_, get_serial(vessel));
 }
 
 std::vector<Tube> HeadTable::get_current_tubes(VesselId vessel) const {
@@ -124,7 +127,10 @@ RecentVersions HeadTable::find_versions(const VersionQuery& query) const {
   }
   if (const auto head = find_packed(query.vessel)) return select_from({&head->version, 1});
   const auto last_removed = last_removed_vessels_.find(get_slot(query.vessel));
-  if (last_removed == last_removed_vessels_.end() || query.vessel > last_removed->second) return {};
+  const bool may_be_removed =
+      get_serial(query.vessel) <= stored_removed_serial_ ||
+      (last_removed != last_removed_vessels_.end() && query.vessel <= last_removed->second);
+  if (!may_be_removed) return {};
   return {.stored_end_sequence = RecentVersions::kUntilRemoval};
 }
 

@@ -49,6 +49,11 @@ class HeadTable {
   explicit HeadTable(const SolarSystem& system) : system_(system) {}
 
   void insert_record(VesselId vessel, const VesselRecord& record);
+  // It stands in for the removed vessels that insert_record() does not get.
+  void restore_max_removed_serial(uint64_t serial) {
+    stored_removed_serial_ = max_removed_serial_ = serial;
+  }
+  uint64_t get_max_removed_serial() const { return max_removed_serial_; }
 
   VersionPtr find_head(VesselId vessel) const;
   VersionPtr borrow_head(VesselId vessel) const;
@@ -117,6 +122,9 @@ class HeadTable {
   // unknown vessel
   // up to it can only have been removed, and one above it has no version yet.
   HashMap<Slot, VesselId> last_removed_vessels_;
+  // Of all slots: now, and when the shard was loaded.
+  uint64_t max_removed_serial_ = 0;
+  uint64_t stored_removed_serial_ = 0;
   uint64_t checkpoint_count_ = 1;
   // Since the last begin_checkpoint().
   std::vector<VesselId> changed_vessels_;

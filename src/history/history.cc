@@ -5,6 +5,7 @@
 #include "common/slot.h"
 
 #include "history/definitions.h"
+#include "history/listing_scan.h"
 #include "history/memberships.h"
 #include "history/shard_history.h"
 #include "history/store_maintenance.h"

@@ -5,6 +5,9 @@ namespace {
 
 constexpr size_t kShardPrefixBytes = sizeof(ShardId);
 constexpr uint64_t kSignBit = uint64_t{1} << 63;
+// The first class has durations up to 35 minutes, and each further one up to 8 times as long.
+constexpr int kFirstBucketBits = 21;
+constexpr int kBucketBitsPerClass = 3;
 
 void append_ordered_time(std::string& key, UniverseTime time) {
   append_big_endian(key, static_cast<uint64_t>(time.value) ^ kSignBit);
@@ -58,6 +61,12 @@ std::string make_index_prefix(ShardId shard, IndexKind kind) {
   return make_shard_prefix(shard) + static_cast<char>(kind);
 }
 
+std::string make_tombstone_key(ShardId shard, VesselId vessel) {
+  std::string key = make_index_prefix(shard, IndexKind::kTombstone);
+  append_big_endian(key, vessel.value);
+  return key;
+}
+
 std::string make_closed_tube_key(ShardId shard, UniverseTime end, VesselId vessel) {
   std::string key = make_index_prefix(shard, IndexKind::kClosedTube);
   append_ordered_time(key, end);
@@ -84,6 +93,43 @@ std::string make_membership_key(ShardId shard, Membership membership, VesselId v
 
 VesselId parse_trailing_vessel(std::string_view key) {
   return VesselId(skip_prefix(key, key.size() - sizeof(VesselId)).read_big_endian<uint64_t>());
+}
+
+uint8_t classify_duration(Milliseconds duration) {
+  uint8_t duration_class = 0;
+  while (get_time_bucket(duration_class, UniverseTime() + duration) > 0) ++duration_class;
+  return duration_class;
+}
+
+int64_t get_time_bucket(uint8_t duration_class, UniverseTime time) {
+  return time.value >> (kFirstBucketBits + kBucketBitsPerClass * duration_class);
+}
+
+std::string make_ended_membership_prefix(ShardId shard, Membership membership) {
+  std::string key = make_index_prefix(shard, IndexKind::kEndedMembership);
+  append_membership(key, membership);
+  return key;
+}
+
+std::string make_time_bucket_prefix(ShardId shard, Membership membership, uint8_t duration_class,
+                                    int64_t bucket) {
+  std::string key = make_ended_membership_prefix(shard, membership);
+  append_big_endian(key, duration_class);
+  append_signed_varint(key, bucket);
+  return key;
+}
+
+std::string make_ended_membership_key(ShardId shard, const EndedMembership& entry) {
+  std::string key = make_time_bucket_prefix(shard, entry.membership, entry.duration_class,
+                                            get_time_bucket(entry.duration_class, entry.end));
+  append_big_endian(key, entry.vessel.value);
+  append_ordered_time(key, entry.end);
+  return key;
+}
+
+UniverseTime parse_ended_membership_end(std::string_view key) {
+  ByteReader reader = skip_prefix(key, key.size() - sizeof(UniverseTime));
+  return read_ordered_time(reader);
 }
 
 std::string make_cleanup_key(ShardId shard, const CleanupTask& task) {

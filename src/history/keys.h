@@ -34,11 +34,16 @@ inline bool is_first_segment_key(std::string_view key) { return key.ends_with('\
 // The records that share kTubes, with those of TieringRecordKind.
 enum class IndexKind : char {
   kDictionary = 'd',
+  kEndedMembership = 'e',
+  kTubeJournal = 'j',
   kMembership = 'm',
   kCleanupQueue = 'q',
-  kClosedTube = 't'
+  kClosedTube = 't',
+  kTombstone = 'x'
 };
 std::string make_index_prefix(ShardId shard, IndexKind kind);
+
+std::string make_tombstone_key(ShardId shard, VesselId vessel);
 
 // Ordered by end time, so that cleanup erases a prefix.
 std::string make_closed_tube_key(ShardId shard, UniverseTime end, VesselId vessel);
@@ -58,12 +63,30 @@ std::string make_membership_key(ShardId shard, Membership membership, VesselId v
 // For the keys of closed tubes and memberships.
 VesselId parse_trailing_vessel(std::string_view key);
 
+// Ended memberships are grouped by the magnitude of their duration, and then into buckets by end
+// time. A bucket is as wide as its longest duration, so two buckets per class cover any one time.
+struct EndedMembership {
+  Membership membership;
+  uint8_t duration_class = 0;
+  VesselId vessel;
+  UniverseTime end;
+};
+uint8_t classify_duration(Milliseconds duration);
+int64_t get_time_bucket(uint8_t duration_class, UniverseTime time);
+std::string make_ended_membership_prefix(ShardId shard, Membership membership);
+std::string make_time_bucket_prefix(ShardId shard, Membership membership, uint8_t duration_class,
+                                    int64_t bucket);
+std::string make_ended_membership_key(ShardId shard, const EndedMembership& entry);
+UniverseTime parse_ended_membership_end(std::string_view key);
+
 // Once the cleanup floor has passed `time`, a vessel may have something to delete: a membership, or
 // otherwise versions.
 struct CleanupTask {
   UniverseTime time;
   VesselId vessel;
   std::optional<Membership> membership;
+  // Of an EndedMembership. It is the task's value.
+  std::optional<uint8_t> duration_class;
 };
 std::string make_cleanup_key(ShardId shard, const CleanupTask& task);
 CleanupTask parse_cleanup_key(std::string_view key);

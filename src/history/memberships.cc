@@ -4,7 +4,6 @@
 #include <map>
 #include <set>
 
-#include "common/slot.h"
 #include "history/definitions.h"
 #include "history/fate_checks.h"
 #include "history/record_format.h"
@@ -12,24 +11,11 @@
 namespace subspace {
 namespace {
 
-// A listing skips this many index entries, plus some per requested vessel, before it returns a
-// short page.
-constexpr size_t kMinScanCount = 8192;
-constexpr size_t kScanCountPerVessel = 32;
-
 std::string encode_interval(TimeInterval interval) {
   std::string bytes = begin_record();
   append_time(bytes, interval.start);
   if (interval.end != kEndOfTime) append_varint(bytes, (interval.end - interval.start).count());
   return bytes;
-}
-
-StatusOr<TimeInterval> decode_interval(std::string_view bytes, VesselId vessel) {
-  SUBSPACE_ASSIGN_OR_RETURN(ByteReader reader, open_record(bytes, "membership"));
-  TimeInterval interval{read_time(reader), kEndOfTime};
-  if (!reader.is_empty()) interval.end = interval.start + Milliseconds(reader.read_varint());
-  if (reader.has_failed()) return make_malformed_error("membership", vessel);
-  return interval;
 }
 
 // The interval of each membership over a run of versions.
@@ -70,15 +56,36 @@ class MembershipCollector {
   std::string definition_hash_;
 };
 
+void write_ended_membership(ArchiveContext& context, Membership membership, VesselId vessel,
+                            TimeInterval interval) {
+  const Milliseconds duration = interval.end - interval.start;
+  const uint8_t duration_class = classify_duration(duration);
+  std::string value = begin_record();
+  append_varint(value, duration.count());
+  context.batch.put(
+      Table::kTubes,
+      make_ended_membership_key(context.shard, {membership, duration_class, vessel, interval.end}),
+      std::move(value));
+  context.batch.put(Table::kTubes,
+                    make_cleanup_key(context.shard, {interval.end, vessel, membership}),
+                    std::string(1, static_cast<char>(duration_class)));
+}
+
 Status write_membership(ArchiveContext& context, Membership membership, VesselId vessel,
                         TimeInterval interval, bool is_new_vessel) {
   std::string key = make_membership_key(context.shard, membership, vessel);
   if (!is_new_vessel) {
     SUBSPACE_ASSIGN_OR_RETURN(const auto stored, context.store.get(Table::kTubes, key));
     if (stored) {
-      SUBSPACE_ASSIGN_OR_RETURN(const TimeInterval old_interval, decode_interval(*stored, vessel));
+      SUBSPACE_ASSIGN_OR_RETURN(const TimeInterval old_interval,
+                                decode_membership_interval(*stored, vessel));
       interval.start = old_interval.start;
     }
+  }
+  if (interval.end != kEndOfTime && membership.kind != Membership::Kind::kDefinition) {
+    if (!is_new_vessel) context.batch.erase(Table::kTubes, std::move(key));
+    if (!interval.is_empty()) write_ended_membership(context, membership, vessel, interval);
+    return absl::OkStatus();
   }
   context.batch.put(Table::kTubes, std::move(key), encode_interval(interval));
   if (interval.end != kEndOfTime) {
@@ -97,40 +104,6 @@ StatusOr<bool> has_other_member(const ArchiveContext& context, Membership member
   }
   SUBSPACE_RETURN_IF_ERROR(cursor->get_status());
   return false;
-}
-
-StatusOr<ListingCandidates> scan_membership(const KeyValueReader& store, const ListingQuery& query,
-                                            Membership membership,
-                                            std::span<const ShardId> shards) {
-  ListingCandidates candidates;
-  const std::unique_ptr<Cursor> cursor = store.create_cursor(Table::kTubes);
-  size_t scan_count = 0;
-  Slot previous_slot;
-  for (const ShardId shard : shards) {
-    const std::string prefix = make_membership_prefix(shard, membership);
-    cursor->seek_at_or_after(make_membership_key(shard, membership, query.after_vessel) + '\0');
-    for (; is_at_prefix(*cursor, prefix); cursor->move_next()) {
-      const VesselId vessel = parse_trailing_vessel(cursor->get_key());
-      const bool is_scan_exhausted =
-          ++scan_count > kMinScanCount &&
-          (scan_count - kMinScanCount) / kScanCountPerVessel >= query.limit;
-      // The page must not end at the id of a vessel in the reader's future.
-      if (is_scan_exhausted && get_slot(vessel) != previous_slot) {
-        candidates.next_after_vessel = make_vessel_id(previous_slot, ~uint64_t{0} >> kSlotBits);
-        return candidates;
-      }
-      previous_slot = get_slot(vessel);
-      SUBSPACE_ASSIGN_OR_RETURN(const auto interval, decode_interval(cursor->get_value(), vessel));
-      if (interval.start > query.time) continue;
-      if (query.time < interval.end) candidates.vessels.push_back(vessel);
-      if (is_scan_exhausted || candidates.vessels.size() >= query.limit) {
-        candidates.next_after_vessel = vessel;
-        return candidates;
-      }
-    }
-    SUBSPACE_RETURN_IF_ERROR(cursor->get_status());
-  }
-  return candidates;
 }
 
 }  // namespace
@@ -192,10 +165,16 @@ Status update_memberships(ArchiveContext& context, std::span<const Version> vers
 Status erase_memberships(ArchiveContext& context, std::span<const CleanupTask> tasks) {
   std::map<Membership, std::set<VesselId>> erased_references;
   for (const CleanupTask& task : tasks) {
+    if (task.duration_class) {
+      const EndedMembership entry{*task.membership, *task.duration_class, task.vessel, task.time};
+      context.erase_record(Table::kTubes, make_ended_membership_key(context.shard, entry), 0);
+      continue;
+    }
     const std::string key = make_membership_key(context.shard, *task.membership, task.vessel);
     SUBSPACE_ASSIGN_OR_RETURN(const auto stored, context.store.get(Table::kTubes, key));
     if (!stored) continue;
-    SUBSPACE_ASSIGN_OR_RETURN(const TimeInterval interval, decode_interval(*stored, task.vessel));
+    SUBSPACE_ASSIGN_OR_RETURN(const TimeInterval interval,
+                              decode_membership_interval(*stored, task.vessel));
     if (interval.end >= context.cleanup_floor) continue;  // the vessel became a member again
     context.erase_record(Table::kTubes, key, stored->size());
     if (task.membership->kind == Membership::Kind::kDefinition) {
@@ -209,21 +188,12 @@ Status erase_memberships(ArchiveContext& context, std::span<const CleanupTask> t
   return absl::OkStatus();
 }
 
-StatusOr<ListingCandidates> find_listing_candidates(const KeyValueReader& store,
-                                                    const ListingQuery& query,
-                                                    std::span<const ShardId> shards) {
-  ListingCandidates candidates;
-  VesselId& last = candidates.next_after_vessel;
-  for (const Membership membership : get_memberships(query)) {
-    SUBSPACE_ASSIGN_OR_RETURN(const auto scan, scan_membership(store, query, membership, shards));
-    std::ranges::copy(scan.vessels, std::back_inserter(candidates.vessels));
-    if (scan.next_after_vessel != VesselId() &&
-        (last == VesselId() || scan.next_after_vessel < last))
-      last = scan.next_after_vessel;
-  }
-  // The union is complete only as far as every scan is.
-  if (last != VesselId()) std::erase_if(candidates.vessels, [&](VesselId id) { return id > last; });
-  return candidates;
+StatusOr<TimeInterval> decode_membership_interval(std::string_view bytes, VesselId vessel) {
+  SUBSPACE_ASSIGN_OR_RETURN(ByteReader reader, open_record(bytes, "membership"));
+  TimeInterval interval{read_time(reader), kEndOfTime};
+  if (!reader.is_empty()) interval.end = interval.start + Milliseconds(reader.read_varint());
+  if (reader.has_failed()) return make_malformed_error("membership", vessel);
+  return interval;
 }
 
 }  // namespace subspace

@@ -9,8 +9,9 @@
 
 namespace subspace {
 
-// The membership index maps (membership, vessel) to one interval that contains every time at which
-// the vessel is a member. It may contain other times too, so a listing verifies each candidate.
+// The membership index maps (membership, vessel) to intervals that contain every time at which the
+// vessel is a member. They may contain other times too, so a listing verifies each candidate. An
+// interval of a body or an owner moves to an EndedMembership when it ends.
 
 // A docked visitor is at its host's body, which its own shard does not know.
 inline constexpr Membership kDockedMembership{Membership::Kind::kBody, 0};
@@ -33,15 +34,7 @@ Status update_memberships(ArchiveContext& context, std::span<const Version> vers
 // member left.
 Status erase_memberships(ArchiveContext& context, std::span<const CleanupTask> tasks);
 
-struct ListingCandidates {
-  std::vector<VesselId> vessels;
-  // As in ListingPage.
-  VesselId next_after_vessel;
-};
-
-// `shards` are in ascending order. The work is proportional to query.limit.
-StatusOr<ListingCandidates> find_listing_candidates(const KeyValueReader& store,
-                                                    const ListingQuery& query,
-                                                    std::span<const ShardId> shards);
+// `bytes` is the value of a make_membership_key().
+StatusOr<TimeInterval> decode_membership_interval(std::string_view bytes, VesselId vessel);
 
 }  // namespace subspace

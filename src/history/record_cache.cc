@@ -9,6 +9,14 @@ const std::string* RecordCache::find_record(VesselId vessel) const {
   return entry != entries_.end() && entry->vessel == vessel ? entry->record.get() : nullptr;
 }
 
+std::vector<VesselId> RecordCache::list_expired_removals(ClusterTime log_time) const {
+  std::vector<VesselId> vessels;
+  for (const Entry& entry : entries_) {
+    if (entry.is_removed && entry.expiry_time <= log_time) vessels.push_back(entry.vessel);
+  }
+  return vessels;
+}
+
 std::shared_ptr<const RecordCache> RecordCache::merge_changes(std::vector<Entry> changes,
                                                               ClusterTime log_time) const {
   std::ranges::sort(changes, {}, &Entry::vessel);

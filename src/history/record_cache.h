@@ -20,10 +20,13 @@ class RecordCache {
     ClusterTime expiry_time;
     // Null to drop the vessel's previous entry.
     std::shared_ptr<const std::string> record;
+    bool is_removed = false;
   };
 
   // Null if the vessel is not cached.
   const std::string* find_record(VesselId vessel) const;
+  // The removed vessels whose entries a checkpoint at `log_time` would drop.
+  std::vector<VesselId> list_expired_removals(ClusterTime log_time) const;
 
   // The cache after a checkpoint at `log_time`. `changes` has one entry for each record that the
   // checkpoint wrote or erased.

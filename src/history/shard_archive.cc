@@ -13,18 +13,30 @@
 namespace subspace {
 namespace {
 
+// Version 0.1.0 kept all tombstones in kHeads. Each load of a shard moves up to this many.
+constexpr size_t kMaxMigratedTombstoneCount = 65536;
+constexpr size_t kMaxFirstTubePageSize = 64;
+
 std::string encode_summary(const ShardSummary& summary) {
   std::string bytes = begin_record();
   append_time(bytes, summary.cleanup_floor);
   append_varint(bytes, summary.uncompacted_bytes);
   append_signed_varint(bytes, summary.log_time.value);
+  append_varint(bytes, summary.max_removed_serial);
+  append_varint(bytes, summary.tube_position.sequence);
+  append_varint(bytes, summary.tube_position.writer_id);
   return bytes;
 }
 
 StatusOr<ShardSummary> decode_summary(std::string_view bytes, ShardId shard) {
   SUBSPACE_ASSIGN_OR_RETURN(ByteReader reader, open_record(bytes, "summary"));
-  const ShardSummary summary{read_time(reader), reader.read_varint(),
-                             ClusterTime(reader.read_signed_varint())};
+  ShardSummary summary{read_time(reader), reader.read_varint(),
+                       ClusterTime(reader.read_signed_varint())};
+  // A summary of version 0.1.0 ends here.
+  if (!reader.is_empty()) {
+    summary.max_removed_serial = reader.read_varint();
+    summary.tube_position = {reader.read_varint(), reader.read_varint()};
+  }
   if (!reader.has_failed()) return summary;
   return absl::DataLossError(fmt::format("history summary of shard {} is malformed", shard));
 }
@@ -38,7 +50,8 @@ StatusOr<std::set<VesselId>> run_cleanup_queue(ArchiveContext& context) {
   const std::unique_ptr<Cursor> cursor = context.store.create_cursor(Table::kTubes);
   cursor->seek_at_or_after(make_index_prefix(context.shard, IndexKind::kCleanupQueue));
   while (context.has_cleanup_budget() && cursor->is_valid() && cursor->get_key() < end_key) {
-    const CleanupTask task = parse_cleanup_key(cursor->get_key());
+    CleanupTask task = parse_cleanup_key(cursor->get_key());
+    if (!cursor->get_value().empty()) task.duration_class = cursor->get_value().front();
     if (task.membership) {
       membership_tasks.push_back(task);
     } else {
@@ -67,6 +80,9 @@ StatusOr<std::map<VesselId, VesselRewrite>> plan_rewrites(ArchiveContext& contex
   }
   SUBSPACE_ASSIGN_OR_RETURN(auto cold_runs, decode_cold_runs(context.tiering));
   for (auto& [vessel, runs] : cold_runs) rewrites[vessel].cold_runs = std::move(runs);
+  // Writing these records again moves them out of kHeads.
+  for (const VesselId vessel : context.cache.list_expired_removals(context.log_time))
+    rewrites.try_emplace(vessel);
   return rewrites;
 }
 
@@ -114,6 +130,8 @@ StatusOr<ArchiveResult> archive_changes(const SolarSystem& system, const History
     SUBSPACE_RETURN_IF_ERROR(archive_vessel(context, vessel, rewrite, nullptr));
   }
   for (const IndexEntry& entry : changes.closed_tubes) write_closed_tube(context, entry);
+  write_tube_journal(context, changes.tube_journal, changes.closed_tubes);
+  summary.tube_position = changes.tube_journal.new_position;
   SUBSPACE_RETURN_IF_ERROR(write_definitions(context, changes.definitions));
   SUBSPACE_RETURN_IF_ERROR(write_dictionary(context, changes.dictionary));
   summary.uncompacted_bytes += context.erased_bytes;
@@ -131,20 +149,27 @@ StatusOr<LoadedShard> load_archive(const SolarSystem& system, const HistoryOptio
   LoadedShard loaded;
   std::vector<IndexEntry> entries;
   std::vector<RecordCache::Entry> cache_entries;
+  size_t migrated_count = 0;
   const std::string prefix = make_shard_prefix(shard);
   const std::unique_ptr<Cursor> cursor = store.create_cursor(Table::kHeads);
   for (cursor->seek_at_or_after(prefix); is_at_prefix(*cursor, prefix); cursor->move_next()) {
     if (cursor->get_key() == prefix) {
       SUBSPACE_ASSIGN_OR_RETURN(loaded.summary, decode_summary(cursor->get_value(), shard));
+      heads.restore_max_removed_serial(loaded.summary.max_removed_serial);
       continue;
     }
     const VesselId vessel = parse_vessel_key(cursor->get_key());
     SUBSPACE_ASSIGN_OR_RETURN(const auto record, decode_vessel_record(cursor->get_value(), vessel));
     heads.insert_record(vessel, record);
-    if (const ClusterTime expiry_time = record.get_detail_expiry_time(options.exact_retention);
-        expiry_time > loaded.summary.log_time) {
-      cache_entries.push_back(
-          {vessel, expiry_time, std::make_shared<const std::string>(cursor->get_value())});
+    ClusterTime expiry_time = record.get_detail_expiry_time(options.exact_retention);
+    if (record.is_removed() && expiry_time <= loaded.summary.log_time &&
+        ++migrated_count <= kMaxMigratedTombstoneCount) {
+      expiry_time = loaded.summary.log_time + 1ms;
+    }
+    if (expiry_time > loaded.summary.log_time) {
+      cache_entries.push_back({vessel, expiry_time,
+                               std::make_shared<const std::string>(cursor->get_value()),
+                               record.is_removed()});
     }
     if (record.is_removed()) continue;
     SUBSPACE_ASSIGN_OR_RETURN(const Head head, unpack_head(record.packed_head, vessel));
@@ -155,8 +180,11 @@ StatusOr<LoadedShard> load_archive(const SolarSystem& system, const HistoryOptio
   SUBSPACE_RETURN_IF_ERROR(cursor->get_status());
   loaded.cache = RecordCache().merge_changes(std::move(cache_entries), loaded.summary.log_time);
   loaded.tubes.current = HeadIndex::build_segment(system, entries);
-  SUBSPACE_ASSIGN_OR_RETURN(loaded.tubes.first_closed_page,
-                            read_closed_tubes(store, shard, {}, options.tube_page_size));
+  LoadedClosedTubes& closed = loaded.tubes.closed;
+  closed.position = loaded.summary.tube_position;
+  SUBSPACE_ASSIGN_OR_RETURN(closed.journal, read_tube_journal(store, shard));
+  const size_t page_size = std::min(options.tube_page_size, kMaxFirstTubePageSize);
+  SUBSPACE_ASSIGN_OR_RETURN(closed.first_page, read_closed_tubes(store, shard, {}, page_size));
   return loaded;
 }
 

@@ -20,6 +20,8 @@ struct ShardSummary {
   // The node's erased bytes that await a compaction, so that a restart does not forget them.
   uint64_t uncompacted_bytes = 0;
   ClusterTime log_time;
+  uint64_t max_removed_serial = 0;
+  SourcePosition tube_position;
 };
 
 struct ShardChanges {
@@ -29,6 +31,7 @@ struct ShardChanges {
   bool runs_cleanup = false;
   CapturedVessels vessels;
   std::vector<IndexEntry> closed_tubes;
+  TubeJournalChange tube_journal;
   DefinitionMap definitions;
   // Empty unless one was committed.
   std::string dictionary;
@@ -52,7 +55,7 @@ StatusOr<ArchiveResult> archive_changes(const SolarSystem& system, const History
 
 struct LoadedTubes {
   std::shared_ptr<const Segment> current;
-  ClosedTubePage first_closed_page;
+  LoadedClosedTubes closed;
 };
 
 struct LoadedShard {

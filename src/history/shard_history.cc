@@ -46,7 +46,7 @@ void ShardHistory::attach(History& history) {
   scope_.emplace(history.loop_);
   pack_timer_.emplace(history.loop_, [this] { pack_idle_vessels(); });
   history.attachments_[shard_.value] = {this, ++history.attach_count_};
-  history.tube_index_->erase_before(cleanup_floor_);
+  history.tube_index_->get_closed_tubes().erase_before(cleanup_floor_);
   history.tube_index_->attach_shard(shard_, std::move(loaded_.tubes));
   history.maintenance_->restore_uncompacted_bytes(loaded_.summary.uncompacted_bytes);
 }
@@ -81,7 +81,7 @@ void ShardHistory::index_head(const Version& head, bool have_tubes_changed, size
   has_write_below_floor_ |= head.stamp < cleanup_floor_;
   if (have_tubes_changed) history_->tube_index_->mark_stale(head);
   for (const IndexEntry& entry : std::span(closed_tubes_).subspan(old_tube_count)) {
-    history_->tube_index_->add_closed_tube(entry);
+    history_->tube_index_->get_closed_tubes().add_tube(shard_, entry);
   }
 }
 
@@ -103,7 +103,7 @@ void ShardHistory::set_cleanup_floor(UniverseTime floor) {
   if (floor <= cleanup_floor_) return;
   cleanup_floor_ = floor;
   needs_cleanup_ = true;
-  history_->tube_index_->erase_before(floor);
+  history_->tube_index_->get_closed_tubes().erase_before(floor);
 }
 
 void ShardHistory::offer_dictionary(std::string dictionary) {
@@ -126,7 +126,9 @@ ColdSources ShardHistory::create_cold_sources() const {
           {ColdKind::kDefinitions, std::make_shared<DefinitionSource>(shard_)}};
 }
 
-bool ShardHistory::is_index_loading() const { return history_->tube_index_->is_loading(shard_); }
+bool ShardHistory::is_index_loading() const {
+  return history_->tube_index_->get_closed_tubes().is_loading(shard_);
+}
 
 // The leader builds its next segment from the store.
 bool ShardHistory::needs_checkpoint() const {
@@ -139,11 +141,13 @@ Checkpoint ShardHistory::begin_checkpoint() {
   ShardChanges changes{
       .shard = shard_,
 
-      .summary = {cleanup_floor_, history_->maintenance_->get_uncompacted_bytes(), log_time_},
+      .summary = {cleanup_floor_, history_->maintenance_->get_uncompacted_bytes(), log_time_,
+                  heads_.get_max_removed_serial()},
       .cache = record_cache_,
       .runs_cleanup = needs_cleanup_ && segment_changes_.empty(),
       .vessels = heads_.begin_checkpoint(),
       .closed_tubes = std::exchange(closed_tubes_, {}),
+      .tube_journal = history_->tube_index_->get_closed_tubes().begin_checkpoint(shard_),
       .definitions = captured_definitions_,
       .dictionary = std::exchange(offered_dictionary_, {}),
       .tiering = get_tiering_changes()};
@@ -177,6 +181,7 @@ void ShardHistory::finish_checkpoint(const ArchiveResult& result) {
       [] {});
   pack_idle_vessels();
   captured_definitions_.clear();
+  history_->tube_index_->get_closed_tubes().finish_checkpoint(shard_);
   needs_cleanup_ |= result.has_cleanup_backlog;
   history_->archived_ += result.counters;
   history_->maintenance_->add_uncompacted_bytes(result.erased_bytes);

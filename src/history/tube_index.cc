@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "common/log.h"
-#include "common/path_counter.h"
 #include "common/slot.h"
 
 namespace subspace {
@@ -22,16 +20,6 @@ constexpr Duration kRefreshInterval = 100ms;
 constexpr Duration kPastQueryDelay = 500us;
 constexpr size_t kMaxPastQueryCount = 6;
 constexpr size_t kMaxWaitingQueryCount = 65536;
-constexpr Duration kMergePollInterval = 5ms;
-constexpr Duration kLoadRetryDelay = 1s;
-
-VesselRange get_vessel_range(ShardId shard, uint32_t shard_count) {
-  const auto get_first_id = [&](uint64_t shard_index) {
-    return ((shard_index << kSlotBits) + shard_count - 1) / shard_count << kVesselSerialBits;
-  };
-  // For the last shard, the end wraps around to the highest id.
-  return {VesselId(get_first_id(shard.value)), VesselId(get_first_id(shard.value + 1) - 1)};
-}
 
 std::vector<VesselContact> merge_matches(const std::vector<IndexMatch>& matches,
                                          const std::vector<ShardId>& shards, uint32_t shard_count) {
@@ -52,41 +40,30 @@ std::vector<VesselContact> merge_matches(const std::vector<IndexMatch>& matches,
 
 }  // namespace
 
-TubeIndex::TubeIndex(EventLoop& loop, const KeyValueReader& store, FileSystem& files,
+TubeIndex::TubeIndex(EventLoop& loop, KeyValueStore& store, FileSystem& files,
                      const SolarSystem& system, const HistoryOptions& options,
                      TubeSource get_current_tubes)
-    : store_(store),
-      system_(system),
+    : system_(system),
       options_(options),
       get_current_tubes_(std::move(get_current_tubes)),
       heads_(loop, system),
-      past_(loop, system, files),
+      closed_(loop, store, files, system, options,
+              [this](const Status& status) { finish_load(status); }),
       refresh_timer_(
           loop, [this] { refresh_slice(); }, SchedulingClass::kLanding),
       resume_timer_(
           loop, [this] { resume_queries(); }, SchedulingClass::kLanding),
-      load_timer_(loop, [this] { load_next_page(); }),
       past_query_timer_(loop, [this] { start_past_queries(); }),
       scope_(loop) {}
 
 void TubeIndex::attach_shard(ShardId shard, LoadedTubes tubes) {
   heads_.replace_range(get_vessel_range(shard, options_.shard_count), std::move(tubes.current));
-  add_page(shard, std::move(tubes.first_closed_page));
-  load_next_page();
+  closed_.attach_shard(shard, std::move(tubes.closed));
 }
 
 void TubeIndex::detach_shard(ShardId shard) {
-  const VesselRange range = get_vessel_range(shard, options_.shard_count);
-  heads_.erase_range(range);
-  past_.erase_range(range);
-  ++detach_count_;
-  if (loading_shards_.erase(shard) != 0) resume_queries();
-}
-
-void TubeIndex::erase_before(UniverseTime floor) {
-  if (floor <= floor_) return;
-  floor_ = floor;
-  past_.erase_before(floor);
+  heads_.erase_range(get_vessel_range(shard, options_.shard_count));
+  closed_.detach_shard(shard);
 }
 
 void TubeIndex::mark_stale(const Version& head) {
@@ -129,39 +106,11 @@ void TubeIndex::refresh_slice() {
     refresh_timer_.start(refresh_debt_ > 0 ? 0ms : kRefreshInterval);
 }
 
-void TubeIndex::add_page(ShardId shard, ClosedTubePage page) {
-  if (!page.entries.empty()) past_.append_entries(std::move(page.entries));
-  if (!page.next_key.empty()) {
-    loading_shards_[shard] = std::move(page.next_key);
-  } else if (loading_shards_.erase(shard) != 0) {
-    resume_queries();
+void TubeIndex::finish_load(const Status& status) {
+  if (status.ok()) return resume_queries();
+  for (WaitingQuery& query : std::exchange(waiting_queries_, {})) {
+    fail_query(std::move(query.on_done), status);
   }
-}
-
-// A tube closed since the shard was attached may be read again here, which is harmless.
-void TubeIndex::load_next_page() {
-  if (is_reading_page_ || loading_shards_.empty()) return;
-  if (past_.is_merging()) return load_timer_.start(kMergePollInterval);
-  is_reading_page_ = true;
-  const ShardId shard = loading_shards_.begin()->first;
-  scope_.run_in_background(
-      BackgroundQueue::kMaintenance,
-      [&store = store_, shard, key = loading_shards_[shard], limit = options_.tube_page_size] {
-        return read_closed_tubes(store, shard, key, limit);
-      },
-      [this, shard, detach_count = detach_count_](StatusOr<ClosedTubePage> page) {
-        is_reading_page_ = false;
-        if (page.ok()) {
-          if (detach_count == detach_count_) add_page(shard, *std::move(page));
-          return load_next_page();
-        }
-        SUBSPACE_COUNT_PATH("history_tube_load_failed");
-        log_error("cannot read the tubes of shard {}: {}", shard, page.status().ToString());
-        for (WaitingQuery& query : std::exchange(waiting_queries_, {})) {
-          fail_query(std::move(query.on_done), page.status());
-        }
-        load_timer_.start(kLoadRetryDelay);
-      });
 }
 
 void TubeIndex::resume_queries() {
@@ -180,7 +129,7 @@ void TubeIndex::find_vessels(const Tube& scene, std::vector<ShardId> shards,
   // Tubes cover the exact history, and a reader may be given keyframes instead.
   Tube query = scene;
   query.radius_m += options_.position_tolerance_m;
-  if (std::ranges::any_of(shards, [&](ShardId shard) { return loading_shards_.contains(shard); }) ||
+  if (std::ranges::any_of(shards, [&](ShardId shard) { return closed_.is_loading(shard); }) ||
       !refresh_for_query(query)) {
     if (waiting_queries_.size() == kMaxWaitingQueryCount) {
       return fail_query(std::move(on_done), absl::UnavailableError("the orbit index is loading"));
@@ -189,8 +138,9 @@ void TubeIndex::find_vessels(const Tube& scene, std::vector<ShardId> shards,
     return;
   }
 
-  past_queries_.push_back({query, std::move(shards), heads_.find_matches(query)});
-  past_callbacks_.push_back(std::move(on_done));
+  if (past_queries_.empty()) past_query_rebuild_count_ = closed_.get_rebuild_count();
+  past_queries_.push_back({query, shards, heads_.find_matches(query)});
+  past_requests_.push_back({scene, std::move(shards), std::move(on_done)});
   if (past_queries_.size() == kMaxPastQueryCount) return start_past_queries();
   if (!past_query_timer_.is_running()) past_query_timer_.start(kPastQueryDelay);
 }
@@ -209,24 +159,35 @@ bool TubeIndex::refresh_for_query(const Tube& query) {
   return yield_count_ == 0;
 }
 
-// The past only grows, so a later snapshot misses nothing.
+// Between rebuilds the past only grows, so a later snapshot misses nothing.
 void TubeIndex::start_past_queries() {
+  using Results = StatusOr<std::vector<std::vector<VesselContact>>>;
   past_query_timer_.stop();
   scope_.run_in_background(
       BackgroundQueue::kRead,
-      [queries = std::exchange(past_queries_, {}), past = past_.get_snapshot(),
-       shard_count = options_.shard_count]() mutable {
+      [queries = std::exchange(past_queries_, {}), past = closed_.get_snapshot(),
+       shard_count = options_.shard_count]() mutable -> Results {
         std::vector<std::vector<VesselContact>> results;
         for (PastQuery& query : queries) {
-          std::ranges::copy(past.find_matches(query.tube), std::back_inserter(query.matches));
+          SUBSPACE_ASSIGN_OR_RETURN(const auto matches, past.find_matches(query.tube));
+          std::ranges::copy(matches, std::back_inserter(query.matches));
           results.push_back(merge_matches(query.matches, query.shards, shard_count));
         }
         return results;
       },
-      [callbacks = std::exchange(past_callbacks_, {})](
-          std::vector<std::vector<VesselContact>> results) mutable {
-        for (size_t index = 0; index < results.size(); ++index)
-          callbacks[index](std::move(results[index]));
+      [this, requests = std::exchange(past_requests_, {}),
+       rebuild_count = past_query_rebuild_count_](Results results) mutable {
+        if (!results.ok() && rebuild_count == closed_.get_rebuild_count())
+          closed_.rebuild(results.status());
+        const bool is_valid = rebuild_count == closed_.get_rebuild_count();
+        for (size_t index = 0; index < requests.size(); ++index) {
+          auto& [scene, shards, on_done] = requests[index];
+          if (is_valid) {
+            on_done(std::move((*results)[index]));
+          } else {
+            find_vessels(scene, std::move(shards), std::move(on_done));
+          }
+        }
       });
 }
 

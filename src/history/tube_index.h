@@ -1,18 +1,16 @@
 #pragma once
 
-#include <map>
-#include <string>
 #include <variant>
 #include <vector>
 
 #include "common/hash_map.h"
 #include "common/task_scope.h"
 #include "common/timer.h"
+#include "history/closed_tube_index.h"
 #include "history/queries.h"
 #include "history/shard_archive.h"
 #include "index/head_index.h"
 #include "index/orbit_band.h"
-#include "index/past_index.h"
 
 namespace subspace {
 
@@ -22,10 +20,10 @@ class TubeIndex {
   using TubeSource = Callback<std::vector<Tube>(VesselId)>;
   using ContactCallback = Callback<void(StatusOr<std::vector<VesselContact>>)>;
 
-  TubeIndex(EventLoop& loop, const KeyValueReader& store, FileSystem& files,
-            const SolarSystem& system, const HistoryOptions& options, TubeSource get_current_tubes);
+  TubeIndex(EventLoop& loop, KeyValueStore& store, FileSystem& files, const SolarSystem& system,
+            const HistoryOptions& options, TubeSource get_current_tubes);
 
-  // Further pages of closed tubes are read in the background, and queries of the shard wait.
+  // Queries of the shard wait while its closed tubes are loading.
   void attach_shard(ShardId shard, LoadedTubes tubes);
   void detach_shard(ShardId shard);
 
@@ -35,11 +33,9 @@ class TubeIndex {
   void prefetch_vessels(std::span<const VesselId> vessels) const {
     stale_vessels_.prefetch_vessels(vessels);
   }
-  void add_closed_tube(const IndexEntry& entry) { past_.append_entry(entry); }
-  void erase_before(UniverseTime floor);
+  ClosedTubeIndex& get_closed_tubes() { return closed_; }
 
   void find_vessels(const Tube& scene, std::vector<ShardId> shards, ContactCallback on_done);
-  bool is_loading(ShardId shard) const { return loading_shards_.contains(shard); }
 
  private:
   struct WaitingQuery {
@@ -62,18 +58,15 @@ class TubeIndex {
   bool has_backlog() const;
   void add_refresh_debt(size_t vessel_count);
   void refresh_slice();
-  void load_next_page();
-  void add_page(ShardId shard, ClosedTubePage page);
+  void finish_load(const Status& status);
   void resume_queries();
   void fail_query(ContactCallback on_done, Status status);
 
-  const KeyValueReader& store_;
   const SolarSystem& system_;
   const HistoryOptions& options_;
   TubeSource get_current_tubes_;
   HeadIndex heads_;
-  PastIndex past_;
-  UniverseTime floor_;
+  ClosedTubeIndex closed_;
 
   // Each band covers the versions since the vessel was last refreshed.
   BandTable<std::monostate> stale_vessels_;
@@ -86,17 +79,13 @@ class TubeIndex {
   size_t yield_count_ = 0;
   Timer resume_timer_;
 
-  // The key of each loading shard's next page.
-  std::map<ShardId, std::string> loading_shards_;
-  bool is_reading_page_ = false;
-  // Tells whether the page being read may belong to an earlier replica.
-  uint64_t detach_count_ = 0;
   std::vector<WaitingQuery> waiting_queries_;
-  Timer load_timer_;
 
   // Parallel. Queries that arrive together share one wake-up of the read thread.
   std::vector<PastQuery> past_queries_;
-  std::vector<ContactCallback> past_callbacks_;
+  std::vector<WaitingQuery> past_requests_;
+  // As of the first of them.
+  uint64_t past_query_rebuild_count_ = 0;
   Timer past_query_timer_;
   TaskScope scope_;
 };

@@ -55,10 +55,8 @@ Status VersionReader::complete_read(StoredRead& read, ClusterTime detail_cutoff)
 StatusOr<uint64_t> VersionReader::read_removed_end_sequence(const StoredRead& read) {
   const VesselId vessel = read.query.vessel;
   ++counters_.lookup_count;
-  SUBSPACE_ASSIGN_OR_RETURN(const auto bytes,
-                            store_.get(Table::kHeads, make_vessel_key(read.shard, vessel)));
-  if (!bytes) return 0;
-  SUBSPACE_ASSIGN_OR_RETURN(const VesselRecord record, decode_vessel_record(*bytes, vessel));
+  SUBSPACE_ASSIGN_OR_RETURN(const VesselRecord record,
+                            read_vessel_record(store_, read.shard, vessel));
   return record.tombstone.sequence > read.query.after_sequence ? record.tombstone.sequence + 1 : 0;
 }
 

@@ -113,17 +113,28 @@ void VesselArchiver::write_record() {
     keyframes_.finish_last_chunk();
     record_.open_chunk.reset();
   }
+  const ClusterTime detail_expiry_time =
+      record_.get_detail_expiry_time(context_.options.exact_retention);
+  const bool leaves_heads = record_.is_removed() && detail_expiry_time <= context_.log_time;
+  if (leaves_heads) record_.detail_chunks.clear();
   std::string key = make_vessel_key(context_.shard, vessel_);
   std::string value = encode_vessel_record(record_);
   RecordCache::Entry& cache_entry = context_.cache_changes.emplace_back(vessel_);
   // A removed vessel is in the cleanup queue for as long as it has a chunk.
   if (record_.is_removed() && !record_.is_in_cleanup_queue) {
     context_.erase_record(Table::kHeads, key, value.size());
+    context_.batch.erase(Table::kTubes, make_tombstone_key(context_.shard, vessel_));
     return;
   }
-  cache_entry.expiry_time =
-      std::max(record_.get_detail_expiry_time(context_.options.exact_retention),
-               context_.log_time + (head_ && !is_new_ ? kMinCacheDuration : 0ms));
+  if (leaves_heads) {
+    context_.batch.erase(Table::kHeads, std::move(key));
+    context_.batch.put(Table::kTubes, make_tombstone_key(context_.shard, vessel_),
+                       std::move(value));
+    return;
+  }
+  cache_entry.is_removed = record_.is_removed();
+  cache_entry.expiry_time = std::max(
+      detail_expiry_time, context_.log_time + (head_ && !is_new_ ? kMinCacheDuration : 0ms));
   if (cache_entry.expiry_time > context_.log_time) {
     cache_entry.record = std::make_shared<const std::string>(value);
   }

@@ -88,8 +88,11 @@ StatusOr<VesselRecord> decode_vessel_record(std::string_view bytes, VesselId ves
 
 StatusOr<VesselRecord> read_vessel_record(const KeyValueReader& store, ShardId shard,
                                           VesselId vessel) {
-  SUBSPACE_ASSIGN_OR_RETURN(const auto bytes,
-                            store.get(Table::kHeads, make_vessel_key(shard, vessel)));
+  // A record moves only in this direction, so no snapshot is needed.
+  SUBSPACE_ASSIGN_OR_RETURN(auto bytes, store.get(Table::kHeads, make_vessel_key(shard, vessel)));
+  if (!bytes) {
+    SUBSPACE_ASSIGN_OR_RETURN(bytes, store.get(Table::kTubes, make_tombstone_key(shard, vessel)));
+  }
   if (!bytes) return VesselRecord();
   return decode_vessel_record(*bytes, vessel);
 }

@@ -39,6 +39,8 @@ struct OpenChunk {
 };
 
 // A vessel's value in kHeads. It is all that a checkpoint needs to continue the vessel's history.
+// Loading a shard reads all of kHeads, so the record of a removed vessel moves to kTubes once its
+// detail has expired.
 struct VesselRecord {
   bool is_removed() const { return packed_head.empty(); }
   ClusterTime get_detail_expiry_time(Milliseconds exact_retention) const {

@@ -55,7 +55,7 @@ size_t ActiveTable::get_entry_count() const {
   return entry_count;
 }
 
-void ActiveTable::append_all_entries(EntryPointers& output, DecodedEntries& /*storage*/) const {
+void ActiveTable::append_all_entries(EntryPointers& output) const {
   KeySelection selection;
   for (const auto& partition : partitions_) partition.select_all_rows(selection);
   append_selected_values(selection, output);

@@ -19,7 +19,7 @@ class ActiveTable final : public EntrySource {
   const HashSet<VesselId>& get_replaced_vessels() const { return replaced_vessels_; }
 
   size_t get_entry_count() const override;
-  void append_all_entries(EntryPointers& output, DecodedEntries& storage) const override;
+  void append_all_entries(EntryPointers& output) const override;
   void append_candidates(const Tube& query, const Probe& probe, EntryPointers& output,
                          DecodedEntries& storage) const override;
 

@@ -17,7 +17,7 @@ class EntryBuffer final : public EntrySource {
 
   size_t get_entry_count() const override { return entries_.size(); }
 
-  void append_all_entries(EntryPointers& output, DecodedEntries& /*storage*/) const override {
+  void append_all_entries(EntryPointers& output) const override {
     for (const IndexEntry& entry : entries_) output.push_back(&entry);
   }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <unordered_map>
 #include <vector>
 
@@ -10,24 +11,35 @@ namespace subspace {
 
 using EntryPointers = std::vector<const IndexEntry*>;
 
+inline EntryPointers make_entry_pointers(std::span<const IndexEntry> entries) {
+  EntryPointers pointers;
+  pointers.reserve(entries.size());
+  for (const IndexEntry& entry : entries) pointers.push_back(&entry);
+  return pointers;
+}
+
 // Holds the entries that one source has decoded for a caller, by their index in that source.
 using DecodedEntries = std::unordered_map<uint32_t, IndexEntry>;
 
-// A container of entries. Pointers to them stay valid until it is changed or destroyed.
-class EntrySource {
+class CandidateSource {
  public:
-  virtual ~EntrySource() = default;
+  virtual ~CandidateSource() = default;
 
-  virtual size_t get_entry_count() const = 0;
-  virtual void append_all_entries(EntryPointers& output, DecodedEntries& storage) const = 0;
   // Appends at least the entries that meet `query` during the arc of `probe`.
   virtual void append_candidates(const Tube& query, const Probe& probe, EntryPointers& output,
                                  DecodedEntries& storage) const = 0;
+};
+
+// Entries in memory. Pointers to them stay valid until it is changed or destroyed.
+class EntrySource : public CandidateSource {
+ public:
+  virtual size_t get_entry_count() const = 0;
+  virtual void append_all_entries(EntryPointers& output) const = 0;
 
   // False only if no entry is in `range`.
   virtual bool may_contain(VesselRange /*range*/) const { return true; }
-  // Whether a new segment of the entries that end after `floor` would be much faster or smaller.
-  virtual bool needs_rebuild(UniverseTime /*floor*/) const { return true; }
+  // If not, a Segment of the same entries would be much faster to search.
+  virtual bool is_indexed() const { return false; }
 };
 
 }  // namespace subspace

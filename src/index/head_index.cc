@@ -30,10 +30,7 @@ void HeadIndex::replace_vessel(VesselId vessel, std::span<const Tube> tubes) {
 
 std::shared_ptr<const Segment> HeadIndex::build_segment(const SolarSystem& system,
                                                         std::span<const IndexEntry> entries) {
-  EntryPointers pointers;
-  pointers.reserve(entries.size());
-  for (const IndexEntry& entry : entries) pointers.push_back(&entry);
-  return std::make_shared<Segment>(system, pointers);
+  return std::make_shared<Segment>(system, make_entry_pointers(entries));
 }
 
 void HeadIndex::replace_range(VesselRange range, std::shared_ptr<const Segment> segment) {
@@ -47,8 +44,9 @@ void HeadIndex::erase_range(VesselRange range) {
 }
 
 std::vector<IndexMatch> HeadIndex::find_matches(const Tube& query) const {
-  return search_levels(system_, query, *levels_->get_levels(), make_level(active_),
-                       levels_->get_floor());
+  IndexQuery index_query(system_, query);
+  index_query.search_levels(*levels_->get_levels(), make_level(active_));
+  return index_query.take_matches();
 }
 
 }  // namespace subspace

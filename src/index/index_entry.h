@@ -1,11 +1,16 @@
 #pragma once
 
+#include <algorithm>
+#include <span>
+
 #include "common/ids.h"
 #include "index/tube.h"
 
 namespace subspace {
 
 struct IndexEntry {
+  friend bool operator==(const IndexEntry&, const IndexEntry&) = default;
+
   VesselId vessel;
   Tube tube;
 };
@@ -21,10 +26,15 @@ struct IndexMatch {
 
 // Both ends are included, so that the last shard's range can be expressed.
 struct VesselRange {
+  friend auto operator<=>(const VesselRange&, const VesselRange&) = default;
   bool contains(VesselId vessel) const { return first <= vessel && vessel <= last; }
 
   VesselId first;
   VesselId last;
 };
+
+inline bool is_in_any_range(VesselId vessel, std::span<const VesselRange> ranges) {
+  return std::ranges::any_of(ranges, [&](VesselRange range) { return range.contains(vessel); });
+}
 
 }  // namespace subspace

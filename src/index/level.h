@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <memory>
 #include <span>
-#include <string>
 #include <vector>
 
 #include "common/hash_map.h"
@@ -22,16 +21,12 @@ struct Level {
   std::shared_ptr<const HashSet<VesselId>> replaced_vessels;
   // The entries of these vessels in this level are obsolete.
   std::vector<VesselRange> erased_ranges;
-  // Empty if the level is in memory.
-  std::string file_name;
 };
 
 // `entry` belongs to levels.front().
-inline bool is_live(const IndexEntry& entry, std::span<const Level> levels, UniverseTime floor) {
-  const auto erases = [&](VesselRange range) { return range.contains(entry.vessel); };
+inline bool is_live(const IndexEntry& entry, std::span<const Level> levels) {
   const auto replaces = [&](const Level& level) { return level.replaces(entry.vessel); };
-  return entry.tube.interval.end > floor &&
-         std::ranges::none_of(levels.front().erased_ranges, erases) &&
+  return !is_in_any_range(entry.vessel, levels.front().erased_ranges) &&
          std::ranges::none_of(levels.subspan(1), replaces);
 }
 

@@ -1,32 +1,11 @@
 #include "index/level_stack.h"
 
-#include "common/log.h"
 #include "index/segment.h"
 
 namespace subspace {
 namespace {
 
-constexpr std::string_view kFilePrefix = "orbit-index-";
 constexpr size_t kSizeRatio = 2;
-
-// The index is derived data and works from memory, so a disk error is only logged.
-void log_failure(std::string_view operation, std::string_view file_name, const Status& status) {
-  if (!status.ok()) log_warning("cannot {} {}: {}", operation, file_name, status.ToString());
-}
-
-std::vector<std::string> list_index_files(FileSystem& files) {
-  StatusOr<std::vector<std::string>> names = files.list_files();
-  log_failure("list", "orbit index files", names.status());
-  if (!names.ok()) return {};
-  std::erase_if(*names, [](const std::string& name) { return !name.starts_with(kFilePrefix); });
-  return *std::move(names);
-}
-
-void remove_index_files(FileSystem& files) {
-  for (const std::string& name : list_index_files(files)) {
-    log_failure("remove", name, files.remove_file(name));
-  }
-}
 
 size_t get_size(const Level& level) {
   return level.source->get_entry_count() +
@@ -54,12 +33,11 @@ struct Merge {
     const std::span<const Level> all_levels = *levels;
     const std::span<const Level> inputs = all_levels.subspan(begin, end - begin);
     EntryPointers entries;
-    std::vector<DecodedEntries> storage(inputs.size());
     for (size_t index = begin; index < end; ++index) {
       const auto earlier_count = std::ssize(entries);
-      all_levels[index].source->append_all_entries(entries, storage[index - begin]);
+      all_levels[index].source->append_all_entries(entries);
       const auto is_obsolete = [&](const IndexEntry* entry) {
-        return !is_live(*entry, all_levels.subspan(index), floor);
+        return !is_live(*entry, all_levels.subspan(index));
       };
       entries.erase(std::remove_if(entries.begin() + earlier_count, entries.end(), is_obsolete),
                     entries.end());
@@ -67,36 +45,16 @@ struct Merge {
     const auto segment = std::make_shared<Segment>(system, entries);
     Level merged{.source = segment};
     if (begin > 0) merged.replaced_vessels = unite_replaced_vessels(inputs);
-    if (options.files && !entries.empty() && entries.size() >= options.min_file_entry_count) {
-      // The name is kept after a failure too, so that a later merge removes the partial file.
-      merged.file_name = file_name;
-      log_failure("write", file_name, segment->move_to_file(*options.files, file_name));
-    }
-    for (const Level& input : inputs) {
-      if (input.file_name.empty()) continue;
-      log_failure("remove", input.file_name, options.files->remove_file(input.file_name));
-    }
     return merged;
   }
 
   const SolarSystem& system;
-  LevelStackOptions options;
   std::shared_ptr<const std::vector<Level>> levels;
   size_t begin;
   size_t end;
-  UniverseTime floor;
-  std::string file_name;
 };
 
 }  // namespace
-
-LevelStack::LevelStack(EventLoop& loop, const SolarSystem& system, LevelStackOptions options)
-    : loop_(loop), system_(system), options_(options), scope_(loop) {
-  if (FileSystem* files = options.files) {
-    loop.run_in_background(
-        BackgroundQueue::kMaintenance, [files] { remove_index_files(*files); }, [] {});
-  }
-}
 
 void LevelStack::push_level(Level level) {
   if (get_size(level) == 0) return;
@@ -112,11 +70,6 @@ void LevelStack::erase_range(VesselRange range) {
   publish_levels(std::move(levels));
 }
 
-void LevelStack::raise_floor(UniverseTime floor) {
-  floor_ = std::max(floor_, floor);
-  start_merge_if_needed();
-}
-
 void LevelStack::publish_levels(std::vector<Level> levels) {
   levels_ = std::make_shared<std::vector<Level>>(std::move(levels));
   start_merge_if_needed();
@@ -129,10 +82,9 @@ void LevelStack::start_merge_if_needed() {
     const Level& last = levels[end - 1];
     size_t begin = end - 1;
     for (size_t total = get_size(last); begin > 0; total += get_size(levels[--begin])) {
-      const size_t older = get_size(levels[begin - 1]);
-      if (older > kSizeRatio * total || total + older > options_.max_segment_entry_count) break;
+      if (get_size(levels[begin - 1]) > kSizeRatio * total) break;
     }
-    if (end - begin > 1 || !last.erased_ranges.empty() || last.source->needs_rebuild(floor_)) {
+    if (end - begin > 1 || !last.erased_ranges.empty() || !last.source->is_indexed()) {
       start_merge(begin, end);
       return;
     }
@@ -142,9 +94,7 @@ void LevelStack::start_merge_if_needed() {
 void LevelStack::start_merge(size_t begin, size_t end) {
   is_merging_ = true;
   scope_.run_in_background(
-      BackgroundQueue::kMaintenance,
-      Merge{system_, options_, levels_, begin, end, floor_,
-            fmt::format("{}{}", kFilePrefix, ++merge_count_)},
+      BackgroundQueue::kMaintenance, Merge{system_, levels_, begin, end},
       [this, begin, end](Level merged) { finish_merge(begin, end, std::move(merged)); });
 }
 
@@ -160,17 +110,6 @@ void LevelStack::finish_merge(size_t begin, size_t end, Level merged) {
       BackgroundQueue::kMaintenance,
       [inputs = std::exchange(levels_, nullptr)]() mutable { inputs.reset(); }, [] {});
   publish_levels(std::move(levels));
-}
-
-uint64_t measure_index_files(FileSystem& files) {
-  uint64_t byte_count = 0;
-  for (const std::string& name : list_index_files(files)) {
-    const StatusOr<std::unique_ptr<File>> file = files.open_file(name);
-    const StatusOr<uint64_t> size = file.ok() ? (*file)->get_size() : file.status();
-    log_failure("measure", name, size.status());
-    byte_count += size.value_or(0);
-  }
-  return byte_count;
 }
 
 }  // namespace subspace

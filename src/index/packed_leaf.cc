@@ -72,25 +72,24 @@ void PackedLeaf::prefetch_bounds() const {
   }
 }
 
-void PackedLeaf::append_selected(const auto& is_selected, EntryPointers& output,
-                                 DecodedEntries& storage) const {
+void PackedLeaf::visit_selected(const auto& is_selected, const auto& visit_entry) const {
   size_t entry_offset = leaf_.entry_count * sizeof(PackedRow);
   for (uint32_t index = 0; index < leaf_.entry_count; ++index) {
     PackedRow row{};
     std::memcpy(&row, &bytes_[index * sizeof(row)], sizeof(row));
     if (is_selected(row)) {
       ByteReader reader(bytes_.substr(entry_offset));
-      IndexEntry& entry = storage[leaf_.first_entry + index];
-      entry = {VesselId(std::rotr(reader.read_varint(), kSlotBits)),
-               read_tube(reader, leaf_.interval.end)};
-      output.push_back(&entry);
+      visit_entry(leaf_.first_entry + index,
+                  IndexEntry{VesselId(std::rotr(reader.read_varint(), kSlotBits)),
+                             read_tube(reader, leaf_.interval.end)});
     }
     entry_offset += row.entry_bytes;
   }
 }
 
-void PackedLeaf::append_all_entries(EntryPointers& output, DecodedEntries& storage) const {
-  append_selected([](const PackedRow&) { return true; }, output, storage);
+void PackedLeaf::append_all_entries(std::vector<IndexEntry>& output) const {
+  visit_selected([](const PackedRow&) { return true; },
+                 [&](uint32_t /*index*/, const IndexEntry& entry) { output.push_back(entry); });
 }
 
 void PackedLeaf::append_candidates(
@@ -111,7 +110,9 @@ void PackedLeaf::append_candidates(
         origin + Vector3{cell.x * row.axis[0], cell.y * row.axis[1], cell.z * row.axis[2]};
     return may_meet_axes(low, low + cell);
   };
-  append_selected(may_meet, output, storage);
+  visit_selected(may_meet, [&](uint32_t index, const IndexEntry& entry) {
+    output.push_back(&(storage[index] = entry));
+  });
 }
 
 }  // namespace subspace

@@ -20,7 +20,7 @@ class PackedLeaf {
   PackedLeaf(const KdNode& leaf, std::string_view bytes) : leaf_(leaf), bytes_(bytes) {}
 
   void prefetch_bounds() const;
-  void append_all_entries(EntryPointers& output, DecodedEntries& storage) const;
+  void append_all_entries(std::vector<IndexEntry>& output) const;
   // Appends at least the entries that overlap `interval` and `distance`, and whose axis is only in
   // boxes for which may_meet_axes(low corner, high corner) holds.
   void append_candidates(TimeInterval interval, RadialRange distance,
@@ -28,8 +28,7 @@ class PackedLeaf {
                          EntryPointers& output, DecodedEntries& storage) const;
 
  private:
-  void append_selected(const auto& is_selected, EntryPointers& output,
-                       DecodedEntries& storage) const;
+  void visit_selected(const auto& is_selected, const auto& visit_entry) const;
 
   const KdNode& leaf_;
   std::string_view bytes_;

@@ -1,29 +1,33 @@
 #pragma once
 
+#include <functional>
+#include <limits>
 #include <memory>
+#include <optional>
 #include <vector>
 
-#include "common/event_loop.h"
-#include "index/index_entry.h"
-#include "storage/file_system.h"
+#include "common/task_scope.h"
+#include "index/level_stack.h"
+#include "index/saved_index.h"
 
 namespace subspace {
 
-class LevelStack;
-struct Level;
+struct SegmentCompactor;
 
 // The contents of a PastIndex at one moment. Cheap to copy, and usable on any thread, also after
 // the index is destroyed.
 class PastSnapshot {
  public:
-  // The entries for which find_first_contact(query, entry) holds, in no particular order. It may
-  // block on page faults, so call it in background work.
-  std::vector<IndexMatch> find_matches(const Tube& query) const;
+  // The entries for which find_first_contact(query, entry) holds, in no particular order. Fails if
+  // a file is damaged. It may block on page faults, so call it in background work.
+  StatusOr<std::vector<IndexMatch>> find_matches(const Tube& query) const;
 
  private:
   friend class PastIndex;
 
   const SolarSystem* system_ = nullptr;
+  std::shared_ptr<const SavedIndex> saved_;
+  std::shared_ptr<const std::vector<Level>> sealed_levels_;
   std::shared_ptr<const std::vector<Level>> levels_;
   std::shared_ptr<const std::vector<IndexEntry>> tail_;
   size_t tail_size_ = 0;
@@ -33,28 +37,35 @@ class PastSnapshot {
 struct PastIndexOptions {
   // Entries are scanned one by one until this many have collected.
   size_t tail_capacity = 256;
-  // Smaller segments stay in memory.
-  size_t min_file_entry_count = 4096;
-  // Bounds the memory and the duration of one merge.
-  size_t max_segment_entry_count = 524288;
+  // Of one file. Bounds the memory and the duration of a compaction.
+  size_t max_segment_entry_count = 262144;
+  // Runs in the background before new positions are saved, and makes their sources durable.
+  std::function<Status()> sync_sources = absl::OkStatus;
+  // Runs on the loop when a compaction has found a damaged file.
+  std::function<void(const Status&)> on_damage = [](const Status& /*status*/) {};
 };
 
-// The closed tubes of a node, in memory-mapped k-d segments of about 50 bytes per entry, which are
-// built on BackgroundQueue::kMaintenance. The files ("orbit-index-*") are derived data: the index
-// starts empty and removes those of an earlier process. All methods belong to the loop's thread.
-// `system` and `files` must outlive the loop's background work.
+// The closed tubes of a node. New entries stay in memory until save() moves them to segment files,
+// which are written and compacted on BackgroundQueue::kMaintenance. All methods belong to the
+// loop's thread. `system` and `files` must outlive the loop's background work.
 class PastIndex {
  public:
-  PastIndex(EventLoop& loop, const SolarSystem& system, FileSystem& files,
+  // `saved` is empty or the result of read_saved_index(files).
+  PastIndex(EventLoop& loop, const SolarSystem& system, FileSystem& files, SavedIndex saved,
             PastIndexOptions options = {});
-  ~PastIndex();
 
   void append_entry(const IndexEntry& entry);
-  // Bulk loading, in constant time. A loader bounds memory by pausing while is_merging().
+  // Bulk loading, in constant time. A loader bounds memory by pausing while has_backlog().
   void append_entries(std::vector<IndexEntry> entries);
-  bool is_merging() const;
+  bool has_backlog() const { return levels_->is_merging() || next_positions_.has_value(); }
+  bool is_idle() const { return !has_backlog() && !is_writing_; }
 
-  // Drops the entries in `range` that have been appended so far.
+  // Makes all entries so far durable together with `positions`, in the background. After a failure
+  // they stay in memory until the next call.
+  void save(SourcePositions positions);
+  const SourcePositions& get_saved_positions() const { return saved_->positions; }
+
+  // Drops the entries in `range` that have been appended so far, and its position.
   void erase_range(VesselRange range);
   // Drops the entries with interval.end <= floor. The floor never decreases.
   void erase_before(UniverseTime floor);
@@ -63,12 +74,32 @@ class PastIndex {
   PastSnapshot get_snapshot() const;
 
  private:
-  void seal_tail();
+  // Empty if nothing has changed.
+  using WriteResult = StatusOr<std::optional<SavedIndex>>;
 
+  void seal_tail();
+  void start_write();
+  void start_save(const SegmentCompactor& compactor, SourcePositions positions);
+  void finish_write(WriteResult result);
+
+  EventLoop& loop_;
   const SolarSystem& system_;
-  size_t tail_capacity_;
+  FileSystem& files_;
+  const PastIndexOptions options_;
+  UniverseTime floor_{std::numeric_limits<int64_t>::min()};
+
+  // An entry moves through these four in order.
   std::shared_ptr<std::vector<IndexEntry>> tail_;
   std::unique_ptr<LevelStack> levels_;
+  std::shared_ptr<const std::vector<Level>> sealed_levels_ = std::make_shared<std::vector<Level>>();
+  std::shared_ptr<const SavedIndex> saved_;
+
+  // One save or compaction runs at a time.
+  bool is_writing_ = false;
+  bool may_need_compaction_ = true;
+  std::optional<SourcePositions> next_positions_;
+  std::vector<VesselRange> ranges_erased_during_write_;
+  TaskScope scope_;
 };
 
 }  // namespace subspace

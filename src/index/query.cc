@@ -5,7 +5,7 @@ namespace {
 
 constexpr size_t kPrefetchDistance = 2;
 
-EntryPointers find_candidates(const EntrySource& source, const Tube& query,
+EntryPointers find_candidates(const CandidateSource& source, const Tube& query,
                               std::span<const Probe> probes, DecodedEntries& storage) {
   EntryPointers candidates;
   for (const Probe& probe : probes) source.append_candidates(query, probe, candidates, storage);
@@ -19,37 +19,37 @@ EntryPointers find_candidates(const EntrySource& source, const Tube& query,
 
 }  // namespace
 
-std::vector<IndexMatch> search_levels(const SolarSystem& system, const Tube& query,
-                                      std::span<const Level> levels, const Level& newest,
-                                      UniverseTime floor) {
-  PreparedTube prepared(system, query);
-  prepared.cache_start_state();
-  const std::vector<Probe> probes = make_probes(prepared);
-  std::vector<IndexMatch> matches;
+IndexQuery::IndexQuery(const SolarSystem& system, const Tube& tube)
+    : system_(system), tube_(tube), prepared_(system, tube) {
+  prepared_.cache_start_state();
+  probes_ = make_probes(prepared_);
+}
 
-  const auto search_level = [&](const Level& level, const auto& is_eligible) {
-    DecodedEntries storage;
-    const EntryPointers candidates = find_candidates(*level.source, query, probes, storage);
-    for (size_t index = 0; index < candidates.size(); ++index) {
-      const IndexEntry* upcoming =
-          candidates[std::min(index + kPrefetchDistance, candidates.size() - 1)];
-      __builtin_prefetch(upcoming);
-      __builtin_prefetch(&upcoming->tube.interval);
-      const IndexEntry& entry = *candidates[index];
-      if (!share_body_and_time(query, entry.tube) || !is_eligible(entry)) continue;
-      if (const auto time = find_first_contact(prepared, PreparedTube(system, entry.tube))) {
-        matches.push_back({entry.vessel, entry.tube.interval, *time});
-      }
+void IndexQuery::search_source(const CandidateSource& source,
+                               absl::FunctionRef<bool(const IndexEntry&)> is_eligible) {
+  DecodedEntries storage;
+  const EntryPointers candidates = find_candidates(source, tube_, probes_, storage);
+  for (size_t index = 0; index < candidates.size(); ++index) {
+    const IndexEntry* upcoming =
+        candidates[std::min(index + kPrefetchDistance, candidates.size() - 1)];
+    __builtin_prefetch(upcoming);
+    __builtin_prefetch(&upcoming->tube.interval);
+    const IndexEntry& entry = *candidates[index];
+    if (!share_body_and_time(tube_, entry.tube) || !is_eligible(entry)) continue;
+    if (const auto time = find_first_contact(prepared_, PreparedTube(system_, entry.tube))) {
+      matches_.push_back({entry.vessel, entry.tube.interval, *time});
     }
-  };
+  }
+}
+
+void IndexQuery::search_levels(std::span<const Level> levels, const Level& newest) {
   for (; !levels.empty(); levels = levels.subspan(1)) {
-    search_level(levels.front(), [&](const IndexEntry& entry) {
-      return is_live(entry, levels, floor) && !newest.replaces(entry.vessel);
+    search_source(*levels.front().source, [&](const IndexEntry& entry) {
+      return is_live(entry, levels) && !newest.replaces(entry.vessel);
     });
   }
-  search_level(newest,
-               [&](const IndexEntry& entry) { return is_live(entry, {&newest, 1}, floor); });
-  return matches;
+  search_source(*newest.source,
+                [&](const IndexEntry& entry) { return is_live(entry, {&newest, 1}); });
 }
 
 }  // namespace subspace

@@ -88,8 +88,9 @@ class SegmentBuilder {
     output_.entries.reserve(input_.size());
     output_.blocks.reserve(input_.size() / kBlockRowCount + points_by_class.size());
     for (auto& [tree_class, points] : points_by_class) {
+      const uint32_t root = build_subtree(points, tree_class);
       output_.trees.push_back(
-          {tree_class.body, tree_class.is_landed, build_subtree(points, tree_class)});
+          {tree_class.body, tree_class.is_landed, root, output_.nodes[root].interval});
     }
     return std::move(output_);
   }

@@ -30,9 +30,15 @@ struct alignas(64) KdNode {
 std::array<float, 3> get_tree_axis(const OrbitKey& key, bool is_landed);
 
 struct KdTree {
+  bool may_meet(const Tube& query) const {
+    return body == query.reference.body && interval.overlaps(query.interval);
+  }
+
   BodyId body;
   bool is_landed = false;
   uint32_t root = 0;
+  // That of the root.
+  TimeInterval interval;
 };
 
 struct SegmentArrays {

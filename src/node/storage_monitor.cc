@@ -2,7 +2,7 @@
 
 #include <cmath>
 
-#include "index/level_stack.h"
+#include "index/saved_index.h"
 
 namespace subspace {
 namespace {

@@ -32,7 +32,9 @@ StateMachineDriver::StateMachineDriver(ReplicaHostContext& host, ShardId shard, 
       scope_(host.loop) {}
 
 void StateMachineDriver::start(bool is_after_snapshot) {
-  is_after_snapshot_ = is_after_snapshot;
+  constexpr Duration kRestartLoadTimeout = 10s;
+  if (!is_after_snapshot)
+    load_deadline_tick_ = host_.tick_count + host_.convert_to_ticks(kRestartLoadTimeout);
   state_machine_->start(*this, applied_position_.index, applied_time_);
 }
 
@@ -97,7 +99,7 @@ void StateMachineDriver::update_lag() {
   const Duration max_age = host_.options.tick_interval * idle_ticks_ + kLagMargin;
   const bool is_lagging =
       host_.clock.get_time() - applied_time_ > max_age / (was_lagging ? 2 : 1) ||
-      (is_after_snapshot_ && state_machine_->is_loading());
+      (host_.tick_count >= load_deadline_tick_ && state_machine_->is_loading());
   if (is_lagging != was_lagging) host_.router.announce_lag(shard_, is_lagging);
 }
 

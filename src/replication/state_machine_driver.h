@@ -18,7 +18,7 @@ class StateMachineDriver final : public Replica {
                      const SnapshotMetadata& checkpoint);
 
   // After a snapshot, the replica announces a lag until its state machine has loaded. After a
-  // restart it does not, since all may be loading, and the first to finish would get every feed.
+  // restart it first waits, since all may be loading, and the first to finish would get every feed.
   void start(bool is_after_snapshot);
   // Tells the state machine and the router that the replica neither leads nor serves.
   void stop();
@@ -72,7 +72,8 @@ class StateMachineDriver final : public Replica {
 
   std::string pending_commands_;  // length-prefixed, all accepted in leader_term_
   BufferTrimmer trimmer_;
-  bool is_after_snapshot_ = false;
+  // From this tick on, loading counts as a lag.
+  uint64_t load_deadline_tick_ = 0;
   bool is_entry_due_ = false;
   uint32_t idle_ticks_;
   uint64_t last_entry_tick_ = 0;

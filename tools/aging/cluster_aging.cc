@@ -41,6 +41,8 @@ StatusOr<ClusterTime> age_shard(const Plan& plan, ShardId id, ClusterTime end_ti
   const SolarSystem& system = SolarSystem::get_built_in();
   HistoryOptions options = make_history_options(plan.scenario.settings);
   options.exact_retention = std::min(options.exact_retention, 0ms);
+  // A node saves its orbit index, and so trims its journals, every few real minutes.
+  options.tube_page_size = 256;
   SUBSPACE_ASSIGN_OR_RETURN(const auto index_files, open_posix_file_system(index_directory));
   EpollLoop loop;
   History history(loop, store, *index_files, system, options);

@@ -126,10 +126,10 @@ class TrafficRun {
       }
     }
     for (const bool is_packed : {false, true}) {
-      PastIndex index(index_machine_.get_loop(), system_, index_machine_.get_file_system(),
-                      {.min_file_entry_count = is_packed ? 0 : SIZE_MAX});
+      PastIndex index(index_machine_.get_loop(), system_, index_machine_.get_file_system(), {});
       index.append_entries(entries);
-      simulation_.run_until([&] { return !index.is_merging(); });
+      if (is_packed) index.save({});
+      simulation_.run_until([&] { return index.is_idle(); });
       const double query_ns = measure_cpu_ns([&] {
         for (const VersionPtr& sample : samples_) {
           const Tube scene{sample->motion, 30e3, {sample->stamp, sample->stamp + 30s}};
@@ -199,11 +199,11 @@ class TrafficRun {
   // Of one file with all closed tubes; the running index keeps the newest ones in memory.
   double measure_index_bytes() {
     FileSystem& files = index_machine_.get_file_system();
-    PastIndex index(index_machine_.get_loop(), system_, files, {.min_file_entry_count = 0});
+    PastIndex index(index_machine_.get_loop(), system_, files, {});
     index.append_entries(read_all_closed_tubes());
-    simulation_.run_until([&] { return !index.is_merging(); });
-    return static_cast<double>(
-        files.open_file(files.list_files()->at(0)).value()->get_size().value());
+    index.save({});
+    simulation_.run_until([&] { return index.is_idle(); });
+    return static_cast<double>(measure_index_files(files));
   }
 
   const SolarSystem& system_ = SolarSystem::get_built_in();

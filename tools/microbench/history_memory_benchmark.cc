@@ -12,7 +12,7 @@
 
 #include "history/shard_history.h"
 #include "history_traffic.h"
-#include "index/level_stack.h"
+#include "index/saved_index.h"
 #include "storage/posix_file_system.h"
 #include "storage/rocksdb_store.h"
 #include "support/simulated_machine.h"

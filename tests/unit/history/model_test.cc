@@ -303,6 +303,8 @@ class ModelTest : public testing::TestWithParam<uint64_t> {
     if (random.generate_bool(0.02)) node.checkpoint_all();
     if (random.generate_bool(0.02)) node.simulation.run_for(10s);
     if (random.generate_bool(0.01)) restart_and_replay();
+    // The only files are those of the orbit index.
+    if (random.generate_bool(0.005)) node.machine.get_disk().corrupt_random_file();
     if (random.generate_bool(0.02)) {
       raise_floor(floor + Milliseconds(1 << random.generate_below(24)));
     }
@@ -332,6 +334,7 @@ TEST_P(ModelTest, ReadsMatchTheModelAndCleanupLeavesNothing) {
   for (int round = 0; round < 200; ++round) node.checkpoint_all();
   node.set_log_time(log_time + 2h);
   node.simulation.run_for(10min);
+  node.checkpoint_all();
   EXPECT_EQ(node.list_keys(Table::kHeads).size(), kShardCount);
   for (const Table table :
        {Table::kKeyframes, Table::kDetail, Table::kTubes, Table::kDefinitions}) {

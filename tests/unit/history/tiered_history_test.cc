@@ -199,6 +199,8 @@ TEST_P(TieredHistoryTest, ReadsAreUnchangedAndCleanupLeavesNothing) {
     second.checkpoint_all();
   }
   for (HistoryNode* replica : {&first, &second}) {
+    replica->simulation.run_for(2min);  // saves the orbit index
+    replica->checkpoint_all();
     EXPECT_EQ(replica->list_keys(Table::kKeyframes).size(), 0);
     EXPECT_EQ(replica->list_keys(Table::kDefinitions).size(), 0);
     // The catalog's revision, and the positions of two backfills.

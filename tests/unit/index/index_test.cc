@@ -14,8 +14,6 @@
 namespace subspace {
 namespace {
 
-constexpr PastIndexOptions kSmallSegments{
-    .tail_capacity = 16, .min_file_entry_count = 100, .max_segment_entry_count = 2000};
 constexpr uint16_t kSlotCount = 40;
 
 // Each test applies random operations to an index and to `entries`, while merges are in progress.
@@ -45,11 +43,21 @@ class IndexTest : public testing::TestWithParam<uint64_t> {
   void expect_full_scan_result(const auto& index, const Tube& query) {
     const std::vector<IndexMatch> expected = scan_entries(entries, query);
     match_count += expected.size();
-    ASSERT_EQ(sort_matches(index.find_matches(query)), expected);
+    const StatusOr<std::vector<IndexMatch>> actual = index.find_matches(query);
+    ASSERT_EQ(sort_matches(actual.value()), expected);
   }
 
   void finish_merges(const PastIndex& index) {
-    ASSERT_TRUE(simulation.run_until([&] { return !index.is_merging(); }, 600s));
+    ASSERT_TRUE(simulation.run_until([&] { return index.is_idle(); }, 600s));
+  }
+
+  PastIndex open_past_index() {
+    FileSystem& files = machine.get_file_system();
+    return {machine.get_loop(),
+            system,
+            files,
+            read_saved_index(files).value(),
+            {.tail_capacity = 16, .max_segment_entry_count = 2000}};
   }
 
   const SolarSystem& system = SolarSystem::get_built_in();
@@ -112,7 +120,7 @@ TEST_P(IndexTest, LongWindowsEqualAFullScan) {
 }
 
 TEST_P(IndexTest, PastIndexEqualsAFullScan) {
-  PastIndex index(machine.get_loop(), system, machine.get_file_system(), kSmallSegments);
+  PastIndex index = open_past_index();
   UniverseTime floor;
   for (int step = 0; step < 8000; ++step) {
     if (const uint64_t choice = generator.draw_integer(1000); choice == 0) {
@@ -122,7 +130,9 @@ TEST_P(IndexTest, PastIndexEqualsAFullScan) {
       index.erase_range(erase_slot(draw_slot()));
     } else if (choice < 7) {
       index.append_entries(add_entries(draw_slot(), 300));
-    } else if (choice < 100) {
+    } else if (choice < 14) {
+      index.save({});
+    } else if (choice < 107) {
       std::erase_if(entries,
                     [&](const IndexEntry& entry) { return entry.tube.interval.end <= floor; });
       ASSERT_NO_FATAL_FAILURE(expect_full_scan_result(index.get_snapshot(), draw_site())) << step;
@@ -137,39 +147,97 @@ TEST_P(IndexTest, PastIndexEqualsAFullScan) {
 }
 
 TEST_P(IndexTest, SnapshotOutlivesErasureAndTheIndex) {
-  std::optional<PastIndex> index(std::in_place, machine.get_loop(), system,
-                                 machine.get_file_system(), kSmallSegments);
-  for (const IndexEntry& entry : add_entries(Slot(1), 1001)) index->append_entry(entry);
-  finish_merges(*index);
-  const PastSnapshot snapshot = index->get_snapshot();
-  index->append_entry({VesselId(1), sites.front()});
-  index->erase_range({VesselId(0), VesselId(UINT64_MAX)});
-  finish_merges(*index);
-  index.reset();
-  EXPECT_THAT(*machine.get_file_system().list_files(), testing::IsEmpty());
+  PastSnapshot snapshot;
+  {
+    PastIndex index = open_past_index();
+    for (const IndexEntry& entry : add_entries(Slot(1), 1001)) index.append_entry(entry);
+    index.save({});
+    finish_merges(index);
+    for (const IndexEntry& entry : add_entries(Slot(1), 41)) index.append_entry(entry);
+    snapshot = index.get_snapshot();
+    index.append_entry({VesselId(1), sites.front()});
+    index.erase_range({VesselId(0), VesselId(UINT64_MAX)});
+    finish_merges(index);
+  }
+  EXPECT_THAT(*machine.get_file_system().list_files(), testing::ElementsAre("orbit-index"));
   for (const Tube& site : sites) expect_full_scan_result(snapshot, site);
 }
 
 TEST_P(IndexTest, PastIndexRemovesStaleAndExpiredFiles) {
   FileSystem& files = machine.get_file_system();
   ASSERT_TRUE(files.open_file("orbit-index-999").ok() && files.open_file("unrelated").ok());
-  PastIndex index(machine.get_loop(), system, files, kSmallSegments);
+  PastIndex index = open_past_index();
   index.append_entries(std::vector<IndexEntry>(500, {VesselId(1), sites.front()}));
   index.erase_before(sites.front().interval.end - 1ms);
+  index.save({});
   finish_merges(index);
-  EXPECT_THAT(*files.list_files(), testing::UnorderedElementsAre("orbit-index-1", "unrelated"));
+  EXPECT_THAT(
+      *files.list_files(),
+      testing::UnorderedElementsAre(
+          "orbit-index", read_saved_index(files)->segments.at(0).file->get_name(), "unrelated"));
   index.erase_before(sites.front().interval.end);
   finish_merges(index);
-  EXPECT_THAT(*files.list_files(), testing::ElementsAre("unrelated"));
+  EXPECT_THAT(*files.list_files(), testing::ElementsAre("orbit-index", "unrelated"));
 }
 
 TEST_P(IndexTest, PastIndexWorksFromMemoryWhileTheDiskIsFull) {
-  PastIndex index(machine.get_loop(), system, machine.get_file_system(), kSmallSegments);
-  machine.get_disk().set_full(true);
+  PastIndex index = open_past_index();
+  const SourcePositions positions = {{erase_slot(Slot(1)), {.sequence = 7, .writer_id = 9}}};
   index.append_entries(add_entries(Slot(1), 1000));
-  finish_merges(index);
-  for (const Tube& site : sites) expect_full_scan_result(index.get_snapshot(), site);
-  EXPECT_GT(match_count, 100);
+  for (const bool is_full : {true, false}) {
+    machine.get_disk().set_full(is_full);
+    index.save(positions);
+    finish_merges(index);
+    EXPECT_EQ(index.get_saved_positions().empty(), is_full);
+    for (const Tube& site : sites) expect_full_scan_result(index.get_snapshot(), site);
+  }
+  const PastIndex reopened = open_past_index();
+  EXPECT_EQ(reopened.get_saved_positions(), positions);
+  for (const Tube& site : sites) expect_full_scan_result(reopened.get_snapshot(), site);
+  EXPECT_GT(match_count, 300);
+}
+
+TEST_P(IndexTest, CompactionLeavesFewFilesAtAnyTime) {
+  constexpr int64_t kMaxEndMs = 1'000'000'000;
+  FileSystem& files = machine.get_file_system();
+  PastIndex index(machine.get_loop(), system, files, {}, {.max_segment_entry_count = 64});
+  for (int round = 0; round < 200; ++round) {
+    for (IndexEntry entry : add_entries(draw_slot(), 64)) {
+      const UniverseTime end(static_cast<int64_t>(generator.draw_integer(kMaxEndMs)));
+      entry.tube.interval = {end - 1s, end};
+      index.append_entry(entry);
+    }
+    index.save({});
+    finish_merges(index);
+  }
+  const SavedIndex saved = read_saved_index(files).value();
+  EXPECT_EQ(saved.segments.size(), 200);
+  for (UniverseTime time; time.value < kMaxEndMs; time.value += kMaxEndMs / 100) {
+    const auto covers_time = [&](const SavedSegment& segment) {
+      const auto samples = segment.file->get_samples();
+      return samples.front().end <= time && time <= samples.back().end;
+    };
+    EXPECT_LE(std::ranges::count_if(saved.segments, covers_time), 10);
+  }
+}
+
+TEST_P(IndexTest, DamagedSegmentFileNeverYieldsOtherEntries) {
+  add_entries(Slot(1), 200);
+  std::ranges::sort(entries, {}, [](const IndexEntry& entry) { return entry.tube.interval.end; });
+  FileSystem& files = machine.get_file_system();
+  for (uint64_t offset = GetParam();
+       SegmentFile::create(files, "segment", system, entries).ok() &&
+       offset < files.open_file("segment").value()->get_size().value();
+       offset += 97) {
+    machine.get_disk().corrupt_file("segment", offset);
+    const auto segment = SegmentFile::open(files, "segment");
+    std::vector<IndexEntry> actual;
+    if (segment.ok()) (*segment)->append_all_entries(actual);
+    ASSERT_TRUE(absl::IsDataLoss(segment.ok() ? (*segment)->get_status() : segment.status()))
+        << "offset " << offset;
+    for (const IndexEntry& entry : actual) ASSERT_EQ(std::ranges::count(entries, entry), 1);
+  }
+  EXPECT_GT(simulation.get_fault_count("file_corrupted"), 100);
 }
 
 TEST_P(IndexTest, SceneIndexEqualsAFullScan) {
