@@ -22,3 +22,15 @@ With the released server, `crowd_moving` on one CPU now shows infinite p99 waits
 `correction`, and 79% of view time incomplete. At a fifth of that size, on all CPUs, no delivery is missing.
 
 **Not seen:** a ship that starts to move, for the first time in the run, while the view is stalled; and a replay that trails by over 30 s.
+
+## The bots' cost in a crowd
+
+`crowd_one_subspace --scale 0.4` with a record, at `-O1` on a loaded 8-core machine, 270,000 deliveries a second, one run each:
+
+| change | share of the bots' CPU before | after |
+|---|---|---|
+| The meter prefetches the entries of a whole frame | 15.0% | 8.8% |
+| The record uses zstd level -3, at about the same size | 13.3% | 12.0% |
+
+Together they took the bots from 0.70 to 0.62 cores. The meter had also propagated two orbits per delivery; it now extrapolates
+young states and locates the focus once per frame, for 1.7%. The old cost of that was not measured. The SDK's decoder takes 15%, and the kernel a third.

@@ -76,34 +76,32 @@ void ViewMeter::measure_update(const v1::ViewUpdate& update, const ViewerState& 
   apply_degradation(update, viewer);
 
   meter_.add_count(Counter::kDeliveries, update.versions_size());
+  for (const auto& version : update.versions()) vessels_.prefetch(VesselId(version.vessel_id()));
   RelativeLocator locator(viewer);
   for (const auto& version : update.versions()) measure_version(version, viewer, locator);
   if (update.is_landing()) {
     next_ranking_time_ = viewer.now;
-    boost::unordered::erase_if(vessels_, [&](auto& entry) {
-      if (entry.second.receive_time == viewer.now) return false;
-      record_departure(entry.first, entry.second, viewer.now);
-      return true;
+    std::vector<VesselId> omitted_ids;
+    vessels_.visit_entries([&](VesselId id, const ViewedVessel& vessel) {
+      if (vessel.receive_time != viewer.now) omitted_ids.push_back(id);
     });
+    for (const VesselId id : omitted_ids) remove_vessel(id, viewer.now);
   }
-  for (const uint64_t id : update.left_vessel_ids()) {
-    const auto entry = vessels_.find(id);
-    if (entry == vessels_.end()) continue;
-    record_departure(id, entry->second, viewer.now);
-    vessels_.erase(entry);
-  }
+  for (const uint64_t id : update.left_vessel_ids()) remove_vessel(VesselId(id), viewer.now);
   if (has_far_vessels() && viewer.now >= next_ranking_time_) rank_moving_vessels(viewer.now);
 }
 
 void ViewMeter::expire_deliveries(MonotonicTime now) {
-  for (auto& [id, vessel] : vessels_) count_missing_updates(id, vessel, now - kDeliveryTimeout);
+  visit_vessels([&](VesselId id, ViewedVessel& vessel) {
+    count_missing_updates(id, vessel, now - kDeliveryTimeout);
+  });
 }
 
 void ViewMeter::abandon_deliveries(MonotonicTime now) {
-  for (auto& [id, vessel] : vessels_) {
+  visit_vessels([&](VesselId id, ViewedVessel& vessel) {
     count_missing_updates(id, vessel, now - far_lag_ - kOverdueMargin);
-  }
-  vessels_.clear();
+  });
+  vessels_ = {};
   moving_count_ = 0;
 }
 
@@ -117,7 +115,7 @@ void ViewMeter::apply_degradation(const v1::ViewUpdate& update, const ViewerStat
 
 void ViewMeter::measure_version(const v1::VesselVersion& version, const ViewerState& viewer,
                                 RelativeLocator& locator) {
-  ViewedVessel& vessel = vessels_[version.vessel_id()];
+  ViewedVessel& vessel = vessels_[VesselId(version.vessel_id())];
   vessel.receive_time = viewer.now;
   if (version.sequence() <= vessel.sequence) return;
   const ViewedVessel previous = vessel;
@@ -181,13 +179,13 @@ void ViewMeter::measure_delivery(const UpdateTag& tag, const ViewedVessel& previ
 }
 
 // Counts the updates that were acknowledged by `due_time`, and not in the viewer's future then.
-void ViewMeter::count_missing_updates(uint64_t id, ViewedVessel& vessel, MonotonicTime due_time) {
+void ViewMeter::count_missing_updates(VesselId id, ViewedVessel& vessel, MonotonicTime due_time) {
   if (has_far_vessels() && !vessel.is_near) return;
   const AcknowledgedUpdates* updates = meter_.find_acknowledged_updates(vessel.writer_index);
   if (updates == nullptr) return;
   const UniverseTime max_stamp =
       universe_time_ + std::chrono::floor<Milliseconds>(due_time - update_time_);
-  const auto due = updates->find_newest(VesselId(id), max_stamp, due_time);
+  const auto due = updates->find_newest(id, max_stamp, due_time);
   if (!due || due->sequence <= vessel.sequence) return;
   Wait wait = due->subspace < subspace_ ? Wait::kCorrection : Wait::kUpdateDelivery;
   if (due->subspace > subspace_) {
@@ -199,9 +197,12 @@ void ViewMeter::count_missing_updates(uint64_t id, ViewedVessel& vessel, Monoton
   vessel.stamp = due->stamp;
 }
 
-void ViewMeter::record_departure(uint64_t id, ViewedVessel& vessel, MonotonicTime now) {
-  count_missing_updates(id, vessel, now - far_lag_ - kOverdueMargin);
-  set_moving(vessel, false);
+void ViewMeter::remove_vessel(VesselId id, MonotonicTime now) {
+  ViewedVessel* vessel = vessels_.find(id);
+  if (vessel == nullptr) return;
+  count_missing_updates(id, *vessel, now - far_lag_ - kOverdueMargin);
+  set_moving(*vessel, false);
+  vessels_.erase(id);
 }
 
 void ViewMeter::set_moving(ViewedVessel& vessel, bool is_moving) {
@@ -212,17 +213,19 @@ void ViewMeter::set_moving(ViewedVessel& vessel, bool is_moving) {
 // Only the nearer half of the near set is timed, since the server ranks at other moments.
 void ViewMeter::rank_moving_vessels(MonotonicTime now) {
   next_ranking_time_ = now + kRankingInterval;
-  std::vector<float> distances;
-  distances.reserve(moving_count_);
-  for (auto& [id, vessel] : vessels_) {
+  std::vector<ViewedVessel*> moving_vessels;
+  moving_vessels.reserve(moving_count_);
+  visit_vessels([&](VesselId, ViewedVessel& vessel) {
     if (now - vessel.receive_time > kMovingTimeout) set_moving(vessel, false);
-    if (vessel.is_moving) distances.push_back(vessel.distance_m);
-  }
+    if (vessel.is_moving) moving_vessels.push_back(&vessel);
+  });
   const auto rank = static_cast<ptrdiff_t>(near_set_size_ / 2);
-  if (rank >= std::ssize(distances) || !has_far_vessels()) return;
-  std::ranges::nth_element(distances, distances.begin() + rank);
-  near_distance_m_ = distances[rank];
-  for (auto& [id, vessel] : vessels_) vessel.is_near &= vessel.distance_m <= near_distance_m_;
+  if (rank >= std::ssize(moving_vessels) || !has_far_vessels()) return;
+  std::ranges::nth_element(moving_vessels, moving_vessels.begin() + rank, {},
+                           &ViewedVessel::distance_m);
+  near_distance_m_ = moving_vessels[rank]->distance_m;
+  for (ViewedVessel* vessel : moving_vessels)
+    vessel->is_near &= vessel->distance_m <= near_distance_m_;
 }
 
 }  // namespace subspace::bench

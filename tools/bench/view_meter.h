@@ -3,7 +3,7 @@
 #include "bench/cluster_time_estimator.h"
 #include "bench/meter.h"
 #include "bench/update_tag.h"
-#include "common/hash_map.h"
+#include "common/id_map.h"
 #include "orbit/motion.h"
 #include "subspace/v1/view.pb.h"
 
@@ -36,7 +36,7 @@ class ViewMeter {
   void expire_deliveries(MonotonicTime now);
   // The same for all that are overdue, since they can no longer arrive. It empties the view.
   void abandon_deliveries(MonotonicTime now);
-  size_t get_view_size() const { return vessels_.size(); }
+  size_t get_view_size() const { return vessels_.get_size(); }
 
  private:
   class RelativeLocator;
@@ -56,19 +56,23 @@ class ViewMeter {
   };
 
   bool has_far_vessels() const { return moving_count_ >= near_set_size_; }
+  void visit_vessels(auto visit) {
+    vessels_.visit_entries(
+        [&](VesselId id, const ViewedVessel&) { visit(id, *vessels_.find(id)); });
+  }
   void apply_degradation(const v1::ViewUpdate& update, const ViewerState& viewer);
   void measure_version(const v1::VesselVersion& version, const ViewerState& viewer,
                        RelativeLocator& locator);
   void measure_delivery(const UpdateTag& tag, const ViewedVessel& previous,
                         const ViewedVessel& vessel, const ViewerState& viewer);
-  void count_missing_updates(uint64_t id, ViewedVessel& vessel, MonotonicTime due_time);
-  void record_departure(uint64_t id, ViewedVessel& vessel, MonotonicTime now);
+  void count_missing_updates(VesselId id, ViewedVessel& vessel, MonotonicTime due_time);
+  void remove_vessel(VesselId id, MonotonicTime now);
   void set_moving(ViewedVessel& vessel, bool is_moving);
   void rank_moving_vessels(MonotonicTime now);
 
   Meter& meter_;
   const ClusterTimeEstimator& cluster_time_;
-  HashMap<uint64_t, ViewedVessel> vessels_;
+  IdMap<VesselId, ViewedVessel> vessels_;
   size_t moving_count_ = 0;
 
   // As of the last update.

@@ -11,7 +11,8 @@ constexpr size_t kMaxBlockSize = size_t{256} << 20;
 }  // namespace
 
 BlockCompressor::BlockCompressor() {
-  ZSTD_CCtx_setParameter(context_.get(), ZSTD_c_compressionLevel, 1);
+  // A negative level does not entropy-code literals, which are mostly hashes.
+  ZSTD_CCtx_setParameter(context_.get(), ZSTD_c_compressionLevel, -3);
   // The window spans about a second of 5,000 players, so it holds the ids of moving vessels.
   ZSTD_CCtx_setParameter(context_.get(), ZSTD_c_windowLog, 21);
   ZSTD_CCtx_setParameter(context_.get(), ZSTD_c_hashLog, 16);
