@@ -7,6 +7,8 @@
 namespace subspace {
 namespace {
 
+enum class RestrictionKind { kBan, kMute };
+
 using ChangeBuilder = void (*)(const AdminArguments&, v1::ChangeAccount&);
 
 Status show_account(const AdminSession& session) {
@@ -73,20 +75,38 @@ AdminCommand add_change_command(CommandLine& group, const std::string& name,
   return add_admin_command(group, name, description, change_account);
 }
 
+Status restrict_account(RestrictionKind kind, const AdminSession& session) {
+  int64_t duration_ms = 0;
+  if (!session.duration.empty()) {
+    SUBSPACE_ASSIGN_OR_RETURN(duration_ms, parse_time("--for", session.duration));
+    if (duration_ms == 0) return absl::InvalidArgumentError("--for must be longer than 0");
+    if (session.is_undo) return absl::InvalidArgumentError("pass only one of --for and --undo");
+  }
+  v1::OperatorRequest request;
+  v1::ChangeAccount& change = *request.mutable_change_account();
+  change.set_player_id(session.player_id);
+  if (kind == RestrictionKind::kBan) {
+    change.set_is_banned(!session.is_undo);
+    change.set_ban_duration_ms(duration_ms);
+  } else {
+    change.set_is_muted(!session.is_undo);
+    change.set_mute_duration_ms(duration_ms);
+  }
+  return session.run_request(request);
+}
+
 void add_moderation_commands(CommandLine& account) {
   add_change_command(account, "kick", "End a player's login",
                      [](const auto& /*arguments*/, auto& change) { change.set_kick(true); })
       .add_player();
-  const auto set_ban = [](const auto& arguments, auto& change) {
-    change.set_is_banned(!arguments.is_undo);
-  };
-  const auto set_mute = [](const auto& arguments, auto& change) {
-    change.set_is_muted(!arguments.is_undo);
-  };
   for (AdminCommand command :
-       {add_change_command(account, "ban", "End a player's login and refuse new ones", set_ban),
-        add_change_command(account, "mute", "Refuse a player's chat messages", set_mute)}) {
+       {add_admin_command(account, "ban", "End a player's login and refuse new ones",
+                          std::bind_front(restrict_account, RestrictionKind::kBan)),
+        add_admin_command(account, "mute", "Refuse a player's chat messages",
+                          std::bind_front(restrict_account, RestrictionKind::kMute))}) {
     command.add_player().add_flag("--undo", command.arguments.is_undo, "Lift the restriction");
+    command.add_option("--for", command.arguments.duration,
+                       "A duration such as 7d; by default for ever");
   }
 }
 
@@ -107,6 +127,10 @@ void add_group_commands(CommandLine& admin) {
   }
 }
 
+std::string format_restriction(bool is_active, int64_t remaining_ms) {
+  return remaining_ms != 0 ? "for " + format_time(remaining_ms) : fmt::format("{}", is_active);
+}
+
 }  // namespace
 
 std::string format_accounts(const google::protobuf::RepeatedPtrField<v1::Account>& accounts) {
@@ -115,7 +139,9 @@ std::string format_accounts(const google::protobuf::RepeatedPtrField<v1::Account
     const v1::ClockResult& clock = account.clock();
     table.add_row(account.player_id(), format_time(clock.time()), clock.subspace_id(),
                   clock.is_online() ? "online" : format_time(account.idle_ms() / 1000 * 1000),
-                  account.vessel_count(), account.is_banned(), account.is_muted(),
+                  account.vessel_count(),
+                  format_restriction(account.is_banned(), account.remaining_ban_ms()),
+                  format_restriction(account.is_muted(), account.remaining_mute_ms()),
                   absl::StrJoin(account.group_ids(), ","));
   }
   return table.format();

@@ -50,13 +50,24 @@ Status set_slow_mode(const AdminSession& session, const v1::Channel& channel) {
   return session.run_request(request);
 }
 
+Status send_announcement(const AdminSession& session, const v1::Channel& channel) {
+  v1::OperatorRequest request;
+  *request.mutable_announce()->mutable_channel() = channel;
+  request.mutable_announce()->set_text(session.text);
+  return session.run_request(request);
+}
+
 AdminCommand add_channel_command(CommandLine& chat, const std::string& name,
                                  const std::string& description, ChannelAction action) {
   const auto select_channel = [action](const AdminSession& session) {
-    if (!session.name.empty() + (session.group_id != 0) + (session.player_id != 0) != 1) {
-      return absl::InvalidArgumentError("pass one of --channel, --group and --player");
+    const int channel_count = !session.name.empty() + (session.group_id != 0) +
+                              (session.player_id != 0) + session.selects_announcements;
+    if (channel_count > 1 || (channel_count == 0 && action != send_announcement)) {
+      return absl::InvalidArgumentError(
+          "pass one of --channel, --group, --player and --announcements");
     }
     v1::Channel channel;
+    channel.set_announcements(true);
     if (!session.name.empty()) channel.set_name(session.name);
     if (session.group_id != 0) channel.set_group_id(session.group_id);
     if (session.player_id != 0) channel.set_player_id(session.player_id);
@@ -67,12 +78,19 @@ AdminCommand add_channel_command(CommandLine& chat, const std::string& name,
   command.add_option("--group", command.arguments.group_id, {1}, "This group's channel");
   command.add_option("--player", command.arguments.player_id, {1},
                      "Direct messages to this player");
+  command.add_flag("--announcements", command.arguments.selects_announcements,
+                   "The announcements channel");
   return command;
 }
 
 }  // namespace
 
 void add_chat_commands(CommandLine& admin) {
+  AdminCommand announce = add_channel_command(
+      admin, "announce", "Send a message as the operator, by default to the announcements channel",
+      send_announcement);
+  announce.add_option("text", announce.arguments.text, "The message", Presence::kRequired);
+
   CommandLine chat = admin.add_group("chat", "Moderate chat");
   AdminCommand read =
       add_channel_command(chat, "read", "Print a channel's messages", read_messages);

@@ -6,6 +6,7 @@
 
 #include "auth/token.h"
 #include "cli/commands.h"
+#include "cli/time_text.h"
 #include "deployment/cluster_calls.h"
 
 namespace subspace {
@@ -21,7 +22,8 @@ struct Invocation {
 
 Status run_invocation(const Invocation& invocation) {
   SUBSPACE_ASSIGN_OR_RETURN(const AdminClient client, invocation.connection.find_member());
-  return invocation.action({invocation.arguments, client, invocation.connection.prints_json});
+  return invocation.action(
+      {invocation.arguments, invocation.connection, client, invocation.connection.prints_json});
 }
 
 }  // namespace
@@ -29,11 +31,21 @@ Status run_invocation(const Invocation& invocation) {
 StatusOr<v1::OperatorResult> AdminSession::send_request(const v1::OperatorRequest& request) const {
   const auto* kind = v1::OperatorRequest::descriptor()->FindFieldByNumber(request.kind_case());
   const auto& body = v1::OperatorRequest::GetReflection()->GetMessage(request, kind);
-  AdminClient keyed_client = client;
-  keyed_client.idempotency_key = TokenKey::generate_secret();
+  const auto post_request = [&, key = TokenKey::generate_secret()] {
+    AdminClient keyed_client = client;
+    keyed_client.idempotency_key = key;
+    return keyed_client.post_message<v1::OperatorResult>("/v1/operator/" + kind->name(), body);
+  };
   StatusOr<v1::OperatorResult> result;
   SUBSPACE_RETURN_IF_ERROR(retry_until_available(kRetryTimeout, [&] {
-    result = keyed_client.post_message<v1::OperatorResult>("/v1/operator/" + kind->name(), body);
+    result = post_request();
+    // A new client also has a new token, unless the user passed one.
+    if (is_transient_failure(result.status()) || absl::IsUnauthenticated(result.status())) {
+      if (const StatusOr<AdminClient> member = connection.find_member(); member.ok()) {
+        client = *member;
+        result = post_request();
+      }
+    }
     return result.status();
   }));
   return result;
@@ -49,6 +61,10 @@ Status AdminSession::print_result(const google::protobuf::Message& message,
   return print_text(prints_json ? encode_json(message) : text);
 }
 
+StatusOr<int64_t> AdminSession::parse_read_time() const {
+  return time.empty() ? kMaxUniverseTime.value : parse_time("--time", time);
+}
+
 Status print_text(const std::string& text) {
   if (std::fputs(text.c_str(), stdout) >= 0 && std::fflush(stdout) == 0) return absl::OkStatus();
   return absl::ErrnoToStatus(errno, "cannot write to standard output");
@@ -61,6 +77,12 @@ AdminCommand& AdminCommand::add_player() {
 
 AdminCommand& AdminCommand::add_vessel() {
   add_option("vessel", arguments.vessel_id, {1}, "The vessel id", Presence::kRequired);
+  return *this;
+}
+
+AdminCommand& AdminCommand::add_read_time() {
+  add_option("--time", arguments.time,
+             "A universe time such as 300d; by default the latest possible");
   return *this;
 }
 
@@ -90,6 +112,7 @@ void add_admin_commands(CommandLine& program) {
   add_universe_commands(admin);
   add_account_commands(admin);
   add_vessel_commands(admin);
+  add_event_stream_command(admin);
   add_chat_commands(admin);
   add_import_commands(admin);
 }

@@ -20,7 +20,9 @@ struct AdminArguments {
   uint64_t quantity = 0;
   uint64_t sequence = 0;
   uint64_t lifetime_s = 0;
+  std::vector<uint64_t> vessel_ids;
   std::string name;
+  std::string text;
   std::string time;
   std::string duration;
   std::string subspace_id;
@@ -33,13 +35,19 @@ struct AdminArguments {
   bool is_monitor = false;
   bool is_confirmed = false;
   bool includes_updates = false;
+  bool is_following = false;
+  bool starts_at_latest = false;
+  bool selects_duplicates = false;
+  bool selects_announcements = false;
+  bool prints_ids = false;
 };
 
 using ResultFormatter = std::string (*)(const v1::OperatorResult&);
 
 // One run of a subcommand against a member of the cluster.
 struct AdminSession : AdminArguments {
-  // Repeats the request under one idempotency key while the cluster is unavailable.
+  // Repeats the request under one idempotency key while the cluster is unavailable, and moves
+  // to another node if its own fails.
   StatusOr<v1::OperatorResult> send_request(const v1::OperatorRequest& request) const;
 
   // Sends `request` and prints the result, or "done" if `format` is null.
@@ -48,7 +56,11 @@ struct AdminSession : AdminArguments {
   // Prints `message` under --json, and otherwise `text`.
   Status print_result(const google::protobuf::Message& message, const std::string& text) const;
 
-  AdminClient client;
+  // --time, or the end of all histories without it.
+  StatusOr<int64_t> parse_read_time() const;
+
+  const ConnectionArguments& connection;
+  mutable AdminClient client;
   bool prints_json = false;
 };
 
@@ -56,6 +68,7 @@ struct AdminSession : AdminArguments {
 struct AdminCommand : CommandLine {
   AdminCommand& add_player();
   AdminCommand& add_vessel();
+  AdminCommand& add_read_time();
 
   AdminArguments& arguments;
 };
@@ -71,8 +84,10 @@ std::string format_accounts(const google::protobuf::RepeatedPtrField<v1::Account
 
 void add_account_commands(CommandLine& admin);
 void add_chat_commands(CommandLine& admin);
+void add_event_stream_command(CommandLine& admin);
 void add_import_commands(CommandLine& admin);
 void add_universe_commands(CommandLine& admin);
 void add_vessel_commands(CommandLine& admin);
+void add_vessel_listing_command(CommandLine& vessel);
 
 }  // namespace subspace

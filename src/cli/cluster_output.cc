@@ -17,7 +17,8 @@ constexpr Duration kPollInterval = 200ms;
 
 int64_t sum_bytes(const internal::StorageBytes& bytes) {
   return bytes.heads() + bytes.keyframes() + bytes.detail() + bytes.indexes() +
-         bytes.definitions() + bytes.chat() + bytes.state() + bytes.orbit_index();
+         bytes.definitions() + bytes.chat() + bytes.state() + bytes.orbit_index() +
+         bytes.event_stream();
 }
 
 void print_warnings(const internal::ClusterStatus& status) {

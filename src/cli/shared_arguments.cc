@@ -1,5 +1,7 @@
 #include "cli/shared_arguments.h"
 
+#include <absl/strings/numbers.h>
+
 #include "cluster/placement.h"
 #include "config/text_file.h"
 #include "config/toml_reader.h"
@@ -8,6 +10,21 @@
 #include "node/universe_rules.h"
 
 namespace subspace {
+namespace {
+
+void read_good_allowances(TomlReader table, v1::Settings& settings) {
+  for (const std::string& key : table.list_keys()) {
+    uint32_t good_id = 0;
+    if (!absl::SimpleAtoi(key, &good_id)) table.add_error(key, "is not a good id");
+    uint64_t daily_allowance = 0;
+    table.read_integer(key, daily_allowance);
+    v1::GoodAllowance& allowance = *settings.add_good_allowances();
+    allowance.set_good_id(good_id);
+    allowance.set_daily_allowance(daily_allowance);
+  }
+}
+
+}  // namespace
 
 void add_cluster_directory_option(CommandLine& command, std::string& directory) {
   command.add_option("--cluster,--data-directory", directory,
@@ -79,6 +96,7 @@ StatusOr<v1::Settings> SettingsArguments::load_settings() const {
   v1::Settings settings;
   std::filesystem::path bodies_file;
   root.read_message(settings);
+  read_good_allowances(root.get_table("good_allowances"), settings);
   root.read_path("bodies_file", bodies_file);
   SUBSPACE_RETURN_IF_ERROR(root.finish());
   if (!bodies_file.empty()) {

@@ -3,6 +3,7 @@
 #include <array>
 #include <charconv>
 
+#include <absl/time/time.h>
 #include <fmt/core.h>
 
 #include "common/time.h"
@@ -48,6 +49,12 @@ std::string format_time(int64_t milliseconds) {
     milliseconds %= unit.count();
   }
   return text;
+}
+
+std::string format_real_time(int64_t real_time_ms) {
+  if (real_time_ms == 0) return "-";
+  return absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", absl::FromUnixMillis(real_time_ms),
+                          absl::UTCTimeZone());
 }
 
 }  // namespace subspace

@@ -14,4 +14,7 @@ StatusOr<int64_t> parse_time(const std::string& name, const std::string& text);
 // The inverse of parse_time(), with a sign if negative.
 std::string format_time(int64_t milliseconds);
 
+// Milliseconds since 1970 in RFC 3339, or "-" for zero.
+std::string format_real_time(int64_t real_time_ms);
+
 }  // namespace subspace

@@ -22,8 +22,8 @@ Status retry_until_available(Duration timeout, const std::function<Status()>& at
   const auto deadline = std::chrono::steady_clock::now() + timeout;
   for (Duration delay = 10ms;; delay = std::min<Duration>(delay * 3 / 2, 250ms)) {
     const Status status = attempt();
-    const bool is_transient = absl::IsUnavailable(status) || absl::IsDeadlineExceeded(status);
-    if (!is_transient || std::chrono::steady_clock::now() >= deadline) return status;
+    if (!is_transient_failure(status) || std::chrono::steady_clock::now() >= deadline)
+      return status;
     std::this_thread::sleep_for(delay);
   }
 }

@@ -9,7 +9,11 @@
 
 namespace subspace {
 
-// Repeats `attempt` while it fails with kUnavailable or kDeadlineExceeded, for at most `timeout`.
+inline bool is_transient_failure(const Status& status) {
+  return absl::IsUnavailable(status) || absl::IsDeadlineExceeded(status);
+}
+
+// Repeats `attempt` while its failure is transient, for at most `timeout`.
 Status retry_until_available(Duration timeout, const std::function<Status()>& attempt);
 
 // The first of `nodes` that answers and belongs to a cluster.

@@ -37,11 +37,10 @@ const ErrorMapping& get_mapping(Code code, Code ErrorMapping::* column) {
   return *std::ranges::find(kErrorMappings.begin(), kErrorMappings.end() - 1, code, column);
 }
 
-}  // namespace
-
-std::string encode_json(const google::protobuf::Message& message, JsonDefaults defaults) {
+std::string print_json(const google::protobuf::Message& message, JsonDefaults defaults,
+                       bool is_indented) {
   google::protobuf::util::JsonPrintOptions options;
-  options.add_whitespace = true;
+  options.add_whitespace = is_indented;
   options.preserve_proto_field_names = true;
   options.always_print_primitive_fields = defaults == JsonDefaults::kInclude;
   std::string text;
@@ -49,6 +48,16 @@ std::string encode_json(const google::protobuf::Message& message, JsonDefaults d
   if (!status.ok())
     log_error("cannot encode {} as JSON: {}", message.GetTypeName(), status.ToString());
   return text;
+}
+
+}  // namespace
+
+std::string encode_json(const google::protobuf::Message& message, JsonDefaults defaults) {
+  return print_json(message, defaults, /*is_indented=*/true);
+}
+
+std::string encode_json_line(const google::protobuf::Message& message) {
+  return print_json(message, JsonDefaults::kInclude, /*is_indented=*/false) + "\n";
 }
 
 Status decode_json(const std::string& text, google::protobuf::Message& message) {

@@ -30,9 +30,11 @@ struct HttpResponse {
 
 enum class JsonDefaults { kOmit, kInclude };
 
-// Both use the field names of the .proto files. An unknown field is an error.
+// These use the field names of the .proto files. An unknown field is an error.
 std::string encode_json(const google::protobuf::Message& message,
                         JsonDefaults defaults = JsonDefaults::kInclude);
+// With defaults, and on one line, as in JSON Lines.
+std::string encode_json_line(const google::protobuf::Message& message);
 Status decode_json(const std::string& text, google::protobuf::Message& message);
 
 // The body of every failure is a v1::Error in JSON.

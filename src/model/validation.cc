@@ -75,6 +75,17 @@ Refusal check_offers_for_kind(v1::VesselKind kind,
   return std::nullopt;
 }
 
+Refusal RequestValidator::check_rename(const auto& request) const {
+  SUBSPACE_RETURN_IF_REFUSED(check_id("vessel_id", request.vessel_id()));
+  return check_name("name size", request.name());
+}
+
+Refusal RequestValidator::check_goods_removal(const auto& request) const {
+  SUBSPACE_RETURN_IF_REFUSED(check_id("vessel_id", request.vessel_id()));
+  SUBSPACE_RETURN_IF_REFUSED(check_present("goods", !request.goods().empty()));
+  return check_goods(request.goods());
+}
+
 Refusal RequestValidator::check_request(const v1::Request& request) const {
   SUBSPACE_RETURN_IF_REFUSED(check_id("request_id", request.request_id()));
   switch (request.kind_case()) {
@@ -102,9 +113,10 @@ Refusal RequestValidator::check_request(const v1::Request& request) const {
       return check_id("vessel_id", request.get_definition().vessel_id());
     case v1::Request::kSendChat:
       SUBSPACE_RETURN_IF_REFUSED(check_channel(request.send_chat().channel()));
-      SUBSPACE_RETURN_IF_REFUSED(check_present("text", !request.send_chat().text().empty()));
-      return check_limit("text size", request.send_chat().text().size(), "max_chat_bytes",
-                         settings_.max_chat_bytes());
+      if (request.send_chat().channel().has_announcements()) {
+        return make_error(v1::PERMISSION_DENIED, "only the operator sends announcements");
+      }
+      return check_chat_text(request.send_chat().text());
     case v1::Request::kJoinChannel:
       SUBSPACE_RETURN_IF_REFUSED(check_sequence(request.join_channel().after_sequence()));
       return check_channel(request.join_channel().channel());
@@ -161,6 +173,10 @@ Refusal RequestValidator::check_write(const v1::Request& request) const {
     case v1::Request::kSetAccess:
       SUBSPACE_RETURN_IF_REFUSED(check_id("vessel_id", request.set_access().vessel_id()));
       return check_access(request.set_access().access());
+    case v1::Request::kRename:
+      return check_rename(request.rename());
+    case v1::Request::kDiscardCargo:
+      return check_goods_removal(request.discard_cargo());
     case v1::Request::kTakeControl:
       return check_id("vessel_id", request.take_control().vessel_id());
     case v1::Request::kReleaseControl:
@@ -174,6 +190,51 @@ Refusal RequestValidator::check_operator_request(const v1::OperatorRequest& requ
   switch (request.kind_case()) {
     case v1::OperatorRequest::kCreateAccounts:
       return check_new_accounts(request.create_accounts());
+    case v1::OperatorRequest::kSetEvent:
+      SUBSPACE_RETURN_IF_REFUSED(check_present("name", !request.set_event().name().empty()));
+      SUBSPACE_RETURN_IF_REFUSED(check_name("name size", request.set_event().name()));
+      SUBSPACE_RETURN_IF_REFUSED(check_time("time", request.set_event().time()));
+      // Without either field, the request deletes the event.
+      SUBSPACE_RETURN_IF_REFUSED(
+          check_present("the time or subspace_id of a ceiling or reference",
+                        !(request.set_event().is_ceiling() || request.set_event().is_reference()) ||
+                            request.set_event().subspace_case() != v1::SetEvent::SUBSPACE_NOT_SET));
+      return check_subspace_id(request.set_event().subspace_id());
+    case v1::OperatorRequest::kGetAccount:
+      return check_id("player_id", request.get_account().player_id());
+    case v1::OperatorRequest::kChangeAccount:
+      return check_account_change(request.change_account());
+    case v1::OperatorRequest::kAdvanceIdleAccounts:
+      SUBSPACE_RETURN_IF_REFUSED(check_time("time", request.advance_idle_accounts().time()));
+      return check_time("min_idle_ms", request.advance_idle_accounts().min_idle_ms());
+    case v1::OperatorRequest::kExportAccount:
+      return check_id("player_id", request.export_account().player_id());
+    case v1::OperatorRequest::kEraseAccount:
+      return check_id("player_id", request.erase_account().player_id());
+    case v1::OperatorRequest::kConfigureChannel:
+      return check_channel(request.configure_channel().channel());
+    case v1::OperatorRequest::kRedactChat:
+      SUBSPACE_RETURN_IF_REFUSED(check_id("sequence", request.redact_chat().sequence()));
+      return check_channel(request.redact_chat().channel());
+    case v1::OperatorRequest::kReadChat:
+      return check_chat_read(request.read_chat());
+    case v1::OperatorRequest::kListSubspaces:
+      return check_page_limit(request.list_subspaces().limit());
+    case v1::OperatorRequest::kGetUniverseStatus:
+      return std::nullopt;
+    case v1::OperatorRequest::kReadEvents:
+      return check_page_limit(request.read_events().limit());
+    case v1::OperatorRequest::kAnnounce:
+      SUBSPACE_RETURN_IF_REFUSED(check_chat_text(request.announce().text()));
+      return request.announce().has_channel() ? check_channel(request.announce().channel())
+                                              : std::nullopt;
+    default:
+      return check_vessel_operation(request);
+  }
+}
+
+Refusal RequestValidator::check_vessel_operation(const v1::OperatorRequest& request) const {
+  switch (request.kind_case()) {
     case v1::OperatorRequest::kCreateVessels:
       return check_imported_vessels(request.create_vessels());
     case v1::OperatorRequest::kGrantGoods:
@@ -193,45 +254,38 @@ Refusal RequestValidator::check_operator_request(const v1::OperatorRequest& requ
       SUBSPACE_RETURN_IF_REFUSED(check_id("vessel_id", request.relaunch().vessel_id()));
       SUBSPACE_RETURN_IF_REFUSED(check_id("sequence", request.relaunch().sequence()));
       return check_sequence(request.relaunch().sequence());
-    case v1::OperatorRequest::kSetEvent:
-      SUBSPACE_RETURN_IF_REFUSED(check_present("name", !request.set_event().name().empty()));
-      SUBSPACE_RETURN_IF_REFUSED(check_name("name size", request.set_event().name()));
-      SUBSPACE_RETURN_IF_REFUSED(check_time("time", request.set_event().time()));
-      // Without either field, the request deletes the event.
-      SUBSPACE_RETURN_IF_REFUSED(
-          check_present("the time or subspace_id of a ceiling or reference",
-                        !(request.set_event().is_ceiling() || request.set_event().is_reference()) ||
-                            request.set_event().subspace_case() != v1::SetEvent::SUBSPACE_NOT_SET));
-      return check_subspace_id(request.set_event().subspace_id());
-    case v1::OperatorRequest::kGetAccount:
-      return check_id("player_id", request.get_account().player_id());
-    case v1::OperatorRequest::kChangeAccount:
-      SUBSPACE_RETURN_IF_REFUSED(check_id("player_id", request.change_account().player_id()));
-      SUBSPACE_RETURN_IF_REFUSED(check_groups(request.change_account().add_group_ids()));
-      SUBSPACE_RETURN_IF_REFUSED(check_groups(request.change_account().remove_group_ids()));
-      return check_time("advance_to_time", request.change_account().advance_to_time());
-    case v1::OperatorRequest::kAdvanceIdleAccounts:
-      SUBSPACE_RETURN_IF_REFUSED(check_time("time", request.advance_idle_accounts().time()));
-      return check_time("min_idle_ms", request.advance_idle_accounts().min_idle_ms());
-    case v1::OperatorRequest::kExportAccount:
-      return check_id("player_id", request.export_account().player_id());
-    case v1::OperatorRequest::kEraseAccount:
-      return check_id("player_id", request.erase_account().player_id());
-    case v1::OperatorRequest::kConfigureChannel:
-      return check_channel(request.configure_channel().channel());
-    case v1::OperatorRequest::kRedactChat:
-      SUBSPACE_RETURN_IF_REFUSED(check_id("sequence", request.redact_chat().sequence()));
-      return check_channel(request.redact_chat().channel());
-    case v1::OperatorRequest::kReadChat:
-      return check_chat_read(request.read_chat());
-    case v1::OperatorRequest::kListSubspaces:
-      return check_page_limit(request.list_subspaces().limit());
-    case v1::OperatorRequest::kGetUniverseStatus:
-      return std::nullopt;
-    case v1::OperatorRequest::KIND_NOT_SET:
-      break;
+    case v1::OperatorRequest::kTakeGoods:
+      return check_goods_removal(request.take_goods());
+    case v1::OperatorRequest::kRenameVessel:
+      return check_rename(request.rename_vessel());
+    case v1::OperatorRequest::kRemoveVessel:
+      return check_id("vessel_id", request.remove_vessel().vessel_id());
+    case v1::OperatorRequest::kUndockVessel:
+      return check_pair(request.undock_vessel());
+    case v1::OperatorRequest::kGetVessel:
+      SUBSPACE_RETURN_IF_REFUSED(check_id("vessel_id", request.get_vessel().vessel_id()));
+      return check_time("time", request.get_vessel().time());
+    default:
+      return check_present("the operator request's kind", false);
   }
-  return check_present("the operator request's kind", false);
+}
+
+Refusal RequestValidator::check_account_change(const v1::ChangeAccount& change) const {
+  SUBSPACE_RETURN_IF_REFUSED(check_id("player_id", change.player_id()));
+  SUBSPACE_RETURN_IF_REFUSED(check_groups(change.add_group_ids()));
+  SUBSPACE_RETURN_IF_REFUSED(check_groups(change.remove_group_ids()));
+  SUBSPACE_RETURN_IF_REFUSED(check_time("ban_duration_ms", change.ban_duration_ms()));
+  SUBSPACE_RETURN_IF_REFUSED(check_time("mute_duration_ms", change.mute_duration_ms()));
+  SUBSPACE_RETURN_IF_REFUSED(check_present("is_banned = true for ban_duration_ms",
+                                           change.ban_duration_ms() == 0 || change.is_banned()));
+  SUBSPACE_RETURN_IF_REFUSED(check_present("is_muted = true for mute_duration_ms",
+                                           change.mute_duration_ms() == 0 || change.is_muted()));
+  return check_time("advance_to_time", change.advance_to_time());
+}
+
+Refusal RequestValidator::check_chat_text(const std::string& text) const {
+  SUBSPACE_RETURN_IF_REFUSED(check_present("text", !text.empty()));
+  return check_limit("text size", text.size(), "max_chat_bytes", settings_.max_chat_bytes());
 }
 
 Refusal RequestValidator::check_focus(const v1::Focus& focus) const {
@@ -373,8 +427,9 @@ Refusal RequestValidator::check_listing(const v1::ListVessels& listing) const {
 }
 
 Refusal RequestValidator::check_channel(const v1::Channel& channel) const {
-  SUBSPACE_RETURN_IF_REFUSED(check_present(
-      "channel", !channel.name().empty() || channel.group_id() != 0 || channel.player_id() != 0));
+  SUBSPACE_RETURN_IF_REFUSED(
+      check_present("channel", !channel.name().empty() || channel.group_id() != 0 ||
+                                   channel.player_id() != 0 || channel.announcements()));
   return check_name("channel name size", channel.name());
 }
 

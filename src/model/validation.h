@@ -30,6 +30,11 @@ class RequestValidator {
 
  private:
   Refusal check_write(const v1::Request& request) const;
+  Refusal check_vessel_operation(const v1::OperatorRequest& request) const;
+  Refusal check_account_change(const v1::ChangeAccount& change) const;
+  Refusal check_rename(const auto& request) const;
+  Refusal check_goods_removal(const auto& request) const;
+  Refusal check_chat_text(const std::string& text) const;
   Refusal check_motion(const Motion& motion) const;
   Refusal check_state(const Motion& motion, std::string_view payload) const;
   Refusal check_state(const v1::VesselState& state, int64_t stamp) const;

@@ -27,9 +27,11 @@ DataServices::DataServices(NodeContext& node, const UniverseRules& rules, ShardC
     : history(node.loop, *node.tracking_store, node.files, rules.solar_system,
               make_history_options(rules.settings, node.options.history)),
       feeds(node.loop, node.mesh, history, rules.settings),
-      shard_server({node.loop, node.mesh, node.router, *node.tracking_store, history, feeds, shards,
-                    rules.settings},
-                   node.options.shard_server),
+      shard_server(
+          {node.loop, node.mesh, node.router, *node.tracking_store, history, feeds, shards,
+           rules.settings,
+           [&node] { return node.get_real_time() - Milliseconds(node.clock.get_time().value); }},
+          node.options.shard_server),
       metadata(node.topologies),
       controller(node.loop, metadata, channel, node.options.control),
       storage_monitor(node.loop, node.store, node.files) {}

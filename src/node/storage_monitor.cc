@@ -47,6 +47,7 @@ internal::StorageBytes StorageMonitor::convert_bytes(const TableBytes& bytes) {
   message.set_definitions(get_bytes(Table::kDefinitions));
   message.set_chat(get_bytes(Table::kChat));
   message.set_state(get_bytes(Table::kState) + get_bytes(Table::kReplica));
+  message.set_event_stream(get_bytes(Table::kEventStream));
   message.set_orbit_index(bytes.back());
   return message;
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <set>
 #include <string_view>
 
 #include "model/protocol.h"
@@ -43,6 +44,7 @@ Status check_ranges(const v1::Settings& settings) {
       SUBSPACE_RANGE(max_page_size, 1, 10'000),
       SUBSPACE_RANGE(max_outbox_bytes, 1, 1 << 30),
       SUBSPACE_RANGE(exact_retention_ms, -1, kMaxIntervalMs),
+      SUBSPACE_RANGE(event_retention_ms, 0, kMaxIntervalMs),
       SUBSPACE_RANGE(max_chat_bytes, 1, 16'384),
       SUBSPACE_RANGE(chat_retention_ms, -1, kMaxIntervalMs),
   };
@@ -51,6 +53,22 @@ Status check_ranges(const v1::Settings& settings) {
     if (value >= minimum && value <= maximum) continue;
     return absl::InvalidArgumentError(
         fmt::format("setting {} {} is outside {} to {}", name, value, minimum, maximum));
+  }
+  return absl::OkStatus();
+}
+
+Status check_good_allowances(const v1::Settings& settings) {
+  constexpr int kMaxCount = 1000;
+  if (settings.good_allowances_size() > kMaxCount) {
+    return absl::InvalidArgumentError(
+        fmt::format("setting good_allowances has {} goods; the limit is {}",
+                    settings.good_allowances_size(), kMaxCount));
+  }
+  std::set<uint32_t> good_ids;
+  for (const v1::GoodAllowance& allowance : settings.good_allowances()) {
+    if (good_ids.insert(allowance.good_id()).second) continue;
+    return absl::InvalidArgumentError(
+        fmt::format("setting good_allowances lists good {} twice", allowance.good_id()));
   }
   return absl::OkStatus();
 }
@@ -80,6 +98,7 @@ Status check_frame_sizes(const v1::Settings& settings) {
 
 StatusOr<std::shared_ptr<const UniverseRules>> make_universe_rules(const v1::Settings& settings) {
   SUBSPACE_RETURN_IF_ERROR(check_ranges(settings));
+  SUBSPACE_RETURN_IF_ERROR(check_good_allowances(settings));
   SUBSPACE_RETURN_IF_ERROR(check_frame_sizes(settings));
   if (settings.bodies_toml().empty()) {
     return std::make_shared<const UniverseRules>(settings, SolarSystem::get_built_in());

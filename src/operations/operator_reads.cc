@@ -20,6 +20,7 @@ ReplyCallback wrap_in_operator_result(ReplyCallback on_reply) {
     v1::Reply wrapped;
     v1::OperatorResult& result = *wrapped.mutable_operator_result();
     if (reply.has_vessels()) *result.mutable_vessels() = reply.vessels();
+    if (reply.has_vessel()) *result.mutable_vessels()->add_vessels() = reply.vessel();
     if (reply.has_chat()) *result.mutable_chat() = reply.chat();
     on_reply(wrapped);
   };
@@ -45,6 +46,7 @@ v1::Reply sum_shard_statuses(const std::vector<v1::Reply>& replies) {
     total.set_unconfirmed_message_count(total.unconfirmed_message_count() +
                                         part.unconfirmed_message_count());
     total.set_cleanup_floor(std::min(total.cleanup_floor(), part.cleanup_floor()));
+    total.mutable_warping_times()->MergeFrom(part.warping_times());
     total.mutable_floor_holders()->MergeFrom(part.floor_holders());
   }
   auto& holders = *total.mutable_floor_holders();
@@ -61,13 +63,19 @@ v1::Reply sum_shard_statuses(const std::vector<v1::Reply>& replies) {
 bool OperatorReads::is_read(const v1::OperatorRequest& request) {
   return request.has_list_versions() || request.has_list_vessels() || request.has_get_account() ||
          request.has_export_account() || request.has_read_chat() || request.has_list_subspaces() ||
-         request.has_get_universe_status();
+         request.has_get_universe_status() || request.has_get_vessel() || request.has_read_events();
 }
 
 void OperatorReads::execute_read(const v1::OperatorRequest& request, ReplyCallback on_reply) {
   switch (request.kind_case()) {
     case v1::OperatorRequest::kListVersions:
-      return views_.list_versions(request.list_versions(), std::move(on_reply));
+      return list_versions(request.list_versions(), std::move(on_reply));
+    case v1::OperatorRequest::kGetVessel:
+      return views_.get_vessel(VesselId(request.get_vessel().vessel_id()),
+                               UniverseTime(request.get_vessel().time()),
+                               wrap_in_operator_result(std::move(on_reply)));
+    case v1::OperatorRequest::kReadEvents:
+      return event_reader_.read_page(request.read_events(), std::move(on_reply));
     case v1::OperatorRequest::kListVessels:
       return views_.list_vessels(request.list_vessels().listing(),
                                  UniverseTime(request.list_vessels().time()),
@@ -83,8 +91,36 @@ void OperatorReads::execute_read(const v1::OperatorRequest& request, ReplyCallba
                             std::move(on_reply));
     default:
       SUBSPACE_CHECK(request.has_get_universe_status());
-      return read_universe_status(std::move(on_reply));
+      return read_universe_status(request.get_universe_status(), std::move(on_reply));
   }
+}
+
+void OperatorReads::list_versions(const v1::ListVersions& request, ReplyCallback on_reply) {
+  if (!request.includes_real_time()) return views_.list_versions(request, std::move(on_reply));
+  views_.list_versions(request,
+                       [this, on_reply = std::move(on_reply)](const v1::Reply& page) mutable {
+                         add_real_times(page, std::move(on_reply));
+                       });
+}
+
+void OperatorReads::add_real_times(v1::Reply page, ReplyCallback on_reply) {
+  const auto& versions = page.operator_result().versions();
+  if (versions.empty()) return on_reply(page);
+  const ShardId shard =
+      get_shard(get_slot(VesselId(versions[0].vessel_id())), settings_.shard_count());
+  std::vector<ClusterTime> times;
+  for (const v1::VesselVersion& version : versions) times.emplace_back(version.cluster_time());
+  auto on_times = [page = std::move(page),
+                   on_reply = std::move(on_reply)](const v1::Reply& reply) mutable {
+    if (reply.has_error()) return on_reply(reply);
+    auto converted = reply.operator_result().versions().begin();
+    for (v1::VesselVersion& version : *page.mutable_operator_result()->mutable_versions()) {
+      const int64_t real_time_ms = (converted++)->real_time_ms();
+      if (version.write_kind() != v1::WRITE_KIND_UPDATE) version.set_real_time_ms(real_time_ms);
+    }
+    on_reply(page);
+  };
+  shards_.read_real_times(shard, std::move(times), std::move(on_times));
 }
 
 void OperatorReads::list_subspaces(const v1::ListSubspaces& request, MonotonicTime deadline,
@@ -105,13 +141,14 @@ void OperatorReads::list_subspaces(const v1::ListSubspaces& request, MonotonicTi
   loop_.start_timer(kDirectoryPollInterval, scope_.guard(std::move(retry)));
 }
 
-void OperatorReads::read_universe_status(ReplyCallback on_reply) {
+void OperatorReads::read_universe_status(const v1::GetUniverseStatus& request,
+                                         ReplyCallback on_reply) {
   const ReplyCollector collector(settings_.shard_count(),
                                  [on_reply = std::move(on_reply)](const auto& replies) mutable {
                                    on_reply(sum_shard_statuses(replies));
                                  });
   for (uint32_t index = 0; index < settings_.shard_count(); ++index) {
-    shards_.read_shard_status(ShardId(index), collector.make_callback(index));
+    shards_.read_shard_status(ShardId(index), collector.make_callback(index), request);
   }
 }
 

@@ -19,13 +19,13 @@ std::string describe_request(const v1::OperatorRequest& request) {
 
 }  // namespace
 
-OperatorService::OperatorService(EventLoop& loop, const v1::Settings& settings,
+OperatorService::OperatorService(EventLoop& loop, const v1::Settings& settings, uint64_t cluster_id,
                                  const RequestValidator& validator, const ClusterClock& clock,
                                  ShardClient& shards, ViewService& views,
                                  const SubspaceDirectory& directory)
     : validator_(validator),
       clock_(clock),
-      reads_(loop, settings, clock, shards, views, directory),
+      reads_(loop, settings, cluster_id, clock, shards, views, directory),
       writes_(loop, settings, shards, views) {}
 
 void OperatorService::execute_request(uint64_t client_id, uint64_t request_id,

@@ -14,9 +14,9 @@ namespace subspace {
 // may run a callback after it is destroyed.
 class OperatorService {
  public:
-  OperatorService(EventLoop& loop, const v1::Settings& settings, const RequestValidator& validator,
-                  const ClusterClock& clock, ShardClient& shards, ViewService& views,
-                  const SubspaceDirectory& directory);
+  OperatorService(EventLoop& loop, const v1::Settings& settings, uint64_t cluster_id,
+                  const RequestValidator& validator, const ClusterClock& clock, ShardClient& shards,
+                  ViewService& views, const SubspaceDirectory& directory);
 
   // A repeated (client_id, request_id) has one effect. `on_reply` gets operator_result or error,
   // possibly before this returns.

@@ -70,6 +70,8 @@ void OperatorWrites::execute_write(OperatorCommand command, ReplyCallback on_rep
   const auto run_on = [&](const auto& key) {
     run_on_slot(get_slot(key), command, std::move(on_reply));
   };
+  if (const VesselId vessel = get_changed_vessel(request); vessel != VesselId())
+    return run_on(vessel);
   switch (request.kind_case()) {
     case v1::OperatorRequest::kCreateAccounts:
       return create_accounts(std::move(command), std::move(on_reply));
@@ -79,10 +81,13 @@ void OperatorWrites::execute_write(OperatorCommand command, ReplyCallback on_rep
       return set_event(std::move(command), std::move(on_reply));
     case v1::OperatorRequest::kRelaunch:
       return relaunch_vessel(std::move(command), std::move(on_reply));
-    case v1::OperatorRequest::kGrantGoods:
-      return run_on(VesselId(request.grant_goods().vessel_id()));
-    case v1::OperatorRequest::kSetLeadLimit:
-      return run_on(VesselId(request.set_lead_limit().vessel_id()));
+    case v1::OperatorRequest::kUndockVessel:
+      return run_on(PlayerId());
+    case v1::OperatorRequest::kAnnounce:
+      if (!request.announce().has_channel()) {
+        command.request.mutable_announce()->mutable_channel()->set_announcements(true);
+      }
+      return run_on(request.announce().channel());
     case v1::OperatorRequest::kChangeAccount:
       return run_on(PlayerId(request.change_account().player_id()));
     case v1::OperatorRequest::kConfigureChannel:

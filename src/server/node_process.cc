@@ -143,6 +143,9 @@ class NodeProcess final : private DescriptorHandler {
     peer_network_ = make_tcp_network(loop_, {.tls = credentials_.peer_tls});
     NodeDependencies dependencies{loop_, *peer_network_, *files_, *store_, credentials_.tokens};
     dependencies.get_pressure = [this] { return load_.get_pressure(); };
+    dependencies.get_real_time = [] {
+      return std::chrono::floor<Milliseconds>(std::chrono::system_clock::now().time_since_epoch());
+    };
     dependencies.on_fatal_error = [this](const Status& error) {
       exit_status_.Update(error);
       loop_.stop();

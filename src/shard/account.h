@@ -1,24 +1,34 @@
 #pragma once
 
+#include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <vector>
 
 #include "model/clock.h"
 #include "model/refusal.h"
 #include "shard/format_version.h"
+#include "shard/goods.h"
 #include "subspace/v1/operator.pb.h"
 #include "subspace/v1/settings.pb.h"
 
 namespace subspace {
 
-// The variable-size part of an account.
+// The parts of an account that vary in size, or that most accounts lack.
 struct AccountLists {
   std::set<GroupId> groups;
   std::set<PlayerId> blocked_players;
   // The stamps at which other players removed vessels of this account's quota. Each counts until
   // the account's time reaches it, or a refused launch would reveal a removal in the future.
   std::vector<UniverseTime> future_removals;
+
+  FieldsSince<2> since_version_2;
+  // Units launched on Account::launch_day, of the goods that have an allowance of their own.
+  std::map<uint32_t, uint64_t> launched_units_by_good;
+  // Empty unless the ban or the mute is temporary.
+  std::optional<ClusterTime> ban_end_time;
+  std::optional<ClusterTime> mute_end_time;
 };
 
 // The permanent state of a player. Every replica holds all its accounts in memory.
@@ -33,7 +43,7 @@ struct Account {
   uint64_t login_id = 0;
   uint64_t client_id = 0;
   ClusterTime logout_time;
-  // Units launched on `launch_day`, which counts days of cluster time.
+  // Units launched on `launch_day`, which counts days of cluster time, of the other goods.
   uint64_t launched_goods = 0;
   uint32_t launch_day = 0;
   // Live vessels with this account as launcher, and separations in flight.
@@ -53,13 +63,18 @@ struct Account {
   uint64_t highest_expired_update_number = 0;
 };
 
-// Charges one new vessel with `goods_count` new units of goods to the quota and the allowance.
-Refusal charge_launch(Account& account, uint64_t goods_count, const v1::Settings& settings,
+// Charges one new vessel with `new_goods` to the quota and the allowances.
+Refusal charge_launch(Account& account, const GoodsList& new_goods, const v1::Settings& settings,
                       ClusterTime now);
 void refund_vessel(Account& account, UniverseTime removal_stamp, ClusterTime now);
 
 Refusal set_player_blocked(Account& account, const v1::BlockPlayer& request,
                            const v1::Settings& settings);
+
+Refusal check_not_banned(PlayerId player, const Account& account, ClusterTime now);
+Refusal check_not_muted(PlayerId player, const Account& account, ClusterTime now);
+// Applies the ban and the mute of `request`, if it has any.
+void change_restrictions(Account& account, const v1::ChangeAccount& request, ClusterTime now);
 
 v1::Account describe_account(PlayerId player, const Account& account, ClusterTime now);
 

@@ -72,8 +72,7 @@ Refusal AccountOperations::change_account(const v1::ChangeAccount& request,
     advance_account(*account, time, receive_time, context_.now);
   }
 
-  if (request.has_is_banned()) account->is_banned = request.is_banned();
-  if (request.has_is_muted()) account->is_muted = request.is_muted();
+  change_restrictions(*account, request, context_.now);
   if (request.kick() || request.is_banned()) logins_.revoke_login(player);
   if (groups != account->get_lists().groups) {
     account->get_mutable_lists().groups = std::move(groups);

@@ -85,6 +85,15 @@ void ChatService::configure_channel(const v1::ConfigureChannel& request) {
   channels_.get_mutable(make_channel_key(request.channel())).slow_mode_ms = request.slow_mode_ms();
 }
 
+Refusal ChatService::append_announcement(const v1::Announce& request, v1::ChatResult& result) {
+  SUBSPACE_RETURN_IF_REFUSED(check_recipient(request.channel(), PlayerId()));
+  v1::SendChat message;
+  *message.mutable_channel() = request.channel();
+  message.set_text(request.text());
+  result.set_sequence(append_message(message, PlayerId()));
+  return std::nullopt;
+}
+
 Refusal ChatService::redact_message(const v1::RedactChat& request) {
   const uint64_t sequence = request.sequence();
   const uint64_t newest_sequence = get_channel(request.channel()).newest_sequence;

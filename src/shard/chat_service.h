@@ -28,6 +28,7 @@ class ChatService {
 
   void accept_request(const ChatRequest& message);
   void configure_channel(const v1::ConfigureChannel& request);
+  Refusal append_announcement(const v1::Announce& request, v1::ChatResult& result);
   Refusal redact_message(const v1::RedactChat& request);
   // Redacts what `player` has sent to this shard's channels, and their inbox if it is here.
   void redact_player(PlayerId player);

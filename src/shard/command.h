@@ -132,12 +132,17 @@ struct DictionaryCommand {
   std::string dictionary;
 };
 
+// Real time minus cluster time, on the leader's clocks.
+struct RealTimeCommand {
+  int64_t offset_ms = 0;
+};
+
 // Applying any command a second time has no further effect, so a sender may always resend.
 using Command =
     std::variant<UpdateCommand, RequestCommand, LoginCommand, KeepaliveCommand, LoginTimeoutCommand,
                  DeliveryCommand, OperatorCommand, PromiseFloorCommand, CommitFloorCommand,
                  SampleFloorCommand, SetMedianCommand, HostReadingCommand, SegmentChange,
-                 DictionaryCommand>;
+                 DictionaryCommand, RealTimeCommand>;
 
 std::string encode_command(const Origin& origin, const Command& command,
                            uint8_t version = kShardFormatVersion);

@@ -48,6 +48,10 @@ void Mailboxes::send_answer(const ReplyAddress& address, std::optional<v1::Reply
   send(context_.get_shard(get_slot(address.player)), Answer{address, std::move(reply)});
 }
 
+void Mailboxes::send_refund(const QuotaRefund& refund) {
+  if (refund.launcher != PlayerId()) send(context_.get_shard(get_slot(refund.launcher)), refund);
+}
+
 Refusal Mailboxes::check_capacity(ShardId destination) const {
   const uint64_t outbox_bytes = get_position(destination).outbox_bytes;
   if (outbox_bytes < context_.settings.max_outbox_bytes()) return std::nullopt;

@@ -29,6 +29,8 @@ class Mailboxes {
 
   void send(ShardId destination, MailboxMessage message);
   void send_answer(const ReplyAddress& address, std::optional<v1::Reply> reply);
+  // Does nothing without a launcher.
+  void send_refund(const QuotaRefund& refund);
 
   // Refuses new work for a full outbox. Messages that continue admitted work are always sent; the
   // limit on each player's pending requests bounds them.

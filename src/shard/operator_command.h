@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <string>
 
+#include "common/ids.h"
 #include "common/time.h"
 #include "subspace/v1/operator.pb.h"
 
@@ -14,7 +15,9 @@ namespace subspace {
 //   create_accounts                each player's, with only its accounts   account_count
 //   create_vessels                 each owner's; any for ownerless ones    vessel_ids
 //   relaunch                       the owner's; any if ownerless           vessel_ids
-//   grant_goods, set_lead_limit    the vessel's                            versions (the new one)
+//   see get_changed_vessel()       the vessel's                            versions (the new one)
+//   undock_vessel                  that of player zero
+//   announce                       the channel's, which is set             chat
 //   set_event                      all; gateways list those of shard 0     subspaces
 //   change_account                 the player's                            account
 //   advance_idle_accounts          all                                     account_count
@@ -32,5 +35,13 @@ struct OperatorCommand {
   v1::VesselVersion retained_version;
   std::string retained_definition;
 };
+
+// Zero unless `request` is a write to one existing vessel.
+inline VesselId get_changed_vessel(const v1::OperatorRequest& request) {
+  // At most one of them is present.
+  return VesselId(request.grant_goods().vessel_id() | request.take_goods().vessel_id() |
+                  request.set_lead_limit().vessel_id() | request.rename_vessel().vessel_id() |
+                  request.remove_vessel().vessel_id());
+}
 
 }  // namespace subspace

@@ -4,17 +4,20 @@
 
 namespace subspace {
 
-v1::Reply OperatorCommands::apply_command(const OperatorCommand& command) {
+void OperatorCommands::apply_command(const Origin& origin, const OperatorCommand& command) {
   const RequestKey key{PlayerId(), command.client_id, command.request_id};
-  if (std::optional<v1::Reply> outcome = outcomes_.find_outcome(key)) return *std::move(outcome);
-
-  const v1::OperatorRequest& request = command.request;
-  const VesselId vessel(request.has_grant_goods() ? request.grant_goods().vessel_id()
-                                                  : request.set_lead_limit().vessel_id());
+  if (const std::optional<v1::Reply> outcome = outcomes_.find_outcome(key)) {
+    return context_.send_reply(origin, *outcome);
+  }
+  if (command.request.has_undock_vessel()) {
+    return undocks_.start_undock(origin, key, command.request.undock_vessel());
+  }
   // No outcome is recorded, so the sender's retry is decided afresh.
-  if (pair_writes_.has_intent(vessel)) {
-    return make_error_reply(
-        *refuse_vessel(vessel, v1::OUTCOME_UNKNOWN, "a two-vessel write is in progress"));
+  if (const VesselId vessel = get_changed_vessel(command.request);
+      pair_writes_.has_intent(vessel)) {
+    return context_.send_reply(
+        origin, make_error_reply(*refuse_vessel(vessel, v1::OUTCOME_UNKNOWN,
+                                                "a two-vessel write is in progress")));
   }
 
   v1::Reply reply;
@@ -22,12 +25,13 @@ v1::Reply OperatorCommands::apply_command(const OperatorCommand& command) {
     reply = make_error_reply(*std::move(refusal));
   }
   outcomes_.record_outcome(key, reply);
-  return reply;
+  context_.send_reply(origin, reply);
 }
 
 Refusal OperatorCommands::apply_request(const OperatorCommand& command,
                                         v1::OperatorResult& result) {
   const v1::OperatorRequest& request = command.request;
+  if (get_changed_vessel(request) != VesselId()) return vessels_.change_vessel(request, result);
   switch (request.kind_case()) {
     case v1::OperatorRequest::kCreateAccounts:
       return accounts_.create_accounts(request.create_accounts(), command.receive_time, result);
@@ -56,10 +60,8 @@ Refusal OperatorCommands::apply_request(const OperatorCommand& command,
       result.add_vessel_ids(
           vessels_.relaunch_vessel(command.retained_version, command.retained_definition).value);
       return std::nullopt;
-    case v1::OperatorRequest::kGrantGoods:
-      return vessels_.grant_goods(request.grant_goods(), result);
-    case v1::OperatorRequest::kSetLeadLimit:
-      return vessels_.set_lead_limit(request.set_lead_limit(), result);
+    case v1::OperatorRequest::kAnnounce:
+      return chat_.append_announcement(request.announce(), *result.mutable_chat());
     case v1::OperatorRequest::kSetEvent:
       return events_.set_event(request.set_event(), command.receive_time, result);
     case v1::OperatorRequest::kConfigureChannel:

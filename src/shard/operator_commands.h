@@ -3,6 +3,7 @@
 #include "shard/account_operations.h"
 #include "shard/chat_service.h"
 #include "shard/event_table.h"
+#include "shard/operator_undocks.h"
 #include "shard/outcome_table.h"
 #include "shard/pair_writes.h"
 #include "shard/vessel_operations.h"
@@ -13,17 +14,18 @@ namespace subspace {
 class OperatorCommands {
  public:
   OperatorCommands(const ShardContext& context, OutcomeTable& outcomes, AccountOperations accounts,
-                   VesselOperations vessels, const PairWrites& pair_writes, EventTable& events,
-                   ChatService& chat)
+                   VesselOperations vessels, OperatorUndocks& undocks,
+                   const PairWrites& pair_writes, EventTable& events, ChatService& chat)
       : context_(context),
         outcomes_(outcomes),
         accounts_(accounts),
         vessels_(vessels),
+        undocks_(undocks),
         pair_writes_(pair_writes),
         events_(events),
         chat_(chat) {}
 
-  v1::Reply apply_command(const OperatorCommand& command);
+  void apply_command(const Origin& origin, const OperatorCommand& command);
 
  private:
   Refusal apply_request(const OperatorCommand& command, v1::OperatorResult& result);
@@ -32,6 +34,7 @@ class OperatorCommands {
   OutcomeTable& outcomes_;
   AccountOperations accounts_;
   VesselOperations vessels_;
+  OperatorUndocks& undocks_;
   const PairWrites& pair_writes_;
   EventTable& events_;
   ChatService& chat_;

@@ -158,9 +158,11 @@ Refusal decide_pair_write(const WriteContext& write, const DecisionRequest& mess
   decision = {EventDraft::follow_head(write, visitor, kind),
               EventDraft::follow_head(write, host, kind)};
   pair_drafts(decision.visitor, decision.host);
-  SUBSPACE_RETURN_IF_REFUSED(check_host_permission(write.actor, request, decision));
-  SUBSPACE_RETURN_IF_REFUSED(check_subspace(write, visitor, decision.visitor.attributes));
-  SUBSPACE_RETURN_IF_REFUSED(check_subspace(write, host, decision.host.attributes));
+  if (!write.actor.is_operator()) {
+    SUBSPACE_RETURN_IF_REFUSED(check_host_permission(write.actor, request, decision));
+    SUBSPACE_RETURN_IF_REFUSED(check_subspace(write, visitor, decision.visitor.attributes));
+    SUBSPACE_RETURN_IF_REFUSED(check_subspace(write, host, decision.host.attributes));
+  }
 
   if (request.has_dock()) return decide_dock(write, request.dock(), visitor, host, decision);
   if (request.has_undock()) {

@@ -96,9 +96,12 @@ Decision PairWrites::make_decision(const DecisionRequest& message, const VesselS
     SUBSPACE_COUNT_PATH("pair_write_retried");
     return {message.visitor.id};
   }
+  WriteContext write = vessels_.begin_write(message.write.actor);
+  if (write.actor.is_operator() && message.visitor.head != nullptr && host.head != nullptr) {
+    write.stamp = std::max(message.visitor.head->stamp, host.head->stamp);
+  }
   PairDecision decision;
-  if (Refusal refusal =
-          decide_pair_write(vessels_.begin_write(message.write.actor), message, host, decision)) {
+  if (Refusal refusal = decide_pair_write(write, message, host, decision)) {
     return {message.visitor.id, nullptr, make_error_reply(*std::move(refusal))};
   }
   vessels_.append_draft(std::move(decision.host));

@@ -31,6 +31,9 @@ enum class RecordKind : uint8_t {
   kFloorSamples = 17,
   kMedianSubspace = 18,
   kDetachedVisitors = 19,
+  kOperatorUndocks = 20,
+  kRealTimeOffsets = 21,
+  kEventSerial = 22,
 };
 
 // The in-memory records of one kind.

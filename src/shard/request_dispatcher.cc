@@ -65,8 +65,8 @@ Refusal RequestDispatcher::send_vessel_request(const PendingRequest& pending,
   SUBSPACE_RETURN_IF_REFUSED(mailboxes_.check_capacity(shard));
   if (creates_vessel(request)) {
     SUBSPACE_RETURN_IF_REFUSED(charge_launch(players_.accounts.get_mutable(player),
-                                             count_units(request.launch().vessel().cargo()),
-                                             context_.settings, context_.now));
+                                             request.launch().vessel().cargo(), context_.settings,
+                                             context_.now));
   }
   if (grants_control(request)) session.login->control_shards.insert(shard);
   const std::set<GroupId>& groups = account.get_lists().groups;
@@ -80,7 +80,7 @@ Refusal RequestDispatcher::send_chat_request(const PendingRequest& pending) {
   const PlayerId player = pending.command.key.player;
   const v1::SendChat& request = pending.command.request.send_chat();
   const Account& account = players_.accounts.get(player);
-  if (account.is_muted) return make_error(v1::PERMISSION_DENIED, "player_id {} is muted", player);
+  SUBSPACE_RETURN_IF_REFUSED(check_not_muted(player, account, context_.now));
   const GroupId group(request.channel().group_id());
   if (request.channel().has_group_id() && !account.get_lists().groups.contains(group)) {
     return make_error(v1::PERMISSION_DENIED, "player_id {} is not a member of group_id {}", player,

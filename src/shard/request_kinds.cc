@@ -30,6 +30,10 @@ NamedVessels get_named_vessels(const v1::Request& request) {
       return name_vessel(request.transfer_ownership());
     case v1::Request::kSetAccess:
       return name_vessel(request.set_access());
+    case v1::Request::kRename:
+      return name_vessel(request.rename());
+    case v1::Request::kDiscardCargo:
+      return name_vessel(request.discard_cargo());
     case v1::Request::kTakeControl:
       return {{VesselId(request.take_control().vessel_id())}};
     case v1::Request::kReleaseControl:

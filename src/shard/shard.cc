@@ -38,9 +38,11 @@ Shard::Shard(const ShardContext& context, std::unique_ptr<ShardHistory> history)
       history_(std::move(history)),
       mailboxes_(context_, records_),
       events_(context_, records_),
+      real_times_(records_),
+      event_stream_(context_, records_, real_times_),
       reference_(context_, records_, events_.get_events(), *history_),
       controls_(records_),
-      vessel_table_(context_, records_, *history_, controls_, reference_),
+      vessel_table_(context_, records_, *history_, controls_, reference_, event_stream_),
       pair_writes_(context_, records_, vessel_table_, mailboxes_),
       vessels_(context_, vessel_table_, controls_, pair_writes_, mailboxes_),
       players_(records_),
@@ -52,8 +54,10 @@ Shard::Shard(const ShardContext& context, std::unique_ptr<ShardHistory> history)
       scheduler_(context_, players_, clocks_, logins_, outcomes_, mailboxes_),
       admission_(context_, players_, clocks_, outcomes_, scheduler_, vessels_),
       chat_(context_, records_, players_, mailboxes_),
+      operator_undocks_(context_, records_, outcomes_, mailboxes_),
       operator_commands_(context_, outcomes_, {context_, players_, logins_, floor_promise_},
-                         {context_, vessel_table_}, pair_writes_, events_, chat_) {}
+                         {context_, vessel_table_, controls_, mailboxes_}, operator_undocks_,
+                         pair_writes_, events_, chat_) {}
 
 Shard::~Shard() = default;
 
@@ -146,9 +150,8 @@ Status Shard::apply_command(std::string_view encoded) {
         context_.send_reply(origin, {});
       },
       [&](DeliveryCommand& delivery) { mailboxes_.accept_delivery(delivery); },
-      [&](OperatorCommand& request) {
-        context_.send_reply(origin, operator_commands_.apply_command(request));
-      },
+      [&](OperatorCommand& request) { operator_commands_.apply_command(origin, request); },
+      [&](RealTimeCommand& time) { real_times_.set_offset(context_.now, time.offset_ms); },
       [&](SetMedianCommand& median) {
         reference_.set_median(median);
         context_.send_reply(origin, {});
@@ -178,7 +181,10 @@ void Shard::apply_received_messages() {
       [&](OwnerClockAnswer& answer) { vessels_.accept_owner_clock(std::move(answer)); },
       [&](DetachNotice& notice) { vessels_.accept_detach_notice(std::move(notice)); },
       [&](Decision& decision) { vessels_.accept_decision(std::move(decision)); },
-      [&](Answer& answer) { scheduler_.accept_answer(std::move(answer)); },
+      [&](Answer& answer) {
+        if (answer.address.player == PlayerId()) return operator_undocks_.accept_answer(answer);
+        scheduler_.accept_answer(std::move(answer));
+      },
       [&](PilotClockChange& change) { vessels_.accept_clock_change(change); },
       [&](PilotLogout& logout) { vessels_.accept_logout(logout); },
       [&](PilotConfirmation& confirmation) { scheduler_.accept_confirmation(confirmation); },
@@ -201,19 +207,21 @@ void Shard::answer_owner_clock_query(OwnerClockQuery query) {
 }
 
 Checkpoint Shard::begin_checkpoint() {
-  Checkpoint chat = chat_.begin_checkpoint(history_->get_tiering_changes());
-  Checkpoint history = history_->begin_checkpoint();
-  auto encode = [records = records_.collect_changes(), encode_history = std::move(history.encode),
-                 encode_chat = std::move(chat.encode)](const KeyValueReader& store,
-                                                       WriteBatch& batch) mutable {
+  std::vector<decltype(Checkpoint::encode)> encoders;
+  std::vector<Task> completions;
+  for (Checkpoint& part : std::array{chat_.begin_checkpoint(history_->get_tiering_changes()), history_->begin_checkpoint(),
+                                     event_stream_.begin_checkpoint()}) {
+    encoders.push_back(std::move(part.encode));
+    completions.push_back(std::move(part.on_written));
+  }
+  auto encode = [records = records_.collect_changes(), encoders = std::move(encoders)](
+                    const KeyValueReader& store, WriteBatch& batch) mutable {
     std::ranges::move(records.operations, std::back_inserter(batch.operations));
-    SUBSPACE_RETURN_IF_ERROR(encode_history(store, batch));
-    return encode_chat(store, batch);
+    for (auto& encode_part : encoders) SUBSPACE_RETURN_IF_ERROR(encode_part(store, batch));
+    return absl::OkStatus();
   };
-  auto on_written = [on_history_written = std::move(history.on_written),
-                     on_chat_written = std::move(chat.on_written)]() mutable {
-    on_history_written();
-    on_chat_written();
+  auto on_written = [completions = std::move(completions)]() mutable {
+    for (Task& complete_part : completions) complete_part();
   };
   return {std::move(encode), std::move(on_written)};
 }

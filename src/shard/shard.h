@@ -40,6 +40,8 @@ class Shard {
   const Controls& get_controls() const { return controls_; }
   const PairWrites& get_pair_writes() const { return pair_writes_; }
   const ChatService& get_chat() const { return chat_; }
+  const RealTimeMap& get_real_times() const { return real_times_; }
+  const EventStream& get_event_stream() const { return event_stream_; }
   const Mailboxes& get_mailboxes() const { return mailboxes_; }
   Mailboxes& get_mailboxes() { return mailboxes_; }
 
@@ -60,6 +62,8 @@ class Shard {
   std::unique_ptr<ShardHistory> history_;
   Mailboxes mailboxes_;
   EventTable events_;
+  RealTimeMap real_times_;
+  EventStream event_stream_;
   ReferenceTime reference_;
 
   // The side of a request's vessel.
@@ -79,6 +83,7 @@ class Shard {
   RequestAdmission admission_;
 
   ChatService chat_;
+  OperatorUndocks operator_undocks_;
   OperatorCommands operator_commands_;
 };
 

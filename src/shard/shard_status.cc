@@ -37,13 +37,21 @@ v1::UniverseStatus describe_reference(const Shard& shard) {
 
 }  // namespace
 
-v1::UniverseStatus describe_shard(const Shard& shard) {
+v1::UniverseStatus describe_shard(const Shard& shard, const v1::GetUniverseStatus& request) {
   const PlayerTables& players = shard.get_players();
   const auto is_online = [](PlayerId, const SessionState& session) {
     return session.login.has_value();
   };
   v1::UniverseStatus status = describe_reference(shard);
-  status.set_online_count(players.sessions.select_keys(is_online).size());
+  const std::vector<PlayerId> online_players = players.sessions.select_keys(is_online);
+  status.set_online_count(online_players.size());
+  if (request.includes_warping_times()) {
+    const ClusterTime now = shard.get_context().now;
+    for (const PlayerId player : online_players) {
+      const Clock& clock = players.accounts.get(player).clock;
+      if (clock.is_warping(now)) status.add_warping_times(clock.get_time(now).value);
+    }
+  }
   status.set_vessel_count(shard.get_history().get_live_vessel_count());
   status.set_piloted_vessel_count(shard.get_controls().get_piloted_vessel_count());
   status.set_intent_count(shard.get_pair_writes().get_intent_count());

@@ -26,6 +26,10 @@ Slot get_first_slot(ShardId shard, uint32_t shard_count) {
 
 }  // namespace
 
+v1::Error make_missing_vessel_error(VesselId vessel) {
+  return *refuse_vessel(vessel, v1::NOT_FOUND, "the vessel does not exist or has been removed");
+}
+
 void VesselOperations::create_vessels(const v1::CreateVessels& request,
                                       v1::OperatorResult& result) {
   for (const v1::ImportedVessel& imported : request.vessels()) {
@@ -55,42 +59,64 @@ VesselId VesselOperations::relaunch_vessel(const v1::VesselVersion& retained,
   return append_new_vessel(std::move(draft));
 }
 
-Refusal VesselOperations::grant_goods(const v1::GrantGoods& request, v1::OperatorResult& result) {
-  const VesselId vessel(request.vessel_id());
+Refusal VesselOperations::change_vessel(const v1::OperatorRequest& request,
+                                        v1::OperatorResult& result) {
+  const VesselSnapshot vessel = vessels_.read_vessel(get_changed_vessel(request), PlayerId());
+  if (vessel.head == nullptr) return make_missing_vessel_error(vessel.id);
   EventDraft draft;
-  SUBSPACE_RETURN_IF_REFUSED(begin_event(vessel, v1::WRITE_KIND_GRANT_GOODS, draft));
-  SUBSPACE_RETURN_IF_REFUSED(attribute_refusal(
-      vessel, add_goods(*draft.attributes.mutable_cargo(), request.goods(), 1, context_.settings)));
+  SUBSPACE_RETURN_IF_REFUSED(decide_change(request, vessel, draft));
+  if (request.has_remove_vessel()) {
+    controls_.release_control(vessel.id);
+    mailboxes_.send_refund({PlayerId(draft.attributes.launcher_id()), draft.version.stamp});
+  }
   encode_version(*vessels_.append_draft(std::move(draft)), *result.add_versions());
   return std::nullopt;
 }
 
-Refusal VesselOperations::set_lead_limit(const v1::SetLeadLimit& request,
-                                         v1::OperatorResult& result) {
-  EventDraft draft;
-  SUBSPACE_RETURN_IF_REFUSED(
-      begin_event(VesselId(request.vessel_id()), v1::WRITE_KIND_SET_ACCESS, draft));
-  v1::AccessPolicy& access = *draft.attributes.mutable_access();
-  access.clear_lead_limit_ms();
-  if (request.has_lead_limit_ms()) access.set_lead_limit_ms(request.lead_limit_ms());
-  anchor_lead_limit(draft, context_.rules_version);
-  encode_version(*vessels_.append_draft(std::move(draft)), *result.add_versions());
-  return std::nullopt;
+Refusal VesselOperations::decide_change(const v1::OperatorRequest& request,
+                                        const VesselSnapshot& vessel, EventDraft& draft) const {
+  v1::VesselAttributes& attributes = draft.attributes;
+  switch (request.kind_case()) {
+    case v1::OperatorRequest::kGrantGoods:
+      draft = begin_event(vessel, v1::WRITE_KIND_GRANT_GOODS);
+      return attribute_refusal(
+          vessel.id, add_goods(*attributes.mutable_cargo(), request.grant_goods().goods(), 1,
+                               context_.settings));
+    case v1::OperatorRequest::kTakeGoods:
+      draft = begin_event(vessel, v1::WRITE_KIND_TAKE_GOODS);
+      return attribute_refusal(
+          vessel.id, remove_goods(*attributes.mutable_cargo(), request.take_goods().goods(), 1));
+    case v1::OperatorRequest::kRenameVessel:
+      draft = begin_event(vessel, v1::WRITE_KIND_RENAME);
+      attributes.set_name(request.rename_vessel().name());
+      return std::nullopt;
+    case v1::OperatorRequest::kRemoveVessel:
+      draft = begin_event(vessel, v1::WRITE_KIND_REMOVE);
+      SUBSPACE_RETURN_IF_REFUSED(check_not_docked(vessel));
+      return check_no_visitors(vessel.id, attributes);
+    default:
+      draft = begin_event(vessel, v1::WRITE_KIND_SET_ACCESS);
+      attributes.mutable_access()->clear_lead_limit_ms();
+      if (request.set_lead_limit().has_lead_limit_ms()) {
+        attributes.mutable_access()->set_lead_limit_ms(request.set_lead_limit().lead_limit_ms());
+      }
+      anchor_lead_limit(draft, context_.rules_version);
+      return std::nullopt;
+  }
 }
 
 Actor VesselOperations::make_actor(UniverseTime stamp) const {
   return {.clock = {.start_cluster_time = context_.now, .start_time = stamp}};
 }
 
-Refusal VesselOperations::begin_event(VesselId vessel, v1::WriteKind kind,
-                                      EventDraft& draft) const {
-  const VesselSnapshot snapshot = vessels_.read_vessel(vessel, PlayerId());
-  if (snapshot.head == nullptr) {
-    return refuse_vessel(vessel, v1::NOT_FOUND, "the vessel does not exist or has been removed");
+EventDraft VesselOperations::begin_event(const VesselSnapshot& vessel, v1::WriteKind kind) const {
+  UniverseTime stamp = vessel.head->stamp;
+  // A host must exist until its last visitor has detached, which may be after its newest version.
+  for (const DetachedVisitor& visitor : vessel.detached_visitors) {
+    if (kind == v1::WRITE_KIND_REMOVE) stamp = std::max(stamp, visitor.stamp);
   }
-  const Actor actor = make_actor(snapshot.head->stamp);
-  draft = EventDraft::follow_head(vessels_.begin_write(actor), snapshot, kind);
-  return std::nullopt;
+  const Actor actor = make_actor(stamp);
+  return EventDraft::follow_head(vessels_.begin_write(actor), vessel, kind);
 }
 
 VesselId VesselOperations::append_new_vessel(EventDraft draft) {

@@ -25,6 +25,8 @@ struct OwnerClock {
 
 // A player who makes a request, as the shard of a vessel knows them.
 struct Actor {
+  bool is_operator() const { return player == PlayerId(); }
+
   const OwnerClock* find_owner_clock(PlayerId owner) const;
 
   PlayerId player;

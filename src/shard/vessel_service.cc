@@ -142,9 +142,8 @@ Refusal VesselService::apply_event(const WriteContext& write, const VesselSnapsh
   EventDecision decision;
   SUBSPACE_RETURN_IF_REFUSED(decide_event(write, vessel, request, decision));
   if (decision.ends_control) controls_.release_control(vessel.id);
-  if (const PlayerId launcher(decision.draft.attributes.launcher_id());
-      request.has_remove() && launcher != PlayerId()) {
-    mailboxes_.send(context_.get_shard(get_slot(launcher)), QuotaRefund{launcher, write.stamp});
+  if (request.has_remove()) {
+    mailboxes_.send_refund({PlayerId(decision.draft.attributes.launcher_id()), write.stamp});
   }
   if (decision.part) {
     decision.part->version.vessel = vessels_.allocate_vessel_id(get_slot(vessel.id));

@@ -18,11 +18,13 @@ bool lists_visitor(const Version& host, VesselId visitor) {
 }  // namespace
 
 VesselTable::VesselTable(const ShardContext& context, RecordSet& records, ShardHistory& history,
-                         const Controls& controls, const ReferenceTime& reference)
+                         const Controls& controls, const ReferenceTime& reference,
+                         EventStream& event_stream)
     : context_(context),
       history_(history),
       controls_(controls),
       reference_(reference),
+      event_stream_(event_stream),
       last_serials_(records, RecordKind::kVesselSerial),
       owner_subspaces_(records, RecordKind::kOwnerSubspace),
       detached_visitors_(records, RecordKind::kDetachedVisitors) {}
@@ -103,6 +105,7 @@ void VesselTable::append_version(const VersionPtr& version) {
     owner_subspaces_.get_mutable(version->vessel) = get_subspace_at(UniverseTime(), context_.now);
   }
   erase_freed_visitors(*version);
+  event_stream_.append_event(version, history_.find_head(version->vessel).get());
   history_.append(version);
   if (context_.observer != nullptr) context_.observer->on_version_appended(context_.shard, version);
 }

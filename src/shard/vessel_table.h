@@ -3,6 +3,7 @@
 #include "history/shard_history.h"
 #include "shard/controls.h"
 #include "shard/event_draft.h"
+#include "shard/event_stream.h"
 #include "shard/shard_context.h"
 
 namespace subspace {
@@ -11,7 +12,7 @@ namespace subspace {
 class VesselTable {
  public:
   VesselTable(const ShardContext& context, RecordSet& records, ShardHistory& history,
-              const Controls& controls, const ReferenceTime& reference);
+              const Controls& controls, const ReferenceTime& reference, EventStream& event_stream);
 
   // The stamp is the actor's time unless `client_stamp` is given.
   WriteContext begin_write(const Actor& actor,
@@ -44,6 +45,7 @@ class VesselTable {
   ShardHistory& history_;
   const Controls& controls_;
   const ReferenceTime& reference_;
+  EventStream& event_stream_;
   RecordMap<Slot, uint64_t> last_serials_;
   // VesselSnapshot::owner_update_subspace.
   RecordMap<VesselId, SubspaceId> owner_subspaces_;

@@ -20,6 +20,10 @@ v1::WriteKind get_write_kind(const v1::Request& request) {
       return v1::WRITE_KIND_SET_OFFERS;
     case v1::Request::kTransferOwnership:
       return v1::WRITE_KIND_TRANSFER_OWNERSHIP;
+    case v1::Request::kRename:
+      return v1::WRITE_KIND_RENAME;
+    case v1::Request::kDiscardCargo:
+      return v1::WRITE_KIND_DISCARD_CARGO;
     default:
       return v1::WRITE_KIND_SET_ACCESS;
   }
@@ -29,7 +33,9 @@ Refusal check_permission(const Actor& actor, const VesselSnapshot& vessel,
                          const v1::VesselAttributes& attributes, const v1::Request& request) {
   if (request.has_separate()) return check_is_pilot(actor, vessel);
   return check_right(actor, vessel.id, attributes,
-                     request.has_change_definition() ? Right::kPiloting : Right::kOwnership);
+                     request.has_change_definition() || request.has_discard_cargo()
+                         ? Right::kPiloting
+                         : Right::kOwnership);
 }
 
 Refusal decide_separation(const WriteContext& write, const VesselSnapshot& vessel,
@@ -128,6 +134,12 @@ Refusal decide_event(const WriteContext& write, const VesselSnapshot& vessel,
     case v1::Request::kTransferOwnership:
       decide_transfer(vessel, PlayerId(request.transfer_ownership().new_owner_id()), decision);
       return std::nullopt;
+    case v1::Request::kRename:
+      draft.attributes.set_name(request.rename().name());
+      return std::nullopt;
+    case v1::Request::kDiscardCargo:
+      return attribute_refusal(vessel.id, remove_goods(*draft.attributes.mutable_cargo(),
+                                                       request.discard_cargo().goods(), 1));
     default:
       decide_access(vessel, request.set_access().access(), decision);
       return std::nullopt;

@@ -20,7 +20,7 @@ struct EventDecision {
 Refusal check_update(const WriteContext& write, const VesselSnapshot& vessel,
                      const VesselUpdate& update);
 
-// ChangeDefinition, Separate, Remove, SetOffers, TransferOwnership or SetAccess.
+// Separate, and every write to one existing vessel other than Update and Detach.
 Refusal decide_event(const WriteContext& write, const VesselSnapshot& vessel,
                      const v1::Request& request, EventDecision& decision);
 

@@ -36,8 +36,17 @@ struct SentMessagesQuery {
 struct AccountSampleQuery {
   bool includes_inactive = false;
 };
+struct EventQuery {
+  uint64_t after_serial = 0;
+  uint32_t limit = 0;
+};
+
+struct RealTimeQuery {
+  std::vector<ClusterTime> times;
+};
+
 using Query = std::variant<PlayerClockQuery, AccountQuery, v1::ReadChat, SentMessagesQuery,
-                           v1::GetUniverseStatus, AccountSampleQuery>;
+                           v1::GetUniverseStatus, AccountSampleQuery, EventQuery, RealTimeQuery>;
 
 // A connection that the gateway serves.
 struct Claim {

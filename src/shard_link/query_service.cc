@@ -50,9 +50,19 @@ void QueryService::answer_query(const Origin& origin, const link::Query& query) 
             describe_account_sample(shard_, sample.includes_inactive);
         send_reply(origin, reply);
       },
-      [&](const v1::GetUniverseStatus&) {
+      [&](const link::EventQuery& events) { answer_event_query(origin, events); },
+      [&](const link::RealTimeQuery& conversion) {
         v1::Reply reply;
-        *reply.mutable_operator_result()->mutable_universe_status() = describe_shard(shard_);
+        for (const ClusterTime time : conversion.times) {
+          reply.mutable_operator_result()->add_versions()->set_real_time_ms(
+              shard_.get_real_times().get_real_time_ms(time));
+        }
+        send_reply(origin, reply);
+      },
+      [&](const v1::GetUniverseStatus& request) {
+        v1::Reply reply;
+        *reply.mutable_operator_result()->mutable_universe_status() =
+            describe_shard(shard_, request);
         send_reply(origin, reply);
       }};
   std::visit(handlers, query);
@@ -100,6 +110,32 @@ void QueryService::finish_chat_read(Read read, ChatCallback on_done) {
         return Read(read).finish_read({shard, *store.create_snapshot(), &blocks});
       },
       tasks_.guard(std::move(on_read)), tasks_.guard([this] { --store_read_count_; }));
+}
+
+void QueryService::answer_event_query(const Origin& origin, const link::EventQuery& query) {
+  const EventStream& stream = shard_.get_event_stream();
+  const auto send_page = [this, origin,
+                          newest_serial = stream.get_newest_serial()](v1::EventPage page) {
+    page.set_next_cursor(std::to_string(newest_serial));
+    v1::Reply reply;
+    *reply.mutable_operator_result()->mutable_events() = std::move(page);
+    send_reply(origin, reply);
+  };
+  if (query.limit == 0) return send_page({});
+  if (store_read_count_ >= kMaxStoreReadCount) return request_retry(origin);
+  ++store_read_count_;
+  tasks_.run_in_background(
+      BackgroundQueue::kRead,
+      [store = EventStreamStore(shard_.get_context().shard, context_.store),
+       read = stream.prepare_read(query.after_serial, query.limit)] {
+        return read.finish_read(store);
+      },
+      [this, origin, send_page](StatusOr<v1::EventPage> page) {
+        --store_read_count_;
+        if (page.ok()) return send_page(*std::move(page));
+        if (absl::IsDataLoss(page.status())) replica_.request_rebuild(page.status());
+        request_retry(origin);
+      });
 }
 
 void QueryService::announce_redactions(PlayerId sender, uint64_t cursor) {

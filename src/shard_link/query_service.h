@@ -30,6 +30,7 @@ class QueryService {
   void answer_chat_query(const Origin& origin, Read read);
   template <typename Read>
   void finish_chat_read(Read read, ChatCallback on_done);
+  void answer_event_query(const Origin& origin, const link::EventQuery& query);
   void send_reply(const Origin& origin, const v1::Reply& reply);
   void request_retry(const Origin& origin);
 

@@ -63,8 +63,19 @@ void ShardClient::read_sent_messages(ShardId shard, PlayerId sender, uint64_t cu
   get_connection(shard).submit_query(link::SentMessagesQuery{sender, cursor}, std::move(on_reply));
 }
 
-void ShardClient::read_shard_status(ShardId shard, ReplyCallback on_reply) {
-  get_connection(shard).submit_query(v1::GetUniverseStatus(), std::move(on_reply));
+void ShardClient::read_shard_status(ShardId shard, ReplyCallback on_reply,
+                                    const v1::GetUniverseStatus& request) {
+  get_connection(shard).submit_query(request, std::move(on_reply));
+}
+
+void ShardClient::read_events(ShardId shard, uint64_t after_serial, uint32_t limit,
+                              ReplyCallback on_reply) {
+  get_connection(shard).submit_query(link::EventQuery{after_serial, limit}, std::move(on_reply));
+}
+
+void ShardClient::read_real_times(ShardId shard, std::vector<ClusterTime> times,
+                                  ReplyCallback on_reply) {
+  get_connection(shard).submit_query(link::RealTimeQuery{std::move(times)}, std::move(on_reply));
 }
 
 void ShardClient::read_account_sample(ShardId shard, bool includes_inactive,

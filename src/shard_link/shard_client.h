@@ -48,7 +48,13 @@ class ShardClient : private PeerHandler {
   // for the first page. Reply.chat.sequence is the cursor of the next page, or zero after the last.
   void read_sent_messages(ShardId shard, PlayerId sender, uint64_t cursor, ReplyCallback on_reply);
   // Reply.operator_result.universe_status, for this shard alone.
-  void read_shard_status(ShardId shard, ReplyCallback on_reply);
+  void read_shard_status(ShardId shard, ReplyCallback on_reply,
+                         const v1::GetUniverseStatus& request = {});
+  // Reply.operator_result.events, as EventStreamRead fills it. Its next_cursor is the shard's
+  // newest serial in decimal.
+  void read_events(ShardId shard, uint64_t after_serial, uint32_t limit, ReplyCallback on_reply);
+  // Reply.operator_result.versions: one for each of `times`, with only its real_time_ms.
+  void read_real_times(ShardId shard, std::vector<ClusterTime> times, ReplyCallback on_reply);
   // Reply.operator_result, from describe_account_sample().
   void read_account_sample(ShardId shard, bool includes_inactive, ReplyCallback on_reply);
 

@@ -23,10 +23,12 @@ ShardLeader::ShardLeader(const ShardServerContext& context, Shard& shard, Replic
       proposals_(replica, context.options.max_proposal_queue_bytes),
       attachments_(context.network, shard, progress),
       login_monitor_(shard, attachments_, proposals_),
+      real_time_publisher_(context, shard, proposals_),
       queries_(context, shard, replica, attachments_, [this] { schedule_flush(); }),
       mailbox_transport_(context, shard.get_mailboxes(), proposals_),
       tasks_(context.loop) {
   shard.set_listener(&attachments_);
+  real_time_publisher_.publish_offset();
   if (shard.get_context().shard == ShardId(0)) {
     floor_coordinator_.emplace(context);
     reference_coordinator_.emplace(context.loop, context.client);
@@ -125,6 +127,7 @@ void ShardLeader::tick(uint64_t tick_count) {
   proposals_.propose_queued_commands();
   if (tick_count % kTicksPerMailboxTick == 0) mailbox_transport_.tick();
   if (tick_count % kTicksPerLoginScan == 0) {
+    real_time_publisher_.publish_offset();
     scan_logins();
     attachments_.send_frames(true);
     // A gateway that is detached sooner misses the replies to its queued commands, and resends all.

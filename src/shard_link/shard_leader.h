@@ -8,6 +8,7 @@
 #include "shard_link/login_monitor.h"
 #include "shard_link/mailbox_transport.h"
 #include "shard_link/query_service.h"
+#include "shard_link/real_time_publisher.h"
 #include "shard_link/reference_coordinator.h"
 
 namespace subspace {
@@ -49,6 +50,7 @@ class ShardLeader {
   ProposalQueue proposals_;
   AttachmentSet attachments_;
   LoginMonitor login_monitor_;
+  RealTimePublisher real_time_publisher_;
   QueryService queries_;
   MailboxTransport mailbox_transport_;
   std::optional<FloorCoordinator> floor_coordinator_;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "cluster/peer_network.h"
 #include "cluster/router.h"
 #include "history/history.h"
@@ -22,6 +24,8 @@ struct ShardServerDependencies {
   // The node's own; the leader of shard 0 raises the cleanup floor through it.
   ShardClient& client;
   const v1::Settings& settings;
+  // Real time minus cluster time. Without it, events have no real time.
+  std::function<Milliseconds()> get_real_time_offset;
 };
 
 struct ShardServerOptions {

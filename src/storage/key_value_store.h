@@ -25,8 +25,9 @@ enum class Table : uint8_t {
   kDetail,       // chunks that expire; each value starts with its ClusterTime, big-endian
   kTubes,        // closed index entries and other secondary indexes of history
   kDefinitions,  // compressed craft files
+  kEventStream,  // blocks of events, for operators
 };
-inline constexpr size_t kTableCount = 8;
+inline constexpr size_t kTableCount = 9;
 
 inline std::string make_shard_prefix(ShardId shard) {
   std::string prefix;

@@ -108,6 +108,7 @@ rocksdb::ColumnFamilyOptions make_table_options(Table table, const RocksDbOption
       break;
     case Table::kTubes:
     case Table::kChat:
+    case Table::kEventStream:
       // A compaction costs by the record, and these are small.
       tune_for_insertions(options, 2 << 20);
       options.bottommost_compression = rocksdb::kZSTD;

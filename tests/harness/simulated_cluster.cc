@@ -140,6 +140,10 @@ Status SimulatedCluster::open_node(Member& member) {
   NodeDependencies dependencies{machine.get_loop(), machine.get_network(),
                                 machine.get_file_system(), machine.get_store(), tokens_};
   dependencies.get_pressure = [this] { return is_overloaded_ ? kOverloadPressure : 0; };
+  // The wall clocks of any two nodes differ by hours.
+  dependencies.get_real_time = [this, id = member.record.id()] {
+    return std::chrono::floor<Milliseconds>(simulation_.get_time() + 20'000 * kDay + id * 2h);
+  };
   dependencies.on_fatal_error = [&member](const Status& error) {
     member.fatal_error = error;
     if (member.machine.is_running()) member.machine.kill_process();

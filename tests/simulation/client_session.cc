@@ -26,9 +26,11 @@ ClientSession::ClientSession(RunContext& context, World& world, PlayerId player,
               std::move(options), this) {}
 
 void ClientSession::send_request(v1::Request request, ReplyHandler on_reply) {
+  const VesselId removed(request.has_remove()
+                             ? request.remove().vessel_id()
+                             : request.operator_request().remove_vessel().vessel_id());
   World::Removal* removal =
-      request.has_remove() ? &world_.record_removal_request(VesselId(request.remove().vessel_id()))
-                           : nullptr;
+      removed != VesselId() ? &world_.record_removal_request(removed) : nullptr;
   auto handler = [this, request, removal,
                   on_reply = std::move(on_reply)](const v1::Reply& reply) mutable {
     count_outcome(request, reply);

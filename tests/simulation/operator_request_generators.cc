@@ -51,9 +51,43 @@ v1::Request generate_create_vessels(const RequestSource& source) {
   return make_request(request);
 }
 
-v1::Request generate_grant_goods(const RequestSource& source) {
-  auto request = make_vessel_request<v1::GrantGoods>(source);
+template <typename Request>
+v1::Request generate_cargo_change(const RequestSource& source) {
+  auto request = make_vessel_request<Request>(source);
   *request.add_goods() = make_goods(generate_between(source.random, 1, kGoodCount), 10);
+  return make_request(request);
+}
+
+v1::Request generate_rename_vessel(const RequestSource& source) {
+  auto request = make_vessel_request<v1::RenameVessel>(source);
+  request.set_name(source.world.generate_name());
+  return make_request(request);
+}
+
+v1::Request generate_remove_vessel(const RequestSource& source) {
+  return make_request(make_vessel_request<v1::RemoveVessel>(source));
+}
+
+v1::Request generate_undock_vessel(const RequestSource& source) {
+  const World::Vessel& visitor = source.world.choose_vessel(
+      [](const World::Vessel& vessel) { return vessel.attributes.host_id() != 0; });
+  const uint64_t host_id = visitor.attributes.host_id();
+  v1::UndockVessel request;
+  request.set_visitor_id(visitor.id.value);
+  request.set_host_id(host_id != 0 ? host_id : source.world.choose_vessel().id.value);
+  return make_request(request);
+}
+
+v1::Request generate_get_vessel_at_time(const RequestSource& source) {
+  auto request = make_vessel_request<v1::GetVesselAtTime>(source);
+  request.set_time(generate_time(source).value);
+  return make_request(request);
+}
+
+v1::Request generate_announce(const RequestSource& source) {
+  v1::Announce request;
+  if (source.random.generate_bool(0.5)) *request.mutable_channel() = source.world.choose_channel();
+  request.set_text(source.world.generate_name());
   return make_request(request);
 }
 
@@ -110,9 +144,11 @@ v1::Request generate_change_account(const RequestSource& source) {
       break;
     case 2:
       request.set_is_banned(random.generate_bool(0.2));
+      if (request.is_banned()) request.set_ban_duration_ms(choose_value(random, {0, 2'000}));
       break;
     case 3:
       request.set_is_muted(random.generate_bool(0.3));
+      if (request.is_muted()) request.set_mute_duration_ms(choose_value(random, {0, 2'000}));
       break;
     case 4:
       request.set_kick(true);
@@ -165,7 +201,13 @@ void add_operator_requests(RequestMix& mix, SeededRandom& random) {
   mix.add_fixed(6, generate_other_read);
   mix.add_varied(random, 2, generate_create_accounts);
   mix.add_varied(random, 2, generate_create_vessels);
-  mix.add_varied(random, 4, generate_grant_goods);
+  mix.add_varied(random, 4, generate_cargo_change<v1::GrantGoods>);
+  mix.add_varied(random, 2, generate_cargo_change<v1::TakeGoods>);
+  mix.add_varied(random, 2, generate_rename_vessel);
+  mix.add_varied(random, 2, generate_remove_vessel);
+  mix.add_varied(random, 5, generate_undock_vessel);
+  mix.add_varied(random, 1, generate_get_vessel_at_time);
+  mix.add_varied(random, 3, generate_announce);
   mix.add_varied(random, 3, generate_set_lead_limit);
   mix.add_varied(random, 4, generate_list_versions);
   mix.add_varied(random, 2, generate_list_vessels);

@@ -22,6 +22,12 @@ v1::Settings generate_settings(SeededRandom& random) {
   if (random.generate_bool(0.2)) settings.set_max_outbox_bytes(1 << 10);
   settings.set_max_vessels_per_account(choose_value(random, {3, 10'000, 10'000}));
   settings.set_daily_goods_allowance(choose_value(random, {100, 100'000, 100'000}));
+  if (random.generate_bool(0.3)) {
+    v1::GoodAllowance& allowance = *settings.add_good_allowances();
+    allowance.set_good_id(1);
+    allowance.set_daily_allowance(50);
+  }
+  if (random.generate_bool(0.15)) settings.set_event_retention_ms(1'000);
   settings.set_lead_limit_ms(choose_value<int64_t>(random, {5'000, 30 * kDay.count()}));
   settings.set_max_view_size(choose_value(random, {3, 8, 256, 256}));
   settings.set_near_set_size(std::min(settings.max_view_size(), choose_value(random, {2U, 32U})));

@@ -4,6 +4,7 @@
 #include "common/path_counter.h"
 #include "simulation/backup_check.h"
 #include "simulation/cluster_operator.h"
+#include "simulation/event_consumer.h"
 #include "simulation/liveness.h"
 #include "simulation/node_costs.h"
 #include "simulation/replica_comparison.h"
@@ -46,6 +47,7 @@ void run_phases(RunContext& context) {
   workload.populate_universe();
 
   workload.start_requests();
+  EventConsumer event_consumer(context, workload.get_world());
   faults.start_faults();
   cluster_operator.start_changes();
   const std::optional<SimulatedBackup> backup = run_fault_phase(context, workload.get_world());
@@ -61,6 +63,7 @@ void run_phases(RunContext& context) {
   compare_replicas(context);
   if (context.config.ends_with_cut_link) cut_link_permanently(context);
   if (!check_liveness(context, workload, supervisor)) return;
+  event_consumer.check_stream();
   record.read_back_and_check();
   if (!backup) return;
   ++context.result.counts["operation.restore"];

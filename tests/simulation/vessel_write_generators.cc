@@ -173,6 +173,18 @@ v1::Request generate_transfer(const RequestSource& source) {
   return make_request(transfer);
 }
 
+v1::Request generate_rename(const RequestSource& source) {
+  auto request = make_write<v1::Rename>(source, choose_owned_vessel(source));
+  request.set_name(source.world.generate_name());
+  return make_request(request);
+}
+
+v1::Request generate_discard_cargo(const RequestSource& source) {
+  auto request = make_write<v1::DiscardCargo>(source, source.world.choose_vessel());
+  *request.add_goods() = make_goods(generate_between(source.random, 1, kGoodCount), 3);
+  return make_request(request);
+}
+
 v1::Request generate_set_access(const RequestSource& source) {
   auto request = make_write<v1::SetAccess>(source, choose_owned_vessel(source));
   *request.mutable_access() = source.world.generate_access();
@@ -194,6 +206,8 @@ void add_vessel_writes(RequestMix& mix, SeededRandom& random) {
   mix.add_varied(random, 25, generate_trade);
   mix.add_varied(random, 4, generate_transfer);
   mix.add_varied(random, 4, generate_set_access);
+  mix.add_varied(random, 2, generate_rename);
+  mix.add_varied(random, 3, generate_discard_cargo);
   mix.add_varied(random, 10, generate_take_control);
   mix.add_varied(random, 12, generate_release_control);
 }

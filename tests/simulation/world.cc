@@ -131,6 +131,7 @@ PlayerId World::choose_player() {
 std::string World::choose_event_name() { return fmt::format("event{}", random_.generate_below(2)); }
 
 v1::Channel World::choose_channel() {
+  if (random_.generate_bool(0.1)) return make_announcements_channel();
   if (random_.generate_bool(0.15)) return make_channel(choose_player());
   if (random_.generate_bool(0.2))
     return make_channel(GroupId(generate_between(random_, 1, kGroupCount)));
@@ -184,7 +185,7 @@ v1::VesselState World::generate_state(size_t site_index, UniverseTime stamp) {
 
 v1::NewVessel World::generate_vessel(size_t site_index, UniverseTime stamp) {
   v1::NewVessel vessel;
-  vessel.set_name(fmt::format("vessel{:x}", random_.generate_bits()));
+  vessel.set_name(generate_name());
   vessel.set_kind(static_cast<v1::VesselKind>(random_.generate_below(v1::VesselKind_ARRAYSIZE)));
   *vessel.mutable_state() = generate_state(site_index, stamp);
   if (random_.generate_bool(0.5)) vessel.set_definition(generate_definition());
@@ -220,6 +221,8 @@ v1::Offer World::generate_offer(uint32_t offer_id, bool is_station) {
   if (random_.generate_bool(0.1)) offer.set_player_id(choose_player().value);
   return offer;
 }
+
+std::string World::generate_name() { return fmt::format("name{:x}", random_.generate_bits()); }
 
 // Few distinct contents, so that vessels share definitions.
 std::string World::generate_definition() {

@@ -63,6 +63,7 @@ class World {
   v1::AccessPolicy generate_access();
   v1::Offer generate_offer(uint32_t offer_id, bool is_station);
   std::string generate_definition();
+  std::string generate_name();
 
  private:
   size_t find_site(const v1::Motion& motion) const;

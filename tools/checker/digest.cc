@@ -67,6 +67,14 @@ uint32_t hash_attributes(const v1::VesselAttributes& attributes) {
 
 uint32_t hash_text(std::string_view text) { return static_cast<uint32_t>(hash_bytes(text)); }
 
+v1::SendChat to_chat_send(const v1::Announce& announcement) {
+  v1::SendChat send;
+  send.set_text(announcement.text());
+  send.mutable_channel()->set_announcements(true);
+  if (announcement.has_channel()) *send.mutable_channel() = announcement.channel();
+  return send;
+}
+
 uint64_t hash_channel(const v1::Channel& channel) {
   return hash_integers(channel.kind_case(), hash_bytes(channel.name()), channel.group_id(),
                        channel.player_id());

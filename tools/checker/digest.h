@@ -51,6 +51,8 @@ Motion to_motion(const v1::Motion& motion);
 uint32_t hash_state(const v1::VesselState& state, Form form);
 uint32_t hash_attributes(const v1::VesselAttributes& attributes);
 uint32_t hash_text(std::string_view text);
+// An announcement is checked as a message from player zero.
+v1::SendChat to_chat_send(const v1::Announce& announcement);
 uint64_t hash_channel(const v1::Channel& channel);
 // A pseudorandom number that decides whether one item of a player is sampled.
 uint64_t hash_sample(uint64_t seed, uint64_t player_id, uint64_t item);

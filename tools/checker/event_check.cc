@@ -37,7 +37,10 @@ Cargo get_requested_change(const v1::Request& request, uint64_t vessel_id) {
     const int64_t lots = int64_t{trade.lot_count()} * (trade.visitor_id() == vessel_id ? 1 : -1);
     return add_goods(add_goods({}, trade.offer().gives(), lots), trade.offer().takes(), -lots);
   }
-  return add_goods({}, request.operator_request().grant_goods().goods());
+  if (request.has_discard_cargo()) return add_goods({}, request.discard_cargo().goods(), -1);
+  const v1::OperatorRequest& operation = request.operator_request();
+  return add_goods(add_goods({}, operation.grant_goods().goods()), operation.take_goods().goods(),
+                   -1);
 }
 
 void check_cargo(const Vessel& vessel, const Version& event, const v1::VesselAttributes& before,
@@ -53,7 +56,8 @@ void check_cargo(const Vessel& vessel, const Version& event, const v1::VesselAtt
   if (event.sequence == 1) {
     is_valid = vessel.initial == nullptr || change == add_goods({}, vessel.initial->cargo());
   } else if (event.kind == v1::WRITE_KIND_TRADE || event.kind == v1::WRITE_KIND_SEPARATE ||
-             event.kind == v1::WRITE_KIND_GRANT_GOODS) {
+             event.kind == v1::WRITE_KIND_GRANT_GOODS || event.kind == v1::WRITE_KIND_TAKE_GOODS ||
+             event.kind == v1::WRITE_KIND_DISCARD_CARGO) {
     is_valid = event.write == nullptr ||
                (event.write->is_acknowledged()
                     ? requests_change(static_cast<const SentRequest*>(event.write))
@@ -113,12 +117,33 @@ void check_unchanged_fields(const Vessel& vessel, const Version& event,
       (previous->state_hash != event.state_hash || previous->state_time != event.state_time)) {
     findings.report(kDurable, "{} does not repeat the previous state", describe(event));
   }
-  if (before.name() != after.name() || before.port_count() != after.port_count() ||
+  if ((before.name() != after.name() && event.kind != v1::WRITE_KIND_RENAME) ||
+      before.port_count() != after.port_count() ||
       (before.owner_id() != after.owner_id() && event.kind != v1::WRITE_KIND_TRANSFER_OWNERSHIP) ||
       (before.definition_hash() != after.definition_hash() &&
        event.kind != v1::WRITE_KIND_CHANGE_DEFINITION)) {
     findings.report(kDurable, "{} changes unrelated attributes, from {{{}}} to {{{}}}",
                     describe(event), before.ShortDebugString(), after.ShortDebugString());
+  }
+}
+
+// An operator's write has the latest of the newest stamps of the vessels that it names.
+void check_operator_stamp(const Run& run, const Vessel& vessel, const Version& event,
+                          const v1::VesselAttributes& before, Findings& findings) {
+  // The removal of a host also follows the visitors that have detached.
+  if (event.message->actor_id() != 0 || (event.is_removal() && !before.occupied_ports().empty()))
+    return;
+  const Version* previous = vessel.find_version(event.sequence - 1);
+  const Version* other = previous;
+  if (const Vessel* partner =
+          event.is_paired() ? run.find_vessel(event.message->partner_id()) : nullptr) {
+    other = partner->find_version(event.message->partner_sequence() - 1);
+  }
+  if (previous == nullptr || other == nullptr) return;
+  findings.add_count("operator_stamps");
+  if (event.stamp != std::max(previous->stamp, other->stamp)) {
+    findings.report(kWriteRules, "{} is an operator's write after {} and {}", describe(event),
+                    describe(*previous), describe(*other));
   }
 }
 
@@ -168,6 +193,7 @@ void check_events(const Run& run, const Vessel& vessel, Findings& findings) {
       if (version.kind == v1::WRITE_KIND_DETACH)
         check_detach_position(run, version, before->host_id(), findings);
       check_unchanged_fields(vessel, version, *before, findings);
+      check_operator_stamp(run, vessel, version, *before, findings);
     }
   }
 }

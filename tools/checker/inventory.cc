@@ -16,6 +16,9 @@ class StreamInventory final : public StreamVisitor {
   void on_request(const EntryHeader&, const v1::Request& request) override {
     add_vessel(request.remove().vessel_id());
     if (request.has_send_chat()) add_channel(request.send_chat().channel());
+    if (request.operator_request().has_announce()) {
+      add_channel(to_chat_send(request.operator_request().announce()).channel());
+    }
     if (request.has_join_channel()) add_channel(request.join_channel().channel());
     if (request.has_read_chat()) add_channel(request.read_chat().channel());
     for (const auto& imported : request.operator_request().create_vessels().vessels()) {

@@ -23,6 +23,7 @@ bool has_access(const Run& run, const Version& version, const v1::VesselAttribut
     case v1::WRITE_KIND_UPDATE:
     case v1::WRITE_KIND_SEPARATE:
     case v1::WRITE_KIND_CHANGE_DEFINITION:
+    case v1::WRITE_KIND_DISCARD_CARGO:
       return is_granted(run, access.piloting(), actor_id);
     case v1::WRITE_KIND_DOCK:
       return is_granted(run, version.host_id != 0 ? access.piloting() : access.docking(), actor_id);

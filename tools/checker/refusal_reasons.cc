@@ -111,7 +111,8 @@ class RefusalReasons {
     const v1::Trade& trade = content_.trade();
     return can_lack(trade.host_id(), trade.offer().gives(), trade.lot_count()) ||
            can_lack(trade.visitor_id(), trade.offer().takes(), trade.lot_count()) ||
-           can_lack(content_.separate().vessel_id(), content_.separate().part().cargo(), 1);
+           can_lack(content_.separate().vessel_id(), content_.separate().part().cargo(), 1) ||
+           can_lack(content_.discard_cargo().vessel_id(), content_.discard_cargo().goods(), 1);
   }
 
   bool can_have_other_pilot() const {

@@ -105,8 +105,10 @@ bool Run::can_be_thinned(const Version& version, MonotonicTime real_time) const 
 bool Run::can_be_deleted(const Vessel& vessel) const {
   if (vessel.has_head) return false;
   return std::ranges::any_of(vessel.requests, [&](const SentRequest* sent) {
-    return sent->content.has_remove() && !sent->is_refused &&
-           std::max(sent->time_when_sent, sent->reply.write().stamp()) <= cleanup_floor;
+    const auto& versions = sent->reply.operator_result().versions();
+    const int64_t stamp = versions.empty() ? sent->reply.write().stamp() : versions[0].stamp();
+    return get_write_kind(sent->content) == v1::WRITE_KIND_REMOVE && !sent->is_refused &&
+           std::max(sent->time_when_sent, stamp) <= cleanup_floor;
   });
 }
 
@@ -114,6 +116,12 @@ std::vector<uint64_t> get_named_vessels(const v1::Request& request) {
   const v1::OperatorRequest& operation = request.operator_request();
   if (operation.has_grant_goods()) return {operation.grant_goods().vessel_id()};
   if (operation.has_set_lead_limit()) return {operation.set_lead_limit().vessel_id()};
+  if (operation.has_take_goods()) return {operation.take_goods().vessel_id()};
+  if (operation.has_rename_vessel()) return {operation.rename_vessel().vessel_id()};
+  if (operation.has_remove_vessel()) return {operation.remove_vessel().vessel_id()};
+  if (operation.has_undock_vessel()) {
+    return {operation.undock_vessel().visitor_id(), operation.undock_vessel().host_id()};
+  }
   switch (request.kind_case()) {
     case v1::Request::kChangeDefinition:
       return {request.change_definition().vessel_id()};
@@ -135,6 +143,10 @@ std::vector<uint64_t> get_named_vessels(const v1::Request& request) {
       return {request.transfer_ownership().vessel_id()};
     case v1::Request::kSetAccess:
       return {request.set_access().vessel_id()};
+    case v1::Request::kRename:
+      return {request.rename().vessel_id()};
+    case v1::Request::kDiscardCargo:
+      return {request.discard_cargo().vessel_id()};
     case v1::Request::kTakeControl:
       return {request.take_control().vessel_id()};
     case v1::Request::kReleaseControl:
@@ -162,6 +174,10 @@ std::optional<v1::WriteKind> get_write_kind(const v1::Request& request) {
   if (operation.has_create_vessels() || operation.has_relaunch()) return v1::WRITE_KIND_LAUNCH;
   if (operation.has_grant_goods()) return v1::WRITE_KIND_GRANT_GOODS;
   if (operation.has_set_lead_limit()) return v1::WRITE_KIND_SET_ACCESS;
+  if (operation.has_take_goods()) return v1::WRITE_KIND_TAKE_GOODS;
+  if (operation.has_rename_vessel()) return v1::WRITE_KIND_RENAME;
+  if (operation.has_remove_vessel()) return v1::WRITE_KIND_REMOVE;
+  if (operation.has_undock_vessel()) return v1::WRITE_KIND_UNDOCK;
   switch (request.kind_case()) {
     case v1::Request::kLaunch:
       return v1::WRITE_KIND_LAUNCH;
@@ -185,6 +201,10 @@ std::optional<v1::WriteKind> get_write_kind(const v1::Request& request) {
       return v1::WRITE_KIND_TRANSFER_OWNERSHIP;
     case v1::Request::kSetAccess:
       return v1::WRITE_KIND_SET_ACCESS;
+    case v1::Request::kRename:
+      return v1::WRITE_KIND_RENAME;
+    case v1::Request::kDiscardCargo:
+      return v1::WRITE_KIND_DISCARD_CARGO;
     default:
       return std::nullopt;
   }
@@ -203,7 +223,8 @@ uint64_t get_expected_sequence(const Outcome& outcome, uint64_t vessel_id) {
                    request.separate().expected_sequence(), request.remove().expected_sequence(),
                    request.set_offers().expected_sequence(),
                    request.transfer_ownership().expected_sequence(),
-                   request.set_access().expected_sequence(), get_for_role(request.dock()),
+                   request.set_access().expected_sequence(), request.rename().expected_sequence(),
+                   request.discard_cargo().expected_sequence(), get_for_role(request.dock()),
                    get_for_role(request.undock()), get_for_role(request.trade())});
 }
 

@@ -42,6 +42,9 @@ class StreamLoader final : public StreamVisitor {
       }
     } else if (SentRequest* sent = add_attempt(header, request.request_id(), storage_.requests)) {
       sent->content = request;
+      if (request.operator_request().has_announce()) {
+        *sent->content.mutable_send_chat() = to_chat_send(request.operator_request().announce());
+      }
       index_request(*sent);
     }
   }
@@ -199,6 +202,11 @@ class StreamLoader final : public StreamVisitor {
   void add_reply(const EntryHeader& header, Outcome& outcome, const v1::Reply& reply) {
     if (reply.error().code() == v1::OUTCOME_UNKNOWN) return;
     auto* sent = outcome.is_update ? nullptr : static_cast<SentRequest*>(&outcome);
+    if (sent != nullptr && sent->content.has_send_chat() && reply.has_operator_result()) {
+      v1::Reply send_reply;
+      *send_reply.mutable_chat() = reply.operator_result().chat();
+      return add_reply(header, outcome, send_reply);
+    }
     const bool is_write =
         sent == nullptr || get_write_kind(sent->content) || sent->content.has_send_chat();
     const bool has_effect = is_write || is_clock_request(sent->content);

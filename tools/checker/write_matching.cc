@@ -70,6 +70,11 @@ bool matches_request(const Version& version, const SentRequest& sent) {
       return attributes.definition_hash() == request.change_definition().definition();
     case v1::Request::kTransferOwnership:
       return attributes.owner_id() == request.transfer_ownership().new_owner_id();
+    case v1::Request::kRename:
+      return attributes.name() == request.rename().name();
+    case v1::Request::kOperatorRequest:
+      return version.kind != v1::WRITE_KIND_RENAME ||
+             attributes.name() == request.operator_request().rename_vessel().name();
     case v1::Request::kSetAccess:
       return to_comparable(attributes.access()) == to_comparable(request.set_access().access());
     case v1::Request::kSetOffers:

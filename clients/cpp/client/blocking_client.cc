@@ -206,6 +206,21 @@ Result<v1::WriteResult> BlockingClient::set_access(VesselId vessel,
   return extract_result(call(request), &v1::Reply::write);
 }
 
+Result<v1::WriteResult> BlockingClient::rename(VesselId vessel, std::string name) {
+  v1::Rename request;
+  request.set_vessel_id(vessel.value);
+  request.set_name(std::move(name));
+  return extract_result(call(request), &v1::Reply::write);
+}
+
+Result<v1::WriteResult> BlockingClient::discard_cargo(VesselId vessel,
+                                                      const std::vector<v1::Goods>& goods) {
+  v1::DiscardCargo request;
+  request.set_vessel_id(vessel.value);
+  request.mutable_goods()->Add(goods.begin(), goods.end());
+  return extract_result(call(request), &v1::Reply::write);
+}
+
 Result<> BlockingClient::take_control(VesselId vessel) {
   v1::TakeControl request;
   request.set_vessel_id(vessel.value);

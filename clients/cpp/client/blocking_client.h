@@ -52,6 +52,8 @@ class BlockingClient final : private ClientListener {
                                 uint32_t lot_count = 1);
   Result<v1::WriteResult> transfer_ownership(VesselId vessel, PlayerId new_owner);
   Result<v1::WriteResult> set_access(VesselId vessel, const v1::AccessPolicy& access);
+  Result<v1::WriteResult> rename(VesselId vessel, std::string name);
+  Result<v1::WriteResult> discard_cargo(VesselId vessel, const std::vector<v1::Goods>& goods);
   Result<> take_control(VesselId vessel);
   Result<> release_control(VesselId vessel);
 

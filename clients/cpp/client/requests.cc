@@ -33,6 +33,12 @@ v1::Channel make_channel(PlayerId recipient) {
   return channel;
 }
 
+v1::Channel make_announcements_channel() {
+  v1::Channel channel;
+  channel.set_announcements(true);
+  return channel;
+}
+
 v1::Goods make_goods(uint32_t good_id, uint64_t quantity) {
   v1::Goods goods;
   goods.set_good_id(good_id);

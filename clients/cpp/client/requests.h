@@ -18,6 +18,7 @@ v1::Focus make_focus(VesselId vessel);
 v1::Channel make_channel(std::string name);
 v1::Channel make_channel(GroupId group);
 v1::Channel make_channel(PlayerId recipient);
+v1::Channel make_announcements_channel();
 v1::Goods make_goods(uint32_t good_id, uint64_t quantity);
 // Drops the epoch of `motion`: a state holds at the stamp of the write that carries it.
 v1::VesselState make_vessel_state(const Motion& motion);
@@ -59,6 +60,8 @@ SUBSPACE_REQUEST(SetOffers, mutable_set_offers)
 SUBSPACE_REQUEST(Trade, mutable_trade)
 SUBSPACE_REQUEST(TransferOwnership, mutable_transfer_ownership)
 SUBSPACE_REQUEST(SetAccess, mutable_set_access)
+SUBSPACE_REQUEST(Rename, mutable_rename)
+SUBSPACE_REQUEST(DiscardCargo, mutable_discard_cargo)
 SUBSPACE_REQUEST(TakeControl, mutable_take_control)
 SUBSPACE_REQUEST(ReleaseControl, mutable_release_control)
 SUBSPACE_REQUEST(Warp, mutable_warp)
@@ -96,6 +99,13 @@ SUBSPACE_OPERATOR_REQUEST(EraseAccount, mutable_erase_account)
 SUBSPACE_OPERATOR_REQUEST(ConfigureChannel, mutable_configure_channel)
 SUBSPACE_OPERATOR_REQUEST(RedactChat, mutable_redact_chat)
 SUBSPACE_OPERATOR_REQUEST(GetUniverseStatus, mutable_get_universe_status)
+SUBSPACE_OPERATOR_REQUEST(TakeGoods, mutable_take_goods)
+SUBSPACE_OPERATOR_REQUEST(RenameVessel, mutable_rename_vessel)
+SUBSPACE_OPERATOR_REQUEST(RemoveVessel, mutable_remove_vessel)
+SUBSPACE_OPERATOR_REQUEST(UndockVessel, mutable_undock_vessel)
+SUBSPACE_OPERATOR_REQUEST(GetVesselAtTime, mutable_get_vessel)
+SUBSPACE_OPERATOR_REQUEST(ReadEvents, mutable_read_events)
+SUBSPACE_OPERATOR_REQUEST(Announce, mutable_announce)
 
 #undef SUBSPACE_OPERATOR_REQUEST
 #undef SUBSPACE_REQUEST

@@ -11,7 +11,7 @@ constexpr Duration kRestorationRetryDelay = 500ms;
 
 bool is_same_channel(const v1::Channel& left, const v1::Channel& right) {
   return left.group_id() == right.group_id() && left.player_id() == right.player_id() &&
-         left.name() == right.name();
+         left.name() == right.name() && left.announcements() == right.announcements();
 }
 
 }  // namespace

@@ -165,6 +165,12 @@ class Client:
     async def set_access(self, vessel_id: int, access: v1.AccessPolicy) -> v1.WriteResult:
         return (await self.send(v1.SetAccess(vessel_id=vessel_id, access=access))).write
 
+    async def rename(self, vessel_id: int, name: str) -> v1.WriteResult:
+        return (await self.send(v1.Rename(vessel_id=vessel_id, name=name))).write
+
+    async def discard_cargo(self, vessel_id: int, goods: Iterable[v1.Goods]) -> v1.WriteResult:
+        return (await self.send(v1.DiscardCargo(vessel_id=vessel_id, goods=goods))).write
+
     async def take_control(self, vessel_id: int) -> None:
         await self.send(v1.TakeControl(vessel_id=vessel_id))
 

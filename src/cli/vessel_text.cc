@@ -1,0 +1,64 @@
+#include "cli/vessel_text.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/strip.h>
+#include <fmt/format.h>
+
+#include "cli/admin_session.h"
+#include "cli/text_table.h"
+#include "cli/time_text.h"
+
+namespace subspace {
+namespace {
+
+std::string format_enum_name(const std::string& name, const char* prefix) {
+  return absl::AsciiStrToLower(absl::StripPrefix(name, prefix));
+}
+
+std::string format_optional_id(uint64_t id) { return id != 0 ? std::to_string(id) : "-"; }
+
+std::string format_cargo(const v1::VesselAttributes& attributes) {
+  std::vector<std::string> entries;
+  for (const v1::Goods& goods : attributes.cargo()) {
+    entries.push_back(fmt::format("{}={}", goods.good_id(), goods.quantity()));
+  }
+  return entries.empty() ? "-" : fmt::format("{}", fmt::join(entries, ","));
+}
+
+}  // namespace
+
+std::string format_write_kind(const v1::VesselVersion& version) {
+  return format_enum_name(v1::WriteKind_Name(version.write_kind()), "WRITE_KIND_");
+}
+
+std::string format_actor(const v1::VesselVersion& event) {
+  return event.actor_id() != 0 ? std::to_string(event.actor_id()) : "operator";
+}
+
+std::string format_versions(const v1::OperatorResult& result) {
+  TextTable table({"sequence", "write", "actor", "stamp", "real time", "partner", "name"});
+  for (const v1::VesselVersion& version : result.versions()) {
+    const bool is_event = version.write_kind() != v1::WRITE_KIND_UPDATE;
+    table.add_row(
+        version.sequence(), format_write_kind(version), is_event ? format_actor(version) : "-",
+        format_time(version.stamp()), format_real_time(version.real_time_ms()),
+        format_optional_id(version.partner_id()), escape_text(version.attributes().name()));
+  }
+  return table.format();
+}
+
+std::string format_vessels(const v1::OperatorResult& result) {
+  TextTable table({"vessel", "kind", "owner", "status", "host", "stamp", "cargo", "name"});
+  for (const v1::VesselRecord& vessel : result.vessels().vessels()) {
+    const v1::VesselAttributes& attributes = vessel.version().attributes();
+    table.add_row(vessel.version().vessel_id(),
+                  format_enum_name(v1::VesselKind_Name(attributes.kind()), "VESSEL_KIND_"),
+                  format_optional_id(attributes.owner_id()),
+                  format_enum_name(v1::VesselStatus_Name(vessel.status()), "VESSEL_STATUS_"),
+                  format_optional_id(attributes.host_id()), format_time(vessel.version().stamp()),
+                  format_cargo(attributes), escape_text(attributes.name()));
+  }
+  return table.format();
+}
+
+}  // namespace subspace

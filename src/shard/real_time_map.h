@@ -1,0 +1,29 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "common/time.h"
+#include "shard/record_map.h"
+
+namespace subspace {
+
+// Converts cluster time to real time, in milliseconds since 1970. Their difference grows whenever
+// the cluster is down, so leaders put it into the log. No decision depends on it.
+class RealTimeMap {
+ public:
+  static constexpr size_t kMaxOffsetCount = 1024;
+
+  explicit RealTimeMap(RecordSet& records) : offsets_(records, RecordKind::kRealTimeOffsets) {}
+
+  // From `start_time` on, real time is cluster time plus `offset_ms`.
+  void set_offset(ClusterTime start_time, int64_t offset_ms);
+  // Both are for any `time` from the first offset on, and otherwise return nothing and zero.
+  std::optional<int64_t> find_offset_ms(ClusterTime time) const;
+  int64_t get_real_time_ms(ClusterTime time) const;
+
+ private:
+  RecordValue<std::map<ClusterTime, int64_t>> offsets_;
+};
+
+}  // namespace subspace
