@@ -53,7 +53,8 @@ void add_node_routes(RouteTable& routes, const AdminContext& context) {
       });
   routes.add_json_route<NoBody, internal::NodeIdentity>(
       "/v1/node", "This process's id, addresses and cluster",
-      [&](const NoBody& /*request*/, const auto& respond) { respond(get_identity(context)); });
+      [&](const NoBody& /*request*/, const auto& respond) { respond(get_identity(context)); },
+      Access::kModerator);
   routes.add_json_route<NoBody, internal::Topology>(
       "/v1/cluster/topology", "The settings, nodes and placements that this node knows",
       [&](const NoBody& /*request*/, const auto& respond) {

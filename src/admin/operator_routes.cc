@@ -5,9 +5,9 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 
-#include "common/log.h"
 #include "model/reply.h"
 #include "model/version.h"
+#include "operations/operator_access.h"
 #include "orbit/propagation.h"
 #include "subspace/internal/admin.pb.h"
 
@@ -45,26 +45,27 @@ XXH128_hash_t make_request_ids(EventLoop& loop, const HttpRequest& request) {
 }
 
 // Responds with any error; `on_result` responds otherwise.
-void execute_request(Node& node, XXH128_hash_t ids, const v1::OperatorRequest& request,
-                     const HttpResponder& respond,
+void execute_request(Node& node, const Identity& caller, XXH128_hash_t ids,
+                     const v1::OperatorRequest& request, const HttpResponder& respond,
                      std::function<void(const v1::OperatorResult&)> on_result) {
   GatewayServices* services = node.find_gateway_services();
   if (services == nullptr) return respond(make_error_response(node.check_readiness()));
   services->operations.execute_request(
-      ids.low64 | 1, ids.high64 >> 2 | 1, request,
+      caller, ids.low64 | 1, ids.high64 >> 2 | 1, request,
       [respond, on_result = std::move(on_result)](const v1::Reply& reply) {
         if (reply.has_error()) return respond(make_error_response(reply.error()));
         on_result(reply.operator_result());
       });
 }
 
-void serve_request(Node& node, const FieldDescriptor& kind, HttpRequest request,
+void serve_request(Node& node, const FieldDescriptor& kind, RouteRequest request,
                    const HttpResponder& respond) {
   EventLoop& loop = node.get_context().loop;
   const auto decoded = std::make_shared<StatusOr<v1::OperatorRequest>>(absl::in_place);
-  auto execute = [&node, &loop, ids = make_request_ids(loop, request), decoded, respond] {
+  auto execute = [&node, &loop, caller = request.caller, ids = make_request_ids(loop, request),
+                  decoded, respond] {
     if (!decoded->ok()) return respond(make_error_response(decoded->status()));
-    execute_request(node, ids, **decoded, respond,
+    execute_request(node, caller, ids, **decoded, respond,
                     [&loop, respond](const auto& result) { send_message(loop, result, respond); });
   };
   const size_t body_bytes = request.body.size();
@@ -78,9 +79,12 @@ void serve_request(Node& node, const FieldDescriptor& kind, HttpRequest request,
 void add_request_route(RouteTable& routes, Node& node, const FieldDescriptor& kind) {
   std::string summary = absl::StrReplaceAll(kind.name(), {{"_", " "}});
   summary[0] = absl::ascii_toupper(summary[0]);
+  const bool is_moderation =
+      is_moderation_kind(static_cast<v1::OperatorRequest::KindCase>(kind.number()));
   routes.add_route("/v1/operator/" + kind.name(),
                    {.method = "POST",
                     .summary = std::move(summary),
+                    .access = is_moderation ? Access::kModerator : Access::kOperator,
                     .handler = std::bind_front(serve_request, std::ref(node), std::cref(kind)),
                     .request_type = kind.message_type(),
                     .response_type = v1::OperatorResult::descriptor(),
@@ -103,7 +107,7 @@ internal::MapPage make_map_page(const SolarSystem& system, const v1::VesselPage&
   return page;
 }
 
-void serve_map_page(Node& node, const HttpRequest& request, const HttpResponder& respond) {
+void serve_map_page(Node& node, const RouteRequest& request, const HttpResponder& respond) {
   internal::GetMapPage query;
   if (const Status status = decode_request_body(request, query); !status.ok()) {
     return respond(make_error_response(status));
@@ -112,10 +116,12 @@ void serve_map_page(Node& node, const HttpRequest& request, const HttpResponder&
   listing.mutable_list_vessels()->set_time(query.time());
   listing.mutable_list_vessels()->mutable_listing()->set_body_id(query.body_id());
   listing.mutable_list_vessels()->mutable_listing()->set_after_vessel_id(query.after_vessel_id());
-  execute_request(node, {}, listing, respond, [&node, respond](const v1::OperatorResult& result) {
-    send_message(node.get_context().loop,
-                 make_map_page(node.find_rules()->solar_system, result.vessels()), respond);
-  });
+  execute_request(node, request.caller, {}, listing, respond,
+                  [&node, respond](const v1::OperatorResult& result) {
+                    send_message(node.get_context().loop,
+                                 make_map_page(node.find_rules()->solar_system, result.vessels()),
+                                 respond);
+                  });
 }
 
 void add_storage_bytes(const internal::StorageBytes& part, internal::StorageBytes& total) {
@@ -138,20 +144,21 @@ internal::HistoryStatus sum_storage(const internal::ClusterStatus& cluster) {
   return history;
 }
 
-void serve_history(Node& node, const HttpRequest& /*request*/, const HttpResponder& respond) {
+void serve_history(Node& node, const RouteRequest& request, const HttpResponder& respond) {
   internal::ControlRequest status_request;
   status_request.mutable_get_cluster_status();
-  node.get_control().execute_request(status_request, [&node, respond](const auto& status) {
-    if (!status.ok()) return respond(make_error_response(status.status()));
-    auto add_universe = [history = sum_storage(status->cluster_status()),
-                         respond](const v1::OperatorResult& result) mutable {
-      *history.mutable_universe() = result.universe_status();
-      respond({.body = encode_json(history)});
-    };
-    v1::OperatorRequest universe_request;
-    universe_request.mutable_get_universe_status();
-    execute_request(node, {}, universe_request, respond, std::move(add_universe));
-  });
+  node.get_control().execute_request(
+      status_request, [&node, caller = request.caller, respond](const auto& status) {
+        if (!status.ok()) return respond(make_error_response(status.status()));
+        auto add_universe = [history = sum_storage(status->cluster_status()),
+                             respond](const v1::OperatorResult& result) mutable {
+          *history.mutable_universe() = result.universe_status();
+          respond({.body = encode_json(history)});
+        };
+        v1::OperatorRequest universe_request;
+        universe_request.mutable_get_universe_status();
+        execute_request(node, caller, {}, universe_request, respond, std::move(add_universe));
+      });
 }
 
 StatusOr<internal::BodyList> list_bodies(const Node& node) {
@@ -169,16 +176,17 @@ StatusOr<internal::BodyList> list_bodies(const Node& node) {
 
 StatusOr<internal::IssuedToken> issue_token(const TokenVerifier& tokens,
                                             const internal::IssueToken& request) {
-  if ((request.player_id() != 0) + request.is_operator() + request.is_monitor() != 1) {
+  if ((request.player_id() != 0) + request.is_operator() + request.is_moderator() +
+          request.is_monitor() !=
+      1) {
     return absl::InvalidArgumentError(
-        "exactly one of player_id, is_operator and is_monitor must be set");
+        "exactly one of player_id, is_operator, is_moderator and is_monitor must be set");
   }
   const std::chrono::seconds lifetime = request.lifetime_s() != 0 ? request.lifetime_s() * 1s : 24h;
   const Identity identity{PlayerId(request.player_id()), request.is_operator(),
-                          request.is_monitor()};
+                          request.is_monitor(), request.is_moderator(), request.subject()};
   internal::IssuedToken issued;
   SUBSPACE_ASSIGN_OR_RETURN(*issued.mutable_token(), tokens.issue_token(identity, lifetime));
-  log_info("operator: issue_token {{ {} }}", request.ShortDebugString());
   return issued;
 }
 
@@ -198,7 +206,8 @@ void add_operator_routes(RouteTable& routes, Node& node) {
                                    .response_type = internal::HistoryStatus::descriptor()});
   routes.add_json_route<NoBody, internal::BodyList>(
       "/v1/bodies", "The bodies of the universe",
-      [&node](const NoBody& /*request*/, const auto& respond) { respond(list_bodies(node)); });
+      [&node](const NoBody& /*request*/, const auto& respond) { respond(list_bodies(node)); },
+      Access::kModerator);
   routes.add_json_route<internal::IssueToken, internal::IssuedToken>(
       "/v1/tokens", "Signs a token with the node's first secret or private key",
       [&node](const auto& request, const auto& respond) {

@@ -1,13 +1,14 @@
 #include "admin/route_table.h"
 
 #include "common/check.h"
-
 #include "http/json_check.h"
+#include "operations/operator_access.h"
 
 namespace subspace {
 namespace {
 
 constexpr int kHttpMethodNotAllowed = 405;
+constexpr size_t kMaxLoggedBodyBytes = 1000;
 
 }  // namespace
 
@@ -27,9 +28,8 @@ void RouteTable::handle_request(HttpRequest request, HttpResponder respond) cons
     return respond(make_error_response(absl::NotFoundError("no such path; see /openapi.json")));
   }
   const auto& [path, route] = *entry;
-  if (const Status status = check_access(route.access, request.bearer_token); !status.ok()) {
-    return respond(make_error_response(status));
-  }
+  const StatusOr<Identity> caller = authorize_caller(route.access, request.bearer_token);
+  if (!caller.ok()) return respond(make_error_response(caller.status()));
   if (request.method != route.method) {
     HttpResponse response = make_error_response(
         absl::InvalidArgumentError(fmt::format("{} requires the method {}", path, route.method)));
@@ -40,19 +40,34 @@ void RouteTable::handle_request(HttpRequest request, HttpResponder respond) cons
     return respond(make_error_response(absl::InvalidArgumentError("a GET request has no body")));
   }
   if (request.is_body_pending) return respond({.status_code = kHttpContinue});
-  route.handler(std::move(request), std::move(respond));
+  route.handler({std::move(request), *caller}, std::move(respond));
 }
 
-Status RouteTable::check_access(Access access, const std::string& token) const {
-  if (access == Access::kPublic) return absl::OkStatus();
+HttpResponder RouteTable::log_response(const RouteRequest& request,
+                                       const google::protobuf::Message& body,
+                                       HttpResponder respond) {
+  std::string action = fmt::format("{} {{ {} }}", request.path,
+                                   body.ShortDebugString().substr(0, kMaxLoggedBodyBytes));
+  return [caller = request.caller, action = std::move(action),
+          respond = std::move(respond)](HttpResponse response) {
+    const int code = response.status_code;
+    log_operator_action(caller, action, code == kHttpOk ? "done" : fmt::format("status {}", code));
+    respond(std::move(response));
+  };
+}
+
+StatusOr<Identity> RouteTable::authorize_caller(Access access, const std::string& token) const {
+  if (access == Access::kPublic) return Identity();
   if (token.empty()) {
     return absl::UnauthenticatedError("the header \"Authorization: Bearer <token>\" is missing");
   }
   const StatusOr<Identity> identity = tokens_.verify_token(token);
   if (!identity.ok()) return absl::UnauthenticatedError(identity.status().message());
-  if (access == Access::kMonitor && identity->is_monitor) return absl::OkStatus();
-  if (!identity->is_operator) return absl::PermissionDeniedError("the token is not an operator's");
-  return absl::OkStatus();
+  if (identity->is_operator || (access == Access::kMonitor && identity->is_monitor) ||
+      (access == Access::kModerator && identity->is_moderator)) {
+    return identity;
+  }
+  return absl::PermissionDeniedError("the token is not an operator's");
 }
 
 }  // namespace subspace

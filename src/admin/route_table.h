@@ -12,15 +12,20 @@
 
 namespace subspace {
 
-// The least privileged token that a route accepts.
-enum class Access : uint8_t { kPublic, kMonitor, kOperator };
+// The token that a route accepts besides an operator's.
+enum class Access : uint8_t { kPublic, kMonitor, kModerator, kOperator };
+
+struct RouteRequest : HttpRequest {
+  // Empty on a public route.
+  Identity caller;
+};
 
 struct Route {
   std::string method = "GET";
   // For the OpenAPI description, which omits a route without one.
   std::string summary;
   Access access = Access::kOperator;
-  HttpHandler handler;
+  std::function<void(RouteRequest, HttpResponder)> handler;
   // Set if the body is this message in JSON.
   const google::protobuf::Descriptor* request_type = nullptr;
   const google::protobuf::Descriptor* response_type = nullptr;
@@ -42,17 +47,18 @@ class RouteTable {
 
   void add_route(std::string path, Route route);
 
-  // A GET route if `Request` is NoBody, and otherwise a POST route.
+  // A GET route if `Request` is NoBody, and otherwise a POST route, whose requests are logged.
   template <typename Request, typename Response>
   void add_json_route(std::string path, std::string summary,
                       std::function<void(const Request&, MessageResponder<Response>)> handler,
                       Access access = Access::kOperator) {
     constexpr bool kHasBody = !std::is_same_v<Request, NoBody>;
-    const auto decode_and_handle = [handler](const HttpRequest& request, HttpResponder respond) {
+    const auto decode_and_handle = [handler](const RouteRequest& request, HttpResponder respond) {
       Request message;
       if (const Status status = decode_request_body(request, message); !status.ok()) {
         return respond(make_error_response(status));
       }
+      if (kHasBody) respond = log_response(request, message, std::move(respond));
       handler(message, [respond](const StatusOr<Response>& response) {
         respond(response.ok() ? HttpResponse{.body = encode_json(*response)}
                               : make_error_response(response.status()));
@@ -72,7 +78,9 @@ class RouteTable {
   const std::map<std::string, Route>& get_routes() const { return routes_; }
 
  private:
-  Status check_access(Access access, const std::string& token) const;
+  static HttpResponder log_response(const RouteRequest& request,
+                                    const google::protobuf::Message& body, HttpResponder respond);
+  StatusOr<Identity> authorize_caller(Access access, const std::string& token) const;
 
   const TokenVerifier& tokens_;
   std::map<std::string, Route> routes_;

@@ -122,16 +122,17 @@ Status check_audience(const Json& claims, const std::string& audience) {
 
 StatusOr<Identity> read_identity(const Json& claims) {
   const Json& role = get_member(claims, "role");
-  if (role == "operator") return Identity::make_operator();
-  if (role == "monitor") return Identity{.is_monitor = true};
+  const Json& subject_claim = get_member(claims, "sub");
+  std::string subject;
+  if (subject_claim.is_string()) subject = subject_claim.get<std::string>();
+  if (subject_claim.is_number()) subject = subject_claim.dump();
+  if (role == "operator") return Identity{.is_operator = true, .subject = subject};
+  if (role == "moderator") return Identity{.is_moderator = true, .subject = subject};
+  if (role == "monitor") return Identity{.is_monitor = true, .subject = subject};
 
-  const Json& subject = get_member(claims, "sub");
-  std::string digits;
-  if (subject.is_string()) digits = subject.get<std::string>();
-  if (subject.is_number()) digits = subject.dump();
   Identity identity;
-  const char* end = digits.data() + digits.size();
-  if (std::from_chars(digits.data(), end, identity.player.value).ptr != end ||
+  const char* end = subject.data() + subject.size();
+  if (std::from_chars(subject.data(), end, identity.player.value).ptr != end ||
       !identity.is_player()) {
     return absl::InvalidArgumentError("the token's sub claim is not a positive 64-bit integer");
   }
@@ -165,8 +166,11 @@ StatusOr<std::string> TokenKey::sign_token(const Identity& identity,
                                            const std::string& audience) const {
   Json claims = {{"exp", expiry_time.time_since_epoch() / 1s}};
   if (!audience.empty()) claims["aud"] = audience;
+  if (!identity.subject.empty()) claims["sub"] = identity.subject;
   if (identity.is_operator) {
     claims["role"] = "operator";
+  } else if (identity.is_moderator) {
+    claims["role"] = "moderator";
   } else if (identity.is_monitor) {
     claims["role"] = "monitor";
   } else {

@@ -16,8 +16,8 @@ namespace subspace {
 // node's configured audience, so every node accepts this one too, from an operator key only.
 inline constexpr char kToolAudience[] = "urn:subspace:tools";
 
-// Whom a token identifies: a player, the operator, or a monitor, which reads only metrics and
-// cluster health.
+// Whom a token identifies: a player, an operator, a moderator, or a monitor, which reads only
+// metrics and cluster health.
 struct Identity {
   static Identity make_operator() { return {.is_operator = true}; }
 
@@ -26,6 +26,9 @@ struct Identity {
   PlayerId player;
   bool is_operator = false;
   bool is_monitor = false;
+  bool is_moderator = false;
+  // The `sub` claim of any token but a player's. It may be empty.
+  std::string subject;
 };
 
 struct VerifiedToken : Identity {

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "cli/role_arguments.h"
 #include "cli/shared_arguments.h"
 #include "subspace/v1/operator.pb.h"
 
@@ -28,11 +29,10 @@ struct AdminArguments {
   std::string subspace_id;
   std::string file;
   std::string kind;
+  RoleArguments role;
   bool is_undo = false;
   bool is_ceiling = false;
   bool is_reference = false;
-  bool is_operator = false;
-  bool is_monitor = false;
   bool is_confirmed = false;
   bool includes_updates = false;
   bool is_following = false;

@@ -11,13 +11,17 @@ namespace {
 enum class SubspaceFilter { kAll, kEvents };
 
 Status issue_token(const AdminSession& session) {
-  if ((session.player_id != 0) + session.is_operator + session.is_monitor != 1) {
-    return absl::InvalidArgumentError("pass one of --player, --operator and --monitor");
+  if (session.role.count_roles() != 1) {
+    return absl::InvalidArgumentError(
+        "pass one of --player, --operator, --moderator and --monitor");
   }
+  const Identity identity = session.role.make_identity();
   internal::IssueToken request;
-  request.set_player_id(session.player_id);
-  request.set_is_operator(session.is_operator);
-  request.set_is_monitor(session.is_monitor);
+  request.set_player_id(identity.player.value);
+  request.set_is_operator(identity.is_operator);
+  request.set_is_moderator(identity.is_moderator);
+  request.set_is_monitor(identity.is_monitor);
+  request.set_subject(identity.subject);
   request.set_lifetime_s(session.lifetime_s);
   SUBSPACE_ASSIGN_OR_RETURN(
       const auto issued, session.client.post_message<internal::IssuedToken>("/v1/tokens", request));
@@ -128,10 +132,7 @@ void add_universe_commands(CommandLine& admin) {
   add_admin_command(admin, "subspaces", "List the subspaces, latest first",
                     std::bind_front(list_subspaces, SubspaceFilter::kAll));
   AdminCommand token = add_admin_command(admin, "token", "Have a node sign a token", issue_token);
-  token.add_option("--player", token.arguments.player_id, {1}, "Sign for this player id");
-  token.add_flag("--operator", token.arguments.is_operator, "Sign for the operator");
-  token.add_flag("--monitor", token.arguments.is_monitor,
-                 "Sign for a reader of metrics and cluster status only");
+  token.arguments.role.add_options(token);
   token.add_option("--lifetime", token.arguments.lifetime_s, {1, UINT32_MAX},
                    "Seconds until it expires; by default one day");
   add_event_commands(admin);

@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 
+#include "cli/role_arguments.h"
 #include "cluster/placement.h"
 #include "config/text_file.h"
 #include "config/toml_reader.h"
@@ -51,7 +52,7 @@ StatusOr<std::vector<AdminClient>> ConnectionArguments::list_nodes() const {
     }
     SUBSPACE_ASSIGN_OR_RETURN(const auto cluster, ClusterDirectory::open(directory));
     if (token.empty()) {
-      client.token = cluster.sign_token(Identity::make_operator());
+      client.token = cluster.sign_token({.is_operator = true, .subject = get_user_name()});
       client.token_key_file = cluster.get_manifest().token_key_file();
     }
     client.trusted_certificates_pem = cluster.get_ca_certificate_pem();

@@ -1,4 +1,5 @@
 #include "cli/commands.h"
+#include "cli/role_arguments.h"
 #include "cli/shared_arguments.h"
 #include "deployment/cluster_directory.h"
 #include "server/credentials.h"
@@ -11,9 +12,7 @@ constexpr uint64_t kMaxLifetimeSeconds = 3650 * kDay / 1s;
 struct TokenArguments {
   std::string directory = kDefaultClusterDirectory;
   std::string key_file;
-  uint64_t player_id = 0;
-  bool is_operator = false;
-  bool is_monitor = false;
+  RoleArguments role;
   bool generates_secret = false;
   uint64_t lifetime_seconds = kDay / 1s;
   std::string audience;
@@ -26,11 +25,9 @@ StatusOr<TokenKey> load_key(const TokenArguments& arguments) {
 }
 
 Status print_token(const TokenArguments& arguments) {
-  if ((arguments.player_id != 0) + arguments.is_operator + arguments.is_monitor +
-          arguments.generates_secret !=
-      1) {
+  if (arguments.role.count_roles() + arguments.generates_secret != 1) {
     return absl::InvalidArgumentError(
-        "pass one of --player, --operator, --monitor and --generate-secret");
+        "pass one of --player, --operator, --moderator, --monitor and --generate-secret");
   }
   if (arguments.generates_secret) {
     fmt::print("{}\n", TokenKey::generate_secret());
@@ -39,7 +36,7 @@ Status print_token(const TokenArguments& arguments) {
   SUBSPACE_ASSIGN_OR_RETURN(const TokenKey key, load_key(arguments));
   SUBSPACE_ASSIGN_OR_RETURN(
       const std::string token,
-      key.sign_token({PlayerId(arguments.player_id), arguments.is_operator, arguments.is_monitor},
+      key.sign_token(arguments.role.make_identity(),
                      std::chrono::seconds(arguments.lifetime_seconds), arguments.audience));
   fmt::print("{}\n", token);
   return absl::OkStatus();
@@ -50,10 +47,7 @@ Status print_token(const TokenArguments& arguments) {
 void add_token_command(CommandLine& program) {
   CommandLine command = program.add_command("token", "Sign a login token");
   TokenArguments& arguments = command.set_action(print_token);
-  command.add_option("--player", arguments.player_id, {1}, "Sign for this player id");
-  command.add_flag("--operator", arguments.is_operator, "Sign for the operator");
-  command.add_flag("--monitor", arguments.is_monitor,
-                   "Sign for a reader of metrics and cluster status only");
+  arguments.role.add_options(command);
   command.add_flag("--generate-secret", arguments.generates_secret,
                    "Print a new secret for a key file instead");
   add_cluster_directory_option(command, arguments.directory);

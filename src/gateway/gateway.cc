@@ -91,11 +91,10 @@ void Gateway::on_login(ClientConnection& connection, const v1::Login& login) {
   if (identity->is_monitor) {
     return connection.disconnect(make_error(v1::UNAUTHENTICATED, "a monitor token cannot log in"));
   }
-  if (!identity->is_operator) return admit_player(connection, identity->player, login);
+  if (identity->is_player()) return admit_player(connection, identity->player, login);
   if (shard_health_.is_node_isolated()) return connection.disconnect(make_unreachable_error({}));
   connection.start_session(
-      std::make_unique<OperatorSession>(context_, connection, login.client_id(),
-                                        identity->remaining_lifetime),
+      std::make_unique<OperatorSession>(context_, connection, login.client_id(), *identity),
       /*is_operator=*/true);
   connection.send_welcome({});
 }

@@ -5,17 +5,18 @@
 namespace subspace {
 
 OperatorSession::OperatorSession(GatewayContext& context, ClientConnection& connection,
-                                 uint64_t client_id, Duration token_lifetime)
+                                 uint64_t client_id, const VerifiedToken& token)
     : context_(context),
       connection_(connection),
       client_id_(client_id),
+      caller_(token),
       expiry_timer_(
           context.loop,
           [this] {
             connection_.disconnect(make_error(v1::UNAUTHENTICATED, "the token has expired"));
           }),
       tasks_(context.loop) {
-  expiry_timer_.start(token_lifetime);
+  expiry_timer_.start(token.remaining_lifetime);
 }
 
 void OperatorSession::handle_frame(const v1::ClientFrame& frame) {
@@ -28,7 +29,7 @@ void OperatorSession::handle_frame(const v1::ClientFrame& frame) {
                                  "an operator's request needs request_id and operator_request")));
       continue;
     }
-    context_.operations.execute_request(client_id_, request_id, request.operator_request(),
+    context_.operations.execute_request(caller_, client_id_, request_id, request.operator_request(),
                                         tasks_.guard([this, request_id](const v1::Reply& reply) {
                                           send_reply(request_id, reply);
                                         }));

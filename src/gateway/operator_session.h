@@ -1,16 +1,18 @@
 #pragma once
 
+#include "auth/token.h"
 #include "common/timer.h"
 #include "gateway/client_connection.h"
 
 namespace subspace {
 
-// An operator's connection. It has no clock and no view, and accepts only operator requests.
+// An operator's or moderator's connection. It has no clock and no view, and accepts only operator
+// requests.
 class OperatorSession final : public Session {
  public:
-  // Disconnects after `token_lifetime`.
+  // Disconnects when `token` expires.
   OperatorSession(GatewayContext& context, ClientConnection& connection, uint64_t client_id,
-                  Duration token_lifetime);
+                  const VerifiedToken& token);
 
   void handle_frame(const v1::ClientFrame& frame) override;
   size_t get_unanswered_count() const override { return unanswered_count_; }
@@ -21,6 +23,7 @@ class OperatorSession final : public Session {
   GatewayContext& context_;
   ClientConnection& connection_;
   const uint64_t client_id_;
+  const Identity caller_;
   size_t unanswered_count_ = 0;
   Timer expiry_timer_;
   TaskScope tasks_;

@@ -1,1 +1,1 @@
-subspace_add_library(operations subspace_shard_link subspace_view absl::strings)
+subspace_add_library(operations subspace_auth subspace_shard_link subspace_view absl::strings)

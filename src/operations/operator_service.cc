@@ -1,7 +1,7 @@
 #include "operations/operator_service.h"
 
-#include "common/log.h"
 #include "model/reply.h"
+#include "operations/operator_access.h"
 
 namespace subspace {
 namespace {
@@ -17,6 +17,13 @@ std::string describe_request(const v1::OperatorRequest& request) {
   return request.ShortDebugString();
 }
 
+// Every write, and the reads of private data.
+bool is_logged(const v1::OperatorRequest& request) {
+  const v1::Channel& channel = request.read_chat().channel();
+  return !OperatorReads::is_read(request) || request.has_export_account() ||
+         channel.has_player_id() || channel.has_group_id();
+}
+
 }  // namespace
 
 OperatorService::OperatorService(EventLoop& loop, const v1::Settings& settings, uint64_t cluster_id,
@@ -28,26 +35,29 @@ OperatorService::OperatorService(EventLoop& loop, const v1::Settings& settings, 
       reads_(loop, settings, cluster_id, clock, shards, views, directory),
       writes_(loop, settings, shards, views) {}
 
-void OperatorService::execute_request(uint64_t client_id, uint64_t request_id,
-                                      const v1::OperatorRequest& request, ReplyCallback on_reply) {
+void OperatorService::execute_request(const Identity& caller, uint64_t client_id,
+                                      uint64_t request_id, const v1::OperatorRequest& request,
+                                      ReplyCallback on_reply) {
   if (const Refusal refusal = validator_.check_operator_request(request)) {
     return on_reply(make_error_reply(*refusal));
   }
-  if (OperatorReads::is_read(request)) {
-    if (request.has_export_account()) log_info("operator: {}", describe_request(request));
-    return reads_.execute_read(request, std::move(on_reply));
+  if (is_logged(request)) {
+    on_reply = [caller, action = describe_request(request),
+                on_reply = std::move(on_reply)](const v1::Reply& reply) mutable {
+      log_operator_action(caller, action,
+                          reply.has_error() ? v1::ErrorCode_Name(reply.error().code()) : "done");
+      on_reply(reply);
+    };
   }
-  writes_.execute_write(
-      {.client_id = client_id,
-       .request_id = request_id,
-       .receive_time = clock_.get_time(),
-       .request = request},
-      [action = describe_request(request),
-       on_reply = std::move(on_reply)](const v1::Reply& reply) mutable {
-        log_info("operator: {}: {}", action,
-                 reply.has_error() ? v1::ErrorCode_Name(reply.error().code()) : "done");
-        on_reply(reply);
-      });
+  if (const Refusal refusal = check_operator_access(caller, request)) {
+    return on_reply(make_error_reply(*refusal));
+  }
+  if (OperatorReads::is_read(request)) return reads_.execute_read(request, std::move(on_reply));
+  writes_.execute_write({.client_id = client_id,
+                         .request_id = request_id,
+                         .receive_time = clock_.get_time(),
+                         .request = request},
+                        std::move(on_reply));
 }
 
 }  // namespace subspace

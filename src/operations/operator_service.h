@@ -2,6 +2,7 @@
 
 #include <cstdint>
 
+#include "auth/token.h"
 #include "cluster/cluster_clock.h"
 #include "model/validation.h"
 #include "operations/operator_reads.h"
@@ -10,7 +11,7 @@
 namespace subspace {
 
 // Serves operator requests from any node, for the client protocol and the HTTP API alike. The
-// caller has checked the operator's token. The constructor's arguments outlive it, and none of them
+// caller has verified the token. The constructor's arguments outlive it, and none of them
 // may run a callback after it is destroyed.
 class OperatorService {
  public:
@@ -20,8 +21,8 @@ class OperatorService {
 
   // A repeated (client_id, request_id) has one effect. `on_reply` gets operator_result or error,
   // possibly before this returns.
-  void execute_request(uint64_t client_id, uint64_t request_id, const v1::OperatorRequest& request,
-                       ReplyCallback on_reply);
+  void execute_request(const Identity& caller, uint64_t client_id, uint64_t request_id,
+                       const v1::OperatorRequest& request, ReplyCallback on_reply);
 
  private:
   const RequestValidator& validator_;

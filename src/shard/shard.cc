@@ -209,8 +209,9 @@ void Shard::answer_owner_clock_query(OwnerClockQuery query) {
 Checkpoint Shard::begin_checkpoint() {
   std::vector<decltype(Checkpoint::encode)> encoders;
   std::vector<Task> completions;
-  for (Checkpoint& part : std::array{chat_.begin_checkpoint(history_->get_tiering_changes()), history_->begin_checkpoint(),
-                                     event_stream_.begin_checkpoint()}) {
+  for (Checkpoint& part :
+       std::array{chat_.begin_checkpoint(history_->get_tiering_changes()),
+                  history_->begin_checkpoint(), event_stream_.begin_checkpoint()}) {
     encoders.push_back(std::move(part.encode));
     completions.push_back(std::move(part.on_written));
   }
