@@ -5,6 +5,7 @@ const TIMEOUT_MS = 15_000;
 export class Api {
   #token;
   #onRejected;
+  #bodies;
 
   // `onRejected` receives the message when the node refuses the token.
   constructor(token, onRejected) {
@@ -23,6 +24,12 @@ export class Api {
     const result = await response.json();
     if (response.ok) return result;
     if (response.status === 401 || response.status === 403) this.#onRejected(result.message);
-    throw new Error(result.message);
+    throw new Error(result.message, { cause: result.code });
+  }
+
+  // A Map by body id.
+  async getBodies() {
+    this.#bodies ??= new Map((await this.sendRequest("bodies")).bodies.map((body) => [body.body_id, body]));
+    return this.#bodies;
   }
 }

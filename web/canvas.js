@@ -29,21 +29,31 @@ export function attachCanvas(canvas, { onDraw, onDrag, onZoom, onClick, onHover 
   }, { passive: false });
 
   let dragDistance = 0;
+  // The positions of the pressed pointers, by id. Two of them pinch.
+  const pointers = new Map();
   addListener("pointerdown", (event) => {
     dragDistance = 0;
+    pointers.set(event.pointerId, { x: event.offsetX, y: event.offsetY });
     canvas.setPointerCapture(event.pointerId);
   });
+  for (const type of ["pointerup", "pointercancel"]) addListener(type, (event) => pointers.delete(event.pointerId));
   addListener("pointermove", (event) => {
-    if (!event.buttons) return onHover?.(event.offsetX, event.offsetY);
-    dragDistance += Math.hypot(event.movementX, event.movementY);
-    onDrag(event.movementX, event.movementY);
+    const { offsetX: x, offsetY: y } = event;
+    const previous = pointers.get(event.pointerId);
+    if (!previous) return onHover?.(x, y);
+    const other = [...pointers.values()].find((pointer) => pointer !== previous);
+    pointers.set(event.pointerId, { x, y });
+    dragDistance += Math.hypot(x - previous.x, y - previous.y);
+    if (!other) return onDrag(x - previous.x, y - previous.y, event.shiftKey);
+    const getSeparation = (pointer) => Math.hypot(pointer.x - other.x, pointer.y - other.y) || 1;
+    return onZoom(getSeparation(previous) / getSeparation({ x, y }), other.x, other.y);
   });
   addListener("click", (event) => {
     if (dragDistance < DRAG_THRESHOLD_PX) onClick(event.offsetX, event.offsetY);
   });
   addListener("wheel", (event) => {
     event.preventDefault();
-    onZoom(Math.exp(event.deltaY / 400), event.offsetX);
+    onZoom(Math.exp(event.deltaY / 400), event.offsetX, event.offsetY);
   });
   new ResizeObserver(scheduleDraw).observe(canvas);
   return scheduleDraw;

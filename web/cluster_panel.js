@@ -1,34 +1,48 @@
 import { createElement, fillTable, setText } from "./dom.js";
 import { formatCount, formatTime } from "./format.js";
+import { formatFragment } from "./url_state.js";
 
 const NODE_SEVERITIES = { ready: "good", unreachable: "bad", fenced: "bad" };
 
-export function showHealth(severity, text) {
-  Object.assign(document.getElementById("health"),
-    { hidden: false, className: `badge ${severity}`, textContent: text });
+function showHealth(badges) {
+  document.getElementById("health").replaceChildren(
+    ...badges.map(([severity, text]) => createElement("span", { className: `badge ${severity}` }, text)));
 }
 
-function summarizeHealth(status) {
-  const problems = [
+// Each of `otherProblems` is a severity, a label and a count.
+function summarizeHealth(status, otherProblems) {
+  const countNodes = (state) => status.nodes.filter((node) => node.state === state).length;
+  const badges = [
     ["bad", "groups without a leader", status.leaderless_group_count],
-    ["warning", "unreachable nodes", status.nodes.filter(({ state }) => state === "unreachable").length],
+    ["warning", "unreachable nodes", countNodes("unreachable")],
     ["warning", "under-replicated groups", status.under_replicated_group_count],
-    ["warning", "fenced nodes", status.nodes.filter(({ state }) => state === "fenced").length],
-    ["warning", "unready nodes", status.nodes.filter(({ state }) => state === "unready").length],
+    ["warning", "fenced nodes", countNodes("fenced")],
+    ["warning", "unready nodes", countNodes("unready")],
+    ...otherProblems,
     ["good", "moving groups", status.moving_group_count],
-  ];
-  const [severity, label, count] = problems.find((problem) => problem[2] > 0) ?? [];
-  return severity ? [severity, `${label}: ${count}`] : ["good", "healthy"];
+  ].flatMap(([severity, label, count]) => (count > 0 ? [[severity, `${label}: ${formatCount(count)}`]] : []));
+  return badges.length ? badges : [["good", "healthy"]];
+}
+
+// The token is added on a click only, so that a copied link does not hold it.
+function createNodeLink({ id, admin_url: url }, text) {
+  if (!/^https?:\/\//.test(url)) return text;
+  const onclick = (event) => {
+    event.preventDefault();
+    location.assign(`${url}/${formatFragment({ token: sessionStorage.getItem("token") })}`);
+  };
+  return createElement("a", { href: `${url}/`, title: `Open this view on node ${id}`, onclick }, text);
 }
 
 function formatNode({ record, state, report, ...counts }) {
   const className = `badge ${NODE_SEVERITIES[state] ?? "warning"}`;
   return [
-    record.id,
+    createNodeLink(record, record.id),
     createElement("span", { className, title: report?.readiness_error ?? "" }, state),
     record.machine,
     record.client_address,
     report ? formatCount(report.player_count) : "–",
+    report ? formatCount(report.degraded_view_count) : "–",
     counts.replica_count,
     counts.leader_count,
     report ? formatTime(report.uptime_ms - report.uptime_ms % 1000, 2) : "–",
@@ -44,12 +58,30 @@ function createShardCell(group) {
   }, group.leader || "!");
 }
 
-export function showClusterStatus(panel, status) {
-  showHealth(...summarizeHealth(status));
+function fillNodeTable(panel, nodes) {
+  fillTable(panel.querySelector("table"),
+    ["node", "state", "machine", "address", "players", "degraded", "replicas", "leads", "uptime"], nodes.map(formatNode));
+}
+
+// `nodes` are from the last status that the node `servingNodeId` sent.
+export function showOutage(panel, nodes, servingNodeId) {
+  showHealth([["bad", "no status from this node; the data below is stale"]]);
+  const isServing = ({ record }) => record.id === servingNodeId;
+  fillNodeTable(panel, nodes.map((node) =>
+    ({ ...node, report: undefined, state: isServing(node) ? "unreachable" : "unknown" })));
+  for (const cell of panel.querySelectorAll("#shards span")) cell.className = "note";
+  const links = nodes.filter((node) => !isServing(node))
+    .map(({ record }) => createNodeLink(record, `node ${record.id}`));
+  const banner = document.getElementById("outage");
+  banner.hidden = !links.length;
+  banner.replaceChildren("The node that serves this page does not answer. Continue on:", ...links);
+}
+
+export function showClusterStatus(panel, status, otherProblems) {
+  document.getElementById("outage").hidden = true;
+  showHealth(summarizeHealth(status, otherProblems));
   setText("cluster-summary", `${status.nodes.length} nodes · ${status.groups.length - 1} shards · ` +
     `epoch ${status.epoch} · cluster time ${formatTime(status.cluster_time - status.cluster_time % 1000, 3)}`);
-  fillTable(panel.querySelector("table"),
-    ["node", "state", "machine", "address", "players", "replicas", "leads", "uptime"],
-    status.nodes.map(formatNode));
+  fillNodeTable(panel, status.nodes);
   panel.querySelector("#shards").replaceChildren(...status.groups.map(createShardCell));
 }

@@ -30,3 +30,21 @@ export async function reportErrors(panel, action) {
     return false;
   }
 }
+
+// `fetchContent` returns a function that shows the content. Only the newest call's outcome is shown.
+export function createLoader(panel, fetchContent) {
+  let newestCall;
+  return async (...parameters) => {
+    const call = fetchContent(...parameters);
+    newestCall = call;
+    await Promise.allSettled([call]);
+    if (call === newestCall) await reportErrors(panel, async () => (await call)?.());
+  };
+}
+
+export function handleSubmit(form, onSubmit) {
+  form.addEventListener("submit", (event) => {
+    event.preventDefault();
+    onSubmit();
+  });
+}

@@ -21,6 +21,15 @@ export function parseTime(text) {
   return TIME_UNITS.reduce((sum, [, size], index) => sum + BigInt(match[index + 1] ?? 0) * size, 0n);
 }
 
+export function formatRealTime(unixTimeMs) {
+  return Number(unixTimeMs) ? new Date(Number(unixTimeMs)).toISOString().replace(/T(.*)\..*/, " $1 UTC") : "";
+}
+
+// The API's 64-bit integers are strings.
+export function sumValues(items, getValue) {
+  return items.reduce((sum, item) => sum + Number(getValue(item)), 0);
+}
+
 export function formatCount(count) {
   return Number(count).toLocaleString("en-US", { maximumFractionDigits: count < 10 ? 1 : 0 });
 }
@@ -33,5 +42,5 @@ export function formatBytes(byteCount) {
 
 // "WRITE_KIND_SET_ACCESS" becomes "set access".
 export function formatKind(name) {
-  return name.replace(/^[A-Z]+_KIND_/, "").replaceAll("_", " ").toLowerCase();
+  return name.replace(/^[A-Z]+_(KIND|STATUS)_/, "").replaceAll("_", " ").toLowerCase();
 }

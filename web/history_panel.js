@@ -1,7 +1,8 @@
 import { createElement, fillTable, setText } from "./dom.js";
-import { formatBytes, formatCount, formatTime } from "./format.js";
+import { formatBytes, formatCount, formatTime, sumValues } from "./format.js";
+import { createPlayerLink } from "./url_state.js";
 
-const BAR_WIDTH_PX = 90;
+const BAR_WIDTH_PX = 50;
 
 function createBar(fraction) {
   const bar = createElement("div", { className: "bar" });
@@ -9,18 +10,33 @@ function createBar(fraction) {
   return bar;
 }
 
-export function showHistoryStatus(panel, history) {
-  const { universe, disk_bytes: sizes, growth_bytes_per_hour: growth } = history;
-  const totalBytes = Object.values(sizes).reduce((sum, size) => sum + Number(size), 0);
+export function showStorage(panel, nodes) {
+  const dataNodes = nodes.filter(({ record }) => !record.is_gateway_only);
+  const reports = dataNodes.flatMap(({ report }) => (report?.disk_bytes ? report : []));
+  const rows = Object.keys(reports[0]?.disk_bytes ?? {}).map((kind) => ({
+    kind,
+    size: sumValues(reports, (report) => report.disk_bytes[kind]),
+    growth: sumValues(reports, (report) => report.growth_bytes_per_hour[kind]),
+  }));
+  const totalBytes = sumValues(rows, ({ size }) => size);
+  setText("stored-bytes", formatBytes(totalBytes));
+  for (const note of document.querySelectorAll(".storage-note")) {
+    note.textContent =
+      reports.length < dataNodes.length ? `counts only ${reports.length} of ${dataNodes.length} data nodes` : "";
+  }
+  fillTable(panel.querySelector("#storage"), ["kind", "size", "share", "growth per hour"],
+    rows.map(({ kind, size, growth }) =>
+      [kind.replaceAll("_", " "), formatBytes(size), createBar(size / (totalBytes || 1)), formatBytes(growth)]));
+}
+
+export function showUniverseStatus(panel, universe) {
   setText("online-count", formatCount(universe.online_count));
+  setText("warping-count", `${formatCount(universe.warping_times.length)} warping`);
   setText("vessel-count", formatCount(universe.vessel_count));
   setText("account-count", formatCount(universe.account_count));
-  setText("stored-bytes", formatBytes(totalBytes));
-  panel.querySelector("output").value = `cleanup floor: ${formatTime(universe.cleanup_floor, 3)}`;
-  fillTable(panel.querySelector("#storage"), ["kind", "size", "share", "growth per hour"],
-    Object.entries(sizes).map(([kind, size]) =>
-      [kind, formatBytes(size), createBar(size / (totalBytes || 1)), formatBytes(growth[kind])]));
+  panel.querySelector("output").value =
+    `cleanup floor: ${formatTime(universe.cleanup_floor, 3)} · reference time: ${formatTime(universe.reference_time, 3)}`;
   fillTable(panel.querySelector("#floor-holders"), ["earliest player", "time", "idle"],
     universe.floor_holders.map(({ player_id: playerId, clock, idle_ms: idleMs }) =>
-      [playerId, formatTime(clock.time, 2), clock.is_online ? "online" : formatTime(idleMs, 1)]));
+      [createPlayerLink(playerId), formatTime(clock.time, 2), clock.is_online ? "online" : formatTime(idleMs, 1)]));
 }

@@ -1,9 +1,12 @@
 import { Api } from "./api.js";
-import { showClusterStatus, showHealth } from "./cluster_panel.js";
-import { reportErrors } from "./dom.js";
-import { showHistoryStatus } from "./history_panel.js";
+import { showClusterStatus, showOutage } from "./cluster_panel.js";
+import { handleSubmit, reportErrors, setText } from "./dom.js";
+import { formatCount, sumValues } from "./format.js";
+import { showStorage, showUniverseStatus } from "./history_panel.js";
 import { MapPanel } from "./map_panel.js";
+import { PlayerPanel } from "./player_panel.js";
 import { Timeline } from "./timeline.js";
+import { getState, replaceState } from "./url_state.js";
 import { VesselPanel } from "./vessel_panel.js";
 import { WaitsPanel } from "./waits_panel.js";
 
@@ -21,10 +24,10 @@ function restartSession(token, reason = "") {
 
 // A link may carry the token in its fragment, which the browser does not send.
 function takeFragmentToken() {
-  const token = new URLSearchParams(location.hash.slice(1)).get("token");
+  const { token } = getState();
   if (!token) return false;
   sessionStorage.setItem("token", token);
-  history.replaceState(null, "", location.pathname);
+  replaceState({ token: "" });
   return true;
 }
 
@@ -39,10 +42,26 @@ function showSignIn() {
   const form = getElement("sign-in");
   form.hidden = false;
   form.querySelector(".error").textContent = sessionStorage.getItem("reason");
-  form.addEventListener("submit", (event) => {
-    event.preventDefault();
-    restartSession(getElement("token").value.trim());
-  });
+  handleSubmit(form, () => restartSession(getElement("token").value.trim()));
+}
+
+function pollClusterStatus(api) {
+  const waits = new WaitsPanel(getElement("waits"));
+  let servingNodeId;
+  let nodes = [];
+  startPolling(getElement("nodes"), STATUS_INTERVAL_MS, async (panel) => {
+    servingNodeId ??= (await api.sendRequest("node")).record.id;
+    const status = await api.sendRequest("cluster/status");
+    ({ nodes } = status);
+    const reports = nodes.flatMap(({ report }) => report ?? []);
+    const degradedCount = sumValues(reports, (report) => report.degraded_view_count);
+    setText("degraded-count", formatCount(degradedCount));
+    showClusterStatus(panel, status, [
+      ["warning", "waits over their limit", waits.addReports(reports)],
+      ["warning", "degraded views", degradedCount],
+    ]);
+    showStorage(getElement("history"), nodes);
+  }, () => showOutage(getElement("nodes"), nodes, servingNodeId));
 }
 
 function showDashboard(token) {
@@ -50,21 +69,20 @@ function showDashboard(token) {
   getElement("sign-out").addEventListener("click", () => restartSession(""));
 
   const api = new Api(token, (reason) => restartSession("", reason));
-  const waits = new WaitsPanel(getElement("waits"));
-  const vessel = new VesselPanel(getElement("vessel"), api);
-  const map = new MapPanel(getElement("map"), api, (id) => vessel.showVessel(id));
-  const timeline = new Timeline(getElement("timeline"), api, (time) => map.showTime(time));
+  new PlayerPanel(getElement("player"), api);
+  new VesselPanel(getElement("vessel"), api);
+  const map = new MapPanel(getElement("map"), api);
+  const timeline = new Timeline(getElement("timeline"), api);
 
-  startPolling(getElement("nodes"), STATUS_INTERVAL_MS, async (panel) => {
-    const status = await api.sendRequest("cluster/status");
-    showClusterStatus(panel, status);
-    waits.addReports(status.nodes.flatMap(({ report }) => report ?? []));
-  }, () => showHealth("bad", "no status from this node; the data below is stale"));
-  startPolling(getElement("history"), UNIVERSE_INTERVAL_MS,
-    async (panel) => showHistoryStatus(panel, await api.sendRequest("history")));
+  pollClusterStatus(api);
+  startPolling(getElement("history"), UNIVERSE_INTERVAL_MS, async (panel) => {
+    const result = await api.sendRequest("operator/get_universe_status", { includes_warping_times: true });
+    showUniverseStatus(panel, result.universe_status);
+    timeline.setWarpingPlayers(result.universe_status);
+  });
   startPolling(getElement("timeline"), UNIVERSE_INTERVAL_MS, async () => {
     await timeline.loadSubspaces();
-    map.suggestTime(timeline.findMostPopulated()?.time ?? 0);
+    map.suggestTime(timeline.findMostPopulated()?.time ?? "0");
   });
 }
 

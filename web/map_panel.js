@@ -1,6 +1,7 @@
-import { reportErrors } from "./dom.js";
+import { handleSubmit, reportErrors } from "./dom.js";
 import { formatCount, formatTime, parseTime } from "./format.js";
 import { MapView } from "./map_view.js";
+import { getState, notifyListeners, pushState, replaceState, watchState } from "./url_state.js";
 
 // Listings are in id order, and an id starts with its launcher's hash. A prefix of the listing is
 // therefore a sample by launcher.
@@ -13,44 +14,42 @@ export class MapPanel {
   #api;
   #fields;
   #view;
-  #bodies = [];
   #generation = 0;
   #hasLoaded = false;
 
-  constructor(panel, api, onSelectVessel) {
+  constructor(panel, api) {
     this.#panel = panel;
     this.#api = api;
-    this.#view = new MapView(panel.querySelector("canvas"), onSelectVessel);
+    this.#view = new MapView(panel);
     const form = panel.querySelector("form");
     this.#fields = form.elements;
-    this.#fields.body.addEventListener("change", () => form.requestSubmit());
-    form.addEventListener("submit", (event) => {
-      event.preventDefault();
-      reportErrors(panel, () => this.#loadVessels());
-    });
+    const { body, time } = this.#fields;
+    body.addEventListener("change", () => pushState({ body: body.value, camera: "" }));
+    handleSubmit(form, () => reportErrors(panel, () => pushState({ time: String(parseTime(time.value)) })));
+    watchState(["body", "time"], (state) => state.time && reportErrors(panel, () => this.#loadVessels(state)));
   }
 
-  showTime(time) {
-    this.#fields.time.value = formatTime(time);
-    this.#fields.time.form.requestSubmit();
-  }
-
-  // Applies until one page has loaded, so the map recovers from a failed first request.
+  // Applies if the URL has no time. Until one page has loaded, it also repeats a failed request.
   suggestTime(time) {
-    if (!this.#hasLoaded) this.showTime(time);
+    if (this.#hasLoaded && getState().time) return;
+    replaceState({ time: getState().time ?? time });
+    notifyListeners(["body"]);
   }
 
-  async #loadBodies() {
-    this.#bodies = (await this.#api.sendRequest("bodies")).bodies;
-    this.#fields.body.replaceChildren(
-      ...this.#bodies.map(({ name }) => new Option(name, name, false, name === "Earth")));
+  #selectBody(bodies, name) {
+    const body = bodies.find((candidate) => candidate.name === (name ?? "Earth")) ?? (name ? null : bodies[0]);
+    this.#fields.body.replaceChildren(...bodies.map((option) => new Option(option.name)));
+    this.#fields.body.selectedIndex = bodies.indexOf(body);
+    if (!body) throw new Error(`body "${name}" is not in the universe`);
+    return body;
   }
 
-  async #loadVessels() {
-    const time = String(parseTime(this.#fields.time.value));
+  async #loadVessels({ body: bodyName, time }) {
+    this.#fields.time.value = formatTime(time);
     const generation = ++this.#generation;
-    if (!this.#bodies.length) await this.#loadBodies();
-    const body = this.#bodies[this.#fields.body.selectedIndex];
+    const bodies = [...(await this.#api.getBodies()).values()];
+    if (generation !== this.#generation) return;
+    const body = this.#selectBody(bodies, bodyName);
     const vessels = [];
     const showProgress = (suffix) => {
       this.#view.setScene(body.radius_m / 1000, vessels);

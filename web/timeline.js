@@ -1,47 +1,56 @@
 import { attachCanvas, clampValue, getColor } from "./canvas.js";
 import { createElement, setText } from "./dom.js";
-import { formatCount, formatTime } from "./format.js";
+import { formatCount, formatTime, sumValues } from "./format.js";
+import { parseNumbers, pushState, scheduleReplaceState, watchState } from "./url_state.js";
 
 const MAX_SUBSPACES = 100_000;
 const MARGIN = { left: 44, top: 20, bottom: 22 };
 const PICK_RADIUS_PX = 6;
-const MIN_TICK_SPACING_PX = 110;
+const GROUP_WIDTH_PX = 9;
+const MIN_TICK_SPACING_PX = 150;
+const MIN_SPAN_MS = 20;
+const MAX_SPAN_MS = 2 ** 62;
 const DAY_MS = 86_400_000;
 const TICK_STEPS_MS = [
-  ...[1, 5, 15, 60, 300, 900, 3600, 10_800, 43_200].map((seconds) => seconds * 1000),
+  ...[0.005, 0.02, 0.1, 0.25, 1, 5, 15, 60, 300, 900, 3600, 10_800, 43_200].map((seconds) => seconds * 1000),
   ...Array.from({ length: 12 }, (_, power) => [1, 2, 5].map((days) => days * 10 ** power * DAY_MS)).flat(),
 ];
 
-// Subspaces on a time axis, with their populations on a logarithmic one.
+const countPlayers = (points) => sumValues(points, (point) => point.online_count);
+
+// Subspaces and warping players on a time axis, with their populations on a logarithmic one.
+// Positions are offsets from cluster time, like subspace ids, so a zoomed range follows its subspaces.
 export class Timeline {
   #api;
   #canvas;
   #caption;
   #scheduleDraw;
-  // Latest first.
+  // Both latest first.
   #subspaces = [];
+  #warpingPlayers = [];
+  #clusterTime = 0;
   #isFitted = true;
-  #startTime = 0;
+  #startOffset = 0;
   #span = DAY_MS;
   #highlightedId;
 
-  // `onSelect` receives the universe time of a click.
-  constructor(panel, api, onSelect) {
+  constructor(panel, api) {
     this.#api = api;
     this.#canvas = panel.querySelector("canvas");
     this.#caption = panel.querySelector("output");
     this.#scheduleDraw = attachCanvas(this.#canvas, {
       onDraw: (context, width, height) => this.#drawChart(context, width, height),
-      onDrag: (deltaX) => this.#setRange(this.#getTime(MARGIN.left - deltaX), this.#span),
+      onDrag: (deltaX) => this.#moveRange(this.#getOffset(MARGIN.left - deltaX), this.#span),
       onZoom: (factor, x) => {
-        const span = clampValue(this.#span * factor, 10_000, 2 ** 62);
-        const pivot = this.#getTime(x);
-        this.#setRange(pivot - (pivot - this.#startTime) * span / this.#span, span);
+        const span = clampValue(this.#span * factor, MIN_SPAN_MS, MAX_SPAN_MS);
+        const pivot = this.#getOffset(x);
+        this.#moveRange(pivot - (pivot - this.#startOffset) * span / this.#span, span);
       },
-      onHover: (x) => this.#highlightSubspace(this.#findSubspace(x)),
-      onClick: (x) => onSelect(this.#findSubspace(x)?.time ?? Math.max(0, Math.round(this.#getTime(x)))),
+      onHover: (x) => this.#highlightGroup(this.#findGroup(x)),
+      onClick: (x) => this.#selectPosition(x),
     });
-    panel.querySelector("button").addEventListener("click", () => this.#fitRange());
+    panel.querySelector(".fit").addEventListener("click", () => pushState({ range: "" }));
+    watchState(["range"], ({ range }) => this.#setRange(parseNumbers(range, 2)));
   }
 
   async loadSubspaces() {
@@ -50,12 +59,20 @@ export class Timeline {
     do {
       const request = { before_subspace_id: subspaces.at(-1)?.subspace_id };
       page = (await this.#api.sendRequest("operator/list_subspaces", request)).subspaces;
-      for (const entry of page.subspaces) subspaces.push({ ...entry, timeMs: Number(entry.time) });
+      for (const entry of page.subspaces) subspaces.push({ ...entry, offset: Number(entry.subspace_id) });
     } while (page.has_more && subspaces.length < MAX_SUBSPACES);
-    this.#subspaces = subspaces;
-    setText("subspace-count", formatCount(subspaces.length) + (page.has_more ? "+" : ""));
-    if (this.#isFitted) this.#fitRange();
-    this.#scheduleDraw();
+    // The directory also lists subspaces that their last player has just left.
+    this.#subspaces = subspaces.filter((subspace) => subspace.online_count > 0 || subspace.name);
+    const populatedCount = subspaces.filter((subspace) => subspace.online_count > 0).length;
+    setText("subspace-count", formatCount(populatedCount) + (page.has_more ? "+" : ""));
+    this.#refreshChart();
+  }
+
+  setWarpingPlayers({ cluster_time: clusterTime, warping_times: times }) {
+    this.#clusterTime = Number(clusterTime);
+    this.#warpingPlayers = times.map((time) => ({ offset: time - clusterTime, online_count: 1 }))
+      .sort((left, right) => right.offset - left.offset);
+    this.#refreshChart();
   }
 
   findMostPopulated(subspaces = this.#subspaces) {
@@ -63,52 +80,89 @@ export class Timeline {
       (best, subspace) => (subspace.online_count > best.online_count ? subspace : best), subspaces[0]);
   }
 
-  #findSubspace(x) {
-    const [start, end] = [this.#getTime(x - PICK_RADIUS_PX), this.#getTime(x + PICK_RADIUS_PX)];
-    return this.findMostPopulated(this.#subspaces.filter(({ timeMs }) => start <= timeMs && timeMs <= end));
+  // Merges the visible points whose markers would overlap, so the width bounds the drawing.
+  #groupPoints(points) {
+    const groups = [];
+    for (const point of points) {
+      const x = this.#getX(point.offset);
+      if (x < MARGIN.left || x > this.#canvas.clientWidth) continue;
+      if (!groups.length || groups.at(-1).x - x >= GROUP_WIDTH_PX) groups.push({ x, points: [] });
+      groups.at(-1).points.push(point);
+    }
+    return groups;
   }
 
-  #highlightSubspace(subspace) {
-    this.#highlightedId = subspace?.subspace_id;
-    this.#caption.replaceChildren(...(subspace ? [
-      createElement("bdi", {}, subspace.name),
-      ` ${formatTime(subspace.time, 4)} · ${formatCount(subspace.online_count)} online`,
-    ] : []));
+  #findGroup(x) {
+    const getDistance = (group) => Math.abs(group.x - x);
+    return this.#groupPoints(this.#subspaces)
+      .filter((group) => getDistance(group) <= PICK_RADIUS_PX)
+      .sort((left, right) => getDistance(left) - getDistance(right))[0]?.points;
   }
 
-  #fitRange() {
-    const earliest = this.#subspaces.at(-1)?.timeMs ?? 0;
-    const span = Math.max((this.#subspaces[0]?.timeMs ?? 0) - earliest, 60_000);
-    this.#setRange(earliest - 0.02 * span, 1.04 * span);
-    this.#isFitted = true;
+  #selectPosition(x) {
+    const group = this.#findGroup(x);
+    if (!group) {
+      return pushState({ time: String(BigInt(Math.max(0, Math.round(this.#getOffset(x) + this.#clusterTime)))) });
+    }
+    const spread = group[0].offset - group.at(-1).offset;
+    const range = [group.at(-1).offset - spread / 4, 1.5 * spread].join("_");
+    return pushState({ time: this.findMostPopulated(group).time, ...(spread > 0 && { range }) });
   }
 
-  #setRange(startTime, span) {
-    this.#startTime = startTime;
-    this.#span = span;
-    this.#isFitted = false;
+  #highlightGroup(group) {
+    this.#highlightedId = group?.[0].subspace_id;
+    if (!group) return this.#caption.replaceChildren();
+    const title = group.length > 1 ? `${formatCount(group.length)} subspaces from` : group[0].name;
+    return this.#caption.replaceChildren(createElement("bdi", {}, title),
+      ` ${formatTime(group.at(-1).time, 4)} · ${formatCount(countPlayers(group))} online`);
+  }
+
+  #moveRange(startOffset, span) {
+    this.#setRange([startOffset, span]);
+    scheduleReplaceState({ range: [startOffset, span].map(Math.round).join("_") });
+  }
+
+  // Without a `range`, the chart fits its contents.
+  #setRange(range) {
+    this.#isFitted = !range;
+    if (range) [this.#startOffset, this.#span] = [range[0], clampValue(range[1], MIN_SPAN_MS, MAX_SPAN_MS)];
+    this.#refreshChart();
+  }
+
+  #refreshChart() {
     this.#scheduleDraw();
+    if (!this.#isFitted) return;
+    const offsets = [this.#subspaces, this.#warpingPlayers]
+      .flatMap((points) => (points.length ? [points[0].offset, points.at(-1).offset] : []));
+    const earliest = offsets.length ? Math.min(...offsets) : 0;
+    const span = Math.max(Math.max(...offsets) - earliest, 60_000);
+    [this.#startOffset, this.#span] = [earliest - 0.02 * span, 1.04 * span];
   }
 
-  #getTime(x) {
-    return this.#startTime + this.#span * (x - MARGIN.left) / (this.#canvas.clientWidth - MARGIN.left);
+  #getOffset(x) {
+    return this.#startOffset + this.#span * (x - MARGIN.left) / (this.#canvas.clientWidth - MARGIN.left);
+  }
+
+  #getX(offset) {
+    const plotWidth = this.#canvas.clientWidth - MARGIN.left;
+    return Math.round(MARGIN.left + plotWidth * (offset - this.#startOffset) / this.#span);
   }
 
   #drawChart(context, width, height) {
     const baseline = height - MARGIN.bottom;
-    const maxCount = Math.max(this.findMostPopulated()?.online_count ?? 0, 10);
+    const [subspaceGroups, warpGroups] = [this.#groupPoints(this.#subspaces), this.#groupPoints(this.#warpingPlayers)];
+    const maxCount = Math.max(10, ...[...subspaceGroups, ...warpGroups].map(({ points }) => countPlayers(points)));
     const axes = {
       width,
       baseline,
       maxCount,
-      getX: (time) => Math.round(MARGIN.left + (width - MARGIN.left) * (time - this.#startTime) / this.#span),
+      getX: (offset) => this.#getX(offset),
       getY: (count) => Math.round(baseline - (baseline - MARGIN.top) * Math.log1p(count) / Math.log1p(maxCount)),
     };
-    const visible = this.#subspaces.filter(
-      ({ timeMs }) => timeMs >= this.#startTime && timeMs <= this.#startTime + this.#span);
     this.#drawGrid(context, axes);
-    this.#drawPopulations(context, axes, visible);
-    drawEvents(context, axes, visible.filter(({ name }) => name));
+    this.#drawSubspaces(context, axes, subspaceGroups);
+    drawWarpingPlayers(context, axes, warpGroups);
+    drawEvents(context, axes, subspaceGroups.flatMap(({ points }) => points.filter(({ name }) => name)));
   }
 
   #drawGrid(context, { width, baseline, maxCount, getX, getY }) {
@@ -124,27 +178,35 @@ export class Timeline {
     }
     context.textAlign = "center";
     const step = TICK_STEPS_MS.find((size) => size / this.#span * width >= MIN_TICK_SPACING_PX);
-    const firstTick = Math.max(0, Math.ceil(this.#startTime / step));
+    const firstTick = Math.max(0, Math.ceil((this.#startOffset + this.#clusterTime) / step));
     for (let index = 0; index <= this.#span / step; ++index) {
       const time = (firstTick + index) * step;
-      drawTick(formatTime(time), getX(time), baseline + 17, getX(time), baseline, 1, 5);
+      const x = getX(time - this.#clusterTime);
+      drawTick(formatTime(time), x, baseline + 17, x, baseline, 1, 5);
     }
   }
 
-  // Only the largest subspace of each pixel column is drawn, so the width bounds the work.
-  #drawPopulations(context, { baseline, getX, getY }, subspaces) {
+  #drawSubspaces(context, { baseline, getY }, groups) {
     const [normalColor, highlightColor] = [getColor("accent"), getColor("text")];
-    for (const [x, column] of Map.groupBy(subspaces, ({ timeMs }) => getX(timeMs))) {
-      const largest = this.findMostPopulated(column);
-      const y = getY(largest.online_count);
-      context.fillStyle = largest.subspace_id === this.#highlightedId ? highlightColor : normalColor;
+    for (const { x, points } of groups) {
+      const y = getY(countPlayers(points));
+      context.fillStyle = points[0].subspace_id === this.#highlightedId ? highlightColor : normalColor;
+      context.strokeStyle = context.fillStyle;
       context.globalAlpha = 0.4;
-      context.fillRect(x, y, 1, baseline - y);
+      context.fillRect(x, y + 4, 1, Math.max(0, baseline - y - 4));
       context.globalAlpha = 1;
       context.beginPath();
-      context.arc(x + 0.5, y, 1.2 + Math.log10(1 + largest.online_count), 0, 2 * Math.PI);
-      context.fill();
+      context.arc(x + 0.5, y, points.length > 1 ? 3.5 : 2.5, 0, 2 * Math.PI);
+      if (points.length > 1) context.stroke(); else context.fill();
     }
+  }
+}
+
+// Each triangle is above its value, where it covers no subspace of the same population.
+function drawWarpingPlayers(context, { getY }, groups) {
+  context.fillStyle = getColor("good");
+  for (const { x, points } of groups) {
+    context.fill(new Path2D(`M ${x + 0.5} ${getY(countPlayers(points)) - 2} l 3.5 -6 h -7 z`));
   }
 }
 
@@ -156,7 +218,7 @@ function drawEvents(context, { width, baseline, getX }, events) {
   for (const event of events) {
     const label = (event.is_ceiling ? "ceiling: " : "") + [...event.name].slice(0, 32).join("");
     const labelWidth = Math.ceil(context.measureText(label).width);
-    const x = getX(event.timeMs);
+    const x = getX(event.offset);
     for (let y = 15; y < baseline; y += 6) context.fillRect(x, y, 1, 3);
     const left = clampValue(x - labelWidth / 2, MARGIN.left, width - labelWidth);
     if (left + labelWidth > freeWidth) continue;

@@ -1,70 +1,120 @@
-import { createElement, fillTable, reportErrors } from "./dom.js";
-import { formatCount, formatKind, formatTime } from "./format.js";
+import { createElement, createLoader, fillTable, handleSubmit } from "./dom.js";
+import { formatCount, formatKind, formatRealTime, formatTime } from "./format.js";
+import { createLink, createPlayerLink, createVesselLink, getState, pushState, watchState } from "./url_state.js";
 
-const HEADINGS = ["sequence", "write", "stamp", "actor", "cargo", "partner"];
+const HEADINGS = ["sequence", "write", "stamp", "actor", "real time", "cargo", "partner"];
+const MAX_UNIVERSE_TIME = String(2n ** 62n);
+
+const createTimeLink = (time) => createLink("vessel", { time }, formatTime(time));
 
 function formatVersion(version) {
-  const actor = version.actor_id === "0" ? "operator" : version.actor_id;
+  const actor = version.actor_id === "0" ? "operator" : createPlayerLink(version.actor_id);
   return [
     version.sequence,
     formatKind(version.write_kind),
-    formatTime(version.stamp),
+    createTimeLink(version.stamp),
     version.write_kind === "WRITE_KIND_UPDATE" ? "" : actor,
+    formatRealTime(version.real_time_ms),
     version.attributes.cargo.map((goods) => `${formatCount(goods.quantity)} × #${goods.good_id}`).join(", "),
-    version.partner_id === "0" ? "" : version.partner_id,
+    version.partner_id === "0" ? "" : createVesselLink(version.partner_id),
   ];
 }
 
-function describeVessel({ name, kind, owner_id: ownerId }) {
+function describeIdentity({ name, kind, owner_id: ownerId }) {
   return [
     createElement("strong", {}, createElement("bdi", {}, name)),
-    ` ${formatKind(kind)}, ${ownerId === "0" ? "no owner" : `owned by player ${ownerId}`}`,
+    ` ${formatKind(kind)}, `,
+    ...(ownerId === "0" ? ["no owner"] : ["owned by player ", createPlayerLink(ownerId)]),
   ];
 }
 
-// One vessel's retained versions, a page at a time.
+function describeLocation({ version, status, motion }, bodies) {
+  const createBodyLink = ({ name }) => createLink("map", { body: name, camera: "" }, name);
+  const writtenBody = bodies.get(version.state.motion.body_id);
+  if (status === "VESSEL_STATUS_DOCKED") return ["docked to ", createVesselLink(version.attributes.host_id)];
+  if (status === "VESSEL_STATUS_CRASHED") return ["crashed, after its last write near ", createBodyLink(writtenBody)];
+
+  const body = bodies.get(motion.body_id);
+  const [x, y, z] = [motion.x_mm, motion.y_mm, motion.z_mm].map(Number);
+  if (status === "VESSEL_STATUS_LANDED") {
+    const [latitude, longitude] = [Math.atan2(z, Math.hypot(x, y)), Math.atan2(y, x)]
+      .map((radians) => (radians * 180 / Math.PI).toFixed(2));
+    return ["landed on ", createBodyLink(body), ` at latitude ${latitude}°, longitude ${longitude}°`];
+  }
+  const altitudeKm = Math.hypot(x, y, z) / 1e6 - body.radius_m / 1e3;
+  const speed = Math.hypot(motion.vx_um_s, motion.vy_um_s, motion.vz_um_s) / 1e6;
+  return [
+    body === writtenBody ? "" : `escaped from ${writtenBody.name}, `,
+    `flying ${formatCount(altitudeKm)} km above `, createBodyLink(body), ` at ${formatCount(speed)} m/s`,
+  ];
+}
+
+// `current` and `newest` are undefined if the vessel does not exist at `time`, or has been removed.
+function describeStatus(time, current, newest, versions, bodies) {
+  const [first, last] = [versions[0], versions.at(-1)];
+  const isBeforeFirst = BigInt(time) < BigInt(first.stamp);
+  const status = current ? describeLocation(current, bodies) : [
+    ...(isBeforeFirst ? ["no version before ", createTimeLink(first.stamp)] : ["removed"]),
+  ];
+  const removal = last.write_kind === "WRITE_KIND_REMOVE" ? `removed at ${formatTime(last.stamp)}` : "removed";
+  return [
+    ...describeIdentity((current?.version ?? newest?.version ?? last).attributes),
+    ...(newest ? [] : [" ", createElement("span", { className: "badge bad" }, removal)]),
+    createElement("p", {}, `At ${formatTime(time, 4)}: `, ...status),
+  ];
+}
+
+// Where one vessel is at the map's time, and its retained versions, a page at a time.
 export class VesselPanel {
   #panel;
   #api;
-  #form;
-  #nextButton;
-  #nextRequest;
-  #generation = 0;
+  #lastSequence;
 
   constructor(panel, api) {
     this.#panel = panel;
     this.#api = api;
-    this.#form = panel.querySelector("form");
-    this.#nextButton = panel.querySelector("#more-versions");
-    const { vessel, updates } = this.#form.elements;
-    const showPage = (request) => reportErrors(panel, () => this.#loadPage(request));
-    updates.addEventListener("change", () => this.#form.requestSubmit());
-    this.#form.addEventListener("submit", (event) => {
-      event.preventDefault();
-      showPage({ vessel_id: vessel.value.trim(), events_only: !updates.checked });
+    const loadPage = createLoader(panel, (...parameters) => this.#fetchPage(...parameters));
+    const form = panel.querySelector("form");
+    const { vessel, updates } = form.elements;
+    updates.addEventListener("change", () => form.requestSubmit());
+    handleSubmit(form, () => pushState({ vessel: vessel.value.trim(), updates: updates.checked ? "1" : "" }));
+    panel.querySelector(".more").addEventListener("click", () => loadPage(getState(), this.#lastSequence));
+    watchState(["vessel", "updates", "time"], (state) => {
+      if (vessel !== document.activeElement || state.vessel) vessel.value = state.vessel ?? "";
+      updates.checked = Boolean(state.updates);
+      panel.querySelector("output").value = state.vessel ? "" : "Click a vessel on the map, or enter its id.";
+      this.#showVersions({ versions: [] });
+      loadPage(state);
     });
-    this.#nextButton.addEventListener("click", () => showPage(this.#nextRequest));
   }
 
-  showVessel(vesselId) {
-    this.#form.elements.vessel.value = vesselId;
-    this.#form.requestSubmit();
+  async #fetchPage({ vessel, updates, time = "0" }, afterSequence) {
+    if (!vessel) return undefined;
+    const page = await this.#api.sendRequest("operator/list_versions",
+      { vessel_id: vessel, events_only: !updates, after_sequence: afterSequence, includes_real_time: true });
+    if (!page.versions.length) throw new Error(`vessel ${vessel} has no such retained versions`);
+    if (afterSequence) return () => this.#showVersions(page);
+    const [current, newest, bodies] = await Promise.all(
+      [this.#findVessel(vessel, time), this.#findVessel(vessel, MAX_UNIVERSE_TIME), this.#api.getBodies()]);
+    return () => {
+      this.#panel.querySelector("output").replaceChildren(
+        ...describeStatus(time, current, newest, page.versions, bodies));
+      this.#showVersions(page);
+    };
   }
 
-  async #loadPage(request) {
-    const generation = ++this.#generation;
-    const summary = this.#panel.querySelector("output");
-    const table = this.#panel.querySelector("table");
-    summary.replaceChildren();
-    table.replaceChildren();
-    this.#nextButton.hidden = true;
-    const page = await this.#api.sendRequest("operator/list_versions", request);
-    if (generation !== this.#generation) return;
-    const last = page.versions.at(-1);
-    if (!last) throw new Error(`vessel ${request.vessel_id} has no such retained versions`);
-    summary.replaceChildren(...describeVessel(last.attributes));
-    fillTable(table, HEADINGS, page.versions.map(formatVersion));
-    this.#nextRequest = { ...request, after_sequence: last.sequence };
-    this.#nextButton.hidden = !page.has_more_versions;
+  async #findVessel(vesselId, time) {
+    try {
+      return (await this.#api.sendRequest("operator/get_vessel", { vessel_id: vesselId, time })).vessels.vessels[0];
+    } catch (error) {
+      if (error.cause === "NOT_FOUND") return undefined;
+      throw error;
+    }
+  }
+
+  #showVersions({ versions, has_more_versions: hasMore }) {
+    fillTable(this.#panel.querySelector("table"), versions.length ? HEADINGS : [], versions.map(formatVersion));
+    this.#lastSequence = versions.at(-1)?.sequence;
+    this.#panel.querySelector(".more").hidden = !hasMore;
   }
 }

@@ -2,21 +2,34 @@ import { createElement, fillTable, setText } from "./dom.js";
 import { formatCount } from "./format.js";
 
 const WINDOW_MS = 30_000;
+// For the p99, as in packaging/alerts.yml. Each is the bound of a bucket.
+const LIMITS_MS = {
+  update_ack: 25, update_delivery: 100, replay: 100, correction: 1000, command: 100, landing: 250, login: 2000,
+  chat: 100, chat_delivery: 100, chat_broadcast: 500,
+};
 
 function formatBucket(bounds, index) {
   return index < bounds.length ? `≤ ${formatCount(bounds[index])} ms` : `> ${formatCount(bounds.at(-1))} ms`;
 }
 
-function formatQuantile({ bounds, rates, totalRate }, quantile) {
-  if (totalRate === 0) return "–";
+function findQuantileBucket({ rates, totalRate }, quantile) {
   let cumulativeRate = 0;
-  return formatBucket(bounds, rates.findIndex((rate) => (cumulativeRate += rate) >= quantile * totalRate));
+  return rates.findIndex((rate) => (cumulativeRate += rate) >= quantile * totalRate);
 }
 
-function createHistogram({ bounds, rates }) {
+function formatQuantile(wait, quantile) {
+  return wait.totalRate === 0 ? "–" : formatBucket(wait.bounds, findQuantileBucket(wait, quantile));
+}
+
+const isBucketOverLimit = ({ bounds, limit }, index) => (bounds[index] ?? Infinity) > limit;
+const isOverLimit = (wait) => isBucketOverLimit(wait, findQuantileBucket(wait, 0.99));
+
+function createHistogram(wait) {
+  const { bounds, rates } = wait;
   const peakRate = Math.max(...rates) || 1;
   return createElement("div", { className: "histogram" }, ...rates.map((rate, index) => {
     const bar = createElement("span", { title: `${formatBucket(bounds, index)}: ${formatCount(rate)}/s` });
+    bar.classList.toggle("bad", rate > 0 && isBucketOverLimit(wait, index));
     bar.style.height = `${100 * rate / peakRate}%`;
     bar.style.opacity = rate > 0 ? 1 : 0.25;
     return bar;
@@ -33,15 +46,18 @@ export class WaitsPanel {
     this.#table = panel.querySelector("table");
   }
 
+  // Returns the number of waits that exceed their limit.
   addReports(reports) {
     this.#reportsByNode = new Map(reports.map((report) => [report.node, this.#advanceWindow(report)]));
     const waits = this.#sumRates();
     setText("update-rate", waits.has("update_ack") ? formatCount(waits.get("update_ack").totalRate) : "–");
-    fillTable(this.#table, ["wait", "per second", "median", "p99", "distribution"],
+    fillTable(this.#table, ["wait", "per second", "median", "p99", "limit", "distribution"],
       [...waits].map(([name, wait]) => [
         name.replace("_", " "), formatCount(wait.totalRate), formatQuantile(wait, 0.5),
-        formatQuantile(wait, 0.99), createHistogram(wait),
+        createElement("span", { className: isOverLimit(wait) ? "badge bad" : "" }, formatQuantile(wait, 0.99)),
+        wait.limit ? `${formatCount(wait.limit)} ms` : "–", createHistogram(wait),
       ]));
+    return [...waits.values()].filter(isOverLimit).length;
   }
 
   // A restart resets a node's counters, and so its window.
@@ -60,7 +76,9 @@ export class WaitsPanel {
       const seconds = (last.uptime_ms - first.uptime_ms) / 1000;
       if (seconds === 0) continue;
       last.waits.forEach(({ name, bounds_ms: bounds, counts }, waitIndex) => {
-        if (!waits.has(name)) waits.set(name, { bounds, rates: counts.map(() => 0), totalRate: 0 });
+        if (!waits.has(name)) {
+          waits.set(name, { bounds, limit: LIMITS_MS[name], rates: counts.map(() => 0), totalRate: 0 });
+        }
         const wait = waits.get(name);
         counts.forEach((count, index) => {
           const rate = Math.max(0, count - first.waits[waitIndex].counts[index]) / seconds;

@@ -105,6 +105,7 @@ internal::NodeReport ControlService::make_report() const {
   if (const GatewayServices* services = node_.find_gateway_services()) {
     report.set_topology_version(node_.find_topology()->version());
     report.set_player_count(services->gateway.get_statistics().player_count);
+    report.set_degraded_view_count(services->views.get_statistics().degraded_viewer_count);
     for (const auto& [name, histogram] : services->list_waits()) {
       internal::WaitCounts& wait = *report.add_waits();
       wait.set_name(name);

@@ -1,63 +1,16 @@
 """Hosts that change their addresses or were mistyped, and a key that was rotated."""
 
-import argparse
-import json
-import os
-import ssl
-import subprocess
-import sys
-
 import pytest
 
-from local_cluster import PROGRAM, make_vessel
-from paths import REPOSITORY
-from subspace import Client, Options
-
-sys.path.append(str(REPOSITORY / "tools/drills"))
-from deployment import Deployment, wait_until  # noqa: E402
-
-
-class Hosts(Deployment):
-    # Loopback addresses that no concurrent test uses.
-    subnet = f"127.{1 + os.getpid() // 256 % 255}.{os.getpid() % 256}"
-
-    def found_cluster(self):
-        self.run_command("cluster", "init", "--setting", "shard_count=3")
-
-    def get_error(self, *words):
-        command = [PROGRAM, *words, "--cluster", self.directory]
-        result = subprocess.run(command, capture_output=True, text=True)
-        assert result.returncode == 1
-        return result.stderr
-
-    def move_hosts(self, new_numbers):
-        """Restarts the node of each host number that is a key at the value's address."""
-        nodes = [self.manifest["nodes"][number - 1] for number in new_numbers]
-        self.kill_nodes(nodes)
-        self.run_command("cluster", "host", "move", *(
-            f"{self.subnet}.{old}={self.subnet}.{new}" for old, new in new_numbers.items()))
-        self.manifest = json.loads((self.directory / "cluster.json").read_text())
-        self.start_nodes(nodes)
-
-    def has_recorded_addresses(self):
-        records = [node["record"] for node in self.fetch_json("/v1/cluster/status")["nodes"]]
-        return all(record[key] == node[key] for record, node in zip(records, self.manifest["nodes"])
-                   for key in ("peer_address", "client_address", "admin_url"))
-
-    def make_player(self, player_id):
-        context = ssl.create_default_context(cafile=self.manifest["ca_certificate_file"])
-        token = self.run_command("token", "--player", player_id).strip()
-        url = "tls://" + self.manifest["nodes"][0]["client_address"]
-        return Client([url], token, Options(ssl_context=context))
+from admin_api import wait_until
+from deployed_hosts import deploy_hosts
+from local_cluster import make_vessel
 
 
 @pytest.fixture
 def hosts(tmp_path):
-    arguments = argparse.Namespace(
-        program_directory=PROGRAM.parent, nodes_per_machine=1, first_port=7400)
-    deployment = Hosts(arguments, tmp_path)
-    yield deployment
-    deployment.kill_nodes(deployment.list_running_nodes())
+    with deploy_hosts(tmp_path) as deployed:
+        yield deployed
 
 
 @pytest.mark.parametrize("new_numbers", [{2: 12}, {1: 11, 2: 12, 3: 13}, {1: 2, 2: 3, 3: 1}],
