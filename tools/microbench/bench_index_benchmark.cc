@@ -5,10 +5,14 @@
 
 #include "bench/vessels.h"
 #include "index/head_index.h"
+#include "index/past_index.h"
 #include "index/query.h"
 #include "index/scene_index.h"
 #include "index/segment.h"
+#include "index/segment_compaction.h"
 #include "model/version.h"
+#include "storage/posix_file_system.h"
+#include "support/temporary_directory.h"
 
 namespace subspace::bench {
 namespace {
@@ -54,10 +58,69 @@ void find_vessels_of_scene(benchmark::State& state) {
   size_t match_count = 0;
   while (state.KeepRunning()) {
     evict_caches(state);
-    match_count +=
-        search_levels(solar_system, draw_scene(random), {}, level, UniverseTime()).size();
+    const Tube scene = draw_scene(random);
+    IndexQuery query(solar_system, scene);
+    query.search_levels({}, level);
+    match_count += query.take_matches().size();
   }
   state.counters["matches"] = static_cast<double>(match_count);
+}
+
+// At the mean rate of the bot's warps and moves.
+UniverseTime get_time_after(const BotPlan& bot, double hour_count) {
+  const bool warps = get_plan().scenario.cohorts[bot.cohort_index].activity[Activity::kWarping] > 0;
+  const double group_rate = bot.first_move_s ? 4 : 1;
+  return UniverseTime(bot.subspace.value) +
+         to_milliseconds(hour_count * 3600 * (warps ? 7200 : group_rate));
+}
+
+// Each bot closes the tubes of 7 vessels an hour, which have existed for 80 real minutes on
+// average.
+SavedIndex build_past_index(FileSystem& files, int64_t hour_count, size_t size_divisor) {
+  constexpr size_t kTubesPerNodeHour = 60'000 * 7 * 3 / 16;
+  const size_t file_size = PastIndexOptions().max_segment_entry_count / size_divisor;
+  const size_t tube_count = hour_count * kTubesPerNodeHour / size_divisor;
+  SegmentCompactor compactor{solar_system, files, file_size, UniverseTime(), /*next_file_id=*/0};
+  SavedIndex index;
+  Random random(4);
+  std::vector<IndexEntry> entries;
+  for (size_t number = 1; number <= tube_count; ++number) {
+    const BotPlan& bot = get_plan().bots[random.draw_index(get_plan().bots.size())];
+    const double hour = static_cast<double>(number * size_divisor) / kTubesPerNodeHour;
+    const TimeInterval interval{get_time_after(bot, hour),
+                                get_time_after(bot, hour + random.draw_exponential(1.33)) + 1ms};
+    const Motion motion =
+        draw_launch_motion(get_plan().sites[bot.site_index], interval.start, random);
+    entries.push_back({VesselId(number), {motion, 100, interval}});
+    if (entries.size() < file_size && number < tube_count) continue;
+    SUBSPACE_CHECK(compactor.add_entries(std::exchange(entries, {}), index).ok());
+    while (compactor.compact_once(index).value()) {
+    }
+    SUBSPACE_CHECK(commit_saved_index(files, index).ok());
+  }
+  return index;
+}
+
+// The arguments are the hours of history, and a divisor of both the tubes and the size of a file.
+void find_past_vessels_of_scene(benchmark::State& state) {
+  const TemporaryDirectory directory;
+  const auto files = open_posix_file_system(directory.get_path()).value();
+  const SavedIndex index = build_past_index(*files, state.range(0), state.range(1));
+  Random random(5);
+  size_t candidate_count = 0;
+  while (state.KeepRunning()) {
+    const BotPlan& bot = get_plan().bots[random.draw_index(get_plan().bots.size())];
+    const UniverseTime time = get_time_after(bot, static_cast<double>(state.range(0)));
+    const Tube scene{
+        get_plan().sites[bot.site_index].make_motion_at(time), 29e3, {time, time + 125s}};
+    IndexQuery query(solar_system, scene);
+    for (const SavedSegment& segment : index.segments) {
+      query.search_source(*segment.file, [&](const IndexEntry&) { return ++candidate_count > 0; });
+    }
+  }
+  state.counters["files"] = static_cast<double>(index.segments.size());
+  state.counters["candidates"] = {static_cast<double>(candidate_count),
+                                  benchmark::Counter::kAvgIterations};
 }
 
 // Batches hold vessels at similar distances from one body, as those of WriteMatcher do.
@@ -89,6 +152,12 @@ void find_scenes_of_batch(benchmark::State& state) {
 }
 
 BENCHMARK(find_vessels_of_scene)->Iterations(512)->Unit(benchmark::kMicrosecond);
+BENCHMARK(find_past_vessels_of_scene)
+    ->Args({1, 1})
+    ->Args({24, 1})
+    ->Args({720, 16})
+    ->Iterations(20'000)
+    ->Unit(benchmark::kMicrosecond);
 BENCHMARK(find_scenes_of_batch)->Iterations(128)->Unit(benchmark::kMicrosecond);
 
 }  // namespace
