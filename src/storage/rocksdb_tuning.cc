@@ -50,6 +50,13 @@ rocksdb::BlockBasedTableOptions make_block_options(Table table,
   // kState is only scanned, and kKeyframes only searched by vessel.
   if (table != Table::kState) blocks.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
   blocks.whole_key_filtering = table != Table::kKeyframes;
+  // The indexes of these tables outgrow the cache. A miss then reads 4 KiB, not a file's whole
+  // index.
+  if (table == Table::kKeyframes || table == Table::kDefinitions || table == Table::kTubes ||
+      table == Table::kChat) {
+    blocks.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
+    blocks.partition_filters = true;
+  }
   return blocks;
 }
 
