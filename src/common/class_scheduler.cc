@@ -10,17 +10,19 @@ namespace {
 struct ClassProperties {
   std::string_view name;
   int shares;
+  // While the class is runnable, it adds this much of the preceding urgent work to a quantum.
+  int reserved_percent;
 };
 
-// Indexed by SchedulingClass. With fewer shares for handshakes, the players of a failed node take
+// Indexed by SchedulingClass. With less for handshakes, the players of a failed node take
 // over a second to reconnect.
-constexpr auto kClasses = std::to_array<ClassProperties>({{"urgent", 24},
-                                                          {"handshake", 16},
-                                                          {"landing", 4},
-                                                          {"near_update", 6},
-                                                          {"far_update", 3},
-                                                          {"read", 1},
-                                                          {"background", 1}});
+constexpr auto kClasses = std::to_array<ClassProperties>({{"urgent", 0, 0},
+                                                          {"handshake", 16, 66},
+                                                          {"landing", 4, 6},
+                                                          {"near_update", 6, 10},
+                                                          {"far_update", 3, 4},
+                                                          {"read", 1, 1},
+                                                          {"background", 1, 1}});
 static_assert(kClasses.size() == kSchedulingClassCount);
 
 // The low bits of a timer's id hold its class.
@@ -46,9 +48,9 @@ void ClassScheduler::cancel_timer(TimerId timer) {
   queues_.at(timer.value % (1 << kClassBits)).timers.cancel(timer);
 }
 
-std::optional<MonotonicTime> ClassScheduler::find_next_deadline() {
+std::optional<MonotonicTime> ClassScheduler::find_next_deadline() const {
   std::optional<MonotonicTime> earliest;
-  for (ClassQueue& queue : queues_) {
+  for (const ClassQueue& queue : queues_) {
     const auto deadline = queue.timers.find_next_deadline();
     if (deadline && (!earliest || *deadline < *earliest)) earliest = deadline;
   }
@@ -63,13 +65,12 @@ void ClassScheduler::discard_tasks() {
 }
 
 void ClassScheduler::run_quantum(MonotonicTime now, Duration urgent_time, TaskRunner run_task) {
-  int runnable_shares = 0;
+  int reserved_percent = 0;
   for (size_t index = 1; index < queues_.size(); ++index) {
-    if (queues_[index].is_runnable(now)) runnable_shares += kClasses[index].shares;
+    if (queues_[index].is_runnable(now)) reserved_percent += kClasses[index].reserved_percent;
   }
-  if (runnable_shares == 0) return;
-  const MonotonicTime end_time =
-      now + std::max(kMinQuantum, urgent_time * runnable_shares / kClasses[0].shares);
+  if (reserved_percent == 0) return;
+  const MonotonicTime end_time = now + std::max(kMinQuantum, urgent_time * reserved_percent / 100);
   while (now < end_time) {
     const std::optional<size_t> index = select_class(now);
     if (!index) break;
@@ -91,7 +92,7 @@ Duration ClassScheduler::get_class_time(SchedulingClass scheduling_class,
   return busy_time;
 }
 
-std::optional<size_t> ClassScheduler::select_class(MonotonicTime now) {
+std::optional<size_t> ClassScheduler::select_class(MonotonicTime now) const {
   std::optional<size_t> selected;
   for (size_t index = 1; index < queues_.size(); ++index) {
     if (selected && queues_[*selected].virtual_finish_time <= queues_[index].virtual_finish_time)

@@ -32,7 +32,7 @@ class ClassScheduler {
 
   TimerId add_timer(SchedulingClass scheduling_class, MonotonicTime deadline, Task task);
   void cancel_timer(TimerId timer);
-  std::optional<MonotonicTime> find_next_deadline();
+  std::optional<MonotonicTime> find_next_deadline() const;
   void discard_tasks();
 
   // Runs tasks whose deadlines have passed, at least one if there is any.
@@ -47,14 +47,16 @@ class ClassScheduler {
   static constexpr uint64_t kClassTimerBit = uint64_t{1} << 63;
 
   struct ClassQueue {
-    bool is_runnable(MonotonicTime now) { return timers.find_next_deadline().value_or(now) < now; }
+    bool is_runnable(MonotonicTime now) const {
+      return timers.find_next_deadline().value_or(now) < now;
+    }
 
     TimerQueue timers;
     Duration run_time{};
     Duration virtual_finish_time{};  // advances by run time divided by shares
   };
 
-  std::optional<size_t> select_class(MonotonicTime now);
+  std::optional<size_t> select_class(MonotonicTime now) const;
 
   std::array<ClassQueue, kSchedulingClassCount> queues_;  // that of kUrgent stays empty
   Duration virtual_time_{};                               // the virtual start of the last task

@@ -20,14 +20,6 @@ void TimerQueue::cancel(TimerId timer) {
   std::ranges::make_heap(heap_, std::greater());
 }
 
-std::optional<MonotonicTime> TimerQueue::find_next_deadline() {
-  while (!heap_.empty() && !tasks_.contains(heap_.front().id)) {
-    std::ranges::pop_heap(heap_, std::greater());
-    heap_.pop_back();
-  }
-  return heap_.empty() ? std::nullopt : std::optional(heap_.front().deadline);
-}
-
 Task TimerQueue::pop_expired(MonotonicTime now) {
   return find_next_deadline().value_or(now) < now ? take_task(heap_.front().id) : nullptr;
 }
@@ -37,6 +29,11 @@ Task TimerQueue::take_task(TimerId timer) {
   if (entry == tasks_.end()) return nullptr;
   Task task = std::move(entry->second);
   tasks_.erase(entry);
+  if (heap_.front().id != timer) return task;
+  do {
+    std::ranges::pop_heap(heap_, std::greater());
+    heap_.pop_back();
+  } while (!heap_.empty() && !tasks_.contains(heap_.front().id));
   return task;
 }
 

@@ -16,7 +16,9 @@ class TimerQueue {
   void add(TimerId timer, MonotonicTime deadline, Task task);
   void cancel(TimerId timer);
 
-  std::optional<MonotonicTime> find_next_deadline();
+  std::optional<MonotonicTime> find_next_deadline() const {
+    return heap_.empty() ? std::nullopt : std::optional(heap_.front().deadline);
+  }
   // Returns the first task if its deadline is before `now`, and else null.
   Task pop_expired(MonotonicTime now);
 
@@ -30,7 +32,7 @@ class TimerQueue {
 
   Task take_task(TimerId timer);
 
-  // A cancelled timer leaves `tasks_` at once and `heap_` lazily.
+  // A cancelled timer leaves `tasks_` at once and `heap_` lazily, but is never its first entry.
   std::vector<Entry> heap_;
   HashMap<TimerId, Task> tasks_;
 };
