@@ -8,6 +8,9 @@ namespace {
 
 static_assert(std::endian::native == std::endian::little);
 
+// The first byte of a RunHeader is its cause, and never this.
+constexpr char kDifferenceRunTag = 0x7f;
+
 template <typename Fields>
 concept Unpadded = std::has_unique_object_representations_v<Fields>;
 
@@ -20,16 +23,46 @@ void read_fields(ByteReader& reader, Unpadded auto& fields) {
   if (!bytes.empty()) std::memcpy(&fields, bytes.data(), sizeof(fields));
 }
 
+bool has_difference_from(const Version& base, const Version& next) {
+  return !next.is_event() && next.pair_time == base.pair_time &&
+         next.attributes->get_encoded() == base.attributes->get_encoded();
+}
+
+void append_difference(const VersionFields& base, const Version& update, std::string& output) {
+  const size_t start = output.size();
+  output.resize(start + get_max_difference_bytes(update.payload.size()));
+  output.resize(start + encode_difference(base, get_version_fields(update), &output[start]));
+}
+
 }  // namespace
 
 void append_run(RunHeader header, std::span<const VersionPtr> versions, bool has_attributes,
                 std::string& output) {
   const size_t start = output.size();
   append_fields(header, output);
-  for (const VersionPtr& version : versions)
-    append_version_record(*version, has_attributes, output);
+  for (size_t index = 0; index < versions.size(); ++index) {
+    const Version& version = *versions[index];
+    const bool is_difference = index > 0 && has_difference_from(*versions[index - 1], version);
+    if (index > 0) append_big_endian(output, uint8_t{is_difference});
+    if (is_difference) {
+      append_difference(get_version_fields(*versions[index - 1]), version, output);
+    } else {
+      append_version_record(version, has_attributes, output);
+    }
+  }
   header.record_bytes = output.size() - start - sizeof(header);
   std::memcpy(&output[start], &header, sizeof(header));
+}
+
+// The sequence and the stamp are absolute, so that a gateway without `base` still learns of the
+// write.
+void append_difference_run(const VersionFields& base, const Version& update, ClusterTime log_time,
+                           std::string& output) {
+  output.push_back(kDifferenceRunTag);
+  append_varint(output, update.sequence);
+  append_fields(update.stamp, output);
+  append_fields(log_time, output);
+  append_difference(base, update, output);
 }
 
 void append_version_record(const Version& version, bool has_attributes, std::string& output) {
@@ -59,11 +92,19 @@ void append_version_record(const Version& version, bool has_attributes, std::str
   if (has_attributes) append_length_prefixed(output, version.attributes->get_encoded());
 }
 
-FeedRun read_run(ByteReader& reader) {
-  FeedRun run;
-  read_fields(reader, run.header);
-  run.records = reader.read_bytes(run.header.record_bytes);
-  return run;
+bool read_run(ByteReader& reader, FeedRun& run) {
+  if (!reader.get_remainder().starts_with(kDifferenceRunTag)) {
+    read_fields(reader, run.header);
+    run.records = reader.read_bytes(run.header.record_bytes);
+    return !reader.has_failed();
+  }
+  reader.read_bytes(1);
+  run.header.first_sequence = reader.read_varint();
+  read_fields(reader, run.header.time);
+  read_fields(reader, run.header.log_time);
+  run.difference = read_difference(reader);
+  if (run.difference) run.header.vessel = run.difference->vessel;
+  return run.difference && !reader.has_failed();
 }
 
 VersionRecord read_version_record(ByteReader& reader) {

@@ -7,9 +7,11 @@
 
 #include "common/bytes.h"
 #include "model/version.h"
+#include "model/version_difference.h"
 
 // Versions travel from data nodes to gateways as little-endian records of fixed layout, which both
-// ends copy without parsing. The peer protocol's version covers this format.
+// ends copy without parsing. A live update travels as its difference from the head instead. The
+// peer protocol's version covers this format.
 
 namespace subspace {
 
@@ -79,16 +81,28 @@ struct VersionRecord {
 
 struct FeedRun {
   RunHeader header;
+  // Each version after the first is a record or a difference; see read_difference_flag().
   std::string_view records;
+  // In place of records: the update first_sequence, relative to the version before it.
+  std::optional<VersionDifference> difference;
 };
 
 // It sets header.record_bytes.
 void append_run(RunHeader header, std::span<const VersionPtr> versions, bool has_attributes,
                 std::string& output);
+// `update` must directly follow `base`.
+void append_difference_run(const VersionFields& base, const Version& update, ClusterTime log_time,
+                           std::string& output);
 void append_version_record(const Version& version, bool has_attributes, std::string& output);
 
-// Both set reader.has_failed() if the input is truncated.
-FeedRun read_run(ByteReader& reader);
+// `run` must be empty. Returns false if the input is malformed.
+bool read_run(ByteReader& reader, FeedRun& run);
+// Sets reader.has_failed() if the input is truncated.
 VersionRecord read_version_record(ByteReader& reader);
+// Precedes each version of a run but the first. If it returns true, read_difference() reads that
+// version, and otherwise read_version_record().
+inline bool read_difference_flag(ByteReader& reader) {
+  return reader.read_big_endian<uint8_t>() != 0;
+}
 
 }  // namespace subspace

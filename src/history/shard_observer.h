@@ -9,6 +9,8 @@
 
 namespace subspace {
 
+struct VersionFields;
+
 // What a reader of vessel history needs from the local replica of a shard.
 class ReadableShard {
  public:
@@ -37,8 +39,10 @@ class ShardObserver {
 
   // A hint that these vessels are about to be written, which may precede on_shard_opened().
   virtual void prefetch_vessels(ShardId /*shard*/, std::span<const VesselId> /*vessels*/) const {}
-  // `version` has just become its vessel's head.
-  virtual void on_version_appended(ShardId shard, const VersionPtr& version) = 0;
+  // `version` has just become its vessel's head. For an update, `previous` is the former head;
+  // otherwise it is null.
+  virtual void on_version_appended(ShardId shard, const VersionPtr& version,
+                                   const VersionFields* previous) = 0;
   // Ends every entry, empty ones included.
   virtual void on_entry_applied(ShardId shard) = 0;
 };

@@ -198,6 +198,11 @@ void read_signed_values(ByteReader& reader, std::array<Integer, kCount>& values)
 
 }  // namespace
 
+VersionFields get_version_fields(const Version& version) {
+  return {version.vessel, version.sequence, version.stamp,
+          version.motion, version.attitude, version.payload};
+}
+
 VersionFields get_version_fields(const v1::VesselVersion& message) {
   const UniverseTime epoch(subtract_wrapping(message.stamp(), message.state_age_ms()));
   return {.vessel = VesselId(message.vessel_id()),

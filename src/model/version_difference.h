@@ -17,6 +17,8 @@
 
 namespace subspace {
 
+struct Version;
+
 // The fields that an update can change.
 struct VersionFields {
   friend bool operator==(const VersionFields&, const VersionFields&) = default;
@@ -29,7 +31,8 @@ struct VersionFields {
   std::string_view payload;
 };
 
-// The result's payload points into `message`.
+// The result's payload points into the argument.
+VersionFields get_version_fields(const Version& version);
 VersionFields get_version_fields(const v1::VesselVersion& message);
 
 // The longest record for a `next` with a payload of `payload_size` bytes.

@@ -24,6 +24,7 @@ struct FeedServer::Components {
   ReadServer reads;
   std::map<std::pair<NodeId, uint64_t>, ServedFeed> feeds;
   std::vector<std::vector<ServedFeed*>> feeds_by_shard;
+  std::string difference_buffer;
 };
 
 bool FeedServer::Components::handle_feed_request(NodeId gateway,
@@ -85,12 +86,13 @@ void FeedServer::prefetch_vessels(ShardId shard, std::span<const VesselId> vesse
   for (const ServedFeed* feed : feeds) feed->get_members().prefetch_members(vessels);
 }
 
-void FeedServer::on_version_appended(ShardId shard, const VersionPtr& version) {
+void FeedServer::on_version_appended(ShardId shard, const VersionPtr& version,
+                                     const VersionFields* previous) {
   // A replica applies entries before it serves, too.
   const ReadableShard* replica = components_->context.replicas.find_replica(shard);
   const ClusterTime log_time = replica != nullptr ? replica->get_log_time() : ClusterTime();
-  for (ServedFeed* feed : components_->feeds_by_shard[shard.value])
-    feed->on_version_appended(version, log_time);
+  AppliedWrite write(version, previous, log_time, components_->difference_buffer);
+  for (ServedFeed* feed : components_->feeds_by_shard[shard.value]) feed->add_write(write);
   components_->context.matcher.add_write(*version, log_time);
 }
 

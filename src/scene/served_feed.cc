@@ -63,10 +63,10 @@ bool ServedFeed::handle_request(const internal::FeedRequest& request) {
   return true;
 }
 
-void ServedFeed::on_version_appended(const VersionPtr& version, ClusterTime log_time) {
+void ServedFeed::add_write(AppliedWrite& write) {
   if (state_ != State::kServing) return;
-  loader_.record_write(*version);
-  members_.add_write(version, log_time);
+  loader_.record_write(*write.get_version());
+  members_.add_write(write);
 }
 
 void ServedFeed::on_entry_applied() {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "model/version_difference.h"
+
 namespace subspace {
 namespace {
 
@@ -107,7 +109,8 @@ void VesselTable::append_version(const VersionPtr& version) {
   erase_freed_visitors(*version);
   event_stream_.append_event(version, history_.find_head(version->vessel).get());
   history_.append(version);
-  if (context_.observer != nullptr) context_.observer->on_version_appended(context_.shard, version);
+  if (context_.observer != nullptr)
+    context_.observer->on_version_appended(context_.shard, version, nullptr);
 }
 
 VersionPtr VesselTable::append_draft(EventDraft draft) {
@@ -126,8 +129,12 @@ void VesselTable::append_update(const WriteContext& write, const VesselSnapshot&
       vessel.owner_update_subspace != subspace) {
     owner_subspaces_.get_mutable(vessel.id) = subspace;
   }
+  // The head is overwritten in place.
+  VersionFields previous = get_version_fields(*vessel.head);
+  previous.payload = previous_payload_.assign(previous.payload);
   const VersionPtr& version = history_.append_update(update);
-  if (context_.observer != nullptr) context_.observer->on_version_appended(context_.shard, version);
+  if (context_.observer != nullptr)
+    context_.observer->on_version_appended(context_.shard, version, &previous);
 }
 
 }  // namespace subspace

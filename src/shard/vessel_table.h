@@ -51,6 +51,8 @@ class VesselTable {
   RecordMap<VesselId, SubspaceId> owner_subspaces_;
   // By host.
   RecordMap<VesselId, std::vector<DetachedVisitor>> detached_visitors_;
+  // Reused by append_update(), to keep its memory.
+  std::string previous_payload_;
 };
 
 }  // namespace subspace

@@ -21,6 +21,10 @@ constexpr Duration kMaxIdleDuration = 6s;
 constexpr Milliseconds kMaxUpdateGap = 1s;
 constexpr double kMaxDeviationM = 200;
 
+bool has_position(const Version& version) {
+  return !version.is_removal() && !version.attributes->is_docked();
+}
+
 // A tube around the orbit of `head` that also contains `deferred`, which ends where `head` starts.
 // There, the radius of `deferred` bounds the offset between the two references plus their drift
 // over kMaxUpdateGap.
@@ -79,8 +83,7 @@ void WriteMatcher::add_write(const Version& version, ClusterTime log_time) {
   if (vessel.has_deferred_updates) match_vessel(version.vessel, entry, version.stamp);
 
   vessel.head_stamp.reset();
-  if (scenes_.empty() || version.is_removal() || version.attributes->is_docked())
-    return log_.append_entry(version.vessel, {});
+  if (scenes_.empty() || !has_position(version)) return log_.append_entry(version.vessel, {});
   vessel.head_stamp = version.stamp;
   vessel.head_motion = version.motion;
   match_vessel(version.vessel, entry, kEndOfTime);
@@ -156,7 +159,10 @@ void WriteMatcher::enqueue_vessel(VesselId id, const Motion& motion) {
 bool WriteMatcher::defer_write(ActiveVessel& vessel, const Version& version) const {
   const Motion& motion = version.motion;
   Tube& tube = vessel.tube;
-  if (!vessel.head_stamp || version.is_event() ||
+  // A trade leaves a station where it was, and a busy one has thousands a second.
+  const bool is_moving_event =
+      version.is_event() && (motion != vessel.head_motion || !has_position(version));
+  if (!vessel.head_stamp || is_moving_event ||
       (vessel.has_deferred_updates && version.stamp - *vessel.head_stamp > kMaxUpdateGap) ||
       motion.body != tube.reference.body || motion.is_landed != tube.reference.is_landed ||
       scenes_.empty()) {

@@ -9,7 +9,7 @@ namespace subspace {
 namespace {
 
 constexpr size_t kMaxUpdateBytes = size_t{64} << 10;
-constexpr size_t kTypicalRunBytes = 320;
+constexpr size_t kTypicalRunBytes = 128;
 // More than all lanes have credit for, so that reports pass while those are exhausted.
 constexpr size_t kMaxWindowsInFlight = 6;
 constexpr size_t kMaxUpdatesInFlight = 4096;
@@ -52,15 +52,29 @@ internal::FeedUpdate& FeedOutput::get_update() {
 
 void FeedOutput::add_run(Lane lane, const RunHeader& header, std::span<const VersionPtr> versions,
                          bool has_attributes) {
-  if (runs_.size() > std::min(kMaxUpdateBytes, context_.congestion_bytes)) send_update();
-  const size_t start = runs_.size();
+  const size_t start = begin_run();
   append_run(header, versions, has_attributes, runs_);
+  end_run(lane, start, versions.size());
+}
+
+void FeedOutput::add_difference_run(std::string_view run) {
+  const size_t start = begin_run();
+  runs_.append(run);
+  end_run(Lane::kUpdates, start, 1);
+}
+
+size_t FeedOutput::begin_run() {
+  if (runs_.size() > std::min(kMaxUpdateBytes, context_.congestion_bytes)) send_update();
+  return runs_.size();
+}
+
+void FeedOutput::end_run(Lane lane, size_t start, size_t version_count) {
   run_bytes_[static_cast<size_t>(lane)] += runs_.size() - start;
   unapplied_bytes_[static_cast<size_t>(lane)] += runs_.size() - start;
   // A node fills many feeds in turn, so the buffer has left the cache since the last send.
   prefetch_bytes(runs_.data() + runs_.size(),
                  std::min(kTypicalRunBytes, runs_.capacity() - runs_.size()));
-  context_.statistics.sent_version_count += versions.size();
+  context_.statistics.sent_version_count += version_count;
   has_credit(lane) ? request_batched_flush() : request_flush();
 }
 

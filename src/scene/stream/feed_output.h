@@ -39,6 +39,7 @@ class FeedOutput {
   // The run is flushed within a few milliseconds, so that writes share a send.
   void add_run(Lane lane, const RunHeader& header, std::span<const VersionPtr> versions,
                bool has_attributes = true);
+  void add_difference_run(std::string_view run);
 
   // At the end of this loop iteration, for what a landing may be waiting for.
   void request_flush();
@@ -59,6 +60,9 @@ class FeedOutput {
     std::string encoded;
   };
 
+  // Returns the offset of the run in `runs_`.
+  size_t begin_run();
+  void end_run(Lane lane, size_t start, size_t version_count);
   void run_flush();
   bool can_send() const;
   void send_backlog();

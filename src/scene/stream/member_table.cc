@@ -119,8 +119,9 @@ void MemberTable::prefetch_members(std::span<const VesselId> vessels) const {
     prefetch_bytes(find_entry(vessel), Member::kLiveUpdateBytes);
 }
 
-void MemberTable::add_write(const VersionPtr& version, ClusterTime log_time) {
-  log_time_ = log_time;
+void MemberTable::add_write(AppliedWrite& write) {
+  const VersionPtr& version = write.get_version();
+  log_time_ = write.get_log_time();
   Member* found = find_entry(version->vessel);
   if (found == nullptr) return;
   Member& member = *found;
@@ -128,7 +129,7 @@ void MemberTable::add_write(const VersionPtr& version, ClusterTime log_time) {
   const RunHeader header{.vessel = version->vessel,
                          .time = version->stamp,
                          .first_sequence = version->sequence,
-                         .log_time = log_time};
+                         .log_time = log_time_};
 
   const Visibility visibility = member.classify_stamp(version->stamp);
   if (visibility == Visibility::kAfterAllWindows) {
@@ -139,7 +140,8 @@ void MemberTable::add_write(const VersionPtr& version, ClusterTime log_time) {
 
   const WritePriority priority = choose_priority(member, *version, visibility);
   const bool needs_attributes = version->is_event() || !member.sent_head_stamp;
-  member.sent_head_stamp = version->stamp;
+  const bool has_base =
+      std::exchange(member.sent_head_stamp, version->stamp).value_or(kEndOfTime) != kEndOfTime;
   if (unsent.version && should_send_separately(unsent, *version, priority))
     send_unsent_output(get_lane(std::max(unsent.priority, priority)), version->vessel, member);
 
@@ -148,11 +150,13 @@ void MemberTable::add_write(const VersionPtr& version, ClusterTime log_time) {
     unsent.has_several_pair_times |= unsent.version->pair_time != version->pair_time;
   } else if (priority == WritePriority::kUpdate && can_bypass_queue(member)) {
     // The version is copied now, while it is in the processor's cache.
+    if (has_base && write.has_difference())
+      return output_.add_difference_run(write.get_difference_run());
     return output_.add_run(Lane::kUpdates, header, {&version, 1}, needs_attributes);
   } else {
     unsent = {.first_sequence = version->sequence,
               .first_stamp = version->stamp,
-              .first_log_time = log_time};
+              .first_log_time = log_time_};
   }
   unsent.version = version;
   unsent.priority = std::max(unsent.priority, priority);

@@ -8,6 +8,7 @@
 
 #include "common/id_map.h"
 #include "feed/lag_bounds.h"
+#include "scene/stream/applied_write.h"
 #include "scene/stream/feed_output.h"
 #include "scene/stream/member.h"
 
@@ -44,7 +45,7 @@ class MemberTable {
   void prefetch_slots(std::span<const VesselId> vessels) const;
   void prefetch_members(std::span<const VesselId> vessels) const;
   // Does nothing unless the vessel is a member.
-  void add_write(const VersionPtr& version, ClusterTime log_time);
+  void add_write(AppliedWrite& write);
 
   // These two include contacts. The second sends them ahead of their turn.
   bool has_unsent_writes() const;

@@ -97,4 +97,29 @@ HeldAttributesPtr VersionDecoder::decode_attributes(std::string_view encoded,
   return version;
 }
 
+HeldVersionPtr VersionDecoder::decode_difference(const VersionDifference& difference,
+                                                 const HeldVersion& base) {
+  VersionFields fields{base.vessel, base.sequence, base.stamp, base.motion, base.attitude};
+  apply_difference(difference, fields);
+  const uint32_t payload_size = difference.payload_size.value_or(base.payload_size);
+  char* memory = allocate_memory(get_allocation_size(payload_size, false));
+  const boost::intrusive_ptr version(new (memory) HeldVersion);
+  version->payload_size = payload_size;
+  version->is_docked = base.is_docked;
+  version->has_visitors = base.has_visitors;
+  version->vessel = base.vessel;
+  version->sequence = fields.sequence;
+  version->stamp = fields.stamp;
+  version->pair_time = base.pair_time;
+  version->motion = fields.motion;
+  version->attitude = fields.attitude;
+  version->attributes = base.attributes;
+
+  const std::span payload(memory + sizeof(HeldVersion), payload_size);
+  std::ranges::fill(payload.subspan(base.get_payload().copy(payload.data(), payload_size)), '\0');
+  if (!apply_payload_runs(difference, payload) || !system_.find_body(fields.motion.body))
+    return nullptr;
+  return version;
+}
+
 }  // namespace subspace

@@ -119,10 +119,11 @@ class VersionDecoder {
   VersionDecoder& operator=(const VersionDecoder&) = delete;
   ~VersionDecoder();
 
-  // Both return null if their input is malformed. The result is `known` if that is equal.
+  // All return null if their input is malformed. The result is `known` if that is equal.
   HeldAttributesPtr decode_attributes(std::string_view encoded,
                                       const HeldAttributes* known = nullptr);
   HeldVersionPtr decode_version(const VersionRecord& record, HeldAttributesPtr attributes);
+  HeldVersionPtr decode_difference(const VersionDifference& difference, const HeldVersion& base);
 
  private:
   char* allocate_memory(size_t size);

@@ -79,6 +79,8 @@ void VesselCache::prefetch_runs(std::span<const FeedRun> runs) const {
     if (!vessel->observers.empty())
       prefetch_bytes(vessel->observers[0].observer, VesselObserver::kWriteBytes);
   }
+  for (const HeldVessel* vessel : vessels)
+    prefetch_bytes(vessel->timeline.find_head(), HeldVersion::kPrefetchBytes);
 }
 
 bool VesselCache::apply_run(const FeedRun& run, MonotonicTime now) {
@@ -103,7 +105,21 @@ bool VesselCache::apply_run(const FeedRun& run, MonotonicTime now) {
 
 bool VesselCache::decode_run(HeldVessel& vessel, const FeedRun& run) {
   decoded_.clear();
+  if (run.difference) {
+    // Without its base, the write only opens a gap.
+    const HeldVersion* base = vessel.timeline.find_head();
+    if (base == nullptr || base->sequence + 1 != run.header.first_sequence) return true;
+    has_decoded_attributes_ = false;
+    return add_decoded_version(vessel, decoder_.decode_difference(*run.difference, *base));
+  }
   for (ByteReader reader(run.records); !reader.is_empty();) {
+    if (!decoded_.empty() && read_difference_flag(reader)) {
+      const std::optional<VersionDifference> difference = read_difference(reader);
+      if (!difference ||
+          !add_decoded_version(vessel, decoder_.decode_difference(*difference, *decoded_.back())))
+        return false;
+      continue;
+    }
     const VersionRecord record = read_version_record(reader);
     const uint64_t sequence = record.header.sequence;
     if (reader.has_failed() || record.header.vessel != vessel.id) return false;
@@ -118,14 +134,19 @@ bool VesselCache::decode_run(HeldVessel& vessel, const FeedRun& run) {
         record, record.attributes
                     ? decoder_.decode_attributes(*record.attributes, vessel.attributes.get())
                     : vessel.attributes);
-    if (!version) return false;
-    if (sequence > vessel.attributes_sequence) {
-      if (record.attributes) vessel.attributes = version->attributes;
-      vessel.attributes_sequence = sequence;
-    }
     has_decoded_attributes_ = record.attributes.has_value();
-    decoded_.push_back(std::move(version));
+    if (!add_decoded_version(vessel, std::move(version))) return false;
   }
+  return true;
+}
+
+bool VesselCache::add_decoded_version(HeldVessel& vessel, HeldVersionPtr version) {
+  if (!version) return false;
+  if (version->sequence > vessel.attributes_sequence) {
+    if (vessel.attributes != version->attributes) vessel.attributes = version->attributes;
+    vessel.attributes_sequence = version->sequence;
+  }
+  decoded_.push_back(std::move(version));
   return true;
 }
 

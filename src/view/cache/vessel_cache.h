@@ -98,6 +98,8 @@ class VesselCache {
 
  private:
   bool decode_run(HeldVessel& vessel, const FeedRun& run);
+  // Returns false if `version` is null.
+  bool add_decoded_version(HeldVessel& vessel, HeldVersionPtr version);
   void apply_write(HeldVessel& vessel, const RunHeader& run, MonotonicTime now);
   void apply_range(HeldVessel& vessel, const RunHeader& run, MonotonicTime now);
   void evict_slice();

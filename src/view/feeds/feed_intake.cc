@@ -8,7 +8,7 @@
 namespace subspace {
 namespace {
 
-constexpr size_t kRunsPerStep = 48;
+constexpr size_t kRunsPerStep = 24;
 constexpr size_t kMaxSpareUpdateCount = 8;
 
 }  // namespace
@@ -69,10 +69,12 @@ bool FeedIntake::run_step(Feed& feed) {
 
   ByteReader reader(std::string_view(update.runs()).substr(entry.applied_run_bytes));
   runs_.clear();
-  while (!reader.is_empty() && runs_.size() < kRunsPerStep) runs_.push_back(read_run(reader));
+  while (!reader.is_empty() && runs_.size() < kRunsPerStep) {
+    if (!read_run(reader, runs_.emplace_back())) return false;
+  }
   entry.applied_run_bytes = update.runs().size() - reader.get_remainder().size();
   const MonotonicTime now = loop_.get_time();
-  if (reader.has_failed() || !subscriptions_.apply_runs(feed, runs_, now)) return false;
+  if (!subscriptions_.apply_runs(feed, runs_, now)) return false;
   if (reader.is_empty()) finish_update(feed, now);
   return true;
 }

@@ -1,6 +1,7 @@
 #include "feed_cluster.h"
 
 #include "common/slot.h"
+#include "model/version_difference.h"
 
 namespace subspace {
 namespace {
@@ -35,8 +36,11 @@ struct FeedCluster::ScriptedReplica final : ReadableShard {
       const Entry& entry = log[applied_count++];
       history->set_log_time(entry.time);
       if (entry.version) {
+        const VersionPtr previous =
+            entry.version->is_event() ? nullptr : history->find_head(entry.version->vessel);
         history->append(entry.version);
-        observer.on_version_appended(shard, entry.version);
+        const VersionFields fields = previous ? get_version_fields(*previous) : VersionFields();
+        observer.on_version_appended(shard, entry.version, previous ? &fields : nullptr);
       }
       observer.on_entry_applied(shard);
     }

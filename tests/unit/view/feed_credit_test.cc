@@ -29,7 +29,7 @@ class FeedCreditTest : public testing::Test, public TestUniverse {
 
   void write_new_payload(VesselId vessel) {
     Version version = make_next_version(vessel, v1::WRITE_KIND_UPDATE);
-    version.payload.assign(1024, static_cast<char>(version.sequence));
+    version.payload.assign(kMinFeedWindowBytes / 40, static_cast<char>(version.sequence));
     commit_version(version);
   }
 
@@ -133,6 +133,19 @@ TEST_F(FeedCreditTest, ResolvedTimeWaitsForEventsAndSkippedTradesLeaveAGap) {
   EXPECT_EQ(runs[0].sequence, 0);
   EXPECT_EQ(runs[1].header.first_sequence, 6);
   EXPECT_EQ(runs[1].sequence, 6);
+}
+
+TEST_F(FeedCreditTest, LiveUpdateOmitsTheUnchangedPayload) {
+  write_new_payload(bystander);
+  simulation.run_for(100ms);
+  const size_t previous_bytes = gateway.run_bytes;
+  Version version = make_next_version(bystander, v1::WRITE_KIND_UPDATE);
+  version.payload = find_version(bystander)->payload;
+  version.payload[200] = 'x';
+  commit_version(version);
+  simulation.run_for(100ms);
+  EXPECT_TRUE(has_head(bystander));
+  EXPECT_LT(gateway.run_bytes - previous_bytes, 64);
 }
 
 TEST_F(FeedCreditTest, OnlyRepeatedCorrectionsAreDelayed) {

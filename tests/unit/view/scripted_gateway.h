@@ -90,10 +90,15 @@ class ScriptedGateway final : private PeerHandler {
     ++update_count_;
     run_bytes += update.runs().size();
     for (ByteReader reader(update.runs()); !reader.is_empty();) {
-      const FeedRun run = read_run(reader);
+      FeedRun run;
+      ASSERT_TRUE(read_run(reader, run));
       uint64_t& sequence = runs[run.header.vessel].emplace_back(Run{run.header}).sequence;
-      for (ByteReader records(run.records); !records.is_empty();)
-        sequence = read_version_record(records).header.sequence;
+      if (run.difference) sequence = run.header.first_sequence;
+      for (ByteReader records(run.records); !records.is_empty();) {
+        sequence = sequence != 0 && read_difference_flag(records)
+                       ? sequence + read_difference(records).value().sequence_step
+                       : read_version_record(records).header.sequence;
+      }
     }
     for (const auto& loaded : update.loaded_subscriptions())
       loaded_ids.insert(loaded.subscription_id());

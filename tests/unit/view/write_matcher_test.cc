@@ -41,5 +41,23 @@ TEST(WriteMatcherTest, OneQueryFindsTheScenesOfAllDeferredUpdates) {
   EXPECT_EQ(matcher.get_query_count(), 2);
 }
 
+TEST(WriteMatcherTest, EventsThatKeepTheMotionShareAQuery) {
+  Simulation simulation(1);
+  SimulatedEventLoop loop(simulation);
+  WriteMatcher matcher(loop, SolarSystem::get_built_in());
+  const UniverseTime start(1'000'000);
+  Version trade{.vessel = VesselId(1),
+                .stamp = start,
+                .write_kind = v1::WRITE_KIND_TRADE,
+                .motion = make_motion(kEarth, start, {{7e6, 0, 0}, {0, 7546, 0}}),
+                .attributes = std::make_shared<const Attributes>(v1::VesselAttributes())};
+  matcher.add_scene({trade.motion, 1, {start, start + 1min}}, [](VesselId, UniverseTime) {});
+  for (; trade.stamp < start + 500ms; trade.stamp = trade.stamp + 1ms)
+    matcher.add_write(trade, ClusterTime(trade.stamp.value));
+  EXPECT_EQ(matcher.get_query_count(), 1);
+  EXPECT_EQ(matcher.list_written_vessels(ClusterTime(start.value + 400)),
+            std::vector{trade.vessel});
+}
+
 }  // namespace
 }  // namespace subspace
