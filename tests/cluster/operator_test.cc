@@ -30,7 +30,8 @@ TEST_F(OperatorTest, IsolatedNodeListsNoOutdatedDirectory) {
   simulation_.get_network().isolate_host("node1");
   run_for(2s);
   std::optional<v1::Reply> result;
-  service.execute_request(1, 1, format_message<v1::OperatorRequest>("list_subspaces <>"),
+  service.execute_request(Identity::make_operator(), 1, 1,
+                          format_message<v1::OperatorRequest>("list_subspaces <>"),
                           [&](const v1::Reply& reply) { result = reply; });
   ASSERT_TRUE(wait_until([&] { return result.has_value(); }));
   EXPECT_REFUSED(*result, UNAVAILABLE);
