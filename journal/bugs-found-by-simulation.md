@@ -180,7 +180,15 @@ Of seeds 100,001 to 110,000, three then failed:
 
 **The last fix above caused 103476.** Lag moves were 3 s apart, and the longer wait had let all shards of a stalled node
 qualify for the same move. A stall that the replica confirms is now exempt from that interval; only that seed covers this.
-The other two are not fixed. Nor is the one failure among seeds 120,001 to 130,000, which has not been investigated.
+
+The other two, and the one failure among seeds 120,001 to 130,000, were taken up later. The code had changed by then, so their seeds
+prove nothing, and each has a unit test instead.
+
+| seed | cause | fix | test |
+|---|---|---|---|
+| 101690 | Every correction waited 250 to 500 ms, although only a series gains from that. | A vessel's first correction in 500 ms is sent at once. A second stale update within that time still waits. | `FeedCreditTest.OnlyRepeatedCorrectionsAreDelayed` |
+| 104800 | One advance of the log time counted as health for a second. | A replica is stalled unless it has advanced twice. This also replaces two special cases. | `FeedMoveTest.OneAdvanceOfAStalledReplicaDoesNotPostponeTheMove` |
+| 122743 | A focus change took 1,104 ms. The trace shows its scene query waiting for a replica that loaded its orbit index, one tube per page. The replica's log time was current, so its feed never moved. | A feed reports stalled queries, and moves if its replica announces a lag and another does not. A restarted replica announces that only after 10 s, so this seed's wait would remain. | `FeedMoveTest.FeedLeavesAReplicaThatCannotAnswerQueries` |
 
 AddressSanitizer's build found one more bug in CI's seeds. A viewer that changed crowds kept its index into the old
 crowd's events, and formed an out-of-range span, which it never read.

@@ -124,6 +124,7 @@ void ServedFeed::abandon_all_shards(const Status& reason) {
 void ServedFeed::report_progress() {
   members_.advance_report_index();
   report_settled_time();
+  output_.get_update().set_are_queries_stalled(loader_.check_stalled_queries());
   report_log_times();
   output_.request_flush();
 }

@@ -95,6 +95,10 @@ void FeedLoader::schedule_slice() {
   if (is_started_ && !slice_timer_.is_running()) slice_timer_.start(0ms);
 }
 
+bool FeedLoader::check_stalled_queries() {
+  return running_query_count_ > 0 && ++stalled_report_count_ > 2;
+}
+
 void FeedLoader::run_slice() {
   static constexpr std::array kSteps = {
       &FeedLoader::run_query_step,        &FeedLoader::run_contact_step,
@@ -282,6 +286,7 @@ void FeedLoader::start_search(ServedSubscription& scene, SizeClass size_class) {
 
 void FeedLoader::on_scene_queried(uint64_t id, StatusOr<std::vector<VesselContact>> contacts) {
   --running_query_count_;
+  stalled_report_count_ = 0;
   if (!contacts.ok()) return on_failure_(contacts.status());
   ServedSubscription* scene = subscriptions_.find_subscription(id);
   if (scene == nullptr) return schedule_slice();

@@ -27,6 +27,8 @@ class FeedLoader {
   void start_loading(std::optional<ClusterTime> resume_time);
   // Call it when the feed has got credit.
   void schedule_slice();
+  // Call it once per report. Queries stall while a replica loads its orbit index.
+  bool check_stalled_queries();
   void record_write(const Version& version) { reader_.record_write(version); }
 
  private:
@@ -65,6 +67,7 @@ class FeedLoader {
   std::optional<SceneResumption> resumption_;
   bool is_started_ = false;
   size_t running_query_count_ = 0;
+  int stalled_report_count_ = 0;
   size_t next_step_index_ = 0;
   Timer slice_timer_;
   TaskScope scope_;

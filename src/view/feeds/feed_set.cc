@@ -39,6 +39,11 @@ size_t count_lagging_replicas(const Router& router, ShardId shard) {
                                [&](NodeId node) { return router.is_lagging(shard, node); });
 }
 
+bool has_better_replica(const Router& router, ShardId shard, NodeId node) {
+  return router.is_lagging(shard, node) &&
+         count_lagging_replicas(router, shard) < router.get_serving_nodes(shard).size();
+}
+
 }  // namespace
 
 FeedSet::FeedSet(EventLoop& loop, PeerNetwork& network, Router& router, const ClusterClock& clock,
@@ -108,6 +113,7 @@ void FeedSet::apply_progress(Feed& feed, const internal::FeedUpdate& update) {
   const ClusterTime horizon =
       std::ranges::min_element(shards_, {}, &ShardState::resolved_time)->resolved_time;
   if (std::exchange(horizon_, horizon) != horizon) horizon_signal_.notify_all();
+  feed.are_queries_stalled |= update.are_queries_stalled();
   feed.passed_barrier_id = std::max(feed.passed_barrier_id, update.passed_barrier_id());
   if (!update.shards().empty() && !is_complete_) update_completeness();
   if (!feed.input.is_credit_due()) return;
@@ -151,6 +157,7 @@ void FeedSet::await_horizon(ClusterTime pair_time, Waiter& waiter) {
 
 void FeedSet::check_feeds() {
   release_lagging_shards();
+  release_loading_shards();
   if (!covers_all_shards()) {
     assign_shards();
   } else if (!is_consolidated_ && is_complete_) {
@@ -182,10 +189,8 @@ void FeedSet::release_lagging_shards() {
         (router_.find_leader(ShardId(index)) || shard.feed->node == preferences_.local_node);
     shard.lag_count = is_lagging ? shard.lag_count + 1 : 0;
     if (!is_movable(index)) continue;
-    const ShardId id(index);
     const bool is_confirmed =
-        is_stalled(shard) && router_.is_lagging(id, shard.feed->node) &&
-        count_lagging_replicas(router_, id) < router_.get_serving_nodes(id).size();
+        is_stalled(shard) && has_better_replica(router_, ShardId(index), shard.feed->node);
     // The shards of one node stall a few checks apart, so the first must not postpone the others.
     is_move_due |= is_confirmed ? shard.lag_count >= kLagCountAfterAnnouncement
                                 : shard.lag_count >= kLagCountBeforeMove && now >= next_lag_move_;
@@ -203,6 +208,17 @@ void FeedSet::release_lagging_shards() {
     SUBSPACE_COUNT_PATH("feed_shard_moved_for_lag");
     abandon_shard(ShardId(index));
   }
+}
+
+// A replica that loads its orbit index announces a lag, although its log time is current.
+void FeedSet::release_loading_shards() {
+  for (size_t index = 0; index < shards_.size(); ++index) {
+    const Feed* feed = shards_[index].feed;
+    if (feed && feed->are_queries_stalled &&
+        has_better_replica(router_, ShardId(index), feed->node))
+      abandon_shard(ShardId(index));
+  }
+  for (auto& [id, feed] : feeds_) feed.are_queries_stalled = false;
 }
 
 void FeedSet::consolidate_feeds() {

@@ -30,6 +30,8 @@ struct Feed {
   std::optional<std::vector<uint64_t>> reopening_ids;
   // From the feed's last report.
   std::vector<uint64_t> lagging_scene_ids;
+  // Set by a report, and cleared by the next check.
+  bool are_queries_stalled = false;
 };
 
 // Assigns every shard to at most one feed, moves shards whose feed fails or lags, and derives the
@@ -113,6 +115,7 @@ class FeedSet {
 
   void check_feeds();
   void release_lagging_shards();
+  void release_loading_shards();
   void consolidate_feeds();
   // Releases `shard`, and avoids its node for a while.
   void abandon_shard(ShardId shard);

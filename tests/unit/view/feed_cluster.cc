@@ -152,6 +152,13 @@ void FeedCluster::set_node_paused(size_t index, bool is_paused) {
   is_paused ? machine.pause_process() : machine.resume_process();
 }
 
+void FeedCluster::stall_queries(size_t index) {
+  SimulatedMachine& machine = nodes_[index]->machine;
+  machine.set_disk_slow(true);
+  for (int count = 0; count < 500; ++count)
+    machine.get_loop().run_in_background(BackgroundQueue::kRead, [] {}, nullptr);
+}
+
 void FeedCluster::close_replicas(size_t index) {
   DataNode& node = *nodes_[index];
   node.is_stalled = true;

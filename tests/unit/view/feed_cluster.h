@@ -41,6 +41,8 @@ class FeedCluster {
   void announce_lag(size_t index);
   // A paused node applies entries, but handles no messages.
   void set_node_paused(size_t index, bool is_paused);
+  // Its queries then wait for about a minute, as if it were loading its orbit index.
+  void stall_queries(size_t index);
   void close_replicas(size_t index);
   // Moves the versions of all replicas from memory to the store.
   void start_checkpoints();

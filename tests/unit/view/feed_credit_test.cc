@@ -1,3 +1,5 @@
+#include <deque>
+
 #include <gtest/gtest.h>
 
 #include "scripted_gateway.h"
@@ -189,6 +191,21 @@ TEST_F(FeedMoveTest, OverloadedGatewayKeepsItsFeedsAndCatchesUp) {
   EXPECT_EQ(views->get_statistics().opened_feed_count, opened_feed_count);
   EXPECT_TRUE(views->is_complete());
   for (const VesselId vessel : vessels) EXPECT_EQ(player.view[vessel], find_version(vessel));
+}
+
+TEST_F(FeedMoveTest, FeedLeavesAReplicaThatCannotAnswerQueries) {
+  // With this many scenes, the gateway does not plan its feeds anew for a minute.
+  std::deque<TestPlayer> players;
+  const VesselId vessel = launch_nearby({});
+  for (int index = 0; index < 80; ++index)
+    players.emplace_back(*this, get_time() + index * 1h, make_focus(vessel));
+  simulation.run_for(1s);
+  const size_t loading = get_scene_statistics(0).feed_count > 0 ? 0 : 1;
+  stall_queries(loading);
+  TestPlayer player(*this, get_time() + 100h, make_focus(vessel));
+  EXPECT_FALSE(player.wait_for_landing(2s));
+  announce_lag(loading);
+  EXPECT_TRUE(player.wait_for_landing(600ms));
 }
 
 TEST_F(FeedMoveTest, OneAdvanceOfAStalledReplicaDoesNotPostponeTheMove) {
