@@ -20,7 +20,8 @@ struct CheckOptions {
   Milliseconds total_clock_steps = 0ms;
 
   // Checks that views between landings, tracking and chat are up to date. Turn it off if faults or
-  // overload can delay a message for longer than `max_delivery_delay`.
+  // overload can delay a message for longer than `max_delivery_delay`. Views are then still checked
+  // against the time that each frame states.
   bool checks_lag = false;
   // From the acknowledgement of a write to its arrival, where the server may add no lag.
   Milliseconds max_delivery_delay = 100ms;

@@ -140,6 +140,15 @@ void check_granted_request(const Run& run, const SentRequest& sent, Findings& fi
 
 }  // namespace
 
+bool has_moved_player(const Player& player, const SentRequest& sync) {
+  return sync.reply.clock().subspace_id() >
+             std::max(sync.offset_when_sent, get_max_subspace(player, sync.sent_at - 1ns)) &&
+         std::ranges::none_of(player.clock_requests, [&](const SentRequest* other) {
+           return other != &sync && other->sent_at >= sync.sent_at &&
+                  other->sent_at <= sync.acknowledged_at;
+         });
+}
+
 bool can_be_moved_by_operator(const Run& run, uint64_t player_id, MonotonicTime real_time) {
   return run.erased_player_ids.contains(player_id) ||
          std::ranges::any_of(run.advances, [&](const SentRequest* sent) {

@@ -10,6 +10,8 @@ void check_clocks(const Run& run, uint64_t player_id, const Player& player, Find
 // An upper bound on the subspace of any write that the player made before `real_time`.
 int64_t get_max_subspace(const Player& player, MonotonicTime real_time);
 
+// Whether nothing but `sync` can have brought `player` to its subspace.
+bool has_moved_player(const Player& player, const SentRequest& sync);
 bool can_be_moved_by_operator(const Run& run, uint64_t player_id, MonotonicTime real_time);
 
 // Checks the times that one connection is told.

@@ -1,6 +1,7 @@
 #include "checker/chat_check.h"
 #include "checker/checks.h"
 #include "checker/clock_check.h"
+#include "checker/grant_check.h"
 #include "checker/reply_check.h"
 #include "checker/stamp_check.h"
 #include "checker/view_check.h"
@@ -13,12 +14,14 @@ struct ConnectionChecks {
   ConnectionChecks(const Run& run, const Connection& connection, std::vector<ViewSample>& samples,
                    Findings& findings)
       : time(run, connection, findings),
+        grant(run, connection, findings),
         view(run, connection, clock, samples, findings),
         chat(run, connection.player_id, findings),
         stamp(run, connection, clock, findings) {}
 
   StatedClock clock;
   TimeCheck time;
+  GrantCheck grant;
   ViewCheck view;
   ChatReaderCheck chat;
   StampCheck stamp;
@@ -53,6 +56,10 @@ class FrameChecker final : public StreamVisitor {
         findings_(findings),
         checks_(connections_.size()) {}
 
+  void on_login(const EntryHeader&, const v1::Login& login, bool) override {
+    login_focuses_.push_back(login.focus());
+  }
+
   void on_request(const EntryHeader& header, const v1::Request& request) override {
     const auto& checks = checks_[header.connection_index];
     if (!checks) return;
@@ -60,6 +67,10 @@ class FrameChecker final : public StreamVisitor {
       checks->chat.on_join_sent(request.request_id(), request.join_channel());
     if (request.has_leave_channel()) checks->chat.on_leave_sent(request.leave_channel());
     if (request.has_track()) checks->view.on_track_sent(request.request_id(), header.real_time);
+    if (request.has_set_focus())
+      checks->view.on_focus_sent(request.set_focus().focus(), header.real_time);
+    if (request.sync().has_focus())
+      checks->view.on_focus_sent(request.sync().focus(), header.real_time);
   }
 
   void on_frame(const EntryHeader& header, const RecordedFrame& frame) override {
@@ -68,10 +79,12 @@ class FrameChecker final : public StreamVisitor {
     if (frame.welcome && connection.player_id != 0 &&
         header.connection_index % part_.count == part_.index) {
       checks = std::make_unique<ConnectionChecks>(run_, connection, part_.samples, findings_);
+      checks->view.on_focus_sent(login_focuses_[header.connection_index], connection.login_sent_at);
     }
     if (!checks) return;
     checks->clock.on_frame(frame);
     checks->time.on_frame(header.real_time, frame.universe_time, checks->clock.get_clock());
+    checks->grant.on_frame(header.real_time, frame);
     checks->view.on_frame(header.real_time, frame);
     const Read read{"reply", connection.player_id, frame.universe_time, header.real_time};
     check_replies(connection, read, frame, *checks);
@@ -79,10 +92,9 @@ class FrameChecker final : public StreamVisitor {
       checks->chat.on_message(message, header.real_time);
     }
     for (const ChatDigest& message : frame.chat_redactions) checks->chat.check_content(message);
-    if (run_.options.checks_lag && !frame.disconnect &&
-        is_sampled(run_.options, read, run_.frame_count)) {
+    if (!frame.disconnect && is_sampled(run_.options, read, run_.frame_count)) {
       checks->view.check_lag();
-      checks->chat.check_lag(header.real_time);
+      if (run_.options.checks_lag) checks->chat.check_lag(header.real_time);
     }
     delivery_count_ +=
         frame.tracked_versions.size() + (frame.has_view ? frame.view.versions.size() : 0);
@@ -112,6 +124,8 @@ class FrameChecker final : public StreamVisitor {
   Findings& findings_;
   // By connection index. Null for operators and other parts, and before the Welcome.
   std::vector<std::unique_ptr<ConnectionChecks>> checks_;
+  // By connection index.
+  std::vector<v1::Focus> login_focuses_;
   uint64_t delivery_count_ = 0;
 };
 

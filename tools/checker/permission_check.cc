@@ -46,14 +46,6 @@ bool needs_control(const Version& version) {
   return !version.is_event() || version.kind == v1::WRITE_KIND_SEPARATE;
 }
 
-bool can_have_taken_control(const Vessel& vessel, const Outcome& previous, const Outcome& write) {
-  return std::ranges::any_of(vessel.requests, [&](const SentRequest* sent) {
-    return sent->content.has_take_control() && sent->player_id == write.player_id &&
-           !sent->is_refused && sent->acknowledged_at >= previous.sent_at &&
-           sent->sent_at <= write.acknowledged_at;
-  });
-}
-
 // Two players' writes as pilot need a TakeControl between them.
 void check_pilot_change(const Vessel& vessel, const Outcome& previous, const Version& version,
                         Findings& findings) {
@@ -169,6 +161,14 @@ void check_offer(const Version& version, const v1::VesselAttributes& before, Fin
 }
 
 }  // namespace
+
+bool can_have_taken_control(const Vessel& vessel, const Outcome& previous, const Outcome& write) {
+  return std::ranges::any_of(vessel.requests, [&](const SentRequest* sent) {
+    return sent->content.has_take_control() && sent->player_id == write.player_id &&
+           !sent->is_refused && sent->acknowledged_at >= previous.sent_at &&
+           sent->sent_at <= write.acknowledged_at;
+  });
+}
 
 void check_login_fences(const Player& player, Findings& findings) {
   for (const Connection* earlier : player.connections) {

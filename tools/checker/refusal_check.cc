@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "checker/checks.h"
 #include "checker/clock_check.h"
 #include "checker/refusal_reasons.h"
 #include "checker/reply_check.h"
@@ -69,19 +70,55 @@ std::string refute_stale(const Outcome& request, const v1::VesselVersion& curren
   return "that version does not overtake the request";
 }
 
+// Zero unless that vessel, or its definition, is all that the request can fail to find.
+uint64_t get_only_sought_vessel(const Outcome& request) {
+  const std::vector<uint64_t> named = get_named_vessels(request);
+  if (request.is_update) return named.front();
+  const v1::Request& content = static_cast<const SentRequest&>(request).content;
+  if (named.size() == 1 && !content.has_detach()) return named.front();
+  return std::max(content.get_vessel().vessel_id(), content.get_definition().vessel_id());
+}
+
 std::string refute_not_found(const Run& run, const Outcome& request, Read read) {
-  const Vessel* vessel = run.find_vessel(
-      request.is_update
-          ? static_cast<const SentUpdate&>(request).content.vessel_id
-          : static_cast<const SentRequest&>(request).content.get_vessel().vessel_id());
+  const Vessel* vessel = run.find_vessel(get_only_sought_vessel(request));
   if (vessel == nullptr) return {};
   read.barrier = request.sent_at;
   read.lag_ms = read.time - request.time_when_sent;
+  const bool seeks_definition =
+      !request.is_update && static_cast<const SentRequest&>(request).content.has_get_definition();
+  const auto can_explain = [&](const Version& version) {
+    return version.is_removal() ||
+           (seeks_definition && (version.message == nullptr ||
+                                 version.message->attributes().definition_hash().empty()));
+  };
   const Candidates candidates = find_candidates(run, *vessel, read);
-  if (candidates.can_be_absent || candidates.has_gap || candidates.versions.back().is_removal()) {
+  if (candidates.can_be_absent || candidates.has_gap ||
+      std::ranges::any_of(candidates.versions, can_explain)) {
     return {};
   }
   return describe(candidates.versions.front()) + " exists";
+}
+
+// Control that a player has at a later update, and did not take meanwhile, they had all along.
+std::string refute_not_pilot(const Run& run, const Connection& connection, const Outcome& request,
+                             const Read& frame) {
+  const Vessel* vessel = run.find_vessel(get_only_sought_vessel(request));
+  const auto can_replace_login = [&](const Connection* other) {
+    return other->client_id != connection.client_id &&
+           other->welcomed_at >= connection.login_sent_at;
+  };
+  if (vessel == nullptr ||
+      std::ranges::any_of(run.players.at(request.player_id).connections, can_replace_login))
+    return {};
+  for (const SentUpdate* later : vessel->updates) {
+    if (later->player_id != request.player_id || !later->is_acknowledged() ||
+        later->sent_at <= frame.received_at) {
+      continue;
+    }
+    if (can_have_taken_control(*vessel, request, *later)) return {};
+    return describe(*later) + " needed no TakeControl";
+  }
+  return {};
 }
 
 }  // namespace
@@ -103,6 +140,9 @@ void check_refusal(const Run& run, const Connection& connection, const Outcome& 
       break;
     case v1::NOT_FOUND:
       refutation = refute_not_found(run, request, frame);
+      break;
+    case v1::NOT_PILOT:
+      refutation = refute_not_pilot(run, connection, request, frame);
       break;
     default:
       if (!can_reason_be_true(run, request, error.code(), frame)) {

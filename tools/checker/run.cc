@@ -104,6 +104,7 @@ bool Run::can_be_thinned(const Version& version, MonotonicTime real_time) const 
 
 bool Run::can_be_deleted(const Vessel& vessel) const {
   if (vessel.has_head) return false;
+  if (!vessel.versions.empty() && vessel.versions.back().stamp > cleanup_floor) return false;
   return std::ranges::any_of(vessel.requests, [&](const SentRequest* sent) {
     const auto& versions = sent->reply.operator_result().versions();
     const int64_t stamp = versions.empty() ? sent->reply.write().stamp() : versions[0].stamp();

@@ -78,6 +78,22 @@ Status load_streams(const Record& record, Run& run, Findings& findings) {
   return absl::OkStatus();
 }
 
+void find_interruptible_players(Run& run) {
+  HashSet<uint64_t>& ids = run.interruptible_player_ids;
+  for (const StreamStorage& stream : run.streams) {
+    for (const SentRequest& sent : stream.requests) {
+      const v1::OperatorRequest& operation = sent.content.operator_request();
+      if (sent.content.set_offline_clock().stops_offline()) ids.insert(sent.player_id);
+      if (const auto& change = operation.change_account(); change.kick() || change.is_banned()) {
+        ids.insert(change.player_id());
+      }
+      for (const v1::NewAccount& account : operation.create_accounts().accounts()) {
+        if (account.stops_offline()) ids.insert(account.player_id());
+      }
+    }
+  }
+}
+
 // Shards learn a new floor at different moments, but none passes the earliest account.
 int64_t get_latest_floor(const v1::UniverseStatus& status) {
   std::optional<int64_t> earliest;
@@ -100,6 +116,7 @@ Status load_run(const Record& record, Run& run, Findings& findings) {
   for (auto& [player_id, player] : run.players) {
     std::ranges::stable_sort(player.clocks, {}, &ObservedClock::received_at);
   }
+  find_interruptible_players(run);
   run.cleanup_floor = get_latest_floor(run.final_status);
   SUBSPACE_ASSIGN_OR_RETURN(auto bodies, parse_bodies(run.settings.bodies_toml()));
   run.propagator = Propagator(std::move(bodies));

@@ -3,19 +3,6 @@
 #include "checker/clock_check.h"
 
 namespace subspace::checker {
-namespace {
-
-// Whether nothing but `sync` can have brought `player` to its subspace.
-bool has_moved_player(const Player& player, const SentRequest& sync) {
-  return sync.reply.clock().subspace_id() >
-             std::max(sync.offset_when_sent, get_max_subspace(player, sync.sent_at - 1ns)) &&
-         std::ranges::none_of(player.clock_requests, [&](const SentRequest* other) {
-           return other != &sync && other->sent_at >= sync.sent_at &&
-                  other->sent_at <= sync.acknowledged_at;
-         });
-}
-
-}  // namespace
 
 void StampCheck::on_frame(const Read& read, const RecordedFrame& frame) {
   if (frame.clock || clock_.get_recent_rate() > 1) steady_since_time_ = read.time;
@@ -67,9 +54,9 @@ void StampCheck::check_server_stamp(const SentRequest& write, int64_t stamp) {
     findings_.report(kWriteRules, "{} was sent at time {} and stamped {}", describe(write),
                      write.time_when_sent, stamp);
   }
-  if (get_named_vessels(write).size() == 2 && clock_.is_warping_at(write.time_when_sent) &&
-      clock_.is_warping_at(stamp)) {
-    findings_.report(kWriteRules, "{} wrote to two vessels at time {}, during the warp {{{}}}",
+  if ((get_named_vessels(write).size() == 2 || write.content.has_detach()) &&
+      clock_.is_warping_at(write.time_when_sent) && clock_.is_warping_at(stamp)) {
+    findings_.report(kWriteRules, "{} was accepted at time {}, during the warp {{{}}}",
                      describe(write), stamp, clock_.get_clock().ShortDebugString());
   }
 }

@@ -8,7 +8,9 @@ void StatedClock::on_frame(const RecordedFrame& frame) {
   const int64_t time = frame.universe_time;
   const int64_t cluster_time = to_cluster_time(frame.clock ? *frame.clock : clock_, time);
   if (frame.welcome) time_ = time;
-  cluster_time_ = cluster_time;
+  elapsed_ms_ = time - time_;
+  elapsed_cluster_ms_ =
+      std::max<int64_t>(cluster_time - std::exchange(cluster_time_, cluster_time), 0);
   if (!has_warped_within(kMaxLag)) recent_rate_ = 1;
   if (std::exchange(has_landed_, frame.has_view && frame.view.is_landing)) finished_warp_.reset();
   // Between two frames, both the old and the new clock may have been in force.

@@ -26,6 +26,11 @@ class StatedClock {
   bool has_warped_within(Milliseconds duration) const {
     return last_warp_cluster_time_ && cluster_time_ - *last_warp_cluster_time_ <= duration.count();
   }
+  // Whether the time has advanced at over `rate` times cluster time since the previous frame.
+  bool has_exceeded_rate(int64_t rate) const {
+    return elapsed_ms_ > (elapsed_cluster_ms_ + 1) * rate;
+  }
+  int64_t get_cluster_time() const { return cluster_time_; }
   // Whether the clock was replaced within the last kMaxLag.
   bool has_changed_recently() const { return has_changed_recently_; }
   // The clock of a warp that has reached its stop_time after the last landing before this frame,
@@ -43,6 +48,8 @@ class StatedClock {
   int64_t last_change_cluster_time_ = 0;
   uint32_t recent_rate_ = 1;
   int64_t cluster_time_ = 0;
+  int64_t elapsed_ms_ = 0;
+  int64_t elapsed_cluster_ms_ = 0;
   std::optional<int64_t> last_warp_cluster_time_;
   std::optional<v1::Clock> finished_warp_;
 };

@@ -4,12 +4,19 @@
 
 #include <boost/container/small_vector.hpp>
 
+#include "checker/clock_check.h"
 #include "checker/clock_formula.h"
 
 namespace subspace::checker {
 namespace {
 
 constexpr ViewQuality kLowestQuality{.far_lag = 5s, .near_set_size = 8, .max_view_size = 32};
+// A shard may lag by 1 s before views are incomplete, and a gateway takes up to 1 s to notice.
+constexpr Milliseconds kMaxUnnoticedLag = 2s;
+
+uint32_t get_max_view_rate(const Run& run) {
+  return std::max(run.settings.max_view_warp_rate(), 1U);
+}
 
 }  // namespace
 
@@ -23,6 +30,10 @@ void ViewCheck::on_track_sent(uint64_t request_id, MonotonicTime sent_at) {
   track_sent_at_ = sent_at;
 }
 
+void ViewCheck::on_focus_sent(const v1::Focus& focus, MonotonicTime sent_at) {
+  focus_send_times_.try_emplace(focus.SerializeAsString(), sent_at);
+}
+
 void ViewCheck::on_frame(MonotonicTime received_at, const RecordedFrame& frame) {
   received_at_ = received_at;
   time_ = frame.universe_time;
@@ -31,25 +42,39 @@ void ViewCheck::on_frame(MonotonicTime received_at, const RecordedFrame& frame) 
   }
   if (frame.has_view && frame.view.is_landing) {
     Read read = make_read("landing");
-    read.barrier = find_landing_barrier(frame);
+    read.barrier = std::max(find_landing_barrier(frame), find_request_barrier(frame.view.focus));
     apply_update(frame.view);
     if (view_.status == v1::VIEW_STATUS_COMPLETE) findings_.add_count("landings");
     check_whole_view(read,
                      is_sampled(run_.options, read, run_.landing_count) ||
                          std::ranges::count(run_.options.scanned_player_ids, read.player_id) > 0);
-  } else if (frame.has_view) {
-    apply_update(frame.view);
+    return;
+  }
+  if (frame.has_view) apply_update(frame.view);
+  if (view_.status == v1::VIEW_STATUS_COMPLETE && !frame.disconnect &&
+      clock_.has_exceeded_rate(get_max_view_rate(run_))) {
+    findings_.report(kCompleteView,
+                     "{} stays complete without a landing, after a sync or a fast warp",
+                     describe(make_read("view")));
   }
 }
 
 void ViewCheck::check_lag() {
   Read read = make_read("view");
-  read.far_lag = view_.quality.far_lag;
-  uint32_t rate = std::max(run_.settings.max_view_warp_rate(), 1U);
+  read.far_lag = view_.quality.far_lag + (run_.options.checks_lag ? 0ms : kMaxUnnoticedLag);
+  uint32_t rate = get_max_view_rate(run_);
   if (read.far_lag == kMaxLag || !clock_.has_warped_within(read.far_lag)) {
     rate = std::min(rate, clock_.get_recent_rate());
   }
-  check_whole_view(make_lagged_read(run_, read, clock_.get_clock(), rate), true);
+  read = make_lagged_read(run_, read, clock_.get_clock(), rate);
+  if (!run_.options.checks_lag) {
+    // The frame may have been delayed for any time, but was not built before the time that it
+    // states.
+    const MonotonicTime build_time = run_.get_real_time_before(clock_.get_cluster_time());
+    read.barrier = std::min(read.barrier, build_time - read.far_lag);
+    return check_whole_view(read, true);
+  }
+  check_whole_view(read, true);
   // Tracking has no status of its own for an unreachable shard. After a sync, it may still be at
   // the time before it.
   if (view_.status != v1::VIEW_STATUS_INCOMPLETE && !clock_.has_changed_recently()) {
@@ -102,6 +127,23 @@ MonotonicTime ViewCheck::find_landing_barrier(const RecordedFrame& frame) const 
     // A StopWarp after the warp has ended returns its clock too, but caused no earlier landing.
     if (sent->acknowledged_at <= received_at_ && sent->reply.clock().time() <= time_ &&
         clock.rate() > run_.settings.max_view_warp_rate() && clock.start_time() < time_) {
+      barrier = std::max(barrier, sent->sent_at);
+    }
+  }
+  return barrier;
+}
+
+// The same from the requests that the landing's focus and time prove, whenever their replies come.
+MonotonicTime ViewCheck::find_request_barrier(const v1::Focus& focus) const {
+  const auto sent_focus = focus_send_times_.find(focus.SerializeAsString());
+  MonotonicTime barrier =
+      sent_focus == focus_send_times_.end() ? MonotonicTime::min() : sent_focus->second;
+  if (can_be_moved_by_operator(run_, connection_.player_id, received_at_)) return barrier;
+  const Player& player = run_.players.at(connection_.player_id);
+  for (const SentRequest* sent : player.clock_requests) {
+    if (sent->content.has_sync() && sent->is_acknowledged() && sent->sent_at <= received_at_ &&
+        sent->reply.clock().subspace_id() == get_final_subspace(clock_.get_clock()) &&
+        has_moved_player(player, *sent)) {
       barrier = std::max(barrier, sent->sent_at);
     }
   }

@@ -17,13 +17,16 @@ class ViewCheck {
       : run_(run), connection_(connection), clock_(clock), samples_(samples), findings_(findings) {}
 
   void on_track_sent(uint64_t request_id, MonotonicTime sent_at);
+  void on_focus_sent(const v1::Focus& focus, MonotonicTime sent_at);
   void on_frame(MonotonicTime received_at, const RecordedFrame& frame);
-  // Checks that the view and the tracked vessels are up to date after the last frame.
+  // Checks that the view is up to date after the last frame, and with CheckOptions::checks_lag, the
+  // tracked vessels too.
   void check_lag();
 
  private:
   Read make_read(std::string_view kind) const;
   MonotonicTime find_landing_barrier(const RecordedFrame& frame) const;
+  MonotonicTime find_request_barrier(const v1::Focus& focus) const;
   void check_tracking_lag();
   void apply_degradation(const RecordedView& update, const Read& read);
   void apply_update(const RecordedView& update);
@@ -42,6 +45,8 @@ class ViewCheck {
   int64_t time_ = 0;
   ViewSample view_;
   HashMap<uint64_t, VersionDigest> tracked_versions_;
+  // When this connection first asked for each focus, by its encoding.
+  std::map<std::string, MonotonicTime> focus_send_times_;
   // The last Track request of this connection.
   const SentRequest* track_ = nullptr;
   MonotonicTime track_sent_at_;

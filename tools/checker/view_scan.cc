@@ -86,7 +86,7 @@ class ViewScan {
       if (view_.versions.contains(vessel->id)) continue;
       neighbours_.push_back(estimate_neighbour(*vessel, kNewestSequence));
     }
-    if (!is_landing()) check_near_set(reach_m);
+    if (!is_landing() && run_.options.checks_lag) check_near_set(reach_m);
     check_required_vessels();
     if (!view_.cut_distance_m) return;
     findings_.add_count("scanned_cut_views");

@@ -59,7 +59,7 @@ bool can_await_pair(const Read& read, const Vessel& vessel, const Version& versi
 }
 
 bool must_reflect(const Run& run, const Read& read, const Vessel& vessel, const Version& version) {
-  const bool is_immediate = run.options.expects_immediate_delivery &&
+  const bool is_immediate = run.options.checks_lag && run.options.expects_immediate_delivery &&
                             (read.is_near || (is_live(read, version) && version.is_event()));
   return is_overdue(read, version, is_immediate && !can_await_pair(read, vessel, version));
 }
