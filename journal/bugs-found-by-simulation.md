@@ -202,3 +202,11 @@ which is not proven. A landing could still pass its barrier before the fetch tha
 - 1 landing had its focus one update behind, just after a paused node had resumed.
 - In 2 read-backs, a dropped update was outside the error bound of the version before it. Detail may
   have expired between two pages, so that a detail version was taken for a keyframe.
+
+## An event with two real times
+
+**Symptom.** In one of about 500 seeds, the event stream and `ListVersions` disagreed about an event.
+**Cause.** A leader logged a new offset to real time in the same millisecond of log time as that event, but after it. The
+stream had the old offset, and the listing computed the new one. **Fix.** An offset starts after the newest published event.
+Starting every offset a millisecond later was tried first; it gave the events of a new leader's first entry the offset from before
+the downtime. **Test.** `RepairTest.OffsetAtTheLogTimeOfAnEventLeavesItsRealTimeUnchanged`.

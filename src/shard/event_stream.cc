@@ -65,8 +65,7 @@ StatusOr<v1::EventPage> EventStreamRead::finish_read(const EventStreamStore& sto
   return page;
 }
 
-EventStream::EventStream(const ShardContext& context, RecordSet& records,
-                         const RealTimeMap& real_times)
+EventStream::EventStream(const ShardContext& context, RecordSet& records, RealTimeMap& real_times)
     : context_(context),
       real_times_(real_times),
       newest_serial_(records, RecordKind::kEventSerial),
@@ -75,6 +74,7 @@ EventStream::EventStream(const ShardContext& context, RecordSet& records,
 void EventStream::append_event(const VersionPtr& event, const Version* previous) {
   if (context_.rules_version < 2 || context_.settings.event_retention_ms() == 0) return;
   ++newest_serial_.get_mutable();
+  real_times_.freeze_through(event->cluster_time);
   unstored_events_.push_back({event, previous != nullptr ? previous->attributes : nullptr,
                               real_times_.get_real_time_ms(event->cluster_time)});
 }

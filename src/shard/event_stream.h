@@ -40,7 +40,7 @@ struct EventStreamRead {
 // 1, 2, 3, ... follow the log, and so are the same on all replicas.
 class EventStream {
  public:
-  EventStream(const ShardContext& context, RecordSet& records, const RealTimeMap& real_times);
+  EventStream(const ShardContext& context, RecordSet& records, RealTimeMap& real_times);
 
   // `previous` is the version that `event` follows, or null.
   void append_event(const VersionPtr& event, const Version* previous);
@@ -53,7 +53,7 @@ class EventStream {
   uint64_t get_last_stored_serial() const { return get_newest_serial() - unstored_events_.size(); }
 
   const ShardContext& context_;
-  const RealTimeMap& real_times_;
+  RealTimeMap& real_times_;
   RecordValue<uint64_t> newest_serial_;
   std::deque<UnstoredEvent> unstored_events_;
   // Only checkpoints use it, one at a time.

@@ -136,6 +136,17 @@ TEST_F(RepairTest, BanAndMuteExpireUnlessMadePermanent) {
   EXPECT_EQ(send_chat(), v1::PERMISSION_DENIED);
 }
 
+TEST_F(RepairTest, OffsetAtTheLogTimeOfAnEventLeavesItsRealTimeUnchanged) {
+  TestPlayer player = add_player(0);
+  apply(player.shard, RealTimeCommand{5000});
+  launch(player);
+  get_replica(player.shard).reload();
+  apply(player.shard, RealTimeCommand{9000});
+  const RealTimeMap& real_times = get_shard(player.shard).get_real_times();
+  EXPECT_EQ(real_times.get_real_time_ms(now_), now_.value + 5000);
+  EXPECT_EQ(real_times.get_real_time_ms(now_ + 1ms), now_.value + 9001);
+}
+
 TEST_F(RepairTest, EventStreamSpansStoreAndMemoryAndReportsExpiry) {
   TestPlayer player = add_player(0);
   apply(player.shard, RealTimeCommand{5000});
