@@ -284,3 +284,28 @@ now requires exactly that refusal. These changes have had no second reading.
 Records grew from 512 bytes to 4 KiB, so `WriteAheadLogTest` and `GroupWithoutAQuorumRetainsNoLogSegments` multiply their segment sizes
 by eight, which keeps the records per segment. Their limits are unchanged. Two tests of the simulated disk expect the new outcome, a scrambled block.
 The topology's power loss test covers 13 disk operations instead of 8, because two files are written. These changes have had no second reading.
+
+## Fourth review
+
+It covers the changes since a7f2478 to the checker, the simulator, the models, the fuzzers and the fault tests, and is by someone who wrote none of those in the table.
+
+| change | verdict |
+|---|---|
+| Ceilings apply to syncs; ownerless lead limits, detaches and operators' stamps are checked | Stricter. |
+| The lead limit is skipped if the owner had not logged in, or an operator may have advanced them | Weaker, and justified: the rule now reads the owner's clock, which the record then does not bound. One `AdvanceIdleAccounts` exempts every owner for the rest of a run. |
+| A host's event may free the port of a detached visitor | Sound. It needs a `Detach` that was not refused, and becomes mandatory once that is acknowledged. |
+| An operator's removal explains a vessel that does not read back | **Weaker; replaced.** With an unknown outcome its stamp counted as 0, which excused the loss of the whole vessel. Every known version must now precede the cleanup floor. |
+| Power loss scrambles written blocks; faults for CPU and for power during writes; more request kinds; an event consumer | Stricter. More kinds make each older one rarer per seed. |
+| Log tests use 4 KiB blocks, and segments eight times as large | Equally strict: a segment holds as many records. Bit flips skip the header's padding, which holds nothing. |
+| The topology test cuts power after up to 12 operations, not 7 | Stricter. |
+| A retry past the retention expects `OUTCOME_UNKNOWN`, not `INVALID_STAMP` | Stricter: the old answer broke `once`. |
+| `NO_FOCUS` no longer waits for a withheld trade | Equally strict. The old test fixed a mechanism; the new one requires an empty view within 850 ms, and no half of the trade. |
+| The test of `ProximityTable` is deleted | It went with its class. `relevancy_test.cc` tests the successor. |
+| The TLS fuzzer accepts a failure after 200 records | Weaker than necessary: it counts all records, and the new limit only empty ones. **Not caught:** a wrong failure that late in a script. Delivered data is still compared. |
+| The two-vessel model has a query step; a model of `Detach` | Stricter. Each has variants that must fail. |
+| Planted bugs quote the new view code | `freeze_cut_view`, `delay_near_updates`, `release_version_early` and `skip_landing_barrier` were applied, and each was caught within 10 seeds. |
+
+The reviewer made these changes, which have had no second reading:
+
+- A faulty client accepts the disconnect of a node that stops cleanly. Two seeds had failed on it. A closed socket, which a stop used to cause, was always accepted.
+- A scan measures one version per vessel first ([checker.md](checker.md#crowds)), and the benchmark counts more waits ([hidden-waits.md](hidden-waits.md)).

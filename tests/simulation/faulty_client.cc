@@ -52,6 +52,8 @@ void FaultyClient::on_frame(std::string_view bytes) {
   const bool has_valid_login =
       expected_code_ == v1::LOGIN_TIMED_OUT || expected_code_ == v1::SLOW_READER;
   if (code == v1::UNAVAILABLE && has_valid_login && !is_welcomed_) return;
+  // A clean stop ends every connection, whether or not the node has read its bad frame.
+  if (code == v1::UNAVAILABLE && frame.disconnect().message() == "this node is stopping") return;
   context_.add_failure(fmt::format("a faulty client expected {}, and got {}",
                                    v1::ErrorCode_Name(expected_code_), frame.ShortDebugString()));
 }
