@@ -76,6 +76,11 @@ bool Logins::is_reconnection(const LoginCommand& command) const {
 Refusal Logins::check_login(const Origin& origin, const LoginCommand& command,
                             const Account& account, const SessionState& session) const {
   SUBSPACE_RETURN_IF_REFUSED(check_not_banned(command.player, account, context_.now));
+  if (session.must_stop_warp) {
+    return make_error(v1::UNAVAILABLE,
+                      "the warp of player_id {} ends once another shard has answered",
+                      command.player);
+  }
   if (session.login && session.login->origin.gateway_id == origin.gateway_id &&
       session.login->origin.call_number > origin.call_number) {
     return explain_fence(&account, command.client_id, context_.settings);

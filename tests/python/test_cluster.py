@@ -66,6 +66,9 @@ async def test_warp_sync_dock_and_trade(endpoint):
         assert list(bob.view.vessels[tug].attributes.cargo) == fuel
         assert bob.view.locate_vessel(tug, bob.time) == bob.view.locate_vessel(depot, bob.time)
         await bob.undock(tug, depot)
+        await bob.dock(tug, depot)
+        await bob.detach(tug)
+        assert (await bob.get_vessel(tug)).version.attributes.host_id == 0
 
         await alice.warp_to(alice.time + HOUR_MS)
         write = await alice.set_offers(depot, [])

@@ -149,6 +149,10 @@ class Client:
     async def undock(self, visitor_id: int, host_id: int) -> v1.WriteResult:
         return (await self.send(v1.Undock(visitor_id=visitor_id, host_id=host_id))).write
 
+    async def detach(self, visitor_id: int) -> v1.WriteResult:
+        """Leaves a host that refuses undock()."""
+        return (await self.send(v1.Detach(visitor_id=visitor_id))).write
+
     async def set_offers(self, vessel_id: int, offers: Iterable[v1.Offer]) -> v1.WriteResult:
         return (await self.send(v1.SetOffers(vessel_id=vessel_id, offers=offers))).write
 
