@@ -2,6 +2,8 @@
 
 #include <cstddef>
 
+#include "feed/flow_control.h"
+
 namespace subspace {
 
 struct ViewOptions {
@@ -10,6 +12,8 @@ struct ViewOptions {
   // Overload never degrades a view whose selection and deliveries take fewer cores than this. An
   // ordinary view takes a tenth as much.
   double min_degradable_cost = 30e-6;
+  // The simulator lowers it, so that a few players exhaust the credit of a feed.
+  size_t max_feed_window_bytes = kMaxFeedWindowBytes;
 };
 
 }  // namespace subspace

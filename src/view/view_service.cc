@@ -62,6 +62,7 @@ ViewService::ViewService(EventLoop& loop, PeerNetwork& network, Router& router,
                          const SolarSystem& system, ViewOptions options)
     : components_(std::make_unique<Components>(loop, network, router, clock, settings, system)) {
   components_->context.options = options;
+  components_->context.feeds.set_max_window_bytes(options.max_feed_window_bytes);
 }
 
 ViewService::~ViewService() = default;

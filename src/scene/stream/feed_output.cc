@@ -30,8 +30,8 @@ FeedOutput::FeedOutput(FeedServerContext& context, NodeId gateway, uint64_t feed
       scope_(context.loop) {}
 
 bool FeedOutput::accept_credit(const internal::FeedCredit& credit) {
-  if (credit.applied_update_count() > in_flight_count_) return false;
-  window_bytes_ = std::clamp(credit.window_bytes(), kMinFeedWindowBytes, kMaxFeedWindowBytes);
+  if (credit.applied_update_count() > in_flight_count_ || credit.window_bytes() == 0) return false;
+  window_bytes_ = std::min(credit.window_bytes(), kMaxFeedWindowBytes);
   for (uint32_t count = 0; count < credit.applied_update_count(); ++count) {
     const UnappliedUpdate& update = unapplied_updates_.front();
     for (size_t lane = 0; lane < unapplied_bytes_.size(); ++lane)

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/path_counter.h"
 #include "common/prefetch.h"
 #include "common/time_slice.h"
 
@@ -94,6 +95,7 @@ void MemberTable::add_contact(VesselId vessel, uint64_t subscription_id,
   Member& member = *find_entry(vessel);
   if (can_bypass_queue(member))
     return send_contact(Lane::kUpdates, vessel, subscription_id, first_contact);
+  SUBSPACE_COUNT_PATH("feed_contact_queued");
   member.mark_contact_unsent(subscription_id);
   // After a separation or an undock, the contact is one half of a two-vessel write.
   const VersionPtr head = context_.history.find_head(vessel);
@@ -278,6 +280,7 @@ void MemberTable::send_unsent_write(Lane lane, Member& member) {
                    .first_sequence = unsent.first_sequence,
                    .log_time = unsent.first_log_time};
   if (unsent.has_several_pair_times) {
+    SUBSPACE_COUNT_PATH("feed_pair_writes_coalesced");
     // Some horizon selects a skipped version. A separate run leaves those as a gap, or a viewer
     // would fall back to the version before them and show half of a two-vessel write.
     output_.add_run(lane, header, {});

@@ -33,8 +33,8 @@ bool FeedInput::is_credit_due() const {
 
 internal::FeedCredit FeedInput::take_credit() {
   const bool has_standing_queue = std::exchange(min_wait_, Duration::max()) > kTargetInputWait;
-  window_bytes_ = std::clamp(window_bytes_ / 8 * (has_standing_queue ? 5 : 9), kMinFeedWindowBytes,
-                             kMaxFeedWindowBytes);
+  const uint32_t scaled_bytes = window_bytes_ / 8 * (has_standing_queue ? 5 : 9);
+  window_bytes_ = std::min(std::max(scaled_bytes, kMinFeedWindowBytes), max_window_bytes_);
   applied_run_bytes_ = 0;
   internal::FeedCredit credit;
   credit.set_applied_update_count(std::exchange(applied_update_count_, 0));

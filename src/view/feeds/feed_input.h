@@ -20,6 +20,8 @@ class FeedInput {
     size_t applied_run_bytes = 0;
   };
 
+  explicit FeedInput(uint32_t max_window_bytes) : max_window_bytes_(max_window_bytes) {}
+
   bool is_empty() const { return entries_.empty(); }
   // Whether the data node may be unable to report for lack of credit.
   bool is_full() const { return queued_run_bytes_ >= 2 * size_t{window_bytes_}; }
@@ -34,6 +36,7 @@ class FeedInput {
   internal::FeedCredit take_credit();
 
  private:
+  uint32_t max_window_bytes_;
   std::deque<Entry> entries_;
   size_t queued_run_bytes_ = 0;
   uint32_t window_bytes_ = kMinFeedWindowBytes;

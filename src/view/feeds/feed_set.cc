@@ -282,7 +282,9 @@ void FeedSet::assign_shards() {
 void FeedSet::open_feed(const PlannedFeed& planned) {
   if (!network_.is_link_up(planned.node)) return;
   const uint64_t id = ++last_feed_id_;
-  Feed& feed = feeds_[id] = {id, planned.node, planned.shards};
+  Feed& feed =
+      feeds_.emplace(id, Feed{id, planned.node, planned.shards, FeedInput(max_window_bytes_)})
+          .first->second;
   internal::FeedRequest& request = get_request(feed);
   request.set_awaited_pair_time(awaited_pair_time_.value);
   ClusterTime resume_time(std::numeric_limits<int64_t>::max());
@@ -291,6 +293,7 @@ void FeedSet::open_feed(const PlannedFeed& planned) {
     resume_time = std::min(resume_time, shards_[shard.value].settled_time);
     request.add_opened_shards(shard.value);
   }
+  *request.mutable_credit() = feed.input.take_credit();
   request.set_resume_time(resume_time.value);
   unassigned_shard_count_ -= feed.shards.size();
   feed.reopening_ids.emplace();

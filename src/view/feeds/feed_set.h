@@ -23,9 +23,9 @@ struct Feed {
   NodeId node;
   // Sorted, and never empty.
   std::vector<ShardId> shards;
+  FeedInput input;
   uint64_t passed_barrier_id = 0;
   internal::FeedServerMessage unsent;
-  FeedInput input;
   // While the feed is new: the subscriptions that predate it and have not been sent to it yet.
   std::optional<std::vector<uint64_t>> reopening_ids;
   // From the feed's last report.
@@ -56,6 +56,9 @@ class FeedSet {
 
   FeedSet(EventLoop& loop, PeerNetwork& network, Router& router, const ClusterClock& clock,
           uint32_t shard_count, Observer& observer);
+
+  // Affects the feeds that open later.
+  void set_max_window_bytes(uint32_t bytes) { max_window_bytes_ = bytes; }
 
   std::map<uint64_t, Feed>& get_feeds() { return feeds_; }
   // Each returns null if there is no such feed now.
@@ -138,6 +141,7 @@ class FeedSet {
   size_t unassigned_shard_count_;
   std::map<uint64_t, Feed> feeds_;
   uint64_t last_feed_id_ = 0;
+  uint32_t max_window_bytes_ = kMaxFeedWindowBytes;
   bool is_complete_ = false;
   ClusterTime horizon_;
   ClusterTime awaited_pair_time_;
