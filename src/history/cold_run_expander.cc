@@ -26,13 +26,17 @@ Status ColdRunExpander::expand_stub(const VersionPtr& stub, const Version& succe
   const VersionQuery& query = collector_.get_query();
   if (query.events_only || can_start_at(query, {successor.stamp, successor.sequence})) return {};
   if (stub->sequence > query.after_sequence && !collector_.has_room_at(stub->stamp)) {
-    collector_.add_version(stub);  // It only yields the next stamp.
+    collector_.end_range(stub->stamp);
     return absl::OkStatus();
   }
   SUBSPACE_ASSIGN_OR_RETURN(const SharedBytes block,
                             blocks_.find_block(store_, shard_, *find_stub_reference(*stub)));
   if (!block) {
-    ++missing_block_count_;
+    if (may_end_early_ && stub->stamp > query.interval.start) {
+      collector_.end_range(stub->stamp);
+    } else {
+      ++missing_block_count_;
+    }
     return absl::OkStatus();
   }
   if (block->empty()) {

@@ -10,12 +10,13 @@ namespace subspace {
 class ColdRunExpander {
  public:
   ColdRunExpander(const KeyValueReader& store, ShardId shard, BlockSet& blocks,
-                  RangeCollector& collector, uint64_t end_sequence)
+                  RangeCollector& collector, uint64_t end_sequence, bool may_end_early)
       : store_(store),
         shard_(shard),
         blocks_(blocks),
         collector_(collector),
-        end_sequence_(end_sequence) {}
+        end_sequence_(end_sequence),
+        may_end_early_(may_end_early) {}
 
   // Returns whether it needs the next version too.
   bool add_version(const VersionPtr& version);
@@ -32,6 +33,8 @@ class ColdRunExpander {
   BlockSet& blocks_;
   RangeCollector& collector_;
   const uint64_t end_sequence_;
+  // As in StoredRead.
+  const bool may_end_early_;
   // Waits for its successor, which every stub has.
   VersionPtr stub_;
   size_t missing_block_count_ = 0;

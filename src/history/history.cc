@@ -148,7 +148,7 @@ void History::read_batch(const std::vector<VersionQuery>& queries, bool awaits_o
   for (size_t index = 0; index < queries.size(); ++index) {
     const ShardHistory& shard = *find_shard(shards[index]);
     reads.push_back({queries[index], shards[index], shard.heads_.find_versions(queries[index]),
-                     shard.record_cache_});
+                     shard.record_cache_, !awaits_object_store});
     needs_store |= !reads.back().recent.is_complete();
   }
 

@@ -59,8 +59,9 @@ class History {
   // `next_stamp`.
   void read_versions(const std::vector<VersionQuery>& queries,
                      ResultCallback<std::vector<VersionRange>> on_done);
-  // The same from at most one background job. It marks the ranges that would have to wait for the
-  // object store, and starts to fetch their blocks into the cache.
+  // The same from at most one background job. A range ends before the first version that would have
+  // to wait for the object store, or is marked if that is the one in effect. The blocks are fetched
+  // into the cache.
   void read_local_versions(const std::vector<VersionQuery>& queries,
                            ResultCallback<std::vector<VersionRange>> on_done);
 

@@ -26,6 +26,7 @@ class RangeCollector {
   void add_version(const VersionPtr& version);
   // Adds `version` if it is below `end_sequence`. Returns whether its successor may be added too.
   bool add_version_before(const VersionPtr& version, uint64_t end_sequence);
+  void end_range(UniverseTime next_stamp) { range_.next_stamp = next_stamp; }
   void discard_versions() { range_.versions.clear(); }
   // `later` is the answer to the same query from all the remaining versions.
   VersionRange finish(const VersionRange& later = {});

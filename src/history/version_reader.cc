@@ -33,7 +33,8 @@ Status VersionReader::complete_read(StoredRead& read, ClusterTime detail_cutoff)
   if (detail.empty() || !can_start_at(read.query, detail.front().first)) {
     ColdRunExpander expander(
         store_, read.shard, blocks_, collector,
-        detail.empty() ? end_sequence : std::min(detail.front().first.sequence, end_sequence));
+        detail.empty() ? end_sequence : std::min(detail.front().first.sequence, end_sequence),
+        read.may_end_early);
     const auto visitor = [&](const VersionPtr& version) { return expander.add_version(version); };
     ChunkDecoder decoder(read.query.vessel, read.query.interval.start, visitor);
     SUBSPACE_RETURN_IF_ERROR(read_keyframes(read, decoder));

@@ -17,6 +17,8 @@ struct StoredRead {
   ShardId shard;
   RecentVersions recent;
   std::shared_ptr<const RecordCache> cache;
+  // Whether the range ends before a missing block, unless its first version is in that block.
+  bool may_end_early = false;
 };
 
 // Completes a batch of queries from one snapshot of the store and one cursor. For each it reads
