@@ -1,1 +1,1 @@
-subspace_add_library(backup subspace_replication)
+subspace_add_library(backup subspace_replication subspace_shard)

@@ -1,7 +1,10 @@
 #include "backup/backup_source.h"
 
+#include <algorithm>
+
 #include "common/log.h"
 #include "replication/snapshot_format.h"
+#include "shard/chat_source.h"
 
 namespace subspace {
 namespace {
@@ -13,19 +16,39 @@ constexpr Milliseconds kIdleTimeout = 60s;
 }  // namespace
 
 struct BackupSource::Capture {
+  void finish_read(StatusOr<std::string> block, BlockCallback& on_done) {
+    is_reading = false;
+    if (block.ok()) {
+      ++block_count;
+      last_block = *block;
+      last_block.shrink_to_fit();
+    }
+    on_done(std::move(block));
+  }
+
   StatusOr<std::shared_ptr<SnapshotReader>> reader =
       absl::UnavailableError("a shard has not reached the backup's cluster time");
+  // Owned by `reader`.
+  const KeyValueReader* view = nullptr;
+  // Follows `reader`.
+  std::optional<ObjectBackupReader> objects;
   bool is_reading = false;
   uint64_t block_count = 0;
   std::string last_block;
 };
 
 BackupSource::BackupSource(EventLoop& loop, const ClusterClock& clock, KeyValueStore& store,
-                           ReplicaHost& replicas)
-    : clock_(clock),
+                           ReplicaHost& replicas, ColdTier& cold_tier)
+    : loop_(loop),
+      clock_(clock),
       store_(store),
       replicas_(replicas),
-      expiry_timer_(loop, [this] { captures_.clear(); }),
+      cold_tier_(cold_tier),
+      expiry_timer_(loop,
+                    [this] {
+                      captures_.clear();
+                      lease_.reset();
+                    }),
       scope_(loop) {}
 
 Status BackupSource::start_backup(const internal::StartBackup& request) {
@@ -41,6 +64,7 @@ Status BackupSource::start_backup(const internal::StartBackup& request) {
   }
   log_info("operator: backup of {} shards at cluster time {}", request.shards_size(), time);
   time_ = time;
+  lease_.emplace(loop_, clock_, cold_tier_, time);
   captures_.clear();
   expiry_timer_.start(time - now + kIdleTimeout);
   for (const uint32_t number : request.shards()) {
@@ -50,6 +74,7 @@ Status BackupSource::start_backup(const internal::StartBackup& request) {
                               &store = store_](StatusOr<std::unique_ptr<KeyValueReader>> view) {
       const std::shared_ptr<Capture> capture = weak_capture.lock();
       if (capture && view.ok()) {
+        capture->view = view->get();
         capture->reader = std::make_shared<SnapshotReader>(store, shard, *std::move(view));
       } else if (capture) {
         capture->reader = view.status();
@@ -86,16 +111,33 @@ void BackupSource::read_block(const internal::ReadBackupBlock& request, BlockCal
   expiry_timer_.start(kIdleTimeout);
   if (request.block_index() < capture->block_count) return on_done(capture->last_block);
   capture->is_reading = true;
+  if (capture->objects) return read_object_block(*capture, std::move(on_done));
   scope_.run_in_background(
       BackgroundQueue::kMaintenance,
       [reader = *capture->reader] { return reader->read_block(kBlockBytes); },
-      [capture, on_done = std::move(on_done)](StatusOr<std::string> block) mutable {
-        capture->is_reading = false;
-        ++capture->block_count;
+      [this, capture, shard = ShardId(request.shard()),
+       on_done = std::move(on_done)](StatusOr<std::string> block) mutable {
         if (!block.ok()) capture->reader = block.status();
-        capture->last_block = block.value_or("");
-        capture->last_block.shrink_to_fit();
-        on_done(std::move(block));
+        if (!block.ok() || !(*capture->reader)->is_finished()) {
+          return capture->finish_read(std::move(block), on_done);
+        }
+        capture->objects.emplace(
+            loop_, cold_tier_, shard,
+            std::shared_ptr<const KeyValueReader>(*capture->reader, capture->view),
+            ColdSources{{ColdKind::kChat, std::make_shared<ChatSource>(shard, time_)}});
+        read_object_block(*capture, std::move(on_done));
+      });
+}
+
+// The capture owns the callback, which is dropped if another backup replaces this one.
+void BackupSource::read_object_block(Capture& capture, BlockCallback on_done) {
+  capture.objects->read_block(
+      [this, &capture, on_done = std::move(on_done)](StatusOr<std::string> block) mutable {
+        const auto is_finished = [](const auto& entry) {
+          return entry.second->objects && entry.second->objects->is_finished();
+        };
+        if (std::ranges::all_of(captures_, is_finished)) lease_.reset();
+        capture.finish_read(std::move(block), on_done);
       });
 }
 

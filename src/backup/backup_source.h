@@ -2,8 +2,10 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 
+#include "backup/object_backup.h"
 #include "cluster/cluster_clock.h"
 #include "common/task_scope.h"
 #include "common/timer.h"
@@ -20,7 +22,7 @@ class BackupSource {
   using BlockCallback = Callback<void(StatusOr<std::string>)>;
 
   BackupSource(EventLoop& loop, const ClusterClock& clock, KeyValueStore& store,
-               ReplicaHost& replicas);
+               ReplicaHost& replicas, ColdTier& cold_tier);
 
   // Replaces any earlier backup. One that is not read for a minute is dropped.
   Status start_backup(const internal::StartBackup& request);
@@ -31,11 +33,15 @@ class BackupSource {
   struct Capture;
 
   StatusOr<std::shared_ptr<Capture>> find_capture(const internal::ReadBackupBlock& request) const;
+  void read_object_block(Capture& capture, BlockCallback on_done);
 
+  EventLoop& loop_;
   const ClusterClock& clock_;
   KeyValueStore& store_;
   ReplicaHost& replicas_;
+  ColdTier& cold_tier_;
   ClusterTime time_;
+  std::optional<BackupLease> lease_;
   std::map<uint32_t, std::shared_ptr<Capture>> captures_;
   Timer expiry_timer_;
   TaskScope scope_;

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <memory>
+
+#include "backup/object_backup.h"
 #include "cluster/topology_store.h"
 #include "common/task_scope.h"
 #include "storage/key_value_store.h"
@@ -11,8 +14,9 @@ namespace subspace {
 // initial state of the replicas that the same process then founds.
 class RestoreTarget {
  public:
-  // Reads the store, so it blocks.
-  RestoreTarget(EventLoop& loop, KeyValueStore& store, const TopologyStore& topologies);
+  // Reads the store, so it blocks. `object_store` may be null.
+  RestoreTarget(EventLoop& loop, KeyValueStore& store, ObjectStore* object_store,
+                const TopologyStore& topologies);
 
   // Such a node must not found a cluster: its replicas would differ from the others.
   bool has_orphaned_records() const {
@@ -23,7 +27,15 @@ class RestoreTarget {
   void write_block(internal::RestoreBlock request, Callback<void(Status)> on_done);
 
  private:
+  void upload_object(uint64_t cluster_id, const BackupObject& object,
+                     Callback<void(Status)> on_done);
+
+  EventLoop& loop_;
   KeyValueStore& store_;
+  ObjectStore* const object_store_;
+  // Of the cluster that the newest restore founds.
+  uint64_t cluster_id_ = 0;
+  std::unique_ptr<ClusterBucket> bucket_;
   const TopologyStore& topologies_;
   bool has_records_ = false;
   TaskScope scope_;

@@ -5,15 +5,18 @@
 #include <thread>
 
 #include "backup/backup_plan.h"
+#include "backup/object_backup.h"
 #include "cluster/topology_format.h"
 #include "deployment/backup_files.h"
 #include "deployment/cluster_calls.h"
+#include "replication/snapshot_format.h"
 
 namespace subspace {
 namespace {
 
 constexpr Milliseconds kLeadTime = 2s;
 constexpr Duration kBlockTimeout = 30s;
+constexpr char kRestorePath[] = "/v1/backup/restore";
 
 // Threads that share a progress count, and all stop after the first failure.
 class ParallelTransfer {
@@ -89,19 +92,57 @@ Status download_shards(const AdminClient& node, const internal::StartBackup& req
   return absl::OkStatus();
 }
 
-Status upload_shard(const AdminClient& node, const std::filesystem::path& directory,
-                    const internal::BackupManifest& manifest, uint32_t shard,
+StatusOr<bool> check_is_object_block(uint32_t shard, std::string_view block) {
+  ByteReader reader(block);
+  SUBSPACE_ASSIGN_OR_RETURN(const std::string_view payload, decode_snapshot_block(reader));
+  SUBSPACE_ASSIGN_OR_RETURN(const auto records, decode_snapshot_records(ShardId(shard), payload));
+  return find_backup_object(ShardId(shard), records).has_value();
+}
+
+enum class RestorePart { kObjects, kRecords };
+
+struct RestorePass {
+  const std::filesystem::path& directory;
+  const internal::BackupManifest& manifest;
+  const internal::Topology& topology;
+  RestorePart part;
+};
+
+Status upload_shard(const AdminClient& node, const RestorePass& pass, uint32_t shard,
                     ParallelTransfer& transfer) {
   const auto upload_block = [&](const std::string& block) {
+    SUBSPACE_ASSIGN_OR_RETURN(const bool is_object, check_is_object_block(shard, block));
+    if (is_object != (pass.part == RestorePart::kObjects)) return absl::OkStatus();
     internal::RestoreBlock request;
+    request.set_cluster_id(pass.topology.cluster_id());
     request.set_shard(shard);
     request.set_block(block);
-    SUBSPACE_RETURN_IF_ERROR(
-        node.send_request("POST", "/v1/backup/restore", request.SerializeAsString()).status());
+    const std::string body = request.SerializeAsString();
+    // A node that has restarted may have lost earlier records, so those are not sent again.
+    SUBSPACE_RETURN_IF_ERROR((is_object ? post_with_retries(node, kRestorePath, body)
+                                        : node.send_request("POST", kRestorePath, body))
+                                 .status());
     return transfer.add_progress(block.size(), 0);
   };
-  SUBSPACE_RETURN_IF_ERROR(read_backup_file(directory, manifest, shard, upload_block));
-  return transfer.add_progress(0, 1);
+  SUBSPACE_RETURN_IF_ERROR(read_backup_file(pass.directory, pass.manifest, shard, upload_block));
+  return transfer.add_progress(0, pass.part == RestorePart::kRecords ? 1 : 0);
+}
+
+// Records go to every replica of a shard, and objects through the first.
+Status upload_part(const std::vector<AdminClient>& nodes, const RestorePass& pass,
+                   ParallelTransfer& transfer) {
+  for (int index = 0; index < pass.topology.nodes_size(); ++index) {
+    transfer.start_thread([&, &node = nodes.at(index), id = pass.topology.nodes(index).id()] {
+      for (int shard = 0; shard < pass.manifest.files_size(); ++shard) {
+        const auto& replicas = pass.topology.placements(shard).nodes();
+        if (std::ranges::count(replicas, id) == 0) continue;
+        if (pass.part == RestorePart::kObjects && replicas[0] != id) continue;
+        SUBSPACE_RETURN_IF_ERROR(upload_shard(node, pass, shard, transfer));
+      }
+      return absl::OkStatus();
+    });
+  }
+  return transfer.join_threads();
 }
 
 // Two restores of one backup must not share an epoch, and only the wall clock tells them apart.
@@ -153,16 +194,10 @@ Status restore_backup(const std::vector<AdminClient>& nodes, internal::Topology 
   }
 
   ParallelTransfer transfer(replica_count, on_progress);
-  for (int index = 0; index < topology.nodes_size(); ++index) {
-    transfer.start_thread([&, &node = nodes.at(index), id = topology.nodes(index).id()] {
-      for (int shard = 0; shard < manifest.files_size(); ++shard) {
-        if (std::ranges::count(topology.placements(shard).nodes(), id) == 0) continue;
-        SUBSPACE_RETURN_IF_ERROR(upload_shard(node, directory, manifest, shard, transfer));
-      }
-      return absl::OkStatus();
-    });
+  // Objects come first, so that nodes without a working object store stay empty.
+  for (const RestorePart part : {RestorePart::kObjects, RestorePart::kRecords}) {
+    SUBSPACE_RETURN_IF_ERROR(upload_part(nodes, {directory, manifest, topology, part}, transfer));
   }
-  SUBSPACE_RETURN_IF_ERROR(transfer.join_threads());
 
   topology.set_epoch(choose_epoch(manifest));
   topology.set_start_time(manifest.cluster_time());

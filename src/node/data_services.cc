@@ -20,12 +20,26 @@ ReplicationOptions fit_to_link_queue(const NodeOptions& options, size_t group_co
   return replication;
 }
 
+ColdTierDependencies make_cold_tier_dependencies(NodeContext& node) {
+  const auto list_nodes = [&topologies = node.topologies] {
+    const internal::Topology& topology = *topologies.find_topology();
+    DataNodeList nodes;
+    for (const internal::NodeRecord& record : topology.nodes()) {
+      if (!record.is_gateway_only()) nodes.members.emplace_back(record.id());
+    }
+    for (const uint32_t id : topology.removed_node_ids()) nodes.removed_nodes.emplace_back(id);
+    return nodes;
+  };
+  return {node.object_store, node.topologies.find_topology()->cluster_id(), node.id, list_nodes};
+}
+
 }  // namespace
 
 DataServices::DataServices(NodeContext& node, const UniverseRules& rules, ShardClient& shards,
                            ControlChannel& channel)
     : history(node.loop, *node.tracking_store, node.files, rules.solar_system,
-              make_history_options(rules.settings, node.options.history)),
+              make_history_options(rules.settings, node.options.history),
+              make_cold_tier_dependencies(node)),
       feeds(node.loop, node.mesh, history, rules.settings),
       shard_server(
           {node.loop, node.mesh, node.router, *node.tracking_store, history, feeds, shards,
@@ -51,7 +65,7 @@ Status DataServices::open_replicas(NodeContext& node) {
   reconciler.emplace(node.loop, node.id, topology, *replicas, is_founder(node, topology));
   leader_balancer.emplace(node.loop, topology, node.router, *replicas, node.options.control,
                           is_founder(node, topology));
-  backup_source.emplace(node.loop, node.clock, node.store, *replicas);
+  backup_source.emplace(node.loop, node.clock, node.store, *replicas, history.get_cold_tier());
   corruption_timer.emplace(node.loop, [this, &store = *node.tracking_store] {
     for (const ShardId shard : store.take_corrupt_shards()) replicas->rebuild_group(shard);
   });

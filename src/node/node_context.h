@@ -22,7 +22,7 @@ struct NodeContext : NodeDependencies {
   PeerMesh mesh{loop, peer_network, clock, options.mesh};
   PeerRouter router{loop, mesh};
   TopologyStore topologies{loop, files, mesh};
-  RestoreTarget restore_target{loop, store, topologies};
+  RestoreTarget restore_target{loop, store, object_store, topologies};
   // Shared with background work, which may outlive the node.
   const std::shared_ptr<CorruptionTrackingStore> tracking_store =
       std::make_shared<CorruptionTrackingStore>(store);

@@ -4,6 +4,7 @@
 #include "cluster/peer_mesh.h"
 #include "gateway/gateway_context.h"
 #include "metadata/control_options.h"
+#include "object_store/object_store.h"
 #include "replication/replication_options.h"
 #include "shard_link/shard_server_context.h"
 #include "storage/file_system.h"
@@ -27,6 +28,8 @@ struct NodeDependencies {
   Callback<void(Status)> on_fatal_error = [](const Status& /*error*/) {};
   // The wall clock, since 1970. It only labels events.
   Callback<Milliseconds()> get_real_time;
+  // Null if the node has none.
+  ObjectStore* object_store = nullptr;
 };
 
 struct NodeOptions {

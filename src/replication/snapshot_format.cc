@@ -7,14 +7,6 @@ namespace {
 
 constexpr uint8_t kSnapshotFormatVersion = 1;
 
-std::string encode_snapshot_block(std::string_view payload) {
-  std::string block;
-  append_big_endian(block, static_cast<uint32_t>(payload.size()));
-  append_big_endian<uint64_t>(block, XXH3_64bits(payload.data(), payload.size()));
-  block.append(payload);
-  return block;
-}
-
 // Returns the payload of the block at `offset`, and advances `offset` past it.
 StatusOr<std::string> read_staged_block(File& file, uint64_t& offset) {
   SUBSPACE_ASSIGN_OR_RETURN(const uint64_t file_size, file.get_size());
@@ -29,6 +21,21 @@ StatusOr<std::string> read_staged_block(File& file, uint64_t& offset) {
 }
 
 }  // namespace
+
+std::string encode_snapshot_block(std::string_view payload) {
+  std::string block;
+  append_big_endian(block, static_cast<uint32_t>(payload.size()));
+  append_big_endian<uint64_t>(block, XXH3_64bits(payload.data(), payload.size()));
+  block.append(payload);
+  return block;
+}
+
+void append_snapshot_record(std::string& payload, Table table, std::string_view key,
+                            std::string_view value) {
+  append_big_endian(payload, static_cast<uint8_t>(table));
+  append_length_prefixed(payload, key.substr(sizeof(ShardId)));
+  append_length_prefixed(payload, value);
+}
 
 StatusOr<WriteBatch> decode_snapshot_records(ShardId shard, std::string_view payload) {
   WriteBatch batch;
@@ -97,9 +104,8 @@ Status SnapshotReader::read_records(std::string& payload, size_t max_bytes) {
     }
     for (; cursor_->is_valid() && cursor_->get_key().starts_with(prefix); cursor_->move_next()) {
       if (payload.size() > max_bytes) return absl::OkStatus();
-      append_big_endian(payload, static_cast<uint8_t>(table_index_));
-      append_length_prefixed(payload, cursor_->get_key().substr(prefix.size()));
-      append_length_prefixed(payload, cursor_->get_value());
+      append_snapshot_record(payload, static_cast<Table>(table_index_), cursor_->get_key(),
+                             cursor_->get_value());
     }
     SUBSPACE_RETURN_IF_ERROR(cursor_->get_status());
     cursor_.reset();

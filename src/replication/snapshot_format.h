@@ -17,6 +17,10 @@ inline constexpr size_t kSnapshotBlockHeaderBytes = sizeof(uint32_t) + sizeof(ui
 
 std::string make_staged_snapshot_name(ShardId shard);
 
+std::string encode_snapshot_block(std::string_view payload);
+void append_snapshot_record(std::string& payload, Table table, std::string_view key,
+                            std::string_view value);
+
 // Returns the payload of the next block, or kDataLoss.
 StatusOr<std::string_view> decode_snapshot_block(ByteReader& reader);
 StatusOr<SnapshotMetadata> decode_snapshot_header(std::string_view payload);

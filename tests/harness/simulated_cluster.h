@@ -8,6 +8,7 @@
 #include "client/blocking_client.h"
 #include "node/node.h"
 #include "support/simulated_machine.h"
+#include "support/simulated_object_store.h"
 
 namespace subspace {
 
@@ -27,6 +28,7 @@ struct SimulatedClusterOptions {
   // For every node; the cluster sets the id, the boot id and the address.
   NodeOptions node;
   SimulatedLoopOptions loop;
+  bool has_object_store = false;
 };
 
 // Production Nodes, each on its own SimulatedMachine with the host name "node<id>".
@@ -69,6 +71,10 @@ class SimulatedCluster {
   // Applies to all nodes, which then refuse new logins.
   void set_overloaded(bool is_overloaded) { is_overloaded_ = is_overloaded; }
 
+  // Each node gets it at its next start.
+  void add_object_store() { has_object_store_ = true; }
+  SimulatedBucket& get_bucket() { return bucket_; }
+
   std::vector<NodeId> list_nodes() const;
   // Null unless the node's process is running.
   Node* find_node(NodeId id);
@@ -94,6 +100,8 @@ class SimulatedCluster {
     // founding_boot_id is that of the newest process.
     internal::NodeRecord record;
     Status fatal_error;
+    // One for each process so far.
+    std::deque<SimulatedObjectStore> object_stores;
     std::unique_ptr<Node> node;
   };
 
@@ -105,6 +113,8 @@ class SimulatedCluster {
   const SimulatedClusterOptions options_;
   const TokenVerifier tokens_;
   bool is_overloaded_ = false;
+  bool has_object_store_ = options_.has_object_store;
+  SimulatedBucket bucket_;
   SimulatedMachine client_machine_;
   std::deque<Member> members_;
 };

@@ -1,76 +1,11 @@
 #include "simulation/backup_check.h"
 
-#include "backup/backup_plan.h"
 #include "simulation/liveness.h"
 
 namespace subspace {
 namespace {
 
-constexpr Milliseconds kLeadTime = 300ms;
-constexpr int kMaxBlockAttempts = 20;
-
 using VersionsBySequence = std::map<uint64_t, v1::VesselVersion>;
-
-// `start` receives the callback for the result.
-template <typename Outcome>
-Outcome await_outcome(Simulation& simulation, auto start) {
-  const auto outcome = std::make_shared<std::optional<Outcome>>();
-  start([outcome](Outcome value) { *outcome = std::move(value); });
-  simulation.run_until([&] { return outcome->has_value(); }, 3s);
-  return outcome->value_or(absl::DeadlineExceededError("the node did not answer"));
-}
-
-StatusOr<BackupSource*> get_backup_source(RunContext& context, NodeId id) {
-  Node* node = context.find_responsive_node(id);
-  if (node == nullptr || node->find_data_services() == nullptr) {
-    return absl::AbortedError(fmt::format("node {} is down", id));
-  }
-  return &*node->find_data_services()->backup_source;
-}
-
-StatusOr<std::string> read_block(RunContext& context, NodeId node,
-                                 const internal::ReadBackupBlock& request) {
-  for (int attempt = 1;; ++attempt) {
-    SUBSPACE_ASSIGN_OR_RETURN(BackupSource * source, get_backup_source(context, node));
-    auto block = await_outcome<StatusOr<std::string>>(
-        context.simulation, [&](auto on_done) { source->read_block(request, on_done); });
-    if (!absl::IsUnavailable(block.status()) || attempt == kMaxBlockAttempts) return block;
-    context.simulation.run_for(100ms);
-  }
-}
-
-Status download_shard(RunContext& context, NodeId node, uint32_t shard, SimulatedBackup& backup) {
-  internal::ReadBackupBlock request;
-  request.set_cluster_time(backup.time.value);
-  request.set_shard(shard);
-  for (bool is_last = false; !is_last; request.set_block_index(request.block_index() + 1)) {
-    SUBSPACE_ASSIGN_OR_RETURN(std::string block, read_block(context, node, request));
-    SUBSPACE_ASSIGN_OR_RETURN(is_last, check_is_last_block(block));
-    backup.blocks_by_shard[shard].push_back(std::move(block));
-  }
-  return absl::OkStatus();
-}
-
-Status restore_backup(Simulation& simulation, SimulatedCluster& cluster,
-                      const SimulatedBackup& backup) {
-  SUBSPACE_ASSIGN_OR_RETURN(internal::Topology topology, cluster.make_topology());
-  for (const auto& [shard, blocks] : backup.blocks_by_shard) {
-    for (const std::string& block : std::span(blocks).subspan(1)) {
-      internal::RestoreBlock request;
-      request.set_shard(shard);
-      request.set_block(block);
-      for (const uint32_t id : topology.placements(static_cast<int>(shard)).nodes()) {
-        RestoreTarget& target = cluster.find_node(NodeId(id))->get_context().restore_target;
-        SUBSPACE_RETURN_IF_ERROR(await_outcome<Status>(
-            simulation, [&](auto on_done) { target.write_block(request, on_done); }));
-      }
-    }
-  }
-  topology.set_epoch(2);
-  topology.set_start_time(backup.time.value);
-  SUBSPACE_RETURN_IF_ERROR(cluster.find_node(NodeId(1))->initialize(topology));
-  return cluster.wait_until_ready();
-}
 
 StatusOr<VersionsBySequence> read_versions(BlockingClient& client, VesselId vessel) {
   VersionsBySequence versions;
@@ -144,17 +79,9 @@ StatusOr<SimulatedBackup> take_backup(RunContext& context, const World& world) {
   for (const auto& [id, vessel] : world.get_vessels()) backup.seen_sequences[id] = vessel.sequence;
   std::vector<bool> was_decided;
   for (const auto& removal : world.get_removals()) was_decided.push_back(removal.is_decided);
-  SUBSPACE_ASSIGN_OR_RETURN(const auto status, context.cluster.get_status());
-  SUBSPACE_ASSIGN_OR_RETURN(const auto requests, plan_backup(status, kLeadTime));
-  for (const auto& [node, request] : requests) {
-    backup.time = ClusterTime(request.cluster_time());
-    SUBSPACE_ASSIGN_OR_RETURN(BackupSource * source, get_backup_source(context, node));
-    SUBSPACE_RETURN_IF_ERROR(source->start_backup(request));
-  }
-  for (const auto& [node, request] : requests) {
-    for (const uint32_t shard : request.shards())
-      SUBSPACE_RETURN_IF_ERROR(download_shard(context, node, shard, backup));
-  }
+  SUBSPACE_ASSIGN_OR_RETURN(const BackupRequests requests, start_backup(context.cluster));
+  SUBSPACE_ASSIGN_OR_RETURN(backup.blocks,
+                            download_backup(context.simulation, context.cluster, requests));
   for (size_t index = 0; index < world.get_removals().size(); ++index) {
     if (index < was_decided.size() && was_decided[index]) continue;
     backup.removable_vessels.insert(world.get_removals()[index].vessel);
@@ -165,11 +92,14 @@ StatusOr<SimulatedBackup> take_backup(RunContext& context, const World& world) {
 Status check_restore(RunContext& context, const SimulatedBackup& backup) {
   const RunConfig& config = context.config;
   Simulation simulation(context.get_random().generate_bits());
-  SimulatedClusterOptions options{.settings = config.cluster.settings, .node = config.cluster.node};
+  SimulatedClusterOptions options{.settings = config.cluster.settings,
+                                  .node = config.cluster.node,
+                                  .has_object_store = config.cluster.has_object_store};
   // Each leadership transfer would restart the login timeout that is awaited below.
   options.node.control.min_busiest_cores = ControlOptions().min_busiest_cores;
   SimulatedCluster cluster(simulation, options);
-  SUBSPACE_RETURN_IF_ERROR(restore_backup(simulation, cluster, backup));
+  SUBSPACE_RETURN_IF_ERROR(restore_backup(simulation, cluster, backup.blocks));
+  SUBSPACE_RETURN_IF_ERROR(cluster.wait_until_ready());
   // The logins in the backup have no clients.
   simulation.run_for(Milliseconds(config.cluster.settings.login_timeout_ms()) + 2s);
   const auto restored = cluster.connect_operator();

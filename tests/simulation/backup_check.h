@@ -1,12 +1,12 @@
 #pragma once
 
+#include "harness/simulated_backup.h"
 #include "simulation/workload.h"
 
 namespace subspace {
 
 struct SimulatedBackup {
-  ClusterTime time;
-  std::map<uint32_t, std::vector<std::string>> blocks_by_shard;
+  BackupBlocks blocks;
   // What clients had seen before the backup was requested.
   std::map<VesselId, uint64_t> seen_sequences;
   // Their removal was in flight during the backup, so the restored cluster may decide it anew.

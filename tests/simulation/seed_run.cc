@@ -7,6 +7,7 @@
 #include "simulation/event_consumer.h"
 #include "simulation/liveness.h"
 #include "simulation/node_costs.h"
+#include "simulation/object_store_faults.h"
 #include "simulation/replica_comparison.h"
 
 namespace subspace {
@@ -49,6 +50,7 @@ void run_phases(RunContext& context) {
   workload.start_requests();
   EventConsumer event_consumer(context, workload.get_world());
   faults.start_faults();
+  start_object_store_faults(context);
   cluster_operator.start_changes();
   const std::optional<SimulatedBackup> backup = run_fault_phase(context, workload.get_world());
   faults.heal_all();
@@ -65,6 +67,8 @@ void run_phases(RunContext& context) {
   if (!check_liveness(context, workload, supervisor)) return;
   event_consumer.check_stream();
   record.read_back_and_check();
+  // An interrupted backup holds deletions back for a minute.
+  if (!wait_until_ok(context, 90s, [&] { return check_object_store(context); })) return;
   if (!backup) return;
   ++context.result.counts["operation.restore"];
   if (const Status status = check_restore(context, *backup); !status.ok()) {
@@ -77,7 +81,7 @@ void run_phases(RunContext& context) {
 RunResult run_seed(uint64_t seed, const RunOptions& options) {
   set_log_level(options.is_traced ? LogLevel::kDebug : LogLevel::kOff);
   const Counts initial_paths = read_path_counters();
-  RunContext context(generate_run_config(seed, options));
+  RunContext context(choose_object_store(generate_run_config(seed, options)));
   context.write_trace("{}", describe_run_config(context.config));
   run_phases(context);
 

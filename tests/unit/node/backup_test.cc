@@ -2,7 +2,7 @@
 
 #include "backup/backup_plan.h"
 #include "common/log.h"
-#include "harness/simulated_cluster.h"
+#include "harness/simulated_backup.h"
 #include "support/sample_vessel.h"
 #include "support/status_matchers.h"
 
@@ -12,31 +12,7 @@ namespace {
 constexpr uint64_t kTraderCount = 8;
 constexpr uint64_t kCargoQuantity = 50'000;
 
-struct Backup {
-  int64_t cluster_time = 0;
-  std::map<uint32_t, std::vector<std::string>> blocks_by_shard;
-};
-
-template <typename Value, typename Start>
-Value await_callback(Simulation& simulation, Start start) {
-  std::optional<Value> result;
-  start([&](Value value) { result = std::move(value); });
-  SUBSPACE_CHECK(simulation.run_until([&] { return result.has_value(); }, 60s));
-  return *std::move(result);
-}
-
-std::vector<std::string> read_blocks(Simulation& simulation, BackupSource& source,
-                                     internal::ReadBackupBlock request) {
-  std::vector<std::string> blocks;
-  while (blocks.empty() || !check_is_last_block(blocks.back()).value()) {
-    request.set_block_index(blocks.size());
-    const auto read = [&](auto on_done) { source.read_block(request, on_done); };
-    blocks.push_back(await_callback<StatusOr<std::string>>(simulation, read).value());
-  }
-  return blocks;
-}
-
-Backup create_backup(Simulation& simulation, SimulatedCluster& cluster) {
+BackupBlocks create_backup(Simulation& simulation, SimulatedCluster& cluster) {
   const auto get_source = [&](NodeId node) -> BackupSource& {
     return *cluster.find_node(node)->find_data_services()->backup_source;
   };
@@ -46,36 +22,10 @@ Backup create_backup(Simulation& simulation, SimulatedCluster& cluster) {
     simulation.run_for(100ms);
   }
   simulation.run_for(1s);
-  Backup backup{requests.begin()->second.cluster_time()};
-  internal::ReadBackupBlock read;
-  read.set_cluster_time(backup.cluster_time);
   for (const auto& [node, request] : requests) {
     EXPECT_THAT(get_source(node).start_backup(request), FailsWith("is outside"));
-    for (const uint32_t shard : request.shards()) {
-      read.set_shard(shard);
-      backup.blocks_by_shard[shard] = read_blocks(simulation, get_source(node), read);
-    }
   }
-  return backup;
-}
-
-Status restore_backup(Simulation& simulation, SimulatedCluster& cluster, const Backup& backup) {
-  SUBSPACE_ASSIGN_OR_RETURN(internal::Topology topology, cluster.make_topology());
-  for (const auto& [shard, blocks] : backup.blocks_by_shard) {
-    for (const uint32_t node : topology.placements(static_cast<int>(shard)).nodes()) {
-      RestoreTarget& target = cluster.find_node(NodeId(node))->get_context().restore_target;
-      for (const std::string& block : std::span(blocks).subspan(1)) {
-        internal::RestoreBlock request;
-        request.set_shard(shard);
-        request.set_block(block);
-        SUBSPACE_RETURN_IF_ERROR(await_callback<Status>(
-            simulation, [&](auto on_done) { target.write_block(request, on_done); }));
-      }
-    }
-  }
-  topology.set_epoch(2);
-  topology.set_start_time(backup.cluster_time);
-  return cluster.find_node(NodeId(1))->initialize(topology);
+  return download_backup(simulation, cluster, requests).value();
 }
 
 v1::NewVessel make_station() {
@@ -101,7 +51,7 @@ void trade_repeatedly(Client& client, const v1::Trade& trade, uint64_t& trade_co
 }
 
 struct TradingBackup {
-  Backup backup;
+  BackupBlocks backup;
   // The first is the host of every trade.
   std::vector<VesselId> vessels;
   uint64_t earlier_trade_count = 0;
@@ -143,7 +93,7 @@ TEST_P(BackupUnderLoad, RestoresWholeTradesOnAnotherNodeCount) {
   SUBSPACE_ASSERT_OK(cluster.wait_until_ready());
   const auto reader = cluster.connect_player(PlayerId(1));
   EXPECT_EQ(reader->log_in()->epoch(), 2);
-  EXPECT_GE(reader->get_time().value, backup.cluster_time);
+  EXPECT_GE(reader->get_time().value, backup.time.value);
   simulation.run_for(2s);
 
   std::map<uint32_t, uint64_t> totals;

@@ -1,0 +1,241 @@
+#include <zstd.h>
+
+#include "harness/simulated_backup.h"
+#include "simulated_fixture.h"
+
+namespace subspace {
+namespace {
+
+class ObjectStoreTest : public SimulatedClusterTest {
+ protected:
+  ObjectStoreTest() {
+    options_.has_object_store = true;
+    options_.settings.set_shard_count(2);
+    options_.settings.set_exact_retention_ms(1000);
+    options_.node.replication.checkpoint_interval = 1s;
+    options_.node.history.tiering = {
+        .upload_interval = 2s, .sweep_interval = 2s, .min_chat_age = 1s, .cache_bytes = 0};
+  }
+
+  SimulatedBucket& get_bucket() { return get_cluster().get_bucket(); }
+
+  std::vector<std::string> list_segments() {
+    std::vector<std::string> contents;
+    for (const auto& [name, content] : get_bucket().objects) {
+      if (name.find("/shard-") != std::string::npos) contents.push_back(content);
+    }
+    return contents;
+  }
+
+  // Each update is a keyframe. The flight starts shortly after the start of day 1.
+  VesselId record_burn(BlockingClient& pilot) {
+    v1::NewVessel vessel;
+    vessel.set_definition("craft file");
+    const Motion orbit = make_motion(kEarth, pilot.get_time(), {{7e6, 0, 0}, {0, 7546, 0}});
+    *vessel.mutable_state() = make_vessel_state(orbit);
+    const VesselId ship = pilot.launch(vessel).value();
+    run_for(5s);
+    for (int index = 0; index < 22; ++index) {
+      const UniverseTime now = pilot.get_time();
+      Motion motion = make_motion(kEarth, now, propagate(SolarSystem::get_built_in(), orbit, now));
+      if (index < 20) motion.thrust_um_s2[index % 3] = 20'000'000;
+      EXPECT_GRANTED(pilot.update(ship, make_vessel_state(motion)));
+      run_for(1s);
+    }
+    run_for(10s);
+    return ship;
+  }
+
+  // Discards the chat and the definitions that nodes hold in memory.
+  void restart_nodes() {
+    for (const NodeId node : get_cluster().list_nodes()) {
+      SUBSPACE_ASSERT_OK(get_cluster().restart_node(node));
+      SUBSPACE_ASSERT_OK(get_cluster().wait_until_ready());
+    }
+  }
+
+  static uint64_t find_visible_sequence(const BlockingClient& player, VesselId vessel) {
+    const v1::VesselVersion* version = player.get_view().find_vessel(vessel);
+    return version == nullptr ? 0 : version->sequence();
+  }
+
+  static bool has_complete_view(const BlockingClient& player) {
+    return player.get_view().get_status() == v1::VIEW_STATUS_COMPLETE;
+  }
+
+  // The contents of every zstd frame in `bucket`.
+  static std::string decompress_objects(const SimulatedBucket& bucket) {
+    std::string contents;
+    std::string buffer(size_t{1} << 16, '\0');
+    for (const auto& [name, content] : bucket.objects) {
+      for (std::string_view rest = content; !rest.empty(); rest.remove_prefix(1)) {
+        const size_t frame_size = ZSTD_findFrameCompressedSize(rest.data(), rest.size());
+        if (ZSTD_isError(frame_size) != 0) continue;
+        contents.append(buffer, 0,
+                        ZSTD_decompress(buffer.data(), buffer.size(), rest.data(), frame_size));
+      }
+    }
+    return contents;
+  }
+
+  std::vector<std::string> read_texts(BlockingClient& player) const {
+    std::vector<std::string> texts;
+    const v1::ChatResult page = player.read_chat(channel_).value();
+    for (const v1::ChatMessage& message : page.messages()) texts.push_back(message.text());
+    return texts;
+  }
+
+  const v1::Channel channel_ = parse_message<v1::Channel>("name: 'all'");
+};
+
+TEST_F(ObjectStoreTest, ColdBurnReplaysWithoutAGap) {
+  const VesselId ship = record_burn(create_player(1, 1));
+  const std::vector<v1::VesselVersion> versions = list_versions(ship);
+  ASSERT_EQ(versions.size(), 23);
+  get_bucket().faults.latency = {100ms, 200ms};
+
+  BlockingClient& viewer = create_player(2);
+  EXPECT_GRANTED(viewer.warp_to(UniverseTime(versions[0].stamp())));
+  EXPECT_GRANTED(viewer.set_focus(make_focus(ship)));
+  for (const v1::VesselVersion& version : std::span(versions).subspan(1)) {
+    ASSERT_TRUE(wait_until([&] {
+      return !has_complete_view(viewer) ||
+             find_visible_sequence(viewer, ship) == version.sequence();
+    }));
+    ASSERT_TRUE(has_complete_view(viewer));
+    EXPECT_LE(viewer.get_time().value - version.stamp(), 250);
+  }
+}
+
+TEST_F(ObjectStoreTest, FailingStoreAffectsOnlyViewsOfABurn) {
+  BlockingClient& pilot = create_player(1, 1);
+  const VesselId ship = record_burn(pilot);
+  const std::vector<v1::VesselVersion> versions = list_versions(ship);
+  const UniverseTime burn_start(versions[1].stamp());
+  uint64_t player_id = 1;
+  for (const ObjectStoreFaults& faults : {ObjectStoreFaults{.latency = {4s, 4s}},
+                                          {.failure_probability = 1},
+                                          {.corruption_probability = 1}}) {
+    run_for(40s);  // Gateways evict what the previous viewer has fetched.
+    get_bucket().faults = faults;
+    BlockingClient& viewer = create_player(++player_id);
+    EXPECT_GRANTED(viewer.warp_to(burn_start - 1s));
+    EXPECT_GRANTED(viewer.set_focus(make_focus(ship)));
+    EXPECT_TRUE(has_complete_view(viewer) && viewer.get_time() < burn_start);
+    ASSERT_TRUE(wait_until([&] { return viewer.get_time() > burn_start + 1s; }));
+    EXPECT_FALSE(has_complete_view(viewer));
+
+    const Duration start_time = simulation_.get_time();
+    EXPECT_TRUE(has_complete_view(create_player(++player_id, 1, make_focus(ship))));
+    const std::string definition = fmt::format("craft file {}", player_id);
+    EXPECT_GRANTED(pilot.change_definition(ship, definition));
+    EXPECT_EQ(pilot.get_definition(ship)->content(), definition);
+    EXPECT_LT(simulation_.get_time() - start_time, 1s);
+    EXPECT_FALSE(has_complete_view(viewer));
+
+    get_bucket().faults = {};
+    ASSERT_TRUE(wait_until([&] { return has_complete_view(viewer); }, 8s));
+    EXPECT_LT(viewer.get_time().value - viewer.get_view().find_vessel(ship)->stamp(), 1500);
+  }
+}
+
+TEST_F(ObjectStoreTest, StoreIsAddedToALiveUniverseOneNodeAtATime) {
+  options_.has_object_store = false;
+  BlockingClient& pilot = create_player(1, 1);
+  EXPECT_GRANTED(pilot.send_chat(channel_, "old text"));
+  const VesselId ship = record_burn(pilot);
+  get_cluster().add_object_store();
+  for (const NodeId node : get_cluster().list_nodes()) {
+    EXPECT_THAT(list_segments(), testing::IsEmpty());
+    SUBSPACE_ASSERT_OK(get_cluster().restart_node(node));
+    run_for(20s);
+  }
+  EXPECT_EQ(list_segments().size(), 3);
+  EXPECT_EQ(list_versions(ship).size(), 23);
+  EXPECT_EQ(pilot.get_definition(ship)->content(), "craft file");
+  EXPECT_THAT(read_texts(pilot), testing::ElementsAre("old text"));
+
+  // No replica has kept a copy.
+  restart_nodes();
+  get_bucket().faults.failure_probability = 1;
+  EXPECT_FALSE(call_operator("list_versions <vessel_id: {}>", ship).ok());
+  EXPECT_FALSE(pilot.get_definition(ship).ok());
+  EXPECT_FALSE(pilot.read_chat(channel_).ok());
+}
+
+TEST_F(ObjectStoreTest, CleanupAndExpiryEmptyTheBucket) {
+  options_.settings.set_chat_retention_ms(60'000);
+  options_.node.shard_server.floor_delay = 60s;
+  options_.node.shard_server.floor_interval = 2s;
+  BlockingClient& pilot = create_player(1, 1);
+  EXPECT_GRANTED(pilot.send_chat(channel_, "old text"));
+  EXPECT_GRANTED(pilot.remove(record_burn(pilot)));
+  EXPECT_GE(list_segments().size(), 3);
+  run_for(100s);
+  EXPECT_THAT(list_segments(), testing::IsEmpty());
+}
+
+TEST_F(ObjectStoreTest, RedactedTextLeavesTheBucketAndLaterBackups) {
+  BlockingClient& player = create_player(1);
+  for (const char* text : {"redacted text", "retained text"}) {
+    EXPECT_GRANTED(player.send_chat(channel_, text));
+  }
+  EXPECT_GRANTED(create_player(2).send_chat(channel_, "erased text"));
+  run_for(10s);
+  restart_nodes();
+  EXPECT_THAT(decompress_objects(get_bucket()), testing::HasSubstr("redacted text"));
+
+  // No rewrite can commit before the backup.
+  get_bucket().faults.bad_put_probability = 1;
+  EXPECT_GRANTED(call_operator("redact_chat <channel <name: 'all'> sequence: 1>"));
+  EXPECT_GRANTED(call_operator("erase_account <player_id: 2>"));
+  EXPECT_THAT(read_texts(player), testing::ElementsAre("", "retained text", ""));
+  const BackupBlocks backup =
+      download_backup(simulation_, get_cluster(), start_backup(get_cluster()).value()).value();
+  Simulation other_simulation;
+  SimulatedCluster restored(other_simulation, options_);
+  SUBSPACE_ASSERT_OK(restore_backup(other_simulation, restored, backup));
+
+  get_bucket().faults = {};
+  run_for(100s);
+  for (const SimulatedBucket* bucket : {&get_bucket(), &restored.get_bucket()}) {
+    EXPECT_THAT(decompress_objects(*bucket),
+                testing::AllOf(testing::HasSubstr("retained text"),
+                               testing::Not(testing::HasSubstr("redacted text")),
+                               testing::Not(testing::HasSubstr("erased text"))));
+  }
+  EXPECT_THAT(read_texts(player), testing::ElementsAre("", "retained text", ""));
+  SUBSPACE_ASSERT_OK(restored.wait_until_ready());
+  EXPECT_EQ(read_texts(*restored.connect_player(PlayerId(3))), read_texts(player));
+}
+
+TEST_F(ObjectStoreTest, SlowBackupKeepsWhatTheClusterDeletesMeanwhile) {
+  options_.node.shard_server.floor_delay = 10s;
+  options_.node.shard_server.floor_interval = 1s;
+  BlockingClient& pilot = create_player(1);
+  const VesselId ship = pilot.launch(make_landed_vessel(0, "definition: 'craft file'")).value();
+  run_for(10s);
+  const BackupRequests requests = start_backup(get_cluster()).value();
+  run_for(1s);
+  EXPECT_GRANTED(pilot.remove(ship));
+  run_for(50s);
+  const BackupBlocks backup = download_backup(simulation_, get_cluster(), requests).value();
+  run_for(20s);
+  EXPECT_EQ(get_bucket().objects.size(), 3) << "only the nodes' registrations remain";
+
+  for (const bool has_object_store : {false, true}) {
+    options_.has_object_store = has_object_store;
+    Simulation other_simulation;
+    SimulatedCluster restored(other_simulation, options_);
+    const Status status = restore_backup(other_simulation, restored, backup);
+    if (!has_object_store) {
+      EXPECT_THAT(status, FailsWith("object_store.url"));
+      continue;
+    }
+    SUBSPACE_ASSERT_OK(restored.wait_until_ready());
+    EXPECT_EQ(restored.connect_player(PlayerId(1))->get_definition(ship)->content(), "craft file");
+  }
+}
+
+}  // namespace
+}  // namespace subspace
