@@ -1,5 +1,8 @@
 #include "checker/scan_index.h"
 
+#include <algorithm>
+#include <cmath>
+
 #include "checker/parallel.h"
 
 namespace subspace::checker {
@@ -29,25 +32,32 @@ ScanIndex::ScanIndex(const Run& run) : propagator_(run.propagator) {
   });
   for (size_t index = 0; index < envelopes.size(); ++index) {
     if (const std::optional<Envelope>& envelope = envelopes[index]) {
-      entries_[envelope->body_id].push_back({*envelope, &run.vessels[index]});
+      const double width_m = std::max(envelope->max_radius_m - envelope->min_radius_m, 1e3);
+      entries_[envelope->body_id][std::exp2(std::logb(width_m) + 1)].push_back(
+          {*envelope, &run.vessels[index]});
     } else {
       unbounded_vessels_.push_back(&run.vessels[index]);
     }
   }
-  for (auto& [body_id, entries] : entries_) {
-    std::ranges::sort(entries, {}, [](const Entry& entry) { return entry.envelope.min_radius_m; });
+  for (auto& [body_id, groups] : entries_) {
+    for (auto& [max_width_m, entries] : groups)
+      std::ranges::sort(entries, {}, &Entry::get_min_radius);
   }
 }
 
 std::vector<const Vessel*> ScanIndex::find_vessels(const Location& centre, int64_t time,
                                                    double distance_m) const {
   std::vector<const Vessel*> vessels = unbounded_vessels_;
-  for (const auto& [body_id, entries] : entries_) {
+  for (const auto& [body_id, groups] : entries_) {
     const Vector position = propagator_.convert_to_frame(centre, body_id, time).state.position;
     const double radius_m = position.get_length();
-    for (const auto& [envelope, vessel] : entries) {
-      if (envelope.min_radius_m > radius_m + distance_m) break;
-      if (envelope.is_near(position, radius_m, distance_m)) vessels.push_back(vessel);
+    for (const auto& [max_width_m, entries] : groups) {
+      auto entry = std::ranges::lower_bound(entries, radius_m - distance_m - max_width_m, {},
+                                            &Entry::get_min_radius);
+      for (; entry != entries.end() && entry->get_min_radius() <= radius_m + distance_m; ++entry) {
+        if (entry->envelope.is_near(position, radius_m, distance_m))
+          vessels.push_back(entry->vessel);
+      }
     }
   }
   return vessels;

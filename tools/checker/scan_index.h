@@ -16,13 +16,15 @@ class ScanIndex {
 
  private:
   struct Entry {
+    double get_min_radius() const { return envelope.min_radius_m; }
+
     Envelope envelope;
     const Vessel* vessel = nullptr;
   };
 
   const Propagator& propagator_;
-  // By body id, in order of min_radius_m.
-  std::map<uint16_t, std::vector<Entry>> entries_;
+  // By body id and by an upper bound on max_radius_m - min_radius_m, in order of min_radius_m.
+  std::map<uint16_t, std::map<double, std::vector<Entry>>> entries_;
   std::vector<const Vessel*> unbounded_vessels_;
 };
 
