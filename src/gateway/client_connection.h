@@ -43,8 +43,8 @@ class ClientConnection final : private ConnectionHandler,
   void schedule_frame(MonotonicTime deadline) {
     context_.scheduler.schedule_frame(*this, deadline);
   }
-  void schedule_delivery(Duration age, SchedulingClass scheduling_class) {
-    context_.scheduler.schedule_delivery(*this, age, scheduling_class);
+  void schedule_delivery(const FrameRequest& request) {
+    context_.scheduler.schedule_delivery(*this, request);
   }
   void suggest_redirect(std::string_view address);
   // The next frame lists the cluster's addresses. None is scheduled, because a keepalive is due.

@@ -6,7 +6,6 @@
 
 #include "common/prefetch.h"
 #include "model/protocol.h"
-#include "view/viewer.h"
 
 namespace subspace {
 namespace {
@@ -40,11 +39,11 @@ FrameSender::~FrameSender() {
 }
 
 FrameScheduler::FrameScheduler(EventLoop& loop, Duration delivery_delay, Duration broadcast_delay,
-                               Callback<void(Duration)> on_frame_sent)
+                               Callback<void(Duration)> on_deadline_served)
     : loop_(loop),
       delivery_delay_(delivery_delay),
       broadcast_delay_(broadcast_delay),
-      on_frame_sent_(std::move(on_frame_sent)),
+      on_deadline_served_(std::move(on_deadline_served)),
       tasks_(loop) {}
 
 void FrameScheduler::schedule_frame(const FrameSender& sender, Urgency urgency) {
@@ -66,13 +65,12 @@ void FrameScheduler::schedule_frame(const FrameSender& sender, MonotonicTime dea
   near_queue_.lower_deadline(sender.index_, deadline);
 }
 
-void FrameScheduler::schedule_delivery(const FrameSender& sender, Duration age,
-                                       SchedulingClass scheduling_class) {
+void FrameScheduler::schedule_delivery(const FrameSender& sender, const FrameRequest& request) {
   // Output is old when the cluster is overloaded, and more frames would add to that load.
   const Duration delay =
-      std::clamp(delivery_delay_ - age, delivery_delay_ / 2, delivery_delay_ * 5 / 4);
-  (scheduling_class == SchedulingClass::kFarUpdate ? far_queue_ : near_queue_)
-      .lower_deadline(sender.index_, loop_.get_time() + delay);
+      std::clamp(delivery_delay_ - request.age, delivery_delay_ / 2, delivery_delay_ * 5 / 4);
+  (request.scheduling_class == SchedulingClass::kFarUpdate ? far_queue_ : near_queue_)
+      .lower_deadline(sender.index_, loop_.get_time() + delay + request.extra_delay);
 }
 
 DeadlineSeries FrameScheduler::spread_chat_deadlines(bool is_broadcast, size_t reader_count) const {
@@ -140,7 +138,7 @@ void FrameScheduler::DeadlineQueue::send_due_frames() {
   for (; !due_senders_.empty() && batch.size() < kFramesPerSlice; due_senders_.pop_front()) {
     const auto [index, deadline] = due_senders_.front();
     // An immediate frame may have taken its place, which is late all the same.
-    scheduler_.on_frame_sent_(now - deadline);
+    scheduler_.on_deadline_served_(now - deadline);
     if (senders_.get_deadline(index) == kDue) batch.push_back(index);
   }
   scheduler_.send_batch(batch);

@@ -8,6 +8,7 @@
 #include "common/deadline_table.h"
 #include "common/task_scope.h"
 #include "common/timer.h"
+#include "view/viewer.h"
 
 namespace subspace {
 
@@ -56,18 +57,16 @@ class FrameSender {
 // deadline, the earliest that its pending output allows, and one frame carries all of it.
 class FrameScheduler {
  public:
-  // `on_frame_sent` gets the time since the deadline, for each frame that had one.
+  // `on_deadline_served` gets the time since each deadline, when its turn comes.
   FrameScheduler(
       EventLoop& loop, Duration delivery_delay, Duration broadcast_delay,
-      Callback<void(Duration)> on_frame_sent = [](Duration) {});
+      Callback<void(Duration)> on_deadline_served = [](Duration) {});
 
   void schedule_frame(const FrameSender& sender, Urgency urgency);
   void schedule_frame(const FrameSender& sender, MonotonicTime deadline);
-  // For output that has already used `age` of the delivery delay on its way to this gateway. A
-  // negative `age` is the time until its wait starts. Deliveries of kFarUpdate queue apart, so that
+  // A negative age is the time until the wait starts. Deliveries of kFarUpdate queue apart, so that
   // they delay no others.
-  void schedule_delivery(const FrameSender& sender, Duration age,
-                         SchedulingClass scheduling_class = SchedulingClass::kNearUpdate);
+  void schedule_delivery(const FrameSender& sender, const FrameRequest& request);
   DeadlineSeries spread_chat_deadlines(bool is_broadcast, size_t reader_count) const;
 
  private:
@@ -100,7 +99,7 @@ class FrameScheduler {
   EventLoop& loop_;
   const Duration delivery_delay_;
   const Duration broadcast_delay_;
-  Callback<void(Duration)> on_frame_sent_;
+  Callback<void(Duration)> on_deadline_served_;
   DeadlineQueue near_queue_{*this, SchedulingClass::kNearUpdate};
   DeadlineQueue far_queue_{*this, SchedulingClass::kFarUpdate};
   std::deque<uint32_t> immediate_queue_;

@@ -170,8 +170,8 @@ void PlayerSession::on_clock_changed() {
   connection_.schedule_frame(Urgency::kDelivery);
 }
 
-void PlayerSession::on_view_output(Milliseconds age, SchedulingClass scheduling_class) {
-  connection_.schedule_delivery(age, scheduling_class);
+void PlayerSession::on_view_output(const FrameRequest& request) {
+  connection_.schedule_delivery(request);
 }
 
 void PlayerSession::on_landing_ready() { connection_.schedule_frame(Urgency::kImmediate); }

@@ -56,7 +56,7 @@ class PlayerSession final : public Session, private PlayerListener, private View
   const Clock& get_clock() const override { return link_->get_clock(); }
   ClusterTime get_log_time() const override { return link_->get_log_time(); }
   ShardId get_shard() const override { return link_->get_shard(); }
-  void on_view_output(Milliseconds age, SchedulingClass scheduling_class) override;
+  void on_view_output(const FrameRequest& request) override;
   void on_landing_ready() override;
 
   void handle_request(const v1::Request& request, MonotonicTime now);

@@ -246,6 +246,7 @@ size_t encode_difference(const VersionFields& base, const VersionFields& next, c
 }
 
 std::optional<VersionDifference> read_difference(ByteReader& reader) {
+  const std::string_view start = reader.get_remainder();
   std::optional<VersionDifference> difference(std::in_place);
   // As a local, the reader stays in registers.
   ByteReader input = reader;
@@ -269,6 +270,8 @@ std::optional<VersionDifference> read_difference(ByteReader& reader) {
   }
   reader = input;
   if (input.has_failed() || difference->payload_size > kMaxDecodedPayloadBytes) difference.reset();
+  if (difference)
+    difference->encoded = start.substr(0, start.size() - input.get_remainder().size());
   return difference;
 }
 

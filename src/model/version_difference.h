@@ -58,8 +58,9 @@ struct VersionDifference {
   std::array<int64_t, 3> position_residuals{};
   std::array<int16_t, 4> attitude_steps{};
   std::optional<uint32_t> payload_size;
-  // Points into the record.
+  // Both point into the input.
   std::string_view payload_runs;
+  std::string_view encoded;
 };
 
 // Removes one record from `reader`. Returns nothing if it is malformed.

@@ -113,20 +113,16 @@ ReleasedVersion release_version(const HeldVersion& version, UniverseTime player_
 }
 
 void ReleasedVersion::append_difference(const HeldVersion& base, std::string& output) const {
-  std::unique_ptr<HeldVersion::SharedDifference>& shared = version_.difference;
-  if (shared && shared->base_sequence == base.sequence) {
-    output.append(shared->bytes.data(), shared->size);
+  HeldVersion::CachedDifference& cached = version_.difference;
+  const uint64_t sequence_step = version_.sequence - base.sequence;
+  if (cached.sequence_step == sequence_step) {
+    output.append(cached.bytes.data(), cached.size);
     return;
   }
   absl::FixedArray<char, 1280> record(get_max_difference_bytes(version_.payload_size));
   const size_t size = encode_difference(get_fields(base), get_fields(version_), record.data());
   output.append(record.data(), size);
-  // The timeline and the caller account for two references. Any others are viewers that follow.
-  if (base.reference_count <= 2 || size > sizeof(shared->bytes)) return;
-  if (!shared) shared = std::make_unique<HeldVersion::SharedDifference>();
-  shared->base_sequence = base.sequence;
-  shared->size = size;
-  std::copy_n(record.data(), size, shared->bytes.data());
+  cached.store_record(sequence_step, {record.data(), size});
 }
 
 v1::VesselVersion release_message(const HeldVersion& version, UniverseTime player_time) {

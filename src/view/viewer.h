@@ -16,6 +16,14 @@ struct ViewerFeatures {
   bool accepts_differences = false;
 };
 
+struct FrameRequest {
+  // The part of its delivery wait that the output has used.
+  Milliseconds age{};
+  SchedulingClass scheduling_class = SchedulingClass::kNearUpdate;
+  // Added to the usual delay.
+  Milliseconds extra_delay{};
+};
+
 // The player that a Viewer serves. The gateway implements it.
 class ViewerHost {
  public:
@@ -30,9 +38,9 @@ class ViewerHost {
   virtual ClusterTime get_log_time() const = 0;
 
   // Both ask for a call of Viewer::append_output(). Any Viewer method may call them,
-  // append_output() included, so they must only schedule the frame. `age` is the part of its
-  // delivery wait that the output has used; a repeated call can only advance the frame's deadline.
-  virtual void on_view_output(Milliseconds age, SchedulingClass scheduling_class) = 0;
+  // append_output() included, so they must only schedule the frame. A repeated call can only
+  // advance the frame's deadline.
+  virtual void on_view_output(const FrameRequest& request) = 0;
   virtual void on_landing_ready() = 0;
 };
 

@@ -40,7 +40,7 @@ class DiscardingPlayer final : public ViewerHost {
   ClusterTime get_log_time() const override { return universe_.get_log_time(); }
   void on_landing_ready() override { frame_timer_.start(0ms); }
   ShardId get_shard() const override { return {}; }
-  void on_view_output(Milliseconds /*age*/, SchedulingClass /*scheduling_class*/) override {
+  void on_view_output(const FrameRequest& /*request*/) override {
     if (!frame_timer_.is_running()) frame_timer_.start(60ms);
   }
 

@@ -114,6 +114,7 @@ HeldVersionPtr VersionDecoder::decode_difference(const VersionDifference& differ
   version->motion = fields.motion;
   version->attitude = fields.attitude;
   version->attributes = base.attributes;
+  version->difference.store_record(difference.sequence_step, difference.encoded);
 
   const std::span payload(memory + sizeof(HeldVersion), payload_size);
   std::ranges::fill(payload.subspan(base.get_payload().copy(payload.data(), payload_size)), '\0');

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <array>
-#include <memory>
+#include <limits>
 #include <span>
 #include <string>
 #include <vector>
@@ -35,13 +35,21 @@ using HeldAttributesPtr = boost::intrusive_ptr<const HeldAttributes>;
 // its EventFields.
 struct HeldVersion {
   // Covers a version with a typical payload.
-  static constexpr size_t kPrefetchBytes = 296;
+  static constexpr size_t kPrefetchBytes = 352;
 
-  // The last difference that was encoded for a version that has several viewers.
-  struct SharedDifference {
-    uint64_t base_sequence;
-    uint8_t size;
-    std::array<char, 87> bytes;
+  // The record that the version arrived as, or the last that was encoded for a viewer.
+  struct CachedDifference {
+    // It does not keep a record that is too long or whose base is too old.
+    void store_record(uint64_t step, std::string_view record) {
+      if (step > std::numeric_limits<uint8_t>::max() || record.size() > bytes.size()) return;
+      sequence_step = step;
+      size = record.copy(bytes.data(), bytes.size());
+    }
+
+    // From the base. Zero if there is no record.
+    uint8_t sequence_step = 0;
+    uint8_t size = 0;
+    std::array<char, 70> bytes;
   };
 
   bool has_position() const { return !is_removal && !is_docked; }
@@ -80,7 +88,7 @@ struct HeldVersion {
   UniverseTime stamp;
   ClusterTime pair_time;
   HeldAttributesPtr attributes;
-  mutable std::unique_ptr<SharedDifference> difference;
+  mutable CachedDifference difference;
   Motion motion;
   uint64_t attitude = 0;
   // Zero until a viewer needs it.

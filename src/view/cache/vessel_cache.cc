@@ -66,7 +66,7 @@ HeldVessel* VesselCache::find_vessel(VesselId vessel) const {
   return held == nullptr ? nullptr : held->get();
 }
 
-void VesselCache::prefetch_runs(std::span<const FeedRun> runs) const {
+void VesselCache::prefetch_runs(std::span<const FeedRun> runs, MonotonicTime now) const {
   absl::InlinedVector<const HeldVessel*, 16> vessels;
   for (const FeedRun& run : runs) vessels_.prefetch(run.header.vessel);
   for (const FeedRun& run : runs) {
@@ -76,11 +76,19 @@ void VesselCache::prefetch_runs(std::span<const FeedRun> runs) const {
   for (const HeldVessel* vessel : vessels) {
     vessel->timeline.prefetch_head();
     __builtin_prefetch(vessel->attributes.get());
-    if (!vessel->observers.empty())
-      prefetch_bytes(vessel->observers[0].observer, VesselObserver::kWriteBytes);
+    for (const auto& [observer, index] : vessel->observers)
+      prefetch_bytes(observer, VesselObserver::kWriteBytes);
   }
-  for (const HeldVessel* vessel : vessels)
+  for (const HeldVessel* vessel : vessels) {
     prefetch_bytes(vessel->timeline.find_head(), HeldVersion::kPrefetchBytes);
+    if (vessel->timeline.is_full()) vessel->timeline.prefetch_expired_versions(now);
+  }
+  for (int level = 0; level < VesselObserver::kPrefetchLevelCount; ++level) {
+    for (const HeldVessel* vessel : vessels) {
+      for (const auto& [observer, index] : vessel->observers)
+        observer->prefetch_write(index, level);
+    }
+  }
 }
 
 bool VesselCache::apply_run(const FeedRun& run, MonotonicTime now) {

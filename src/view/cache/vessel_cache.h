@@ -42,9 +42,12 @@ struct ReportedWrite {
 class VesselObserver {
  public:
   // Covers what on_write() reads of the observer itself.
-  static constexpr size_t kWriteBytes = 56;
+  static constexpr size_t kWriteBytes = 120;
+  static constexpr int kPrefetchLevelCount = 4;
 
   virtual ~VesselObserver() = default;
+  // A hint that precedes on_write(), once for each level of the pointers that it follows.
+  virtual void prefetch_write(uint32_t index, int level) const = 0;
   virtual void on_write(uint32_t index, const ReportedWrite& write) = 0;
   virtual void on_range_added(uint32_t index) = 0;
 };
@@ -85,7 +88,7 @@ class VesselCache {
   // Null if `vessel` is not held.
   HeldVessel* find_vessel(VesselId vessel) const;
   // Overlaps the cache misses of applying about a dozen runs.
-  void prefetch_runs(std::span<const FeedRun> runs) const;
+  void prefetch_runs(std::span<const FeedRun> runs, MonotonicTime now) const;
   // Returns false if `run` is malformed.
   bool apply_run(const FeedRun& run, MonotonicTime now);
   // A viewer at `time` will need the versions up to the head.

@@ -99,7 +99,7 @@ bool Subscriptions::apply_runs(const Feed& feed, std::span<const FeedRun> runs, 
   constexpr size_t kBatchSize = 12;
   for (size_t index = 0; index < runs.size(); ++index) {
     if (index % kBatchSize == 0)
-      cache_.prefetch_runs(runs.subspan(index, std::min(kBatchSize, runs.size() - index)));
+      cache_.prefetch_runs(runs.subspan(index, std::min(kBatchSize, runs.size() - index)), now);
     const FeedRun& run = runs[index];
     if (feeds_.find_feed(run.header.vessel) != &feed) continue;
     Subscription* scene = run.header.cause == RunCause::kContact

@@ -96,7 +96,7 @@ void FocusView::change_table(const RefreshRequest& request) {
   tick_count_ = table_->get_tick_count();
   jump_count_ = table_->get_jump_count();
   event_revision_ = table_->get_cursors().get_event_revision();
-  visible_.mark_changed_entries(0);
+  visible_.mark_changed_entries();
   pending_pass_ = PendingPass::kOnceExact;
 }
 
@@ -127,23 +127,18 @@ void FocusView::follow_table(bool is_exact_refresh) {
       std::exchange(tick_count_, table_->get_tick_count()) != table_->get_tick_count();
   if (has_ticked || is_exact_refresh) {
     pending_pass_ = PendingPass::kNow;
-    visible_.mark_changed_entries(0);
+    visible_.mark_changed_entries();
     event_revision_ = cursors.get_event_revision();
   }
   // A pass may add rows, and the rows that it makes near may jump when they advance.
   while (true) {
     if (event_revision_ != cursors.get_event_revision())
-      visible_.mark_changed_entries(std::exchange(event_revision_, cursors.get_event_revision()) +
-                                    1);
+      visible_.mark_events_after(std::exchange(event_revision_, cursors.get_event_revision()));
     visible_.advance_near_rows();
     if (pending_pass_ == PendingPass::kNone && jump_count_ != table_->get_jump_count()) {
-      const double reach_m =
-          target_vessel_ != VesselId() ? context_.settings.view_radius_m() : get_reach();
-      if (!has_focus_ || !lease_.covers_focus() ||
-          table_->get_positions().may_have_jump(jump_count_, focus_offset_,
-                                                kJumpReachFactor * reach_m + 1))
-        pending_pass_ = PendingPass::kOnceExact;
+      if (!follow_jumps()) pending_pass_ = PendingPass::kOnceExact;
       jump_count_ = table_->get_jump_count();
+      continue;
     }
     // Until it has landed, a view shows nothing of a table that is ahead of the player.
     if (pending_pass_ == PendingPass::kNone || (is_behind_table() && !landing_) ||
@@ -156,34 +151,67 @@ void FocusView::follow_table(bool is_exact_refresh) {
   }
 }
 
+// This also runs while the table is inexact or ahead, when the result is withheld from the player.
+bool FocusView::follow_jumps() {
+  if (!has_focus_ || !lease_.covers_focus()) return false;
+  const PositionTable& positions = table_->get_positions();
+  const std::optional<std::span<const Jump>> jumps = positions.find_jumps_after(jump_count_);
+  if (!jumps) return false;
+  const Offset centre = get_focus_offset();
+  const double limit_m = kJumpReachFactor * filter_.get_outer_distance() + 1;
+  for (const auto& [row, origin] : *jumps) {
+    if (row == focus_row_ || row == anchor_row_ || row == target_row_) return false;
+    const float squared_distance =
+        get_squared_distance(positions.get_positions()[row].offset, centre);
+    if (std::min(squared_distance, get_squared_distance(origin, centre)) > limit_m * limit_m)
+      continue;
+    const auto changes = filter_.apply_jump(row, squared_distance, visible_.is_relevant(row));
+    if (!changes || get_reach() > lease_.get_covered_reach()) return false;
+    SUBSPACE_COUNT_PATH("jump_applied_without_pass");
+    for (const RowRelevance change : *changes) visible_.change_relevance(change);
+  }
+  return true;
+}
+
+Offset FocusView::get_focus_offset() {
+  const PositionTable& positions = table_->get_positions();
+  return surface_point_ ? positions.locate_landed(*surface_point_).offset
+                        : positions.get_positions()[anchor_row_].offset;
+}
+
 void FocusView::run_relevancy_pass() {
   ++context_.statistics.relevancy_pass_count;
-  const RowIndex anchor = focus_vessel_ != VesselId() ? require_anchor(focus_vessel_) : kNoRow;
-  const std::optional<MotionSample> focus = sample_focus(anchor);
+  if (focus_vessel_ != VesselId()) {
+    focus_row_ = table_->require_vessel(focus_vessel_, focus_row_);
+    anchor_row_ = require_anchor(focus_row_);
+  }
+  const std::optional<MotionSample> focus = sample_focus();
   if (!focus && !table_->get_cursors().is_exact()) return;
   has_focus_ = focus.has_value();
   degradation_ = table_->get_degradation();
   tick_time_ = table_->get_last_tick_time();
   if (!has_focus_) {
-    cut_distance_m_.reset();
+    filter_ = {};
     visible_.set_relevant_rows({});
     return lease_.release_scenes();
   }
-  if (target_vessel_ != VesselId()) require_anchor(target_vessel_);
-  if (table_->get_scene()) select_vessels(anchor);
+  if (target_vessel_ != VesselId()) {
+    target_row_ = table_->require_vessel(target_vessel_, target_row_);
+    require_anchor(target_row_);
+  }
+  if (table_->get_scene()) select_vessels();
   lease_.follow_focus(*focus, get_reach(), lag::get_tick_interval(get_far_lag(degradation_)));
 }
 
-RowIndex FocusView::require_anchor(VesselId vessel) {
-  const RowIndex row = table_->require_vessel(vessel);
+RowIndex FocusView::require_anchor(RowIndex row) {
   const HeldVersionPtr& version = table_->get_cursors().get_rows()[row].version;
   return version && version->is_docked ? table_->require_vessel(version->get_host()) : row;
 }
 
-std::optional<MotionSample> FocusView::sample_focus(RowIndex anchor) const {
+std::optional<MotionSample> FocusView::sample_focus() const {
   if (surface_point_) return sample_reference(context_.system, *surface_point_, table_->get_time());
-  if (anchor == kNoRow) return std::nullopt;
-  const HeldVersionPtr& version = table_->get_cursors().get_rows()[anchor].version;
+  if (anchor_row_ == kNoRow) return std::nullopt;
+  const HeldVersionPtr& version = table_->get_cursors().get_rows()[anchor_row_].version;
   if (!version || !version->has_position()) return std::nullopt;
   const MotionSample sample = version->get_sample(context_.system, table_->get_time());
   // No scene can have its centre beyond kMaxDistanceM.
@@ -192,26 +220,18 @@ std::optional<MotionSample> FocusView::sample_focus(RowIndex anchor) const {
   return sample;
 }
 
-void FocusView::select_vessels(RowIndex anchor) {
-  const PositionTable& positions = table_->get_positions();
-  std::vector<RowIndex> pinned_rows;
-  if (anchor == kNoRow) {
-    focus_offset_ = positions.locate_landed(*surface_point_).offset;
-  } else {
-    focus_offset_ = positions.get_positions()[anchor].offset;
-    pinned_rows = table_->list_visitors(anchor);
-    pinned_rows.push_back(anchor);
+void FocusView::select_vessels() {
+  absl::InlinedVector<RowIndex, 4> pinned_rows;
+  if (anchor_row_ != kNoRow) {
+    pinned_rows.push_back(anchor_row_);
+    for (const RowIndex row : table_->list_visitors(anchor_row_)) pinned_rows.push_back(row);
   }
-  if (target_vessel_ != VesselId()) {
-    const RowIndex target = table_->find_row(target_vessel_);
-    if (std::ranges::count(pinned_rows, target) == 0) pinned_rows.push_back(target);
-  }
-  const Relevancy relevancy = select_relevant_rows(
-      positions.get_positions(),
-      {focus_offset_, static_cast<double>(context_.settings.view_radius_m()),
-       get_view_quality(context_.settings, degradation_), pinned_rows, get_reach()});
-  cut_distance_m_ = relevancy.cut_distance_m;
-  visible_.set_relevant_rows(relevancy.rows);
+  if (target_row_ != kNoRow && std::ranges::count(pinned_rows, target_row_) == 0)
+    pinned_rows.push_back(target_row_);
+  const RelevancyQuery query{get_focus_offset(),
+                             static_cast<double>(context_.settings.view_radius_m()),
+                             get_view_quality(context_.settings, degradation_), pinned_rows};
+  visible_.set_relevant_rows(filter_.run_pass(table_->get_positions().get_positions(), query));
   table_->record_relevancy_pass(get_reach());
 }
 

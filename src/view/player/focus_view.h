@@ -33,7 +33,7 @@ struct RefreshRequest {
 class FocusView {
  public:
   // Covers what a frame reads.
-  static constexpr size_t kFrameBytes = 320;
+  static constexpr size_t kFrameBytes = 352;
 
   FocusView(ViewContext& context, const ViewerHost& host, const v1::Focus& focus, ViewOwner& owner);
   FocusView(const FocusView&) = delete;
@@ -62,7 +62,7 @@ class FocusView {
   bool is_covered() const { return !has_focus_ || lease_.covers_focus(); }
   // The selection is current, and every version in it is known and may be shown.
   bool is_exact() const { return is_selection_exact_ && !is_behind_table(); }
-  std::optional<double> get_cut_distance() const { return cut_distance_m_; }
+  std::optional<double> get_cut_distance() const { return filter_.get_cut_distance(); }
   Degradation get_degradation() const { return degradation_; }
   // From then on, the view would lag more than its quality allows.
   UniverseTime get_expiry() const { return tick_time_ + get_far_lag(degradation_); }
@@ -96,12 +96,17 @@ class FocusView {
   void update_table(const RefreshRequest& request);
   void follow_table(bool is_exact_refresh);
 
+  // Returns false if only a pass can follow them.
+  bool follow_jumps();
+  Offset get_focus_offset();
   void run_relevancy_pass();
-  // The row of `vessel`, or of its host if it is docked.
-  RowIndex require_anchor(VesselId vessel);
-  std::optional<MotionSample> sample_focus(RowIndex anchor) const;
-  void select_vessels(RowIndex anchor);
-  double get_reach() const { return cut_distance_m_.value_or(context_.settings.view_radius_m()); }
+  // `row`, or that of its host if it is docked.
+  RowIndex require_anchor(RowIndex row);
+  std::optional<MotionSample> sample_focus() const;
+  void select_vessels();
+  double get_reach() const {
+    return get_cut_distance().value_or(context_.settings.view_radius_m());
+  }
   void check_landing();
 
   // In the order of how often frames read them.
@@ -123,12 +128,15 @@ class FocusView {
   bool has_focus_ = false;
   Degradation degradation_ = Degradation::kNone;
   UniverseTime tick_time_ = kDistantPast;
-  std::optional<double> cut_distance_m_;
-  Offset focus_offset_{};
   std::unique_ptr<Landing> landing_;
   Waiter table_waiter_;
+  RelevancyFilter filter_;
   SceneLease lease_;
 
+  // The rows of the focus, of the vessel that gives it its position, and of the target.
+  RowIndex focus_row_ = kNoRow;
+  RowIndex anchor_row_ = kNoRow;
+  RowIndex target_row_ = kNoRow;
   const ViewerHost& host_;
   const VesselId focus_vessel_;
   const VesselId target_vessel_;

@@ -92,6 +92,9 @@ class PlayerViewer final : public Viewer, private ViewOwner {
   bool has_output(const OutputPlan& plan, UniverseTime time) const;
   void sample_delivery_waits(const ViewChanges& changes);
 
+  void prefetch_host() const override {
+    if (!is_frame_requested_) prefetch_bytes(&host_, 4 * sizeof(void*));
+  }
   void on_output_earlier() override;
   void request_refresh() override;
   void request_frame(Milliseconds age);

@@ -45,8 +45,16 @@ void PlayerViewer::request_refresh() {
 
 void PlayerViewer::request_frame(Milliseconds age) {
   is_frame_requested_ = true;
-  host_.on_view_output(age,
-                       is_degraded() ? SchedulingClass::kFarUpdate : SchedulingClass::kNearUpdate);
+  FrameRequest request{age};
+  if (is_degraded()) {
+    request.scheduling_class = SchedulingClass::kFarUpdate;
+    // The frame of a tick has to keep the stated lag.
+    if (view_->get_degradation() == Degradation::kSmallView) {
+      request.extra_delay = std::clamp(complete_until_ - lag::kMaxFrameDelay - host_.get_time(),
+                                       0ms, context_.quality.get_extra_frame_delay());
+    }
+  }
+  host_.on_view_output(request);
 }
 
 // Such a version is releasable by the time that its frame is sent, so the frame's own refresh is

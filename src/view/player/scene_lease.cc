@@ -52,10 +52,10 @@ void SceneLease::follow_focus(const MotionSample& focus, double reach_m, Millise
   covers_focus_ = false;
   if (scene_) {
     const Separation offset = measure_offset(*scene_, focus);
-    const double available_m = scene_->covered_radius_m - offset.get_distance();
-    covers_focus_ = available_m >= reach_m && scene_->tube.interval.contains(focus.time);
+    covered_reach_m_ = scene_->covered_radius_m - offset.get_distance();
+    covers_focus_ = covered_reach_m_ >= reach_m && scene_->tube.interval.contains(focus.time);
     // Under thrust there is no bound, but each call measures again.
-    const double margin_m = available_m - reach_m * kReachMargin;
+    const double margin_m = covered_reach_m_ - reach_m * kReachMargin;
     if (covers_focus_ && margin_m >= 0 &&
         focus.time + interval + kRenewalLead <
             std::min(scene_->tube.interval.end, offset.get_coasting_expiry(margin_m))) {

@@ -25,6 +25,7 @@ class SceneLease {
 
   // Whether the scene held the whole sphere at the last follow_focus().
   bool covers_focus() const { return covers_focus_; }
+  double get_covered_reach() const { return covered_reach_m_; }
 
  private:
   Separation measure_offset(const Subscription& scene, const MotionSample& focus) const;
@@ -35,6 +36,7 @@ class SceneLease {
   SubscriptionPtr scene_;
   SubscriptionPtr successor_;
   bool covers_focus_ = false;
+  double covered_reach_m_ = 0;
   ViewContext& context_;
   Waiter successor_waiter_;
   // Doubles whenever a crowded scene proves too small.

@@ -2,10 +2,12 @@
 
 namespace subspace {
 
-// Decides when a view or a tracker is refreshed. Neither method may refresh it.
+// Decides when a view or a tracker is refreshed. No method may refresh it.
 class ViewOwner {
  public:
   virtual ~ViewOwner() = default;
+  // A hint that precedes on_output_earlier(), once the owner itself has been prefetched.
+  virtual void prefetch_host() const = 0;
   // A near vessel has a version that is due earlier than the others.
   virtual void on_output_earlier() = 0;
   // Anything else has changed.

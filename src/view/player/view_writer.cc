@@ -15,7 +15,9 @@ constexpr double kCutDistanceTolerance = 0.002;
 
 void prefetch_change(const ViewChange& change) {
   if (change.next == nullptr) return;
-  if (change.sent && change.next->difference) return prefetch_object(change.next->difference.get());
+  if (change.sent &&
+      change.sent->sequence + change.next->difference.sequence_step == change.next->sequence)
+    return prefetch_object(&change.next->difference);
   prefetch_bytes(change.sent.get(), HeldVersion::kPrefetchBytes);
   prefetch_bytes(change.next, HeldVersion::kPrefetchBytes);
 }

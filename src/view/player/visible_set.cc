@@ -47,12 +47,10 @@ void VisibleSet::move_to_table(SceneTable& table) {
   for (const uint32_t index : near_indexes) set_near(index, true);
 }
 
-void VisibleSet::set_relevant_rows(std::span<const RelevantRow> rows) {
-  enum class Relevance : uint8_t { kNone, kFar, kNear };
+void VisibleSet::set_relevant_rows(std::span<const RowRelevance> rows) {
   absl::FixedArray<Relevance, 8192> unmatched(table_->get_cursors().get_rows().size(),
                                               Relevance::kNone);
-  for (const auto [row, is_near] : rows)
-    unmatched[row] = is_near ? Relevance::kNear : Relevance::kFar;
+  for (const auto [row, relevance] : rows) unmatched[row] = relevance;
 
   const auto take_relevance = [&](RowIndex row) {
     return row == kNoRow ? Relevance::kNone : std::exchange(unmatched[row], Relevance::kNone);
@@ -67,27 +65,48 @@ void VisibleSet::set_relevant_rows(std::span<const RelevantRow> rows) {
       entry.row = table_->find_row(entry.sent->vessel);
       relevance = take_relevance(entry.row);
     }
-    set_relevance(index, relevance != Relevance::kNone, relevance == Relevance::kNear);
+    set_relevance(index, relevance);
   }
 
   if (entries_.empty()) entries_.reserve(rows.size() + rows.size() / 4);
   uint32_t index = 0;
-  for (const auto [row, is_near] : rows) {
+  for (const auto [row, relevance] : rows) {
     if (unmatched[row] == Relevance::kNone) continue;
-    while (index < entries_.size() && (entries_[index].is_relevant || entries_[index].sent))
-      ++index;
-    if (index == entries_.size()) {
-      entries_.emplace_back();
-      marks_.resize(index / 64 + 1);
-    }
-    entries_[index].row = row;
-    set_relevance(index, true, is_near);
+    index = add_entry(row, index);
+    set_relevance(index, relevance);
   }
 }
 
-void VisibleSet::set_relevance(uint32_t index, bool is_relevant, bool is_near) {
+bool VisibleSet::is_relevant(RowIndex row) const {
+  const auto entry = std::ranges::find(entries_, row, &Entry::row);
+  return entry != entries_.end() && entry->is_relevant;
+}
+
+void VisibleSet::change_relevance(RowRelevance change) {
+  const HeldVersion* version = table_->get_cursors().get_rows()[change.row].version.get();
+  const auto entry = std::ranges::find_if(entries_, [&](const Entry& other) {
+    return other.row == change.row || (!other.is_relevant && other.sent && version != nullptr &&
+                                       other.sent->vessel == version->vessel);
+  });
+  if (entry != entries_.end()) entry->row = change.row;
+  set_relevance(entry != entries_.end() ? entry - entries_.begin() : add_entry(change.row, 0),
+                change.relevance);
+}
+
+uint32_t VisibleSet::add_entry(RowIndex row, uint32_t index) {
+  while (index < entries_.size() && (entries_[index].is_relevant || entries_[index].sent)) ++index;
+  if (index == entries_.size()) {
+    entries_.emplace_back();
+    marks_.resize(index / 64 + 1);
+  }
+  entries_[index].row = row;
+  return index;
+}
+
+void VisibleSet::set_relevance(uint32_t index, Relevance relevance) {
   Entry& entry = entries_[index];
-  set_near(index, is_near);
+  const bool is_relevant = relevance != Relevance::kNone;
+  set_near(index, relevance == Relevance::kNear);
   entry.is_relevant = is_relevant;
   if (is_relevant != (entry.sent != nullptr)) mark_entry(index);
   if (!is_relevant && !entry.sent) entry.row = kNoRow;
@@ -101,16 +120,22 @@ void VisibleSet::set_near(uint32_t index, bool is_near) {
   mark_entry(index);
 }
 
-void VisibleSet::mark_changed_entries(uint32_t min_event_revision) {
+void VisibleSet::mark_changed_entries() {
   const UniverseTime look_ahead_end = table_->get_cursors().get_look_ahead_end();
   for (uint32_t index = 0; index < entries_.size(); ++index) {
     const Entry& entry = entries_[index];
     if (!entry.is_relevant) continue;
     const CursorTable::Row& row = get_row(entry);
-    if (row.event_revision >= min_event_revision &&
-        (row.version != entry.sent || (entry.is_near && row.change_time <= look_ahead_end))) {
+    if (row.version != entry.sent || (entry.is_near && row.change_time <= look_ahead_end))
       mark_entry(index);
-    }
+  }
+}
+
+void VisibleSet::mark_events_after(uint32_t event_revision) {
+  const std::span<const uint32_t> revisions = table_->get_cursors().get_row_revisions();
+  for (const Entry& entry : entries_) {
+    if (entry.row < revisions.size() && revisions[entry.row] > event_revision)
+      mark_entry(&entry - entries_.data());
   }
 }
 
@@ -124,6 +149,12 @@ void VisibleSet::advance_near_rows() {
   });
   if (output_time > table_->get_cursors().get_look_ahead_end()) output_time = kEndOfTime;
   if (std::exchange(output_time_, output_time) != output_time) output_log_time_ = {};
+}
+
+void VisibleSet::prefetch_near_write(int level) const {
+  constexpr size_t kOwnerBytes = 112;
+  if (output_time_ != kEndOfTime) return;
+  level == 0 ? prefetch_bytes(&owner_, kOwnerBytes) : owner_.prefetch_host();
 }
 
 void VisibleSet::on_near_write(uint32_t entry_index, UniverseTime stamp, ClusterTime log_time) {
@@ -194,12 +225,7 @@ void VisibleSet::prefetch_rows() const {
 void VisibleSet::prefetch_versions() const {
   visit_marked_entries([this](uint32_t index) {
     if (!entries_[index].is_near) return;
-    // Otherwise another viewer has just read both.
-    const CursorTable::Row& row = get_row(entries_[index]);
-    if (row.change_time == kEndOfTime) return;
-    prefetch_bytes(row.version.get(), HeldVersion::kPrefetchBytes);
-    row.head != nullptr ? prefetch_bytes(row.head, HeldVersion::kPrefetchBytes)
-                        : prefetch_object(row.vessel);
+    CursorTable::prefetch_versions(get_row(entries_[index]));
   });
 }
 

@@ -31,10 +31,13 @@ class VisibleSet final : private NearReader {
 
   // The previous table must still exist, and `table` must last until the next call.
   void move_to_table(SceneTable& table);
-  void set_relevant_rows(std::span<const RelevantRow> rows);
+  // No other row is relevant.
+  void set_relevant_rows(std::span<const RowRelevance> rows);
+  bool is_relevant(RowIndex row) const;
+  void change_relevance(RowRelevance change);
 
-  // Marks the entries whose rows have changed since an event revision, or with zero at all.
-  void mark_changed_entries(uint32_t min_event_revision);
+  void mark_changed_entries();
+  void mark_events_after(uint32_t event_revision);
   void advance_near_rows();
 
   // The earliest stamp that a near vessel has ahead of it, and the log time of that write or zero.
@@ -60,6 +63,7 @@ class VisibleSet final : private NearReader {
     bool is_near = false;
   };
 
+  void prefetch_near_write(int level) const override;
   void on_near_write(uint32_t entry_index, UniverseTime stamp, ClusterTime log_time) override;
 
   const CursorTable::Row& get_row(const Entry& entry) const {
@@ -67,7 +71,9 @@ class VisibleSet final : private NearReader {
   }
   // Null if the client should not have the vessel.
   const HeldVersion* find_next_version(const Entry& entry) const;
-  void set_relevance(uint32_t index, bool is_relevant, bool is_near);
+  // The first free one from `index` on.
+  uint32_t add_entry(RowIndex row, uint32_t index);
+  void set_relevance(uint32_t index, Relevance relevance);
   void set_near(uint32_t index, bool is_near);
 
   void mark_entry(uint32_t index) { marks_[index / 64] |= uint64_t{1} << index % 64; }

@@ -23,6 +23,7 @@ void CursorTable::clear_rows() {
 RowIndex CursorTable::add_row(HeldVessel& vessel, UniverseTime first_time) {
   const auto index = static_cast<RowIndex>(rows_.size());
   rows_.push_back({.change_time = kEndOfTime, .vessel = &vessel});
+  row_revisions_.push_back(0);
   vessel.observers.push_back({this, index});
   lower_first_time(index, first_time);
   return index;
@@ -67,18 +68,18 @@ void CursorTable::set_time(UniverseTime time) {
   time_ = time;
 }
 
+void CursorTable::prefetch_versions(const Row& row) {
+  __builtin_prefetch(row.version.get());
+  row.head != nullptr ? prefetch_object(row.head) : prefetch_object(row.vessel);
+}
+
 void CursorTable::advance_all_rows() {
   absl::InlinedVector<RowIndex, 256> due_rows;
   for (RowIndex index = 0; index < rows_.size(); ++index) {
     if (rows_[index].change_time <= time_) due_rows.push_back(index);
   }
   visit_prefetched(
-      due_rows,
-      [this](RowIndex index) {
-        const Row& row = rows_[index];
-        __builtin_prefetch(row.version.get());
-        row.head != nullptr ? prefetch_object(row.head) : prefetch_object(row.vessel);
-      },
+      due_rows, [this](RowIndex index) { prefetch_versions(rows_[index]); },
       [this](RowIndex index) { select_version(index); });
 }
 
@@ -172,7 +173,7 @@ void CursorTable::apply_events() {
       const RowState previous_state = row.state;
       select_version(index);
       if (row.version != previous || row.state != previous_state)
-        row.event_revision = event_revision_ = revision;
+        row_revisions_[index] = event_revision_ = revision;
       row.is_in_event_list = may_have_event(row);
     } else {
       row.is_in_event_list = row.change_time <= look_ahead_end_;
@@ -187,11 +188,13 @@ void CursorTable::apply_events() {
 void CursorTable::apply_corrections() {
   if (correction_list_.empty()) return;
   ++event_revision_;
-  for (const RowIndex index : correction_list_) {
-    advance_row(index);
-    rows_[index].event_revision = event_revision_;
-    rows_[index].is_in_correction_list = false;
-  }
+  visit_prefetched(
+      correction_list_, [this](RowIndex index) { prefetch_versions(rows_[index]); },
+      [this](RowIndex index) {
+        advance_row(index);
+        row_revisions_[index] = event_revision_;
+        rows_[index].is_in_correction_list = false;
+      });
   correction_list_.clear();
   correction_deadline_ = kEndOfClusterTime;
 }
@@ -210,6 +213,13 @@ std::vector<VesselId> CursorTable::list_withheld_visitors() const {
         });
   }
   return visitors;
+}
+
+void CursorTable::prefetch_write(uint32_t index, int level) const {
+  if (level == 0) return prefetch_object(&rows_[index]);
+  for (const auto& [reader, entry_index] : rows_[index].near_readers)
+    level == 1 ? prefetch_bytes(reader, NearReader::kWriteBytes)
+               : reader->prefetch_near_write(level - 2);
 }
 
 void CursorTable::on_write(uint32_t index, const ReportedWrite& write) {

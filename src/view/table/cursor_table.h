@@ -17,7 +17,12 @@ inline constexpr RowIndex kNoRow = std::numeric_limits<RowIndex>::max();
 // Wants each version of some rows, and advances those rows itself.
 class NearReader {
  public:
+  // Covers what on_near_write() reads of the reader itself.
+  static constexpr size_t kWriteBytes = 80;
+
   virtual ~NearReader() = default;
+  // A hint that precedes on_near_write(), with level 0 and then 1.
+  virtual void prefetch_near_write(int level) const = 0;
   // `log_time` is zero if it is not known.
   virtual void on_near_write(uint32_t entry_index, UniverseTime stamp, ClusterTime log_time) = 0;
 };
@@ -54,8 +59,6 @@ class CursorTable final : private VesselObserver {
     const HeldVersion* head = nullptr;
     HeldVessel* vessel = nullptr;
     absl::InlinedVector<std::pair<NearReader*, uint32_t>, 1> near_readers;
-    // The table's event revision when an event, a fetch or a correction last changed the row.
-    uint32_t event_revision = 0;
     RowState state = RowState::kDormant;
     // The horizon holds back a version.
     bool is_blocked = false;
@@ -70,7 +73,10 @@ class CursorTable final : private VesselObserver {
 
   // The row is dormant until `first_time`. `vessel` must be held until the row is released.
   RowIndex add_row(HeldVessel& vessel, UniverseTime first_time);
-  void reserve_rows(size_t row_count) { rows_.reserve(row_count); }
+  void reserve_rows(size_t row_count) {
+    rows_.reserve(row_count);
+    row_revisions_.reserve(row_count);
+  }
   void lower_first_time(RowIndex row, UniverseTime first_time);
   void release_row(RowIndex row);
   // For an owner that is being destroyed.
@@ -83,6 +89,7 @@ class CursorTable final : private VesselObserver {
   UniverseTime get_time() const { return time_; }
   void set_time(UniverseTime time);
 
+  static void prefetch_versions(const Row& row);
   void advance_row(RowIndex row) {
     if (rows_[row].change_time <= time_) select_version(row);
   }
@@ -96,6 +103,8 @@ class CursorTable final : private VesselObserver {
   UniverseTime get_event_time() const { return event_time_; }
   void apply_events();
   uint32_t get_event_revision() const { return event_revision_; }
+  // For each row, the revision at which an event, a fetch or a correction last changed it.
+  std::span<const uint32_t> get_row_revisions() const { return row_revisions_; }
 
   ClusterTime get_correction_deadline() const { return correction_deadline_; }
   // Call apply_events() first.
@@ -111,6 +120,7 @@ class CursorTable final : private VesselObserver {
   uint32_t take_write_count() { return std::exchange(write_count_, 0); }
 
  private:
+  void prefetch_write(uint32_t index, int level) const override;
   void on_write(uint32_t index, const ReportedWrite& write) override;
   void on_range_added(uint32_t index) override;
 
@@ -134,6 +144,7 @@ class CursorTable final : private VesselObserver {
   std::optional<ClusterTime> blocked_pair_time_;
   ViewContext& context_;
   Owner& owner_;
+  std::vector<uint32_t> row_revisions_;
   // The rows that are missing or blocked, or may have an event by `look_ahead_end_`.
   std::vector<RowIndex> event_list_;
   std::vector<RowIndex> correction_list_;

@@ -1,7 +1,6 @@
 #include "view/table/position_table.h"
 
 #include <algorithm>
-#include <bit>
 #include <cmath>
 
 #include "orbit/frames.h"
@@ -11,7 +10,7 @@ namespace subspace {
 namespace {
 
 constexpr double kMaxValiditySeconds = 120;
-constexpr uint32_t kRetainedJumpCount = 256;
+constexpr uint32_t kMaxRetainedJumpCount = 1024;
 
 std::array<float, 3> to_floats(const Vector3& vector) {
   return {static_cast<float>(vector.x), static_cast<float>(vector.y), static_cast<float>(vector.z)};
@@ -28,6 +27,7 @@ PositionTable::PositionTable(const SolarSystem& system, const Motion& centre, Un
     : min_jump_m_(get_min_jump(view_radius_m)),
       max_motion_m_(min_jump_m_),
       max_error_m_(min_jump_m_ / 2),
+      is_landed_(centre.is_landed),
       time_(time),
       centre_state_(propagate(system, centre, time)),
       system_(system),
@@ -65,7 +65,7 @@ Position PositionTable::locate_version(const HeldVersion& version) const {
   } else if (const MotionSample sample = version.get_sample(system_, time_);
              !sample.location.is_crashed) {
     position = convert_state(convert_to_frame(system_, sample.location, body_.id, time_));
-    if (!centre_.is_landed && motion.body == body_.id && time_ < version.fate_time) {
+    if (!is_landed_ && motion.body == body_.id && time_ < version.fate_time) {
       const UniverseTime thrust_end = motion.epoch + kThrustDuration;
       const double thrust_m_s2 =
           time_ <= thrust_end ? norm(to_vector(motion.thrust_um_s2, 1e-6)) : 0;
@@ -80,7 +80,7 @@ Position PositionTable::locate_version(const HeldVersion& version) const {
 }
 
 Position PositionTable::locate_landed(const Motion& motion) const {
-  if (centre_.is_landed && motion.body == body_.id)
+  if (is_landed_ && motion.body == body_.id)
     return {to_floats(get_written_state(motion).position - get_written_state(centre_).position)};
   const Location location{motion.body, propagate(system_, motion, time_)};
   return convert_state(convert_to_frame(system_, location, body_.id, time_));
@@ -88,7 +88,7 @@ Position PositionTable::locate_landed(const Motion& motion) const {
 
 Position PositionTable::convert_state(const StateVector& state) const {
   const auto convert = [this](const Vector3& vector) {
-    return to_floats(centre_.is_landed ? to_body_fixed(body_, time_, vector) : vector);
+    return to_floats(is_landed_ ? to_body_fixed(body_, time_, vector) : vector);
   };
   return {convert(state.position - centre_state_.position),
           convert(state.velocity - centre_state_.velocity), 0};
@@ -122,31 +122,17 @@ bool PositionTable::is_jump(const Position& previous, const Position& next) cons
 void PositionTable::set_position(uint32_t row, const Position& position, bool is_forced_jump) {
   const Position previous = std::exchange(positions_[row], position);
   moving_count_ += position.is_moving - previous.is_moving;
-  if (is_forced_jump || is_jump(previous, position)) add_jump({previous.offset, position.offset});
-}
-
-void PositionTable::add_jump(const Jump& jump) {
+  if (!is_forced_jump && !is_jump(previous, position)) return;
   // A small table keeps few, because a pass over all its rows is no dearer than reading them.
-  const size_t capacity =
-      std::min<size_t>(kRetainedJumpCount, std::bit_floor(positions_.size() / 16));
-  if (jumps_.size() != capacity) {
-    jumps_.resize(capacity);
-    jump_count_ += capacity;
-  }
-  if (capacity > 0) jumps_[jump_count_ % capacity] = jump;
+  if (jumps_.size() >= std::min<size_t>(kMaxRetainedJumpCount, positions_.size() / 4))
+    jumps_.erase(jumps_.begin(), jumps_.end() - std::ssize(jumps_) / 2);
+  jumps_.push_back({row, previous.offset});
   ++jump_count_;
 }
 
-bool PositionTable::may_have_jump(uint32_t jump_count, const Offset& centre,
-                                  double radius_m) const {
-  if (jump_count_ - jump_count > jumps_.size()) return true;
-  for (; jump_count != jump_count_; ++jump_count) {
-    const Jump& jump = jumps_[jump_count % jumps_.size()];
-    for (const Offset& offset : {jump.origin, jump.destination}) {
-      if (get_squared_distance(offset, centre) <= radius_m * radius_m) return true;
-    }
-  }
-  return false;
+std::optional<std::span<const Jump>> PositionTable::find_jumps_after(uint32_t jump_count) const {
+  if (jump_count_ - jump_count > jumps_.size()) return std::nullopt;
+  return std::span(jumps_).last(jump_count_ - jump_count);
 }
 
 }  // namespace subspace

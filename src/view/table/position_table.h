@@ -34,6 +34,11 @@ struct Position {
   bool is_visitor = false;
 };
 
+struct Jump {
+  uint32_t row = 0;
+  Offset origin;
+};
+
 // Where the members of a scene are at one time. The axes follow the scene's centre, and turn with
 // the body if that is landed, so a formation or a launch site needs few propagations or none.
 class PositionTable {
@@ -67,17 +72,12 @@ class PositionTable {
   // Forgets the reaches. Versions will be up to `max_age` newer than the table's time.
   void reset_jump_limit(Milliseconds max_age);
   uint32_t get_jump_count() const { return jump_count_; }
-  // Whether a jump after the first `jump_count` may have begun or ended in the sphere.
-  bool may_have_jump(uint32_t jump_count, const Offset& centre, double radius_m) const;
+  // Those after the first `jump_count`, or nothing if some of them have been dropped.
+  std::optional<std::span<const Jump>> find_jumps_after(uint32_t jump_count) const;
 
  private:
   // A cut distance is stated in whole metres.
   static constexpr float kPreciseErrorM = 0.4;
-
-  struct Jump {
-    Offset origin;
-    Offset destination;
-  };
 
   bool is_jump(const Position& previous, const Position& next) const;
   void add_jump(const Jump& jump);
@@ -91,12 +91,13 @@ class PositionTable {
   const float max_motion_m_;
   float max_age_s_ = 0;
   float max_error_m_;
+  const bool is_landed_;
   UniverseTime time_;
   StateVector centre_state_;
   const SolarSystem& system_;
   const Body& body_;
   const Motion& centre_;
-  // The newest jumps, in a ring.
+  // The newest.
   std::vector<Jump> jumps_;
 };
 

@@ -19,6 +19,9 @@ constexpr double kDegradedShare = 0.5;
 // Restores every view within 12 intervals.
 constexpr double kRestoredShare = 0.25;
 
+constexpr Milliseconds kFrameDelayStep = 80ms;
+constexpr Milliseconds kMaxExtraFrameDelay = 640ms;
+
 }  // namespace
 
 QualityController::QualityController(EventLoop& loop, const ViewOptions& options)
@@ -54,16 +57,26 @@ void QualityController::adjust_quality() {
   const Duration total_busy_time = loop_.get_busy_time();
   const Duration busy_time = total_busy_time - std::exchange(busy_time_, total_busy_time);
   const bool has_spare_time = busy_time < kMaxCalmUtilization * (now - interval_start_);
-  const bool is_overloaded =
-      static_cast<double>(late_task_count_) > kMaxLateShare * static_cast<double>(task_count_);
+  const auto max_late_count = static_cast<size_t>(kMaxLateShare * static_cast<double>(task_count_));
+  const bool is_overloaded = late_task_count_ > max_late_count;
+  adjust_frame_delay(queued_task_count_ > max_late_count);
   interval_start_ = now;
-  task_count_ = late_task_count_ = 0;
+  task_count_ = late_task_count_ = queued_task_count_ = 0;
 
   overloaded_interval_count_ = is_overloaded ? overloaded_interval_count_ + 1 : 0;
   calm_interval_count_ = !is_overloaded && has_spare_time ? calm_interval_count_ + 1 : 0;
   if (overloaded_interval_count_ >= kMinOverloadedIntervalCount)
     change_degradation(1, kDegradedShare);
-  if (calm_interval_count_ >= kMinCalmIntervalCount) change_degradation(-1, kRestoredShare);
+  if (calm_interval_count_ >= kMinCalmIntervalCount && extra_frame_delay_ == 0ms)
+    change_degradation(-1, kRestoredShare);
+}
+
+void QualityController::adjust_frame_delay(bool has_queues) {
+  const bool needs_more = has_queues && std::ranges::count(accounts_, Degradation::kSmallView,
+                                                           &Account::degradation) != 0;
+  extra_frame_delay_ =
+      std::clamp(extra_frame_delay_ + (needs_more ? kFrameDelayStep : -kFrameDelayStep), 0ms,
+                 kMaxExtraFrameDelay);
 }
 
 void QualityController::change_degradation(int step, double share) {

@@ -31,15 +31,23 @@ class QualityController {
   void report_lateness(Duration lateness) {
     ++task_count_;
     late_task_count_ += lateness > kMaxLateness;
+    queued_task_count_ += lateness > kMaxQueueingDelay;
   }
+
+  // Sends are most of what a fully degraded view costs. Its frames wait this much longer while the
+  // loop remains saturated, which leaves the time to acknowledgements and to other views.
+  Milliseconds get_extra_frame_delay() const { return extra_frame_delay_; }
 
   size_t count_degraded_viewers() const;
 
  private:
   // What the delivery delay leaves of the delivery wait.
   static constexpr Duration kMaxLateness = 25ms;
+  // An acknowledgement queues about five times.
+  static constexpr Duration kMaxQueueingDelay = 5ms;
 
   void adjust_quality();
+  void adjust_frame_delay(bool has_queues);
   // Changes by `step` the accounts that hold a `share` of all listed viewers.
   void change_degradation(int step, double share);
 
@@ -49,6 +57,8 @@ class QualityController {
   boost::intrusive::list<Account, boost::intrusive::constant_time_size<false>> accounts_;
   size_t task_count_ = 0;
   size_t late_task_count_ = 0;
+  size_t queued_task_count_ = 0;
+  Milliseconds extra_frame_delay_{};
   int overloaded_interval_count_ = 0;
   int calm_interval_count_ = 0;
   MonotonicTime interval_start_;

@@ -1,8 +1,11 @@
 #pragma once
 
+#include <limits>
 #include <optional>
 #include <span>
 #include <vector>
+
+#include <absl/container/inlined_vector.h>
 
 #include "view/table/position_table.h"
 #include "view/table/view_quality.h"
@@ -15,21 +18,52 @@ struct RelevancyQuery {
   ViewQuality quality;
   // Never cut, and always near. They must be distinct.
   std::span<const uint32_t> pinned_rows;
-  // Where the search begins, which has no effect on the result: the previous cut distance.
-  double expected_reach_m = 0;
 };
 
-struct RelevantRow {
+enum class Relevance : uint8_t { kNone, kFar, kNear };
+
+struct RowRelevance {
   uint32_t row = 0;
-  bool is_near = false;
+  Relevance relevance = Relevance::kNone;
 };
 
-struct Relevancy {
-  std::vector<RelevantRow> rows;
-  std::optional<double> cut_distance_m;
-};
+using RowRelevances = absl::InlinedVector<RowRelevance, 320>;
 
-// Selects the rows of a view: pinned ones first, then by distance, and a host before its visitors.
-Relevancy select_relevant_rows(std::span<const Position> positions, const RelevancyQuery& query);
+// Selects the rows of one view: pinned ones first, then by distance, and a host before its
+// visitors. It remembers the rows on both sides of the cut, so that one vessel can come or go
+// without another pass over all of them.
+class RelevancyFilter {
+ public:
+  // Returns all relevant rows.
+  RowRelevances run_pass(std::span<const Position> positions, const RelevancyQuery& query);
+
+  // For a row that is not pinned, and has jumped since the pass. Returns the rows whose relevance
+  // may have changed, or nothing if only a pass can tell.
+  std::optional<absl::InlinedVector<RowRelevance, 2>> apply_jump(uint32_t row,
+                                                                 float squared_distance,
+                                                                 bool was_relevant);
+
+  std::optional<double> get_cut_distance() const { return cut_distance_m_; }
+  // A jump that begins and ends further away than this changes nothing.
+  double get_outer_distance() const;
+
+ private:
+  // The squared distance, whether the row is a visitor, and its index. Non-negative floats are
+  // ordered like their bits.
+  using Rank = uint64_t;
+
+  void cut_ranks(std::span<Rank> ranks, size_t kept_count);
+  void update_cut_distance();
+
+  std::optional<double> cut_distance_m_;
+  double radius_m_ = 0;
+  // Rows with a lower rank are near.
+  Rank near_limit_ = std::numeric_limits<Rank>::max();
+  // Sorted. Those before `cut_index_` are relevant.
+  std::vector<Rank> boundary_;
+  uint32_t cut_index_ = 0;
+  // The view is this many rows short, all of which would be at the cut distance.
+  uint32_t vacancy_count_ = 0;
+};
 
 }  // namespace subspace

@@ -198,8 +198,12 @@ RowIndex SceneTable::find_row(VesselId vessel) const {
   return found == rows_by_vessel_.end() ? kNoRow : found->second;
 }
 
-RowIndex SceneTable::require_vessel(VesselId vessel) {
+RowIndex SceneTable::require_vessel(VesselId vessel, RowIndex row_hint) {
   const size_t row_count = cursors_.get_rows().size();
+  if (row_hint < row_count && watches_.empty()) {
+    const HeldVersionPtr& version = cursors_.get_rows()[row_hint].version;
+    if (version && version->vessel == vessel) return row_hint;
+  }
   const RowIndex row = add_requirement(vessel);
   requested_row_count_ += row == row_count;
   apply_events();
@@ -244,8 +248,12 @@ void SceneTable::on_version_changed(RowIndex row, const HeldVersion* previous) {
     if (next != nullptr && next->has_visitors) changed_hosts_.push_back(row);
     are_visitors_stale_ = true;
   }
-  if (positions_ && (has_docking_change || next == nullptr || !next->is_docked))
-    locate_row(row, has_docking_change);
+  if (!positions_) return;
+  // A view of this vessel has to find its new anchor, wherever that is.
+  const bool has_new_host =
+      has_docking_change && (previous != nullptr ? previous->get_host() : VesselId()) !=
+                                (next != nullptr ? next->get_host() : VesselId());
+  if (has_new_host || next == nullptr || !next->is_docked) locate_row(row, has_new_host);
 }
 
 void SceneTable::locate_row(RowIndex row, bool is_forced_jump) {

@@ -16,7 +16,7 @@ class SceneTable final : public std::enable_shared_from_this<SceneTable>,
                          private CursorTable::Owner {
  public:
   // Covers what a frame reads.
-  static constexpr size_t kFrameBytes = 448;
+  static constexpr size_t kFrameBytes = 576;
 
   // Without `scene`, the table only finds a focus, and has no positions. Without `subspace`, it
   // belongs to one warping viewer.
@@ -63,8 +63,8 @@ class SceneTable final : public std::enable_shared_from_this<SceneTable>,
 
   // kNoRow if there is none.
   RowIndex find_row(VesselId vessel) const;
-  // Keeps `vessel` in the table for the next half minute, wherever it is.
-  RowIndex require_vessel(VesselId vessel);
+  // Keeps `vessel` in the table for the next half minute, wherever it is. Any `row_hint` is safe.
+  RowIndex require_vessel(VesselId vessel, RowIndex row_hint = kNoRow);
   void visit_watches(const auto& visit) const {
     for (const auto& [vessel, watch] : watches_) visit(*watch.subscription);
   }

@@ -72,9 +72,9 @@ TEST_F(FrameSchedulerTest, DeliveriesShareOneFrameAtTheFirstDeadline) {
 }
 
 TEST_F(FrameSchedulerTest, OlderDeliveryAdvancesTheDeadline) {
-  scheduler.schedule_delivery(sender, 0ms);
+  scheduler.schedule_delivery(sender, {0ms});
   simulation.run_for(5ms);
-  scheduler.schedule_delivery(sender, 20ms);
+  scheduler.schedule_delivery(sender, {20ms});
   simulation.run_for(27ms);
   EXPECT_EQ(sender.frame_count, 0);
   simulation.run_for(5ms);
@@ -84,7 +84,7 @@ TEST_F(FrameSchedulerTest, OlderDeliveryAdvancesTheDeadline) {
 }
 
 TEST_F(FrameSchedulerTest, OverdueDeliveryStillWaitsHalfTheDelay) {
-  scheduler.schedule_delivery(sender, 1s);
+  scheduler.schedule_delivery(sender, {1s});
   simulation.run_for(22ms);
   EXPECT_EQ(sender.frame_count, 0);
   simulation.run_for(5ms);

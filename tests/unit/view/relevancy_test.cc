@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "support/seeded_random.h"
 
@@ -16,6 +17,7 @@ TEST(RelevancyTest, SelectionEqualsAFullSort) {
   constexpr double kRadiusM = 25e3;
   std::vector<Position> positions(20);
   SeededRandom random(1);
+  RelevancyFilter filter;
   for (int step = 0; step < 20'000; ++step) {
     std::vector<uint32_t> pinned_rows;
     std::vector<std::tuple<bool, float, bool, uint32_t>> sorted;
@@ -31,9 +33,8 @@ TEST(RelevancyTest, SelectionEqualsAFullSort) {
     }
     std::ranges::sort(sorted);
 
-    const Relevancy result = select_relevant_rows(
-        positions, {{}, kRadiusM, kQuality, pinned_rows, random.generate_fraction() * kRadiusM});
-    const double reach_m = result.cut_distance_m.value_or(kRadiusM);
+    const RowRelevances rows = filter.run_pass(positions, {{}, kRadiusM, kQuality, pinned_rows});
+    const double reach_m = filter.get_cut_distance().value_or(kRadiusM);
     std::map<uint32_t, bool> expected;
     size_t moving_count = 0;
     for (const auto& [may_be_cut, distance_m, is_visitor, row] : sorted) {
@@ -43,10 +44,51 @@ TEST(RelevancyTest, SelectionEqualsAFullSort) {
       if (is_expected) expected[row] = moving_count <= kNearCount;
     }
     std::map<uint32_t, bool> actual;
-    for (const auto [row, is_near] : result.rows) ASSERT_TRUE(actual.emplace(row, is_near).second);
+    for (const auto [row, relevance] : rows)
+      ASSERT_TRUE(actual.emplace(row, relevance == Relevance::kNear).second);
     ASSERT_EQ(actual, expected) << step;
-    ASSERT_EQ(result.cut_distance_m.has_value(), expected.size() < sorted.size());
+    ASSERT_EQ(filter.get_cut_distance().has_value(), expected.size() < sorted.size());
   }
+}
+
+TEST(RelevancyTest, JumpsKeepTheViewCompleteWithinItsCutDistance) {
+  constexpr RelevancyQuery kQuery{{}, 25e3, {.near_set_size = 8, .max_view_size = 100}};
+  SeededRandom random(2);
+  std::vector<Position> positions(2000);
+  const auto move_row = [&](uint32_t row) {
+    positions[row].offset = {static_cast<float>(random.generate_fraction() * 2000), 0, 0};
+  };
+  for (uint32_t row = 0; row < positions.size(); ++row) move_row(row);
+  RelevancyFilter filter;
+  std::set<uint32_t> view;
+  int pass_count = 0;
+  for (int step = 0; step < 4000; ++step) {
+    const auto moved = static_cast<uint32_t>(random.generate_below(positions.size()));
+    move_row(moved);
+    if (const auto changes = filter.apply_jump(
+            moved, get_squared_distance(positions[moved].offset, {}), view.contains(moved))) {
+      for (const auto [row, relevance] : *changes) {
+        view.erase(row);
+        if (relevance != Relevance::kNone) view.insert(row);
+      }
+    } else {
+      ++pass_count;
+      view.clear();
+      for (const auto [row, relevance] : filter.run_pass(positions, kQuery)) view.insert(row);
+    }
+    const double cut_distance_m = filter.get_cut_distance().value();
+    size_t eligible_count = 0;
+    size_t required_count = 0;
+    for (const Position& position : positions) {
+      eligible_count += position.offset[0] <= 1.01 * cut_distance_m;
+      required_count += position.offset[0] <= cut_distance_m;
+    }
+    for (const uint32_t row : view) ASSERT_LE(positions[row].offset[0], cut_distance_m) << step;
+    ASSERT_EQ(view.size(), required_count) << step;
+    ASSERT_LE(view.size(), kQuery.quality.max_view_size);
+    ASSERT_GE(eligible_count, kQuery.quality.max_view_size);
+  }
+  EXPECT_LT(pass_count, 400);
 }
 
 }  // namespace

@@ -38,8 +38,8 @@ class TestPlayer final : public ViewerHost {
   }
   ShardId get_shard() const override { return shard; }
   void on_landing_ready() override { frame_timer_.start(0ms); }
-  void on_view_output(Milliseconds age, SchedulingClass /*scheduling_class*/) override {
-    output_age = age;
+  void on_view_output(const FrameRequest& request) override {
+    output_age = request.age;
     if (!frame_timer_.is_running()) frame_timer_.start(frame_delay);
   }
 
