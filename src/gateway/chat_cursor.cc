@@ -2,12 +2,14 @@
 
 #include "common/path_counter.h"
 #include "common/prefetch.h"
+#include "gateway/chat_page_reader.h"
+#include "gateway/cpu_costs.h"
 #include "gateway/frame_codec.h"
+#include "gateway/reply_sizes.h"
 
 namespace subspace {
 namespace {
 
-constexpr uint32_t kBacklogPageSize = 100;
 constexpr size_t kMaxBytesPerFrame = size_t{64} << 10;
 // Covers what ClientConnection::schedule_frame() reads.
 constexpr size_t kPrefetchedConnectionBytes = 48;
@@ -15,11 +17,14 @@ constexpr size_t kPrefetchedConnectionBytes = 48;
 }  // namespace
 
 ChatCursor::ChatCursor(GatewayContext& context, ClientConnection& connection,
-                       const v1::Channel& channel, PendingCursors& pending_cursors)
+                       AccountBudgets& budgets, const v1::Channel& channel,
+                       PendingCursors& pending_cursors)
     : context_(context),
       connection_(connection),
       pending_cursors_(pending_cursors),
-      feed_(context.chat.add_subscriber(channel, *this)) {}
+      feed_(context.chat.add_subscriber(channel, *this)),
+      budgets_(budgets),
+      backlog_reservation_(context.output_budget) {}
 
 ChatCursor::~ChatCursor() {
   pending_cursors_.erase(std::remove(pending_cursors_.begin(), pending_cursors_.end(), this),
@@ -41,7 +46,7 @@ void ChatCursor::append_fields(std::string& frame) {
   while (append_next_message(frame)) {
     if (frame.size() >= size_limit) return request_frame(Urgency::kDelivery);
   }
-  if (*delivered_sequence_ < feed_.get_newest_sequence() && !backlog_read_) read_backlog();
+  if (*delivered_sequence_ < feed_.get_newest_sequence() && !backlog_read_) request_backlog();
 }
 
 bool ChatCursor::append_next_message(std::string& frame) {
@@ -50,6 +55,7 @@ bool ChatCursor::append_next_message(std::string& frame) {
     append_message_field(v1::ServerFrame::kChatMessagesFieldNumber, backlog_.back(), frame);
     delivered_sequence_ = backlog_.back().sequence();
     backlog_.pop_back();
+    if (backlog_.empty()) backlog_reservation_.set_bytes(0);
     return true;
   }
   const std::string* encoded = feed_.find_encoded_message(*delivered_sequence_ + 1);
@@ -93,13 +99,24 @@ void ChatCursor::on_redaction(const v1::ChatMessage& message) {
   discard_backlog();
 }
 
-void ChatCursor::read_backlog() {
+void ChatCursor::request_backlog() {
+  if (const Duration delay = budgets_.get_cpu_delay(CpuUse::kChatBacklog); delay > 0s) {
+    return on_channel_advanced(context_.loop.get_time() + delay);
+  }
+  const auto message_count = static_cast<uint32_t>(
+      std::min<uint64_t>(feed_.get_newest_sequence() - *delivered_sequence_, kMaxChatReadSize));
+  backlog_read_.emplace(context_.loop);
+  backlog_reservation_.run_when_granted(
+      message_count * get_max_chat_message_bytes(context_.settings),
+      [this, message_count] { read_backlog(message_count); });
+}
+
+void ChatCursor::read_backlog(uint32_t message_count) {
   SUBSPACE_COUNT_PATH("chat_backlog_read");
   v1::ReadChat request;
   *request.mutable_channel() = get_channel();
   request.set_after_sequence(*delivered_sequence_);
-  request.set_limit(kBacklogPageSize);
-  backlog_read_.emplace(context_.loop);
+  request.set_limit(message_count);
   context_.shards.read_chat(
       request, backlog_read_->guard([this](const v1::Reply& reply) { accept_backlog(reply); }));
 }
@@ -107,17 +124,20 @@ void ChatCursor::read_backlog() {
 // After a failed read the backlog is empty, and the next frame reads again.
 void ChatCursor::accept_backlog(const v1::Reply& reply) {
   backlog_read_.reset();
+  budgets_.charge_cpu_time(estimate_read_cost(reply));
   if (reply.chat().expired_sequence() > *delivered_sequence_) {
     return connection_.disconnect(
         make_error(v1::SLOW_READER, "chat messages {} to {} expired before they were delivered",
                    *delivered_sequence_ + 1, reply.chat().expired_sequence()));
   }
   backlog_.assign(reply.chat().messages().rbegin(), reply.chat().messages().rend());
+  backlog_reservation_.set_bytes(backlog_.empty() ? 0 : reply.ByteSizeLong());
   request_frame(backlog_.empty() ? Urgency::kDelivery : Urgency::kImmediate);
 }
 
 void ChatCursor::discard_backlog() {
   backlog_.clear();
+  backlog_reservation_.set_bytes(0);
   backlog_read_.reset();
   request_frame(Urgency::kDelivery);
 }

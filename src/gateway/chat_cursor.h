@@ -6,6 +6,7 @@
 
 #include <boost/container/small_vector.hpp>
 
+#include "gateway/account_budgets.h"
 #include "gateway/client_connection.h"
 
 namespace subspace {
@@ -18,8 +19,8 @@ using PendingCursors = boost::container::small_vector<ChatCursor*, 3>;
 class ChatCursor final : private ChatSubscriber {
  public:
   // Adds itself to `pending_cursors` whenever append_fields() has work to do.
-  ChatCursor(GatewayContext& context, ClientConnection& connection, const v1::Channel& channel,
-             PendingCursors& pending_cursors);
+  ChatCursor(GatewayContext& context, ClientConnection& connection, AccountBudgets& budgets,
+             const v1::Channel& channel, PendingCursors& pending_cursors);
   ~ChatCursor() override;
 
   const v1::Channel& get_channel() const { return feed_.get_channel(); }
@@ -38,7 +39,8 @@ class ChatCursor final : private ChatSubscriber {
   void request_frame(Urgency urgency);
   bool append_next_message(std::string& frame);
   void record_wait();
-  void read_backlog();
+  void request_backlog();
+  void read_backlog(uint32_t message_count);
   void accept_backlog(const v1::Reply& reply);
   void discard_backlog();
 
@@ -50,9 +52,12 @@ class ChatCursor final : private ChatSubscriber {
   std::optional<uint64_t> delivered_sequence_;
   // Messages read from the shard, with the next one last.
   std::vector<v1::ChatMessage> backlog_;
-  // Exists while a read is in flight; resetting it drops the reply.
+  // Exists while a read waits or is in flight; resetting it drops the reply.
   std::optional<TaskScope> backlog_read_;
   std::string redaction_fields_;
+  AccountBudgets& budgets_;
+  // From before the read until the backlog is sent.
+  ByteBudget::Reservation backlog_reservation_;
 };
 
 }  // namespace subspace

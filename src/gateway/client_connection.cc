@@ -58,7 +58,7 @@ ClientConnection::ClientConnection(uint64_t id, std::unique_ptr<Connection> tran
       context_(context),
       owner_(owner),
       transport_(std::move(transport)),
-      input_budget_(Duration(1s) / get_input_rate(context.settings), 5s),
+      input_limiter_(Duration(1s) / get_input_rate(context.settings), 5s),
       receive_time_(context.loop.get_time()),
       send_time_(receive_time_),
       liveness_index_(context.liveness_timers.add_owner(*this)) {
@@ -89,6 +89,14 @@ void ClientConnection::send_reply(uint64_t request_id, const v1::Reply& reply) {
   if (transport_ == nullptr) return;
   if (reply.has_error() && v1::ErrorCode_IsValid(reply.error().code())) {
     ++context_.statistics.refusal_counts[reply.error().code()];
+  }
+  // A definition gets a frame of its own, which saves a copy.
+  if (reply.definition().content().size() > kCongestionBytes) {
+    const MonotonicTime now = context_.loop.get_time();
+    std::string& frame = begin_frame(now);
+    append_reply_field(request_id, reply, frame);
+    finish_frame(frame, now);
+    return update_backpressure(now);
   }
   append_reply_field(request_id, reply, pending_fields_);
   if (pending_fields_.size() > kMaxPendingBytes) write_pending_fields();
@@ -125,6 +133,9 @@ void ClientConnection::on_frame(std::string_view bytes) {
   ++context_.statistics.received_frame_count;
   has_received_frame_ = true;
   receive_time_ = context_.loop.get_time();
+  unanswered_bytes_ += bytes.size();
+  // From here on, the budget counts the frame's requests among the unanswered calls.
+  if (bytes.size() > kLongFrameBytes) input_buffer_.reservation.set_bytes(0);
 
   std::vector<UpdateRequest>& updates = context_.update_buffer;
   if (is_welcomed_ && !is_operator_ &&
@@ -135,6 +146,17 @@ void ClientConnection::on_frame(std::string_view bytes) {
     handle_protobuf_frame(bytes);
   }
   if (transport_ != nullptr) update_backpressure(receive_time_);
+}
+
+void ClientConnection::on_long_frame(size_t max_bytes) {
+  ByteBudget::Reservation& reservation = input_buffer_.reservation;
+  if (reservation.get_bytes() > 0 || reservation.is_waiting()) return;
+  reservation.run_when_granted(max_bytes, [this] {
+    const MonotonicTime now = context_.loop.get_time();
+    input_buffer_.restart_timeout(static_cast<int64_t>(transport_->get_received_bytes()), now);
+    update_backpressure(now);
+  });
+  update_backpressure(context_.loop.get_time());
 }
 
 void ClientConnection::handle_protobuf_frame(std::string_view bytes) {
@@ -150,12 +172,13 @@ void ClientConnection::handle_protobuf_frame(std::string_view bytes) {
   if (session_ == nullptr) {
     owner_.on_login(*this, frame.login());
   } else if (is_welcomed_) {
+    if (bytes.size() > kBytesPerInputToken) session_->on_large_frame(bytes.size());
     session_->handle_frame(frame);
   }
 }
 
 void ClientConnection::charge_input(size_t request_count, size_t frame_bytes) {
-  input_budget_.consume_tokens(
+  input_limiter_.consume_tokens(
       std::max<size_t>(request_count, 1) + frame_bytes / kBytesPerInputToken, receive_time_);
 }
 
@@ -181,6 +204,7 @@ void ClientConnection::on_close(const Status& reason) {
 
 void ClientConnection::send_frame(MonotonicTime now) {
   if (transport_ == nullptr) return;
+  if (const Refusal refusal = check_transfer_rates(now)) return disconnect(*refusal);
   if (!is_congested()) {
     congestion_.reset();
     write_frame(true, now);
@@ -206,6 +230,12 @@ void ClientConnection::prefetch_indirect_state() const {
 }
 
 void ClientConnection::write_frame(bool includes_streams, MonotonicTime now) {
+  std::string& frame = begin_frame(now);
+  if (is_welcomed_ && includes_streams) session_->append_stream_fields(frame);
+  finish_frame(frame, now);
+}
+
+std::string& ClientConnection::begin_frame(MonotonicTime now) {
   std::string& frame = context_.frame_buffer;
   frame = pending_fields_;
   pending_fields_.clear();
@@ -220,9 +250,13 @@ void ClientConnection::write_frame(bool includes_streams, MonotonicTime now) {
       append_cluster_time_field(context_.clock.get_time(), frame);
     }
     session_->append_clock_fields(frame);
-    if (includes_streams) session_->append_stream_fields(frame);
   }
+  return frame;
+}
+
+void ClientConnection::finish_frame(const std::string& frame, MonotonicTime now) {
   transport_->send(frame);
+  sent_bytes_ += std::ssize(frame);
   send_time_ = now;
   ++context_.statistics.sent_frame_count;
   context_.statistics.sent_bytes += frame.size();
@@ -234,11 +268,47 @@ bool ClientConnection::is_reader_stalled() {
   return current.progress_time - congestion_->progress_time > kSlowReaderTimeout;
 }
 
+Refusal ClientConnection::check_transfer_rates(MonotonicTime now) {
+  const auto make_refusal = [](v1::ErrorCode code, std::string_view verb) {
+    return make_error(
+        code, "the client {} less than {} bytes in {} ms while others wait for memory", verb,
+        TransferBuffer::kMinProgressBytes, TransferBuffer::kProgressTimeout.count());
+  };
+  if (input_buffer_.is_reserved() &&
+      input_buffer_.should_revoke(static_cast<int64_t>(transport_->get_received_bytes()), now)) {
+    return make_refusal(v1::UNAVAILABLE, "sent");
+  }
+  if (output_buffer_.is_reserved() &&
+      output_buffer_.should_revoke(
+          sent_bytes_ - static_cast<int64_t>(transport_->get_queued_bytes()), now)) {
+    return make_refusal(v1::SLOW_READER, "read");
+  }
+  return {};
+}
+
+void ClientConnection::update_output_buffer(size_t queued_bytes, MonotonicTime now) {
+  const size_t excess_bytes = queued_bytes - std::min(queued_bytes, kCongestionBytes);
+  if (!output_buffer_.is_reserved()) {
+    if (excess_bytes == 0) return;
+    output_buffer_.restart_timeout(sent_bytes_ - static_cast<int64_t>(queued_bytes), now);
+  }
+  output_buffer_.reservation.set_bytes(excess_bytes);
+}
+
 void ClientConnection::update_backpressure(MonotonicTime now) {
+  const size_t queued_bytes = transport_->get_queued_bytes();
+  update_output_buffer(queued_bytes, now);
   const size_t unanswered_count = session_->get_unanswered_count();
+  if (unanswered_count == 0) unanswered_bytes_ = 0;
+  // Many small requests and replies can exhaust a budget too. That stops only those who use it.
+  const bool awaits_budget =
+      input_buffer_.reservation.is_waiting() ||
+      (unanswered_bytes_ > kLongFrameBytes && !input_buffer_.is_reserved() &&
+       context_.input_budget.is_exhausted()) ||
+      (output_buffer_.is_reserved() && context_.output_budget.is_exhausted());
   const bool should_pause = unanswered_count >= context_.settings.max_pending_requests() ||
-                            transport_->get_queued_bytes() > kMaxQueuedReplyBytes ||
-                            input_budget_.is_exhausted(now);
+                            queued_bytes > kMaxQueuedReplyBytes || awaits_budget ||
+                            input_limiter_.is_exhausted(now);
   if (should_pause != is_reading_paused_) transport_->set_reading_paused(should_pause);
   // The client is not silent while the server declines to listen.
   if (is_reading_paused_) receive_time_ = now;
@@ -247,7 +317,7 @@ void ClientConnection::update_backpressure(MonotonicTime now) {
   if (should_pause || congestion_ || is_congested()) {
     // No event reports the end of either condition, so they are polled.
     schedule_frame(Urgency::kDelivery);
-  } else if (unanswered_count > 0 || !is_welcomed_) {
+  } else if (unanswered_count > 0 || !is_welcomed_ || input_buffer_.is_reserved()) {
     schedule_frame(Urgency::kKeepalive);
   }
 }
@@ -277,6 +347,7 @@ void ClientConnection::on_deadline(MonotonicTime now) {
 
 void ClientConnection::close_transport() {
   transport_.reset();
+  input_buffer_.reservation.set_bytes(0);
   context_.liveness_timers.set_deadline(liveness_index_, MonotonicTime::max());
   owner_.on_closed(*this);
 }

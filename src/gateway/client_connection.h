@@ -7,6 +7,7 @@
 #include "common/token_bucket.h"
 #include "gateway/gateway_context.h"
 #include "gateway/session.h"
+#include "gateway/transfer_buffer.h"
 #include "net/network.h"
 
 namespace subspace {
@@ -52,6 +53,8 @@ class ClientConnection final : private ConnectionHandler,
 
   // True while the client reads more slowly than the server writes.
   bool is_congested() const;
+  // The connection's part of the output budget.
+  size_t get_buffered_output_bytes() const { return output_buffer_.reservation.get_bytes(); }
 
   // Both send a last frame and close the connection. Every method is harmless afterwards.
   void redirect_login(std::string_view address);
@@ -64,6 +67,7 @@ class ClientConnection final : private ConnectionHandler,
   };
 
   void on_frame(std::string_view bytes) override;
+  void on_long_frame(size_t max_bytes) override;
   void on_close(const Status& reason) override;
   void send_frame(MonotonicTime now) override;
   void prefetch_direct_state() const override;
@@ -77,7 +81,13 @@ class ClientConnection final : private ConnectionHandler,
   Refusal check_frame(const v1::ClientFrame& frame) const;
   void write_pending_fields() { write_frame(false, context_.loop.get_time()); }
   void write_frame(bool includes_streams, MonotonicTime now);
+  // Between these two, a caller may append fields to the frame.
+  std::string& begin_frame(MonotonicTime now);
+  void finish_frame(const std::string& frame, MonotonicTime now);
   bool is_reader_stalled();
+  // Set if the client holds a buffer that others wait for, and transfers too little.
+  Refusal check_transfer_rates(MonotonicTime now);
+  void update_output_buffer(size_t queued_bytes, MonotonicTime now);
   void update_backpressure(MonotonicTime now);
   // Enforces the timeout, and schedules keepalives.
   void on_deadline(MonotonicTime now) override;
@@ -95,7 +105,7 @@ class ClientConnection final : private ConnectionHandler,
   bool is_welcomed_ = false;
   bool has_unsent_addresses_ = false;
   bool is_reading_paused_ = false;
-  TokenBucket<MonotonicTime> input_budget_;
+  TokenBucket<MonotonicTime> input_limiter_;
   std::optional<Congestion> congestion_;
   // At, and since, the last liveness check.
   uint64_t received_bytes_ = 0;
@@ -106,6 +116,12 @@ class ClientConnection final : private ConnectionHandler,
   const uint32_t liveness_index_;
 
   std::unique_ptr<Session> session_;
+
+  int64_t sent_bytes_ = 0;
+  // Received since all requests were last answered.
+  size_t unanswered_bytes_ = 0;
+  TransferBuffer input_buffer_{context_.input_budget};
+  TransferBuffer output_buffer_{context_.output_budget};
 };
 
 }  // namespace subspace

@@ -50,6 +50,7 @@ Gateway::Gateway(const GatewayDependencies& dependencies, NodeId local_node,
       maintenance_timer_(context_.loop,
                          [this] {
                            shard_health_.take_samples();
+                           update_byte_budgets();
                            disconnect_unreachable_clients();
                            suggest_redirects();
                          }),
@@ -77,7 +78,20 @@ void Gateway::set_cluster_addresses(std::vector<std::string> addresses) {
 void Gateway::on_closed(ClientConnection& connection) {
   --context_.statistics.connection_count;
   if (clients_.at(connection.get_id()).shard) admission_.on_player_left();
+  if (const size_t byte_count = connection.get_buffered_output_bytes()) {
+    lingering_outputs_
+        .emplace_back(context_.output_budget, context_.loop.get_time() + kLingerTimeout)
+        .reservation.set_bytes(byte_count);
+  }
   tasks_.post([this, id = connection.get_id()] { clients_.erase(id); });
+}
+
+void Gateway::update_byte_budgets() {
+  context_.input_budget.sample_other_bytes();
+  const MonotonicTime now = context_.loop.get_time();
+  while (!lingering_outputs_.empty() && lingering_outputs_.front().end_time <= now) {
+    lingering_outputs_.pop_front();
+  }
 }
 
 void Gateway::on_login(ClientConnection& connection, const v1::Login& login) {

@@ -47,6 +47,7 @@ class Gateway final : private ClientConnection::Owner {
     return context_.statistics.player_count > 0 && !context_.addresses.empty();
   }
 
+  const GatewayContext& get_context() const { return context_; }
   const GatewayStatistics& get_statistics() const { return context_.statistics; }
 
  private:
@@ -55,6 +56,14 @@ class Gateway final : private ClientConnection::Owner {
     // Players only.
     std::optional<ShardId> shard;
     MonotonicTime next_redirect_time;
+  };
+
+  // What a closed connection's transport is still trying to send.
+  struct LingeringOutput {
+    LingeringOutput(ByteBudget& budget, MonotonicTime time) : reservation(budget), end_time(time) {}
+
+    ByteBudget::Reservation reservation;
+    MonotonicTime end_time;
   };
 
   void on_login(ClientConnection& connection, const v1::Login& login) override;
@@ -67,6 +76,7 @@ class Gateway final : private ClientConnection::Owner {
 
   bool has_preferred_leader(ShardId shard) const;
 
+  void update_byte_budgets();
   void disconnect_unreachable_clients();
   void suggest_redirects();
   // Returns false if the client's leader must not get another player yet.
@@ -87,6 +97,7 @@ class Gateway final : private ClientConnection::Owner {
   // Consecutive samples in which some shard was unreachable.
   uint64_t outage_sample_count_ = 0;
   std::map<uint64_t, Client> clients_;
+  std::deque<LingeringOutput> lingering_outputs_;
   uint64_t next_client_id_ = 1;
   // By leader: when the next player may be sent there.
   std::map<NodeId, MonotonicTime> next_redirect_times_;

@@ -6,7 +6,9 @@
 #include "auth/token.h"
 #include "cluster/router.h"
 #include "common/coarse_timers.h"
+#include "gateway/byte_budget.h"
 #include "gateway/chat_hub.h"
+#include "gateway/definition_cache.h"
 #include "gateway/frame_scheduler.h"
 #include "gateway/gateway_statistics.h"
 #include "operations/operator_service.h"
@@ -42,6 +44,11 @@ struct GatewayOptions {
   // The same for a channel with more than about broadcast_reader_count readers in the cluster.
   Duration broadcast_delay = 410ms;
   size_t broadcast_reader_count = 6'000;
+  // For frames that are arriving, and requests that their shards have not answered.
+  size_t input_budget_bytes = size_t{48} << 20;
+  // For replies that are being read, and output that clients have not taken.
+  size_t output_budget_bytes = size_t{48} << 20;
+  size_t definition_cache_bytes = size_t{32} << 20;
 };
 
 // What the connections of one gateway share.
@@ -66,6 +73,10 @@ struct GatewayContext : GatewayDependencies {
   CoarseTimers<> liveness_timers;
   ChatHub chat;
   GatewayStatistics statistics;
+  ByteBudget input_budget{loop, options.input_budget_bytes,
+                          [this] { return shards.count_unanswered_bytes(); }};
+  ByteBudget output_budget{loop, options.output_budget_bytes};
+  DefinitionCache definitions{loop, views, settings.shard_count(), options.definition_cache_bytes};
   // The client addresses of the cluster's nodes.
   std::vector<std::string> addresses;
   // Reused for each outgoing frame.

@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "common/wait_histogram.h"
+#include "shard/budget_state.h"
 #include "subspace/v1/error.pb.h"
 
 namespace subspace {
@@ -21,6 +22,8 @@ struct GatewayStatistics {
   // Both are indexed by v1::ErrorCode.
   std::array<uint64_t, v1::ErrorCode_ARRAYSIZE> refusal_counts{};
   std::array<uint64_t, v1::ErrorCode_ARRAYSIZE> disconnect_counts{};
+  // By BudgetKind: how often an account's budget delayed or refused something.
+  std::array<uint64_t, kBudgetKindCount> throttle_counts{};
 
   // From a request's arrival to its reply.
   WaitHistogram update_ack;

@@ -34,8 +34,8 @@ void JoinedChannels::join_channel(const v1::JoinChannel& request, ReplyCallback 
   }
   std::shared_ptr<ChatCursor>& cursor = cursors_[key];
   if (cursor == nullptr)
-    cursor =
-        std::make_shared<ChatCursor>(context_, connection_, request.channel(), pending_cursors_);
+    cursor = std::make_shared<ChatCursor>(context_, connection_, budgets_, request.channel(),
+                                          pending_cursors_);
 
   // Reading one message tells the channel's newest and expired sequences.
   v1::ReadChat read;

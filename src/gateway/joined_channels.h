@@ -15,11 +15,12 @@ Refusal check_channel_access(PlayerId player, const PlayerLink& link, const v1::
 class JoinedChannels {
  public:
   JoinedChannels(GatewayContext& context, ClientConnection& connection, PlayerId player,
-                 const PlayerLink& link)
+                 const PlayerLink& link, AccountBudgets& budgets)
       : context_(context),
         connection_(connection),
         player_(player),
         link_(link),
+        budgets_(budgets),
         tasks_(context.loop) {}
 
   // `on_reply` may run before this returns.
@@ -36,6 +37,7 @@ class JoinedChannels {
   ClientConnection& connection_;
   const PlayerId player_;
   const PlayerLink& link_;
+  AccountBudgets& budgets_;
   PendingCursors pending_cursors_;
   // A join in flight holds a weak pointer, so leaving the channel cancels it.
   std::map<std::string, std::shared_ptr<ChatCursor>> cursors_;

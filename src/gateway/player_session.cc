@@ -3,12 +3,25 @@
 #include <algorithm>
 
 #include "common/prefetch.h"
+#include "gateway/cpu_costs.h"
 #include "gateway/frame_codec.h"
 #include "model/history_errors.h"
 #include "model/reply.h"
 #include "view/release.h"
 
 namespace subspace {
+namespace {
+
+// A channel stays in the memory of three replicas for ever, so it costs more than its bytes.
+constexpr size_t kNewChannelBytes = size_t{64} << 10;
+
+// Whether the request stores a definition, attributes of the client's choice, or text.
+bool stores_content(const v1::Request& request) {
+  return request.has_launch() || request.has_separate() || request.has_change_definition() ||
+         request.has_set_offers() || request.has_set_access() || request.has_send_chat();
+}
+
+}  // namespace
 
 PlayerSession::PlayerSession(GatewayContext& context, ClientConnection& connection, PlayerId player,
                              const v1::Login& login, bool requires_reconnection)
@@ -23,20 +36,35 @@ PlayerSession::PlayerSession(GatewayContext& context, ClientConnection& connecti
                                    .initial_subspace = context.directory.find_initial_subspace(),
                                    .requires_reconnection = requires_reconnection},
                                   *this)),
-      read_budget_(Duration(1s) / context.settings.max_reads_per_second(), 10s),
+      budgets_(context, *link_),
       reads_(
-          context, connection, player, *link_,
+          context, connection, player, *link_, budgets_,
           [this](uint64_t request_id, const v1::Reply& reply) { send_reply(request_id, reply); }),
-      channels_(context, connection, player, *link_) {
+      channels_(context, connection, player, *link_, budgets_) {
   ++context_.statistics.player_count;
 }
 
-PlayerSession::~PlayerSession() { --context_.statistics.player_count; }
+PlayerSession::~PlayerSession() {
+  --context_.statistics.player_count;
+  if (viewer_ != nullptr && (viewer_->is_landing_pending() || syncs_->get_unanswered_count() > 0)) {
+    budgets_.charge_cpu_time(kAbandonedLandingCost);
+  }
+}
 
+// A login causes a landing, so it has to wait for the budget too.
 void PlayerSession::on_login_granted(const v1::Welcome& welcome) {
+  budgets_.load_state();
+  const Duration delay = budgets_.get_cpu_delay(CpuUse::kLanding);
+  if (delay == 0s) return send_welcome(welcome);
+  welcome_timer_ =
+      std::make_unique<Timer>(context_.loop, [this, welcome] { send_welcome(welcome); });
+  welcome_timer_->start(delay);
+}
+
+void PlayerSession::send_welcome(const v1::Welcome& welcome) {
   viewer_ = context_.views.create_viewer(*this, viewer_features_);
   viewer_->set_focus(initial_focus_);
-  syncs_.emplace(context_, *link_, *viewer_,
+  syncs_.emplace(context_, *link_, *viewer_, budgets_,
                  [this](uint64_t request_id, MonotonicTime start_time, const v1::Reply& reply) {
                    send_reply_after_landing(request_id, start_time, reply);
                  });
@@ -48,6 +76,10 @@ void PlayerSession::handle_frame(const v1::ClientFrame& frame) {
   link_->report_activity();
   const MonotonicTime now = context_.loop.get_time();
   for (const v1::Request& request : frame.requests()) handle_request(request, now);
+}
+
+void PlayerSession::on_large_frame(size_t byte_count) {
+  budgets_.charge_cpu_time(estimate_transfer_cost(byte_count));
 }
 
 void PlayerSession::handle_updates(std::span<const UpdateRequest> requests, MonotonicTime now) {
@@ -99,16 +131,32 @@ void PlayerSession::handle_request(const v1::Request& request, MonotonicTime now
   }
 }
 
-// These change no replicated state, so the gateway limits their rate itself.
+Refusal PlayerSession::admit_command(const v1::Request& request) {
+  // The end of a warp is never refused, so its landing is admitted at the start.
+  if (request.has_warp()) return budgets_.admit_landing(*viewer_);
+  return stores_content(request) ? budgets_.admit_stored_bytes(request.ByteSizeLong()) : Refusal();
+}
+
+Refusal PlayerSession::admit_read(const v1::Request& request) {
+  SUBSPACE_RETURN_IF_REFUSED(budgets_.admit_read_request());
+  switch (request.kind_case()) {
+    case v1::Request::kSetFocus:
+      return budgets_.admit_landing(*viewer_);
+    case v1::Request::kTrack:
+      return budgets_.admit_cpu_time(estimate_lookup_cost(request.track().vessel_ids_size()));
+    case v1::Request::kJoinChannel:
+      return budgets_.admit_cpu_time(estimate_lookup_cost(1));
+    default:
+      return {};
+  }
+}
+
+// These change no replicated state.
 void PlayerSession::handle_read(const v1::Request& request, MonotonicTime now) {
   const uint64_t request_id = request.request_id();
-  if (read_budget_.is_exhausted(now)) {
-    return send_reply(request_id, make_error_reply(make_error(
-                                      v1::RATE_LIMITED, "reads exceed max_reads_per_second {}",
-                                      context_.settings.max_reads_per_second())));
+  if (const Refusal refusal = admit_read(request)) {
+    return send_reply(request_id, make_error_reply(*refusal));
   }
-  read_budget_.consume_tokens(1, now);
-
   switch (request.kind_case()) {
     case v1::Request::kSetFocus:
       syncs_->discard_focuses();
@@ -138,8 +186,17 @@ void PlayerSession::handle_read(const v1::Request& request, MonotonicTime now) {
 
 void PlayerSession::submit_request(const v1::Request& request, MonotonicTime now,
                                    WaitHistogram& histogram) {
-  submitted_requests_.emplace(link_->submit(request),
-                              SubmittedRequest{request.request_id(), now, &histogram});
+  CallId call;
+  if (const Refusal refusal = admit_command(request)) {
+    // The shard must see it, in case an earlier attempt took effect, but needs no content.
+    v1::Request header = request;
+    header.clear_kind();
+    call = link_->submit_refusal(header, *refusal);
+  } else {
+    call = link_->submit(request);
+  }
+  submitted_requests_.emplace(call, SubmittedRequest{request.request_id(), now, &histogram,
+                                                     request.send_chat().channel().has_name()});
 }
 
 size_t PlayerSession::get_unanswered_count() const {
@@ -155,6 +212,9 @@ void PlayerSession::on_reply(CallId call, const v1::Reply& reply) {
   const SubmittedRequest request = position->second;
   submitted_requests_.erase(position);
   request.histogram->add_sample(context_.loop.get_time() - request.start_time);
+  if (request.is_public_chat && reply.chat().sequence() == 1) {
+    budgets_.charge_stored_bytes(kNewChannelBytes);
+  }
   send_reply(request.request_id, reply);
 }
 
@@ -166,7 +226,7 @@ void PlayerSession::on_update_reply(const v1::Reply& reply, Duration wait) {
 
 void PlayerSession::on_clock_changed() {
   has_unsent_clock_ = true;
-  viewer_->on_clock_changed();
+  if (viewer_ != nullptr) viewer_->on_clock_changed();
   connection_.schedule_frame(Urgency::kDelivery);
 }
 
@@ -177,8 +237,10 @@ void PlayerSession::on_view_output(const FrameRequest& request) {
 void PlayerSession::on_landing_ready() { connection_.schedule_frame(Urgency::kImmediate); }
 
 void PlayerSession::send_reply(uint64_t request_id, const v1::Reply& reply) {
-  // An acknowledgement holds only what the player wrote, and is too frequent to copy.
-  if (reply.has_write()) return connection_.send_reply(request_id, reply);
+  // Any other reply holds what the player wrote, or what was read at their time.
+  if (!reply.has_error()) return connection_.send_reply(request_id, reply);
+  if (reply.error().code() == v1::STALE && !reply.error().has_current_version())
+    return reads_.add_stale_refusal(request_id, reply.error());
   if (is_provisional_error(reply.error()))
     return reads_.add_provisional_refusal(request_id, reply.error());
   v1::Reply released = reply;
@@ -208,8 +270,19 @@ void PlayerSession::append_clock_fields(std::string& frame) {
   append_message_field(v1::ServerFrame::kClockFieldNumber, clock, frame);
 }
 
-void PlayerSession::append_stream_fields(std::string& frame) {
+void PlayerSession::append_view_fields(std::string& frame) {
+  if (!viewer_->is_landing_pending()) return viewer_->append_output(link_->get_time(), frame);
+  // The size of a landing is unknown, so it takes no reservation.
+  if (context_.output_budget.is_exhausted()) return connection_.schedule_frame(Urgency::kDelivery);
+  const size_t previous_size = frame.size();
   viewer_->append_output(link_->get_time(), frame);
+  if (viewer_->is_landing_pending()) return;
+  budgets_.charge_cpu_time(estimate_landing_cost(viewer_->get_scene_size()) +
+                           estimate_transfer_cost(frame.size() - previous_size));
+}
+
+void PlayerSession::append_stream_fields(std::string& frame) {
+  append_view_fields(frame);
   channels_.append_fields(frame);
   reads_.resume_reads();
   if (login_time_ && !viewer_->is_landing_pending()) {

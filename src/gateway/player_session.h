@@ -21,6 +21,7 @@ class PlayerSession final : public Session, private PlayerListener, private View
 
   void handle_frame(const v1::ClientFrame& frame) override;
   void handle_updates(std::span<const UpdateRequest> requests, MonotonicTime now) override;
+  void on_large_frame(size_t byte_count) override;
   size_t get_unanswered_count() const override;
   void prefetch_frame_state() const override;
   void prefetch_view_state(int level) const override {
@@ -35,6 +36,7 @@ class PlayerSession final : public Session, private PlayerListener, private View
     uint64_t request_id;
     MonotonicTime start_time;
     WaitHistogram* histogram;
+    bool is_public_chat;
   };
 
   // A reply that must not precede its landing view.
@@ -59,14 +61,19 @@ class PlayerSession final : public Session, private PlayerListener, private View
   void on_view_output(const FrameRequest& request) override;
   void on_landing_ready() override;
 
+  void send_welcome(const v1::Welcome& welcome);
   void handle_request(const v1::Request& request, MonotonicTime now);
   void handle_update(const UpdateRequest& request, MonotonicTime now);
   void handle_read(const v1::Request& request, MonotonicTime now);
+  // Both charge the account's budgets.
+  Refusal admit_read(const v1::Request& request);
+  Refusal admit_command(const v1::Request& request);
   void submit_request(const v1::Request& request, MonotonicTime now, WaitHistogram& histogram);
 
   void send_reply(uint64_t request_id, const v1::Reply& reply);
   void send_reply_after_landing(uint64_t request_id, MonotonicTime start_time,
                                 const v1::Reply& reply);
+  void append_view_fields(std::string& frame);
   void append_held_replies(std::string& frame);
 
   GatewayContext& context_;
@@ -80,15 +87,17 @@ class PlayerSession final : public Session, private PlayerListener, private View
   std::unique_ptr<PlayerLink> link_;
   size_t unanswered_update_count_ = 0;
   HashMap<CallId, SubmittedRequest> submitted_requests_;
-  TokenBucket<MonotonicTime> read_budget_;
+  AccountBudgets budgets_;
   ReadQueue reads_;
   JoinedChannels channels_;
   size_t unanswered_join_count_ = 0;
   std::list<HeldReply> held_replies_;
 
-  // Both exist once the login is granted.
+  // Both exist from the Welcome on.
   std::unique_ptr<Viewer> viewer_;
   std::optional<SyncQueue> syncs_;
+  // Null unless the Welcome has had to wait for the CPU budget.
+  std::unique_ptr<Timer> welcome_timer_;
 };
 
 }  // namespace subspace

@@ -1,22 +1,54 @@
 #include "gateway/read_queue.h"
 
+#include <algorithm>
+#include <functional>
+
+#include "gateway/chat_page_reader.h"
+#include "gateway/cpu_costs.h"
 #include "gateway/host_reader.h"
 #include "gateway/joined_channels.h"
+#include "gateway/reply_sizes.h"
 #include "model/reply.h"
 
 namespace subspace {
 
+ReadQueue::ReadQueue(GatewayContext& context, const ClientConnection& connection, PlayerId player,
+                     PlayerLink& link, AccountBudgets& budgets, ReplySink send_reply)
+    : context_(context),
+      connection_(connection),
+      player_(player),
+      link_(link),
+      budgets_(budgets),
+      send_reply_(std::move(send_reply)),
+      page_reservation_(context.output_budget),
+      start_timer_(
+          context.loop, [this] { start_reads(); }, SchedulingClass::kRead),
+      tasks_(context.loop) {}
+
 void ReadQueue::add_request(const v1::Request& request) {
-  (request.has_get_definition() ? definitions_ : reads_)
-      .waiting.push_back(
-          {request.request_id(), std::bind_front(&ReadQueue::start_read, this, request)});
-  resume_reads();
+  if (request.has_list_vessels() || request.has_read_chat()) {
+    return add_read(pages_, request.request_id(),
+                    std::bind_front(&ReadQueue::start_page_read, this, request));
+  }
+  add_read(request.has_get_definition() ? definitions_ : lookups_, request.request_id(),
+           std::bind_front(&ReadQueue::start_read, this, request));
 }
 
 void ReadQueue::add_provisional_refusal(uint64_t request_id, const v1::Error& error) {
-  reads_.waiting.push_back(
-      {request_id, std::bind_front(&ViewService::finalize_refusal, &context_.views, error)});
-  resume_reads();
+  add_read(write_completions_, request_id,
+           std::bind_front(&ViewService::finalize_refusal, &context_.views, error));
+}
+
+// If the read fails, its error is as true a reason for the refusal.
+void ReadQueue::add_stale_refusal(uint64_t request_id, const v1::Error& error) {
+  add_read(write_completions_, request_id, [this, error](ReplyCallback on_reply) {
+    auto on_read = [refusal = make_error_reply(error),
+                    on_reply = std::move(on_reply)](const v1::Reply& reply) mutable {
+      *refusal.mutable_error()->mutable_current_version() = reply.vessel().version();
+      on_reply(reply.has_error() ? reply : refusal);
+    };
+    context_.views.get_vessel(VesselId(error.vessel_id()), link_.get_time(), std::move(on_read));
+  });
 }
 
 void ReadQueue::add_host_read(const v1::Request& request) {
@@ -29,33 +61,72 @@ void ReadQueue::add_host_read(const v1::Request& request) {
                 on_done({});
               }));
   };
-  reads_.waiting.push_back({0, start});
-  resume_reads();
+  add_read(write_completions_, 0, start);
 }
 
-void ReadQueue::resume_reads() {
-  if (reads_.waiting.empty() && definitions_.waiting.empty()) return;
-  if (!std::exchange(is_start_posted_, true)) tasks_.post([this] { start_reads(); });
+void ReadQueue::add_read(Lane& lane, uint64_t request_id, Callback<void(ReplyCallback)> start) {
+  ++unanswered_count_;
+  lane.waiting.push_back({request_id, std::move(start), context_.loop.get_time()});
+  schedule_reads();
+}
+
+// Restarting a timer that is due would move it to the end of its class's queue.
+void ReadQueue::schedule_reads() {
+  if (!std::exchange(is_start_due_, true)) start_timer_.start(Duration::zero());
 }
 
 void ReadQueue::start_reads() {
-  is_start_posted_ = false;
-  for (Lane* lane : {&reads_, &definitions_}) {
-    while (!lane->waiting.empty() && lane->running_count < lane->max_running_count &&
-           !connection_.is_congested()) {
-      Read read = std::move(lane->waiting.front());
-      lane->waiting.pop_front();
-      ++lane->running_count;
-      auto on_reply = [this, lane, request_id = read.request_id,
-                       start_time = context_.loop.get_time()](const v1::Reply& reply) {
-        --lane->running_count;
-        context_.statistics.read.add_sample(context_.loop.get_time() - start_time);
-        if (request_id != 0) send_reply_(request_id, reply);
-        resume_reads();
-      };
-      read.start(tasks_.guard(on_reply));
-    }
+  is_start_due_ = false;
+  if (definitions_.running_count == 0) definition_read_.reset();
+  Duration delay = Duration::max();
+  for (Lane* lane : {&write_completions_, &lookups_, &pages_, &definitions_}) {
+    delay = std::min(delay, start_lane(*lane));
   }
+  if (delay != Duration::max() && !is_start_due_) start_timer_.start(delay);
+}
+
+Duration ReadQueue::start_lane(Lane& lane) {
+  const MonotonicTime now = context_.loop.get_time();
+  const Milliseconds timeout(context_.settings.request_timeout_ms());
+  // A read may finish at once, and this task must stay short.
+  for (size_t count = lane.running_count; count < lane.max_running_count && !lane.waiting.empty();
+       ++count) {
+    if (connection_.is_congested()) {
+      is_awaiting_client_ = true;
+      break;
+    }
+    const Duration delay = lane.cpu_use ? budgets_.get_cpu_delay(*lane.cpu_use) : 0s;
+    if (delay > 0s && now + delay < lane.waiting.front().arrival_time + timeout) return delay;
+    Read read = std::move(lane.waiting.front());
+    lane.waiting.pop_front();
+    ++lane.running_count;
+    if (delay > 0s) {
+      finish_read(lane, read.request_id, make_error_reply(budgets_.make_cpu_refusal(delay)));
+      continue;
+    }
+    read.start(tasks_.guard([this, &lane, id = read.request_id, now](const v1::Reply& reply) {
+      context_.statistics.read.add_sample(context_.loop.get_time() - now);
+      // A DefinitionRead charges in advance.
+      if (&lane != &definitions_) budgets_.charge_cpu_time(estimate_read_cost(reply));
+      finish_read(lane, id, reply);
+    }));
+  }
+  return Duration::max();
+}
+
+void ReadQueue::finish_read(Lane& lane, uint64_t request_id, const v1::Reply& reply) {
+  --lane.running_count;
+  --unanswered_count_;
+  if (pages_.running_count == 0) page_reservation_.set_bytes(0);
+  if (request_id != 0) send_reply_(request_id, reply);
+  schedule_reads();
+}
+
+void ReadQueue::start_page_read(const v1::Request& request, ReplyCallback on_reply) {
+  page_reservation_.run_when_granted(get_max_page_bytes(context_.settings, request),
+                                     [this, request, on_reply = std::move(on_reply)]() mutable {
+                                       start_read(request, std::move(on_reply));
+                                     });
 }
 
 void ReadQueue::start_read(const v1::Request& request, ReplyCallback on_reply) {
@@ -72,15 +143,19 @@ void ReadQueue::start_read(const v1::Request& request, ReplyCallback on_reply) {
     case v1::Request::kListVessels:
       return context_.views.list_vessels(request.list_vessels(), time, std::move(on_reply));
     case v1::Request::kGetDefinition:
-      return context_.views.get_definition(VesselId(request.get_definition().vessel_id()), time,
-                                           std::move(on_reply));
+      definition_read_ = std::make_unique<DefinitionRead>(
+          context_, budgets_, VesselId(request.get_definition().vessel_id()), time,
+          std::move(on_reply));
+      return;
     default:
       SUBSPACE_CHECK(request.has_read_chat());
       if (const Refusal refusal =
               check_channel_access(player_, link_, request.read_chat().channel())) {
         return on_reply(make_error_reply(*refusal));
       }
-      return context_.shards.read_chat(request.read_chat(), std::move(on_reply));
+      v1::ReadChat page_request = request.read_chat();
+      if (page_request.limit() == 0) page_request.set_limit(context_.settings.max_page_size());
+      return read_chat_page(context_.shards, std::move(page_request), std::move(on_reply));
   }
 }
 

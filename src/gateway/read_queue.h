@@ -1,64 +1,83 @@
 #pragma once
 
 #include <list>
+#include <memory>
+#include <optional>
+#include <utility>
 
 #include "gateway/client_connection.h"
+#include "gateway/definition_read.h"
 
 namespace subspace {
 
-// Runs one player's read requests, a few at a time and none while the client is slow, so that the
-// replies that the server holds for one connection stay bounded. Definitions go last, one by one.
+// Runs one player's read requests, a few at a time. A read waits while the client is slow, while
+// the account's CPU budget is spent, and for the gateway's output budget if its reply may be large.
 class ReadQueue {
  public:
   using ReplySink = Callback<void(uint64_t request_id, const v1::Reply&)>;
 
   ReadQueue(GatewayContext& context, const ClientConnection& connection, PlayerId player,
-            const PlayerLink& link, ReplySink send_reply)
-      : context_(context),
-        connection_(connection),
-        player_(player),
-        link_(link),
-        send_reply_(std::move(send_reply)),
-        tasks_(context.loop) {}
+            PlayerLink& link, AccountBudgets& budgets, ReplySink send_reply);
 
   // GetPlayerClock, ListSubspaces, GetVessel, ListVessels, GetDefinition or ReadChat.
   void add_request(const v1::Request& request);
   // Answers a refused write, once a read has settled the reason.
   void add_provisional_refusal(uint64_t request_id, const v1::Error& error);
+  // Answers the retry of a STALE write, whose recorded `error` lacks the current version.
+  void add_stale_refusal(uint64_t request_id, const v1::Error& error);
   // Reads what the shard needs to decide `request`, a Detach that has been submitted.
   void add_host_read(const v1::Request& request);
   // Call it when the client has caught up.
-  void resume_reads();
+  void resume_reads() {
+    if (std::exchange(is_awaiting_client_, false)) schedule_reads();
+  }
 
-  size_t get_unanswered_count() const { return reads_.get_size() + definitions_.get_size(); }
+  size_t get_unanswered_count() const { return unanswered_count_; }
 
  private:
   struct Read {
     // Zero if the client gets no reply from this read.
     uint64_t request_id;
     Callback<void(ReplyCallback)> start;
+    MonotonicTime arrival_time;
   };
 
   struct Lane {
-    size_t get_size() const { return waiting.size() + running_count; }
-
     const size_t max_running_count;
+    // Empty for the reads that complete a write, which never wait for the CPU budget.
+    const std::optional<CpuUse> cpu_use;
     size_t running_count = 0;
     std::list<Read> waiting;
   };
 
+  void add_read(Lane& lane, uint64_t request_id, Callback<void(ReplyCallback)> start);
+  void schedule_reads();
   void start_reads();
+  // Returns how long the rest of `lane` has to wait for the CPU budget, or Duration::max().
+  Duration start_lane(Lane& lane);
+  void finish_read(Lane& lane, uint64_t request_id, const v1::Reply& reply);
+
+  void start_page_read(const v1::Request& request, ReplyCallback on_reply);
   void start_read(const v1::Request& request, ReplyCallback on_reply);
   v1::Reply list_subspaces(const v1::ListSubspaces& request) const;
 
+  size_t unanswered_count_ = 0;
+  bool is_awaiting_client_ = false;
+  bool is_start_due_ = false;
   GatewayContext& context_;
   const ClientConnection& connection_;
   const PlayerId player_;
-  const PlayerLink& link_;
+  PlayerLink& link_;
+  AccountBudgets& budgets_;
   ReplySink send_reply_;
-  Lane reads_{.max_running_count = 4};
-  Lane definitions_{.max_running_count = 1};
-  bool is_start_posted_ = false;
+  Lane write_completions_{.max_running_count = 4};
+  Lane lookups_{.max_running_count = 4, .cpu_use = CpuUse::kRead};
+  Lane pages_{.max_running_count = 1, .cpu_use = CpuUse::kRead};
+  Lane definitions_{.max_running_count = 1, .cpu_use = CpuUse::kDefinition};
+  // Of the running read in each of the last two lanes.
+  ByteBudget::Reservation page_reservation_;
+  std::unique_ptr<DefinitionRead> definition_read_;
+  Timer start_timer_;
   TaskScope tasks_;
 };
 

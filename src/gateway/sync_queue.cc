@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/path_counter.h"
+#include "gateway/cpu_costs.h"
 
 namespace subspace {
 namespace {
@@ -15,10 +16,12 @@ constexpr Duration kMaxTargetAge = 1s;
 
 }  // namespace
 
-SyncQueue::SyncQueue(GatewayContext& context, PlayerLink& link, Viewer& viewer, ReplySink on_done)
+SyncQueue::SyncQueue(GatewayContext& context, PlayerLink& link, Viewer& viewer,
+                     AccountBudgets& budgets, ReplySink on_done)
     : context_(context),
       link_(link),
       viewer_(viewer),
+      budgets_(budgets),
       on_done_(std::move(on_done)),
       lookup_timer_(context.loop, [this] { resolve_target(); }),
       timeout_timer_(context.loop, [this] {
@@ -112,6 +115,7 @@ void SyncQueue::assemble_landing(const Clock& target) {
     // The shard is certain to refuse, and history before the player's time may be gone.
     return await_reply(link_.submit_sync(syncs_.front().request, target));
   }
+  if (const Refusal refusal = budgets_.admit_landing(viewer_)) return refuse_sync(*refusal);
   auto on_assembled = [this, target, resolve_time = context_.loop.get_time(),
                        is_first_attempt = !is_landing_prepared_] {
     if (is_first_attempt && context_.loop.get_time() - resolve_time > kMaxTargetAge)
@@ -141,6 +145,7 @@ void SyncQueue::accept_reply(const v1::Reply& reply) {
   const bool was_prepared = std::exchange(is_landing_prepared_, false);
   if (reply.has_error()) {
     viewer_.cancel_prepared_landing();
+    if (was_prepared) budgets_.charge_cpu_time(kAbandonedLandingCost);
   } else {
     // The player may have changed their focus since the landing was prepared.
     const v1::Sync& sync = finished.request.sync();

@@ -3,7 +3,7 @@
 #include <list>
 #include <optional>
 
-#include "gateway/gateway_context.h"
+#include "gateway/account_budgets.h"
 
 namespace subspace {
 
@@ -14,7 +14,8 @@ class SyncQueue {
  public:
   using ReplySink = Callback<void(uint64_t request_id, MonotonicTime start_time, const v1::Reply&)>;
 
-  SyncQueue(GatewayContext& context, PlayerLink& link, Viewer& viewer, ReplySink on_done);
+  SyncQueue(GatewayContext& context, PlayerLink& link, Viewer& viewer, AccountBudgets& budgets,
+            ReplySink on_done);
 
   void add_request(const v1::Request& request);
   size_t get_unanswered_count() const { return syncs_.size(); }
@@ -44,6 +45,7 @@ class SyncQueue {
   GatewayContext& context_;
   PlayerLink& link_;
   Viewer& viewer_;
+  AccountBudgets& budgets_;
   ReplySink on_done_;
   // The first one is running; the members below are its state.
   std::list<PendingSync> syncs_;

@@ -19,7 +19,13 @@ inline constexpr Milliseconds kClientKeepaliveInterval = 3s;
 inline constexpr Milliseconds kServerKeepaliveInterval = 1s;
 inline constexpr Milliseconds kPendingKeepaliveInterval = 250ms;
 
+// The stamp of a request may be older than max_stamp_age_ms by the time that its definition takes
+// to upload at this rate, in whole seconds.
+inline constexpr int64_t kMinUploadBytesPerSecond = 64 << 10;
+
 inline constexpr Milliseconds kMaxWarpStartDelay = 10min;
+// A page is built in one task, at several microseconds a vessel on a data node and on the gateway.
+inline constexpr uint32_t kMaxVesselPageSize = 250;
 inline constexpr size_t kMaxBulkCount = 10'000;
 // Of one good on one vessel. Sums of two quantities therefore never overflow.
 inline constexpr uint64_t kMaxGoodsQuantity = uint64_t{1} << 53;

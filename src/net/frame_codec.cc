@@ -21,7 +21,7 @@ class LengthPrefixCodec final : public FrameCodec {
                   "frame of {} bytes exceeds max_frame_bytes {}", size, max_frame_bytes))};
     }
     const std::string_view frame = reader.read_bytes(size);
-    if (reader.has_failed()) return {};
+    if (reader.has_failed()) return {.long_frame_bytes = size > kLongFrameBytes ? size : 0};
     input = reader.get_remainder();
     return {.frame = frame};
   }

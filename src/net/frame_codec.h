@@ -19,6 +19,8 @@ class FrameCodec {
   struct DecodeResult {
     std::optional<std::string_view> frame;
     Status status;
+    // Zero, unless the incomplete frame is a long one: then an upper bound on its size.
+    size_t long_frame_bytes = 0;
   };
 
   virtual ~FrameCodec() = default;

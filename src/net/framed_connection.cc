@@ -75,6 +75,10 @@ void FramedConnection::on_bytes(std::string_view bytes) {
   } else {
     input_.swap(buffer.erase(0, buffer.size() - bytes.size()));
   }
+  // Growth by doubling would allocate up to four times the frame. The last read may pass its end.
+  if (can_deliver() && input_.capacity() < long_frame_bytes_) {
+    input_.reserve(long_frame_bytes_ + 2 * kLongFrameBytes);
+  }
 }
 
 void FramedConnection::on_end(const Status& reason) {
@@ -114,13 +118,17 @@ bool FramedConnection::deliver_frames(std::string_view& input) {
   std::string storage;
   while (can_deliver()) {
     FrameCodec::DecodeResult result = codec_->decode_frame(input, max_frame_bytes_, storage);
+    long_frame_bytes_ = result.long_frame_bytes;
     if (result.frame) {
       stream_->get_overhead_meter().on_frame_delivered();
       if (!run_callback([&] { handler_->on_frame(*result.frame); })) return false;
       continue;
     }
     result.status.Update(end_reason_);
-    if (result.status.ok()) break;
+    if (result.status.ok()) {
+      return long_frame_bytes_ == 0 ||
+             run_callback([&] { handler_->on_long_frame(long_frame_bytes_); });
+    }
     is_closed_ = true;
     stream_->set_reading_enabled(false);
     return run_callback([&] { handler_->on_close(result.status); });

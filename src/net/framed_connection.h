@@ -51,6 +51,8 @@ class FramedConnection final : public Connection, private SocketStream::Handler 
   const std::unique_ptr<FrameCodec> codec_;
   ConnectionHandler* handler_ = nullptr;
   size_t max_frame_bytes_ = 0;
+  // The bound on the size of the incomplete frame, if that is a long one.
+  size_t long_frame_bytes_ = 0;
   bool is_handshaking_ = true;
   bool is_paused_ = false;
   bool is_closed_ = false;

@@ -8,8 +8,13 @@
 
 #include "common/callback.h"
 #include "common/status.h"
+#include "common/time.h"
 
 namespace subspace {
+
+inline constexpr size_t kLongFrameBytes = size_t{32} << 10;
+// How long a destroyed connection holds its queue, by default.
+inline constexpr Duration kLingerTimeout = 2s;
 
 // Callbacks run on the event loop, never from within a Connection method, and may destroy the
 // connection.
@@ -19,6 +24,9 @@ class ConnectionHandler {
 
   // `frame` is valid during the call only.
   virtual void on_frame(std::string_view frame) = 0;
+  // Part of a frame has arrived that is longer than kLongFrameBytes, and at most `max_bytes`. It
+  // repeats as more arrives. A handler that lacks the memory pauses reading.
+  virtual void on_long_frame(size_t /*max_bytes*/) {}
   // The last callback. After an oversized frame `reason` is kResourceExhausted, and send() still
   // works, so that the owner can state the limit to its peer.
   virtual void on_close(const Status& reason) = 0;

@@ -2,6 +2,8 @@
 
 #include <sys/epoll.h>
 
+#include <algorithm>
+
 #include "common/prefetch.h"
 
 namespace subspace {
@@ -110,7 +112,9 @@ void SocketStream::receive_bytes() {
   // Each step of a delivery hides the cache misses of the next.
   prefetch_bytes(handler_, 128);
   char* const buffer = context_->received.get();
-  const ssize_t size = recv(socket_.get(), buffer, TransportContext::kReceiveBytes, 0);
+  const ssize_t size =
+      recv(socket_.get(), buffer,
+           std::min(TransportContext::kReceiveBytes, context_->options.max_receive_bytes), 0);
   if (size == 0) return end_input(absl::UnavailableError("connection closed by the peer"));
   if (size < 0 && errno != EAGAIN) return end_input(make_socket_error("receive", errno));
   std::string_view bytes(buffer, std::max<ssize_t>(size, 0));

@@ -18,7 +18,9 @@ struct TcpOptions {
   // Covers name resolution, the TCP connect and the TLS and WebSocket handshakes.
   Duration handshake_timeout = 10s;
   // How long a destroyed connection keeps sending what it had queued.
-  Duration linger_timeout = 2s;
+  Duration linger_timeout = kLingerTimeout;
+  // The size of one read, which a paused connection may have to hold.
+  size_t max_receive_bytes = size_t{256} << 10;
 };
 
 // Frames over TCP, each preceded by its length as 4 big-endian bytes. A listener reports a

@@ -5,6 +5,7 @@
 #include <set>
 #include <string_view>
 
+#include "gateway/reply_sizes.h"
 #include "model/protocol.h"
 
 namespace subspace {
@@ -33,6 +34,8 @@ Status check_ranges(const v1::Settings& settings) {
       SUBSPACE_RANGE(max_updates_per_second, 1, 1'000'000),
       SUBSPACE_RANGE(max_commands_per_second, 1, 1'000'000),
       SUBSPACE_RANGE(max_reads_per_second, 1, 1'000'000),
+      SUBSPACE_RANGE(max_stored_bytes_per_hour, 1000, int64_t{1} << 50),
+      SUBSPACE_RANGE(max_cpu_us_per_second, 100, 1'000'000'000),
       SUBSPACE_RANGE(max_pending_requests, 1, 1'000'000),
       SUBSPACE_RANGE(max_payload_bytes, 0, 16'384),
       SUBSPACE_RANGE(max_definition_bytes, 0, kMaxClientFrameBytes * 3 / 4),
@@ -75,15 +78,10 @@ Status check_good_allowances(const v1::Settings& settings) {
 
 // A frame past the limit disconnects its reader, so whatever players write must stay below it.
 Status check_frame_sizes(const v1::Settings& settings) {
-  // Each term is an upper bound on the encoding of one field.
-  const double version_bytes = 400.0 + settings.max_payload_bytes() + settings.max_name_bytes() +
-                               18.0 * settings.max_goods_per_vessel() +
-                               18.0 * kMaxOfferedGoodsCount + 16.0 * settings.max_port_count() +
-                               30.0 * settings.max_access_list_size() +
-                               40.0 * settings.max_offers_per_vessel();
+  const auto version_bytes = static_cast<double>(get_max_version_bytes(settings));
   const double view_size =
       2.0 + settings.max_view_size() + settings.max_port_count() + settings.max_tracked_vessels();
-  const double message_bytes = 64.0 + settings.max_name_bytes() + settings.max_chat_bytes();
+  const auto message_bytes = static_cast<double>(get_max_chat_message_bytes(settings));
   const double frame_bytes = std::max(
       view_size * version_bytes, settings.max_page_size() * std::max(version_bytes, message_bytes));
   constexpr size_t kMaxContentBytes = kMaxServerFrameBytes - (size_t{1} << 20);

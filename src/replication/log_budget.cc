@@ -1,6 +1,11 @@
 #include "replication/log_budget.h"
 
 namespace subspace {
+namespace {
+
+constexpr size_t kBulkCommandBytes = size_t{64} << 10;
+
+}  // namespace
 
 void LogBudget::update_usage(LogUsage& group, const LogUsage& usage) {
   for (const auto field :
@@ -15,12 +20,18 @@ size_t LogBudget::get_used_bytes() const {
   return total_.retained_bytes + 2 * (total_.committed_bytes + total_.uncommitted_bytes);
 }
 
-// Leaders stop before followers do, because a refused append is sent again and again.
-bool LogBudget::can_propose(const LogUsage& group, size_t byte_count) const {
-  return (total_.committed_bytes < max_committed_bytes_ / 4 * 3 ||
-          fits_in_reserve(group, byte_count)) &&
-         (total_.proposed_bytes < max_proposed_bytes_ ||
-          group.proposed_bytes + byte_count <= get_reserve(max_proposed_bytes_));
+bool LogBudget::can_propose(const LogUsage& group, size_t entry_bytes, size_t command_bytes) const {
+  if (total_.proposed_bytes >= max_proposed_bytes_ &&
+      group.proposed_bytes + entry_bytes > get_reserve(max_proposed_bytes_)) {
+    return false;
+  }
+  if (fits_in_reserve(group, entry_bytes)) return true;
+  // Bulk data is checkpointed at once, so a longer queue for the store would gain nothing.
+  if (command_bytes > kBulkCommandBytes && total_.checkpointing_bytes > max_committed_bytes_ / 8) {
+    return false;
+  }
+  // Leaders stop before followers do, because a refused append is sent again and again.
+  return total_.committed_bytes < max_committed_bytes_ / 4 * 3;
 }
 
 // A group that cannot checkpoint frees nothing, so it leaves half of the limit to the others.
@@ -34,9 +45,9 @@ bool LogBudget::can_apply(const LogUsage& group) const {
          total_.checkpointing_bytes <= max_committed_bytes_ / 4;
 }
 
-// A quarter is always allowed. Otherwise a burst would cost each slower follower a snapshot.
+// An eighth is always allowed. Otherwise a burst would cost each slower follower a snapshot.
 bool LogBudget::has_excess_retention() const {
-  return total_.retained_bytes > capacity_bytes_ / 4 && get_used_bytes() > capacity_bytes_;
+  return total_.retained_bytes > capacity_bytes_ / 8 && get_used_bytes() > capacity_bytes_ / 8 * 5;
 }
 
 bool LogBudget::needs_early_checkpoint() const {

@@ -38,7 +38,8 @@ class LogBudget {
   void update_usage(LogUsage& group, const LogUsage& usage);
   size_t get_used_bytes() const;
 
-  bool can_propose(const LogUsage& group, size_t byte_count) const;
+  // `entry_bytes` includes `command_bytes`.
+  bool can_propose(const LogUsage& group, size_t entry_bytes, size_t command_bytes) const;
   // On a follower.
   bool can_append(const LogUsage& group, size_t byte_count, bool can_checkpoint) const;
   // False while the effects would only queue for the store, as when a restart replays a long log.

@@ -28,9 +28,9 @@ struct ReplicationOptions {
   // Per group. A single command may exceed max_entry_bytes, up to kMaxCommandBytes.
   size_t max_entry_bytes = size_t{1} << 20;
   // For all groups that the node leads.
-  size_t max_uncommitted_bytes = size_t{16} << 20;
+  size_t max_uncommitted_bytes = size_t{8} << 20;
   // For the entries that all groups hold in memory; see LogBudget.
-  size_t log_memory_bytes = size_t{256} << 20;
+  size_t log_memory_bytes = size_t{208} << 20;
   // Per group and follower. The sum over one link must stay below the bound of its queue.
   size_t max_inflight_bytes = size_t{512} << 10;
   // Checkpointed entries that each group keeps in memory, so that a slow follower needs no

@@ -48,7 +48,8 @@ bool StateMachineDriver::propose(std::string_view command) {
       command.size() > kMaxCommandBytes) {
     return false;
   }
-  if (!host_.log_budget.can_propose(log_usage_, pending_commands_.size() + command.size())) {
+  if (!host_.log_budget.can_propose(log_usage_, pending_commands_.size() + command.size(),
+                                    command.size())) {
     ++host_.counters.log_budget_waits;
     return false;
   }

@@ -33,6 +33,7 @@ void ChatService::accept_request(const ChatRequest& message) {
   const PlayerId sender = message.address.player;
   Refusal refusal = check_recipient(message.request.channel(), sender);
   if (!refusal) refusal = check_slow_mode(get_channel(message.request.channel()), sender);
+  if (!refusal) refusal = admit_public_channel(message.request.channel());
   v1::Reply reply;
   if (refusal) {
     reply = make_error_reply(*std::move(refusal));
@@ -59,6 +60,22 @@ Refusal ChatService::check_slow_mode(const ChannelState& channel, PlayerId sende
   if (interval >= Milliseconds(channel.slow_mode_ms)) return std::nullopt;
   return make_error(v1::RATE_LIMITED, "{} ms since the previous message is below slow_mode_ms {}",
                     interval.count(), channel.slow_mode_ms);
+}
+
+Refusal ChatService::admit_public_channel(const v1::Channel& channel) {
+  if (context_.rules_version < 2 || !channel.has_name() ||
+      channels_.find(make_channel_key(channel)) != nullptr) {
+    return std::nullopt;
+  }
+  const v1::Settings& settings = context_.settings;
+  const uint64_t count = counters_.get().public_channel_count;
+  if (count * settings.shard_count() >= settings.max_public_channels()) {
+    return make_error(v1::LIMIT_EXCEEDED,
+                      "{} public channels in one of {} shards exceed max_public_channels {}",
+                      count + 1, settings.shard_count(), settings.max_public_channels());
+  }
+  ++counters_.get_mutable().public_channel_count;
+  return std::nullopt;
 }
 
 uint64_t ChatService::append_message(const v1::SendChat& request, PlayerId sender) {

@@ -46,10 +46,15 @@ class ChatService {
   struct Counters {
     uint64_t newest_serial = 0;
     uint64_t redaction_count = 0;
+    FieldsSince<2> since_version_2;
+    // Those that players have created.
+    uint64_t public_channel_count = 0;
   };
 
   Refusal check_recipient(const v1::Channel& channel, PlayerId sender) const;
   Refusal check_slow_mode(const ChannelState& channel, PlayerId sender) const;
+  // Counts `channel` if this message creates it.
+  Refusal admit_public_channel(const v1::Channel& channel);
   uint64_t append_message(const v1::SendChat& request, PlayerId sender);
   void apply_redaction(Redaction redaction);
 

@@ -11,6 +11,7 @@
 #include "model/refusal.h"
 #include "model/vessel_update.h"
 #include "orbit/motion.h"
+#include "shard/budget_state.h"
 #include "shard/format_version.h"
 #include "shard/host_reading.h"
 #include "shard/operator_command.h"
@@ -137,12 +138,17 @@ struct RealTimeCommand {
   int64_t offset_ms = 0;
 };
 
+struct BudgetCommand {
+  PlayerId player;
+  BudgetState state;
+};
+
 // Applying any command a second time has no further effect, so a sender may always resend.
 using Command =
     std::variant<UpdateCommand, RequestCommand, LoginCommand, KeepaliveCommand, LoginTimeoutCommand,
                  DeliveryCommand, OperatorCommand, PromiseFloorCommand, CommitFloorCommand,
                  SampleFloorCommand, SetMedianCommand, HostReadingCommand, SegmentChange,
-                 DictionaryCommand, RealTimeCommand>;
+                 DictionaryCommand, RealTimeCommand, BudgetCommand>;
 
 std::string encode_command(const Origin& origin, const Command& command,
                            uint8_t version = kShardFormatVersion);

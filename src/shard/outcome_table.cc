@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "shard/replies.h"
+
 namespace subspace {
 
 OutcomeTable::OutcomeTable(const ShardContext& context, RecordSet& records, PlayerTables& players)
@@ -23,7 +25,11 @@ std::optional<v1::Reply> OutcomeTable::find_outcome(const RequestKey& key) const
 }
 
 void OutcomeTable::record_outcome(const RequestKey& key, const v1::Reply& reply) {
-  outcomes_.get_mutable(key) = {context_.now, reply.SerializeAsString()};
+  outcomes_.get_mutable(key) = {
+      context_.now, reply.has_error() ? make_error_reply(make_recorded_error(
+                                                             reply.error(), context_.rules_version))
+                                            .SerializeAsString()
+                                      : reply.SerializeAsString()};
   keys_by_time_.emplace_back(context_.now, key);
 }
 

@@ -102,12 +102,14 @@ UniverseTime PlayerClocks::get_earliest_stamp(const Account& account,
 }
 
 Refusal PlayerClocks::check_stamp(const Account& account, const SessionState& session,
-                                  UniverseTime stamp) const {
+                                  UniverseTime stamp, Milliseconds upload_time) const {
   if (const UniverseTime time = account.clock.get_time(context_.now); stamp > time) {
     return make_error(v1::INVALID_STAMP, "stamp {} is later than the player's time {}", stamp,
                       time);
   }
-  if (const UniverseTime earliest = get_earliest_stamp(account, &session); stamp < earliest) {
+  const UniverseTime earliest =
+      std::max(account.min_stamp, get_earliest_stamp(account, &session) - upload_time);
+  if (stamp < earliest) {
     return make_error(v1::INVALID_STAMP,
                       "stamp {} is earlier than {}, the limit set by the player's last sync and "
                       "max_stamp_age_ms {}",

@@ -34,8 +34,9 @@ class PlayerClocks {
 
   // The lowest stamp that the player may give a new write. It never decreases.
   UniverseTime get_earliest_stamp(const Account& account, const SessionState* session) const;
-  Refusal check_stamp(const Account& account, const SessionState& session,
-                      UniverseTime stamp) const;
+  // `upload_time` extends max_stamp_age_ms.
+  Refusal check_stamp(const Account& account, const SessionState& session, UniverseTime stamp,
+                      Milliseconds upload_time = 0ms) const;
 
   // Tells the listener that the online player of `account` leaves their subspace, if any.
   void report_departure(const Account& account) const;

@@ -34,6 +34,7 @@ enum class RecordKind : uint8_t {
   kOperatorUndocks = 20,
   kRealTimeOffsets = 21,
   kEventSerial = 22,
+  kBudgets = 23,
 };
 
 // The in-memory records of one kind.

@@ -4,6 +4,11 @@
 
 namespace subspace {
 
+v1::Error make_recorded_error(v1::Error error, uint8_t rules_version) {
+  if (rules_version >= 2 && error.code() == v1::STALE) error.clear_current_version();
+  return error;
+}
+
 v1::Reply make_error_reply(v1::Error error) {
   v1::Reply reply;
   *reply.mutable_error() = std::move(error);

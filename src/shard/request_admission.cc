@@ -89,7 +89,8 @@ void RequestAdmission::decide_update(const Origin& origin, const UpdateCommand& 
   if (refusal && vessels_.find_owner_to_read(actor, *refusal)) {
     scheduler_.submit_request(origin, make_request_command(command, session), session);
   } else if (refusal) {
-    session.updates.record_refusal(update.update_number, *refusal);
+    session.updates.record_refusal(update.update_number,
+                                   make_recorded_error(*refusal, context_.rules_version));
     context_.send_reply(origin, make_error_reply(*std::move(refusal)));
   } else if (context_.listener != nullptr) {
     context_.listener->on_update_applied(origin, sequence);

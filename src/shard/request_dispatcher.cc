@@ -1,12 +1,24 @@
 #include "shard/request_dispatcher.h"
 
 #include "common/path_counter.h"
+#include "model/protocol.h"
 #include "shard/channel_key.h"
 #include "shard/goods.h"
 #include "shard/replies.h"
 #include "shard/request_kinds.h"
 
 namespace subspace {
+namespace {
+
+// A large definition may have waited for a slow link, or for its gateway's memory.
+Milliseconds get_upload_time(const v1::Request& request, uint8_t rules_version) {
+  if (rules_version < 2) return 0ms;
+  const v1::NewVessel& vessel =
+      request.has_launch() ? request.launch().vessel() : request.separate().part();
+  return 1s * (std::ssize(vessel.definition()) / kMinUploadBytesPerSecond);
+}
+
+}  // namespace
 
 Refusal RequestDispatcher::start_request(PendingRequest& pending, SessionState& session) {
   const PlayerId player = pending.command.key.player;
@@ -59,7 +71,8 @@ Refusal RequestDispatcher::send_vessel_request(const PendingRequest& pending,
     return make_error(v1::WARPING, "a detach is not allowed during a warp");
   }
   if (const std::optional<UniverseTime> stamp = get_client_stamp(request)) {
-    SUBSPACE_RETURN_IF_REFUSED(clocks_.check_stamp(account, session, *stamp));
+    SUBSPACE_RETURN_IF_REFUSED(clocks_.check_stamp(
+        account, session, *stamp, get_upload_time(request, context_.rules_version)));
   }
   const ShardId shard = get_vessel_shard(pending.command);
   SUBSPACE_RETURN_IF_REFUSED(mailboxes_.check_capacity(shard));

@@ -94,7 +94,8 @@ void RequestScheduler::record_outcome(const RequestCommand& command, SessionStat
     outcomes_.record_outcome(command.key, reply);
   } else if (UpdateWindow* window = session.find_update_window(command.key.client_id);
              window != nullptr && reply.has_error()) {
-    window->record_refusal(command.request.update().update_number(), reply.error());
+    window->record_refusal(command.request.update().update_number(),
+                           make_recorded_error(reply.error(), context_.rules_version));
   }
 }
 

@@ -124,6 +124,7 @@ void Shard::advance_time(ClusterTime time) {
   outcomes_.erase_expired_outcomes();
   if (time.value / kSessionSweepIntervalMs != previous_time.value / kSessionSweepIntervalMs) {
     logins_.erase_expired_sessions();
+    budgets_.erase_full_budgets();
   }
   scheduler_.poll_queued_requests();
   apply_received_messages();
@@ -142,7 +143,14 @@ Status Shard::apply_command(std::string_view encoded) {
         scheduler_.accept_host_reading(reading);
         context_.send_reply(origin, {});
       },
-      [&](LoginCommand& login) { logins_.log_in(origin, login); },
+      [&](LoginCommand& login) {
+        logins_.log_in(origin, login);
+        budgets_.charge_login(login.player);
+      },
+      [&](BudgetCommand& report) {
+        budgets_.merge_state(report.player, report.state);
+        context_.send_reply(origin, {});
+      },
       [&](LoginTimeoutCommand& timeout) {
         if (players_.has_connection(timeout.player, timeout.login_id)) {
           logins_.end_login(timeout.player, make_login_timeout_error(context_.settings));

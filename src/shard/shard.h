@@ -3,6 +3,7 @@
 #include <memory>
 #include <span>
 
+#include "shard/budget_table.h"
 #include "shard/floor_delay.h"
 #include "shard/operator_commands.h"
 #include "shard/reference_time.h"
@@ -34,6 +35,7 @@ class Shard {
 
   const ShardContext& get_context() const { return context_; }
   const ShardHistory& get_history() const { return *history_; }
+  const BudgetTable& get_budgets() const { return budgets_; }
   const PlayerTables& get_players() const { return players_; }
   const EventsByName& get_events() const { return events_.get_events(); }
   const ReferenceTime& get_reference() const { return reference_; }
@@ -77,6 +79,7 @@ class Shard {
   PlayerClocks clocks_;
   FloorPromise floor_promise_;
   FloorDelay floor_delay_;
+  BudgetTable budgets_{context_, records_};
   Logins logins_;
   OutcomeTable outcomes_;
   RequestScheduler scheduler_;

@@ -120,6 +120,7 @@ void AttachmentSet::on_update_applied(const Origin& origin, uint64_t sequence) {
 
 void AttachmentSet::on_login_granted(PlayerId player, const Login& login, const Account& account) {
   link::LoginGranted grant{login.origin.call_number, make_player_state(login.login_id, account)};
+  grant.budgets = shard_.get_budgets().get_state(player);
   grant.welcome.set_player_id(player.value);
   grant.welcome.set_login_id(login.login_id);
   grant.welcome.set_is_resumed(login.login_id != login.first_login_id);

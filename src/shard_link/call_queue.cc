@@ -8,10 +8,12 @@ namespace {
 constexpr size_t kPrefetchDistance = 4;
 constexpr size_t kMaxRetainedEncodingBytes = 512;
 constexpr size_t kMaxRetainedSlotCount = 2048;
+// One such call for each shard could overflow the link.
+constexpr size_t kBulkCallBytes = size_t{128} << 10;
 
 }  // namespace
 
-std::string& ShardCallQueue::add_call(ShardCall&& call) {
+std::string& ShardCallQueue::fill_next_slot(ShardCall&& call) {
   if (next_number_ - first_number_ == slots_.size()) grow_ring();
   prefetch_object(&slots_[get_index(next_number_ + 2 * kPrefetchDistance)]);
   const std::string& later_encoding = slots_[get_index(next_number_ + kPrefetchDistance)].encoded;
@@ -46,6 +48,7 @@ const ShardCall* ShardCallQueue::find_call(CallId id) const {
 std::optional<ShardCall> ShardCallQueue::take_call(CallId id) {
   if (find_call(id) == nullptr) return std::nullopt;
   CallSlot& slot = slots_[get_index(id.value)];
+  encoded_bytes_ -= slot.encoded.size();
   if (id.value <= last_sent_number_) sent_bytes_ -= slot.encoded.size();
   if (slot.encoded.capacity() > kMaxRetainedEncodingBytes) std::string().swap(slot.encoded);
   std::optional<ShardCall> call = std::exchange(slot.call, std::nullopt);
@@ -71,10 +74,12 @@ std::optional<CallId> ShardCallQueue::find_expired_call(MonotonicTime submit_tim
 void ShardCallQueue::write_unsent_calls(link::FrameWriter& writer, size_t min_window_bytes) {
   last_sent_number_ = std::max(last_sent_number_, first_number_ - 1);
   while (has_unsent_calls() && sent_bytes_ < kWindowBytes) {
-    if (sent_bytes_ > min_window_bytes && writer.is_congested()) return;
+    const size_t byte_count = slots_[get_index(last_sent_number_ + 1)].encoded.size();
+    if ((sent_bytes_ > min_window_bytes || byte_count > kBulkCallBytes) && writer.is_congested())
+      return;
     if (find_call(CallId(++last_sent_number_)) == nullptr) continue;
     write_call(last_sent_number_, writer);
-    sent_bytes_ += slots_[get_index(last_sent_number_)].encoded.size();
+    sent_bytes_ += byte_count;
   }
 }
 

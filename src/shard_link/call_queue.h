@@ -33,8 +33,13 @@ class ShardCallQueue {
   static constexpr size_t kWindowBytes = size_t{2} << 20;
 
   uint64_t get_next_number() const { return next_number_; }
-  // The call gets the next number. The caller writes its encoding to the result, which is empty.
-  std::string& add_call(ShardCall&& call);
+  size_t get_encoded_bytes() const { return encoded_bytes_; }
+  // The call gets the next number. `encode` writes it to a std::string, which is empty.
+  void add_call(ShardCall&& call, auto encode) {
+    std::string& encoded = fill_next_slot(std::move(call));
+    encode(encoded);
+    encoded_bytes_ += encoded.size();
+  }
   const ShardCall* find_call(CallId id) const;
   std::optional<ShardCall> take_call(CallId id);
   // The first call, if it was submitted by `submit_time`.
@@ -60,6 +65,7 @@ class ShardCallQueue {
   };
 
   size_t get_index(uint64_t number) const { return number & (slots_.size() - 1); }
+  std::string& fill_next_slot(ShardCall&& call);
   void grow_ring();
   void write_call(uint64_t number, link::FrameWriter& writer) const;
 
@@ -69,6 +75,7 @@ class ShardCallQueue {
   uint64_t first_number_ = 1;
   uint64_t next_number_ = 1;
   uint64_t last_sent_number_ = 0;
+  size_t encoded_bytes_ = 0;
   size_t sent_bytes_ = 0;
 };
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "model/clock.h"
+#include "shard/budget_state.h"
 #include "shard/event.h"
 #include "subspace/v1/frame.pb.h"
 
@@ -141,6 +142,7 @@ struct LoginGranted {
   uint64_t call_number = 0;
   PlayerState player;
   v1::Welcome welcome;
+  BudgetState budgets;
 };
 
 struct Subscribed {

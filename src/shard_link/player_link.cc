@@ -101,6 +101,10 @@ void PlayerLink::submit_host_reading(uint64_t request_id, const HostReading& rea
 
 void PlayerLink::abandon(CallId call) { connection_.abandon_call(call); }
 
+void PlayerLink::report_budgets(const BudgetState& state) const {
+  connection_.submit_command(BudgetCommand{login_.player, state}, {});
+}
+
 void PlayerLink::report_activity() {
   const ClusterTime now = get_log_time();
   if (!clock_.is_open_ended || now < next_keepalive_time_ || !clock_.is_warping(now)) return;

@@ -47,6 +47,8 @@ class PlayerLink {
   UniverseTime get_time() const { return clock_.get_time(*log_time_); }
   // Sorted.
   std::span<const GroupId> get_groups() const { return groups_; }
+  // As they were just before this login.
+  const BudgetState& get_initial_budgets() const { return initial_budgets_; }
 
   // Submits a validated update that arrived at `now`. Requests of all kinds reach the shard's log
   // in submission order.
@@ -66,6 +68,8 @@ class PlayerLink {
   // Stops resending a request and drops its reply. It may still take effect.
   void abandon(CallId call);
 
+  // It takes effect even after the login has ended.
+  void report_budgets(const BudgetState& state) const;
   // Call for every client frame. Extends an open-ended warp, at most about once a second.
   void report_activity();
   // Ends the login now, for a client that has timed out. The listener gets no further call.
@@ -90,6 +94,7 @@ class PlayerLink {
   const ClusterTime* log_time_ = &frozen_log_time_;
   ClusterTime next_keepalive_time_;
   PayloadPatcher patcher_;
+  BudgetState initial_budgets_;
   // Guards the read of the clock of login_.start_beside.
   std::optional<TaskScope> tasks_;
 };

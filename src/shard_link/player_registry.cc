@@ -54,6 +54,7 @@ bool PlayerRegistry::grant_login(const link::LoginGranted& grant) {
   pending_logins_.erase(pending);
   player.login_id_ = grant.player.login_id;
   player.log_time_ = &progress_.time;
+  player.initial_budgets_ = grant.budgets;
   players_by_login_id_[player.login_id_] = &player;
   store_state(grant.player);
   player.listener_.on_login_granted(grant.welcome);

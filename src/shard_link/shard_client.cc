@@ -102,6 +102,12 @@ Duration ShardClient::get_time_since_progress(ShardId shard) const {
   return get_connection(shard).get_time_since_progress();
 }
 
+size_t ShardClient::count_unanswered_bytes() const {
+  size_t byte_count = 0;
+  for (const auto& connection : connections_) byte_count += connection->get_unanswered_bytes();
+  return byte_count;
+}
+
 bool ShardClient::is_attached(ShardId shard) const { return get_connection(shard).is_attached(); }
 
 bool ShardClient::is_changing_leader(ShardId shard) const {

@@ -75,6 +75,8 @@ class ShardClient : private PeerHandler {
   bool is_changing_leader(ShardId shard) const;
   // True if every shard has reported its subspace populations within the last second.
   bool is_directory_current() const;
+  // Of all commands and queries, including those of players who have left.
+  size_t count_unanswered_bytes() const;
 
  private:
   bool on_message(NodeId sender, std::string_view message) override;

@@ -33,13 +33,13 @@ void ShardConnection::submit_update(UpdateCommand command, PayloadPatcher& patch
   command.has_payload_patch =
       patcher.encode_patch(command.update, CallId(origin.call_number), payload_patch_);
   if (command.has_payload_patch) command.update.payload = payload_patch_;
-  std::string& encoded = calls_.add_call({.kind = ShardCall::Kind::kUpdate,
-                                          .login_id = command.login_id,
-                                          .request_id = command.request_id,
-                                          .vessel = command.update.vessel,
-                                          .has_payload_patch = command.has_payload_patch,
-                                          .submit_time = now});
-  append_update_command(encoded, origin, command);
+  calls_.add_call({.kind = ShardCall::Kind::kUpdate,
+                   .login_id = command.login_id,
+                   .request_id = command.request_id,
+                   .vessel = command.update.vessel,
+                   .has_payload_patch = command.has_payload_patch,
+                   .submit_time = now},
+                  [&](std::string& encoded) { append_update_command(encoded, origin, command); });
   schedule_flush();
 }
 
@@ -50,8 +50,10 @@ void ShardConnection::submit_query(const link::Query& query, ReplyCallback on_re
 
 CallId ShardConnection::add_call(ShardCall call, std::string encoded) {
   call.submit_time = context_.loop.get_time();
+  // The fields after a definition have doubled its allocation.
+  encoded.shrink_to_fit();
   schedule_flush();
-  calls_.add_call(std::move(call)) = std::move(encoded);
+  calls_.add_call(std::move(call), [&](std::string& output) { output = std::move(encoded); });
   return CallId(calls_.get_next_number() - 1);
 }
 

@@ -32,6 +32,7 @@ class ShardConnection {
   const v1::Settings& get_settings() const { return context_.settings; }
   EventLoop& get_loop() const { return context_.loop; }
   PlayerRegistry& get_players() { return players_; }
+  size_t get_unanswered_bytes() const { return calls_.get_encoded_bytes(); }
   bool is_attached() const { return is_attached_; }
   bool is_changing_leader() const { return context_.loop.get_time() < transfer_deadline_; }
   Duration get_time_since_progress() const { return context_.loop.get_time() - progress_time_; }

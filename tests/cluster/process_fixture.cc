@@ -49,6 +49,13 @@ void ProcessClusterTest::restart_node(NodeId node) {
   cap_memory(cluster_->get_pid(node));
 }
 
+double ProcessClusterTest::get_metric(NodeId node, const std::string& sample) {
+  const std::string text =
+      cluster_->get_directory().make_admin_client(node).send_request("GET", "/metrics").value();
+  const std::string prefix = "\nsubspace_" + sample + " ";
+  return std::stod(text.substr(text.find(prefix)).substr(prefix.size()));
+}
+
 ClientOptions ProcessClusterTest::make_client_options(const Identity& identity) {
   return {.addresses = cluster_->get_directory().list_client_addresses(),
           .token = cluster_->get_directory().sign_token(identity),

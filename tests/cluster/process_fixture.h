@@ -21,6 +21,8 @@ class ProcessClusterTest : public EndToEndTest {
   virtual void adjust_options(LocalClusterOptions& /*options*/) {}
   // Does not wait for the node.
   void restart_node(NodeId node);
+  // `sample` is a metric's name without "subspace_", and its labels.
+  double get_metric(NodeId node, const std::string& sample);
 
   TemporaryDirectory directory_;
   std::unique_ptr<LocalCluster> cluster_;

@@ -1,60 +1,12 @@
-#include <netinet/in.h>
-#include <poll.h>
-#include <sys/socket.h>
+#include <unistd.h>
 
-#include <array>
 #include <fstream>
-#include <thread>
 
-#include "net/unique_descriptor.h"
 #include "process_fixture.h"
+#include "throttling_relay.h"
 
 namespace subspace {
 namespace {
-
-// Relays one loopback connection, at no more than 100 KB/s toward the server.
-class ThrottlingRelay {
- public:
-  explicit ThrottlingRelay(const std::string& server_address) {
-    socklen_t size = sizeof(address_);
-    SUBSPACE_CHECK(::bind(listener_.get(), reinterpret_cast<sockaddr*>(&address_), size) == 0);
-    SUBSPACE_CHECK(::listen(listener_.get(), 1) == 0);
-    ::getsockname(listener_.get(), reinterpret_cast<sockaddr*>(&address_), &size);
-    sockaddr_in target = address_;
-    target.sin_port = htons(std::stoi(server_address.substr(server_address.rfind(':') + 1)));
-    SUBSPACE_CHECK(::connect(server_.get(), reinterpret_cast<sockaddr*>(&target), size) == 0);
-    thread_ = std::jthread([this] { relay_bytes(); });
-  }
-
-  ~ThrottlingRelay() {
-    ::shutdown(listener_.get(), SHUT_RDWR);
-    ::shutdown(server_.get(), SHUT_RDWR);
-  }
-
-  std::string get_address() const { return fmt::format("127.0.0.1:{}", ntohs(address_.sin_port)); }
-
- private:
-  static bool copy_bytes(int source, int destination) {
-    std::array<char, 1000> buffer;
-    const ssize_t size = ::recv(source, buffer.data(), buffer.size(), 0);
-    return size > 0 && ::send(destination, buffer.data(), size, MSG_NOSIGNAL) == size;
-  }
-
-  void relay_bytes() const {
-    const UniqueDescriptor client(::accept(listener_.get(), nullptr, nullptr));
-    std::array<pollfd, 2> sockets = {{{client.get(), POLLIN}, {server_.get(), POLLIN}}};
-    while (::poll(sockets.data(), sockets.size(), -1) > 0) {
-      if (sockets[0].revents != 0 && !copy_bytes(client.get(), server_.get())) return;
-      if (sockets[1].revents != 0 && !copy_bytes(server_.get(), client.get())) return;
-      std::this_thread::sleep_for(10ms);
-    }
-  }
-
-  sockaddr_in address_{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
-  UniqueDescriptor listener_{::socket(AF_INET, SOCK_STREAM, 0)};
-  UniqueDescriptor server_{::socket(AF_INET, SOCK_STREAM, 0)};
-  std::jthread thread_;
-};
 
 int64_t read_resident_mib(pid_t process) {
   int64_t total_pages = 0;
@@ -68,7 +20,8 @@ using SlowLinkTest = ProcessClusterTest;
 
 TEST_F(SlowLinkTest, UploadMayTakeLongerThanTheLoginTimeout) {
   ClientOptions options = make_client_options({PlayerId(1)});
-  const ThrottlingRelay relay(options.addresses.front());
+  const ThrottlingRelay relay(options.addresses.front(),
+                              {.chunk_bytes = 1000, .chunk_interval = 10ms});
   options.addresses = {relay.get_address()};
   options.follows_redirects = false;
   options.uses_advertised_addresses = false;

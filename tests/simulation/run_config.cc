@@ -57,6 +57,8 @@ NodeOptions generate_node_options(SeededRandom& random) {
   shrink_size(replication.max_uncommitted_bytes, 2 << 10, 0.2);
   shrink_size(replication.apply_slice_bytes, 128, 0.2);
   shrink_size(replication.max_unsynced_bytes, 4 << 10, 0.1);
+  shrink_size(replication.log_memory_bytes, 256 << 10, 0.2);
+  shrink_size(options.gateway.definition_cache_bytes, 2 << 10, 0.5);
   if (replication.snapshot_chunk_bytes == 1 << 10) {
     shrink_size(options.mesh.link.max_queued_bytes, 48 << 10, 0.2);
   }

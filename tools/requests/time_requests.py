@@ -86,7 +86,9 @@ def main() -> None:
     program = arguments.program_directory / "subspace"
     with tempfile.TemporaryDirectory() as directory, subprocess.Popen(
         [program, "cluster", "up", "--json", "--data-directory", directory,
-         "--setting=max_reads_per_second=1000000", "--setting=max_commands_per_second=1000000"],
+         "--setting=max_reads_per_second=1000000", "--setting=max_commands_per_second=1000000",
+         "--setting=max_cpu_us_per_second=1000000000",
+         "--setting=max_stored_bytes_per_hour=1000000000000"],
         stdout=subprocess.PIPE,
     ) as cluster:
         try:

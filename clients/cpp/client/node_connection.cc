@@ -10,9 +10,6 @@ namespace {
 
 constexpr Duration kMinGracePeriod = 50ms;
 constexpr int kMaxGraceCount = 4;
-// A node owes no answer before a request has arrived whole, which takes a while for a long frame.
-constexpr int64_t kLongFrameBytes = 32 << 10;
-constexpr int64_t kMinUploadBytesPerSecond = 64 << 10;
 
 // A message whose first 16 KiB of allocations are on the stack.
 template <typename Message>
@@ -55,7 +52,8 @@ void NodeConnection::send_frame(std::string_view bytes) {
   }
   transport_->send(bytes);
   send_time_ = loop_.get_time();
-  if (std::ssize(bytes) > kLongFrameBytes) {
+  // A node owes no answer before a request has arrived whole, which takes a while for a long frame.
+  if (bytes.size() > kLongFrameBytes) {
     upload_end_time_ = std::max(upload_end_time_, send_time_) +
                        Duration(1s) * std::ssize(bytes) / kMinUploadBytesPerSecond;
   }

@@ -70,7 +70,10 @@ class WebSocketCodec final : public FrameCodec {
         break;
       }
     }
-    if (!std::exchange(is_message_complete_, false)) return {.status = status_};
+    if (!std::exchange(is_message_complete_, false)) {
+      return {.status = status_,
+              .long_frame_bytes = message_.size() > kLongFrameBytes ? max_frame_bytes : 0};
+    }
     storage = std::string(std::move(message_));
     message_.clear();
     return {.frame = storage};

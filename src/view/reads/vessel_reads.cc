@@ -4,15 +4,13 @@
 #include <set>
 
 #include "model/history_errors.h"
+#include "model/protocol.h"
 #include "model/reply.h"
 #include "model/version.h"
 #include "view/release.h"
 
 namespace subspace {
 namespace {
-
-// A page is built in one task, at several microseconds a vessel on the data node and again here.
-constexpr uint32_t kMaxListedVesselCount = 250;
 
 // A vessel that was removed, or is launched later, reads exactly like one that never existed.
 Refusal check_exists(const std::vector<HeldVersionPtr>& versions, VesselId vessel) {
@@ -41,7 +39,7 @@ void VesselReads::get_vessel(VesselId vessel, UniverseTime time, ReplyCallback o
 
 void VesselReads::list_vessels(const v1::ListVessels& listing, UniverseTime time,
                                ReplyCallback on_done) {
-  const uint32_t limit = std::min(get_page_size(listing.limit()), kMaxListedVesselCount);
+  const uint32_t limit = std::min(get_page_size(listing.limit()), kMaxVesselPageSize);
   internal::ReadRequest request;
   request.set_time(time.value);
   *request.mutable_list_vessels() = listing;

@@ -99,7 +99,8 @@ class ShardLinkTest : public testing::Test, protected FakeCluster {
   // Calls a method of the client of node 1 and waits for its reply.
   v1::Reply call(auto method, const auto&... arguments) {
     std::optional<v1::Reply> result;
-    (get_node(1).client.*method)(arguments..., [&](const v1::Reply& reply) { result = reply; });
+    std::invoke(method, get_node(1).client, arguments...,
+                [&](const v1::Reply& reply) { result = reply; });
     simulation.run_until([&] { return result.has_value(); });
     return result.value();
   }
@@ -113,11 +114,14 @@ class ShardLinkTest : public testing::Test, protected FakeCluster {
 
   bool is_online() { return call(&ShardClient::read_player_clock, player_id_).clock().is_online(); }
 
+  v1::Reply read_shard_status(ShardId shard) {
+    return call([shard](ShardClient& client, ReplyCallback on_reply) {
+      client.read_shard_status(shard, std::move(on_reply));
+    });
+  }
+
   int64_t read_floor(ShardId shard) {
-    return call(&ShardClient::read_shard_status, shard)
-        .operator_result()
-        .universe_status()
-        .cleanup_floor();
+    return read_shard_status(shard).operator_result().universe_status().cleanup_floor();
   }
 
   PlayerId player_id_ = find_player_on_shard(kShard, kShardCount);
@@ -433,7 +437,7 @@ TEST_P(ShardLinkFaultTest, RequestsTakeEffectOnceAndInOrder) {
   simulation.run_for(2s);
   EXPECT_EQ(get_node(3).observer.version_count, 1 + kRoundCount);
   for (const ShardId shard : {ShardId(0), ShardId(1)}) {
-    const v1::Reply reply = call(&ShardClient::read_shard_status, shard);
+    const v1::Reply reply = read_shard_status(shard);
     ASSERT_FALSE(reply.has_error());
     EXPECT_EQ(reply.operator_result().universe_status().unconfirmed_message_count(), 0U);
   }

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <cstddef>
+
+#include "subspace/v1/request.pb.h"
+#include "subspace/v1/settings.pb.h"
+
+// Upper bounds on the encoded size of what a client may be sent.
+
+namespace subspace {
+
+size_t get_max_version_bytes(const v1::Settings& settings);
+size_t get_max_chat_message_bytes(const v1::Settings& settings);
+// `request` is a ListVessels or a ReadChat.
+size_t get_max_page_bytes(const v1::Settings& settings, const v1::Request& request);
+
+}  // namespace subspace
