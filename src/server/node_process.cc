@@ -22,7 +22,7 @@ namespace subspace {
 namespace {
 
 // For the store's files, peer links and HTTP connections.
-constexpr size_t kReservedDescriptors = 6144;
+constexpr size_t kReservedDescriptors = 3584;
 constexpr Duration kShutdownTimeout = 10s;
 // Together with one purge interval, these stay below the day in which redacted text must be gone.
 constexpr Duration kDamagedFileRetention = 12h;

@@ -11,8 +11,8 @@ namespace subspace {
 struct RocksDbOptions {
   // One budget for memtables and for cached data, index and filter blocks.
   size_t memory_bytes = size_t{128} << 20;
-  // About 400 GB of history. Opening a file again reads its whole index.
-  int max_open_files = 4096;
+  // About 200 GB of history. Opening a file again reads its whole index.
+  int max_open_files = 2048;
   // If set, a store that is too corrupt to open is renamed to `<directory>.damaged-<n>` and
   // replaced by an empty one. Set it only if peers hold other copies.
   bool replace_if_corrupt = false;
