@@ -1,7 +1,7 @@
 JOBS ?= $(shell nproc)
 export JOBS
 
-.PHONY: build build-quick package demo bench-peers bench-requests packages test test-release test-asan test-mutations lint format clean
+.PHONY: build build-quick package demo bench-history bench-peers bench-requests packages test test-release test-asan test-mutations lint format clean
 
 OPTIMIZED_SERVER := build/optimized/bin/subspace
 # Directories are included, because deleting a file changes only their timestamps.
@@ -28,6 +28,12 @@ build-quick: packages
 
 demo: build-quick
 	build/release/bin/subspace-bench run scenarios/demo.toml --report build/demo.json
+
+bench-history: build-quick
+	cmake --build build/release -j $(JOBS) --target subspace-age
+	clients/python/generate
+	PYTHONPATH=clients/python /usr/bin/python3 -u tools/growth/bench_history.py \
+	  --report build/history.json
 
 bench-peers: build build/valkey/bin/valkey-server
 	scripts/install-packages tools/peers/packages.txt

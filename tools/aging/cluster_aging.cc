@@ -20,7 +20,6 @@ namespace fs = std::filesystem;
 
 // Six times a node's, which saves CPU and changes no keyframe.
 constexpr Milliseconds kCheckpointInterval = 1min;
-constexpr size_t kStoreMemoryBytes = size_t{256} << 20;
 
 Status write_checkpoint(ShardHistory& shard, KeyValueStore& store) {
   Checkpoint checkpoint = shard.begin_checkpoint();
@@ -82,9 +81,7 @@ void wait_for_compactions() {
 }
 
 StatusOr<ClusterTime> age_store(const Plan& plan, ClusterTime end_time, const fs::path& directory) {
-  SUBSPACE_ASSIGN_OR_RETURN(
-      const auto store,
-      open_rocksdb_store(directory / "store", {.memory_bytes = kStoreMemoryBytes}));
+  SUBSPACE_ASSIGN_OR_RETURN(const auto store, open_rocksdb_store(directory / "store"));
   const fs::path index_root = directory / "aging";
   std::vector<std::future<StatusOr<ClusterTime>>> results;
   for (uint32_t index = 0; index < plan.scenario.settings.shard_count(); ++index) {

@@ -1,0 +1,141 @@
+#!/usr/bin/env python3
+"""Measures what pinned history costs: disk growth beside an object store, and the effect of age.
+
+The report has `local_gb_per_hour` per replica at full size, `aged_ratios` of the oldest universe
+to the youngest (medians), and every sample by age in hours.
+"""
+
+import argparse
+import collections
+import concurrent.futures
+import json
+import shutil
+import statistics
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+from aged_cluster import AgedCluster, clone_cluster
+
+TOOLS = Path(__file__).resolve().parents[1]
+SCENARIOS = TOOLS.parent / "scenarios"
+GROWTH_SCALE = 0.01
+# Retained request outcomes accumulate until then.
+GROWTH_START_S = 660
+# The first start indexes all tubes. In this time it also compacts that index.
+SETTLE_TIME_S = 20
+RESTARTS_PER_RUN = 3
+RATIO_SAMPLES = {"cpu": "cpu_cores", "memory": "memory_bytes", "landing": "landing_p99_ms",
+                 "restart": "restart_s"}
+
+Samples = dict[str, list[float]]
+
+
+def measure_growth(arguments: argparse.Namespace, directory: Path) -> float:
+    """Returns GB/h per replica at full size."""
+    end_s = GROWTH_START_S + arguments.growth_duration
+    cluster, objects, samples = directory / "cluster", directory / "objects", directory / "samples"
+    growth_tool = [sys.executable, str(TOOLS / "growth/measure_growth.py")]
+    with samples.open("w") as output, subprocess.Popen(
+            [*growth_tool, "sample", cluster, f"--duration={end_s}", "--object-directory", objects],
+            stdout=output) as sampler:
+        try:
+            subprocess.run(
+                [sys.executable, TOOLS / "object_store/local_store.py", "--directory", objects,
+                 "--", arguments.bin_directory / "subspace-bench", "run",
+                 SCENARIOS / "sleeper_long.toml", f"--scale={GROWTH_SCALE}", f"--duration={end_s}",
+                 "--nodes=3", "--no-check", "--data-directory", cluster,
+                 "--node-config=storage.memory_mib=16"], check=True, stdout=subprocess.DEVNULL)
+        finally:
+            sampler.terminate()
+    table = subprocess.check_output(
+        [*growth_tool, "fit", samples, f"--start={GROWTH_START_S}", f"--end={end_s}",
+         f"--window={arguments.growth_duration // 3}", f"--scale={GROWTH_SCALE}"], text=True)
+    print(table)
+    return float(table.split()[-1])
+
+
+def create_aged_cluster(arguments: argparse.Namespace, hours: str, directory: Path) -> None:
+    unfinished = directory.with_name("unfinished")
+    shutil.rmtree(unfinished, ignore_errors=True)
+    subprocess.run(["nice", arguments.bin_directory / "subspace-age", SCENARIOS / "aged.toml",
+                    f"--scale={arguments.scale}", f"--hours={hours}", "--data-directory",
+                    unfinished], check=True)
+    with AgedCluster(arguments.bin_directory / "subspace", unfinished).run_nodes():
+        time.sleep(SETTLE_TIME_S)
+    unfinished.rename(directory)
+
+
+def measure_aged_cluster(arguments: argparse.Namespace, directory: Path, samples: Samples) -> None:
+    report_file = directory / "report.json"
+    subprocess.run([arguments.bin_directory / "subspace-bench", "run", SCENARIOS / "aged.toml",
+                    f"--scale={arguments.scale}", f"--duration={arguments.duration}", "--no-check",
+                    "--aged", "--data-directory", directory, "--report", report_file],
+                   check=True, stdout=subprocess.DEVNULL)
+    report = json.loads(report_file.read_text())
+    samples["cpu_cores"].append(report["server"]["cpu_cores"])
+    samples["memory_bytes"].append(report["server"]["peak_memory_bytes"])
+    samples["landing_p99_ms"].append(report["latency_ms"]["landing"]["p99"])
+    samples["deliveries_per_second"].append(report["deliveries_per_second"])
+    cluster = AgedCluster(arguments.bin_directory / "subspace", directory)
+    for _ in range(RESTARTS_PER_RUN):
+        for key, seconds in zip(("restart_s", "restart_cpu_s"), cluster.measure_restart()):
+            samples[key].append(round(seconds, 3))
+    if len(samples["rebuild_s"]) < arguments.rebuilds:
+        files = (directory / "node1/data").rglob("*")
+        samples["replica_bytes"].append(sum(path.stat().st_size for path in files))
+        samples["rebuild_s"].append(round(cluster.measure_rebuild(), 3))
+
+
+def run_benchmark(arguments: argparse.Namespace, directory: Path) -> dict:
+    report: dict = {}
+    aged_root = arguments.aged_directory or directory
+    # Growth does not depend on timing, so it shares the machine with the aging.
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        growth = arguments.growth_duration and executor.submit(measure_growth, arguments, directory)
+        for hours in arguments.hours:
+            if not (aged_root / hours).exists():
+                create_aged_cluster(arguments, hours, aged_root / hours)
+        if growth:
+            print("Waiting for the measurement of growth")
+            report["local_gb_per_hour"] = growth.result()
+
+    samples: dict[str, Samples] = {
+        hours: collections.defaultdict(list) for hours in arguments.hours}
+    for hours in arguments.hours * arguments.runs:
+        clone_cluster(aged_root / hours, directory / "run")
+        measure_aged_cluster(arguments, directory / "run", samples[hours])
+        shutil.rmtree(directory / "run")
+        print(f"{hours} hours: {json.dumps(samples[hours])}")
+    youngest, oldest = (samples[select(samples, key=float)] for select in (min, max))
+    report["aged_ratios"] = {
+        name: round(statistics.median(oldest[key]) / statistics.median(youngest[key]), 3)
+        for name, key in RATIO_SAMPLES.items()}
+    print(json.dumps(report))
+    return report | {"scale": arguments.scale, "samples": samples}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__,
+                                     formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    parser.add_argument("--report", type=Path, required=True)
+    parser.add_argument("--bin-directory", type=Path, default=TOOLS.parent / "build/release/bin")
+    parser.add_argument("--scale", type=float, default=0.004, help="of the aged universes")
+    parser.add_argument("--hours", nargs="+", default=["1", "24", "720"], help="their ages")
+    parser.add_argument("--aged-directory", type=Path,
+                        help="keeps them for later calls with the same --scale; on the report's "
+                             "file system")
+    parser.add_argument("--runs", type=int, default=3, help="of each age, alternately")
+    parser.add_argument("--duration", type=int, default=45, help="seconds of each run")
+    parser.add_argument("--rebuilds", type=int, default=1, help="runs that also rebuild a node")
+    parser.add_argument("--growth-duration", type=int, default=1800, help="seconds; 0 skips it")
+    arguments = parser.parse_args()
+    with tempfile.TemporaryDirectory(dir=arguments.report.resolve().parent) as directory:
+        report = run_benchmark(arguments, Path(directory))
+    arguments.report.write_text(json.dumps(report, indent=2) + "\n")
+
+
+if __name__ == "__main__":
+    main()
