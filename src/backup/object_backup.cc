@@ -18,7 +18,7 @@ std::string encode_records_block(const WriteBatch& records) {
   for (const WriteBatch::Operation& record : records.operations) {
     append_snapshot_record(payload, record.table, record.key, record.value);
   }
-  return encode_snapshot_block(payload);
+  return encode_checked_block(payload);
 }
 
 std::string encode_object_block(ShardId shard, const ColdSegment& segment, std::string content) {
@@ -85,7 +85,7 @@ void ObjectBackupReader::read_block(BlockCallback on_done) {
       [this, on_done = std::move(on_done)](const auto& segments) mutable {
         if (!segments.ok()) return on_done(segments.status());
         is_finished_ = segments->empty();
-        if (is_finished_) return on_done(encode_snapshot_block(""));
+        if (is_finished_) return on_done(encode_checked_block(""));
         download_segment(segments->front(), std::move(on_done));
       });
 }

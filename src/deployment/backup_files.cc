@@ -24,12 +24,12 @@ void add_to_summary(internal::BackupFile& summary, std::string_view block) {
 
 // The result is truncated if the file is, which fails its checksum.
 std::string read_block(std::ifstream& input, uint64_t max_payload_bytes) {
-  std::string block(kSnapshotBlockHeaderBytes, '\0');
-  input.read(block.data(), kSnapshotBlockHeaderBytes);
+  std::string block(kCheckedBlockHeaderBytes, '\0');
+  input.read(block.data(), kCheckedBlockHeaderBytes);
   const auto payload_size =
       std::min<uint64_t>(ByteReader(block).read_big_endian<uint32_t>(), max_payload_bytes);
-  block.resize(kSnapshotBlockHeaderBytes + payload_size);
-  input.read(block.data() + kSnapshotBlockHeaderBytes, static_cast<std::streamsize>(payload_size));
+  block.resize(kCheckedBlockHeaderBytes + payload_size);
+  input.read(block.data() + kCheckedBlockHeaderBytes, static_cast<std::streamsize>(payload_size));
   return input ? block : std::string();
 }
 

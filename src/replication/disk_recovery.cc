@@ -2,7 +2,7 @@
 
 #include "common/log.h"
 #include "common/path_counter.h"
-#include "replication/snapshot_format.h"
+#include "replication/snapshot_installer.h"
 
 namespace subspace {
 namespace {
@@ -12,7 +12,7 @@ Status resume_installation(FileSystem& files, KeyValueStore& store, ShardId shar
                            ReplicaRecord& record) {
   SUBSPACE_COUNT_PATH("snapshot_installation_resumed");
   record.is_installing = false;
-  Status status = install_staged_snapshot(files, store, shard, record);
+  Status status = SnapshotInstaller(files, store, shard, record).install_slice(UINT64_MAX).status();
   if (!absl::IsDataLoss(status)) return status;
 
   log_error("shard {}: discarding a partly installed snapshot: {}", shard, status.ToString());

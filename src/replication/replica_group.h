@@ -5,6 +5,7 @@
 
 namespace subspace {
 
+class SnapshotInstaller;
 class SnapshotSender;
 
 // The local replica of one group. It executes Raft's output and replaces the state machine when
@@ -67,6 +68,8 @@ class ReplicaGroup {
  private:
   void create_record();
   void flush_new_record();
+  void continue_installation(const std::shared_ptr<SnapshotInstaller>& installer,
+                             const SnapshotMetadata& snapshot, Task on_installed);
   void load_state_machine(bool is_after_snapshot = false);
   bool can_start_checkpoint() const;
   bool can_append_entries(std::span<const RaftEntry> entries);

@@ -3,7 +3,7 @@
 #include "common/log.h"
 #include "common/path_counter.h"
 #include "replication/replica_group.h"
-#include "replication/snapshot_format.h"
+#include "replication/snapshot_installer.h"
 #include "replication/snapshot_sender.h"
 #include "subspace/internal/replication.pb.h"
 
@@ -215,13 +215,25 @@ void ReplicaGroup::install_snapshot(const SnapshotMetadata& snapshot, Task on_in
   unload_state_machine();
   ReplicaRecord record = record_;
   record.checkpoint = snapshot;
+  continue_installation(
+      std::make_shared<SnapshotInstaller>(host_.files, host_.store, shard_, record), snapshot,
+      std::move(on_installed));
+}
+
+// A long history takes minutes to install, so the checkpoints of other groups run between slices.
+void ReplicaGroup::continue_installation(const std::shared_ptr<SnapshotInstaller>& installer,
+                                         const SnapshotMetadata& snapshot, Task on_installed) {
+  constexpr size_t kChunksPerSlice = 32;
   run_store_work(
       BackgroundQueue::kStore,
-      [&files = host_.files, &store = host_.store, shard = shard_, record] {
-        return install_staged_snapshot(files, store, shard, record);
+      [installer, max_bytes = kChunksPerSlice * host_.options.snapshot_chunk_bytes] {
+        return installer->install_slice(max_bytes);
       },
-      [this, snapshot, on_installed = std::move(on_installed)](const Status& status) mutable {
-        if (!status.ok()) return host_.report_fatal_error(status);
+      [this, installer, snapshot,
+       on_installed = std::move(on_installed)](const StatusOr<bool>& is_complete) mutable {
+        if (!is_complete.ok()) return host_.report_fatal_error(is_complete.status());
+        if (!*is_complete)
+          return continue_installation(installer, snapshot, std::move(on_installed));
         SUBSPACE_COUNT_PATH("snapshot_installed");
         log_info("shard {}: installed a snapshot at index {}", shard_, snapshot.position.index);
         ++host_.counters.snapshots_installed;

@@ -13,6 +13,7 @@
 #include "replication/disk_recovery.h"
 #include "replication/replica_group.h"
 #include "replication/round_scheduler.h"
+#include "replication/snapshot_installer.h"
 #include "replication/snapshot_receiver.h"
 #include "replication/snapshot_sender.h"
 #include "subspace/internal/replication.pb.h"
@@ -67,7 +68,9 @@ class MultiRaftHost final : public ReplicaHost, ReplicaHostContext, PeerHandler 
     detach_group(shard);
     scope_.run_in_background(
         BackgroundQueue::kStore,
-        [&store = store, shard] {
+        [&files = files, &store = store, shard] {
+          // It exists only if an installation was in progress.
+          files.remove_file(make_staged_snapshot_name(shard)).IgnoreError();
           WriteBatch batch;
           erase_shard_records(batch, store, shard);
           SUBSPACE_RETURN_IF_ERROR(store.write(batch));

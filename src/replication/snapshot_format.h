@@ -4,20 +4,13 @@
 #include <string>
 
 #include "replication/replica_record.h"
-#include "storage/file_system.h"
+#include "storage/checked_block.h"
 
-// A snapshot is a sequence of checksummed blocks, on the wire and in the receiver's staging file:
+// A snapshot is a sequence of checked blocks, on the wire and in the receiver's staging file:
 // its metadata, any number of blocks of records, and an empty block.
 
 namespace subspace {
 
-inline constexpr std::string_view kStagedSnapshotPrefix = "snapshot-";
-// The payload's size and checksum, big-endian.
-inline constexpr size_t kSnapshotBlockHeaderBytes = sizeof(uint32_t) + sizeof(uint64_t);
-
-std::string make_staged_snapshot_name(ShardId shard);
-
-std::string encode_snapshot_block(std::string_view payload);
 void append_snapshot_record(std::string& payload, Table table, std::string_view key,
                             std::string_view value);
 
@@ -50,10 +43,5 @@ class SnapshotReader {
   bool has_read_header_ = false;
   bool is_finished_ = false;
 };
-
-// Replaces the records of `shard` by `record` and its staged snapshot, which must be synced, and
-// removes the file. If a crash leaves a record with is_installing set, call it again. Blocks.
-Status install_staged_snapshot(FileSystem& files, KeyValueStore& store, ShardId shard,
-                               ReplicaRecord record);
 
 }  // namespace subspace

@@ -4,6 +4,7 @@
 #include "common/path_counter.h"
 #include "replication/replica_group.h"
 #include "replication/snapshot_format.h"
+#include "replication/snapshot_installer.h"
 #include "subspace/internal/replication.pb.h"
 
 // All work on staging files runs on BackgroundQueue::kStore, which orders it with installations.
@@ -44,6 +45,8 @@ Status SnapshotReceiver::on_chunk(NodeId peer, internal::SnapshotMessage& messag
       found->second.phase != Phase::kAwaitingChunk ||
       found->second.next_sequence != chunk.sequence()) {
     send_refusal(shard, peer, message.transfer_id());
+  } else if (must_yield(found->second)) {
+    cancel_transfer(shard);
   } else {
     write_chunk(shard, found->second, std::move(*chunk.mutable_block()), payload.empty());
   }
@@ -109,6 +112,20 @@ void SnapshotReceiver::start_transfer(ShardId shard, NodeId peer, uint64_t id,
   transfer.peer = peer;
   transfer.id = id;
   transfer.metadata = std::move(metadata);
+}
+
+// Large snapshots take turns. Side by side they would all outlast the entries that their senders
+// retain, so each would be followed by another, and the staging files would equal the whole store.
+bool SnapshotReceiver::must_yield(const Transfer& transfer) const {
+  constexpr uint64_t kStagedBytesPerRetainedByte = 8;
+  uint64_t total_size = 0;
+  uint64_t max_size = 0;
+  for (const auto& [shard, other] : transfers_) {
+    total_size += other.file_size;
+    max_size = std::max(max_size, other.file_size);
+  }
+  return transfer.file_size < max_size &&
+         total_size > kStagedBytesPerRetainedByte * host_.options.snapshot_retained_log_bytes;
 }
 
 void SnapshotReceiver::write_chunk(ShardId shard, Transfer& transfer, std::string block,

@@ -42,6 +42,7 @@ class SnapshotReceiver {
   };
 
   void start_transfer(ShardId shard, NodeId peer, uint64_t id, SnapshotMetadata metadata);
+  bool must_yield(const Transfer& transfer) const;
   void write_chunk(ShardId shard, Transfer& transfer, std::string block, bool is_last);
   void install_when_idle(ShardId shard, Transfer& transfer);
   void send_acknowledgement(ShardId shard, const Transfer& transfer);

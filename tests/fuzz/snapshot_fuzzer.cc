@@ -18,7 +18,7 @@ std::vector<std::string> make_seed_inputs() {
   for (SnapshotReader reader(machine.get_store(), shard); !reader.is_finished();) {
     const std::string block = reader.read_block(1024).value();
     inputs.front() += block;
-    inputs.push_back(block.substr(kSnapshotBlockHeaderBytes));
+    inputs.push_back(block.substr(kCheckedBlockHeaderBytes));
   }
   return inputs;
 }

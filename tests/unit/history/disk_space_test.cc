@@ -102,7 +102,7 @@ TEST_F(DiskSpaceTest, PausedSnapshotHoldsEveryExactVersion) {
   const TemporaryDirectory copy_directory;
   const auto copy = open_rocksdb_store(copy_directory.get_path()).value();
   while (!snapshot.is_finished()) {
-    const std::string payload = snapshot.read_block(4096)->substr(kSnapshotBlockHeaderBytes);
+    const std::string payload = snapshot.read_block(4096)->substr(kCheckedBlockHeaderBytes);
     ASSERT_EQ(copy->write(decode_snapshot_records(ShardId(), payload).value()), absl::OkStatus());
   }
   HistoryNode restored_node(1, node->options, copy.get());

@@ -1,0 +1,72 @@
+#include <gmock/gmock.h>
+
+#include "replication/snapshot_installer.h"
+#include "unit/replication/test_cluster.h"
+
+namespace subspace {
+namespace {
+
+// Gives each shard 600 KB, and restarts node 3 with an empty disk under load.
+void start_large_rebuild(ReplicationTestCluster& cluster, uint16_t shard_count) {
+  ASSERT_TRUE(cluster.wait_until_converged());
+  for (int count = 0; count < 150; ++count) {
+    for (uint16_t index = 0; index < shard_count; ++index) {
+      TestStateMachine* leader = cluster.find_state_machine(NodeId(index % 3 + 1), ShardId(index));
+      ASSERT_TRUE(leader->propose_command(/*padding_bytes=*/4000));
+    }
+    cluster.run_for(10ms);
+  }
+  cluster.set_load_enabled(true);
+  cluster.run_for(1s);
+  cluster.stop_node(kNode3);
+  cluster.get_machine(kNode3).get_disk().wipe();
+  ASSERT_TRUE(cluster.start_node(kNode3).ok());
+}
+
+bool is_installing(ReplicationTestCluster& cluster) {
+  const auto record = read_replica_record(cluster.get_machine(kNode3).get_store(), kShard);
+  return record.ok() && record->is_installing;
+}
+
+TEST(LargeSnapshotTest, InstallationYieldsAndSurvivesAPowerLossBetweenSlices) {
+  ReplicationTestCluster cluster(/*seed=*/1, /*shard_count=*/1);
+  ASSERT_NO_FATAL_FAILURE(start_large_rebuild(cluster, 1));
+  ASSERT_TRUE(cluster.simulation.run_until([&] { return is_installing(cluster); }));
+  ASSERT_TRUE(cluster.get_machine(kNode3).get_store().flush().ok());
+  cluster.get_machine(kNode3).cut_power();
+  cluster.stop_node(kNode3);
+  ASSERT_TRUE(cluster.start_node(kNode3).ok());
+  EXPECT_TRUE(cluster.wait_until_converged());
+}
+
+TEST(LargeSnapshotTest, RemovalBetweenSlicesLeavesNoRecordAndNoFile) {
+  ReplicationTestCluster cluster(/*seed=*/1, /*shard_count=*/1);
+  ASSERT_NO_FATAL_FAILURE(start_large_rebuild(cluster, 1));
+  ASSERT_TRUE(cluster.simulation.run_until([&] { return is_installing(cluster); }));
+  cluster.get_host(kNode3).remove_group(kShard);
+  cluster.simulation.get_network().isolate_host(cluster.get_machine(kNode3).get_host_name());
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.get_machine(kNode3).get_store().get_disk_bytes(Table::kState), 0);
+  EXPECT_THAT(*cluster.get_machine(kNode3).get_file_system().list_files(),
+              testing::Not(testing::Contains(make_staged_snapshot_name(kShard))));
+}
+
+TEST(LargeSnapshotTest, RebuildEndsAlthoughTheRetainedLogCoversOnlyOneTransfer) {
+  constexpr uint16_t kShardCount = 8;
+  ReplicationOptions options = make_small_options();
+  options.snapshot_retained_log_bytes = 20 << 10;
+  options.snapshot_bytes_per_second = 700 << 10;
+  options.max_outgoing_snapshots = kShardCount;
+  ReplicationTestCluster cluster(/*seed=*/1, kShardCount, options);
+  ASSERT_NO_FATAL_FAILURE(start_large_rebuild(cluster, kShardCount));
+  const ReplicaHost& host = cluster.get_host(kNode3);
+  const auto is_serving = [&](ShardId shard) {
+    return host.get_group_status(shard).value_or(GroupStatus()).is_serving;
+  };
+  EXPECT_TRUE(
+      cluster.run_until([&] { return std::ranges::all_of(host.list_groups(), is_serving); }));
+  EXPECT_EQ(host.get_counters().snapshots_installed, kShardCount);
+}
+
+}  // namespace
+}  // namespace subspace
