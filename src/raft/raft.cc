@@ -63,9 +63,15 @@ void Raft::load_log(RaftInitialState& state) {
     writes_.on_hard_state_changed();
     return;
   }
+  const RaftConfiguration& configuration = state.snapshot.configuration;
   for (RaftEntry& entry : state.entries) {
-    if (entry.index > log_.get_base_index()) log_.append(std::move(entry));
+    if (entry.index > log_.get_base_index()) {
+      log_.append(std::move(entry));
+    } else if (entry.index >= configuration.index) {
+      log_ = RaftLog({entry.get_position(), entry.time, configuration});
+    }
   }
+  log_.commit_through(state.snapshot.position.index);
   log_.commit_through(std::min(state.hard_state.commit_index, log_.get_last_index()));
   writes_ = RaftWriteTracker(log_.get_last_index());
 }

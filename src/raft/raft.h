@@ -33,7 +33,8 @@ struct RaftInitialState {
   RaftHardState hard_state;
   SnapshotMetadata snapshot;
   // Consecutive. Include the entry at the snapshot's index if it is stored: a log that contradicts
-  // the snapshot or ends before it (a crash during installation) is discarded.
+  // the snapshot or ends before it (a crash during installation) is discarded. Earlier entries
+  // are retained for lagging members, as far back as the snapshot's configuration.
   std::vector<RaftEntry> entries;
 };
 

@@ -6,6 +6,8 @@ namespace subspace {
 namespace {
 
 constexpr int kEmptyCycleDivisor = 10;
+// Per group. More would delay syncs in every cycle while a node is down.
+constexpr size_t kMaxPeriodicRetainedBytes = size_t{64} << 10;
 
 }  // namespace
 
@@ -59,7 +61,9 @@ void CheckpointScheduler::run_step() {
   }
   ReplicaGroup* group = host_.find_group(remaining_shards_.back());
   remaining_shards_.pop_back();
-  if (group && !group->checkpoint_and_rewrite_log()) first_needed_segment_.reset();
+  const size_t retained_bytes =
+      current_requests_.empty() ? kMaxPeriodicRetainedBytes : host_.options.retained_log_bytes;
+  if (group && !group->checkpoint_and_rewrite_log(retained_bytes)) first_needed_segment_.reset();
   // The queue is ordered, so this completes after the checkpoint, even if the group is removed.
   host_.loop.run_in_background(
       BackgroundQueue::kStore, [] {}, scope_.guard([this] { finish_step(); }));

@@ -22,7 +22,7 @@ void replay_base(StoredReplica& replica, uint64_t replica_id, LogIndex index) {
   if (replica_id != replica.record.replica_id) {
     replica.has_base = false;
   } else if (index <= replica.record.checkpoint.position.index) {
-    replica.has_base = true;
+    replica.has_base = replica.is_at_base = true;
     replica.entries.clear();
   } else if (replica.has_base) {
     // That checkpoint was never flushed, so the entries that it covers are still needed.
@@ -33,7 +33,7 @@ void replay_base(StoredReplica& replica, uint64_t replica_id, LogIndex index) {
 void replay_entry(StoredReplica& replica, RaftEntry entry) {
   const LogIndex checkpoint_index = replica.record.checkpoint.position.index;
   truncate_entries_from(replica, entry.index);
-  if (entry.index < checkpoint_index) return;
+  if (entry.index < checkpoint_index && !replica.is_at_base) return replica.entries.clear();
   const LogIndex last_index =
       replica.entries.empty() ? checkpoint_index : replica.entries.back().index;
   // A gap means that the store is older than the log. What precedes it is a valid older state.
@@ -60,6 +60,7 @@ bool replay_item(ItemType type, ByteReader& reader, StoredReplica& replica) {
                                      .voted_for = NodeId(reader.read_varint()),
                                      .commit_index = LogIndex(reader.read_varint())};
       if (replica.has_base) replica.hard_state = hard_state;
+      replica.is_at_base = false;
       return true;
     }
   }

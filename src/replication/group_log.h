@@ -33,10 +33,13 @@ class GroupLogWriter {
 struct StoredReplica {
   ReplicaRecord record;
   RaftHardState hard_state;
-  // Consecutive, starting at the checkpoint's index or the one after it.
+  // Consecutive, and starting no later than just after the checkpoint.
   std::vector<RaftEntry> entries;
   // The log's items for the shard continue `record`, so new ones may simply be appended.
   bool has_base = false;
+  // No hard state has followed the last base yet, so entries before the checkpoint are retained
+  // ones.
+  bool is_at_base = false;
 };
 
 // Adds the items of one log record to `replicas`, ignoring those of other replicas.

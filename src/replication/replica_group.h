@@ -37,7 +37,10 @@ class ReplicaGroup {
   // The same, and logs the entries after that checkpoint again. Once the store is flushed and the
   // log synced, the replica needs nothing that it logged before this call. Returns false, and
   // promises nothing, if those entries exceed max_unsynced_bytes.
-  bool checkpoint_and_rewrite_log();
+  //
+  // It also logs the entries that another member lacks, if they have at most `max_retained_bytes`.
+  // After a restart of all nodes, that member would otherwise need a snapshot of the whole history.
+  bool checkpoint_and_rewrite_log(size_t max_retained_bytes);
 
   const LogUsage& get_log_usage() const { return log_usage_; }
   // Reports the size of the log to LogBudget.
@@ -74,6 +77,7 @@ class ReplicaGroup {
   bool can_start_checkpoint() const;
   bool can_append_entries(std::span<const RaftEntry> entries);
   void finish_checkpoint(const Status& status, const SnapshotMetadata& checkpoint, Task on_written);
+  LogIndex get_retention_index(LogIndex checkpoint_index) const;
   void compact_log();
   void advance_capture();
   void rewrite_log_after(LogIndex index);

@@ -74,7 +74,7 @@ size_t ReplicaGroup::get_checkpointable_bytes() const {
   return raft_.get_log().count_bytes(get_checkpoint_index(), driver_->get_applied_index());
 }
 
-bool ReplicaGroup::checkpoint_and_rewrite_log() {
+bool ReplicaGroup::checkpoint_and_rewrite_log(size_t max_retained_bytes) {
   // The rewritten log must not run ahead of hard_state_.
   if (is_created_) execute_output();
   const RaftLog& log = raft_.get_log();
@@ -82,7 +82,9 @@ bool ReplicaGroup::checkpoint_and_rewrite_log() {
       can_start_checkpoint() ? driver_->get_applied_index() : get_checkpoint_index();
   const bool can_rewrite =
       log.count_bytes(index, log.get_last_index()) <= host_.options.max_unsynced_bytes;
-  if (can_rewrite) rewrite_log_after(index);
+  const LogIndex retention_index = get_retention_index(index);
+  const bool can_retain = log.count_bytes(retention_index, index) <= max_retained_bytes;
+  if (can_rewrite) rewrite_log_after(can_retain ? retention_index : index);
   start_checkpoint();
   return can_rewrite;
 }
@@ -161,11 +163,19 @@ void ReplicaGroup::rewrite_log_after(LogIndex index) {
   log_writer_.append_hard_state(hard_state_);
 }
 
-// Every replica keeps what the slowest member lacks, in case it comes to lead.
+// Every replica keeps what the slowest member lacks, in case it comes to lead. A restored log loses
+// its first entry, so that member's last entry is kept too.
+LogIndex ReplicaGroup::get_retention_index(LogIndex checkpoint_index) const {
+  const LogIndex replicated_index = raft_.get_replicated_index();
+  const LogIndex base_index = raft_.get_log().get_base_index();
+  if (replicated_index >= checkpoint_index) return checkpoint_index;
+  return replicated_index > base_index ? LogIndex(replicated_index.value - 1) : base_index;
+}
+
 void ReplicaGroup::compact_log() {
   const RaftLog& log = raft_.get_log();
   const LogIndex checkpoint_index = get_checkpoint_index();
-  LogIndex index = std::min(checkpoint_index, raft_.get_replicated_index());
+  LogIndex index = get_retention_index(checkpoint_index);
   size_t max_bytes = host_.options.retained_log_bytes;
   const std::vector<NodeId> previous_recipients = std::exchange(snapshot_recipients_, {});
   for (const NodeId follower : list_followers()) {
@@ -180,7 +190,6 @@ void ReplicaGroup::compact_log() {
       max_bytes = host_.options.snapshot_retained_log_bytes;
     }
   }
-  index = std::max(index, log.get_base_index());
   while (index < checkpoint_index && log.count_bytes(index, checkpoint_index) > max_bytes) {
     index = index + 1;
   }

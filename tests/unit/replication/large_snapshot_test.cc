@@ -51,6 +51,26 @@ TEST(LargeSnapshotTest, RemovalBetweenSlicesLeavesNoRecordAndNoFile) {
               testing::Not(testing::Contains(make_staged_snapshot_name(kShard))));
 }
 
+TEST(LargeSnapshotTest, RestartOfAllNodesNeedsNoSnapshot) {
+  ReplicationOptions options = make_small_options();
+  options.retained_log_bytes = 1 << 20;
+  ReplicationTestCluster cluster(/*seed=*/1, /*shard_count=*/3, options);
+  cluster.set_load_enabled(true);
+  cluster.run_for(2s);
+  for (const NodeId node : {kNode1, kNode2, kNode3}) {
+    bool is_done = false;
+    cluster.get_host(node).checkpoint_groups([&] { is_done = true; });
+    ASSERT_TRUE(cluster.run_until([&] { return is_done; }));
+    cluster.stop_node(node);
+    if (node == kNode1) cluster.run_for(15s);
+  }
+  for (const NodeId node : {kNode1, kNode2, kNode3}) ASSERT_TRUE(cluster.start_node(node).ok());
+  EXPECT_TRUE(cluster.wait_until_converged());
+  for (const NodeId node : {kNode1, kNode2, kNode3}) {
+    EXPECT_EQ(cluster.get_host(node).get_counters().snapshots_installed, 0);
+  }
+}
+
 TEST(LargeSnapshotTest, RebuildEndsAlthoughTheRetainedLogCoversOnlyOneTransfer) {
   constexpr uint16_t kShardCount = 8;
   ReplicationOptions options = make_small_options();
