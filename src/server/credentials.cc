@@ -64,6 +64,13 @@ StatusOr<TokenKey> read_token_key(const std::filesystem::path& file) {
 Status Credentials::load_files(const NodeConfig& config) {
   SUBSPACE_ASSIGN_OR_RETURN(TokenVerifier new_tokens, load_token_verifier(config));
   const bool is_reload = !tokens.keys.empty();
+  S3Config new_object_store;
+  if (config.object_store) {
+    SUBSPACE_ASSIGN_OR_RETURN(new_object_store, load_secret_key(*config.object_store));
+  }
+  if (is_reload && new_object_store.url != object_store.url) {
+    return absl::FailedPreconditionError("changing object_store.url requires a restart");
+  }
   EndpointUpdate updates[] = {
       {config.client, client_tls}, {config.peer, peer_tls}, {config.admin, admin_tls}};
   for (EndpointUpdate& update : updates) {
@@ -82,6 +89,7 @@ Status Credentials::load_files(const NodeConfig& config) {
     }
   }
   tokens = std::move(new_tokens);
+  object_store = std::move(new_object_store);
   return absl::OkStatus();
 }
 

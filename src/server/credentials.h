@@ -18,6 +18,8 @@ struct Credentials {
   std::shared_ptr<TlsContext> peer_tls;
   std::shared_ptr<TlsContext> admin_tls;
   TokenVerifier tokens;
+  // Its URL is empty if the node has no object store.
+  S3Config object_store;
 };
 
 StatusOr<TokenKey> read_token_key(const std::filesystem::path& file);

@@ -11,6 +11,7 @@
 
 #include "config/toml_reader.h"
 #include "net/address.h"
+#include "server/object_store_config.h"
 
 namespace subspace {
 namespace {
@@ -166,6 +167,8 @@ StatusOr<NodeConfig> load_node_config(const NodeConfigSource& source) {
   read_admin_table(root.get_table("admin"), config);
   read_tokens_table(root.get_table("tokens"), config);
   read_storage_table(root.get_table("storage"), config);
+  config.object_store =
+      read_object_store_table(root.get_table("object_store"), config.node.history.tiering);
   read_replication_table(root.get_table("replication"), config.node);
   SUBSPACE_RETURN_IF_ERROR(root.finish());
   return config;

@@ -1,11 +1,13 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "common/log.h"
 #include "node/node_options.h"
+#include "object_store/s3_config.h"
 
 // docs/configuration.md describes each key.
 
@@ -36,6 +38,7 @@ struct NodeConfig {
   int loop_cpu_index = -1;
   LogLevel log_level = LogLevel::kInfo;
   size_t store_memory_mib = 128;
+  std::optional<S3Config> object_store;
 
   EndpointConfig client{.listen_address = "127.0.0.1:7400"};
   EndpointConfig peer{.listen_address = "127.0.0.1:7401"};

@@ -11,6 +11,7 @@
 #include "net/epoll_loop.h"
 #include "net/thread_scheduling.h"
 #include "net/websocket/websocket_network.h"
+#include "object_store/s3_client.h"
 #include "server/allocator.h"
 #include "server/credentials.h"
 #include "server/data_directory.h"
@@ -142,6 +143,9 @@ class NodeProcess final : private DescriptorHandler {
 
     peer_network_ = make_tcp_network(loop_, {.tls = credentials_.peer_tls});
     NodeDependencies dependencies{loop_, *peer_network_, *files_, *store_, credentials_.tokens};
+    if (config_.object_store) {
+      dependencies.object_store = &object_store_.emplace(loop_, credentials_.object_store);
+    }
     dependencies.get_pressure = [this] { return load_.get_pressure(); };
     dependencies.get_real_time = [] {
       return std::chrono::floor<Milliseconds>(std::chrono::system_clock::now().time_since_epoch());
@@ -250,6 +254,7 @@ class NodeProcess final : private DescriptorHandler {
   Timer startup_timer_{loop_, [this] { release_threads_after_startup(); }};
   Timer damaged_file_timer_{loop_, [this] { expire_damaged_files(); }};
   std::unique_ptr<Network> peer_network_;
+  std::optional<S3Client> object_store_;
   std::unique_ptr<Node> node_;
   std::optional<AdminContext> admin_context_;
   RouteTable routes_{credentials_.tokens};
