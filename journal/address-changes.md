@@ -22,6 +22,9 @@ refuses the connection, but node 2 has by then replaced its working link with it
 any run. A target is now not dialed while the node that last answered there has a link. `test_hosts.py` moves one
 node, all nodes, and rotates the three addresses.
 
+The simulator does the same among its other faults. Its first version also moved nodes that had not joined yet, and
+one was refused for ever, at the address of a lost member. That refusal is intended: remove the member first.
+
 ## A stale key
 
 `find_cluster_member` reported the first node's failure. With that node down, or with one empty node that accepted

@@ -1,5 +1,7 @@
 #include "harness/simulated_cluster.h"
 
+#include <algorithm>
+
 #include "cluster/placement.h"
 #include "common/check.h"
 #include "harness/simulated_datagram_network.h"
@@ -54,7 +56,7 @@ NodeId SimulatedCluster::create_node(const std::string& machine_label, bool is_g
   member.record.set_id(id.value);
   member.record.set_machine(machine_label.empty() ? host_name : machine_label);
   member.record.set_client_address(host_name + ":7400");
-  member.record.set_peer_address(host_name + ":7401");
+  assign_peer_name(member, fmt::format("peer{}", id));
   member.record.set_is_gateway_only(is_gateway_only);
   SUBSPACE_CHECK(open_node(member).ok());
   return id;
@@ -128,12 +130,34 @@ Status SimulatedCluster::restart_node(NodeId id) {
   return status;
 }
 
+bool SimulatedCluster::set_peer_name(NodeId id, const std::string& name) {
+  if (std::ranges::count(members_, name, &Member::peer_name) != 0) return false;
+  Member& member = get_member(id);
+  simulation_.get_network().set_dns_records(member.peer_name, {"unknown"});
+  assign_peer_name(member, name);
+  member.has_moved = true;
+  return true;
+}
+
+void SimulatedCluster::assign_peer_name(Member& member, const std::string& name) {
+  member.peer_name = name;
+  member.record.set_peer_address(name + ":7401");
+  simulation_.get_network().set_dns_records(name, {member.machine.get_host_name()});
+}
+
 Status SimulatedCluster::open_node(Member& member) {
   SimulatedMachine& machine = member.machine;
   NodeOptions options = options_.node;
   options.mesh.local_node = NodeId(member.record.id());
   options.mesh.boot_id = machine.get_loop().generate_random() | 1;
-  options.mesh.listen_address = member.record.peer_address();
+  options.mesh.listen_address = "0.0.0.0:7401";
+  options.mesh.advertised_address = member.record.peer_address();
+  options.client_address = member.record.client_address();
+  if (member.has_moved) {
+    for (const Member& seed : members_) {
+      options.mesh.seed_addresses.push_back(seed.machine.get_host_name() + ":7401");
+    }
+  }
   member.record.set_founding_boot_id(options.mesh.boot_id);
   member.fatal_error = absl::OkStatus();
 

@@ -67,6 +67,9 @@ class SimulatedCluster {
   void cut_power(NodeId id);
   // Kills the node's process first, if it has one. After a failure the node is not running.
   Status restart_node(NodeId id);
+  // Peers reach the node at `name` and no longer at its previous name. Only its next process knows.
+  // Returns false if a node has that name.
+  bool set_peer_name(NodeId id, const std::string& name);
 
   // Applies to all nodes, which then refuse new logins.
   void set_overloaded(bool is_overloaded) { is_overloaded_ = is_overloaded; }
@@ -99,6 +102,8 @@ class SimulatedCluster {
     SimulatedMachine machine;
     // founding_boot_id is that of the newest process.
     internal::NodeRecord record;
+    std::string peer_name;
+    bool has_moved = false;
     Status fatal_error;
     // One for each process so far.
     std::deque<SimulatedObjectStore> object_stores;
@@ -107,6 +112,7 @@ class SimulatedCluster {
 
   Member& get_member(NodeId id) { return members_.at(id.value - 1); }
   Status open_node(Member& member);
+  void assign_peer_name(Member& member, const std::string& name);
   Node* find_running_member();
 
   Simulation& simulation_;

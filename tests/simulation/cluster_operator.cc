@@ -24,6 +24,13 @@ void ClusterOperator::stop_changes() {
 Status ClusterOperator::check_balance() {
   SUBSPACE_RETURN_IF_ERROR(context_.cluster.check_readiness());
   SUBSPACE_ASSIGN_OR_RETURN(internal::ClusterStatus status, context_.cluster.get_status());
+  for (const internal::NodeRecord& record : supervisor_.get_newest_topology().nodes()) {
+    const NodeId node(record.id());
+    if (!context_.retired_nodes.contains(node) &&
+        record.peer_address() != context_.cluster.get_record(node).peer_address()) {
+      return absl::UnavailableError(fmt::format("node {} is listed at its old address", node));
+    }
+  }
   const auto is_member = [&](NodeId node) {
     return find_node_record(supervisor_.get_newest_topology(), node) != nullptr;
   };

@@ -77,6 +77,7 @@ class FaultInjector {
   void disturb_peer_frames(NodeId node);
   void disturb_datagrams(NodeId node);
   void flood_links(NodeId node);
+  void change_peer_addresses(NodeId node);
 
   // fault_sequences.cc
   void schedule_step(Duration delay, Task step);

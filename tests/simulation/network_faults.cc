@@ -1,5 +1,6 @@
 #include <array>
 
+#include "cluster/topology_format.h"
 #include "simulation/fault_injector.h"
 
 namespace subspace {
@@ -81,6 +82,21 @@ void FaultInjector::flood_links(NodeId node) {
       }
     }
   });
+}
+
+// There are few names, so a node often gets one that it or another node had before. Only members
+// move, because a new node is refused at an address that the topology lists for a lost one.
+void FaultInjector::change_peer_addresses(NodeId node) {
+  context_.simulation.count_fault("peer_addresses_changed");
+  SimulatedCluster& cluster = context_.cluster;
+  const size_t name_count = cluster.list_nodes().size() + 2;
+  for (const NodeId id :
+       random_.generate_bool(0.3) ? context_.list_active_nodes() : std::vector{node}) {
+    if (find_node_record(supervisor_.get_newest_topology(), id) == nullptr) continue;
+    cluster.kill_node(id);
+    while (!cluster.set_peer_name(id, fmt::format("moved{}", random_.generate_below(name_count)))) {
+    }
+  }
 }
 
 void FaultInjector::reset_connections(NodeId node) {
