@@ -18,7 +18,8 @@ constexpr size_t kNewChannelBytes = size_t{64} << 10;
 // Whether the request stores a definition, attributes of the client's choice, or text.
 bool stores_content(const v1::Request& request) {
   return request.has_launch() || request.has_separate() || request.has_change_definition() ||
-         request.has_set_offers() || request.has_set_access() || request.has_send_chat();
+         request.has_set_offers() || request.has_set_access() || request.has_rename() ||
+         request.has_send_chat();
 }
 
 }  // namespace

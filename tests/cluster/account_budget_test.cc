@@ -174,6 +174,20 @@ TEST_F(AccountBudgetTest, StaleOutcomeHoldsNoVersionButItsRetryHasOne) {
   EXPECT_LT(state_bytes, 100 * 200);
 }
 
+TEST_F(AccountBudgetTest, ChatPageOfSeveralReadsHasNoGap) {
+  BlockingClient& player = create_player(1);
+  for (int count = 0; count < 250; ++count)
+    EXPECT_GRANTED(player.send_chat(make_channel("a"), "x"));
+  for (const auto& [limit, expected_count] : {std::pair(0, 240), {200, 200}, {201, 201}}) {
+    const v1::ChatResult page = player.read_chat(make_channel("a"), 10, limit).value();
+    EXPECT_EQ(page.sequence(), 250);
+    EXPECT_EQ(page.messages_size(), expected_count);
+    for (uint64_t sequence = 11; const v1::ChatMessage& message : page.messages()) {
+      EXPECT_EQ(message.sequence(), sequence++);
+    }
+  }
+}
+
 using DefinitionCacheTest = SimulatedClusterTest;
 
 TEST_F(DefinitionCacheTest, EachPlayerGetsTheDefinitionOfTheirOwnTime) {
@@ -191,6 +205,22 @@ TEST_F(DefinitionCacheTest, EachPlayerGetsTheDefinitionOfTheirOwnTime) {
   EXPECT_REFUSED(create_player(3, 0).get_definition(vessel), NOT_FOUND);
   EXPECT_GRANTED(owner.remove(vessel));
   EXPECT_REFUSED(owner.get_definition(vessel), NOT_FOUND);
+}
+
+TEST_F(DefinitionCacheTest, EvictsTheLeastRecentlyUsedBytes) {
+  options_.data_node_count = 1;
+  options_.node.gateway.definition_cache_bytes = 25'000;
+  std::vector crafts(3, make_landed_vessel());
+  for (char letter = 'a'; v1::NewVessel & craft : crafts) {
+    craft.set_definition(std::string(10'000, letter++));
+  }
+  const std::vector<VesselId> vessels = import_vessels(crafts);
+  BlockingClient& player = create_player(1);
+  for (const int index : {0, 1, 0, 2, 0, 1}) {
+    EXPECT_EQ(player.get_definition(vessels[index])->content(), crafts[index].definition());
+  }
+  const Gateway& gateway = get_cluster().find_node(NodeId(1))->find_gateway_services()->gateway;
+  EXPECT_EQ(gateway.get_context().definitions.get_miss_count(), 4);
 }
 
 }  // namespace

@@ -175,9 +175,7 @@ void ReadServer::queue_definition(ReadPtr read, const VersionRange& range) {
   if (range.versions.empty() || range.versions[0]->is_removal())
     return finish_read(std::move(read));
   std::string hash = range.versions[0]->attributes->decode().definition_hash();
-  read->answer.mutable_read()->set_definition_hash(hash);
-  if (hash.empty() || hash == read->request.cached_definition_hash())
-    return finish_read(std::move(read));
+  if (hash.empty()) return finish_read(std::move(read));
   if (definition_reads_.size() >= kMaxQueuedDefinitions) {
     return finish_read(std::move(read), absl::UnavailableError("too many definitions are queued"));
   }

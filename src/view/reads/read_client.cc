@@ -17,12 +17,8 @@ ReadClient::ReadClient(ViewContext& context, PeerNetwork& network)
 void ReadClient::start_read(std::vector<ShardId> shards, internal::ReadRequest request,
                             ResponseCallback on_done) {
   const Milliseconds timeout(context_.settings.request_timeout_ms());
-  const MonotonicTime now = context_.loop.get_time();
-  DefinitionCache::EntryPtr cached =
-      definitions_.find_entry(VesselId(request.get_definition().vessel_id()), now);
-  if (cached) request.set_cached_definition_hash(cached->hash);
-  send_attempt({std::move(shards), std::move(request), std::move(on_done), now + timeout,
-                std::move(cached)});
+  send_attempt({std::move(shards), std::move(request), std::move(on_done),
+                context_.loop.get_time() + timeout});
   if (!retry_timer_.is_running()) retry_timer_.start_periodic(kRetryInterval);
 }
 
@@ -50,22 +46,10 @@ void ReadClient::accept_response(internal::ReadResponse response) {
   if (position == reads_.end()) return;
   Read& read = position->second;
   read.has_failed |= !response.failure().empty();
-  if (!response.definition_hash().empty()) complete_definition(read, response);
   read.responses.push_back(std::move(response));
   if (read.has_failed || read.responses.size() < read.feed_ids.size()) return;
   auto finished = reads_.extract(position);
   finished.mapped().on_done(std::move(finished.mapped().responses));
-}
-
-void ReadClient::complete_definition(const Read& read, internal::ReadResponse& response) {
-  if (response.has_definition()) {
-    definitions_.add_entry({VesselId(read.request.get_definition().vessel_id()),
-                            response.definition_hash(), response.definition(),
-                            context_.loop.get_time()});
-  } else if (read.cached_definition) {
-    SUBSPACE_COUNT_PATH("definition_read_from_cache");
-    response.set_definition(read.cached_definition->content);
-  }
 }
 
 // A node answers every read unless its link fails, and then its feed closes too.

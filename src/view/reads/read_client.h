@@ -3,7 +3,6 @@
 #include <map>
 #include <vector>
 
-#include "view/reads/definition_cache.h"
 #include "view/view_context.h"
 
 namespace subspace {
@@ -26,7 +25,6 @@ class ReadClient {
     internal::ReadRequest request;
     ResponseCallback on_done;
     MonotonicTime deadline;
-    DefinitionCache::EntryPtr cached_definition;
     // Of the current attempt.
     bool has_failed = false;
     std::vector<uint64_t> feed_ids;
@@ -34,7 +32,6 @@ class ReadClient {
   };
 
   void send_attempt(Read read);
-  void complete_definition(const Read& read, internal::ReadResponse& response);
   void retry_reads();
 
   ViewContext& context_;
@@ -42,7 +39,6 @@ class ReadClient {
   // By the id of the current attempt.
   std::map<uint64_t, Read> reads_;
   uint64_t last_read_id_ = 0;
-  DefinitionCache definitions_;
   Timer retry_timer_;
 };
 

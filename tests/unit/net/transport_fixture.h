@@ -29,6 +29,8 @@ struct Endpoint final : ConnectionHandler {
     frames.emplace_back(frame);
   }
 
+  void on_long_frame(size_t max_bytes) override { long_frame_bytes = max_bytes; }
+
   void on_close(const Status& reason) override {
     EXPECT_FALSE(close_reason.has_value());
     close_reason = reason;
@@ -37,6 +39,7 @@ struct Endpoint final : ConnectionHandler {
   std::unique_ptr<Connection> connection;
   std::function<void()> before_frame;
   std::vector<std::string> frames;
+  size_t long_frame_bytes = 0;
   std::optional<Status> close_reason;
 };
 

@@ -100,6 +100,13 @@ TEST_F(WebSocketTest, OversizedMessageLeavesSendUsable) {
   EXPECT_TRUE(wait_for_suffix("\x82\x05limit\x88\x02\x03\xf1"));
 }
 
+TEST_F(WebSocketTest, UnfinishedLongMessageIsReportedWithTheSizeLimit) {
+  const Endpoint& server = upgrade_connection();
+  client_.send_bytes(encode_client_frame(kBinary, std::string(kLongFrameBytes + 1, 'x')));
+  ASSERT_TRUE(run_until([&] { return server.long_frame_bytes != 0; }));
+  EXPECT_EQ(server.long_frame_bytes, kTestMaxFrameBytes);
+}
+
 TEST_F(WebSocketTest, LimitsPings) {
   expect_limit_on_repeated_frame(encode_client_frame(kFinal | kPing, "p"));
 }
