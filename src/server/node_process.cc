@@ -24,7 +24,7 @@ namespace {
 
 // For the store's files, peer links and HTTP connections.
 constexpr size_t kReservedDescriptors = 3584;
-constexpr Duration kShutdownTimeout = 10s;
+constexpr Duration kShutdownTimeout = 19s;
 // Together with one purge interval, these stay below the day in which redacted text must be gone.
 constexpr Duration kDamagedFileRetention = 12h;
 constexpr Duration kDamagedFileCheckInterval = 1min;
@@ -179,7 +179,7 @@ class NodeProcess final : private DescriptorHandler {
   }
 
   Status listen_for_clients() {
-    const TcpOptions options{.tls = credentials_.client_tls};
+    const TcpOptions options{.tls = credentials_.client_tls, .max_receive_bytes = kLongFrameBytes};
     SUBSPACE_RETURN_IF_ERROR(
         node_->listen_for_clients(*make_datagram_network(loop_, options, config_.offers_datagrams),
                                   config_.client.listen_address));

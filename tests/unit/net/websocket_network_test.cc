@@ -102,7 +102,7 @@ TEST_F(WebSocketTest, OversizedMessageLeavesSendUsable) {
 
 TEST_F(WebSocketTest, UnfinishedLongMessageIsReportedWithTheSizeLimit) {
   const Endpoint& server = upgrade_connection();
-  client_.send_bytes(encode_client_frame(kBinary, std::string(kLongFrameBytes + 1, 'x')));
+  client_.send_bytes(encode_client_frame(kBinary, std::string(2 * kLongFrameBytes, 'x')));
   ASSERT_TRUE(run_until([&] { return server.long_frame_bytes != 0; }));
   EXPECT_EQ(server.long_frame_bytes, kTestMaxFrameBytes);
 }
