@@ -27,8 +27,17 @@ One `fillRect` per vessel took 90 ms per frame for 50,000 vessels. Writing into 
 58 ms. A first measurement of 33 ms was wrong: that version never put the image on the canvas, and no
 test would have noticed, since they only read captions. One now looks for a station's pixels.
 
-The time axis draws only the largest subspace of each pixel column, and held 60 frames per second with
-19,989 subspaces.
+The first time axis drew only the largest subspace of each pixel column, and held 60 frames per second
+with 19,989 subspaces. But two subspaces a second apart looked like one, and the smaller could not be
+clicked. Markers that would overlap are now one group, and a click zooms into it. The width still bounds
+the drawing.
+
+## A page that outlives its node
+
+| option | outcome |
+|---|---|
+| Poll the other nodes from the same page | Not built: every node would need CORS, the Content-Security-Policy would have to list them, and a browser cannot ask about an unknown certificate during a `fetch`. |
+| Keep the view in the URL's fragment, and link to it on the other nodes | Chosen. Reload, Back and shared links come with it. The token is added on the click only. |
 
 ## Imports
 
