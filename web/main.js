@@ -4,11 +4,13 @@ import { handleSubmit, reportErrors, setText } from "./dom.js";
 import { formatCount, sumValues } from "./format.js";
 import { showStorage, showUniverseStatus } from "./history_panel.js";
 import { MapPanel } from "./map_panel.js";
+import { showObjectStore } from "./object_store_panel.js";
 import { PlayerPanel } from "./player_panel.js";
+import { advanceWindows } from "./report_windows.js";
 import { Timeline } from "./timeline.js";
 import { getState, replaceState } from "./url_state.js";
 import { VesselPanel } from "./vessel_panel.js";
-import { WaitsPanel } from "./waits_panel.js";
+import { showWaits } from "./waits_panel.js";
 
 const STATUS_INTERVAL_MS = 2000;
 const UNIVERSE_INTERVAL_MS = 5000;
@@ -46,7 +48,7 @@ function showSignIn() {
 }
 
 function pollClusterStatus(api) {
-  const waits = new WaitsPanel(getElement("waits"));
+  let windowsByNode = new Map();
   let servingNodeId;
   let nodes = [];
   startPolling(getElement("nodes"), STATUS_INTERVAL_MS, async (panel) => {
@@ -54,11 +56,13 @@ function pollClusterStatus(api) {
     const status = await api.sendRequest("cluster/status");
     ({ nodes } = status);
     const reports = nodes.flatMap(({ report }) => report ?? []);
+    windowsByNode = advanceWindows(windowsByNode, reports);
     const degradedCount = sumValues(reports, (report) => report.degraded_view_count);
     setText("degraded-count", formatCount(degradedCount));
     showClusterStatus(panel, status, [
-      ["warning", "waits over their limit", waits.addReports(reports)],
+      ["warning", "waits over their limit", showWaits(getElement("waits"), windowsByNode)],
       ["warning", "degraded views", degradedCount],
+      ["warning", "nodes that cannot upload", showObjectStore(getElement("object-store"), windowsByNode)],
     ]);
     showStorage(getElement("history"), nodes);
   }, () => showOutage(getElement("nodes"), nodes, servingNodeId));

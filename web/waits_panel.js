@@ -1,7 +1,6 @@
 import { createElement, fillTable, setText } from "./dom.js";
 import { formatCount } from "./format.js";
 
-const WINDOW_MS = 30_000;
 // For the p99, as in packaging/alerts.yml. Each is the bound of a bucket.
 const LIMITS_MS = {
   update_ack: 25, update_delivery: 100, replay: 100, correction: 1000, command: 100, landing: 250, login: 2000,
@@ -36,57 +35,37 @@ function createHistogram(wait) {
   }));
 }
 
-// Turns the nodes' cumulative histograms into rates over a sliding window.
-export class WaitsPanel {
-  #table;
-  // Each node's reports within the window, oldest first.
-  #reportsByNode = new Map();
-
-  constructor(panel) {
-    this.#table = panel.querySelector("table");
-  }
-
-  // Returns the number of waits that exceed their limit.
-  addReports(reports) {
-    this.#reportsByNode = new Map(reports.map((report) => [report.node, this.#advanceWindow(report)]));
-    const waits = this.#sumRates();
-    setText("update-rate", waits.has("update_ack") ? formatCount(waits.get("update_ack").totalRate) : "–");
-    fillTable(this.#table, ["wait", "per second", "median", "p99", "limit", "distribution"],
-      [...waits].map(([name, wait]) => [
-        name.replace("_", " "), formatCount(wait.totalRate), formatQuantile(wait, 0.5),
-        createElement("span", { className: isOverLimit(wait) ? "badge bad" : "" }, formatQuantile(wait, 0.99)),
-        wait.limit ? `${formatCount(wait.limit)} ms` : "–", createHistogram(wait),
-      ]));
-    return [...waits.values()].filter(isOverLimit).length;
-  }
-
-  // A restart resets a node's counters, and so its window.
-  #advanceWindow(report) {
-    const previous = this.#reportsByNode.get(report.node) ?? [];
-    const hasRestarted = previous.at(-1)?.uptime_ms - report.uptime_ms > 0;
-    const receiveTime = performance.now();
-    const retained = previous.filter((old) => !hasRestarted && receiveTime - old.receiveTime <= WINDOW_MS);
-    return [...retained, { ...report, receiveTime }];
-  }
-
-  #sumRates() {
-    const waits = new Map();
-    for (const reports of this.#reportsByNode.values()) {
-      const [first, last] = [reports[0], reports.at(-1)];
-      const seconds = (last.uptime_ms - first.uptime_ms) / 1000;
-      if (seconds === 0) continue;
-      last.waits.forEach(({ name, bounds_ms: bounds, counts }, waitIndex) => {
-        if (!waits.has(name)) {
-          waits.set(name, { bounds, limit: LIMITS_MS[name], rates: counts.map(() => 0), totalRate: 0 });
-        }
-        const wait = waits.get(name);
-        counts.forEach((count, index) => {
-          const rate = Math.max(0, count - first.waits[waitIndex].counts[index]) / seconds;
-          wait.rates[index] += rate;
-          wait.totalRate += rate;
-        });
+// Turns the nodes' cumulative histograms into rates.
+function sumRates(windowsByNode) {
+  const waits = new Map();
+  for (const reports of windowsByNode.values()) {
+    const [first, last] = [reports[0], reports.at(-1)];
+    const seconds = (last.uptime_ms - first.uptime_ms) / 1000;
+    if (seconds === 0) continue;
+    last.waits.forEach(({ name, bounds_ms: bounds, counts }, waitIndex) => {
+      if (!waits.has(name)) {
+        waits.set(name, { bounds, limit: LIMITS_MS[name], rates: counts.map(() => 0), totalRate: 0 });
+      }
+      const wait = waits.get(name);
+      counts.forEach((count, index) => {
+        const rate = Math.max(0, count - first.waits[waitIndex].counts[index]) / seconds;
+        wait.rates[index] += rate;
+        wait.totalRate += rate;
       });
-    }
-    return waits;
+    });
   }
+  return waits;
+}
+
+// Returns the number of waits that exceed their limit.
+export function showWaits(panel, windowsByNode) {
+  const waits = sumRates(windowsByNode);
+  setText("update-rate", waits.has("update_ack") ? formatCount(waits.get("update_ack").totalRate) : "–");
+  fillTable(panel.querySelector("table"), ["wait", "per second", "median", "p99", "limit", "distribution"],
+    [...waits].map(([name, wait]) => [
+      name.replace("_", " "), formatCount(wait.totalRate), formatQuantile(wait, 0.5),
+      createElement("span", { className: isOverLimit(wait) ? "badge bad" : "" }, formatQuantile(wait, 0.99)),
+      wait.limit ? `${formatCount(wait.limit)} ms` : "–", createHistogram(wait),
+    ]));
+  return [...waits.values()].filter(isOverLimit).length;
 }

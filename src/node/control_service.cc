@@ -6,6 +6,7 @@
 #include "metadata/cluster_status.h"
 #include "metadata/membership_changes.h"
 #include "node/node.h"
+#include "tiering/cold_tier.h"
 
 namespace subspace {
 namespace {
@@ -44,6 +45,19 @@ internal::ControlResult recover_replicas(ReplicaHost& replicas,
   }
   for (const uint32_t id : request.lost_node_ids()) replicas.replace_lost_voter(NodeId(id));
   return result;
+}
+
+internal::ObjectStoreReport make_object_store_report(const TieringStatistics& statistics) {
+  const ObjectStoreCounters& requests = statistics.requests;
+  internal::ObjectStoreReport report;
+  report.set_can_upload(statistics.can_upload);
+  report.set_request_count(requests.put_count + requests.read_count + requests.delete_count +
+                           requests.list_count);
+  report.set_failure_count(requests.failure_count);
+  report.set_put_bytes(requests.put_bytes);
+  report.set_get_bytes(requests.read_bytes);
+  report.set_cache_bytes(statistics.cache_bytes);
+  return report;
 }
 
 }  // namespace
@@ -116,6 +130,9 @@ internal::NodeReport ControlService::make_report() const {
   if (const DataServices* data = node_.find_data_services()) {
     *report.mutable_disk_bytes() = data->storage_monitor.get_disk_bytes();
     *report.mutable_growth_bytes_per_hour() = data->storage_monitor.get_growth_per_hour();
+    if (const ColdTier& tier = data->history.get_cold_tier(); tier.has_object_store()) {
+      *report.mutable_object_store() = make_object_store_report(tier.get_statistics());
+    }
     for (const ShardId group : data->replicas->list_groups()) {
       internal::ReplicaReport& replica = *report.add_replicas() = make_replica_report(
           *data->replicas->get_group_status(group), data->reconciler->has_converged(group));

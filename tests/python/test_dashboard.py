@@ -17,6 +17,7 @@ from selenium.webdriver.support.select import Select
 from admin_api import DAY_MS, EARTH_ID, AdminApi, make_imported_vessel, wait_until
 from deployed_hosts import deploy_hosts
 from local_cluster import Endpoint, make_vessel, run_cluster
+from local_store import run_local_store
 from subspace import Location
 
 MERCURY_ID, MOON_ID = 2, 5
@@ -289,6 +290,31 @@ async def test_wait_over_its_limit_is_not_healthy(page):
                     asyncio.get_running_loop().call_later(0.2, os.kill, pid, signal.SIGCONT)
                 await asyncio.gather(player.launch(make_vessel()), asyncio.sleep(2))
         assert page.count_elements("#waits .badge.bad") > 0
+
+
+def test_degraded_views_of_all_nodes_are_summed(page, admin):
+    """Only overload degrades a view, so the test edits the nodes' reports."""
+    page.open_dashboard(admin)
+    assert not page.find_element("#object-store").is_displayed()
+    page.driver.execute_script("""
+        const fetchOriginal = fetch;
+        fetch = async (...parameters) => new Response(
+            (await (await fetchOriginal(...parameters)).text())
+                .replaceAll(/("degraded_view_count": ?)"0"/g, '$1"2"'));
+    """)
+    page.wait_for_text("#health", "degraded views: 6")
+    assert page.get_text("#degraded-count") == "6"
+
+
+def test_object_store_failure_is_shown(page, tmp_path):
+    with run_local_store(tmp_path) as store:
+        config = [*store.node_config, "object_store.upload_interval_s=1"]
+        with run_cluster(False, [f"--set={value}" for value in config]) as cluster:
+            page.open_dashboard(AdminApi(cluster))
+            page.wait_for_text("#object-store tbody", "^1ready.*2ready.*3ready")
+            store.process.kill()
+            page.wait_for_text("#health", "nodes that cannot upload: 3")
+            page.wait_for_text("#object-store .bad", "requests fail")
 
 
 def test_https_page_continues_on_another_node(page, tmp_path):
