@@ -183,8 +183,9 @@ StatusOr<internal::IssuedToken> issue_token(const TokenVerifier& tokens,
         "exactly one of player_id, is_operator, is_moderator and is_monitor must be set");
   }
   const std::chrono::seconds lifetime = request.lifetime_s() != 0 ? request.lifetime_s() * 1s : 24h;
-  const Identity identity{PlayerId(request.player_id()), request.is_operator(),
-                          request.is_monitor(), request.is_moderator(), request.subject()};
+  const Identity identity{
+      PlayerId(request.player_id()), request.is_operator(), request.is_monitor(),
+      request.is_moderator(),        request.subject(),     PlayerId(request.start_beside())};
   internal::IssuedToken issued;
   SUBSPACE_ASSIGN_OR_RETURN(*issued.mutable_token(), tokens.issue_token(identity, lifetime));
   return issued;

@@ -120,21 +120,34 @@ Status check_audience(const Json& claims, const std::string& audience) {
                        : fmt::format("the token's aud claim lacks \"{}\"", audience));
 }
 
+// Empty unless the claim is a string or a number.
+std::string read_text_claim(const Json& claims, const char* name) {
+  const Json& claim = get_member(claims, name);
+  if (claim.is_string()) return claim.get<std::string>();
+  return claim.is_number() ? claim.dump() : "";
+}
+
+StatusOr<PlayerId> read_player_claim(const Json& claims, const char* name) {
+  const std::string digits = read_text_claim(claims, name);
+  const char* end = digits.data() + digits.size();
+  PlayerId player;
+  if (std::from_chars(digits.data(), end, player.value).ptr == end && player != PlayerId())
+    return player;
+  return absl::InvalidArgumentError(
+      fmt::format("the token's {} claim is not a positive 64-bit integer", name));
+}
+
 StatusOr<Identity> read_identity(const Json& claims) {
   const Json& role = get_member(claims, "role");
-  const Json& subject_claim = get_member(claims, "sub");
-  std::string subject;
-  if (subject_claim.is_string()) subject = subject_claim.get<std::string>();
-  if (subject_claim.is_number()) subject = subject_claim.dump();
+  const std::string subject = read_text_claim(claims, "sub");
   if (role == "operator") return Identity{.is_operator = true, .subject = subject};
   if (role == "moderator") return Identity{.is_moderator = true, .subject = subject};
   if (role == "monitor") return Identity{.is_monitor = true, .subject = subject};
 
   Identity identity;
-  const char* end = subject.data() + subject.size();
-  if (std::from_chars(subject.data(), end, identity.player.value).ptr != end ||
-      !identity.is_player()) {
-    return absl::InvalidArgumentError("the token's sub claim is not a positive 64-bit integer");
+  SUBSPACE_ASSIGN_OR_RETURN(identity.player, read_player_claim(claims, "sub"));
+  if (!get_member(claims, "start_beside").is_null()) {
+    SUBSPACE_ASSIGN_OR_RETURN(identity.start_beside, read_player_claim(claims, "start_beside"));
   }
   return identity;
 }
@@ -175,6 +188,8 @@ StatusOr<std::string> TokenKey::sign_token(const Identity& identity,
     claims["role"] = "monitor";
   } else {
     claims["sub"] = std::to_string(identity.player.value);
+    if (identity.start_beside != PlayerId())
+      claims["start_beside"] = std::to_string(identity.start_beside.value);
   }
   const Json header = {{"alg", key_.get_algorithm()}, {"typ", "JWT"}};
   const std::string content = encode_part(header) + "." + encode_part(claims);

@@ -29,6 +29,8 @@ struct Identity {
   bool is_moderator = false;
   // The `sub` claim of any token but a player's. It may be empty.
   std::string subject;
+  // The claim of that name: a new account starts in this player's subspace. Zero if it is absent.
+  PlayerId start_beside;
 };
 
 struct VerifiedToken : Identity {

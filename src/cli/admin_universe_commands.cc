@@ -22,6 +22,7 @@ Status issue_token(const AdminSession& session) {
   request.set_is_moderator(identity.is_moderator);
   request.set_is_monitor(identity.is_monitor);
   request.set_subject(identity.subject);
+  request.set_start_beside(identity.start_beside.value);
   request.set_lifetime_s(session.lifetime_s);
   SUBSPACE_ASSIGN_OR_RETURN(
       const auto issued, session.client.post_message<internal::IssuedToken>("/v1/tokens", request));

@@ -12,6 +12,8 @@ std::string get_user_name() {
 
 void RoleArguments::add_options(CommandLine& command) {
   command.add_option("--player", player_id, {1}, "Sign for this player id");
+  command.add_option("--start-beside", start_beside_id, {1},
+                     "Let a new account start in this player's subspace");
   command.add_flag("--operator", is_operator, "Sign for an operator");
   command.add_flag("--moderator", is_moderator,
                    "Sign for a moderator of accounts, chat and vessel names");
@@ -25,7 +27,8 @@ Identity RoleArguments::make_identity() const {
           .is_operator = is_operator,
           .is_monitor = is_monitor,
           .is_moderator = is_moderator,
-          .subject = subject.empty() && player_id == 0 ? get_user_name() : subject};
+          .subject = subject.empty() && player_id == 0 ? get_user_name() : subject,
+          .start_beside = PlayerId(start_beside_id)};
 }
 
 }  // namespace subspace

@@ -17,6 +17,7 @@ struct RoleArguments {
   Identity make_identity() const;
 
   uint64_t player_id = 0;
+  uint64_t start_beside_id = 0;
   bool is_operator = false;
   bool is_moderator = false;
   bool is_monitor = false;

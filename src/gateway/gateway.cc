@@ -105,7 +105,7 @@ void Gateway::on_login(ClientConnection& connection, const v1::Login& login) {
   if (identity->is_monitor) {
     return connection.disconnect(make_error(v1::UNAUTHENTICATED, "a monitor token cannot log in"));
   }
-  if (identity->is_player()) return admit_player(connection, identity->player, login);
+  if (identity->is_player()) return admit_player(connection, *identity, login);
   if (shard_health_.is_node_isolated()) return connection.disconnect(make_unreachable_error({}));
   connection.start_session(
       std::make_unique<OperatorSession>(context_, connection, login.client_id(), *identity),
@@ -123,8 +123,9 @@ Refusal Gateway::check_login(const v1::Login& login) const {
   return context_.validator.check_focus(login.focus());
 }
 
-void Gateway::admit_player(ClientConnection& connection, PlayerId player, const v1::Login& login) {
-  const ShardId shard = get_shard(get_slot(player), context_.settings.shard_count());
+void Gateway::admit_player(ClientConnection& connection, const Identity& identity,
+                           const v1::Login& login) {
+  const ShardId shard = get_shard(get_slot(identity.player), context_.settings.shard_count());
   if (shard_health_.is_unreachable(shard))
     return connection.disconnect(make_unreachable_error(shard));
   const bool is_new = login.previous_login_id() == 0;
@@ -141,7 +142,7 @@ void Gateway::admit_player(ClientConnection& connection, PlayerId player, const 
   client.shard = shard;
   client.next_redirect_time = context_.loop.get_time() + kRedirectInterval;
   connection.start_session(
-      std::make_unique<PlayerSession>(context_, connection, player, login, is_overloaded),
+      std::make_unique<PlayerSession>(context_, connection, identity, login, is_overloaded),
       /*is_operator=*/false);
 }
 

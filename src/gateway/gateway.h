@@ -70,7 +70,7 @@ class Gateway final : private ClientConnection::Owner {
   void on_closed(ClientConnection& connection) override;
 
   Refusal check_login(const v1::Login& login) const;
-  void admit_player(ClientConnection& connection, PlayerId player, const v1::Login& login);
+  void admit_player(ClientConnection& connection, const Identity& identity, const v1::Login& login);
   // Empty if the players of `shard` should stay on this node.
   std::string_view choose_redirect_address(ShardId shard) const;
 

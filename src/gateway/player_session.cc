@@ -24,24 +24,26 @@ bool stores_content(const v1::Request& request) {
 
 }  // namespace
 
-PlayerSession::PlayerSession(GatewayContext& context, ClientConnection& connection, PlayerId player,
-                             const v1::Login& login, bool requires_reconnection)
+PlayerSession::PlayerSession(GatewayContext& context, ClientConnection& connection,
+                             const Identity& identity, const v1::Login& login,
+                             bool requires_reconnection)
     : context_(context),
       connection_(connection),
       initial_focus_(login.focus()),
       viewer_features_{login.accepts_degraded_views(), login.accepts_differences()},
       login_time_(context.loop.get_time()),
-      link_(context.shards.log_in({.player = player,
+      link_(context.shards.log_in({.player = identity.player,
                                    .client_id = login.client_id(),
                                    .previous_login_id = login.previous_login_id(),
                                    .initial_subspace = context.directory.find_initial_subspace(),
-                                   .requires_reconnection = requires_reconnection},
+                                   .requires_reconnection = requires_reconnection,
+                                   .start_beside = identity.start_beside},
                                   *this)),
       budgets_(context, *link_),
       reads_(
-          context, connection, player, *link_, budgets_,
+          context, connection, identity.player, *link_, budgets_,
           [this](uint64_t request_id, const v1::Reply& reply) { send_reply(request_id, reply); }),
-      channels_(context, connection, player, *link_, budgets_) {
+      channels_(context, connection, identity.player, *link_, budgets_) {
   ++context_.statistics.player_count;
 }
 

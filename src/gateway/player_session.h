@@ -15,7 +15,7 @@ namespace subspace {
 // and gathers their output into frames.
 class PlayerSession final : public Session, private PlayerListener, private ViewerHost {
  public:
-  PlayerSession(GatewayContext& context, ClientConnection& connection, PlayerId player,
+  PlayerSession(GatewayContext& context, ClientConnection& connection, const Identity& identity,
                 const v1::Login& login, bool requires_reconnection);
   ~PlayerSession() override;
 

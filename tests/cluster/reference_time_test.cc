@@ -87,6 +87,21 @@ TEST_F(ReferenceTimeTest, EventPinsTheReferenceAndCeilingBoundsNewcomers) {
   EXPECT_EQ(find_newcomer_day(), 30);
 }
 
+TEST_F(ReferenceTimeTest, TokenClaimStartsOnlyANewAccountBesideAPlayer) {
+  create_player(1, 1);
+  create_player(2, 1);
+  const SubspaceId distant_subspace = create_player(3, kDistantDay).get_client().get_subspace();
+  const auto connect_beside = [&](uint64_t player_id, uint64_t other_id) -> BlockingClient& {
+    return create_client(
+        make_client_options({.player = PlayerId(player_id), .start_beside = PlayerId(other_id)}));
+  };
+  BlockingClient& invited = connect_beside(4, 3);
+  EXPECT_GRANTED(invited.log_in());
+  EXPECT_EQ(invited.get_client().get_subspace(), distant_subspace);
+  EXPECT_EQ(get_day(connect_beside(2, 3)), 1);
+  EXPECT_EQ(get_day(connect_beside(5, 999)), 1);
+}
+
 TEST_F(ReferenceTimeTest, SyncDoesNotPassACeiling) {
   BlockingClient& player = create_player(1, 0);
   BlockingClient& ahead = create_player(2, 20);
