@@ -110,6 +110,7 @@ std::string escape_text(const std::string& text) {
 void add_admin_commands(CommandLine& program) {
   CommandLine admin = program.add_group("admin", "Manage accounts, vessels, events and chat");
   add_universe_commands(admin);
+  add_settings_commands(admin);
   add_account_commands(admin);
   add_vessel_commands(admin);
   add_event_stream_command(admin);

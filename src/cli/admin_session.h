@@ -30,6 +30,7 @@ struct AdminArguments {
   std::string file;
   std::string kind;
   RoleArguments role;
+  SettingsArguments settings;
   bool is_undo = false;
   bool is_ceiling = false;
   bool is_reference = false;
@@ -86,6 +87,7 @@ void add_account_commands(CommandLine& admin);
 void add_chat_commands(CommandLine& admin);
 void add_event_stream_command(CommandLine& admin);
 void add_import_commands(CommandLine& admin);
+void add_settings_commands(CommandLine& admin);
 void add_universe_commands(CommandLine& admin);
 void add_vessel_commands(CommandLine& admin);
 void add_vessel_listing_command(CommandLine& vessel);

@@ -5,7 +5,7 @@
 #include "deployment/backup_files.h"
 #include "deployment/backup_transfer.h"
 #include "deployment/cluster_calls.h"
-#include "deployment/settings_changes.h"
+#include "node/settings_changes.h"
 
 namespace subspace {
 namespace {

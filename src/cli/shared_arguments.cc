@@ -92,7 +92,7 @@ void SettingsArguments::add_options(CommandLine& command) {
   command.add_option("--setting", overrides, "One such setting, as key=value");
 }
 
-StatusOr<v1::Settings> SettingsArguments::load_settings() const {
+StatusOr<v1::Settings> SettingsArguments::parse_settings() const {
   SUBSPACE_ASSIGN_OR_RETURN(TomlReader root, TomlReader::parse_with_overrides(file, overrides));
   v1::Settings settings;
   std::filesystem::path bodies_file;
@@ -105,6 +105,11 @@ StatusOr<v1::Settings> SettingsArguments::load_settings() const {
     SUBSPACE_RETURN_IF_ERROR(
         SolarSystem::parse_toml(settings.bodies_toml(), bodies_file.string()).status());
   }
+  return settings;
+}
+
+StatusOr<v1::Settings> SettingsArguments::load_settings() const {
+  SUBSPACE_ASSIGN_OR_RETURN(v1::Settings settings, parse_settings());
   SUBSPACE_RETURN_IF_ERROR(make_universe_rules(settings).status());
   return settings;
 }

@@ -38,6 +38,8 @@ struct PlacementArguments {
 // The settings of a new universe.
 struct SettingsArguments {
   void add_options(CommandLine& command);
+  StatusOr<v1::Settings> parse_settings() const;
+  // Also checks that a universe can have them, with defaults for the others.
   StatusOr<v1::Settings> load_settings() const;
 
   std::string file;

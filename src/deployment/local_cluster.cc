@@ -12,9 +12,9 @@
 #include "deployment/backup_files.h"
 #include "deployment/backup_transfer.h"
 #include "deployment/cluster_calls.h"
-#include "deployment/settings_changes.h"
 #include "net/socket.h"
 #include "net/thread_scheduling.h"
+#include "node/settings_changes.h"
 
 namespace subspace {
 namespace {

@@ -27,9 +27,10 @@ constexpr Duration kIdleFrameInterval = kServerKeepaliveInterval * 9 / 10;
 
 // Twice what the rate limits admit: a client that merely exceeds one is told so by its refusals,
 // and only a flood is slowed down.
-uint64_t get_input_rate(const v1::Settings& settings) {
-  return 2 * (uint64_t{settings.max_updates_per_second()} + settings.max_commands_per_second() +
-              settings.max_reads_per_second());
+TokenBucket<MonotonicTime> make_input_limiter(const v1::Settings& settings) {
+  const uint64_t rate = 2 * (uint64_t{settings.max_updates_per_second()} +
+                             settings.max_commands_per_second() + settings.max_reads_per_second());
+  return {Duration(1s) / rate, 5s};
 }
 
 // A node that knows no leader is cut off or fenced, and its topology may be of any age.
@@ -58,7 +59,7 @@ ClientConnection::ClientConnection(uint64_t id, std::unique_ptr<Connection> tran
       context_(context),
       owner_(owner),
       transport_(std::move(transport)),
-      input_limiter_(Duration(1s) / get_input_rate(context.settings), 5s),
+      input_limiter_(make_input_limiter(context.settings)),
       receive_time_(context.loop.get_time()),
       send_time_(receive_time_),
       liveness_index_(context.liveness_timers.add_owner(*this)) {
@@ -101,6 +102,17 @@ void ClientConnection::send_reply(uint64_t request_id, const v1::Reply& reply) {
   append_reply_field(request_id, reply, pending_fields_);
   if (pending_fields_.size() > kMaxPendingBytes) write_pending_fields();
   schedule_frame(Urgency::kImmediate);
+}
+
+void ClientConnection::announce_settings(const v1::Settings& previous) {
+  if (transport_ == nullptr) return;
+  input_limiter_ = make_input_limiter(context_.settings);
+  if (session_ != nullptr) session_->on_settings_changed(previous);
+  if (!is_welcomed_) return;
+  former_max_pending_requests_ =
+      std::max(former_max_pending_requests_, previous.max_pending_requests());
+  has_unsent_settings_ = true;
+  schedule_frame(Urgency::kDelivery);
 }
 
 void ClientConnection::suggest_redirect(std::string_view address) {
@@ -189,7 +201,8 @@ Refusal ClientConnection::check_frame(const v1::ClientFrame& frame) const {
   if (!is_welcomed_ && !frame.requests().empty()) {
     return make_error(v1::MALFORMED_FRAME, "a request was sent before the Welcome");
   }
-  if (frame.requests_size() > int64_t{context_.settings.max_pending_requests()}) {
+  if (frame.requests_size() >
+      int64_t{std::max(context_.settings.max_pending_requests(), former_max_pending_requests_)}) {
     return make_error(v1::LIMIT_EXCEEDED,
                       "request count {} of one frame exceeds max_pending_requests {}",
                       frame.requests_size(), context_.settings.max_pending_requests());
@@ -244,6 +257,9 @@ std::string& ClientConnection::begin_frame(MonotonicTime now) {
     if (has_unsent_addresses_ && knows_any_leader(context_)) {
       has_unsent_addresses_ = false;
       append_address_fields(context_, frame);
+    }
+    if (std::exchange(has_unsent_settings_, false)) {
+      append_message_field(v1::ServerFrame::kSettingsFieldNumber, context_.settings, frame);
     }
     if (now >= next_cluster_time_report_) {
       next_cluster_time_report_ = now + kIdleFrameInterval;

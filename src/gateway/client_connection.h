@@ -47,6 +47,7 @@ class ClientConnection final : private ConnectionHandler,
   void schedule_delivery(const FrameRequest& request) {
     context_.scheduler.schedule_delivery(*this, request);
   }
+  void announce_settings(const v1::Settings& previous);
   void suggest_redirect(std::string_view address);
   // The next frame lists the cluster's addresses. None is scheduled, because a keepalive is due.
   void advertise_addresses() { has_unsent_addresses_ = true; }
@@ -104,8 +105,11 @@ class ClientConnection final : private ConnectionHandler,
   bool is_operator_ = false;
   bool is_welcomed_ = false;
   bool has_unsent_addresses_ = false;
+  bool has_unsent_settings_ = false;
   bool is_reading_paused_ = false;
   TokenBucket<MonotonicTime> input_limiter_;
+  // The highest max_pending_requests that the client may still be going by.
+  uint32_t former_max_pending_requests_ = 0;
   std::optional<Congestion> congestion_;
   // At, and since, the last liveness check.
   uint64_t received_bytes_ = 0;

@@ -75,6 +75,10 @@ void Gateway::set_cluster_addresses(std::vector<std::string> addresses) {
   for (auto& [id, client] : clients_) client.connection->advertise_addresses();
 }
 
+void Gateway::announce_settings(const v1::Settings& previous) {
+  for (auto& [id, client] : clients_) client.connection->announce_settings(previous);
+}
+
 void Gateway::on_closed(ClientConnection& connection) {
   --context_.statistics.connection_count;
   if (clients_.at(connection.get_id()).shard) admission_.on_player_left();

@@ -22,6 +22,8 @@ class Gateway final : private ClientConnection::Owner {
           Callback<double()> get_pressure);
 
   // Takes over a connection from any client listener.
+  // Tells every client that the settings have changed from `previous`.
+  void announce_settings(const v1::Settings& previous);
   void accept_connection(std::unique_ptr<Connection> transport);
 
   // The client addresses of all nodes that are not draining, stopping or fenced. Each client is

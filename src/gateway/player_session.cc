@@ -1,12 +1,15 @@
 #include "gateway/player_session.h"
 
 #include <algorithm>
+#include <array>
 
 #include "common/prefetch.h"
 #include "gateway/cpu_costs.h"
 #include "gateway/frame_codec.h"
 #include "model/history_errors.h"
+#include "model/protocol.h"
 #include "model/reply.h"
+#include "shard/request_kinds.h"
 #include "view/release.h"
 
 namespace subspace {
@@ -75,6 +78,16 @@ void PlayerSession::send_welcome(const v1::Welcome& welcome) {
   connection_.send_welcome(welcome);
 }
 
+void PlayerSession::on_settings_changed(const v1::Settings& previous) {
+  const auto get_view_settings = [](const v1::Settings& settings) {
+    return std::array{settings.view_radius_m(), settings.max_view_size(), settings.near_set_size(),
+                      settings.max_view_warp_rate()};
+  };
+  if (viewer_ != nullptr && get_view_settings(context_.settings) != get_view_settings(previous)) {
+    viewer_->set_focus(v1::Focus(viewer_->get_focus()));
+  }
+}
+
 void PlayerSession::handle_frame(const v1::ClientFrame& frame) {
   link_->report_activity();
   const MonotonicTime now = context_.loop.get_time();
@@ -94,7 +107,10 @@ void PlayerSession::handle_updates(std::span<const UpdateRequest> requests, Mono
 
 void PlayerSession::handle_update(const UpdateRequest& request, MonotonicTime now) {
   if (const Refusal refusal = context_.validator.check_update(request)) {
-    return send_reply(request.request_id, make_error_reply(*refusal));
+    v1::Request message;
+    message.set_request_id(request.request_id);
+    encode_update(request.update, *message.mutable_update());
+    return refuse_request(message, *refusal, now);
   }
   ++unanswered_update_count_;
   link_->submit_update(request, now);
@@ -108,7 +124,7 @@ void PlayerSession::handle_request(const v1::Request& request, MonotonicTime now
       request.has_operator_request()
           ? make_error(v1::PERMISSION_DENIED, "operator_request needs an operator token")
           : context_.validator.check_request(request);
-  if (refusal) return send_reply(request.request_id(), make_error_reply(*refusal));
+  if (refusal) return refuse_request(request, *refusal, now);
 
   switch (request.kind_case()) {
     case v1::Request::kSendChat:
@@ -187,17 +203,25 @@ void PlayerSession::handle_read(const v1::Request& request, MonotonicTime now) {
   }
 }
 
+// An earlier attempt may have taken effect under a higher limit, which only the shard knows.
+void PlayerSession::refuse_request(const v1::Request& request, const v1::Error& error,
+                                   MonotonicTime now) {
+  const bool has_effect =
+      is_vessel_request(request) || changes_clock(request) || request.has_send_chat();
+  if (error.code() != v1::LIMIT_EXCEEDED || !has_effect ||
+      request.update().update_number() > kMaxSequence) {
+    return send_reply(request.request_id(), make_error_reply(error));
+  }
+  submitted_requests_.emplace(
+      link_->submit_refusal(request, error),
+      SubmittedRequest{request.request_id(), now, &context_.statistics.command});
+}
+
 void PlayerSession::submit_request(const v1::Request& request, MonotonicTime now,
                                    WaitHistogram& histogram) {
-  CallId call;
-  if (const Refusal refusal = admit_command(request)) {
-    // The shard must see it, in case an earlier attempt took effect, but needs no content.
-    v1::Request header = request;
-    header.clear_kind();
-    call = link_->submit_refusal(header, *refusal);
-  } else {
-    call = link_->submit(request);
-  }
+  // The shard must see a refused request too, in case an earlier attempt took effect.
+  const Refusal refusal = admit_command(request);
+  const CallId call = refusal ? link_->submit_refusal(request, *refusal) : link_->submit(request);
   submitted_requests_.emplace(call, SubmittedRequest{request.request_id(), now, &histogram,
                                                      request.send_chat().channel().has_name()});
 }

@@ -29,6 +29,7 @@ class PlayerSession final : public Session, private PlayerListener, private View
   }
   void append_clock_fields(std::string& frame) override;
   void append_stream_fields(std::string& frame) override;
+  void on_settings_changed(const v1::Settings& previous) override;
   void on_login_timeout() override { link_->end_login(); }
 
  private:
@@ -64,6 +65,7 @@ class PlayerSession final : public Session, private PlayerListener, private View
   void send_welcome(const v1::Welcome& welcome);
   void handle_request(const v1::Request& request, MonotonicTime now);
   void handle_update(const UpdateRequest& request, MonotonicTime now);
+  void refuse_request(const v1::Request& request, const v1::Error& error, MonotonicTime now);
   void handle_read(const v1::Request& request, MonotonicTime now);
   // Both charge the account's budgets.
   Refusal admit_read(const v1::Request& request);

@@ -30,6 +30,7 @@ class Session {
   // Appends the output that can coalesce or wait. It is not called while the client is slow.
   virtual void append_stream_fields(std::string& /*frame*/) {}
 
+  virtual void on_settings_changed(const v1::Settings& /*previous*/) {}
   // The client has been silent for login_timeout_ms.
   virtual void on_login_timeout() {}
 };

@@ -43,6 +43,9 @@ class History {
 
   const SolarSystem& get_solar_system() const { return system_; }
   const HistoryOptions& get_options() const { return options_; }
+  void apply_settings(const v1::Settings& settings) {
+    options_ = make_history_options(settings, options_);
+  }
   ColdTier& get_cold_tier() const { return *cold_tier_; }
 
   // The vessels of `shards` that may meet `scene`, once each and in id order. It omits none that
@@ -103,7 +106,8 @@ class History {
   EventLoop& loop_;
   KeyValueStore& store_;
   const SolarSystem& system_;
-  const HistoryOptions options_;
+  // Background work takes a copy.
+  HistoryOptions options_;
   // Indexed by shard id.
   std::vector<Attachment> attachments_;
   uint64_t attach_count_ = 0;

@@ -14,10 +14,15 @@ class Settings;
 
 struct HistoryOptions {
   bool is_exact_for_ever() const { return exact_retention < 0ms; }
+  Milliseconds get_detail_retention() const {
+    return is_exact_for_ever() ? former_exact_retention : exact_retention;
+  }
 
   uint32_t shard_count = 96;
   // In cluster time. Negative keeps every version for ever.
   Milliseconds exact_retention = 10min;
+  // For the detail that was written before `exact_retention` became negative.
+  Milliseconds former_exact_retention = 10min;
   double position_tolerance_m = 25;
   double velocity_tolerance_m_s = 1;
 

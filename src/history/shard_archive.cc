@@ -161,7 +161,7 @@ StatusOr<LoadedShard> load_archive(const SolarSystem& system, const HistoryOptio
     const VesselId vessel = parse_vessel_key(cursor->get_key());
     SUBSPACE_ASSIGN_OR_RETURN(const auto record, decode_vessel_record(cursor->get_value(), vessel));
     heads.insert_record(vessel, record);
-    ClusterTime expiry_time = record.get_detail_expiry_time(options.exact_retention);
+    ClusterTime expiry_time = record.get_detail_expiry_time(options.get_detail_retention());
     if (record.is_removed() && expiry_time <= loaded.summary.log_time &&
         ++migrated_count <= kMaxMigratedTombstoneCount) {
       expiry_time = loaded.summary.log_time + 1ms;

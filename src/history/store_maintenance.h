@@ -19,7 +19,7 @@ class StoreMaintenance {
   // Detail files hold all shards, so they expire by the highest log time of any.
   void observe_log_time(ClusterTime time) { log_time_ = std::max(log_time_, time); }
   // Readers ignore detail written at or before this time.
-  ClusterTime get_detail_cutoff() const { return log_time_ - options_.exact_retention; }
+  ClusterTime get_detail_cutoff() const { return log_time_ - options_.get_detail_retention(); }
 
   uint64_t get_uncompacted_bytes() const { return uncompacted_bytes_; }
   void add_uncompacted_bytes(uint64_t bytes) { uncompacted_bytes_ += bytes; }

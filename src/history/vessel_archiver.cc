@@ -87,7 +87,7 @@ size_t VesselArchiver::append_keyframes(std::span<const Version> versions) {
 
 void VesselArchiver::append_detail(std::span<const Version> versions, bool are_all_keyframes) {
   std::erase_if(record_.detail_chunks, [&](const DetailChunkEntry& entry) {
-    return context_.log_time - entry.write_time >= context_.options.exact_retention;
+    return context_.log_time - entry.write_time >= context_.options.get_detail_retention();
   });
   // The listed chunks must have no gap, so only the first may be omitted.
   if (are_all_keyframes && record_.detail_chunks.empty()) return;
@@ -114,7 +114,7 @@ void VesselArchiver::write_record() {
     record_.open_chunk.reset();
   }
   const ClusterTime detail_expiry_time =
-      record_.get_detail_expiry_time(context_.options.exact_retention);
+      record_.get_detail_expiry_time(context_.options.get_detail_retention());
   const bool leaves_heads = record_.is_removed() && detail_expiry_time <= context_.log_time;
   if (leaves_heads) record_.detail_chunks.clear();
   std::string key = make_vessel_key(context_.shard, vessel_);

@@ -119,16 +119,33 @@ Status set_addresses(internal::Topology& topology, const internal::SetAddresses&
   return absl::OkStatus();
 }
 
+Status replace_settings(internal::Topology& topology, const internal::ReplaceSettings& request) {
+  constexpr int kMaxRequestKeyCount = 64;
+  if (request.base_settings_version() != topology.settings_version()) {
+    return absl::AbortedError("another request has changed the settings meanwhile");
+  }
+  if (topology.settings_version() == 0) *topology.mutable_founding_settings() = topology.settings();
+  *topology.mutable_settings() = request.settings();
+  topology.set_settings_version(topology.settings_version() + 1);
+  auto& keys = *topology.mutable_settings_request_keys();
+  if (keys.size() == kMaxRequestKeyCount) keys.erase(keys.begin());
+  *keys.Add() = request.request_key();
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 bool is_membership_change(const internal::ControlRequest& request) {
   return request.has_add_nodes() || request.has_drain_nodes() || request.has_remove_nodes() ||
-         request.has_set_addresses();
+         request.has_set_addresses() || request.has_replace_settings();
 }
 
 StatusOr<internal::Topology> apply_membership_change(internal::Topology topology,
                                                      const internal::ClusterStatus& status,
                                                      const internal::ControlRequest& request) {
+  if (request.has_replace_settings()) {
+    SUBSPACE_RETURN_IF_ERROR(replace_settings(topology, request.replace_settings()));
+  }
   if (request.has_set_addresses()) {
     SUBSPACE_RETURN_IF_ERROR(set_addresses(topology, request.set_addresses()));
   }

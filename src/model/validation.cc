@@ -220,6 +220,7 @@ Refusal RequestValidator::check_operator_request(const v1::OperatorRequest& requ
       return check_chat_read(request.read_chat());
     case v1::OperatorRequest::kListSubspaces:
       return check_page_limit(request.list_subspaces().limit());
+    case v1::OperatorRequest::kChangeSettings:
     case v1::OperatorRequest::kGetUniverseStatus:
       return std::nullopt;
     case v1::OperatorRequest::kReadEvents:

@@ -51,6 +51,7 @@ GatewayServices::GatewayServices(NodeContext& node, const UniverseRules& rules,
       shards(node.loop, node.mesh, node.router, rules.settings),
       views(node.loop, node.mesh, node.router, node.clock, rules.settings, rules.solar_system,
             node.options.view),
+      settings_service(node, channel, shards),
       operations(node.loop, rules.settings, node.topologies.find_topology()->cluster_id(),
                  validator, node.clock, shards, views, directory),
       pressures(node.loop, node.mesh, [&node] { return node.get_pressure(); }),
@@ -59,6 +60,8 @@ GatewayServices::GatewayServices(NodeContext& node, const UniverseRules& rules,
               node.id, make_gateway_options(node), [this] { return pressures.get_pressure(); }),
       connection_balancer(node, channel, gateway) {
   shards.set_directory_listener(&directory);
+  operations.set_settings_handler(
+      std::bind_front(&SettingsService::change_settings, &settings_service));
 }
 
 std::vector<std::pair<const char*, const WaitHistogram*>> GatewayServices::list_waits() const {

@@ -5,6 +5,7 @@
 #include "node/connection_balancer.h"
 #include "node/node_context.h"
 #include "node/pressure_exchange.h"
+#include "node/settings_service.h"
 #include "node/universe_rules.h"
 #include "operations/operator_service.h"
 #include "shard_link/shard_client.h"
@@ -25,6 +26,7 @@ struct GatewayServices {
   SubspaceDirectory directory;
   ShardClient shards;
   ViewService views;
+  SettingsService settings_service;
   OperatorService operations;
   PressureExchange pressures;
   Gateway gateway;

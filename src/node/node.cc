@@ -135,16 +135,30 @@ void Node::on_topology_changed(const internal::Topology& topology) {
   if (const Status status = start_services(topology); !status.ok()) {
     return context_.on_fatal_error(status);
   }
+  if (gateway_services_ && topology.settings_version() != settings_version_)
+    apply_settings(topology);
   if (gateway_services_) gateway_services_->apply_topology(context_);
   if (!data_services_) return;
   data_services_->reconciler->on_topology_changed();
   data_services_->update_vacated_shards(context_);
 }
 
+void Node::apply_settings(const internal::Topology& topology) {
+  settings_version_ = topology.settings_version();
+  const v1::Settings previous = std::exchange(rules_->settings, topology.settings());
+  gateway_services_->directory.set_retention(
+      Milliseconds(rules_->settings.subspace_retention_ms()));
+  gateway_services_->gateway.announce_settings(previous);
+  if (!data_services_) return;
+  data_services_->history.apply_settings(rules_->settings);
+  data_services_->shard_server.set_settings_version(settings_version_);
+}
+
 Status Node::start_services(const internal::Topology& topology) {
   const internal::NodeRecord* record = find_node_record(topology, context_.id);
   if (record == nullptr || gateway_services_) return absl::OkStatus();
   SUBSPACE_ASSIGN_OR_RETURN(rules_, make_universe_rules(topology.settings()));
+  settings_version_ = topology.settings_version();
   context_.clock.raise_to(ClusterTime(topology.start_time()));
   gateway_services_ = std::make_unique<GatewayServices>(context_, *rules_, control_.get_channel());
   if (!record->is_gateway_only()) {

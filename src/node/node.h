@@ -55,12 +55,14 @@ class Node {
   // Ignores the replicas that `is_excused` selects.
   Status check_replicas(Callback<bool(const GroupStatus&)> is_excused) const;
   void on_topology_changed(const internal::Topology& topology);
+  void apply_settings(const internal::Topology& topology);
   Status start_services(const internal::Topology& topology);
 
   NodeContext context_;
   ControlService control_{*this};
   AddressAnnouncer address_announcer_{context_, control_};
-  std::shared_ptr<const UniverseRules> rules_;
+  std::shared_ptr<UniverseRules> rules_;
+  uint64_t settings_version_ = 0;
   std::unique_ptr<GatewayServices> gateway_services_;
   std::unique_ptr<DataServices> data_services_;
   MonotonicTime services_start_time_;

@@ -94,16 +94,16 @@ Status check_frame_sizes(const v1::Settings& settings) {
 
 }  // namespace
 
-StatusOr<std::shared_ptr<const UniverseRules>> make_universe_rules(const v1::Settings& settings) {
+StatusOr<std::shared_ptr<UniverseRules>> make_universe_rules(const v1::Settings& settings) {
   SUBSPACE_RETURN_IF_ERROR(check_ranges(settings));
   SUBSPACE_RETURN_IF_ERROR(check_good_allowances(settings));
   SUBSPACE_RETURN_IF_ERROR(check_frame_sizes(settings));
   if (settings.bodies_toml().empty()) {
-    return std::make_shared<const UniverseRules>(settings, SolarSystem::get_built_in());
+    return std::make_shared<UniverseRules>(settings, SolarSystem::get_built_in());
   }
   SUBSPACE_ASSIGN_OR_RETURN(SolarSystem solar_system,
                             SolarSystem::parse_toml(settings.bodies_toml(), "bodies_toml"));
-  return std::make_shared<const UniverseRules>(settings, std::move(solar_system));
+  return std::make_shared<UniverseRules>(settings, std::move(solar_system));
 }
 
 }  // namespace subspace

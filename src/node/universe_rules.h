@@ -8,13 +8,14 @@
 
 namespace subspace {
 
-// What is fixed when a cluster is created. Background work reads it too.
 struct UniverseRules {
+  // They follow the topology, so only the event loop may read them.
   v1::Settings settings;
+  // Background work reads it too.
   SolarSystem solar_system;
 };
 
 // Fails, naming the setting and its range, if no cluster can run on `settings`.
-StatusOr<std::shared_ptr<const UniverseRules>> make_universe_rules(const v1::Settings& settings);
+StatusOr<std::shared_ptr<UniverseRules>> make_universe_rules(const v1::Settings& settings);
 
 }  // namespace subspace

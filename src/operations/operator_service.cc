@@ -53,11 +53,12 @@ void OperatorService::execute_request(const Identity& caller, uint64_t client_id
     return on_reply(make_error_reply(*refusal));
   }
   if (OperatorReads::is_read(request)) return reads_.execute_read(request, std::move(on_reply));
-  writes_.execute_write({.client_id = client_id,
-                         .request_id = request_id,
-                         .receive_time = clock_.get_time(),
-                         .request = request},
-                        std::move(on_reply));
+  OperatorCommand command{.client_id = client_id,
+                          .request_id = request_id,
+                          .receive_time = clock_.get_time(),
+                          .request = request};
+  if (request.has_change_settings()) return change_settings_(command, std::move(on_reply));
+  writes_.execute_write(std::move(command), std::move(on_reply));
 }
 
 }  // namespace subspace

@@ -19,6 +19,10 @@ class OperatorService {
                   const RequestValidator& validator, const ClusterClock& clock, ShardClient& shards,
                   ViewService& views, const SubspaceDirectory& directory);
 
+  // Executes ChangeSettings, which the metadata group decides. Set it before the first request.
+  using SettingsHandler = Callback<void(const OperatorCommand&, ReplyCallback)>;
+  void set_settings_handler(SettingsHandler handler) { change_settings_ = std::move(handler); }
+
   // A repeated (client_id, request_id) has one effect. `on_reply` gets operator_result or error,
   // possibly before this returns.
   void execute_request(const Identity& caller, uint64_t client_id, uint64_t request_id,
@@ -29,6 +33,7 @@ class OperatorService {
   const ClusterClock& clock_;
   OperatorReads reads_;
   OperatorWrites writes_;
+  SettingsHandler change_settings_;
 };
 
 }  // namespace subspace

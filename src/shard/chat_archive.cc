@@ -1,6 +1,7 @@
 #include "shard/chat_archive.h"
 
 #include "shard/channel_key.h"
+#include "shard/shard_settings.h"
 #include "tiering/segment_catalog.h"
 
 namespace subspace {
@@ -110,9 +111,7 @@ void ChatArchive::release_written(size_t redaction_count) {
 }
 
 std::optional<ClusterTime> ChatArchive::get_expiry_time() const {
-  const Milliseconds retention(context_.settings.chat_retention_ms());
-  if (retention < 0ms) return std::nullopt;
-  return context_.now - retention;
+  return context_.settings_state.get_chat_expiry_time(context_.now);
 }
 
 }  // namespace subspace

@@ -16,6 +16,7 @@
 #include "shard/host_reading.h"
 #include "shard/operator_command.h"
 #include "subspace/v1/request.pb.h"
+#include "subspace/v1/settings.pb.h"
 #include "tiering/cold_segment.h"
 
 // The commands of a shard's log.
@@ -143,12 +144,18 @@ struct BudgetCommand {
   BudgetState state;
 };
 
+struct SetSettingsCommand {
+  // As in the topology. A command that is not newer than the shard's settings is ignored.
+  uint64_t settings_version = 0;
+  v1::Settings settings;
+};
+
 // Applying any command a second time has no further effect, so a sender may always resend.
 using Command =
     std::variant<UpdateCommand, RequestCommand, LoginCommand, KeepaliveCommand, LoginTimeoutCommand,
                  DeliveryCommand, OperatorCommand, PromiseFloorCommand, CommitFloorCommand,
                  SampleFloorCommand, SetMedianCommand, HostReadingCommand, SegmentChange,
-                 DictionaryCommand, RealTimeCommand, BudgetCommand>;
+                 DictionaryCommand, RealTimeCommand, BudgetCommand, SetSettingsCommand>;
 
 std::string encode_command(const Origin& origin, const Command& command,
                            uint8_t version = kShardFormatVersion);

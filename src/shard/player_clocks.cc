@@ -101,6 +101,14 @@ UniverseTime PlayerClocks::get_earliest_stamp(const Account& account,
   return std::max(account.min_stamp, clock->get_time(oldest_time));
 }
 
+void PlayerClocks::store_earliest_stamps() {
+  for (const PlayerId player :
+       players_.accounts.select_keys([](PlayerId, const Account&) { return true; })) {
+    Account& account = players_.accounts.get_mutable(player);
+    account.min_stamp = get_earliest_stamp(account, players_.sessions.find(player));
+  }
+}
+
 Refusal PlayerClocks::check_stamp(const Account& account, const SessionState& session,
                                   UniverseTime stamp, Milliseconds upload_time) const {
   if (const UniverseTime time = account.clock.get_time(context_.now); stamp > time) {

@@ -35,6 +35,8 @@ class PlayerClocks {
   // The lowest stamp that the player may give a new write. It never decreases.
   UniverseTime get_earliest_stamp(const Account& account, const SessionState* session) const;
   // `upload_time` extends max_stamp_age_ms.
+  // Call before max_stamp_age_ms rises, which would otherwise lower them past the promised floor.
+  void store_earliest_stamps();
   Refusal check_stamp(const Account& account, const SessionState& session, UniverseTime stamp,
                       Milliseconds upload_time = 0ms) const;
 

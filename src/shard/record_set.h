@@ -35,6 +35,7 @@ enum class RecordKind : uint8_t {
   kRealTimeOffsets = 21,
   kEventSerial = 22,
   kBudgets = 23,
+  kSettings = 24,
 };
 
 // The in-memory records of one kind.

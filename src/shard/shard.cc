@@ -18,22 +18,26 @@ constexpr size_t kBatchSize = HeadTable::kPrefetchBatchSize;
 StatusOr<std::unique_ptr<Shard>> Shard::load(ShardId shard, const v1::Settings& settings,
                                              const SolarSystem& solar_system,
                                              const HistoryOptions& history_options,
-                                             const KeyValueReader& store) {
+                                             const KeyValueReader& store, uint64_t epoch) {
   SUBSPACE_ASSIGN_OR_RETURN(auto history,
                             ShardHistory::load(solar_system, history_options, shard, store));
-  std::unique_ptr<Shard> loaded(new Shard({shard, settings, solar_system}, std::move(history)));
+  std::unique_ptr<Shard> loaded(
+      new Shard(shard, settings, epoch, solar_system, std::move(history)));
   SUBSPACE_RETURN_IF_ERROR(loaded->records_.load_records(store));
   loaded->context_.rules_version =
       std::max(loaded->stored_rules_version_.get(), kOldestShardFormatVersion);
+  loaded->settings_.select_stored_settings();
   loaded->outcomes_.rebuild_index();
   loaded->scheduler_.rebuild_index();
   loaded->pair_writes_.rebuild_index();
   return loaded;
 }
 
-Shard::Shard(const ShardContext& context, std::unique_ptr<ShardHistory> history)
-    : context_(context),
-      records_(context.shard),
+Shard::Shard(ShardId shard, const v1::Settings& settings, uint64_t epoch,
+             const SolarSystem& solar_system, std::unique_ptr<ShardHistory> history)
+    : records_(shard),
+      settings_(records_, settings, epoch),
+      context_{shard, settings_.get_settings(), solar_system, settings_},
       stored_rules_version_(records_, RecordKind::kRulesVersion),
       history_(std::move(history)),
       mailboxes_(context_, records_),
@@ -117,6 +121,14 @@ void Shard::select_rules(std::string_view encoded_command) {
   }
 }
 
+void Shard::change_settings(const SetSettingsCommand& command) {
+  if (command.settings_version <= settings_.get_version()) return;
+  if (command.settings.max_stamp_age_ms() > context_.settings.max_stamp_age_ms()) {
+    clocks_.store_earliest_stamps();
+  }
+  settings_.apply_change(command, context_.now);
+}
+
 void Shard::advance_time(ClusterTime time) {
   const ClusterTime previous_time = std::exchange(context_.now, time);
   history_->set_log_time(time);
@@ -160,6 +172,10 @@ Status Shard::apply_command(std::string_view encoded) {
       [&](DeliveryCommand& delivery) { mailboxes_.accept_delivery(delivery); },
       [&](OperatorCommand& request) { operator_commands_.apply_command(origin, request); },
       [&](RealTimeCommand& time) { real_times_.set_offset(context_.now, time.offset_ms); },
+      [&](SetSettingsCommand& change) {
+        change_settings(change);
+        context_.send_reply(origin, {});
+      },
       [&](SetMedianCommand& median) {
         reference_.set_median(median);
         context_.send_reply(origin, {});

@@ -8,6 +8,7 @@
 #include "shard/operator_commands.h"
 #include "shard/reference_time.h"
 #include "shard/request_admission.h"
+#include "shard/shard_settings.h"
 
 namespace subspace {
 
@@ -15,11 +16,12 @@ namespace subspace {
 // each command and mailbox message to one of them. After load() it belongs to the event loop.
 class Shard {
  public:
-  // Reads the last checkpoint, on any thread. `settings` and `solar_system` outlive the shard.
+  // Reads the last checkpoint, on any thread. `solar_system` outlives the shard. `settings` and
+  // `epoch` are as in ShardSettings.
   static StatusOr<std::unique_ptr<Shard>> load(ShardId shard, const v1::Settings& settings,
                                                const SolarSystem& solar_system,
                                                const HistoryOptions& history_options,
-                                               const KeyValueReader& store);
+                                               const KeyValueReader& store, uint64_t epoch = 0);
   ~Shard();
 
   // The first call on the loop. `time` is the log time of the checkpoint.
@@ -36,6 +38,7 @@ class Shard {
   const ShardContext& get_context() const { return context_; }
   const ShardHistory& get_history() const { return *history_; }
   const BudgetTable& get_budgets() const { return budgets_; }
+  uint64_t get_settings_version() const { return settings_.get_version(); }
   const PlayerTables& get_players() const { return players_; }
   const EventsByName& get_events() const { return events_.get_events(); }
   const ReferenceTime& get_reference() const { return reference_; }
@@ -48,17 +51,20 @@ class Shard {
   Mailboxes& get_mailboxes() { return mailboxes_; }
 
  private:
-  Shard(const ShardContext& context, std::unique_ptr<ShardHistory> history);
+  Shard(ShardId shard, const v1::Settings& settings, uint64_t epoch,
+        const SolarSystem& solar_system, std::unique_ptr<ShardHistory> history);
 
   void select_rules(std::string_view encoded_command);
+  void change_settings(const SetSettingsCommand& command);
   void advance_time(ClusterTime time);
   Status apply_batch(std::span<const std::string_view> commands);
   Status apply_command(std::string_view encoded);
   void apply_received_messages();
   void answer_owner_clock_query(OwnerClockQuery query);
 
-  ShardContext context_;
   RecordSet records_;
+  ShardSettings settings_;
+  ShardContext context_;
   // Stored, because an entry without commands also starts and times out requests.
   RecordValue<uint8_t> stored_rules_version_;
   std::unique_ptr<ShardHistory> history_;

@@ -7,6 +7,7 @@
 
 namespace subspace {
 
+class ShardSettings;
 class SolarSystem;
 
 // What all parts of one shard's state machine share. No decision depends on the last two fields.
@@ -20,6 +21,8 @@ struct ShardContext {
   ShardId shard;
   const v1::Settings& settings;
   const SolarSystem& solar_system;
+  // Owns `settings`.
+  const ShardSettings& settings_state;
   // The log time of the newest entry.
   ClusterTime now;
   // The version of the newest applied command. A changed decision tests it, so that the log of an

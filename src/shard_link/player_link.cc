@@ -89,8 +89,12 @@ CallId PlayerLink::submit_sync(const v1::Request& request, const Clock& target) 
 }
 
 CallId PlayerLink::submit_refusal(const v1::Request& request, const v1::Error& error) {
+  // The shard needs only what identifies the request.
+  v1::Request identifier;
+  if (request.has_update())
+    identifier.mutable_update()->set_update_number(request.update().update_number());
   return connection_.submit_command(
-      RequestCommand{make_request_key(login_, request), login_id_, request, {}, error},
+      RequestCommand{make_request_key(login_, request), login_id_, identifier, {}, error},
       {.login_id = login_id_, .request_id = request.request_id()});
 }
 

@@ -129,6 +129,10 @@ void ShardLeader::tick(uint64_t tick_count) {
   if (tick_count % kTicksPerLoginScan == 0) {
     real_time_publisher_.publish_offset();
     scan_logins();
+    if (context_.settings_version > shard_.get_settings_version()) {
+      proposals_.propose_command(
+          encode_command({}, SetSettingsCommand{context_.settings_version, context_.settings}));
+    }
     attachments_.send_frames(true);
     // A gateway that is detached sooner misses the replies to its queued commands, and resends all.
     if (proposals_.is_empty()) attachments_.detach_gateways_with_dropped_commands();

@@ -52,6 +52,8 @@ struct ShardLoad {
 
 struct ShardServerContext : ShardServerDependencies {
   ShardServerOptions options;
+  // Of `settings`, which each leader proposes to its shard if they are newer.
+  uint64_t settings_version = 0;
 };
 
 }  // namespace subspace

@@ -96,14 +96,16 @@ v1::SubspacePage SubspaceDirectory::list_subspaces(const v1::ListSubspaces& requ
 }
 
 void SubspaceDirectory::schedule_expiry(SubspaceId subspace, Entry& entry) {
+  expiry_queue_.erase({entry.expiry_time, subspace});
   entry.expiry_time = loop_.get_time() + retention_;
-  expiry_queue_.emplace_back(entry.expiry_time, subspace);
+  expiry_queue_.emplace(entry.expiry_time, subspace);
 }
 
 void SubspaceDirectory::remove_expired_entries() {
   const MonotonicTime now = loop_.get_time();
-  for (; !expiry_queue_.empty() && expiry_queue_.front().first <= now; expiry_queue_.pop_front()) {
-    const auto position = entries_.find(expiry_queue_.front().second);
+  for (; !expiry_queue_.empty() && expiry_queue_.begin()->first <= now;
+       expiry_queue_.erase(expiry_queue_.begin())) {
+    const auto position = entries_.find(expiry_queue_.begin()->second);
     if (position == entries_.end()) continue;
     const Entry& entry = position->second;
     if (entry.online_count == 0 && entry.event == nullptr && entry.expiry_time <= now) {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <optional>
 #include <string>
 #include <utility>
@@ -18,6 +17,8 @@ namespace subspace {
 class SubspaceDirectory final : public DirectoryListener {
  public:
   SubspaceDirectory(EventLoop& loop, Duration retention);
+
+  void set_retention(Duration retention) { retention_ = retention; }
 
   void on_population_changed(SubspaceId subspace, int64_t change) override;
   void on_events_changed(const EventsByName& events) override;
@@ -50,14 +51,14 @@ class SubspaceDirectory final : public DirectoryListener {
   void remove_expired_entries();
 
   EventLoop& loop_;
-  const Duration retention_;
+  Duration retention_;
   absl::btree_map<SubspaceId, Entry> entries_;
   absl::btree_set<std::pair<int64_t, SubspaceId>> by_population_;
   int64_t total_population_ = 0;
   EventsByName events_;
   std::optional<SubspaceId> pinned_reference_;
   std::optional<SubspaceId> latest_start_;
-  std::deque<std::pair<MonotonicTime, SubspaceId>> expiry_queue_;
+  absl::btree_set<std::pair<MonotonicTime, SubspaceId>> expiry_queue_;
   Timer expiry_timer_;
 };
 

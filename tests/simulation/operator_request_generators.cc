@@ -180,6 +180,25 @@ v1::Request generate_redact_chat(const RequestSource& source) {
   return make_request(request);
 }
 
+// The record checker assumes that the settings which it reads are constant.
+v1::Request generate_change_settings(const RequestSource& source) {
+  SeededRandom& random = source.random;
+  v1::ChangeSettings request;
+  v1::Settings& settings = *request.mutable_settings();
+  settings.set_max_warp_rate(choose_value(random, {3, 100'000, 100'000}));
+  settings.set_max_commands_per_second(choose_value(random, {3, 50, 50, 50}));
+  settings.set_max_vessels_per_account(choose_value(random, {3, 10'000}));
+  settings.set_daily_goods_allowance(choose_value(random, {100, 100'000}));
+  if (random.generate_bool(0.2)) {
+    settings.set_max_payload_bytes(4);
+    settings.set_max_definition_bytes(4);
+  } else {
+    request.add_reset_names("max_payload_bytes");
+    request.add_reset_names("max_definition_bytes");
+  }
+  return make_request(request);
+}
+
 v1::Request generate_other_read(const RequestSource& source) {
   v1::OperatorRequest request;
   switch (source.random.generate_below(3)) {
@@ -218,6 +237,7 @@ void add_operator_requests(RequestMix& mix, SeededRandom& random) {
   mix.add_varied(random, random.generate_below(2), generate_account_request<v1::EraseAccount>);
   mix.add_varied(random, 6, generate_change_account);
   mix.add_varied(random, 3, generate_advance_idle_accounts);
+  mix.add_varied(random, 3, generate_change_settings);
   mix.add_varied(random, 2, generate_configure_channel);
   mix.add_varied(random, 3, generate_redact_chat);
 }

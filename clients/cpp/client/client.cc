@@ -87,6 +87,7 @@ void Client::on_frame(const v1::ServerFrame& frame, MonotonicTime now) {
   const bool is_new_epoch = frame.has_welcome() && welcome_.protocol_version() != 0 &&
                             frame.welcome().epoch() != welcome_.epoch();
   if (frame.has_welcome()) accept_welcome(frame.welcome(), is_new_epoch);
+  if (frame.has_settings()) *welcome_.mutable_settings() = frame.settings();
   clock_.accept_time(UniverseTime(frame.universe_time()), now);
   if (frame.has_clock()) clock_.accept_clock(decode_clock(frame.clock()));
   if (frame.cluster_time() != 0) requests_.set_cluster_time(ClusterTime(frame.cluster_time()));
@@ -118,6 +119,7 @@ void Client::accept_welcome(const v1::Welcome& welcome, bool is_new_epoch) {
 
 void Client::dispatch_frame(const v1::ServerFrame& frame, MonotonicTime now) {
   if (frame.has_welcome()) listener_->on_welcome(frame.welcome());
+  if (frame.has_settings()) listener_->on_settings_change(frame.settings());
   if (frame.has_clock()) listener_->on_clock_change(clock_.get_clock());
   if (frame.has_view()) listener_->on_view_update(frame.view());
   for (const auto& version : frame.tracked_versions()) listener_->on_tracked_version(version);

@@ -19,6 +19,8 @@ class ClientListener {
   // The universe was restored from a backup: discard all that is known about it. The client has
   // failed its unanswered requests, and on_welcome() follows.
   virtual void on_epoch_change() {}
+  // An operator has changed the settings during this connection.
+  virtual void on_settings_change(const v1::Settings&) {}
   virtual void on_clock_change(const Clock&) {}
   virtual void on_view_update(const v1::ViewUpdate&) {}
   virtual void on_tracked_version(const v1::VesselVersion&) {}

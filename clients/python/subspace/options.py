@@ -16,6 +16,9 @@ class Listener:
     def on_epoch_change(self) -> None:
         """The universe was restored from a backup: discard all that is known about it."""
 
+    def on_settings_change(self, settings: v1.Settings) -> None:
+        """An operator has changed the settings during this connection."""
+
     def on_clock_change(self, clock: v1.Clock) -> None:
         """With each Welcome, and after a warp or a sync."""
 

@@ -92,6 +92,9 @@ class Session:
         self.view.apply_frame(frame)
         if frame.HasField("welcome"):
             self._accept_welcome(frame.welcome)
+        if frame.HasField("settings"):
+            self.welcome.settings.CopyFrom(frame.settings)
+            _notify_listener(self._listener.on_settings_change, frame.settings)
         if frame.HasField("clock"):
             _notify_listener(self._listener.on_clock_change, frame.clock)
         if frame.HasField("view"):

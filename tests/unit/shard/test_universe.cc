@@ -59,12 +59,25 @@ uint64_t TestUniverse::apply(ShardId shard, const Command& command) {
   return last_call_number_;
 }
 
+void TestUniverse::propagate_settings() {
+  for (TestReplica& replica : replicas_) {
+    Shard& shard = replica.get_shard();
+    if (shard.get_context().settings.SerializeAsString() == settings_.SerializeAsString()) continue;
+    const std::string encoded = encode_command(
+        {}, SetSettingsCommand{shard.get_settings_version() + 1, settings_}, command_version_);
+    const std::string_view command = encoded;
+    EXPECT_TRUE(shard.apply_entry(now_, {&command, 1}).ok());
+  }
+}
+
 void TestUniverse::apply_encoded(ShardId shard, std::string_view command) {
+  propagate_settings();
   for (const size_t index : {0, 1})
     EXPECT_TRUE(get_replica(shard, index).get_shard().apply_entry(now_, {&command, 1}).ok());
 }
 
 void TestUniverse::advance_time(Milliseconds duration) {
+  propagate_settings();
   now_ = now_ + duration;
   for (TestReplica& replica : replicas_)
     EXPECT_TRUE(replica.get_shard().apply_entry(now_, {}).ok());
@@ -175,6 +188,7 @@ PlayerId TestUniverse::find_pilot(VesselId vessel) {
 }
 
 void TestUniverse::on_reply(const Origin& origin, const v1::Reply& reply) {
+  if (origin.call_number == 0) return;
   EXPECT_TRUE(replies_.emplace(origin.call_number, reply).second) << "a call has two replies";
 }
 

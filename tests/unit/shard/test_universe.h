@@ -117,6 +117,7 @@ class TestUniverse : public testing::Test, public ShardListener {
   void on_sender_redacted(PlayerId) override {}
   void on_events_changed() override {}
 
+  // The shards switch to changed settings before their next entry.
   v1::Settings settings_;
   // Of the commands that apply() encodes.
   uint8_t command_version_ = kShardFormatVersion;
@@ -127,6 +128,8 @@ class TestUniverse : public testing::Test, public ShardListener {
   std::vector<v1::ChatMessage> chat_messages_;
 
  private:
+  void propagate_settings();
+
   Simulation simulation_;
   std::deque<TestReplica> replicas_;
   uint64_t last_call_number_ = 0;

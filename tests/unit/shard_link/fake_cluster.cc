@@ -37,7 +37,9 @@ FakeCluster::Node::Node(FakeCluster& cluster, NodeId id, const ShardServerOption
              options) {
   for (uint16_t shard = 0; shard < kShardCount; ++shard) {
     FakeReplica& replica = replicas[shard];
-    replica.state_machine = server.make_loader()(ShardId(shard), machine.get_store()).value();
+    replica.state_machine =
+        server.make_loader(cluster.settings, /*epoch=*/1)(ShardId(shard), machine.get_store())
+            .value();
     replica.state_machine->start(replica, LogIndex(), ClusterTime());
   }
 }

@@ -1,0 +1,99 @@
+#include "node/settings_changes.h"
+
+#include <algorithm>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include <fmt/core.h>
+#include <google/protobuf/text_format.h>
+#include <google/protobuf/util/message_differencer.h>
+
+#include "node/universe_rules.h"
+
+namespace subspace {
+namespace {
+
+using google::protobuf::FieldDescriptor;
+
+std::string format_value(const v1::Settings& settings, const FieldDescriptor* field) {
+  std::string text;
+  google::protobuf::TextFormat::PrintFieldValueToString(settings, field, /*index=*/-1, &text);
+  return text;
+}
+
+std::optional<std::string> describe_first_change(const v1::Settings& stored,
+                                                 const v1::Settings& requested) {
+  std::vector<const FieldDescriptor*> fields;
+  v1::Settings::GetReflection()->ListFields(requested, &fields);
+  for (const FieldDescriptor* field : fields) {
+    if (google::protobuf::util::MessageDifferencer differencer;
+        field->is_repeated() ? differencer.CompareWithFields(stored, requested, {field}, {field})
+                             : format_value(requested, field) == format_value(stored, field)) {
+      continue;
+    }
+    if (field->is_repeated() || field->cpp_type() == FieldDescriptor::CPPTYPE_STRING) {
+      return fmt::format("setting {} differs from the universe's", field->name());
+    }
+    return fmt::format("setting {} {} differs from the universe's {}", field->name(),
+                       format_value(requested, field), format_value(stored, field));
+  }
+  return std::nullopt;
+}
+
+Status check_transition(const v1::Settings& stored, const v1::Settings& changed) {
+  v1::Settings fixed;
+  fixed.set_shard_count(changed.shard_count());
+  fixed.set_bodies_toml(changed.bodies_toml());
+  if (const auto change = describe_first_change(stored, fixed)) {
+    return absl::InvalidArgumentError(*change + "; only a new universe can have another value");
+  }
+  v1::Settings lowest;
+  lowest.set_position_tolerance_mm(
+      std::min(stored.position_tolerance_mm(), changed.position_tolerance_mm()));
+  lowest.set_velocity_tolerance_mm_s(
+      std::min(stored.velocity_tolerance_mm_s(), changed.velocity_tolerance_mm_s()));
+  if (const auto change = describe_first_change(stored, lowest)) {
+    return absl::InvalidArgumentError(
+        *change + "; it cannot decrease, because the history is already thinned to it");
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+StatusOr<v1::Settings> merge_settings(const v1::Settings& stored,
+                                      const v1::ChangeSettings& change) {
+  const google::protobuf::Reflection& reflection = *v1::Settings::GetReflection();
+  v1::Settings merged = stored;
+  for (const std::string& name : change.reset_names()) {
+    const FieldDescriptor* field = v1::Settings::descriptor()->FindFieldByName(name);
+    if (field == nullptr)
+      return absl::InvalidArgumentError(fmt::format("no setting is named \"{}\"", name));
+    reflection.ClearField(&merged, field);
+  }
+  std::vector<const FieldDescriptor*> fields;
+  v1::Settings replacements = change.settings();
+  reflection.ListFields(replacements, &fields);
+  reflection.SwapFields(&merged, &replacements, fields);
+  SUBSPACE_RETURN_IF_ERROR(check_transition(stored, merged));
+  SUBSPACE_RETURN_IF_ERROR(make_universe_rules(merged).status());
+  return merged;
+}
+
+StatusOr<v1::Settings> merge_restored_settings(const v1::Settings& stored,
+                                               const v1::Settings& requested) {
+  v1::ChangeSettings change;
+  *change.mutable_settings() = requested;
+  return merge_settings(stored, change);
+}
+
+Status check_restart_settings(const v1::Settings& stored, const v1::Settings& requested) {
+  const auto change = describe_first_change(stored, requested);
+  if (!change) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      *change +
+      "; a restart changes no setting, so omit it, and use `subspace admin settings set`");
+}
+
+}  // namespace subspace

@@ -1,0 +1,87 @@
+#include "node/settings_service.h"
+
+#include <algorithm>
+
+#include "metadata/metadata_group.h"
+#include "model/reply.h"
+#include "node/settings_changes.h"
+#include "operations/reply_collector.h"
+
+namespace subspace {
+namespace {
+
+constexpr Duration kSettingsAttemptInterval = 50ms;
+constexpr Duration kSettingsDecisionTimeout = 5s;
+
+}  // namespace
+
+struct SettingsService::Change {
+  OperatorCommand command;
+  MonotonicTime deadline;
+  ReplyCallback on_reply;
+};
+
+void SettingsService::change_settings(const OperatorCommand& command, ReplyCallback on_reply) {
+  continue_change(std::make_shared<Change>(
+      Change{command, node_.loop.get_time() + kSettingsDecisionTimeout, std::move(on_reply)}));
+}
+
+// Compares and swaps, until this node's topology shows the change.
+void SettingsService::continue_change(const std::shared_ptr<Change>& change) {
+  const internal::Topology& topology = *node_.topologies.find_topology();
+  const OperatorCommand& command = change->command;
+  const auto is_this_request = [&](const internal::OperatorRequestKey& key) {
+    return key.client_id() == command.client_id && key.request_id() == command.request_id;
+  };
+  if (command.request.change_settings().ByteSizeLong() == 0 ||
+      std::ranges::any_of(topology.settings_request_keys(), is_this_request)) {
+    return switch_shards(topology, std::move(change->on_reply));
+  }
+  const StatusOr<v1::Settings> settings =
+      merge_settings(topology.settings(), command.request.change_settings());
+  if (!settings.ok()) {
+    return change->on_reply(make_error_reply(
+        make_error(v1::INVALID_ARGUMENT, "{}", std::string(settings.status().message()))));
+  }
+  if (node_.loop.get_time() >= change->deadline) {
+    return change->on_reply(make_error_reply(
+        make_error(v1::OUTCOME_UNKNOWN, "the metadata group did not decide within {} ms",
+                   kSettingsDecisionTimeout / 1ms)));
+  }
+  const std::optional<NodeId> leader = node_.router.find_leader(get_metadata_group_id(topology));
+  if (!leader) return schedule_attempt(change);
+
+  internal::ControlRequest request;
+  internal::ReplaceSettings& replacement = *request.mutable_replace_settings();
+  replacement.set_base_settings_version(topology.settings_version());
+  *replacement.mutable_settings() = *settings;
+  replacement.mutable_request_key()->set_client_id(command.client_id);
+  replacement.mutable_request_key()->set_request_id(command.request_id);
+  channel_.call_node(
+      *leader, request, kSettingsDecisionTimeout,
+      tasks_.guard([this, change](const StatusOr<internal::ControlResult>& /*result*/) {
+        schedule_attempt(change);
+      }));
+}
+
+void SettingsService::schedule_attempt(const std::shared_ptr<Change>& change) {
+  node_.loop.start_timer(kSettingsAttemptInterval,
+                         tasks_.guard([this, change] { continue_change(change); }));
+}
+
+void SettingsService::switch_shards(const internal::Topology& topology, ReplyCallback on_reply) {
+  const SetSettingsCommand command{topology.settings_version(), topology.settings()};
+  v1::Reply success;
+  *success.mutable_operator_result()->mutable_settings() = command.settings;
+  const ReplyCollector collector(
+      shards_.get_shard_count(),
+      [success, on_done = std::move(on_reply)](const std::vector<v1::Reply>& replies) mutable {
+        const auto failure = std::ranges::find_if(replies, &v1::Reply::has_error);
+        on_done(failure == replies.end() ? success : *failure);
+      });
+  for (uint32_t index = 0; index < shards_.get_shard_count(); ++index) {
+    shards_.run_command(ShardId(index), command, collector.make_callback(index));
+  }
+}
+
+}  // namespace subspace

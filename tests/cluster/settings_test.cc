@@ -1,0 +1,133 @@
+#include "simulated_fixture.h"
+
+namespace subspace {
+namespace {
+
+class SettingsTest : public SimulatedClusterTest {
+ protected:
+  Result<v1::OperatorResult> change_settings(const std::string& fields) {
+    return call_operator("change_settings <settings <{}>>", fields);
+  }
+
+  void restart_all_nodes() {
+    for (const NodeId node : get_cluster().list_nodes())
+      SUBSPACE_ASSERT_OK(get_cluster().restart_node(node));
+    SUBSPACE_ASSERT_OK(get_cluster().wait_until_ready());
+  }
+};
+
+TEST_F(SettingsTest, ChangeReachesGatewaysAndConnectedClients) {
+  options_.gateway_node_count = 1;
+  BlockingClient& player = create_player(1);
+  EXPECT_EQ(change_settings("max_warp_rate: 10").value().settings().max_warp_rate(), 10U);
+  EXPECT_REFUSED(player.warp(11), LIMIT_EXCEEDED);
+  EXPECT_EQ(player.get_client().get_settings().max_warp_rate(), 10U);
+  EXPECT_GRANTED(call_operator("change_settings <reset_names: 'max_warp_rate'>"));
+  EXPECT_GRANTED(player.warp(11));
+  EXPECT_EQ(player.get_client().get_settings().max_warp_rate(), 100'000U);
+}
+
+TEST_F(SettingsTest, ImpossibleChangeIsRefusedWhole) {
+  for (const char* fields :
+       {"shard_count: 7", "bodies_toml: 'x'", "max_view_size: 0", "position_tolerance_mm: 1"}) {
+    EXPECT_REFUSED(change_settings(fmt::format("max_warp_rate: 10 {}", fields)), INVALID_ARGUMENT);
+  }
+  EXPECT_REFUSED(call_operator("change_settings <reset_names: 'max_warp'>"), INVALID_ARGUMENT);
+  EXPECT_EQ(call_operator("change_settings <>").value().settings().max_warp_rate(), 100'000U);
+}
+
+TEST_F(SettingsTest, LogReplaysEachCommandUnderTheSettingsOfItsEntry) {
+  options_.settings.set_max_vessels_per_account(2);
+  options_.node.replication.checkpoint_interval = 1h;
+  BlockingClient& player = create_player(1);
+  EXPECT_GRANTED(player.launch(make_landed_vessel()));
+  EXPECT_GRANTED(player.launch(make_landed_vessel()));
+  EXPECT_REFUSED(player.launch(make_landed_vessel()), LIMIT_EXCEEDED);
+  EXPECT_GRANTED(change_settings("max_vessels_per_account: 9"));
+  EXPECT_GRANTED(player.launch(make_landed_vessel()));
+  EXPECT_GRANTED(change_settings("max_vessels_per_account: 1"));
+  const std::vector<VesselId> vessels = list_vessel_ids(player, "owner_id: 1");
+
+  restart_all_nodes();
+  EXPECT_EQ(list_vessel_ids(player, "owner_id: 1"), vessels);
+  EXPECT_REFUSED(player.launch(make_landed_vessel()), LIMIT_EXCEEDED);
+}
+
+TEST_F(SettingsTest, LoweredLimitDoesNotRefuseTheRetryOfAnAppliedRequest) {
+  const auto client = connect_raw_player(1);
+  auto send = format_message("request_id: 1 send_chat <channel <name: 'all'> text: 'hello'>");
+  EXPECT_GRANTED(client->call(send));
+  EXPECT_GRANTED(change_settings("max_chat_bytes: 2"));
+  EXPECT_EQ(client->call(send).chat().sequence(), 1U);
+  send.set_request_id(2);
+  EXPECT_REFUSED(client->call(send), LIMIT_EXCEEDED);
+}
+
+TEST_F(SettingsTest, RetriedChangeDoesNotUndoALaterOne) {
+  const auto client = open_raw_connection();
+  v1::Login login = make_login(1);
+  login.set_token(make_client_options(Identity::make_operator()).token);
+  client->log_in(login);
+  const v1::Request first = format_message(
+      "request_id: 1 operator_request <change_settings <settings <max_warp_rate: 10>>>");
+  EXPECT_GRANTED(client->call(first));
+  EXPECT_GRANTED(change_settings("max_warp_rate: 20"));
+  EXPECT_EQ(client->call(first).operator_result().settings().max_warp_rate(), 20U);
+}
+
+TEST_F(SettingsTest, OpenViewFollowsTheRadiusAndTheCap) {
+  const auto vessels = import_vessels(
+      {make_landed_vessel(100), make_landed_vessel(5'000), make_landed_vessel(200'000)});
+  BlockingClient& player = create_player(1, 0, make_surface_focus());
+  for (const auto& [fields, expected_count] :
+       std::vector<std::pair<std::string, size_t>>{{"view_radius_m: 300000", 3},
+                                                   {"max_view_size: 2", 2},
+                                                   {"max_view_size: 9", 3},
+                                                   {"view_radius_m: 1000", 1}}) {
+    EXPECT_GRANTED(change_settings(fields));
+    run_for(1s);
+    EXPECT_EQ(player.get_view().get_status(), v1::VIEW_STATUS_COMPLETE);
+    EXPECT_THAT(list_visible_vessels(player),
+                testing::UnorderedElementsAreArray(vessels.data(), expected_count))
+        << fields;
+  }
+}
+
+TEST_F(SettingsTest, ReadRateOfAnOpenConnectionChanges) {
+  BlockingClient& player = create_player(1);
+  EXPECT_GRANTED(change_settings("max_reads_per_second: 1"));
+  int granted_count = 0;
+  for (int index = 0; index < 30; ++index)
+    granted_count += player.get_player_clock(PlayerId(1)).ok();
+  EXPECT_NEAR(granted_count, 10, 2);
+}
+
+TEST_F(SettingsTest, RetentionsChangeInBothDirections) {
+  BlockingClient& player = create_player(1);
+  const v1::Channel channel = make_channel("all");
+  const auto write_versions = [&] {
+    EXPECT_GRANTED(player.send_chat(channel, "text"));
+    const VesselId vessel = player.launch(make_landed_vessel()).value();
+    for (int index = 0; index < 5; ++index)
+      EXPECT_GRANTED(player.update(vessel, make_landed_state()));
+    run_for(60s);
+    return vessel;
+  };
+  EXPECT_GRANTED(change_settings("exact_retention_ms: 1000 chat_retention_ms: 1000"));
+  const VesselId thinned = write_versions();
+  EXPECT_EQ(list_versions(thinned).size(), 2U);
+
+  EXPECT_GRANTED(change_settings("exact_retention_ms: 300000 chat_retention_ms: -1"));
+  const VesselId recent = write_versions();
+  EXPECT_GRANTED(change_settings("exact_retention_ms: -1"));
+  const VesselId permanent = write_versions();
+  EXPECT_EQ(list_versions(recent).size(), 6U);
+  run_for(300s);
+  EXPECT_EQ(list_versions(permanent).size(), 6U);
+  const v1::ChatResult page = player.read_chat(channel).value();
+  EXPECT_EQ(page.expired_sequence(), 1U);
+  EXPECT_EQ(page.messages_size(), 2);
+}
+
+}  // namespace
+}  // namespace subspace

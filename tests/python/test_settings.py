@@ -1,0 +1,63 @@
+"""Settings of a running cluster, through the CLI, the HTTP API and the SDK."""
+
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from admin_api import AdminApi
+from local_cluster import PROGRAM, Endpoint, make_vessel
+from release_data import NEW_CLUSTER_ARGUMENTS, SingleNode
+from subspace import Listener, RequestError, messages as v1
+
+
+class SettingsListener(Listener):
+    def __init__(self) -> None:
+        self.warp_rates: list[int] = []
+
+    def on_settings_change(self, settings: v1.Settings) -> None:
+        self.warp_rates.append(settings.max_warp_rate)
+
+
+async def test_every_interface_changes_the_settings_of_a_connected_player(admin: AdminApi) -> None:
+    endpoint = Endpoint(admin.cluster, "tcp")
+    listener = SettingsListener()
+    async with endpoint.make_player(listener=listener) as player:
+        admin.run_command("settings", "set", "max_warp_rate=30", "good_allowances.7=0")
+        admin.call_operator("change_settings", settings={"max_warp_rate": 20})
+        async with endpoint.make_operator() as operator:
+            await operator.send(v1.ChangeSettings(settings=v1.Settings(max_warp_rate=10)))
+        await player.wait_until(lambda: player.welcome.settings.max_warp_rate == 10)
+        assert listener.warp_rates[-1] == 10
+        with pytest.raises(RequestError, match="max_warp_rate 10"):
+            await player.warp(11)
+
+        vessel = make_vessel(cargo=[v1.Goods(good_id=7, quantity=1)])
+        with pytest.raises(RequestError, match="good_allowances.7"):
+            await player.launch(vessel)
+        rows = [line.split() for line in admin.run_command("settings", "show").splitlines()]
+        assert ["max_warp_rate", "10"] in rows
+        admin.run_command("settings", "reset", "good_allowances")
+        await player.launch(vessel)
+
+
+@pytest.mark.parametrize("assignment", ["shard_count=9", "max_warp=5", "max_view_size=0"])
+def test_impossible_change_names_its_setting(admin: AdminApi, assignment: str) -> None:
+    assert assignment.split("=")[0] in admin.run_command("settings", "set", assignment, exit_code=1)
+
+
+async def test_restore_keeps_a_changed_setting_unless_it_overrides_it(tmp_path: Path) -> None:
+    original, restored = (SingleNode(PROGRAM, tmp_path / name) for name in ("original", "restored"))
+    backup = tmp_path / "backup"
+    with original.run_cluster(*NEW_CLUSTER_ARGUMENTS, "--setting", "shard_count=2"):
+        async with original.make_client() as operator:
+            await operator.send(v1.ChangeSettings(
+                settings=v1.Settings(max_vessels_per_account=0, daily_goods_allowance=0)))
+        subprocess.check_call(
+            [PROGRAM, "backup", "create", "--cluster", original.directory, backup])
+    with restored.run_cluster(
+            *NEW_CLUSTER_ARGUMENTS, "--restore", backup, "--setting", "max_vessels_per_account=5"):
+        async with restored.make_client(1) as player:
+            await player.launch(make_vessel())
+            with pytest.raises(RequestError, match="daily_goods_allowance 0"):
+                await player.launch(make_vessel(cargo=[v1.Goods(good_id=1, quantity=1)]))
