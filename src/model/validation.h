@@ -16,7 +16,8 @@ Refusal check_offers_for_kind(v1::VesselKind kind,
 
 // Checks everything about a request that needs no state: required fields, sizes, counts, ranges of
 // times and quantities, and possible motion. The gateway calls it on every request, operator
-// requests included, so the layers below may rely on it. A retry gets the same result.
+// requests included, so the layers below may rely on it. A retry gets the same result, unless a
+// limit in the settings has changed.
 class RequestValidator {
  public:
   RequestValidator(const v1::Settings& settings, const SolarSystem& solar_system)
