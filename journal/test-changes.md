@@ -303,7 +303,10 @@ It covers the changes since a7f2478 to the checker, the simulator, the models, t
 | The test of `ProximityTable` is deleted | It went with its class. `relevancy_test.cc` tests the successor. |
 | The TLS fuzzer accepts a failure after 200 records | Weaker than necessary: it counts all records, and the new limit only empty ones. **Not caught:** a wrong failure that late in a script. Delivered data is still compared. |
 | The two-vessel model has a query step; a model of `Detach` | Stricter. Each has variants that must fail. |
-| Planted bugs quote the new view code | `freeze_cut_view`, `delay_near_updates`, `release_version_early` and `skip_landing_barrier` were applied, and each was caught within 10 seeds. |
+| Seeds have an object store and its faults, changing peer addresses, and smaller log, cache and feed budgets | Stricter. No earlier check or timeout changed. |
+| The simulator and the backup test share one backup driver | Equally strict: it has the simulator's timeouts. The unit test now retries an unavailable block. |
+| Views get a tenth of a saturated loop, not a fifth | A changed design value, with the same tolerance. |
+| Planted bugs quote the new view code | `freeze_cut_view`, `delay_near_updates`, `release_version_early` and `skip_landing_barrier` were applied, and each was caught within 10 seeds. The first two have been requoted since. |
 
 The reviewer made these changes, which have had no second reading:
 
