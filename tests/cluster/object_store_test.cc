@@ -107,6 +107,22 @@ TEST_F(ObjectStoreTest, ColdBurnReplaysWithoutAGap) {
   }
 }
 
+TEST_F(ObjectStoreTest, LandingWaitsForOneRequestOnlyInsideABurn) {
+  const VesselId ship = record_burn(create_player(1, 1));
+  const UniverseTime burn_start(list_versions(ship)[1].stamp());
+  get_bucket().faults.latency = {250ms, 250ms};
+  for (uint64_t player_id = 1;
+       const auto& [offset, request_count] : {std::pair(-2s, 0), {10s, 1}, {21s, 0}}) {
+    run_for(40s);  // Gateways evict what the previous viewer has fetched.
+    BlockingClient& viewer = create_player(++player_id);
+    EXPECT_GRANTED(viewer.warp_to(burn_start + offset));
+    const Duration start_time = simulation_.get_time();
+    EXPECT_GRANTED(viewer.set_focus(make_focus(ship)));
+    EXPECT_TRUE(has_complete_view(viewer));
+    EXPECT_EQ((simulation_.get_time() - start_time) / 500ms, request_count);
+  }
+}
+
 TEST_F(ObjectStoreTest, FailingStoreAffectsOnlyViewsOfABurn) {
   BlockingClient& pilot = create_player(1, 1);
   const VesselId ship = record_burn(pilot);
