@@ -18,9 +18,9 @@ struct ClassProperties {
 // over a second to reconnect.
 constexpr auto kClasses = std::to_array<ClassProperties>({{"urgent", 0, 0},
                                                           {"handshake", 16, 66},
-                                                          {"landing", 4, 6},
-                                                          {"near_update", 6, 10},
-                                                          {"far_update", 3, 4},
+                                                          {"landing", 4, 17},
+                                                          {"near_update", 6, 25},
+                                                          {"far_update", 3, 12},
                                                           {"read", 1, 1},
                                                           {"background", 1, 1}});
 static_assert(kClasses.size() == kSchedulingClassCount);

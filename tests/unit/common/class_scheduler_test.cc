@@ -77,8 +77,8 @@ TEST_F(ClassSchedulerTest, SaturatingUrgentWorkStarvesNoClass) {
   start_load(kNearUpdate, 100us);
   start_load(kNearUpdate, 100us);
   scheduler.run_for(1s);
-  EXPECT_NEAR(get_seconds(kUrgent), 0.9, 0.02);
-  EXPECT_NEAR(get_seconds(kNearUpdate), 0.1, 0.02);
+  EXPECT_NEAR(get_seconds(kUrgent), 0.8, 0.02);
+  EXPECT_NEAR(get_seconds(kNearUpdate), 0.2, 0.02);
 }
 
 TEST_F(ClassSchedulerTest, StoppedTimerLeavesItsQueue) {
