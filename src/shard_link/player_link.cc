@@ -1,6 +1,7 @@
 #include "shard_link/player_link.h"
 
 #include "shard/request_kinds.h"
+#include "shard_link/shard_client.h"
 #include "shard_link/shard_connection.h"
 
 namespace subspace {
