@@ -98,3 +98,37 @@ to be missed (113 to 135 ms at 45,000 players, against 102 to 115 for updates). 
 as long.
 
 The deadline was later counted from the log entry: see [crowds-and-corrections.md](crowds-and-corrections.md).
+
+## Keeping the datagrams
+
+An outside measurement found that they saved 4% of the CPU, and at 100 ms and 1% loss gave equal waits and lost more
+connections. We set out to remove them, and measured first: `steady --scale 0.3` for 20 s, on 16 nodes and 16 of 32 cores.
+
+| server cores | datagrams | TCP alone |
+|---|---|---|
+| the first release, no loss, three alternating pairs | 5.90, 5.90, 5.94 | 6.27, 6.39, 6.53 |
+| with the changes below and [fewer wake-ups](cost-per-node.md), 1% loss each way, one pair | 4.72 | 5.04 |
+
+That is 4 µs per frame, or 8%, and 6% under loss. TCP alone added 272,000 segments a second for 160,000 frames. So they stay.
+
+- **Loss.** Every gap used to end datagrams for up to 32 s. Now only frequent gaps do. That alone kept 68% of the frames
+  on datagrams at 1% loss in `OnlyFrequentLossMovesFramesToTheStream`: a lost acknowledgement causes a timeout, and its
+  delay kept doubling. The delay now starts over once the path has carried 16 datagrams, and the test demands 85%.
+- **Reordering.** A replay window, and a buffer of four frames.
+- **Lost connections.** An announced frame had 400 ms to arrive, less than TCP's second retransmission. It has 650 ms and
+  four round trips.
+- **Forgeries** are counted, and retire the key after 65,536.
+
+**They do not win in waits.** In the lossy pair, on loopback, p99 in ms:
+
+| | `update_ack` | `update_delivery` | `command` | `chat` | `landing` |
+|---|---|---|---|---|---|
+| datagrams | 98 | 176 | 418 | 475 | 209 |
+| TCP alone | 72 | 156 | 217 | 258 | 254 |
+
+The first two differ by about the wait for reordering, which has since been limited to paths that have reordered; we did not
+measure again. The next two are the repair timeout. Repeating each last datagram early would shorten it, but would nearly
+double the datagrams of a sparse flow, and so undo the gain.
+
+We found few frames left to remove. A player receives 6.6 a second, and the `update_ack` and `update_delivery` waits require
+nearly all of them. A shorter datagram header would save 6 of 35 bytes, for a second protocol version.

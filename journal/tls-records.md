@@ -64,3 +64,15 @@ chose the last row. Its AVX2 code precomputes fewer hash keys, and was no faster
 339). The library exists only for x86-64, so OpenSSL still serves other processors and the other two suites.
 
 Two clusters of 30,000 players ran side by side: the cipher took 0.345 cores before, and 0.143 after.
+
+## Measured alone
+
+We later asked again whether this code earns its risk. `net_tls_benchmark` seals 100 bytes for a random one of 3,750
+connections. CPU time in three runs on a busy 8-core machine:
+
+| | ns per record | state per connection, bytes |
+|---|---|---|
+| OpenSSL's record layer | 2,456, 3,181, 2,702 | 14,000 |
+| ours | 188, 430, 185 | 352 |
+
+At the 400,000 frames a second of 60,000 players, the difference is a core and 800 MB. Datagrams need the cipher too. It stays.

@@ -6,6 +6,7 @@
 #include "admin/metric_set.h"
 #include "common/class_scheduler.h"
 #include "common/path_counter.h"
+#include "net/datagram_path.h"
 
 namespace subspace {
 namespace {
@@ -63,6 +64,8 @@ void add_gateway_metrics(MetricSet& metrics, const GatewayStatistics& gateway) {
   metrics.add_gauge("players", "Players logged in on this node", gateway.player_count);
   metrics.add_counter("client_received_frames", "Frames from clients",
                       gateway.received_frame_count);
+  metrics.add_counter("datagram_authentication_failures", "Forged, damaged or stray datagrams",
+                      DatagramPath::get_total_authentication_failures());
   metrics.add_counter("client_sent_frames", "Frames to clients", gateway.sent_frame_count);
   metrics.add_counter("client_sent_bytes", "Bytes to clients", gateway.sent_bytes);
   metrics.add_counter("client_redirects", "Redirects to other nodes", gateway.redirect_count);

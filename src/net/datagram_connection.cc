@@ -24,6 +24,11 @@ constexpr size_t kMaxUnacknowledgedBytes = size_t{12} << 10;
 constexpr Duration kAcknowledgementDelay = 250ms;
 // Two round trips are added to it.
 constexpr Duration kRepairTimeout = 400ms;
+// TCP's second retransmission leaves after three timeouts, each of 200 ms and a round trip. Four
+// round trips are added to this.
+constexpr Duration kAnnouncedFrameTimeout = 650ms;
+constexpr Duration kReorderTimeout = 10ms;
+constexpr size_t kMaxReorderedFrames = 4;
 // Keeps a datagram from overtaking the stream, and a run of large frames from alternating routes.
 constexpr Duration kDelayAfterStreamFrame = 30ms;
 // Keeps middleboxes from closing the stream as idle.
@@ -100,7 +105,7 @@ void DatagramConnection::on_frame(std::string_view frame) {
   } else if (++received_count_ == kFramesBeforeRequest && negotiation_.needs_offer()) {
     stream_->send(DatagramNegotiation::encode_request(id_));
   }
-  handler_->on_frame(frame);
+  deliver_frame(frame);
 }
 
 void DatagramConnection::on_close(const Status& reason) {
@@ -121,30 +126,92 @@ void DatagramConnection::on_datagram(const Datagram& datagram, MonotonicTime now
   if (packet->type != Packet::Type::kProbe)
     is_stream_stalled_ = detect_stream_stall(packet->received_count, now);
   if (packet->type == Packet::Type::kProbe && !is_stream_stalled_)
-    send_packet(Packet::Type::kEcho, packet->number);
+    send_limited_packet(Packet::Type::kEcho, packet->number, now);
   if (packet->type == Packet::Type::kEcho) path_->accept_echo(packet->number, now);
-  if (packet->type == Packet::Type::kGap) repair_loss(now);
+  if (packet->type == Packet::Type::kGap && !unacknowledged_frames_.empty()) {
+    path_->record_gap(now);
+    repair_loss(now);
+  }
   if (packet->type == Packet::Type::kAnnouncement && packet->number >= received_count_)
     await_stream_bytes(now);
   path_->send_probe_if_due(now, dispatcher_->get_entropy());
-  if (packet->type != Packet::Type::kFrame || packet->number < received_count_) return;
-
-  // The stream's backpressure and size limit apply when the frame is sent again.
-  if (packet->number > received_count_ || is_paused_ || is_stream_stalled_ ||
-      packet->frame.size() > max_frame_bytes_) {
-    return send_packet(Packet::Type::kGap);
+  if (packet->type == Packet::Type::kFrame && packet->number >= received_count_) {
+    accept_frame(*packet, now);
   }
-  ++received_count_;
-  if (acknowledgement_deadline_ == MonotonicTime::max()) {
-    acknowledgement_deadline_ = now + kAcknowledgementDelay;
+}
+
+void DatagramConnection::accept_frame(const Packet& packet, MonotonicTime now) {
+  // The stream's backpressure and size limit apply when the frame is sent again.
+  if (is_paused_ || is_stream_stalled_ || packet.frame.size() > max_frame_bytes_) {
+    return report_gap(now);
+  }
+  if (packet.number == received_count_) {
+    count_datagram_frame(now);
+    return deliver_frame(packet.frame);
+  }
+  // As in TCP's RACK, only a path that reorders delays the repair of its losses.
+  if (!path_->has_seen_reordering()) return report_gap(now);
+  if (reorder_buffer_ == nullptr) {
+    reorder_buffer_ = std::make_shared<ReorderBuffer>();
+    reorder_buffer_->deadline = now + kReorderTimeout;
     publish_deadline();
   }
-  handler_->on_frame(packet->frame);
+  if (reorder_buffer_->frames_by_index.size() == kMaxReorderedFrames) return report_gap(now);
+  reorder_buffer_->frames_by_index.emplace(packet.number, packet.frame);
+}
+
+void DatagramConnection::count_datagram_frame(MonotonicTime now) {
+  ++received_count_;
+  if (acknowledgement_deadline_ != MonotonicTime::max()) return;
+  acknowledgement_deadline_ = now + kAcknowledgementDelay;
+  publish_deadline();
+}
+
+void DatagramConnection::deliver_frame(std::string_view frame) {
+  // It also expires if the connection is destroyed.
+  const std::weak_ptr<ReorderBuffer> buffer = reorder_buffer_;
+  handler_->on_frame(frame);
+  while (!buffer.expired()) {
+    const std::optional<std::string> next_frame = take_buffered_frame();
+    if (!next_frame) return;
+    SUBSPACE_COUNT_PATH("datagram_reordered");
+    count_datagram_frame(dispatcher_->get_time());
+    handler_->on_frame(*next_frame);
+  }
+}
+
+std::optional<std::string> DatagramConnection::take_buffered_frame() {
+  auto& frames = reorder_buffer_->frames_by_index;
+  const auto first = frames.erase(frames.begin(), frames.lower_bound(received_count_));
+  std::optional<std::string> frame;
+  if (first != frames.end() && first->first == received_count_ && !is_paused_ &&
+      first->second.size() <= max_frame_bytes_) {
+    frame = std::move(frames.extract(first).mapped());
+  }
+  if (frames.empty()) reorder_buffer_.reset();
+  return frame;
+}
+
+// The peer repeats the buffered frames too.
+void DatagramConnection::report_gap(MonotonicTime now) {
+  reorder_buffer_.reset();
+  send_limited_packet(Packet::Type::kGap, 0, now);
+}
+
+void DatagramConnection::send_limited_packet(Packet::Type type, uint64_t number,
+                                             MonotonicTime now) {
+  if (answer_budget_.is_exhausted(now)) return;
+  answer_budget_.consume_tokens(1, now);
+  send_packet(type, number);
 }
 
 void DatagramConnection::on_deadline(MonotonicTime now) {
+  if (reorder_buffer_ != nullptr && reorder_buffer_->deadline <= now) report_gap(now);
   if (acknowledgement_deadline_ <= now) send_packet(Packet::Type::kAcknowledgement);
-  if (repair_deadline_ <= now) repair_loss(now);
+  if (repair_deadline_ <= now) {
+    path_->record_failure(now);
+    repair_loss(now);
+  }
   if (stream_deadline_ <= now) check_stream_progress(now);
   publish_deadline();
 }
@@ -248,7 +315,7 @@ bool DatagramConnection::detect_stream_stall(uint64_t received_count, MonotonicT
 void DatagramConnection::await_stream_bytes(MonotonicTime now) {
   if (is_paused_) return;
   stream_received_bytes_ = stream_->get_received_bytes();
-  stream_deadline_ = now + get_repair_timeout();
+  stream_deadline_ = now + kAnnouncedFrameTimeout + 4 * path_->get_round_trip_time();
   publish_deadline();
 }
 
@@ -267,24 +334,22 @@ void DatagramConnection::reset_connection() {
   on_close(absl::UnavailableError("datagrams arrive, but the stream delivers no bytes"));
 }
 
-Duration DatagramConnection::get_repair_timeout() const {
-  return kRepairTimeout + 2 * path_->get_round_trip_time();
-}
-
 void DatagramConnection::repair_loss(MonotonicTime now) {
-  if (unacknowledged_frames_.empty()) return;
   SUBSPACE_COUNT_PATH("datagram_repair");
-  path_->record_failure(now);
   send_on_stream(std::nullopt, now);
+  // Until then, more reports of the same gap may arrive.
+  stream_idle_time_ += path_->get_round_trip_time();
 }
 
 void DatagramConnection::restart_repair_deadline(MonotonicTime now) {
-  repair_deadline_ = now + get_repair_timeout();
+  repair_deadline_ = now + kRepairTimeout + 2 * path_->get_round_trip_time();
 }
 
 void DatagramConnection::publish_deadline() {
+  const MonotonicTime deadline =
+      std::min({repair_deadline_, acknowledgement_deadline_, stream_deadline_});
   dispatcher_->set_deadline(
-      id_, std::min({repair_deadline_, acknowledgement_deadline_, stream_deadline_}));
+      id_, reorder_buffer_ == nullptr ? deadline : std::min(deadline, reorder_buffer_->deadline));
 }
 
 }  // namespace subspace

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -13,7 +14,7 @@ namespace subspace {
 // A Connection that sends small frames as datagrams, which cost the kernel half as much as TCP
 // segments. Everything else is left to its encrypted stream: large frames, bursts, backpressure and
 // the repair of any loss. Before a frame goes on the stream, so do all unacknowledged frames, and
-// therefore a receiver never holds a frame back. See docs/datagrams.md.
+// therefore a receiver may drop any datagram. See docs/datagrams.md.
 //
 // Frames must not begin with a zero byte, which no protobuf message does.
 class DatagramConnection final : public Connection,
@@ -46,6 +47,13 @@ class DatagramConnection final : public Connection,
   void set_reading_paused(bool is_paused) override;
 
  private:
+  // Frames that have overtaken another.
+  struct ReorderBuffer {
+    std::map<uint64_t, std::string> frames_by_index;
+    // The missing frame then counts as lost.
+    MonotonicTime deadline;
+  };
+
   void on_frame(std::string_view frame) override;
   void on_close(const Status& reason) override;
   void on_datagram(const Datagram& datagram, MonotonicTime now) override;
@@ -55,6 +63,15 @@ class DatagramConnection final : public Connection,
   // Each returns false if `message` is malformed or not expected.
   bool accept_control_message(std::string_view message);
   bool accept_skip(std::string_view message);
+
+  void accept_frame(const Packet& packet, MonotonicTime now);
+  void count_datagram_frame(MonotonicTime now);
+  // Also delivers the buffered frames that follow `frame`. The handler may destroy the connection.
+  void deliver_frame(std::string_view frame);
+  std::optional<std::string> take_buffered_frame();
+  void report_gap(MonotonicTime now);
+  // For the answers to datagrams that deliver no frame, which the handler cannot charge.
+  void send_limited_packet(Packet::Type type, uint64_t number, MonotonicTime now);
 
   bool can_send_datagram(size_t frame_size, MonotonicTime now);
   void send_packet(Packet::Type type, uint64_t number = 0, std::string_view frame = {});
@@ -67,7 +84,6 @@ class DatagramConnection final : public Connection,
   void await_stream_bytes(MonotonicTime now);
   void check_stream_progress(MonotonicTime now);
   void reset_connection();
-  Duration get_repair_timeout() const;
   void repair_loss(MonotonicTime now);
   void restart_repair_deadline(MonotonicTime now);
   void publish_deadline();
@@ -98,6 +114,8 @@ class DatagramConnection final : public Connection,
   MonotonicTime datagram_send_time_;
   // When the frames sent on the stream are expected to have left.
   MonotonicTime stream_idle_time_;
+  // Null while it would be empty.
+  std::shared_ptr<ReorderBuffer> reorder_buffer_;
   std::optional<DatagramPath> path_;
 
   // The indexes of the stream's next frames.
@@ -107,6 +125,7 @@ class DatagramConnection final : public Connection,
   std::optional<uint64_t> lacked_index_;
   MonotonicTime lacked_since_;
   uint64_t stream_received_bytes_ = 0;
+  TokenBucket<MonotonicTime> answer_budget_{10ms, 2s};
   DatagramNegotiation negotiation_;
 };
 

@@ -1,6 +1,7 @@
 #include "net/datagram_path.h"
 
 #include <algorithm>
+#include <atomic>
 
 #include "common/bytes.h"
 
@@ -12,6 +13,8 @@ constexpr Duration kMinProbeDelay = 1s;
 constexpr Duration kMaxProbeDelay = 32s;
 // A probe may have met a stalled peer, and the repair timeout grows with the round trip.
 constexpr Duration kMaxRoundTripTime = 1s;
+
+std::atomic<uint64_t> total_authentication_failures = 0;
 
 std::span<const uint8_t> to_unsigned_bytes(std::string_view bytes) {
   return {reinterpret_cast<const uint8_t*>(bytes.data()), bytes.size()};
@@ -26,6 +29,8 @@ DatagramPath::DatagramPath(Parameters parameters, TlsWorkspace& workspace)
       peer_address_(parameters.peer_address),
       writer_(kAes128GcmSuite, to_unsigned_bytes(parameters.write_secret), workspace),
       reader_(kAes128GcmSuite, to_unsigned_bytes(parameters.read_secret), workspace) {}
+
+uint64_t DatagramPath::get_total_authentication_failures() { return total_authentication_failures; }
 
 void DatagramPath::send_packet(const Packet& packet) {
   // An exhausted key looks like a blocked path, and the connection goes on over its stream.
@@ -49,8 +54,19 @@ std::optional<Packet> DatagramPath::open_packet(const Datagram& datagram,
   ByteReader header(datagram.bytes.substr(0, kMaxDatagramBytes));
   header.read_bytes(sizeof(peer_connection_id_));
   const auto sequence = header.read_big_endian<uint32_t>();
+  if (replay_window_.contains(sequence) ||
+      authentication_failure_count_ >= kMaxAuthenticationFailures) {
+    return std::nullopt;
+  }
   const auto content = reader_.open_record_at(sequence, header.get_remainder(), buffer.data());
-  if (!content) return std::nullopt;
+  if (!content) {
+    ++authentication_failure_count_;
+    ++total_authentication_failures;
+    return std::nullopt;
+  }
+  const bool is_newest = replay_window_.is_ahead(sequence);
+  has_seen_reordering_ |= !is_newest;
+  replay_window_.insert(sequence);
 
   ByteReader reader(content->bytes);
   const Packet packet{.type = static_cast<Packet::Type>(reader.read_big_endian<uint8_t>()),
@@ -58,7 +74,7 @@ std::optional<Packet> DatagramPath::open_packet(const Datagram& datagram,
                       .number = reader.read_varint(),
                       .frame = reader.get_remainder()};
   if (reader.has_failed()) return std::nullopt;
-  if (peer_address_ != datagram.address) {
+  if (is_newest && peer_address_ != datagram.address) {
     peer_address_ = datagram.address;
     is_validated_ = false;
     probe_token_.reset();
@@ -71,6 +87,7 @@ void DatagramPath::send_probe_if_due(MonotonicTime now, const EntropySource& ent
   const uint64_t token = entropy();
   probe_token_ = token;
   probe_time_ = now;
+  probe_sequence_ = writer_.get_record_count();
   delay_next_probe(now);
   send_packet({.type = Packet::Type::kProbe, .number = token});
 }
@@ -84,8 +101,17 @@ void DatagramPath::accept_echo(uint64_t token, MonotonicTime now) {
 
 void DatagramPath::record_failure(MonotonicTime now) {
   is_validated_ = false;
-  if (now - probe_time_ > kMaxProbeDelay) probe_delay_ = {};
+  if (writer_.get_record_count() - probe_sequence_ > kMinDatagramsPerGap) probe_delay_ = {};
   delay_next_probe(now);
+}
+
+void DatagramPath::record_gap(MonotonicTime now) {
+  const auto sent_count = static_cast<int64_t>(writer_.get_record_count());
+  gap_budget_.consume_tokens(1, sent_count);
+  if (!gap_budget_.is_exhausted(sent_count)) return;
+  record_failure(now);
+  // The probe delay remembers a lossy period. A debt would outlast it.
+  gap_budget_.consume_tokens(-1, sent_count);
 }
 
 void DatagramPath::delay_next_probe(MonotonicTime now) {

@@ -6,7 +6,9 @@
 #include <span>
 
 #include "common/time.h"
+#include "common/token_bucket.h"
 #include "net/datagram.h"
+#include "net/replay_window.h"
 #include "net/tls_record_cipher.h"
 
 namespace subspace {
@@ -40,6 +42,9 @@ class DatagramPath {
   // A datagram's header, record and packet fields.
   static constexpr size_t kMaxOverheadBytes = 51;
   static constexpr size_t kMaxFrameBytes = kMaxDatagramBytes - kMaxOverheadBytes;
+  // After this many forgeries no datagram is opened, so the connection goes on over its stream.
+  // RFC 9147, section 4.5.3, allows 2^36.
+  static constexpr uint32_t kMaxAuthenticationFailures = 1 << 16;
 
   struct Parameters {
     std::shared_ptr<DatagramSender> sender;
@@ -52,13 +57,17 @@ class DatagramPath {
 
   DatagramPath(Parameters parameters, TlsWorkspace& workspace);
 
+  // Over all paths of the process.
+  static uint64_t get_total_authentication_failures();
+
   void send_packet(const Packet& packet);
-  // Returns nothing unless the datagram is authentic and newer than all before it. The frame points
-  // into `buffer`. A new source address replaces the peer's, and needs validation.
+  // Returns nothing unless the datagram is authentic and no replay. The frame points into `buffer`.
+  // The source of the newest datagram is the peer's address, and a new one needs validation.
   std::optional<Packet> open_packet(const Datagram& datagram,
                                     std::span<char, kMaxDatagramBytes> buffer);
 
   bool is_validated() const { return is_validated_; }
+  bool has_seen_reordering() const { return has_seen_reordering_; }
   Duration get_round_trip_time() const { return round_trip_time_; }
   // A probe that met a stalled peer has measured too much.
   void limit_round_trip_time(Duration sample) {
@@ -68,26 +77,37 @@ class DatagramPath {
   // Does nothing if the path is validated, or during the delay that follows a probe or a failure.
   void send_probe_if_due(MonotonicTime now, const EntropySource& entropy);
   void accept_echo(uint64_t token, MonotonicTime now);
-  // Ends the validation. The delay until the next probe doubles with each recent failure, so a
-  // congested path is left to TCP.
+  // Ends the validation. The delay until the next probe doubles while few datagrams pass between
+  // failures, so a congested path is left to TCP.
   void record_failure(MonotonicTime now);
+  // The peer has reported a gap, so the path works. Only frequent gaps are a failure.
+  void record_gap(MonotonicTime now);
 
  private:
+  static constexpr int64_t kMinDatagramsPerGap = 16;
+  static constexpr int64_t kGapBurst = 3;
+
   void delay_next_probe(MonotonicTime now);
 
   const std::shared_ptr<DatagramSender> sender_;
   TlsWorkspace& workspace_;
   const uint32_t peer_connection_id_;
   bool is_validated_ = false;
+  bool has_seen_reordering_ = false;
   std::optional<DatagramAddress> peer_address_;
   Duration round_trip_time_{};
+  ReplayWindow replay_window_;
+  uint32_t authentication_failure_count_ = 0;
   TlsRecordCipher writer_;
   TlsRecordCipher reader_;
 
   std::optional<uint64_t> probe_token_;
   MonotonicTime probe_time_;
+  uint64_t probe_sequence_ = 0;
   MonotonicTime next_probe_time_;
   Duration probe_delay_{};
+  // Its time is the count of datagrams sent.
+  TokenBucket<int64_t> gap_budget_{kMinDatagramsPerGap, kGapBurst* kMinDatagramsPerGap};
 };
 
 }  // namespace subspace

@@ -62,12 +62,11 @@ void TlsRecordCipher::seal_record(Content content, std::string& output) {
 std::optional<TlsRecordCipher::Content> TlsRecordCipher::open_record_at(uint64_t sequence,
                                                                         std::string_view record,
                                                                         char* buffer) {
-  if (sequence < sequence_ || record.size() <= kTlsHeaderBytes + kTlsTagBytes) return std::nullopt;
+  if (record.size() <= kTlsHeaderBytes + kTlsTagBytes) return std::nullopt;
   const std::string_view body(buffer, record.size() - kTlsHeaderBytes - kTlsTagBytes);
   Aead::Tag tag;
   std::copy(record.end() - kTlsTagBytes, record.end(), tag.begin());
   if (!cipher_.open_message(describe_record(sequence, record, buffer), tag)) return std::nullopt;
-  sequence_ = sequence + 1;
 
   // The body is the content, its type, and any number of zeros.
   const size_t type_index = body.find_last_not_of('\0');

@@ -60,9 +60,9 @@ class TlsRecordCipher {
   // Decrypts `record`, header included, into `buffer`, which is at least as long. Returns nothing
   // if the record is not authentic or not the next one.
   std::optional<Content> open_record(std::string_view record, char* buffer) {
-    return open_record_at(sequence_, record, buffer);
+    return open_record_at(sequence_++, record, buffer);
   }
-  // The same where records may be lost: `sequence` is the next one or any later one.
+  // The same where records may be lost or reordered. The caller must refuse a repeated `sequence`.
   std::optional<Content> open_record_at(uint64_t sequence, std::string_view record, char* buffer);
 
   // Under the current key.

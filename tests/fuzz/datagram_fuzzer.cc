@@ -1,3 +1,5 @@
+#include <set>
+
 #include "common/bytes.h"
 #include "fuzz_script.h"
 #include "fuzz_target.h"
@@ -133,7 +135,11 @@ class ScriptedPeer final : private ConnectionHandler, public DatagramSender {
         packet.type == Packet::Type::kFrame && packet.number == count && !is_paused_ && !is_stalled;
     path_->send_packet(packet);
     dispatcher_->dispatch_datagrams({{{address_, outbox_->bytes}}});
-    SUBSPACE_CHECK(delivered_frames_.size() == (is_next ? count + 1 : count));
+    SUBSPACE_CHECK((delivered_frames_.size() > count) == is_next);
+    if (packet.type == Packet::Type::kFrame) offered_frames_.emplace(packet.number, packet.frame);
+    for (size_t index = count; index < delivered_frames_.size(); ++index) {
+      SUBSPACE_CHECK(offered_frames_.contains({index, delivered_frames_[index]}));
+    }
     SUBSPACE_CHECK(!is_closed_ || packet.type == Packet::Type::kReset);
     SUBSPACE_CHECK(!is_next || delivered_frames_.back() == packet.frame);
   }
@@ -199,6 +205,7 @@ class ScriptedPeer final : private ConnectionHandler, public DatagramSender {
   // From the connection's point of view.
   std::vector<std::string> sent_frames_;
   std::vector<std::string> delivered_frames_;
+  std::set<std::pair<uint64_t, std::string>> offered_frames_;
   uint64_t stream_index_ = 0;
   uint64_t acknowledged_count_ = 0;
   std::optional<uint64_t> lacked_index_;

@@ -80,6 +80,14 @@ struct ConnectedPair {
     return std::make_unique<DatagramConnection>(std::move(stream), host.dispatcher);
   }
 
+  void send_swapped_frames() {
+    server.latency = {5ms, 5ms};
+    server.send_frame("first");
+    server.latency = {1ms, 1ms};
+    server.send_frame("second");
+    simulation.run_for(1s);
+  }
+
   void block_stream() { simulation.get_network().partition({"client"}, {"server"}); }
 
   Simulation simulation;
@@ -123,7 +131,7 @@ TEST(DatagramConnectionTest, TheFirstFrameOnAStreamThatDiedWhileIdleClosesBothEn
     pair.block_stream();
     pair.simulation.run_for(1s);
     (is_from_client ? pair.client : pair.server).send_frame(std::string(2000, 'x'));
-    pair.simulation.run_for(450ms);
+    pair.simulation.run_for(700ms);
     EXPECT_TRUE(pair.client.endpoint->close_reason.has_value());
     EXPECT_TRUE(pair.server.endpoint->close_reason.has_value());
     pair.simulation.get_network().heal();
@@ -133,12 +141,12 @@ TEST(DatagramConnectionTest, TheFirstFrameOnAStreamThatDiedWhileIdleClosesBothEn
   }
 }
 
-TEST(DatagramConnectionTest, AnIdleStreamSurvivesARetransmissionAndAPausedReader) {
+TEST(DatagramConnectionTest, AnIdleStreamSurvivesTwoRetransmissionsAndAPausedReader) {
   ConnectedPair pair;
   pair.simulation.run_for(1s);
   pair.block_stream();
   pair.server.send_frame(std::string(2000, 'x'));
-  pair.simulation.run_for(200ms);
+  pair.simulation.run_for(440ms);
   pair.simulation.get_network().heal();
   pair.simulation.run_for(3s);
 
@@ -170,6 +178,65 @@ TEST(DatagramConnectionTest, TheNextDatagramOrATimeoutRepairsALoss) {
     ASSERT_EQ(pair.client.endpoint->frames.size(), has_successor ? 2 : 1);
     EXPECT_EQ(pair.client.endpoint->frames[0], "first");
   }
+}
+
+TEST(DatagramConnectionTest, ReorderedDatagramsNeedNoStream) {
+  ConnectedPair pair;
+  pair.send_swapped_frames();
+  pair.block_stream();
+  std::vector<std::string> sent_frames = {"first", "second"};
+  for (int index = 0; index < 500; ++index) {
+    pair.server.latency = {1ms, 9ms};
+    pair.server.send_frame(sent_frames.emplace_back(std::to_string(index)));
+    if (index % 5 == 4) pair.simulation.run_for(10ms);
+  }
+  EXPECT_EQ(pair.client.endpoint->frames, sent_frames);
+}
+
+TEST(DatagramConnectionTest, AHandlerMayDestroyOrPauseAConnectionThatBuffersFrames) {
+  for (const bool is_destroyed : {true, false}) {
+    ConnectedPair pair;
+    Endpoint& client = *pair.client.endpoint;
+    pair.send_swapped_frames();
+    client.frames.clear();
+    client.before_frame = [&] {
+      is_destroyed ? client.connection.reset() : client.connection->set_reading_paused(true);
+    };
+    pair.send_swapped_frames();
+    EXPECT_THAT(client.frames, ElementsAre("first"));
+  }
+}
+
+TEST(DatagramConnectionTest, OnlyFrequentLossMovesFramesToTheStream) {
+  const auto count_datagrams = [](double loss_probability) {
+    ConnectedPair pair;
+    pair.server.loss_probability = pair.client.loss_probability = loss_probability;
+    for (int count = 0; count < 4000; ++count) {
+      pair.server.send_frame("update");
+      pair.simulation.run_for(50ms);
+    }
+    return pair.server.datagrams.size();
+  };
+  EXPECT_GT(count_datagrams(0.01), 3400);
+  EXPECT_LT(count_datagrams(0.2), 600);
+}
+
+TEST(DatagramConnectionTest, ForgeriesAreCountedAndTooManyRetireTheKey) {
+  ConnectedPair pair;
+  pair.client.loss_probability = 1;
+  pair.client.send_frame("update");
+  std::string forgery = pair.client.datagrams.at(0);
+  forgery.back() ^= 1;
+  const uint64_t initial_count = DatagramPath::get_total_authentication_failures();
+  for (uint32_t count = 0; count < DatagramPath::kMaxAuthenticationFailures; ++count) {
+    pair.client.deliver_to_peer(forgery, {99});
+  }
+  EXPECT_EQ(DatagramPath::get_total_authentication_failures() - initial_count,
+            DatagramPath::kMaxAuthenticationFailures);
+  pair.client.deliver_to_peer(pair.client.datagrams.at(0), pair.client.address);
+  EXPECT_THAT(pair.server.endpoint->frames, IsEmpty());
+  pair.simulation.run_for(450ms);
+  EXPECT_THAT(pair.server.endpoint->frames, ElementsAre("update"));
 }
 
 TEST(DatagramConnectionTest, ABlockedPathDelaysFramesOnceAndIsProbedAgain) {
