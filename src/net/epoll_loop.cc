@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <thread>
 
 #include "common/check.h"
 #include "common/prefetch.h"
@@ -22,6 +23,8 @@ constexpr int kMaxEventsPerIteration = 4096;
 constexpr int kMaxPostGenerations = 32;
 // Covers a SocketStream up to its keys.
 constexpr size_t kPrefetchedHandlerBytes = 448;
+// With its cold caches, a wake-up costs about 70 us of CPU, however little it finds to do.
+constexpr Duration kCoalescingInterval = 4ms;
 // Keeps deadlines from overflowing.
 constexpr Duration kMaxTimerDelay = std::chrono::years(100);
 // Indexed by BackgroundQueue, followed by the name lookup thread.
@@ -75,6 +78,7 @@ void EpollLoop::run() {
 }
 
 void EpollLoop::run_once(Duration max_wait) {
+  sleep_while_coalescing(max_wait);
   const Duration wait_time = get_wait_time(max_wait);
   const timespec timeout{.tv_sec = wait_time / 1s, .tv_nsec = (wait_time % 1s).count()};
   std::array<epoll_event, kMaxEventsPerIteration> events;
@@ -165,6 +169,13 @@ Duration EpollLoop::get_wait_time(Duration max_wait) {
     if (deadline) max_wait = std::min(max_wait, *deadline - get_time());
   }
   return std::max(max_wait, Duration());
+}
+
+void EpollLoop::sleep_while_coalescing(Duration max_wait) {
+  const Duration duration = std::min(coalescing_end_time_ - get_time(), kCoalescingInterval);
+  if (duration > Duration() && get_wait_time(max_wait) > Duration()) {
+    std::this_thread::sleep_for(duration);
+  }
 }
 
 // Timers that these tasks start have deadlines of `now` or later, so they wait for the next poll.

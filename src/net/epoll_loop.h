@@ -68,6 +68,7 @@ class EpollLoop final : public EventLoop {
   TimerId start_timer(Duration delay, Task task) override;
   TimerId start_class_timer(SchedulingClass scheduling_class, Duration delay, Task task) override;
   void cancel_timer(TimerId timer) override;
+  void coalesce_wakeups_until(MonotonicTime time) override { coalescing_end_time_ = time; }
   void run_in_background(BackgroundQueue queue, Task work, Task on_done) override;
   Duration get_busy_time() const override { return busy_time_; }
   Duration get_class_time(SchedulingClass scheduling_class) const override {
@@ -84,6 +85,7 @@ class EpollLoop final : public EventLoop {
 
   MonotonicTime compute_deadline(Duration delay) const;
   Duration get_wait_time(Duration max_wait);
+  void sleep_while_coalescing(Duration max_wait);
   void run_expired_timers();
   void run_posted_tasks();
   void run_class_quantum(MonotonicTime iteration_start);
@@ -101,6 +103,7 @@ class EpollLoop final : public EventLoop {
   std::vector<Task> running_;
   std::mt19937_64 random_;
   Duration busy_time_{};
+  MonotonicTime coalescing_end_time_;
 
   std::atomic<bool> is_stop_requested_ = false;
   std::mutex foreign_mutex_;

@@ -5,6 +5,7 @@
 #include "replication/log_budget.h"
 #include "replication/outbox.h"
 #include "replication/replica_host.h"
+#include "replication/round_scheduler.h"
 
 namespace subspace {
 
@@ -21,7 +22,7 @@ class ReplicaHostContext : public ReplicaHostDependencies {
   // The same before the loop polls again, because acknowledgements and the next sync are waiting.
   virtual void schedule_synced_group(ShardId shard) = 0;
   // The next round calls ReplicaGroup::propose_entry() and sends the outbox.
-  virtual void request_round() = 0;
+  virtual void request_round(RoundCause cause) = 0;
   // Stops the host before the loop's next iteration.
   virtual void report_fatal_error(const Status& error) = 0;
 

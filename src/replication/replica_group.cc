@@ -129,7 +129,7 @@ size_t ReplicaGroup::apply_entries(size_t max_bytes) {
       !(max_time && driver_->is_next_entry_after(*max_time))) {
     host_.schedule_group(shard_);
   }
-  if (driver_->can_propose_entry()) host_.request_round();
+  if (driver_->can_propose_entry()) host_.request_round(RoundCause::kOther);
   // The state machine may just have removed its own replica.
   if (host_.find_group(shard_) != this) return applied_bytes;
   driver_->complete_read_barriers();

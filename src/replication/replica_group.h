@@ -29,6 +29,10 @@ class ReplicaGroup {
   void propose_entry();
   // Adds what Raft has to write to the log, and what it has to send to the outbox.
   void execute_output();
+  bool is_awaiting_commit() const {
+    return raft_.get_role() == RaftRole::kLeader &&
+           raft_.get_log().get_commit_index() < raft_.get_log().get_last_index();
+  }
   // Returns the entry bytes that it applied.
   size_t apply_entries(size_t max_bytes);
 

@@ -194,12 +194,13 @@ class MultiRaftHost final : public ReplicaHost, ReplicaHostContext, PeerHandler 
     });
   }
 
-  void request_round() override { rounds_.request_round(); }
+  void request_round(RoundCause cause) override { rounds_.request_round(cause); }
 
   void run_round() {
     const uint64_t entry_count = counters.proposed_entries;
     for (const auto& [shard, group] : groups_) group->propose_entry();
-    if (counters.proposed_entries > entry_count) rounds_.record_entries(network.get_local_node());
+    if (counters.proposed_entries > entry_count)
+      rounds_.record_entries(network.get_local_node(), /*is_local=*/true);
     outbox.send_batches();
     log->delay_syncs(rounds_.get_sync_delay());
   }
@@ -226,8 +227,15 @@ class MultiRaftHost final : public ReplicaHost, ReplicaHostContext, PeerHandler 
     for (const ShardId shard : running_shards_) {
       if (ReplicaGroup* group = find_group(shard)) group->execute_output();
     }
-    if (outbox.send_urgent_batches()) request_round();
+    if (outbox.send_urgent_batches()) request_round(RoundCause::kOther);
     log->delay_syncs(rounds_.get_sync_delay());
+    if (rounds_.is_round_open()) {
+      const auto is_awaiting_commit = [](const auto& entry) {
+        return entry.second->is_awaiting_commit();
+      };
+      rounds_.record_progress(std::ranges::any_of(groups_, is_awaiting_commit),
+                              log->get_unsynced_bytes() > 0);
+    }
 
     const size_t guaranteed_bytes = options.apply_slice_bytes / kGuaranteedSliceDivisor;
     size_t remaining_bytes = options.apply_slice_bytes;
@@ -302,7 +310,7 @@ class MultiRaftHost final : public ReplicaHost, ReplicaHostContext, PeerHandler 
       SUBSPACE_ASSIGN_OR_RETURN(RaftMessage message, decode_raft_message(sender, reader));
       if (ReplicaGroup* group = find_group(shard)) {
         const auto* append = std::get_if<AppendRequest>(&message.body);
-        if (append && !append->entries.empty()) rounds_.record_entries(sender);
+        if (append && !append->entries.empty()) rounds_.record_entries(sender, /*is_local=*/false);
         group->on_message(std::move(message));
       } else if (const auto* request = std::get_if<RecoveryRequest>(&message.body)) {
         outbox.add_message(shard, {sender, Term(), RecoveryResponse{request->nonce}},

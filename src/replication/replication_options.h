@@ -20,6 +20,9 @@ struct ReplicationOptions {
   // round_interval; after an idle period, up to max_round_burst start without delay.
   Duration round_interval = 8ms;
   int max_round_burst = 8;
+  // Updates wait for every second round while nearly all are still committed within this time.
+  // Zero also keeps the loop from coalescing its wake-ups.
+  Duration update_commit_target = 23ms;
   // How far into a round a sync may wait for entries. Later ones need a second sync.
   Duration sync_delay = 5ms;
   Duration read_barrier_timeout = 1s;

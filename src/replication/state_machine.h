@@ -27,6 +27,8 @@ class Replica {
   // Adds `command` to the next entry. Returns false if this replica does not lead or its
   // uncommitted log is at its bound. Of the commands accepted in one term, a prefix is committed.
   virtual bool propose(std::string_view command) = 0;
+  // The same for one of a steady flow of commands, which may wait a round longer to share a sync.
+  virtual bool propose_update(std::string_view command) { return propose(command); }
 
   // A leader with nothing to propose commits an empty entry this often, which advances log time.
   virtual void set_idle_interval(Duration interval) = 0;

@@ -40,7 +40,7 @@ void StateMachineDriver::start(bool is_after_snapshot) {
 
 void StateMachineDriver::stop() { set_role(std::nullopt, false); }
 
-bool StateMachineDriver::propose(std::string_view command) {
+bool StateMachineDriver::add_command(std::string_view command, RoundCause cause) {
   if (pending_commands_.size() + command.size() > host_.options.max_entry_bytes) {
     propose_full_entry();
   }
@@ -53,9 +53,10 @@ bool StateMachineDriver::propose(std::string_view command) {
     ++host_.counters.log_budget_waits;
     return false;
   }
+  if (pending_commands_.empty() || cause == RoundCause::kCommand) host_.request_round(cause);
   append_length_prefixed(pending_commands_, command);
   ++host_.counters.proposed_commands;
-  if (!std::exchange(is_entry_due_, true)) host_.request_round();
+  is_entry_due_ = true;
   if (pending_commands_.size() >= host_.options.max_entry_bytes) propose_full_entry();
   return true;
 }

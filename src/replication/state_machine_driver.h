@@ -27,7 +27,12 @@ class StateMachineDriver final : public Replica {
 
   bool is_leader() const override { return leader_term_.has_value(); }
   bool is_serving() const override { return is_serving_; }
-  bool propose(std::string_view command) override;
+  bool propose(std::string_view command) override {
+    return add_command(command, RoundCause::kCommand);
+  }
+  bool propose_update(std::string_view command) override {
+    return add_command(command, RoundCause::kUpdate);
+  }
   void set_idle_interval(Duration interval) override;
   void pass_read_barrier(Callback<void(bool)> on_done) override;
   void request_rebuild(const Status& cause) override;
@@ -49,6 +54,7 @@ class StateMachineDriver final : public Replica {
   ClusterTime get_applied_time() const { return applied_time_; }
 
  private:
+  bool add_command(std::string_view command, RoundCause cause);
   bool is_term_current() const;
   // Does not wait for the next round.
   void propose_full_entry();

@@ -105,6 +105,7 @@ void read_replication_table(TomlReader table, NodeOptions& options) {
   table.read_duration("election_timeout_ms", replication.election_timeout, 1ms,
                       2 * replication.heartbeat_interval);
   table.read_duration("round_interval_ms", replication.round_interval, 1ms, 1ms);
+  table.read_duration("update_commit_target_ms", replication.update_commit_target, 1ms);
   table.read_duration("sync_delay_ms", replication.sync_delay, 1ms);
   table.read_duration("slow_disk_timeout_ms", replication.slow_disk_timeout, 1ms, 10ms);
   table.read_duration("checkpoint_interval_s", replication.checkpoint_interval, 1s, 100ms);

@@ -84,6 +84,10 @@ Status explain_undecodable_command(std::string_view input) {
                   get_command_version(input), kOldestShardFormatVersion, kShardFormatVersion));
 }
 
+bool is_update_command(std::string_view input) {
+  return input.size() > sizeof(CommandHeader) && input[sizeof(CommandHeader)] == kUpdateIndex;
+}
+
 bool decode_update_command(std::string_view input, Origin& origin, UpdateCommand& command) {
   return remove_header(input, origin) && input.starts_with(kUpdateIndex) &&
          decode_update_body(input.substr(1), command);

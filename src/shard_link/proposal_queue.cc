@@ -1,12 +1,13 @@
 #include "shard_link/proposal_queue.h"
 
 #include "common/path_counter.h"
+#include "shard/update_codec.h"
 
 namespace subspace {
 
 bool ProposalQueue::propose_command(std::string_view command) {
   ++command_count_;
-  if (commands_.empty() && replica_.propose(command)) return true;
+  if (commands_.empty() && pass_to_replica(command)) return true;
   if (queued_bytes_ >= max_queued_bytes_) return false;
   SUBSPACE_COUNT_PATH("proposal_queued");
   queued_bytes_ += commands_.emplace_back(command).size();
@@ -14,10 +15,14 @@ bool ProposalQueue::propose_command(std::string_view command) {
 }
 
 void ProposalQueue::propose_queued_commands() {
-  while (!commands_.empty() && replica_.propose(commands_.front())) {
+  while (!commands_.empty() && pass_to_replica(commands_.front())) {
     queued_bytes_ -= commands_.front().size();
     commands_.pop_front();
   }
+}
+
+bool ProposalQueue::pass_to_replica(std::string_view command) {
+  return is_update_command(command) ? replica_.propose_update(command) : replica_.propose(command);
 }
 
 }  // namespace subspace

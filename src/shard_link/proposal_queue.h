@@ -22,6 +22,8 @@ class ProposalQueue {
   size_t take_command_count() { return std::exchange(command_count_, 0); }
 
  private:
+  bool pass_to_replica(std::string_view command);
+
   Replica& replica_;
   const size_t max_queued_bytes_;
   std::deque<std::string> commands_;

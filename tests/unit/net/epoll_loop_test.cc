@@ -42,6 +42,21 @@ TEST(EpollLoopTest, TimerFiresAfterItsDelayUnlessCancelled) {
   EXPECT_GE(loop.get_time() - start_time, 300us);
 }
 
+TEST(EpollLoopTest, CoalescingServesSeveralTimersInOneIteration) {
+  EpollLoop loop;
+  int expired_count = 0;
+  loop.coalesce_wakeups_until(loop.get_time() + 1h);
+  // On a loaded machine, the first timer may expire before the loop starts to wait.
+  for (int attempt = 0; attempt < 100 && expired_count < 2; ++attempt) {
+    expired_count = 0;
+    loop.start_timer(1ms, [&] { ++expired_count; });
+    const TimerId second_timer = loop.start_timer(3ms, [&] { ++expired_count; });
+    loop.run_once(1h);
+    loop.cancel_timer(second_timer);
+  }
+  EXPECT_EQ(expired_count, 2);
+}
+
 TEST(EpollLoopTest, PostedTasksRunInThisIterationAndZeroDelayTimersInTheNext) {
   EpollLoop loop;
   std::string order;
