@@ -53,6 +53,32 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} is close to refusing logins; add nodes."}
 
+      - alert: SubspaceMemoryBudgetContended
+        expr: rate(subspace_memory_budget_waits_total[1m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} keeps waiting for its {{ $labels.budget }} budget; raise buffer_memory_mib or add nodes."}
+
+      - alert: SubspaceProposalQueueFull
+        expr: subspace_memory_budget_used_bytes{budget="proposals"} / subspace_memory_budget_capacity_bytes > 0.5
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "Commands queue for the log on {{ $labels.instance }}; check its disk."}
+
+      - alert: SubspaceDefinitionCacheThrashing
+        expr: >
+          rate(subspace_definition_cache_misses_total[5m]) > 2000
+          and on (instance) subspace_memory_budget_used_bytes{budget="definitions"} / subspace_memory_budget_capacity_bytes > 0.8
+        for: 15m
+        labels: {severity: info}
+        annotations: {summary: "{{ $labels.instance }} reads {{ $value | humanize }} definitions a second; raise buffer_memory_mib."}
+
+      - alert: SubspaceAccountBudgetSpent
+        expr: sum by (budget) (rate(subspace_account_budget_throttles_total[2m])) > 0
+        for: 15m
+        labels: {severity: info}
+        annotations: {summary: "Accounts keep exceeding their {{ $labels.budget }} budget: abuse, or a limit too low for the game."}
+
       - alert: SubspaceSlowDisk
         expr: rate(subspace_log_sync_seconds_total[2m]) / rate(subspace_log_syncs_total[2m]) > 0.01
         for: 5m

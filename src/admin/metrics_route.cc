@@ -2,6 +2,7 @@
 
 #include <sys/resource.h>
 
+#include "admin/budget_metrics.h"
 #include "admin/heap_monitor.h"
 #include "admin/metric_set.h"
 #include "common/class_scheduler.h"
@@ -170,6 +171,7 @@ std::string format_metrics(const AdminContext& context, const HeapMonitor& heap)
   MetricSet metrics;
   add_process_metrics(metrics, context);
   heap.add_metrics(metrics);
+  add_budget_metrics(metrics, context.node);
   add_peer_metrics(metrics, context.node.get_context().mesh);
   if (const GatewayServices* services = context.node.find_gateway_services()) {
     metrics.add_gauge("subspaces", "Subspaces with online players, in the whole cluster",

@@ -55,6 +55,9 @@ class DatagramConnection final : public Connection,
   };
 
   void on_frame(std::string_view frame) override;
+  void on_long_frame(size_t max_bytes) override {
+    if (!is_closed_) handler_->on_long_frame(max_bytes);
+  }
   void on_close(const Status& reason) override;
   void on_datagram(const Datagram& datagram, MonotonicTime now) override;
   void on_deadline(MonotonicTime now) override;

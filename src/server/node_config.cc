@@ -135,6 +135,19 @@ void read_tokens_table(TomlReader table, NodeConfig& config) {
   }
 }
 
+void read_buffer_memory(TomlReader& table, NodeOptions& options) {
+  constexpr size_t kDefaultMib = 384;
+  size_t total_mib = kDefaultMib;
+  table.read_integer("buffer_memory_mib", total_mib, 128, 1 << 20);
+  // The defaults of these add up to kDefaultMib.
+  for (size_t* share :
+       {&options.replication.log_memory_bytes, &options.shard_server.max_proposal_queue_bytes,
+        &options.gateway.input_budget_bytes, &options.gateway.output_budget_bytes,
+        &options.gateway.definition_cache_bytes}) {
+    *share = *share * total_mib / kDefaultMib;
+  }
+}
+
 void read_log_level(TomlReader& table, LogLevel& level) {
   constexpr std::array<std::string_view, 4> kNames = {"debug", "info", "warning", "error"};
   std::string name(kNames[static_cast<size_t>(level)]);
@@ -163,6 +176,7 @@ StatusOr<NodeConfig> load_node_config(const NodeConfigSource& source) {
   root.read_integer("loop_cpu_index", config.loop_cpu_index, 0, CPU_SETSIZE - 1);
   root.read_string("tls_groups", config.tls_groups);
   read_log_level(root, config.log_level);
+  read_buffer_memory(root, config.node);
   read_client_table(root.get_table("client"), config);
   read_peer_table(root.get_table("peer"), config);
   read_admin_table(root.get_table("admin"), config);

@@ -20,7 +20,7 @@ ShardLeader::ShardLeader(const ShardServerContext& context, Shard& shard, Replic
       shard_(shard),
       replica_(replica),
       progress_(progress),
-      proposals_(replica, context.options.max_proposal_queue_bytes),
+      proposals_(replica, context.queued_proposal_bytes, context.options.max_proposal_queue_bytes),
       attachments_(context.network, shard, progress),
       login_monitor_(shard, attachments_, proposals_),
       real_time_publisher_(context, shard, proposals_),

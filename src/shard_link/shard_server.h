@@ -26,6 +26,7 @@ class ShardServer : private PeerHandler {
   void set_settings_version(uint64_t version) { context_.settings_version = version; }
   // Empty unless this node leads `shard`.
   std::optional<ShardLoad> find_load(ShardId shard) const;
+  size_t get_queued_proposal_bytes() const { return context_.queued_proposal_bytes; }
 
  private:
   bool on_message(NodeId sender, std::string_view message) override;

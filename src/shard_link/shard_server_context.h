@@ -33,8 +33,8 @@ struct ShardServerOptions {
   Duration idle_interval_with_players = 20ms;
   Duration idle_interval = 100ms;
 
-  // Per shard: commands that wait while the log accepts none.
-  size_t max_proposal_queue_bytes = size_t{32} << 20;
+  // For all shards together: commands that wait while the log accepts none.
+  size_t max_proposal_queue_bytes = size_t{48} << 20;
 
   // The cleanup floor follows the earliest account by this much real time, which is how long an
   // operator has to import earlier accounts into a new universe.
@@ -54,6 +54,7 @@ struct ShardServerContext : ShardServerDependencies {
   ShardServerOptions options;
   // Of `settings`, which each leader proposes to its shard if they are newer.
   uint64_t settings_version = 0;
+  mutable size_t queued_proposal_bytes = 0;
 };
 
 }  // namespace subspace

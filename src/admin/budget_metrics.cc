@@ -1,0 +1,62 @@
+#include "admin/budget_metrics.h"
+
+#include <optional>
+#include <utility>
+
+namespace subspace {
+namespace {
+
+struct MemoryBudgetSample {
+  const char* name;
+  size_t used_bytes;
+  size_t capacity_bytes;
+  std::optional<uint64_t> wait_count;
+};
+
+void add_memory_budget(MetricSet& metrics, const MemoryBudgetSample& budget) {
+  const MetricSet::Labels labels = {{"budget", budget.name}};
+  metrics.add_gauge("memory_budget_used_bytes", "Used part of a memory budget", budget.used_bytes,
+                    labels);
+  metrics.add_gauge("memory_budget_capacity_bytes", "Its share of buffer_memory_mib",
+                    budget.capacity_bytes, labels);
+  if (!budget.wait_count) return;
+  metrics.add_counter("memory_budget_waits", "Times that something had to wait for memory",
+                      *budget.wait_count, labels);
+}
+
+void add_gateway_budgets(MetricSet& metrics, const GatewayContext& gateway) {
+  for (const auto& [name, budget] :
+       {std::pair("input", &gateway.input_budget), {"output", &gateway.output_budget}}) {
+    add_memory_budget(metrics, {name, budget->get_used_bytes(), budget->get_capacity_bytes(),
+                                budget->get_wait_count()});
+  }
+  const DefinitionCache& cache = gateway.definitions;
+  add_memory_budget(metrics, {"definitions", cache.get_used_bytes(), cache.get_capacity_bytes()});
+  metrics.add_counter("definition_cache_requests", "Definitions that players asked for",
+                      cache.get_request_count());
+  metrics.add_counter("definition_cache_misses", "Those that were read from a replica",
+                      cache.get_miss_count());
+  for (const auto& [name, kind] :
+       {std::pair("storage", kStorageBudget), {"cpu", kCpuBudget}, {"reads", kReadRateBudget}}) {
+    metrics.add_counter("account_budget_throttles", "Delays and refusals by an account's budget",
+                        gateway.statistics.throttle_counts[kind], {{"budget", name}});
+  }
+}
+
+}  // namespace
+
+void add_budget_metrics(MetricSet& metrics, Node& node) {
+  if (const GatewayServices* services = node.find_gateway_services()) {
+    add_gateway_budgets(metrics, services->gateway.get_context());
+  }
+  const DataServices* data = node.find_data_services();
+  if (data == nullptr || data->replicas == nullptr) return;
+  const NodeOptions& options = node.get_context().options;
+  add_memory_budget(
+      metrics, {"log", data->replicas->get_log_memory_bytes(), options.replication.log_memory_bytes,
+                data->replicas->get_counters().log_budget_waits});
+  add_memory_budget(metrics, {"proposals", data->shard_server.get_queued_proposal_bytes(),
+                              options.shard_server.max_proposal_queue_bytes});
+}
+
+}  // namespace subspace
