@@ -5,6 +5,7 @@
 #include "admin/budget_metrics.h"
 #include "admin/heap_monitor.h"
 #include "admin/metric_set.h"
+#include "admin/object_store_metrics.h"
 #include "common/class_scheduler.h"
 #include "common/path_counter.h"
 #include "net/datagram_path.h"
@@ -189,6 +190,7 @@ std::string format_metrics(const AdminContext& context, const HeapMonitor& heap)
   if (const DataServices* data = context.node.find_data_services(); data && data->replicas) {
     add_scene_metrics(metrics, data->feeds.get_statistics());
     add_history_metrics(metrics, data->history.get_statistics());
+    add_object_store_metrics(metrics, data->history.get_cold_tier());
     add_replication_metrics(metrics, data->replicas->get_counters());
     for (const ShardId shard : data->replicas->list_groups()) {
       if (const auto group = data->replicas->get_group_status(shard)) {
