@@ -18,6 +18,10 @@ Players go last. Their targets are then the shards' new leaders, and their scene
 In `tests/cluster/clean_stop_test.cc`, with 12 nodes on four machines and 24 pilots in virtual time, the longest gap of any
 pilot's writes or view was 80 ms, and 120 ms for clients that follow no redirects.
 
+Eight real nodes ran `realistic` with 600 players while two of four machines were restarted in turn. The write gaps were 48 and 50 ms,
+the view gaps 112 and 200 ms, and no connection was lost. An earlier run with 1,200 players, at a load average of 45 on 8 cores, had
+gaps of up to 12.6 s and lost 175 connections; its median `update_ack` was 557 ms. Neither had a violation.
+
 **A wrong guess.** We assumed that every node hears every announcement. Gateway-only nodes have no links to each other, so
 in a stop of the whole cluster they kept redirecting players to one another until the timeout. A stopping node now avoids its
 own machine, and gives up once all data nodes are stopping. The test is `StopOfAllNodesWaitsForNoHandover`.

@@ -55,6 +55,11 @@ A gateway looks up the vessel at the player's time, and only then consults its c
 round trips. Sending small definitions with the look-up would save one, but they would then never be served from the cache.
 The size is known before the content is, so the reservation and the charge are exact.
 
+## Idle chat channels
+
+Found by reading: a gateway dropped a channel's old messages only when the next one arrived, so 64 joined channels could keep 32 MB
+for ever. A timer now drops them. The test is `GatewayHoldsNoMessagesOfAChannelThatHasGoneIdle`.
+
 ## Not bounded by this
 
 - Mailboxes are bounded per pair of shards, not per node.

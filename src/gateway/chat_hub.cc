@@ -46,11 +46,15 @@ void ChatFeed::on_chat_message(const v1::ChatMessage& message) {
   const MonotonicTime now = loop_.get_time();
   RecentMessage& recent = recent_messages_.emplace_back(RecentMessage{.receive_time = now});
   append_message_field(v1::ServerFrame::kChatMessagesFieldNumber, message, recent.encoded);
-  while (recent_messages_.size() > kMaxRecentMessages ||
+  if (recent_messages_.size() > kMaxRecentMessages) recent_messages_.pop_front();
+  notify_subscribers();
+}
+
+void ChatFeed::drop_old_messages(MonotonicTime now) {
+  while (!recent_messages_.empty() &&
          now - recent_messages_.front().receive_time > kRecentMessageRetention) {
     recent_messages_.pop_front();
   }
-  notify_subscribers();
 }
 
 void ChatFeed::on_chat_redaction(const v1::ChatMessage& message) {
@@ -68,6 +72,28 @@ void ChatFeed::notify_subscribers() {
     subscribers_[std::min(index + kPrefetchDistance, count - 1)]->prefetch_connection();
     subscribers_[index]->on_channel_advanced(deadlines.get_deadline(index));
   }
+}
+
+ChatHub::ChatHub(EventLoop& loop, const FrameScheduler& scheduler, ShardClient& shards,
+                 ChatFeed::BroadcastPredicate is_broadcast)
+    : loop_(loop),
+      scheduler_(scheduler),
+      shards_(shards),
+      is_broadcast_(std::move(is_broadcast)),
+      expiry_timer_(
+          loop,
+          [this] {
+            const MonotonicTime now = loop_.get_time();
+            for (auto& [key, feed] : feeds_) feed.drop_old_messages(now);
+          },
+          SchedulingClass::kBackground) {
+  expiry_timer_.start_periodic(kRecentMessageRetention / 2);
+}
+
+size_t ChatHub::count_held_messages() const {
+  size_t count = 0;
+  for (const auto& [key, feed] : feeds_) count += feed.recent_messages_.size();
+  return count;
 }
 
 ChatFeed& ChatHub::add_subscriber(const v1::Channel& channel, ChatSubscriber& subscriber) {

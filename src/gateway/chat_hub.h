@@ -61,6 +61,7 @@ class ChatFeed final : private ChannelListener {
   void on_chat_message(const v1::ChatMessage& message) override;
   void on_chat_redaction(const v1::ChatMessage& message) override;
   void notify_subscribers();
+  void drop_old_messages(MonotonicTime now);
 
   EventLoop& loop_;
   const FrameScheduler& scheduler_;
@@ -77,11 +78,9 @@ class ChatFeed final : private ChannelListener {
 class ChatHub {
  public:
   ChatHub(EventLoop& loop, const FrameScheduler& scheduler, ShardClient& shards,
-          ChatFeed::BroadcastPredicate is_broadcast)
-      : loop_(loop),
-        scheduler_(scheduler),
-        shards_(shards),
-        is_broadcast_(std::move(is_broadcast)) {}
+          ChatFeed::BroadcastPredicate is_broadcast);
+
+  size_t count_held_messages() const;
 
   // The feed exists until its last subscriber is removed.
   ChatFeed& add_subscriber(const v1::Channel& channel, ChatSubscriber& subscriber);
@@ -93,6 +92,7 @@ class ChatHub {
   ShardClient& shards_;
   ChatFeed::BroadcastPredicate is_broadcast_;
   std::map<std::string, ChatFeed> feeds_;
+  Timer expiry_timer_;
 };
 
 }  // namespace subspace

@@ -188,6 +188,18 @@ TEST_F(AccountBudgetTest, ChatPageOfSeveralReadsHasNoGap) {
   }
 }
 
+TEST_F(AccountBudgetTest, GatewayHoldsNoMessagesOfAChannelThatHasGoneIdle) {
+  options_.data_node_count = 1;
+  BlockingClient& player = create_player(1);
+  EXPECT_GRANTED(player.join_channel(make_channel("a")));
+  EXPECT_GRANTED(player.send_chat(make_channel("a"), "text"));
+  EXPECT_GRANTED(player.receive_chat());
+  const Gateway& gateway = get_cluster().find_node(NodeId(1))->find_gateway_services()->gateway;
+  EXPECT_EQ(gateway.get_context().chat.count_held_messages(), 1);
+  run_for(8s);
+  EXPECT_EQ(gateway.get_context().chat.count_held_messages(), 0);
+}
+
 using DefinitionCacheTest = SimulatedClusterTest;
 
 TEST_F(DefinitionCacheTest, EachPlayerGetsTheDefinitionOfTheirOwnTime) {
