@@ -22,9 +22,13 @@ std::optional<uint64_t> find_head_sequence(const Timeline& timeline) {
   return head.version != nullptr ? head.version->sequence : 0;
 }
 
-void report_missed_writes(const HeldVessel& vessel) {
-  for (const auto& [observer, index] : vessel.observers) observer->on_write(index, {kDistantPast});
+void report_write(HeldVessel& vessel, const ReportedWrite& write) {
+  for (auto& [observer, index, is_muted] : vessel.observers) {
+    if (!is_muted || write.may_be_event) is_muted = observer->on_write(index, write);
+  }
 }
+
+void report_missed_writes(HeldVessel& vessel) { report_write(vessel, {kDistantPast}); }
 
 void invalidate_head(HeldVessel& vessel) {
   vessel.timeline.invalidate_head();
@@ -67,7 +71,9 @@ HeldVessel* VesselCache::find_vessel(VesselId vessel) const {
 }
 
 void VesselCache::prefetch_runs(std::span<const FeedRun> runs, MonotonicTime now) const {
+  constexpr size_t kMaxPrefetchedObserverCount = 128;
   absl::InlinedVector<const HeldVessel*, 16> vessels;
+  absl::InlinedVector<HeldVessel::Observation, kMaxPrefetchedObserverCount> observations;
   for (const FeedRun& run : runs) vessels_.prefetch(run.header.vessel);
   for (const FeedRun& run : runs) {
     if (const HeldVessel* vessel = find_vessel(run.header.vessel))
@@ -76,18 +82,18 @@ void VesselCache::prefetch_runs(std::span<const FeedRun> runs, MonotonicTime now
   for (const HeldVessel* vessel : vessels) {
     vessel->timeline.prefetch_head();
     __builtin_prefetch(vessel->attributes.get());
-    for (const auto& [observer, index] : vessel->observers)
-      prefetch_bytes(observer, VesselObserver::kWriteBytes);
+    for (const HeldVessel::Observation& observation : vessel->observers) {
+      if (observation.is_muted || observations.size() == kMaxPrefetchedObserverCount) continue;
+      prefetch_bytes(observations.emplace_back(observation).observer, VesselObserver::kWriteBytes);
+    }
   }
   for (const HeldVessel* vessel : vessels) {
     prefetch_bytes(vessel->timeline.find_head(), HeldVersion::kPrefetchBytes);
     if (vessel->timeline.is_full()) vessel->timeline.prefetch_expired_versions(now);
   }
   for (int level = 0; level < VesselObserver::kPrefetchLevelCount; ++level) {
-    for (const HeldVessel* vessel : vessels) {
-      for (const auto& [observer, index] : vessel->observers)
-        observer->prefetch_write(index, level);
-    }
+    for (const auto& [observer, index, is_muted] : observations)
+      observer->prefetch_write(index, level);
   }
 }
 
@@ -170,7 +176,7 @@ void VesselCache::apply_write(HeldVessel& vessel, const RunHeader& run, Monotoni
   }
   const ReportedWrite write{run.time, run.log_time, previous_head, timeline.find_head(),
                             decoded_.empty() || has_decoded_attributes_};
-  for (const auto& [observer, index] : vessel.observers) observer->on_write(index, write);
+  report_write(vessel, write);
 }
 
 void VesselCache::apply_range(HeldVessel& vessel, const RunHeader& run, MonotonicTime now) {
@@ -186,7 +192,7 @@ void VesselCache::apply_range(HeldVessel& vessel, const RunHeader& run, Monotoni
   timeline.add_run(decoded_, run.next_stamp, now + kFetchedRetention);
   // A run that was sent for a closed subscription may have passed an old version off as the head.
   if (assumed_head && assumed_head != find_head_sequence(timeline)) report_missed_writes(vessel);
-  for (const auto& [observer, index] : vessel.observers) observer->on_range_added(index);
+  for (const auto& [observer, index, is_muted] : vessel.observers) observer->on_range_added(index);
 }
 
 void VesselCache::retain_for_replay(HeldVessel& vessel, UniverseTime time) {

@@ -48,7 +48,8 @@ class VesselObserver {
   virtual ~VesselObserver() = default;
   // A hint that precedes on_write(), once for each level of the pointers that it follows.
   virtual void prefetch_write(uint32_t index, int level) const = 0;
-  virtual void on_write(uint32_t index, const ReportedWrite& write) = 0;
+  // Returns true to be muted.
+  virtual bool on_write(uint32_t index, const ReportedWrite& write) = 0;
   virtual void on_range_added(uint32_t index) = 0;
 };
 
@@ -57,6 +58,8 @@ struct HeldVessel {
   struct Observation {
     VesselObserver* observer;
     uint32_t index;
+    // It is then told only of writes that may be events.
+    bool is_muted = false;
   };
 
   VesselId id;

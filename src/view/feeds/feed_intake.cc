@@ -33,22 +33,26 @@ bool FeedIntake::accept_update(NodeId sender, internal::FeedUpdate& update) {
   feed->input.push_update(std::move(spare_updates_.back()), loop_.get_time());
   spare_updates_.pop_back();
   if (slice_timer_.is_running()) return true;
-  // One slice of the local feed runs at once, so that a pilot's own version shares the frame of its
+  // One step of the local feed runs at once, so that a pilot's own version shares the frame of its
   // acknowledgement.
-  feeds_.is_local(*feed) ? run_slice() : slice_timer_.start(0ms);
+  if (feeds_.is_local(*feed)) serve_feed(*feed);
+  if (find_next_feed() != nullptr) slice_timer_.start(0ms);
   return true;
 }
 
 void FeedIntake::run_slice() {
   const TimeSlice slice(loop_);
   while (Feed* feed = find_next_feed()) {
-    last_feed_id_ = feed->id;
-    if (!run_step(*feed)) {
-      log_error("feed {} from node {} has a malformed run", feed->id, feed->node);
-      feeds_.abandon_feed(*feed);
-    }
+    serve_feed(*feed);
     if (slice.has_expired() && find_next_feed() != nullptr) return slice_timer_.start(0ms);
   }
+}
+
+void FeedIntake::serve_feed(Feed& feed) {
+  last_feed_id_ = feed.id;
+  if (run_step(feed)) return;
+  log_error("feed {} from node {} has a malformed run", feed.id, feed.node);
+  feeds_.abandon_feed(feed);
 }
 
 Feed* FeedIntake::find_next_feed() {

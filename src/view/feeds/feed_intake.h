@@ -18,6 +18,8 @@ class FeedIntake {
 
  private:
   void run_slice();
+  // It may destroy `feed`.
+  void serve_feed(Feed& feed);
   Feed* find_next_feed();
   // Applies a few runs, or the end of an update. Returns false if a run is malformed.
   bool run_step(Feed& feed);

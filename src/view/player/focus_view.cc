@@ -153,7 +153,7 @@ void FocusView::follow_table(bool is_exact_refresh) {
 
 // This also runs while the table is inexact or ahead, when the result is withheld from the player.
 bool FocusView::follow_jumps() {
-  if (!has_focus_ || !lease_.covers_focus()) return false;
+  if (!has_focus_ || !lease_.covers_focus() || visible_.may_have_lost_rows()) return false;
   const PositionTable& positions = table_->get_positions();
   const std::optional<std::span<const Jump>> jumps = positions.find_jumps_after(jump_count_);
   if (!jumps) return false;
@@ -165,10 +165,13 @@ bool FocusView::follow_jumps() {
         get_squared_distance(positions.get_positions()[row].offset, centre);
     if (std::min(squared_distance, get_squared_distance(origin, centre)) > limit_m * limit_m)
       continue;
-    const auto changes = filter_.apply_jump(row, squared_distance, visible_.is_relevant(row));
+    const uint32_t index = visible_.find_or_add_entry(row);
+    const auto changes = filter_.apply_jump(row, squared_distance, visible_.is_relevant(index));
     if (!changes || get_reach() > lease_.get_covered_reach()) return false;
     SUBSPACE_COUNT_PATH("jump_applied_without_pass");
-    for (const RowRelevance change : *changes) visible_.change_relevance(change);
+    for (const auto [changed_row, relevance] : *changes)
+      visible_.set_relevance(changed_row == row ? index : visible_.find_or_add_entry(changed_row),
+                             relevance);
   }
   return true;
 }

@@ -64,6 +64,7 @@ void VisibleSet::set_relevant_rows(std::span<const RowRelevance> rows) {
       set_near(index, false);
       entry.row = table_->find_row(entry.sent->vessel);
       relevance = take_relevance(entry.row);
+      may_have_lost_rows_ |= entry.row == kNoRow;
     }
     set_relevance(index, relevance);
   }
@@ -77,20 +78,10 @@ void VisibleSet::set_relevant_rows(std::span<const RowRelevance> rows) {
   }
 }
 
-bool VisibleSet::is_relevant(RowIndex row) const {
-  const auto entry = std::ranges::find(entries_, row, &Entry::row);
-  return entry != entries_.end() && entry->is_relevant;
-}
-
-void VisibleSet::change_relevance(RowRelevance change) {
-  const HeldVersion* version = table_->get_cursors().get_rows()[change.row].version.get();
-  const auto entry = std::ranges::find_if(entries_, [&](const Entry& other) {
-    return other.row == change.row || (!other.is_relevant && other.sent && version != nullptr &&
-                                       other.sent->vessel == version->vessel);
-  });
-  if (entry != entries_.end()) entry->row = change.row;
-  set_relevance(entry != entries_.end() ? entry - entries_.begin() : add_entry(change.row, 0),
-                change.relevance);
+uint32_t VisibleSet::find_or_add_entry(RowIndex row) {
+  const auto entry = std::find_if(entries_.begin(), entries_.end(),
+                                  [row](const Entry& other) { return other.row == row; });
+  return entry != entries_.end() ? entry - entries_.begin() : add_entry(row, 0);
 }
 
 uint32_t VisibleSet::add_entry(RowIndex row, uint32_t index) {
@@ -209,6 +200,7 @@ void VisibleSet::take_changes(ChangeScope scope, UniverseTime player_time, ViewC
     if (!entry.is_near || get_row(entry).change_time > look_ahead_end)
       marks_[index / 64] &= ~(uint64_t{1} << index % 64);
   });
+  may_have_lost_rows_ &= scope != ChangeScope::kAll;
   table_->record_deliveries(changes.size());
 }
 

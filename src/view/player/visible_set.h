@@ -33,8 +33,12 @@ class VisibleSet final : private NearReader {
   void move_to_table(SceneTable& table);
   // No other row is relevant.
   void set_relevant_rows(std::span<const RowRelevance> rows);
-  bool is_relevant(RowIndex row) const;
-  void change_relevance(RowRelevance change);
+  // Whether the client may hold a vessel that has no row. Only set_relevant_rows() finds its next.
+  bool may_have_lost_rows() const { return may_have_lost_rows_; }
+  // The index of the entry of `row`, which is valid until another is requested.
+  uint32_t find_or_add_entry(RowIndex row);
+  bool is_relevant(uint32_t index) const { return entries_[index].is_relevant; }
+  void set_relevance(uint32_t index, Relevance relevance);
 
   void mark_changed_entries();
   void mark_events_after(uint32_t event_revision);
@@ -73,7 +77,6 @@ class VisibleSet final : private NearReader {
   const HeldVersion* find_next_version(const Entry& entry) const;
   // The first free one from `index` on.
   uint32_t add_entry(RowIndex row, uint32_t index);
-  void set_relevance(uint32_t index, Relevance relevance);
   void set_near(uint32_t index, bool is_near);
 
   void mark_entry(uint32_t index) { marks_[index / 64] |= uint64_t{1} << index % 64; }
@@ -91,6 +94,7 @@ class VisibleSet final : private NearReader {
   absl::InlinedVector<uint64_t, 5> marks_;
   SceneTable* table_ = nullptr;
   std::vector<Entry> entries_;
+  bool may_have_lost_rows_ = false;
 };
 
 }  // namespace subspace

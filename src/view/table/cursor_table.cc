@@ -47,10 +47,13 @@ void CursorTable::release_row(RowIndex index) {
 
 void CursorTable::stop_observing(const Row& row) {
   if (row.state == RowState::kReleased) return;
-  auto& observers = row.vessel->observers;
+  find_observation(row) = row.vessel->observers.back();
+  row.vessel->observers.pop_back();
+}
+
+HeldVessel::Observation& CursorTable::find_observation(const Row& row) const {
   const VesselObserver* self = this;
-  *std::ranges::find(observers, self, &HeldVessel::Observation::observer) = observers.back();
-  observers.pop_back();
+  return *std::ranges::find(row.vessel->observers, self, &HeldVessel::Observation::observer);
 }
 
 void CursorTable::add_near_reader(RowIndex row, NearReader& reader, uint32_t entry_index) {
@@ -85,6 +88,7 @@ void CursorTable::advance_all_rows() {
 
 void CursorTable::select_version(RowIndex index) {
   Row& row = rows_[index];
+  if (std::exchange(row.is_muted, false)) find_observation(row).is_muted = false;
   const ClusterTime horizon = context_.feeds.get_horizon();
   const Timeline::Selection selection =
       row.head != nullptr && row.head->stamp <= time_ && is_below_horizon(*row.head, horizon)
@@ -222,25 +226,33 @@ void CursorTable::prefetch_write(uint32_t index, int level) const {
                : reader->prefetch_near_write(level - 2);
 }
 
-void CursorTable::on_write(uint32_t index, const ReportedWrite& write) {
+bool CursorTable::on_write(uint32_t index, const ReportedWrite& write) {
   Row& row = rows_[index];
   ++write_count_;
-  row.head = write.head;
   if (row.state != RowState::kDormant) row.change_time = std::min(row.change_time, write.stamp);
-  if (std::max(row.change_time, write.stamp) > look_ahead_end_) return;
-  if (write.may_be_event || row.state == RowState::kMissing) return add_to_event_list(index);
-  if (write.stamp + lag::kMinCorrectionAge >= time_) {
-    if (row.near_readers.empty() &&
-        write.is_jump(context_.system, get_min_jump(context_.settings.view_radius_m())))
-      add_to_event_list(index);
-    for (const auto& [reader, entry_index] : row.near_readers)
-      reader->on_near_write(entry_index, write.stamp, write.log_time);
-  } else if (!std::exchange(row.is_in_correction_list, true)) {
+  row.is_muted = schedule_write(index, write);
+  row.head = row.is_muted ? nullptr : write.head;
+  return row.is_muted;
+}
+
+bool CursorTable::schedule_write(RowIndex index, const ReportedWrite& write) {
+  Row& row = rows_[index];
+  if (std::max(row.change_time, write.stamp) > look_ahead_end_) return true;
+  if (write.may_be_event || row.state == RowState::kMissing) {
+    add_to_event_list(index);
+  } else if (write.stamp + lag::kMinCorrectionAge < time_) {
+    if (std::exchange(row.is_in_correction_list, true)) return true;
     correction_list_.push_back(index);
-    if (correction_deadline_ != kEndOfClusterTime) return;
+    if (correction_deadline_ != kEndOfClusterTime) return false;
     correction_deadline_ = context_.clock.get_time() + lag::kGatewayCorrectionDelay;
     owner_.on_due_earlier();
+  } else if (!row.near_readers.empty()) {
+    for (const auto& [reader, entry_index] : row.near_readers)
+      reader->on_near_write(entry_index, write.stamp, write.log_time);
+  } else if (write.is_jump(context_.system, get_min_jump(context_.settings.view_radius_m()))) {
+    add_to_event_list(index);
   }
+  return false;
 }
 
 void CursorTable::on_range_added(uint32_t index) {

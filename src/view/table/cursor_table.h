@@ -64,6 +64,8 @@ class CursorTable final : private VesselObserver {
     bool is_blocked = false;
     bool is_in_event_list = false;
     bool is_in_correction_list = false;
+    // As its observation.
+    bool is_muted = false;
   };
 
   CursorTable(ViewContext& context, Owner& owner, UniverseTime time);
@@ -121,9 +123,12 @@ class CursorTable final : private VesselObserver {
 
  private:
   void prefetch_write(uint32_t index, int level) const override;
-  void on_write(uint32_t index, const ReportedWrite& write) override;
+  bool on_write(uint32_t index, const ReportedWrite& write) override;
   void on_range_added(uint32_t index) override;
 
+  // Returns true if further updates would change nothing until the row advances.
+  bool schedule_write(RowIndex index, const ReportedWrite& write);
+  HeldVessel::Observation& find_observation(const Row& row) const;
   void select_version(RowIndex index);
   void set_state(Row& row, RowState state);
   void fetch_ahead(const Row& row);
