@@ -14,11 +14,12 @@ BarrierBatcher::BarrierBatcher(EventLoop& loop, FeedSet& feeds, Subscriptions& s
 
 bool BarrierBatcher::confirm_subscription(Subscription& subscription, uint64_t barrier_id,
                                           Waiter& waiter) {
+  Signal& signal = feeds_.covers_all_shards() ? subscription.progress_signal : progress_signal_;
   if (subscription.is_scene()) {
     // A scene omits a visitor that docked before it loaded. Only a later barrier ensures that the
     // host's feed has reported that dock.
     if (subscription.loaded_barrier_id == 0 && !subscriptions_.is_loaded(subscription)) {
-      progress_signal_.add_waiter(waiter);
+      signal.add_waiter(waiter);
       return false;
     }
     if (subscription.loaded_barrier_id == 0) subscription.loaded_barrier_id = get_next_barrier_id();
@@ -37,7 +38,7 @@ bool BarrierBatcher::confirm_subscription(Subscription& subscription, uint64_t b
     next_subscription_ids_.push_back(subscription.id);
     schedule_barrier();
   }
-  progress_signal_.add_waiter(waiter);
+  signal.add_waiter(waiter);
   return false;
 }
 
@@ -75,6 +76,7 @@ BarrierBatcher::AwaitedFeeds::iterator BarrierBatcher::finish_if_confirmed(
   if (Subscription* subscription = subscriptions_.find_subscription(id)) {
     if (!entry->second.empty() || !feeds_.covers_all_shards()) return std::next(entry);
     subscription->confirmed_barrier_id = std::max(subscription->confirmed_barrier_id, barrier_id);
+    subscription->progress_signal.notify_all();
     progress_signal_.notify_all();
   }
   return awaited_feeds_.erase(entry);

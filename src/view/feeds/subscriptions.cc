@@ -72,7 +72,7 @@ bool Subscriptions::apply_update(Feed& feed, const internal::FeedUpdate& update)
     if (!subscription->loading_feed_ids.empty() || !feeds_.covers_all_shards()) continue;
     has_loaded = true;
     subscription->is_resumable = true;
-    subscription->change_signal.notify_all();
+    subscription->notify_load_change();
   }
   return has_loaded;
 }
@@ -90,7 +90,7 @@ bool Subscriptions::apply_lagging_scenes(Feed& feed, const internal::FeedUpdate&
     if (scene == nullptr) continue;
     if (std::erase(scene->lagging_feed_ids, feed.id) == 0)
       scene->lagging_feed_ids.push_back(feed.id);
-    scene->change_signal.notify_all();
+    scene->notify_load_change();
   }
   return !changed_ids.empty();
 }
@@ -119,7 +119,7 @@ void Subscriptions::on_feed_opened(Feed& feed) {
     if (!belongs_on_feed(*subscription, feed)) continue;
     feed.reopening_ids->push_back(id);
     subscription->loading_feed_ids.push_back(feed.id);
-    subscription->change_signal.notify_all();
+    subscription->notify_load_change();
   }
   // The last is sent first, and a data node appends memberships in the order of their ids.
   std::ranges::sort(*feed.reopening_ids, std::greater());

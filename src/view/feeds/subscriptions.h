@@ -20,6 +20,10 @@ struct Subscription : std::enable_shared_from_this<Subscription> {
 
   bool is_scene() const { return member_limit > 0; }
   bool is_current() const { return loading_feed_ids.empty() && lagging_feed_ids.empty(); }
+  void notify_load_change() {
+    change_signal.notify_all();
+    progress_signal.notify_all();
+  }
   bool is_crowded() const { return covered_radius_m < tube.radius_m; }
 
   // Each viewer and each table holds one reference.
@@ -45,6 +49,9 @@ struct Subscription : std::enable_shared_from_this<Subscription> {
   uint64_t loaded_barrier_id = 0;
   // Notified when any of the above changes, in scenes only.
   Signal change_signal;
+  // Notified when it has loaded or is confirmed. Landings wait here, so that members and other
+  // subscriptions do not wake them.
+  Signal progress_signal;
   // Each adds and removes itself.
   std::vector<SceneTable*> tables;
 };

@@ -9,6 +9,8 @@ namespace {
 
 // A vessel of the view may have drifted this far past its boundary since the last pass.
 constexpr double kJumpReachFactor = 1.1;
+// A landing that waits for the feeds notices this late that its focus has gone.
+constexpr Milliseconds kMaxLandingIdleTime = 3s;
 
 Motion make_surface_motion(const v1::SurfacePoint& point) {
   return {.position_mm = {point.x_mm(), point.y_mm(), point.z_mm()},
@@ -23,7 +25,7 @@ FocusView::FocusView(ViewContext& context, const ViewerHost& host, const v1::Foc
     : visible_(owner),
       context_(context),
       table_waiter_([this, &owner] {
-        if (!is_refreshing_) owner.request_refresh();
+        if (!is_refreshing_ && !is_awaiting_feeds()) owner.request_refresh();
       }),
       lease_(context, owner),
       host_(host),
@@ -41,7 +43,14 @@ void FocusView::begin_landing() {
   landing_ = std::make_unique<Landing>(Landing{context_.barriers.get_next_barrier_id()});
 }
 
+// Such a landing costs nothing, or a backlog of them would take the time that could clear it.
+bool FocusView::is_awaiting_feeds() const {
+  return landing_ && (is_selection_exact_ ? barrier_waiter_.is_linked()
+                                          : !is_covered() && lease_.is_awaiting_successor());
+}
+
 void FocusView::refresh(const RefreshRequest& request) {
+  if (is_awaiting_feeds() && request.time < landing_->idle_until) return;
   is_refreshing_ = true;
   lease_.adopt_successor();
   // This repeats only if the pass lost the focus, or acquired a scene that is already loaded.
@@ -195,7 +204,7 @@ void FocusView::run_relevancy_pass() {
   tick_time_ = table_->get_last_tick_time();
   if (!has_focus_) {
     filter_ = {};
-    visible_.set_relevant_rows({});
+    visible_.set_relevant_rows({}, true);
     return lease_.release_scenes();
   }
   if (target_vessel_ != VesselId()) {
@@ -234,11 +243,16 @@ void FocusView::select_vessels() {
   const RelevancyQuery query{get_focus_offset(),
                              static_cast<double>(context_.settings.view_radius_m()),
                              get_view_quality(context_.settings, degradation_), pinned_rows};
-  visible_.set_relevant_rows(filter_.run_pass(table_->get_positions().get_positions(), query));
+  // In a dense crowd the near set would otherwise change with every frame.
+  const bool may_leave_near_set = pending_pass_ == PendingPass::kNow;
+  visible_.set_relevant_rows(filter_.run_pass(table_->get_positions().get_positions(), query),
+                             may_leave_near_set);
   table_->record_relevancy_pass(get_reach());
 }
 
 void FocusView::check_landing() {
+  landing_->idle_until = time_ + kMaxLandingIdleTime;
+  barrier_waiter_.unlink();
   const auto confirm = [this](Subscription& subscription) {
     return context_.barriers.confirm_subscription(subscription, landing_->barrier_id,
                                                   barrier_waiter_);
@@ -261,6 +275,7 @@ ClusterTime FocusView::get_horizon_deadline() const {
 }
 
 UniverseTime FocusView::get_due_time() const {
+  if (is_awaiting_feeds()) return landing_->idle_until;
   if (is_behind_table()) return time_ - lead_;
   if (!table_ || change_count_ != table_->get_change_count()) return kDistantPast;
   return std::min({table_->get_next_tick_time(), table_->get_cursors().get_event_time(),
@@ -273,7 +288,7 @@ UniverseTime FocusView::get_tick_due_time() const {
 }
 
 ClusterTime FocusView::get_correction_deadline() const {
-  return table_ ? table_->get_correction_deadline() : kEndOfClusterTime;
+  return table_ && !is_awaiting_feeds() ? table_->get_correction_deadline() : kEndOfClusterTime;
 }
 
 }  // namespace subspace

@@ -88,8 +88,11 @@ class FocusView {
     // Set once the barrier has passed. No write acknowledged before it has a later pair time.
     std::optional<ClusterTime> barrier_time;
     bool is_assembled = false;
+    // While it waits for the feeds, the view is not refreshed before this time.
+    UniverseTime idle_until = kDistantPast;
   };
 
+  bool is_awaiting_feeds() const;
   Milliseconds get_log_time_skew(const RefreshRequest& request) const;
   bool fits_table(const RefreshRequest& request) const;
   void change_table(const RefreshRequest& request);

@@ -43,7 +43,7 @@ SceneLease::SceneLease(ViewContext& context, ViewOwner& owner)
 void SceneLease::adopt_successor() {
   if (!successor_) return;
   if (!context_.subscriptions.is_loaded(*successor_))
-    return successor_->change_signal.add_waiter(successor_waiter_);
+    return successor_->progress_signal.add_waiter(successor_waiter_);
   scene_ = std::exchange(successor_, nullptr);
   successor_waiter_.unlink();
 }

@@ -17,6 +17,7 @@ class SceneLease {
 
   // Switches to the successor if it has loaded.
   void adopt_successor();
+  bool is_awaiting_successor() const { return successor_waiter_.is_linked(); }
   // `reach_m` is how far from `focus` the view extends. The next call follows within `interval`.
   void follow_focus(const MotionSample& focus, double reach_m, Milliseconds interval);
   void release_scenes();

@@ -47,7 +47,7 @@ void VisibleSet::move_to_table(SceneTable& table) {
   for (const uint32_t index : near_indexes) set_near(index, true);
 }
 
-void VisibleSet::set_relevant_rows(std::span<const RowRelevance> rows) {
+void VisibleSet::set_relevant_rows(std::span<const RowRelevance> rows, bool may_leave_near_set) {
   absl::FixedArray<Relevance, 8192> unmatched(table_->get_cursors().get_rows().size(),
                                               Relevance::kNone);
   for (const auto [row, relevance] : rows) unmatched[row] = relevance;
@@ -66,7 +66,8 @@ void VisibleSet::set_relevant_rows(std::span<const RowRelevance> rows) {
       relevance = take_relevance(entry.row);
       may_have_lost_rows_ |= entry.row == kNoRow;
     }
-    set_relevance(index, relevance);
+    if (may_leave_near_set || !entry.is_near || relevance == Relevance::kNone)
+      set_relevance(index, relevance);
   }
 
   if (entries_.empty()) entries_.reserve(rows.size() + rows.size() / 4);
@@ -210,7 +211,7 @@ void VisibleSet::prefetch_entries() const {
 
 void VisibleSet::prefetch_rows() const {
   visit_marked_entries([this](uint32_t index) {
-    if (entries_[index].is_near) prefetch_object(&get_row(entries_[index]));
+    if (entries_[index].is_near) table_->prefetch_row(entries_[index].row);
   });
 }
 

@@ -61,6 +61,11 @@ class SceneTable final : public std::enable_shared_from_this<SceneTable>,
     return !scene_ || (is_scene_loaded_ && context_.feeds.covers_all_shards());
   }
 
+  void prefetch_row(RowIndex row) const {
+    prefetch_object(&cursors_.get_rows()[row]);
+    if (positions_) prefetch_object(&positions_->get_positions()[row]);
+  }
+
   // kNoRow if there is none.
   RowIndex find_row(VesselId vessel) const;
   // Keeps `vessel` in the table for the next half minute, wherever it is. Any `row_hint` is safe.
