@@ -18,7 +18,8 @@ struct ClassProperties {
 // over a second to reconnect.
 constexpr auto kClasses = std::to_array<ClassProperties>({{"urgent", 0, 0},
                                                           {"handshake", 16, 66},
-                                                          {"landing", 4, 17},
+                                                          {"feed", 12, 20},
+                                                          {"landing", 8, 20},
                                                           {"near_update", 6, 25},
                                                           {"far_update", 3, 12},
                                                           {"read", 1, 1},

@@ -24,9 +24,10 @@ enum class BackgroundQueue {
 enum class SchedulingClass : uint8_t {
   kUrgent,      // I/O, replication, acknowledgements, commands, clocks and chat
   kHandshake,   // accepting connections
+  kFeed,        // live writes on feeds, and all input from them
   kLanding,     // scene loads, and views that a player awaits
-  kNearUpdate,  // live writes on feeds, and the frames that deliver them
-  kFarUpdate,   // relevancy passes, deferred matches and corrections
+  kNearUpdate,  // frames, which carry more when they are late
+  kFarUpdate,   // degraded views, deferred matches and corrections
   kRead,        // look-ups, listings and definitions
   kBackground,  // eviction and cleanup
 };

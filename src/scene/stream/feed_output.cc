@@ -26,7 +26,7 @@ FeedOutput::FeedOutput(FeedServerContext& context, NodeId gateway, uint64_t feed
       on_flush_due_(std::move(on_flush_due)),
       batch_timer_(context.loop, [this] { run_flush(); }),
       backlog_timer_(
-          context.loop, [this] { send_backlog(); }, SchedulingClass::kNearUpdate),
+          context.loop, [this] { send_backlog(); }, SchedulingClass::kFeed),
       scope_(context.loop) {}
 
 bool FeedOutput::accept_credit(const internal::FeedCredit& credit) {

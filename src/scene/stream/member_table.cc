@@ -26,7 +26,7 @@ bool is_unused(const Member& member) {
 MemberTable::MemberTable(FeedServerContext& context, FeedOutput& output)
     : context_(context),
       output_(output),
-      update_timer_(context.loop, [this] { send_update_slice(); }, SchedulingClass::kNearUpdate) {}
+      update_timer_(context.loop, [this] { send_update_slice(); }, SchedulingClass::kFeed) {}
 
 Member::Change MemberTable::add_membership(VesselId vessel, const Membership& membership) {
   std::unique_ptr<Member>& member = members_[vessel];

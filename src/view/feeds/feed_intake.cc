@@ -20,7 +20,7 @@ FeedIntake::FeedIntake(EventLoop& loop, FeedSet& feeds, VesselCache& cache,
       cache_(cache),
       subscriptions_(subscriptions),
       barriers_(barriers),
-      slice_timer_(loop, [this] { run_slice(); }, SchedulingClass::kNearUpdate) {}
+      slice_timer_(loop, [this] { run_slice(); }, SchedulingClass::kFeed) {}
 
 bool FeedIntake::accept_update(NodeId sender, internal::FeedUpdate& update) {
   Feed* feed = feeds_.find_feed(update.feed_id());

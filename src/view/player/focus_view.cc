@@ -132,9 +132,9 @@ void FocusView::update_table(const RefreshRequest& request) {
 
 void FocusView::follow_table(bool is_exact_refresh) {
   const CursorTable& cursors = table_->get_cursors();
-  const bool has_ticked =
-      std::exchange(tick_count_, table_->get_tick_count()) != table_->get_tick_count();
-  if (has_ticked || is_exact_refresh) {
+  // Far versions go out with the pass that tells whether they are still far.
+  if (is_exact_refresh || (tick_count_ != table_->get_tick_count() && !is_behind_table())) {
+    tick_count_ = table_->get_tick_count();
     pending_pass_ = PendingPass::kNow;
     visible_.mark_changed_entries();
     event_revision_ = cursors.get_event_revision();
