@@ -1,5 +1,6 @@
 """Real nodes with a real MinIO server."""
 
+import asyncio
 import os
 import re
 import signal
@@ -14,7 +15,8 @@ from subspace import messages as v1
 sys.path.append(str(REPOSITORY / "tools/object_store"))
 from local_store import run_local_store  # noqa: E402
 
-CHANNEL = v1.Channel(name="all")
+# On the same shard as the vessels of player 1.
+CHANNEL = v1.Channel(player_id=1)
 
 
 def make_arguments(store, *overrides):
@@ -33,6 +35,12 @@ def sum_metric(cluster, name):
     return total
 
 
+async def wait_for_segment(store, segment_id):
+    """All earlier segments of its shard have been committed by then."""
+    await asyncio.to_thread(
+        wait_until, lambda: any(store.bucket_directory.glob(f"*/shard-*/{segment_id:010}-*")))
+
+
 async def test_backup_restores_moved_data_without_the_original_bucket(tmp_path):
     definition = os.urandom(4 << 20)
     with (run_local_store(tmp_path / "old") as store,
@@ -40,14 +48,14 @@ async def test_backup_restores_moved_data_without_the_original_bucket(tmp_path):
         async with Endpoint(cluster, "tcp").make_player(1) as player:
             ship = await player.launch(make_vessel(definition=definition))
             await player.send_chat(CHANNEL, "old text")
-            while sum_metric(cluster, "object_store_block_fetches_total") == 0:
-                assert (await player.get_definition(ship)).content == definition
+            await wait_for_segment(store, 2)
 
             store.process.send_signal(signal.SIGSTOP)
             probe = await player.launch(make_vessel(definition=b"new"))
             await player.set_focus(v1.Focus(vessel_id=probe))
             assert (await player.get_definition(probe)).content == b"new"
             store.process.send_signal(signal.SIGCONT)
+            await wait_for_segment(store, 3)
         subprocess.run([PROGRAM, "backup", "create", tmp_path / "backup", "--cluster",
                         cluster.directory], check=True, timeout=120)
 

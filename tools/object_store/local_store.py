@@ -127,7 +127,7 @@ def run_local_store(directory: Path, delay_ms: float = 0) -> Iterator[LocalStore
             process.kill()
 
 
-def main() -> int:
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__,
                                      formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--directory", type=Path, help="for the objects; by default temporary")
@@ -144,10 +144,10 @@ def main() -> int:
         (directory / "store.new").rename(directory / "store.toml")
         if not arguments.command:
             sys.stdin.read()
-            return 0
+            return
         flags = [f"{arguments.config_flag}={value}" for value in store.node_config]
-        return subprocess.run(arguments.command + flags).returncode
+        sys.exit(subprocess.run(arguments.command + flags).returncode)
 
 
 if __name__ == "__main__":
-    sys.exit(main())
+    main()
