@@ -312,3 +312,9 @@ The reviewer made these changes, which have had no second reading:
 
 - A faulty client accepts the disconnect of a node that stops cleanly. Two seeds had failed on it. A closed socket, which a stop used to cause, was always accepted.
 - A scan measures one version per vessel first ([checker.md](checker.md#crowds)), and the benchmark counts more waits ([hidden-waits.md](hidden-waits.md)).
+
+## The tube journal
+
+`ModelTest` and `TieredHistoryTest` write one more checkpoint, after the orbit index has been saved, before they require empty tables; the journal is
+trimmed only then. `ModelTest` also corrupts index files now. The tests of `PastIndex` call `save()`, since files are no longer written by size, and
+expect the manifest. These changes have had no second reading.

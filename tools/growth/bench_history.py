@@ -122,7 +122,7 @@ def main() -> None:
                                      formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("--report", type=Path, required=True)
     parser.add_argument("--bin-directory", type=Path, default=TOOLS.parent / "build/release/bin")
-    parser.add_argument("--scale", type=float, default=0.004, help="of the aged universes")
+    parser.add_argument("--scale", type=float, default=0.001, help="of the aged universes")
     parser.add_argument("--hours", nargs="+", default=["1", "24", "720"], help="their ages")
     parser.add_argument("--aged-directory", type=Path,
                         help="keeps them for later calls with the same --scale; on the report's "
@@ -130,7 +130,7 @@ def main() -> None:
     parser.add_argument("--runs", type=int, default=3, help="of each age, alternately")
     parser.add_argument("--duration", type=int, default=45, help="seconds of each run")
     parser.add_argument("--rebuilds", type=int, default=1, help="runs that also rebuild a node")
-    parser.add_argument("--growth-duration", type=int, default=1800, help="seconds; 0 skips it")
+    parser.add_argument("--growth-duration", type=int, default=1200, help="seconds; 0 skips it")
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory(dir=arguments.report.resolve().parent) as directory:
         report = run_benchmark(arguments, Path(directory))
