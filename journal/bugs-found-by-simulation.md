@@ -193,6 +193,28 @@ prove nothing, and each has a unit test instead.
 AddressSanitizer's build found one more bug in CI's seeds. A viewer that changed crowds kept its index into the old
 crowd's events, and formed an out-of-range span, which it never read.
 
+## A contact overtook a delayed correction
+
+**Symptom.** In seed 227, a sync landed with sequence 89 of a vessel, although 91 had been acknowledged 48 ms before the request.
+A node's restart and another landing just before it were suspected, but neither was the cause.
+
+**Cause.** The gateway held 89 for another player's scene. The pilot was a minute in the past, so 90 to 95 waited on the data node
+as corrections. The vessel was no member of the landing's scene, whose confirmation therefore did not send them. While the sync
+awaited its grant, a later update made the vessel a member. That contact went out at once and without versions, because an unsent
+head counted as sent. The confirmed scene thus gained a head older than its barrier. Loads and watches already sent a vessel's unsent
+writes; contacts from the matcher did not.
+
+**Fix.** Every contact follows the unsent writes of its vessel. The other order would not do, because a gateway applies runs in
+slices and may land between two. Such a contact also carries the head, since a gateway ignores a write to a vessel that it
+does not hold yet. **Test.** `SharingTest.ContactAfterAConfirmationFollowsTheDelayedCorrections`.
+
+Reading the shared scene tables afterwards found two more bugs, which no seed had reported.
+
+| symptom | cause | fix | test in `SharingTest` |
+|---|---|---|---|
+| A complete view showed half of a trade until the next tick. | A tick lists the coming events of each row, but of a dormant row only the first version. A landing between two ticks activated such a row. | A row lists its events when it stops being dormant. | `VesselThatALandingFindsBetweenTicksShowsItsHalfOfATrade` |
+| Vessels that had left a view returned until the next tick. | The viewer moved to a shared table whose last tick was older than that of its own. The move applied only events. | The move updates all rows, as a landing does. | `DepartedVesselsDoNotReturnWithAnotherTable` |
+
 ## Unexplained
 
 These appeared in 5,700 seeds of an older view implementation. The first two fit the stale head above,

@@ -82,7 +82,12 @@ void MemberTable::send_contact(Lane lane, VesselId vessel, uint64_t subscription
                          .vessel = vessel,
                          .time = first_contact,
                          .subscription_id = subscription_id};
-  if (!find_entry(vessel)->has_sent_versions(first_contact)) {
+  Member& member = *find_entry(vessel);
+  // The gateway ignores the unsent write if this is its first contact of the vessel.
+  const bool needs_head = member.unsent.version || !member.has_sent_versions(first_contact);
+  // Otherwise it holds an older head, which a scene that is already confirmed must not gain.
+  send_unsent_write(lane, member);
+  if (needs_head) {
     // A removed vessel has no head, but is a member at the times before its removal.
     if (const VersionPtr head = context_.history.find_head(vessel))
       return send_versions(lane, header, {&head, 1});

@@ -33,7 +33,8 @@ class MemberTable {
 
   // Null unless `vessel` has a membership.
   const Member* find_member(VesselId vessel) const;
-  // Reports a contact without a read. The gateway fetches any version that it lacks.
+  // Reports a contact without a read, after the unsent writes of `vessel`. The gateway fetches any
+  // version that it lacks.
   void send_contact(Lane lane, VesselId vessel, uint64_t subscription_id,
                     UniverseTime first_contact);
   // The same for a contact that a write has caused, which waits for credit like the write.

@@ -94,9 +94,13 @@ void FocusView::change_table(const RefreshRequest& request) {
     table =
         std::make_shared<SceneTable>(context_, scene, request.subspace, request.time, degradation_);
   }
-  // The view must not step back behind the events that it has shown.
+  // The view must not step back behind the events, updates and departures that it has shown.
   table->advance_time(std::max(table->get_time(), time_));
-  if (table->get_tick_count() == 0) table->run_tick();
+  if (table->get_tick_count() == 0) {
+    table->run_tick();
+  } else if (!landing_) {
+    table->update_all_rows();
+  }
   visible_.move_to_table(*table);
   if (table_) table_->get_viewers().remove_viewer(host_);
   table->get_viewers().add_viewer(host_);

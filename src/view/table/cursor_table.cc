@@ -89,6 +89,7 @@ void CursorTable::advance_all_rows() {
 void CursorTable::select_version(RowIndex index) {
   Row& row = rows_[index];
   if (std::exchange(row.is_muted, false)) find_observation(row).is_muted = false;
+  const bool was_dormant = row.state == RowState::kDormant;
   const ClusterTime horizon = context_.feeds.get_horizon();
   const Timeline::Selection selection =
       row.head != nullptr && row.head->stamp <= time_ && is_below_horizon(*row.head, horizon)
@@ -112,11 +113,12 @@ void CursorTable::select_version(RowIndex index) {
 
   // Only cleanup takes a version away, or leaves an older keyframe in its place.
   const HeldVersion* next = selection.version;
-  if (!selection.is_exact || next == row.version ||
-      (next != nullptr && row.version && next->sequence <= row.version->sequence)) {
-    return;
+  if (selection.is_exact && next != row.version &&
+      (next == nullptr || !row.version || next->sequence > row.version->sequence)) {
+    owner_.on_version_changed(index, std::exchange(row.version, next).get());
   }
-  owner_.on_version_changed(index, std::exchange(row.version, next).get());
+  // look_ahead() examines only the first version of a dormant row.
+  if (was_dormant && !row.is_in_event_list && may_have_event(row)) add_to_event_list(index);
 }
 
 void CursorTable::set_state(Row& row, RowState state) {
