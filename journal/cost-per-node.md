@@ -36,7 +36,11 @@ turns it off. Kept, up to a utilization of 0.4.
 | 48,000 | neither | 11.67 | 1,368 | 164 | 8 / 15 | 88 | 55 |
 | | both | 10.76 | 932 | 143 | 11 / 23 | 100 | 78 |
 
-The last row had no margin left, which is why half rate now ends at a utilization of 0.4.
+The last row had no margin left, which is why half rate now ends at a utilization of 0.4. With that, on another host, 48,000
+players had an `update_ack` p99 of 16 ms and an `update_delivery` p99 of 92.
+
+In three alternating pairs with 1,200 players, the release took 2.16, 2.19 and 2.29 cores, and commit cad6d8d took 1.43, 1.48 and
+1.47: **0.67 times** as much.
 
 ## What failed
 
