@@ -1,6 +1,7 @@
 #include "model/validation.h"
 
 #include <algorithm>
+#include <limits>
 #include <vector>
 
 #include "model/protocol.h"
@@ -59,6 +60,20 @@ Refusal check_pair(const PairRequest& request) {
   SUBSPACE_RETURN_IF_REFUSED(check_id("host_id", request.host_id()));
   if (request.visitor_id() != request.host_id()) return std::nullopt;
   return make_error(v1::INVALID_ARGUMENT, "visitor_id and host_id are both {}", request.host_id());
+}
+
+v1::Settings make_unlimited_settings() {
+  v1::Settings settings;
+  const google::protobuf::Descriptor& descriptor = *v1::Settings::descriptor();
+  for (int index = 0; index < descriptor.field_count(); ++index) {
+    const google::protobuf::FieldDescriptor* field = descriptor.field(index);
+    if (field->name().starts_with("max_") &&
+        field->cpp_type() == google::protobuf::FieldDescriptor::CPPTYPE_UINT32) {
+      v1::Settings::GetReflection()->SetUInt32(&settings, field,
+                                               std::numeric_limits<uint32_t>::max());
+    }
+  }
+  return settings;
 }
 
 }  // namespace
@@ -232,6 +247,11 @@ Refusal RequestValidator::check_operator_request(const v1::OperatorRequest& requ
     default:
       return check_vessel_operation(request);
   }
+}
+
+bool RequestValidator::is_valid_under_higher_limits(const v1::OperatorRequest& request) const {
+  const v1::Settings settings = make_unlimited_settings();
+  return !RequestValidator(settings, solar_system_).check_operator_request(request);
 }
 
 Refusal RequestValidator::check_vessel_operation(const v1::OperatorRequest& request) const {

@@ -27,6 +27,8 @@ class RequestValidator {
   // The same as check_request() on the equivalent message.
   Refusal check_update(const UpdateRequest& request) const;
   Refusal check_operator_request(const v1::OperatorRequest& request) const;
+  // Whether `request` would be valid if each limit in the settings were high enough.
+  bool is_valid_under_higher_limits(const v1::OperatorRequest& request) const;
   Refusal check_focus(const v1::Focus& focus) const;
 
  private:

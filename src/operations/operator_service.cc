@@ -38,8 +38,11 @@ OperatorService::OperatorService(EventLoop& loop, const v1::Settings& settings, 
 void OperatorService::execute_request(const Identity& caller, uint64_t client_id,
                                       uint64_t request_id, const v1::OperatorRequest& request,
                                       ReplyCallback on_reply) {
-  if (const Refusal refusal = validator_.check_operator_request(request)) {
-    return on_reply(make_error_reply(*refusal));
+  // An earlier attempt may have taken effect under a higher limit, which only the shards know.
+  Refusal validation_refusal = validator_.check_operator_request(request);
+  if (validation_refusal &&
+      (OperatorReads::is_read(request) || !validator_.is_valid_under_higher_limits(request))) {
+    return on_reply(make_error_reply(*validation_refusal));
   }
   if (is_logged(request)) {
     on_reply = [caller, action = describe_request(request),
@@ -56,7 +59,8 @@ void OperatorService::execute_request(const Identity& caller, uint64_t client_id
   OperatorCommand command{.client_id = client_id,
                           .request_id = request_id,
                           .receive_time = clock_.get_time(),
-                          .request = request};
+                          .request = request,
+                          .refusal = std::move(validation_refusal)};
   if (request.has_change_settings()) return change_settings_(command, std::move(on_reply));
   writes_.execute_write(std::move(command), std::move(on_reply));
 }

@@ -106,8 +106,7 @@ void OperatorWrites::create_accounts(OperatorCommand command, ReplyCallback on_r
   auto on_status = [this, command = std::move(command),
                     on_reply = std::move(on_reply)](const v1::Reply& status) mutable {
     const UniverseTime floor(status.operator_result().universe_status().cleanup_floor());
-    if (const Refusal refusal = check_floor(command, floor))
-      return on_reply(make_error_reply(*refusal));
+    if (!command.refusal) command.refusal = check_floor(command, floor);
     if (!status.has_error() &&
         !status.operator_result().universe_status().has_median_subspace_id()) {
       on_reply = reply_after_median_update(shards_, std::move(on_reply));

@@ -5,6 +5,8 @@
 
 #include "common/ids.h"
 #include "common/time.h"
+#include "model/refusal.h"
+#include "shard/format_version.h"
 #include "subspace/v1/operator.pb.h"
 
 namespace subspace {
@@ -34,6 +36,9 @@ struct OperatorCommand {
   // Relaunch only: the retained version, with its attributes, and its definition.
   v1::VesselVersion retained_version;
   std::string retained_definition;
+  FieldsSince<2> since_version_2;
+  // Decided by the gateway; it is the outcome unless the request has been seen before.
+  Refusal refusal;
 };
 
 // Zero unless `request` is a write to one existing vessel.

@@ -30,6 +30,7 @@ void OperatorCommands::apply_command(const Origin& origin, const OperatorCommand
 
 Refusal OperatorCommands::apply_request(const OperatorCommand& command,
                                         v1::OperatorResult& result) {
+  if (command.refusal) return command.refusal;
   const v1::OperatorRequest& request = command.request;
   if (get_changed_vessel(request) != VesselId()) return vessels_.change_vessel(request, result);
   switch (request.kind_case()) {

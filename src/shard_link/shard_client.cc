@@ -86,7 +86,13 @@ void ShardClient::read_account_sample(ShardId shard, bool includes_inactive,
 
 void ShardClient::run_operator_command(ShardId shard, const OperatorCommand& command,
                                        ReplyCallback on_reply) {
-  run_command(shard, command, std::move(on_reply));
+  if (!command.refusal) return run_command(shard, command, std::move(on_reply));
+  // The shard needs only what identifies the request.
+  run_command(shard,
+              OperatorCommand{.client_id = command.client_id,
+                              .request_id = command.request_id,
+                              .refusal = command.refusal},
+              std::move(on_reply));
 }
 
 void ShardClient::run_command(ShardId shard, const Command& command, ReplyCallback on_reply) {

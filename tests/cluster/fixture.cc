@@ -186,6 +186,14 @@ std::unique_ptr<RawClient> EndToEndTest::open_raw_connection() {
       get_runtime(), make_client_options(Identity::make_operator()).addresses.front());
 }
 
+std::unique_ptr<RawClient> EndToEndTest::connect_raw_operator() {
+  std::unique_ptr<RawClient> client = open_raw_connection();
+  v1::Login login = make_login(1);
+  login.set_token(make_client_options(Identity::make_operator()).token);
+  EXPECT_TRUE(client->log_in(login).has_welcome());
+  return client;
+}
+
 std::unique_ptr<RawClient> EndToEndTest::connect_raw_player(uint64_t player_id) {
   std::unique_ptr<RawClient> client;
   EXPECT_TRUE(poll_until([&] {

@@ -105,6 +105,7 @@ class EndToEndTest : public testing::Test {
   std::unique_ptr<RawClient> open_raw_connection();
   // Repeated calls for one player use the same client_id.
   std::unique_ptr<RawClient> connect_raw_player(uint64_t player_id);
+  std::unique_ptr<RawClient> connect_raw_operator();
 
   [[nodiscard]] bool wait_until(Callback<bool()> predicate, Duration timeout = 30s);
   // For a predicate that makes blocking calls.

@@ -131,6 +131,19 @@ TEST_F(OperatorTest, ExportAndErasureCoverAllShards) {
   EXPECT_GRANTED(other.get_vessel(vessel));
 }
 
+TEST_F(OperatorTest, RaisedFloorDoesNotRefuseTheRetryOfAnAppliedAccountCreation) {
+  options_.node.shard_server.floor_delay = 5s;
+  options_.node.shard_server.floor_interval = 1s;
+  const auto client = connect_raw_operator();
+  const v1::Request creation =
+      format_message("request_id: 1 operator_request <create_accounts <accounts <player_id: 1>>>");
+  EXPECT_GRANTED(client->call(creation));
+  EXPECT_GRANTED(call_operator("advance_idle_accounts <time: {}>", get_day_start(3)));
+  run_for(10s);
+  ASSERT_TRUE(poll_until([&] { return get_universe_status().cleanup_floor() > kDay.count(); }));
+  EXPECT_EQ(connect_raw_operator()->call(creation).operator_result().account_count(), 1);
+}
+
 TEST_F(OperatorTest, AdvancingAnIdleAccountReleasesHistory) {
   options_.node.shard_server.floor_delay = 5s;
   options_.node.shard_server.floor_interval = 1s;

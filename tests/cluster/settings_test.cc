@@ -63,11 +63,33 @@ TEST_F(SettingsTest, LoweredLimitDoesNotRefuseTheRetryOfAnAppliedRequest) {
   EXPECT_REFUSED(client->call(send), LIMIT_EXCEEDED);
 }
 
+TEST_F(SettingsTest, LoweredLimitDoesNotRefuseTheRetryOfAnAppliedOperatorRequest) {
+  const auto client = connect_raw_operator();
+  v1::NewVessel vessel = make_landed_vessel();
+  vessel.set_name("probe");
+  std::vector<v1::Request> requests;
+  std::vector<std::string> expected_replies;
+  for (const std::string& operation : std::vector<std::string>{
+           fmt::format("create_vessels <vessels <vessel <{0}>> vessels <vessel <{0}>>>",
+                       vessel.ShortDebugString()),
+           "announce <text: 'hello'>", "set_event <name: 'race' time: 5000>"}) {
+    v1::Request& request = requests.emplace_back(
+        format_message("request_id: {} operator_request <{}>", requests.size() + 1, operation));
+    const v1::Reply reply = client->call(request);
+    EXPECT_GRANTED(reply);
+    expected_replies.push_back(reply.ShortDebugString());
+  }
+  EXPECT_GRANTED(change_settings("max_chat_bytes: 2 max_name_bytes: 2"));
+  run_for(1s);
+  for (size_t index = 0; index < requests.size(); ++index) {
+    EXPECT_EQ(client->call(requests[index]).ShortDebugString(), expected_replies[index]);
+    requests[index].set_request_id(100 + index);
+    EXPECT_REFUSED(client->call(requests[index]), LIMIT_EXCEEDED);
+  }
+}
+
 TEST_F(SettingsTest, RetriedChangeDoesNotUndoALaterOne) {
-  const auto client = open_raw_connection();
-  v1::Login login = make_login(1);
-  login.set_token(make_client_options(Identity::make_operator()).token);
-  client->log_in(login);
+  const auto client = connect_raw_operator();
   const v1::Request first = format_message(
       "request_id: 1 operator_request <change_settings <settings <max_warp_rate: 10>>>");
   EXPECT_GRANTED(client->call(first));
