@@ -147,6 +147,12 @@ Refusal RequestScheduler::check_queued_request(const PendingRequest& pending,
   if (!session.has_login(pending.first_login_id)) {
     return make_error(v1::UNAVAILABLE, "the login ended while the request awaited another shard");
   }
+  // The gateway abandons its read with the connection, and the client may never send a retry.
+  if (pending.awaits_host_reading() && !session.has_connection(pending.command.login_id)) {
+    return make_error(v1::UNAVAILABLE,
+                      "the connection ended before the host of visitor_id {} was read",
+                      pending.command.request.detach().visitor_id());
+  }
   // Sooner than the gateway's timeout, so that the client gets a definite outcome.
   const Milliseconds timeout(context_.settings.request_timeout_ms() / 2);
   if (context_.now - pending.arrival_time <= timeout) return std::nullopt;

@@ -59,6 +59,17 @@ TEST_F(TimeRulesTest, DetachWithoutAMatchingReadingHasNoEffect) {
   EXPECT_EQ(run_detach(HostReading{kHome, host, motion}), kAccepted);
 }
 
+TEST_F(TimeRulesTest, DetachOfAnEndedConnectionDelaysNoLaterRequest) {
+  TestPlayer player = add_player(0);
+  const uint64_t detach_call =
+      submit(player, parse_text("detach < visitor_id: {} >", launch(player)));
+  ASSERT_EQ(log_in(player, player.login_id), kAccepted);
+  const uint64_t later_call = submit(player, parse_text("stop_warp <>"));
+  deliver_all();
+  EXPECT_EQ(get_code(detach_call), v1::UNAVAILABLE);
+  EXPECT_EQ(get_code(later_call), kAccepted);
+}
+
 TEST_F(TimeRulesTest, OlderMedianIsIgnored) {
   apply(ShardId(0), SetMedianCommand{kHome, now_});
   apply(ShardId(0), SetMedianCommand{kDayAhead, now_ - 1ms});
