@@ -45,10 +45,15 @@ void PlayerViewer::set_focus(const v1::Focus& focus) {
 void PlayerViewer::on_clock_changed() {
   const ClusterTime now = host_.get_log_time();
   const Clock previous = std::exchange(clock_, host_.get_clock());
+  const bool was_warping = is_warping_;
   is_warping_ |= clock_.is_warping(now);
   if (prepared_) prepared_->needs_new_barrier |= clock_.rate > 1;
-  if (previous.get_time(now) != clock_.get_time(now) &&
-      clock_.get_rate(now) <= context_.settings.max_view_warp_rate()) {
+  const uint32_t max_rate = context_.settings.max_view_warp_rate();
+  // A fast warp can be replaced before update_view() has seen it run.
+  const bool has_missed_fast_warp = was_warping && !is_suspended() && previous.rate > max_rate &&
+                                    previous.start_cluster_time <= now;
+  if ((has_missed_fast_warp || previous.get_time(now) != clock_.get_time(now)) &&
+      clock_.get_rate(now) <= max_rate) {
     start_landing();
   }
   alarm_.wake_now(get_scheduling_class());

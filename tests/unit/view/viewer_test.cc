@@ -362,6 +362,17 @@ TEST_F(ViewerTest, FastWarpSuspendsTheViewButNotTracking) {
   EXPECT_THAT(player.get_visible_vessels(), UnorderedElementsAre(ship));
 }
 
+TEST_F(ViewerTest, FastWarpThatIsReplacedBeforeARefreshEndsWithALanding) {
+  player.max_log_time = player.get_log_time();
+  simulation.run_for(50ms);
+  player.start_warp(50, 1h);
+  player.max_log_time = player.max_log_time + 1h;
+  player.clock = {player.get_log_time() + 5s, player.get_time() + 5s, 2, player.get_time() + 1h};
+  player.viewer->on_clock_changed();
+  simulation.run_for(250ms);
+  EXPECT_EQ(player.landing_count, 2);
+}
+
 TEST_F(ViewerTest, SlowWarpKeepsTheViewAndEndsWithALanding) {
   player.start_warp(4, 8s);
   EXPECT_FALSE(simulation.run_until([&] { return player.view.empty(); }, 2250ms));
