@@ -149,8 +149,6 @@ void DatagramConnection::accept_frame(const Packet& packet, MonotonicTime now) {
     count_datagram_frame(now);
     return deliver_frame(packet.frame);
   }
-  // As in TCP's RACK, only a path that reorders delays the repair of its losses.
-  if (!path_->has_seen_reordering()) return report_gap(now);
   if (reorder_buffer_ == nullptr) {
     reorder_buffer_ = std::make_shared<ReorderBuffer>();
     reorder_buffer_->deadline = now + kReorderTimeout;
@@ -158,6 +156,9 @@ void DatagramConnection::accept_frame(const Packet& packet, MonotonicTime now) {
   }
   if (reorder_buffer_->frames_by_index.size() == kMaxReorderedFrames) return report_gap(now);
   reorder_buffer_->frames_by_index.emplace(packet.number, packet.frame);
+  // As in TCP's RACK, only a path that reorders delays the repair of its losses.
+  if (!path_->has_seen_reordering() || reorder_buffer_->deadline == MonotonicTime::max())
+    report_gap(now);
 }
 
 void DatagramConnection::count_datagram_frame(MonotonicTime now) {
@@ -192,9 +193,9 @@ std::optional<std::string> DatagramConnection::take_buffered_frame() {
   return frame;
 }
 
-// The peer repeats the buffered frames too.
+// The peer repeats the buffered frames too, but the missing datagram may arrive before the stream.
 void DatagramConnection::report_gap(MonotonicTime now) {
-  reorder_buffer_.reset();
+  if (reorder_buffer_ != nullptr) reorder_buffer_->deadline = MonotonicTime::max();
   send_limited_packet(Packet::Type::kGap, 0, now);
 }
 

@@ -50,7 +50,7 @@ class DatagramConnection final : public Connection,
   // Frames that have overtaken another.
   struct ReorderBuffer {
     std::map<uint64_t, std::string> frames_by_index;
-    // The missing frame then counts as lost.
+    // The missing frame then counts as lost. MonotonicTime::max() once the gap is reported.
     MonotonicTime deadline;
   };
 

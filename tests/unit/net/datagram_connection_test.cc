@@ -180,6 +180,13 @@ TEST(DatagramConnectionTest, TheNextDatagramOrATimeoutRepairsALoss) {
   }
 }
 
+TEST(DatagramConnectionTest, LateDatagramFillsAReportedGapWithoutTheStream) {
+  ConnectedPair pair;
+  pair.block_stream();
+  pair.send_swapped_frames();
+  EXPECT_THAT(pair.client.endpoint->frames, ElementsAre("first", "second"));
+}
+
 TEST(DatagramConnectionTest, ReorderedDatagramsNeedNoStream) {
   ConnectedPair pair;
   pair.send_swapped_frames();
