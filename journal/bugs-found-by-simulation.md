@@ -232,3 +232,17 @@ which is not proven. A landing could still pass its barrier before the fetch tha
 stream had the old offset, and the listing computed the new one. **Fix.** An offset starts after the newest published event.
 Starting every offset a millisecond later was tried first; it gave the events of a new leader's first entry the offset from before
 the downtime. **Test.** `RepairTest.OffsetAtTheLogTimeOfAnEventLeavesItsRealTimeUnchanged`.
+
+## Six failures among 2,000 seeds
+
+Each test below fails without its fix. The code had changed by then, so the seeds were not run again.
+
+| seeds | symptom | cause | fix | test |
+|---|---|---|---|---|
+| 401204, 401527, 401786 | `durable`: a vessel matched no write that was not refused. | The reply to `create_vessels` was lost, `max_payload_bytes` was lowered, and the gateway refused the retry. Every operator write with a limit had this fault, and so had the floor check of `create_accounts`. | As for players, the refusal goes to the shards, which answer with an earlier outcome if they have one. A request that no settings would admit is still refused at once. | `SettingsTest.LoweredLimitDoesNotRefuseTheRetryOfAnAppliedOperatorRequest`, `OperatorTest.RaisedFloorDoesNotRefuseTheRetryOfAnAppliedAccountCreation` |
+| 400159 | A view stayed complete without a landing. | A 50x warp ran for 8 ms, between two refreshes, and a delayed warp replaced it. The viewer saw neither a high rate nor the end of a warp. | Replacing a fast warp that has begun starts a landing. | `ViewerTest.FastWarpThatIsReplacedBeforeARefreshEndsWithALanding` |
+| 400173 | A `take_control` waited 4.8 s after healing, and a `stop_warp` behind it. | A detach of the same vessel reached the log after its connection had closed. Its host reading never came, and the client had stopped retrying. The first guess, a stalled mailbox, was wrong. | The player's next connection ends that wait with `UNAVAILABLE`. | `TimeRulesTest.DetachOfAnEndedConnectionDelaysNoLaterRequest` |
+| 400774 | Two replies took 936 and 963 ms. | The client's stream had been half-open for 7 s while datagrams flowed. Two datagrams swapped, the client discarded the early one, and its repair went to the dead stream. | Buffered frames outlast a gap report, so the late datagram releases them. | `DatagramConnectionTest.LateDatagramFillsAReportedGapWithoutTheStream` |
+
+A stream that dies while idle is still noticed only when a frame needs it. That frame waits for the announcement timeout or the
+client's silence timeout, and then for a login, which together can exceed 900 ms.
