@@ -208,12 +208,14 @@ writes; contacts from the matcher did not.
 slices and may land between two. Such a contact also carries the head, since a gateway ignores a write to a vessel that it
 does not hold yet. **Test.** `SharingTest.ContactAfterAConfirmationFollowsTheDelayedCorrections`.
 
-Reading the shared scene tables afterwards found two more bugs, which no seed had reported.
+Reading the shared scene tables afterwards found four more bugs, which no seed had reported.
 
 | symptom | cause | fix | test in `SharingTest` |
 |---|---|---|---|
 | A complete view showed half of a trade until the next tick. | A tick lists the coming events of each row, but of a dormant row only the first version. A landing between two ticks activated such a row. | A row lists its events when it stops being dormant. | `VesselThatALandingFindsBetweenTicksShowsItsHalfOfATrade` |
 | Vessels that had left a view returned until the next tick. | The viewer moved to a shared table whose last tick was older than that of its own. The move applied only events. | The move updates all rows, as a landing does. | `DepartedVesselsDoNotReturnWithAnotherTable` |
+| A landing missed its wake-up. | It awaited the confirmation of a watch. The vessel became a member of the scene, so another viewer's refresh closed that watch. | A landing keeps open the subscription that it awaits. | `LandingFinishesAfterAnotherViewerClosesTheWatchThatItAwaits` |
+| A current update of a near vessel waited as long as a correction. | Two corrections before it had muted the row. | Corrections do not mute a row that has near readers. | `NearUpdateDoesNotWaitForTheCorrectionsBeforeIt` |
 
 ## Unexplained
 

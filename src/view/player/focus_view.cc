@@ -258,8 +258,10 @@ void FocusView::check_landing() {
   landing_->idle_until = time_ + kMaxLandingIdleTime;
   barrier_waiter_.unlink();
   const auto confirm = [this](Subscription& subscription) {
-    return context_.barriers.confirm_subscription(subscription, landing_->barrier_id,
-                                                  barrier_waiter_);
+    if (context_.barriers.confirm_subscription(subscription, landing_->barrier_id, barrier_waiter_))
+      return true;
+    landing_->awaited_subscription = subscription.shared_from_this();
+    return false;
   };
   // A scene passes its barrier after it has loaded, and the watches wait to share that barrier.
   const SubscriptionPtr& scene = table_->get_scene();

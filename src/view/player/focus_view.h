@@ -90,6 +90,8 @@ class FocusView {
     bool is_assembled = false;
     // While it waits for the feeds, the view is not refreshed before this time.
     UniverseTime idle_until = kDistantPast;
+    // Stays open although the table may drop it, or `barrier_waiter_` would never be notified.
+    SubscriptionPtr awaited_subscription;
   };
 
   bool is_awaiting_feeds() const;

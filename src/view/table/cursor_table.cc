@@ -243,7 +243,7 @@ bool CursorTable::schedule_write(RowIndex index, const ReportedWrite& write) {
   if (write.may_be_event || row.state == RowState::kMissing) {
     add_to_event_list(index);
   } else if (write.stamp + lag::kMinCorrectionAge < time_) {
-    if (std::exchange(row.is_in_correction_list, true)) return true;
+    if (std::exchange(row.is_in_correction_list, true)) return row.near_readers.empty();
     correction_list_.push_back(index);
     if (correction_deadline_ != kEndOfClusterTime) return false;
     correction_deadline_ = context_.clock.get_time() + lag::kGatewayCorrectionDelay;

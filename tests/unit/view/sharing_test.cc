@@ -93,5 +93,39 @@ TEST_F(SharingTest, DepartedVesselsDoNotReturnWithAnotherTable) {
   EXPECT_LE(player.view.size(), remaining_count);
 }
 
+TEST_F(SharingTest, LandingFinishesAfterAnotherViewerClosesTheWatchThatItAwaits) {
+  const VesselId target = launch_nearby({0, 200e3, 0});
+  TestPlayer first(*this, get_time(), make_focus(focus));
+  ASSERT_TRUE(first.wait_for_landing());
+
+  // The target becomes a member of the scene before the second landing's barrier passes.
+  apply_delay = 200ms;
+  update_vessel(target, make_nearby_motion({{0, 1e3, 0}, {}}, get_time()));
+  simulation.run_for(100ms);
+  TestPlayer second(*this, get_time(), make_focus(focus, target));
+  ASSERT_TRUE(simulation.run_until([&] { return first.view.contains(target); }, 1s));
+  apply_delay = 0ms;
+  ASSERT_TRUE(second.wait_for_landing());
+  EXPECT_TRUE(second.view.contains(target));
+}
+
+TEST_F(SharingTest, NearUpdateDoesNotWaitForTheCorrectionsBeforeIt) {
+  const VesselId vessel = launch_nearby({0, 1e3, 0});
+  simulation.run_for(100ms);
+  TestPlayer player(*this, get_time(), make_focus(focus));
+  simulation.run_for(5s);
+  for (int round = 0; round < 5; ++round) {
+    for (const Milliseconds age : {2600ms, 2500ms, 0ms}) {
+      Version version = make_next_version(vessel, v1::WRITE_KIND_UPDATE);
+      version.stamp = get_time() - age;
+      commit_version(version);
+      simulation.run_for(20ms);
+    }
+    const auto has_head = [&] { return player.view.at(vessel) == find_version(vessel); };
+    EXPECT_TRUE(simulation.run_until(has_head, 100ms));
+    simulation.run_for(3s);
+  }
+}
+
 }  // namespace
 }  // namespace subspace
