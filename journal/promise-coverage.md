@@ -36,8 +36,8 @@ a complete view in it must reflect what was acknowledged well before that time.
 The planted bug `freeze_cut_view` is now caught in a seed with faults. Another, a gateway that ignores lagging feeds, **survived 230
 seeds**. Probably a feed moves, or the player's own time stalls too, before 5 s have passed. It is not among the planted bugs.
 
-The check for a missing landing had one false alarm, in a connection's last frame, which has no view. No new check has found a
-violation, in the simulator or in records of the released server in collapse. Reading found one error: the protocol gave `DiscardCargo` to the trading
+The check for a missing landing had one false alarm, in a connection's last frame, which has no view. It then found a real one, a fast warp
+of 8 ms without a landing. Records of the released server in collapse pass the new checks. Reading found one error: the protocol gave `DiscardCargo` to the trading
 grant, and the server and the checker to the piloting grant, which is what burning fuel needs. The protocol's comment was corrected.
 
 **Thin coverage.** Only 4 of 60 `--crowd` seeds reached a degraded view, with 136 updates in all. One real run of `crowd_one_subspace` checks about 100,000.

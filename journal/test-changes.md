@@ -305,16 +305,21 @@ It covers the changes since a7f2478 to the checker, the simulator, the models, t
 | The two-vessel model has a query step; a model of `Detach` | Stricter. Each has variants that must fail. |
 | Seeds have an object store and its faults, changing peer addresses, and smaller log, cache and feed budgets | Stricter. No earlier check or timeout changed. |
 | The simulator and the backup test share one backup driver | Equally strict: it has the simulator's timeouts. The unit test now retries an unavailable block. |
-| Views get a tenth of a saturated loop, not a fifth | A changed design value, with the same tolerance. |
+| The simulator's operator changes settings | **Weaker workload; replaced.** A payload limit of 4 bytes lasted until the next change, and in one seed refused every update. It now lasts a second. |
+| A dead idle stream closes within 700 ms, not 450 | A looser bound that follows a new requirement: the stream must survive two retransmissions, which another test asserts. |
+| The datagram fuzzer lets one packet deliver several frames | Sound: each must have been offered under its number. One assertion still took the last of them for the packet's own; it now takes the first. |
+| The history tests write one more checkpoint before they require empty tables, and `PastIndex` tests call `save()` | Sound. The same tables must be empty, and corrupt index files are a new fault. |
+| `writes` sets `buffer_memory_mib` to 2,560 | No check changes, but its CPU figure is not that of the default configuration. |
 | Planted bugs quote the new view code | `freeze_cut_view`, `delay_near_updates`, `release_version_early` and `skip_landing_barrier` were applied, and each was caught within 10 seeds. The first two have been requoted since. |
 
 The reviewer made these changes, which have had no second reading:
 
 - A faulty client accepts the disconnect of a node that stops cleanly. Two seeds had failed on it. A closed socket, which a stop used to cause, was always accepted.
+- The replacements and the correction that the table names.
 - A scan measures one version per vessel first ([checker.md](checker.md#crowds)), and the benchmark counts more waits ([hidden-waits.md](hidden-waits.md)).
 
 ## The tube journal
 
 `ModelTest` and `TieredHistoryTest` write one more checkpoint, after the orbit index has been saved, before they require empty tables; the journal is
 trimmed only then. `ModelTest` also corrupts index files now. The tests of `PastIndex` call `save()`, since files are no longer written by size, and
-expect the manifest. These changes have had no second reading.
+expect the manifest. The fourth review accepted these changes.

@@ -141,7 +141,7 @@ class ScriptedPeer final : private ConnectionHandler, public DatagramSender {
       SUBSPACE_CHECK(offered_frames_.contains({index, delivered_frames_[index]}));
     }
     SUBSPACE_CHECK(!is_closed_ || packet.type == Packet::Type::kReset);
-    SUBSPACE_CHECK(!is_next || delivered_frames_.back() == packet.frame);
+    SUBSPACE_CHECK(!is_next || delivered_frames_[count] == packet.frame);
   }
 
   // Whether this peer has reported for 900 ms that it lacks the same frame of the stream.

@@ -18,6 +18,7 @@ ClientSession::ClientSession(RunContext& context, World& world, PlayerId player,
     : context_(context),
       world_(world),
       player_(player),
+      size_limit_timer_(machine.get_loop(), [this] { reset_size_limits(); }),
       datagram_network_(machine),
       // The others are like a Python client, or one whose UDP is blocked.
       client_(machine.get_loop(),
@@ -34,6 +35,9 @@ void ClientSession::send_request(v1::Request request, ReplyHandler on_reply) {
   auto handler = [this, request, removal,
                   on_reply = std::move(on_reply)](const v1::Reply& reply) mutable {
     count_outcome(request, reply);
+    if (request.operator_request().change_settings().settings().has_max_payload_bytes()) {
+      size_limit_timer_.start(1s);
+    }
     if (removal != nullptr) removal->is_decided = reply.error().code() != v1::OUTCOME_UNKNOWN;
     if (!reply.has_error()) {
       record_success(request, reply);
@@ -58,6 +62,13 @@ void ClientSession::on_view_update(const v1::ViewUpdate& update) {
 
 void ClientSession::on_tracked_version(const v1::VesselVersion& version) {
   world_.record_version(version);
+}
+
+void ClientSession::reset_size_limits() {
+  v1::ChangeSettings request;
+  request.add_reset_names("max_payload_bytes");
+  request.add_reset_names("max_definition_bytes");
+  send_request(make_request(request));
 }
 
 void ClientSession::count_outcome(const v1::Request& request, const v1::Reply& reply) {

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "client/client.h"
+#include "common/timer.h"
 #include "harness/simulated_datagram_network.h"
 #include "simulation/run_context.h"
 #include "simulation/world.h"
@@ -29,6 +30,8 @@ class ClientSession final : private ClientListener {
   void on_view_update(const v1::ViewUpdate& update) override;
   void on_tracked_version(const v1::VesselVersion& version) override;
 
+  // Lowered size limits refuse nearly every write, so they last only a second.
+  void reset_size_limits();
   void count_outcome(const v1::Request& request, const v1::Reply& reply);
   void record_success(const v1::Request& request, const v1::Reply& reply);
 
@@ -36,6 +39,7 @@ class ClientSession final : private ClientListener {
   World& world_;
   const PlayerId player_;
   std::set<VesselId> piloted_vessels_;
+  Timer size_limit_timer_;
   SimulatedDatagramNetwork datagram_network_;
   Client client_;
 };

@@ -192,9 +192,6 @@ v1::Request generate_change_settings(const RequestSource& source) {
   if (random.generate_bool(0.2)) {
     settings.set_max_payload_bytes(4);
     settings.set_max_definition_bytes(4);
-  } else {
-    request.add_reset_names("max_payload_bytes");
-    request.add_reset_names("max_definition_bytes");
   }
   return make_request(request);
 }
