@@ -53,6 +53,12 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} is close to refusing logins; add nodes."}
 
+      - alert: SubspaceViewsDegraded
+        expr: max_over_time(subspace_view_degraded_viewers[30s]) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "Overload has degraded views on {{ $labels.instance }}; add nodes."}
+
       - alert: SubspaceMemoryBudgetContended
         expr: rate(subspace_memory_budget_waits_total[1m]) > 0
         for: 5m

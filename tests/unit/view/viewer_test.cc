@@ -222,7 +222,7 @@ TEST_F(ViewerTest, CrowdSharesASceneAndEachViewerMeasuresOnlyItsNeighbours) {
     for (const VesselId vessel : vessels) apply_thrust(vessel, 1);
     simulation.run_for(200ms);
   }
-  // Four surveys of every member would take 12,000 measurements per viewer.
+  // Four passes over all members would take 12,000 measurements per viewer.
   EXPECT_LT((views->get_statistics().propagation_count - initial_count) / pilots.size(), 4000);
   const TestPlayer& pilot = pilots.back();
   for (size_t index = 1875; index <= 2125; ++index)
