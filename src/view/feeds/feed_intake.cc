@@ -30,13 +30,19 @@ bool FeedIntake::accept_update(NodeId sender, internal::FeedUpdate& update) {
     return false;
   if (spare_updates_.empty()) spare_updates_.push_back(std::make_unique<internal::FeedUpdate>());
   spare_updates_.back()->Swap(&update);
+  const bool was_idle = feed->input.is_empty();
   feed->input.push_update(std::move(spare_updates_.back()), loop_.get_time());
   spare_updates_.pop_back();
-  if (slice_timer_.is_running()) return true;
-  // One step of the local feed runs at once, so that a pilot's own version shares the frame of its
-  // acknowledgement.
-  if (feeds_.is_local(*feed)) serve_feed(*feed);
-  if (find_next_feed() != nullptr) slice_timer_.start(0ms);
+  // Unless it is behind, one slice of the local feed runs at once, so that a pilot's own version
+  // shares the frame of its acknowledgement.
+  if (feeds_.is_local(*feed) && was_idle) {
+    const TimeSlice slice(loop_);
+    for (const uint64_t id = feed->id;
+         feed != nullptr && !feed->input.is_empty() && !slice.has_expired();
+         feed = feeds_.find_feed(id))
+      serve_feed(*feed);
+  }
+  if (!slice_timer_.is_running() && find_next_feed() != nullptr) slice_timer_.start(0ms);
   return true;
 }
 

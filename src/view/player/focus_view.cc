@@ -247,10 +247,9 @@ void FocusView::select_vessels() {
   const RelevancyQuery query{get_focus_offset(),
                              static_cast<double>(context_.settings.view_radius_m()),
                              get_view_quality(context_.settings, degradation_), pinned_rows};
-  // In a dense crowd the near set would otherwise change with every frame.
-  const bool may_leave_near_set = pending_pass_ == PendingPass::kNow;
+  const bool is_tick = pending_pass_ == PendingPass::kNow;
   visible_.set_relevant_rows(filter_.run_pass(table_->get_positions().get_positions(), query),
-                             may_leave_near_set);
+                             is_tick);
   table_->record_relevancy_pass(get_reach());
 }
 

@@ -47,7 +47,7 @@ void VisibleSet::move_to_table(SceneTable& table) {
   for (const uint32_t index : near_indexes) set_near(index, true);
 }
 
-void VisibleSet::set_relevant_rows(std::span<const RowRelevance> rows, bool may_leave_near_set) {
+void VisibleSet::set_relevant_rows(std::span<const RowRelevance> rows, bool is_tick) {
   absl::FixedArray<Relevance, 8192> unmatched(table_->get_cursors().get_rows().size(),
                                               Relevance::kNone);
   for (const auto [row, relevance] : rows) unmatched[row] = relevance;
@@ -66,8 +66,7 @@ void VisibleSet::set_relevant_rows(std::span<const RowRelevance> rows, bool may_
       relevance = take_relevance(entry.row);
       may_have_lost_rows_ |= entry.row == kNoRow;
     }
-    if (may_leave_near_set || !entry.is_near || relevance == Relevance::kNone)
-      set_relevance(index, relevance);
+    if (is_tick || !entry.is_near || relevance == Relevance::kNone) set_relevance(index, relevance);
   }
 
   if (entries_.empty()) entries_.reserve(rows.size() + rows.size() / 4);
@@ -75,7 +74,7 @@ void VisibleSet::set_relevant_rows(std::span<const RowRelevance> rows, bool may_
   for (const auto [row, relevance] : rows) {
     if (unmatched[row] == Relevance::kNone) continue;
     index = add_entry(row, index);
-    set_relevance(index, relevance);
+    set_relevance(index, is_tick ? relevance : Relevance::kNear);
   }
 }
 

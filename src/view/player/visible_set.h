@@ -31,8 +31,9 @@ class VisibleSet final : private NearReader {
 
   // The previous table must still exist, and `table` must last until the next call.
   void move_to_table(SceneTable& table);
-  // No other row is relevant.
-  void set_relevant_rows(std::span<const RowRelevance> rows, bool may_leave_near_set);
+  // No other row is relevant. Between ticks, rows stay near and enter as near, because a crowd that
+  // is forming changes its order with every frame.
+  void set_relevant_rows(std::span<const RowRelevance> rows, bool is_tick);
   // Whether the client may hold a vessel that has no row. Only set_relevant_rows() finds its next.
   bool may_have_lost_rows() const { return may_have_lost_rows_; }
   // The index of the entry of `row`, which is valid until another is requested.

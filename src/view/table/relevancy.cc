@@ -139,10 +139,8 @@ std::optional<absl::InlinedVector<RowRelevance, 2>> RelevancyFilter::apply_jump(
       (is_relevant && distance_m >= get_distance(boundary_.front()))) {
     return std::nullopt;
   }
-  absl::InlinedVector<RowRelevance, 2> changes{{row, Relevance::kNone}};
-  if (is_relevant)
-    changes[0].relevance =
-        make_rank(squared_distance, row) < near_limit_ ? Relevance::kNear : Relevance::kFar;
+  absl::InlinedVector<RowRelevance, 2> changes{
+      {row, is_relevant ? Relevance::kNear : Relevance::kNone}};
   if (is_relevant == was_relevant) return changes;
 
   if (is_relevant && vacancy_count_ > 0) {

@@ -37,8 +37,8 @@ class RelevancyFilter {
   // Returns all relevant rows.
   RowRelevances run_pass(std::span<const Position> positions, const RelevancyQuery& query);
 
-  // For a row that is not pinned, and has jumped since the pass. Returns the rows whose relevance
-  // may have changed, or nothing if only a pass can tell.
+  // For a row that is not pinned, and has jumped since the pass. It is near until the next. Returns
+  // the rows whose relevance may have changed, or nothing if only a pass can tell.
   std::optional<absl::InlinedVector<RowRelevance, 2>> apply_jump(uint32_t row,
                                                                  float squared_distance,
                                                                  bool was_relevant);
