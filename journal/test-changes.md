@@ -323,3 +323,12 @@ The reviewer made these changes, which have had no second reading:
 `ModelTest` and `TieredHistoryTest` write one more checkpoint, after the orbit index has been saved, before they require empty tables; the journal is
 trimmed only then. `ModelTest` also corrupts index files now. The tests of `PastIndex` call `save()`, since files are no longer written by size, and
 expect the manifest. The fourth review accepted these changes.
+
+## With shared tables
+
+These have had no second reading.
+
+- `TestPlayer` empties its view when it is suspended, as the protocol says. The server no longer lists the departures.
+- `NoFocusWaitsForWithheldDepartures` required a view to keep its vessels while a tracked trade was withheld. Departures
+  no longer wait for that. Its replacement requires `NO_FOCUS` to come with all of them, and the trade to stay withheld.
+- `ProximityTableTest` went with its class. `RelevancyTest` makes the same comparison with a full sort, and covers the near set.
