@@ -72,3 +72,7 @@ Half of what remains is the scalar scan of a leaf's rows.
 | Ended memberships are keyed by duration and time | A listing reads two buckets per class instead of every removed vessel. Tested, not timed. With the tombstones, the two tables grow by 4%. |
 | Partitioned RocksDB indexes | With a 512 KiB cache, a random read of keyframes takes 65 KB instead of 81, and of a definition 15 KB instead of 24. CPU did not improve: 61 and 18 µs instead of 50 and 17, one noisy run each. These files have 16 MB; the index of a full-size one is eight times as large. |
 | 2,048 open table files instead of 512 | Not measured: this store has about 200. |
+
+## Growth
+
+One run of the driver beside MinIO gave 0.416 GB/h per replica over 30 minutes, and 0.404 over the first 20 of them. `make bench-history` uses 20, to end within an hour.
