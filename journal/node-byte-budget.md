@@ -31,7 +31,7 @@ node has 150. Single runs, with the changes added in this order.
 | Budgets that add up to 512 MiB | 909, 843 | | |
 | Exact input buffers; large calls wait for a congested link | 669 | 959 | |
 | Large commands wait for the store's queue; less retention | | 873 | 1,005, 961 |
-| No spare capacity in calls; jemalloc's `cache_oblivious:false` | | | 907, 923 |
+| No spare capacity in calls (and `cache_oblivious:false`, which Debian's jemalloc turned out to reject) | | | 907, 923 |
 | Budgets that add up to 384 MiB | 503 | | 779 |
 
 **A wrong guess.** We expected memory to follow the budgets. With 57 MiB of input and 31 MiB of log and proposals, the node had

@@ -10,8 +10,6 @@ const char* malloc_conf =
     "narenas:12,oversize_threshold:0,metadata_thp:auto,max_background_threads:1,"
     // Decommitted memory is reused in address order, which lets whole huge pages become free.
     "dirty_decay_ms:5000,"
-    // With the padding, a freed large block is a page too short for the next of its size class.
-    "cache_oblivious:false,"
     // Larger thread caches save 1% of the CPU for 20 MiB (journal/background-scheduling.md).
     "tcache_gc_incr_bytes:2097152,lg_tcache_nslots_mul:3,"
     "tcache_nslots_small_min:64,tcache_nslots_small_max:1024,"
