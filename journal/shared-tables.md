@@ -86,8 +86,9 @@ Whole versions are over half, and 128 bytes of each are random payload. Differen
   *radius*. It is now 0.4% of the smallest reach, plus what the change of velocity explains.
 - [bugs-found-by-simulation.md](bugs-found-by-simulation.md) has those that a second reading found.
 
-In 1 of 224 further seeds, the comparison with a full scan reports a vessel as misplaced for 1.05 s. As in
-[view-cost.md](view-cost.md), it recedes at 2 km/s with the cut distance following it, so it is right only between two samples.
+In 1 of 224 further seeds, the comparison with a full scan reported a vessel as misplaced for 1.05 s. As in
+[view-cost.md](view-cost.md), it recedes at 2 km/s with the cut distance following it, so it is right only between two samples
+([test-changes.md](test-changes.md#with-shared-tables)).
 
 ## Left
 

@@ -331,4 +331,7 @@ These have had no second reading.
 - `TestPlayer` empties its view when it is suspended, as the protocol says. The server no longer lists the departures.
 - `NoFocusWaitsForWithheldDepartures` required a view to keep its vessels while a tracked trade was withheld. Departures
   no longer wait for that. Its replacement requires `NO_FOCUS` to come with all of them, and the trade to stay withheld.
+- The full scan timed a misplaced vessel from the first sample that found it wrong. A vessel at 2 km/s, which the cut distance
+  follows, is right only at each tick's own time, which no sample saw; seed 3 failed on that. It is now timed from the last
+  moment, within 100 ms, for which the view is right. The limit stays 1 s.
 - `ProximityTableTest` went with its class. `RelevancyTest` makes the same comparison with a full sort, and covers the near set.

@@ -114,22 +114,22 @@ class FullScanTest : public testing::TestWithParam<uint64_t>, public TestUnivers
   }
 
   // Uses the version that `player` shows where there is one.
-  std::optional<Vector3> find_position(const TestPlayer& player, VesselId vessel) {
+  std::optional<Vector3> find_position(const TestPlayer& player, VesselId vessel,
+                                       UniverseTime time) {
     const auto shown = player.view.find(vessel);
     const VersionPtr version =
-        shown == player.view.end() ? find_version(vessel, player.get_time()) : shown->second;
+        shown == player.view.end() ? find_version(vessel, time) : shown->second;
     if (!version || version->is_removal()) return std::nullopt;
     if (const VesselId host = version->attributes->get_host(); host != VesselId()) {
-      return propagate(system, find_version(host, player.get_time())->motion, player.get_time())
-          .position;
+      return propagate(system, find_version(host, time)->motion, time).position;
     }
-    return propagate(system, version->motion, player.get_time()).position;
+    return propagate(system, version->motion, time).position;
   }
 
-  bool is_membership_right(const TestPlayer& player, VesselId vessel) {
+  bool is_membership_right(const TestPlayer& player, VesselId vessel, UniverseTime time) {
     const VesselId focus(player.viewer->get_focus().vessel_id());
-    const auto centre = find_position(player, focus);
-    const auto position = find_position(player, vessel);
+    const auto centre = find_position(player, focus, time);
+    const auto position = find_position(player, vessel, time);
     const double distance_m = centre && position ? norm(*position - *centre) : kInfinity;
     const bool is_cut = player.last_update.has_cut_distance_m() &&
                         vessel.value != player.viewer->get_focus().target_id();
@@ -155,7 +155,8 @@ class FullScanTest : public testing::TestWithParam<uint64_t>, public TestUnivers
     }
     if (!is_settled(VesselId(player.viewer->get_focus().vessel_id()))) return;
     for (const auto& [vessel, history] : histories) {
-      EXPECT_TRUE(!is_settled(vessel) || is_membership_right(player, vessel)) << vessel.value;
+      EXPECT_TRUE(!is_settled(vessel) || is_membership_right(player, vessel, player.get_time()))
+          << vessel.value;
     }
   }
 
@@ -169,9 +170,15 @@ class FullScanTest : public testing::TestWithParam<uint64_t>, public TestUnivers
     }
     const Duration now = simulation.get_time();
     for (const auto& [vessel, history] : histories) {
-      if (is_membership_right(player, vessel)) {
+      if (is_membership_right(player, vessel, player.get_time())) {
         checked.wrong_since.erase(vessel);
       } else {
+        // A fast vessel at the cut may be right only at the time for which a frame was selected.
+        for (Milliseconds age = 100ms; age > 0ms; age -= 10ms) {
+          if (is_membership_right(player, vessel,
+                                  player.clock.get_time(player.get_log_time() - age)))
+            checked.wrong_since[vessel] = now - age;
+        }
         ASSERT_LE(now - checked.wrong_since.try_emplace(vessel, now).first->second, 1s)
             << "vessel " << vessel.value << ", in view: " << player.view.contains(vessel);
       }
