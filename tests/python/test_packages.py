@@ -78,7 +78,7 @@ def test_unit_command_runs_reloads_and_stops_without_privileges(prefixes):
             try:
                 assert any("waiting for `subspace cluster init`" in line for line in node.stderr)
                 node.send_signal(signal.SIGHUP)
-                assert any("reloaded the certificates" in line for line in node.stderr)
+                assert any("reloaded log_level, the certificates" in line for line in node.stderr)
             finally:
                 node.terminate()
             assert node.wait(timeout=60) == 0
