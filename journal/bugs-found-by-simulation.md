@@ -248,3 +248,10 @@ Each test below fails without its fix. The code had changed by then, so the seed
 
 A stream that dies while idle is still noticed only when a frame needs it. That frame waits for the announcement timeout or the
 client's silence timeout, and then for a login, which together can exceed 900 ms.
+
+## `create_accounts` stayed unknown for ever
+
+In 15 of 4,000 seeds, one shard refused its accounts as before the cleanup floor while another succeeded, so every retry
+got `OUTCOME_UNKNOWN`. In the two that we traced, one of the parts named only an existing account. Such a part now counts neither
+as an effect nor as a refusal (`RaisedFloorDoesNotRefuseTheRetryOfAnAppliedAccountCreation`). If the floor overtakes a *new* account
+after another was created, the answer is still `OUTCOME_UNKNOWN`, and its message says why.

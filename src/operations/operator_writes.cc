@@ -29,6 +29,15 @@ v1::Reply combine_outcomes(const std::vector<v1::Reply>& replies) {
   return combined;
 }
 
+// A shard that already had all its accounts has applied nothing, so another's refusal stays true.
+v1::Reply combine_account_outcomes(const std::vector<v1::Reply>& replies) {
+  const auto refusal = std::ranges::find_if(replies, is_refusal);
+  const bool has_no_effect = std::ranges::all_of(replies, [](const v1::Reply& reply) {
+    return reply.has_error() ? is_refusal(reply) : reply.operator_result().account_count() == 0;
+  });
+  return refusal != replies.end() && has_no_effect ? *refusal : combine_outcomes(replies);
+}
+
 ReplyCollector::DoneCallback reply_with_combined_outcome(ReplyCallback on_reply) {
   return [on_reply = std::move(on_reply)](const auto& replies) mutable {
     on_reply(combine_outcomes(replies));
@@ -117,7 +126,9 @@ void OperatorWrites::create_accounts(OperatorCommand command, ReplyCallback on_r
       *parts[shard].mutable_create_accounts()->add_accounts() = account;
     }
     run_on_shards(std::move(command), std::move(parts),
-                  reply_with_combined_outcome(std::move(on_reply)));
+                  [on_reply = std::move(on_reply)](const auto& replies) mutable {
+                    on_reply(combine_account_outcomes(replies));
+                  });
   };
   shards_.read_shard_status(ShardId(), std::move(on_status));
 }

@@ -1,5 +1,7 @@
 #include "shard/account_operations.h"
 
+#include <algorithm>
+
 #include "shard/replies.h"
 
 namespace subspace {
@@ -52,6 +54,12 @@ Refusal AccountOperations::create_accounts(const v1::CreateAccounts& request,
     result.set_account_count(result.account_count() + 1);
   }
   return std::nullopt;
+}
+
+bool AccountOperations::has_all_accounts(const v1::CreateAccounts& request) const {
+  return std::ranges::all_of(request.accounts(), [this](const v1::NewAccount& entry) {
+    return players_.accounts.find(PlayerId(entry.player_id())) != nullptr;
+  });
 }
 
 Refusal AccountOperations::change_account(const v1::ChangeAccount& request,

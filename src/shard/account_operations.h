@@ -13,6 +13,7 @@ class AccountOperations {
 
   Refusal create_accounts(const v1::CreateAccounts& request, ClusterTime receive_time,
                           v1::OperatorResult& result);
+  bool has_all_accounts(const v1::CreateAccounts& request) const;
   Refusal change_account(const v1::ChangeAccount& request, ClusterTime receive_time,
                          v1::OperatorResult& result);
   // Both return the number of accounts affected.

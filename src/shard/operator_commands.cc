@@ -30,8 +30,14 @@ void OperatorCommands::apply_command(const Origin& origin, const OperatorCommand
 
 Refusal OperatorCommands::apply_request(const OperatorCommand& command,
                                         v1::OperatorResult& result) {
-  if (command.refusal) return command.refusal;
   const v1::OperatorRequest& request = command.request;
+  // The floor may have risen since other shards applied their parts, and this one has nothing to
+  // do.
+  if (command.refusal && command.refusal->code() == v1::TARGET_IN_PAST &&
+      request.has_create_accounts() && accounts_.has_all_accounts(request.create_accounts())) {
+    return std::nullopt;
+  }
+  if (command.refusal) return command.refusal;
   if (get_changed_vessel(request) != VesselId()) return vessels_.change_vessel(request, result);
   switch (request.kind_case()) {
     case v1::OperatorRequest::kCreateAccounts:

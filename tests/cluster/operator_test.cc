@@ -142,6 +142,16 @@ TEST_F(OperatorTest, RaisedFloorDoesNotRefuseTheRetryOfAnAppliedAccountCreation)
   run_for(10s);
   ASSERT_TRUE(poll_until([&] { return get_universe_status().cleanup_floor() > kDay.count(); }));
   EXPECT_EQ(connect_raw_operator()->call(creation).operator_result().account_count(), 1);
+
+  // An existing account is left as it is, and does not make another's refusal an unknown outcome.
+  EXPECT_GRANTED(call_operator("create_accounts <accounts <player_id: 1>>"));
+  for (int player = 2; player <= 5; ++player) {
+    const v1::Request request = format_message(
+        "request_id: {0} operator_request <create_accounts <accounts <player_id: 1> "
+        "accounts <player_id: {0}>>>",
+        player);
+    EXPECT_EQ(connect_raw_operator()->call(request).error().code(), v1::TARGET_IN_PAST);
+  }
 }
 
 TEST_F(OperatorTest, AdvancingAnIdleAccountReleasesHistory) {
