@@ -312,7 +312,8 @@ It covers the changes since a7f2478 to the checker, the simulator, the models, t
 | `writes` sets `buffer_memory_mib` to 2,560 | No check changes, but its CPU figure is not that of the default configuration. |
 | Planted bugs quote the new view code | `freeze_cut_view`, `delay_near_updates`, `release_version_early` and `skip_landing_barrier` were applied, and each was caught within 10 seeds. The first two have been requoted since. |
 
-The reviewer made these changes, which have had no second reading:
+The reviewer made these changes. A second reading of the faulty client, the fuzzer and the size limits found that a failed
+reset of the limits was not retried; it now is. The others have had none.
 
 - A faulty client accepts the disconnect of a node that stops cleanly. Two seeds had failed on it. A closed socket, which a stop used to cause, was always accepted.
 - The replacements and the correction that the table names.
@@ -326,12 +327,12 @@ expect the manifest. The fourth review accepted these changes.
 
 ## With shared tables
 
-These have had no second reading.
+A second reading found the first and the third weaker, but justified.
 
 - `TestPlayer` empties its view when it is suspended, as the protocol says. The server no longer lists the departures.
 - `NoFocusWaitsForWithheldDepartures` required a view to keep its vessels while a tracked trade was withheld. Departures
   no longer wait for that. Its replacement requires `NO_FOCUS` to come with all of them, and the trade to stay withheld.
 - The full scan timed a misplaced vessel from the first sample that found it wrong. A vessel at 2 km/s, which the cut distance
   follows, is right only at each tick's own time, which no sample saw; seed 3 failed on that. It is now timed from the last
-  moment, within 100 ms, for which the view is right. The limit stays 1 s.
+  moment, within 100 ms, for which the view is right. The limit stays 1 s. **Not caught:** membership that is always at most 100 ms stale.
 - `ProximityTableTest` went with its class. `RelevancyTest` makes the same comparison with a full sort, and covers the near set.

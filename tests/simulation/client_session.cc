@@ -68,7 +68,9 @@ void ClientSession::reset_size_limits() {
   v1::ChangeSettings request;
   request.add_reset_names("max_payload_bytes");
   request.add_reset_names("max_definition_bytes");
-  send_request(make_request(request));
+  send_request(make_request(request), [this](const v1::Reply& reply) {
+    if (reply.has_error() && !client_.is_closed()) size_limit_timer_.start(1s);
+  });
 }
 
 void ClientSession::count_outcome(const v1::Request& request, const v1::Reply& reply) {
