@@ -94,7 +94,8 @@ Status Node::check_local_readiness() const {
   const ShardClient& shards = gateway_services_->shards;
   const bool is_starting = context_.loop.get_time() - services_start_time_ < kShardLossTimeout;
   uint32_t reachable_count = 0;
-  for (ShardId shard; shard.value < rules_->settings.shard_count(); ++shard.value) {
+  for (uint32_t index = 0; index < rules_->settings.shard_count(); ++index) {
+    const ShardId shard(index);
     reachable_count += shards.is_attached(shard) || shards.is_changing_leader(shard);
     if (is_starting && shards.get_log_time(shard) == ClusterTime()) return check_readiness();
   }
