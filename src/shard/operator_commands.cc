@@ -31,8 +31,7 @@ void OperatorCommands::apply_command(const Origin& origin, const OperatorCommand
 Refusal OperatorCommands::apply_request(const OperatorCommand& command,
                                         v1::OperatorResult& result) {
   const v1::OperatorRequest& request = command.request;
-  // The floor may have risen since other shards applied their parts, and this one has nothing to
-  // do.
+  // The floor may have risen since other shards applied their parts, and this part is a no-op.
   if (command.refusal && command.refusal->code() == v1::TARGET_IN_PAST &&
       request.has_create_accounts() && accounts_.has_all_accounts(request.create_accounts())) {
     return std::nullopt;

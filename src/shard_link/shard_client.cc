@@ -86,7 +86,9 @@ void ShardClient::read_account_sample(ShardId shard, bool includes_inactive,
 
 void ShardClient::run_operator_command(ShardId shard, const OperatorCommand& command,
                                        ReplyCallback on_reply) {
-  if (!command.refusal) return run_command(shard, command, std::move(on_reply));
+  // A refusal for the cleanup floor does not apply to accounts that the shard already has.
+  if (!command.refusal || command.refusal->code() == v1::TARGET_IN_PAST)
+    return run_command(shard, command, std::move(on_reply));
   // The shard needs only what identifies the request.
   run_command(shard,
               OperatorCommand{.client_id = command.client_id,
