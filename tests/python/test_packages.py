@@ -37,7 +37,8 @@ def test_archive_loads_only_the_c_library_from_the_system(prefixes):
     output = subprocess.check_output(["ldd", prefixes["archive"] / "bin/subspace"], text=True)
     system_libraries = {name for name, path in re.findall(r"(\S+)\.so\S* => (\S+)", output)
                         if not path.startswith(str(prefixes["archive"]))}
-    assert {"libc"} <= system_libraries <= {"libc", "libm", "libdl", "libpthread", "librt"}
+    glibc_libraries = {"libc", "libm", "libdl", "libpthread", "libresolv", "librt"}
+    assert {"libc"} <= system_libraries <= glibc_libraries
 
 
 def test_packaged_configuration_lacks_only_a_token_key(prefixes, tmp_path):
