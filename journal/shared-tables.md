@@ -64,7 +64,7 @@ hosts; the release had 551,000 on a third. **The backlog still forms** with admi
 
 **Arrivals missed `update_delivery`**, at a p99 of 170 to 205 ms against the release's 102. Counters showed that half of
 the near deliveries then were of vessels that had only just become near: in a forming crowd the order changes with every
-frame. Keeping rows near until the next tick gave 168 ms. Vessels now also enter as near between ticks, as they did before.
+frame. Keeping rows near until the next tick gave 168 ms. Vessels now also enter as near between ticks, as they did before, which gave 92 ms.
 
 ## Bytes
 
@@ -96,3 +96,9 @@ In 1 of 224 further seeds, the comparison with a full scan reported a vessel as 
 - A replayed jump of a far vessel waits for the tick.
 - Pending landings queue in order, but their number has no cap.
 - Degrading views cannot help once the writes themselves saturate a node.
+
+## Result
+
+With profile guidance and three alternating runs, the storm adds 0.60 of what it did, and `steady` takes 0.99: what this design
+loses there, [cost-per-node.md](cost-per-node.md) about makes up. `src/view` has 7,200 lines against 7,000, with feed credit,
+degradation and the definition cache added; it did not get smaller.
