@@ -255,3 +255,13 @@ In 15 of 4,000 seeds, one shard refused its accounts as before the cleanup floor
 got `OUTCOME_UNKNOWN`. In the two that we traced, one of the parts named only an existing account. Such a part now counts neither
 as an effect nor as a refusal (`RaisedFloorDoesNotRefuseTheRetryOfAnAppliedAccountCreation`). If the floor overtakes a *new* account
 after another was created, the answer is still `OUTCOME_UNKNOWN`, and its message says why.
+
+## Open liveness defects
+
+Seeds from 710001 reproduce at commit 58e99da, and those from 720001 at aeb2212. Those from 730001 need `--crowd`.
+
+| seeds | symptom | what is known |
+|---|---|---|
+| 710510, 710974, 713798, 715235, 722110, 722519, 722952, 730002 | `set_focus` took 922 to 1,170 ms after healing, or timed out at 1 s. | Not traced. Earlier seeds with this symptom had a half-open stream, or waited for a scene to load. |
+| 715131, 715713 | With one link cut, a node had no current feed of some shard, or a replica had not caught up. | Not traced. |
+| 713379, 730199 | An operator's `create_vessels` was still being retried 15 s after healing. | `max_payload_bytes` was lowered while the request was open, and only some shards refused their part. Every retry gets `OUTCOME_UNKNOWN`, "may be applied in part", and the SDK retries that code. A partial result needs a final error code of its own. |

@@ -19,7 +19,7 @@ and each wake-up finds several things to do. Kept, up to a utilization of 0.7.
 
 **Half rate.** Updates use every second round. Other commands still use any, because a dock needs several in a row. The node
 measures its commits, and returns to the full rate if over 1 in 300 updates would take longer than 23 ms, so a slow disk or network
-turns it off. Kept, up to a utilization of 0.4.
+turns it off. Kept as a setting, up to a utilization of 0.4.
 
 ## Measurements
 
@@ -41,6 +41,12 @@ players had an `update_ack` p99 of 16 ms and an `update_delivery` p99 of 92.
 
 In three alternating pairs with 1,200 players, the release took 2.16, 2.19 and 2.29 cores, and commit cad6d8d took 1.43, 1.48 and
 1.47: **0.67 times** as much.
+
+## Half rate is off by default
+
+With 23 ms, `faults --scale 0.05` missed the 25 ms `update_ack` target in four of seeds 70 to 74: the worst window had 25 to 27 ms.
+21 ms still missed in two of three runs. With 16 ms, which uses every round, the worst window had 19 to 20 ms, for 1.22 to 1.28 cores
+instead of 1.16 to 1.20. The waits come first, so the default is 16 since commit 58e99da. The 0.67 above was measured with 23.
 
 ## What failed
 
