@@ -336,3 +336,9 @@ A second reading found the first and the third weaker, but justified.
   follows, is right only at each tick's own time, which no sample saw; seed 3 failed on that. It is now timed from the last
   moment, within 100 ms, for which the view is right. The limit stays 1 s. **Not caught:** membership that is always at most 100 ms stale.
 - `ProximityTableTest` went with its class. `RelevancyTest` makes the same comparison with a full sort, and covers the near set.
+
+## Round rate in the simulator
+
+With half rate off by default, 6,000 seeds never reached it. Since commit aeb2212, each seed draws `update_commit_target` from 0, 16
+and 23 ms. The extra draw changes every seed's run, so earlier failures reproduce only at earlier commits; it fixes none of them.
+No check or limit changed. This change has had no second reading.
