@@ -1,6 +1,5 @@
 #include "simulation/seed_run.h"
 
-#include "common/log.h"
 #include "common/path_counter.h"
 #include "simulation/backup_check.h"
 #include "simulation/cluster_operator.h"
@@ -9,6 +8,7 @@
 #include "simulation/node_costs.h"
 #include "simulation/object_store_faults.h"
 #include "simulation/replica_comparison.h"
+#include "simulation/trace_log.h"
 
 namespace subspace {
 namespace {
@@ -79,9 +79,9 @@ void run_phases(RunContext& context) {
 }  // namespace
 
 RunResult run_seed(uint64_t seed, const RunOptions& options) {
-  set_log_level(options.is_traced ? LogLevel::kDebug : LogLevel::kOff);
   const Counts initial_paths = read_path_counters();
   RunContext context(choose_object_store(generate_run_config(seed, options)));
+  const TraceLog trace_log(context);
   context.write_trace("{}", describe_run_config(context.config));
   run_phases(context);
 
