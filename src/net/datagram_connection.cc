@@ -24,9 +24,11 @@ constexpr size_t kMaxUnacknowledgedBytes = size_t{12} << 10;
 constexpr Duration kAcknowledgementDelay = 250ms;
 // Two round trips are added to it.
 constexpr Duration kRepairTimeout = 400ms;
-// TCP's second retransmission leaves after three timeouts, each of 200 ms and a round trip. Four
-// round trips are added to this.
-constexpr Duration kAnnouncedFrameTimeout = 650ms;
+// TCP retransmits after 200 ms and a round trip, and again after twice that. An announced frame
+// has stalled if it misses the first, and its stream is reset if it then misses the second. Two
+// round trips are added to each timeout.
+constexpr Duration kAnnouncedFrameTimeout = 250ms;
+constexpr Duration kStalledFrameTimeout = 400ms;
 constexpr Duration kReorderTimeout = 10ms;
 constexpr size_t kMaxReorderedFrames = 4;
 // Keeps a datagram from overtaking the stream, and a run of large frames from alternating routes.
@@ -64,8 +66,7 @@ void DatagramConnection::set_handler(ConnectionHandler& handler, size_t max_fram
 void DatagramConnection::send(std::string_view frame) {
   const MonotonicTime now = dispatcher_->get_time();
   if (!can_send_datagram(frame.size(), now)) {
-    if (path_ && now > stream_idle_time_ + kMaxUnannouncedIdleTime)
-      send_packet(Packet::Type::kAnnouncement, sent_count_);
+    announce_if_idle(sent_count_, now);
     return send_on_stream(frame, now);
   }
   if (unacknowledged_frames_.empty()) restart_repair_deadline(now);
@@ -132,8 +133,9 @@ void DatagramConnection::on_datagram(const Datagram& datagram, MonotonicTime now
     path_->record_gap(now);
     repair_loss(now);
   }
-  if (packet->type == Packet::Type::kAnnouncement && packet->number >= received_count_)
+  if (packet->type == Packet::Type::kAnnouncement && packet->number >= stream_receive_index_)
     await_stream_bytes(now);
+  if (packet->type == Packet::Type::kStall) handler_->on_stall();
   path_->send_probe_if_due(now, dispatcher_->get_entropy());
   if (packet->type == Packet::Type::kFrame && packet->number >= received_count_) {
     accept_frame(*packet, now);
@@ -262,6 +264,11 @@ void DatagramConnection::send_packet(Packet::Type type, uint64_t number, std::st
   publish_deadline();
 }
 
+void DatagramConnection::announce_if_idle(uint64_t frame_index, MonotonicTime now) {
+  if (path_ && now > stream_idle_time_ + kMaxUnannouncedIdleTime)
+    send_packet(Packet::Type::kAnnouncement, frame_index);
+}
+
 void DatagramConnection::send_on_stream(std::optional<std::string_view> frame, MonotonicTime now) {
   if (frame && stream_send_index_ == sent_count_) {
     stream_->send(*frame);
@@ -316,7 +323,8 @@ bool DatagramConnection::detect_stream_stall(uint64_t received_count, MonotonicT
 void DatagramConnection::await_stream_bytes(MonotonicTime now) {
   if (is_paused_) return;
   stream_received_bytes_ = stream_->get_received_bytes();
-  stream_deadline_ = now + kAnnouncedFrameTimeout + 4 * path_->get_round_trip_time();
+  has_reported_stall_ = false;
+  stream_deadline_ = now + kAnnouncedFrameTimeout + 2 * path_->get_round_trip_time();
   publish_deadline();
 }
 
@@ -325,8 +333,20 @@ void DatagramConnection::check_stream_progress(MonotonicTime now) {
   if (is_closed_ || stream_->get_received_bytes() != stream_received_bytes_) return;
   // After a stall of this loop, the bytes may be waiting in the socket.
   if (lateness > kMaxDeadlineLateness) return await_stream_bytes(now);
+  if (!has_reported_stall_) {
+    stream_deadline_ = now - lateness + kStalledFrameTimeout + 2 * path_->get_round_trip_time();
+    return report_stall();
+  }
+  // Datagrams are being refused, so the owner already sees silence and applies its own timeout.
+  if (is_stream_stalled_) return;
   // A deadline must not destroy a connection, so the peer's answer closes this one.
   send_packet(Packet::Type::kReset);
+}
+
+void DatagramConnection::report_stall() {
+  has_reported_stall_ = true;
+  send_packet(Packet::Type::kStall);
+  handler_->on_stall();
 }
 
 void DatagramConnection::reset_connection() {
@@ -337,6 +357,7 @@ void DatagramConnection::reset_connection() {
 
 void DatagramConnection::repair_loss(MonotonicTime now) {
   SUBSPACE_COUNT_PATH("datagram_repair");
+  announce_if_idle(sent_count_ - 1, now);
   send_on_stream(std::nullopt, now);
   // Until then, more reports of the same gap may arrive.
   stream_idle_time_ += path_->get_round_trip_time();

@@ -78,6 +78,7 @@ class DatagramConnection final : public Connection,
 
   bool can_send_datagram(size_t frame_size, MonotonicTime now);
   void send_packet(Packet::Type type, uint64_t number = 0, std::string_view frame = {});
+  void announce_if_idle(uint64_t frame_index, MonotonicTime now);
   // Sends the unacknowledged frames, and then `frame` if there is one.
   void send_on_stream(std::optional<std::string_view> frame, MonotonicTime now);
   void accept_acknowledgement(uint64_t received_count, MonotonicTime now);
@@ -86,6 +87,7 @@ class DatagramConnection final : public Connection,
   // The peer has announced a frame that it sent on the stream.
   void await_stream_bytes(MonotonicTime now);
   void check_stream_progress(MonotonicTime now);
+  void report_stall();
   void reset_connection();
   void repair_loss(MonotonicTime now);
   void restart_repair_deadline(MonotonicTime now);
@@ -97,6 +99,7 @@ class DatagramConnection final : public Connection,
   bool is_paused_ = false;
   bool is_closed_ = false;
   bool is_stream_stalled_ = false;
+  bool has_reported_stall_ = false;
   // Spares the usual send a look at the stream, which is not in the cache.
   mutable bool is_stream_drained_ = true;
   ConnectionHandler* handler_ = nullptr;
@@ -112,7 +115,8 @@ class DatagramConnection final : public Connection,
   std::string unacknowledged_frames_;
   MonotonicTime repair_deadline_ = MonotonicTime::max();
   MonotonicTime acknowledgement_deadline_ = MonotonicTime::max();
-  // The stream is dead if it has received only `stream_received_bytes_` by then.
+  // If the stream has received only `stream_received_bytes_` by then, it is reported as stalled,
+  // and at the second deadline it is reset.
   MonotonicTime stream_deadline_ = MonotonicTime::max();
   MonotonicTime datagram_send_time_;
   // When the frames sent on the stream are expected to have left.

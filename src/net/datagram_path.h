@@ -22,7 +22,8 @@ struct Packet {
     kProbe,
     kEcho,
     kAnnouncement,
-    kReset
+    kReset,
+    kStall
   };
 
   Type type;

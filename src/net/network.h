@@ -27,6 +27,9 @@ class ConnectionHandler {
   // Part of a frame has arrived that is longer than kLongFrameBytes, and at most `max_bytes`. It
   // repeats as more arrives. A handler that lacks the memory pauses reading.
   virtual void on_long_frame(size_t /*max_bytes*/) {}
+  // The peer is alive, but a frame in either direction is overdue. It may still arrive, so the
+  // connection stays open, and this callback must not destroy or create one.
+  virtual void on_stall() {}
   // The last callback. After an oversized frame `reason` is kResourceExhausted, and send() still
   // works, so that the owner can state the limit to its peer.
   virtual void on_close(const Status& reason) = 0;

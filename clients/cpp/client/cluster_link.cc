@@ -137,6 +137,16 @@ void ClusterLink::on_failure(NodeConnection& connection, const v1::Error& reason
     owner_.on_connection_lost(reason);
 }
 
+// The node is alive and holds the player's scene, so the replacement goes to the same address. If
+// the stream was only slow, it serves requests until that one is welcomed.
+void ClusterLink::on_stall() {
+  tasks_.post([this] {
+    if (active_ == nullptr || candidate_ != nullptr) return;
+    SUBSPACE_COUNT_PATH("client_replaced_stalled_stream");
+    start_login(active_->get_address(), /*declines_redirect=*/true);
+  });
+}
+
 void ClusterLink::recover_from_failure(const v1::Error& reason, Duration connection_age) {
   if (is_transient(reason.code())) {
     reconnect_time_ = loop_.get_time() + idle_delay_ +

@@ -45,6 +45,7 @@ class ClusterLink final : private NodeConnection::Owner {
  private:
   void on_frame(NodeConnection& connection, const v1::ServerFrame& frame) override;
   void on_failure(NodeConnection& connection, const v1::Error& reason) override;
+  void on_stall() override;
 
   void start_login(const std::string& address, bool declines_redirect);
   void follow_login_redirect(const std::string& address);

@@ -15,12 +15,14 @@ namespace subspace {
 // One connection of a client: parses frames, reports them to the observer and measures silence.
 class NodeConnection final : private ConnectionHandler {
  public:
-  // Both methods may destroy the connection.
   class Owner {
    public:
     virtual ~Owner() = default;
+    // These two may destroy the connection.
     virtual void on_frame(NodeConnection& connection, const v1::ServerFrame& frame) = 0;
     virtual void on_failure(NodeConnection& connection, const v1::Error& reason) = 0;
+    // As ConnectionHandler::on_stall().
+    virtual void on_stall() = 0;
   };
 
   NodeConnection(EventLoop& loop, Network& network, std::string address, uint64_t number,
@@ -48,6 +50,7 @@ class NodeConnection final : private ConnectionHandler {
 
  private:
   void on_frame(std::string_view bytes) override;
+  void on_stall() override { owner_.on_stall(); }
   void on_close(const Status& reason) override;
   void record_progress();
   MonotonicTime get_timeout_start() const;

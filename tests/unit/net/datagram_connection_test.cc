@@ -80,12 +80,12 @@ struct ConnectedPair {
     return std::make_unique<DatagramConnection>(std::move(stream), host.dispatcher);
   }
 
-  void send_swapped_frames() {
+  void send_swapped_frames(Duration duration = 1s) {
     server.latency = {5ms, 5ms};
     server.send_frame("first");
     server.latency = {1ms, 1ms};
     server.send_frame("second");
-    simulation.run_for(1s);
+    simulation.run_for(duration);
   }
 
   void block_stream() { simulation.get_network().partition({"client"}, {"server"}); }
@@ -131,13 +131,28 @@ TEST(DatagramConnectionTest, TheFirstFrameOnAStreamThatDiedWhileIdleClosesBothEn
     pair.block_stream();
     pair.simulation.run_for(1s);
     (is_from_client ? pair.client : pair.server).send_frame(std::string(2000, 'x'));
-    pair.simulation.run_for(700ms);
+    pair.simulation.run_for(300ms);
+    // A client now dials a replacement, which StalledStreamTest times.
+    EXPECT_EQ(pair.client.endpoint->stall_count, 1);
+    pair.simulation.run_for(400ms);
     EXPECT_TRUE(pair.client.endpoint->close_reason.has_value());
     EXPECT_TRUE(pair.server.endpoint->close_reason.has_value());
     pair.simulation.get_network().heal();
     pair.simulation.run_for(1s);
     EXPECT_THAT(pair.client.endpoint->frames, IsEmpty());
     EXPECT_THAT(pair.server.endpoint->frames, IsEmpty());
+  }
+}
+
+TEST(DatagramConnectionTest, ARepairOnADeadStreamIsAStallAndOneRetransmissionIsNone) {
+  for (const bool is_dead : {true, false}) {
+    ConnectedPair pair;
+    pair.simulation.run_for(1s);
+    pair.block_stream();
+    pair.send_swapped_frames(220ms);
+    if (!is_dead) pair.simulation.get_network().heal();
+    pair.simulation.run_for(80ms);
+    EXPECT_EQ(pair.client.endpoint->stall_count, is_dead ? 1 : 0);
   }
 }
 
