@@ -163,6 +163,7 @@ void ReplicaGroup::execute_output() {
   }
   has_unreported_sync_ = false;
   for (const NodeId peer : output_.snapshot_recipients) {
+    snapshot_recipients_[peer] = get_checkpoint_index();
     snapshot_sender_.send_snapshot(
         shard_, peer, scope_.guard([this, peer] { raft_.on_snapshot_finished(peer); }));
   }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "replication/group_log.h"
 #include "replication/state_machine_driver.h"
 
@@ -82,6 +84,7 @@ class ReplicaGroup {
   bool can_append_entries(std::span<const RaftEntry> entries);
   void finish_checkpoint(const Status& status, const SnapshotMetadata& checkpoint, Task on_written);
   LogIndex get_retention_index(LogIndex checkpoint_index) const;
+  void update_snapshot_recipients();
   void compact_log();
   void advance_capture();
   void rewrite_log_after(LogIndex index);
@@ -116,8 +119,9 @@ class ReplicaGroup {
   LogUsage log_usage_;  // as last reported
   size_t checkpointing_bytes_ = 0;
 
-  // The followers for which the last compaction applied snapshot_retained_log_bytes.
-  std::vector<NodeId> snapshot_recipients_;
+  // The followers to which snapshot_retained_log_bytes applies, each with an index that is not
+  // after its snapshot.
+  std::map<NodeId, LogIndex> snapshot_recipients_;
 
   // Until the record is flushed, recovery would ignore the replica's log, so Raft must not run.
   bool is_created_ = false;

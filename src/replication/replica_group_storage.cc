@@ -172,24 +172,34 @@ LogIndex ReplicaGroup::get_retention_index(LogIndex checkpoint_index) const {
   return replicated_index > base_index ? LogIndex(replicated_index.value - 1) : base_index;
 }
 
+// A recipient whose later entries are dropped needs the next snapshot, perhaps for ever. Its match
+// index rises only with the first heartbeat after the transfer.
+void ReplicaGroup::update_snapshot_recipients() {
+  const LogIndex base_index = raft_.get_log().get_base_index();
+  const std::vector<NodeId> followers = list_followers();
+  std::erase_if(snapshot_recipients_, [&](const auto& recipient) {
+    const LogIndex match_index = raft_.get_match_index(recipient.first);
+    return std::ranges::count(followers, recipient.first) == 0 ||
+           match_index >= get_checkpoint_index() ||
+           std::max(match_index, recipient.second) < base_index;
+  });
+  for (const NodeId follower : followers) {
+    if (snapshot_sender_.is_sending(shard_, follower))
+      snapshot_recipients_.try_emplace(follower, base_index);
+  }
+}
+
 void ReplicaGroup::compact_log() {
+  update_snapshot_recipients();
   const RaftLog& log = raft_.get_log();
   const LogIndex checkpoint_index = get_checkpoint_index();
   LogIndex index = get_retention_index(checkpoint_index);
-  size_t max_bytes = host_.options.retained_log_bytes;
-  const std::vector<NodeId> previous_recipients = std::exchange(snapshot_recipients_, {});
-  for (const NodeId follower : list_followers()) {
-    const LogIndex match_index = raft_.get_match_index(follower);
-
-    // Otherwise a recipient could need the next snapshot before it has caught up, for ever.
-    const bool is_catching_up = std::ranges::count(previous_recipients, follower) > 0 &&
-                                log.get_base_index() <= match_index &&
-                                match_index < checkpoint_index;
-    if (is_catching_up || snapshot_sender_.is_sending(shard_, follower)) {
-      snapshot_recipients_.push_back(follower);
-      max_bytes = host_.options.snapshot_retained_log_bytes;
-    }
-  }
+  const bool is_lag_brief =
+      index < checkpoint_index && raft_.get_replicated_index() >= log.get_base_index() &&
+      log.get_last_time() - log.get_entry(index + 1).time < host_.options.link_failover_time;
+  const size_t max_bytes = has_snapshot_recipient() || is_lag_brief
+                               ? host_.options.snapshot_retained_log_bytes
+                               : host_.options.retained_log_bytes;
   while (index < checkpoint_index && log.count_bytes(index, checkpoint_index) > max_bytes) {
     index = index + 1;
   }

@@ -43,6 +43,9 @@ struct ReplicationOptions {
   size_t retained_log_bytes = size_t{16} << 20;
   // The same bound while a follower receives a snapshot, after which it needs the entries since.
   size_t snapshot_retained_log_bytes = size_t{128} << 20;
+  // That bound also applies while a follower lags by less than this, so that replacing a failed
+  // link during a burst costs no snapshot.
+  Duration link_failover_time = 1500ms;
   // The entry bytes that are applied before the host yields to other events.
   size_t apply_slice_bytes = size_t{128} << 10;
 

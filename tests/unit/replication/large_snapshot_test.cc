@@ -71,6 +71,30 @@ TEST(LargeSnapshotTest, RestartOfAllNodesNeedsNoSnapshot) {
   }
 }
 
+// Returns the number of snapshots that node 3 needs after it was isolated under load.
+uint64_t count_snapshots_after_outage(uint64_t seed, Duration outage) {
+  ReplicationOptions options = make_small_options();
+  options.retained_log_bytes = 1;
+  options.checkpoint_interval = 40ms;
+  ReplicationTestCluster cluster(seed, /*shard_count=*/1, options);
+  cluster.set_load_enabled(true);
+  cluster.run_for(2s);
+  cluster.simulation.get_network().isolate_host(cluster.get_machine(kNode3).get_host_name());
+  cluster.run_for(outage);
+  cluster.simulation.get_network().heal();
+  cluster.run_for(4s);
+  EXPECT_TRUE(cluster.get_status(kNode3).is_serving);
+  return cluster.get_host(kNode3).get_counters().snapshots_installed;
+}
+
+TEST(LargeSnapshotTest, CheckpointRightAfterATransferCausesNoSecondSnapshot) {
+  for (uint64_t seed = 1; seed <= 5; ++seed) EXPECT_EQ(count_snapshots_after_outage(seed, 3s), 1);
+}
+
+TEST(LargeSnapshotTest, LinkFailoverNeedsNoSnapshot) {
+  EXPECT_EQ(count_snapshots_after_outage(/*seed=*/1, 900ms), 0);
+}
+
 TEST(LargeSnapshotTest, RebuildEndsAlthoughTheRetainedLogCoversOnlyOneTransfer) {
   constexpr uint16_t kShardCount = 8;
   ReplicationOptions options = make_small_options();
