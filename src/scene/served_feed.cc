@@ -49,7 +49,9 @@ bool ServedFeed::handle_request(const internal::FeedRequest& request) {
   for (const internal::Fetch& fetch : request.fetches()) loader_.add_fetch(fetch);
   if (request.has_barrier()) barrier_ = request.barrier();
   if (request.ends_reopening() && state_ == State::kReopening) state_ = State::kCatchingUp;
-  if (request.has_barrier() || request.ends_reopening()) start_read_barrier();
+  // The running barrier may wait for a shard that was closed because its replica has stalled.
+  if (request.has_barrier() || request.ends_reopening() || !request.closed_shards().empty())
+    start_read_barrier();
   if (request.has_credit()) {
     const bool had_load_credit = output_.has_credit(Lane::kLoads);
     if (!output_.accept_credit(request.credit())) return false;

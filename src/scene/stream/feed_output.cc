@@ -11,7 +11,7 @@ namespace {
 constexpr size_t kMaxUpdateBytes = size_t{64} << 10;
 constexpr size_t kTypicalRunBytes = 128;
 // More than all lanes have credit for, so that reports pass while those are exhausted.
-constexpr size_t kMaxWindowsInFlight = 6;
+constexpr size_t kMaxWindowsInFlight = 8;
 constexpr size_t kMaxUpdatesInFlight = 4096;
 constexpr size_t kMaxBacklogBytes = size_t{32} << 20;
 constexpr Duration kBacklogPollInterval = 2ms;

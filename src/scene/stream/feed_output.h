@@ -27,7 +27,12 @@ class FeedOutput {
   // Whether `lane` has used less than `window_count` windows. Without credit, a producer keeps its
   // work as state, and resumes after accept_credit().
   bool has_credit(Lane lane, size_t window_count = 1) const {
-    return unapplied_bytes_[static_cast<size_t>(lane)] < window_count * window_bytes_;
+    // A landing would otherwise take a round trip per window on a feed that is idle.
+    if (lane == Lane::kLoads &&
+        get_unapplied_bytes(Lane::kEvents) + get_unapplied_bytes(Lane::kUpdates) <
+            window_bytes_ / 2)
+      window_count *= unapplied_bytes_.size();
+    return get_unapplied_bytes(lane) < window_count * window_bytes_;
   }
   // Returns false if `credit` is malformed.
   bool accept_credit(const internal::FeedCredit& credit);
@@ -60,6 +65,9 @@ class FeedOutput {
     std::string encoded;
   };
 
+  size_t get_unapplied_bytes(Lane lane) const {
+    return unapplied_bytes_[static_cast<size_t>(lane)];
+  }
   // Returns the offset of the run in `runs_`.
   size_t begin_run();
   void end_run(Lane lane, size_t start, size_t version_count);

@@ -204,7 +204,8 @@ void FeedCluster::run_tick() {
   for (std::vector<Entry>& log : logs_) log.push_back({log_time_, log.back().intents});
   for (const auto& node : nodes_) {
     for (ScriptedReplica& replica : node->replicas) {
-      if (!node->is_stalled && simulation.get_random().generate_bool(0.8)) {
+      if (!node->is_stalled && replica.shard != stalled_shard &&
+          simulation.get_random().generate_bool(0.8)) {
         replica.apply_entries(node->server, log_time_ - apply_delay);
       }
     }

@@ -4,6 +4,7 @@
 #include <list>
 #include <map>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "history/shard_history.h"
@@ -54,6 +55,8 @@ class FeedCluster {
   Simulation simulation;
   // Every replica stays this far behind its log.
   Milliseconds apply_delay{};
+  // None of its replicas applies entries.
+  std::optional<ShardId> stalled_shard;
   // Every committed version with the time of its commit, for comparison by a full scan.
   std::map<VesselId, std::vector<std::pair<VersionPtr, Duration>>> histories;
 

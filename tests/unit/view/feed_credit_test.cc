@@ -77,6 +77,19 @@ TEST_F(FeedCreditTest, WritesCoalesceWithoutCreditWhileReportsContinue) {
   EXPECT_TRUE(gateway.lagging_ids.empty());
 }
 
+TEST_F(FeedCreditTest, LoadOnAnIdleFeedTakesTheWindowsOfAllLanes) {
+  constexpr Vector3 kSite{-200e3, 0, 0};
+  VesselId vessel;
+  for (int count = 0; count < 200; ++count)
+    write_new_payload(vessel = launch_on_first_shard(kSite));
+  run_with_credit(1s, 20ms);
+  const size_t initial_bytes = gateway.run_bytes;
+  gateway.open_scene(3, get_current_motion(vessel));
+  simulation.run_for(200ms);
+  EXPECT_GE(gateway.run_bytes - initial_bytes, 3 * kMinFeedWindowBytes);
+  EXPECT_LT(gateway.run_bytes - initial_bytes, 3 * kMinFeedWindowBytes + 2048);
+}
+
 TEST_F(FeedCreditTest, UpdatesOfASmallSceneTakeTheNextCredit) {
   for (int round = 0; round < 30; ++round) {
     update_crowd();
@@ -206,6 +219,16 @@ TEST_F(FeedMoveTest, FeedLeavesAReplicaThatCannotAnswerQueries) {
   EXPECT_FALSE(player.wait_for_landing(2s));
   announce_lag(loading);
   EXPECT_TRUE(player.wait_for_landing(600ms));
+}
+
+TEST_F(FeedMoveTest, NewFeedServesOnceItsStalledShardHasMoved) {
+  stalled_shard = ShardId(1);
+  ScriptedGateway gateway(*this, {0, 1});
+  simulation.run_for(500ms);
+  EXPECT_EQ(gateway.log_time, ClusterTime());
+  gateway.close_shard(1);
+  simulation.run_for(100ms);
+  EXPECT_GT(gateway.log_time, get_log_time() - 200ms);
 }
 
 TEST_F(FeedMoveTest, OneAdvanceOfAStalledReplicaDoesNotPostponeTheMove) {

@@ -12,7 +12,7 @@
 
 namespace subspace {
 
-// Reads shard 0 from the first data node, and grants credit only on request.
+// Reads `shards` from the first data node, and grants credit only on request.
 class ScriptedGateway final : private PeerHandler {
  public:
   struct Run {
@@ -21,11 +21,11 @@ class ScriptedGateway final : private PeerHandler {
     uint64_t sequence = 0;
   };
 
-  explicit ScriptedGateway(FeedCluster& cluster)
+  explicit ScriptedGateway(FeedCluster& cluster, const std::vector<uint32_t>& shards = {0})
       : loop_(cluster.simulation), network_(cluster.get_peer_hub(), loop_, NodeId(10)) {
     network_.set_handler(Service::kFeedClient, this);
     internal::FeedRequest request;
-    request.add_opened_shards(0);
+    request.mutable_opened_shards()->Add(shards.begin(), shards.end());
     request.set_ends_reopening(true);
     send_request(request);
   }
@@ -47,6 +47,12 @@ class ScriptedGateway final : private PeerHandler {
     internal::FeedRequest request;
     request.mutable_barrier()->set_barrier_id(barrier_id);
     for (const uint64_t id : subscription_ids) request.mutable_barrier()->add_subscription_ids(id);
+    send_request(request);
+  }
+
+  void close_shard(uint32_t shard) {
+    internal::FeedRequest request;
+    request.add_closed_shards(shard);
     send_request(request);
   }
 
