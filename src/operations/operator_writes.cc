@@ -14,15 +14,22 @@ bool is_refusal(const v1::Reply& reply) {
   return reply.has_error() && reply.error().code() != v1::OUTCOME_UNKNOWN;
 }
 
-// The request as a whole is refused only if no shard applied its part.
+// The request as a whole is refused only if no shard applied its part. Each shard repeats its
+// decision to a retry, so the result is final once all have decided.
 v1::Reply combine_outcomes(const std::vector<v1::Reply>& replies) {
   uint64_t account_count = 0;
   for (const v1::Reply& reply : replies) {
+    if (reply.error().code() == v1::OUTCOME_UNKNOWN) {
+      return make_error_reply(make_error(
+          v1::OUTCOME_UNKNOWN, "the request may be applied in part: {}", reply.error().message()));
+    }
     account_count += reply.operator_result().account_count();
-    if (!reply.has_error()) continue;
-    if (std::all_of(replies.begin(), replies.end(), is_refusal)) return reply;
+  }
+  if (const auto refusal = std::ranges::find_if(replies, is_refusal); refusal != replies.end()) {
+    if (std::ranges::all_of(replies, is_refusal)) return *refusal;
     return make_error_reply(make_error(
-        v1::OUTCOME_UNKNOWN, "the request may be applied in part: {}", reply.error().message()));
+        v1::PARTLY_APPLIED, "{} of {} shards refused their part of the request: {}",
+        std::ranges::count_if(replies, is_refusal), replies.size(), refusal->error().message()));
   }
   v1::Reply combined;
   combined.mutable_operator_result()->set_account_count(account_count);
@@ -164,7 +171,7 @@ void OperatorWrites::create_vessels(OperatorCommand command, ReplyCallback on_re
     }
     reply_after_checkpoints(std::move(combined), std::move(on_reply));
   };
-  run_on_shards(std::move(command), std::move(parts), std::move(on_done));
+  run_after_first_shard(std::move(command), std::move(parts), std::move(on_done));
 }
 
 // New vessels stay in memory until a checkpoint stores them, which is slower than applying them.
@@ -265,6 +272,27 @@ void OperatorWrites::run_on_shards(OperatorCommand command, RequestsByShard part
     command.request = std::move(request);
     shards_.run_operator_command(shard, command, collector.make_callback(index++));
   }
+}
+
+// A limit may change between two attempts. The first shard repeats its decision to every retry, so
+// the others follow that, and not this attempt's validation.
+void OperatorWrites::run_after_first_shard(OperatorCommand command, RequestsByShard parts,
+                                           ReplyCollector::DoneCallback on_done) {
+  if (parts.empty()) return on_done({});
+  auto first = parts.extract(parts.begin());
+  OperatorCommand first_command = command;
+  first_command.request = std::move(first.mapped());
+  command.refusal.reset();
+  auto on_decided = [this, command = std::move(command), parts = std::move(parts),
+                     on_done = std::move(on_done)](const v1::Reply& decision) mutable {
+    if (decision.has_error()) return on_done({decision});
+    run_on_shards(std::move(command), std::move(parts),
+                  [decision, on_all = std::move(on_done)](std::vector<v1::Reply> replies) mutable {
+                    replies.insert(replies.begin(), decision);
+                    on_all(replies);
+                  });
+  };
+  shards_.run_operator_command(first.key(), first_command, std::move(on_decided));
 }
 
 OperatorWrites::RequestsByShard OperatorWrites::copy_to_all_shards(

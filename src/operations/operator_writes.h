@@ -32,6 +32,9 @@ class OperatorWrites {
   void run_on_slot(Slot slot, const OperatorCommand& command, ReplyCallback on_reply);
   void run_on_shards(OperatorCommand command, RequestsByShard parts,
                      ReplyCollector::DoneCallback on_done);
+  // For parts that a shard refuses only for `command.refusal`. All are applied, or none.
+  void run_after_first_shard(OperatorCommand command, RequestsByShard parts,
+                             ReplyCollector::DoneCallback on_done);
   RequestsByShard copy_to_all_shards(const v1::OperatorRequest& request) const;
 
   const uint32_t shard_count_;

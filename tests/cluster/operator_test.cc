@@ -154,6 +154,28 @@ TEST_F(OperatorTest, RaisedFloorDoesNotRefuseTheRetryOfAnAppliedAccountCreation)
   }
 }
 
+TEST_F(OperatorTest, AccountCreationThatTheFloorOvertakesHasAFinalOutcome) {
+  options_.node.shard_server.floor_delay = 5s;
+  options_.node.shard_server.floor_interval = 1s;
+  const auto get_player_shard = [this](uint64_t player) {
+    return get_shard(get_slot(PlayerId(player)), options_.settings.shard_count());
+  };
+  uint64_t other_player = 2;
+  while (get_player_shard(other_player) == get_player_shard(1)) ++other_player;
+  // It stands for an attempt that has reached only one of two shards.
+  v1::Request request =
+      format_message("request_id: 1 operator_request <create_accounts <accounts <player_id: 1>>>");
+  EXPECT_GRANTED(connect_raw_operator()->call(request));
+  EXPECT_GRANTED(call_operator("advance_idle_accounts <time: {}>", get_day_start(3)));
+  ASSERT_TRUE(poll_until([&] { return get_universe_status().cleanup_floor() > kDay.count(); }));
+
+  request.mutable_operator_request()->mutable_create_accounts()->add_accounts()->set_player_id(
+      other_player);
+  for (int attempt = 0; attempt < 2; ++attempt)
+    EXPECT_EQ(connect_raw_operator()->call(request).error().code(), v1::PARTLY_APPLIED);
+  EXPECT_EQ(get_universe_status().account_count(), 1);
+}
+
 TEST_F(OperatorTest, AdvancingAnIdleAccountReleasesHistory) {
   options_.node.shard_server.floor_delay = 5s;
   options_.node.shard_server.floor_interval = 1s;

@@ -88,6 +88,29 @@ TEST_F(SettingsTest, LoweredLimitDoesNotRefuseTheRetryOfAnAppliedOperatorRequest
   }
 }
 
+TEST_F(SettingsTest, ImportIsAppliedWhollyOrNotAtAllIfALimitChangesBetweenItsAttempts) {
+  options_.settings.set_shard_count(4);
+  const auto client = connect_raw_operator();
+  // Ownerless vessels go to successive shards. A first attempt with one vessel stands for one that
+  // has reached only shard 0.
+  const auto import_probes = [&](uint64_t request_id, int vessel_count) {
+    v1::Request request = format_message("request_id: {}", request_id);
+    v1::CreateVessels& creation = *request.mutable_operator_request()->mutable_create_vessels();
+    for (int index = 0; index < vessel_count; ++index) {
+      *creation.add_vessels()->mutable_vessel() = make_landed_vessel();
+      creation.mutable_vessels(index)->mutable_vessel()->set_name("probe");
+    }
+    return client->call(request);
+  };
+  EXPECT_GRANTED(import_probes(4, 1));
+  EXPECT_GRANTED(change_settings("max_name_bytes: 2"));
+  EXPECT_EQ(import_probes(4, 4).operator_result().vessel_ids_size(), 4);
+  EXPECT_REFUSED(import_probes(8, 1), LIMIT_EXCEEDED);
+  EXPECT_GRANTED(change_settings("max_name_bytes: 20"));
+  EXPECT_REFUSED(import_probes(8, 4), LIMIT_EXCEEDED);
+  EXPECT_EQ(call_operator("get_universe_status <>")->universe_status().vessel_count(), 4);
+}
+
 TEST_F(SettingsTest, RetriedChangeDoesNotUndoALaterOne) {
   const auto client = connect_raw_operator();
   const v1::Request first = format_message(

@@ -210,6 +210,7 @@ class StreamLoader final : public StreamVisitor {
     const bool is_write =
         sent == nullptr || get_write_kind(sent->content) || sent->content.has_send_chat();
     const bool has_effect = is_write || is_clock_request(sent->content);
+    if (reply.error().code() == v1::PARTLY_APPLIED && !has_effect) return;
     if (reply.has_error()) {
       outcome.is_refused = !outcome.is_acknowledged();
       if (outcome.is_acknowledged() && has_effect && !outcome.has_late_retry) {

@@ -26,8 +26,8 @@ class Client final : private ClusterLink::Owner {
 
   // Sends a v1::Request or any of its kinds, such as v1::Dock or v1::CreateAccounts, and returns
   // the request id. Requests wait for a connection, and are retried until
-  // ClientOptions::request_timeout. `on_reply` runs once. Any error but OUTCOME_UNKNOWN means that
-  // the request had no effect.
+  // ClientOptions::request_timeout. `on_reply` runs once. Any error but OUTCOME_UNKNOWN and an
+  // operator's PARTLY_APPLIED means that the request had no effect.
   template <typename Message>
   uint64_t send(Message message, ReplyHandler on_reply = nullptr) {
     v1::Request request = make_request(std::move(message));

@@ -2,7 +2,7 @@ from . import messages as v1
 
 
 class RequestError(Exception):
-    """A failed login or request. Any code but OUTCOME_UNKNOWN means that it had no effect."""
+    """A failed login or request. It had no effect, unless OUTCOME_UNKNOWN or PARTLY_APPLIED."""
 
     def __init__(self, error: v1.Error) -> None:
         known_code = v1.ErrorCode.DESCRIPTOR.values_by_number.get(error.code)
