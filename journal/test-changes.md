@@ -342,3 +342,16 @@ A second reading found the first and the third weaker, but justified.
 With half rate off by default, 6,000 seeds never reached it. Since commit aeb2212, each seed draws `update_commit_target` from 0, 16
 and 23 ms. The extra draw changes every seed's run, so earlier failures reproduce only at earlier commits; it fixes none of them.
 No check or limit changed. This change has had no second reading.
+
+## Fifth review
+
+It covers the changes that earlier reviews found weaker, and is by someone who wrote none of them.
+
+| change | verdict |
+|---|---|
+| A dead idle stream closes within 700 ms, not 450 | **Weaker; replaced.** It hid the cause of seven failed seeds. The client must now learn of the stall within 300 ms, and `StalledStreamTest` requires the *answer* within 450 ms, where the old test required only the close. The old stream may stay open beside its replacement for 700 ms. |
+| The TLS fuzzer accepts a failure after 200 records | **Weaker; restored.** It accepts only `kResourceExhausted`, and only after 200 records without data, where 256 short records count as one. |
+| An operator's advance exempts an owner from the lead limit | **Weaker than necessary; replaced.** The advance's target now bounds the owner's subspace, to within the run's cluster time. `WriterIsWithinLeadLimit` covers it. |
+| So does an owner who had not logged in, or was erased | Necessary. Without an account the limit counts from the reference time, which no client observes. |
+| `TestPlayer` empties a suspended view | Not looser than the protocol, which said so at a7f2478. Both released SDKs do the same. |
+| The full scan times a misplaced vessel from the last moment at which it was right | Not looser than the guarantee, which lets membership lag by 1 s. For a vessel that stays misplaced it is stricter, by up to one 50 ms sample. |

@@ -95,16 +95,19 @@ class ScriptedPeer {
   void check_outcome() {
     deliver_records();
     const bool has_failed = !session_.get_status().ok();
-    SUBSPACE_CHECK(!has_failed || may_fail_ || is_stream_corrupt_ ||
-                   record_count_ > OverheadMeter::kEmptyRecordBurst);
+    SUBSPACE_CHECK(!has_failed || may_fail_ || is_stream_corrupt_ || is_refused_for_overhead());
     SUBSPACE_CHECK(has_failed ? expected_data_.starts_with(received_data_)
                               : expected_data_ == received_data_);
     SUBSPACE_CHECK(open_session_records() == expected_reply_);
   }
 
  private:
+  bool is_refused_for_overhead() const {
+    return empty_record_count_ > OverheadMeter::kEmptyRecordBurst &&
+           absl::IsResourceExhausted(session_.get_status());
+  }
+
   void seal_record(TlsContentType type, std::string_view content) {
-    ++record_count_;
     previous_record_.clear();
     writer_->seal_record({type, content}, previous_record_);
     undelivered_ += previous_record_;
@@ -112,6 +115,12 @@ class ScriptedPeer {
       type = static_cast<TlsContentType>(content.back());
     }
     if (type == TlsContentType::kApplicationData && !is_stream_corrupt_) expected_data_ += content;
+    const size_t data_bytes = type == TlsContentType::kApplicationData ? content.size() : 0;
+    // No frame is ever delivered here, so all short records are one run.
+    if (data_bytes == 0 || (data_bytes < OverheadMeter::kShortRecordBytes &&
+                            ++short_record_count_ % OverheadMeter::kShortRecordsPerToken == 0)) {
+      ++empty_record_count_;
+    }
   }
 
   void send_key_update(uint8_t argument) {
@@ -166,7 +175,8 @@ class ScriptedPeer {
   // The session must return no data from the first corrupt byte on.
   bool is_stream_corrupt_ = false;
   bool may_fail_ = false;
-  int record_count_ = 0;
+  int empty_record_count_ = 0;
+  uint32_t short_record_count_ = 0;
   std::string expected_data_;
   std::string received_data_;
   std::string expected_reply_;

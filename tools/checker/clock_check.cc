@@ -149,14 +149,24 @@ bool has_moved_player(const Player& player, const SentRequest& sync) {
          });
 }
 
+std::optional<int64_t> find_max_advance_time(const Run& run, uint64_t player_id,
+                                             MonotonicTime real_time) {
+  std::optional<int64_t> max_time;
+  for (const SentRequest* sent : run.advances) {
+    if (sent->is_refused || sent->sent_at > real_time) continue;
+    const v1::OperatorRequest& operation = sent->content.operator_request();
+    if (operation.has_advance_idle_accounts()) {
+      max_time = std::max(max_time, {operation.advance_idle_accounts().time()});
+    } else if (operation.change_account().player_id() == player_id) {
+      max_time = std::max(max_time, {operation.change_account().advance_to_time()});
+    }
+  }
+  return max_time;
+}
+
 bool can_be_moved_by_operator(const Run& run, uint64_t player_id, MonotonicTime real_time) {
   return run.erased_player_ids.contains(player_id) ||
-         std::ranges::any_of(run.advances, [&](const SentRequest* sent) {
-           const v1::OperatorRequest& operation = sent->content.operator_request();
-           return !sent->is_refused && sent->sent_at <= real_time &&
-                  (operation.has_advance_idle_accounts() ||
-                   operation.change_account().player_id() == player_id);
-         });
+         find_max_advance_time(run, player_id, real_time).has_value();
 }
 
 void check_clocks(const Run& run, uint64_t player_id, const Player& player, Findings& findings) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "checker/run.h"
 
 namespace subspace::checker {
@@ -12,6 +14,9 @@ int64_t get_max_subspace(const Player& player, MonotonicTime real_time);
 
 // Whether nothing but `sync` can have brought `player` to its subspace.
 bool has_moved_player(const Player& player, const SentRequest& sync);
+// The latest time to which an operator may have advanced the player by `real_time`.
+std::optional<int64_t> find_max_advance_time(const Run& run, uint64_t player_id,
+                                             MonotonicTime real_time);
 bool can_be_moved_by_operator(const Run& run, uint64_t player_id, MonotonicTime real_time);
 
 // Checks the times that one connection is told.

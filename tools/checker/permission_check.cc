@@ -69,10 +69,14 @@ std::optional<int64_t> find_max_lead_origin(const Run& run, const Outcome& write
   const auto owner = run.players.find(before.owner_id());
   if (owner == run.players.end() || owner->second.clocks.empty() ||
       owner->second.clocks.front().received_at > write.sent_at ||
-      can_be_moved_by_operator(run, before.owner_id(), write.acknowledged_at)) {
+      run.erased_player_ids.contains(before.owner_id())) {
     return std::nullopt;
   }
-  const int64_t subspace = get_max_subspace(owner->second, write.acknowledged_at);
+  // Cluster time is never negative, so a subspace is at most its time.
+  const int64_t subspace =
+      std::max(std::optional(get_max_subspace(owner->second, write.acknowledged_at)),
+               find_max_advance_time(run, before.owner_id(), write.acknowledged_at))
+          .value();
   return before.has_owner_subspace_id() ? std::max(subspace, before.owner_subspace_id()) : subspace;
 }
 

@@ -155,6 +155,9 @@ TEST_P(CheckerTest, WriterIsWithinLeadLimit) {
       "access { piloting { everyone: true } lead_limit_ms: 50 } owner_subspace_id: 2000";
   const int64_t stamp = is_faulty() ? 5000 : 2050;
   log_in(2, stamp);
+  // An advance excuses a lead only up to its target.
+  log_in(kOperator, 0);
+  call(kOperator, "operator_request { advance_idle_accounts { time: 2000 } }", "");
   call(2, "take_control { vessel_id: 7 }", "");
   call(2, make_update(7, stamp, 5), "write { sequence: 2 }");
   expect_violations({"write-rules"}, {launch, {7, 2, stamp, 5, "", launch.attributes}});
