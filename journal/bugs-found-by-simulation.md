@@ -254,14 +254,59 @@ client's silence timeout, and then for a login, which together can exceed 900 ms
 In 15 of 4,000 seeds, one shard refused its accounts as before the cleanup floor while another succeeded, so every retry
 got `OUTCOME_UNKNOWN`. In the two that we traced, one of the parts named only an existing account. Such a part now counts neither
 as an effect nor as a refusal (`RaisedFloorDoesNotRefuseTheRetryOfAnAppliedAccountCreation`). If the floor overtakes a *new* account
-after another was created, the answer is still `OUTCOME_UNKNOWN`, and its message says why.
+after another was created, the answer stayed `OUTCOME_UNKNOWN` until the fix below.
 
-## Open liveness defects
+## Twelve liveness failures in 10,500 seeds
 
 Seeds from 710001 reproduce at commit 58e99da, and those from 720001 at aeb2212. Those from 730001 need `--crowd`.
+Node logs had wall-clock times in a trace, which had made such seeds hard to read; they now have virtual time.
 
-| seeds | symptom | what is known |
-|---|---|---|
-| 710510, 710974, 713798, 715235, 722110, 722519, 722952, 730002 | `set_focus` took 922 to 1,170 ms after healing, or timed out at 1 s. | Not traced. Earlier seeds with this symptom had a half-open stream, or waited for a scene to load. |
-| 715131, 715713 | With one link cut, a node had no current feed of some shard, or a replica had not caught up. | Not traced. |
-| 713379, 730199 | An operator's `create_vessels` was still being retried 15 s after healing. | `max_payload_bytes` was lowered while the request was open, and only some shards refused their part. Every retry gets `OUTCOME_UNKNOWN`, "may be applied in part", and the SDK retries that code. A partial result needs a final error code of its own. |
+### A dead idle stream was replaced too late
+
+**Symptom.** `set_focus` took 922 to 1,170 ms after healing (710510, 710974, 715235, 722110, 722519, 722952, 730002).
+**Cause.** The stream had been half-open for seconds while datagrams flowed, and the landing was its first frame. The reset
+came 650 ms and four round trips later, and then a login and a second landing. One timeout had two jobs: it must be short for a
+dead stream, and long for two lost segments.
+
+| option | verdict |
+|---|---|
+| Return to 400 ms | 715235 would still have taken about 900 ms, and lossy paths would lose connections again. |
+| Send a frame on every stream every 2 s | Finds the death before a request does. We estimated 0.2 to 0.45 cores at 60,000 players, and did not build it. |
+| **Report a stall after the first missed retransmission, and dial while the old stream lives** | Chosen. A false alarm costs a handshake and a landing, and loses no connection. |
+
+Repairs are announced too; they used to vanish into a dead stream and make it look recently used.
+**Tests.** `StalledStreamTest`, `ARepairOnADeadStreamIsAStallAndOneRetransmissionIsNone`.
+
+### One snapshot after another
+
+**Symptom.** A replica was installing a snapshot 2 s after a link was cut (715713). It was its second, and a third followed.
+**Cause.** A leader retained entries for a recipient only while it sent, or once the recipient's match index was inside its log.
+That index rises with the first heartbeat after the transfer. A checkpoint between the two dropped the entries.
+**Fix.** The leader remembers the snapshot's index. **Test.** `CheckpointRightAfterATransferCausesNoSecondSnapshot`.
+
+Five seeds so far had failed because replacing a link, which takes 0.85 s, outlasted `retained_log_bytes`. A follower that lags by
+under 1.5 s now gets the larger bound of a recipient (`LinkFailoverNeedsNoSnapshot`). The node's log budget still applies.
+Seeds 1 to 200 install 2,562 snapshots in 171 seeds, against 3,190 in 173 before.
+
+### A new feed waited for a shard that it no longer had
+
+**Symptom.** A node had no current feed of two healthy shards (715131).
+**Cause.** The feed had opened just after the cut, and its first read barrier waited for two stalled shards. The gateway moved
+those, but the barrier kept waiting for them.
+**Fix.** Closing a shard restarts the barrier. **Test.** `NewFeedServesOnceItsStalledShardHasMoved`.
+
+### A landing took a round trip per window
+
+**Symptom.** `set_focus` took 943 ms through a relay (713798).
+**Cause.** The seed's feed window was 256 bytes, so each of 22 vessels took a round trip of about 36 ms. The smallest real
+window is 16 KiB, so a real landing would need about 900 vessels for that many. The credit of the other two lanes lay unused.
+**Fix.** Loads use it while the feed is otherwise idle. **Test.** `LoadOnAnIdleFeedTakesTheWindowsOfAllLanes`.
+
+### `create_vessels` stayed unknown for ever
+
+**Symptom.** It was still being retried 15 s after healing (713379, 730199).
+**Cause.** One attempt reached some shards, `max_payload_bytes` was lowered, and the others refused the next attempt.
+**Fix.** We had planned a final error code, but an operator would then have to find out which vessels exist. Instead the
+first shard decides, and the others follow its recorded decision. That costs one more commit per request. Each shard must check
+the floor of `create_accounts` itself, so a mixed result remains possible there, and is now `PARTLY_APPLIED`.
+**Tests.** `ImportIsAppliedWhollyOrNotAtAllIfALimitChangesBetweenItsAttempts`, `AccountCreationThatTheFloorOvertakesHasAFinalOutcome`.
