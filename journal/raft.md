@@ -66,3 +66,8 @@ writes in every arrangement, 0.9 million states, no violation. Each of these is 
 the check fails without it: mailbox deduplication, raising the receiver's log time to the sender's,
 intents holding back the resolved time, a host refusing while it holds an intent, successors
 inheriting the pair time, and showing only pair times *strictly* below the horizon.
+
+The model was later compared with `PairWrites` again. It lacked two steps: an attempt that is sent back because its carrier
+changed, and the intent of a one-vessel write that awaits an owner's clock. With them it has 3.5 million states and no
+violation, and all seven broken variants still fail. An attempt makes one query in the model and up to four in the code; each
+further one only raises log times.

@@ -5,7 +5,9 @@
  * which covers a cycle, both chains and a shared host. Vessel 1 also gets one ordinary update. Each
  * step is one log entry, and the shards' log times advance independently.
  *
- * Write 0 may be a trade whose host first queries shard 2, for a carrier or an owner's clock.
+ * Write 0 may be a trade whose host first queries shard 2, for a carrier or an owner's clock. Its
+ * attempt may then be sent back although the host is free, as when the carrier has changed.
+ * Otherwise the update may hold an intent while it awaits an owner's clock.
  *
  * A message that was ever sent may arrive at any later step, any number of times, or never: that is
  * loss, repetition, reordering and resending. A version is the set of the writes that it reflects.
@@ -49,7 +51,7 @@ Shard shards[SHARD_COUNT];
 Write writes[2];
 Mailbox queries, query_answers;  /* of write 0 */
 bool has_query;
-bool is_updated;
+bool is_updated, is_update_waiting;
 hidden byte horizon, cursor, visible_index;
 hidden byte shown[SHARD_COUNT];
 
@@ -144,11 +146,11 @@ inline answer_query(attempt) {
   HAS_QUERY && CAN_APPLY(queries, attempt) -> forward_message(queries, attempt, 2, query_answers)
 }
 
-inline decide_attempt(is_enabled, inbox, attempt) {
+inline decide_attempt(is_enabled, inbox, attempt, has_carrier) {
   is_enabled && CAN_APPLY(inbox, attempt) ->
   apply_message(inbox, attempt, HOST(id));
   if
-  :: SKIPS_INTENT_CHECK || CAN_DECIDE(HOST(id)) ->
+  :: has_carrier && (SKIPS_INTENT_CHECK || CAN_DECIDE(HOST(id))) ->
      append_version(HOST(id), BIT(id), shards[HOST(id)].log_time);
      writes[id].is_accepted[attempt] = true
   :: else
@@ -183,14 +185,15 @@ end:
        writes[id].prepared_head = shards[VISITOR(id)].head;
        send_message(writes[id].prepares, VISITOR(id))
      }
-  :: d_step { decide_attempt(!HAS_QUERY, writes[id].prepares, 0) }
-  :: d_step { decide_attempt(!HAS_QUERY, writes[id].prepares, 1) }
+  :: d_step { decide_attempt(!HAS_QUERY, writes[id].prepares, 0, true) }
+  :: d_step { decide_attempt(!HAS_QUERY, writes[id].prepares, 1, true) }
   :: d_step { send_query(0) }
   :: d_step { send_query(1) }
   :: d_step { answer_query(0) }
   :: d_step { answer_query(1) }
-  :: d_step { decide_attempt(HAS_QUERY, query_answers, 0) }
-  :: d_step { decide_attempt(HAS_QUERY, query_answers, 1) }
+  :: d_step { decide_attempt(HAS_QUERY, query_answers, 0, true) }
+  :: d_step { decide_attempt(HAS_QUERY, query_answers, 1, true) }
+  :: d_step { decide_attempt(HAS_QUERY, query_answers, 0, false) }
   :: d_step { resolve_attempt(0) }
   :: d_step { resolve_attempt(1) }
   od
@@ -200,8 +203,15 @@ proctype run_shard(byte self) {
 end:
   do
   :: d_step { shards[self].log_time < MAX_TIME -> shards[self].log_time++ }
-  :: d_step {  /* An ordinary update. */
-       self == 1 && !is_updated && shards[self].intent_time == 0 ->
+  :: d_step {  /* The update awaits an owner's clock. */
+       self == 1 && !has_query && !is_updated && shards[self].intent_time == 0 ->
+       is_update_waiting = true;
+       shards[self].intent_time = shards[self].log_time
+     }
+  :: d_step {  /* The update is applied. */
+       self == 1 && !is_updated && (is_update_waiting || shards[self].intent_time == 0) ->
+       is_update_waiting = false;
+       shards[self].intent_time = 0;
        is_updated = true;
 #ifdef DROP_PAIR_TIME
        append_version(self, 0, 0)
