@@ -61,6 +61,15 @@ The first run allowed 80 seeds per bug. Two bugs failed in other ways, but never
 
 With these faults they were caught at seeds 15 and 45, and both at seed 4 after unrelated changes.
 
+## A bug that had become harmless
+
+At commit 9cd679d, with a Clang build and 200 seeds per bug, 31 of 32 were caught. The slowest were `vote_with_old_disk` (seed 162),
+`read_from_isolated_replica` (100), `trade_from_any_carrier` (72) and `delay_near_updates` (55); the others took at most 25.
+
+`accept_stamp_before_sync` survived. Its quote still applied, but the allowance for long uploads had added a second comparison
+with `min_stamp`, so the edit no longer broke the rule. It now stops a sync from raising `min_stamp`, and seed 3 catches it.
+That a quote applies does not show that the bug exists; only a run does.
+
 ## Limits
 
 - A first seed is one sample. `commit_in_minority` took 65 seeds in one run and 3 in the next.
