@@ -85,6 +85,8 @@ void add_view_metrics(MetricSet& metrics, const ViewService& service) {
   metrics.add_gauge("view_viewers", "Viewers on this gateway", views.viewer_count);
   metrics.add_gauge("view_degraded_viewers", "Viewers whose view overload has degraded",
                     views.degraded_viewer_count);
+  metrics.add_gauge("view_queued_landings", "Landings that wait for earlier ones to finish",
+                    views.queued_landing_count);
   metrics.add_gauge("view_tables", "Scene tables that the viewers share", views.table_count);
   metrics.add_gauge("view_feeds", "Feeds that this gateway reads", views.feed_count);
   metrics.add_gauge("view_scenes", "Scenes that this gateway has open", views.scene_count);

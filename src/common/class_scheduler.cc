@@ -17,14 +17,20 @@ struct ClassProperties {
 // Indexed by SchedulingClass. With less for handshakes, the players of a failed node take
 // over a second to reconnect.
 constexpr auto kClasses = std::to_array<ClassProperties>({{"urgent", 0, 0},
-                                                          {"handshake", 16, 66},
-                                                          {"feed", 12, 20},
-                                                          {"landing", 8, 20},
-                                                          {"near_update", 6, 25},
-                                                          {"far_update", 3, 12},
-                                                          {"read", 1, 1},
-                                                          {"background", 1, 1}});
+                                                          {"handshake", 32, 66},
+                                                          {"feed", 24, 20},
+                                                          {"landing", 32, 35},
+                                                          {"near_update", 16, 35},
+                                                          {"far_update", 4, 15},
+                                                          {"read", 2, 1},
+                                                          {"background", 2, 1}});
 static_assert(kClasses.size() == kSchedulingClassCount);
+
+// If quanta kept growing with the urgent work, which in turn grows with the time between polls,
+// iterations would diverge as soon as that work needed half of the loop.
+constexpr Duration kMaxQuantum = 2500us;
+// The limit after so much urgent work that kMaxQuantum would starve the classes.
+constexpr int kStarvationPercent = 15;
 
 // The low bits of a timer's id hold its class.
 constexpr int kClassBits = 3;
@@ -66,13 +72,7 @@ void ClassScheduler::discard_tasks() {
 }
 
 void ClassScheduler::run_quantum(MonotonicTime now, Duration urgent_time, TaskRunner run_task) {
-  int reserved_percent = 0;
-  for (size_t index = 1; index < queues_.size(); ++index) {
-    if (queues_[index].is_runnable(now)) reserved_percent += kClasses[index].reserved_percent;
-  }
-  if (reserved_percent == 0) return;
-  const MonotonicTime end_time = now + std::max(kMinQuantum, urgent_time * reserved_percent / 100);
-  while (now < end_time) {
+  for (const MonotonicTime start_time = now; now - start_time < get_quantum(now, urgent_time);) {
     const std::optional<size_t> index = select_class(now);
     if (!index) break;
     ClassQueue& queue = queues_[*index];
@@ -91,6 +91,16 @@ Duration ClassScheduler::get_class_time(SchedulingClass scheduling_class,
     return queues_[static_cast<size_t>(scheduling_class)].run_time;
   for (const ClassQueue& queue : queues_) busy_time -= queue.run_time;
   return busy_time;
+}
+
+// It shrinks as classes run out of work, so that no class inherits the reserve of another.
+Duration ClassScheduler::get_quantum(MonotonicTime now, Duration urgent_time) const {
+  int reserved_percent = 0;
+  for (size_t index = 1; index < queues_.size(); ++index) {
+    if (queues_[index].is_runnable(now)) reserved_percent += kClasses[index].reserved_percent;
+  }
+  return std::clamp(urgent_time * reserved_percent / 100, kMinQuantum,
+                    std::max(kMaxQuantum, urgent_time * kStarvationPercent / 100));
 }
 
 std::optional<size_t> ClassScheduler::select_class(MonotonicTime now) const {

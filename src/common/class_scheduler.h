@@ -56,6 +56,7 @@ class ClassScheduler {
     Duration virtual_finish_time{};  // advances by run time divided by shares
   };
 
+  Duration get_quantum(MonotonicTime now, Duration urgent_time) const;
   std::optional<size_t> select_class(MonotonicTime now) const;
 
   std::array<ClassQueue, kSchedulingClassCount> queues_;  // that of kUrgent stays empty

@@ -43,16 +43,19 @@ static_assert(kMatchLogRetention > 2 * kSettlementInterval + kMaxFeedMoveDelay);
 
 // Far vessels, and entering or leaving by motion, at full quality and in a degraded view.
 inline constexpr Milliseconds kMaxFarLag = 1s;
-inline constexpr Milliseconds kMaxDegradedFarLag = 3s;
+inline constexpr Milliseconds kMaxDegradedFarLag = 4s;
 
 // From a viewer's due time to its frame: one log entry, one wake-up and the delivery delay.
 inline constexpr Milliseconds kMaxFrameDelay = 110ms;
 // Viewers share a table while the log times of their shards are this close.
 inline constexpr Milliseconds kMaxLogTimeSkew = 60ms;
+// The same for a large or degraded table. Overload causes skew, and must not multiply the tables.
+inline constexpr Milliseconds kMaxDegradedLogTimeSkew = 1s;
 
 // A tick advances every row of a table, and is followed by each viewer's relevancy pass.
 constexpr Milliseconds get_tick_interval(Milliseconds far_lag) {
-  return far_lag - kMaxLogTimeSkew - kMaxFrameDelay;
+  return far_lag - (far_lag > kMaxFarLag ? kMaxDegradedLogTimeSkew : kMaxLogTimeSkew) -
+         kMaxFrameDelay;
 }
 
 // A view is late rather than incomplete while it waits this long for a version.

@@ -138,7 +138,7 @@ void FrameScheduler::DeadlineQueue::send_due_frames() {
   for (; !due_senders_.empty() && batch.size() < kFramesPerSlice; due_senders_.pop_front()) {
     const auto [index, deadline] = due_senders_.front();
     // An immediate frame may have taken its place, which is late all the same.
-    scheduler_.on_deadline_served_(now - deadline);
+    if (this == &scheduler_.near_queue_) scheduler_.on_deadline_served_(now - deadline);
     if (senders_.get_deadline(index) == kDue) batch.push_back(index);
   }
   scheduler_.send_batch(batch);

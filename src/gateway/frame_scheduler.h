@@ -57,7 +57,8 @@ class FrameSender {
 // deadline, the earliest that its pending output allows, and one frame carries all of it.
 class FrameScheduler {
  public:
-  // `on_deadline_served` gets the time since each deadline, when its turn comes.
+  // `on_deadline_served` gets the time since each deadline but those of kFarUpdate, when its turn
+  // comes.
   FrameScheduler(
       EventLoop& loop, Duration delivery_delay, Duration broadcast_delay,
       Callback<void(Duration)> on_deadline_served = [](Duration) {});

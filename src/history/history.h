@@ -51,7 +51,8 @@ class History {
   // The vessels of `shards` that may meet `scene`, once each and in id order. It omits none that
   // does, other than docked visitors, which have no position of their own.
   void find_vessels(const Tube& scene, std::vector<ShardId> shards,
-                    ResultCallback<std::vector<VesselContact>> on_done);
+                    ResultCallback<std::vector<VesselContact>> on_done,
+                    QuerySize size = QuerySize::kAny);
 
   // Null if the vessel is unknown or removed, or its shard is not attached.
   VersionPtr find_head(VesselId vessel) const;

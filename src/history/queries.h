@@ -35,6 +35,13 @@ struct VersionRange {
   bool needs_object_store = false;
 };
 
+// A query is large if it has over about a thousand candidates, as one in a crowd does. It then runs
+// in slices of SchedulingClass::kFarUpdate.
+enum class QuerySize : uint8_t {
+  kSmall,  // a large query fails with OutOfRange instead
+  kAny,
+};
+
 struct VesselContact {
   VesselId vessel;
   // The vessel does not meet the scene before this time.

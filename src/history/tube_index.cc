@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/slot.h"
+#include "index/query.h"
 
 namespace subspace {
 namespace {
@@ -19,6 +20,8 @@ constexpr Duration kRefreshInterval = 100ms;
 
 constexpr Duration kPastQueryDelay = 500us;
 constexpr size_t kMaxPastQueryCount = 6;
+constexpr size_t kMaxSmallQueryCandidateCount = 1024;
+constexpr size_t kContactTestsPerSlice = 128;
 constexpr size_t kMaxWaitingQueryCount = 65536;
 
 std::vector<VesselContact> merge_matches(const std::vector<IndexMatch>& matches,
@@ -53,6 +56,8 @@ TubeIndex::TubeIndex(EventLoop& loop, KeyValueStore& store, FileSystem& files,
           loop, [this] { refresh_slice(); }, SchedulingClass::kLanding),
       resume_timer_(
           loop, [this] { resume_queries(); }, SchedulingClass::kLanding),
+      large_query_timer_(
+          loop, [this] { test_entry_slice(); }, SchedulingClass::kFarUpdate),
       past_query_timer_(loop, [this] { start_past_queries(); }),
       scope_(loop) {}
 
@@ -115,7 +120,7 @@ void TubeIndex::finish_load(const Status& status) {
 
 void TubeIndex::resume_queries() {
   for (WaitingQuery& query : std::exchange(waiting_queries_, {})) {
-    find_vessels(query.scene, std::move(query.shards), std::move(query.on_done));
+    start_query(std::move(query));
   }
 }
 
@@ -125,29 +130,80 @@ void TubeIndex::fail_query(ContactCallback on_done, Status status) {
 }
 
 void TubeIndex::find_vessels(const Tube& scene, std::vector<ShardId> shards,
-                             ContactCallback on_done) {
-  // Tubes cover the exact history, and a reader may be given keyframes instead.
-  Tube query = scene;
-  query.radius_m += options_.position_tolerance_m;
-  if (std::ranges::any_of(shards, [&](ShardId shard) { return closed_.is_loading(shard); }) ||
-      !refresh_for_query(query)) {
-    if (waiting_queries_.size() == kMaxWaitingQueryCount) {
-      return fail_query(std::move(on_done), absl::UnavailableError("the orbit index is loading"));
-    }
-    waiting_queries_.push_back({scene, std::move(shards), std::move(on_done)});
-    return;
-  }
+                             ContactCallback on_done, QuerySize size) {
+  start_query({scene, std::move(shards), std::move(on_done), size});
+}
 
-  if (past_queries_.empty()) past_query_rebuild_count_ = closed_.get_rebuild_count();
-  past_queries_.push_back({query, shards, heads_.find_matches(query)});
-  past_requests_.push_back({scene, std::move(shards), std::move(on_done)});
+// Tubes cover the exact history, and a reader may be given keyframes instead.
+Tube TubeIndex::make_query_tube(const Tube& scene) const {
+  return {scene.reference, scene.radius_m + options_.position_tolerance_m, scene.interval};
+}
+
+void TubeIndex::start_query(WaitingQuery request) {
+  const auto postpone = [&] {
+    if (waiting_queries_.size() == kMaxWaitingQueryCount)
+      return fail_query(std::move(request.on_done),
+                        absl::UnavailableError("the orbit index is loading"));
+    waiting_queries_.push_back(std::move(request));
+  };
+  const auto refuse = [&] {
+    fail_query(std::move(request.on_done),
+               absl::OutOfRangeError("the query exceeds QuerySize::kSmall"));
+  };
+  if (std::ranges::any_of(request.shards, [&](ShardId shard) { return closed_.is_loading(shard); }))
+    return postpone();
+
+  const Tube tube = make_query_tube(request.scene);
+  const bool must_be_small = request.size == QuerySize::kSmall;
+  std::vector<VesselId> stale_vessels = stale_vessels_.find_vessels(system_, tube);
+  if (must_be_small && stale_vessels.size() > kMaxSmallQueryCandidateCount) return refuse();
+  if (!refresh_for_query(std::move(stale_vessels))) return postpone();
+
+  IndexQuery query(system_, tube, kMaxSmallQueryCandidateCount);
+  heads_.run_query(query);
+  std::vector<IndexEntry> untested_entries = query.take_untested_entries();
+  // Replaced entries count as candidates too, so few may be left.
+  if (untested_entries.size() <= kMaxSmallQueryCandidateCount / 2) {
+    for (const IndexEntry& entry : std::exchange(untested_entries, {})) query.test_entry(entry);
+  } else if (must_be_small) {
+    return refuse();
+  }
+  HeadResult heads{std::move(request), closed_.get_rebuild_count(), query.take_matches(),
+                   std::move(untested_entries)};
+  if (heads.untested_entries.empty()) return add_past_query(std::move(heads));
+  large_queries_.push_back(std::move(heads));
+  if (!large_query_timer_.is_running()) large_query_timer_.start(0ms);
+}
+
+void TubeIndex::test_entry_slice() {
+  HeadResult& heads = large_queries_.front();
+  const Tube tube = make_query_tube(heads.request.scene);
+  IndexQuery query(system_, tube);
+  for (size_t count = 0; count < kContactTestsPerSlice && !heads.untested_entries.empty();
+       ++count) {
+    query.test_entry(heads.untested_entries.back());
+    heads.untested_entries.pop_back();
+  }
+  std::ranges::copy(query.take_matches(), std::back_inserter(heads.matches));
+  if (heads.untested_entries.empty()) {
+    add_past_query(std::move(heads));
+    large_queries_.pop_front();
+  }
+  if (!large_queries_.empty()) large_query_timer_.start(0ms);
+}
+
+void TubeIndex::add_past_query(HeadResult heads) {
+  if (past_queries_.empty() || heads.rebuild_count < past_query_rebuild_count_)
+    past_query_rebuild_count_ = heads.rebuild_count;
+  past_queries_.push_back(
+      {make_query_tube(heads.request.scene), heads.request.shards, std::move(heads.matches)});
+  past_requests_.push_back(std::move(heads.request));
   if (past_queries_.size() == kMaxPastQueryCount) return start_past_queries();
   if (!past_query_timer_.is_running()) past_query_timer_.start(kPastQueryDelay);
 }
 
 // The limit grows with each yield, so writes cannot starve a query.
-bool TubeIndex::refresh_for_query(const Tube& query) {
-  std::vector<VesselId> vessels = stale_vessels_.find_vessels(system_, query);
+bool TubeIndex::refresh_for_query(std::vector<VesselId> vessels) {
   add_refresh_debt(stale_vessels_.get_size() / kBandScansPerRefresh);
   const size_t limit = kDrainingRefreshSliceSize + kRefreshSliceSize * yield_count_;
   yield_count_ = vessels.size() > limit ? yield_count_ + 1 : 0;
@@ -181,11 +237,10 @@ void TubeIndex::start_past_queries() {
           closed_.rebuild(results.status());
         const bool is_valid = rebuild_count == closed_.get_rebuild_count();
         for (size_t index = 0; index < requests.size(); ++index) {
-          auto& [scene, shards, on_done] = requests[index];
           if (is_valid) {
-            on_done(std::move((*results)[index]));
+            requests[index].on_done(std::move((*results)[index]));
           } else {
-            find_vessels(scene, std::move(shards), std::move(on_done));
+            start_query(std::move(requests[index]));
           }
         }
       });

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <variant>
 #include <vector>
 
@@ -35,13 +36,23 @@ class TubeIndex {
   }
   ClosedTubeIndex& get_closed_tubes() { return closed_; }
 
-  void find_vessels(const Tube& scene, std::vector<ShardId> shards, ContactCallback on_done);
+  void find_vessels(const Tube& scene, std::vector<ShardId> shards, ContactCallback on_done,
+                    QuerySize size = QuerySize::kAny);
 
  private:
   struct WaitingQuery {
     Tube scene;
     std::vector<ShardId> shards;
     ContactCallback on_done;
+    QuerySize size;
+  };
+
+  // A query whose heads have been searched, as of `rebuild_count`.
+  struct HeadResult {
+    WaitingQuery request;
+    uint64_t rebuild_count;
+    std::vector<IndexMatch> matches;
+    std::vector<IndexEntry> untested_entries;
   };
 
   // A query of the past, with the result for the heads.
@@ -53,7 +64,11 @@ class TubeIndex {
 
   void refresh_vessel(VesselId vessel);
   // Returns false if it stopped early, so that other tasks can run.
-  bool refresh_for_query(const Tube& query);
+  bool refresh_for_query(std::vector<VesselId> vessels);
+  Tube make_query_tube(const Tube& scene) const;
+  void start_query(WaitingQuery request);
+  void test_entry_slice();
+  void add_past_query(HeadResult heads);
   void start_past_queries();
   bool has_backlog() const;
   void add_refresh_debt(size_t vessel_count);
@@ -80,11 +95,14 @@ class TubeIndex {
   Timer resume_timer_;
 
   std::vector<WaitingQuery> waiting_queries_;
+  // The callers bound their number.
+  std::deque<HeadResult> large_queries_;
+  Timer large_query_timer_;
 
   // Parallel. Queries that arrive together share one wake-up of the read thread.
   std::vector<PastQuery> past_queries_;
   std::vector<WaitingQuery> past_requests_;
-  // As of the first of them.
+  // The lowest of them.
   uint64_t past_query_rebuild_count_ = 0;
   Timer past_query_timer_;
   TaskScope scope_;

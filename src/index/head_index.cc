@@ -45,8 +45,12 @@ void HeadIndex::erase_range(VesselRange range) {
 
 std::vector<IndexMatch> HeadIndex::find_matches(const Tube& query) const {
   IndexQuery index_query(system_, query);
-  index_query.search_levels(*levels_->get_levels(), make_level(active_));
+  run_query(index_query);
   return index_query.take_matches();
+}
+
+void HeadIndex::run_query(IndexQuery& query) const {
+  query.search_levels(*levels_->get_levels(), make_level(active_));
 }
 
 }  // namespace subspace

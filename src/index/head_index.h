@@ -10,6 +10,7 @@
 namespace subspace {
 
 class ActiveTable;
+class IndexQuery;
 class LevelStack;
 class Segment;
 
@@ -35,6 +36,7 @@ class HeadIndex {
 
   // The entries for which find_first_contact(query, entry) holds, in no particular order.
   std::vector<IndexMatch> find_matches(const Tube& query) const;
+  void run_query(IndexQuery& query) const;
 
  private:
   const SolarSystem& system_;

@@ -19,8 +19,8 @@ EntryPointers find_candidates(const CandidateSource& source, const Tube& query,
 
 }  // namespace
 
-IndexQuery::IndexQuery(const SolarSystem& system, const Tube& tube)
-    : system_(system), tube_(tube), prepared_(system, tube) {
+IndexQuery::IndexQuery(const SolarSystem& system, const Tube& tube, size_t max_test_count)
+    : system_(system), tube_(tube), prepared_(system, tube), remaining_test_count_(max_test_count) {
   prepared_.cache_start_state();
   probes_ = make_probes(prepared_);
 }
@@ -29,6 +29,8 @@ void IndexQuery::search_source(const CandidateSource& source,
                                absl::FunctionRef<bool(const IndexEntry&)> is_eligible) {
   DecodedEntries storage;
   const EntryPointers candidates = find_candidates(source, tube_, probes_, storage);
+  const bool is_tested = candidates.size() <= remaining_test_count_;
+  if (is_tested) remaining_test_count_ -= candidates.size();
   for (size_t index = 0; index < candidates.size(); ++index) {
     const IndexEntry* upcoming =
         candidates[std::min(index + kPrefetchDistance, candidates.size() - 1)];
@@ -36,10 +38,13 @@ void IndexQuery::search_source(const CandidateSource& source,
     __builtin_prefetch(&upcoming->tube.interval);
     const IndexEntry& entry = *candidates[index];
     if (!share_body_and_time(tube_, entry.tube) || !is_eligible(entry)) continue;
-    if (const auto time = find_first_contact(prepared_, PreparedTube(system_, entry.tube))) {
-      matches_.push_back({entry.vessel, entry.tube.interval, *time});
-    }
+    is_tested ? test_entry(entry) : untested_entries_.push_back(entry);
   }
+}
+
+void IndexQuery::test_entry(const IndexEntry& entry) {
+  if (const auto time = find_first_contact(prepared_, PreparedTube(system_, entry.tube)))
+    matches_.push_back({entry.vessel, entry.tube.interval, *time});
 }
 
 void IndexQuery::search_levels(std::span<const Level> levels, const Level& newest) {

@@ -3,6 +3,7 @@
 #include "subspace/v1/settings.pb.h"
 #include "view/delivery_waits.h"
 #include "view/feeds/barrier_batcher.h"
+#include "view/player/landing_queue.h"
 #include "view/player/wake_queue.h"
 #include "view/table/quality_controller.h"
 #include "view/view_options.h"
@@ -12,12 +13,15 @@ namespace subspace {
 // What the viewers of one ViewService share.
 struct ViewContext {
   ViewContext(EventLoop& loop, PeerNetwork& network, Router& router, const ClusterClock& clock,
-              const v1::Settings& settings, const SolarSystem& system, FeedSet::Observer& observer)
+              const v1::Settings& settings, const SolarSystem& system,
+              const ViewOptions& view_options, FeedSet::Observer& observer)
       : loop(loop),
         clock(clock),
         settings(settings),
         system(system),
-        feeds(loop, network, router, clock, settings.shard_count(), observer),
+        options(view_options),
+        feeds(loop, network, router, clock, settings.shard_count(), options.max_feed_window_bytes,
+              observer),
         cache(loop, feeds, system, statistics),
         subscriptions(feeds, cache, system, settings.shard_count(), statistics),
         barriers(loop, feeds, subscriptions),
@@ -37,6 +41,10 @@ struct ViewContext {
   BarrierBatcher barriers;
   QualityController quality;
   WakeQueue wake_queue;
+  // Logins and large scenes queue apart, so that neither delays the landings of other players.
+  LandingQueue landings{loop, options.max_active_landing_count};
+  LandingQueue login_landings{loop, options.max_active_landing_count};
+  LandingQueue large_landings{loop, options.max_active_landing_count};
   // Notified when FeedSet::is_complete() changes.
   Signal completeness_signal;
   DeliveryWaits delivery_waits;

@@ -9,9 +9,9 @@ namespace subspace {
 // Routes what arrives from the feeds to the parts of the context.
 struct ViewService::Components final : PeerHandler, FeedSet::Observer {
   Components(EventLoop& loop, PeerNetwork& peers, Router& router, const ClusterClock& clock,
-             const v1::Settings& settings, const SolarSystem& system)
+             const v1::Settings& settings, const SolarSystem& system, const ViewOptions& options)
       : network(peers),
-        context(loop, peers, router, clock, settings, system, *this),
+        context(loop, peers, router, clock, settings, system, options, *this),
         read_client(context, peers),
         reads(context, read_client) {
     network.set_handler(Service::kFeedClient, this);
@@ -60,10 +60,8 @@ struct ViewService::Components final : PeerHandler, FeedSet::Observer {
 ViewService::ViewService(EventLoop& loop, PeerNetwork& network, Router& router,
                          const ClusterClock& clock, const v1::Settings& settings,
                          const SolarSystem& system, ViewOptions options)
-    : components_(std::make_unique<Components>(loop, network, router, clock, settings, system)) {
-  components_->context.options = options;
-  components_->context.feeds.set_max_window_bytes(options.max_feed_window_bytes);
-}
+    : components_(
+          std::make_unique<Components>(loop, network, router, clock, settings, system, options)) {}
 
 ViewService::~ViewService() = default;
 
@@ -106,6 +104,8 @@ ViewStatistics ViewService::get_statistics() const {
   ViewContext& context = components_->context;
   ViewStatistics statistics = context.statistics;
   statistics.degraded_viewer_count = context.quality.count_degraded_viewers();
+  for (const auto* queue : {&context.landings, &context.login_landings, &context.large_landings})
+    statistics.queued_landing_count += queue->get_waiting_count();
   statistics.feed_count = context.feeds.get_feeds().size();
   statistics.opened_feed_count = context.feeds.get_opened_feed_count();
   return statistics;

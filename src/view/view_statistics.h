@@ -8,6 +8,7 @@ struct ViewStatistics {
   // Current values.
   uint64_t viewer_count = 0;
   uint64_t degraded_viewer_count = 0;
+  uint64_t queued_landing_count = 0;
   uint64_t table_count = 0;
   uint64_t feed_count = 0;
   uint64_t scene_count = 0;

@@ -99,6 +99,8 @@ void generate_crowd(SeededRandom& random, RunConfig& config) {
   config.cluster.settings.set_near_set_size(choose_value(random, {1, 2}));
   config.cluster.settings.set_max_vessels_per_account(10'000);
   config.cluster.node.view.min_crowd_viewer_count = choose_value(random, {0, 0, 2});
+  config.cluster.node.view.max_small_scene_size = choose_value(random, {16, 1024});
+  config.cluster.node.view.max_active_landing_count = choose_value(random, {2, 192});
   config.target_vessel_count = 60;
   config.site_count = 1;
 }

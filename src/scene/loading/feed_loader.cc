@@ -14,7 +14,9 @@ using Confirming = ServedSubscription::Confirming;
 using Searching = ServedSubscription::Searching;
 using SendingContacts = ServedSubscription::SendingContacts;
 
-constexpr size_t kMaxRunningQueryCount = 32;
+constexpr size_t kMaxRunningSmallQueryCount = 32;
+constexpr size_t kMaxRunningLargeQueryCount = 2;
+constexpr size_t kMaxSmallConfirmationSize = 512;
 constexpr size_t kContactsPerStep = 48;
 constexpr size_t kFetchesPerStep = 16;
 constexpr size_t kResultsPerStep = 32;
@@ -39,8 +41,14 @@ FeedLoader::FeedLoader(FeedServerContext& context, FeedOutput& output, MemberTab
       reader_(
           context, members,
           [this](const Status& status) { status.ok() ? schedule_slice() : on_failure_(status); }),
-      slice_timer_(
-          context.loop, [this] { run_slice(); }, SchedulingClass::kLanding),
+      small_backlog_{
+          QuerySize::kSmall, kMaxRunningSmallQueryCount,
+          Timer(
+              context.loop, [this] { run_slice(small_backlog_); }, SchedulingClass::kLanding)},
+      large_backlog_{
+          QuerySize::kAny, kMaxRunningLargeQueryCount,
+          Timer(
+              context.loop, [this] { run_slice(large_backlog_); }, SchedulingClass::kFarUpdate)},
       scope_(context.loop) {}
 
 bool FeedLoader::open_subscription(const internal::OpenSubscription& request) {
@@ -63,12 +71,14 @@ bool FeedLoader::open_subscription(const internal::OpenSubscription& request) {
 void FeedLoader::add_fetch(const internal::Fetch& fetch) {
   const VesselId vessel(fetch.vessel_id());
   const Member* member = members_.find_member(vessel);
-  fetches_.push_item(member != nullptr ? member->get_size_class() : 0,
-                     {vessel, {UniverseTime(fetch.start_time()), UniverseTime(fetch.end_time())}});
-  schedule_slice();
-  if (fetches_.get_size() <= kMaxPendingFetchCount || !is_started_) return;
+  Backlog& backlog = fetch.is_for_degraded_view() ? large_backlog_ : small_backlog_;
+  backlog.fetches.push_item(
+      member != nullptr ? member->get_size_class() : 0,
+      {vessel, {UniverseTime(fetch.start_time()), UniverseTime(fetch.end_time())}});
+  schedule_slice(backlog);
+  if (backlog.fetches.get_size() <= kMaxPendingFetchCount || !is_started_) return;
   // This answer states nothing, so a viewer that still needs the versions asks again.
-  const MemberRead dropped = fetches_.pop_from_largest_class();
+  const MemberRead dropped = backlog.fetches.pop_from_largest_class();
   output_.add_run(Lane::kEvents,
                   {.cause = RunCause::kFetch,
                    .vessel = dropped.vessel,
@@ -92,31 +102,37 @@ void FeedLoader::start_loading(std::optional<ClusterTime> resume_time) {
 }
 
 void FeedLoader::schedule_slice() {
-  if (is_started_ && !slice_timer_.is_running()) slice_timer_.start(0ms);
+  schedule_slice(small_backlog_);
+  schedule_slice(large_backlog_);
+}
+
+void FeedLoader::schedule_slice(Backlog& backlog) {
+  if (is_started_ && !backlog.slice_timer.is_running()) backlog.slice_timer.start(0ms);
 }
 
 bool FeedLoader::check_stalled_queries() {
-  return running_query_count_ > 0 && ++stalled_report_count_ > 2;
+  return small_backlog_.running_query_count + large_backlog_.running_query_count > 0 &&
+         ++stalled_report_count_ > 2;
 }
 
-void FeedLoader::run_slice() {
+void FeedLoader::run_slice(Backlog& backlog) {
   static constexpr std::array kSteps = {
       &FeedLoader::run_query_step,        &FeedLoader::run_contact_step,
       &FeedLoader::run_fetch_step,        &FeedLoader::run_result_step,
       &FeedLoader::run_confirmation_step, &FeedLoader::run_resumption_step};
   const TimeSlice slice(context_.loop);
   for (size_t idle_count = 0; idle_count < kSteps.size();) {
-    const bool has_worked = (this->*kSteps[next_step_index_++ % kSteps.size()])();
-    if (has_worked && slice.has_expired()) return schedule_slice();
+    const bool has_worked = (this->*kSteps[backlog.next_step_index++ % kSteps.size()])(backlog);
+    if (has_worked && slice.has_expired()) return schedule_slice(backlog);
     idle_count = has_worked ? 0 : idle_count + 1;
   }
-  slice_timer_.stop();
+  backlog.slice_timer.stop();
 }
 
 // A tube enters the matcher before the history is queried, so no write falls between the two.
-bool FeedLoader::run_query_step() {
-  if (running_query_count_ == kMaxRunningQueryCount) return false;
-  ServedSubscription* scene = dequeue_subscription(query_queue_);
+bool FeedLoader::run_query_step(Backlog& backlog) {
+  if (backlog.running_query_count == backlog.max_running_query_count) return false;
+  ServedSubscription* scene = dequeue_subscription(backlog.queries);
   if (scene == nullptr) return false;
   auto& [search, boundary_tubes] = std::get<Searching>(scene->state);
   Tube tube = scene->tube;
@@ -124,6 +140,8 @@ bool FeedLoader::run_query_step() {
     subscriptions_.match_writes(*scene, tube);
     boundary_tubes = make_boundary_tubes(context_.history.get_solar_system(), tube);
   }
+  // Only the query of a radius can be repeated.
+  const QuerySize size = search.get_next_radius() ? backlog.query_size : QuerySize::kAny;
   if (const std::optional<double> radius_m = search.get_next_radius()) {
     tube.radius_m = *radius_m;
     ++context_.statistics.scene_query_count;
@@ -134,17 +152,18 @@ bool FeedLoader::run_query_step() {
     tube.radius_m += search.get_radius();
     subscriptions_.match_writes(*scene, tube);
   }
-  ++running_query_count_;
-  context_.history.find_vessels(tube, subscriptions_.get_shards(),
-                                scope_.guard([this, id = scene->id](auto contacts) {
-                                  on_scene_queried(id, std::move(contacts));
-                                }));
+  ++backlog.running_query_count;
+  auto on_done = [this, &backlog, id = scene->id](auto contacts) {
+    if (backlog.running_query_count-- == backlog.max_running_query_count) schedule_slice(backlog);
+    on_scene_queried(id, std::move(contacts));
+  };
+  context_.history.find_vessels(tube, subscriptions_.get_shards(), scope_.guard(on_done), size);
   return true;
 }
 
-bool FeedLoader::run_contact_step() {
+bool FeedLoader::run_contact_step(Backlog& backlog) {
   if (!output_.has_credit(Lane::kLoads) || !reader_.has_capacity(RunCause::kContact)) return false;
-  ServedSubscription* scene = dequeue_subscription(contact_queue_);
+  ServedSubscription* scene = dequeue_subscription(backlog.contacts);
   if (scene == nullptr) return false;
   auto& [contacts, index, pending_read_count] = std::get<SendingContacts>(scene->state);
   const size_t end = std::min(index + kContactsPerStep, contacts.size());
@@ -169,18 +188,17 @@ bool FeedLoader::run_contact_step() {
     }
   }
   reader_.submit_batch();
-  if (index < contacts.size())
-    enqueue_subscription(contact_queue_, scene->get_size_class(), scene->id);
+  if (index < contacts.size()) enqueue_subscription(&Backlog::contacts, *scene);
   finish_contacts_if_sent(*scene);
   return true;
 }
 
-bool FeedLoader::run_fetch_step() {
+bool FeedLoader::run_fetch_step(Backlog& backlog) {
   size_t count = 0;
-  for (; count < kFetchesPerStep && !fetches_.is_empty() && output_.has_credit(Lane::kLoads) &&
-         reader_.has_capacity(RunCause::kFetch);
+  for (; count < kFetchesPerStep && !backlog.fetches.is_empty() &&
+         output_.has_credit(Lane::kLoads) && reader_.has_capacity(RunCause::kFetch);
        ++count) {
-    const MemberRead read = fetches_.pop_item();
+    const MemberRead read = backlog.fetches.pop_item();
     const Member* member = members_.find_member(read.vessel);
     if (member != nullptr && subscriptions_.is_served(read.vessel) &&
         reader_.start_read(read, member->get_size_class()))
@@ -190,7 +208,7 @@ bool FeedLoader::run_fetch_step() {
   return count > 0;
 }
 
-bool FeedLoader::run_result_step() {
+bool FeedLoader::run_result_step(Backlog& /*backlog*/) {
   size_t count = 0;
   for (; count < kResultsPerStep && reader_.has_results() && output_.has_credit(Lane::kLoads);
        ++count) {
@@ -205,9 +223,9 @@ bool FeedLoader::run_result_step() {
   return count > 0;
 }
 
-bool FeedLoader::run_confirmation_step() {
+bool FeedLoader::run_confirmation_step(Backlog& backlog) {
   if (!output_.has_credit(Lane::kLoads)) return false;
-  ServedSubscription* subscription = dequeue_subscription(confirmation_queue_);
+  ServedSubscription* subscription = dequeue_subscription(backlog.confirmations);
   if (subscription == nullptr) return false;
   if (!std::holds_alternative<Confirming>(subscription->state)) {
     subscription->state =
@@ -215,6 +233,7 @@ bool FeedLoader::run_confirmation_step() {
                    context_.matcher.list_deferred_vessels(subscription->matcher_keys)};
   }
   auto& [barrier_id, unmatched, index] = std::get<Confirming>(subscription->state);
+  subscription->is_large |= unmatched.size() > kMaxSmallConfirmationSize;
   const size_t match_count = std::min(unmatched.size(), kConfirmedVesselsPerStep);
   context_.matcher.match_deferred_writes(subscription->matcher_keys,
                                          std::span(unmatched).last(match_count));
@@ -230,7 +249,7 @@ bool FeedLoader::run_confirmation_step() {
   }
 
   if (!unmatched.empty() || index < members.size()) {
-    enqueue_subscription(confirmation_queue_, subscription->get_size_class(), subscription->id);
+    enqueue_subscription(&Backlog::confirmations, *subscription);
     return true;
   }
   output_.get_update().add_confirmed_subscription_ids(subscription->id);
@@ -240,7 +259,7 @@ bool FeedLoader::run_confirmation_step() {
   return true;
 }
 
-bool FeedLoader::run_resumption_step() {
+bool FeedLoader::run_resumption_step(Backlog& /*backlog*/) {
   using enum SceneResumption::Result;
   if (resuming_scene_ids_.empty() || !output_.has_credit(Lane::kLoads)) return false;
   const auto result = resumption_ ? resumption_->run_step(resuming_scene_ids_) : kLogExpired;
@@ -260,13 +279,17 @@ bool FeedLoader::run_resumption_step() {
   return true;
 }
 
-void FeedLoader::enqueue_subscription(SubscriptionQueue& queue, SizeClass size_class, uint64_t id) {
+void FeedLoader::enqueue_subscription(SubscriptionQueue Backlog::* member,
+                                      const ServedSubscription& subscription,
+                                      std::optional<SizeClass> size_class) {
+  Backlog& backlog = subscription.is_large ? large_backlog_ : small_backlog_;
+  SubscriptionQueue& queue = backlog.*member;
   if (queue.get_size() > 2 * subscriptions_.get_size()) {
     queue.erase_items(
         [this](uint64_t queued) { return subscriptions_.find_subscription(queued) == nullptr; });
   }
-  queue.push_item(size_class, id);
-  schedule_slice();
+  queue.push_item(size_class.value_or(subscription.get_size_class()), subscription.id);
+  schedule_slice(backlog);
 }
 
 ServedSubscription* FeedLoader::dequeue_subscription(SubscriptionQueue& queue) {
@@ -281,15 +304,22 @@ void FeedLoader::start_search(ServedSubscription& scene, SizeClass size_class) {
   if (context_.statistics.member_count > kMembershipBudget)
     scene.member_limit = std::min(scene.member_limit, kMemberLimitOverBudget);
   scene.state = Searching{RadiusSearch(scene.tube.radius_m, scene.member_limit)};
-  enqueue_subscription(query_queue_, size_class, scene.id);
+  enqueue_subscription(&Backlog::queries, scene, size_class);
 }
 
 void FeedLoader::on_scene_queried(uint64_t id, StatusOr<std::vector<VesselContact>> contacts) {
-  --running_query_count_;
   stalled_report_count_ = 0;
-  if (!contacts.ok()) return on_failure_(contacts.status());
+  if (!contacts.ok() && !absl::IsOutOfRange(contacts.status()))
+    return on_failure_(contacts.status());
   ServedSubscription* scene = subscriptions_.find_subscription(id);
-  if (scene == nullptr) return schedule_slice();
+  if (scene == nullptr) return;
+  if (!contacts.ok()) {
+    scene->is_large = true;
+    output_.get_update().add_large_scene_ids(id);
+    output_.request_batched_flush();
+    // Behind the searches that have begun.
+    return enqueue_subscription(&Backlog::queries, *scene, kMaxSizeClass);
+  }
   auto& [search, boundary_tubes] = std::get<Searching>(scene->state);
   if (search.get_next_radius()) {
     search.add_result(*std::move(contacts));
@@ -301,7 +331,7 @@ void FeedLoader::on_scene_queried(uint64_t id, StatusOr<std::vector<VesselContac
   scene->contact_count = std::max(scene->contact_count, search.get_contacts().size());
   const bool has_next_query = search.get_next_radius() || !boundary_tubes.empty();
   if (!has_next_query) scene->state = SendingContacts{std::move(search.get_contacts())};
-  enqueue_subscription(has_next_query ? query_queue_ : contact_queue_, scene->get_size_class(), id);
+  enqueue_subscription(has_next_query ? &Backlog::queries : &Backlog::contacts, *scene);
 }
 
 void FeedLoader::finish_contacts_if_sent(ServedSubscription& scene) {
@@ -321,7 +351,7 @@ void FeedLoader::finish_load(ServedSubscription& subscription) {
 void FeedLoader::make_live(ServedSubscription& subscription) {
   subscription.state = ServedSubscription::Live();
   if (subscription.next_barrier_id != 0)
-    enqueue_subscription(confirmation_queue_, subscription.get_size_class(), subscription.id);
+    enqueue_subscription(&Backlog::confirmations, subscription);
 }
 
 }  // namespace subspace

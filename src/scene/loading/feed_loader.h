@@ -34,16 +34,33 @@ class FeedLoader {
  private:
   using SubscriptionQueue = SizeClassQueue<uint64_t>;
 
-  void run_slice();
-  // Each returns false if it has no work, or must wait.
-  bool run_query_step();
-  bool run_contact_step();
-  bool run_fetch_step();
-  bool run_result_step();
-  bool run_confirmation_step();
-  bool run_resumption_step();
+  // The work for either the small or the large scenes, each in its own scheduling class.
+  struct Backlog {
+    QuerySize query_size;
+    size_t max_running_query_count;
+    Timer slice_timer;
+    // A subscription is in at most one queue of one backlog, according to its state.
+    SubscriptionQueue queries{};
+    SubscriptionQueue contacts{};
+    SubscriptionQueue confirmations{};
+    SizeClassQueue<MemberRead> fetches{};
+    size_t running_query_count = 0;
+    size_t next_step_index = 0;
+  };
 
-  void enqueue_subscription(SubscriptionQueue& queue, SizeClass size_class, uint64_t id);
+  void schedule_slice(Backlog& backlog);
+  void run_slice(Backlog& backlog);
+  // Each returns false if it has no work, or must wait.
+  bool run_query_step(Backlog& backlog);
+  bool run_contact_step(Backlog& backlog);
+  bool run_fetch_step(Backlog& backlog);
+  bool run_result_step(Backlog& backlog);
+  bool run_confirmation_step(Backlog& backlog);
+  bool run_resumption_step(Backlog& backlog);
+
+  void enqueue_subscription(SubscriptionQueue Backlog::* member,
+                            const ServedSubscription& subscription,
+                            std::optional<SizeClass> size_class = std::nullopt);
   // Skips those that have closed. Null if there is none.
   ServedSubscription* dequeue_subscription(SubscriptionQueue& queue);
   void start_search(ServedSubscription& scene, SizeClass size_class);
@@ -58,18 +75,12 @@ class FeedLoader {
   SubscriptionTable& subscriptions_;
   Callback<void(Status)> on_failure_;
   MemberReader reader_;
-  // A subscription is in at most one of these, according to its state.
-  SubscriptionQueue query_queue_;
-  SubscriptionQueue contact_queue_;
-  SubscriptionQueue confirmation_queue_;
+  Backlog small_backlog_;
+  Backlog large_backlog_;
   std::vector<uint64_t> resuming_scene_ids_;
-  SizeClassQueue<MemberRead> fetches_;
   std::optional<SceneResumption> resumption_;
   bool is_started_ = false;
-  size_t running_query_count_ = 0;
   int stalled_report_count_ = 0;
-  size_t next_step_index_ = 0;
-  Timer slice_timer_;
   TaskScope scope_;
 };
 

@@ -50,6 +50,8 @@ struct ServedSubscription {
   std::vector<VesselId> members;
   // The most vessels that a query has found. A scene that has shrunk in a crowd counts as large.
   size_t contact_count = 0;
+  // A query or a confirmation has had many candidates, whether or not they became members.
+  bool is_large = false;
   // A passed barrier for which Confirming has yet to begin, or zero.
   uint64_t next_barrier_id = 0;
 };

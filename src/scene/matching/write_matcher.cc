@@ -50,7 +50,7 @@ WriteMatcher::WriteMatcher(EventLoop& loop, const SolarSystem& system)
     : loop_(loop),
       system_(system),
       index_(system),
-      batch_timer_(loop, [this] { match_batch_slice(); }, SchedulingClass::kFarUpdate) {}
+      batch_timer_(loop, [this] { match_batch_slice(); }, SchedulingClass::kFeed) {}
 
 uint64_t WriteMatcher::add_scene(const Tube& tube, ContactCallback on_contact) {
   const uint64_t key = ++last_scene_key_;

@@ -10,7 +10,8 @@ namespace {
 constexpr Milliseconds kFetchSpan = 6s;
 // Viewers in the writer's subspace need a live version at once; any others can fetch it again.
 constexpr Duration kLiveRetention = 300ms;
-constexpr Duration kFetchedRetention = kFetchSpan + lag::kFetchLead + lag::kMaxDegradedFarLag;
+constexpr Duration kFetchedRetention =
+    kFetchSpan + lag::kFetchLead + lag::get_tick_interval(lag::kMaxDegradedFarLag);
 // Writes evict the versions of their own vessel, so the periodic pass only takes the leftovers.
 constexpr Duration kEvictionInterval = 100ms;
 constexpr size_t kEvictionSliceCount = 40;
@@ -202,7 +203,8 @@ void VesselCache::retain_for_replay(HeldVessel& vessel, UniverseTime time) {
     vessel.trailed_until = loop_.get_time() + kFetchedRetention;
 }
 
-void VesselCache::fetch_versions(HeldVessel& vessel, UniverseTime start) {
+void VesselCache::fetch_versions(HeldVessel& vessel, UniverseTime start,
+                                 bool is_for_degraded_view) {
   const auto covers_start = [&](TimeInterval pending) { return pending.contains(start); };
   if (std::ranges::any_of(vessel.pending_fetches, covers_start)) return;
   vessel.pending_fetches.push_front({start, start + kFetchSpan});
@@ -210,6 +212,7 @@ void VesselCache::fetch_versions(HeldVessel& vessel, UniverseTime start) {
   if (feed == nullptr) return;
   internal::Fetch& fetch = *feeds_.get_request(*feed).add_fetches();
   fetch.set_vessel_id(vessel.id.value);
+  fetch.set_is_for_degraded_view(is_for_degraded_view);
   fetch.set_start_time(start.value);
   fetch.set_end_time((start + kFetchSpan).value);
 }

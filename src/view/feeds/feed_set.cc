@@ -47,7 +47,7 @@ bool has_better_replica(const Router& router, ShardId shard, NodeId node) {
 }  // namespace
 
 FeedSet::FeedSet(EventLoop& loop, PeerNetwork& network, Router& router, const ClusterClock& clock,
-                 uint32_t shard_count, Observer& observer)
+                 uint32_t shard_count, uint32_t max_window_bytes, Observer& observer)
     : loop_(loop),
       network_(network),
       router_(router),
@@ -57,6 +57,7 @@ FeedSet::FeedSet(EventLoop& loop, PeerNetwork& network, Router& router, const Cl
                    std::vector<NodeId>(shard_count)},
       shards_(shard_count),
       unassigned_shard_count_(shard_count),
+      max_window_bytes_(max_window_bytes),
       routes_changed_at_(loop.get_time()),
       send_timer_(loop, [this] { send_requests(); }),
       check_timer_(loop, [this] { check_feeds(); }),

@@ -55,10 +55,7 @@ class FeedSet {
   };
 
   FeedSet(EventLoop& loop, PeerNetwork& network, Router& router, const ClusterClock& clock,
-          uint32_t shard_count, Observer& observer);
-
-  // Affects the feeds that open later.
-  void set_max_window_bytes(uint32_t bytes) { max_window_bytes_ = bytes; }
+          uint32_t shard_count, uint32_t max_window_bytes, Observer& observer);
 
   std::map<uint64_t, Feed>& get_feeds() { return feeds_; }
   // Each returns null if there is no such feed now.
@@ -141,7 +138,7 @@ class FeedSet {
   size_t unassigned_shard_count_;
   std::map<uint64_t, Feed> feeds_;
   uint64_t last_feed_id_ = 0;
-  uint32_t max_window_bytes_ = kMaxFeedWindowBytes;
+  const uint32_t max_window_bytes_;
   bool is_complete_ = false;
   ClusterTime horizon_;
   ClusterTime awaited_pair_time_;

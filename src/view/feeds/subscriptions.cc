@@ -64,6 +64,12 @@ bool Subscriptions::belongs_on_feed(const Subscription& subscription, const Feed
 
 bool Subscriptions::apply_update(Feed& feed, const internal::FeedUpdate& update) {
   bool has_loaded = !update.shards().empty() && apply_lagging_scenes(feed, update);
+  for (const uint64_t id : update.large_scene_ids()) {
+    if (Subscription* scene = find_subscription(id)) {
+      scene->has_large_query = true;
+      scene->progress_signal.notify_all();
+    }
+  }
   for (const internal::LoadedSubscription& loaded : update.loaded_subscriptions()) {
     Subscription* subscription = find_subscription(loaded.subscription_id());
     if (subscription == nullptr) continue;
@@ -72,6 +78,7 @@ bool Subscriptions::apply_update(Feed& feed, const internal::FeedUpdate& update)
     if (!subscription->loading_feed_ids.empty() || !feeds_.covers_all_shards()) continue;
     has_loaded = true;
     subscription->is_resumable = true;
+    subscription->has_large_query = false;
     subscription->notify_load_change();
   }
   return has_loaded;

@@ -6,6 +6,7 @@
 
 #include "index/scene_index.h"
 #include "view/cache/vessel_cache.h"
+#include "view/view_options.h"
 
 namespace subspace {
 
@@ -26,6 +27,9 @@ struct Subscription : std::enable_shared_from_this<Subscription> {
   }
   bool is_crowded() const { return covered_radius_m < tube.radius_m; }
 
+  bool is_large(const ViewOptions& options) const {
+    return has_large_query || members.size() > options.max_small_scene_size;
+  }
   // Each viewer and each table holds one reference.
   size_t estimate_viewer_count() const { return weak_from_this().use_count() - tables.size(); }
 
@@ -42,6 +46,8 @@ struct Subscription : std::enable_shared_from_this<Subscription> {
   std::vector<uint64_t> lagging_feed_ids;
   // It has loaded, and no shard has since left a feed on which it was loading.
   bool is_resumable = false;
+  // Until it has loaded: a feed has queued it behind the queries of all small scenes.
+  bool has_large_query = false;
   // The newest barrier that named this subscription, and the newest that it is known to reflect.
   uint64_t named_barrier_id = 0;
   uint64_t confirmed_barrier_id = 0;

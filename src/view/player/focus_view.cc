@@ -25,13 +25,14 @@ FocusView::FocusView(ViewContext& context, const ViewerHost& host, const v1::Foc
     : visible_(owner),
       context_(context),
       table_waiter_([this, &owner] {
-        if (!is_refreshing_ && !is_awaiting_feeds()) owner.request_refresh();
+        if (!is_refreshing_ && !is_idle()) owner.request_refresh();
       }),
       lease_(context, owner),
       host_(host),
       focus_vessel_(focus.vessel_id()),
       target_vessel_(focus.target_id()),
-      barrier_waiter_([&owner] { owner.request_refresh(); }) {
+      barrier_waiter_([&owner] { owner.request_refresh(); }),
+      permit_([&owner] { owner.request_refresh(); }) {
   if (focus.has_surface_point()) surface_point_ = make_surface_motion(focus.surface_point());
 }
 
@@ -39,8 +40,18 @@ FocusView::~FocusView() {
   if (table_) table_->get_viewers().remove_viewer(host_);
 }
 
-void FocusView::begin_landing() {
+void FocusView::begin_landing(LandingQueue& queue) {
+  barrier_waiter_.unlink();
   landing_ = std::make_unique<Landing>(Landing{context_.barriers.get_next_barrier_id()});
+  if (permit_.get_queue() == nullptr) permit_.enter_queue(queue);
+}
+
+bool FocusView::acquire_permit() {
+  if (!landing_ || permit_.get_queue() == nullptr) return true;
+  has_large_scene_ = lease_.has_large_scene();
+  if (has_large_scene_ && permit_.get_queue() != &context_.large_landings)
+    permit_.enter_queue(context_.large_landings);
+  return !permit_.is_waiting();
 }
 
 // Such a landing costs nothing, or a backlog of them would take the time that could clear it.
@@ -50,22 +61,36 @@ bool FocusView::is_awaiting_feeds() const {
 }
 
 void FocusView::refresh(const RefreshRequest& request) {
-  if (is_awaiting_feeds() && request.time < landing_->idle_until) return;
+  if (landing_ && (request.depth == RefreshDepth::kPrompt ||
+                   (is_awaiting_feeds() && request.time < landing_->idle_until))) {
+    return;
+  }
   is_refreshing_ = true;
-  lease_.adopt_successor();
+  if (follow_scene(request)) {
+    is_selection_exact_ = pending_pass_ == PendingPass::kNone && table_->is_exact() && is_covered();
+    if (landing_) check_landing();
+    change_count_ = table_->get_change_count();
+    if (!table_waiter_.is_linked()) table_->get_change_signal().add_waiter(table_waiter_);
+  }
+  is_refreshing_ = false;
+}
+
+bool FocusView::follow_scene(const RefreshRequest& request) {
+  // Only a table of the player's own subspace can be followed for a while longer.
+  const bool keeps_table = request.depth == RefreshDepth::kPrompt && table_ &&
+                           table_->get_subspace() == request.subspace;
   // This repeats only if the pass lost the focus, or acquired a scene that is already loaded.
   do {
-    if (!fits_table(request)) change_table(request);
+    if (!acquire_permit()) return false;
+    if (!keeps_table || lease_.get_scene() != table_->get_scene()) {
+      lease_.adopt_successor();
+      if (!fits_table(request)) change_table(request);
+    }
     update_table(request);
     follow_table(request.depth == RefreshDepth::kExact);
-    lease_.adopt_successor();
-  } while (lease_.get_scene() != table_->get_scene());
-
-  is_selection_exact_ = pending_pass_ == PendingPass::kNone && table_->is_exact() && is_covered();
-  if (landing_) check_landing();
-  change_count_ = table_->get_change_count();
-  if (!table_waiter_.is_linked()) table_->get_change_signal().add_waiter(table_waiter_);
-  is_refreshing_ = false;
+    is_table_change_due_ = lease_.poll_successor() || (keeps_table && !fits_table(request));
+  } while (lease_.get_scene() != table_->get_scene() || (is_table_change_due_ && !keeps_table));
+  return true;
 }
 
 Milliseconds FocusView::get_log_time_skew(const RefreshRequest& request) const {
@@ -77,7 +102,7 @@ Milliseconds FocusView::get_log_time_skew(const RefreshRequest& request) const {
 bool FocusView::fits_table(const RefreshRequest& request) const {
   return table_ && table_->get_scene() == lease_.get_scene() &&
          table_->get_subspace() == request.subspace &&
-         get_log_time_skew(request) <= lag::kMaxLogTimeSkew;
+         get_log_time_skew(request) <= table_->get_max_log_time_skew();
 }
 
 void FocusView::change_table(const RefreshRequest& request) {
@@ -205,6 +230,7 @@ void FocusView::run_relevancy_pass() {
   if (!focus && !table_->get_cursors().is_exact()) return;
   has_focus_ = focus.has_value();
   degradation_ = table_->get_degradation();
+  has_large_scene_ = table_->is_large();
   tick_time_ = table_->get_last_tick_time();
   if (!has_focus_) {
     filter_ = {};
@@ -247,10 +273,9 @@ void FocusView::select_vessels() {
   const RelevancyQuery query{get_focus_offset(),
                              static_cast<double>(context_.settings.view_radius_m()),
                              get_view_quality(context_.settings, degradation_), pinned_rows};
-  const bool is_tick = pending_pass_ == PendingPass::kNow;
-  visible_.set_relevant_rows(filter_.run_pass(table_->get_positions().get_positions(), query),
-                             is_tick);
-  table_->record_relevancy_pass(get_reach());
+  const RowRelevances rows = filter_.run_pass(table_->get_positions().get_positions(), query);
+  visible_.set_relevant_rows(rows, pending_pass_ == PendingPass::kNow);
+  table_->record_relevancy_pass(get_reach(), rows.size());
 }
 
 void FocusView::check_landing() {
@@ -272,6 +297,7 @@ void FocusView::check_landing() {
   const std::optional<ClusterTime> blocked = table_->get_cursors().get_blocked_pair_time();
   landing_->is_assembled =
       is_confirmed && is_selection_exact_ && (!blocked || blocked > landing_->barrier_time);
+  if (landing_->is_assembled) permit_.leave_queue();
 }
 
 ClusterTime FocusView::get_horizon_deadline() const {
@@ -280,20 +306,22 @@ ClusterTime FocusView::get_horizon_deadline() const {
 }
 
 UniverseTime FocusView::get_due_time() const {
-  if (is_awaiting_feeds()) return landing_->idle_until;
+  if (is_idle()) return permit_.is_waiting() ? kEndOfTime : landing_->idle_until;
   if (is_behind_table()) return time_ - lead_;
-  if (!table_ || change_count_ != table_->get_change_count()) return kDistantPast;
+  if (!table_ || is_table_change_due_ || change_count_ != table_->get_change_count())
+    return kDistantPast;
   return std::min({table_->get_next_tick_time(), table_->get_cursors().get_event_time(),
                    visible_.get_output_time()}) +
          lead_;
 }
 
-UniverseTime FocusView::get_tick_due_time() const {
-  return table_ ? table_->get_next_tick_time() + std::max(lead_, 0ms) : kDistantPast;
+UniverseTime FocusView::get_deferred_work_time() const {
+  if (!table_ || is_table_change_due_) return kDistantPast;
+  return table_->get_next_tick_time() + std::max(lead_, 0ms);
 }
 
 ClusterTime FocusView::get_correction_deadline() const {
-  return table_ && !is_awaiting_feeds() ? table_->get_correction_deadline() : kEndOfClusterTime;
+  return table_ && !is_idle() ? table_->get_correction_deadline() : kEndOfClusterTime;
 }
 
 }  // namespace subspace

@@ -10,7 +10,8 @@
 namespace subspace {
 
 enum class RefreshDepth : uint8_t {
-  // Events and near updates. A tick that is due waits for another refresh.
+  // Events and near updates. What costs as much as the scene is large waits for another refresh:
+  // a tick, a change of table, and all work of a landing.
   kPrompt,
   kDue,
   // No lag at all: the versions and the selection are those of the player's time.
@@ -41,7 +42,8 @@ class FocusView {
   ~FocusView();
 
   // From now on, is_assembled() requires every write acknowledged before this call.
-  void begin_landing();
+  // A landing that is still queued keeps its position.
+  void begin_landing(LandingQueue& queue);
   bool is_assembled() const { return landing_ && landing_->is_assembled; }
   // Requires is_assembled(). No write acknowledged before the landing has a later log time.
   ClusterTime get_barrier_time() const { return *landing_->barrier_time; }
@@ -64,6 +66,8 @@ class FocusView {
   bool is_exact() const { return is_selection_exact_ && !is_behind_table(); }
   std::optional<double> get_cut_distance() const { return filter_.get_cut_distance(); }
   Degradation get_degradation() const { return degradation_; }
+  // Its scene is large, or it is degraded. Its work then yields to that of other views.
+  bool is_expensive() const { return has_large_scene_ || degradation_ != Degradation::kNone; }
   // From then on, the view would lag more than its quality allows.
   UniverseTime get_expiry() const { return tick_time_ + get_far_lag(degradation_); }
   // When a version that the horizon holds back makes the view incomplete.
@@ -71,7 +75,8 @@ class FocusView {
 
   // The player's times, and the log time, at which refresh() has work.
   UniverseTime get_due_time() const;
-  UniverseTime get_tick_due_time() const;
+  // Only the work that RefreshDepth::kPrompt leaves.
+  UniverseTime get_deferred_work_time() const;
   ClusterTime get_correction_deadline() const;
 
   VisibleSet& get_visible_set() { return visible_; }
@@ -94,9 +99,14 @@ class FocusView {
     SubscriptionPtr awaited_subscription;
   };
 
+  // Returns false while the landing, if there is one, is queued.
+  bool acquire_permit();
   bool is_awaiting_feeds() const;
+  bool is_idle() const { return landing_ && (permit_.is_waiting() || is_awaiting_feeds()); }
   Milliseconds get_log_time_skew(const RefreshRequest& request) const;
   bool fits_table(const RefreshRequest& request) const;
+  // Returns false if the landing has had to queue again.
+  bool follow_scene(const RefreshRequest& request);
   void change_table(const RefreshRequest& request);
   void update_table(const RefreshRequest& request);
   void follow_table(bool is_exact_refresh);
@@ -129,6 +139,8 @@ class FocusView {
   PendingPass pending_pass_ = PendingPass::kOnceExact;
   bool is_refreshing_ = false;
   bool is_selection_exact_ = false;
+  bool has_large_scene_ = false;
+  bool is_table_change_due_ = false;
   // The results of the last relevancy pass.
   bool has_focus_ = false;
   Degradation degradation_ = Degradation::kNone;
@@ -147,6 +159,8 @@ class FocusView {
   const VesselId target_vessel_;
   std::optional<Motion> surface_point_;
   Waiter barrier_waiter_;
+  // Held until the landing is first assembled.
+  LandingQueue::Permit permit_;
 };
 
 }  // namespace subspace

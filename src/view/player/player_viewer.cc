@@ -37,6 +37,9 @@ PlayerViewer::~PlayerViewer() { --context_.statistics.viewer_count; }
 
 void PlayerViewer::set_focus(const v1::Focus& focus) {
   if (prepared_) prepared_->needs_new_barrier = true;
+  // A client that retries after a timeout must not discard the work done so far.
+  if (is_landing() && focus.SerializeAsString() == focus_.SerializeAsString())
+    return await_landing();
   focus_ = focus;
   if (is_suspended()) view_.reset();
   start_landing();
@@ -71,7 +74,7 @@ void PlayerViewer::prepare_landing(const Clock& clock, const v1::Focus& focus, T
   prepared_.reset(new PreparedLanding{clock, focus, create_view(focus), std::move(on_assembled),
                                       TaskScope(context_.loop)});
   prepared_->needs_new_barrier = clock_.is_warping(host_.get_log_time());
-  prepared_->view->begin_landing();
+  prepared_->view->begin_landing(context_.landings);
   alarm_.wake_now(SchedulingClass::kLanding);
 }
 
@@ -80,15 +83,23 @@ void PlayerViewer::adopt_prepared_landing() {
   const ClusterTime now = host_.get_log_time();
   clock_ = host_.get_clock();
   is_warping_ = clock_.is_warping(now);
-  set_focus(prepared->focus);
+  focus_ = prepared->focus;
+  if (is_suspended()) view_.reset();
+  start_landing();
   if (prepared->clock.get_time(now) != clock_.get_time(now)) return;
   view_ = std::move(prepared->view);
-  if (prepared->needs_new_barrier) view_->begin_landing();
+  if (prepared->needs_new_barrier) await_landing();
 }
 
 std::unique_ptr<FocusView> PlayerViewer::create_view(const v1::Focus& focus) {
   ViewOwner& owner = *this;
   return std::make_unique<FocusView>(context_, host_, focus, owner);
+}
+
+// A crowd that moves is not known to be one until its new scene has loaded.
+LandingQueue& PlayerViewer::choose_landing_queue() const {
+  if (previous_table_ && previous_table_->is_expensive()) return context_.large_landings;
+  return has_landed_ ? context_.landings : context_.login_landings;
 }
 
 void PlayerViewer::start_landing() {
@@ -97,7 +108,11 @@ void PlayerViewer::start_landing() {
     if (view_ && view_->get_table()) previous_table_ = view_->get_table();
     view_ = create_view(focus_);
   }
-  view_->begin_landing();
+  await_landing();
+}
+
+void PlayerViewer::await_landing() {
+  view_->begin_landing(choose_landing_queue());
   state_ = State::kLanding;
   alarm_.wake_now(SchedulingClass::kLanding);
 }
@@ -110,19 +125,23 @@ bool PlayerViewer::is_ready_to_land(const FocusView& view) const {
 // may still be in their future.
 bool PlayerViewer::can_finish_landing() const {
   return state_ == State::kLandingSuspended ||
-         (state_ == State::kLanding && is_ready_to_land(*view_) && !view_->is_behind_table() &&
+         (is_landing() && is_ready_to_land(*view_) && !view_->is_behind_table() &&
           is_tracker_exact() && host_.get_log_time() >= view_->get_barrier_time());
 }
 
+// Only a wake-up starts this work, so that it runs in the landing's class and not with a reply.
 bool PlayerViewer::finish_landing() {
-  if (!can_finish_landing()) return false;
-  if (state_ == State::kLanding) {
+  if (state_ == State::kLandingReady) {
+    state_ = State::kLanding;
     update_view(RefreshDepth::kExact, 0ms);
-    if (!can_finish_landing()) return false;
-    view_->end_landing();
-    previous_table_.reset();
+  } else if (state_ != State::kLandingSuspended) {
+    return false;
   }
-  state_ = state_ == State::kLanding ? State::kStreaming : State::kSuspended;
+  if (!can_finish_landing()) return false;
+  if (is_landing()) view_->end_landing();
+  previous_table_.reset();
+  state_ = is_landing() ? State::kStreaming : State::kSuspended;
+  has_landed_ = true;
   ++context_.statistics.landing_count;
   return true;
 }
@@ -150,7 +169,7 @@ void PlayerViewer::update_view(RefreshDepth depth, Milliseconds frame_interval) 
 
 void PlayerViewer::suspend_view() {
   if (!is_suspended()) {
-    state_ = state_ == State::kLanding ? State::kLandingSuspended : State::kSuspended;
+    state_ = is_landing() ? State::kLandingSuspended : State::kSuspended;
     view_.reset();
     previous_table_.reset();
   }
@@ -184,12 +203,18 @@ void PlayerViewer::prefetch_output(int level) const {
   level == 3 ? visible.prefetch_rows() : visible.prefetch_versions();
 }
 
-// Acknowledgements come through here, so a degraded view leaves its ticks to a wake-up.
+// Acknowledgements come through here, so a landing or a degraded view leaves its long work to a
+// wake-up.
 void PlayerViewer::append_output(UniverseTime time, std::string& frame) {
+  if (get_output_delay() > 0ms) {
+    // This frame has replaced the one that was requested.
+    if (is_frame_requested_) request_frame(0ms);
+    return;
+  }
   const ClusterTime now = host_.get_log_time();
-  update_view(is_degraded() ? RefreshDepth::kPrompt : RefreshDepth::kDue,
+  update_view(is_degraded() || is_landing() ? RefreshDepth::kPrompt : RefreshDepth::kDue,
               std::min(now - frame_log_time_, lag::kMaxFarLag) + kFrameJitter);
-  const bool is_landing = finish_landing();
+  const bool writes_landing = finish_landing();
   const OutputPlan plan = plan_output(time);
 
   ViewChanges changes;
@@ -198,9 +223,9 @@ void PlayerViewer::append_output(UniverseTime time, std::string& frame) {
   if (plan.view_scope == ChangeScope::kAll) complete_until_ = view_->get_expiry();
   if (context_.frame_sampler.should_sample()) sample_delivery_waits(changes);
   uint64_t& delivery_count = context_.statistics.delivery_count;
-  if (is_landing || !changes.empty() || writer_.is_worth_sending(plan.header)) {
-    delivery_count += writer_.append_update(context_, plan.header, is_landing ? &focus_ : nullptr,
-                                            changes, time, frame);
+  if (writes_landing || !changes.empty() || writer_.is_worth_sending(plan.header)) {
+    delivery_count += writer_.append_update(
+        context_, plan.header, writes_landing ? &focus_ : nullptr, changes, time, frame);
   }
   if (tracker_) delivery_count += tracker_->append_changes(plan.tracker_scope, time, frame);
 

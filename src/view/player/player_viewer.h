@@ -24,7 +24,7 @@ class PlayerViewer final : public Viewer, private ViewOwner {
   void cancel_prepared_landing() override { prepared_.reset(); }
   void adopt_prepared_landing() override;
   bool is_landing_pending() const override {
-    return state_ == State::kLanding || state_ == State::kLandingSuspended;
+    return is_landing() || state_ == State::kLandingSuspended;
   }
   size_t get_scene_size() const override {
     return view_ && view_->get_table() ? view_->get_table()->get_cursors().get_rows().size() : 0;
@@ -36,6 +36,8 @@ class PlayerViewer final : public Viewer, private ViewOwner {
   enum class State : uint8_t {
     // `view_` is being assembled. The client keeps its previous view, marked incomplete.
     kLanding,
+    // A wake-up has found it assembled, and has asked for its frame.
+    kLandingReady,
     // The client has `view_`, and gets its changes.
     kStreaming,
     // The warp is too fast for a view. Shortly before its end, `view_` opens the one at its end.
@@ -65,6 +67,7 @@ class PlayerViewer final : public Viewer, private ViewOwner {
     ChangeScope tracker_scope = ChangeScope::kIndependentVersions;
   };
 
+  bool is_landing() const { return state_ == State::kLanding || state_ == State::kLandingReady; }
   bool is_suspended() const {
     return state_ == State::kSuspended || state_ == State::kLandingSuspended;
   }
@@ -78,7 +81,9 @@ class PlayerViewer final : public Viewer, private ViewOwner {
   }
 
   std::unique_ptr<FocusView> create_view(const v1::Focus& focus);
+  LandingQueue& choose_landing_queue() const;
   void start_landing();
+  void await_landing();
   bool is_ready_to_land(const FocusView& view) const;
   bool can_finish_landing() const;
   bool finish_landing();
@@ -97,6 +102,8 @@ class PlayerViewer final : public Viewer, private ViewOwner {
   }
   void on_output_earlier() override;
   void request_refresh() override;
+  // How much longer a fully degraded view has to wait for its next output.
+  Milliseconds get_output_delay() const;
   void request_frame(Milliseconds age);
   void request_frame_if_due();
   void on_wake();
@@ -115,6 +122,7 @@ class PlayerViewer final : public Viewer, private ViewOwner {
   State state_ = State::kLandingSuspended;
   bool is_frame_requested_ = false;
   bool is_refresh_requested_ = false;
+  bool has_landed_ = false;
   // The host's clock, and whether it was warping, when they were last looked at.
   Clock clock_;
   bool is_warping_;

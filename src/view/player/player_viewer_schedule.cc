@@ -43,18 +43,23 @@ void PlayerViewer::request_refresh() {
   schedule_wake();
 }
 
+// The output of a tick has to keep the stated lag.
+Milliseconds PlayerViewer::get_output_delay() const {
+  if (state_ != State::kStreaming || view_->get_degradation() != Degradation::kSmallView ||
+      is_warping_)
+    return 0ms;
+  const ClusterTime output_time = frame_log_time_ + context_.quality.get_min_output_interval();
+  return std::max(std::min(output_time - host_.get_log_time(),
+                           complete_until_ - lag::kMaxFrameDelay - host_.get_time()),
+                  0ms);
+}
+
 void PlayerViewer::request_frame(Milliseconds age) {
   is_frame_requested_ = true;
-  FrameRequest request{age};
-  if (is_degraded()) {
-    request.scheduling_class = SchedulingClass::kFarUpdate;
-    // The frame of a tick has to keep the stated lag.
-    if (view_->get_degradation() == Degradation::kSmallView) {
-      request.extra_delay = std::clamp(complete_until_ - lag::kMaxFrameDelay - host_.get_time(),
-                                       0ms, context_.quality.get_extra_frame_delay());
-    }
-  }
-  host_.on_view_output(request);
+  const bool is_expensive = state_ == State::kStreaming && view_->is_expensive();
+  host_.on_view_output({age,
+                        is_expensive ? SchedulingClass::kFarUpdate : SchedulingClass::kNearUpdate,
+                        get_output_delay()});
 }
 
 // Such a version is releasable by the time that its frame is sent, so the frame's own refresh is
@@ -81,7 +86,9 @@ void PlayerViewer::on_wake() {
   for (int level = 1; level <= 2; ++level) prefetch_output(level);
   update_view(RefreshDepth::kDue, 0ms);
   if (can_finish_landing()) {
+    if (is_landing()) state_ = State::kLandingReady;
     host_.on_landing_ready();
+    alarm_.end_slice();
   } else if (!is_frame_requested_) {
     const UniverseTime time = host_.get_time();
     const OutputPlan plan = plan_output(time);
@@ -95,8 +102,10 @@ void PlayerViewer::on_wake() {
 }
 
 SchedulingClass PlayerViewer::get_scheduling_class() const {
-  if (state_ != State::kStreaming || prepared_) return SchedulingClass::kLanding;
-  return is_degraded() ? SchedulingClass::kFarUpdate : SchedulingClass::kNearUpdate;
+  const FocusView* view = prepared_ ? prepared_->view.get() : view_.get();
+  if (view != nullptr && view->is_expensive()) return SchedulingClass::kFarUpdate;
+  return state_ == State::kStreaming && !prepared_ ? SchedulingClass::kNearUpdate
+                                                   : SchedulingClass::kLanding;
 }
 
 void PlayerViewer::schedule_wake() {
@@ -111,7 +120,7 @@ void PlayerViewer::schedule_wake() {
     wake_time = std::max(wake_time, cluster_time) +
                 std::clamp((cluster_time - wake_time) / 4, kPollInterval, kMaxPollInterval);
   } else if (is_refresh_requested_ && !is_warping_) {
-    wake_time = update_log_time_ + kMinRefreshInterval;
+    wake_time = std::max(update_log_time_ + kMinRefreshInterval, now + get_output_delay());
   }
   wake_time <= cluster_time ? alarm_.wake_now(get_scheduling_class())
                             : alarm_.set_time(wake_time, get_scheduling_class());
@@ -136,7 +145,7 @@ ClusterTime PlayerViewer::get_wake_time(ClusterTime now) const {
     include(warp_end);
   }
   if (is_frame_requested_ && !is_landing_pending()) {
-    if (is_degraded()) include_time(view_->get_tick_due_time());
+    if (is_degraded()) include_time(view_->get_deferred_work_time());
     return earliest;
   }
 
@@ -151,7 +160,8 @@ ClusterTime PlayerViewer::get_wake_time(ClusterTime now) const {
   if (is_suspended()) return earliest;
   include_time(view_->get_due_time());
   include(view_->get_correction_deadline());
-  if (state_ == State::kLanding) {
+  if (is_landing()) {
+    if (state_ == State::kLanding && can_finish_landing()) include(now);
     if (view_->is_assembled()) include_future(view_->get_barrier_time());
     return earliest;
   }

@@ -40,10 +40,15 @@ SceneLease::SceneLease(ViewContext& context, ViewOwner& owner)
       member_limit_(2 * context.settings.max_view_size()),
       acquisition_budget_(kAcquisitionInterval, kAcquisitionBurst) {}
 
+bool SceneLease::poll_successor() {
+  if (!successor_) return false;
+  if (context_.subscriptions.is_loaded(*successor_)) return true;
+  successor_->progress_signal.add_waiter(successor_waiter_);
+  return false;
+}
+
 void SceneLease::adopt_successor() {
-  if (!successor_) return;
-  if (!context_.subscriptions.is_loaded(*successor_))
-    return successor_->progress_signal.add_waiter(successor_waiter_);
+  if (!poll_successor()) return;
   scene_ = std::exchange(successor_, nullptr);
   successor_waiter_.unlink();
 }

@@ -17,6 +17,13 @@ class SceneLease {
 
   // Switches to the successor if it has loaded.
   void adopt_successor();
+  // Of the successor, if there is one.
+  bool has_large_scene() const {
+    const SubscriptionPtr& scene = successor_ ? successor_ : scene_;
+    return scene && scene->is_large(context_.options);
+  }
+  // Returns whether a successor has loaded. The owner is asked for a refresh when one does.
+  bool poll_successor();
   bool is_awaiting_successor() const { return successor_waiter_.is_linked(); }
   // `reach_m` is how far from `focus` the view extends. The next call follows within `interval`.
   void follow_focus(const MotionSample& focus, double reach_m, Milliseconds interval);

@@ -17,7 +17,8 @@ WakeQueue::Alarm::Alarm(WakeQueue& queue, Task on_wake)
       index_(queue.alarms_.add_owner(*this)),
       on_wake_(std::move(on_wake)),
       waiter_([this] {
-        queue_.quality_.report_lateness(queue_.now_ - queued_at_);
+        if (queued_class_ != SchedulingClass::kFarUpdate)
+          queue_.quality_.report_lateness(queue_.now_ - queued_at_);
         on_wake_();
       }) {}
 
@@ -66,9 +67,9 @@ void WakeQueue::run_scan() {
 
 void WakeQueue::run_slice(RunQueue& queue) {
   now_ = loop_.get_time();
-  const MonotonicTime deadline = now_ + kSliceDuration;
-  for (int count = 0;
-       count < kSliceDuration / kMinWakeCost && queue.waiters.has_waiters() && now_ < deadline;
+  slice_end_time_ = now_ + kSliceDuration;
+  for (int count = 0; count < kSliceDuration / kMinWakeCost && queue.waiters.has_waiters() &&
+                      now_ < slice_end_time_;
        ++count) {
     queue.waiters.notify_first();
     now_ = loop_.get_time();

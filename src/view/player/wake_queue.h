@@ -25,6 +25,8 @@ class WakeQueue {
     void set_time(ClusterTime time, SchedulingClass scheduling_class);
     // An alarm that is already queued in that class keeps its position.
     void wake_now(SchedulingClass scheduling_class);
+    // For a wake-up that has posted long work.
+    void end_slice() { queue_.slice_end_time_ = MonotonicTime::min(); }
 
    private:
     friend class WakeQueue;
@@ -67,6 +69,7 @@ class WakeQueue {
   ClusterTime next_scan_time_ = kEndOfClusterTime;
   // Read once for each wake-up.
   MonotonicTime now_;
+  MonotonicTime slice_end_time_;
   Timer scan_timer_;
   RunQueue landing_queue_{*this, SchedulingClass::kLanding};
   RunQueue near_queue_{*this, SchedulingClass::kNearUpdate};

@@ -98,7 +98,7 @@ void CursorTable::select_version(RowIndex index) {
   set_state(row, selection.is_exact ? RowState::kKnown : RowState::kMissing);
   row.change_time = selection.next_stamp;
   if (row.change_time <= time_) {
-    context_.cache.fetch_versions(*row.vessel, time_);
+    context_.cache.fetch_versions(*row.vessel, time_, is_degraded_);
     row.change_time = kEndOfTime;
   }
   fetch_ahead(row);
@@ -142,7 +142,8 @@ void CursorTable::fetch_ahead(const Row& row) {
   context_.cache.retain_for_replay(*row.vessel, time_);
   for (const UniverseTime needed_time : {row.change_time, look_ahead_end_}) {
     if (const std::optional<UniverseTime> gap = row.vessel->timeline.find_gap(needed_time))
-      return context_.cache.fetch_versions(*row.vessel, std::max(*gap, row.change_time));
+      return context_.cache.fetch_versions(*row.vessel, std::max(*gap, row.change_time),
+                                           is_degraded_);
   }
 }
 
@@ -251,6 +252,9 @@ bool CursorTable::schedule_write(RowIndex index, const ReportedWrite& write) {
   } else if (!row.near_readers.empty()) {
     for (const auto& [reader, entry_index] : row.near_readers)
       reader->on_near_write(entry_index, write.stamp, write.log_time);
+    return is_degraded_;
+  } else if (is_degraded_) {
+    return true;
   } else if (write.is_jump(context_.system, get_min_jump(context_.settings.view_radius_m()))) {
     add_to_event_list(index);
   }

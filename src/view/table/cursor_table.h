@@ -88,6 +88,9 @@ class CursorTable final : private VesselObserver {
   void add_near_reader(RowIndex row, NearReader& reader, uint32_t entry_index);
   void remove_near_reader(RowIndex row, const NearReader& reader);
 
+  // A row is then told of one update until it advances. So a far vessel's jump waits for the tick.
+  void set_degraded(bool is_degraded) { is_degraded_ = is_degraded; }
+
   UniverseTime get_time() const { return time_; }
   void set_time(UniverseTime time);
 
@@ -144,6 +147,7 @@ class CursorTable final : private VesselObserver {
   uint32_t write_count_ = 0;
   uint32_t missing_count_ = 0;
   uint32_t event_revision_ = 0;
+  bool is_degraded_ = false;
   UniverseTime event_time_ = kEndOfTime;
   ClusterTime correction_deadline_ = kEndOfClusterTime;
   std::optional<ClusterTime> blocked_pair_time_;

@@ -15,12 +15,17 @@ constexpr double kMaxLateShare = 0.1;
 constexpr int kMinOverloadedIntervalCount = 3;
 constexpr int kMinCalmIntervalCount = 4;
 constexpr double kMaxCalmUtilization = 0.9;
+constexpr double kSaturatedUtilization = 0.96;
+constexpr int kLastStep = static_cast<int>(Degradation::kSmallView);
 constexpr double kDegradedShare = 0.5;
 // Restores every view within 12 intervals.
 constexpr double kRestoredShare = 0.25;
 
-constexpr Milliseconds kFrameDelayStep = 80ms;
-constexpr Milliseconds kMaxExtraFrameDelay = 640ms;
+// With equal steps, the loop would have queues in half of the intervals.
+constexpr Milliseconds kOutputIntervalIncrease = 400ms;
+constexpr Milliseconds kOutputIntervalDecrease = 50ms;
+// An idle connection gets a keepalive about this often anyway.
+constexpr Milliseconds kMaxOutputInterval = 800ms;
 
 }  // namespace
 
@@ -58,33 +63,41 @@ void QualityController::adjust_quality() {
   const Duration busy_time = total_busy_time - std::exchange(busy_time_, total_busy_time);
   const bool has_spare_time = busy_time < kMaxCalmUtilization * (now - interval_start_);
   const auto max_late_count = static_cast<size_t>(kMaxLateShare * static_cast<double>(task_count_));
-  const bool is_overloaded = late_task_count_ > max_late_count;
-  adjust_frame_delay(queued_task_count_ > max_late_count);
+  const bool is_late = late_task_count_ > max_late_count;
+  // Then the lowest classes have a backlog, even if all others are on time.
+  const bool is_saturated = busy_time > kSaturatedUtilization * (now - interval_start_);
+  const bool is_overloaded = is_late || is_saturated;
+  const bool is_severe = very_late_task_count_ > max_late_count;
+  adjust_output_interval(is_saturated || queued_task_count_ > max_late_count);
   interval_start_ = now;
-  task_count_ = late_task_count_ = queued_task_count_ = 0;
+  task_count_ = very_late_task_count_ = late_task_count_ = queued_task_count_ = 0;
 
   overloaded_interval_count_ = is_overloaded ? overloaded_interval_count_ + 1 : 0;
   calm_interval_count_ = !is_overloaded && has_spare_time ? calm_interval_count_ + 1 : 0;
   if (overloaded_interval_count_ >= kMinOverloadedIntervalCount)
-    change_degradation(1, kDegradedShare);
-  if (calm_interval_count_ >= kMinCalmIntervalCount && extra_frame_delay_ == 0ms)
+    change_degradation(is_severe ? kLastStep : 1, kDegradedShare, /*spares_small_views=*/!is_late);
+  if (calm_interval_count_ >= kMinCalmIntervalCount && min_output_interval_ == 0ms)
     change_degradation(-1, kRestoredShare);
 }
 
-void QualityController::adjust_frame_delay(bool has_queues) {
-  const bool needs_more = has_queues && std::ranges::count(accounts_, Degradation::kSmallView,
-                                                           &Account::degradation) != 0;
-  extra_frame_delay_ =
-      std::clamp(extra_frame_delay_ + (needs_more ? kFrameDelayStep : -kFrameDelayStep), 0ms,
-                 kMaxExtraFrameDelay);
+void QualityController::adjust_output_interval(bool has_queues) {
+  highest_degradation_ = Degradation::kNone;
+  for (const Account& account : accounts_)
+    highest_degradation_ = std::max(highest_degradation_, account.degradation);
+  const bool needs_more = has_queues && highest_degradation_ == Degradation::kSmallView;
+  min_output_interval_ = std::clamp(
+      min_output_interval_ + (needs_more ? kOutputIntervalIncrease : -kOutputIntervalDecrease), 0ms,
+      kMaxOutputInterval);
 }
 
-void QualityController::change_degradation(int step, double share) {
+void QualityController::change_degradation(int step, double share, bool spares_small_views) {
   const Degradation last_step = step > 0 ? Degradation::kSmallView : Degradation::kNone;
   std::vector<Account*> candidates;
   double remaining_count = 0;
   for (Account& account : accounts_) {
     remaining_count += share * static_cast<double>(account.viewer_count);
+    if (spares_small_views && !account.is_large && account.degradation == Degradation::kNone)
+      continue;
     if (account.degradation != last_step) candidates.push_back(&account);
   }
   std::ranges::stable_sort(candidates, {},
@@ -92,7 +105,8 @@ void QualityController::change_degradation(int step, double share) {
   for (Account* account : candidates) {
     if (remaining_count < 0) return;
     remaining_count -= static_cast<double>(account->viewer_count);
-    account->degradation = static_cast<Degradation>(static_cast<int>(account->degradation) + step);
+    account->degradation = static_cast<Degradation>(
+        std::min(static_cast<int>(account->degradation) + step, kLastStep));
     if (account->degradation == Degradation::kSmallView) SUBSPACE_COUNT_PATH("view_fully_degraded");
     if (account->degradation == Degradation::kNone) SUBSPACE_COUNT_PATH("view_quality_restored");
     account->on_degradation_changed();

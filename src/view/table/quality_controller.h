@@ -18,6 +18,7 @@ class QualityController {
     Degradation degradation = Degradation::kNone;
     Task on_degradation_changed;
     size_t viewer_count = 0;
+    bool is_large = false;
     // Cores per viewer, in the last two reports.
     double last_cost = 0;
     double sustained_cost = 0;
@@ -27,38 +28,45 @@ class QualityController {
 
   // `cost` is in cores, for all `viewer_count` views together.
   void report_cost(Account& account, double cost, size_t viewer_count);
-  // How long after its deadline a frame was sent or a viewer was woken.
+  // How long after its deadline a frame was sent or a viewer was woken. The work of
+  // SchedulingClass::kFarUpdate does not count, because it also waits for its own bursts.
   void report_lateness(Duration lateness) {
     ++task_count_;
+    very_late_task_count_ += lateness > kSevereLateness;
     late_task_count_ += lateness > kMaxLateness;
     queued_task_count_ += lateness > kMaxQueueingDelay;
   }
 
-  // Sends are most of what a fully degraded view costs. Its frames wait this much longer while the
+  // Frames are most of what a fully degraded view costs. Its outputs are this far apart while the
   // loop remains saturated, which leaves the time to acknowledgements and to other views.
-  Milliseconds get_extra_frame_delay() const { return extra_frame_delay_; }
-
+  Milliseconds get_min_output_interval() const { return min_output_interval_; }
+  // Of any account, at the last adjustment.
+  Degradation get_highest_degradation() const { return highest_degradation_; }
   size_t count_degraded_viewers() const;
 
  private:
   // What the delivery delay leaves of the delivery wait.
   static constexpr Duration kMaxLateness = 25ms;
+  // Each step costs a tick and a pass, which a loop that is this late cannot afford.
+  static constexpr Duration kSevereLateness = 150ms;
   // An acknowledgement queues about five times.
   static constexpr Duration kMaxQueueingDelay = 5ms;
 
   void adjust_quality();
-  void adjust_frame_delay(bool has_queues);
+  void adjust_output_interval(bool has_queues);
   // Changes by `step` the accounts that hold a `share` of all listed viewers.
-  void change_degradation(int step, double share);
+  void change_degradation(int step, double share, bool spares_small_views = false);
 
   EventLoop& loop_;
   const ViewOptions& options_;
   // Those that are degraded, or expensive enough to be.
   boost::intrusive::list<Account, boost::intrusive::constant_time_size<false>> accounts_;
   size_t task_count_ = 0;
+  size_t very_late_task_count_ = 0;
   size_t late_task_count_ = 0;
   size_t queued_task_count_ = 0;
-  Milliseconds extra_frame_delay_{};
+  Degradation highest_degradation_ = Degradation::kNone;
+  Milliseconds min_output_interval_{};
   int overloaded_interval_count_ = 0;
   int calm_interval_count_ = 0;
   MonotonicTime interval_start_;

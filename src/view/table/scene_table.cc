@@ -19,6 +19,8 @@ constexpr size_t kMaxRequestedRowCount = 1024;
 // From profiles. Only their ratios matter, and unlike a stopwatch they ignore preemption.
 constexpr Duration kWriteCost = 30ns;
 constexpr Duration kRowScanCost = 3ns;
+// Enough to keep a full view degradable while overload starves it of writes and deliveries.
+constexpr Duration kRelevantRowCost = 100ns;
 constexpr Duration kLocationCost = 200ns;
 constexpr Duration kDeliveryCost = 150ns;
 
@@ -46,6 +48,9 @@ SceneTable::SceneTable(ViewContext& context, SubscriptionPtr scene,
     notify_viewers();
   };
   if (!scene_) return;
+  // Its own cost is known only after two ticks, by when its viewers would have landed in full.
+  if (scene_->is_large(context.options))
+    account_.degradation = std::max(degradation, context.quality.get_highest_degradation());
   scene_->tables.push_back(this);
   positions_.emplace(context.system, scene_->tube.reference, time,
                      context.settings.view_radius_m());
@@ -70,7 +75,7 @@ std::shared_ptr<SceneTable> SceneTable::find_table(const Subscription& scene, Su
     const bool is_in_step = table->viewers_.get_size() == 0
                                 ? table->get_time() <= get_subspace_time(subspace, log_time)
                                 : std::chrono::abs(log_time - table->viewers_.get_min_log_time()) <=
-                                      lag::kMaxLogTimeSkew / 2;
+                                      table->get_max_log_time_skew() / 2;
     if (is_in_step) return table->shared_from_this();
   }
   return nullptr;
@@ -165,6 +170,7 @@ bool SceneTable::needs_precision() const {
 void SceneTable::run_tick() {
   report_cost();
   degradation_ = account_.degradation;
+  cursors_.set_degraded(degradation_ != Degradation::kNone);
   last_tick_time_ = get_time();
   next_tick_time_ = get_time() + lag::get_tick_interval(get_far_lag(degradation_));
   ++tick_count_;
@@ -181,12 +187,14 @@ void SceneTable::report_cost() {
   cost_ += kWriteCost * cursors_.take_write_count();
   const double cost = std::chrono::duration<double>(std::exchange(cost_, {})) /
                       std::max(elapsed, lag::get_tick_interval(lag::kMaxFarLag) / 2);
+  account_.is_large = is_large();
   context_.quality.report_cost(account_, cost, viewers_.get_size());
 }
 
-void SceneTable::record_relevancy_pass(double reach_m) {
+void SceneTable::record_relevancy_pass(double reach_m, size_t relevant_count) {
   positions_->include_reach(reach_m);
-  cost_ += kRowScanCost * std::ssize(cursors_.get_rows());
+  cost_ += kRowScanCost * std::ssize(cursors_.get_rows()) +
+           kRelevantRowCost * static_cast<int64_t>(relevant_count);
 }
 
 void SceneTable::record_deliveries(size_t version_count) {

@@ -31,6 +31,14 @@ class SceneTable final : public std::enable_shared_from_this<SceneTable>,
   const SubscriptionPtr& get_scene() const { return scene_; }
   std::optional<SubspaceId> get_subspace() const { return subspace_; }
   void set_subspace(std::optional<SubspaceId> subspace) { subspace_ = subspace; }
+  bool is_large() const {
+    return cursors_.get_rows().size() > context_.options.max_small_scene_size;
+  }
+  bool is_expensive() const { return is_large() || degradation_ != Degradation::kNone; }
+  // A viewer whose log time is further ahead of the slowest one's needs another table.
+  Milliseconds get_max_log_time_skew() const {
+    return is_expensive() ? lag::kMaxDegradedLogTimeSkew : lag::kMaxLogTimeSkew;
+  }
   ViewerGroup& get_viewers() { return viewers_; }
   CursorTable& get_cursors() { return cursors_; }
   const CursorTable& get_cursors() const { return cursors_; }
@@ -87,7 +95,7 @@ class SceneTable final : public std::enable_shared_from_this<SceneTable>,
   Signal& get_change_signal() { return change_signal_; }
 
   // The QualityController ranks tables by this work.
-  void record_relevancy_pass(double reach_m);
+  void record_relevancy_pass(double reach_m, size_t relevant_count);
   void record_deliveries(size_t version_count);
 
  private:

@@ -40,9 +40,9 @@ TEST_F(ClassSchedulerTest, DividesTheLoopBySharesWhateverTheTaskDurations) {
   start_load(kFarUpdate, 2ms);
   start_load(kRead, 400us);
   scheduler.run_for(1s);
-  EXPECT_NEAR(get_seconds(kNearUpdate), 0.6, 0.01);
-  EXPECT_NEAR(get_seconds(kFarUpdate), 0.3, 0.01);
-  EXPECT_NEAR(get_seconds(kRead), 0.1, 0.01);
+  EXPECT_NEAR(get_seconds(kNearUpdate), 16.0 / 22, 0.01);
+  EXPECT_NEAR(get_seconds(kFarUpdate), 4.0 / 22, 0.01);
+  EXPECT_NEAR(get_seconds(kRead), 2.0 / 22, 0.01);
   EXPECT_EQ(get_seconds(kUrgent), 0);
 }
 
@@ -79,6 +79,22 @@ TEST_F(ClassSchedulerTest, SaturatingUrgentWorkStarvesNoClass) {
   scheduler.run_for(1s);
   EXPECT_NEAR(get_seconds(kUrgent), 0.8, 0.02);
   EXPECT_NEAR(get_seconds(kNearUpdate), 0.2, 0.02);
+}
+
+TEST_F(ClassSchedulerTest, IterationsStayShortWhileUrgentWorkGrowsWithThem) {
+  for (const auto scheduling_class : {kHandshake, kFeed, kLanding, kNearUpdate, kFarUpdate})
+    start_load(scheduling_class, 100us);
+  MonotonicTime poll_time = loop.get_time();
+  Duration iteration{};
+  Timer poll_timer(loop, [&] {
+    const MonotonicTime now = loop.get_time();
+    iteration = now - std::exchange(poll_time, now);
+    loop.consume_cpu_time(iteration * 7 / 10);
+    poll_timer.start({});
+  });
+  poll_timer.start({});
+  scheduler.run_for(1s);
+  EXPECT_LT(iteration, 10ms);
 }
 
 TEST_F(ClassSchedulerTest, StoppedTimerLeavesItsQueue) {

@@ -53,7 +53,7 @@ TEST_F(DegradationTest, ExpensiveViewsDegradeInStepsAndSaySo) {
     EXPECT_EQ(member->last_update.status(), v1::VIEW_STATUS_COMPLETE);
     EXPECT_EQ(member->view.size(), stated.max_view_size() == 32 ? 32 : 256);
   }
-  EXPECT_EQ(steps, (decltype(steps){{0, 0, 0}, {3000, 32, 256}, {3000, 8, 256}, {3000, 8, 32}}));
+  EXPECT_EQ(steps, (decltype(steps){{0, 0, 0}, {4000, 32, 256}, {4000, 8, 256}, {4000, 8, 32}}));
   for (size_t index = 0; index < 32; ++index) EXPECT_TRUE(member->view.contains(pilots[index]));
   EXPECT_EQ(released_client->last_update.status(), v1::VIEW_STATUS_INCOMPLETE);
   EXPECT_FALSE(released_client->last_update.has_degradation());
@@ -64,6 +64,8 @@ TEST_F(DegradationTest, ExpensiveViewsDegradeInStepsAndSaySo) {
 
 TEST_F(DegradationTest, DegradedViewStillDeliversNearUpdatesAndEventsPromptly) {
   run_traffic(5s, 100ms);
+  // The outputs are no longer spaced, and no view has been restored yet.
+  run_traffic(3600ms, 0ms);
   apply_thrust(pilots[5], 1);
   write_pair(v1::WRITE_KIND_TRADE, pilots[30], pilots[31], 10ms);
   simulation.run_for(200ms);
@@ -72,9 +74,35 @@ TEST_F(DegradationTest, DegradedViewStillDeliversNearUpdatesAndEventsPromptly) {
     EXPECT_EQ(member->view.at(pilots[index]), find_version(pilots[index])) << index;
 }
 
+TEST_F(DegradationTest, RepliesOnASaturatedGatewayCarryNoOutputOfADegradedView) {
+  run_traffic(5s, 100ms);
+  std::set<uint64_t> sequences;
+  for (int count = 0; count < 10; ++count) {
+    run_traffic(200ms, 100ms);
+    member->receive_frame();
+    sequences.insert(member->view.at(pilots[1])->sequence);
+    EXPECT_EQ(member->last_update.status(), v1::VIEW_STATUS_COMPLETE);
+  }
+  EXPECT_GE(sequences.size(), 2);
+  EXPECT_LE(sequences.size(), 4);
+}
+
+TEST_F(DegradationTest, LateLogTimesDoNotMultiplyDegradedTables) {
+  TestPlayer late_player(*this, member->get_time(), make_focus(pilots[0]), kAcceptsDegradation);
+  late_player.shard = ShardId(1);
+  run_traffic(5s, 100ms);
+  const uint64_t table_count = views->get_statistics().table_count;
+  late_player.max_log_time = get_log_time();
+  run_traffic(600ms, 100ms);
+  EXPECT_EQ(views->get_statistics().table_count, table_count);
+  // A shard that has stalled must not stop the views of the others.
+  run_traffic(2s, 100ms);
+  EXPECT_GT(member->view.at(pilots[1])->stamp, late_player.get_time());
+}
+
 TEST_F(DegradationTest, ViewsReturnToFullQuality) {
   run_traffic(5s, 100ms);
-  run_traffic(5s, 0ms);
+  run_traffic(7s, 0ms);
   for (const TestPlayer* player : {member, released_client}) {
     EXPECT_EQ(player->last_update.status(), v1::VIEW_STATUS_COMPLETE);
     EXPECT_FALSE(player->last_update.has_degradation());

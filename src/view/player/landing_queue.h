@@ -1,0 +1,54 @@
+#pragma once
+
+#include <boost/intrusive/list.hpp>
+
+#include "common/timer.h"
+
+namespace subspace {
+
+// A semaphore that admits landings in order. Without it, the landings of a backlog would advance
+// in lockstep, and each would keep a scene loaded and a table current for the whole wait.
+class LandingQueue {
+ public:
+  // A landing that is stuck for this long continues, but no longer counts toward the capacity.
+  static constexpr Duration kPermitTimeout = 5s;
+
+  // Waits in, or is granted by, one queue at a time.
+  class Permit : public boost::intrusive::list_base_hook<> {
+   public:
+    // `on_granted` runs in a task of the queue.
+    explicit Permit(Task on_granted) : on_granted_(std::move(on_granted)) {}
+    Permit(const Permit&) = delete;
+    Permit& operator=(const Permit&) = delete;
+    ~Permit() { leave_queue(); }
+
+    void enter_queue(LandingQueue& queue);
+    void leave_queue();
+    // Null once it has left.
+    const LandingQueue* get_queue() const { return queue_; }
+    bool is_waiting() const { return queue_ != nullptr && expiry_ == MonotonicTime::max(); }
+
+   private:
+    friend class LandingQueue;
+
+    LandingQueue* queue_ = nullptr;
+    MonotonicTime expiry_;
+    Task on_granted_;
+  };
+
+  LandingQueue(EventLoop& loop, size_t capacity);
+
+  size_t get_waiting_count() const { return waiting_.size(); }
+
+ private:
+  void grant_permits();
+
+  EventLoop& loop_;
+  const size_t capacity_;
+  boost::intrusive::list<Permit> waiting_;
+  // In the order of their expiry.
+  boost::intrusive::list<Permit> granted_;
+  Timer grant_timer_;
+};
+
+}  // namespace subspace
