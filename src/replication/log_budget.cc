@@ -50,12 +50,16 @@ bool LogBudget::has_excess_retention() const {
   return total_.retained_bytes > capacity_bytes_ / 8 && get_used_bytes() > capacity_bytes_ / 8 * 5;
 }
 
-bool LogBudget::needs_early_checkpoint() const {
-  return total_.committed_bytes > total_.checkpointing_bytes + max_committed_bytes_ / 8 * 5;
+bool LogBudget::may_need_early_checkpoint() const {
+  return total_.committed_bytes > total_.checkpointing_bytes + max_committed_bytes_ / 8;
 }
 
-bool LogBudget::is_worth_early_checkpoint(size_t byte_count) const {
-  return byte_count > get_reserve(max_committed_bytes_) / 2;
+// Leaders stop only an eighth above the total at which checkpoints start. A hot group must not wait
+// for that total: its checkpoint would take longer than that eighth lasts.
+bool LogBudget::needs_early_checkpoint(size_t byte_count) const {
+  return byte_count > max_committed_bytes_ / 8 ||
+         (total_.committed_bytes > total_.checkpointing_bytes + max_committed_bytes_ / 8 * 5 &&
+          byte_count > get_reserve(max_committed_bytes_) / 2);
 }
 
 bool LogBudget::record_checkpoint(size_t byte_count) {

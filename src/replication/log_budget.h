@@ -46,9 +46,9 @@ class LogBudget {
   bool can_apply(const LogUsage& group) const;
 
   bool has_excess_retention() const;
-  bool needs_early_checkpoint() const;
-  // Whether a checkpoint of `byte_count` frees enough to be worth its fixed cost.
-  bool is_worth_early_checkpoint(size_t byte_count) const;
+  bool may_need_early_checkpoint() const;
+  // `byte_count` is the most that the checkpoint of one group would free.
+  bool needs_early_checkpoint(size_t byte_count) const;
 
   // Returns whether the store must be flushed after the checkpoint, because a restart would
   // otherwise read more entries than the budget holds.

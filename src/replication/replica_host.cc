@@ -267,9 +267,9 @@ class MultiRaftHost final : public ReplicaHost, ReplicaHostContext, PeerHandler 
       SUBSPACE_COUNT_PATH("retained_log_dropped_for_budget");
       group.drop_retained_entries();
     }
-    if (!log_budget.needs_early_checkpoint()) return;
+    if (!log_budget.may_need_early_checkpoint()) return;
     ReplicaGroup& group = find_highest_group(&ReplicaGroup::get_checkpointable_bytes);
-    if (!log_budget.is_worth_early_checkpoint(group.get_checkpointable_bytes())) return;
+    if (!log_budget.needs_early_checkpoint(group.get_checkpointable_bytes())) return;
     SUBSPACE_COUNT_PATH("checkpoint_started_for_budget");
     group.start_checkpoint();
   }

@@ -4,36 +4,67 @@
 #include <map>
 #include <utility>
 
+#include <google/protobuf/io/coded_stream.h>
+#include <google/protobuf/wire_format_lite.h>
+
+#include "common/bytes.h"
+#include "common/check.h"
+
 namespace subspace {
 namespace {
 
 // A read ends with the event that takes it past this size.
 constexpr size_t kPreferredEventReadBytes = size_t{256} << 10;
 
+using WireFormat = google::protobuf::internal::WireFormatLite;
+
+constexpr uint32_t make_message_tag(int field_number) {
+  return WireFormat::MakeTag(field_number, WireFormat::WIRETYPE_LENGTH_DELIMITED);
+}
+
+// Parsing a busy station's ports would cost more than all the rest of its checkpoint. Fields are
+// serialized in the order of their numbers.
+void add_cargo(const Attributes& attributes, int64_t sign,
+               std::map<uint32_t, int64_t>& quantities) {
+  constexpr uint32_t kCargoTag = make_message_tag(v1::VesselAttributes::kCargoFieldNumber);
+  const std::string& encoded = attributes.get_encoded();
+  google::protobuf::io::CodedInputStream input(reinterpret_cast<const uint8_t*>(encoded.data()),
+                                               static_cast<int>(encoded.size()));
+  for (uint32_t tag = input.ReadTag(); tag != 0 && tag <= kCargoTag; tag = input.ReadTag()) {
+    v1::Goods goods;
+    SUBSPACE_CHECK(tag == kCargoTag ? WireFormat::ReadMessage(&input, &goods)
+                                    : WireFormat::SkipField(&input, tag));
+    if (tag == kCargoTag)
+      quantities[goods.good_id()] += sign * static_cast<int64_t>(goods.quantity());
+  }
+}
+
 }  // namespace
 
-v1::VesselEvent UnstoredEvent::make_message() const {
-  v1::VesselEvent event;
-  v1::VesselVersion& message = *event.mutable_version();
-  encode_version(*version, message);
+std::string UnstoredEvent::encode_message() const {
+  v1::VesselVersion message;
+  encode_version_without_attributes(*version, message);
   message.mutable_state()->clear_payload();
   message.set_real_time_ms(real_time_ms);
+  std::string encoded_version = message.SerializeAsString();
+  append_varint(encoded_version, make_message_tag(v1::VesselVersion::kAttributesFieldNumber));
+  append_length_prefixed(encoded_version, version->attributes->get_encoded());
+  std::string encoded;
+  append_varint(encoded, make_message_tag(v1::VesselEvent::kVersionFieldNumber));
+  append_length_prefixed(encoded, encoded_version);
 
   std::map<uint32_t, int64_t> changes;
-  const auto add_cargo = [&](const v1::VesselAttributes& attributes, int64_t sign) {
-    for (const v1::Goods& goods : attributes.cargo()) {
-      changes[goods.good_id()] += sign * static_cast<int64_t>(goods.quantity());
-    }
-  };
-  if (!version->is_removal()) add_cargo(message.attributes(), 1);
-  if (previous_attributes != nullptr) add_cargo(previous_attributes->decode(), -1);
+  if (!version->is_removal()) add_cargo(*version->attributes, 1, changes);
+  if (previous_attributes != nullptr) add_cargo(*previous_attributes, -1, changes);
+  v1::VesselEvent event;
   for (const auto& [good_id, quantity_change] : changes) {
     if (quantity_change == 0) continue;
     v1::CargoChange& change = *event.add_cargo_changes();
     change.set_good_id(good_id);
     change.set_quantity_change(quantity_change);
   }
-  return event;
+  event.AppendToString(&encoded);
+  return encoded;
 }
 
 StatusOr<v1::EventPage> EventStreamRead::finish_read(const EventStreamStore& store) const {
@@ -60,7 +91,10 @@ StatusOr<v1::EventPage> EventStreamRead::finish_read(const EventStreamStore& sto
     if (has_room()) count_expired_up_to(last_stored_serial);
   }
   for (const UnstoredEvent& event : unstored_events) {
-    if (has_room()) add_event(event.make_message());
+    if (!has_room()) break;
+    v1::VesselEvent message;
+    SUBSPACE_CHECK(message.ParseFromString(event.encode_message()));
+    add_event(std::move(message));
   }
   return page;
 }
@@ -96,7 +130,7 @@ Checkpoint EventStream::begin_checkpoint() {
     std::vector<std::string> encoded_events;
     encoded_events.reserve(events.size());
     for (const UnstoredEvent& event : events) {
-      encoded_events.push_back(event.make_message().SerializeAsString());
+      encoded_events.push_back(event.encode_message());
     }
     const EventStreamStore store(shard, reader);
     store.write_events(first_serial, encoded_events, now, batch);

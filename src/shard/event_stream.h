@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <memory>
+#include <string>
 #include <vector>
 
 #include "model/version.h"
@@ -16,7 +17,8 @@ namespace subspace {
 // An event that the store may not hold yet. It shares its data with the vessel's history, which
 // keeps that until the same checkpoint, and is encoded off the event loop.
 struct UnstoredEvent {
-  v1::VesselEvent make_message() const;
+  // A v1::VesselEvent.
+  std::string encode_message() const;
 
   VersionPtr version;
   // Null for a vessel's first version.
