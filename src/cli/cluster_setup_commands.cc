@@ -7,6 +7,7 @@
 #include "cluster/placement.h"
 #include "deployment/cluster_calls.h"
 #include "deployment/cluster_directory.h"
+#include "deployment/default_layout.h"
 #include "net/address.h"
 
 namespace subspace {
@@ -17,6 +18,8 @@ struct ConfigureArguments {
   std::vector<std::string> hosts;
   std::string dns_name;
   uint64_t nodes_per_host = 1;
+  // Zero selects the default.
+  uint64_t data_node_count = 0;
   uint64_t first_port = 7400;
   std::string data_root = "/var/lib/subspace";
   bool is_gateway_only = false;
@@ -36,6 +39,24 @@ std::string find_machine(const internal::ClusterManifest& manifest, const std::s
   return node != manifest.nodes().end() ? node->machine() : host;
 }
 
+// Later hosts keep the cluster's share of data nodes.
+StatusOr<size_t> count_new_data_nodes(const ConfigureArguments& arguments,
+                                      const internal::ClusterManifest& manifest) {
+  const size_t max_count =
+      arguments.is_gateway_only ? 0 : arguments.hosts.size() * arguments.nodes_per_host;
+  if (arguments.data_node_count > max_count) {
+    return absl::InvalidArgumentError(
+        fmt::format("--data-nodes {} exceeds the {} new nodes that may hold replicas",
+                    arguments.data_node_count, max_count));
+  }
+  if (arguments.data_node_count != 0) return arguments.data_node_count;
+  if (manifest.nodes().empty()) return choose_data_node_count(max_count);
+  const size_t old_count = manifest.nodes_size();
+  const size_t old_data_node_count =
+      std::ranges::count(manifest.nodes(), false, &internal::NodeManifest::is_gateway_only);
+  return (max_count * old_data_node_count + old_count - 1) / old_count;
+}
+
 // `manifest` has the nodes that exist already.
 StatusOr<std::vector<NodePlan>> plan_nodes(const ConfigureArguments& arguments,
                                            const internal::ClusterManifest& manifest,
@@ -47,6 +68,8 @@ StatusOr<std::vector<NodePlan>> plan_nodes(const ConfigureArguments& arguments,
   }
   std::set<std::string> addresses;
   for (const auto& node : manifest.nodes()) addresses.insert(node.client_address());
+  SUBSPACE_ASSIGN_OR_RETURN(const size_t data_node_count,
+                            count_new_data_nodes(arguments, manifest));
   std::vector<NodePlan> plans;
   for (const std::string& entry : arguments.hosts) {
     const std::string host = entry.substr(0, entry.find('='));
@@ -64,8 +87,10 @@ StatusOr<std::vector<NodePlan>> plan_nodes(const ConfigureArguments& arguments,
         return absl::InvalidArgumentError(
             fmt::format("{} already has a node at port {}; pass another --first-port", host, port));
       }
+      // The data nodes are dealt out to the hosts in turn.
+      const size_t rank = index * arguments.hosts.size() + plans.size() / arguments.nodes_per_host;
       const size_t id = first_id.value + plans.size();
-      plans.push_back({host, port, machine, arguments.is_gateway_only,
+      plans.push_back({host, port, machine, /*is_gateway_only=*/rank >= data_node_count,
                        std::filesystem::path(arguments.data_root) / fmt::format("node{}", id),
                        old_count + index});
     }
@@ -117,7 +142,7 @@ Status configure_cluster(const ConfigureArguments& arguments) {
 Status init_cluster(const InitArguments& arguments) {
   SUBSPACE_ASSIGN_OR_RETURN(const v1::Settings settings, arguments.settings.load_settings());
   SUBSPACE_ASSIGN_OR_RETURN(const auto nodes, arguments.connection.list_nodes());
-  SUBSPACE_ASSIGN_OR_RETURN(const internal::Topology topology, plan_cluster(nodes, settings));
+  SUBSPACE_ASSIGN_OR_RETURN(const internal::Topology topology, plan_new_universe(nodes, settings));
   SUBSPACE_RETURN_IF_ERROR(arguments.placement.check_placement(topology));
   SUBSPACE_RETURN_IF_ERROR(initialize_cluster(nodes, topology));
   return wait_and_print_status(arguments.connection, 60s, describe_unready_node);
@@ -135,6 +160,8 @@ void add_cluster_configure_command(CommandLine& cluster) {
                      Presence::kRequired);
   add_cluster_directory_option(command, arguments.directory);
   command.add_option("--nodes-per-host", arguments.nodes_per_host, {1, 256}, "About one per core");
+  command.add_option("--data-nodes", arguments.data_node_count, {1, kMaxDataNodes},
+                     "How many of all these nodes hold replicas; by default three in eight");
   command.add_option("--first-port", arguments.first_port, {1, 64'000},
                      "Each node of a host takes four ports from here");
   command.add_option(

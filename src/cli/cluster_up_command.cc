@@ -4,6 +4,7 @@
 #include "cli/commands.h"
 #include "cli/shared_arguments.h"
 #include "cli/text_table.h"
+#include "deployment/default_layout.h"
 #include "deployment/local_cluster.h"
 #include "net/address.h"
 
@@ -46,8 +47,9 @@ Status check_restart_options(const UpArguments& arguments) {
       std::ranges::count_if(manifest.nodes(), &internal::NodeManifest::is_gateway_only);
   SUBSPACE_ASSIGN_OR_RETURN(const Address address,
                             parse_address(manifest.nodes(0).client_address()));
-  SUBSPACE_RETURN_IF_ERROR(
-      check_option("--nodes", arguments.node_count, manifest.nodes_size() - gateway_count));
+  const uint64_t node_count =
+      manifest.nodes_size() - (arguments.gateway_count == kAbsent ? 0 : gateway_count);
+  SUBSPACE_RETURN_IF_ERROR(check_option("--nodes", arguments.node_count, node_count));
   SUBSPACE_RETURN_IF_ERROR(check_option("--gateways", arguments.gateway_count, gateway_count));
   return check_option("--first-port", arguments.first_port, address.port);
 }
@@ -63,6 +65,11 @@ StatusOr<std::unique_ptr<LocalCluster>> open_cluster(const UpArguments& argument
   if (arguments.node_count != kAbsent) options.nodes.resize(arguments.node_count);
   if (arguments.gateway_count != kAbsent) {
     options.nodes.insert(options.nodes.end(), arguments.gateway_count, {.is_gateway_only = true});
+  } else {
+    for (size_t index = choose_data_node_count(options.nodes.size()); index < options.nodes.size();
+         ++index) {
+      options.nodes[index].is_gateway_only = true;
+    }
   }
   SUBSPACE_ASSIGN_OR_RETURN(options.settings, arguments.settings.load_settings());
   if (ClusterDirectory::has_manifest(options.directory)) {
@@ -138,8 +145,10 @@ void add_cluster_up_command(CommandLine& cluster) {
   CommandLine command = cluster.add_command("up", "Run a development cluster on this machine");
   UpArguments& arguments = command.set_action(run_local_cluster);
   add_cluster_directory_option(command, arguments.directory);
-  command.add_option("--nodes", arguments.node_count, {1, 200}, "Data nodes; by default 3");
-  command.add_option("--gateways", arguments.gateway_count, {0, 200}, "Gateway-only nodes");
+  command.add_option("--nodes", arguments.node_count, {1, 200},
+                     "By default 3; from 8 on, five in eight are gateway-only");
+  command.add_option("--gateways", arguments.gateway_count, {0, 200},
+                     "Gateway-only nodes in addition to --nodes, which then all hold replicas");
   command.add_option("--first-port", arguments.first_port, {1, 65535},
                      "Give each node four ports from here; by default free ones");
   command.add_flag("--no-tls", arguments.is_plaintext, "Serve clients without TLS");

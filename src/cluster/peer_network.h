@@ -24,8 +24,9 @@ enum class Service : uint8_t {
   kTopology = 8,
   kRelay = 9,
   kPressure = 10,
+  kGatewayLoad = 11,
 };
-inline constexpr size_t kServiceCount = 11;
+inline constexpr size_t kServiceCount = 12;
 
 inline constexpr size_t kMaxPeerMessageBytes = size_t{16} << 20;
 inline constexpr size_t kMaxCongestionBytes = size_t{2} << 20;

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "cluster/placement.h"
+#include "deployment/default_layout.h"
 
 namespace subspace {
 namespace {
@@ -67,6 +68,14 @@ StatusOr<internal::Topology> plan_cluster(const std::vector<AdminClient>& nodes,
   std::random_device random;
   const uint64_t cluster_id = std::uniform_int_distribution<uint64_t>(1)(random);
   return make_founding_topology(cluster_id, settings, records);
+}
+
+StatusOr<internal::Topology> plan_new_universe(const std::vector<AdminClient>& nodes,
+                                               v1::Settings settings) {
+  SUBSPACE_ASSIGN_OR_RETURN(internal::Topology topology, plan_cluster(nodes, settings));
+  if (settings.has_shard_count()) return topology;
+  settings.set_shard_count(choose_shard_count(topology.planned_node_ids_size()));
+  return plan_cluster(nodes, settings);
 }
 
 Status initialize_cluster(const std::vector<AdminClient>& nodes,

@@ -23,6 +23,9 @@ StatusOr<AdminClient> find_cluster_member(const std::vector<AdminClient>& nodes)
 // belongs to a cluster.
 StatusOr<internal::Topology> plan_cluster(const std::vector<AdminClient>& nodes,
                                           const v1::Settings& settings);
+// The same for a universe that is not restored, whose shard_count has a default by cluster size.
+StatusOr<internal::Topology> plan_new_universe(const std::vector<AdminClient>& nodes,
+                                               v1::Settings settings);
 Status initialize_cluster(const std::vector<AdminClient>& nodes,
                           const internal::Topology& topology);
 

@@ -104,7 +104,7 @@ Status LocalCluster::found_cluster() {
     return restore_backup(nodes, topology, options_.backup_directory,
                           [](const TransferProgress& /*progress*/) {});
   }
-  const StatusOr<internal::Topology> topology = plan_cluster(nodes, options_.settings);
+  const StatusOr<internal::Topology> topology = plan_new_universe(nodes, options_.settings);
   if (absl::IsAlreadyExists(topology.status())) {
     SUBSPACE_ASSIGN_OR_RETURN(const AdminClient member, find_cluster_member(nodes));
     SUBSPACE_ASSIGN_OR_RETURN(const auto stored,

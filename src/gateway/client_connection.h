@@ -32,9 +32,13 @@ class ClientConnection final : private ConnectionHandler,
   ~ClientConnection() override { context_.liveness_timers.remove_owner(liveness_index_); }
 
   uint64_t get_id() const { return id_; }
+  bool is_open() const { return transport_ != nullptr; }
   bool is_welcomed() const { return is_welcomed_; }
   bool is_awaiting_answer() const { return !is_welcomed_ || session_->get_unanswered_count() > 0; }
+  // Requires a session.
+  std::optional<Affinity> find_affinity() const { return session_->find_affinity(); }
 
+  // Replaces any earlier session.
   void start_session(std::unique_ptr<Session> session, bool is_operator);
   // Completes `welcome` with what the node knows, and from then on accepts requests.
   void send_welcome(v1::Welcome welcome);

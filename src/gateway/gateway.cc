@@ -1,6 +1,7 @@
 #include "gateway/gateway.h"
 
 #include "common/path_counter.h"
+#include "gateway/affinity_lookup.h"
 #include "gateway/operator_session.h"
 #include "gateway/player_session.h"
 #include "model/protocol.h"
@@ -8,11 +9,8 @@
 namespace subspace {
 namespace {
 
-// A move costs a handshake and a landing, so after a failure players return to their leaders
-// slowly.
+// A move costs a handshake and a landing, so after a failure players return to their nodes slowly.
 constexpr Duration kRedirectInterval = 15s;
-// Of all gateways together, at one leader. A move costs that node about 1.5 ms.
-constexpr Duration kMinArrivalInterval = 12ms;
 constexpr int kRedirectVisitsPerSample = 10;
 constexpr int kVisitsPerSampleUnderPressure = 2;
 constexpr int kDrainingVisitsPerSample = 50;
@@ -43,10 +41,9 @@ v1::Error make_overload_error(Duration retry_delay) {
 Gateway::Gateway(const GatewayDependencies& dependencies, NodeId local_node,
                  const GatewayOptions& options, Callback<double()> get_pressure)
     : context_(dependencies, options),
-      local_node_(local_node),
+      redirects_(context_, local_node),
       admission_(context_.loop, std::move(get_pressure)),
       shard_health_(context_),
-      preferred_leaders_(context_.settings.shard_count()),
       maintenance_timer_(context_.loop,
                          [this] {
                            shard_health_.take_samples();
@@ -109,7 +106,7 @@ void Gateway::on_login(ClientConnection& connection, const v1::Login& login) {
   if (identity->is_monitor) {
     return connection.disconnect(make_error(v1::UNAUTHENTICATED, "a monitor token cannot log in"));
   }
-  if (identity->is_player()) return admit_player(connection, *identity, login);
+  if (identity->is_player()) return admit_player(connection, *identity, login, std::nullopt);
   if (shard_health_.is_node_isolated()) return connection.disconnect(make_unreachable_error({}));
   connection.start_session(
       std::make_unique<OperatorSession>(context_, connection, login.client_id(), *identity),
@@ -128,7 +125,7 @@ Refusal Gateway::check_login(const v1::Login& login) const {
 }
 
 void Gateway::admit_player(ClientConnection& connection, const Identity& identity,
-                           const v1::Login& login) {
+                           const v1::Login& login, const std::optional<Affinity>& affinity) {
   const ShardId shard = get_shard(get_slot(identity.player), context_.settings.shard_count());
   if (shard_health_.is_unreachable(shard))
     return connection.disconnect(make_unreachable_error(shard));
@@ -138,30 +135,28 @@ void Gateway::admit_player(ClientConnection& connection, const Identity& identit
   if (is_new && is_overloaded)
     return connection.disconnect(make_overload_error(admission_.reserve_retry_delay()));
   if (!login.declines_redirect()) {
-    const std::string_view address = choose_redirect_address(shard);
+    if (!affinity && redirects_.needs_affinity()) {
+      const auto resume = [=, this, &connection](const Affinity& result) {
+        if (is_stopping_) connection.disconnect(make_stop_error());
+        if (connection.is_open()) admit_player(connection, identity, login, result);
+      };
+      return connection.start_session(
+          std::make_unique<AffinityLookup>(context_, identity.player, login.focus(), resume),
+          /*is_operator=*/false);
+    }
+    const RedirectPolicy::Player player{identity.player, shard, affinity};
+    const std::string_view address = is_draining_ ? redirects_.choose_exit_address(player)
+                                                  : redirects_.choose_login_address(player);
     if (!address.empty()) return connection.redirect_login(address);
   }
   if (is_new) admission_.on_login_admitted();
   Client& client = clients_.at(connection.get_id());
   client.shard = shard;
+  client.player = identity.player;
   client.next_redirect_time = context_.loop.get_time() + kRedirectInterval;
   connection.start_session(
       std::make_unique<PlayerSession>(context_, connection, identity, login, is_overloaded),
       /*is_operator=*/false);
-}
-
-std::string_view Gateway::choose_redirect_address(ShardId shard) const {
-  const std::optional<NodeId> leader = context_.router.find_leader(shard);
-  if (context_.options.redirects_players && leader && leader != local_node_) {
-    const std::string_view address = context_.router.get_client_address(*leader);
-    if (!address.empty()) return address;
-  }
-  if (!(is_draining_ || is_stopping_) || context_.addresses.empty()) return {};
-  return context_.addresses[context_.loop.generate_random() % context_.addresses.size()];
-}
-
-bool Gateway::has_preferred_leader(ShardId shard) const {
-  return context_.router.find_leader(shard) == preferred_leaders_[shard.value];
 }
 
 void Gateway::disconnect_unreachable_clients() {
@@ -186,8 +181,10 @@ void Gateway::disconnect_unreachable_clients() {
 
 void Gateway::suggest_redirects() {
   if (is_stopping_) return;
-  int remaining_visits =
-      admission_.is_under_pressure() ? kVisitsPerSampleUnderPressure : kRedirectVisitsPerSample;
+  // The pool weighs the pressures itself, and its moves relieve this node.
+  const bool is_slowed =
+      admission_.is_under_pressure() && !redirects_.get_pool().serves_all_players();
+  int remaining_visits = is_slowed ? kVisitsPerSampleUnderPressure : kRedirectVisitsPerSample;
   if (is_draining_) remaining_visits = kDrainingVisitsPerSample;
   auto position = clients_.upper_bound(redirect_cursor_);
   for (; position != clients_.end() && remaining_visits > 0; ++position, --remaining_visits) {
@@ -198,23 +195,17 @@ void Gateway::suggest_redirects() {
 }
 
 bool Gateway::visit_for_redirect(Client& client) {
-  // A player that followed an interim leader would soon have to move again.
-  if (!client.shard || !(is_draining_ || has_preferred_leader(*client.shard))) return true;
   const MonotonicTime now = context_.loop.get_time();
-  MonotonicTime& next_time = next_redirect_times_[preferred_leaders_[client.shard->value]];
-  if (!is_draining_ && now < next_time) return false;
-  if (try_redirect(client, choose_redirect_address(*client.shard)) && !is_draining_) {
-    next_time = std::max(next_time, now - ShardHealth::kSampleInterval) +
-                kMinArrivalInterval * std::ssize(context_.addresses);
+  if (!client.shard || !client.connection->is_welcomed() || now < client.next_redirect_time)
+    return true;
+  const std::optional<std::string_view> address =
+      is_draining_ ? redirects_.choose_exit_address(describe_player(client))
+                   : redirects_.choose_move_address(describe_player(client));
+  if (address && !address->empty()) {
+    client.connection->suggest_redirect(*address);
+    client.next_redirect_time = now + kRedirectInterval;
   }
-  return true;
-}
-
-void Gateway::redirect_players(std::string_view address, size_t player_count) {
-  for (auto& [id, client] : clients_) {
-    if (player_count == 0) return;
-    if (client.shard && try_redirect(client, address)) --player_count;
-  }
+  return address.has_value();
 }
 
 void Gateway::hand_over_players(size_t player_count) {
@@ -226,7 +217,7 @@ void Gateway::hand_over_players(size_t player_count) {
     if (!client.shard) continue;
     --player_count;
     if (client.connection->is_welcomed()) {
-      client.connection->suggest_redirect(choose_redirect_address(*client.shard));
+      client.connection->suggest_redirect(redirects_.choose_exit_address(describe_player(client)));
       handover_deadlines_.emplace_back(id, now + kHandoverTimeout);
     } else {
       client.connection->disconnect(make_stop_error());
@@ -237,15 +228,6 @@ void Gateway::hand_over_players(size_t player_count) {
     handover_deadlines_.pop_front();
     if (client != clients_.end()) client->second.connection->disconnect(make_stop_error());
   }
-}
-
-bool Gateway::try_redirect(Client& client, std::string_view address) {
-  const MonotonicTime now = context_.loop.get_time();
-  if (address.empty() || !client.connection->is_welcomed() || now < client.next_redirect_time)
-    return false;
-  client.connection->suggest_redirect(address);
-  client.next_redirect_time = now + kRedirectInterval;
-  return true;
 }
 
 }  // namespace subspace

@@ -10,6 +10,7 @@
 
 #include "gateway/admission_control.h"
 #include "gateway/client_connection.h"
+#include "gateway/redirect_policy.h"
 #include "gateway/shard_health.h"
 
 namespace subspace {
@@ -22,22 +23,16 @@ class Gateway final : private ClientConnection::Owner {
           Callback<double()> get_pressure);
 
   // Takes over a connection from any client listener.
+  void accept_connection(std::unique_ptr<Connection> transport);
   // Tells every client that the settings have changed from `previous`.
   void announce_settings(const v1::Settings& previous);
-  void accept_connection(std::unique_ptr<Connection> transport);
 
   // The client addresses of all nodes that are not draining, stopping or fenced. Each client is
   // told some.
   void set_cluster_addresses(std::vector<std::string> addresses);
-  // By shard: the node that will lead it once the cluster has settled.
-  void set_preferred_leaders(std::vector<NodeId> leaders) {
-    preferred_leaders_ = std::move(leaders);
-  }
+  RedirectPolicy& get_redirect_policy() { return redirects_; }
   // A draining gateway sends its players to other nodes.
   void set_draining(bool is_draining) { is_draining_ = is_draining; }
-
-  // Suggests `address` to up to `player_count` players that have not moved recently.
-  void redirect_players(std::string_view address, size_t player_count);
 
   // A stopping gateway admits nobody.
   void set_stopping() { is_stopping_ = true; }
@@ -57,6 +52,7 @@ class Gateway final : private ClientConnection::Owner {
     std::unique_ptr<ClientConnection> connection;
     // Players only.
     std::optional<ShardId> shard;
+    PlayerId player;
     MonotonicTime next_redirect_time;
   };
 
@@ -72,21 +68,21 @@ class Gateway final : private ClientConnection::Owner {
   void on_closed(ClientConnection& connection) override;
 
   Refusal check_login(const v1::Login& login) const;
-  void admit_player(ClientConnection& connection, const Identity& identity, const v1::Login& login);
-  // Empty if the players of `shard` should stay on this node.
-  std::string_view choose_redirect_address(ShardId shard) const;
-
-  bool has_preferred_leader(ShardId shard) const;
+  // `affinity` is empty until it has been looked up.
+  void admit_player(ClientConnection& connection, const Identity& identity, const v1::Login& login,
+                    const std::optional<Affinity>& affinity);
+  static RedirectPolicy::Player describe_player(const Client& client) {
+    return {client.player, *client.shard, client.connection->find_affinity()};
+  }
 
   void update_byte_budgets();
   void disconnect_unreachable_clients();
   void suggest_redirects();
-  // Returns false if the client's leader must not get another player yet.
+  // Returns false if the client's next node must not get another player yet.
   bool visit_for_redirect(Client& client);
-  bool try_redirect(Client& client, std::string_view address);
 
   GatewayContext context_;
-  const NodeId local_node_;
+  RedirectPolicy redirects_;
   AdmissionControl admission_;
   ShardHealth shard_health_;
   bool is_draining_ = false;
@@ -95,14 +91,11 @@ class Gateway final : private ClientConnection::Owner {
   std::deque<std::pair<uint64_t, MonotonicTime>> handover_deadlines_;
   // The last client that hand_over_players() visited.
   uint64_t handover_cursor_ = 0;
-  std::vector<NodeId> preferred_leaders_;
   // Consecutive samples in which some shard was unreachable.
   uint64_t outage_sample_count_ = 0;
   std::map<uint64_t, Client> clients_;
   std::deque<LingeringOutput> lingering_outputs_;
   uint64_t next_client_id_ = 1;
-  // By leader: when the next player may be sent there.
-  std::map<NodeId, MonotonicTime> next_redirect_times_;
   // The last client that suggest_redirects() visited.
   uint64_t redirect_cursor_ = 0;
   Timer maintenance_timer_;

@@ -36,7 +36,7 @@ struct GatewayOptions {
   uint64_t epoch = 1;
   // Past this many, a connection is refused, even a reconnection.
   size_t max_connections = 16'000;
-  // Send players to their shard's leader. Off for gateway-only nodes and behind a load balancer.
+  // Send players to the node that RedirectPolicy chooses. Off behind a load balancer.
   bool redirects_players = true;
   // How long a vessel state may wait to share a frame; chat waits two thirds of it. Above 50 ms,
   // two updates of a close flight share one.

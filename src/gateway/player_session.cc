@@ -17,6 +17,7 @@ namespace {
 
 // A channel stays in the memory of three replicas for ever, so it costs more than its bytes.
 constexpr size_t kNewChannelBytes = size_t{64} << 10;
+constexpr size_t kMinCrowdSceneSize = 400;
 
 // Whether the request stores a definition, attributes of the client's choice, or text.
 bool stores_content(const v1::Request& request) {
@@ -46,7 +47,8 @@ PlayerSession::PlayerSession(GatewayContext& context, ClientConnection& connecti
       reads_(
           context, connection, identity.player, *link_, budgets_,
           [this](uint64_t request_id, const v1::Reply& reply) { send_reply(request_id, reply); }),
-      channels_(context, connection, identity.player, *link_, budgets_) {
+      channels_(context, connection, identity.player, *link_, budgets_),
+      player_(identity.player) {
   ++context_.statistics.player_count;
 }
 
@@ -230,6 +232,17 @@ size_t PlayerSession::get_unanswered_count() const {
   return unanswered_update_count_ + submitted_requests_.size() + reads_.get_unanswered_count() +
          unanswered_join_count_ + held_replies_.size() +
          (syncs_ ? syncs_->get_unanswered_count() : 0);
+}
+
+std::optional<Affinity> PlayerSession::find_affinity() const {
+  if (viewer_ == nullptr || viewer_->is_landing_pending()) return std::nullopt;
+  if (viewer_->get_focus().centre_case() == v1::Focus::CENTRE_NOT_SET)
+    return compute_affinity(player_);
+  const Motion* centre = viewer_->find_scene_centre();
+  if (centre == nullptr) return std::nullopt;
+  Affinity affinity = compute_affinity(*centre, get_clock().get_final_subspace(get_log_time()));
+  affinity.is_in_crowd = viewer_->get_scene_size() >= kMinCrowdSceneSize;
+  return affinity;
 }
 
 void PlayerSession::on_reply(CallId call, const v1::Reply& reply) {

@@ -23,6 +23,7 @@ class PlayerSession final : public Session, private PlayerListener, private View
   void handle_updates(std::span<const UpdateRequest> requests, MonotonicTime now) override;
   void on_large_frame(size_t byte_count) override;
   size_t get_unanswered_count() const override;
+  std::optional<Affinity> find_affinity() const override;
   void prefetch_frame_state() const override;
   void prefetch_view_state(int level) const override {
     if (viewer_ != nullptr) viewer_->prefetch_output(level);
@@ -98,6 +99,7 @@ class PlayerSession final : public Session, private PlayerListener, private View
   // Both exist from the Welcome on.
   std::unique_ptr<Viewer> viewer_;
   std::optional<SyncQueue> syncs_;
+  const PlayerId player_;
   // Null unless the Welcome has had to wait for the CPU budget.
   std::unique_ptr<Timer> welcome_timer_;
 };

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <cstddef>
+#include <optional>
 #include <span>
 #include <string>
 
+#include "gateway/affinity.h"
 #include "model/vessel_update.h"
 #include "subspace/v1/frame.pb.h"
 
@@ -21,6 +23,8 @@ class Session {
   // Precedes handle_frame() for a frame of several kilobytes or more.
   virtual void on_large_frame(size_t /*byte_count*/) {}
   virtual size_t get_unanswered_count() const = 0;
+  // Empty if no node would serve this session better than another now.
+  virtual std::optional<Affinity> find_affinity() const { return std::nullopt; }
 
   // A hint that a frame is written soon.
   virtual void prefetch_frame_state() const {}

@@ -11,6 +11,12 @@ Motion decode_motion(const v1::Motion& message, UniverseTime epoch) {
           .is_landed = message.is_landed()};
 }
 
+Motion make_surface_motion(const v1::SurfacePoint& point) {
+  return {.position_mm = {point.x_mm(), point.y_mm(), point.z_mm()},
+          .body = BodyId(point.body_id()),
+          .is_landed = true};
+}
+
 void encode_motion(const Motion& motion, v1::Motion& message) {
   message.set_body_id(motion.body.value);
   message.set_is_landed(motion.is_landed);

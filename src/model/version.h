@@ -8,6 +8,7 @@
 #include "common/time.h"
 #include "model/attributes.h"
 #include "orbit/motion.h"
+#include "subspace/v1/clock.pb.h"
 #include "subspace/v1/vessel.pb.h"
 
 namespace subspace {
@@ -41,6 +42,7 @@ struct Version {
 using VersionPtr = std::shared_ptr<const Version>;
 
 Motion decode_motion(const v1::Motion& message, UniverseTime epoch);
+Motion make_surface_motion(const v1::SurfacePoint& point);
 void encode_motion(const Motion& motion, v1::Motion& message);
 
 // `pair_time` is not public, and is left at zero. `attributes` is null if the message has none.

@@ -5,21 +5,15 @@
 namespace subspace {
 namespace {
 
-GatewayOptions make_gateway_options(const NodeContext& node) {
-  const internal::Topology& topology = *node.topologies.find_topology();
-  GatewayOptions options = node.options.gateway;
-  options.epoch = topology.epoch();
-  if (find_node_record(topology, node.id)->is_gateway_only()) options.redirects_players = false;
-  return options;
+bool is_gateway_only(const NodeContext& node) {
+  const internal::NodeRecord* record = find_node_record(*node.topologies.find_topology(), node.id);
+  return record != nullptr && record->is_gateway_only();
 }
 
-std::vector<NodeId> list_preferred_leaders(const internal::Topology& topology) {
-  std::vector<NodeId> leaders;
-  for (const internal::Placement& placement : topology.placements()) {
-    leaders.emplace_back(placement.target_nodes().empty() ? placement.nodes(0)
-                                                          : placement.target_nodes(0));
-  }
-  return leaders;
+GatewayOptions make_gateway_options(const NodeContext& node) {
+  GatewayOptions options = node.options.gateway;
+  options.epoch = node.topologies.find_topology()->epoch();
+  return options;
 }
 
 // The nodes that clients may move to. Gateway-only nodes do not hear of each other's stop. So a
@@ -58,8 +52,12 @@ GatewayServices::GatewayServices(NodeContext& node, const UniverseRules& rules,
       gateway({node.loop, rules.settings, validator, node.tokens, node.router, shards, directory,
                views, operations, node.clock},
               node.id, make_gateway_options(node), [this] { return pressures.get_pressure(); }),
-      connection_balancer(node, channel, gateway) {
+      loads(node, gateway.get_redirect_policy().get_pool(),
+            [this, &node] { return find_load(node); }) {
   shards.set_directory_listener(&directory);
+  if (is_gateway_only(node)) {
+    shards.enable_update_batching(node.clock, node.options.replication.round_interval);
+  }
   operations.set_settings_handler(
       std::bind_front(&SettingsService::change_settings, &settings_service));
 }
@@ -82,11 +80,21 @@ std::vector<std::pair<const char*, const WaitHistogram*>> GatewayServices::list_
   };
 }
 
+std::optional<internal::GatewayLoad> GatewayServices::find_load(NodeContext& node) const {
+  if (!is_gateway_only(node) || node.router.is_stopping(node.id) || !views.is_complete())
+    return std::nullopt;
+  internal::GatewayLoad load;
+  load.set_node_id(node.id.value);
+  load.set_player_count(gateway.get_statistics().player_count);
+  load.set_pressure(static_cast<float>(node.get_pressure()));
+  return load;
+}
+
 void GatewayServices::apply_topology(const NodeContext& node) {
   const internal::Topology& topology = *node.topologies.find_topology();
   pressures.set_topology(topology);
   gateway.set_cluster_addresses(list_client_addresses(node));
-  gateway.set_preferred_leaders(list_preferred_leaders(topology));
+  gateway.get_redirect_policy().set_topology(topology);
   const internal::NodeRecord* record = find_node_record(topology, node.id);
   gateway.set_draining(record == nullptr || record->is_draining());
 }

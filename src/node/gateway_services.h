@@ -2,7 +2,7 @@
 
 #include "gateway/gateway.h"
 #include "model/validation.h"
-#include "node/connection_balancer.h"
+#include "node/gateway_load_exchange.h"
 #include "node/node_context.h"
 #include "node/pressure_exchange.h"
 #include "node/settings_service.h"
@@ -21,6 +21,8 @@ struct GatewayServices {
   // Call it after the topology has changed, or some node has begun or ceased to stop.
   void apply_topology(const NodeContext& node);
   std::vector<std::pair<const char*, const WaitHistogram*>> list_waits() const;
+  // Empty unless this is a gateway-only node that can take players.
+  std::optional<internal::GatewayLoad> find_load(NodeContext& node) const;
 
   RequestValidator validator;
   SubspaceDirectory directory;
@@ -30,7 +32,7 @@ struct GatewayServices {
   OperatorService operations;
   PressureExchange pressures;
   Gateway gateway;
-  ConnectionBalancer connection_balancer;
+  GatewayLoadExchange loads;
 };
 
 }  // namespace subspace

@@ -27,6 +27,13 @@ ShardClient::ShardClient(EventLoop& loop, PeerNetwork& network, Router& router,
 
 ShardClient::~ShardClient() { context_->network.set_handler(Service::kShardClient, nullptr); }
 
+void ShardClient::enable_update_batching(const ClusterClock& clock, Duration round_interval) {
+  context_->update_batcher =
+      std::make_unique<UpdateBatcher>(context_->loop, clock, round_interval, [this] {
+        for (const auto& connection : connections_) connection->send_deferred_updates();
+      });
+}
+
 std::unique_ptr<PlayerLink> ShardClient::log_in(const LoginParameters& login,
                                                 PlayerListener& listener) {
   return std::make_unique<PlayerLink>(*this, get_connection(get_slot(login.player)), login,

@@ -3,6 +3,7 @@
 #include <memory>
 #include <vector>
 
+#include "cluster/cluster_clock.h"
 #include "cluster/peer_network.h"
 #include "cluster/router.h"
 #include "common/task_scope.h"
@@ -24,6 +25,9 @@ class ShardClient : private PeerHandler {
  public:
   ShardClient(EventLoop& loop, PeerNetwork& network, Router& router, const v1::Settings& settings);
   ~ShardClient() override;
+
+  // For a node that leads no shard; see UpdateBatcher. `clock` outlives this client.
+  void enable_update_batching(const ClusterClock& clock, Duration round_interval);
 
   // `listener` outlives the link.
   std::unique_ptr<PlayerLink> log_in(const LoginParameters& login, PlayerListener& listener);

@@ -40,7 +40,12 @@ void ShardConnection::submit_update(UpdateCommand command, PayloadPatcher& patch
                    .has_payload_patch = command.has_payload_patch,
                    .submit_time = now},
                   [&](std::string& encoded) { append_update_command(encoded, origin, command); });
-  schedule_flush();
+  has_deferred_updates_ = context_.update_batcher && context_.update_batcher->try_defer_update();
+  if (!has_deferred_updates_) schedule_flush();
+}
+
+void ShardConnection::send_deferred_updates() {
+  if (std::exchange(has_deferred_updates_, false)) schedule_flush();
 }
 
 void ShardConnection::submit_query(const link::Query& query, ReplyCallback on_reply) {
@@ -143,7 +148,7 @@ void ShardConnection::handle_frame(NodeId sender, link::FrameReader& frame) {
          frame.read_message(message)) {
     handle_message(message);
   }
-  if (calls_.has_unsent_calls()) schedule_flush();
+  if (calls_.has_unsent_calls() && !has_deferred_updates_) schedule_flush();
 }
 
 void ShardConnection::handle_message(link::LeaderMessage& message) {

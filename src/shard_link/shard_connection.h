@@ -10,6 +10,7 @@
 #include "shard_link/channel_subscriptions.h"
 #include "shard_link/player_registry.h"
 #include "shard_link/population.h"
+#include "shard_link/update_batcher.h"
 
 namespace subspace {
 
@@ -21,6 +22,8 @@ struct ShardClientContext {
   const v1::Settings& settings;
   uint64_t gateway_id = 0;
   DirectoryListener* directory_listener = nullptr;
+  // Null on a data node.
+  std::unique_ptr<UpdateBatcher> update_batcher = nullptr;
 };
 
 // A gateway's link to one shard, over a succession of attachments to its leaders.
@@ -40,6 +43,7 @@ class ShardConnection {
   // Fills in the submit time of `call`.
   CallId submit_command(const Command& command, ShardCall call);
   void submit_update(UpdateCommand command, PayloadPatcher& patcher, MonotonicTime now);
+  void send_deferred_updates();
   void submit_query(const link::Query& query, ReplyCallback on_reply);
   void abandon_call(CallId call);
   bool send_if_attached(const link::GatewayMessage& message);
@@ -79,6 +83,7 @@ class ShardConnection {
   std::optional<link::FrameWriter> writer_;
   bool is_attached_ = false;
   bool is_flush_scheduled_ = false;
+  bool has_deferred_updates_ = false;
   uint64_t attachment_number_ = 0;
   MonotonicTime attach_deadline_;
   MonotonicTime transfer_deadline_ = MonotonicTime::min();

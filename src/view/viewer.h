@@ -6,6 +6,7 @@
 #include "common/callback.h"
 #include "common/event_loop.h"
 #include "model/clock.h"
+#include "orbit/motion.h"
 #include "subspace/v1/clock.pb.h"
 
 namespace subspace {
@@ -78,6 +79,8 @@ class Viewer {
   // The number of vessels from which the view is selected. A landing's cost is proportional to it,
   // so the gateway reads it when a landing has been written, and charges the account.
   virtual size_t get_scene_size() const = 0;
+  // Null while the view has no scene.
+  virtual const Motion* find_scene_centre() const = 0;
 
   // Appends the encoded ServerFrame fields `view` and `tracked_versions`, if there is any change,
   // to the frame that states `time`, which is the player's time now. The frame must then be sent.

@@ -15,6 +15,7 @@
 #include "bench/sampler.h"
 #include "bench/worker.h"
 #include "config/text_file.h"
+#include "deployment/default_layout.h"
 
 namespace subspace::bench {
 namespace {
@@ -36,6 +37,7 @@ StatusOr<Plan> load_plan(const RunOptions& options) {
   scale_scenario(options.scale, scenario);
   scenario.duration_s = options.duration_s.value_or(scenario.duration_s);
   scenario.node_count = options.node_count.value_or(scenario.node_count);
+  scenario.data_node_count = options.data_node_count.value_or(scenario.data_node_count);
   scenario.universe.vessel_count = options.vessel_count.value_or(scenario.universe.vessel_count);
   const size_t late_count = std::erase_if(
       scenario.faults, [&](const Fault& fault) { return fault.at_s >= scenario.duration_s; });
@@ -61,6 +63,13 @@ StatusOr<Plan> load_plan(const RunOptions& options) {
     plan.scenario.nodes_per_machine =
         (plan.scenario.node_count + machine_count - 1) / machine_count;
     plan.scenario.node_count = plan.scenario.nodes_per_machine * machine_count;
+  }
+  if (plan.scenario.data_node_count == 0)
+    plan.scenario.data_node_count = choose_data_node_count(plan.scenario.node_count);
+  if (plan.scenario.data_node_count > plan.scenario.node_count) {
+    return absl::InvalidArgumentError(fmt::format("data_node_count {} exceeds node_count {}",
+                                                  plan.scenario.data_node_count,
+                                                  plan.scenario.node_count));
   }
   for (Fault& fault : plan.scenario.faults) {
     if (fault.machine != 0) fault.node = (fault.machine - 1) * plan.scenario.nodes_per_machine + 1;

@@ -86,6 +86,10 @@ void add_cluster_options(CLI::App& command, RunOptions& options) {
       ->check(CLI::Range(1, 1000))
       ->excludes(connect);
   command
+      .add_option("--data-nodes", options.data_node_count, "Of those, the nodes that hold replicas")
+      ->check(CLI::Range(1, 1000))
+      ->excludes(connect);
+  command
       .add_option("--data-directory", options.data_directory,
                   "Directory that keeps their data and logs")
       ->excludes(connect);

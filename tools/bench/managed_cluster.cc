@@ -29,8 +29,14 @@ StatusOr<std::unique_ptr<ManagedCluster>> ManagedCluster::start_cluster(
                             .config_overrides = scenario.node_config,
                             .settings = scenario.settings};
   std::ranges::copy(options.node_config, std::back_inserter(local.config_overrides));
+  const size_t machine_count = (scenario.node_count - 1) / scenario.nodes_per_machine + 1;
   for (size_t index = 0; index < scenario.node_count; ++index) {
     local.nodes.push_back(cluster->make_node_options(index));
+    // The data nodes are dealt out to the machines in turn.
+    const size_t rank =
+        index % scenario.nodes_per_machine * machine_count + index / scenario.nodes_per_machine;
+    local.nodes.back().is_gateway_only =
+        scenario.data_node_count < scenario.node_count && rank >= scenario.data_node_count;
   }
   SUBSPACE_ASSIGN_OR_RETURN(cluster->nodes_, LocalCluster::open(std::move(local)));
   if (scenario.has_fault(FaultKind::kPartition)) {

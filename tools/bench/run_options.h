@@ -21,6 +21,7 @@ struct RunOptions {
   bool is_dry_run = false;
 
   std::optional<uint32_t> node_count;
+  std::optional<uint32_t> data_node_count;
   std::string data_directory;
   bool is_aged = false;
   std::string server_program;

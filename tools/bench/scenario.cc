@@ -136,6 +136,7 @@ void read_chat(TomlReader table, ChatSpec& chat) {
 
 void read_cluster(TomlReader table, Scenario& scenario) {
   table.read_integer("node_count", scenario.node_count, 1, 1000);
+  table.read_integer("data_node_count", scenario.data_node_count, 1, 1000);
   table.read_integer("nodes_per_machine", scenario.nodes_per_machine, 1, 1000);
   table.read_integer("machine_count", scenario.machine_count, 1, 1000);
   if (scenario.machine_count != 0 && scenario.nodes_per_machine != 1) {

@@ -231,6 +231,8 @@ struct Scenario {
   double max_bot_lag_ms = 100;
   // Zero leaves it to choose_node_count().
   uint32_t node_count = 0;
+  // Of those, the nodes that hold replicas. Zero leaves it to choose_data_node_count().
+  uint32_t data_node_count = 0;
   uint32_t nodes_per_machine = 1;
   // Unless it is zero, it determines nodes_per_machine, and node_count is rounded up to match.
   uint32_t machine_count = 0;

@@ -12,12 +12,6 @@ constexpr double kJumpReachFactor = 1.1;
 // A landing that waits for the feeds notices this late that its focus has gone.
 constexpr Milliseconds kMaxLandingIdleTime = 3s;
 
-Motion make_surface_motion(const v1::SurfacePoint& point) {
-  return {.position_mm = {point.x_mm(), point.y_mm(), point.z_mm()},
-          .body = BodyId(point.body_id()),
-          .is_landed = true};
-}
-
 }  // namespace
 
 FocusView::FocusView(ViewContext& context, const ViewerHost& host, const v1::Focus& focus,

@@ -29,6 +29,10 @@ class PlayerViewer final : public Viewer, private ViewOwner {
   size_t get_scene_size() const override {
     return view_ && view_->get_table() ? view_->get_table()->get_cursors().get_rows().size() : 0;
   }
+  const Motion* find_scene_centre() const override {
+    if (!view_ || !view_->get_table() || !view_->get_table()->get_scene()) return nullptr;
+    return &view_->get_table()->get_scene()->tube.reference;
+  }
   void append_output(UniverseTime time, std::string& frame) override;
   void prefetch_output(int level) const override;
 

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <cmath>
 
 #include "common/slot.h"
 #include "unit/node/cluster_fixture.h"
@@ -64,6 +65,49 @@ TEST_P(LoadedCluster, MovesPlayersToAddedGatewayOnlyNode) {
   for (const internal::ClusterStatus status = get_status(); const auto& node : status.nodes()) {
     EXPECT_NEAR(node.report().player_count(), 103, 35);
   }
+  expect_no_further_moves(simulation_, *cluster_);
+  verify_launches();
+}
+
+TEST_P(LoadedCluster, GroupsPlayersBySiteOnGatewayOnlyNodes) {
+  constexpr int kSiteCount = 100;
+  constexpr int kPlayerCount = 1000;
+  SimulatedClusterOptions cluster_options;
+  cluster_options.gateway_node_count = 3;
+  start_cluster(cluster_options);
+  Clients clients;
+  for (int index = 0; index < kPlayerCount; ++index) {
+    ClientOptions options = cluster_->make_client_options({PlayerId(100 + index)});
+    v1::SurfacePoint& point = *options.focus.mutable_surface_point();
+    point.set_body_id(kEarth.value);
+    const double y_mm = 5e8 * (index % 10 - 5);
+    const double z_mm = 5e8 * (index / 10 % 10 - 5);
+    point.set_x_mm(std::llround(std::sqrt(6.4e9 * 6.4e9 - y_mm * y_mm - z_mm * z_mm)));
+    point.set_y_mm(std::llround(y_mm));
+    point.set_z_mm(std::llround(z_mm));
+    clients.push_back(std::make_unique<BlockingClient>(cluster_->make_client_runtime(), options));
+    clients.back()->log_in().value();
+  }
+  // A site has one table on each gateway that serves it.
+  const auto expect_grouped_players = [&] {
+    ViewStatistics total;
+    for (const NodeId node : {NodeId(4), NodeId(5), NodeId(6)}) {
+      const ViewStatistics statistics =
+          cluster_->find_node(node)->find_gateway_services()->views.get_statistics();
+      total.viewer_count += statistics.viewer_count;
+      total.table_count += statistics.table_count;
+    }
+    EXPECT_GE(total.viewer_count, kPlayerCount);
+    EXPECT_LT(total.table_count, kSiteCount * 1.5);
+  };
+  simulation_.run_for(30s);
+  expect_grouped_players();
+
+  cluster_->kill_node(NodeId(4));
+  simulation_.run_for(5s);
+  SUBSPACE_ASSERT_OK(cluster_->restart_node(NodeId(4)));
+  simulation_.run_for(60s);
+  expect_grouped_players();
   expect_no_further_moves(simulation_, *cluster_);
   verify_launches();
 }

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "gateway/affinity.h"
+#include "subspace/internal/peer.pb.h"
+
+namespace subspace {
+
+// Chooses a gateway-only node for a player, by rendezvous hashing with bounded loads. The **home**
+// of a site is its highest-ranking node. While the home is full or silent, each of the site's crews
+// goes to its own highest-ranking node that has room. A small population uses only the first
+// members. See journal/gateway-layout.md.
+class GatewayPool {
+ public:
+  void set_topology(const internal::Topology& topology);
+  // A node that is not listed gets no player.
+  void set_loads(const internal::GatewayLoads& loads);
+
+  bool is_empty() const { return members_.empty(); }
+  bool contains(NodeId node) const { return find_member(node) != nullptr; }
+  // True with at least as many members as data nodes, on at least three machines.
+  bool serves_all_players() const { return serves_all_players_; }
+  // Otherwise it serves its share of the sites.
+  bool serves(const Affinity& affinity) const;
+
+  // Both count the player at the node that they return, until the next set_loads().
+
+  // Empty if no member has room.
+  std::optional<NodeId> assign_node(const Affinity& affinity);
+  // For a player at the member `current`. Empty if the player should stay.
+  std::optional<NodeId> reassign_node(const Affinity& affinity, NodeId current);
+
+ private:
+  struct Member {
+    NodeId node;
+    bool is_ready = false;
+    uint32_t player_count = 0;
+    double pressure = 0;
+  };
+
+  struct Bound {
+    double player_ratio;
+    double pressure;
+  };
+
+  // The gaps between the ratios keep a player from moving back.
+  static constexpr Bound kMoveBound{.player_ratio = 1.02, .pressure = 0.05};
+  static constexpr Bound kLoginBound{.player_ratio = 1.04, .pressure = 0.9};
+  static constexpr Bound kCrowdBound{.player_ratio = 1.12, .pressure = 0.05};
+  // A node beyond it sends players away: any for its ratio, and those in crowds for its pressure.
+  static constexpr Bound kSheddingBound{.player_ratio = 1.15, .pressure = 0.7};
+
+  const Member* find_member(NodeId node) const;
+  bool is_active(const Member& member, const Affinity& affinity) const;
+  bool exceeds_mean(const Member& member, double player_ratio) const;
+  bool has_room(const Member& member, Bound bound) const;
+  Member& get_home(const Affinity& affinity);
+  Member* find_member_with_room(const Affinity& affinity, Bound bound);
+  std::optional<NodeId> add_player(Member* member);
+
+  // In the order of their ids.
+  std::vector<Member> members_;
+  size_t data_node_count_ = 0;
+  bool serves_all_players_ = false;
+  // Of the ready members.
+  size_t ready_count_ = 0;
+  uint64_t player_count_ = 0;
+};
+
+}  // namespace subspace
