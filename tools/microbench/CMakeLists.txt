@@ -16,3 +16,5 @@ target_link_libraries(shard_benchmark PRIVATE subspace_test_support mimalloc)
 target_sources(view_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests/unit/view/feed_cluster.cc)
 target_link_libraries(view_benchmark PRIVATE subspace_scene subspace_test_support mimalloc)
 target_link_libraries(bench_index_benchmark PRIVATE subspace_index)
+target_link_libraries(bench_node_benchmark PRIVATE subspace_shard subspace_scene
+  subspace_test_support mimalloc)

@@ -1,0 +1,291 @@
+// One of four data nodes under the updates and scenes of scenarios/steady.toml at full size, in
+// simulated time. It has no debris, no replication and no sockets. Run it from the repository root.
+
+#include <ctime>
+#include <deque>
+#include <set>
+
+#include <benchmark/benchmark.h>
+
+#include "bench/vessels.h"
+#include "feed/flow_control.h"
+#include "scene/feed_server.h"
+#include "shard/payload_patch.h"
+#include "shard/shard.h"
+#include "storage/rocksdb_store.h"
+#include "subspace/internal/feed.pb.h"
+#include "support/simulated_machine.h"
+#include "support/temporary_directory.h"
+
+namespace subspace::bench {
+namespace {
+
+constexpr uint32_t kShardCount = 24;
+constexpr uint32_t kReplicaCount = 18;
+constexpr uint32_t kServedShardCount = 12;
+constexpr uint32_t kGatewayCount = 12;
+constexpr uint32_t kFeedCount = 6;
+constexpr Milliseconds kRoundInterval = 8ms;
+constexpr int64_t kRoundsPerSecond = 1s / kRoundInterval;
+// Every second round.
+constexpr int kOpenedSceneCount = 7;
+
+struct Replica final : ReadableShard {
+  ClusterTime get_log_time() const override { return shard->get_context().now; }
+  ClusterTime get_resolved_time() const override { return get_log_time(); }
+  bool has_intent(VesselId) const override { return false; }
+  void pass_read_barrier(Callback<void(bool)> on_done) override { on_done(true); }
+
+  std::unique_ptr<Shard> shard;
+  std::vector<std::string> commands;
+};
+
+// Gateways that discard their input and return its credit.
+struct Gateways final : PeerNetwork {
+  NodeId get_local_node() const override { return NodeId(kGatewayCount); }
+  void set_handler(Service, PeerHandler* handler) override { server = handler; }
+  void send(NodeId peer, Service service, const google::protobuf::MessageLite&) override {
+    send_bytes(peer, service, {});
+  }
+  void send_bytes(NodeId peer, Service, std::string_view) override {
+    internal::FeedCredit& credit = *get_request(peer.value).mutable_credit();
+    credit.set_applied_update_count(credit.applied_update_count() + 1);
+  }
+  bool is_link_up(NodeId) const override { return true; }
+  size_t get_queued_bytes(NodeId) const override { return 0; }
+
+  internal::FeedRequest& get_request(size_t gateway) { return *messages[gateway].mutable_feed(); }
+  void send_requests() {
+    for (uint32_t gateway = 0; gateway < kFeedCount; ++gateway) {
+      get_request(gateway).mutable_credit()->set_window_bytes(kMaxFeedWindowBytes);
+      const std::string encoded = std::exchange(messages[gateway], {}).SerializeAsString();
+      SUBSPACE_CHECK(server->on_message(NodeId(gateway), encoded));
+    }
+  }
+
+  PeerHandler* server = nullptr;
+  std::array<internal::FeedServerMessage, kFeedCount> messages;
+};
+
+struct Pilot {
+  Flight flight;
+  SubspaceId subspace;
+  Activity activity;
+  UpdateCommand command;
+};
+
+struct Scene {
+  const BotPlan* bot;
+  uint64_t id = 0;
+};
+
+class DataNode {
+ public:
+  explicit DataNode(int64_t checkpoint_interval_s)
+      : rounds_per_checkpoint_(checkpoint_interval_s * kRoundsPerSecond / kReplicaCount) {
+    settings_.set_shard_count(kShardCount);
+    history_.emplace(machine_.get_loop(), *store_, machine_.get_file_system(),
+                     SolarSystem::get_built_in(), make_history_options(settings_));
+    server_.emplace(machine_.get_loop(), gateways_, *history_, settings_);
+    for (uint16_t index = 0; index < kReplicaCount; ++index) add_replica(ShardId(index));
+    for (uint32_t gateway = 0; gateway < kFeedCount; ++gateway) {
+      internal::FeedRequest& request = gateways_.get_request(gateway);
+      for (uint32_t shard = 0; shard < kServedShardCount; ++shard) request.add_opened_shards(shard);
+      request.set_ends_reopening(true);
+    }
+    std::set<std::pair<uint32_t, SubspaceId>> viewpoints;
+    for (const BotPlan& bot : plan_.bots) {
+      add_player(bot);
+      if (get_gateway(bot) < kFeedCount && viewpoints.emplace(bot.site_index, bot.subspace).second)
+        reopen_scene(scenes_.emplace_back(&bot));
+    }
+  }
+
+  void run_round() {
+    now_ = now_ + kRoundInterval;
+    ++round_;
+    for (Pilot* pilot : std::exchange(due_pilots_[round_ % due_pilots_.size()], {}))
+      send_update(*pilot);
+    measure_cpu("apply", [&] {
+      for (Replica& replica : replicas_) apply_commands(replica);
+    });
+    if (round_ % 2 == 0) {
+      for (int count = 0; count < kOpenedSceneCount; ++count)
+        reopen_scene(scenes_[random_.draw_index(scenes_.size())]);
+      measure_cpu("feeds", [&] { gateways_.send_requests(); });
+    }
+    measure_cpu("feeds", [&] { simulation_.run_for(kRoundInterval); });
+    if (round_ % rounds_per_checkpoint_ == 0)
+      write_checkpoint(round_ / rounds_per_checkpoint_ % kReplicaCount);
+  }
+
+  SceneStatistics get_statistics() const { return server_->get_statistics(); }
+  std::map<std::string, double> take_cpu_seconds() { return std::exchange(cpu_seconds_, {}); }
+
+ private:
+  static uint32_t get_gateway(const BotPlan& bot) { return bot.site_index % kGatewayCount; }
+  static size_t get_replica_index(PlayerId player) {
+    return get_shard(get_slot(player), kShardCount).value;
+  }
+
+  void measure_cpu(const std::string& name, const auto& work,
+                   clockid_t clock = CLOCK_THREAD_CPUTIME_ID) {
+    const auto read_clock = [clock] {
+      timespec time{};
+      clock_gettime(clock, &time);
+      return static_cast<double>(time.tv_sec) + 1e-9 * static_cast<double>(time.tv_nsec);
+    };
+    const double start_s = read_clock();
+    work();
+    cpu_seconds_[name] += read_clock() - start_s;
+  }
+
+  void add_replica(ShardId id) {
+    Replica& replica = replicas_.emplace_back();
+    replica.shard =
+        Shard::load(id, settings_, history_->get_solar_system(), history_->get_options(), *store_)
+            .value();
+    replica.shard->start(*history_, now_);
+    replica.shard->set_observer(&*server_);
+    server_->on_shard_opened(id, replica);
+  }
+
+  void apply_commands(Replica& replica) {
+    const std::vector<std::string_view> commands(replica.commands.begin(), replica.commands.end());
+    SUBSPACE_CHECK(replica.shard->apply_entry(now_, commands).ok());
+    replica.commands.clear();
+  }
+
+  void add_player(const BotPlan& bot) {
+    const PlayerId player(bot.index + 1);
+    if (get_replica_index(player) >= kReplicaCount) return;
+    Replica& replica = replicas_[get_replica_index(player)];
+    now_ = now_ + 1ms;
+    replica.commands = {encode_command({}, LoginCommand{player, 1, 0, bot.subspace})};
+    apply_commands(replica);
+    const uint64_t login_id = replica.shard->get_players().accounts.get(player).login_id;
+
+    const UniverseTime time = get_subspace_time(bot.subspace, now_);
+    const Flight flight(plan_.sites[bot.site_index], time, Random(bot.index));
+    v1::Request request;
+    *request.mutable_launch() =
+        draw_ship_launch(plan_.scenario.universe, flight.get_motion(), random_);
+    request.mutable_launch()->set_stamp(time.value);
+    request.mutable_launch()->mutable_vessel()->clear_definition();
+    request.mutable_launch()->mutable_vessel()->mutable_state()->set_payload(payload_);
+    replica.commands = {encode_command({}, RequestCommand{{player, 1, 1}, login_id, request})};
+    apply_commands(replica);
+    const VesselId vessel = make_vessel_id(get_slot(player), now_.value << 6);
+    SUBSPACE_CHECK(replica.shard->get_controls().find_pilot(vessel) == player);
+
+    const size_t percentile = random_.draw_index(100);
+    if (percentile >= 50) return;
+    Activity activity = percentile < 20 ? Activity::kThrusting : Activity::kCoasting;
+    if (percentile < 5) activity = Activity::kCloseFlying;
+    pilots_.push_back({flight, bot.subspace, activity, {player, 1, login_id, true, {vessel}}});
+    due_pilots_[random_.draw_index(5 * kRoundsPerSecond)].push_back(&pilots_.back());
+  }
+
+  void send_update(Pilot& pilot) {
+    VesselUpdate& update = pilot.command.update;
+    const UniverseTime time = get_subspace_time(pilot.subspace, now_);
+    Milliseconds interval = pilot.activity == Activity::kThrusting ? 200ms : 50ms;
+    if (pilot.activity == Activity::kCoasting) {
+      interval = 5s;
+      pilot.flight.coast_to(time);
+    } else {
+      pilot.flight.apply_thrust(time, get_acceleration(pilot.activity), 0.3, 20);
+    }
+    due_pilots_[(round_ + interval / kRoundInterval) % due_pilots_.size()].push_back(&pilot);
+
+    std::string patch;
+    std::generate_n(payload_.begin(), 8,
+                    [&] { return static_cast<char>(random_.draw_index(256)); });
+    encode_payload_patch(payload_, 1, patch);
+    update.motion = pilot.flight.get_motion();
+    update.attitude = pilot.flight.draw_attitude();
+    update.payload = patch;
+    ++update.update_number;
+    replicas_[get_replica_index(pilot.command.player)].commands.push_back(
+        encode_command({}, pilot.command));
+  }
+
+  // Two of three scenes are for a landing, which awaits a barrier.
+  void reopen_scene(Scene& scene) {
+    internal::FeedRequest& request = gateways_.get_request(get_gateway(*scene.bot));
+    const uint64_t old_id = std::exchange(scene.id, ++last_scene_id_);
+    const UniverseTime time = get_subspace_time(scene.bot->subspace, now_);
+    internal::OpenSubscription& opened = *request.add_opened_subscriptions();
+    opened.set_subscription_id(scene.id);
+    opened.set_start_time(time.value);
+    opened.set_end_time((time + 125s).value);
+    encode_motion(plan_.sites[scene.bot->site_index].make_motion_at(time),
+                  *opened.mutable_centre());
+    opened.set_centre_epoch(time.value);
+    opened.set_radius_m(29e3);
+    opened.set_member_limit(1024);
+    if (old_id == 0) return;
+    request.add_closed_subscription_ids(old_id);
+    if (scene.id % 3 == 0) return;
+    request.mutable_barrier()->set_barrier_id(scene.id);
+    request.mutable_barrier()->add_subscription_ids(scene.id);
+  }
+
+  void write_checkpoint(size_t replica_index) {
+    Checkpoint checkpoint;
+    measure_cpu("capture",
+                [&] { checkpoint = replicas_[replica_index].shard->begin_checkpoint(); });
+    measure_cpu("store", [&] {
+      WriteBatch batch;
+      SUBSPACE_CHECK(checkpoint.encode(*store_, batch).ok() && store_->write(batch).ok());
+    });
+    measure_cpu("capture", [&] { checkpoint.on_written(); });
+    if (replica_index > 0) return;
+    measure_cpu("flush", [&] { SUBSPACE_CHECK(store_->flush().ok()); }, CLOCK_PROCESS_CPUTIME_ID);
+  }
+
+  const int64_t rounds_per_checkpoint_;
+  const Plan plan_ = make_plan(read_scenario("scenarios/steady.toml").value(), 1);
+  Random random_{1};
+  v1::Settings settings_;
+  TemporaryDirectory directory_;
+  std::unique_ptr<KeyValueStore> store_ = open_rocksdb_store(directory_.get_path(), {}).value();
+  Simulation simulation_;
+  SimulatedMachine machine_{simulation_, "node"};
+  std::optional<History> history_;
+  std::deque<Replica> replicas_;
+  Gateways gateways_;
+  std::optional<FeedServer> server_;
+
+  ClusterTime now_;
+  int64_t round_ = 0;
+  std::string payload_ = std::string(128, 'x');
+  std::deque<Pilot> pilots_;
+  std::array<std::vector<Pilot*>, 1024> due_pilots_;
+  std::vector<Scene> scenes_;
+  uint64_t last_scene_id_ = 0;
+  std::map<std::string, double> cpu_seconds_;
+};
+
+// The argument is the checkpoint interval in seconds. Counters are in cores, or per second.
+void run_data_node(benchmark::State& state) {
+  DataNode node(state.range(0));
+  for (int64_t round = 0; round < (5 + state.range(0)) * kRoundsPerSecond; ++round)
+    node.run_round();
+  node.take_cpu_seconds();
+  const SceneStatistics start = node.get_statistics();
+  while (state.KeepRunning()) node.run_round();
+
+  const double duration_s = static_cast<double>(state.iterations()) / kRoundsPerSecond;
+  for (const auto& [name, cpu_s] : node.take_cpu_seconds())
+    state.counters[name] = cpu_s / duration_s;
+  const auto get_rate = [&](uint64_t SceneStatistics::* count) {
+    return static_cast<double>(node.get_statistics().*count - start.*count) / duration_s;
+  };
+  state.counters["matches"] = get_rate(&SceneStatistics::match_query_count);
+  state.counters["versions"] = get_rate(&SceneStatistics::sent_version_count);
+}
+BENCHMARK(run_data_node)->Arg(10)->Arg(20)->Iterations(20 * kRoundsPerSecond);
+
+}  // namespace
+}  // namespace subspace::bench
