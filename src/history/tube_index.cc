@@ -24,15 +24,21 @@ constexpr size_t kMaxSmallQueryCandidateCount = 1024;
 constexpr size_t kContactTestsPerSlice = 128;
 constexpr size_t kMaxWaitingQueryCount = 65536;
 
-std::vector<VesselContact> merge_matches(const std::vector<IndexMatch>& matches,
-                                         const std::vector<ShardId>& shards, uint32_t shard_count) {
+// A predicate for the vessels of `shards`.
+auto make_shard_filter(const std::vector<ShardId>& shards, uint32_t shard_count) {
   std::vector<bool> is_selected(shard_count);
   for (const ShardId shard : shards) is_selected[shard.value] = true;
+  return [is_selected = std::move(is_selected), shard_count](VesselId vessel) {
+    return is_selected[get_shard(get_slot(vessel), shard_count).value];
+  };
+}
+
+std::vector<VesselContact> merge_matches(const std::vector<IndexMatch>& matches,
+                                         const std::vector<ShardId>& shards, uint32_t shard_count) {
+  const auto is_selected = make_shard_filter(shards, shard_count);
   std::vector<VesselContact> contacts;
   for (const IndexMatch& match : matches) {
-    if (is_selected[get_shard(get_slot(match.vessel), shard_count).value]) {
-      contacts.push_back({match.vessel, match.first_contact});
-    }
+    if (is_selected(match.vessel)) contacts.push_back({match.vessel, match.first_contact});
   }
   std::ranges::sort(contacts, {}, [](const VesselContact& contact) {
     return std::pair(contact.vessel, contact.first_contact);
@@ -52,6 +58,7 @@ TubeIndex::TubeIndex(EventLoop& loop, KeyValueStore& store, FileSystem& files,
       heads_(loop, system),
       closed_(loop, store, files, system, options,
               [this](const Status& status) { finish_load(status); }),
+      stale_vessels_(system, options.shard_count),
       refresh_timer_(
           loop, [this] { refresh_slice(); }, SchedulingClass::kLanding),
       resume_timer_(
@@ -76,12 +83,9 @@ void TubeIndex::mark_stale(const Version& head) {
   if (is_new) add_refresh_debt(1);
   // Any other event may end the vessel's tubes, which queries should not go on finding.
   const bool has_band = is_new || !head.is_event();
-  OrbitBand& band = stale_vessels_.find_or_insert(head.vessel).band;
-  if (has_band) {
-    band.extend(make_orbit_band(system_, head.motion, head.stamp));
-  } else {
-    band.extend(make_unbounded_band(head.stamp));
-  }
+  stale_vessels_.extend_band(head.vessel, has_band
+                                              ? make_orbit_band(system_, head.motion, head.stamp)
+                                              : make_unbounded_band(head.stamp));
   if (!refresh_timer_.is_running()) refresh_timer_.start(kRefreshInterval);
 }
 
@@ -102,10 +106,8 @@ void TubeIndex::refresh_slice() {
   size_t count = std::min(refresh_debt_, kDrainingRefreshSliceSize);
   refresh_debt_ -= count;
   if (count == 0) count = kRefreshSliceSize;
-  for (; count > 0 && stale_vessels_.get_size() > 0; --count) {
-    if (++refresh_index_ >= stale_vessels_.get_size()) refresh_index_ = 0;
-    refresh_vessel(stale_vessels_.get_vessel(refresh_index_));
-  }
+  for (; count > 0 && stale_vessels_.get_size() > 0; --count)
+    refresh_vessel(stale_vessels_.choose_next_vessel());
   if (!has_backlog()) refresh_debt_ = 0;
   if (stale_vessels_.get_size() > 0)
     refresh_timer_.start(refresh_debt_ > 0 ? 0ms : kRefreshInterval);
@@ -155,12 +157,12 @@ void TubeIndex::start_query(WaitingQuery request) {
 
   const Tube tube = make_query_tube(request.scene);
   const bool must_be_small = request.size == QuerySize::kSmall;
-  std::vector<VesselId> stale_vessels = stale_vessels_.find_vessels(system_, tube);
+  std::vector<VesselId> stale_vessels = stale_vessels_.find_vessels(tube, request.shards);
   if (must_be_small && stale_vessels.size() > kMaxSmallQueryCandidateCount) return refuse();
   if (!refresh_for_query(std::move(stale_vessels))) return postpone();
 
   IndexQuery query(system_, tube, kMaxSmallQueryCandidateCount);
-  heads_.run_query(query);
+  heads_.run_query(query, make_shard_filter(request.shards, options_.shard_count));
   std::vector<IndexEntry> untested_entries = query.take_untested_entries();
   // Replaced entries count as candidates too, so few may be left.
   if (untested_entries.size() <= kMaxSmallQueryCandidateCount / 2) {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <deque>
-#include <variant>
 #include <vector>
 
 #include "common/hash_map.h"
@@ -31,9 +30,7 @@ class TubeIndex {
   // The vessel's current tubes are fetched before the next query that `head` may meet. Until then
   // the tubes in the index cover the versions up to the previous refresh.
   void mark_stale(const Version& head);
-  void prefetch_vessels(std::span<const VesselId> vessels) const {
-    stale_vessels_.prefetch_vessels(vessels);
-  }
+  const BandTable& get_stale_vessels() const { return stale_vessels_; }
   ClosedTubeIndex& get_closed_tubes() { return closed_; }
 
   void find_vessels(const Tube& scene, std::vector<ShardId> shards, ContactCallback on_done,
@@ -84,8 +81,7 @@ class TubeIndex {
   ClosedTubeIndex closed_;
 
   // Each band covers the versions since the vessel was last refreshed.
-  BandTable<std::monostate> stale_vessels_;
-  size_t refresh_index_ = 0;
+  BandTable stale_vessels_;
   // How many vessels of a backlog to refresh without delay. Queries and new vessels add to it, and
   // updates do not: their vessels would be stale again before anything reads them.
   size_t refresh_debt_ = 0;

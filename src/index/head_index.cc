@@ -45,12 +45,12 @@ void HeadIndex::erase_range(VesselRange range) {
 
 std::vector<IndexMatch> HeadIndex::find_matches(const Tube& query) const {
   IndexQuery index_query(system_, query);
-  run_query(index_query);
+  run_query(index_query, [](VesselId) { return true; });
   return index_query.take_matches();
 }
 
-void HeadIndex::run_query(IndexQuery& query) const {
-  query.search_levels(*levels_->get_levels(), make_level(active_));
+void HeadIndex::run_query(IndexQuery& query, absl::FunctionRef<bool(VesselId)> is_selected) const {
+  query.search_levels(*levels_->get_levels(), make_level(active_), is_selected);
 }
 
 }  // namespace subspace

@@ -4,6 +4,8 @@
 #include <span>
 #include <vector>
 
+#include <absl/functional/function_ref.h>
+
 #include "common/event_loop.h"
 #include "index/index_entry.h"
 
@@ -36,7 +38,8 @@ class HeadIndex {
 
   // The entries for which find_first_contact(query, entry) holds, in no particular order.
   std::vector<IndexMatch> find_matches(const Tube& query) const;
-  void run_query(IndexQuery& query) const;
+  // Leaves out the vessels for which `is_selected` returns false.
+  void run_query(IndexQuery& query, absl::FunctionRef<bool(VesselId)> is_selected) const;
 
  private:
   const SolarSystem& system_;

@@ -3,8 +3,8 @@
 #include <span>
 #include <vector>
 
-#include "common/id_map.h"
-#include "common/prefetch.h"
+#include "common/dense_id_map.h"
+#include "common/slot.h"
 #include "index/probe.h"
 
 namespace subspace {
@@ -31,78 +31,40 @@ struct OrbitBand {
 
 OrbitBand make_unbounded_band(UniverseTime stamp);
 OrbitBand make_orbit_band(const SolarSystem& system, const Motion& motion, UniverseTime stamp);
-// The indexes of at least the bands that `query` meets.
-std::vector<uint32_t> find_bands(const SolarSystem& system, std::span<const OrbitBand> bands,
-                                 const Tube& query);
 
-// Recently written vessels, each with a band and a value. The bands are contiguous, so a query
-// scans thousands in microseconds. Insertion and erasure invalidate all entries.
-template <typename Value>
+// Recently written vessels, each with a band. The bands of a shard are contiguous, so a query scans
+// thousands in microseconds.
 class BandTable {
  public:
-  struct Entry {
-    OrbitBand& band;
-    Value& value;
-  };
+  BandTable(const SolarSystem& system, uint32_t shard_count)
+      : system_(system), shards_(shard_count) {}
 
-  size_t get_size() const { return bands_.size(); }
-  VesselId get_vessel(size_t index) const { return rows_[index].vessel; }
+  size_t get_size() const { return size_; }
 
-  // The first step, which waits for no load.
-  void prefetch_indexes(std::span<const VesselId> vessels) const {
-    for (const VesselId vessel : vessels) indexes_.prefetch(vessel);
-  }
+  // The first waits for no load, and the second for those of the first.
+  void prefetch_indexes(std::span<const VesselId> vessels) const;
+  void prefetch_bands(std::span<const VesselId> vessels) const;
 
-  void prefetch_vessels(std::span<const VesselId> vessels) const {
-    prefetch_indexes(vessels);
-    for (const VesselId vessel : vessels) {
-      const uint32_t* index = indexes_.find(vessel);
-      if (index == nullptr) continue;
-      prefetch_object(&bands_[*index]);
-      if constexpr (!std::is_empty_v<Value>) prefetch_object(&rows_[*index]);
-    }
-  }
+  // Inserts `vessel` if it is absent.
+  void extend_band(VesselId vessel, const OrbitBand& band);
+  // `vessel` is present.
+  void erase_vessel(VesselId vessel);
+  // Successive calls cycle through the table, which must not be empty.
+  VesselId choose_next_vessel();
 
-  const Value* find_value(VesselId vessel) const {
-    const uint32_t* index = indexes_.find(vessel);
-    return index == nullptr ? nullptr : &rows_[*index].value;
-  }
-
-  // A new entry has an empty band.
-  Entry find_or_insert(VesselId vessel) {
-    if (const uint32_t* index = indexes_.find(vessel)) return {bands_[*index], rows_[*index].value};
-    indexes_[vessel] = bands_.size();
-    rows_.push_back({vessel});
-    return {bands_.emplace_back(), rows_.back().value};
-  }
-
-  void erase_vessel(VesselId vessel) {
-    const uint32_t index = *indexes_.find(vessel);
-    indexes_[rows_.back().vessel] = index;
-    indexes_.erase(vessel);
-    bands_[index] = bands_.back();
-    bands_.pop_back();
-    if (index + 1 < rows_.size()) rows_[index] = std::move(rows_.back());
-    rows_.pop_back();
-  }
-
-  std::vector<VesselId> find_vessels(const SolarSystem& system, const Tube& query) const {
-    std::vector<VesselId> vessels;
-    for (const uint32_t index : find_bands(system, bands_, query))
-      vessels.push_back(rows_[index].vessel);
-    return vessels;
-  }
+  // At least the vessels of `shards` whose bands `query` meets.
+  std::vector<VesselId> find_vessels(const Tube& query, std::span<const ShardId> shards) const;
 
  private:
-  struct VesselRow {
-    VesselId vessel;
-    [[no_unique_address]] Value value{};
-  };
+  size_t get_shard_index(VesselId vessel) const {
+    return get_shard(get_slot(vessel), shards_.size()).value;
+  }
 
-  // Parallel.
-  std::vector<OrbitBand> bands_;
-  std::vector<VesselRow> rows_;
-  IdMap<VesselId, uint32_t> indexes_;
+  const SolarSystem& system_;
+  std::vector<DenseIdMap<VesselId, OrbitBand>> shards_;
+  size_t size_ = 0;
+  size_t next_shard_index_ = 0;
+  size_t next_vessel_index_ = 0;
 };
 
 }  // namespace subspace

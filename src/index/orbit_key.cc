@@ -33,7 +33,9 @@ void set_phase(OrbitKey& key, const Conic& conic, double mu, double eccentricity
   const double adjacent = std::sqrt(1 - eccentricity * eccentricity) + distance * beta / mu;
   const Vector3 rotated =
       rotate_about_z({x, y, 0}, {adjacent * adjacent - e_sin * e_sin, -2 * adjacent * e_sin});
-  const double longitude = std::atan2(rotated.y, rotated.x) - e_sin;
+  // The key holds a float, and atan2 of doubles costs several times as much.
+  const double longitude =
+      std::atan2(static_cast<float>(rotated.y), static_cast<float>(rotated.x)) - e_sin;
 
   key.phase_factor = beta * root * (1e-3 / kTwoPi);
   const double turns = key.phase_factor * static_cast<double>(epoch.value);

@@ -47,14 +47,16 @@ void IndexQuery::test_entry(const IndexEntry& entry) {
     matches_.push_back({entry.vessel, entry.tube.interval, *time});
 }
 
-void IndexQuery::search_levels(std::span<const Level> levels, const Level& newest) {
+void IndexQuery::search_levels(std::span<const Level> levels, const Level& newest,
+                               absl::FunctionRef<bool(VesselId)> is_selected) {
   for (; !levels.empty(); levels = levels.subspan(1)) {
     search_source(*levels.front().source, [&](const IndexEntry& entry) {
-      return is_live(entry, levels) && !newest.replaces(entry.vessel);
+      return is_selected(entry.vessel) && is_live(entry, levels) && !newest.replaces(entry.vessel);
     });
   }
-  search_source(*newest.source,
-                [&](const IndexEntry& entry) { return is_live(entry, {&newest, 1}); });
+  search_source(*newest.source, [&](const IndexEntry& entry) {
+    return is_selected(entry.vessel) && is_live(entry, {&newest, 1});
+  });
 }
 
 }  // namespace subspace

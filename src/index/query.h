@@ -18,8 +18,9 @@ class IndexQuery {
 
   void search_source(const CandidateSource& source,
                      absl::FunctionRef<bool(const IndexEntry&)> is_eligible);
-  // Searches the live entries of `levels` and `newest`.
-  void search_levels(std::span<const Level> levels, const Level& newest);
+  // Searches the live entries of `levels` and `newest` whose vessels are selected.
+  void search_levels(std::span<const Level> levels, const Level& newest,
+                     absl::FunctionRef<bool(VesselId)> is_selected);
 
   void test_entry(const IndexEntry& entry);
 

@@ -65,10 +65,11 @@ bool ServedFeed::handle_request(const internal::FeedRequest& request) {
   return true;
 }
 
-void ServedFeed::add_write(AppliedWrite& write) {
+void ServedFeed::add_write(AppliedWrite& write, bool may_be_member) {
   if (state_ != State::kServing) return;
   loader_.record_write(*write.get_version());
-  members_.add_write(write);
+  members_.set_log_time(write.get_log_time());
+  if (may_be_member) members_.add_write(write);
 }
 
 void ServedFeed::on_entry_applied() {

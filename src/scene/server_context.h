@@ -1,12 +1,14 @@
 #pragma once
 
 #include <algorithm>
+#include <vector>
 
 #include "cluster/peer_network.h"
 #include "history/history.h"
 #include "scene/matching/write_matcher.h"
 #include "scene/replica_table.h"
 #include "scene/scene_statistics.h"
+#include "scene/stream/feed_mask_cache.h"
 #include "subspace/internal/feed.pb.h"
 
 namespace subspace {
@@ -23,6 +25,8 @@ struct FeedServerContext {
   History& history;
   ReplicaTable replicas;
   WriteMatcher matcher;
+  // By shard id.
+  std::vector<FeedMaskCache> feed_masks;
   SceneStatistics statistics;
   const size_t congestion_bytes = std::min(network.get_congestion_bytes(), size_t{512} << 10);
 };

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <type_traits>
 #include <utility>
 #include <vector>
 
 #include "common/check.h"
+#include "common/dense_id_map.h"
 #include "common/hash_map.h"
 #include "common/id_map.h"
 #include "common/prefetch.h"
@@ -49,8 +51,10 @@ class RecordMap final : private RecordTable {
     return entry == nullptr ? nullptr : &entry->value;
   }
 
-  // Waits for no load, and covers most records.
+  // Waits for no load, and covers most records of up to kMaxInlineValueBytes.
   void prefetch_record(const Key& key) const { entries_.prefetch(key); }
+  // The second step for a larger record.
+  void prefetch_large_record(const Key& key) const { entries_.prefetch_value(key); }
 
   const Value& get(const Key& key) const {
     const Value* value = find(key);
@@ -86,12 +90,17 @@ class RecordMap final : private RecordTable {
   }
 
  private:
+  static constexpr size_t kMaxInlineValueBytes = 64;
+
   struct Entry {
     Value value{};
     bool is_dirty = false;
     // A record that is created and erased between two checkpoints never reaches the store.
     bool is_stored = false;
   };
+
+  using IdEntries = std::conditional_t<sizeof(Value) <= kMaxInlineValueBytes, IdMap<Key, Entry>,
+                                       DenseIdMap<Key, Entry>>;
 
   Value& mark_dirty(const Key& key, Entry& entry) {
     if (!std::exchange(entry.is_dirty, true)) dirty_keys_.push_back(key);
@@ -120,8 +129,7 @@ class RecordMap final : private RecordTable {
     }
   }
 
-  std::conditional_t<kIsInstance<Key, StrongType>, IdMap<Key, Entry>, CompositeKeyMap<Key, Entry>>
-      entries_;
+  std::conditional_t<kIsInstance<Key, StrongType>, IdEntries, CompositeKeyMap<Key, Entry>> entries_;
   std::vector<Key> dirty_keys_;
   std::vector<Key> erased_keys_;
 };

@@ -1,5 +1,7 @@
 #include "shard/session_state.h"
 
+#include "common/prefetch.h"
+
 namespace subspace {
 
 UpdateWindow* SessionState::find_update_window(uint64_t window_client_id) {
@@ -20,5 +22,21 @@ bool PlayerTables::is_idle(PlayerId player) const {
 
 PlayerTables::PlayerTables(RecordSet& records)
     : accounts(records, RecordKind::kAccount), sessions(records, RecordKind::kSession) {}
+
+// Each pass follows one pointer of every player, so that the cache misses of a pass overlap.
+void PlayerTables::prefetch_players(std::span<const PlayerId> players) const {
+  for (const PlayerId player : players) {
+    sessions.prefetch_record(player);
+    accounts.prefetch_record(player);
+  }
+  for (const PlayerId player : players) {
+    sessions.prefetch_large_record(player);
+    accounts.prefetch_large_record(player);
+  }
+  for (const PlayerId player : players) {
+    if (const SessionState* session = sessions.find(player))
+      prefetch_object(session->past_clocks.data());
+  }
+}
 
 }  // namespace subspace

@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <span>
 #include <vector>
 
 #include "shard/account.h"
@@ -94,6 +95,8 @@ struct PlayerTables {
   bool has_connection(PlayerId player, uint64_t login_id) const;
   // True if the player is offline and has no pending request.
   bool is_idle(PlayerId player) const;
+  // Loads into the CPU cache what the updates of `players` read.
+  void prefetch_players(std::span<const PlayerId> players) const;
 
   RecordMap<PlayerId, Account> accounts;
   RecordMap<PlayerId, SessionState> sessions;

@@ -91,16 +91,15 @@ Status Shard::apply_batch(std::span<const std::string_view> commands) {
   };
   absl::InlinedVector<DecodedUpdate, kBatchSize> updates(commands.size());
   absl::InlinedVector<VesselId, kBatchSize> updated_vessels;
-  PlayerId previous_pilot;
+  absl::InlinedVector<PlayerId, kBatchSize> pilots;
   for (size_t index = 0; index < commands.size(); ++index) {
     auto& [origin, command, is_update] = updates[index];
     is_update = decode_update_command(commands[index], origin, command);
     if (!is_update) continue;
     updated_vessels.push_back(command.update.vessel);
-    if (std::exchange(previous_pilot, command.player) == command.player) continue;
-    players_.sessions.prefetch_record(command.player);
-    players_.accounts.prefetch_record(command.player);
+    if (pilots.empty() || pilots.back() != command.player) pilots.push_back(command.player);
   }
+  players_.prefetch_players(pilots);
   if (!updated_vessels.empty()) vessel_table_.prefetch_vessels(updated_vessels);
   for (size_t index = 0; index < commands.size(); ++index) {
     if (updates[index].is_update) {

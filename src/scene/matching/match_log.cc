@@ -7,8 +7,8 @@
 namespace subspace {
 namespace {
 
-// 12 MiB.
-constexpr size_t kMaxEntryCount = 100'000;
+// 24 MiB. A node that applies the updates of 45,000 players appends about 20,000 a second.
+constexpr size_t kMaxEntryCount = 200'000;
 
 }  // namespace
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <deque>
+#include <boost/container/deque.hpp>
 
 #include "common/ids.h"
 #include "index/tube.h"
@@ -33,7 +33,10 @@ class MatchLog {
   const Entry& get_entry(uint64_t index) const { return entries_[index - first_index_]; }
 
  private:
-  std::deque<Entry> entries_;
+  // A std::deque would allocate a block for every four entries.
+  boost::container::deque<Entry, void,
+                          boost::container::deque_options_t<boost::container::block_size<128>>>
+      entries_;
   uint64_t first_index_ = 0;
   ClusterTime time_;
   ClusterTime incomplete_through_;

@@ -6,6 +6,7 @@
 #include "common/time_slice.h"
 #include "feed/lag_bounds.h"
 #include "orbit/propagation.h"
+#include "orbit/written_state.h"
 
 namespace subspace {
 namespace {
@@ -23,6 +24,37 @@ constexpr double kMaxDeviationM = 200;
 
 bool has_position(const Version& version) {
   return !version.is_removal() && !version.attributes->is_docked();
+}
+
+// The distance between two states, plus its growth within kMaxUpdateGap.
+double measure_separation(const StateVector& first, const StateVector& second) {
+  return norm(first.position - second.position) +
+         to_seconds(kMaxUpdateGap) * norm(first.velocity - second.velocity);
+}
+
+// An upper bound on the separation at `time` of `motion` from `reference`, which has no thrust.
+double bound_separation(const SolarSystem& system, const Motion& reference, const Motion& motion,
+                        UniverseTime time) {
+  // Within this fraction of the radius, gravity is taken as constant, and its gradient bounds the
+  // error. The factor exceeds 2 / (1 - kMaxReach)^3.
+  constexpr double kMaxReach = 0.01;
+  constexpr double kGradientFactor = 2.1;
+  if (!reference.is_landed && time == motion.epoch && time >= reference.epoch) {
+    const auto [position, velocity] = get_written_state(reference);
+    const double elapsed_s = to_seconds(time - reference.epoch);
+    const double radius = norm(position);
+    const double gravity_per_metre =
+        system.get_body(reference.body).mu / (radius * radius * radius);
+    const double gradient = kGradientFactor * gravity_per_metre;
+    const double reach_m = (norm(velocity) + gradient * radius * elapsed_s) * elapsed_s;
+    if (reach_m <= kMaxReach * radius) {
+      const Vector3 gain = position * (-gravity_per_metre * elapsed_s);
+      const StateVector estimate{position + (velocity + gain * 0.5) * elapsed_s, velocity + gain};
+      return measure_separation(get_written_state(motion), estimate) +
+             gradient * reach_m * elapsed_s / 2 * (elapsed_s + to_seconds(kMaxUpdateGap));
+    }
+  }
+  return measure_separation(propagate(system, motion, time), propagate(system, reference, time));
 }
 
 // A tube around the orbit of `head` that also contains `deferred`, which ends where `head` starts.
@@ -46,11 +78,22 @@ std::optional<Tube> make_envelope(const SolarSystem& system, const Tube& deferre
 
 }  // namespace
 
-WriteMatcher::WriteMatcher(EventLoop& loop, const SolarSystem& system)
+WriteMatcher::WriteMatcher(EventLoop& loop, const SolarSystem& system, uint32_t shard_count)
     : loop_(loop),
       system_(system),
       index_(system),
+      serving_feed_counts_(shard_count),
+      vessels_(shard_count),
+      deferred_vessels_(system, shard_count),
       batch_timer_(loop, [this] { match_batch_slice(); }, SchedulingClass::kFeed) {}
+
+void WriteMatcher::add_served_shards(std::span<const ShardId> shards) {
+  for (const ShardId shard : shards) ++serving_feed_counts_[shard.value];
+}
+
+void WriteMatcher::remove_served_shards(std::span<const ShardId> shards) {
+  for (const ShardId shard : shards) --serving_feed_counts_[shard.value];
+}
 
 uint64_t WriteMatcher::add_scene(const Tube& tube, ContactCallback on_contact) {
   const uint64_t key = ++last_scene_key_;
@@ -69,42 +112,58 @@ void WriteMatcher::remove_scene(uint64_t key) {
   index_.erase_scene(key);
 }
 
+void WriteMatcher::prefetch_indexes(std::span<const VesselId> vessels) const {
+  for (const VesselId id : vessels) vessels_[get_vessel_shard(id).value].prefetch(id);
+  deferred_vessels_.prefetch_indexes(vessels);
+}
+
+void WriteMatcher::prefetch_vessels(std::span<const VesselId> vessels) const {
+  for (const VesselId id : vessels) vessels_[get_vessel_shard(id).value].prefetch_value(id);
+  deferred_vessels_.prefetch_bands(vessels);
+}
+
 void WriteMatcher::add_write(const Version& version, ClusterTime log_time) {
   log_.advance_time(log_time);
   if (scenes_.empty()) log_.mark_incomplete();
   // A scene that opens later finds the write in the history.
-  if (scenes_.empty() && vessels_.get_size() == 0) return;
-  const auto entry = vessels_.find_or_insert(version.vessel);
-  ActiveVessel& vessel = entry.value;
+  if (scenes_.empty() && vessel_count_ == 0) return;
+  ActiveVessel& vessel = vessels_[get_vessel_shard(version.vessel).value][version.vessel];
   vessel.remaining_idle_count = version.is_event() ? 0 : kMaxIdleDuration / kBatchInterval;
-  if (defer_write(vessel, version))
-    return entry.band.extend(make_orbit_band(system_, version.motion, version.stamp));
+  if (defer_write(vessel, version)) {
+    return deferred_vessels_.extend_band(version.vessel,
+                                         make_orbit_band(system_, version.motion, version.stamp));
+  }
   if (!std::exchange(vessel.is_queued, true)) enqueue_vessel(version.vessel, version.motion);
-  if (vessel.has_deferred_updates) match_vessel(version.vessel, entry, version.stamp);
+  if (vessel.has_deferred_updates) match_vessel(version.vessel, vessel, version.stamp);
 
   vessel.head_stamp.reset();
   if (scenes_.empty() || !has_position(version)) return log_.append_entry(version.vessel, {});
   vessel.head_stamp = version.stamp;
   vessel.head_motion = version.motion;
-  match_vessel(version.vessel, entry, kEndOfTime);
+  match_vessel(version.vessel, vessel, kEndOfTime);
 }
 
 std::vector<VesselId> WriteMatcher::list_deferred_vessels(
     std::span<const uint64_t> scene_keys) const {
+  std::vector<ShardId> served_shards;
+  for (size_t index = 0; index < serving_feed_counts_.size(); ++index) {
+    if (serving_feed_counts_[index] > 0) served_shards.emplace_back(index);
+  }
   std::vector<VesselId> deferred;
   for (const uint64_t key : scene_keys)
-    std::ranges::copy(vessels_.find_vessels(system_, scenes_.at(key).tube),
+    std::ranges::copy(deferred_vessels_.find_vessels(scenes_.at(key).tube, served_shards),
                       std::back_inserter(deferred));
   return deferred;
 }
 
 void WriteMatcher::match_deferred_writes(std::span<const uint64_t> scene_keys,
                                          std::span<const VesselId> vessels) {
-  vessels_.prefetch_vessels(vessels);
+  prefetch_indexes(vessels);
+  prefetch_vessels(vessels);
   for (const uint64_t key : scene_keys) {
     Scene& scene = scenes_.at(key);
     for (const VesselId id : vessels) {
-      const ActiveVessel* vessel = vessels_.find_value(id);
+      const ActiveVessel* vessel = vessels_[get_vessel_shard(id).value].find(id);
       if (vessel == nullptr || !vessel->has_deferred_updates ||
           std::ranges::binary_search(vessel->settled_scenes, key))
         continue;
@@ -120,9 +179,9 @@ std::vector<VesselId> WriteMatcher::list_written_vessels(ClusterTime log_time) {
   std::vector<VesselId> written;
   for (uint64_t index = log_.find_index(log_time); index < log_.get_end_index(); ++index)
     written.push_back(log_.get_entry(index).vessel);
-  for (const std::vector<VesselId>& batch : batches_) {
-    std::ranges::copy_if(batch, std::back_inserter(written), [this](VesselId id) {
-      return vessels_.find_or_insert(id).value.has_deferred_updates;
+  for (const auto& shard_vessels : vessels_) {
+    shard_vessels.visit_entries([&](VesselId id, const ActiveVessel& vessel) {
+      if (vessel.has_deferred_updates) written.push_back(id);
     });
   }
   std::ranges::sort(written);
@@ -148,9 +207,10 @@ void WriteMatcher::enqueue_vessel(VesselId id, const Motion& motion) {
   const Conic conic = make_conic(system_.get_body(motion.body), motion);
   const auto distance_m = static_cast<float>(norm(conic.get_initial_state().position));
   size_t index = (std::bit_cast<uint32_t>(distance_m) >> 18) + 11 * motion.body.value;
-  const size_t max_size = std::max(kPreferredBatchSize, vessels_.get_size() / kBatchCount);
+  const size_t max_size = std::max(kPreferredBatchSize, vessel_count_ / kBatchCount);
   while (batches_[index % kBatchCount].size() > max_size) ++index;
   batches_[index % kBatchCount].push_back(id);
+  ++vessel_count_;
   if (batch_timer_.is_running()) return;
   batch_due_time_ = loop_.get_time() + kBatchInterval / kBatchCount;
   batch_timer_.start(kBatchInterval / kBatchCount);
@@ -168,14 +228,10 @@ bool WriteMatcher::defer_write(ActiveVessel& vessel, const Version& version) con
       scenes_.empty()) {
     return false;
   }
-  const StateVector expected = propagate(system_, tube.reference, version.stamp);
-  const StateVector actual = propagate(system_, motion, version.stamp);
   // Thrust displacement grows with the square of the time, so a linear share bounds it.
-  const double deviation_m =
-      norm(actual.position - expected.position) +
-      to_seconds(kMaxUpdateGap) *
-          (norm(actual.velocity - expected.velocity) +
-           get_max_thrust_displacement(motion) / to_seconds(kThrustDuration));
+  const double deviation_m = bound_separation(system_, tube.reference, motion, version.stamp) +
+                             get_max_thrust_displacement(motion) *
+                                 (to_seconds(kMaxUpdateGap) / to_seconds(kThrustDuration));
   if (deviation_m > kMaxDeviationM) return false;
 
   if (!std::exchange(vessel.has_deferred_updates, true)) tube.interval.start = version.stamp;
@@ -193,9 +249,8 @@ std::vector<Tube> WriteMatcher::make_deferred_tubes(const ActiveVessel& vessel,
   return tubes;
 }
 
-void WriteMatcher::match_vessel(VesselId id, BandTable<ActiveVessel>::Entry entry,
-                                UniverseTime end) {
-  ActiveVessel& vessel = entry.value;
+void WriteMatcher::match_vessel(VesselId id, ActiveVessel& vessel, UniverseTime end) {
+  const bool is_served = serving_feed_counts_[get_vessel_shard(id).value] > 0;
   // Rebuilding the list drops the scenes that have closed.
   SceneKeys settled;
   const auto is_settled = [&](uint64_t key) {
@@ -204,6 +259,8 @@ void WriteMatcher::match_vessel(VesselId id, BandTable<ActiveVessel>::Entry entr
     return true;
   };
   const auto match_tubes = [&](const Tube& envelope, std::span<const Tube> tubes) {
+    log_.append_entry(id, envelope);
+    if (!is_served) return;
     ++query_count_;
     for (const auto& [key, first_contact] : index_.find_matches(envelope, tubes, is_settled)) {
       Scene& scene = scenes_.at(key);
@@ -214,7 +271,6 @@ void WriteMatcher::match_vessel(VesselId id, BandTable<ActiveVessel>::Entry entr
   };
   const std::vector<Tube> all_tubes = make_deferred_tubes(vessel, end);
   if (all_tubes.empty()) log_.append_entry(id, {});
-  for (const Tube& tube : all_tubes) log_.append_entry(id, tube);
   std::span<const Tube> tubes = all_tubes;
   if (tubes.size() > 1 && !vessel.tube.interval.is_empty()) {
     if (const std::optional<Tube> envelope = make_envelope(system_, tubes[0], tubes[1])) {
@@ -225,10 +281,9 @@ void WriteMatcher::match_vessel(VesselId id, BandTable<ActiveVessel>::Entry entr
   for (const Tube& tube : tubes) match_tubes(tube, {&tube, 1});
   std::ranges::sort(settled);
   vessel.settled_scenes.assign(settled.begin(), std::unique(settled.begin(), settled.end()));
-  vessel.has_deferred_updates = false;
+  if (std::exchange(vessel.has_deferred_updates, false)) deferred_vessels_.erase_vessel(id);
   vessel.tube = {.reference = vessel.head_motion};
   vessel.tube.reference.thrust_um_s2 = {};
-  entry.band = {};
 }
 
 void WriteMatcher::match_batch_slice() {
@@ -238,16 +293,20 @@ void WriteMatcher::match_batch_slice() {
   for (size_t count = 0; index < batch.size(); ++count) {
     if (count % kMatchesPerStep == 0) {
       if (count > 0 && slice.has_expired()) return batch_timer_.start(0ms);
-      vessels_.prefetch_vessels(
-          std::span(batch).subspan(index, std::min(kMatchesPerStep, batch.size() - index)));
+      const auto upcoming =
+          std::span(batch).subspan(index, std::min(kMatchesPerStep, batch.size() - index));
+      prefetch_indexes(upcoming);
+      prefetch_vessels(upcoming);
     }
-    const auto entry = vessels_.find_or_insert(batch[index]);
-    if (entry.value.has_deferred_updates) {
-      match_vessel(batch[index++], entry, kEndOfTime);
-    } else if (entry.value.remaining_idle_count-- > 0) {
+    auto& shard_vessels = vessels_[get_vessel_shard(batch[index]).value];
+    ActiveVessel& vessel = shard_vessels[batch[index]];
+    if (vessel.has_deferred_updates) {
+      match_vessel(batch[index++], vessel, kEndOfTime);
+    } else if (vessel.remaining_idle_count-- > 0) {
       ++index;
     } else {
-      vessels_.erase_vessel(std::exchange(batch[index], VesselId(batch.back())));
+      shard_vessels.erase(std::exchange(batch[index], VesselId(batch.back())));
+      --vessel_count_;
       batch.pop_back();
     }
   }
@@ -258,7 +317,7 @@ void WriteMatcher::match_batch_slice() {
   // A matcher that is late does not catch up. It matches each vessel less often instead.
   const MonotonicTime now = loop_.get_time();
   batch_due_time_ = std::max<MonotonicTime>(batch_due_time_ + kBatchInterval / kBatchCount, now);
-  if (vessels_.get_size() > 0) batch_timer_.start(batch_due_time_ - now);
+  if (vessel_count_ > 0) batch_timer_.start(batch_due_time_ - now);
 }
 
 }  // namespace subspace

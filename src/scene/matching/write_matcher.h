@@ -4,6 +4,8 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "common/dense_id_map.h"
+#include "common/slot.h"
 #include "common/timer.h"
 #include "index/orbit_band.h"
 #include "index/scene_index.h"
@@ -19,16 +21,21 @@ class WriteMatcher {
   // It may repeat a vessel, and must not call the matcher.
   using ContactCallback = Callback<void(VesselId vessel, UniverseTime first_contact)>;
 
-  WriteMatcher(EventLoop& loop, const SolarSystem& system);
+  WriteMatcher(EventLoop& loop, const SolarSystem& system, uint32_t shard_count);
+
+  // A feed's shards are served while it has a scene. The writes of other shards are only logged,
+  // for a feed that resumes here. Each removal undoes one addition.
+  void add_served_shards(std::span<const ShardId> shards);
+  void remove_served_shards(std::span<const ShardId> shards);
 
   // Returns the key of the scene, which is never zero.
   uint64_t add_scene(const Tube& tube, ContactCallback on_contact);
   void set_scene_radius(uint64_t key, double radius_m);
   void remove_scene(uint64_t key);
 
-  void prefetch_vessels(std::span<const VesselId> vessels) const {
-    vessels_.prefetch_vessels(vessels);
-  }
+  // The first waits for no load, and the second for those of the first.
+  void prefetch_indexes(std::span<const VesselId> vessels) const;
+  void prefetch_vessels(std::span<const VesselId> vessels) const;
   void add_write(const Version& version, ClusterTime log_time);
   // At least the vessels whose deferred updates meet one of the scenes.
   std::vector<VesselId> list_deferred_vessels(std::span<const uint64_t> scene_keys) const;
@@ -38,9 +45,7 @@ class WriteMatcher {
 
   // The updates that are deferred now are matched once has_passed_mark() holds for the result.
   size_t get_mark() const { return next_batch_ + kBatchCount + (next_index_in_batch_ > 0 ? 1 : 0); }
-  bool has_passed_mark(size_t mark) const {
-    return next_batch_ >= mark || vessels_.get_size() == 0;
-  }
+  bool has_passed_mark(size_t mark) const { return next_batch_ >= mark || vessel_count_ == 0; }
 
   const MatchLog& get_log() const { return log_; }
   // Sorted. At least the vessels written since `log_time`, from which the log must be complete.
@@ -58,7 +63,7 @@ class WriteMatcher {
 
   using SceneKeys = absl::InlinedVector<uint64_t, 4>;
 
-  // A vessel that was written in the last few seconds. Its band covers the deferred updates.
+  // A vessel that was written in the last few seconds.
   struct ActiveVessel {
     bool has_deferred_updates = false;
     bool is_queued = false;
@@ -76,11 +81,12 @@ class WriteMatcher {
   // Each timer tick matches one batch, which spreads the work over the interval.
   static constexpr size_t kBatchCount = 32;
 
+  ShardId get_vessel_shard(VesselId id) const { return get_shard(get_slot(id), vessels_.size()); }
   void enqueue_vessel(VesselId id, const Motion& motion);
   bool defer_write(ActiveVessel& vessel, const Version& version) const;
   std::vector<Tube> make_deferred_tubes(const ActiveVessel& vessel, UniverseTime end) const;
   // The head is in effect until `end`.
-  void match_vessel(VesselId id, BandTable<ActiveVessel>::Entry entry, UniverseTime end);
+  void match_vessel(VesselId id, ActiveVessel& vessel, UniverseTime end);
   void match_batch_slice();
 
   EventLoop& loop_;
@@ -88,7 +94,13 @@ class WriteMatcher {
   SceneIndex index_;
   HashMap<uint64_t, Scene> scenes_;
   uint64_t last_scene_key_ = 0;
-  BandTable<ActiveVessel> vessels_;
+  // By shard id.
+  std::vector<uint32_t> serving_feed_counts_;
+  // By shard id, so that the updates of one entry touch few pages.
+  std::vector<DenseIdMap<VesselId, ActiveVessel>> vessels_;
+  size_t vessel_count_ = 0;
+  // The vessels that have deferred updates, with bands that cover those.
+  BandTable deferred_vessels_;
   // Every active vessel is in one of them.
   std::array<std::vector<VesselId>, kBatchCount> batches_;
   size_t next_batch_ = 0;

@@ -31,6 +31,8 @@ MemberTable::MemberTable(FeedServerContext& context, FeedOutput& output)
 Member::Change MemberTable::add_membership(VesselId vessel, const Membership& membership) {
   std::unique_ptr<Member>& member = members_[vessel];
   if (!member) member = std::make_unique<Member>();
+  if (!member->has_memberships())
+    context_.feed_masks[context_.replicas.get_vessel_shard(vessel).value].erase_mask(vessel);
   return member->add_membership(membership);
 }
 
@@ -128,7 +130,6 @@ void MemberTable::prefetch_members(std::span<const VesselId> vessels) const {
 
 void MemberTable::add_write(AppliedWrite& write) {
   const VersionPtr& version = write.get_version();
-  log_time_ = write.get_log_time();
   Member* found = find_entry(version->vessel);
   if (found == nullptr) return;
   Member& member = *found;

@@ -45,7 +45,8 @@ class MemberTable {
   // The first of these waits for no load.
   void prefetch_slots(std::span<const VesselId> vessels) const;
   void prefetch_members(std::span<const VesselId> vessels) const;
-  // Does nothing unless the vessel is a member.
+  // Call the first for every write. The second does nothing unless the vessel is a member.
+  void set_log_time(ClusterTime time) { log_time_ = time; }
   void add_write(AppliedWrite& write);
 
   // These two include contacts. The second sends them ahead of their turn.

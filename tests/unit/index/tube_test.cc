@@ -159,7 +159,7 @@ TEST(OrbitBandTest, QueryFindsEveryBandWithAMotionThatMeetsIt) {
   size_t excluded_count = 0;
   for (int trial = 0; trial < 5000; ++trial) {
     const Tube query = generator.draw_query();
-    OrbitBand band;
+    BandTable bands(system, /*shard_count=*/1);
     bool has_contact = false;
     for (uint64_t count = 1 + generator.draw_integer(2); count > 0; --count) {
       const Motion motion = generator.draw_neighbour(query).reference;
@@ -167,13 +167,14 @@ TEST(OrbitBandTest, QueryFindsEveryBandWithAMotionThatMeetsIt) {
       for (int step = first_step; step < 32; ++step) {
         const UniverseTime time =
             query.interval.start + (query.interval.end - query.interval.start) * step / 32;
-        if (step == first_step) band.extend(make_orbit_band(system, motion, time));
+        if (step == first_step)
+          bands.extend_band(VesselId(1), make_orbit_band(system, motion, time));
         has_contact |= motion.body == query.reference.body &&
                        norm(propagate(system, motion, time).position -
                             propagate(system, query.reference, time).position) <= query.radius_m;
       }
     }
-    const bool is_found = !find_bands(system, {&band, 1}, query).empty();
+    const bool is_found = !bands.find_vessels(query, std::array{ShardId(0)}).empty();
     ASSERT_TRUE(is_found || !has_contact) << "trial " << trial;
     contact_count += has_contact;
     excluded_count += !is_found;
