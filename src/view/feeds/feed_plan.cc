@@ -1,7 +1,6 @@
 #include "view/feeds/feed_plan.h"
 
 #include <algorithm>
-#include <iterator>
 #include <limits>
 #include <map>
 #include <set>
@@ -26,16 +25,6 @@ NodeId choose_round_robin(const std::set<NodeId>& nodes, NodeId gateway) {
   return *std::next(nodes.begin(), static_cast<ptrdiff_t>(index % nodes.size()));
 }
 
-// Any two of four nodes hold all shards. In fixed pairs, a node serves the same shards to every
-// gateway, and need not match the writes of its others. Zero unless `shards` have four nodes.
-NodeId find_paired_node(const Router& router, std::span<const ShardId> shards, NodeId node) {
-  std::set<NodeId> nodes;
-  for (const ShardId shard : shards)
-    std::ranges::copy(router.get_serving_nodes(shard), std::inserter(nodes, nodes.end()));
-  if (nodes.size() != 4) return {};
-  return *std::next(nodes.begin(), std::distance(nodes.begin(), nodes.find(node)) ^ 2);
-}
-
 // Moves whole copysets while that makes the two feeds more equal. A feed of all of a node's
 // copysets needs two nodes to replace it when that node fails, and both then reload every scene.
 void even_out_feeds(const Router& router, const FeedPreferences& preferences, PlannedFeed& source,
@@ -48,11 +37,7 @@ void even_out_feeds(const Router& router, const FeedPreferences& preferences, Pl
       movable_shards[std::set(nodes.begin(), nodes.end())].push_back(shard);
     }
   }
-  std::vector<std::vector<ShardId>> copysets;
-  for (auto& [nodes, shards] : movable_shards) copysets.push_back(std::move(shards));
-  // Two nodes thus divide their copysets alike, whichever of them was chosen first.
-  if (source.node > target.node) std::ranges::reverse(copysets);
-  for (const std::vector<ShardId>& shards : copysets) {
+  for (const auto& [copyset, shards] : movable_shards) {
     if (source.shards.size() < target.shards.size() + 2 * shards.size()) continue;
     for (const ShardId shard : shards) {
       std::erase(source.shards, shard);
@@ -67,7 +52,6 @@ void even_out_feeds(const Router& router, const FeedPreferences& preferences, Pl
 std::vector<PlannedFeed> plan_feeds(const Router& router, std::span<const ShardId> shards,
                                     const FeedPreferences& preferences) {
   std::map<NodeId, std::vector<ShardId>> offers;
-  NodeId paired_node;
   const auto get_rank = [&](const std::pair<const NodeId, std::vector<ShardId>>& offer) {
     // Of equal offers, the one whose shards have the smallest other offers adjoins the part of the
     // ring of copysets that is covered. Any other would leave a gap that needs a node of its own.
@@ -83,10 +67,9 @@ std::vector<PlannedFeed> plan_feeds(const Router& router, std::span<const ShardI
     }
     size_t tie_breaker = preferences.seed;
     boost::hash_combine(tie_breaker, offer.first);
-    return std::tuple(offer.first == preferences.local_node, offer.second.size(),
-                      -alternative_count, offer.first == paired_node,
-                      offer.first == choose_round_robin(alternatives, preferences.local_node),
-                      tie_breaker);
+    return std::tuple(
+        offer.first == preferences.local_node, offer.second.size(), -alternative_count,
+        offer.first == choose_round_robin(alternatives, preferences.local_node), tie_breaker);
   };
 
   std::vector<PlannedFeed> plan;
@@ -107,7 +90,6 @@ std::vector<PlannedFeed> plan_feeds(const Router& router, std::span<const ShardI
     if (offers.empty()) return plan;
     const auto best = std::ranges::max_element(offers, {}, get_rank);
     for (const ShardId shard : best->second) std::erase(uncovered, shard);
-    if (plan.empty()) paired_node = find_paired_node(router, shards, best->first);
     plan.push_back({best->first, std::move(best->second)});
     for (PlannedFeed& earlier : std::span(plan).first(plan.size() - 1)) {
       if (earlier.node != preferences.local_node)

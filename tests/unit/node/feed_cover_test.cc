@@ -67,20 +67,6 @@ TEST(FeedCoverTest, ReplicasOfAShardServeSimilarNumbersOfFeeds) {
   }
 }
 
-TEST(FeedCoverTest, EachOfFourNodesServesTheSameHalfToEveryGateway) {
-  const PlacementRouter router(4);
-  std::map<NodeId, std::vector<PlannedFeed>> feeds_by_node;
-  for (uint32_t id = 5; id <= 16; ++id) {
-    for (const PlannedFeed& feed : plan_gateway_feeds(router, id))
-      feeds_by_node[feed.node].push_back(feed);
-  }
-  ASSERT_EQ(feeds_by_node.size(), 4);
-  for (const auto& [node, feeds] : feeds_by_node) {
-    EXPECT_EQ(feeds, std::vector(6, feeds.front()));
-    EXPECT_EQ(feeds.front().shards.size(), kShardCount / 2);
-  }
-}
-
 TEST(FeedCoverTest, FeedsOfAFailedNodeSpreadOverItsCell) {
   constexpr uint32_t kNodeCount = 16;
   const PlacementRouter router(kNodeCount);
