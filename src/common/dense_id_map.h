@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <span>
 #include <utility>
 #include <vector>
 
@@ -16,9 +15,6 @@ template <typename Id, typename Value>
 class DenseIdMap {
  public:
   size_t get_size() const { return ids_.size(); }
-  // Parallel.
-  std::span<const Id> get_ids() const { return ids_; }
-  std::span<const Value> get_values() const { return values_; }
 
   // The first waits for no load, and the second for that of the first.
   void prefetch(Id id) const { indexes_.prefetch(id); }
@@ -64,6 +60,7 @@ class DenseIdMap {
   static constexpr size_t kMinShrunkSize = 64;
 
   IdMap<Id, uint32_t> indexes_;
+  // Parallel.
   std::vector<Id> ids_;
   std::vector<Value> values_;
 };

@@ -78,10 +78,12 @@ void HeadTable::prefetch_slots(std::span<const VesselId> vessels) const {
 }
 
 // Each pass follows one pointer of every vessel, so that the cache misses of a pass overlap.
-void HeadTable::prefetch_heads(std::span<const VesselId> vessels) const {
+void HeadTable::prefetch_heads(std::span<const VesselId> vessels,
+                               absl::FunctionRef<const HeadTable*(VesselId)> find_table) {
   absl::InlinedVector<const ActiveVessel*, kPrefetchBatchSize> found;
   for (const VesselId vessel : vessels) {
-    if (const ActiveVessel* active = find_active(vessel)) {
+    const HeadTable* table = find_table(vessel);
+    if (const ActiveVessel* active = table != nullptr ? table->find_active(vessel) : nullptr) {
       prefetch_bytes(active, sizeof(ActiveVessel));
       found.push_back(active);
     }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
 
 #include "common/hash_map.h"
 #include "common/id_map.h"
@@ -59,7 +60,9 @@ class HeadTable {
   VersionPtr borrow_head(VesselId vessel) const;
   // Precedes prefetch_heads(), and waits for no load.
   void prefetch_slots(std::span<const VesselId> vessels) const;
-  void prefetch_heads(std::span<const VesselId> vessels) const;
+  // `find_table` may return null.
+  static void prefetch_heads(std::span<const VesselId> vessels,
+                             absl::FunctionRef<const HeadTable*(VesselId)> find_table);
   std::vector<Tube> get_current_tubes(VesselId vessel) const;
   RecentVersions find_versions(const VersionQuery& query) const;
   // Appends the members that `query` selects and that the stored memberships may lack, in order,

@@ -52,11 +52,19 @@ History::History(EventLoop& loop, KeyValueStore& store, FileSystem& index_files,
       maintenance_(std::make_unique<StoreMaintenance>(loop, store, options_)),
       cold_tier_(std::make_unique<ColdTier>(loop, std::move(cold_tier), options.tiering)),
       scope_(loop) {
-  tube_index_ = std::make_unique<TubeIndex>(
-      loop, store, index_files, system, options_, [this](VesselId vessel) {
-        const ShardHistory* shard = find_shard(get_shard_id(vessel));
-        return shard ? shard->heads_.get_current_tubes(vessel) : std::vector<Tube>();
-      });
+  const auto find_heads = [this](VesselId vessel) {
+    const ShardHistory* shard = find_shard(get_shard_id(vessel));
+    return shard ? &shard->heads_ : nullptr;
+  };
+  const auto get_current_tubes = [find_heads](VesselId vessel) {
+    const HeadTable* heads = find_heads(vessel);
+    return heads ? heads->get_current_tubes(vessel) : std::vector<Tube>();
+  };
+  const auto prefetch_tubes = [find_heads](std::span<const VesselId> vessels) {
+    HeadTable::prefetch_heads(vessels, find_heads);
+  };
+  tube_index_ = std::make_unique<TubeIndex>(loop, store, index_files, system, options_,
+                                            get_current_tubes, prefetch_tubes);
 }
 
 History::~History() {

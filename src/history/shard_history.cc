@@ -59,8 +59,8 @@ void ShardHistory::set_log_time(ClusterTime time) {
 void ShardHistory::prefetch_heads(std::span<const VesselId> vessels) const {
   heads_.prefetch_slots(vessels);
   const BandTable& stale_vessels = history_->tube_index_->get_stale_vessels();
-  stale_vessels.prefetch_indexes(vessels);
-  heads_.prefetch_heads(vessels);
+  stale_vessels.prefetch_addresses(vessels);
+  HeadTable::prefetch_heads(vessels, [this](VesselId) { return &heads_; });
   stale_vessels.prefetch_bands(vessels);
 }
 

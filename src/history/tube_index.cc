@@ -51,14 +51,15 @@ std::vector<VesselContact> merge_matches(const std::vector<IndexMatch>& matches,
 
 TubeIndex::TubeIndex(EventLoop& loop, KeyValueStore& store, FileSystem& files,
                      const SolarSystem& system, const HistoryOptions& options,
-                     TubeSource get_current_tubes)
+                     TubeSource get_current_tubes, TubePrefetcher prefetch_tubes)
     : system_(system),
       options_(options),
       get_current_tubes_(std::move(get_current_tubes)),
+      prefetch_tubes_(std::move(prefetch_tubes)),
       heads_(loop, system),
       closed_(loop, store, files, system, options,
               [this](const Status& status) { finish_load(status); }),
-      stale_vessels_(system, options.shard_count),
+      stale_vessels_(system),
       refresh_timer_(
           loop, [this] { refresh_slice(); }, SchedulingClass::kLanding),
       resume_timer_(
@@ -157,12 +158,14 @@ void TubeIndex::start_query(WaitingQuery request) {
 
   const Tube tube = make_query_tube(request.scene);
   const bool must_be_small = request.size == QuerySize::kSmall;
-  std::vector<VesselId> stale_vessels = stale_vessels_.find_vessels(tube, request.shards);
+  std::vector<VesselId> stale_vessels = stale_vessels_.find_vessels(tube);
+  const auto is_selected = make_shard_filter(request.shards, options_.shard_count);
+  std::erase_if(stale_vessels, [&](VesselId vessel) { return !is_selected(vessel); });
   if (must_be_small && stale_vessels.size() > kMaxSmallQueryCandidateCount) return refuse();
   if (!refresh_for_query(std::move(stale_vessels))) return postpone();
 
   IndexQuery query(system_, tube, kMaxSmallQueryCandidateCount);
-  heads_.run_query(query, make_shard_filter(request.shards, options_.shard_count));
+  heads_.run_query(query, is_selected);
   std::vector<IndexEntry> untested_entries = query.take_untested_entries();
   // Replaced entries count as candidates too, so few may be left.
   if (untested_entries.size() <= kMaxSmallQueryCandidateCount / 2) {
@@ -213,6 +216,9 @@ bool TubeIndex::refresh_for_query(std::vector<VesselId> vessels) {
     vessels.resize(limit);
     resume_timer_.start(0ms);
   }
+  stale_vessels_.prefetch_addresses(vessels);
+  prefetch_tubes_(vessels);
+  heads_.prefetch_vessels(vessels);
   for (const VesselId vessel : vessels) refresh_vessel(vessel);
   return yield_count_ == 0;
 }

@@ -9,8 +9,8 @@
 #include "history/closed_tube_index.h"
 #include "history/queries.h"
 #include "history/shard_archive.h"
+#include "index/band_table.h"
 #include "index/head_index.h"
-#include "index/orbit_band.h"
 
 namespace subspace {
 
@@ -18,10 +18,13 @@ namespace subspace {
 class TubeIndex {
  public:
   using TubeSource = Callback<std::vector<Tube>(VesselId)>;
+  // A hint that the TubeSource is about to be called for these vessels.
+  using TubePrefetcher = Callback<void(std::span<const VesselId>)>;
   using ContactCallback = Callback<void(StatusOr<std::vector<VesselContact>>)>;
 
   TubeIndex(EventLoop& loop, KeyValueStore& store, FileSystem& files, const SolarSystem& system,
-            const HistoryOptions& options, TubeSource get_current_tubes);
+            const HistoryOptions& options, TubeSource get_current_tubes,
+            TubePrefetcher prefetch_tubes);
 
   // Queries of the shard wait while its closed tubes are loading.
   void attach_shard(ShardId shard, LoadedTubes tubes);
@@ -77,6 +80,7 @@ class TubeIndex {
   const SolarSystem& system_;
   const HistoryOptions& options_;
   TubeSource get_current_tubes_;
+  TubePrefetcher prefetch_tubes_;
   HeadIndex heads_;
   ClosedTubeIndex closed_;
 

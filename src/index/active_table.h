@@ -3,6 +3,7 @@
 #include <boost/container/small_vector.hpp>
 
 #include "common/hash_map.h"
+#include "common/prefetch.h"
 #include "index/entry_source.h"
 #include "index/shell_table.h"
 
@@ -13,6 +14,10 @@ class ActiveTable final : public EntrySource {
  public:
   explicit ActiveTable(const SolarSystem& system);
 
+  void prefetch_vessel(VesselId vessel) const {
+    const auto rows = rows_by_vessel_.find(vessel);
+    if (rows != rows_by_vessel_.end()) prefetch_object(rows->second.data());
+  }
   void replace_vessel(VesselId vessel, std::span<const Tube> tubes);
   void erase_range(VesselRange range);
   // Includes the vessels that have no tube left.
@@ -32,7 +37,7 @@ class ActiveTable final : public EntrySource {
   const SolarSystem& system_;
   // Two for each body: in flight and landed.
   std::vector<ShellTable<KeyColumn, IndexEntry>> partitions_;
-  HashMap<VesselId, boost::container::small_vector<RowAddress, 1>> rows_by_vessel_;
+  HashMap<VesselId, boost::container::small_vector<RowAddress, 2>> rows_by_vessel_;
   HashSet<VesselId> replaced_vessels_;
 };
 

@@ -1,10 +1,7 @@
 #pragma once
 
-#include <span>
-#include <vector>
+#include <array>
 
-#include "common/dense_id_map.h"
-#include "common/slot.h"
 #include "index/probe.h"
 
 namespace subspace {
@@ -31,40 +28,7 @@ struct OrbitBand {
 
 OrbitBand make_unbounded_band(UniverseTime stamp);
 OrbitBand make_orbit_band(const SolarSystem& system, const Motion& motion, UniverseTime stamp);
-
-// Recently written vessels, each with a band. The bands of a shard are contiguous, so a query scans
-// thousands in microseconds.
-class BandTable {
- public:
-  BandTable(const SolarSystem& system, uint32_t shard_count)
-      : system_(system), shards_(shard_count) {}
-
-  size_t get_size() const { return size_; }
-
-  // The first waits for no load, and the second for those of the first.
-  void prefetch_indexes(std::span<const VesselId> vessels) const;
-  void prefetch_bands(std::span<const VesselId> vessels) const;
-
-  // Inserts `vessel` if it is absent.
-  void extend_band(VesselId vessel, const OrbitBand& band);
-  // `vessel` is present.
-  void erase_vessel(VesselId vessel);
-  // Successive calls cycle through the table, which must not be empty.
-  VesselId choose_next_vessel();
-
-  // At least the vessels of `shards` whose bands `query` meets.
-  std::vector<VesselId> find_vessels(const Tube& query, std::span<const ShardId> shards) const;
-
- private:
-  size_t get_shard_index(VesselId vessel) const {
-    return get_shard(get_slot(vessel), shards_.size()).value;
-  }
-
-  const SolarSystem& system_;
-  std::vector<DenseIdMap<VesselId, OrbitBand>> shards_;
-  size_t size_ = 0;
-  size_t next_shard_index_ = 0;
-  size_t next_vessel_index_ = 0;
-};
+// False only if the tube of `probe` stays clear of the plane of `band`.
+bool may_meet_plane(const OrbitBand& band, const Probe& probe);
 
 }  // namespace subspace

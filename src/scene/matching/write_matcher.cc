@@ -82,18 +82,9 @@ WriteMatcher::WriteMatcher(EventLoop& loop, const SolarSystem& system, uint32_t 
     : loop_(loop),
       system_(system),
       index_(system),
-      serving_feed_counts_(shard_count),
       vessels_(shard_count),
-      deferred_vessels_(system, shard_count),
+      deferred_vessels_(system),
       batch_timer_(loop, [this] { match_batch_slice(); }, SchedulingClass::kFeed) {}
-
-void WriteMatcher::add_served_shards(std::span<const ShardId> shards) {
-  for (const ShardId shard : shards) ++serving_feed_counts_[shard.value];
-}
-
-void WriteMatcher::remove_served_shards(std::span<const ShardId> shards) {
-  for (const ShardId shard : shards) --serving_feed_counts_[shard.value];
-}
 
 uint64_t WriteMatcher::add_scene(const Tube& tube, ContactCallback on_contact) {
   const uint64_t key = ++last_scene_key_;
@@ -114,7 +105,7 @@ void WriteMatcher::remove_scene(uint64_t key) {
 
 void WriteMatcher::prefetch_indexes(std::span<const VesselId> vessels) const {
   for (const VesselId id : vessels) vessels_[get_vessel_shard(id).value].prefetch(id);
-  deferred_vessels_.prefetch_indexes(vessels);
+  deferred_vessels_.prefetch_addresses(vessels);
 }
 
 void WriteMatcher::prefetch_vessels(std::span<const VesselId> vessels) const {
@@ -145,13 +136,9 @@ void WriteMatcher::add_write(const Version& version, ClusterTime log_time) {
 
 std::vector<VesselId> WriteMatcher::list_deferred_vessels(
     std::span<const uint64_t> scene_keys) const {
-  std::vector<ShardId> served_shards;
-  for (size_t index = 0; index < serving_feed_counts_.size(); ++index) {
-    if (serving_feed_counts_[index] > 0) served_shards.emplace_back(index);
-  }
   std::vector<VesselId> deferred;
   for (const uint64_t key : scene_keys)
-    std::ranges::copy(deferred_vessels_.find_vessels(scenes_.at(key).tube, served_shards),
+    std::ranges::copy(deferred_vessels_.find_vessels(scenes_.at(key).tube),
                       std::back_inserter(deferred));
   return deferred;
 }
@@ -250,7 +237,6 @@ std::vector<Tube> WriteMatcher::make_deferred_tubes(const ActiveVessel& vessel,
 }
 
 void WriteMatcher::match_vessel(VesselId id, ActiveVessel& vessel, UniverseTime end) {
-  const bool is_served = serving_feed_counts_[get_vessel_shard(id).value] > 0;
   // Rebuilding the list drops the scenes that have closed.
   SceneKeys settled;
   const auto is_settled = [&](uint64_t key) {
@@ -260,7 +246,6 @@ void WriteMatcher::match_vessel(VesselId id, ActiveVessel& vessel, UniverseTime 
   };
   const auto match_tubes = [&](const Tube& envelope, std::span<const Tube> tubes) {
     log_.append_entry(id, envelope);
-    if (!is_served) return;
     ++query_count_;
     for (const auto& [key, first_contact] : index_.find_matches(envelope, tubes, is_settled)) {
       Scene& scene = scenes_.at(key);

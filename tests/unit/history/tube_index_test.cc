@@ -16,12 +16,15 @@ TEST(TubeIndexTest, QueryRefreshesOnlyTheStaleVesselsThatItMayMeet) {
   VersionGenerator generator(1);
   std::vector<Version> heads;
   size_t refresh_count = 0;
-  TubeIndex index(node.machine.get_loop(), node.machine.get_store(), node.machine.get_file_system(),
-                  system, node.options, [&](VesselId vessel) {
-                    ++refresh_count;
-                    const Version& head = heads[vessel.value - 1];
-                    return make_current_tubes(system, head, {.head_start = head.stamp});
-                  });
+  TubeIndex index(
+      node.machine.get_loop(), node.machine.get_store(), node.machine.get_file_system(), system,
+      node.options,
+      [&](VesselId vessel) {
+        ++refresh_count;
+        const Version& head = heads[vessel.value - 1];
+        return make_current_tubes(system, head, {.head_start = head.stamp});
+      },
+      [](std::span<const VesselId>) {});
   for (uint64_t id = 1; id <= kVesselCount; ++id) {
     // One vessel every 100 m along the axis.
     const double height_m = 100.0 * static_cast<double>(id);

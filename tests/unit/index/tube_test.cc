@@ -1,9 +1,11 @@
 #include "index/tube.h"
-#include "index/orbit_band.h"
+
+#include <map>
 
 #include <gtest/gtest.h>
 #include <hwy/targets.h>
 
+#include "index/band_table.h"
 #include "index/filter.h"
 #include "index/tube_format.h"
 #include "tube_generator.h"
@@ -159,7 +161,7 @@ TEST(OrbitBandTest, QueryFindsEveryBandWithAMotionThatMeetsIt) {
   size_t excluded_count = 0;
   for (int trial = 0; trial < 5000; ++trial) {
     const Tube query = generator.draw_query();
-    BandTable bands(system, /*shard_count=*/1);
+    BandTable bands(system);
     bool has_contact = false;
     for (uint64_t count = 1 + generator.draw_integer(2); count > 0; --count) {
       const Motion motion = generator.draw_neighbour(query).reference;
@@ -174,13 +176,44 @@ TEST(OrbitBandTest, QueryFindsEveryBandWithAMotionThatMeetsIt) {
                             propagate(system, query.reference, time).position) <= query.radius_m;
       }
     }
-    const bool is_found = !bands.find_vessels(query, std::array{ShardId(0)}).empty();
+    const bool is_found = !bands.find_vessels(query).empty();
     ASSERT_TRUE(is_found || !has_contact) << "trial " << trial;
     contact_count += has_contact;
     excluded_count += !is_found;
   }
   EXPECT_GT(contact_count, 500);
   EXPECT_GT(excluded_count, 10);
+}
+
+TEST(OrbitBandTest, TableKeepsEachBandThroughMovesAndErasures) {
+  const SolarSystem& system = SolarSystem::get_built_in();
+  TubeGenerator generator(12);
+  BandTable table(system);
+  std::map<VesselId, OrbitBand> bands;
+  for (int trial = 0; trial < 500; ++trial) {
+    const Tube query = generator.draw_query();
+    const VesselId written(1 + generator.draw_integer(100));
+    const OrbitBand new_band =
+        make_orbit_band(system, generator.draw_neighbour(query).reference, query.interval.start);
+    table.extend_band(written, new_band);
+    bands[written].extend(new_band);
+    if (trial % 3 == 2) {
+      const VesselId erased = table.choose_next_vessel();
+      table.erase_vessel(erased);
+      ASSERT_EQ(bands.erase(erased), 1);
+    }
+
+    std::vector<VesselId> expected;
+    for (const auto& [vessel, band] : bands) {
+      BandTable single(system);
+      single.extend_band(vessel, band);
+      if (!single.find_vessels(query).empty()) expected.push_back(vessel);
+    }
+    std::vector<VesselId> found = table.find_vessels(query);
+    std::ranges::sort(found);
+    ASSERT_EQ(found, expected) << "trial " << trial;
+    ASSERT_EQ(table.get_size(), bands.size());
+  }
 }
 
 }  // namespace

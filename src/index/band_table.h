@@ -1,0 +1,66 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "common/hash_map.h"
+#include "common/id_map.h"
+#include "index/orbit_band.h"
+
+namespace subspace {
+
+// Recently written vessels, each with a band. Bands with similar radial ranges around one body are
+// contiguous, and a query scans only the shells that it overlaps.
+class BandTable {
+ public:
+  explicit BandTable(const SolarSystem& system)
+      : system_(system), ranges_by_body_(system.get_bodies().size() + 1) {}
+
+  size_t get_size() const { return addresses_.get_size(); }
+
+  // The first waits for no load, and the second for those of the first.
+  void prefetch_addresses(std::span<const VesselId> vessels) const;
+  void prefetch_bands(std::span<const VesselId> vessels) const;
+
+  // Inserts `vessel` if it is absent.
+  void extend_band(VesselId vessel, const OrbitBand& band);
+  // `vessel` is present.
+  void erase_vessel(VesselId vessel);
+  // Successive calls cycle through the table, which must not be empty.
+  VesselId choose_next_vessel();
+
+  // At least the vessels whose bands `query` meets.
+  std::vector<VesselId> find_vessels(const Tube& query) const;
+
+ private:
+  struct Shell {
+    // Parallel.
+    std::vector<OrbitBand> bands;
+    std::vector<VesselId> vessels;
+    uint64_t key = 0;
+  };
+
+  struct ShellRange {
+    float min_distance_m;
+    float max_distance_m;
+    uint32_t shell_index;
+  };
+
+  struct Address {
+    uint32_t shell_index;
+    uint32_t row_index;
+  };
+
+  void insert_vessel(VesselId vessel, const OrbitBand& band);
+
+  const SolarSystem& system_;
+  // An empty shell stays. A body has about 2,000 at most, and usually tens.
+  std::vector<Shell> shells_;
+  HashMap<uint64_t, uint32_t> shell_indexes_;
+  // Index zero is for the bands that may be anywhere.
+  std::vector<std::vector<ShellRange>> ranges_by_body_;
+  IdMap<VesselId, Address> addresses_;
+  Address next_chosen_address_{};
+};
+
+}  // namespace subspace
