@@ -10,10 +10,10 @@ namespace {
 constexpr Duration kStepInterval = 20ms;
 constexpr Duration kTransferTimeout = 1s;
 // Gateways reopen their scenes on other replicas before the players' landings add to that load.
-constexpr Duration kFeedMoveTime = 300ms;
-// A move costs its target about 1.5 ms. If one of four machines stops, 500 players a second from
-// each of its nodes take a quarter of the other loops.
-constexpr size_t kMinPlayersPerStep = 10;
+constexpr Duration kFeedMoveTime = 1s;
+// A move costs its target about 1.5 ms. If one of four machines stops, 200 players a second from
+// each of its nodes take a tenth of the other loops.
+constexpr size_t kMinPlayersPerStep = 4;
 constexpr Duration kMaxRedirectTime = 10s;
 // Includes the time that the last players have to follow.
 constexpr Duration kPlayerTimeout = kMaxRedirectTime + 5s;
