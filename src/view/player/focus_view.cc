@@ -174,7 +174,7 @@ void FocusView::follow_table(bool is_exact_refresh) {
     }
     // Until it has landed, a view shows nothing of a table that is ahead of the player.
     if (pending_pass_ == PendingPass::kNone || (is_behind_table() && !landing_) ||
-        (pending_pass_ == PendingPass::kOnceExact && !cursors.is_exact())) {
+        (pending_pass_ == PendingPass::kOnceExact && !table_->is_exact())) {
       return;
     }
     run_relevancy_pass();
@@ -264,11 +264,15 @@ void FocusView::select_vessels() {
   }
   if (target_row_ != kNoRow && std::ranges::count(pinned_rows, target_row_) == 0)
     pinned_rows.push_back(target_row_);
+  const PositionTable& positions = table_->get_positions();
   const RelevancyQuery query{get_focus_offset(),
                              static_cast<double>(context_.settings.view_radius_m()),
-                             get_view_quality(context_.settings, degradation_), pinned_rows};
-  const RowRelevances rows = filter_.run_pass(table_->get_positions().get_positions(), query);
-  visible_.set_relevant_rows(rows, pending_pass_ == PendingPass::kNow);
+                             get_view_quality(context_.settings, degradation_), pinned_rows,
+                             positions.get_offset_blocks()};
+  const RowRelevances rows = filter_.run_pass(positions.get_positions(), query);
+  // Between the rare ticks of a degraded view, every row would become near.
+  visible_.set_relevant_rows(
+      rows, pending_pass_ == PendingPass::kNow || degradation_ != Degradation::kNone);
   table_->record_relevancy_pass(get_reach(), rows.size());
 }
 

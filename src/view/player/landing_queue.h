@@ -11,7 +11,7 @@ namespace subspace {
 class LandingQueue {
  public:
   // A landing that is stuck for this long continues, but no longer counts toward the capacity.
-  static constexpr Duration kPermitTimeout = 5s;
+  static constexpr Duration kPermitTimeout = 1500ms;
 
   // Waits in, or is granted by, one queue at a time.
   class Permit : public boost::intrusive::list_base_hook<> {

@@ -48,10 +48,11 @@ Milliseconds PlayerViewer::get_output_delay() const {
   if (state_ != State::kStreaming || view_->get_degradation() != Degradation::kSmallView ||
       is_warping_)
     return 0ms;
-  const ClusterTime output_time = frame_log_time_ + context_.quality.get_min_output_interval();
-  return std::max(std::min(output_time - host_.get_log_time(),
-                           complete_until_ - lag::kMaxFrameDelay - host_.get_time()),
-                  0ms);
+  Milliseconds delay =
+      frame_log_time_ + context_.quality.get_min_output_interval() - host_.get_log_time();
+  if (writer_.get_sent_header().status != v1::VIEW_STATUS_INCOMPLETE)
+    delay = std::min(delay, complete_until_ - lag::kMaxFrameDelay - host_.get_time());
+  return std::max(delay, 0ms);
 }
 
 void PlayerViewer::request_frame(Milliseconds age) {

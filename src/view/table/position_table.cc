@@ -10,6 +10,8 @@ namespace subspace {
 namespace {
 
 constexpr double kMaxValiditySeconds = 120;
+// In a smaller table, the copy would cost more cache misses than it saves.
+constexpr size_t kMinRowCountForBlocks = 512;
 constexpr uint32_t kMaxRetainedJumpCount = 1024;
 
 std::array<float, 3> to_floats(const Vector3& vector) {
@@ -43,7 +45,24 @@ void PositionTable::set_time(UniverseTime time) {
     position.validity_s -= elapsed_s;
     for (int axis = 0; axis < 3; ++axis)
       position.offset[axis] += position.velocity_m_s[axis] * elapsed_s;
+    copy_offset(&position - positions_.data());
   }
+}
+
+void PositionTable::add_row() {
+  positions_.emplace_back();
+  if (positions_.size() < kMinRowCountForBlocks || positions_.size() % OffsetBlock::kRowCount != 0)
+    return;
+  uint32_t row = offset_blocks_.size() * OffsetBlock::kRowCount;
+  offset_blocks_.resize(positions_.size() / OffsetBlock::kRowCount);
+  for (; row < positions_.size(); ++row) copy_offset(row);
+}
+
+void PositionTable::copy_offset(uint32_t row) {
+  if (row / OffsetBlock::kRowCount >= offset_blocks_.size()) return;
+  OffsetBlock& block = offset_blocks_[row / OffsetBlock::kRowCount];
+  for (int axis = 0; axis < 3; ++axis)
+    block.axes[axis][row % OffsetBlock::kRowCount] = positions_[row].offset[axis];
 }
 
 void PositionTable::require_precision() {
@@ -121,6 +140,7 @@ bool PositionTable::is_jump(const Position& previous, const Position& next) cons
 
 void PositionTable::set_position(uint32_t row, const Position& position, bool is_forced_jump) {
   const Position previous = std::exchange(positions_[row], position);
+  copy_offset(row);
   moving_count_ += position.is_moving - previous.is_moving;
   if (!is_forced_jump && !is_jump(previous, position)) return;
   // A small table keeps few, because a pass over all its rows is no dearer than reading them.

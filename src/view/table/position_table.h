@@ -34,6 +34,13 @@ struct Position {
   bool is_visitor = false;
 };
 
+// The offsets of consecutive rows by axis, which a scan reads with SIMD instructions.
+struct OffsetBlock {
+  static constexpr size_t kRowCount = 64;
+
+  std::array<std::array<float, kRowCount>, 3> axes;
+};
+
 struct Jump {
   uint32_t row = 0;
   Offset origin;
@@ -60,7 +67,9 @@ class PositionTable {
   Position locate_landed(const Motion& motion) const;
 
   std::span<const Position> get_positions() const { return positions_; }
-  void add_row() { positions_.emplace_back(); }
+  // A copy of the offsets of the first rows. It is empty unless there are hundreds.
+  std::span<const OffsetBlock> get_offset_blocks() const { return offset_blocks_; }
+  void add_row();
   void reserve_rows(size_t row_count) { positions_.reserve(row_count); }
   void set_position(uint32_t row, const Position& position, bool is_forced_jump = false);
 
@@ -80,11 +89,12 @@ class PositionTable {
   static constexpr float kPreciseErrorM = 0.4;
 
   bool is_jump(const Position& previous, const Position& next) const;
-  void add_jump(const Jump& jump);
+  void copy_offset(uint32_t row);
   Position convert_state(const StateVector& state) const;
   float get_validity(const Position& position, double thrust_m_s2) const;
 
   std::vector<Position> positions_;
+  std::vector<OffsetBlock> offset_blocks_;
   uint32_t jump_count_ = 0;
   uint32_t moving_count_ = 0;
   float min_jump_m_;

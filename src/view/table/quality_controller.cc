@@ -23,7 +23,7 @@ constexpr double kRestoredShare = 0.25;
 
 // With equal steps, the loop would have queues in half of the intervals.
 constexpr Milliseconds kOutputIntervalIncrease = 400ms;
-constexpr Milliseconds kOutputIntervalDecrease = 50ms;
+constexpr Milliseconds kOutputIntervalDecrease = 80ms;
 // An idle connection gets a keepalive about this often anyway.
 constexpr Milliseconds kMaxOutputInterval = 800ms;
 

@@ -50,7 +50,7 @@ class QualityController {
   // Each step costs a tick and a pass, which a loop that is this late cannot afford.
   static constexpr Duration kSevereLateness = 150ms;
   // An acknowledgement queues about five times.
-  static constexpr Duration kMaxQueueingDelay = 5ms;
+  static constexpr Duration kMaxQueueingDelay = 7ms;
 
   void adjust_quality();
   void adjust_output_interval(bool has_queues);

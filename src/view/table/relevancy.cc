@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include <absl/container/fixed_array.h>
+#include <boost/endian/conversion.hpp>
 
 namespace subspace {
 namespace {
@@ -13,7 +14,7 @@ using Rank = uint64_t;
 constexpr uint32_t kVisitorBit = 1U << 31;
 constexpr size_t kInlineRankCount = 2048;
 // The cut rarely moves further between two passes.
-constexpr double kSearchMargin = 1.12;
+constexpr double kSearchMargin = 1.1;
 // On each side of the cut.
 constexpr size_t kBoundaryRowCount = 20;
 // A row this close to the cut distance may stay out, which spares it entering and leaving again.
@@ -28,16 +29,40 @@ Rank make_rank(float squared_distance, uint32_t row) {
   return Rank{std::bit_cast<uint32_t>(squared_distance)} << 32 | row;
 }
 
+// Bit i is set if row i of `block` is within the square root of `limit`.
+uint64_t scan_block(const OffsetBlock& block, Offset centre, float limit) {
+  std::array<uint8_t, OffsetBlock::kRowCount> flags;
+  for (size_t index = 0; index < flags.size(); ++index) {
+    const Offset offset{block.axes[0][index], block.axes[1][index], block.axes[2][index]};
+    flags[index] = get_squared_distance(offset, centre) <= limit;
+  }
+  // The product has the low bit of each byte in its high byte.
+  constexpr uint64_t kBitGatherFactor = 0x0102'0408'1020'4080;
+  uint64_t mask = 0;
+  for (size_t index = 0; index < flags.size(); index += 8)
+    mask |= boost::endian::load_little_u64(&flags[index]) * kBitGatherFactor >> 56 << index;
+  return mask;
+}
+
+// The same for up to 64 rows. Without stores or branches, so that they overlap in the pipeline.
+uint64_t scan_positions(std::span<const Position> positions, Offset centre, float limit) {
+  uint64_t mask = 0;
+  for (size_t index = std::min(OffsetBlock::kRowCount, positions.size()); index-- > 0;)
+    mask = 2 * mask + (get_squared_distance(positions[index].offset, centre) <= limit);
+  return mask;
+}
+
 // Returns the prefix of `buffer` that ranks the rows within `radius_m`, in the order of the rows.
-std::span<Rank> rank_rows(std::span<const Position> positions, Offset centre, double radius_m,
-                          std::span<Rank> buffer) {
+std::span<Rank> rank_rows(std::span<const Position> positions, const RelevancyQuery& query,
+                          double radius_m, std::span<Rank> buffer) {
   const auto limit = static_cast<float>(radius_m * radius_m);
+  const Offset centre = query.centre;
   size_t count = 0;
-  for (uint32_t start = 0; start < positions.size(); start += 64) {
-    // Without stores or branches, so that the rows overlap in the pipeline.
-    uint64_t mask = 0;
-    for (size_t row = std::min<size_t>(start + 64, positions.size()); row-- > start;)
-      mask = 2 * mask + (get_squared_distance(positions[row].offset, centre) <= limit);
+  for (uint32_t start = 0; start < positions.size(); start += OffsetBlock::kRowCount) {
+    const size_t block_index = start / OffsetBlock::kRowCount;
+    uint64_t mask = block_index < query.offset_blocks.size()
+                        ? scan_block(query.offset_blocks[block_index], centre, limit)
+                        : scan_positions(positions.subspan(start), centre, limit);
     for (; mask != 0; mask &= mask - 1) {
       const uint32_t row = start + std::countr_zero(mask);
       buffer[count++] = make_rank(get_squared_distance(positions[row].offset, centre), row);
@@ -92,10 +117,9 @@ RowRelevances RelevancyFilter::run_pass(std::span<const Position> positions,
 
   absl::FixedArray<Rank, kInlineRankCount> buffer(positions.size());
   std::span<Rank> ranks;
-  for (double reach_m = cut_distance_m_.value_or(radius_m_) * kSearchMargin + 1;; reach_m *= 2) {
-    ranks =
-        remove_rows(rank_rows(positions, query.centre, std::min(reach_m, radius_m_), buffer), rows);
-    if (ranks.size() > free_count || reach_m >= radius_m_) break;
+  for (double reach_m = get_outer_distance() * kSearchMargin + 1;; reach_m *= 2) {
+    ranks = remove_rows(rank_rows(positions, query, std::min(reach_m, radius_m_), buffer), rows);
+    if (ranks.size() > free_count + kBoundaryRowCount / 2 || reach_m >= radius_m_) break;
   }
   cut_distance_m_.reset();
   if (ranks.size() > free_count) {

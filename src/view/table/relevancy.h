@@ -18,6 +18,8 @@ struct RelevancyQuery {
   ViewQuality quality;
   // Never cut, and always near. They must be distinct.
   std::span<const uint32_t> pinned_rows;
+  // Any number of blocks that repeat the offsets.
+  std::span<const OffsetBlock> offset_blocks;
 };
 
 enum class Relevance : uint8_t { kNone, kFar, kNear };

@@ -65,7 +65,7 @@ TEST_F(DegradationTest, ExpensiveViewsDegradeInStepsAndSaySo) {
 TEST_F(DegradationTest, DegradedViewStillDeliversNearUpdatesAndEventsPromptly) {
   run_traffic(5s, 100ms);
   // The outputs are no longer spaced, and no view has been restored yet.
-  run_traffic(3600ms, 0ms);
+  run_traffic(2200ms, 0ms);
   apply_thrust(pilots[5], 1);
   write_pair(v1::WRITE_KIND_TRADE, pilots[30], pilots[31], 10ms);
   simulation.run_for(200ms);
@@ -102,7 +102,7 @@ TEST_F(DegradationTest, LateLogTimesDoNotMultiplyDegradedTables) {
 
 TEST_F(DegradationTest, ViewsReturnToFullQuality) {
   run_traffic(5s, 100ms);
-  run_traffic(7s, 0ms);
+  run_traffic(5s, 0ms);
   for (const TestPlayer* player : {member, released_client}) {
     EXPECT_EQ(player->last_update.status(), v1::VIEW_STATUS_COMPLETE);
     EXPECT_FALSE(player->last_update.has_degradation());

@@ -18,11 +18,11 @@ TEST_F(LandingQueueTest, GrantsInOrderUpToItsCapacityAndTimesOutStuckPermits) {
   std::list<LandingQueue::Permit> permits;
   for (int index = 0; index < 6; ++index)
     permits.emplace_back([&, index] { granted.push_back(index); }).enter_queue(queue);
-  simulation.run_for(1s);
+  simulation.run_for(100ms);
   EXPECT_EQ(granted, (std::vector{0, 1}));
   permits.erase(std::next(permits.begin(), 2));
   permits.pop_front();
-  simulation.run_for(1s);
+  simulation.run_for(100ms);
   EXPECT_EQ(granted, (std::vector{0, 1, 3}));
   simulation.run_for(LandingQueue::kPermitTimeout);
   EXPECT_EQ(granted, (std::vector{0, 1, 3, 4, 5}));

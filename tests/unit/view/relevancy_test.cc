@@ -91,5 +91,28 @@ TEST(RelevancyTest, JumpsKeepTheViewCompleteWithinItsCutDistance) {
   EXPECT_LT(pass_count, 400);
 }
 
+TEST(RelevancyTest, OffsetBlocksChangeNoResult) {
+  SeededRandom random(1);
+  std::vector<Position> positions(1000);
+  std::vector<OffsetBlock> blocks(positions.size() / OffsetBlock::kRowCount);
+  for (size_t row = 0; row < positions.size(); ++row) {
+    // Every seventh row is absent.
+    for (int axis = row % 7 == 0 ? 1 : 0; axis < 3; ++axis)
+      positions[row].offset[axis] = static_cast<float>(random.generate_below(2000));
+    for (int axis = 0; axis < 3 && row / OffsetBlock::kRowCount < blocks.size(); ++axis)
+      blocks[row / OffsetBlock::kRowCount].axes[axis][row % OffsetBlock::kRowCount] =
+          positions[row].offset[axis];
+  }
+  const auto list_rows = [&](std::span<const OffsetBlock> offset_blocks) {
+    const RelevancyQuery query{{100, 200, 300}, 1500, {.max_view_size = 256}, {}, offset_blocks};
+    std::vector<uint32_t> rows;
+    for (const auto [row, relevance] : RelevancyFilter().run_pass(positions, query))
+      rows.push_back(row);
+    return rows;
+  };
+  EXPECT_EQ(list_rows(blocks).size(), 256);
+  EXPECT_EQ(list_rows(blocks), list_rows({}));
+}
+
 }  // namespace
 }  // namespace subspace
