@@ -19,6 +19,10 @@ namespace subspace {
 
 struct Version;
 
+// While a view is cut, vessels cross its edge again and again. A client then keeps the base of a
+// vessel that has left until this many more have.
+inline constexpr size_t kRetainedDepartureCount = 256;
+
 // The fields that an update can change.
 struct VersionFields {
   friend bool operator==(const VersionFields&, const VersionFields&) = default;

@@ -1,5 +1,8 @@
 #include "view/release.h"
 
+#include <array>
+#include <optional>
+
 #include <algorithm>
 
 #include <absl/container/fixed_array.h>
@@ -24,6 +27,30 @@ void encode_motion_fields(const Motion& motion, auto& fields) {
     fields.add_zigzag(v1::Motion::kVxUmSFieldNumber + axis, motion.velocity_um_s[axis]);
   for (int axis = 0; axis < 3; ++axis)
     fields.add_zigzag(v1::Motion::kAxUmS2FieldNumber + axis, motion.thrust_um_s2[axis]);
+}
+
+using Message = v1::VesselVersion;
+
+void encode_event_fields(const EventFields& event, auto& fields) {
+  fields.add_varint(Message::kActorIdFieldNumber, event.actor.value);
+  fields.add_varint(Message::kClusterTimeFieldNumber, event.cluster_time.value);
+  fields.add_fixed64(Message::kPartnerIdFieldNumber, event.partner.value);
+  fields.add_varint(Message::kPartnerSequenceFieldNumber, event.partner_sequence);
+}
+
+// Appends a length-prefixed Message. `write_fields` writes `size` bytes: all but the attributes.
+void append_fields(size_t size, const auto& write_fields,
+                   std::optional<std::string_view> attributes, std::string& output) {
+  const size_t attribute_bytes =
+      attributes ? 1 + get_varint_size(attributes->size()) + attributes->size() : 0;
+  append_varint(output, size + attribute_bytes);
+  const size_t start = output.size();
+  output.resize(start + size + FieldWriter::kPaddingBytes);
+  write_fields(FieldWriter(&output[start]));
+  output.resize(start + size);
+  if (!attributes) return;
+  output.push_back(kMessageTag<Message::kAttributesFieldNumber>);
+  append_length_prefixed(output, *attributes);
 }
 
 // The encoding of a v1::VesselVersion without attributes. `version` must outlive it.
@@ -52,8 +79,6 @@ class VersionEncoding {
   }
 
  private:
-  using Message = v1::VesselVersion;
-
   void encode_version_start(auto& fields) const {
     fields.add_fixed64(Message::kVesselIdFieldNumber, version_.vessel.value);
     fields.add_varint(Message::kSequenceFieldNumber, version_.sequence);
@@ -68,13 +93,9 @@ class VersionEncoding {
   }
 
   void encode_version_end(auto& fields) const {
-    const EventFields event = version_.get_event_fields();
     fields.add_varint(Message::kStateAgeMsFieldNumber,
                       static_cast<uint64_t>(version_.stamp.value) - version_.motion.epoch.value);
-    fields.add_varint(Message::kActorIdFieldNumber, event.actor.value);
-    fields.add_varint(Message::kClusterTimeFieldNumber, event.cluster_time.value);
-    fields.add_fixed64(Message::kPartnerIdFieldNumber, event.partner.value);
-    fields.add_varint(Message::kPartnerSequenceFieldNumber, event.partner_sequence);
+    encode_event_fields(version_.get_event_fields(), fields);
   }
 
   const HeldVersion& version_;
@@ -88,6 +109,41 @@ VersionFields get_fields(const HeldVersion& version) {
           version.motion, version.attitude, version.get_payload()};
 }
 
+// The fields of encoded attributes that precede the cargo, the cargo, and those that follow it.
+std::array<std::string_view, 3> split_at_cargo(std::string_view attributes) {
+  constexpr uint8_t kCargoTag = kMessageTag<v1::VesselAttributes::kCargoFieldNumber>;
+  ByteReader reader(attributes);
+  const auto read_fields_below = [&reader](uint8_t end_tag) {
+    const std::string_view start = reader.get_remainder();
+    while (!reader.is_empty() && static_cast<uint8_t>(reader.get_remainder()[0]) < end_tag) {
+      // These are all varints or length-delimited.
+      const bool has_content = reader.read_varint() % 8 != 0;
+      if (const uint64_t value = reader.read_varint(); has_content) reader.read_bytes(value);
+    }
+    return start.substr(0, start.size() - reader.get_remainder().size());
+  };
+  return {read_fields_below(kCargoTag), read_fields_below(kCargoTag + 1), reader.get_remainder()};
+}
+
+// The encoded cargo of `next`, if nothing else differs from `base`.
+std::optional<std::string_view> find_changed_cargo(std::string_view base, std::string_view next) {
+  const auto [base_prefix, base_cargo, base_suffix] = split_at_cargo(base);
+  const auto [prefix, cargo, suffix] = split_at_cargo(next);
+  return prefix == base_prefix && suffix == base_suffix ? std::optional(cargo) : std::nullopt;
+}
+
+void visit_difference(const HeldVersion& base, const HeldVersion& next, const auto& visit) {
+  HeldVersion::CachedDifference& cached = next.difference;
+  const uint64_t sequence_step = next.sequence - base.sequence;
+  if (cached.sequence_step == sequence_step && cached.size > 0)
+    return visit(std::string_view(cached.bytes.data(), cached.size));
+  absl::FixedArray<char, 1280> buffer(get_max_difference_bytes(next.payload_size));
+  const std::string_view record(
+      buffer.data(), encode_difference(get_fields(base), get_fields(next), buffer.data()));
+  cached.store_record(sequence_step, record);
+  visit(record);
+}
+
 }  // namespace
 
 ReleasedVersion release_version(const HeldVersion& version, UniverseTime player_time) {
@@ -98,31 +154,35 @@ ReleasedVersion release_version(const HeldVersion& version, UniverseTime player_
 [[gnu::flatten]] void ReleasedVersion::append_message(bool has_attributes,
                                                       std::string& output) const {
   const VersionEncoding encoding(version_);
-  const std::string_view attributes =
-      has_attributes ? version_.attributes->encoded : std::string_view();
-  const size_t attribute_bytes =
-      has_attributes ? 1 + get_varint_size(attributes.size()) + attributes.size() : 0;
-  append_varint(output, encoding.get_size() + attribute_bytes);
-  const size_t start = output.size();
-  output.resize(start + encoding.get_size() + FieldWriter::kPaddingBytes);
-  encoding.write_fields(FieldWriter(&output[start]));
-  output.resize(start + encoding.get_size());
-  if (!has_attributes) return;
-  output.push_back(kMessageTag<v1::VesselVersion::kAttributesFieldNumber>);
-  append_length_prefixed(output, attributes);
+  std::optional<std::string_view> attributes;
+  if (has_attributes) attributes = version_.attributes->encoded;
+  append_fields(
+      encoding.get_size(), [&](FieldWriter fields) { encoding.write_fields(fields); }, attributes,
+      output);
+}
+
+void ReleasedVersion::append_relative_message(const HeldVersion& base, bool is_in_view,
+                                              std::string& output) const {
+  std::optional<std::string_view> attributes;
+  std::optional<std::string_view> cargo;
+  if (!is_in_view || !have_equal_attributes(&base, version_))
+    attributes = version_.attributes->encoded;
+  if (is_in_view && attributes) cargo = find_changed_cargo(base.attributes->encoded, *attributes);
+  visit_difference(base, version_, [&](std::string_view record) {
+    const auto encode_fields = [&](auto fields) {
+      fields.add_varint(Message::kWriteKindFieldNumber, version_.write_kind);
+      encode_event_fields(version_.get_event_fields(), fields);
+      fields.add_bytes(Message::kDifferenceFieldNumber, record);
+      fields.add_varint(Message::kHasOnlyCargoFieldNumber, cargo.has_value());
+      return fields.get_size();
+    };
+    append_fields(encode_fields(FieldSizeCounter()), encode_fields, cargo ? cargo : attributes,
+                  output);
+  });
 }
 
 void ReleasedVersion::append_difference(const HeldVersion& base, std::string& output) const {
-  HeldVersion::CachedDifference& cached = version_.difference;
-  const uint64_t sequence_step = version_.sequence - base.sequence;
-  if (cached.sequence_step == sequence_step) {
-    output.append(cached.bytes.data(), cached.size);
-    return;
-  }
-  absl::FixedArray<char, 1280> record(get_max_difference_bytes(version_.payload_size));
-  const size_t size = encode_difference(get_fields(base), get_fields(version_), record.data());
-  output.append(record.data(), size);
-  cached.store_record(sequence_step, {record.data(), size});
+  visit_difference(base, version_, [&](std::string_view record) { output.append(record); });
 }
 
 v1::VesselVersion release_message(const HeldVersion& version, UniverseTime player_time) {

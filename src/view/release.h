@@ -23,6 +23,9 @@ class ReleasedVersion {
  public:
   // Appends a length-prefixed v1::VesselVersion.
   void append_message(bool has_attributes, std::string& output) const;
+  // The same with its `difference` from `base`, which the player must hold. The player knows the
+  // attributes of `base` only while it is in view.
+  void append_relative_message(const HeldVersion& base, bool is_in_view, std::string& output) const;
   // Appends a record of ViewUpdate.differences. The player must hold `base`.
   void append_difference(const HeldVersion& base, std::string& output) const;
 

@@ -8,6 +8,7 @@ from google.protobuf.message import DecodeError
 from paths import BUILD_DIRECTORY
 from subspace import Listener, messages as v1
 from subspace.differences import DifferenceDecoder
+from subspace.view import copy_version
 from test_recovery import connect_to_script
 
 
@@ -62,3 +63,41 @@ def test_truncated_record_and_missing_base_are_errors(series):
             with pytest.raises(DecodeError):
                 decoder.decode_update(v1.ViewUpdate(differences=record[:size]))
         decoder.decode_update(v1.ViewUpdate(left_vessel_ids=[base.vessel_id]))
+
+
+@pytest.mark.parametrize("later_count", [255, 256])
+def test_cut_view_keeps_a_base_for_256_departures(series, later_count):
+    (base, expected, *_), records = series
+    other_ids = range(1, later_count + 1)
+    decoder = DifferenceDecoder()
+    # The first departure's expiry must not take the base of the second.
+    for _ in range(2):
+        decoder.decode_update(v1.ViewUpdate(versions=[base], cut_distance_m=9))
+        decoder.decode_update(v1.ViewUpdate(left_vessel_ids=[base.vessel_id], cut_distance_m=9))
+    others = [v1.VesselVersion(vessel_id=vessel_id) for vessel_id in other_ids]
+    decoder.decode_update(v1.ViewUpdate(versions=others, cut_distance_m=9))
+    decoder.decode_update(v1.ViewUpdate(left_vessel_ids=other_ids, cut_distance_m=9))
+
+    update = v1.ViewUpdate(versions=[v1.VesselVersion(difference=records[1], actor_id=7)])
+    if later_count == 256:
+        with pytest.raises(DecodeError, match="not in view"):
+            decoder.decode_update(update)
+        return
+    decoder.decode_update(update)
+    assert update.versions[0].actor_id == 7
+    update.versions[0].ClearField("actor_id")
+    assert update.versions[0] == expected
+
+
+def test_cargo_replaces_that_of_the_last_attributes(series):
+    (base, *_), records = series
+    first = copy_version(base)
+    first.attributes.CopyFrom(v1.VesselAttributes(name="dock", cargo=[v1.Goods(good_id=1)]))
+    cargo = [v1.Goods(good_id=2, quantity=3)]
+    trade = v1.ViewUpdate(versions=[v1.VesselVersion(
+        difference=records[2], has_only_cargo=True, attributes=v1.VesselAttributes(cargo=cargo))])
+    decoder = DifferenceDecoder()
+    for update in v1.ViewUpdate(versions=[first]), v1.ViewUpdate(differences=records[1]), trade:
+        decoder.decode_update(update)
+    assert trade.versions[0].attributes == v1.VesselAttributes(name="dock", cargo=cargo)
+    assert not trade.versions[0].has_only_cargo

@@ -27,14 +27,55 @@ v1::VesselVersion& DecodingBuffer::acquire_version() {
 }
 
 Status DifferenceDecoder::decode_update(v1::ViewUpdate& update, DecodingBuffer& buffer) {
-  int unstored_count = update.versions_size();
-  if (!update.differences().empty()) SUBSPACE_RETURN_IF_ERROR(decode_differences(update, buffer));
-  if (clears_view(update)) {
-    bases_ = {};
-    unstored_count = update.versions_size();
+  const bool is_cleared = clears_view(update);
+  for (v1::VesselVersion& version : *update.mutable_versions()) {
+    if (!version.difference().empty()) {
+      SUBSPACE_RETURN_IF_ERROR(decode_embedded_difference(version));
+    } else if (!is_cleared) {
+      store_base(version);
+    }
   }
-  for (int index = 0; index < unstored_count; ++index) store_base(update.versions(index));
-  for (const uint64_t vessel_id : update.left_vessel_ids()) bases_.erase(VesselId(vessel_id));
+  if (!update.differences().empty()) SUBSPACE_RETURN_IF_ERROR(decode_differences(update, buffer));
+  if (is_cleared) {
+    *this = {};
+    for (const v1::VesselVersion& version : update.versions()) store_base(version);
+  }
+  for (const uint64_t vessel_id : update.left_vessel_ids()) add_departure(VesselId(vessel_id));
+  while (departures_.size() > (update.has_cut_distance_m() ? kRetainedDepartureCount : 0))
+    drop_oldest_departure();
+  return absl::OkStatus();
+}
+
+void DifferenceDecoder::add_departure(VesselId vessel) {
+  if (const std::unique_ptr<Base>* base = bases_.find(vessel))
+    (*base)->departure_index = departure_count_;
+  departures_.push_back(vessel);
+  ++departure_count_;
+}
+
+void DifferenceDecoder::drop_oldest_departure() {
+  const std::unique_ptr<Base>* base = bases_.find(departures_.front());
+  if (base != nullptr && (*base)->departure_index == departure_count_ - departures_.size())
+    bases_.erase(departures_.front());
+  departures_.pop_front();
+}
+
+Status DifferenceDecoder::decode_embedded_difference(v1::VesselVersion& version) {
+  ByteReader reader(version.difference());
+  const std::optional<VersionDifference> difference = read_difference(reader);
+  if (!difference || !reader.is_empty())
+    return absl::DataLossError("VesselVersion.difference is malformed");
+  SUBSPACE_RETURN_IF_ERROR(decode_version(*difference, version));
+  version.clear_difference();
+  std::string& base_attributes = bases_[VesselId(version.vessel_id())]->attributes;
+  if (version.has_only_cargo()) {
+    v1::VesselAttributes attributes;
+    SUBSPACE_CHECK(attributes.ParseFromString(base_attributes));
+    attributes.clear_cargo();
+    version.mutable_attributes()->MergeFrom(attributes);
+    version.clear_has_only_cargo();
+  }
+  if (version.has_attributes()) version.attributes().SerializeToString(&base_attributes);
   return absl::OkStatus();
 }
 
@@ -69,7 +110,8 @@ Status DifferenceDecoder::decode_version(const VersionDifference& difference,
     return absl::DataLossError(
         fmt::format("a difference names vessel {}, which is not in view", difference.vessel.value));
   }
-  auto& [fields, payload] = **base;
+  auto& [fields, payload, attributes, departure_index] = **base;
+  departure_index.reset();
   apply_difference(difference, fields);
   if (difference.payload_size) payload.resize(*difference.payload_size);
   if (!apply_payload_runs(difference, {payload.data(), payload.size()})) {
@@ -91,6 +133,8 @@ Status DifferenceDecoder::decode_version(const VersionDifference& difference,
 void DifferenceDecoder::store_base(const v1::VesselVersion& version) {
   std::unique_ptr<Base>& base = bases_[VesselId(version.vessel_id())];
   if (base == nullptr) base = std::make_unique<Base>();
+  base->departure_index.reset();
+  if (version.has_attributes()) version.attributes().SerializeToString(&base->attributes);
   base->fields = get_version_fields(version);
   const std::string_view payload = std::exchange(base->fields.payload, {});
   base->payload.assign(payload.begin(), payload.end());

@@ -1,5 +1,6 @@
 """Decodes ViewUpdate.differences, which docs/protocol.md defines."""
 
+import collections
 import enum
 
 from google.protobuf.message import DecodeError
@@ -13,6 +14,7 @@ _THRUST_FIELDS = ("ax_um_s2", "ay_um_s2", "az_um_s2")
 _THRUST_DURATION_MS = 5000
 _DIRECTION_BITS = 28
 _MAX_PAYLOAD_BYTES = 1 << 16
+_RETAINED_DEPARTURE_COUNT = 256
 
 
 class _Part(enum.IntEnum):
@@ -61,19 +63,45 @@ class DifferenceDecoder:
 
     def __init__(self) -> None:
         self._bases: dict[int, v1.VesselVersion] = {}
+        # The bases with which vessels have left, the oldest first.
+        self._departures: collections.deque[v1.VesselVersion] = collections.deque()
 
     def decode_update(self, update: v1.ViewUpdate) -> None:
         """Call it for every ViewUpdate. It appends `differences` to `versions`, and clears them."""
+        for version in update.versions:
+            if version.difference:
+                self._decode_embedded_record(version)
         reader = _Reader(update.differences)
         while not reader.is_empty():
             self._decode_record(reader, update.versions.add())
         update.ClearField("differences")
+        bases = {version.vessel_id: copy_version(version) for version in update.versions}
+        for vessel_id, base in bases.items():
+            if not base.HasField("attributes") and vessel_id in self._bases:
+                base.attributes.CopyFrom(self._bases[vessel_id].attributes)
         if clears_view(update):
             self._bases.clear()
-        for version in update.versions:
-            self._bases[version.vessel_id] = copy_version(version)
-        for vessel_id in update.left_vessel_ids:
-            self._bases.pop(vessel_id, None)
+            self._departures.clear()
+        self._bases.update(bases)
+        self._departures.extend(self._bases[vessel_id] for vessel_id in update.left_vessel_ids
+                                if vessel_id in self._bases)
+        retained_count = _RETAINED_DEPARTURE_COUNT if update.HasField("cut_distance_m") else 0
+        while len(self._departures) > retained_count:
+            base = self._departures.popleft()
+            if self._bases.get(base.vessel_id) is base:
+                del self._bases[base.vessel_id]
+
+    def _decode_embedded_record(self, version: v1.VesselVersion) -> None:
+        reader = _Reader(version.difference)
+        self._decode_record(reader, version)
+        if not reader.is_empty():
+            raise DecodeError("VesselVersion.difference holds more than one record")
+        version.ClearField("difference")
+        if version.has_only_cargo:
+            unchanged = copy_version(self._bases[version.vessel_id]).attributes
+            unchanged.ClearField("cargo")
+            version.attributes.MergeFrom(unchanged)
+            version.ClearField("has_only_cargo")
 
     def _decode_record(self, reader: _Reader, version: v1.VesselVersion) -> None:
         flags = reader.read_bytes(1)[0]

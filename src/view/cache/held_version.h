@@ -46,8 +46,9 @@ struct HeldVersion {
       size = record.copy(bytes.data(), bytes.size());
     }
 
-    // From the base. Zero if there is no record.
+    // From the base.
     uint8_t sequence_step = 0;
+    // Zero if there is no record.
     uint8_t size = 0;
     std::array<char, 70> bytes;
   };

@@ -37,6 +37,8 @@ size_t ViewWriter::append_update(ViewContext& context, const ViewHeader& header,
                                  const v1::Focus* landing_focus, const ViewChanges& changes,
                                  UniverseTime player_time, std::string& frame) {
   sent_header_ = header;
+  const bool is_cut = header.cut_distance_m && header.status != v1::VIEW_STATUS_NO_FOCUS;
+  if (!is_cut || landing_focus != nullptr) departures_.reset();
   frame.push_back(kMessageTag<v1::ServerFrame::kViewFieldNumber>);
   const size_t start = frame.size();
   size_t version_count = 0;
@@ -45,13 +47,10 @@ size_t ViewWriter::append_update(ViewContext& context, const ViewHeader& header,
   visit_prefetched(changes, prefetch_change, [&](const ViewChange& change) {
     if (change.next == nullptr) return;
     ++version_count;
-    const ReleasedVersion released = release_version(*change.next, player_time);
-    const bool has_attributes = !have_equal_attributes(change.sent.get(), *change.next);
-    if (features_.accepts_differences && !has_attributes && !change.next->is_event)
-      return released.append_difference(*change.sent, differences);
-    frame.push_back(kMessageTag<v1::ViewUpdate::kVersionsFieldNumber>);
-    released.append_message(has_attributes, frame);
+    append_version(change, player_time, frame, differences);
   });
+  if (is_cut && features_.accepts_differences && version_count < changes.size())
+    record_departures(changes);
   if (!differences.empty()) {
     frame.push_back(kMessageTag<v1::ViewUpdate::kDifferencesFieldNumber>);
     append_length_prefixed(frame, differences);
@@ -64,6 +63,32 @@ size_t ViewWriter::append_update(ViewContext& context, const ViewHeader& header,
   append_varint(length, frame.size() - start);
   frame.insert(start, length);
   return version_count;
+}
+
+void ViewWriter::append_version(const ViewChange& change, UniverseTime player_time,
+                                std::string& frame, std::string& differences) {
+  const HeldVersion& next = *change.next;
+  const ReleasedVersion released = release_version(next, player_time);
+  const bool has_attributes = !have_equal_attributes(change.sent.get(), next);
+  if (features_.accepts_differences && !has_attributes && !next.is_event)
+    return released.append_difference(*change.sent, differences);
+
+  frame.push_back(kMessageTag<v1::ViewUpdate::kVersionsFieldNumber>);
+  if (features_.accepts_differences && change.sent) {
+    released.append_relative_message(*change.sent, /*is_in_view=*/true, frame);
+  } else if (const HeldVersionPtr base =
+                 departures_ ? departures_->take_base(next.vessel) : nullptr) {
+    released.append_relative_message(*base, /*is_in_view=*/false, frame);
+  } else {
+    released.append_message(has_attributes, frame);
+  }
+}
+
+void ViewWriter::record_departures(const ViewChanges& changes) {
+  if (!departures_) departures_ = std::make_unique<DepartureRing>();
+  for (const ViewChange& change : changes) {
+    if (change.next == nullptr) departures_->add_departure(change.sent);
+  }
 }
 
 void ViewWriter::append_other_fields(const v1::Settings& settings, const v1::Focus* landing_focus,

@@ -1,11 +1,13 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <string>
 
 #include <absl/container/inlined_vector.h>
 
 #include "subspace/v1/view.pb.h"
+#include "view/player/departure_ring.h"
 #include "view/view_context.h"
 #include "view/viewer.h"
 
@@ -41,11 +43,16 @@ class ViewWriter {
                        UniverseTime player_time, std::string& frame);
 
  private:
+  void append_version(const ViewChange& change, UniverseTime player_time, std::string& frame,
+                      std::string& differences);
+  void record_departures(const ViewChanges& changes);
   void append_other_fields(const v1::Settings& settings, const v1::Focus* landing_focus,
                            const ViewChanges& changes, std::string& frame) const;
 
   ViewHeader sent_header_;
   const ViewerFeatures features_;
+  // Null unless the view is cut.
+  std::unique_ptr<DepartureRing> departures_;
 };
 
 void append_tracked_version(const HeldVersion& version, UniverseTime player_time,

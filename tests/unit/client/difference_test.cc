@@ -33,7 +33,7 @@ class DifferenceTest : public ScriptedClusterTest {
 
   const v1::VesselVersion base_ = parse_message<v1::VesselVersion>(
       "vessel_id: 5 sequence: 3 stamp: 900 state_age_ms: 200 write_kind: WRITE_KIND_TRADE "
-      "actor_id: 7 partner_id: 6 attributes <name: 'ship'> state <payload: 'abc'>");
+      "actor_id: 7 partner_id: 6 attributes <name: 'ship'> state <motion <> payload: 'abc'>");
   SeededRandom random_{1};
   v1::ViewUpdate last_update_;
   std::string loss_reason_;
@@ -76,6 +76,36 @@ TEST_F(DifferenceTest, BaseEndsWhenItsVesselLeavesTheView) {
   send_base();
   force_reconnection();
   EXPECT_THAT(send_bad_differences(record), testing::HasSubstr("not in view"));
+}
+
+TEST_F(DifferenceTest, CutViewKeepsTheBasesOfItsLastDepartures) {
+  connect_client();
+  const auto send_and_remove = [this](const v1::VesselVersion& version, uint64_t vessel_id) {
+    auto update = parse_message<v1::ViewUpdate>("cut_distance_m: 9");
+    *update.add_versions() = version;
+    send_view_update(update);
+    const std::string decoded = last_update_.versions(0).DebugString();
+    update.clear_versions();
+    update.add_left_vessel_ids(vessel_id);
+    send_view_update(update);
+    return decoded;
+  };
+  const auto remove_others = [&](size_t count) {
+    for (v1::VesselVersion other = base_; count > 0; --count) {
+      other.set_vessel_id(100 + count);
+      send_and_remove(other, other.vessel_id());
+    }
+  };
+  auto event = parse_message<v1::VesselVersion>(
+      "write_kind: WRITE_KIND_TRADE actor_id: 7 partner_id: 6 attributes <name: 'ship'>");
+  event.set_difference(make_difference(base_, base_));
+  send_and_remove(base_, base_.vessel_id());
+  for (int round = 0; round < 2; ++round) {
+    remove_others(kRetainedDepartureCount - 1);
+    EXPECT_EQ(send_and_remove(event, base_.vessel_id()), base_.DebugString());
+  }
+  remove_others(kRetainedDepartureCount);
+  EXPECT_THAT(send_bad_differences(event.difference()), testing::HasSubstr("not in view"));
 }
 
 TEST_F(DifferenceTest, MalformedRecordEndsTheConnectionAndChangesNoVersion) {

@@ -65,7 +65,7 @@ TEST(HeldVersionTest, EncodingEqualsThatOfTheGeneratedMessage) {
 // A new field of these messages has to be added to the feed's records and to their encoding.
 TEST(HeldVersionTest, EncodingKnowsEveryField) {
   // One of these, real_time_ms, comes from the event stream and never from a feed.
-  EXPECT_EQ(v1::VesselVersion::descriptor()->field_count(), 12);
+  EXPECT_EQ(v1::VesselVersion::descriptor()->field_count(), 14);
   EXPECT_EQ(v1::VesselState::descriptor()->field_count(), 3);
   EXPECT_EQ(v1::Motion::descriptor()->field_count(), 11);
 }
