@@ -27,23 +27,28 @@ v1::VesselVersion& DecodingBuffer::acquire_version() {
 }
 
 Status DifferenceDecoder::decode_update(v1::ViewUpdate& update, DecodingBuffer& buffer) {
-  const bool is_cleared = clears_view(update);
   for (v1::VesselVersion& version : *update.mutable_versions()) {
     if (!version.difference().empty()) {
       SUBSPACE_RETURN_IF_ERROR(decode_embedded_difference(version));
-    } else if (!is_cleared) {
+    } else {
       store_base(version);
     }
   }
   if (!update.differences().empty()) SUBSPACE_RETURN_IF_ERROR(decode_differences(update, buffer));
-  if (is_cleared) {
-    *this = {};
-    for (const v1::VesselVersion& version : update.versions()) store_base(version);
-  }
+  if (clears_view(update)) keep_only_bases_of(update);
   for (const uint64_t vessel_id : update.left_vessel_ids()) add_departure(VesselId(vessel_id));
   while (departures_.size() > (update.has_cut_distance_m() ? kRetainedDepartureCount : 0))
     drop_oldest_departure();
   return absl::OkStatus();
+}
+
+// A version that came as a difference may have no attributes, so its base cannot be rebuilt.
+void DifferenceDecoder::keep_only_bases_of(const v1::ViewUpdate& update) {
+  DifferenceDecoder previous = std::exchange(*this, {});
+  for (const v1::VesselVersion& version : update.versions()) {
+    const VesselId vessel(version.vessel_id());
+    if (std::unique_ptr<Base>& base = previous.bases_[vessel]) bases_[vessel] = std::move(base);
+  }
 }
 
 void DifferenceDecoder::add_departure(VesselId vessel) {

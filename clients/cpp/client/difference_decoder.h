@@ -54,6 +54,7 @@ class DifferenceDecoder {
   Status decode_differences(v1::ViewUpdate& update, DecodingBuffer& buffer);
   Status decode_version(const VersionDifference& difference, v1::VesselVersion& version);
   Status decode_embedded_difference(v1::VesselVersion& version);
+  void keep_only_bases_of(const v1::ViewUpdate& update);
   void add_departure(VesselId vessel);
   void drop_oldest_departure();
   void store_base(const v1::VesselVersion& version);

@@ -78,6 +78,20 @@ TEST_F(DifferenceTest, BaseEndsWhenItsVesselLeavesTheView) {
   EXPECT_THAT(send_bad_differences(record), testing::HasSubstr("not in view"));
 }
 
+TEST_F(DifferenceTest, BaseKeepsItsAttributesThroughALandingThatHasOnlyItsDifference) {
+  connect_client();
+  send_base();
+  auto landing = parse_message<v1::ViewUpdate>("is_landing: true");
+  landing.set_differences(make_difference(base_, base_));
+  send_view_update(landing);
+  auto trade = parse_message<v1::ViewUpdate>(
+      "versions <has_only_cargo: true attributes <cargo <good_id: 1 quantity: 2>>>");
+  trade.mutable_versions(0)->set_difference(landing.differences());
+  send_view_update(trade);
+  EXPECT_EQ(last_update_.versions(0).attributes().name(), "ship");
+  EXPECT_EQ(last_update_.versions(0).attributes().cargo_size(), 1);
+}
+
 TEST_F(DifferenceTest, CutViewKeepsTheBasesOfItsLastDepartures) {
   connect_client();
   const auto send_and_remove = [this](const v1::VesselVersion& version, uint64_t vessel_id) {
