@@ -41,6 +41,8 @@ void ClientSession::send_request(v1::Request request, ReplyHandler on_reply) {
     if (removal != nullptr) removal->is_decided = reply.error().code() != v1::OUTCOME_UNKNOWN;
     if (!reply.has_error()) {
       record_success(request, reply);
+      world_.record_cleanup_floor(
+          UniverseTime(reply.operator_result().universe_status().cleanup_floor()));
     } else if (reply.error().code() == v1::NOT_PILOT || reply.error().code() == v1::NOT_FOUND) {
       piloted_vessels_.erase(VesselId(reply.error().vessel_id()));
     }

@@ -33,6 +33,7 @@ FaultInjector::FaultInjector(RunContext& context, NodeSupervisor& supervisor)
   SUBSPACE_ADD_FAULT(3, reset_connections);
   SUBSPACE_ADD_FAULT(1, make_connections_half_open);
   SUBSPACE_ADD_FAULT(4, break_client_connections);
+  SUBSPACE_ADD_FAULT(2, delay_client_streams);
   SUBSPACE_ADD_FAULT(1, connect_faulty_client);
   SUBSPACE_ADD_FAULT(3, disturb_peer_frames);
   SUBSPACE_ADD_FAULT(4, disturb_datagrams);

@@ -72,6 +72,7 @@ class FaultInjector {
   void reset_connections(NodeId node);
   void make_connections_half_open(NodeId node);
   void break_client_connections(NodeId node);
+  void delay_client_streams(NodeId node);
   void connect_faulty_client(NodeId node);
 
   void disturb_peer_frames(NodeId node);

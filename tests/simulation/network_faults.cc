@@ -113,6 +113,14 @@ void FaultInjector::break_client_connections(NodeId /*node*/) {
   network_.make_connections_half_open(host_name);
 }
 
+// Datagrams stay prompt, so a stream stalls and its replacement is as slow.
+void FaultInjector::delay_client_streams(NodeId /*node*/) {
+  context_.simulation.count_fault("client_streams_delayed");
+  const std::string host_name = random_.choose_element(context_.client_machines).get_host_name();
+  network_.set_frame_faults(host_name, {.extra_latency = {200ms, 1s}});
+  schedule_repair([this, host_name] { network_.set_frame_faults(host_name, {}); });
+}
+
 void FaultInjector::connect_faulty_client(NodeId node) {
   context_.simulation.count_fault("faulty_client_connected");
   faulty_clients_.emplace_back(context_, random_.choose_element(context_.client_machines), node);

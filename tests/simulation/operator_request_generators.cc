@@ -39,6 +39,22 @@ v1::Request generate_create_accounts(const RequestSource& source) {
   return make_request(request);
 }
 
+// The floor may overtake one of the two new accounts while the request is in flight.
+v1::Request generate_accounts_near_floor(const RequestSource& source) {
+  // Half of the requests refresh the floor instead. An account at time zero would stop cleanup.
+  if (source.world.get_cleanup_floor() == UniverseTime() || source.random.generate_bool(0.5))
+    return make_request(v1::GetUniverseStatus());
+  const Milliseconds margin(generate_between(source.random, 0, 2'000));
+  v1::CreateAccounts request;
+  for (const UniverseTime time :
+       {source.world.get_cleanup_floor() + margin, generate_time(source)}) {
+    v1::NewAccount& account = *request.add_accounts();
+    account.set_player_id(generate_between(source.random, 2'000'000, 3'000'000));
+    account.set_time(time.value);
+  }
+  return make_request(request);
+}
+
 v1::Request generate_create_vessels(const RequestSource& source) {
   v1::CreateVessels request;
   for (int count = source.world.is_crowded() ? 1 : 3; count > 0; --count) {
@@ -216,6 +232,8 @@ v1::Request generate_other_read(const RequestSource& source) {
 void add_operator_requests(RequestMix& mix, SeededRandom& random) {
   mix.add_fixed(6, generate_other_read);
   mix.add_varied(random, 2, generate_create_accounts);
+  // Such accounts hold the floor back, so few seeds have them.
+  if (random.generate_bool(0.15)) mix.add_fixed(30, generate_accounts_near_floor);
   mix.add_varied(random, 2, generate_create_vessels);
   mix.add_varied(random, 4, generate_cargo_change<v1::GrantGoods>);
   mix.add_varied(random, 2, generate_cargo_change<v1::TakeGoods>);

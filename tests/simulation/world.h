@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <map>
 #include <vector>
@@ -36,6 +37,11 @@ class World {
   void record_version(const v1::VesselVersion& version);
   void record_new_vessel(VesselId id, PlayerId owner, const v1::NewVessel& vessel);
   void record_write(const v1::Request& request, const v1::WriteResult& result, PlayerId actor);
+  void record_cleanup_floor(UniverseTime floor) {
+    cleanup_floor_ = std::max(cleanup_floor_, floor);
+  }
+  // The latest that an operator was told.
+  UniverseTime get_cleanup_floor() const { return cleanup_floor_; }
 
   // The reference stays valid.
   Removal& record_removal_request(VesselId vessel) {
@@ -76,6 +82,7 @@ class World {
   std::vector<Motion> sites_;
   std::map<VesselId, Vessel> vessels_;
   std::deque<Removal> removals_;
+  UniverseTime cleanup_floor_;
   const Vessel unknown_vessel_{.id = VesselId(0x1234'0000'0001)};
 };
 
