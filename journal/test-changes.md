@@ -355,3 +355,9 @@ It covers the changes that earlier reviews found weaker, and is by someone who w
 | So does an owner who had not logged in, or was erased | Necessary. Without an account the limit counts from the reference time, which no client observes. |
 | `TestPlayer` empties a suspended view | Not looser than the protocol, which said so at a7f2478. Both released SDKs do the same. |
 | The full scan times a misplaced vessel from the last moment at which it was right | Not looser than the guarantee, which lets membership lag by 1 s. For a vessel that stays misplaced it is stricter, by up to one 50 ms sample. |
+
+## Slow client streams, and accounts near the floor
+
+Once clients replaced stalled streams, seeds no longer reached the reset, and they did not reach `PARTLY_APPLIED`. A new fault delays
+one client machine's streams by 0.2 to 1 s, and 15% of the seeds create accounts just above the cleanup floor. Of seeds 1 to 200, 7 now reach
+the first and 9 the second. No check or limit changed; every seed's run did. These additions have had no second reading.
