@@ -136,6 +136,9 @@ void S3Client::send_request(const Request& request, Callback<void(StatusOr<std::
   transfer->set_option(CURLOPT_USERNAME, config_.access_key_id.c_str());
   transfer->set_option(CURLOPT_PASSWORD, config_.secret_key.c_str());
   if (!config_.ca_file.empty()) transfer->set_option(CURLOPT_CAINFO, config_.ca_file.c_str());
+  // With a CA directory, libcurl would parse the CA file again for each connection, and would trust
+  // the system's certificates beside `ca_file`.
+  transfer->set_option(CURLOPT_CAPATH, static_cast<const char*>(nullptr));
   if (!request.range.empty()) transfer->set_option(CURLOPT_RANGE, request.range.c_str());
   if (request.body) {
     transfer->set_option(CURLOPT_POSTFIELDS, request.body->data());

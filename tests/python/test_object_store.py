@@ -59,7 +59,7 @@ async def test_backup_restores_moved_data_without_the_original_bucket(tmp_path):
         subprocess.run([PROGRAM, "backup", "create", tmp_path / "backup", "--cluster",
                         cluster.directory], check=True, timeout=120)
 
-    with (run_local_store(tmp_path / "new") as store,
+    with (run_local_store(tmp_path / "new", has_tls=True) as store,
           run_cluster(False, [*make_arguments(store), f"--restore={tmp_path}/backup"]) as cluster):
         async with Endpoint(cluster, "tcp").make_player(1) as player:
             assert (await player.get_definition(ship)).content == definition

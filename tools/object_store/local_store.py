@@ -18,6 +18,7 @@ import json
 import secrets
 import signal
 import socket
+import ssl
 import subprocess
 import sys
 import tempfile
@@ -57,16 +58,26 @@ def find_free_port() -> int:
         return listener.getsockname()[1]
 
 
-def wait_until_ready(process: subprocess.Popen, port: int, log_file: Path) -> None:
+def create_certificate(directory: Path) -> Path:
+    """Returns a self-signed certificate, under the name that MinIO expects."""
+    directory.mkdir(exist_ok=True)
+    subprocess.run(["openssl", "req", "-x509", "-newkey=ec", "-pkeyopt=ec_paramgen_curve:P-256",
+                    "-noenc", "-subj=/CN=local-store", f"-addext=subjectAltName=IP:{HOST}",
+                    "-keyout=private.key", "-out=public.crt"],
+                   cwd=directory, check=True, capture_output=True)
+    return directory / "public.crt"
+
+
+def wait_until_ready(process: subprocess.Popen, connection: http.client.HTTPConnection,
+                     log_file: Path) -> None:
     deadline = time.monotonic() + START_TIMEOUT_S
     while process.poll() is None and time.monotonic() < deadline:
-        connection = http.client.HTTPConnection(HOST, port, timeout=5)
         with contextlib.suppress(OSError), contextlib.closing(connection):
             connection.request("GET", "/minio/health/cluster")
             if connection.getresponse().status == http.HTTPStatus.OK:
                 return
         time.sleep(0.1)
-    raise RuntimeError(f"MinIO did not become ready on port {port}: {log_file.read_text()}")
+    raise RuntimeError(f"MinIO is not ready on port {connection.port}: {log_file.read_text()}")
 
 
 async def copy_stream(reader: asyncio.StreamReader, writer: asyncio.StreamWriter,
@@ -98,7 +109,8 @@ def start_delay_proxy(server_port: int, delay_s: float) -> int:
 
 
 @contextlib.contextmanager
-def run_local_store(directory: Path, delay_ms: float = 0) -> Iterator[LocalStore]:
+def run_local_store(directory: Path, delay_ms: float = 0,
+                    has_tls: bool = False) -> Iterator[LocalStore]:
     """Serves one bucket from `directory`, with any objects that an earlier run left there."""
     directory = directory.resolve()
     bucket_directory = directory / "data" / BUCKET
@@ -112,15 +124,22 @@ def run_local_store(directory: Path, delay_ms: float = 0) -> Iterator[LocalStore
                    "MINIO_UPDATE": "off", "MINIO_BROWSER": "off", "MINIO_CALLHOME_ENABLE": "off"}
     command = [str(install_minio()), "server", "--quiet", "--address", f"{HOST}:{port}",
                str(bucket_directory.parent)]
+    values = {"access_key_id": ACCESS_KEY_ID, "secret_key_file": str(secret_key_file)}
+    connection = http.client.HTTPConnection(HOST, port, timeout=5)
+    if has_tls:
+        certificate_file = create_certificate(directory / "certificates")
+        command += ["--certs-dir", str(certificate_file.parent)]
+        values["ca_file"] = str(certificate_file)
+        connection = http.client.HTTPSConnection(
+            HOST, port, timeout=5, context=ssl.create_default_context(cafile=certificate_file))
     log_file = directory / "minio.log"
     with log_file.open("w") as log, subprocess.Popen(
             command, env=environment, stdin=subprocess.DEVNULL, stdout=log, stderr=log) as process:
         try:
-            wait_until_ready(process, port, log_file)
+            wait_until_ready(process, connection, log_file)
             if delay_ms > 0:
                 port = start_delay_proxy(port, delay_ms / 1000)
-            values = {"url": f"http://{HOST}:{port}/{BUCKET}", "access_key_id": ACCESS_KEY_ID,
-                      "secret_key_file": str(secret_key_file)}
+            values["url"] = f"{'https' if has_tls else 'http'}://{HOST}:{port}/{BUCKET}"
             yield LocalStore(process, bucket_directory, [
                 f"object_store.{key}={json.dumps(value)}" for key, value in values.items()])
         finally:
@@ -132,6 +151,7 @@ def main() -> None:
                                      formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--directory", type=Path, help="for the objects; by default temporary")
     parser.add_argument("--delay-ms", type=float, default=0, help="added to each request")
+    parser.add_argument("--tls", action="store_true", help="serve HTTPS, with a new certificate")
     parser.add_argument("--config-flag", default="--node-config",
                         help="the command's option for node configuration")
     parser.add_argument("command", nargs="*")
@@ -139,7 +159,7 @@ def main() -> None:
     signal.signal(signal.SIGTERM, lambda number, _frame: sys.exit(128 + number))
     with contextlib.ExitStack() as stack:
         directory = arguments.directory or Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        store = stack.enter_context(run_local_store(directory, arguments.delay_ms))
+        store = stack.enter_context(run_local_store(directory, arguments.delay_ms, arguments.tls))
         (directory / "store.new").write_text("".join(f"{line}\n" for line in store.node_config))
         (directory / "store.new").rename(directory / "store.toml")
         if not arguments.command:

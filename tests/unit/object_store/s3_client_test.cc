@@ -1,4 +1,4 @@
-// Runs against a real MinIO server on loopback.
+// Runs against a real MinIO server on loopback, over HTTPS.
 
 #include "object_store/s3_client.h"
 
@@ -20,9 +20,9 @@ class S3ClientTest : public testing::Test {
  protected:
   void SetUp() override {
     const std::filesystem::path& path = directory.get_path();
-    server = ChildProcess::spawn(
-                 {"/usr/bin/python3", "tools/object_store/local_store.py", "--directory", path},
-                 "/dev/stderr")
+    server = ChildProcess::spawn({"/usr/bin/python3", "tools/object_store/local_store.py", "--tls",
+                                  "--directory", path},
+                                 "/dev/stderr")
                  .value();
     while (!std::filesystem::exists(path / "store.toml")) ASSERT_FALSE(server->wait_for_exit(50ms));
     TomlReader table = TomlReader::parse_file(path / "store.toml")->get_table("object_store");
@@ -104,6 +104,10 @@ TEST_F(S3ClientTest, ExplainsEachMisconfiguration) {
                              testing::Not(FailsWith(config.secret_key))));
   config.secret_key = secret_key;
   SUBSPACE_EXPECT_OK(put_object("a", "b"));
+
+  const std::filesystem::path ca_file = std::exchange(config.ca_file, "");
+  EXPECT_THAT(put_object("a", "b"), FailsWith("self-signed certificate"));
+  config.ca_file = ca_file;
 
   config.url += "-absent";
   EXPECT_THAT(list_objects("a/", "").status(), FailsWith("NoSuchBucket"));
