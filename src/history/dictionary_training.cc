@@ -5,7 +5,8 @@
 #include "history/definition_codec.h"
 #include "history/definitions.h"
 #include "storage/key_prefix.h"
-#include "tiering/upload_queue.h"
+#include "tiering/block_set.h"
+#include "tiering/segment_catalog.h"
 
 namespace subspace {
 namespace {
@@ -16,27 +17,31 @@ constexpr size_t kSampleCount = 400;
 constexpr size_t kMaxSampleBytes = size_t{32} << 10;
 constexpr size_t kValidationDivisor = 8;
 
+// Whether the compressed definition, which may be in the object store, is small enough to sample.
+StatusOr<bool> is_small_record(const KeyValueReader& store, ShardId shard,
+                               std::string_view record) {
+  const std::optional<BlockReference> reference = find_definition_reference(record);
+  if (!reference) return record.size() <= kMaxSampleBytes;
+  SUBSPACE_ASSIGN_OR_RETURN(const ColdSegment segment,
+                            SegmentCatalog(shard, store).read_segment(reference->segment_id));
+  return reference->block_index < segment.blocks.size() &&
+         segment.blocks[reference->block_index].size <= kMaxSampleBytes;
+}
+
 // Hashes are uniform, so the first ones are a random sample.
-StatusOr<std::vector<std::string>> list_sample_keys(const KeyValueReader& store, ShardId shard,
-                                                    bool has_object_store) {
-  std::vector<std::string> keys;
-  if (has_object_store) {
-    const auto add_key = [&](std::string_view hash, std::string_view) -> StatusOr<bool> {
-      keys.push_back(make_definition_key(shard, hash));
-      return keys.size() < kSampleCount;
-    };
-    SUBSPACE_RETURN_IF_ERROR(
-        UploadQueue(shard, ColdKind::kDefinitions).visit_entries(store, add_key));
-    return keys;
-  }
+StatusOr<std::vector<std::string>> read_sample_records(const KeyValueReader& store, ShardId shard) {
+  std::vector<std::string> records;
+  size_t definition_count = 0;
   const std::string prefix = make_shard_prefix(shard);
   const std::unique_ptr<Cursor> cursor = store.create_cursor(Table::kDefinitions);
-  for (cursor->seek_at_or_after(prefix);
-       keys.size() < kSampleCount && is_at_prefix(*cursor, prefix); cursor->move_next()) {
-    keys.emplace_back(cursor->get_key());
+  for (cursor->seek_at_or_after(prefix); is_at_prefix(*cursor, prefix); cursor->move_next()) {
+    SUBSPACE_ASSIGN_OR_RETURN(const bool is_small,
+                              is_small_record(store, shard, cursor->get_value()));
+    if (is_small) records.emplace_back(cursor->get_value());
+    if (++definition_count == kSampleCount) return records;
   }
   SUBSPACE_RETURN_IF_ERROR(cursor->get_status());
-  return keys;
+  return std::vector<std::string>();
 }
 
 StatusOr<size_t> measure_compressed_bytes(std::span<const std::string> samples,
@@ -52,17 +57,22 @@ StatusOr<size_t> measure_compressed_bytes(std::span<const std::string> samples,
 
 }  // namespace
 
-StatusOr<std::vector<std::string>> sample_definitions(const KeyValueReader& store, ShardId shard,
-                                                      bool has_object_store) {
+StatusOr<std::vector<std::string>> sample_definitions(const KeyValueReader& store, BlockSet& blocks,
+                                                      ShardId shard) {
   std::vector<std::string> samples;
   SUBSPACE_ASSIGN_OR_RETURN(const std::string dictionary, read_dictionary(store, shard));
   if (!dictionary.empty()) return samples;
-  SUBSPACE_ASSIGN_OR_RETURN(const auto keys, list_sample_keys(store, shard, has_object_store));
-  if (keys.size() < kSampleCount) return samples;
-  for (const std::string& key : keys) {
-    SUBSPACE_ASSIGN_OR_RETURN(const auto record, store.get(Table::kDefinitions, key));
-    if (!record || find_definition_reference(*record)) continue;
-    SUBSPACE_ASSIGN_OR_RETURN(const auto content, decompress_definition(store, shard, *record));
+  SUBSPACE_ASSIGN_OR_RETURN(std::vector<std::string> records, read_sample_records(store, shard));
+  for (std::string& record : records) {
+    const std::optional<BlockReference> reference = find_definition_reference(record);
+    if (!reference) continue;
+    SUBSPACE_ASSIGN_OR_RETURN(const SharedBytes block, blocks.find_block(store, shard, *reference));
+    record = block ? *block : "";
+  }
+  if (blocks.has_missing_blocks()) return samples;
+  for (const std::string& record : records) {
+    if (record.empty()) continue;
+    SUBSPACE_ASSIGN_OR_RETURN(const auto content, decompress_definition(store, shard, record));
     samples.push_back(content.substr(0, kMaxSampleBytes));
   }
   return samples;

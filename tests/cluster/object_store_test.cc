@@ -1,3 +1,6 @@
+#include <random>
+
+#include <absl/strings/str_join.h>
 #include <zstd.h>
 
 #include "harness/simulated_backup.h"
@@ -177,6 +180,36 @@ TEST_F(ObjectStoreTest, StoreIsAddedToALiveUniverseOneNodeAtATime) {
   EXPECT_FALSE(call_operator("list_versions <vessel_id: {}>", ship).ok());
   EXPECT_FALSE(pilot.get_definition(ship).ok());
   EXPECT_FALSE(pilot.read_chat(channel_).ok());
+}
+
+TEST_F(ObjectStoreTest, LeaderTrainsADictionaryOnDefinitionsThatHaveMoved) {
+  std::mt19937 random(1);
+  std::vector<std::string> parts(40, std::string(100, '\0'));
+  for (std::string& part : parts) std::ranges::generate(part, std::ref(random));
+  BlockingClient& pilot = create_player(1, 1);
+  const VesselId ship = record_burn(pilot);
+  create_player(2);  // pins the definitions
+  std::string definition;
+  // Returns the bytes that each definition adds to the bucket.
+  const auto store_definitions = [&](size_t definition_count) {
+    const size_t old_bytes = absl::StrJoin(list_segments(), "").size();
+    for (size_t index = 0; index < definition_count; ++index) {
+      std::ranges::shuffle(parts, random);
+      definition = absl::StrJoin(std::span(parts).first(10), "");
+      EXPECT_GRANTED(pilot.change_definition(ship, definition));
+      run_for(50ms);
+    }
+    run_for(10s);
+    return (absl::StrJoin(list_segments(), "").size() - old_bytes) / definition_count;
+  };
+  EXPECT_GT(store_definitions(400), 1000);
+
+  run_for(15min);
+  // Whichever replica leads then has the dictionary on its disk.
+  restart_nodes();
+  EXPECT_LT(store_definitions(10), 200);
+  restart_nodes();
+  EXPECT_EQ(pilot.get_definition(ship)->content(), definition);
 }
 
 TEST_F(ObjectStoreTest, CleanupAndExpiryEmptyTheBucket) {

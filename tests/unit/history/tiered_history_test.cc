@@ -262,7 +262,8 @@ TEST_P(ThinnedTieredHistoryTest, DictionaryShrinksDefinitionsThatShareParts) {
       change_definition(vessel, random.generate_bytes(32), content);
     }
     first.checkpoint_all();
-    return sample_definitions(first.machine.get_store(), ShardId(), true).value();
+    const auto blocks = first.history->get_cold_tier().create_block_set();
+    return sample_definitions(first.machine.get_store(), *blocks, ShardId()).value();
   };
   const auto count_blocks_per_segment = [&] {
     return build_move(first, ColdKind::kDefinitions)->change.segment.blocks.size();
