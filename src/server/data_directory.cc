@@ -41,7 +41,8 @@ StatusOr<std::unique_ptr<KeyValueStore>> open_node_store(const NodeConfig& confi
                                                          FileSystem& files) {
   SUBSPACE_ASSIGN_OR_RETURN(const auto topology, read_stored_topology(files));
   SUBSPACE_RETURN_IF_ERROR(record_node_id(config, topology.has_value()));
-  RocksDbOptions options{.memory_bytes = config.store_memory_mib << 20};
+  RocksDbOptions options{.memory_bytes = config.store_memory_mib << 20,
+                         .compresses_keyframes = config.object_store.has_value()};
   if (topology) {
     SUBSPACE_RETURN_IF_ERROR(check_fixed_keys(config, *topology));
     options.replace_if_corrupt = config.is_gateway_only || topology->placements(0).nodes_size() > 2;

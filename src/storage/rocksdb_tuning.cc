@@ -73,7 +73,8 @@ rocksdb::DBOptions make_database_options(const RocksDbOptions& limits,
   options.write_buffer_manager =
       std::make_shared<rocksdb::WriteBufferManager>(limits.memory_bytes / 2, cache);
   options.max_open_files = limits.max_open_files;
-  options.max_background_jobs = 2;  // one flush and one compaction
+  options.max_background_flushes = 1;
+  options.max_background_compactions = limits.compaction_thread_count;
   options.max_file_opening_threads = 1;
   options.env->LowerThreadPoolCPUPriority(rocksdb::Env::LOW);
   // Gradual writeback keeps a large file's final sync from delaying the write-ahead log's.
@@ -122,6 +123,7 @@ rocksdb::ColumnFamilyOptions make_table_options(Table table, const RocksDbOption
       break;
     case Table::kKeyframes:
       options.prefix_extractor.reset(rocksdb::NewFixedPrefixTransform(kVesselPrefixBytes));
+      if (limits.compresses_keyframes) options.bottommost_compression = rocksdb::kZSTD;
       [[fallthrough]];
     case Table::kDefinitions:
       tune_for_insertions(options, 8 << 20);

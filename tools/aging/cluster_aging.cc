@@ -81,7 +81,10 @@ void wait_for_compactions() {
 }
 
 StatusOr<ClusterTime> age_store(const Plan& plan, ClusterTime end_time, const fs::path& directory) {
-  SUBSPACE_ASSIGN_OR_RETURN(const auto store, open_rocksdb_store(directory / "store"));
+  const RocksDbOptions options{
+      .memory_bytes = size_t{512} << 20,
+      .compaction_thread_count = static_cast<int>(std::thread::hardware_concurrency() / 3 + 1)};
+  SUBSPACE_ASSIGN_OR_RETURN(const auto store, open_rocksdb_store(directory / "store", options));
   const fs::path index_root = directory / "aging";
   std::vector<std::future<StatusOr<ClusterTime>>> results;
   for (uint32_t index = 0; index < plan.scenario.settings.shard_count(); ++index) {
