@@ -17,6 +17,8 @@ void add_object_store_metrics(MetricSet& metrics, const ColdTier& tier) {
   }
   metrics.add_counter("object_store_block_fetches", "Gets that served a view or a read",
                       statistics.block_fetch_count);
+  metrics.add_counter("object_store_keyframe_fetches", "Block fetches of recorded burns",
+                      statistics.keyframe_fetch_count);
   metrics.add_counter("object_store_failures", "Requests that failed or returned wrong bytes",
                       requests.failure_count);
   metrics.add_counter("object_store_put_bytes", "Bytes of all puts", requests.put_bytes);

@@ -17,6 +17,7 @@ TieringStatistics ColdTier::get_statistics() const {
   return {.requests = bucket_.get_counters(),
           .block_fetch_count =
               keyframe_fetcher_.get_request_count() + bulk_fetcher_.get_request_count(),
+          .keyframe_fetch_count = keyframe_fetcher_.get_request_count(),
           .cache_bytes = cache_->get_byte_count(),
           .can_upload = can_upload()};
 }

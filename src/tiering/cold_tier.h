@@ -13,6 +13,8 @@ struct TieringStatistics {
   ObjectStoreCounters requests;
   // The reads among those that served a query, rather than a verification, rewrite or backup.
   uint64_t block_fetch_count = 0;
+  // The fetches of keyframes, which only players in the past cause.
+  uint64_t keyframe_fetch_count = 0;
   size_t cache_bytes = 0;
   bool can_upload = false;
 };

@@ -18,6 +18,8 @@ FOCUS_ON_EARTH = v1.Focus(surface_point=v1.SurfacePoint(body_id=4, x_mm=6_378_00
 # No scenario has these accounts. Several, so that the leaders of their shards differ.
 PROBE_PLAYER_IDS = range(1 << 40, (1 << 40) + 6)
 TIMEOUT_S = 1800
+# Longer than one merge of index files.
+INDEX_IDLE_TIME_S = 10
 
 
 def clone_cluster(source: Path, destination: Path) -> None:
@@ -83,6 +85,14 @@ class AgedCluster:
                     await asyncio.sleep(0.005)
 
         await asyncio.wait_for(asyncio.gather(*map(land_player, self.tokens)), TIMEOUT_S)
+
+    def build_orbit_indexes(self) -> None:
+        """The first start after subspace-age indexes all tubes, and then compacts that index."""
+        with self.run_nodes():
+            previous_files = None
+            while (files := set(self.directory.glob("*/data/orbit-index-*"))) != previous_files:
+                previous_files = files
+                time.sleep(INDEX_IDLE_TIME_S)
 
     def measure_restart(self) -> tuple[float, float]:
         """Returns the elapsed seconds, and the CPU seconds of all nodes."""

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Measures what pinned history costs: disk growth beside an object store, and the effect of age.
 
-The report has `local_gb_per_hour` per replica at full size, `aged_ratios` of the oldest universe
-to the youngest (medians), and every sample by age in hours.
+The report has the figures of `measure_growth.py fit`, `aged_ratios` of the oldest universe to the
+youngest (medians), and every sample by age in hours.
 """
 
 import argparse
@@ -14,18 +14,14 @@ import statistics
 import subprocess
 import sys
 import tempfile
-import time
 from pathlib import Path
 
 from aged_cluster import AgedCluster, clone_cluster
 
 TOOLS = Path(__file__).resolve().parents[1]
 SCENARIOS = TOOLS.parent / "scenarios"
-GROWTH_SCALE = 0.01
-# Retained request outcomes accumulate until then.
+# Retained request outcomes, and data that awaits its first move, accumulate until then.
 GROWTH_START_S = 660
-# The first start indexes all tubes. In this time it also compacts that index.
-SETTLE_TIME_S = 20
 RESTARTS_PER_RUN = 3
 RATIO_SAMPLES = {"cpu": "cpu_cores", "memory": "memory_bytes", "landing": "landing_p99_ms",
                  "restart": "restart_s"}
@@ -33,28 +29,35 @@ RATIO_SAMPLES = {"cpu": "cpu_cores", "memory": "memory_bytes", "landing": "landi
 Samples = dict[str, list[float]]
 
 
-def measure_growth(arguments: argparse.Namespace, directory: Path) -> float:
-    """Returns GB/h per replica at full size."""
+def run_scenario(command: list[str | Path], report_file: Path) -> dict:
+    """Accepts a run whose bots were late, which the report's `is_load_offered` tells."""
+    subprocess.run([*command, "--no-check", "--report", report_file], stdout=subprocess.DEVNULL)
+    report = json.loads(report_file.read_text())
+    if "error" in report:
+        raise RuntimeError(f"subspace-bench failed: {report['error']}")
+    return report
+
+
+def measure_growth(arguments: argparse.Namespace, directory: Path) -> dict:
     end_s = GROWTH_START_S + arguments.growth_duration
     cluster, objects, samples = directory / "cluster", directory / "objects", directory / "samples"
     growth_tool = [sys.executable, str(TOOLS / "growth/measure_growth.py")]
     with samples.open("w") as output, subprocess.Popen(
-            [*growth_tool, "sample", cluster, f"--duration={end_s}", "--object-directory", objects],
-            stdout=output) as sampler:
+            [*growth_tool, "sample", cluster, f"--duration={end_s}", "--object-directory", objects,
+             "--server", arguments.bin_directory / "subspace"], stdout=output) as sampler:
         try:
-            subprocess.run(
+            report = run_scenario(
                 [sys.executable, TOOLS / "object_store/local_store.py", "--directory", objects,
-                 "--", arguments.bin_directory / "subspace-bench", "run",
-                 SCENARIOS / "sleeper_long.toml", f"--scale={GROWTH_SCALE}", f"--duration={end_s}",
-                 "--nodes=3", "--no-check", "--data-directory", cluster,
-                 "--node-config=storage.memory_mib=16"], check=True, stdout=subprocess.DEVNULL)
+                 "--delay-ms=30", "--", arguments.bin_directory / "subspace-bench", "run",
+                 SCENARIOS / "sleeper_long.toml", f"--scale={arguments.growth_scale}",
+                 f"--duration={end_s}", "--data-directory", cluster], directory / "report.json")
         finally:
             sampler.terminate()
-    table = subprocess.check_output(
+    growth = json.loads(subprocess.check_output(
         [*growth_tool, "fit", samples, f"--start={GROWTH_START_S}", f"--end={end_s}",
-         f"--window={arguments.growth_duration // 3}", f"--scale={GROWTH_SCALE}"], text=True)
-    print(table)
-    return float(table.split()[-1])
+         f"--scale={arguments.growth_scale}"]))
+    return growth | {"growth_run": {
+        key: report[key] for key in ("player_count", "updates_per_second", "is_load_offered")}}
 
 
 def create_aged_cluster(arguments: argparse.Namespace, hours: str, directory: Path) -> None:
@@ -63,22 +66,20 @@ def create_aged_cluster(arguments: argparse.Namespace, hours: str, directory: Pa
     subprocess.run(["nice", arguments.bin_directory / "subspace-age", SCENARIOS / "aged.toml",
                     f"--scale={arguments.scale}", f"--hours={hours}", "--data-directory",
                     unfinished], check=True)
-    with AgedCluster(arguments.bin_directory / "subspace", unfinished).run_nodes():
-        time.sleep(SETTLE_TIME_S)
+    AgedCluster(arguments.bin_directory / "subspace", unfinished).build_orbit_indexes()
     unfinished.rename(directory)
 
 
 def measure_aged_cluster(arguments: argparse.Namespace, directory: Path, samples: Samples) -> None:
-    report_file = directory / "report.json"
-    subprocess.run([arguments.bin_directory / "subspace-bench", "run", SCENARIOS / "aged.toml",
-                    f"--scale={arguments.scale}", f"--duration={arguments.duration}", "--no-check",
-                    "--aged", "--data-directory", directory, "--report", report_file],
-                   check=True, stdout=subprocess.DEVNULL)
-    report = json.loads(report_file.read_text())
+    report = run_scenario(
+        [arguments.bin_directory / "subspace-bench", "run", SCENARIOS / "aged.toml", "--aged",
+         f"--scale={arguments.scale}", f"--duration={arguments.duration}", "--data-directory",
+         directory], directory / "report.json")
     samples["cpu_cores"].append(report["server"]["cpu_cores"])
     samples["memory_bytes"].append(report["server"]["peak_memory_bytes"])
     samples["landing_p99_ms"].append(report["latency_ms"]["landing"]["p99"])
-    samples["deliveries_per_second"].append(report["deliveries_per_second"])
+    for key in ("deliveries_per_second", "is_load_offered"):
+        samples[key].append(report[key])
     cluster = AgedCluster(arguments.bin_directory / "subspace", directory)
     for _ in range(RESTARTS_PER_RUN):
         for key, seconds in zip(("restart_s", "restart_cpu_s"), cluster.measure_restart()):
@@ -89,19 +90,13 @@ def measure_aged_cluster(arguments: argparse.Namespace, directory: Path, samples
         samples["rebuild_s"].append(round(cluster.measure_rebuild(), 3))
 
 
-def run_benchmark(arguments: argparse.Namespace, directory: Path) -> dict:
-    report: dict = {}
+def compare_ages(arguments: argparse.Namespace, directory: Path) -> dict:
     aged_root = arguments.aged_directory or directory
-    # Growth does not depend on timing, so it shares the machine with the aging.
-    with concurrent.futures.ThreadPoolExecutor() as executor:
-        growth = arguments.growth_duration and executor.submit(measure_growth, arguments, directory)
-        for hours in arguments.hours:
-            if not (aged_root / hours).exists():
-                create_aged_cluster(arguments, hours, aged_root / hours)
-        if growth:
-            print("Waiting for the measurement of growth")
-            report["local_gb_per_hour"] = growth.result()
-
+    for hours in arguments.hours:
+        if not (aged_root / hours).exists():
+            create_aged_cluster(arguments, hours, aged_root / hours)
+    if arguments.runs == 0:
+        return {}
     samples: dict[str, Samples] = {
         hours: collections.defaultdict(list) for hours in arguments.hours}
     for hours in arguments.hours * arguments.runs:
@@ -110,11 +105,21 @@ def run_benchmark(arguments: argparse.Namespace, directory: Path) -> dict:
         shutil.rmtree(directory / "run")
         print(f"{hours} hours: {json.dumps(samples[hours])}")
     youngest, oldest = (samples[select(samples, key=float)] for select in (min, max))
-    report["aged_ratios"] = {
-        name: round(statistics.median(oldest[key]) / statistics.median(youngest[key]), 3)
-        for name, key in RATIO_SAMPLES.items()}
-    print(json.dumps(report))
-    return report | {"scale": arguments.scale, "samples": samples}
+    ratios = {name: round(statistics.median(oldest[key]) / statistics.median(youngest[key]), 3)
+              for name, key in RATIO_SAMPLES.items()}
+    return {"aged_ratios": ratios, "scale": arguments.scale, "samples": samples}
+
+
+def run_benchmark(arguments: argparse.Namespace, directory: Path) -> dict:
+    if arguments.growth_duration == 0:
+        return compare_ages(arguments, directory)
+    # In sequence they would take over an hour. Growth does not depend on timing, and its steady
+    # load affects all ages equally.
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        growth = executor.submit(measure_growth, arguments, directory)
+        ages = compare_ages(arguments, directory)
+        print("Waiting for the measurement of growth")
+        return growth.result() | ages
 
 
 def main() -> None:
@@ -130,11 +135,13 @@ def main() -> None:
     parser.add_argument("--runs", type=int, default=3, help="of each age, alternately")
     parser.add_argument("--duration", type=int, default=45, help="seconds of each run")
     parser.add_argument("--rebuilds", type=int, default=1, help="runs that also rebuild a node")
-    parser.add_argument("--growth-duration", type=int, default=1200, help="seconds; 0 skips it")
+    parser.add_argument("--growth-scale", type=float, default=0.02, help="of sleeper_long")
+    parser.add_argument("--growth-duration", type=int, default=1800, help="seconds; 0 skips it")
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory(dir=arguments.report.resolve().parent) as directory:
         report = run_benchmark(arguments, Path(directory))
     arguments.report.write_text(json.dumps(report, indent=2) + "\n")
+    print(json.dumps({key: value for key, value in report.items() if key != "samples"}, indent=2))
 
 
 if __name__ == "__main__":
