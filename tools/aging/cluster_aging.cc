@@ -43,8 +43,10 @@ StatusOr<ClusterTime> age_shard(const Plan& plan, ShardId id, ClusterTime end_ti
   // A node saves its orbit index, and so trims its journals, every few real minutes.
   options.tube_page_size = 256;
   SUBSPACE_ASSIGN_OR_RETURN(const auto index_files, open_posix_file_system(index_directory));
+  // Each save of the index flushes this store, which would fill `store` with tiny files.
+  SUBSPACE_ASSIGN_OR_RETURN(const auto unused_store, open_rocksdb_store(index_directory / "store"));
   EpollLoop loop;
-  History history(loop, store, *index_files, system, options);
+  History history(loop, *unused_store, *index_files, system, options);
   SUBSPACE_ASSIGN_OR_RETURN(const auto shard, ShardHistory::load(system, options, id, store));
   shard->attach(history);
 
@@ -82,7 +84,7 @@ void wait_for_compactions() {
 
 StatusOr<ClusterTime> age_store(const Plan& plan, ClusterTime end_time, const fs::path& directory) {
   const RocksDbOptions options{
-      .memory_bytes = size_t{512} << 20,
+      .memory_bytes = size_t{2} << 30,
       .compaction_thread_count = static_cast<int>(std::thread::hardware_concurrency() / 3 + 1)};
   SUBSPACE_ASSIGN_OR_RETURN(const auto store, open_rocksdb_store(directory / "store", options));
   const fs::path index_root = directory / "aging";
@@ -97,6 +99,10 @@ StatusOr<ClusterTime> age_store(const Plan& plan, ClusterTime end_time, const fs
   }
   fs::remove_all(index_root);
   SUBSPACE_RETURN_IF_ERROR(store->flush());
+  // A node's frequent flushes keep these free of old tombstones.
+  for (const Table table : {Table::kHeads, Table::kQueues}) {
+    SUBSPACE_RETURN_IF_ERROR(store->compact_range(table, "", "\xff"));
+  }
   wait_for_compactions();
   return end_time;
 }
