@@ -35,7 +35,7 @@ inline bool is_first_segment_key(std::string_view key) { return key.ends_with('\
 enum class IndexKind : char {
   kDictionary = 'd',
   kEndedMembership = 'e',
-  kTubeJournal = 'j',
+  kTubeJournal = 'j',  // in kQueues
   kMembership = 'm',
   kCleanupQueue = 'q',
   kClosedTube = 't',

@@ -18,7 +18,7 @@ void write_tube_journal(ArchiveContext& context, const TubeJournalChange& change
                         std::span<const IndexEntry> entries) {
   for (uint64_t sequence = change.old_first_sequence; sequence < change.new_first_sequence;
        ++sequence) {
-    context.batch.erase(Table::kTubes, make_journal_key(context.shard, sequence));
+    context.batch.erase(Table::kQueues, make_journal_key(context.shard, sequence));
   }
   if (entries.empty()) return;
   std::string value = begin_record();
@@ -27,7 +27,7 @@ void write_tube_journal(ArchiveContext& context, const TubeJournalChange& change
     append_big_endian(value, entry.vessel.value);
     append_tube(value, entry.tube);
   }
-  context.batch.put(Table::kTubes, make_journal_key(context.shard, change.old_position.sequence),
+  context.batch.put(Table::kQueues, make_journal_key(context.shard, change.old_position.sequence),
                     std::move(value));
 }
 
@@ -35,7 +35,7 @@ StatusOr<std::vector<TubeJournalRecord>> read_tube_journal(const KeyValueReader&
                                                            ShardId shard) {
   std::vector<TubeJournalRecord> records;
   const std::string prefix = make_index_prefix(shard, IndexKind::kTubeJournal);
-  const std::unique_ptr<Cursor> cursor = store.create_cursor(Table::kTubes);
+  const std::unique_ptr<Cursor> cursor = store.create_cursor(Table::kQueues);
   for (cursor->seek_at_or_after(prefix); is_at_prefix(*cursor, prefix); cursor->move_next()) {
     SUBSPACE_ASSIGN_OR_RETURN(ByteReader reader, open_record(cursor->get_value(), "tube journal"));
     TubeJournalRecord& record = records.emplace_back();

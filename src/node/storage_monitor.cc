@@ -43,7 +43,7 @@ internal::StorageBytes StorageMonitor::convert_bytes(const TableBytes& bytes) {
   message.set_heads(get_bytes(Table::kHeads));
   message.set_keyframes(get_bytes(Table::kKeyframes));
   message.set_detail(get_bytes(Table::kDetail));
-  message.set_indexes(get_bytes(Table::kTubes));
+  message.set_indexes(get_bytes(Table::kTubes) + get_bytes(Table::kQueues));
   message.set_definitions(get_bytes(Table::kDefinitions));
   message.set_chat(get_bytes(Table::kChat));
   message.set_state(get_bytes(Table::kState) + get_bytes(Table::kReplica));

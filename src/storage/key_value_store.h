@@ -26,8 +26,9 @@ enum class Table : uint8_t {
   kTubes,        // closed index entries and other secondary indexes of history
   kDefinitions,  // compressed craft files
   kEventStream,  // blocks of events, for operators
+  kQueues,       // history's records that are erased within minutes
 };
-inline constexpr size_t kTableCount = 9;
+inline constexpr size_t kTableCount = 10;
 
 inline std::string make_shard_prefix(ShardId shard) {
   std::string prefix;

@@ -25,8 +25,8 @@ namespace {
 
 // Indexed by Table. RocksDB requires a column family named "default".
 constexpr std::array<const char*, kTableCount> kColumnFamilyNames = {
-    "default", "state", "chat",        "heads",       "keyframes",
-    "detail",  "tubes", "definitions", "event_stream"};
+    "default", "state", "chat",        "heads",        "keyframes",
+    "detail",  "tubes", "definitions", "event_stream", "queues"};
 static_assert(kColumnFamilyNames.back() != nullptr, "every Table needs a column family");
 constexpr char kMaxTimeProperty[] = "subspace.max_cluster_time";
 // RocksDB refuses all writes once a compaction has read a corrupt block, and would do so again soon

@@ -108,6 +108,8 @@ rocksdb::ColumnFamilyOptions make_table_options(Table table, const RocksDbOption
       break;
     case Table::kReplica:
     case Table::kState:
+    // In a leveled table, scans would skip the tombstones of a share of all history.
+    case Table::kQueues:
       tune_for_overwrites(options);
       break;
     case Table::kHeads:

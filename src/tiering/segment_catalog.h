@@ -17,7 +17,7 @@ enum class TieringRecordKind : char {
   kPurgeRequest = 'p',
   kRevision = 'r',
   kSegment = 's',
-  kUploadQueue = 'u',
+  kUploadQueue = 'u',  // in kQueues
 };
 std::string make_tiering_prefix(ShardId shard, TieringRecordKind kind);
 

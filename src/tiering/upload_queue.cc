@@ -15,15 +15,15 @@ UploadQueue::UploadQueue(ShardId shard, ColdKind kind)
               static_cast<char>(kind)) {}
 
 void UploadQueue::add_entry(WriteBatch& batch, std::string_view name, std::string value) const {
-  batch.put(kTieringTable, std::string(prefix_).append(name), std::move(value));
+  batch.put(Table::kQueues, std::string(prefix_).append(name), std::move(value));
 }
 
 void UploadQueue::erase_entry(WriteBatch& batch, std::string_view name) const {
-  batch.erase(kTieringTable, std::string(prefix_).append(name));
+  batch.erase(Table::kQueues, std::string(prefix_).append(name));
 }
 
 Status UploadQueue::visit_entries(const KeyValueReader& store, EntryVisitor visit) const {
-  const std::unique_ptr<Cursor> cursor = store.create_cursor(kTieringTable);
+  const std::unique_ptr<Cursor> cursor = store.create_cursor(Table::kQueues);
   for (cursor->seek_at_or_after(prefix_ + '\0'); is_at_prefix(*cursor, prefix_);
        cursor->move_next()) {
     SUBSPACE_ASSIGN_OR_RETURN(const bool continues,
@@ -35,11 +35,11 @@ Status UploadQueue::visit_entries(const KeyValueReader& store, EntryVisitor visi
 
 Status UploadQueue::continue_backfill(const Backfill& backfill, const KeyValueReader& store,
                                       WriteBatch& batch) const {
-  SUBSPACE_ASSIGN_OR_RETURN(const auto position, store.get(kTieringTable, prefix_));
+  SUBSPACE_ASSIGN_OR_RETURN(const auto position, store.get(Table::kQueues, prefix_));
   if (position && !backfill.has_object_store) {
     std::string end_key = prefix_;
     ++end_key.back();
-    batch.erase_range(kTieringTable, prefix_, std::move(end_key));
+    batch.erase_range(Table::kQueues, prefix_, std::move(end_key));
   }
   if (!backfill.has_object_store || (position && position->empty())) return absl::OkStatus();
 
@@ -51,7 +51,7 @@ Status UploadQueue::continue_backfill(const Backfill& backfill, const KeyValueRe
     scanned_bytes += record_bytes;
   }
   SUBSPACE_RETURN_IF_ERROR(cursor->get_status());
-  batch.put(kTieringTable, prefix_,
+  batch.put(Table::kQueues, prefix_,
             std::string(is_at_prefix(*cursor, backfill.key_prefix) ? cursor->get_key() : ""));
   return absl::OkStatus();
 }

@@ -22,7 +22,7 @@ from pathlib import Path
 SAMPLE_INTERVAL_S = 10
 REPLICA_COUNT = 3
 TABLE_PROPERTY = re.compile(
-    rb"name(default|state|chat|heads|keyframes|detail|tubes|definitions|event_stream)")
+    rb"name(default|state|chat|heads|keyframes|detail|tubes|definitions|event_stream|queues)")
 REQUEST_COUNTER = re.compile(
     r'^subspace_object_store_(?:requests_total\{kind="(\w+)"\}|(\w+_fetches)_total) (.*)', re.M)
 KINDS_BY_PREFIX = {"log-": "log", "spare-": "log", "orbit-index-": "orbit_index"}
@@ -30,7 +30,7 @@ KINDS_BY_PREFIX = {"log-": "log", "spare-": "log", "orbit-index-": "orbit_index"
 BOUNDED_KINDS = ("log", "detail", "event_stream", "other", "memory")
 # Overwritten values make the files of these vary between one and two times their live bytes, which
 # is more than an hour of history adds. So their live bytes are counted instead.
-OVERWRITTEN_TABLES = ("heads", "state")
+OVERWRITTEN_TABLES = ("heads", "state", "queues")
 
 
 @functools.cache

@@ -65,7 +65,7 @@ class LongHistoryTest : public testing::Test {
 
 TEST_F(LongHistoryTest, RestartReadsNoOldTubeAndNoTombstone) {
   EXPECT_EQ(node.list_keys(Table::kHeads).size(), 1);
-  EXPECT_THAT(list_index_keys(IndexKind::kTubeJournal).size(),
+  EXPECT_THAT(node.list_keys(Table::kQueues).size(),
               testing::AllOf(testing::Gt(0), testing::Lt(8)));
   corrupt_middle_record(IndexKind::kTombstone);
   corrupt_middle_record(IndexKind::kClosedTube);

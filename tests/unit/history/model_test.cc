@@ -337,7 +337,7 @@ TEST_P(ModelTest, ReadsMatchTheModelAndCleanupLeavesNothing) {
   node.checkpoint_all();
   EXPECT_EQ(node.list_keys(Table::kHeads).size(), kShardCount);
   for (const Table table :
-       {Table::kKeyframes, Table::kDetail, Table::kTubes, Table::kDefinitions}) {
+       {Table::kKeyframes, Table::kDetail, Table::kTubes, Table::kDefinitions, Table::kQueues}) {
     EXPECT_EQ(node.list_keys(table).size(), 0) << "table " << static_cast<int>(table);
   }
 }

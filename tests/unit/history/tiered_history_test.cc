@@ -204,7 +204,8 @@ TEST_P(TieredHistoryTest, ReadsAreUnchangedAndCleanupLeavesNothing) {
     EXPECT_EQ(replica->list_keys(Table::kKeyframes).size(), 0);
     EXPECT_EQ(replica->list_keys(Table::kDefinitions).size(), 0);
     // The catalog's revision, and the positions of two backfills.
-    EXPECT_EQ(replica->list_keys(Table::kTubes).size(), 3);
+    EXPECT_EQ(replica->list_keys(Table::kTubes).size(), 1);
+    EXPECT_EQ(replica->list_keys(Table::kQueues).size(), 2);
   }
 }
 
