@@ -132,7 +132,7 @@ def main() -> None:
     parser.add_argument("--aged-directory", type=Path,
                         help="keeps them for later calls with the same --scale; on the report's "
                              "file system")
-    parser.add_argument("--runs", type=int, default=3, help="of each age, alternately")
+    parser.add_argument("--runs", type=int, default=5, help="of each age, alternately")
     parser.add_argument("--duration", type=int, default=45, help="seconds of each run")
     parser.add_argument("--rebuilds", type=int, default=1, help="runs that also rebuild a node")
     parser.add_argument("--growth-scale", type=float, default=0.02, help="of sleeper_long")
