@@ -181,9 +181,11 @@ void Gateway::disconnect_unreachable_clients() {
 
 void Gateway::suggest_redirects() {
   if (is_stopping_) return;
+  // Without admission control there is no pressure.
+  const bool is_overloaded =
+      admission_.is_under_pressure() || context_.views.get_statistics().degraded_viewer_count > 0;
   // The pool weighs the pressures itself, and its moves relieve this node.
-  const bool is_slowed =
-      admission_.is_under_pressure() && !redirects_.get_pool().serves_all_players();
+  const bool is_slowed = is_overloaded && !redirects_.get_pool().serves_all_players();
   int remaining_visits = is_slowed ? kVisitsPerSampleUnderPressure : kRedirectVisitsPerSample;
   if (is_draining_) remaining_visits = kDrainingVisitsPerSample;
   auto position = clients_.upper_bound(redirect_cursor_);
