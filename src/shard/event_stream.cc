@@ -4,11 +4,10 @@
 #include <map>
 #include <utility>
 
-#include <google/protobuf/io/coded_stream.h>
-#include <google/protobuf/wire_format_lite.h>
+#include <google/protobuf/unknown_field_set.h>
 
-#include "common/bytes.h"
 #include "common/check.h"
+#include "model/attribute_parts.h"
 
 namespace subspace {
 namespace {
@@ -16,55 +15,37 @@ namespace {
 // A read ends with the event that takes it past this size.
 constexpr size_t kPreferredEventReadBytes = size_t{256} << 10;
 
-using WireFormat = google::protobuf::internal::WireFormatLite;
-
-constexpr uint32_t make_message_tag(int field_number) {
-  return WireFormat::MakeTag(field_number, WireFormat::WIRETYPE_LENGTH_DELIMITED);
-}
-
-// Parsing a busy station's ports would cost more than all the rest of its checkpoint. Fields are
-// serialized in the order of their numbers.
 void add_cargo(const Attributes& attributes, int64_t sign,
                std::map<uint32_t, int64_t>& quantities) {
-  constexpr uint32_t kCargoTag = make_message_tag(v1::VesselAttributes::kCargoFieldNumber);
-  const std::string& encoded = attributes.get_encoded();
-  google::protobuf::io::CodedInputStream input(reinterpret_cast<const uint8_t*>(encoded.data()),
-                                               static_cast<int>(encoded.size()));
-  for (uint32_t tag = input.ReadTag(); tag != 0 && tag <= kCargoTag; tag = input.ReadTag()) {
-    v1::Goods goods;
-    SUBSPACE_CHECK(tag == kCargoTag ? WireFormat::ReadMessage(&input, &goods)
-                                    : WireFormat::SkipField(&input, tag));
-    if (tag == kCargoTag)
-      quantities[goods.good_id()] += sign * static_cast<int64_t>(goods.quantity());
-  }
+  const std::string_view cargo = split_at_cargo(attributes.get_encoded()).cargo;
+  v1::VesselAttributes message;
+  SUBSPACE_CHECK(message.ParseFromArray(cargo.data(), static_cast<int>(cargo.size())));
+  for (const v1::Goods& goods : message.cargo())
+    quantities[goods.good_id()] += sign * static_cast<int64_t>(goods.quantity());
 }
 
 }  // namespace
 
 std::string UnstoredEvent::encode_message() const {
-  v1::VesselVersion message;
+  v1::VesselEvent event;
+  v1::VesselVersion& message = *event.mutable_version();
   encode_version_without_attributes(*version, message);
   message.mutable_state()->clear_payload();
   message.set_real_time_ms(real_time_ms);
-  std::string encoded_version = message.SerializeAsString();
-  append_varint(encoded_version, make_message_tag(v1::VesselVersion::kAttributesFieldNumber));
-  append_length_prefixed(encoded_version, version->attributes->get_encoded());
-  std::string encoded;
-  append_varint(encoded, make_message_tag(v1::VesselEvent::kVersionFieldNumber));
-  append_length_prefixed(encoded, encoded_version);
+  // As an unknown field, the attributes are copied without being parsed.
+  v1::VesselVersion::GetReflection()->MutableUnknownFields(&message)->AddLengthDelimited(
+      v1::VesselVersion::kAttributesFieldNumber, version->attributes->get_encoded());
 
   std::map<uint32_t, int64_t> changes;
   if (!version->is_removal()) add_cargo(*version->attributes, 1, changes);
   if (previous_attributes != nullptr) add_cargo(*previous_attributes, -1, changes);
-  v1::VesselEvent event;
   for (const auto& [good_id, quantity_change] : changes) {
     if (quantity_change == 0) continue;
     v1::CargoChange& change = *event.add_cargo_changes();
     change.set_good_id(good_id);
     change.set_quantity_change(quantity_change);
   }
-  event.AppendToString(&encoded);
-  return encoded;
+  return event.SerializeAsString();
 }
 
 StatusOr<v1::EventPage> EventStreamRead::finish_read(const EventStreamStore& store) const {

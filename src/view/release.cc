@@ -1,6 +1,5 @@
 #include "view/release.h"
 
-#include <array>
 #include <optional>
 
 #include <algorithm>
@@ -10,6 +9,7 @@
 #include <google/protobuf/io/coded_stream.h>
 
 #include "common/bytes.h"
+#include "model/attribute_parts.h"
 #include "model/version_difference.h"
 #include "subspace/v1/request.pb.h"
 #include "view/cache/held_version.h"
@@ -107,22 +107,6 @@ class VersionEncoding {
 VersionFields get_fields(const HeldVersion& version) {
   return {version.vessel, version.sequence, version.stamp,
           version.motion, version.attitude, version.get_payload()};
-}
-
-// The fields of encoded attributes that precede the cargo, the cargo, and those that follow it.
-std::array<std::string_view, 3> split_at_cargo(std::string_view attributes) {
-  constexpr uint8_t kCargoTag = kMessageTag<v1::VesselAttributes::kCargoFieldNumber>;
-  ByteReader reader(attributes);
-  const auto read_fields_below = [&reader](uint8_t end_tag) {
-    const std::string_view start = reader.get_remainder();
-    while (!reader.is_empty() && static_cast<uint8_t>(reader.get_remainder()[0]) < end_tag) {
-      // These are all varints or length-delimited.
-      const bool has_content = reader.read_varint() % 8 != 0;
-      if (const uint64_t value = reader.read_varint(); has_content) reader.read_bytes(value);
-    }
-    return start.substr(0, start.size() - reader.get_remainder().size());
-  };
-  return {read_fields_below(kCargoTag), read_fields_below(kCargoTag + 1), reader.get_remainder()};
 }
 
 // The encoded cargo of `next`, if nothing else differs from `base`.

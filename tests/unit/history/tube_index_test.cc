@@ -9,7 +9,7 @@
 namespace subspace {
 namespace {
 
-TEST(TubeIndexTest, QueryRefreshesOnlyTheStaleVesselsThatItMayMeet) {
+TEST(TubeIndexTest, QueryRefreshesOnlyTheStaleVesselsThatItMayMeetAndStatesIfTheyAreMany) {
   constexpr uint64_t kVesselCount = 40'000;
   const SolarSystem& system = SolarSystem::get_built_in();
   HistoryNode node(1, {.shard_count = 1});
@@ -38,6 +38,18 @@ TEST(TubeIndexTest, QueryRefreshesOnlyTheStaleVesselsThatItMayMeet) {
       [&](auto on_done) { index.find_vessels(scene, node.shard_ids, std::move(on_done)); });
   EXPECT_GE(contacts.value().size(), 21);
   EXPECT_LT(refresh_count, kVesselCount / 100);
+
+  const Tube large_scene{scene.reference, 150e3, scene.interval};
+  const auto run_large_query = [&](QuerySize size) {
+    return node.wait_for_result<std::vector<VesselContact>>([&](auto on_done) {
+      index.find_vessels(large_scene, node.shard_ids, std::move(on_done), size);
+    });
+  };
+  // The vessels are stale in the first round only.
+  for (int round = 0; round < 2; ++round) {
+    EXPECT_TRUE(absl::IsOutOfRange(run_large_query(QuerySize::kSmall).status()));
+    EXPECT_EQ(run_large_query(QuerySize::kAny).value().size(), 3001);
+  }
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "replication/log_budget.h"
 #include "unit/replication/test_cluster.h"
 
 namespace subspace {
@@ -56,6 +57,18 @@ TEST_F(LogBudgetTest, RestartReadsABoundedLog) {
   EXPECT_FALSE(cluster.run_until(
       [&] { return cluster.get_host(kNode1).get_log_memory_bytes() > 3 * kCapacityBytes; }, 2s));
   EXPECT_TRUE(cluster.wait_until_converged());
+}
+
+TEST(LogBudgetRuleTest, HotGroupIsCheckpointedWhileItCanStillProposeFourTimesAsMuch) {
+  LogBudget budget{ReplicationOptions()};
+  budget.set_group_count(18);
+  LogUsage group;
+  while (!budget.may_need_early_checkpoint() ||
+         !budget.needs_early_checkpoint(group.committed_bytes))
+    budget.update_usage(group, {.committed_bytes = group.committed_bytes + 100'000});
+  budget.update_usage(group, {.committed_bytes = 5 * group.committed_bytes,
+                              .checkpointing_bytes = group.committed_bytes});
+  EXPECT_TRUE(budget.can_propose(group, 1000, 1000));
 }
 
 }  // namespace
