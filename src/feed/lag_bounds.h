@@ -68,6 +68,13 @@ inline constexpr Milliseconds kFetchLead = 1200ms;
 inline constexpr Milliseconds kGatewayCorrectionDelay = 320ms;
 static_assert(kMaxCorrectionDelay + kGatewayCorrectionDelay + kMaxLogTimeSkew + kMaxFrameDelay <=
               kMaxFarLag);
+// A data node does not delay a write that is live for another viewer of the gateway. The gateway
+// then waits until the write is this old, by when the next tick is close enough to be run instead.
+inline constexpr Milliseconds kMinTotalCorrectionDelay = 740ms;
+inline constexpr Milliseconds kMaxTickAdvance = 150ms;
+static_assert(kMinTotalCorrectionDelay <= kMaxCorrectionDelay + kGatewayCorrectionDelay);
+static_assert(kMinTotalCorrectionDelay + kMaxTickAdvance >=
+              get_tick_interval(kMaxFarLag) + kMaxLogTimeSkew);
 // To a gateway, an update is a correction if the viewer passed its stamp this long ago.
 inline constexpr Milliseconds kMinCorrectionAge = 2s;
 // A scene's window starts this long before its first viewer's time, for viewers on other shards.

@@ -44,10 +44,10 @@ PlayerSession::PlayerSession(GatewayContext& context, ClientConnection& connecti
                                    .start_beside = identity.start_beside},
                                   *this)),
       budgets_(context, *link_),
+      channels_(context, connection, identity.player, *link_, budgets_),
       reads_(
           context, connection, identity.player, *link_, budgets_,
           [this](uint64_t request_id, const v1::Reply& reply) { send_reply(request_id, reply); }),
-      channels_(context, connection, identity.player, *link_, budgets_),
       player_(identity.player) {
   ++context_.statistics.player_count;
 }

@@ -90,15 +90,16 @@ class PlayerSession final : public Session, private PlayerListener, private View
   std::unique_ptr<PlayerLink> link_;
   size_t unanswered_update_count_ = 0;
   HashMap<CallId, SubmittedRequest> submitted_requests_;
-  AccountBudgets budgets_;
-  ReadQueue reads_;
-  JoinedChannels channels_;
   size_t unanswered_join_count_ = 0;
   std::list<HeldReply> held_replies_;
-
+  AccountBudgets budgets_;
   // Both exist from the Welcome on.
   std::unique_ptr<Viewer> viewer_;
   std::optional<SyncQueue> syncs_;
+  JoinedChannels channels_;
+  // Frames read nothing beyond its first members.
+  ReadQueue reads_;
+
   const PlayerId player_;
   // Null unless the Welcome has had to wait for the CPU budget.
   std::unique_ptr<Timer> welcome_timer_;

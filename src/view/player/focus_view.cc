@@ -145,7 +145,9 @@ void FocusView::update_table(const RefreshRequest& request) {
       request.frame_interval / static_cast<int64_t>(table_->get_viewers().get_size());
   const UniverseTime tick_time = table_->get_next_tick_time();
   const Milliseconds max_early = (tick_time - table_->get_last_tick_time()) / 2;
-  if (request.depth != RefreshDepth::kPrompt && time + std::min(early, max_early) >= tick_time) {
+  const bool has_due_correction = request.log_time + early >= table_->get_correction_deadline();
+  const Milliseconds advance = has_due_correction ? std::max(early, lag::kMaxTickAdvance) : early;
+  if (request.depth != RefreshDepth::kPrompt && time + std::min(advance, max_early) >= tick_time) {
     table_->run_tick();
   } else if (is_exact) {
     table_->update_all_rows();

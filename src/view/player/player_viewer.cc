@@ -33,7 +33,10 @@ PlayerViewer::PlayerViewer(ViewContext& context, ViewerHost& host, ViewerFeature
   ++context_.statistics.viewer_count;
 }
 
-PlayerViewer::~PlayerViewer() { --context_.statistics.viewer_count; }
+PlayerViewer::~PlayerViewer() {
+  context_.log_times.remove_host(host_entry_);
+  --context_.statistics.viewer_count;
+}
 
 void PlayerViewer::set_focus(const v1::Focus& focus) {
   if (prepared_) prepared_->needs_new_barrier = true;

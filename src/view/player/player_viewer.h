@@ -142,6 +142,7 @@ class PlayerViewer final : public Viewer, private ViewOwner {
   // Keeps the scene and the versions of the view before a landing, which may share them.
   std::shared_ptr<SceneTable> previous_table_;
   Waiter completeness_waiter_;
+  const ShardLogTimes::Hosts::iterator host_entry_ = context_.log_times.add_host(host_);
 };
 
 }  // namespace subspace

@@ -246,8 +246,11 @@ bool CursorTable::schedule_write(RowIndex index, const ReportedWrite& write) {
   } else if (write.stamp + lag::kMinCorrectionAge < time_) {
     if (std::exchange(row.is_in_correction_list, true)) return row.near_readers.empty();
     correction_list_.push_back(index);
-    if (correction_deadline_ != kEndOfClusterTime) return false;
-    correction_deadline_ = context_.clock.get_time() + lag::kGatewayCorrectionDelay;
+    ClusterTime deadline = write.log_time + lag::kMinTotalCorrectionDelay;
+    if (deadline >= correction_deadline_) return false;
+    deadline = std::max(deadline, context_.clock.get_time() + lag::kGatewayCorrectionDelay);
+    if (deadline >= correction_deadline_) return false;
+    correction_deadline_ = deadline;
     owner_.on_due_earlier();
   } else if (!row.near_readers.empty()) {
     for (const auto& [reader, entry_index] : row.near_readers)

@@ -16,7 +16,7 @@ class SceneTable final : public std::enable_shared_from_this<SceneTable>,
                          private CursorTable::Owner {
  public:
   // Covers what a frame reads.
-  static constexpr size_t kFrameBytes = 576;
+  static constexpr size_t kFrameBytes = 640;
 
   // Without `scene`, the table only finds a focus, and has no positions. Without `subspace`, it
   // belongs to one warping viewer.
@@ -135,7 +135,7 @@ class SceneTable final : public std::enable_shared_from_this<SceneTable>,
   bool are_visitors_stale_ = false;
   // Their visitors have yet to be required.
   std::vector<RowIndex> changed_hosts_;
-  ViewerGroup viewers_;
+  ViewerGroup viewers_{context_.log_times};
   std::optional<PositionTable> positions_;
 
   HashMap<VesselId, RowIndex> rows_by_vessel_;
