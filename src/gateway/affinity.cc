@@ -10,10 +10,11 @@
 namespace subspace {
 namespace {
 
-// A cell is about twenty times as large as a formation, so its border divides few of them.
+// A cell in low orbit is 200 km wide, so its border divides few crews. Larger ones would put all
+// equatorial orbits on one node.
 constexpr double kSurfaceCellMm = 500e6;
-constexpr double kCellsPerRadian = 16;
-constexpr double kCellsPerOctave = 16;
+constexpr double kCellsPerRadian = 32;
+constexpr double kCellsPerOctave = 32;
 
 uint64_t hash_integers(std::initializer_list<int64_t> values) {
   return XXH3_64bits(values.begin(), values.size() * sizeof(int64_t));
