@@ -58,7 +58,10 @@ bool GatewayPool::serves(const Affinity& affinity) const {
 }
 
 std::optional<NodeId> GatewayPool::assign_node(const Affinity& affinity) {
-  return add_player(find_member_with_room(affinity, kLoginBound));
+  if (Member* member = find_member_with_room(affinity, kLoginBound)) return add_player(member);
+  // That member's admission control decides.
+  return add_player(serves_all_players_ ? find_member_with_room(affinity, kOverloadBound)
+                                        : nullptr);
 }
 
 std::optional<NodeId> GatewayPool::reassign_node(const Affinity& affinity, NodeId current) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cmath>
 #include <optional>
 #include <vector>
 
@@ -27,7 +28,7 @@ class GatewayPool {
 
   // Both count the player at the node that they return, until the next set_loads().
 
-  // Empty if no member has room.
+  // Empty if no member can take the player.
   std::optional<NodeId> assign_node(const Affinity& affinity);
   // For a player at the member `current`. Empty if the player should stay.
   std::optional<NodeId> reassign_node(const Affinity& affinity, NodeId current);
@@ -48,6 +49,7 @@ class GatewayPool {
   // The gaps between the ratios keep a player from moving back.
   static constexpr Bound kMoveBound{.player_ratio = 1.02, .pressure = 0.05};
   static constexpr Bound kLoginBound{.player_ratio = 1.04, .pressure = 0.9};
+  static constexpr Bound kOverloadBound{kLoginBound.player_ratio, HUGE_VAL};
   static constexpr Bound kCrowdBound{.player_ratio = 1.12, .pressure = 0.05};
   // A node beyond it sends players away: any for its ratio, and those in crowds for its pressure.
   static constexpr Bound kSheddingBound{.player_ratio = 1.15, .pressure = 0.7};

@@ -81,8 +81,7 @@ std::vector<std::pair<const char*, const WaitHistogram*>> GatewayServices::list_
 }
 
 std::optional<internal::GatewayLoad> GatewayServices::find_load(NodeContext& node) const {
-  if (!is_gateway_only(node) || node.router.is_stopping(node.id) || !views.is_complete())
-    return std::nullopt;
+  if (!is_gateway_only(node) || node.router.is_stopping(node.id)) return std::nullopt;
   internal::GatewayLoad load;
   load.set_node_id(node.id.value);
   load.set_player_count(gateway.get_statistics().player_count);

@@ -6,7 +6,9 @@ namespace subspace {
 namespace {
 
 // Covers reading the pending updates, and their way to the leader.
-constexpr Duration kLeadTime = 2ms;
+constexpr Duration kLeadTime = 1500us;
+// Replies wait for the end of a sleep.
+constexpr Duration kMaxCoalescingSleep = 2ms;
 constexpr int kMaxEmptyBatchCount = 4;
 // A busier loop would take too long to work off what a sleep has left pending.
 constexpr double kMaxCoalescingUtilization = 0.7;
@@ -41,7 +43,7 @@ void UpdateBatcher::start_batch() {
   const Duration busy_time = loop_.get_busy_time();
   if (busy_time - std::exchange(start_busy_time_, busy_time) <
       kMaxCoalescingUtilization * (now - std::exchange(start_time_, now))) {
-    loop_.coalesce_wakeups_until(now + delay);
+    loop_.coalesce_wakeups_until(now + delay, kMaxCoalescingSleep);
   }
 }
 

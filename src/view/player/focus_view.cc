@@ -11,6 +11,8 @@ namespace {
 constexpr double kJumpReachFactor = 1.1;
 // A landing that waits for the feeds notices this late that its focus has gone.
 constexpr Milliseconds kMaxLandingIdleTime = 3s;
+// Bounds what a shard that stalls again and again costs in changes of table.
+constexpr Milliseconds kMinMergeDelay = 5s;
 
 }  // namespace
 
@@ -96,7 +98,17 @@ Milliseconds FocusView::get_log_time_skew(const RefreshRequest& request) const {
 bool FocusView::fits_table(const RefreshRequest& request) const {
   return table_ && table_->get_scene() == lease_.get_scene() &&
          table_->get_subspace() == request.subspace &&
-         get_log_time_skew(request) <= table_->get_max_log_time_skew();
+         get_log_time_skew(request) <= table_->get_max_log_time_skew() && !has_older_table(request);
+}
+
+// A stall of one shard divides a table's viewers. They gather again once it is over.
+bool FocusView::has_older_table(const RefreshRequest& request) const {
+  if (!table_->is_duplicate() || request.time < table_change_time_ + kMinMergeDelay ||
+      request.depth != RefreshDepth::kDue || landing_ || !request.subspace)
+    return false;
+  const std::shared_ptr<SceneTable> table =
+      SceneTable::find_table(*table_->get_scene(), *request.subspace, request.log_time);
+  return table && table != table_;
 }
 
 void FocusView::change_table(const RefreshRequest& request) {
@@ -125,6 +137,7 @@ void FocusView::change_table(const RefreshRequest& request) {
   table->get_viewers().add_viewer(host_);
   table_waiter_.unlink();
   table_ = std::move(table);
+  table_change_time_ = request.time;
   tick_count_ = table_->get_tick_count();
   jump_count_ = table_->get_jump_count();
   event_revision_ = table_->get_cursors().get_event_revision();

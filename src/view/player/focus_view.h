@@ -107,6 +107,7 @@ class FocusView {
   bool fits_table(const RefreshRequest& request) const;
   // Returns false if the landing has had to queue again.
   bool follow_scene(const RefreshRequest& request);
+  bool has_older_table(const RefreshRequest& request) const;
   void change_table(const RefreshRequest& request);
   void update_table(const RefreshRequest& request);
   void follow_table(bool is_exact_refresh);
@@ -154,6 +155,7 @@ class FocusView {
   RowIndex focus_row_ = kNoRow;
   RowIndex anchor_row_ = kNoRow;
   RowIndex target_row_ = kNoRow;
+  UniverseTime table_change_time_;
   const ViewerHost& host_;
   const VesselId focus_vessel_;
   const VesselId target_vessel_;

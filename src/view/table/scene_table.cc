@@ -51,6 +51,8 @@ SceneTable::SceneTable(ViewContext& context, SubscriptionPtr scene,
   // Its own cost is known only after two ticks, by when its viewers would have landed in full.
   if (scene_->is_large(context.options))
     account_.degradation = std::max(degradation, context.quality.get_highest_degradation());
+  is_duplicate_ =
+      subspace && std::ranges::count(scene_->tables, subspace, &SceneTable::subspace_) > 0;
   scene_->tables.push_back(this);
   positions_.emplace(context.system, scene_->tube.reference, time,
                      context.settings.view_radius_m());

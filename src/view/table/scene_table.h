@@ -39,6 +39,8 @@ class SceneTable final : public std::enable_shared_from_this<SceneTable>,
   Milliseconds get_max_log_time_skew() const {
     return is_expensive() ? lag::kMaxDegradedLogTimeSkew : lag::kMaxLogTimeSkew;
   }
+  // Its scene and subspace already had a table when it was created.
+  bool is_duplicate() const { return is_duplicate_; }
   ViewerGroup& get_viewers() { return viewers_; }
   CursorTable& get_cursors() { return cursors_; }
   const CursorTable& get_cursors() const { return cursors_; }
@@ -132,6 +134,7 @@ class SceneTable final : public std::enable_shared_from_this<SceneTable>,
   Degradation degradation_;
   bool has_scene_change_;
   bool is_scene_loaded_ = false;
+  bool is_duplicate_ = false;
   bool are_visitors_stale_ = false;
   // Their visitors have yet to be required.
   std::vector<RowIndex> changed_hosts_;

@@ -66,6 +66,20 @@ TEST_F(SharingTest, VesselThatALandingFindsBetweenTicksShowsItsHalfOfATrade) {
   }
 }
 
+TEST_F(SharingTest, ViewersShareOneTableAgainAfterAStall) {
+  TestPlayer player(*this, get_time(), make_focus(focus));
+  TestPlayer stalling_player(*this, get_time(), make_focus(focus));
+  stalling_player.shard = ShardId(1);
+  simulation.run_for(1s);
+  stalling_player.log_time_lag = 500ms;
+  stalling_player.min_log_time = get_log_time();
+  simulation.run_for(2s);
+  ASSERT_EQ(views->get_statistics().table_count, 2);
+  stalling_player.log_time_lag = 0ms;
+  simulation.run_for(7s);
+  EXPECT_EQ(views->get_statistics().table_count, 1);
+}
+
 TEST_F(SharingTest, DepartedVesselsDoNotReturnWithAnotherTable) {
   // One leaves every 100 ms, from 1 s on.
   for (int index = 0; index < 40; ++index) launch_nearby({0, 0, 24e3 - 100 * index}, {0, 0, 1e3});
