@@ -36,7 +36,7 @@ struct ViewContext {
   ViewOptions options;
   ViewStatistics statistics;
   WaitSampler frame_sampler;
-  ShardLogTimes log_times{settings.shard_count()};
+  ShardLogTimes log_times;
   FeedSet feeds;
   VesselCache cache;
   Subscriptions subscriptions;

@@ -16,10 +16,10 @@ class ShardLogTimes {
  public:
   using Hosts = std::list<const ViewerHost*>;
 
-  explicit ShardLogTimes(size_t shard_count) : hosts_by_shard_(shard_count) {}
-
   Hosts::iterator add_host(const ViewerHost& host) {
-    Hosts& hosts = hosts_by_shard_.at(host.get_shard().value);
+    const size_t index = host.get_shard().value;
+    if (index >= hosts_by_shard_.size()) hosts_by_shard_.resize(index + 1);
+    Hosts& hosts = hosts_by_shard_[index];
     return hosts.insert(hosts.end(), &host);
   }
   void remove_host(Hosts::iterator host) {

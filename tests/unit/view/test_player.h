@@ -24,8 +24,9 @@ class TestPlayer final : public ViewerHost {
   using Versions = std::map<VesselId, VersionPtr>;
 
   TestPlayer(FeedCluster& cluster, UniverseTime time, const v1::Focus& focus,
-             ViewerFeatures features = {})
+             ViewerFeatures features = {}, ShardId player_shard = {})
       : clock{cluster.get_log_time(), time},
+        shard(player_shard),
         cluster_(cluster),
         frame_timer_(cluster.gateway_loop, [this] { receive_frame(); }) {
     viewer = cluster.views->create_viewer(*this, features);
@@ -79,7 +80,7 @@ class TestPlayer final : public ViewerHost {
 
   Clock clock;
   // Players of one shard must have one log time.
-  ShardId shard;
+  const ShardId shard;
   Milliseconds log_time_lag{};
   ClusterTime min_log_time;
   ClusterTime max_log_time{kEndOfTime.value};
