@@ -86,8 +86,7 @@ void FeedOutput::request_flush() {
 void FeedOutput::request_batched_flush() {
   if (is_flush_posted_ || batch_timer_.is_running()) return;
   // A local send is free, and lets a pilot's own version share the frame of its acknowledgement.
-  if (gateway_ == context_.network.get_local_node()) return request_flush();
-  batch_timer_.start(lag::kFeedBatchDelay);
+  request_flush();
 }
 
 void FeedOutput::send_update() {

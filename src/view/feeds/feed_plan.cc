@@ -14,8 +14,9 @@ namespace {
 // A shard is fed only by its replicas with the lowest penalty.
 int get_penalty(const Router& router, const FeedPreferences& preferences, ShardId shard,
                 NodeId node) {
-  return 2 * int{router.is_lagging(shard, node)} +
-         int{node == preferences.avoided_nodes[shard.value]};
+  return 4 * int{router.is_lagging(shard, node)} +
+         2 * int{node == preferences.avoided_nodes[shard.value]} +
+         int{node != router.find_leader(shard)};
 }
 
 // The gateways, in the order of their ids, take the interchangeable `nodes` round-robin. A random
