@@ -86,7 +86,8 @@ void FeedOutput::request_flush() {
 void FeedOutput::request_batched_flush() {
   if (is_flush_posted_ || batch_timer_.is_running()) return;
   // A local send is free, and lets a pilot's own version share the frame of its acknowledgement.
-  request_flush();
+  if (gateway_ == context_.network.get_local_node()) return request_flush();
+  batch_timer_.start(lag::kFeedBatchDelay);
 }
 
 void FeedOutput::send_update() {

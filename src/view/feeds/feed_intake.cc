@@ -35,7 +35,7 @@ bool FeedIntake::accept_update(NodeId sender, internal::FeedUpdate& update) {
   spare_updates_.pop_back();
   // Unless it is behind, one slice of the local feed runs at once, so that a pilot's own version
   // shares the frame of its acknowledgement.
-  if (was_idle) {
+  if (feeds_.is_local(*feed) && was_idle) {
     const TimeSlice slice(loop_);
     for (const uint64_t id = feed->id;
          feed != nullptr && !feed->input.is_empty() && !slice.has_expired();

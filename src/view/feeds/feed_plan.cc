@@ -14,9 +14,8 @@ namespace {
 // A shard is fed only by its replicas with the lowest penalty.
 int get_penalty(const Router& router, const FeedPreferences& preferences, ShardId shard,
                 NodeId node) {
-  return 4 * int{router.is_lagging(shard, node)} +
-         2 * int{node == preferences.avoided_nodes[shard.value]} +
-         int{node != router.find_leader(shard)};
+  return 2 * int{router.is_lagging(shard, node)} +
+         int{node == preferences.avoided_nodes[shard.value]};
 }
 
 // The gateways, in the order of their ids, take the interchangeable `nodes` round-robin. A random
