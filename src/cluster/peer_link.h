@@ -29,7 +29,7 @@ struct PeerLinkOptions {
   Duration hello_timeout = 2s;
   // Feed messages wait until this long after the link's previous frame, unless another message
   // takes them along. A frame costs both ends a system call and a wake-up.
-  Duration feed_frame_interval = 8ms;
+  Duration feed_frame_interval = 15ms;
   // The largest message of a link does not count, or one above this size could never be sent.
   size_t max_queued_bytes = size_t{64} << 20;
 };

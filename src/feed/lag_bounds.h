@@ -7,8 +7,9 @@
 
 namespace subspace::lag {
 
-// A feed collects writes for just over one replication round, so that a message carries two.
-inline constexpr Milliseconds kFeedBatchDelay = 10ms;
+// A feed collects the writes of one replication round, and is in time for the frame with that
+// round's replies. The sooner a version reaches its gateway, the fewer frames its viewers need.
+inline constexpr Milliseconds kFeedBatchDelay = 1ms;
 // Busy gateways all send requests at multiples of this in cluster time, so a data node handles
 // their scenes in one batch and their barriers in one round.
 inline constexpr Milliseconds kFeedRequestInterval = 16ms;
