@@ -161,7 +161,7 @@ void add_cluster_configure_command(CommandLine& cluster) {
   add_cluster_directory_option(command, arguments.directory);
   command.add_option("--nodes-per-host", arguments.nodes_per_host, {1, 256}, "About one per core");
   command.add_option("--data-nodes", arguments.data_node_count, {1, kMaxDataNodes},
-                     "How many of all these nodes hold replicas; by default three in eight");
+                     "How many of all these nodes hold replicas; by default a quarter");
   command.add_option("--first-port", arguments.first_port, {1, 64'000},
                      "Each node of a host takes four ports from here");
   command.add_option(

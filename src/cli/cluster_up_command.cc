@@ -146,7 +146,7 @@ void add_cluster_up_command(CommandLine& cluster) {
   UpArguments& arguments = command.set_action(run_local_cluster);
   add_cluster_directory_option(command, arguments.directory);
   command.add_option("--nodes", arguments.node_count, {1, 200},
-                     "By default 3; from 8 on, five in eight are gateway-only");
+                     "By default 3; from 8 on, three quarters are gateway-only");
   command.add_option("--gateways", arguments.gateway_count, {0, 200},
                      "Gateway-only nodes in addition to --nodes, which then all hold replicas");
   command.add_option("--first-port", arguments.first_port, {1, 65535},

@@ -7,11 +7,11 @@
 namespace subspace {
 
 // How many of a new cluster's nodes hold replicas; the others are gateway-only. Data nodes do a
-// third of the work, and are cheapest in cells of three. See journal/gateway-layout.md.
+// fifth of the event loops' work, and need headroom for a failure. See journal/gateway-layout.md.
 constexpr size_t choose_data_node_count(size_t node_count) {
-  constexpr size_t kNodesPerCell = 8;
-  if (node_count < kNodesPerCell) return node_count;
-  return std::min((node_count + 2) / kNodesPerCell * kReplicationFactor, kMaxDataNodes);
+  // Three data nodes would take too large a part of a smaller cluster.
+  if (node_count < 8) return node_count;
+  return std::clamp((node_count + 3) / 4, kReplicationFactor, kMaxDataNodes);
 }
 
 // Each shard costs an entry in every round, but their number is fixed for good. This one lets the
