@@ -50,7 +50,7 @@ struct ReplicationOptions {
   size_t apply_slice_bytes = size_t{128} << 10;
 
   // Every group is checkpointed once in this time, one after another.
-  Duration checkpoint_interval = 10s;
+  Duration checkpoint_interval = 20s;
 
   size_t snapshot_chunk_bytes = size_t{256} << 10;
   // For all outgoing snapshots of the node together.
