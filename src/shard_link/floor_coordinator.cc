@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "shard_link/shard_client.h"
+#include "shard_link/shard_scan.h"
 
 namespace subspace {
 namespace {
@@ -23,18 +24,28 @@ FloorCoordinator::FloorCoordinator(const ShardServerContext& context)
 void FloorCoordinator::start_phase(Phase phase, UniverseTime floor) {
   phase_ = phase;
   lowest_time_ = kEndOfTime;
-  awaited_reply_count_ = phase == Phase::kSample ? 1 : context_.settings.shard_count();
-  for (uint32_t index = 0; index < awaited_reply_count_; ++index) {
+  floor_ = floor;
+  unsent_request_count_ = phase == Phase::kSample ? 1 : context_.settings.shard_count();
+  send_requests();
+}
+
+void FloorCoordinator::send_requests() {
+  const uint32_t shard_count = context_.settings.shard_count();
+  const uint32_t max_reply_count =
+      phase_ == Phase::kCommit ? shard_count : get_concurrent_scan_count(shard_count);
+  while (lowest_time_ && unsent_request_count_ > 0 && awaited_reply_count_ < max_reply_count) {
+    const ShardId shard(--unsent_request_count_);
+    ++awaited_reply_count_;
     const auto on_reply = tasks_.guard([this](const v1::Reply& reply) { accept_reply(reply); });
-    if (phase == Phase::kSurvey) {
-      context_.client.read_shard_status(ShardId(index), on_reply);
-    } else if (phase == Phase::kSample) {
+    if (phase_ == Phase::kSurvey) {
+      context_.client.read_shard_status(shard, on_reply);
+    } else if (phase_ == Phase::kSample) {
       const auto delay_ms = static_cast<uint64_t>(context_.options.floor_delay / 1ms);
-      context_.client.run_command(ShardId(0), SampleFloorCommand{floor, delay_ms}, on_reply);
-    } else if (phase == Phase::kPromise) {
-      context_.client.run_command(ShardId(index), PromiseFloorCommand{floor}, on_reply);
+      context_.client.run_command(shard, SampleFloorCommand{floor_, delay_ms}, on_reply);
+    } else if (phase_ == Phase::kPromise) {
+      context_.client.run_command(shard, PromiseFloorCommand{floor_}, on_reply);
     } else {
-      context_.client.run_command(ShardId(index), CommitFloorCommand{floor}, on_reply);
+      context_.client.run_command(shard, CommitFloorCommand{floor_}, on_reply);
     }
   }
 }
@@ -48,7 +59,9 @@ void FloorCoordinator::accept_reply(const v1::Reply& reply) {
   }
   if (reply.has_error()) lowest_time_.reset();
   if (lowest_time_) lowest_time_ = std::min(*lowest_time_, time);
-  if (--awaited_reply_count_ == 0) finish_phase();
+  --awaited_reply_count_;
+  send_requests();
+  if (awaited_reply_count_ == 0) finish_phase();
 }
 
 void FloorCoordinator::finish_phase() {

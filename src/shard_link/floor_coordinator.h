@@ -21,11 +21,14 @@ class FloorCoordinator {
   enum class Phase { kSurvey, kSample, kPromise, kCommit };
 
   void start_phase(Phase phase, UniverseTime floor);
+  void send_requests();
   void accept_reply(const v1::Reply& reply);
   void finish_phase();
 
   const ShardServerContext& context_;
   Phase phase_ = Phase::kSurvey;
+  UniverseTime floor_;
+  uint32_t unsent_request_count_ = 0;
   uint32_t awaited_reply_count_ = 0;
   // Over the replies of the current phase; nothing if a shard has failed to answer.
   std::optional<UniverseTime> lowest_time_;

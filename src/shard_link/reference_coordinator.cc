@@ -5,6 +5,7 @@
 
 #include "shard/account_sample.h"
 #include "shard_link/shard_client.h"
+#include "shard_link/shard_scan.h"
 
 namespace subspace {
 namespace {
@@ -25,17 +26,29 @@ class MedianRound : public std::enable_shared_from_this<MedianRound> {
 
   void sample_shards() {
     awaited_reply_count_ = samples_.size();
-    for (size_t index = 0; index < samples_.size(); ++index) {
-      client_.read_account_sample(ShardId(index), includes_inactive_,
-                                  [round = shared_from_this(), index](const v1::Reply& reply) {
-                                    round->samples_[index] = reply;
-                                    if (--round->awaited_reply_count_ == 0)
-                                      round->combine_samples();
-                                  });
-    }
+    next_shard_index_ = 0;
+    for (uint32_t count = get_concurrent_scan_count(samples_.size()); count > 0; --count)
+      sample_next_shard();
   }
 
  private:
+  void sample_next_shard() {
+    if (next_shard_index_ == samples_.size()) return;
+    const size_t index = next_shard_index_++;
+    client_.read_account_sample(ShardId(index), includes_inactive_,
+                                [round = shared_from_this(), index](const v1::Reply& reply) {
+                                  round->accept_sample(index, reply);
+                                });
+  }
+
+  void accept_sample(size_t index, const v1::Reply& reply) {
+    samples_[index] = reply;
+    // The round has failed, so the other shards are not asked.
+    if (reply.has_error())
+      awaited_reply_count_ -= samples_.size() - std::exchange(next_shard_index_, samples_.size());
+    --awaited_reply_count_ == 0 ? combine_samples() : sample_next_shard();
+  }
+
   void combine_samples() {
     if (std::ranges::any_of(samples_, &v1::Reply::has_error)) return on_done_(0);
     std::vector<v1::Subspace> quantiles;
@@ -74,6 +87,7 @@ class MedianRound : public std::enable_shared_from_this<MedianRound> {
   ShardClient& client_;
   RoundCallback on_done_;
   std::vector<v1::Reply> samples_;
+  size_t next_shard_index_ = 0;
   size_t awaited_reply_count_ = 0;
   bool includes_inactive_ = false;
 };
