@@ -41,24 +41,26 @@ StatusOr<std::string> DefinitionCompressor::compress_definition(std::string_view
                                          content.size(), ZSTD_getErrorName(size)));
 }
 
-StatusOr<std::string> decompress_definition(const KeyValueReader& store, ShardId shard,
-                                            std::string_view record) {
+StatusOr<std::string> DefinitionDecompressor::decompress_definition(const KeyValueReader& store,
+                                                                    std::string_view record) {
   SUBSPACE_ASSIGN_OR_RETURN(const ByteReader reader, open_record(record, "definition"));
   const std::string_view frame = reader.get_remainder();
-  std::string dictionary;
-  if (ZSTD_getDictID_fromFrame(frame.data(), frame.size()) != 0) {
-    SUBSPACE_ASSIGN_OR_RETURN(dictionary, read_dictionary(store, shard));
+  const bool needs_dictionary = ZSTD_getDictID_fromFrame(frame.data(), frame.size()) != 0;
+  if (needs_dictionary && !dictionary_) {
+    SUBSPACE_ASSIGN_OR_RETURN(const std::string bytes, read_dictionary(store, shard_));
+    if (!bytes.empty())
+      dictionary_.reset(ZSTD_createDDict(bytes.data(), bytes.size()), ZSTD_freeDDict);
   }
-  const std::shared_ptr<ZSTD_DCtx> context(ZSTD_createDCtx(), ZSTD_freeDCtx);
+  thread_local const std::shared_ptr<ZSTD_DCtx> context(ZSTD_createDCtx(), ZSTD_freeDCtx);
   const size_t size = ZSTD_getFrameContentSize(frame.data(), frame.size());
   if (size <= kMaxContentBytes) {
     std::string content(size, '\0');
-    if (ZSTD_decompress_usingDict(context.get(), content.data(), size, frame.data(), frame.size(),
-                                  dictionary.data(), dictionary.size()) == size) {
+    if (ZSTD_decompress_usingDDict(context.get(), content.data(), size, frame.data(), frame.size(),
+                                   needs_dictionary ? dictionary_.get() : nullptr) == size) {
       return content;
     }
   }
-  return absl::DataLossError(fmt::format("a definition of shard {} is malformed", shard));
+  return absl::DataLossError(fmt::format("a definition of shard {} is malformed", shard_));
 }
 
 }  // namespace subspace

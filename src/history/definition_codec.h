@@ -7,6 +7,7 @@
 #include "storage/key_value_store.h"
 
 struct ZSTD_CCtx_s;
+struct ZSTD_DDict_s;
 
 namespace subspace {
 
@@ -29,8 +30,19 @@ class DefinitionCompressor {
   std::string frame_;
 };
 
-// Reads the dictionary only if `record` needs it. Blocks.
-StatusOr<std::string> decompress_definition(const KeyValueReader& store, ShardId shard,
-                                            std::string_view record);
+// Keeps the dictionary of one replica, which costs more to read than a definition does. Not
+// thread-safe.
+class DefinitionDecompressor {
+ public:
+  explicit DefinitionDecompressor(ShardId shard) : shard_(shard) {}
+
+  // Blocks.
+  StatusOr<std::string> decompress_definition(const KeyValueReader& store, std::string_view record);
+
+ private:
+  ShardId shard_;
+  // Null until a record needs it.
+  std::shared_ptr<ZSTD_DDict_s> dictionary_;
+};
 
 }  // namespace subspace

@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "history/archive_context.h"
+#include "history/definition_codec.h"
 
 namespace subspace {
 
@@ -39,6 +40,7 @@ Status write_dictionary(ArchiveContext& context, const std::string& dictionary);
 
 // The result is not valid if `blocks` then has a missing block.
 StatusOr<std::string> read_stored_definition(const KeyValueReader& store, BlockSet& blocks,
-                                             ShardId shard, VesselId vessel, std::string_view hash);
+                                             DefinitionDecompressor& decompressor, ShardId shard,
+                                             VesselId vessel, std::string_view hash);
 
 }  // namespace subspace

@@ -72,7 +72,8 @@ StatusOr<std::vector<std::string>> sample_definitions(const KeyValueReader& stor
   if (blocks.has_missing_blocks()) return samples;
   for (const std::string& record : records) {
     if (record.empty()) continue;
-    SUBSPACE_ASSIGN_OR_RETURN(const auto content, decompress_definition(store, shard, record));
+    SUBSPACE_ASSIGN_OR_RETURN(const auto content,
+                              DefinitionDecompressor(shard).decompress_definition(store, record));
     samples.push_back(content.substr(0, kMaxSampleBytes));
   }
   return samples;

@@ -251,8 +251,10 @@ void History::read_definition(VesselId vessel, std::string hash,
     return post_result(std::move(on_done), *content);
   }
   cold_tier_->run_read(
-      [&store = store_, shard, vessel, hash = std::move(hash)](BlockSet& blocks) {
-        return read_stored_definition(*store.create_snapshot(), blocks, shard, vessel, hash);
+      [&store = store_, decompressor = find_shard(shard)->definition_decompressor_, shard, vessel,
+       hash = std::move(hash)](BlockSet& blocks) {
+        return read_stored_definition(*store.create_snapshot(), blocks, *decompressor, shard,
+                                      vessel, hash);
       },
       require_attached({shard}, std::move(on_done)), std::move(on_local_read));
 }

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "common/timer.h"
+#include "history/definition_codec.h"
 #include "history/history.h"
 #include "history/shard_archive.h"
 #include "storage/checkpoint.h"
@@ -107,6 +108,9 @@ class ShardHistory {
   // Those of the checkpoint in flight.
   DefinitionMap captured_definitions_;
   std::shared_ptr<const RecordCache> record_cache_;
+  // Used on BackgroundQueue::kRead.
+  std::shared_ptr<DefinitionDecompressor> definition_decompressor_ =
+      std::make_shared<DefinitionDecompressor>(shard_);
   // Set by attach().
   std::optional<Timer> pack_timer_;
   std::optional<TaskScope> scope_;
