@@ -150,6 +150,7 @@ std::vector<VesselId> WriteMatcher::list_deferred_vessels(
   for (const uint64_t key : scene_keys)
     std::ranges::copy(deferred_vessels_.find_vessels(scenes_.at(key).tube),
                       std::back_inserter(deferred));
+  std::erase_if(deferred, [this](VesselId id) { return !is_served(id); });
   return deferred;
 }
 
@@ -256,7 +257,7 @@ void WriteMatcher::match_vessel(VesselId id, ActiveVessel& vessel, UniverseTime 
   };
   const auto match_tubes = [&](const Tube& envelope, std::span<const Tube> tubes) {
     log_.append_entry(id, envelope);
-    if (serving_feed_counts_[get_vessel_shard(id).value] == 0) return;
+    if (!is_served(id)) return;
     ++query_count_;
     for (const auto& [key, first_contact] : index_.find_matches(envelope, tubes, is_settled)) {
       Scene& scene = scenes_.at(key);
