@@ -24,13 +24,6 @@ constexpr size_t kMaxSmallQueryCandidateCount = 1024;
 constexpr size_t kContactTestsPerSlice = 128;
 constexpr size_t kMaxWaitingQueryCount = 65536;
 
-std::vector<VesselRange> list_shard_ranges(uint32_t shard_count) {
-  std::vector<VesselRange> ranges(shard_count);
-  for (uint32_t index = 0; index < shard_count; ++index)
-    ranges[index] = get_vessel_range(ShardId(index), shard_count);
-  return ranges;
-}
-
 // A predicate for the vessels of `shards`.
 auto make_shard_filter(const std::vector<ShardId>& shards, uint32_t shard_count) {
   std::vector<bool> is_selected(shard_count);
@@ -63,10 +56,7 @@ TubeIndex::TubeIndex(EventLoop& loop, KeyValueStore& store, FileSystem& files,
       options_(options),
       get_current_tubes_(std::move(get_current_tubes)),
       prefetch_tubes_(std::move(prefetch_tubes)),
-      heads_(loop, system, list_shard_ranges(options.shard_count),
-             [this](std::vector<VesselRange> ranges) {
-               stale_vessels_.set_standby_ranges(std::move(ranges));
-             }),
+      heads_(loop, system),
       closed_(loop, store, files, system, options,
               [this](const Status& status) { finish_load(status); }),
       stale_vessels_(system),
@@ -80,12 +70,12 @@ TubeIndex::TubeIndex(EventLoop& loop, KeyValueStore& store, FileSystem& files,
       scope_(loop) {}
 
 void TubeIndex::attach_shard(ShardId shard, LoadedTubes tubes) {
-  heads_.attach_shard(shard, std::move(tubes.current));
+  heads_.replace_range(get_vessel_range(shard, options_.shard_count), std::move(tubes.current));
   closed_.attach_shard(shard, std::move(tubes.closed));
 }
 
 void TubeIndex::detach_shard(ShardId shard) {
-  heads_.detach_shard(shard);
+  heads_.erase_range(get_vessel_range(shard, options_.shard_count));
   closed_.detach_shard(shard);
 }
 
@@ -101,7 +91,7 @@ void TubeIndex::mark_stale(const Version& head) {
 }
 
 void TubeIndex::refresh_vessel(VesselId vessel) {
-  heads_.get_index(vessel).replace_vessel(vessel, get_current_tubes_(vessel));
+  heads_.replace_vessel(vessel, get_current_tubes_(vessel));
   stale_vessels_.erase_vessel(vessel);
 }
 
@@ -168,15 +158,14 @@ void TubeIndex::start_query(WaitingQuery request) {
 
   const Tube tube = make_query_tube(request.scene);
   const bool must_be_small = request.size == QuerySize::kSmall;
-  std::vector<VesselId> stale_vessels =
-      stale_vessels_.find_vessels(tube, heads_.has_standby_shard(request.shards));
+  std::vector<VesselId> stale_vessels = stale_vessels_.find_vessels(tube);
   const auto is_selected = make_shard_filter(request.shards, options_.shard_count);
   std::erase_if(stale_vessels, [&](VesselId vessel) { return !is_selected(vessel); });
   if (must_be_small && stale_vessels.size() > kMaxSmallQueryCandidateCount) return refuse();
   if (!refresh_for_query(std::move(stale_vessels))) return postpone();
 
   IndexQuery query(system_, tube, kMaxSmallQueryCandidateCount);
-  heads_.run_query(query, request.shards, is_selected);
+  heads_.run_query(query, is_selected);
   std::vector<IndexEntry> untested_entries = query.take_untested_entries();
   // Replaced entries count as candidates too, so few may be left.
   if (untested_entries.size() <= kMaxSmallQueryCandidateCount / 2) {
@@ -229,7 +218,7 @@ bool TubeIndex::refresh_for_query(std::vector<VesselId> vessels) {
   }
   stale_vessels_.prefetch_addresses(vessels);
   prefetch_tubes_(vessels);
-  for (const VesselId vessel : vessels) heads_.get_index(vessel).prefetch_vessel(vessel);
+  heads_.prefetch_vessels(vessels);
   for (const VesselId vessel : vessels) refresh_vessel(vessel);
   return yield_count_ == 0;
 }

@@ -10,7 +10,7 @@
 #include "history/queries.h"
 #include "history/shard_archive.h"
 #include "index/band_table.h"
-#include "index/partitioned_head_index.h"
+#include "index/head_index.h"
 
 namespace subspace {
 
@@ -81,7 +81,7 @@ class TubeIndex {
   const HistoryOptions& options_;
   TubeSource get_current_tubes_;
   TubePrefetcher prefetch_tubes_;
-  PartitionedHeadIndex heads_;
+  HeadIndex heads_;
   ClosedTubeIndex closed_;
 
   // Each band covers the versions since the vessel was last refreshed.

@@ -66,13 +66,11 @@ void BandTable::extend_band(VesselId vessel, const OrbitBand& band) {
 
 void BandTable::insert_vessel(VesselId vessel, const OrbitBand& band) {
   const GridCells cells(band);
-  const bool is_standby = is_in_any_range(vessel, standby_ranges_);
-  const auto [entry, is_new] =
-      shell_indexes_.try_emplace(std::pair(cells.key, is_standby), shells_.size());
+  const auto [entry, is_new] = shell_indexes_.try_emplace(cells.key, shells_.size());
   if (is_new) {
     shells_.push_back({.key = cells.key});
     ranges_by_body_[band.body.value].push_back(
-        {cells.get_min_distance(), cells.get_max_distance(), entry->second, is_standby});
+        {cells.get_min_distance(), cells.get_max_distance(), entry->second});
   }
   Shell& shell = shells_[entry->second];
   addresses_[vessel] = {entry->second, static_cast<uint32_t>(shell.bands.size())};
@@ -104,18 +102,7 @@ VesselId BandTable::choose_next_vessel() {
   return shells_[shell_index].vessels[row_index++];
 }
 
-void BandTable::set_standby_ranges(std::vector<VesselRange> ranges) {
-  standby_ranges_ = std::move(ranges);
-  shell_indexes_.clear();
-  for (std::vector<ShellRange>& shell_ranges : ranges_by_body_) shell_ranges.clear();
-  next_chosen_address_ = {};
-  for (const Shell& shell : std::exchange(shells_, {})) {
-    for (size_t index = 0; index < shell.bands.size(); ++index)
-      insert_vessel(shell.vessels[index], shell.bands[index]);
-  }
-}
-
-std::vector<VesselId> BandTable::find_vessels(const Tube& query, bool includes_standby) const {
+std::vector<VesselId> BandTable::find_vessels(const Tube& query) const {
   const std::vector<Probe> probes = make_probes(PreparedTube(system_, query));
   RadialRange range;
   for (const Probe& probe : probes) range.extend(get_radial_range(probe));
@@ -127,8 +114,7 @@ std::vector<VesselId> BandTable::find_vessels(const Tube& query, bool includes_s
   std::vector<const Shell*> shells;
   for (const BodyId body : {BodyId(), query.reference.body}) {
     for (const ShellRange& shell_range : ranges_by_body_[body.value]) {
-      if (overlaps(shell_range) != 0 && (includes_standby || !shell_range.is_standby))
-        shells.push_back(&shells_[shell_range.shell_index]);
+      if (overlaps(shell_range) != 0) shells.push_back(&shells_[shell_range.shell_index]);
     }
   }
   for (const Shell* shell : shells)

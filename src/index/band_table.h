@@ -1,12 +1,10 @@
 #pragma once
 
 #include <span>
-#include <utility>
 #include <vector>
 
 #include "common/hash_map.h"
 #include "common/id_map.h"
-#include "index/index_entry.h"
 #include "index/orbit_band.h"
 
 namespace subspace {
@@ -31,10 +29,8 @@ class BandTable {
   // Successive calls cycle through the table, which must not be empty.
   VesselId choose_next_vessel();
 
-  // The vessels in `ranges` get shells of their own, which a query may skip.
-  void set_standby_ranges(std::vector<VesselRange> ranges);
   // At least the vessels whose bands `query` meets.
-  std::vector<VesselId> find_vessels(const Tube& query, bool includes_standby = true) const;
+  std::vector<VesselId> find_vessels(const Tube& query) const;
 
  private:
   struct Shell {
@@ -48,7 +44,6 @@ class BandTable {
     float min_distance_m;
     float max_distance_m;
     uint32_t shell_index;
-    bool is_standby;
   };
 
   struct Address {
@@ -59,13 +54,12 @@ class BandTable {
   void insert_vessel(VesselId vessel, const OrbitBand& band);
 
   const SolarSystem& system_;
-  // An empty shell stays. A body has some thousands at most, and usually tens.
+  // An empty shell stays. A body has about 2,000 at most, and usually tens.
   std::vector<Shell> shells_;
-  HashMap<std::pair<uint64_t, bool>, uint32_t> shell_indexes_;
+  HashMap<uint64_t, uint32_t> shell_indexes_;
   // Index zero is for the bands that may be anywhere.
   std::vector<std::vector<ShellRange>> ranges_by_body_;
   IdMap<VesselId, Address> addresses_;
-  std::vector<VesselRange> standby_ranges_;
   Address next_chosen_address_{};
 };
 

@@ -1,8 +1,5 @@
 #include "index/head_index.h"
 
-#include <algorithm>
-#include <iterator>
-
 #include "index/active_table.h"
 #include "index/level_stack.h"
 #include "index/query.h"
@@ -15,18 +12,6 @@ Level make_level(const std::shared_ptr<const ActiveTable>& table) {
   return {.source = table, .replaced_vessels = {table, &table->get_replaced_vessels()}};
 }
 
-std::vector<VesselRange> make_complement(std::span<const VesselRange> ranges) {
-  std::vector<VesselRange> complement;
-  VesselId first;
-  for (const VesselRange range : ranges) {
-    if (first < range.first) complement.push_back({first, VesselId(range.first.value - 1)});
-    if (range.last.value == UINT64_MAX) return complement;
-    first = VesselId(range.last.value + 1);
-  }
-  complement.push_back({first, VesselId(UINT64_MAX)});
-  return complement;
-}
-
 }  // namespace
 
 HeadIndex::HeadIndex(EventLoop& loop, const SolarSystem& system, size_t active_vessel_limit)
@@ -37,14 +22,13 @@ HeadIndex::HeadIndex(EventLoop& loop, const SolarSystem& system, size_t active_v
 
 HeadIndex::~HeadIndex() = default;
 
-void HeadIndex::prefetch_vessel(VesselId vessel) const { active_->prefetch_vessel(vessel); }
+void HeadIndex::prefetch_vessels(std::span<const VesselId> vessels) const {
+  for (const VesselId vessel : vessels) active_->prefetch_vessel(vessel);
+}
 
 void HeadIndex::replace_vessel(VesselId vessel, std::span<const Tube> tubes) {
   active_->replace_vessel(vessel, tubes);
-  if (active_->get_replaced_vessels().size() >= active_vessel_limit_) seal_active_table();
-}
-
-void HeadIndex::seal_active_table() {
+  if (active_->get_replaced_vessels().size() < active_vessel_limit_) return;
   levels_->push_level(make_level(std::exchange(active_, std::make_shared<ActiveTable>(system_))));
 }
 
@@ -61,16 +45,6 @@ void HeadIndex::replace_range(VesselRange range, std::shared_ptr<const Segment> 
 void HeadIndex::erase_range(VesselRange range) {
   active_->erase_range(range);
   levels_->erase_range(range);
-}
-
-void HeadIndex::move_ranges(std::span<const VesselRange> ranges, HeadIndex& target) {
-  if (ranges.empty()) return;
-  seal_active_table();
-  for (Level level : *levels_->get_levels()) {
-    std::ranges::copy(make_complement(ranges), std::back_inserter(level.erased_ranges));
-    target.levels_->push_level(std::move(level));
-  }
-  levels_->erase_ranges(ranges);
 }
 
 std::vector<IndexMatch> HeadIndex::find_matches(const Tube& query) const {

@@ -25,8 +25,8 @@ class HeadIndex {
   HeadIndex(EventLoop& loop, const SolarSystem& system, size_t active_vessel_limit = 16384);
   ~HeadIndex();
 
-  // Overlaps the first cache misses of replacing several vessels.
-  void prefetch_vessel(VesselId vessel) const;
+  // Overlaps the first cache misses of replacing each.
+  void prefetch_vessels(std::span<const VesselId> vessels) const;
   // Inserts `vessel`, or replaces all its tubes.
   void replace_vessel(VesselId vessel, std::span<const Tube> tubes);
   void erase_vessel(VesselId vessel) { replace_vessel(vessel, {}); }
@@ -37,9 +37,6 @@ class HeadIndex {
                                                       std::span<const IndexEntry> entries);
   void replace_range(VesselRange range, std::shared_ptr<const Segment> segment);
   void erase_range(VesselRange range);
-  // `ranges` are sorted and disjoint, and `target` has no entry in them. The indexes share their
-  // levels until each has rebuilt its own.
-  void move_ranges(std::span<const VesselRange> ranges, HeadIndex& target);
 
   // The entries for which find_first_contact(query, entry) holds, in no particular order.
   std::vector<IndexMatch> find_matches(const Tube& query) const;
@@ -47,8 +44,6 @@ class HeadIndex {
   void run_query(IndexQuery& query, absl::FunctionRef<bool(VesselId)> is_selected) const;
 
  private:
-  void seal_active_table();
-
   const SolarSystem& system_;
   size_t active_vessel_limit_;
   std::shared_ptr<ActiveTable> active_;

@@ -13,14 +13,13 @@ namespace subspace {
 // One immutable run of a log-structured index. Sequences of levels are ordered oldest first.
 struct Level {
   bool replaces(VesselId vessel) const {
-    return replaced_vessels && replaced_vessels->contains(vessel) &&
-           !is_in_any_range(vessel, erased_ranges);
+    return replaced_vessels && replaced_vessels->contains(vessel);
   }
 
   std::shared_ptr<const EntrySource> source;
   // The entries of these vessels in older levels are obsolete. May be null.
   std::shared_ptr<const HashSet<VesselId>> replaced_vessels;
-  // This level neither has live entries of these vessels, nor replaces them.
+  // The entries of these vessels in this level are obsolete.
   std::vector<VesselRange> erased_ranges;
 };
 

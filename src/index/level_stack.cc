@@ -22,9 +22,7 @@ std::shared_ptr<const HashSet<VesselId>> unite_replaced_vessels(std::span<const 
     if (!level.replaced_vessels) continue;
     // Without it, inserting in another table's order would cluster in the growing table.
     vessels->reserve(vessels->size() + level.replaced_vessels->size());
-    for (const VesselId vessel : *level.replaced_vessels) {
-      if (!is_in_any_range(vessel, level.erased_ranges)) vessels->insert(vessel);
-    }
+    vessels->insert(level.replaced_vessels->begin(), level.replaced_vessels->end());
   }
   return vessels;
 }
@@ -65,12 +63,10 @@ void LevelStack::push_level(Level level) {
   publish_levels(std::move(levels));
 }
 
-void LevelStack::erase_ranges(std::span<const VesselRange> ranges) {
+void LevelStack::erase_range(VesselRange range) {
+  if (is_merging_) ranges_erased_during_merge_.push_back(range);
   std::vector<Level> levels = *levels_;
-  for (const VesselRange range : ranges) {
-    if (is_merging_) ranges_erased_during_merge_.push_back(range);
-    for (Level& level : levels) mark_erased(level, range);
-  }
+  for (Level& level : levels) mark_erased(level, range);
   publish_levels(std::move(levels));
 }
 

@@ -14,8 +14,7 @@ class LevelStack {
       : loop_(loop), system_(system), scope_(loop) {}
 
   void push_level(Level level);
-  void erase_ranges(std::span<const VesselRange> ranges);
-  void erase_range(VesselRange range) { erase_ranges({&range, 1}); }
+  void erase_range(VesselRange range);
 
   // The vector is never modified, so it may be passed to another thread.
   const std::shared_ptr<const std::vector<Level>>& get_levels() const { return levels_; }

@@ -150,7 +150,6 @@ std::vector<VesselId> WriteMatcher::list_deferred_vessels(
   for (const uint64_t key : scene_keys)
     std::ranges::copy(deferred_vessels_.find_vessels(scenes_.at(key).tube),
                       std::back_inserter(deferred));
-  std::erase_if(deferred, [this](VesselId id) { return !is_served(id); });
   return deferred;
 }
 
@@ -257,7 +256,7 @@ void WriteMatcher::match_vessel(VesselId id, ActiveVessel& vessel, UniverseTime 
   };
   const auto match_tubes = [&](const Tube& envelope, std::span<const Tube> tubes) {
     log_.append_entry(id, envelope);
-    if (!is_served(id)) return;
+    if (serving_feed_counts_[get_vessel_shard(id).value] == 0) return;
     ++query_count_;
     for (const auto& [key, first_contact] : index_.find_matches(envelope, tubes, is_settled)) {
       Scene& scene = scenes_.at(key);

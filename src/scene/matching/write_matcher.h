@@ -82,7 +82,6 @@ class WriteMatcher {
   static constexpr size_t kBatchCount = 32;
 
   ShardId get_vessel_shard(VesselId id) const { return get_shard(get_slot(id), vessels_.size()); }
-  bool is_served(VesselId id) const { return serving_feed_counts_[get_vessel_shard(id).value] > 0; }
   void enqueue_vessel(VesselId id, const Motion& motion);
   bool defer_write(ActiveVessel& vessel, const Version& version) const;
   std::vector<Tube> make_deferred_tubes(const ActiveVessel& vessel, UniverseTime end) const;

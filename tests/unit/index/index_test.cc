@@ -5,9 +5,7 @@
 
 #include "common/slot.h"
 #include "index/head_index.h"
-#include "index/partitioned_head_index.h"
 #include "index/past_index.h"
-#include "index/query.h"
 #include "index/scene_index.h"
 #include "orbit/trajectory.h"
 #include "support/simulated_machine.h"
@@ -35,16 +33,6 @@ class IndexTest : public testing::TestWithParam<uint64_t> {
       entry = {draw_vessel(slot), generator.draw_neighbour(draw_site())};
     entries.insert(entries.end(), added.begin(), added.end());
     return added;
-  }
-
-  void replace_vessel(HeadIndex& index, VesselId vessel) {
-    std::erase_if(entries, [&](const IndexEntry& entry) { return entry.vessel == vessel; });
-    std::vector<Tube> tubes(generator.draw_integer(3));
-    for (Tube& tube : tubes) {
-      tube = generator.draw_neighbour(draw_site());
-      entries.push_back({vessel, tube});
-    }
-    index.replace_vessel(vessel, tubes);
   }
 
   VesselRange erase_slot(Slot slot) {
@@ -94,49 +82,17 @@ TEST_P(IndexTest, HeadIndexEqualsAFullScan) {
       ASSERT_NO_FATAL_FAILURE(expect_full_scan_result(index, draw_site())) << step;
       simulation.run_for(20us);
     } else {
-      replace_vessel(index, draw_vessel(slot));
+      const VesselId vessel = draw_vessel(slot);
+      std::erase_if(entries, [&](const IndexEntry& entry) { return entry.vessel == vessel; });
+      std::vector<Tube> tubes(generator.draw_integer(3));
+      for (Tube& tube : tubes) {
+        tube = generator.draw_neighbour(draw_site());
+        entries.push_back({vessel, tube});
+      }
+      index.replace_vessel(vessel, tubes);
     }
   }
   EXPECT_GT(match_count, 10'000);
-}
-
-TEST_P(IndexTest, PartitionedHeadIndexEqualsAFullScanWhileShardsMove) {
-  constexpr uint16_t kShardCount = 4;
-  const auto get_first_slot = [](uint64_t shard) { return Slot(shard << (kSlotBits - 2)); };
-  std::vector<VesselRange> ranges(kShardCount);
-  for (uint64_t shard = 0; shard < kShardCount; ++shard)
-    ranges[shard] = {VesselId(shard << 62), VesselId(((shard + 1) << 62) - 1)};
-  int move_count = 0;
-  PartitionedHeadIndex index(machine.get_loop(), system, ranges,
-                             [&](const auto&) { ++move_count; });
-  for (uint16_t shard = 0; shard < kShardCount; ++shard)
-    index.attach_shard(ShardId(shard),
-                       HeadIndex::build_segment(system, add_entries(get_first_slot(shard), 200)));
-
-  for (int phase = 0; phase < 12; ++phase) {
-    const std::array shards{ShardId(generator.draw_integer(2)),
-                            ShardId(1 + generator.draw_integer(3))};
-    const auto is_selected = [&](VesselId vessel) {
-      return std::ranges::count(shards, get_shard(get_slot(vessel), kShardCount)) > 0;
-    };
-    for (int step = 0; step < 60; ++step) {
-      const VesselId vessel = draw_vessel(get_first_slot(generator.draw_integer(kShardCount)));
-      replace_vessel(index.get_index(vessel), vessel);
-      const Tube& site = draw_site();
-      std::vector<IndexMatch> expected = scan_entries(entries, site);
-      std::erase_if(expected, [&](const IndexMatch& match) { return !is_selected(match.vessel); });
-      match_count += expected.size();
-      IndexQuery query(system, site);
-      index.run_query(query, shards, is_selected);
-      ASSERT_EQ(sort_matches(query.take_matches()), expected) << phase << ", " << step;
-      // The next query precedes the merges that a move starts.
-      simulation.run_until([&, old_count = move_count] { return move_count != old_count; }, 100ms);
-    }
-    EXPECT_FALSE(index.has_standby_shard(shards));
-    simulation.run_for(30s);
-  }
-  EXPECT_GE(move_count, 5);
-  EXPECT_GT(match_count, 500);
 }
 
 TEST_P(IndexTest, LongWindowsEqualAFullScan) {
