@@ -1,5 +1,8 @@
 #pragma once
 
+#include <algorithm>
+#include <array>
+#include <span>
 #include <type_traits>
 #include <utility>
 #include <vector>
@@ -33,6 +36,21 @@ class CompositeKeyMap {
  private:
   HashMap<Key, Value> map_;
 };
+
+// Requests the first element of each collection in a record.
+template <typename Value>
+void prefetch_allocations(const Value& value) {
+  if constexpr (Collection<Value>) {
+    if (!value.empty()) prefetch_object(&*value.begin());
+  } else if constexpr (kIsInstance<Value, std::shared_ptr>) {
+    prefetch_object(value.get());
+  } else if constexpr (kIsInstance<Value, std::optional>) {
+    if (value) prefetch_allocations(*value);
+  } else if constexpr (std::is_aggregate_v<Value> && !requires { value.begin(); }) {
+    visit_record_fields(value, kShardFormatVersion,
+                        [](const auto& field) { prefetch_allocations(field); });
+  }
+}
 
 // A replicated hash table that tracks which records the next checkpoint must write. An insertion or
 // erasure invalidates references. The iteration order differs between replicas, so no decision may
@@ -117,15 +135,30 @@ class RecordMap final : private RecordTable {
     return decode_versioned_record(encoded_value, version, entry.value);
   }
 
-  void collect_changes(const std::string& prefix, WriteBatch& batch) override {
-    for (const Key& key : std::exchange(erased_keys_, {})) {
-      batch.erase(Table::kState, prefix + encode_record(key));
-    }
-    for (const Key& key : std::exchange(dirty_keys_, {})) {
-      Entry* entry = entries_.find(key);
-      if (entry == nullptr || !std::exchange(entry->is_dirty, false)) continue;
-      entry->is_stored = true;
-      batch.put(Table::kState, prefix + encode_record(key), encode_record(entry->value));
+  void collect_changes(const std::string& prefix, RecordChanges& changes) override {
+    constexpr size_t kBatchSize = 32;
+    for (const Key& key : std::exchange(erased_keys_, {})) changes.erase_record(prefix, key);
+    const std::vector<Key> dirty_keys = std::exchange(dirty_keys_, {});
+    // Each pass follows one pointer of every record, so that the cache misses of a pass overlap.
+    for (size_t first = 0; first < dirty_keys.size(); first += kBatchSize) {
+      const std::span keys(&dirty_keys[first], std::min(kBatchSize, dirty_keys.size() - first));
+      if constexpr (kIsInstance<Key, StrongType>) {
+        for (const Key& key : keys) entries_.prefetch(key);
+      }
+      std::array<Entry*, kBatchSize> entries{};
+      for (size_t index = 0; index < keys.size(); ++index) {
+        entries[index] = entries_.find(keys[index]);
+        prefetch_object(entries[index]);
+      }
+      for (const Entry* entry : entries) {
+        if (entry != nullptr) prefetch_allocations(entry->value);
+      }
+      for (size_t index = 0; index < keys.size(); ++index) {
+        Entry* entry = entries[index];
+        if (entry == nullptr || !std::exchange(entry->is_dirty, false)) continue;
+        entry->is_stored = true;
+        changes.put_record(prefix, keys[index], entry->value);
+      }
     }
   }
 
@@ -154,8 +187,8 @@ class RecordValue final : private RecordTable {
     return key.empty() && decode_versioned_record(value, version, value_);
   }
 
-  void collect_changes(const std::string& prefix, WriteBatch& batch) override {
-    if (std::exchange(is_dirty_, false)) batch.put(Table::kState, prefix, encode_record(value_));
+  void collect_changes(const std::string& prefix, RecordChanges& changes) override {
+    if (std::exchange(is_dirty_, false)) changes.put_record(prefix, kEmptyRecordKey, value_);
   }
 
   Value value_{};

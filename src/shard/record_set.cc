@@ -33,12 +33,12 @@ Status RecordSet::load_record(RecordKind kind, std::string_view key, std::string
       fmt::format("shard {} has a malformed record of kind {}", shard_, static_cast<int>(kind)));
 }
 
-WriteBatch RecordSet::collect_changes() {
-  WriteBatch batch;
-  batch.put(Table::kState, make_prefix(RecordKind::kFormatVersion),
-            encode_record(kShardFormatVersion));
-  for (const auto& [kind, table] : tables_) table->collect_changes(make_prefix(kind), batch);
-  return batch;
+RecordChanges RecordSet::collect_changes() {
+  RecordChanges changes(last_change_bytes_ + last_change_bytes_ / 4);
+  changes.put_record(make_prefix(RecordKind::kFormatVersion), kEmptyRecordKey, kShardFormatVersion);
+  for (const auto& [kind, table] : tables_) table->collect_changes(make_prefix(kind), changes);
+  last_change_bytes_ = changes.get_byte_count();
+  return changes;
 }
 
 std::string RecordSet::make_prefix(RecordKind kind) const {

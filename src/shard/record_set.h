@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "shard/format_version.h"
+#include "shard/record_changes.h"
 #include "storage/key_value_store.h"
 
 namespace subspace {
@@ -46,8 +47,8 @@ class RecordTable {
   // Returns false if `key` or `value` is malformed. A record of an older `version` counts as
   // changed, so the next checkpoint converts all records and the stored version in one batch.
   virtual bool load_record(std::string_view key, std::string_view value, uint8_t version) = 0;
-  // Adds the changes since the previous call to `batch`, under keys that start with `prefix`.
-  virtual void collect_changes(const std::string& prefix, WriteBatch& batch) = 0;
+  // Adds the changes since the previous call to `changes`, under keys that start with `prefix`.
+  virtual void collect_changes(const std::string& prefix, RecordChanges& changes) = 0;
 };
 
 // Loads and checkpoints all record tables of one shard.
@@ -58,7 +59,7 @@ class RecordSet {
   void add_table(RecordKind kind, RecordTable& table) { tables_[kind] = &table; }
 
   Status load_records(const KeyValueReader& store);
-  WriteBatch collect_changes();
+  RecordChanges collect_changes();
 
  private:
   Status load_record(RecordKind kind, std::string_view key, std::string_view value);
@@ -68,6 +69,7 @@ class RecordSet {
   // Of the records being loaded. Its own record sorts first.
   uint8_t stored_version_ = kShardFormatVersion;
   std::map<RecordKind, RecordTable*> tables_;
+  size_t last_change_bytes_ = 0;
 };
 
 }  // namespace subspace

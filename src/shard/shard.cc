@@ -240,7 +240,7 @@ Checkpoint Shard::begin_checkpoint() {
   }
   auto encode = [records = records_.collect_changes(), encoders = std::move(encoders)](
                     const KeyValueReader& store, WriteBatch& batch) mutable {
-    std::ranges::move(records.operations, std::back_inserter(batch.operations));
+    records.append_operations(batch);
     for (auto& encode_part : encoders) SUBSPACE_RETURN_IF_ERROR(encode_part(store, batch));
     return absl::OkStatus();
   };

@@ -1,4 +1,4 @@
-// One of six data nodes under the updates and scenes of scenarios/steady.toml at full size, in
+// One of four data nodes under the updates and scenes of scenarios/steady.toml at full size, in
 // simulated time. It has no debris, no replication and no sockets. Run it from the repository root.
 
 #include <ctime>
@@ -21,13 +21,13 @@ namespace subspace::bench {
 namespace {
 
 constexpr uint32_t kShardCount = 24;
-constexpr uint32_t kReplicaCount = 12;
+constexpr uint32_t kReplicaCount = 18;
 constexpr uint32_t kGatewayCount = 12;
-constexpr uint32_t kFeedCount = 4;
+constexpr uint32_t kFeedCount = 6;
 constexpr Milliseconds kRoundInterval = 8ms;
 constexpr int64_t kRoundsPerSecond = 1s / kRoundInterval;
 // Every second round.
-constexpr int kOpenedSceneCount = 5;
+constexpr int kOpenedSceneCount = 7;
 
 struct Replica final : ReadableShard {
   ClusterTime get_log_time() const override { return shard->get_context().now; }
@@ -89,7 +89,10 @@ class DataNode {
     for (uint16_t index = 0; index < kReplicaCount; ++index) add_replica(ShardId(index));
     for (uint32_t gateway = 0; gateway < kFeedCount; ++gateway) {
       internal::FeedRequest& request = gateways_.get_request(gateway);
-      for (uint32_t shard = 0; shard < kReplicaCount; ++shard) request.add_opened_shards(shard);
+      // Each feed has two of the node's three copysets.
+      for (uint32_t shard = 0; shard < kReplicaCount; ++shard) {
+        if (shard % 3 != gateway % 3) request.add_opened_shards(shard);
+      }
       request.set_ends_reopening(true);
     }
     std::set<std::pair<uint32_t, SubspaceId>> viewpoints;
