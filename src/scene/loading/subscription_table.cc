@@ -97,15 +97,11 @@ void SubscriptionTable::match_writes(ServedSubscription& scene, const Tube& tube
     if (std::holds_alternative<ServedSubscription::Resuming>(met_scene.state))
       members_.send_unsent_writes(vessel);
   };
-  if (matcher_key_count_++ == 0) context_.matcher.add_served_shards(matched_shards_ = shards_);
   scene.matcher_keys.push_back(context_.matcher.add_scene(tube, on_contact));
 }
 
 void SubscriptionTable::stop_matching(ServedSubscription& scene) {
-  for (const uint64_t key : scene.matcher_keys) {
-    context_.matcher.remove_scene(key);
-    if (--matcher_key_count_ == 0) context_.matcher.remove_served_shards(matched_shards_);
-  }
+  for (const uint64_t key : scene.matcher_keys) context_.matcher.remove_scene(key);
   scene.matcher_keys.clear();
 }
 

@@ -50,9 +50,6 @@ class SubscriptionTable {
   HashMap<uint64_t, ServedSubscription> subscriptions_;
   // Their memberships still count toward the node's budget.
   std::deque<ClosedScene> closed_scenes_;
-  size_t matcher_key_count_ = 0;
-  // `shards_` when that count last left zero. A feed never gains a shard.
-  std::vector<ShardId> matched_shards_;
   Timer release_timer_;
 };
 

@@ -82,18 +82,9 @@ WriteMatcher::WriteMatcher(EventLoop& loop, const SolarSystem& system, uint32_t 
     : loop_(loop),
       system_(system),
       index_(system),
-      serving_feed_counts_(shard_count),
       vessels_(shard_count),
       deferred_vessels_(system),
       batch_timer_(loop, [this] { match_batch_slice(); }, SchedulingClass::kFeed) {}
-
-void WriteMatcher::add_served_shards(std::span<const ShardId> shards) {
-  for (const ShardId shard : shards) ++serving_feed_counts_[shard.value];
-}
-
-void WriteMatcher::remove_served_shards(std::span<const ShardId> shards) {
-  for (const ShardId shard : shards) --serving_feed_counts_[shard.value];
-}
 
 uint64_t WriteMatcher::add_scene(const Tube& tube, ContactCallback on_contact) {
   const uint64_t key = ++last_scene_key_;
@@ -256,7 +247,6 @@ void WriteMatcher::match_vessel(VesselId id, ActiveVessel& vessel, UniverseTime 
   };
   const auto match_tubes = [&](const Tube& envelope, std::span<const Tube> tubes) {
     log_.append_entry(id, envelope);
-    if (serving_feed_counts_[get_vessel_shard(id).value] == 0) return;
     ++query_count_;
     for (const auto& [key, first_contact] : index_.find_matches(envelope, tubes, is_settled)) {
       Scene& scene = scenes_.at(key);

@@ -23,11 +23,6 @@ class WriteMatcher {
 
   WriteMatcher(EventLoop& loop, const SolarSystem& system, uint32_t shard_count);
 
-  // A feed's shards are served while it has a scene. The writes of other shards are only logged,
-  // for a feed that resumes here. Each removal undoes one addition.
-  void add_served_shards(std::span<const ShardId> shards);
-  void remove_served_shards(std::span<const ShardId> shards);
-
   // Returns the key of the scene, which is never zero.
   uint64_t add_scene(const Tube& tube, ContactCallback on_contact);
   void set_scene_radius(uint64_t key, double radius_m);
@@ -94,8 +89,6 @@ class WriteMatcher {
   SceneIndex index_;
   HashMap<uint64_t, Scene> scenes_;
   uint64_t last_scene_key_ = 0;
-  // By shard id.
-  std::vector<uint32_t> serving_feed_counts_;
   // By shard id, so that the updates of one entry touch few pages.
   std::vector<DenseIdMap<VesselId, ActiveVessel>> vessels_;
   size_t vessel_count_ = 0;

@@ -17,7 +17,6 @@ TEST(WriteMatcherTest, OneQueryFindsTheScenesOfAllDeferredUpdates) {
   Simulation simulation(1);
   SimulatedMachine machine(simulation, "node");
   WriteMatcher matcher(machine.get_loop(), system, /*shard_count=*/1);
-  matcher.add_served_shards(std::array{ShardId(0)});
   const UniverseTime start(1'000'000);
   const Motion orbit = make_motion(kEarth, start, {{7e6, 0, 0}, {0, 7546, 0}});
   const auto attributes = std::make_shared<const Attributes>(v1::VesselAttributes());
@@ -42,32 +41,10 @@ TEST(WriteMatcherTest, OneQueryFindsTheScenesOfAllDeferredUpdates) {
   EXPECT_EQ(matcher.get_query_count(), 2);
 }
 
-TEST(WriteMatcherTest, WriteOfAnUnservedShardIsOnlyLogged) {
-  Simulation simulation(1);
-  SimulatedEventLoop loop(simulation);
-  WriteMatcher matcher(loop, SolarSystem::get_built_in(), /*shard_count=*/2);
-  matcher.add_served_shards(std::array{ShardId(1)});
-  const UniverseTime start(1'000'000);
-  const Version update{.vessel = VesselId(1),
-                       .stamp = start,
-                       .motion = make_motion(kEarth, start, {{7e6, 0, 0}, {0, 7546, 0}}),
-                       .attributes = std::make_shared<const Attributes>(v1::VesselAttributes())};
-  int contact_count = 0;
-  const uint64_t key = matcher.add_scene({update.motion, 1, {start, start + 1min}},
-                                         [&](VesselId, UniverseTime) { ++contact_count; });
-  matcher.add_write(update, ClusterTime(1));
-  EXPECT_EQ(matcher.get_query_count(), 0);
-
-  ASSERT_EQ(matcher.get_log().get_end_index(), 1);
-  matcher.replay_entry(matcher.get_log().get_entry(0), {&key, 1});
-  EXPECT_EQ(contact_count, 1);
-}
-
 TEST(WriteMatcherTest, EventsThatKeepTheMotionShareAQuery) {
   Simulation simulation(1);
   SimulatedEventLoop loop(simulation);
   WriteMatcher matcher(loop, SolarSystem::get_built_in(), /*shard_count=*/1);
-  matcher.add_served_shards(std::array{ShardId(0)});
   const UniverseTime start(1'000'000);
   Version trade{.vessel = VesselId(1),
                 .stamp = start,
