@@ -62,8 +62,14 @@ ShardLeader* ShardServer::find_leader(ShardId shard) const {
 }
 
 void ShardServer::tick_leaders() {
-  ++tick_count_;
-  for (const auto& [shard, leader] : leaders_) leader->tick(tick_count_);
+  // Large shards scan their logins in different ticks, which keeps each task short. The others stay
+  // in phase, so that their reports share frames.
+  constexpr size_t kMinStaggeredPlayerCount = 512;
+  uint64_t staggered_tick_count = ++tick_count_;
+  for (const auto& [shard, leader] : leaders_) {
+    const bool is_large = leader->get_load().player_count >= kMinStaggeredPlayerCount;
+    leader->tick(is_large ? ++staggered_tick_count : tick_count_);
+  }
 }
 
 }  // namespace subspace
