@@ -16,6 +16,7 @@
 #include "bench/worker.h"
 #include "config/text_file.h"
 #include "deployment/default_layout.h"
+#include "net/thread_scheduling.h"
 
 namespace subspace::bench {
 namespace {
@@ -125,8 +126,13 @@ class Coordinator {
                describe_cpus(options_.bot_cpus));
     SUBSPACE_RETURN_IF_ERROR(workers_.start_workers(shared_.get_worker_count(), options_.bot_cpus,
                                                     std::bind_front(run_worker, input)));
+    // A sample walks all sockets of the machine, which must not take the CPU of a node's loop.
+    const std::vector<int> own_cpus = get_thread_affinity();
+    if (!options_.bot_cpus.empty())
+      SUBSPACE_RETURN_IF_ERROR(set_thread_affinity(options_.bot_cpus));
     SUBSPACE_RETURN_IF_ERROR(wait_for_ramp());
     SUBSPACE_RETURN_IF_ERROR(measure_scenario(ids));
+    SUBSPACE_RETURN_IF_ERROR(set_thread_affinity(own_cpus));
     if (!options_.skips_check) SUBSPACE_RETURN_IF_ERROR(check_run(access));
     return make_report(plan_, shared_, result_);
   }
