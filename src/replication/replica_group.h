@@ -31,6 +31,7 @@ class ReplicaGroup {
   void propose_entry();
   // Adds what Raft has to write to the log, and what it has to send to the outbox.
   void execute_output();
+  bool is_leader() const { return raft_.get_role() == RaftRole::kLeader; }
   bool is_awaiting_commit() const {
     return raft_.get_role() == RaftRole::kLeader &&
            raft_.get_log().get_commit_index() < raft_.get_log().get_last_index();

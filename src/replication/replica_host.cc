@@ -237,11 +237,25 @@ class MultiRaftHost final : public ReplicaHost, ReplicaHostContext, PeerHandler 
                               log->get_unsynced_bytes() > 0);
     }
 
+    // The sync awaits other leaders' entries, which must not find the loop applying as a follower.
+    const Duration sync_delay = rounds_.get_sync_delay();
+    const bool is_sync_delayed = sync_delay > Duration();
+    if (!is_sync_delayed) {
+      running_shards_.merge(postponed_shards_);
+      postponed_shards_.clear();
+      apply_timer_.stop();
+    } else if (!apply_timer_.is_running()) {
+      apply_timer_.start(sync_delay);
+    }
     const size_t guaranteed_bytes = options.apply_slice_bytes / kGuaranteedSliceDivisor;
     size_t remaining_bytes = options.apply_slice_bytes;
     for (const ShardId shard : running_shards_) {
       ReplicaGroup* group = find_group(shard);
       if (!group) continue;
+      if (is_sync_delayed && !group->is_leader()) {
+        postponed_shards_.insert(shard);
+        continue;
+      }
       const size_t applied_bytes =
           group->apply_entries(std::max(remaining_bytes, guaranteed_bytes));
       remaining_bytes -= std::min(remaining_bytes, applied_bytes);
@@ -346,7 +360,9 @@ class MultiRaftHost final : public ReplicaHost, ReplicaHostContext, PeerHandler 
   std::vector<std::unique_ptr<ReplicaGroup>> detached_groups_;
   boost::container::flat_set<ShardId> scheduled_shards_;
   boost::container::flat_set<ShardId> running_shards_;
+  boost::container::flat_set<ShardId> postponed_shards_;
   bool is_group_run_posted_ = false;
+  Timer apply_timer_{loop, [this] { run_scheduled_groups(); }};
   Timer group_timer_;
   Timer tick_timer_;
   TaskScope scope_;
