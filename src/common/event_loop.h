@@ -61,8 +61,9 @@ class EventLoop {
   virtual void cancel_timer(TimerId timer) = 0;
 
   // A hint that nothing urgent is expected before `time`. Until then the loop may leave I/O and
-  // timers pending for `max_sleep`, so that one wake-up serves many. It replaces the last hint.
-  virtual void coalesce_wakeups_until(MonotonicTime /*time*/, Duration /*max_sleep*/) {}
+  // timers pending for a few milliseconds, so that one wake-up serves many. It replaces the last
+  // hint.
+  virtual void coalesce_wakeups_until(MonotonicTime /*time*/) {}
 
   // Runs `work` on another thread and then `on_done` on the loop. `work` may block, and must own
   // its data or share it immutably.

@@ -23,6 +23,8 @@ constexpr int kMaxEventsPerIteration = 4096;
 constexpr int kMaxPostGenerations = 32;
 // Covers a SocketStream up to its keys.
 constexpr size_t kPrefetchedHandlerBytes = 448;
+// With its cold caches, a wake-up costs about 70 us of CPU, however little it finds to do.
+constexpr Duration kCoalescingInterval = 4ms;
 // Keeps deadlines from overflowing.
 constexpr Duration kMaxTimerDelay = std::chrono::years(100);
 // Indexed by BackgroundQueue, followed by the name lookup thread.
@@ -170,7 +172,7 @@ Duration EpollLoop::get_wait_time(Duration max_wait) {
 }
 
 void EpollLoop::sleep_while_coalescing(Duration max_wait) {
-  const Duration duration = std::min(coalescing_end_time_ - get_time(), max_coalescing_sleep_);
+  const Duration duration = std::min(coalescing_end_time_ - get_time(), kCoalescingInterval);
   if (duration > Duration() && get_wait_time(max_wait) > Duration()) {
     std::this_thread::sleep_for(duration);
   }

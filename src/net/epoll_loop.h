@@ -68,10 +68,7 @@ class EpollLoop final : public EventLoop {
   TimerId start_timer(Duration delay, Task task) override;
   TimerId start_class_timer(SchedulingClass scheduling_class, Duration delay, Task task) override;
   void cancel_timer(TimerId timer) override;
-  void coalesce_wakeups_until(MonotonicTime time, Duration max_sleep) override {
-    coalescing_end_time_ = time;
-    max_coalescing_sleep_ = max_sleep;
-  }
+  void coalesce_wakeups_until(MonotonicTime time) override { coalescing_end_time_ = time; }
   void run_in_background(BackgroundQueue queue, Task work, Task on_done) override;
   Duration get_busy_time() const override { return busy_time_; }
   Duration get_class_time(SchedulingClass scheduling_class) const override {
@@ -107,7 +104,6 @@ class EpollLoop final : public EventLoop {
   std::mt19937_64 random_;
   Duration busy_time_{};
   MonotonicTime coalescing_end_time_;
-  Duration max_coalescing_sleep_{};
 
   std::atomic<bool> is_stop_requested_ = false;
   std::mutex foreign_mutex_;

@@ -15,8 +15,6 @@ constexpr uint64_t kFullRateSlots = 0b110;
 constexpr uint64_t kHalfRateSlots = 0b10100;
 // Of the last 64. With fewer, rounds are rare anyway.
 constexpr int kMinSteadyUpdateSlots = 12;
-// With its cold caches, a wake-up costs about 70 us of CPU, however little it finds to do.
-constexpr Duration kMaxCoalescingSleep = 4ms;
 // A busier loop seldom sleeps, and would take too long to work off what a sleep has left pending.
 constexpr double kMaxCoalescingUtilization = 0.7;
 // Above this, deliveries are too late to wait for a longer round too.
@@ -155,7 +153,7 @@ void RoundScheduler::sample_utilization(MonotonicTime now) {
 
 void RoundScheduler::set_coalescing_end_time(std::optional<MonotonicTime> time) {
   coalescing_end_time_ = time;
-  loop_.coalesce_wakeups_until(time.value_or(MonotonicTime()), kMaxCoalescingSleep);
+  loop_.coalesce_wakeups_until(time.value_or(MonotonicTime()));
 }
 
 }  // namespace subspace

@@ -7,8 +7,8 @@ namespace {
 
 // Covers reading the pending updates, and their way to the leader.
 constexpr Duration kLeadTime = 1500us;
-// Replies wait for the end of a sleep.
-constexpr Duration kMaxCoalescingSleep = 2ms;
+// The replies to a batch take longer than this.
+constexpr Duration kSleepAfterBatch = 3ms;
 constexpr int kMaxEmptyBatchCount = 4;
 // A busier loop would take too long to work off what a sleep has left pending.
 constexpr double kMaxCoalescingUtilization = 0.7;
@@ -43,7 +43,7 @@ void UpdateBatcher::start_batch() {
   const Duration busy_time = loop_.get_busy_time();
   if (busy_time - std::exchange(start_busy_time_, busy_time) <
       kMaxCoalescingUtilization * (now - std::exchange(start_time_, now))) {
-    loop_.coalesce_wakeups_until(now + delay, kMaxCoalescingSleep);
+    loop_.coalesce_wakeups_until(now + delay - round_interval_ + kSleepAfterBatch);
   }
 }
 

@@ -45,7 +45,7 @@ TEST(EpollLoopTest, TimerFiresAfterItsDelayUnlessCancelled) {
 TEST(EpollLoopTest, CoalescingServesSeveralTimersInOneIteration) {
   EpollLoop loop;
   int expired_count = 0;
-  loop.coalesce_wakeups_until(loop.get_time() + 1h, 4ms);
+  loop.coalesce_wakeups_until(loop.get_time() + 1h);
   // On a loaded machine, the first timer may expire before the loop starts to wait.
   for (int attempt = 0; attempt < 100 && expired_count < 2; ++attempt) {
     expired_count = 0;
