@@ -37,7 +37,7 @@ class ClassScheduler {
 
   // Runs tasks whose deadlines have passed, at least one if there is any.
   // The quantum grows with `urgent_time`, the duration of the urgent work since the previous one,
-  // so that a loop which that work saturates starves no class.
+  // up to a limit, so that a loop which that work saturates starves no class.
   void run_quantum(MonotonicTime now, Duration urgent_time, TaskRunner run_task);
 
   // The total duration of the tasks of `scheduling_class`. kUrgent has the rest of `busy_time`.

@@ -24,10 +24,10 @@ enum class BackgroundQueue {
 enum class SchedulingClass : uint8_t {
   kUrgent,      // I/O, replication, acknowledgements, commands, clocks and chat
   kHandshake,   // accepting connections
-  kFeed,        // live writes on feeds, and all input from them
+  kFeed,        // live writes on feeds, their matches, and all input from feeds
   kLanding,     // scene loads, and views that a player awaits
   kNearUpdate,  // frames, which carry more when they are late
-  kFarUpdate,   // degraded views, deferred matches and corrections
+  kFarUpdate,   // all work of large scenes and degraded views
   kRead,        // look-ups, listings and definitions
   kBackground,  // eviction and cleanup
 };

@@ -36,6 +36,8 @@ inline constexpr Milliseconds kMaxMatchDelay = 640ms;
 // then taken.
 inline constexpr Milliseconds kSettlementInterval = (kReportsPerCorrection + 1) * kReportInterval;
 static_assert(kMaxMatchDelay <= kSettlementInterval);
+// A gateway moves shards, and assigns those without a feed, at this interval.
+inline constexpr Milliseconds kFeedCheckInterval = 100ms;
 // The longest time from a replica's stall until its feed has reopened elsewhere.
 inline constexpr Milliseconds kMaxFeedMoveDelay = 5s;
 // A feed can resume from a settled time of this age.

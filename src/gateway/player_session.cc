@@ -10,7 +10,7 @@
 #include "model/protocol.h"
 #include "model/reply.h"
 #include "shard/request_kinds.h"
-#include "view/release.h"
+#include "view/output/release.h"
 
 namespace subspace {
 namespace {

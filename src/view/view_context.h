@@ -1,8 +1,8 @@
 #pragma once
 
 #include "subspace/v1/settings.pb.h"
-#include "view/delivery_waits.h"
 #include "view/feeds/barrier_batcher.h"
+#include "view/output/delivery_waits.h"
 #include "view/player/landing_queue.h"
 #include "view/player/wake_queue.h"
 #include "view/table/quality_controller.h"

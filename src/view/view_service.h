@@ -8,7 +8,7 @@
 #include "orbit/solar_system.h"
 #include "subspace/v1/request.pb.h"
 #include "subspace/v1/settings.pb.h"
-#include "view/delivery_waits.h"
+#include "view/output/delivery_waits.h"
 #include "view/view_options.h"
 #include "view/view_statistics.h"
 #include "view/viewer.h"

@@ -2,9 +2,9 @@
 
 #include <memory>
 
+#include "view/output/view_writer.h"
 #include "view/player/focus_view.h"
 #include "view/player/tracker.h"
-#include "view/player/view_writer.h"
 #include "view/viewer.h"
 
 namespace subspace {

@@ -6,8 +6,8 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "view/output/view_writer.h"
 #include "view/player/view_owner.h"
-#include "view/player/view_writer.h"
 #include "view/table/relevancy.h"
 #include "view/table/scene_table.h"
 

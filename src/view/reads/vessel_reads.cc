@@ -7,7 +7,7 @@
 #include "model/protocol.h"
 #include "model/reply.h"
 #include "model/version.h"
-#include "view/release.h"
+#include "view/output/release.h"
 
 namespace subspace {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "view/release.h"
+#include "view/output/release.h"
 
 namespace subspace {
 namespace {

@@ -1,5 +1,5 @@
 #include "test_universe.h"
-#include "view/release.h"
+#include "view/output/release.h"
 
 namespace subspace {
 namespace {

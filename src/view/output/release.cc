@@ -1,4 +1,4 @@
-#include "view/release.h"
+#include "view/output/release.h"
 
 #include <optional>
 
@@ -13,7 +13,7 @@
 #include "model/version_difference.h"
 #include "subspace/v1/request.pb.h"
 #include "view/cache/held_version.h"
-#include "view/wire_fields.h"
+#include "view/output/wire_fields.h"
 
 namespace subspace {
 namespace {

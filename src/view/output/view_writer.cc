@@ -1,11 +1,11 @@
-#include "view/player/view_writer.h"
+#include "view/output/view_writer.h"
 
 #include <cmath>
 
 #include "subspace/v1/frame.pb.h"
-#include "view/release.h"
+#include "view/output/release.h"
+#include "view/output/wire_fields.h"
 #include "view/table/visit_prefetched.h"
-#include "view/wire_fields.h"
 
 namespace subspace {
 namespace {

@@ -7,7 +7,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "subspace/v1/view.pb.h"
-#include "view/player/departure_ring.h"
+#include "view/output/departure_ring.h"
 #include "view/view_context.h"
 #include "view/viewer.h"
 

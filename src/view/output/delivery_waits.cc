@@ -1,4 +1,4 @@
-#include "view/delivery_waits.h"
+#include "view/output/delivery_waits.h"
 
 #include "feed/lag_bounds.h"
 #include "view/cache/held_version.h"

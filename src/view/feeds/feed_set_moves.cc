@@ -1,0 +1,145 @@
+// When a FeedSet moves a shard to another replica.
+
+#include "view/feeds/feed_set.h"
+
+#include <algorithm>
+
+#include "common/path_counter.h"
+#include "feed/lag_bounds.h"
+
+namespace subspace {
+namespace {
+
+// A move reopens every scene, so it must not follow from a short stall or feed on its own load.
+constexpr int kLagCountBeforeMove = 5;
+// For a stall that the replica confirms, and that another replica does not share.
+constexpr int kLagCountAfterAnnouncement = 2;
+// A replica that lags but advances twice within this time is busy, and a move would add load. Once
+// proves nothing: a replica that awaits a snapshot applies its last entries when its link returns,
+// and a new feed's first report may be ahead of the previous feed's last.
+constexpr Duration kStallTimeout = 1s + lag::kReportInterval;
+constexpr Duration kMinAdvanceInterval = lag::kReportInterval * 4 / 5;
+constexpr int kLagCountWhileAdvancing = 300;
+constexpr Duration kMinAssignmentAge = 1s;
+constexpr Duration kMinLagMoveInterval = 3s;
+constexpr Duration kAvoidDuration = 10s;
+static_assert(lag::kMaxFeedLag + kLagCountBeforeMove * lag::kFeedCheckInterval +
+                  kMinLagMoveInterval <
+              lag::kMaxFeedMoveDelay);
+
+// With few scenes, replacing the feeds costs nothing. Otherwise it waits until routes are stable.
+constexpr size_t kCheapSceneCount = 64;
+constexpr Duration kCheapConsolidationDelay = 1s;
+constexpr Duration kConsolidationDelay = 60s;
+
+size_t count_lagging_replicas(const Router& router, ShardId shard) {
+  return std::ranges::count_if(router.get_serving_nodes(shard),
+                               [&](NodeId node) { return router.is_lagging(shard, node); });
+}
+
+bool has_better_replica(const Router& router, ShardId shard, NodeId node) {
+  return router.is_lagging(shard, node) &&
+         count_lagging_replicas(router, shard) < router.get_serving_nodes(shard).size();
+}
+
+}  // namespace
+
+bool FeedSet::record_arrival(const Feed& feed, const internal::FeedUpdate& update) {
+  if (update.shards_size() != update.log_times_size()) return false;
+  const MonotonicTime now = update.shards().empty() ? MonotonicTime() : loop_.get_time();
+  for (int index = 0; index < update.shards_size(); ++index) {
+    if (update.shards(index) >= shards_.size()) return false;
+    ShardState& shard = shards_[update.shards(index)];
+    const ClusterTime log_time(update.log_times(index));
+    if (shard.feed == &feed && std::exchange(shard.arrived_log_time, log_time) < log_time &&
+        now - shard.advanced_at[1] >= kMinAdvanceInterval)
+      shard.advanced_at = {shard.advanced_at[1], now};
+  }
+  return true;
+}
+
+void FeedSet::release_lagging_shards() {
+  const MonotonicTime now = loop_.get_time();
+  const ClusterTime min_log_time = clock_.get_time() - lag::kMaxFeedLag;
+  const auto is_stalled = [&](const ShardState& shard) {
+    return now - shard.advanced_at[0] >= kStallTimeout;
+  };
+  const auto is_movable = [&](size_t index) {
+    const ShardState& shard = shards_[index];
+    return shard.lag_count > (is_stalled(shard) ? 0 : kLagCountWhileAdvancing) &&
+           now - shard.assigned_at >= kMinAssignmentAge;
+  };
+  bool is_move_due = false;
+  for (size_t index = 0; index < shards_.size(); ++index) {
+    ShardState& shard = shards_[index];
+    if (now >= shard.avoid_until) preferences_.avoided_nodes[index] = NodeId();
+    // Without a leader every replica lags, unless it is only this node that cannot reach it. Nor
+    // is it the replica's fault if its feed waits for this gateway.
+    const bool is_lagging =
+        shard.feed && shard.arrived_log_time < min_log_time && !shard.feed->reopening_ids &&
+        !shard.feed->input.is_full() &&
+        (router_.find_leader(ShardId(index)) || shard.feed->node == preferences_.local_node);
+    shard.lag_count = is_lagging ? shard.lag_count + 1 : 0;
+    if (!is_movable(index)) continue;
+    const bool is_confirmed =
+        is_stalled(shard) && has_better_replica(router_, ShardId(index), shard.feed->node);
+    // The shards of one node stall a few checks apart, so the first must not postpone the others.
+    is_move_due |= is_confirmed ? shard.lag_count >= kLagCountAfterAnnouncement
+                                : shard.lag_count >= kLagCountBeforeMove && now >= next_lag_move_;
+  }
+  if (!is_move_due) return;
+
+  next_lag_move_ = now + kMinLagMoveInterval;
+  for (size_t index = 0; index < shards_.size(); ++index) {
+    ShardState& shard = shards_[index];
+    const auto is_other_node = [&](NodeId node) { return node != shard.feed->node; };
+    if (!is_movable(index) ||
+        std::ranges::none_of(router_.get_serving_nodes(ShardId(index)), is_other_node)) {
+      continue;
+    }
+    SUBSPACE_COUNT_PATH("feed_shard_moved_for_lag");
+    abandon_shard(ShardId(index));
+  }
+}
+
+// A replica that loads its orbit index announces a lag, although its log time is current.
+void FeedSet::release_loading_shards() {
+  for (size_t index = 0; index < shards_.size(); ++index) {
+    const Feed* feed = shards_[index].feed;
+    if (feed && feed->are_queries_stalled &&
+        has_better_replica(router_, ShardId(index), feed->node))
+      abandon_shard(ShardId(index));
+  }
+  for (auto& [id, feed] : feeds_) feed.are_queries_stalled = false;
+}
+
+void FeedSet::consolidate_feeds() {
+  const bool is_cheap = observer_.get_scene_count() <= kCheapSceneCount;
+  // The jitter keeps gateways from reloading at the same moment.
+  const Duration jitter(preferences_.seed % kConsolidationDelay.count());
+  const Duration delay = is_cheap ? kCheapConsolidationDelay : kConsolidationDelay + jitter;
+  if (loop_.get_time() - routes_changed_at_ < delay) return;
+
+  std::vector<ShardId> all_shards;
+  for (size_t index = 0; index < shards_.size(); ++index) all_shards.emplace_back(index);
+  // The plan omits lagging replicas, and no listener is told when they recover.
+  routes_changed_at_ = loop_.get_time();
+  is_consolidated_ = std::ranges::none_of(
+      all_shards, [this](ShardId shard) { return count_lagging_replicas(router_, shard) > 0; });
+  std::vector<PlannedFeed> plan = plan_feeds(router_, all_shards, preferences_);
+
+  for (auto next = feeds_.begin(); next != feeds_.end();) {
+    const Feed& feed = (next++)->second;
+    if (std::erase(plan, PlannedFeed{feed.node, feed.shards}) == 0) release_feed(feed);
+  }
+  for (const PlannedFeed& planned : plan) open_feed(planned);
+}
+
+void FeedSet::abandon_shard(ShardId shard) {
+  ShardState& state = shards_[shard.value];
+  preferences_.avoided_nodes[shard.value] = state.feed->node;
+  state.avoid_until = loop_.get_time() + kAvoidDuration;
+  release_shard(shard);
+}
+
+}  // namespace subspace
