@@ -13,6 +13,8 @@ constexpr Duration kAdjustmentInterval = 250ms;
 constexpr double kMaxLateShare = 0.1;
 // A single stall of the process degrades nothing.
 constexpr int kMinOverloadedIntervalCount = 3;
+// A busy loop needs seconds to catch up after a stall, and small views save little meanwhile.
+constexpr int kMinSustainedIntervalCount = 12;
 constexpr int kMinCalmIntervalCount = 4;
 constexpr double kMaxCalmUtilization = 0.9;
 constexpr double kSaturatedUtilization = 0.96;
@@ -74,10 +76,23 @@ void QualityController::adjust_quality() {
 
   overloaded_interval_count_ = is_overloaded ? overloaded_interval_count_ + 1 : 0;
   calm_interval_count_ = !is_overloaded && has_spare_time ? calm_interval_count_ + 1 : 0;
+  late_interval_count_ = is_late ? late_interval_count_ + 1 : 0;
   if (overloaded_interval_count_ >= kMinOverloadedIntervalCount)
-    change_degradation(is_severe ? kLastStep : 1, kDegradedShare, /*spares_small_views=*/!is_late);
+    degrade_views(is_severe ? kLastStep : 1);
   if (calm_interval_count_ >= kMinCalmIntervalCount && min_output_interval_ == 0ms)
-    change_degradation(-1, kRestoredShare);
+    change_degradation(-1, kRestoredShare, [](const Account&) { return true; });
+}
+
+void QualityController::degrade_views(int step) {
+  if (change_degradation(step, kDegradedShare,
+                         [](const Account& account) { return account.is_large; }) ||
+      overloaded_interval_count_ < kMinSustainedIntervalCount) {
+    return;
+  }
+  change_degradation(step, kDegradedShare, [this](const Account& account) {
+    return late_interval_count_ >= kMinSustainedIntervalCount ||
+           account.degradation != Degradation::kNone;
+  });
 }
 
 void QualityController::adjust_output_interval(bool has_queues) {
@@ -90,20 +105,18 @@ void QualityController::adjust_output_interval(bool has_queues) {
       kMaxOutputInterval);
 }
 
-void QualityController::change_degradation(int step, double share, bool spares_small_views) {
+bool QualityController::change_degradation(int step, double share, AccountFilter is_eligible) {
   const Degradation last_step = step > 0 ? Degradation::kSmallView : Degradation::kNone;
   std::vector<Account*> candidates;
   double remaining_count = 0;
   for (Account& account : accounts_) {
     remaining_count += share * static_cast<double>(account.viewer_count);
-    if (spares_small_views && !account.is_large && account.degradation == Degradation::kNone)
-      continue;
-    if (account.degradation != last_step) candidates.push_back(&account);
+    if (account.degradation != last_step && is_eligible(account)) candidates.push_back(&account);
   }
   std::ranges::stable_sort(candidates, {},
                            [&](const Account* account) { return -step * account->sustained_cost; });
   for (Account* account : candidates) {
-    if (remaining_count < 0) return;
+    if (remaining_count < 0) break;
     remaining_count -= static_cast<double>(account->viewer_count);
     account->degradation = static_cast<Degradation>(
         std::min(static_cast<int>(account->degradation) + step, kLastStep));
@@ -111,6 +124,7 @@ void QualityController::change_degradation(int step, double share, bool spares_s
     if (account->degradation == Degradation::kNone) SUBSPACE_COUNT_PATH("view_quality_restored");
     account->on_degradation_changed();
   }
+  return !candidates.empty();
 }
 
 }  // namespace subspace

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
 #include <boost/intrusive/list.hpp>
 
 #include "common/timer.h"
@@ -45,6 +46,8 @@ class QualityController {
   size_t count_degraded_viewers() const;
 
  private:
+  using AccountFilter = absl::FunctionRef<bool(const Account&)>;
+
   // What the delivery delay leaves of the delivery wait.
   static constexpr Duration kMaxLateness = 25ms;
   // Each step costs a tick and a pass, which a loop that is this late cannot afford.
@@ -54,8 +57,10 @@ class QualityController {
 
   void adjust_quality();
   void adjust_output_interval(bool has_queues);
-  // Changes by `step` the accounts that hold a `share` of all listed viewers.
-  void change_degradation(int step, double share, bool spares_small_views = false);
+  void degrade_views(int step);
+  // Changes by `step` the eligible accounts that hold a `share` of all listed viewers. Returns
+  // false if none can change.
+  bool change_degradation(int step, double share, AccountFilter is_eligible);
 
   EventLoop& loop_;
   const ViewOptions& options_;
@@ -68,6 +73,7 @@ class QualityController {
   Degradation highest_degradation_ = Degradation::kNone;
   Milliseconds min_output_interval_{};
   int overloaded_interval_count_ = 0;
+  int late_interval_count_ = 0;
   int calm_interval_count_ = 0;
   MonotonicTime interval_start_;
   Duration busy_time_{};
