@@ -45,6 +45,26 @@ TEST_F(Cli, UpServesPlayersAndKeepsDataAcrossRestarts) {
   SUBSPACE_EXPECT_OK(wait_until_stopped(directory));
 }
 
+TEST_F(Cli, ConfigureDealsDataNodesOutToTheHosts) {
+  const std::string cluster = "--cluster=" + get_path("hosts");
+  const auto list_data_nodes = [&] {
+    std::vector<uint32_t> ids;
+    const ClusterDirectory directory = ClusterDirectory::open(get_path("hosts")).value();
+    for (const internal::NodeManifest& node : directory.get_manifest().nodes()) {
+      if (!node.is_gateway_only()) ids.push_back(node.id());
+    }
+    return ids;
+  };
+  SUBSPACE_ASSERT_OK(
+      run_program({"cluster", "configure", cluster, "--nodes-per-host=5", "a", "b", "c"}).status());
+  EXPECT_THAT(list_data_nodes(), testing::ElementsAre(1, 2, 6, 11));
+  EXPECT_THAT(run_program({"cluster", "configure", cluster, "--data-nodes=2", "d"}).status(),
+              FailsWith("--data-nodes 2 exceeds the 1 new nodes"));
+  SUBSPACE_ASSERT_OK(
+      run_program({"cluster", "configure", cluster, "--nodes-per-host=3", "d"}).status());
+  EXPECT_THAT(list_data_nodes(), testing::ElementsAre(1, 2, 6, 11, 16));
+}
+
 TEST_F(Cli, ConfigureWritesFilesThatInitAccepts) {
   const std::string cluster = "--cluster=" + get_path("hosts");
   EXPECT_THAT(run_program({"cluster", "configure", cluster, "127.0.0.1", "127.0.0.2"}).status(),
