@@ -247,9 +247,10 @@ CapturedVessels HeadTable::begin_checkpoint() {
   changes->reserve(captured_vessels_.size());
   for (std::span<const VesselId> vessels = captured_vessels_; !vessels.empty();
        vessels = vessels.subspan(1)) {
-    if (vessels.size() > 2 * kPrefetchDistance) {
-      active_.prefetch(vessels[2 * kPrefetchDistance]);
-      prefetch_object(find_active(vessels[kPrefetchDistance]));
+    if (vessels.size() > 3 * kPrefetchDistance) {
+      active_.prefetch(vessels[3 * kPrefetchDistance]);
+      prefetch_object(find_active(vessels[2 * kPrefetchDistance]));
+      prefetch_shared(find_active(vessels[kPrefetchDistance])->versions.get_last());
     }
     const VesselId vessel = vessels.front();
     ActiveVessel& active = **active_.find(vessel);
