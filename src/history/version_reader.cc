@@ -37,7 +37,7 @@ Status VersionReader::complete_read(StoredRead& read, ClusterTime detail_cutoff)
         read.may_end_early);
     const auto visitor = [&](const VersionPtr& version) { return expander.add_version(version); };
     ChunkDecoder decoder(read.query.vessel, read.query.interval.start, visitor);
-    SUBSPACE_RETURN_IF_ERROR(read_keyframes(read, decoder));
+    SUBSPACE_RETURN_IF_ERROR(read_keyframes(read, record.open_chunk, decoder));
     if (expander.lacks_block() || !expander.get_status().ok()) return expander.get_status();
   }
   if (!detail.empty() && !collector.is_complete()) {
@@ -61,7 +61,14 @@ StatusOr<uint64_t> VersionReader::read_removed_end_sequence(const StoredRead& re
   return record.tombstone.sequence > read.query.after_sequence ? record.tombstone.sequence + 1 : 0;
 }
 
-Status VersionReader::read_keyframes(const StoredRead& read, ChunkDecoder& decoder) {
+Status VersionReader::read_keyframes(const StoredRead& read,
+                                     const std::optional<OpenChunk>& cached_chunk,
+                                     ChunkDecoder& decoder) {
+  if (cached_chunk && cached_chunk->stored_segment_count == 0 &&
+      can_start_at(read.query, cached_chunk->position)) {
+    SUBSPACE_RETURN_IF_ERROR(decoder.decode_segment(cached_chunk->segment));
+    return decoder.finish_chunk();
+  }
   if (!snapshot_) {
     snapshot_ = store_.create_snapshot();
     cursor_ = snapshot_->create_prefix_cursor(Table::kKeyframes);

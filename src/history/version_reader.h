@@ -41,7 +41,8 @@ class VersionReader {
  private:
   Status complete_read(StoredRead& read, ClusterTime detail_cutoff);
   StatusOr<uint64_t> read_removed_end_sequence(const StoredRead& read);
-  Status read_keyframes(const StoredRead& read, ChunkDecoder& decoder);
+  Status read_keyframes(const StoredRead& read, const std::optional<OpenChunk>& cached_chunk,
+                        ChunkDecoder& decoder);
   StatusOr<const DetailChunkEntry*> read_detail(const StoredRead& read,
                                                 std::span<const DetailChunkEntry> entries,
                                                 ChunkDecoder& decoder);
