@@ -32,7 +32,7 @@ class IdMap {
   // Inserts a default value if `id` is absent.
   Value& operator[](Id id) {
     if (Value* value = find(id)) return *value;
-    if (++size_ > slots_.size() / 4 * 3) rehash(2 * slots_.size());
+    if (++size_ > get_max_size()) rehash(2 * slots_.size());
     Slot& slot = slots_[find_index(id)];
     slot.id = id;
     slot.is_used = true;
@@ -69,6 +69,13 @@ class IdMap {
     bool is_used = false;
     Value value{};
   };
+
+  // A look-up that passes its first slot mispredicts a branch. Tables of middle size are few and
+  // hot, so they stay sparser.
+  size_t get_max_size() const {
+    const bool is_sparse = slots_.size() >= 512 && slots_.size() * sizeof(Slot) < (2 << 20);
+    return slots_.size() * 3 / (is_sparse ? 8 : 4);
+  }
 
   // Fibonacci hashing. The shift brings a vessel id's slot bits down to its serial.
   size_t get_first_index(Id id) const {

@@ -36,7 +36,7 @@ class FeedMaskCache {
   void clear_masks() { *this = {}; }
 
  private:
-  // 192 KiB.
+  // 384 KiB.
   static constexpr size_t kMaxVesselCount = 6144;
   // Clearing drops idle vessels, and the bits of feeds that have lost a member.
   static constexpr size_t kMaxLookupCount = 131'072;
