@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <memory>
+#include <utility>
 
 #include "shard/account_sample.h"
 #include "shard_link/shard_client.h"
