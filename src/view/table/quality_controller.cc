@@ -85,7 +85,7 @@ void QualityController::adjust_quality() {
 
 void QualityController::degrade_views(int step) {
   if (change_degradation(step, kDegradedShare,
-                         [](const Account& account) { return account.is_large; }) ||
+                         [](const Account& account) { return account.is_crowd; }) ||
       overloaded_interval_count_ < kMinSustainedIntervalCount) {
     return;
   }

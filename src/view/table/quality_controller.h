@@ -19,7 +19,8 @@ class QualityController {
     Degradation degradation = Degradation::kNone;
     Task on_degradation_changed;
     size_t viewer_count = 0;
-    bool is_large = false;
+    // These are degraded first.
+    bool is_crowd = false;
     // Cores per viewer, in the last two reports.
     double last_cost = 0;
     double sustained_cost = 0;

@@ -16,6 +16,9 @@ static_assert(kWatchCheckInterval + lag::kMaxDegradedFarLag < kRequirementDurati
 // Rows are not reused, so a table takes no more viewers once they have added this many by id.
 constexpr size_t kMaxRequestedRowCount = 1024;
 
+// About 50 pilots under thrust.
+constexpr uint32_t kMinCrowdWritesPerTick = 200;
+
 // From profiles. Only their ratios matter, and unlike a stopwatch they ignore preemption.
 constexpr Duration kWriteCost = 30ns;
 constexpr Duration kRowScanCost = 3ns;
@@ -186,10 +189,14 @@ void SceneTable::run_tick() {
 
 void SceneTable::report_cost() {
   const Milliseconds elapsed = get_time() - last_tick_time_;
-  cost_ += kWriteCost * cursors_.take_write_count();
+  const uint32_t write_count = cursors_.take_write_count();
+  cost_ += kWriteCost * write_count;
   const double cost = std::chrono::duration<double>(std::exchange(cost_, {})) /
                       std::max(elapsed, lag::get_tick_interval(lag::kMaxFarLag) / 2);
-  account_.is_large = is_large();
+  // A degraded table is told of few writes.
+  account_.is_crowd =
+      is_large() || (degradation_ == Degradation::kNone ? write_count >= kMinCrowdWritesPerTick
+                                                        : account_.is_crowd);
   context_.quality.report_cost(account_, cost, viewers_.get_size());
 }
 

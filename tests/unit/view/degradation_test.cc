@@ -39,21 +39,20 @@ class DegradationTest : public testing::Test, public TestUniverse {
 
 TEST_F(DegradationTest, OneStallDegradesNothing) {
   run_traffic(200ms, 1s);
-  run_traffic(2s, 200ms);
   run_traffic(600ms, 0ms);
   EXPECT_EQ(views->get_statistics().degraded_viewer_count, 0);
 }
 
-TEST_F(DegradationTest, LargeSceneGivesWayFirst) {
+TEST_F(DegradationTest, FullViewWithoutACrowdDegradesOnlyUnderSustainedOverload) {
   const VesselId station = launch_nearby({400e3, 0, 0});
-  for (int index = 1; index < 1100; ++index) launch_nearby({400e3, 0, 1.0 * index});
-  std::list<TestPlayer> crowd;
-  while (crowd.size() < 40)
-    crowd.emplace_back(*this, get_time(), make_focus(station), kAcceptsDegradation);
+  for (int index = 1; index < 400; ++index) launch_nearby({400e3, 0, 10.0 * index});
+  const TestPlayer player(*this, get_time(), make_focus(station), kAcceptsDegradation);
   run_traffic(4s, 0ms);
-  run_traffic(2400ms, 100ms);
-  EXPECT_EQ(crowd.back().view.size(), 32);
-  EXPECT_FALSE(member->last_update.has_degradation());
+  run_traffic(2400ms, 200ms);
+  EXPECT_EQ(member->view.size(), 32);
+  EXPECT_EQ(player.view.size(), 256);
+  run_traffic(3s, 200ms);
+  EXPECT_EQ(player.view.size(), 32);
 }
 
 TEST_F(DegradationTest, ExpensiveViewsDegradeInStepsAndSaySo) {
