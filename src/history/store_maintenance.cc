@@ -29,8 +29,10 @@ Status compact_shards(KeyValueStore& store, ShardId first_shard, ShardId end_sha
     SUBSPACE_RETURN_IF_ERROR(
         store.compact_range(table, make_shard_prefix(first_shard), make_shard_prefix(end_shard)));
   }
-  // The store compacts this table only as a whole.
-  return first_shard == ShardId() ? store.compact_range(Table::kHeads, "", "\xff") : Status();
+  if (first_shard != ShardId()) return absl::OkStatus();
+  // The store compacts these tables only as a whole.
+  SUBSPACE_RETURN_IF_ERROR(store.compact_range(Table::kQueues, "", "\xff"));
+  return store.compact_range(Table::kHeads, "", "\xff");
 }
 
 }  // namespace
