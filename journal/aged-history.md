@@ -73,6 +73,19 @@ Half of what remains is the scalar scan of a leaf's rows.
 | Partitioned RocksDB indexes | With a 512 KiB cache, a random read of keyframes takes 65 KB instead of 81, and of a definition 15 KB instead of 24. CPU did not improve: 61 and 18 µs instead of 50 and 17, one noisy run each. These files have 16 MB; the index of a full-size one is eight times as large. |
 | 2,048 open table files instead of 512 | Not measured: this store has about 200. |
 
-## Growth
+## Larger scales
 
-One run of the driver beside MinIO gave 0.416 GB/h per replica over 30 minutes, and 0.404 over the first 20 of them. `make bench-history` uses 20, to end within an hour.
+Two attempts to age 661 players for 30 days on a 32-core machine hit my timeouts of 15 and 12 minutes. Between them I stopped the saves of the orbit
+index from flushing the shared store; I did not time that by itself. With 331 players the tool keeps only 7 cores busy, for a reason that I have not found.
+
+With 661 players, one day took 1.13 to 1.24 times the memory of one hour. With a cache of 16 MiB instead of 128, both ages of 331 players peaked at
+about 436 MiB, so the scenario now scales the cache down.
+
+**The CPU ratio rises with the scale:** 1.05 with 67 players and 1.25 with 331, where deliveries are also 1.11 times as many. More than half of the rise comes
+in the first day. I suspect the reads and replay of recorded vessels, but the one pair of profiles was spoiled by other load.
+
+## Queues and tombstones
+
+The tube journal and the upload queue erase each record within minutes, but in a leveled table a tombstone lives until it reaches the last level. By my
+estimate, a start at full size would skip 2 million after 30 days. Both now have a table with universal compaction. I did not time the change. Cleanup's
+compaction first omitted that table, which `FilesShrinkOnceTheFloorHasPassedTheHistory` found. Listings still skip the tombstones of ended memberships.

@@ -33,6 +33,12 @@ I had expected more data and a larger dictionary to help. Both hurt with this fe
 of 120 MB/s, so the level stays 6. Training takes 0.13 to 0.15 s. The production code holds an eighth of its samples back to decide whether
 the dictionary pays, and reaches 11.08 on the first split.
 
+## The trigger
+
+Training first sampled only definitions that had not moved to the object store yet. A shard needed 400 within 10 minutes, so a universe of
+under 25,000 players never got a dictionary. Samples are now fetched from the store, at most 32 KiB each
+(`LeaderTrainsADictionaryOnDefinitionsThatHaveMoved`). Holding definitions back until 400 had arrived was the alternative, at the cost of local space.
+
 ## Left open
 
 A game update that renames its parts makes the dictionary useless, and nothing replaces it. Frames carry their dictionary's id, so that

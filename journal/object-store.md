@@ -45,8 +45,27 @@ from 0.82 to 0.21, and definitions from 0.67 to 0.07. The goal of 0.2 is missed:
 A first fit gave 0.65, of which heads and shard state were 0.22. Two backups, 313 s apart, showed that the number of heads had grown by
 0.4%, and their bytes by 1.2%, as vessels got an open chunk for the first time. The rest was compaction.
 
+## What stays local
+
+A fit of file sizes was too noisy to tell 0.4 from 0.6, so tables of overwritten values now count by their live bytes. Four window lengths then gave
+0.444 to 0.456 on one run of 2,400 players. To attribute the keyframes, I replaced the burns in 2,400 aged player-hours by stubs:
+
+| per player-hour | count | bytes each | GB/h |
+|---|---|---|---|
+| First version of a vessel | 7.8 | 177 | 0.083 |
+| Coasting state after a burn | 28 | 34 | 0.058 |
+| Stub | 28 | 16 | 0.026 |
+| Change of definition | 4 | 69 | 0.017 |
+| Other updates and events | 28 | 16 | 0.027 |
+
+zstd on the last level saves 13% of these values offline, against 2 to 3% with the burns, so it is on only beside a store. On the cluster, keyframes
+fell from 0.209 to 0.186 GB/h, one run each. Not built, at about 0.015 GB/h each: a code of its own for stubs, definition keys of 8 bytes, and a
+single copy of closed tubes. All three would leave about 0.35. Reaching 0.2 means moving first versions and coasting states, which every landing in the past reads.
+
 ## Bugs
 
+- **HTTPS stalled cold reads.** libcurl caches its CA store only without a CA directory, and Debian's build sets one. With the system's bundle, 64
+  new connections took 2,167 ms of CPU in a process of 67 MB, and now 336 ms and 20 MB. That directory was also trusted beside `ca_file`. `S3ClientTest` now runs over HTTPS.
 - **A landing just before a burn waited for the store.** A gateway fetches 6 s at once, and the fetch failed as a whole. A local read now ends
   before its first missing block. `FailingStoreAffectsOnlyViewsOfABurn` found it.
 - **Deletions waited for a minute after each backup.** The simulator reported a leaked object: the source renewed its lease until its idle
