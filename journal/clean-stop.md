@@ -26,6 +26,19 @@ gaps of up to 12.6 s and lost 175 connections; its median `update_ack` was 557 m
 in a stop of the whole cluster they kept redirecting players to one another until the timeout. A stopping node now avoids its
 own machine, and gives up once all data nodes are stopping. The test is `StopOfAllNodesWaitsForNoHandover`.
 
+## The pace
+
+At half size on 16 nodes, a clean restart interrupted views for up to 1.5 s. Players were redirected at 500 a second per node, from 300 ms
+after the feeds had been released, so their landings could meet the reopening of every feed. They now go at 200 a second, from 1 s on.
+This is by reasoning: that gap was not traced. Four nodes on four CPUs of a busy 8-core machine, two restarts in one run each:
+
+| | players | write gaps, ms | view gaps, ms | lost connections |
+|---|---|---|---|---|
+| 500 a second | 7,200 | 885; 106 | 1,380; 225 | 593; 0 |
+| 200 a second | 6,000 | 50; 97 | 138; 307 | 0; 0 |
+
+The loads differ, so this does not show the gain. The cause of the 593 is unknown.
+
 ## Readiness
 
 `/readyz` required a leader and a feed for every shard, so one lost shard made a load balancer drop all nodes. It now asks only

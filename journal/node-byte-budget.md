@@ -49,6 +49,26 @@ With the budgets lifted, the tests for the absent node and the unfinished upload
 - Above 13 MB/s of log, checkpoints come early. In two pairs of small `writes` runs on a busy machine, an interval of 3 s took 11.5 and
   14.4 µs per update, against 9.0 and 12.0 for 10 s. `writes` saturates far above that rate, so its scenario raises the budget.
 
+## Bug: a hot station stalled
+
+**Symptom.** `hot_spot` had a `command` p99 of 934 ms at 35,000 decisions a second, where 0.1.0 had 98.
+
+**Wrong guess: more CPU per decision.** At a tenth of the scale, applying entries took 15.8% of a CPU, and 16.4% in 0.1.0.
+
+**Cause.** Checkpoints started early at five eighths of the committed budget, and leaders stopped at six. The station's shard filled that
+eighth faster than its own checkpoint could finish. The event stream made that checkpoint longer, by parsing all ports twice per trade.
+
+**Fix.** A group that alone holds an eighth is checkpointed, and the event stream parses only the cargo. The two were not measured apart.
+The test is `HotGroupIsCheckpointedWhileItCanStillProposeFourTimesAsMuch`.
+
+Three nodes on three CPUs of a busy 8-core machine, with data in memory and 14,000 decisions a second, one run each:
+
+| | `command` p99 of the worst phase, ms | waits for the log budget on one node | peak memory, GiB |
+|---|---|---|---|
+| 0.1.0 | 80 | | 1.4 |
+| before | 901 | 1,305 | 2.0 |
+| after | 90 | 0 | 1.3 |
+
 ## Definitions
 
 A gateway looks up the vessel at the player's time, and only then consults its cache, by that version's hash. A miss thus takes two

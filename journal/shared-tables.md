@@ -80,6 +80,17 @@ A player in the storm receives 45 kB/s, down from 125, against a target of 40. B
 
 Whole versions are over half, and 128 bytes of each are random payload. Differences for attributes would save about a tenth.
 
+Later, with the storm's 5,000 arrivals and 500 traders alone on four nodes, one run each:
+
+| | kB/s |
+|---|---|
+| before | 42.9 |
+| events as differences, and bases kept for 256 departures from a cut view | 38.7 |
+| and only the cargo of a trade's attributes | 37.0 |
+
+By counters, two thirds of the first step are the events. We expected most entering pilots to be returning ones; 31% were, at 82 bytes
+instead of 275. Launches are now the largest part. Leaving far ones to the tick would drop many, but 0.1.0 promises them with the next frame.
+
 ## Bugs
 
 - A vessel that moved 45 m stayed in a view whose cut distance was 3 m until the next tick. A jump was 0.4% of the view
@@ -94,7 +105,7 @@ In 1 of 224 further seeds, the comparison with a full scan reported a vessel as 
 
 - Exactness is per table: one viewer's missing target makes the others incomplete too.
 - A replayed jump of a far vessel waits for the tick.
-- Pending landings queue in order, but their number has no cap.
+- Pending landings had no cap; see [crowd-isolation.md](crowd-isolation.md).
 - Degrading views cannot help once the writes themselves saturate a node.
 
 ## Result

@@ -361,3 +361,14 @@ It covers the changes that earlier reviews found weaker, and is by someone who w
 Once clients replaced stalled streams, seeds no longer reached the reset, and they did not reach `PARTLY_APPLIED`. A new fault delays
 one client machine's streams by 0.2 to 1 s, and 15% of the seeds create accounts just above the cleanup floor. Of seeds 1 to 200, 7 now reach
 the first and 9 the second. No check or limit changed; every seed's run did. These additions have had no second reading.
+
+## With crowd isolation
+
+No fault test's limit changed. These have had no second reading.
+
+| test | change |
+|---|---|
+| `ExpensiveViewsDegradeInStepsAndSaySo` | A degraded view states a far lag of 4 s, not 3, and the checker's bound follows the stated lag. Its ticks are as frequent as before; the second is for the skew of log times. |
+| `DegradedViewStillDeliversNearUpdatesAndEventsPromptly` | It waits until outputs are no longer spaced. The gateway delayed those frames before too, but the test's player ignored that delay. |
+| `DividesTheLoopBySharesWhateverTheTaskDurations` | It expects the new shares. |
+| `subspace-simulate --crowd` | It draws the size of a large scene and the cap on landings, which changes every such seed's run. |
