@@ -372,3 +372,10 @@ No fault test's limit changed. These have had no second reading.
 | `DegradedViewStillDeliversNearUpdatesAndEventsPromptly` | It waits until outputs are no longer spaced. The gateway delayed those frames before too, but the test's player ignored that delay. |
 | `DividesTheLoopBySharesWhateverTheTaskDurations` | It expects the new shares. |
 | `subspace-simulate --crowd` | It draws the size of a large scene and the cap on landings, which changes every such seed's run. |
+
+## `restart_machine` stops a machine's nodes together
+
+The benchmark stopped them one at a time, which took about 35 s per machine. The next restart then began before the previous machine was back,
+and shards lost their quorum. A second reading found the test wrong, and the replacement as strict: the scenarios schedule one machine at a time, and a
+real machine signals all its processes at once. The other machines now take all its leaderships and players together. No scenario, limit or seed changed.
+`restart_all` still covers the loss of a quorum. The schedule does not wait for readiness, so a stop that outlasts the time to the next fault still overlaps it.
