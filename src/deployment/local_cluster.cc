@@ -157,11 +157,13 @@ Status LocalCluster::check_endpoint(NodeId node, const std::string& path) {
   return Status(status.code(), fmt::format("node {}: {}", node, std::string(status.message())));
 }
 
-void LocalCluster::stop() {
-  for (const auto& [node, member] : members_) {
-    if (member.process) member.process->send_signal(SIGTERM);
+void LocalCluster::stop() { stop_nodes(list_nodes()); }
+
+void LocalCluster::stop_nodes(const std::vector<NodeId>& nodes) {
+  for (const NodeId node : nodes) {
+    if (const auto& process = members_.at(node).process) process->send_signal(SIGTERM);
   }
-  for (const NodeId node : list_nodes()) stop_node(node);
+  for (const NodeId node : nodes) stop_node(node);
 }
 
 void LocalCluster::kill_node(NodeId node) {

@@ -73,6 +73,8 @@ class LocalCluster {
   // SIGKILL, SIGTERM, SIGSTOP and SIGCONT. The first two wait for the exit.
   void kill_node(NodeId node);
   void stop_node(NodeId node);
+  // Signals all of them before it waits for any.
+  void stop_nodes(const std::vector<NodeId>& nodes);
   void pause_node(NodeId node);
   void resume_node(NodeId node);
   // Kills the node's process, if any, and starts another without waiting for it.

@@ -133,8 +133,10 @@ Status FaultInjector::apply_fault(const Fault& fault, NodeId target) {
       break;
     case FaultKind::kKillMachine:
     case FaultKind::kRestartMachine:
+      if (fault.kind == FaultKind::kRestartMachine)
+        nodes_.stop_nodes(cluster_.list_machine_nodes(target));
       for (const NodeId node : cluster_.list_machine_nodes(target)) {
-        fault.kind == FaultKind::kKillMachine ? nodes_.kill_node(node) : nodes_.stop_node(node);
+        nodes_.kill_node(node);
         schedule_restart(node, end_time);
       }
       break;
