@@ -121,6 +121,12 @@ void ClientConnection::suggest_redirect(std::string_view address) {
   schedule_frame(Urgency::kDelivery);
 }
 
+void ClientConnection::set_standby_address(std::string_view address) {
+  if (address.empty() || address == standby_address_) return;
+  standby_address_ = address;
+  has_unsent_standby_address_ = true;
+}
+
 bool ClientConnection::is_congested() const {
   return transport_ == nullptr || transport_->get_queued_bytes() > kCongestionBytes;
 }
@@ -258,6 +264,8 @@ std::string& ClientConnection::begin_frame(MonotonicTime now) {
       has_unsent_addresses_ = false;
       append_address_fields(context_, frame);
     }
+    if (std::exchange(has_unsent_standby_address_, false))
+      append_bytes_field(v1::ServerFrame::kStandbyAddressFieldNumber, standby_address_, frame);
     if (std::exchange(has_unsent_settings_, false)) {
       append_message_field(v1::ServerFrame::kSettingsFieldNumber, context_.settings, frame);
     }

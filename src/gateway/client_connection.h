@@ -53,6 +53,8 @@ class ClientConnection final : private ConnectionHandler,
   }
   void announce_settings(const v1::Settings& previous);
   void suggest_redirect(std::string_view address);
+  // The next frame states it, if it is new and not empty.
+  void set_standby_address(std::string_view address);
   // The next frame lists the cluster's addresses. None is scheduled, because a keepalive is due.
   void advertise_addresses() { has_unsent_addresses_ = true; }
 
@@ -109,6 +111,7 @@ class ClientConnection final : private ConnectionHandler,
   bool is_operator_ = false;
   bool is_welcomed_ = false;
   bool has_unsent_addresses_ = false;
+  bool has_unsent_standby_address_ = false;
   bool has_unsent_settings_ = false;
   bool is_reading_paused_ = false;
   TokenBucket<MonotonicTime> input_limiter_;
@@ -130,6 +133,7 @@ class ClientConnection final : private ConnectionHandler,
   size_t unanswered_bytes_ = 0;
   TransferBuffer input_buffer_{context_.input_budget};
   TransferBuffer output_buffer_{context_.output_budget};
+  std::string standby_address_;
 };
 
 }  // namespace subspace

@@ -13,7 +13,7 @@ namespace {
 constexpr Duration kRedirectInterval = 15s;
 constexpr int kRedirectVisitsPerSample = 10;
 constexpr int kVisitsPerSampleUnderPressure = 2;
-constexpr int kDrainingVisitsPerSample = 50;
+constexpr int kMaxVisitsPerSample = 50;
 // A node that is cut off first sends away the players that await an answer. The others follow
 // gradually, or stay if the partition is short.
 constexpr uint64_t kIdleDisconnectDelaySamples = 4;
@@ -134,6 +134,7 @@ void Gateway::admit_player(ClientConnection& connection, const Identity& identit
   // Before the redirect, which would cost a second handshake.
   if (is_new && is_overloaded)
     return connection.disconnect(make_overload_error(admission_.reserve_retry_delay()));
+  const RedirectPolicy::Player player{identity.player, shard, affinity};
   if (!login.declines_redirect()) {
     if (!affinity && redirects_.needs_affinity()) {
       const auto resume = [=, this, &connection](const Affinity& result) {
@@ -144,7 +145,6 @@ void Gateway::admit_player(ClientConnection& connection, const Identity& identit
           std::make_unique<AffinityLookup>(context_, identity.player, login.focus(), resume),
           /*is_operator=*/false);
     }
-    const RedirectPolicy::Player player{identity.player, shard, affinity};
     const std::string_view address = is_draining_ ? redirects_.choose_exit_address(player)
                                                   : redirects_.choose_login_address(player);
     if (!address.empty()) return connection.redirect_login(address);
@@ -153,6 +153,7 @@ void Gateway::admit_player(ClientConnection& connection, const Identity& identit
   Client& client = clients_.at(connection.get_id());
   client.shard = shard;
   client.player = identity.player;
+  connection.set_standby_address(redirects_.choose_standby_address(player));
   client.next_redirect_time = context_.loop.get_time() + kRedirectInterval;
   connection.start_session(
       std::make_unique<PlayerSession>(context_, connection, identity, login, is_overloaded),
@@ -184,10 +185,10 @@ void Gateway::suggest_redirects() {
   // Without admission control there is no pressure.
   const bool is_overloaded =
       admission_.is_under_pressure() || context_.views.get_statistics().degraded_viewer_count > 0;
-  // The pool weighs the pressures itself, and its moves relieve this node.
-  const bool is_slowed = is_overloaded && !redirects_.get_pool().serves_all_players();
-  int remaining_visits = is_slowed ? kVisitsPerSampleUnderPressure : kRedirectVisitsPerSample;
-  if (is_draining_) remaining_visits = kDrainingVisitsPerSample;
+  int remaining_visits = is_overloaded ? kVisitsPerSampleUnderPressure : kRedirectVisitsPerSample;
+  // The pool weighs the pressures itself.
+  if (is_draining_ || redirects_.get_pool().serves_all_players())
+    remaining_visits = kMaxVisitsPerSample;
   auto position = clients_.upper_bound(redirect_cursor_);
   for (; position != clients_.end() && remaining_visits > 0; ++position, --remaining_visits) {
     if (!visit_for_redirect(position->second)) return;
@@ -198,11 +199,13 @@ void Gateway::suggest_redirects() {
 
 bool Gateway::visit_for_redirect(Client& client) {
   const MonotonicTime now = context_.loop.get_time();
-  if (!client.shard || !client.connection->is_welcomed() || now < client.next_redirect_time)
-    return true;
-  const std::optional<std::string_view> address =
-      is_draining_ ? redirects_.choose_exit_address(describe_player(client))
-                   : redirects_.choose_move_address(describe_player(client));
+  if (!client.shard || !client.connection->is_welcomed()) return true;
+  const RedirectPolicy::Player player = describe_player(client);
+  client.connection->set_standby_address(redirects_.choose_standby_address(player));
+  if (now < client.next_redirect_time) return true;
+  const std::optional<std::string_view> address = is_draining_
+                                                      ? redirects_.choose_exit_address(player)
+                                                      : redirects_.choose_move_address(player);
   if (address && !address->empty()) {
     client.connection->suggest_redirect(*address);
     client.next_redirect_time = now + kRedirectInterval;

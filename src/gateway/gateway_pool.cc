@@ -24,6 +24,7 @@ void GatewayPool::set_topology(const internal::Topology& topology) {
   std::set<std::string_view> machines;
   data_node_count_ = 0;
   for (const internal::NodeRecord& record : topology.nodes()) {
+    machines_by_node_[NodeId(record.id())] = record.machine();
     if (record.is_draining() || is_fenced(topology, record.id())) continue;
     if (record.is_gateway_only()) {
       const Member* member = find_member(NodeId(record.id()));
@@ -55,6 +56,20 @@ bool GatewayPool::serves(const Affinity& affinity) const {
   return serves_all_players() ||
          (!is_empty() &&
           affinity.site_key % (members_.size() + data_node_count_) < members_.size());
+}
+
+std::optional<NodeId> GatewayPool::find_standby(uint64_t key, NodeId current) const {
+  std::optional<NodeId> standby;
+  uint64_t highest_rank = 0;
+  for (const Member& member : members_) {
+    const uint64_t rank = compute_rank(key, member.node);
+    if (member.is_ready && rank > highest_rank &&
+        machines_by_node_.at(member.node) != machines_by_node_.at(current)) {
+      standby = member.node;
+      highest_rank = rank;
+    }
+  }
+  return standby;
 }
 
 std::optional<NodeId> GatewayPool::assign_node(const Affinity& affinity) {

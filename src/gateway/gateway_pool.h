@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cmath>
+#include <map>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "gateway/affinity.h"
@@ -25,6 +27,9 @@ class GatewayPool {
   bool serves_all_players() const { return serves_all_players_; }
   // Otherwise it serves its share of the sites.
   bool serves(const Affinity& affinity) const;
+
+  // For a player who loses `current`: a ready member on another machine, or else nothing.
+  std::optional<NodeId> find_standby(uint64_t key, NodeId current) const;
 
   // Both count the player at the node that they return, until the next set_loads().
 
@@ -64,6 +69,8 @@ class GatewayPool {
 
   // In the order of their ids.
   std::vector<Member> members_;
+  // Of all nodes.
+  std::map<NodeId, std::string> machines_by_node_;
   size_t data_node_count_ = 0;
   bool serves_all_players_ = false;
   // Of the ready members.

@@ -29,13 +29,18 @@ std::string_view RedirectPolicy::choose_login_address(const Player& player) {
   return get_address(context_.router.find_leader(player.shard));
 }
 
+std::string_view RedirectPolicy::choose_standby_address(const Player& player) const {
+  if (!pool_.serves_all_players()) return {};
+  const bool has_crew = player.affinity && !player.affinity->is_in_crowd;
+  const Affinity affinity = has_crew ? *player.affinity : compute_affinity(player.id);
+  return get_address(pool_.find_standby(affinity.crew_key, local_node_));
+}
+
 std::string_view RedirectPolicy::choose_exit_address(const Player& player) {
-  const std::string_view address = choose_login_address(player);
+  std::string_view address = choose_standby_address(player);
+  if (address.empty()) address = choose_login_address(player);
   const std::vector<std::string>& addresses = context_.addresses;
-  // The pool is late to learn that the other nodes of this machine are stopping too.
-  const bool is_usable =
-      !address.empty() && (pool_.is_empty() || std::ranges::count(addresses, address) > 0);
-  if (is_usable || addresses.empty()) return address;
+  if (!address.empty() || addresses.empty()) return address;
   return addresses[context_.loop.generate_random() % addresses.size()];
 }
 

@@ -28,6 +28,9 @@ class RedirectPolicy {
   bool needs_affinity() const { return context_.options.redirects_players && !pool_.is_empty(); }
 
   std::string_view choose_login_address(const Player& player);
+  // Where the player should reconnect if this node fails. A crew then stays together, and the data
+  // nodes, which may be electing leaders, get no handshakes.
+  std::string_view choose_standby_address(const Player& player) const;
   // For a player that has to leave this node. Empty only if there is no other node.
   std::string_view choose_exit_address(const Player& player);
   // For an online player. Returns nothing while their node must not get another player yet.

@@ -15,6 +15,15 @@ def test_advertised_address_precedes_given_address_until_it_fails():
     assert policy.choose_address() == "tcp://node1:1"
 
 
+def test_standby_address_is_tried_once():
+    policy = FailoverPolicy(["tcp://a:1", "tcp://b:1", "tcp://c:1"])
+    policy.standby_address = "tcp://b:1"
+    policy.record_failure("tcp://a:1")
+    assert {policy.choose_address() for _ in range(50)} == {"tcp://b:1"}
+    policy.record_failure("tcp://b:1")
+    assert policy.choose_address() == "tcp://c:1"
+
+
 def test_connection_age_counts_toward_backoff_except_under_overload():
     policy = FailoverPolicy(["tcp://node1:1"])
     for _ in range(30):

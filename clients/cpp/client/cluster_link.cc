@@ -92,6 +92,8 @@ void ClusterLink::on_frame(NodeConnection& connection, const v1::ServerFrame& fr
     is_token_unproven_ = false;
   }
   if (!frame.addresses().empty()) policy_.record_addresses(frame);
+  if (frame.has_welcome() || !frame.standby_address().empty())
+    policy_.record_standby_address(frame.standby_address());
   if (&connection == active_.get()) {
     if (policy_.has_recent_failure() && now - *welcome_time_ >= kStableConnectionAge) {
       policy_.forget_failures();

@@ -65,6 +65,9 @@ void FailoverPolicy::forget_failures() {
 }
 
 const std::string& FailoverPolicy::choose_address(uint64_t random) const {
+  if (failure_count_ == 1 && !standby_address_.empty() &&
+      standby_address_ != failed_addresses_.back())
+    return standby_address_;
   std::vector<const std::string*> candidates;
   size_t lowest_penalty = std::numeric_limits<size_t>::max();
   const auto add_candidate = [&](const std::string& address, size_t origin_penalty) {

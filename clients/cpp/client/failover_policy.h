@@ -17,6 +17,9 @@ class FailoverPolicy {
       : options_(options), was_advertised_(options.addresses.size()) {}
 
   void record_addresses(const v1::ServerFrame& frame);
+  void record_standby_address(const std::string& address) {
+    if (options_.uses_advertised_addresses) standby_address_ = address;
+  }
   void record_failure(const std::string& address);
   void record_timeout() { ++timeout_count_; }
   // A frame has arrived `delay` after the silence timeout began to run.
@@ -26,8 +29,9 @@ class FailoverPolicy {
 
   const std::vector<std::string>& get_advertised_addresses() const { return advertised_addresses_; }
   bool has_recent_failure() const { return failure_count_ > 0; }
-  // A random node, preferably one that has not failed and shares no host with one that has.
-  // Among those, advertised nodes come first, until three of them have failed.
+  // The standby node after the first failure. Otherwise a random node, preferably one that has not
+  // failed and shares no host with one that has. Among those, advertised nodes come first, until
+  // three of them have failed.
   const std::string& choose_address(uint64_t random) const;
   // `connection_age` is the time since the failed connection's Welcome, or zero if it had none.
   Duration choose_backoff(const v1::Error& reason, Duration connection_age, uint64_t random);
@@ -40,6 +44,7 @@ class FailoverPolicy {
 
   const ClientOptions& options_;
   std::vector<std::string> advertised_addresses_;
+  std::string standby_address_;
   // Indexed like ClientOptions::addresses.
   std::vector<bool> was_advertised_;
   // Oldest failure first.

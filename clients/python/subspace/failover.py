@@ -29,6 +29,7 @@ class FailoverPolicy:
         self._timeout_count = 0
         self._overload_count = 0
         self._late_frame_expiry = 0.0
+        self.standby_address = ""
 
     def record_addresses(self, addresses: list[str]) -> None:
         self._advertised_addresses = addresses
@@ -55,7 +56,9 @@ class FailoverPolicy:
         self._failed_addresses.clear()
 
     def choose_address(self) -> str:
-        """A random node, preferably one that has not failed and shares no host with such a one."""
+        """The standby node after the first failure, or else a random one, avoiding failed hosts."""
+        if self._failure_count == 1 and self.standby_address not in ("", *self._failed_addresses):
+            return self.standby_address
         advertised = set(self._advertised_addresses)
         candidates = set(self._given_addresses) - advertised
         failure_count = len(advertised.intersection(self._failed_addresses))

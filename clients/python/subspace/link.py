@@ -97,7 +97,7 @@ class ClusterLink:
             self._policy.record_late_frame()
         if connection is self._candidate and frame.HasField("welcome"):
             self._accept_welcome(connection, frame.welcome)
-        if frame.addresses:
+        if frame.addresses or frame.standby_address or frame.HasField("welcome"):
             self._record_addresses(connection, frame)
         if connection is self.active:
             self._owner.on_frame(frame)
@@ -167,9 +167,15 @@ class ClusterLink:
         self._is_token_unproven = False
 
     def _record_addresses(self, connection: NodeConnection, frame: v1.ServerFrame) -> None:
-        if self._options.uses_advertised_addresses and not is_websocket(connection.address):
+        if not self._options.uses_advertised_addresses or is_websocket(connection.address):
+            return
+        if frame.addresses:
             self._policy.record_addresses(
                 [_make_url(connection, address) for address in frame.addresses])
+        if frame.standby_address:
+            self._policy.standby_address = _make_url(connection, frame.standby_address)
+        elif frame.HasField("welcome"):
+            self._policy.standby_address = ""
 
     def _start_recovery(self, recovery: Coroutine[Any, Any, None]) -> None:
         if self._recovery:

@@ -90,6 +90,15 @@ TEST_F(Pool, AvoidsSilentAndOverloadedMembers) {
   EXPECT_EQ(pool_.reassign_node(make_site(1), substitute), std::nullopt);
 }
 
+TEST_F(Pool, SpreadsStandbysOverTheOtherMachines) {
+  create_pool(4, 12, 1000);
+  std::set<NodeId> nodes;
+  for (uint64_t key = 0; key < 200; ++key)
+    nodes.insert(pool_.find_standby(key, NodeId(kFirstGateway)).value());
+  EXPECT_EQ(nodes.size(), 9);
+  for (const NodeId node : nodes) EXPECT_NE((node.value - kFirstGateway) % 4, 0);
+}
+
 TEST_F(Pool, MovesCrowdsOnlyAwayFromPressure) {
   create_pool(3, 4, 1000);
   Affinity crowd = make_site(1);

@@ -92,6 +92,7 @@ TEST_P(LoadedCluster, GroupsPlayersBySiteOnGatewayOnlyNodes) {
   const auto expect_grouped_players = [&] {
     ViewStatistics total;
     for (const NodeId node : {NodeId(4), NodeId(5), NodeId(6)}) {
+      if (cluster_->find_node(node) == nullptr) continue;
       const ViewStatistics statistics =
           cluster_->find_node(node)->find_gateway_services()->views.get_statistics();
       total.viewer_count += statistics.viewer_count;
@@ -105,6 +106,7 @@ TEST_P(LoadedCluster, GroupsPlayersBySiteOnGatewayOnlyNodes) {
 
   cluster_->kill_node(NodeId(4));
   simulation_.run_for(5s);
+  expect_grouped_players();
   SUBSPACE_ASSERT_OK(cluster_->restart_node(NodeId(4)));
   simulation_.run_for(60s);
   expect_grouped_players();
