@@ -50,7 +50,9 @@ std::optional<std::string_view> RedirectPolicy::choose_move_address(const Player
   if (address.empty()) return address;
   const MonotonicTime now = context_.loop.get_time();
   MonotonicTime& next_time = next_move_times_[*node];
-  if (now < next_time) return std::nullopt;
+  // The next player of a pool probably has another home, and need not wait.
+  if (now < next_time)
+    return pool_.contains(*node) ? std::optional(std::string_view()) : std::nullopt;
   next_time = std::max(next_time, now - ShardHealth::kSampleInterval) +
               kMinArrivalInterval * std::ssize(context_.addresses);
   if (pool_.contains(*node)) SUBSPACE_COUNT_PATH("player_moved_by_site");

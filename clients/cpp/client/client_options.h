@@ -44,7 +44,8 @@ struct ClientOptions {
   // the TCP connection is down, and is abandoned after at most this long.
   Duration connect_timeout = 1500ms;
   // After losing its connection, a client that has no request waits for a third to all of this
-  // time, so that the pilots among a failed node's players get their handshakes first.
+  // time, so that the pilots among a failed node's players get their handshakes first. In a large
+  // cluster, it may wait five times as long.
   Duration idle_reconnection_delay = 600ms;
   // With this many unanswered requests, another is refused with LIMIT_EXCEEDED.
   size_t max_queued_requests = 65'536;

@@ -16,6 +16,9 @@ constexpr Duration kMaxBackoff = 1s;
 constexpr Duration kOverloadBackoffStep = 3s;
 constexpr Duration kMaxOverloadBackoff = 24s;
 constexpr int kMaxTimeoutFactor = 4;
+// Only large clusters name a standby. The players of one of their machines take seconds to log in
+// again, and a client that gets a request meanwhile should not find a queue of handshakes.
+constexpr int kPoolIdleDelayFactor = 5;
 constexpr Duration kLateFrameRetention = 5s;
 constexpr size_t kMaxFailedAddresses = 16;
 // After this many advertised nodes have failed, the whole list may be out of date.
@@ -117,8 +120,12 @@ Duration FailoverPolicy::choose_backoff(const v1::Error& reason, Duration connec
 }
 
 Duration FailoverPolicy::choose_idle_delay(uint64_t random) const {
-  const Duration limit = options_.idle_reconnection_delay;
-  return limit - Duration(random % (limit.count() * 2 / 3 + 1));
+  const Duration min_delay = options_.idle_reconnection_delay / 3;
+  // After a timeout, the view has been gone for seconds already.
+  const bool is_extended = !standby_address_.empty() && timeout_count_ == 0;
+  const Duration limit =
+      options_.idle_reconnection_delay * (is_extended ? kPoolIdleDelayFactor : 1);
+  return limit - Duration(random % ((limit - min_delay).count() + 1));
 }
 
 // One timeout suggests a dead node. Several, or a late frame, suggest overload, which reconnecting

@@ -13,6 +13,7 @@ _MAX_BACKOFF_S = 1.0
 _OVERLOAD_BACKOFF_STEP_S = 3.0
 _MAX_OVERLOAD_BACKOFF_S = 24.0
 _LATE_FRAME_RETENTION_S = 5.0
+_POOL_IDLE_DELAY_FACTOR = 5
 _MAX_TIMEOUT_FACTOR = 4
 _MAX_FAILED_ADDRESSES = 16
 # After this many advertised nodes have failed, the whole list may be out of date.
@@ -80,6 +81,11 @@ class FailoverPolicy:
             return random.uniform(limit_s / 2, limit_s)
         limit_s = min(_MAX_BACKOFF_S, _BACKOFF_STEP_S * (self._failure_count - 1))
         return max(0.0, random.uniform(limit_s / 2, limit_s) - connection_age_s)
+
+    def choose_idle_delay_s(self, limit_s: float) -> float:
+        """The players of a large cluster's machine take seconds to log in again."""
+        factor = _POOL_IDLE_DELAY_FACTOR if self.standby_address and not self._timeout_count else 1
+        return random.uniform(limit_s / 3, limit_s * factor)
 
     def get_timeout_factor(self) -> int:
         """One timeout suggests a dead node. Several, or a late frame, suggest overload."""

@@ -185,11 +185,11 @@ class ClusterLink:
     async def _reconnect_after(self, delay_s: float, was_active: bool) -> None:
         await asyncio.sleep(delay_s)
         if was_active and not self._owner.has_unanswered_request():
-            limit_s = self._options.idle_reconnection_delay_s
+            idle_s = self._policy.choose_idle_delay_s(self._options.idle_reconnection_delay_s)
             self._request_waiting.clear()
             with contextlib.suppress(asyncio.TimeoutError):
                 await asyncio.wait_for(
-                    self._request_waiting.wait(), random.uniform(limit_s / 3, limit_s))
+                    self._request_waiting.wait(), idle_s)
         if self.last_error.retry_after_ms:
             self.start()
         else:
