@@ -360,11 +360,11 @@ It covers the changes that earlier reviews found weaker, and is by someone who w
 
 Once clients replaced stalled streams, seeds no longer reached the reset, and they did not reach `PARTLY_APPLIED`. A new fault delays
 one client machine's streams by 0.2 to 1 s, and 15% of the seeds create accounts just above the cleanup floor. Of seeds 1 to 200, 7 now reach
-the first and 9 the second. No check or limit changed; every seed's run did. These additions have had no second reading.
+the first and 9 the second. No check or limit changed; every seed's run did. The sixth review accepted these additions.
 
 ## With crowd isolation
 
-No fault test's limit changed. These have had no second reading.
+No fault test's limit changed. The sixth review has the verdicts.
 
 | test | change |
 |---|---|
@@ -379,3 +379,18 @@ The benchmark stopped them one at a time, which took about 35 s per machine. The
 and shards lost their quorum. A second reading found the test wrong, and the replacement as strict: the scenarios schedule one machine at a time, and a
 real machine signals all its processes at once. The other machines now take all its leaderships and players together. No scenario, limit or seed changed.
 `restart_all` still covers the loss of a quorum. The schedule does not wait for readiness, so a stop that outlasts the time to the next fault still overlaps it.
+
+## Sixth review
+
+It covers the tests, the checker and the scenarios from 9c73eb4 to d6bc531, and is independent of their authors. It read code and ran nothing.
+
+| change | verdict |
+|---|---|
+| `DegradedViewStillDeliversNearUpdatesAndEventsPromptly` first waits 2.2 s without load | **Weaker.** Overload may shrink the near set, but should not delay it. Outputs are up to 800 ms apart at step 3, as `docs/views.md` says, and a new test requires only two in 2 s. **Not caught:** late near updates, events or tracked vessels while the overload lasts. |
+| A degraded view states a far lag of 4 s | Looser, within the guarantee. The checker still reports a stated lag over 5 s, and allows tracked vessels 1 s. |
+| The checker takes `PARTLY_APPLIED` as an unknown outcome | Sound: that reply was `OUTCOME_UNKNOWN` before, and for writes it counts as a refusal. **Not caught:** that code on a request, such as a read, that cannot have it. |
+| The dead stream, the TLS fuzzer, the lead limit after an advance, the two-vessel model | Stricter. |
+| The scheduler's shares; history tests count keys in `kQueues`; `accept_stamp_before_sync` | Equally strict: the same tolerance, totals and guarantee. |
+| New draws: slow client streams, accounts near the floor, five gateways, large scenes, the cap on landings | Stricter, with no check or timeout changed. Small clusters without a gateway-only node fall from 50% to 40%. |
+| `aged` sets `storage.memory_mib` to 16 | Accepted. Its memory ratio now omits the growth of the cache, and is not that of the default configuration. |
+| `training` has eight nodes and two kills | Accepted. It only produces a compiler profile. |
