@@ -43,15 +43,17 @@ void PlayerViewer::request_refresh() {
   schedule_wake();
 }
 
-// The output of a tick has to keep the stated lag.
+// The output of a tick has to keep the stated lag. Tracked vessels and an outage do not wait.
 Milliseconds PlayerViewer::get_output_delay() const {
   if (state_ != State::kStreaming || view_->get_degradation() != Degradation::kSmallView ||
-      is_warping_)
+      is_warping_ || tracker_)
     return 0ms;
   Milliseconds delay =
       frame_log_time_ + context_.quality.get_min_output_interval() - host_.get_log_time();
-  if (writer_.get_sent_header().status != v1::VIEW_STATUS_INCOMPLETE)
+  if (writer_.get_sent_header().status != v1::VIEW_STATUS_INCOMPLETE) {
+    if (!context_.feeds.is_complete()) return 0ms;
     delay = std::min(delay, complete_until_ - lag::kMaxFrameDelay - host_.get_time());
+  }
   return std::max(delay, 0ms);
 }
 

@@ -99,6 +99,28 @@ TEST_F(DegradationTest, RepliesOnASaturatedGatewayCarryNoOutputOfADegradedView) 
   EXPECT_LE(sequences.size(), 4);
 }
 
+TEST_F(DegradationTest, TrackedVesselsKeepTheirLagOnASaturatedGateway) {
+  member->viewer->set_tracked_vessels(std::span(pilots).last(1));
+  run_traffic(5s, 100ms);
+  for (int count = 0; count < 25; ++count) {
+    run_traffic(200ms, 100ms);
+    // Its successor is stamped 200 ms later.
+    EXPECT_LE(get_time() - member->tracked.at(pilots.back())->stamp, 1200ms);
+  }
+}
+
+TEST_F(DegradationTest, SaturatedGatewayReportsAnOutageOfThePlayersShard) {
+  run_traffic(5s, 100ms);
+  member->max_log_time = get_log_time();
+  apply_delay = 1h;
+  for (int count = 0; count < 200; ++count) {
+    views->report_frame_lateness(100ms);
+    simulation.run_for(10ms);
+  }
+  ASSERT_FALSE(views->is_complete());
+  EXPECT_EQ(member->last_update.status(), v1::VIEW_STATUS_INCOMPLETE);
+}
+
 TEST_F(DegradationTest, LateLogTimesDoNotMultiplyDegradedTables) {
   TestPlayer late_player(*this, member->get_time(), make_focus(pilots[0]), kAcceptsDegradation,
                          ShardId(1));
