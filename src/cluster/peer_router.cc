@@ -17,6 +17,7 @@ void PeerRouter::set_topology(const internal::Topology& topology) {
   client_addresses_.clear();
   for (const internal::NodeRecord& node : topology.nodes()) {
     if (!node.is_draining()) client_addresses_[NodeId(node.id())] = node.client_address();
+    if (node.is_gateway_only()) gateway_only_nodes_.emplace(node.id());
   }
 }
 
@@ -94,6 +95,9 @@ void PeerRouter::on_link_up(NodeId peer) {
 
 void PeerRouter::on_link_down(NodeId peer) {
   connected_peers_.erase(peer);
+  // Two gateway-only nodes link only by exception, so no later link would end the stop.
+  if (gateway_only_nodes_.contains(peer) && gateway_only_nodes_.contains(peers_.get_local_node()))
+    set_stopping(peer, false);
   for (size_t index = 0; index < routes_.size(); ++index) {
     if (routes_[index].claims.erase(peer) > 0) update_route(ShardId(index));
   }

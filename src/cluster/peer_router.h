@@ -80,6 +80,7 @@ class PeerRouter final : public Router, private PeerHandler {
   std::map<NodeId, std::string> client_addresses_;
   std::set<NodeId> connected_peers_;
   std::set<NodeId> stopping_nodes_;
+  std::set<NodeId> gateway_only_nodes_;
   Task on_stop_changed_ = [] {};
   // A list, because a listener may add another.
   std::list<Callback<void(ShardId)>> listeners_;
