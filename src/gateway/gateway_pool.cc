@@ -72,23 +72,32 @@ std::optional<NodeId> GatewayPool::find_standby(uint64_t key, NodeId current) co
   return standby;
 }
 
-std::optional<NodeId> GatewayPool::assign_node(const Affinity& affinity) {
-  if (Member* member = find_member_with_room(affinity, kLoginBound)) return add_player(member);
+std::optional<NodeId> GatewayPool::find_node(const Affinity& affinity) const {
+  if (const std::optional<NodeId> node = find_node_with_room(affinity, kLoginBound)) return node;
   // That member's admission control decides.
-  return add_player(serves_all_players_ ? find_member_with_room(affinity, kOverloadBound)
-                                        : nullptr);
+  return serves_all_players_ ? find_node_with_room(affinity, kOverloadBound) : std::nullopt;
 }
 
-std::optional<NodeId> GatewayPool::reassign_node(const Affinity& affinity, NodeId current) {
+std::optional<NodeId> GatewayPool::assign_node(const Affinity& affinity) {
+  const std::optional<NodeId> node = find_node(affinity);
+  if (!node) return std::nullopt;
+  ++std::ranges::lower_bound(members_, *node, {}, &Member::node)->player_count;
+  ++player_count_;
+  return node;
+}
+
+std::optional<NodeId> GatewayPool::find_better_node(const Affinity& affinity,
+                                                    NodeId current) const {
   const Member& member = *find_member(current);
   if (exceeds_mean(member, kSheddingBound.player_ratio))
-    return add_player(find_member_with_room(affinity, kMoveBound));
+    return find_node_with_room(affinity, kMoveBound);
   if (affinity.is_in_crowd) {
     if (member.pressure < kSheddingBound.pressure) return std::nullopt;
-    return add_player(find_member_with_room(affinity, kCrowdBound));
+    return find_node_with_room(affinity, kCrowdBound);
   }
-  Member& home = get_home(affinity);
-  return add_player(home.node != current && has_room(home, kMoveBound) ? &home : nullptr);
+  const Member& home = get_home(affinity);
+  if (home.node == current || !has_room(home, kMoveBound)) return std::nullopt;
+  return home.node;
 }
 
 const GatewayPool::Member* GatewayPool::find_member(NodeId node) const {
@@ -116,28 +125,22 @@ bool GatewayPool::has_room(const Member& member, Bound bound) const {
          !exceeds_mean(member, bound.player_ratio);
 }
 
-GatewayPool::Member& GatewayPool::get_home(const Affinity& affinity) {
+const GatewayPool::Member& GatewayPool::get_home(const Affinity& affinity) const {
   return *std::ranges::max_element(members_, {}, [&](const Member& member) {
     return std::pair(is_active(member, affinity), compute_rank(affinity.site_key, member.node));
   });
 }
 
-GatewayPool::Member* GatewayPool::find_member_with_room(const Affinity& affinity, Bound bound) {
-  if (Member& home = get_home(affinity); has_room(home, bound)) return &home;
-  Member& best = *std::ranges::max_element(members_, {}, [&](const Member& member) {
+std::optional<NodeId> GatewayPool::find_node_with_room(const Affinity& affinity,
+                                                       Bound bound) const {
+  if (const Member& home = get_home(affinity); has_room(home, bound)) return home.node;
+  const Member& best = *std::ranges::max_element(members_, {}, [&](const Member& member) {
     // Of the inactive members, the first one wins.
     return std::pair(has_room(member, bound), is_active(member, affinity)
                                                   ? compute_rank(affinity.crew_key, member.node)
                                                   : 0);
   });
-  return has_room(best, bound) ? &best : nullptr;
-}
-
-std::optional<NodeId> GatewayPool::add_player(Member* member) {
-  if (member == nullptr) return std::nullopt;
-  ++member->player_count;
-  ++player_count_;
-  return member->node;
+  return has_room(best, bound) ? std::optional(best.node) : std::nullopt;
 }
 
 }  // namespace subspace

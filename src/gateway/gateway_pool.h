@@ -31,12 +31,12 @@ class GatewayPool {
   // For a player who loses `current`: a ready member on another machine, or else nothing.
   std::optional<NodeId> find_standby(uint64_t key, NodeId current) const;
 
-  // Both count the player at the node that they return, until the next set_loads().
-
   // Empty if no member can take the player.
+  std::optional<NodeId> find_node(const Affinity& affinity) const;
+  // The same for a login, which it counts at that node until the next set_loads().
   std::optional<NodeId> assign_node(const Affinity& affinity);
   // For a player at the member `current`. Empty if the player should stay.
-  std::optional<NodeId> reassign_node(const Affinity& affinity, NodeId current);
+  std::optional<NodeId> find_better_node(const Affinity& affinity, NodeId current) const;
 
  private:
   struct Member {
@@ -63,9 +63,8 @@ class GatewayPool {
   bool is_active(const Member& member, const Affinity& affinity) const;
   bool exceeds_mean(const Member& member, double player_ratio) const;
   bool has_room(const Member& member, Bound bound) const;
-  Member& get_home(const Affinity& affinity);
-  Member* find_member_with_room(const Affinity& affinity, Bound bound);
-  std::optional<NodeId> add_player(Member* member);
+  const Member& get_home(const Affinity& affinity) const;
+  std::optional<NodeId> find_node_with_room(const Affinity& affinity, Bound bound) const;
 
   // In the order of their ids.
   std::vector<Member> members_;

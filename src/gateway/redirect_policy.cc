@@ -50,9 +50,7 @@ std::optional<std::string_view> RedirectPolicy::choose_move_address(const Player
   if (address.empty()) return address;
   const MonotonicTime now = context_.loop.get_time();
   MonotonicTime& next_time = next_move_times_[*node];
-  // The next player of a pool probably has another home, and need not wait.
-  if (now < next_time)
-    return pool_.contains(*node) ? std::optional(std::string_view()) : std::nullopt;
+  if (now < next_time) return std::nullopt;
   next_time = std::max(next_time, now - ShardHealth::kSampleInterval) +
               kMinArrivalInterval * std::ssize(context_.addresses);
   if (pool_.contains(*node)) SUBSPACE_COUNT_PATH("player_moved_by_site");
@@ -65,7 +63,7 @@ std::optional<NodeId> RedirectPolicy::choose_move_node(const Player& player) {
   if (needs_affinity() && !player.affinity && !must_enter_pool) return std::nullopt;
   const Affinity affinity = player.affinity.value_or(compute_affinity(player.id));
   if (pool_.serves(affinity))
-    return is_in_pool ? pool_.reassign_node(affinity, local_node_) : pool_.assign_node(affinity);
+    return is_in_pool ? pool_.find_better_node(affinity, local_node_) : pool_.find_node(affinity);
   // A player that followed an interim leader would soon have to move again.
   const std::optional<NodeId> leader = context_.router.find_leader(player.shard);
   return leader == preferred_leaders_[player.shard.value] ? leader : std::nullopt;

@@ -19,6 +19,18 @@ TEST(FailoverPolicy, RetriesAnAdvertisedAddressAfterEachConfiguredAddress) {
   EXPECT_EQ(policy.choose_address(0), "second:1");
 }
 
+TEST(FailoverPolicy, TriesTheStandbyAddressOnce) {
+  ClientOptions options;
+  options.addresses = {"first:1", "standby:1", "third:1"};
+  FailoverPolicy policy(options);
+  policy.record_standby_address("standby:1");
+  policy.record_failure("first:1");
+  EXPECT_EQ(policy.choose_address(0), "standby:1");
+  EXPECT_EQ(policy.choose_address(1), "standby:1");
+  policy.record_failure("standby:1");
+  EXPECT_EQ(policy.choose_address(0), "third:1");
+}
+
 TEST(FailoverPolicy, TriesTheDnsNameAfterThreeAdvertisedNodesAndBeforeRemovedOnes) {
   ClientOptions options;
   options.addresses = {"removed:1", "name:1"};

@@ -81,13 +81,13 @@ TEST_F(Pool, AvoidsSilentAndOverloadedMembers) {
   set_load(home, 1000, 1);
   const NodeId substitute = pool_.assign_node(make_site(1)).value();
   EXPECT_NE(substitute, home);
-  EXPECT_EQ(pool_.reassign_node(make_site(1), substitute), std::nullopt);
+  EXPECT_EQ(pool_.find_better_node(make_site(1), substitute), std::nullopt);
   set_load(home, 1000, 0);
-  EXPECT_EQ(pool_.reassign_node(make_site(1), substitute), home);
-  EXPECT_EQ(pool_.reassign_node(make_site(1), home), std::nullopt);
+  EXPECT_EQ(pool_.find_better_node(make_site(1), substitute), home);
+  EXPECT_EQ(pool_.find_better_node(make_site(1), home), std::nullopt);
   pool_.set_loads({});
   EXPECT_EQ(pool_.assign_node(make_site(1)), std::nullopt);
-  EXPECT_EQ(pool_.reassign_node(make_site(1), substitute), std::nullopt);
+  EXPECT_EQ(pool_.find_better_node(make_site(1), substitute), std::nullopt);
 }
 
 TEST_F(Pool, SpreadsStandbysOverTheOtherMachines) {
@@ -105,10 +105,10 @@ TEST_F(Pool, MovesCrowdsOnlyAwayFromPressure) {
   crowd.is_in_crowd = true;
   const NodeId home = pool_.assign_node(crowd).value();
   const NodeId other(home.value == kFirstGateway ? kFirstGateway + 1 : kFirstGateway);
-  EXPECT_EQ(pool_.reassign_node(crowd, other), std::nullopt);
+  EXPECT_EQ(pool_.find_better_node(crowd, other), std::nullopt);
   set_load(home, 1000, 1);
-  EXPECT_NE(pool_.reassign_node(crowd, home).value(), home);
-  EXPECT_EQ(pool_.reassign_node(make_site(1), home), std::nullopt);
+  EXPECT_NE(pool_.find_better_node(crowd, home).value(), home);
+  EXPECT_EQ(pool_.find_better_node(make_site(1), home), std::nullopt);
 }
 
 TEST_F(Pool, ServesItsShareUnlessItIsLargeAndSpread) {
