@@ -310,3 +310,20 @@ window is 16 KiB, so a real landing would need about 900 vessels for that many. 
 first shard decides, and the others follow its recorded decision. That costs one more commit per request. Each shard must check
 the floor of `create_accounts` itself, so a mixed result remains possible there, and is now `PARTLY_APPLIED`.
 **Tests.** `ImportIsAppliedWhollyOrNotAtAllIfALimitChangesBetweenItsAttempts`, `AccountCreationThatTheFloorOvertakesHasAFinalOutcome`.
+
+## Three liveness failures in 10,000 seeds
+
+Seeds 760,001 to 770,000 ran at d8770d3, after the simulator had gained clusters with five gateway-only nodes.
+
+### A gateway was never advertised again
+
+**Symptom.** A client's address list lacked a running gateway-only node 15 s after healing (767855, 768650).
+**Cause.** A stop ends with the next link to that node. Gateway-only nodes have no standing link to each other, so one that had
+heard another's stop over a temporary link never learned of its return.
+**Fix.** Between two such nodes, the stop ends with the link. Both seeds pass; there is no unit test.
+
+### Open: a landing behind a half-open connection
+
+`set_focus` took 923 ms, against the limit of 900 (767802). The client's connection had been silent for 3.3 s when it sent the
+request. It gave the connection up 789 ms later, after 4,050 ms of silence, and the new login and landing took 135 ms. We presume that a
+recent late frame had lengthened its silence timeout, which is meant to keep overload from causing reconnections. Not fixed.

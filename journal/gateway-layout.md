@@ -110,6 +110,28 @@ it within the delivery wait.
 The last two and the data nodes' first round of changes took 8.57 cores to 8.00; they were not measured apart. Nor were
 checkpoints every 20 s, for which a benchmark of one data node projected 0.2 cores.
 
+## The loss of a machine
+
+`machine_loss --scale 0.66` has 39,600 players on four machines of four nodes. After the kill, about 10,000 reconnect:
+
+| | write gap, s | view gap, s |
+|---|---|---|
+| 16 + 0 | 3.1 | 4.6 |
+| 4 + 12 | 3.8 | 5.4 |
+| and each client knows a standby gateway | 4.1, 3.9 | 4.8, 5.7 |
+| and idle clients spread their reconnections over 3 s instead of 0.6 | 0.8 | 3.6 |
+
+We expected the standby to do it, since it keeps crews together and clients off the data nodes. But a gateway manages about 300 logins a
+second, so the handshakes queued until they timed out, and the clients then dialed data nodes after all. A client that gets a request ends
+its delay at once, and now finds no queue. We did not measure the longer delay without the standby.
+
+The first run's clean restarts took the cluster down for 97 s. That was the benchmark, which stopped a machine's nodes one after another,
+until the next machine's turn. With that fixed, a restart of a fresh cluster had gaps of 0.3 and 0.4 s. **Restarts 30 s apart had view gaps of 3.2 to
+5.6 s.** We suspect that feeds then move to a node that has had no scene since its own restart, and so cannot resume them; this is not traced.
+
+Skipping a move that has to wait for its pace, instead of waiting for it, made the return of a gateway's players slower, and was taken back.
+Unbinding the data nodes' loops from their CPUs raised `update_ack` p99 from 28 and 32 ms to between 39 and 60.
+
 ## Not run: 180,000 players
 
 They need several machines for the nodes and for the bots, with 1.3 million datagrams a second between them. The machines that we can
