@@ -132,6 +132,12 @@ until the next machine's turn. With that fixed, a restart of a fresh cluster had
 Skipping a move that has to wait for its pace, instead of waiting for it, made the return of a gateway's players slower, and was taken back.
 Unbinding the data nodes' loops from their CPUs raised `update_ack` p99 from 28 and 32 ms to between 39 and 60.
 
+## Result
+
+With profile guidance and three alternating runs on a fast host, `steady` takes 0.83 of the release's CPU; single runs on slow hosts had
+given 0.74 to 0.80. The target of 0.67 is missed. `update_ack` p99 rose from 17 to 25 ms on the fast host, and fell from 38 to 28 on a slow one.
+Four data nodes did not hold `combined` on a slow host; we did not measure which nodes saturated.
+
 ## Not run: 180,000 players
 
 They need several machines for the nodes and for the bots, with 1.3 million datagrams a second between them. The machines that we can
