@@ -163,3 +163,10 @@ likely cause, which means that the 2 s have little margin.
 - Failover itself waits for 0.6 s of silence. On a saturated machine even a killed process took 1.3 s to close its sockets.
 - A node without scenes matches no writes, so it cannot resume a feed.
 - Under overload, mailboxes resend after a fixed 400 ms, up to 470 times a second in the whole cluster.
+
+## Partitions have become slower
+
+At 58e99da, three runs of `faults --scale 0.05` had write gaps of at most 1.5 s. At d8770d3, ten runs on four cores each, beside the simulator,
+had up to 3.6 s. Three runs on six cores had 1.7 s, so we blamed the cores. Then five runs at d1364bc, also on six, had 2.3, 4.3 and 5.2 s
+after partitions. None had a violation. The long gaps of the ten runs mostly came with about twice the lost connections of one node. The cause is not
+traced, and we do not know whether three runs had merely missed this tail before.
