@@ -19,7 +19,7 @@
 
 namespace subspace {
 
-inline constexpr uint32_t kPeerProtocolVersion = 2;
+inline constexpr uint32_t kPeerProtocolVersion = 3;
 inline constexpr size_t kPeerFrameHeaderBytes = 16;
 // A frame is sent as soon as it reaches this size, so it exceeds it by at most one message.
 inline constexpr size_t kPeerFrameFlushBytes = size_t{256} << 10;
