@@ -1,5 +1,6 @@
 #include "gateway/frame_codec.h"
 
+#include <utility>
 #include <vector>
 
 #include <google/protobuf/wire_format.h>
@@ -39,6 +40,8 @@ struct FieldScan {
     ByteReader reader(bytes);
     while (!reader.is_empty() && ++field_count <= max_field_count) {
       const uint64_t tag = reader.read_varint();
+      // The parser would truncate it to the tag of a field that this scan had skipped.
+      if (!std::in_range<uint32_t>(tag)) return false;
       const FieldTree& field = fields[tag >> 3 < fields.size() ? tag >> 3 : 0];
       const int wire_type = static_cast<int>(tag & 7);
       has_unknown_field |= wire_type != field.wire_type;

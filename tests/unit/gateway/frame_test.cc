@@ -45,6 +45,19 @@ TEST(FrameCodec, CountsNestedFieldsAgainstTheLimit) {
             v1::MALFORMED_FRAME);
 }
 
+TEST(FrameCodec, RefusesATagThatTheParserWouldTruncate) {
+  v1::Request request;
+  for (int index = 0; index < 200; ++index) request.mutable_set_offers()->add_offers();
+  std::string frame;
+  append_varint(frame, uint64_t{1} << 32 | v1::ClientFrame::kRequestsFieldNumber << 3 | 2);
+  append_length_prefixed(frame, request.SerializeAsString());
+  v1::ClientFrame parsed;
+  const Refusal refusal = parse_client_frame(frame, 100, parsed);
+  ASSERT_TRUE(refusal);
+  EXPECT_EQ(refusal->code(), v1::MALFORMED_FRAME);
+  EXPECT_EQ(parsed.requests_size(), 0);
+}
+
 struct CountingSender : FrameSender {
   using FrameSender::FrameSender;
   void send_frame(MonotonicTime /*now*/) override { ++frame_count; }
