@@ -98,6 +98,7 @@ void Client::on_frame(const v1::ServerFrame& frame, MonotonicTime now) {
                                  welcome_.epoch()));
     listener_->on_epoch_change();
   }
+  if (frame.has_welcome()) fail_overridden_requests();
   dispatch_frame(frame, now);
   if (frame.cluster_time() != 0) expire_requests_by_cluster_time();
   if (requests_.has_unsent_request() || subscriptions_.get_restoration_time() != kNoDeadline) {
@@ -131,9 +132,12 @@ void Client::dispatch_frame(const v1::ServerFrame& frame, MonotonicTime now) {
   for (const auto& message : frame.chat_redactions()) listener_->on_chat_redaction(message);
 }
 
+void Client::on_frames_interrupted() {
+  if (view_) view_->mark_incomplete();
+}
+
 void Client::on_connection_lost(const v1::Error& reason) {
   clock_.freeze();
-  if (view_) view_->mark_incomplete();
   listener_->on_connection_lost(reason);
 }
 
@@ -149,19 +153,28 @@ void Client::on_terminal_error(const v1::Error& error) {
 
 void Client::accept_reply(const v1::Reply& reply, MonotonicTime now) {
   const QueuedRequest* request = requests_.find_in_flight(reply.request_id());
-  if (request == nullptr) return subscriptions_.accept_restoration_reply(reply, now, *listener_);
+  if (request == nullptr) {
+    if (subscriptions_.accept_restoration_reply(reply, now, *listener_)) return;
+    drop_untracked_vessels();
+    return listener_->on_tracking_error(reply.error());
+  }
   if (reply.error().code() == v1::OUTCOME_UNKNOWN && !subscriptions_.is_superseded(*request)) {
     return requests_.schedule_retry(request->id, now);
   }
   finish_request(reply);
 }
 
+// The versions for an unanswered Track may have arrived already.
+void Client::drop_untracked_vessels() {
+  if (view_ && !subscriptions_.is_tracking_changing()) {
+    view_->retain_tracked_vessels(subscriptions_.get_tracking());
+  }
+}
+
 void Client::finish_request(const v1::Reply& reply) {
   QueuedRequest request = requests_.take_request(reply.request_id());
   subscriptions_.record_reply(request, reply);
-  if (view_ && request.kind == v1::Request::kTrack && !subscriptions_.is_superseded(request)) {
-    view_->retain_tracked_vessels(subscriptions_.get_tracking());
-  }
+  if (request.kind == v1::Request::kTrack) drop_untracked_vessels();
   if (request.on_reply) request.on_reply(reply);
   if (request.kind == v1::Request::kLogout && !reply.has_error()) close();
 }
@@ -180,6 +193,16 @@ void Client::fail_all_requests(const v1::Error& cause) {
   while (const QueuedRequest* request = requests_.find_oldest()) {
     if (request->id > last_id) return;
     fail_request(*request, cause);
+  }
+}
+
+// Handlers may add and remove requests, so each search starts again.
+void Client::fail_overridden_requests() {
+  const auto is_overridden = [this](const QueuedRequest& request) {
+    return subscriptions_.is_overridden(request);
+  };
+  while (const QueuedRequest* request = requests_.find_first(is_overridden)) {
+    fail_request(*request, make_error(v1::UNAVAILABLE, "a later request has replaced this one"));
   }
 }
 

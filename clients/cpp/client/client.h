@@ -66,8 +66,10 @@ class Client final : private ClusterLink::Owner {
   UniverseTime get_time() const { return clock_.get_stated_time(); }
   // get_time() extrapolated along the clock, for rendering. It overshoots a warp that ends early.
   UniverseTime estimate_time() const { return clock_.estimate_time(loop_.get_time()); }
-  // The stamp for a Launch, Update or Separate. It never decreases within an epoch, and is not
-  // later than the player's time when the write reaches the server.
+  // The stamp for a Launch, Update or Separate. It is not later than the player's time when the
+  // write reaches the server, and never decreases within an epoch. The exception is a stamp taken
+  // after the application was paused while the player's time stood still: its write gets
+  // INVALID_STAMP.
   UniverseTime get_stamp() { return clock_.issue_stamp(loop_.get_time()); }
   const Clock& get_clock() const { return clock_.get_clock(); }
   // As of get_time(). A warp's start delay counts as warping.
@@ -81,6 +83,7 @@ class Client final : private ClusterLink::Owner {
   const v1::Focus& prepare_login_focus() override { return subscriptions_.prepare_login_focus(); }
   bool has_unanswered_request() const override { return requests_.get_size() > 0; }
   void on_frame(const v1::ServerFrame& frame, MonotonicTime now) override;
+  void on_frames_interrupted() override;
   void on_connection_lost(const v1::Error& reason) override;
   void on_terminal_error(const v1::Error& error) override;
 
@@ -88,9 +91,11 @@ class Client final : private ClusterLink::Owner {
   void accept_welcome(const v1::Welcome& welcome, bool is_new_epoch);
   void dispatch_frame(const v1::ServerFrame& frame, MonotonicTime now);
   void accept_reply(const v1::Reply& reply, MonotonicTime now);
+  void drop_untracked_vessels();
   void finish_request(const v1::Reply& reply);
   void fail_request(const QueuedRequest& request, const v1::Error& cause);
   void fail_all_requests(const v1::Error& cause);
+  void fail_overridden_requests();
   void expire_requests(MonotonicTime now);
   void expire_requests_by_cluster_time();
   Milliseconds get_max_retry_age() const;

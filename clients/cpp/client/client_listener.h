@@ -30,6 +30,8 @@ class ClientListener {
   // A reconnection could not resume a channel. After NOT_FOUND, delivery continues past messages
   // that have expired; after any other code the channel is no longer joined.
   virtual void on_channel_error(const v1::Channel&, const v1::Error&) {}
+  // A reconnection could not restore the tracking, so no vessel is tracked any more.
+  virtual void on_tracking_error(const v1::Error&) {}
   // The client is reconnecting by itself.
   virtual void on_connection_lost(const v1::Error&) {}
   // The last call. The code is ERROR_CODE_UNSPECIFIED after a Logout or Client::close().

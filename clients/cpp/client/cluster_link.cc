@@ -9,6 +9,8 @@ namespace {
 
 // A connection that lasts this long ends a series of failures.
 constexpr Duration kStableConnectionAge = 5s;
+// An older token may have expired while no node was reachable, so it is refreshed again.
+constexpr Duration kMaxFreshTokenAge = 10s;
 
 bool is_transient(v1::ErrorCode code) {
   return code == v1::UNAVAILABLE || code == v1::OUTCOME_UNKNOWN || code == v1::OVERLOADED ||
@@ -126,6 +128,7 @@ void ClusterLink::on_failure(NodeConnection& connection, const v1::Error& reason
   if (!is_moving) policy_.record_failure(connection.get_address());
   connection.report_close(reason);
   (was_active ? active_ : candidate_).reset();
+  if (was_active) owner_.on_frames_interrupted();
   if (is_moving) {
     // Without a valid token the client could never leave a draining node.
     if (reason.code() == v1::UNAUTHENTICATED && options_.refresh_token) refresh_token();
@@ -155,8 +158,9 @@ void ClusterLink::recover_from_failure(const v1::Error& reason, Duration connect
                       policy_.choose_backoff(reason, connection_age, loop_.generate_random());
     return schedule_check();
   }
+  const bool is_token_fresh = loop_.get_time() - token_refresh_time_ < kMaxFreshTokenAge;
   if (reason.code() == v1::UNAUTHENTICATED && options_.refresh_token &&
-      !std::exchange(is_token_unproven_, true)) {
+      !(std::exchange(is_token_unproven_, true) && is_token_fresh)) {
     return refresh_token();
   }
   owner_.on_terminal_error(reason);
@@ -166,6 +170,7 @@ void ClusterLink::refresh_token() {
   options_.refresh_token(tasks_.guard([this](std::string token) {
     const bool has_token = !token.empty();
     if (has_token) refreshed_token_ = std::move(token);
+    token_refresh_time_ = loop_.get_time();
     if (is_closed_ || active_ || candidate_ || reconnect_time_ != kNoDeadline) return;
     if (!has_token) return owner_.on_terminal_error(last_error_);
     reconnect_time_ = loop_.get_time();

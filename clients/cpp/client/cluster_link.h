@@ -20,6 +20,8 @@ class ClusterLink final : private NodeConnection::Owner {
     virtual bool has_unanswered_request() const = 0;
     // A frame with a Welcome starts a new connection; no frame of an earlier one follows it.
     virtual void on_frame(const v1::ServerFrame& frame, MonotonicTime now) = 0;
+    // The active connection has ended, even if a move is about to replace it.
+    virtual void on_frames_interrupted() = 0;
     virtual void on_connection_lost(const v1::Error& reason) = 0;
     virtual void on_terminal_error(const v1::Error& error) = 0;
   };
@@ -67,8 +69,9 @@ class ClusterLink final : private NodeConnection::Owner {
   uint64_t connection_count_ = 0;
   // Empty until ClientOptions::token has been replaced.
   std::string refreshed_token_;
-  // No Welcome has followed the last refresh, so another refusal of the token is final.
+  // No Welcome has followed the last refresh, so a refusal of the fresh token is final.
   bool is_token_unproven_ = false;
+  MonotonicTime token_refresh_time_;
   bool has_declined_redirect_ = false;
   // The owner has had a Welcome, and no on_connection_lost() since.
   bool is_reported_connected_ = false;

@@ -9,11 +9,14 @@ namespace {
 constexpr int kMaxDriftPercent = 2;
 // Cluster time is truncated to milliseconds, and differs slightly between successive leaders.
 constexpr Milliseconds kSkewMargin = 2ms;
+// A running client notices within this time that the player's time may be standing still.
+constexpr Milliseconds kMaxStampDelay = 5s;
 
 }  // namespace
 
 void PlayerClock::accept_time(UniverseTime stated_time, MonotonicTime now) {
   if (receive_time_ && stated_time <= stated_time_) return;
+  if (!receive_time_ && newest_stamp_ > stated_time + kMaxStampDelay) newest_stamp_ = stated_time;
   reached_time_ = receive_time_ ? std::max(stated_time, get_lower_bound(now)) : stated_time;
   stated_time_ = stated_time;
   receive_time_ = now;

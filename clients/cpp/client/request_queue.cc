@@ -29,6 +29,14 @@ const QueuedRequest* RequestQueue::find_in_flight(uint64_t id) const {
   return position != requests_.end() && position->second.is_in_flight ? &position->second : nullptr;
 }
 
+const QueuedRequest* RequestQueue::find_first(
+    Callback<bool(const QueuedRequest&)> predicate) const {
+  for (const auto& [id, request] : requests_) {
+    if (predicate(request)) return &request;
+  }
+  return nullptr;
+}
+
 bool RequestQueue::has_clock_change() const {
   return std::ranges::any_of(requests_, [](const auto& entry) {
     const v1::Request::KindCase kind = entry.second.kind;

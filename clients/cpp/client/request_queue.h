@@ -32,9 +32,10 @@ struct QueuedRequest {
 class RequestQueue {
  public:
   size_t get_size() const { return requests_.size(); }
-  // Both return null if there is no such request.
+  // These return null if there is no such request.
   const QueuedRequest* find_oldest() const;
   const QueuedRequest* find_in_flight(uint64_t id) const;
+  const QueuedRequest* find_first(Callback<bool(const QueuedRequest&)> predicate) const;
   bool has_request_in_flight() const { return in_flight_count_ > 0; }
   // The server owes no answer to a request that it is still receiving.
   bool may_be_uploading() const { return large_in_flight_count_ > 0; }

@@ -14,61 +14,102 @@ bool is_same_channel(const v1::Channel& left, const v1::Channel& right) {
          left.name() == right.name() && left.announcements() == right.announcements();
 }
 
+const v1::Channel& get_channel(const v1::Request& request) {
+  return request.has_join_channel() ? request.join_channel().channel()
+                                    : request.leave_channel().channel();
+}
+
+bool is_channel_request(v1::Request::KindCase kind) {
+  return kind == v1::Request::kJoinChannel || kind == v1::Request::kLeaveChannel;
+}
+
 }  // namespace
 
+void ClientSubscriptions::RequestHistory::add_request(uint64_t id) {
+  newest_id = id;
+  ++unanswered_count;
+}
+
+bool ClientSubscriptions::RequestHistory::add_outcome(uint64_t id, bool is_applied) {
+  --unanswered_count;
+  if (!is_applied || id < newest_applied_id) return false;
+  newest_applied_id = id;
+  return true;
+}
+
+const ClientSubscriptions::RequestHistory* ClientSubscriptions::find_history(
+    const QueuedRequest& request) const {
+  if (request.kind == v1::Request::kSetFocus) return &focus_history_;
+  if (request.kind == v1::Request::kTrack) return &track_history_;
+  if (!is_channel_request(request.kind)) return nullptr;
+  const v1::Request decoded = *request.decode_request();
+  return &std::ranges::find_if(memberships_, [&](const Membership& membership) {
+            return is_same_channel(membership.channel, get_channel(decoded));
+          })->history;
+}
+
 bool ClientSubscriptions::is_superseded(const QueuedRequest& request) const {
-  return (request.kind == v1::Request::kSetFocus && request.id < newest_focus_id_) ||
-         (request.kind == v1::Request::kTrack && request.id < newest_track_id_);
+  const RequestHistory* history = find_history(request);
+  return history != nullptr && request.id < history->newest_id;
+}
+
+bool ClientSubscriptions::is_overridden(const QueuedRequest& request) const {
+  const RequestHistory* history = find_history(request);
+  return history != nullptr && request.id < history->newest_applied_id;
 }
 
 void ClientSubscriptions::record_request(const v1::Request& request) {
   const uint64_t id = request.request_id();
   if (request.has_set_focus() || request.sync().has_focus()) {
-    newest_focus_id_ = id;
-    is_newest_focus_unanswered_ = true;
+    focus_history_.add_request(id);
   } else if (request.has_track()) {
-    newest_track_id_ = id;
-    is_newest_track_unanswered_ = true;
-  } else if (request.has_join_channel()) {
-    const v1::Channel& channel = request.join_channel().channel();
-    auto membership = find_membership(channel);
+    track_history_.add_request(id);
+  } else if (is_channel_request(request.kind_case())) {
+    auto membership = find_membership(get_channel(request));
     if (membership == memberships_.end()) {
-      membership = memberships_.insert(membership, {.channel = channel, .first_join_id = id});
+      membership = memberships_.insert(membership, {.channel = get_channel(request)});
     }
-    membership->newest_join_id = id;
-  } else if (request.has_leave_channel()) {
-    const auto membership = find_membership(request.leave_channel().channel());
-    if (membership != memberships_.end()) memberships_.erase(membership);
+    membership->history.add_request(id);
   }
 }
 
 void ClientSubscriptions::record_reply(const QueuedRequest& request, const v1::Reply& reply) {
-  is_newest_focus_unanswered_ &= request.id != newest_focus_id_;
-  is_newest_track_unanswered_ &= request.id != newest_track_id_;
-  if (request.kind == v1::Request::kJoinChannel) {
-    return record_join_reply(request.decode_request()->join_channel(), reply);
-  }
-  if (reply.has_error()) return;
-  if (request.kind == v1::Request::kTrack) {
-    tracking_ = request.decode_request()->track();
+  if (is_channel_request(request.kind)) {
+    record_channel_reply(*request.decode_request(), reply);
   } else if (request.kind == v1::Request::kSetFocus || request.kind == v1::Request::kSync) {
-    const v1::Request decoded = *request.decode_request();
-    if (decoded.has_sync() && !decoded.sync().has_focus()) return;
-    focus_ = decoded.has_sync() ? decoded.sync().focus() : decoded.set_focus().focus();
-    has_focus_changed_since_login_ = true;
+    record_focus_reply(request, reply);
+  } else if (request.kind == v1::Request::kTrack &&
+             track_history_.add_outcome(request.id, !reply.has_error())) {
+    tracking_ = request.decode_request()->track();
   }
 }
 
-void ClientSubscriptions::record_join_reply(const v1::JoinChannel& join, const v1::Reply& reply) {
-  const auto membership = find_membership(join.channel());
-  if (membership == memberships_.end() || reply.request_id() < membership->first_join_id) return;
-  if (!reply.has_error()) {
-    membership->is_joined = true;
+void ClientSubscriptions::record_focus_reply(const QueuedRequest& request, const v1::Reply& reply) {
+  const v1::Request decoded = *request.decode_request();
+  if (decoded.has_sync() && !decoded.sync().has_focus()) return;
+  if (focus_history_.add_outcome(request.id, !reply.has_error())) {
+    focus_ = decoded.has_sync() ? decoded.sync().focus() : decoded.set_focus().focus();
+    has_focus_changed_since_login_ = true;
+  } else if (decoded.has_sync() && !reply.has_error() && request.attempt_count > 1) {
+    // The retry may have reached the server after the request that replaced its focus.
+    focus_restoration_ = {.is_due = true, .request_id = request.id};
+    restoration_time_ = MonotonicTime::min();
+  }
+}
+
+void ClientSubscriptions::record_channel_reply(const v1::Request& request, const v1::Reply& reply) {
+  const auto membership = find_membership(get_channel(request));
+  const bool may_have_left =
+      request.has_leave_channel() && reply.error().code() == v1::OUTCOME_UNKNOWN;
+  if (membership->history.add_outcome(request.request_id(), !reply.has_error() || may_have_left)) {
+    const v1::JoinChannel& join = request.join_channel();
+    membership->is_joined = request.has_join_channel();
     membership->delivered_sequence =
         std::max(join.has_after_sequence() ? join.after_sequence() : reply.chat().sequence(),
                  reply.chat().expired_sequence());
     membership->restoration = {};
-  } else if (!membership->is_joined && reply.request_id() == membership->newest_join_id) {
+  }
+  if (!membership->is_joined && membership->history.unanswered_count == 0) {
     memberships_.erase(membership);
   }
 }
@@ -101,40 +142,41 @@ std::vector<std::string> ClientSubscriptions::take_restoration_requests(uint64_t
                                                                         MonotonicTime now) {
   restoration_time_ = kNoDeadline;
   std::vector<std::string> fields;
-  const auto add_if_due = [&](Restoration& restoration, v1::Request request) {
+  const auto add_if_due = [&](Restoration& restoration, const RequestHistory& history,
+                              v1::Request request) {
     if (!restoration.is_due) return;
+    // A retry would arrive after the application's newer request, and undo it.
+    if (restoration.request_id != 0 && history.unanswered_count > 0) {
+      restoration_time_ = now + kRestorationRetryDelay;
+      return;
+    }
     restoration = {.request_id = ++last_request_id};
     restoration_ids_.push_back(last_request_id);
     request.set_request_id(last_request_id);
     fields.push_back(encode_request_field(request));
   };
-  // A retry would arrive after the application's newer request, and undo it.
-  const auto postpone_retry = [&](const Restoration& restoration, bool has_newer_request) {
-    if (!restoration.is_due || restoration.request_id == 0 || !has_newer_request) return false;
-    restoration_time_ = now + kRestorationRetryDelay;
-    return true;
-  };
   v1::SetFocus set_focus;
   *set_focus.mutable_focus() = focus_;
-  if (!postpone_retry(focus_restoration_, is_newest_focus_unanswered_))
-    add_if_due(focus_restoration_, make_request(set_focus));
-  if (!postpone_retry(track_restoration_, is_newest_track_unanswered_))
-    add_if_due(track_restoration_, make_request(tracking_));
+  add_if_due(focus_restoration_, focus_history_, make_request(set_focus));
+  add_if_due(track_restoration_, track_history_, make_request(tracking_));
   for (Membership& membership : memberships_) {
     v1::JoinChannel join;
     *join.mutable_channel() = membership.channel;
     if (membership.delivered_sequence) join.set_after_sequence(*membership.delivered_sequence);
-    add_if_due(membership.restoration, make_request(join));
+    add_if_due(membership.restoration, membership.history, make_request(join));
   }
   return fields;
 }
 
-void ClientSubscriptions::accept_restoration_reply(const v1::Reply& reply, MonotonicTime now,
+bool ClientSubscriptions::accept_restoration_reply(const v1::Reply& reply, MonotonicTime now,
                                                    ClientListener& listener) {
   const uint64_t id = reply.request_id();
-  if (std::erase(restoration_ids_, id) == 0) return;
-  for (Restoration* restoration : {&focus_restoration_, &track_restoration_}) {
-    if (restoration->request_id == id) retry_if_transient(*restoration, reply, now);
+  if (std::erase(restoration_ids_, id) == 0) return true;
+  if (focus_restoration_.request_id == id) retry_if_transient(focus_restoration_, reply, now);
+  if (track_restoration_.request_id == id && !retry_if_transient(track_restoration_, reply, now) &&
+      reply.has_error()) {
+    tracking_.Clear();
+    return false;
   }
   const auto membership = std::ranges::find_if(
       memberships_, [id](const Membership& entry) { return entry.restoration.request_id == id; });
@@ -142,6 +184,7 @@ void ClientSubscriptions::accept_restoration_reply(const v1::Reply& reply, Monot
       !retry_if_transient(membership->restoration, reply, now)) {
     accept_rejoin_reply(membership, reply, listener);
   }
+  return true;
 }
 
 void ClientSubscriptions::accept_rejoin_reply(MembershipIterator membership, const v1::Reply& reply,

@@ -16,8 +16,11 @@ class ClientSubscriptions {
 
   const v1::Focus& get_focus() const { return focus_; }
   const v1::Track& get_tracking() const { return tracking_; }
-  // True for a SetFocus or Track after which the application has submitted another.
+  bool is_tracking_changing() const { return track_history_.unanswered_count > 0; }
+  // True if a retry of `request` could undo a later request, and has no other purpose.
   bool is_superseded(const QueuedRequest& request) const;
+  // True for a superseded request that a resend would put after the later one.
+  bool is_overridden(const QueuedRequest& request) const;
 
   void record_request(const v1::Request& request);
   void record_reply(const QueuedRequest& request, const v1::Reply& reply);
@@ -31,8 +34,8 @@ class ClientSubscriptions {
   MonotonicTime get_restoration_time() const { return restoration_time_; }
   std::vector<std::string> take_restoration_requests(uint64_t& last_request_id, MonotonicTime now);
   bool has_restoration_in_flight() const { return !restoration_ids_.empty(); }
-  // Ignores a reply to anything else.
-  void accept_restoration_reply(const v1::Reply& reply, MonotonicTime now,
+  // Ignores a reply to anything else. Returns false if the refusal has ended the tracking.
+  bool accept_restoration_reply(const v1::Reply& reply, MonotonicTime now,
                                 ClientListener& listener);
 
  private:
@@ -41,11 +44,20 @@ class ClientSubscriptions {
     uint64_t request_id = 0;
   };
 
+  // The application's requests about the focus, the tracking or one channel.
+  struct RequestHistory {
+    void add_request(uint64_t id);
+    // Returns true if the request now determines the state.
+    bool add_outcome(uint64_t id, bool is_applied);
+
+    uint64_t newest_id = 0;
+    uint64_t newest_applied_id = 0;
+    size_t unanswered_count = 0;
+  };
+
   struct Membership {
     v1::Channel channel;
-    // The application's joins since it last left the channel.
-    uint64_t first_join_id = 0;
-    uint64_t newest_join_id = 0;
+    RequestHistory history;
     bool is_joined = false;
     std::optional<uint64_t> delivered_sequence;
     Restoration restoration;
@@ -54,20 +66,21 @@ class ClientSubscriptions {
   using MembershipIterator = std::vector<Membership>::iterator;
 
   MembershipIterator find_membership(const v1::Channel& channel);
-  void record_join_reply(const v1::JoinChannel& join, const v1::Reply& reply);
+  // Null unless `request` is a SetFocus, Track, JoinChannel or LeaveChannel.
+  const RequestHistory* find_history(const QueuedRequest& request) const;
+  void record_focus_reply(const QueuedRequest& request, const v1::Reply& reply);
+  void record_channel_reply(const v1::Request& request, const v1::Reply& reply);
   void accept_rejoin_reply(MembershipIterator membership, const v1::Reply& reply,
                            ClientListener& listener);
   bool retry_if_transient(Restoration& restoration, const v1::Reply& reply, MonotonicTime now);
 
   v1::Focus focus_;
   bool has_focus_changed_since_login_ = false;
-  uint64_t newest_focus_id_ = 0;
-  bool is_newest_focus_unanswered_ = false;
+  RequestHistory focus_history_;
   Restoration focus_restoration_;
 
   v1::Track tracking_;
-  uint64_t newest_track_id_ = 0;
-  bool is_newest_track_unanswered_ = false;
+  RequestHistory track_history_;
   Restoration track_restoration_;
 
   std::vector<Membership> memberships_;

@@ -49,7 +49,8 @@ class Client:
     async def __aexit__(self, *exception: object) -> None:
         with contextlib.closing(self), contextlib.suppress(RequestError, TimeoutError):
             if self.address and self.player_id:
-                await asyncio.wait_for(self.log_out(), _LOGOUT_TIMEOUT_S)
+                async with asyncio.timeout(_LOGOUT_TIMEOUT_S):
+                    await self.log_out()
 
     @property
     def address(self) -> str | None:

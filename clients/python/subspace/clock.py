@@ -8,6 +8,8 @@ from . import messages as v1
 _MAX_DRIFT_PERCENT = 2
 # Cluster time is truncated to milliseconds, and differs slightly between successive leaders.
 _SKEW_MARGIN_MS = 2
+# A running client notices within this time that the player's time may be standing still.
+_MAX_STAMP_DELAY_MS = 5000
 
 
 class PlayerClock:
@@ -47,8 +49,9 @@ class PlayerClock:
     def get_stamp(self) -> int:
         """The stamp for a Launch, Update or Separate.
 
-        It never decreases within an epoch, and is not later than the player's time when the write
-        reaches the server.
+        It is not later than the player's time when the write reaches the server, and never
+        decreases within an epoch. The exception is a stamp taken after the application was paused
+        while the player's time stood still: its write gets INVALID_STAMP.
         """
         self._newest_stamp = max(self._newest_stamp, self._get_lower_bound())
         return self._newest_stamp
@@ -62,6 +65,8 @@ class PlayerClock:
             self.definition = frame.clock
         if frame.HasField("welcome"):
             self._reached_time = frame.universe_time
+            if self._newest_stamp > frame.universe_time + _MAX_STAMP_DELAY_MS:
+                self._newest_stamp = frame.universe_time
         elif frame.universe_time > self.stated_time:
             self._reached_time = max(frame.universe_time, self._get_lower_bound())
         else:

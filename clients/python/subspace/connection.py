@@ -76,6 +76,9 @@ class NodeConnection:
         self._options.observer.on_connection_close(self._number, reason)
 
     def on_open(self, send_frame: Callable[[bytes], None]) -> None:
+        # The handshake of a WebSocket can swallow the cancellation from close().
+        if self._is_closed:
+            raise ConnectionError("the connection is closed")
         self._write_frame: Callable[[bytes], None] = send_frame
         self.send_frame(v1.ClientFrame(login=self.login).SerializeToString())
 

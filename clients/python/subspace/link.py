@@ -19,6 +19,8 @@ _TRANSIENT_CODES = (
     v1.UNAVAILABLE, v1.OUTCOME_UNKNOWN, v1.OVERLOADED, v1.SLOW_READER, v1.LOGIN_TIMED_OUT)
 # A connection that lasts this long ends a series of failures.
 _STABLE_CONNECTION_AGE_S = 5.0
+# An older token may have expired while no node was reachable, so it is refreshed again.
+_MAX_FRESH_TOKEN_AGE_S = 10.0
 
 
 class LinkOwner(Protocol):
@@ -30,6 +32,9 @@ class LinkOwner(Protocol):
 
     def on_frame(self, frame: v1.ServerFrame) -> None:
         """A Welcome starts a new connection; no frame of an earlier one follows it."""
+
+    def on_frames_interrupted(self) -> None:
+        """The active connection has ended, even if a move is about to replace it."""
 
     def on_connection_lost(self, reason: v1.Error) -> None:
         """The link is reconnecting."""
@@ -45,8 +50,10 @@ class ClusterLink:
         self._candidate: NodeConnection | None = None
         self.last_error = v1.Error(code=v1.UNAVAILABLE, message="no node has sent a Welcome")
         self._token = token
-        # No Welcome has followed the last refresh, so another refusal of the token is final.
+        # No Welcome has followed the last refresh, so a refusal of the fresh token is final.
         self._is_token_unproven = False
+        self._token_refresh_time = 0.0
+        self._is_closed = False
         # The owner has had a Welcome, and no on_connection_lost() or close() since.
         self._is_reported_connected = False
         self._options = options
@@ -64,6 +71,7 @@ class ClusterLink:
         self._start_login(address, declines_redirect=not self._follows_redirects(address))
 
     def close(self) -> None:
+        self._is_closed = True
         for connection in (self.active, self._candidate):
             if connection:
                 connection.close(v1.Error())
@@ -115,6 +123,7 @@ class ClusterLink:
         connection.close(reason)
         if was_active:
             self.active = None
+            self._owner.on_frames_interrupted()
         else:
             self._candidate = None
         # During a move the other connection decides: the new login itself ends the old connection.
@@ -122,7 +131,8 @@ class ClusterLink:
         if not is_moving:
             self._policy.record_failure(connection.address)
             self.last_error = reason
-        if reason.code == v1.UNAUTHENTICATED and not self._is_token_unproven:
+        is_token_fresh = time.monotonic() - self._token_refresh_time < _MAX_FRESH_TOKEN_AGE_S
+        if reason.code == v1.UNAUTHENTICATED and not (self._is_token_unproven and is_token_fresh):
             self._is_token_unproven = not is_moving
             self._start_recovery(self._refresh_token(reason))
         elif is_moving:
@@ -186,9 +196,10 @@ class ClusterLink:
         if was_active and not self._owner.has_unanswered_request():
             idle_s = self._policy.choose_idle_delay_s(self._options.idle_reconnection_delay_s)
             self._request_waiting.clear()
-            with contextlib.suppress(asyncio.TimeoutError):
-                await asyncio.wait_for(
-                    self._request_waiting.wait(), idle_s)
+            # Unlike wait_for(), timeout() never swallows a cancellation.
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(idle_s):
+                    await self._request_waiting.wait()
         if self.last_error.retry_after_ms:
             self.start()
         else:
@@ -202,7 +213,9 @@ class ClusterLink:
         except Exception as error:
             refusal.message += f"; refresh_token raised {error!r}"
         self._token = token or self._token
-        if self._has_connection():
+        self._token_refresh_time = time.monotonic()
+        # The application's coroutine may have swallowed the cancellation from close().
+        if self._is_closed or self._has_connection():
             return
         if token:
             self._start_login(self._policy.choose_address())

@@ -37,6 +37,9 @@ class Listener:
     def on_channel_error(self, channel: v1.Channel, error: v1.Error) -> None:
         """A reconnection skipped expired messages (NOT_FOUND), or could not rejoin `channel`."""
 
+    def on_tracking_error(self, error: v1.Error) -> None:
+        """A reconnection could not restore the tracking, so no vessel is tracked any more."""
+
     def on_connection_lost(self, reason: v1.Error) -> None:
         """The client is reconnecting by itself."""
 

@@ -114,9 +114,11 @@ class Session:
         self._schedule_flush()
         self.changed.set()
 
+    def on_frames_interrupted(self) -> None:
+        self.view.mark_incomplete()
+
     def on_connection_lost(self, reason: v1.Error) -> None:
         self.clock.freeze()
-        self.view.mark_incomplete()
         _notify_listener(self._listener.on_connection_lost, reason)
         self.changed.set()
 
@@ -140,25 +142,41 @@ class Session:
             message = f"the universe was restored, and is in epoch {welcome.epoch}"
             self._fail_all_requests(v1.Error(code=v1.UNAVAILABLE, message=message))
             _notify_listener(self._listener.on_epoch_change)
+        for queued in list(self._requests.unanswered.values()):
+            if self._subscriptions.is_overridden(queued.request):
+                self._fail_request(queued, v1.Error(
+                    code=v1.UNAVAILABLE, message="a later request has replaced this one"))
         _notify_listener(self._listener.on_welcome, welcome)
 
     def _accept_reply(self, reply: v1.Reply) -> None:
         queued = self._requests.in_flight.get(reply.request_id)
         if queued is None:
-            if channel_error := self._subscriptions.accept_restoration_reply(reply):
-                _notify_listener(self._listener.on_channel_error, *channel_error)
+            if failure := self._subscriptions.accept_restoration_reply(reply):
+                self._report_restoration_error(*failure)
         elif (reply.error.code == v1.OUTCOME_UNKNOWN
               and not self._subscriptions.is_superseded(queued.request)):
             self._requests.schedule_retry(reply.request_id)
         else:
             self._finish_request(reply)
 
+    def _report_restoration_error(self, channel: v1.Channel | None, error: v1.Error) -> None:
+        if channel is None:
+            self._drop_untracked_vessels()
+            _notify_listener(self._listener.on_tracking_error, error)
+        else:
+            _notify_listener(self._listener.on_channel_error, channel, error)
+
+    def _drop_untracked_vessels(self) -> None:
+        # The versions for an unanswered Track may have arrived already.
+        if not self._subscriptions.is_changing("tracking"):
+            self.view.retain_tracked_vessels(self._subscriptions.tracking.vessel_ids)
+
     def _finish_request(self, reply: v1.Reply) -> None:
         queued = self._requests.take_request(reply.request_id)
         request = queued.request
-        self._subscriptions.record_reply(request, reply)
-        if request.HasField("track") and not self._subscriptions.is_superseded(request):
-            self.view.retain_tracked_vessels(self._subscriptions.tracking.vessel_ids)
+        self._subscriptions.record_reply(request, reply, was_resent=queued.attempt_count > 1)
+        if request.HasField("track"):
+            self._drop_untracked_vessels()
         if not queued.outcome.cancelled():
             if reply.HasField("error"):
                 queued.outcome.set_exception(RequestError(reply.error))

@@ -15,12 +15,17 @@ _Subject = Literal["focus", "tracking"] | bytes
 
 
 @dataclass
+class _RequestHistory:
+    """The application's requests about one subject."""
+
+    newest_id: int = 0
+    newest_applied_id: int = 0
+    unanswered_count: int = 0
+
+
+@dataclass
 class _Membership:
-    # The application's joins since it last left the channel.
-    first_join_id: int
-    newest_join_id: int = 0
-    is_joined: bool = False
-    delivered_sequence: int | None = None
+    delivered_sequence: int | None
 
 
 class Subscriptions:
@@ -30,52 +35,50 @@ class Subscriptions:
         self.focus = focus
         self.tracking = v1.Track()
         self._login_focus = focus
-        self._newest_focus_id = 0
-        self._newest_track_id = 0
-        # The subjects whose newest request from the application has no outcome yet.
-        self._changing_subjects: set[_Subject] = set()
+        self._histories: dict[_Subject, _RequestHistory] = {}
         self._retried_subjects: set[_Subject] = set()
         self._memberships: dict[bytes, _Membership] = {}
         self._due_times: dict[_Subject, float] = {}
         self.restorations_in_flight: dict[int, _Subject] = {}
 
+    def is_changing(self, subject: _Subject) -> bool:
+        """True while a request from the application about `subject` has no outcome."""
+        return subject in self._histories
+
     def is_superseded(self, request: v1.Request) -> bool:
-        """True for a SetFocus or Track after which the application has submitted another."""
-        if request.HasField("set_focus"):
-            return request.request_id < self._newest_focus_id
-        return request.HasField("track") and request.request_id < self._newest_track_id
+        """True if a retry of `request` could undo a later request, and has no other purpose."""
+        subject = None if request.HasField("sync") else _find_subject(request)
+        return subject is not None and request.request_id < self._histories[subject].newest_id
+
+    def is_overridden(self, request: v1.Request) -> bool:
+        """True for a superseded request that a resend would put after the later one."""
+        subject = _find_subject(request) if self.is_superseded(request) else None
+        return (subject is not None
+                and request.request_id < self._histories[subject].newest_applied_id)
 
     def record_request(self, request: v1.Request) -> None:
-        if request.HasField("set_focus") or request.sync.HasField("focus"):
-            self._newest_focus_id = request.request_id
-            self._changing_subjects.add("focus")
-        elif request.HasField("track"):
-            self._newest_track_id = request.request_id
-            self._changing_subjects.add("tracking")
-        elif request.HasField("join_channel"):
-            key = request.join_channel.channel.SerializeToString()
-            membership = self._memberships.setdefault(key, _Membership(request.request_id))
-            membership.newest_join_id = request.request_id
-        elif request.HasField("leave_channel"):
-            key = request.leave_channel.channel.SerializeToString()
-            self._memberships.pop(key, None)
-            self._cancel_restoration(key)
+        if (subject := _find_subject(request)) is not None:
+            history = self._histories.setdefault(subject, _RequestHistory())
+            history.newest_id = request.request_id
+            history.unanswered_count += 1
 
-    def record_reply(self, request: v1.Request, reply: v1.Reply) -> None:
-        if request.request_id == self._newest_focus_id:
-            self._changing_subjects.discard("focus")
-        elif request.request_id == self._newest_track_id:
-            self._changing_subjects.discard("tracking")
-        if request.HasField("join_channel"):
-            self._record_join_reply(request.join_channel, reply)
-        elif reply.HasField("error"):
+    def record_reply(self, request: v1.Request, reply: v1.Reply, was_resent: bool = False) -> None:
+        subject = _find_subject(request)
+        if subject is None:
             return
-        elif request.HasField("track"):
-            self.tracking = request.track
-        elif request.HasField("set_focus"):
-            self.focus = request.set_focus.focus
-        elif request.sync.HasField("focus"):
-            self.focus = request.sync.focus
+        history = self._histories[subject]
+        history.unanswered_count -= 1
+        if not history.unanswered_count:
+            del self._histories[subject]
+        may_have_left = request.HasField("leave_channel") and reply.error.code == v1.OUTCOME_UNKNOWN
+        if reply.HasField("error") and not may_have_left:
+            return
+        if request.request_id > history.newest_applied_id:
+            history.newest_applied_id = request.request_id
+            self._apply_request(subject, request, reply)
+        elif request.HasField("sync") and was_resent:
+            # The retry may have reached the server after the request that replaced its focus.
+            self._schedule_retry(subject, 0)
 
     def record_message(self, message: v1.ChatMessage) -> None:
         if membership := self._memberships.get(message.channel.SerializeToString()):
@@ -93,7 +96,7 @@ class Subscriptions:
     def start_restoration(self) -> None:
         self.restorations_in_flight = {}
         self._retried_subjects = set()
-        self._due_times = {key: 0 for key, entry in self._memberships.items() if entry.is_joined}
+        self._due_times = dict.fromkeys(self._memberships, 0)
         if self.focus != self._login_focus:
             self._due_times["focus"] = 0
         if self.tracking.vessel_ids:
@@ -102,7 +105,7 @@ class Subscriptions:
     def take_restoration_requests(self, request_ids: Iterator[int]) -> Iterator[v1.Request]:
         for subject, due_time in list(self._due_times.items()):
             # A retry would arrive after the application's newer request, and undo it.
-            if subject in self._retried_subjects and subject in self._changing_subjects:
+            if subject in self._retried_subjects and self.is_changing(subject):
                 continue
             if due_time <= time.monotonic():
                 del self._due_times[subject]
@@ -111,16 +114,27 @@ class Subscriptions:
                 self.restorations_in_flight[request.request_id] = subject
                 yield request
 
-    def accept_restoration_reply(self, reply: v1.Reply) -> tuple[v1.Channel, v1.Error] | None:
-        """Returns what Listener.on_channel_error() must be told, if anything."""
+    def accept_restoration_reply(
+        self, reply: v1.Reply
+    ) -> tuple[v1.Channel | None, v1.Error] | None:
+        """Returns any error for the listener, with its channel, or None for the tracking."""
         subject = self.restorations_in_flight.pop(reply.request_id, None)
         if subject is not None and reply.error.code in _TRANSIENT_CODES:
-            self._due_times[subject] = time.monotonic() + _RETRY_DELAY_S
-            self._retried_subjects.add(subject)
+            self._schedule_retry(subject, _RETRY_DELAY_S)
         elif isinstance(subject, bytes):
+            if reply.HasField("error"):
+                del self._memberships[subject]
+                return v1.Channel.FromString(subject), reply.error
             if error := _accept_rejoin_reply(self._memberships[subject], reply):
                 return v1.Channel.FromString(subject), error
+        elif subject == "tracking" and reply.HasField("error"):
+            self.tracking = v1.Track()
+            return None, reply.error
         return None
+
+    def _schedule_retry(self, subject: _Subject, delay_s: float) -> None:
+        self._due_times[subject] = time.monotonic() + delay_s
+        self._retried_subjects.add(subject)
 
     def _make_restoration_request(self, subject: _Subject) -> v1.Request:
         if isinstance(subject, bytes):
@@ -137,24 +151,34 @@ class Subscriptions:
             request_id: other for request_id, other in self.restorations_in_flight.items()
             if other != subject}
 
-    def _record_join_reply(self, join: v1.JoinChannel, reply: v1.Reply) -> None:
-        key = join.channel.SerializeToString()
-        membership = self._memberships.get(key)
-        if membership is None or reply.request_id < membership.first_join_id:
-            return
-        if not reply.HasField("error"):
+    def _apply_request(self, subject: _Subject, request: v1.Request, reply: v1.Reply) -> None:
+        if subject == "focus":
+            self.focus = request.sync.focus if request.HasField("sync") else request.set_focus.focus
+        elif subject == "tracking":
+            self.tracking = request.track
+        elif request.HasField("leave_channel"):
+            self._memberships.pop(subject, None)
+            self._cancel_restoration(subject)
+        else:
+            join = request.join_channel
             start = join.after_sequence if join.HasField("after_sequence") else reply.chat.sequence
-            membership.delivered_sequence = max(start, reply.chat.expired_sequence)
-            membership.is_joined = True
-            self._cancel_restoration(key)
-        elif not membership.is_joined and reply.request_id == membership.newest_join_id:
-            del self._memberships[key]
+            self._memberships[subject] = _Membership(max(start, reply.chat.expired_sequence))
+            self._cancel_restoration(subject)
+
+
+def _find_subject(request: v1.Request) -> _Subject | None:
+    if request.HasField("set_focus") or request.sync.HasField("focus"):
+        return "focus"
+    if request.HasField("track"):
+        return "tracking"
+    if request.HasField("join_channel"):
+        return request.join_channel.channel.SerializeToString()
+    if request.HasField("leave_channel"):
+        return request.leave_channel.channel.SerializeToString()
+    return None
 
 
 def _accept_rejoin_reply(membership: _Membership, reply: v1.Reply) -> v1.Error | None:
-    if reply.HasField("error"):
-        membership.is_joined = False
-        return reply.error
     delivered = membership.delivered_sequence
     if delivered is None:
         delivered = reply.chat.sequence

@@ -60,7 +60,9 @@ async def _run_stream(url: str, tls: SSLContext | bool | None, handler: Transpor
                 raise ConnectionError(f"frame size {size} exceeds {MAX_SERVER_FRAME_BYTES}")
             data = bytearray()
             while len(data) < size:
-                data += await reader.readexactly(min(size - len(data), 16 << 10))
+                if not (part := await reader.read(size - len(data))):
+                    raise EOFError(f"the stream ended after {len(data)} of {size} frame bytes")
+                data += part
                 handler.on_progress()
             handler.on_frame(bytes(data))
     finally:
@@ -73,6 +75,14 @@ async def _run_websocket(
     socket = await websockets.connect(  # type: ignore[attr-defined]
         url, ssl=tls, max_size=MAX_SERVER_FRAME_BYTES, compression=None, ping_interval=None,
         happy_eyeballs_delay=_NEXT_RECORD_DELAY_S)
+    receive_data = socket.data_received
+
+    def receive_data_and_report_progress(data: bytes) -> None:
+        handler.on_progress()
+        receive_data(data)
+
+    # The library reports only whole messages.
+    socket.data_received = receive_data_and_report_progress
     # Bounded by the requests in flight.
     outgoing: asyncio.Queue[bytes] = asyncio.Queue()
 

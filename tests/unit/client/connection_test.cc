@@ -166,16 +166,18 @@ TEST_F(ClientConnectionTest, RequestsUseTheOldNodeUntilAMoveCompletes) {
   EXPECT_EQ(sessions_.size(), 2);
 }
 
-TEST_F(ClientConnectionTest, ViewIsIncompleteOnceBothConnectionsOfAMoveHaveFailed) {
+TEST_F(ClientConnectionTest, ViewIsIncompleteOnceTheOldConnectionOfAMoveHasFailed) {
   connect_client();
   v1::ServerFrame frame;
   frame.mutable_view()->set_status(v1::VIEW_STATUS_COMPLETE);
   sessions_[0].send_frame(frame);
   handle_login_ = [](ScriptedSession&) {};
   sessions_[0].send_redirect("node2:1");
-  sessions_[0].disconnect(v1::UNAVAILABLE);
   simulation_.run_for(10ms);
   ASSERT_TRUE(client_->get_view().is_complete());
+  sessions_[0].disconnect(v1::UNAVAILABLE);
+  simulation_.run_for(10ms);
+  EXPECT_FALSE(client_->get_view().is_complete());
   sessions_.at(1).disconnect(v1::UNAVAILABLE);
   simulation_.run_for(10ms);
   EXPECT_FALSE(client_->get_view().is_complete());
@@ -266,6 +268,22 @@ TEST_F(ClientConnectionTest, RefreshesARefusedTokenOncePerLogin) {
   simulation_.run_for(5s);
   EXPECT_EQ(refresh_count, 2);
   EXPECT_THAT(close_codes_, ElementsAre(v1::UNAUTHENTICATED));
+}
+
+TEST_F(ClientConnectionTest, RefreshesAgainATokenThatExpiredDuringAnOutage) {
+  int refresh_count = 0;
+  options_.refresh_token = [&](TokenCallback on_token) {
+    on_token(std::to_string(++refresh_count));
+  };
+  const MonotonicTime outage_end_time = get_now() + 60s;
+  handle_login_ = [&](ScriptedSession& session) {
+    if (session.get_login().token() == "2") return send_welcome(session);
+    const bool is_down = refresh_count == 1 && get_now() < outage_end_time;
+    session.disconnect(is_down ? v1::UNAVAILABLE : v1::UNAUTHENTICATED);
+  };
+  create_client();
+  simulation_.run_for(70s);
+  EXPECT_TRUE(client_->is_connected());
 }
 
 TEST_F(ClientConnectionTest, TerminalErrorRefusesOnlyUnsentRequests) {

@@ -112,6 +112,93 @@ TEST_F(ClientRequestTest, RetriedRestorationDoesNotUndoANewerRequest) {
   EXPECT_EQ(session.requests.back().track().vessel_ids(0), 5);
 }
 
+TEST_F(ClientRequestTest, RestoresTheFocusOfTheLaterRequestWhateverTheOrderOfReplies) {
+  connect_client();
+  ignore_requests();
+  send_request(parse_message<v1::Sync>("latest: true focus { vessel_id: 8 }"));
+  send_request(parse_message<v1::SetFocus>("focus { vessel_id: 9 }"));
+  simulation_.run_for(10ms);
+  sessions_[0].send_reply(sessions_[0].requests.at(1));
+  sessions_[0].send_reply(sessions_[0].requests.at(0));
+  force_reconnection();
+  EXPECT_EQ(sessions_[1].get_login().focus().vessel_id(), 9);
+  EXPECT_TRUE(sessions_[1].requests.empty());
+}
+
+TEST_F(ClientRequestTest, ResentSyncDoesNotUndoALaterFocus) {
+  connect_client();
+  ignore_requests();
+  send_request(parse_message<v1::Sync>("latest: true focus { vessel_id: 8 }"));
+  send_request(parse_message<v1::SetFocus>("focus { vessel_id: 9 }"));
+  simulation_.run_for(10ms);
+  sessions_[0].send_reply(sessions_[0].requests.at(1));
+  acknowledge_requests();
+  force_reconnection();
+  EXPECT_THAT(format_requests(sessions_[1]),
+              ElementsAre("sync { latest: true focus { vessel_id: 8 } }",
+                          "set_focus { focus { vessel_id: 9 } }"));
+}
+
+TEST_F(ClientRequestTest, ReportsARefusedRestorationOfTracking) {
+  connect_client();
+  send_request(parse_message<v1::Track>("vessel_ids: 4"));
+  wait_for_outcomes(1);
+  sessions_[0].send_frame(parse_message<v1::ServerFrame>("tracked_versions { vessel_id: 4 }"));
+  handle_request_ = [](ScriptedSession& session, const v1::Request& request) {
+    session.send_error(request, v1::LIMIT_EXCEEDED);
+  };
+  force_reconnection();
+  EXPECT_THAT(tracking_errors_, ElementsAre(v1::LIMIT_EXCEEDED));
+  EXPECT_EQ(client_->get_view().find_tracked_vessel(VesselId(4)), nullptr);
+}
+
+TEST_F(ClientRequestTest, RefusedLeaveKeepsTheChannel) {
+  connect_client();
+  send_request(parse_message<v1::JoinChannel>("channel { group_id: 2 } after_sequence: 6"));
+  wait_for_outcomes(1);
+  handle_request_ = [](ScriptedSession& session, const v1::Request& request) {
+    session.send_error(request, v1::RATE_LIMITED);
+  };
+  send_request(parse_message<v1::LeaveChannel>("channel { group_id: 2 }"));
+  wait_for_outcomes(2);
+  acknowledge_requests();
+  force_reconnection();
+  EXPECT_THAT(format_requests(sessions_[1]),
+              ElementsAre("join_channel { channel { group_id: 2 } after_sequence: 6 }"));
+}
+
+TEST_F(ClientRequestTest, JoinIsNotSentAgainAfterAnAcknowledgedLeave) {
+  connect_client();
+  ignore_requests();
+  for (const char* text : {"channel { name: 'resent' }", "channel { name: 'retried' }"}) {
+    send_request(parse_message<v1::JoinChannel>(text));
+    send_request(parse_message<v1::LeaveChannel>(text));
+  }
+  simulation_.run_for(10ms);
+  ScriptedSession& session = sessions_[0];
+  session.send_reply(session.requests.at(1));
+  session.send_reply(session.requests.at(3));
+  session.send_error(session.requests.at(2), v1::OUTCOME_UNKNOWN);
+  simulation_.run_for(500ms);
+  EXPECT_EQ(session.requests.size(), 4);
+  force_reconnection();
+  EXPECT_TRUE(sessions_[1].requests.empty());
+  EXPECT_THAT(outcomes_, ElementsAre(kOk, kOk, v1::OUTCOME_UNKNOWN, v1::OUTCOME_UNKNOWN));
+}
+
+TEST_F(ClientRequestTest, StampFromAPauseOfBothClocksBlocksNoRequest) {
+  connect_client();
+  machine_.pause_process();
+  simulation_.run_for(60s);
+  time_offset_ -= 50'000;
+  sessions_[0].disconnect(v1::LOGIN_TIMED_OUT);
+  send_update();
+  send_request(v1::TakeControl());
+  machine_.resume_process();
+  EXPECT_LT(wait_for_outcomes(2), 5s);
+  EXPECT_LE(client_->get_stamp().value, get_true_time());
+}
+
 TEST_F(ClientRequestTest, RetriesARejoinUntilItIsDenied) {
   connect_client();
   send_request(parse_message<v1::JoinChannel>("channel { group_id: 2 }"));

@@ -116,6 +116,10 @@ class ScriptedClusterTest : public testing::Test, public ClientListener {
     channel_errors_.push_back(error.code());
   }
 
+  void on_tracking_error(const v1::Error& error) override {
+    tracking_errors_.push_back(error.code());
+  }
+
   MonotonicTime get_now() { return nodes_[0].get_loop().get_time(); }
   int64_t get_true_time() { return time_offset_ + get_now().time_since_epoch() / 1ms; }
 
@@ -192,6 +196,7 @@ class ScriptedClusterTest : public testing::Test, public ClientListener {
   std::vector<v1::ErrorCode> outcomes_;
   std::vector<v1::ErrorCode> close_codes_;
   std::vector<v1::ErrorCode> channel_errors_;
+  std::vector<v1::ErrorCode> tracking_errors_;
   int epoch_change_count_ = 0;
   ClientOptions options_{.addresses = {"node1:1"}, .token = "first", .mirrors_view = true};
   std::optional<Client> client_;

@@ -1,0 +1,218 @@
+"""The SDK's session against scripted connections."""
+
+import asyncio
+import contextlib
+import time
+from types import SimpleNamespace
+from unittest.mock import Mock
+
+import pytest
+import websockets
+
+from subspace import Options, RequestError, clock, link, messages as v1, session, transport
+from subspace.connection import NodeConnection
+
+CHANNEL = v1.Channel(name="traffic")
+START_TIME = 1_000_000
+LOSS = v1.Error(code=v1.UNAVAILABLE)
+
+
+async def wait_until(predicate):
+    async with asyncio.timeout(30):
+        while not predicate():
+            await asyncio.sleep(0.001)
+
+
+class ScriptedConnection:
+    was_frame_late = False
+
+    def __init__(self, address, number, login, options, owner):
+        self.address, self.login, self.owner, self.requests = address, login, owner, []
+
+    def send_frame(self, data):
+        self.requests += v1.ClientFrame.FromString(data).requests
+
+    def add_silence(self, elapsed_s):
+        return 0
+
+    def send_keepalive_if_due(self):
+        pass
+
+    def close(self, reason):
+        pass
+
+    def receive_frame(self, **fields):
+        self.owner.on_frame(self, v1.ServerFrame(universe_time=START_TIME, **fields))
+
+    async def answer_request(self, index, code=None):
+        await wait_until(lambda: len(self.requests) > index)
+        error = v1.Error(code=code) if code else None
+        self.receive_frame(
+            replies=[v1.Reply(request_id=self.requests[index].request_id, error=error)])
+
+
+@pytest.fixture
+def connections(monkeypatch):
+    opened = []
+
+    def open_connection(*arguments):
+        opened.append(ScriptedConnection(*arguments))
+        return opened[-1]
+
+    monkeypatch.setattr(link, "NodeConnection", open_connection)
+    return opened
+
+
+def send_welcome(connection):
+    connection.receive_frame(welcome=v1.Welcome(protocol_version=1))
+    return connection
+
+
+def start_session(connections, **options):
+    client = session.Session(
+        ["tcp://127.0.0.1:1"], "token", Options(**{"idle_reconnection_delay_s": 0, **options}))
+    client.start()
+    return client, send_welcome(connections[0])
+
+
+async def fail_connection(connections, reason=LOSS):
+    """Returns the next connection."""
+    count = len(connections)
+    connections[-1].owner.on_failure(connections[-1], reason)
+    await wait_until(lambda: len(connections) > count)
+    return connections[-1]
+
+
+async def list_sent_kinds(client, connection):
+    """The requests before a marker, which is sent after all that are due."""
+    client.send(v1.ListSubspaces())
+    await wait_until(lambda: any(sent.HasField("list_subspaces") for sent in connection.requests))
+    return [request.WhichOneof("kind") for request in connection.requests[:-1]]
+
+
+@pytest.mark.parametrize("is_sync_resent", [False, True])
+async def test_later_focus_outlasts_an_earlier_sync(connections, is_sync_resent):
+    client, connection = start_session(connections)
+    client.send(v1.Sync(latest=True, focus=v1.Focus(vessel_id=8)))
+    client.send(v1.SetFocus(focus=v1.Focus(vessel_id=9)))
+    await connection.answer_request(1)
+    if is_sync_resent:
+        connection = send_welcome(await fail_connection(connections))
+    await connection.answer_request(0)
+    if is_sync_resent:
+        assert await list_sent_kinds(client, connection) == ["sync", "set_focus"]
+        assert connection.requests[1].set_focus.focus.vessel_id == 9
+    assert (await fail_connection(connections)).login.focus.vessel_id == 9
+
+
+async def test_refused_restoration_of_tracking_is_reported(connections):
+    listener = Mock()
+    client, connection = start_session(connections, listener=listener)
+    client.send(v1.Track(vessel_ids=[4]))
+    await connection.answer_request(0)
+    connection.receive_frame(tracked_versions=[v1.VesselVersion(vessel_id=4)])
+    await send_welcome(await fail_connection(connections)).answer_request(0, v1.LIMIT_EXCEEDED)
+    assert not client.view.tracked_vessels
+    listener.on_tracking_error.assert_called_once_with(v1.Error(code=v1.LIMIT_EXCEEDED))
+
+
+async def test_refused_leave_keeps_the_channel(connections):
+    client, connection = start_session(connections)
+    client.send(v1.JoinChannel(channel=CHANNEL))
+    await connection.answer_request(0)
+    leave = client.send(v1.LeaveChannel(channel=CHANNEL))
+    await connection.answer_request(1, v1.RATE_LIMITED)
+    assert leave.exception().code == v1.RATE_LIMITED
+    connection = send_welcome(await fail_connection(connections))
+    assert await list_sent_kinds(client, connection) == ["join_channel"]
+
+
+async def test_join_is_not_resent_after_an_acknowledged_leave(connections):
+    client, connection = start_session(connections)
+    join = client.send(v1.JoinChannel(channel=CHANNEL))
+    client.send(v1.LeaveChannel(channel=CHANNEL))
+    await connection.answer_request(1)
+    connection = send_welcome(await fail_connection(connections))
+    assert await list_sent_kinds(client, connection) == []
+    assert join.exception().code == v1.OUTCOME_UNKNOWN
+
+
+async def test_stamp_from_a_pause_of_both_clocks_blocks_no_request(connections, monkeypatch):
+    client, _ = start_session(connections)
+    monkeypatch.setattr(clock, "time", SimpleNamespace(monotonic=lambda: time.monotonic() + 600))
+    client.send(v1.Update(stamp=client.clock.get_stamp()))
+    connection = send_welcome(await fail_connection(connections))
+    assert client.clock.get_stamp() < START_TIME + 300_000
+    assert await list_sent_kinds(client, connection) == ["update"]
+
+
+async def test_view_is_incomplete_once_the_old_connection_of_a_move_has_failed(connections):
+    client, old = start_session(connections)
+    old.receive_frame(
+        view=v1.ViewUpdate(status=v1.VIEW_STATUS_COMPLETE), redirect_address="127.0.0.1:2")
+    assert client.view.is_complete and len(connections) == 2
+    client.link.on_failure(old, LOSS)
+    assert not client.view.is_complete
+
+
+async def test_token_that_expired_during_an_outage_is_refreshed_again(connections, monkeypatch):
+    tokens = iter(["second", "third"])
+
+    async def refresh_token():
+        return next(tokens)
+
+    client, _ = start_session(connections, refresh_token=refresh_token)
+    refusal = v1.Error(code=v1.UNAUTHENTICATED)
+    await fail_connection(connections, refusal)
+    monkeypatch.setattr(link, "time", SimpleNamespace(monotonic=lambda: time.monotonic() + 600))
+    assert (await fail_connection(connections, refusal)).login.token == "third"
+    client.link.on_failure(connections[-1], refusal)
+    assert client.closed_error == refusal
+
+
+@pytest.mark.parametrize("iteration_count", range(1, 7))
+async def test_closed_session_does_not_reconnect(connections, iteration_count):
+    client, connection = start_session(connections, idle_reconnection_delay_s=600)
+    client.link.on_failure(connection, LOSS)
+    await asyncio.sleep(0.1)
+    request = client.send(v1.Logout())
+    for _ in range(iteration_count):
+        await asyncio.sleep(0)
+    client.close(v1.Error())
+    connection_count = len(connections)
+    await asyncio.sleep(0.1)
+    assert isinstance(request.exception(), RequestError)
+    assert len(connections) == connection_count
+
+
+async def test_connection_closed_during_its_handshake_sends_no_login():
+    connection = NodeConnection("ws://127.0.0.1:1", 1, v1.Login(), Options(), Mock())
+    connection.close(v1.Error())
+    send_frame = Mock()
+    with contextlib.suppress(ConnectionError):
+        connection.on_open(send_frame)
+    send_frame.assert_not_called()
+
+
+@pytest.mark.parametrize("scheme", ["tcp", "ws"])
+async def test_part_of_a_frame_is_reported_as_progress(scheme):
+    writers = []
+
+    async def send_stream_part(reader, writer):
+        writers.append(writer)
+        writer.write((100).to_bytes(4, "big") + b"part")
+
+    async def send_websocket_part(socket):
+        await socket.recv()
+        socket.transport.write(b"\x82\x64part")
+        await socket.wait_closed()
+
+    server = await (websockets.serve(send_websocket_part, "127.0.0.1", 0) if scheme == "ws"
+                    else asyncio.start_server(send_stream_part, "127.0.0.1", 0))
+    handler = Mock(on_open=lambda send_frame: send_frame(b"login"))
+    url = f"{scheme}://127.0.0.1:{server.sockets[0].getsockname()[1]}"
+    task = asyncio.create_task(transport.run_transport(url, None, handler))
+    await wait_until(lambda: handler.on_progress.called)
+    handler.on_frame.assert_not_called()
+    task.cancel()
+    server.close()
