@@ -1,5 +1,7 @@
 // The node's HTTP API. 64-bit integers are decimal strings in both directions.
 
+import { formatTime } from "./format.js";
+
 const TIMEOUT_MS = 15_000;
 
 export class Api {
@@ -25,6 +27,12 @@ export class Api {
     if (response.ok) return result;
     if (response.status === 401 || response.status === 403) this.#onRejected(result.message);
     throw new Error(result.message, { cause: result.code });
+  }
+
+  // Empty unless history at `time` is incomplete because of the cleanup floor.
+  async describeCleanup(time) {
+    const floor = (await this.sendRequest("operator/get_universe_status", {})).universe_status.cleanup_floor;
+    return BigInt(time) < BigInt(floor) ? `history before the cleanup floor, ${formatTime(floor, 4)}, is incomplete` : "";
   }
 
   // A Map by body id.

@@ -9,18 +9,21 @@ function showHealth(badges) {
     ...badges.map(([severity, text]) => createElement("span", { className: `badge ${severity}` }, text)));
 }
 
-// Each of `otherProblems` is a severity, a label and a count.
+// Each of `otherProblems` is a severity, a label and a count, which is undefined until measured.
 function summarizeHealth(status, otherProblems) {
   const countNodes = (state) => status.nodes.filter((node) => node.state === state).length;
+  const drainingNodes = status.nodes.filter(({ state }) => state === "draining");
   const badges = [
     ["bad", "groups without a leader", status.leaderless_group_count],
-    ["warning", "unreachable nodes", countNodes("unreachable")],
+    ["warning", "unreachable nodes", countNodes("unreachable") + drainingNodes.filter(({ report }) => !report).length],
     ["warning", "under-replicated groups", status.under_replicated_group_count],
     ["warning", "fenced nodes", countNodes("fenced")],
     ["warning", "unready nodes", countNodes("unready")],
     ...otherProblems,
+    ["good", "draining nodes", drainingNodes.length],
     ["good", "moving groups", status.moving_group_count],
   ].flatMap(([severity, label, count]) => (count > 0 ? [[severity, `${label}: ${formatCount(count)}`]] : []));
+  if (otherProblems.some(([, , count]) => count === undefined)) badges.push(["note", "measuring"]);
   return badges.length ? badges : [["good", "healthy"]];
 }
 
@@ -61,6 +64,10 @@ function createShardCell(group) {
 function fillNodeTable(panel, nodes) {
   fillTable(panel.querySelector("table"),
     ["node", "state", "machine", "address", "players", "degraded", "replicas", "leads", "uptime"], nodes.map(formatNode));
+}
+
+export function showOverdueStatus() {
+  showHealth([["warning", "status overdue; the data below is stale"]]);
 }
 
 // `nodes` are from the last status that the node `servingNodeId` sent.

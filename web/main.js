@@ -1,5 +1,5 @@
 import { Api } from "./api.js";
-import { showClusterStatus, showOutage } from "./cluster_panel.js";
+import { showClusterStatus, showOutage, showOverdueStatus } from "./cluster_panel.js";
 import { handleSubmit, reportErrors, setText } from "./dom.js";
 import { formatCount, sumValues } from "./format.js";
 import { showStorage, showUniverseStatus } from "./history_panel.js";
@@ -13,6 +13,7 @@ import { VesselPanel } from "./vessel_panel.js";
 import { showWaits } from "./waits_panel.js";
 
 const STATUS_INTERVAL_MS = 2000;
+const MAX_STATUS_AGE_MS = 3 * STATUS_INTERVAL_MS;
 const UNIVERSE_INTERVAL_MS = 5000;
 
 const getElement = (id) => document.getElementById(id);
@@ -51,9 +52,12 @@ function pollClusterStatus(api) {
   let windowsByNode = new Map();
   let servingNodeId;
   let nodes = [];
+  let overdueTimer;
   startPolling(getElement("nodes"), STATUS_INTERVAL_MS, async (panel) => {
     servingNodeId ??= (await api.sendRequest("node")).record.id;
     const status = await api.sendRequest("cluster/status");
+    clearTimeout(overdueTimer);
+    overdueTimer = setTimeout(showOverdueStatus, MAX_STATUS_AGE_MS);
     ({ nodes } = status);
     const reports = nodes.flatMap(({ report }) => report ?? []);
     windowsByNode = advanceWindows(windowsByNode, reports);
@@ -65,7 +69,10 @@ function pollClusterStatus(api) {
       ["warning", "nodes that cannot upload", showObjectStore(getElement("object-store"), windowsByNode)],
     ]);
     showStorage(getElement("history"), nodes);
-  }, () => showOutage(getElement("nodes"), nodes, servingNodeId));
+  }, () => {
+    clearTimeout(overdueTimer);
+    showOutage(getElement("nodes"), nodes, servingNodeId);
+  });
 }
 
 function showDashboard(token) {

@@ -45,17 +45,24 @@ export class MapPanel {
   }
 
   async #loadVessels({ body: bodyName, time }) {
-    this.#fields.time.value = formatTime(time);
     const generation = ++this.#generation;
+    const output = this.#panel.querySelector("output");
+    output.value = "";
+    this.#view.setScene(0, []);
+    this.#fields.time.value = formatTime(time);
     const bodies = [...(await this.#api.getBodies()).values()];
     if (generation !== this.#generation) return;
     const body = this.#selectBody(bodies, bodyName);
     const vessels = [];
     const showProgress = (suffix) => {
       this.#view.setScene(body.radius_m / 1000, vessels);
-      this.#panel.querySelector("output").value = `${formatCount(vessels.length)} vessels${suffix}`;
+      output.value = `${formatCount(vessels.length)} vessels${suffix}`;
     };
     const request = { body_id: body.body_id, time };
+    const showResult = async (suffix) => {
+      const cleanupNote = await this.#api.describeCleanup(time);
+      if (generation === this.#generation) showProgress(cleanupNote ? ` or more; ${cleanupNote}` : suffix);
+    };
     for (let pageCount = 0; pageCount < MAX_PAGES && vessels.length < MAX_VESSELS; ++pageCount) {
       showProgress(" so far");
       const page = await this.#api.sendRequest("map", request);
@@ -65,9 +72,9 @@ export class MapPanel {
         const [x, y, z] = page.positions_km.slice(3 * index, 3 * index + 3);
         vessels.push({ id, kind: page.kinds[index], x, y, z });
       });
-      if (page.next_after_vessel_id === "0") return showProgress("");
+      if (page.next_after_vessel_id === "0") return showResult("");
       request.after_vessel_id = page.next_after_vessel_id;
     }
-    showProgress(`, a sample of about ${formatCount(100 * request.after_vessel_id / 2 ** 64)}%`);
+    return showResult(`, a sample of about ${formatCount(100 * request.after_vessel_id / 2 ** 64)}%`);
   }
 }

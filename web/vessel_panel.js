@@ -50,12 +50,11 @@ function describeLocation({ version, status, motion }, bodies) {
 }
 
 // `current` and `newest` are undefined if the vessel does not exist at `time`, or has been removed.
-function describeStatus(time, current, newest, versions, bodies) {
+function describeStatus(time, current, newest, versions, bodies, cleanupNote) {
   const [first, last] = [versions[0], versions.at(-1)];
   const isBeforeFirst = BigInt(time) < BigInt(first.stamp);
-  const status = current ? describeLocation(current, bodies) : [
-    ...(isBeforeFirst ? ["no version before ", createTimeLink(first.stamp)] : ["removed"]),
-  ];
+  const absence = isBeforeFirst ? ["no version before ", createTimeLink(first.stamp)] : ["removed"];
+  const status = current ? describeLocation(current, bodies) : cleanupNote ? [cleanupNote] : absence;
   const removal = last.write_kind === "WRITE_KIND_REMOVE" ? `removed at ${formatTime(last.stamp)}` : "removed";
   return [
     ...describeIdentity((current?.version ?? newest?.version ?? last).attributes),
@@ -92,13 +91,16 @@ export class VesselPanel {
     if (!vessel) return undefined;
     const page = await this.#api.sendRequest("operator/list_versions",
       { vessel_id: vessel, events_only: !updates, after_sequence: afterSequence, includes_real_time: true });
-    if (!page.versions.length) throw new Error(`vessel ${vessel} has no such retained versions`);
     if (afterSequence) return () => this.#showVersions(page);
-    const [current, newest, bodies] = await Promise.all(
-      [this.#findVessel(vessel, time), this.#findVessel(vessel, MAX_UNIVERSE_TIME), this.#api.getBodies()]);
+    const [current, newest, bodies, cleanupNote] = await Promise.all([
+      this.#findVessel(vessel, time), this.#findVessel(vessel, MAX_UNIVERSE_TIME), this.#api.getBodies(),
+      this.#api.describeCleanup(time)]);
+    // Cleanup can leave a vessel with updates only.
+    const versions = page.versions.length ? page.versions : [newest?.version ?? []].flat();
+    if (!versions.length) throw new Error(`vessel ${vessel} has no such retained versions`);
     return () => {
       this.#panel.querySelector("output").replaceChildren(
-        ...describeStatus(time, current, newest, page.versions, bodies));
+        ...describeStatus(time, current, newest, versions, bodies, cleanupNote));
       this.#showVersions(page);
     };
   }

@@ -35,12 +35,14 @@ function createHistogram(wait) {
   }));
 }
 
+const getPeriodMs = (reports) => reports.at(-1).uptime_ms - reports[0].uptime_ms;
+
 // Turns the nodes' cumulative histograms into rates.
 function sumRates(windowsByNode) {
   const waits = new Map();
   for (const reports of windowsByNode.values()) {
     const [first, last] = [reports[0], reports.at(-1)];
-    const seconds = (last.uptime_ms - first.uptime_ms) / 1000;
+    const seconds = getPeriodMs(reports) / 1000;
     if (seconds === 0) continue;
     last.waits.forEach(({ name, bounds_ms: bounds, counts }, waitIndex) => {
       if (!waits.has(name)) {
@@ -57,8 +59,10 @@ function sumRates(windowsByNode) {
   return waits;
 }
 
-// Returns the number of waits that exceed their limit.
+// Returns the number of waits that exceed their limit, or undefined before the first measurement.
 export function showWaits(panel, windowsByNode) {
+  const periodMs = Math.max(0, ...[...windowsByNode.values()].map(getPeriodMs));
+  setText("waits-period", periodMs ? `At all gateways, over the last ${formatCount(periodMs / 1000)} s` : "Measuring");
   const waits = sumRates(windowsByNode);
   setText("update-rate", waits.has("update_ack") ? formatCount(waits.get("update_ack").totalRate) : "–");
   fillTable(panel.querySelector("table"), ["wait", "per second", "median", "p99", "limit", "distribution"],
@@ -67,5 +71,5 @@ export function showWaits(panel, windowsByNode) {
       createElement("span", { className: isOverLimit(wait) ? "badge bad" : "" }, formatQuantile(wait, 0.99)),
       wait.limit ? `${formatCount(wait.limit)} ms` : "–", createHistogram(wait),
     ]));
-  return [...waits.values()].filter(isOverLimit).length;
+  return periodMs ? [...waits.values()].filter(isOverLimit).length : undefined;
 }

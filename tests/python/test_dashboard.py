@@ -158,6 +158,66 @@ def test_hostile_names_stay_text_from_timeline_to_vessel(page, admin):
     wait_until(lambda: not page.find_station_pixel())
 
 
+def test_name_cannot_reverse_the_text_after_it(page, admin):
+    admin.call_operator("create_accounts", accounts=[{"player_id": 502, "time": 50 * DAY_MS}])
+    vessel_id = import_vessel(admin, 502, stamp=300 * DAY_MS, name="a\u2069\u202eb")
+    page.open_dashboard(admin, f"vessel={vessel_id}")
+    page.wait_for_text("#vessel output a", "502")
+    digit_offsets = page.driver.execute_script("""
+        const text = document.querySelector("#vessel output a").firstChild;
+        return [0, 1, 2].map((index) => {
+            const range = new Range();
+            range.setStart(text, index);
+            range.setEnd(text, index + 1);
+            return range.getBoundingClientRect().x;
+        });""")
+    assert digit_offsets == sorted(digit_offsets)
+
+
+@pytest.mark.parametrize("fragment", ["time=soon", "time=1&body=Vulcan"])
+def test_bad_link_clears_the_previous_map(page, admin, fragment):
+    page.open_dashboard(admin)
+    page.driver.execute_script("location.hash = arguments[0]", fragment)
+    page.wait_for_text("#map .error", "soon|Vulcan")
+    assert page.get_text("#map output") == ""
+
+
+def test_health_needs_a_measurement_and_a_recent_status(page, admin):
+    """The page gets one status, and its next request hangs."""
+    script = page.driver.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument", {"source": """
+        const fetchOriginal = fetch;
+        let statusCount = 0;
+        fetch = (path, options) => (path.endsWith("cluster/status") && ++statusCount > 1
+            ? new Promise(() => {}) : fetchOriginal(path, options));
+    """})
+    try:
+        page.driver.get("about:blank")
+        page.driver.get(f"{admin.url}/#token={admin.token}")
+        page.wait_for_text("#cluster-summary", "3 nodes")
+        assert "healthy" not in page.get_text("#health")
+        assert page.get_text("#waits header .note") == "Measuring"
+        page.wait_for_text("#health", "stale")
+    finally:
+        page.driver.execute_cdp_cmd("Page.removeScriptToEvaluateOnNewDocument", script)
+
+
+async def test_cleaned_up_history_is_not_shown_as_absent(page):
+    config = ["storage.floor_delay_s=1", "storage.floor_interval_s=1",
+              "replication.checkpoint_interval_s=1"]
+    with run_cluster(False, [f"--set={value}" for value in config]) as cluster:
+        admin = AdminApi(cluster)
+        async with Endpoint(cluster, "tcp").make_player() as player:
+            vessel_id = await player.launch(make_vessel())
+            await player.warp_to(player.time + 60_000)
+            await player.update(vessel_id, make_vessel().state)
+            await player.warp_to(player.time + 60_000)
+        await asyncio.to_thread(wait_until, lambda: not admin.call_operator(
+            "list_versions", vessel_id=vessel_id, events_only=True)["versions"], 120)
+        page.open_dashboard(admin, f"time=1&vessel={vessel_id}")
+        page.wait_for_text("#map output", "vessels or more; history before the cleanup floor")
+        page.wait_for_text("#vessel output", "owned by player.*history before the cleanup floor")
+
+
 def test_bad_input_is_explained(page, admin):
     page.open_dashboard(admin)
     page.submit_text("#map input", "300")
