@@ -69,3 +69,4 @@ refused with `INVALID_STAMP`. A unit test expected the same of a launch, and now
 
 Operators have no account, and any number of client ids. For them, and to fail at once, frames state the cluster
 time about once a second, and the SDKs give up by that. The test is `tests/cluster/late_retry_test.cc`.
+Older clients and operators needed the record after all: see [that bug](bug-expired-retry-applies-twice.md).

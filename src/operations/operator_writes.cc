@@ -110,8 +110,10 @@ void OperatorWrites::execute_write(OperatorCommand command, ReplyCallback on_rep
       return run_on(request.configure_channel().channel());
     case v1::OperatorRequest::kRedactChat:
       return run_on(request.redact_chat().channel());
+    case v1::OperatorRequest::kEraseAccount:
+      return erase_account(std::move(command), std::move(on_reply));
     default:
-      SUBSPACE_CHECK(request.has_advance_idle_accounts() || request.has_erase_account());
+      SUBSPACE_CHECK(request.has_advance_idle_accounts());
       return run_on_shards(command, copy_to_all_shards(request),
                            reply_with_combined_outcome(std::move(on_reply)));
   }
@@ -198,6 +200,17 @@ void OperatorWrites::set_event(OperatorCommand command, ReplyCallback on_reply) 
                   });
   };
   shards_.run_operator_command(ShardId(), command, std::move(on_decided));
+}
+
+// The player's shard answers once the player can send no more chat, and all of it has arrived.
+void OperatorWrites::erase_account(OperatorCommand command, ReplyCallback on_reply) {
+  auto on_erased = [this, command, on_reply = std::move(on_reply)](const v1::Reply& reply) mutable {
+    if (reply.has_error()) return on_reply(combine_outcomes({reply}));
+    run_on_shards(command, copy_to_all_shards(command.request),
+                  reply_with_combined_outcome(std::move(on_reply)));
+  };
+  run_on_slot(get_slot(PlayerId(command.request.erase_account().player_id())), command,
+              std::move(on_erased));
 }
 
 // Only the shard refuses a relaunch, because only it knows whether an earlier attempt took effect.

@@ -25,6 +25,7 @@ class OperatorWrites {
   void create_vessels(OperatorCommand command, ReplyCallback on_reply);
   void reply_after_checkpoints(v1::Reply reply, ReplyCallback on_reply);
   void set_event(OperatorCommand command, ReplyCallback on_reply);
+  void erase_account(OperatorCommand command, ReplyCallback on_reply);
   void relaunch_vessel(OperatorCommand command, ReplyCallback on_reply);
   void relaunch_from_host(OperatorCommand command, ReplyCallback on_reply);
   void relaunch_with_definition(OperatorCommand command, ReplyCallback on_reply);

@@ -156,6 +156,15 @@ void change_restrictions(Account& account, const v1::ChangeAccount& request, Clu
   }
 }
 
+void copy_permanent_fields(const Account& source, Account& destination) {
+  destination.login_id = source.login_id;
+  destination.is_banned = source.is_banned;
+  destination.is_muted = source.is_muted;
+  const AccountLists& lists = source.get_lists();
+  if (lists.ban_end_time) destination.get_mutable_lists().ban_end_time = lists.ban_end_time;
+  if (lists.mute_end_time) destination.get_mutable_lists().mute_end_time = lists.mute_end_time;
+}
+
 v1::Account describe_account(PlayerId player, const Account& account, ClusterTime now) {
   v1::Account message;
   message.set_player_id(player.value);

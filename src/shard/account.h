@@ -57,8 +57,8 @@ struct Account {
   bool was_advanced = false;
 
   FieldsSince<2> since_version_2;
-  // The highest request id and update number of `client_id` whose outcome has expired. No other
-  // client can reconnect, so these keep a retry of any age from taking effect again.
+  // The highest request id and update number of `client_id` whose outcome has expired. They keep
+  // a retry of any age from taking effect again. FormerClients has those of other clients.
   uint64_t highest_expired_request_id = 0;
   uint64_t highest_expired_update_number = 0;
 };
@@ -75,6 +75,8 @@ Refusal check_not_banned(PlayerId player, const Account& account, ClusterTime no
 Refusal check_not_muted(PlayerId player, const Account& account, ClusterTime now);
 // Applies the ban and the mute of `request`, if it has any.
 void change_restrictions(Account& account, const v1::ChangeAccount& request, ClusterTime now);
+// Copies what outlasts an erasure: the ban, the mute and the login id.
+void copy_permanent_fields(const Account& source, Account& destination);
 
 v1::Account describe_account(PlayerId player, const Account& account, ClusterTime now);
 

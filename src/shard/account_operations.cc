@@ -18,14 +18,6 @@ Clock make_initial_clock(const v1::NewAccount& request, ClusterTime receive_time
   return make_offline_clock(time, receive_time, request.stops_offline());
 }
 
-// `account` is offline, and is not later than `time` at `now`.
-void advance_account(Account& account, UniverseTime time, ClusterTime receive_time,
-                     ClusterTime now) {
-  account.clock = make_offline_clock(time, std::min(receive_time, now), account.stops_offline);
-  account.min_stamp = time;
-  account.was_advanced = true;
-}
-
 }  // namespace
 
 Refusal AccountOperations::create_accounts(const v1::CreateAccounts& request,
@@ -44,11 +36,11 @@ Refusal AccountOperations::create_accounts(const v1::CreateAccounts& request,
   }
   for (const v1::NewAccount& entry : request.accounts()) {
     if (!is_new(entry)) continue;
-    Account& account = players_.accounts.get_mutable(PlayerId(entry.player_id()));
-    account = {.clock = make_initial_clock(entry, receive_time),
-               .min_stamp = floor,
-               .logout_time = context_.now,
-               .stops_offline = entry.stops_offline()};
+    Account& account = players_.create_account(PlayerId(entry.player_id()),
+                                               {.clock = make_initial_clock(entry, receive_time),
+                                                .min_stamp = floor,
+                                                .logout_time = context_.now,
+                                                .stops_offline = entry.stops_offline()});
     for (const uint64_t group : entry.group_ids())
       account.get_mutable_lists().groups.emplace(group);
     result.set_account_count(result.account_count() + 1);
@@ -66,7 +58,7 @@ Refusal AccountOperations::change_account(const v1::ChangeAccount& request,
                                           ClusterTime receive_time, v1::OperatorResult& result) {
   const PlayerId player(request.player_id());
   Account* account = players_.accounts.find_mutable(player);
-  if (account == nullptr) return make_unknown_player_error(player);
+  if (account == nullptr) return change_erased_account(request, result);
   std::set<GroupId> groups = account->get_lists().groups;
   for (const uint64_t group : request.add_group_ids()) groups.emplace(group);
   for (const uint64_t group : request.remove_group_ids()) groups.erase(GroupId(group));
@@ -77,7 +69,7 @@ Refusal AccountOperations::change_account(const v1::ChangeAccount& request,
   if (request.has_advance_to_time()) {
     const UniverseTime time(request.advance_to_time());
     SUBSPACE_RETURN_IF_REFUSED(check_advance(player, *account, time));
-    advance_account(*account, time, receive_time, context_.now);
+    advance_account(player, time, receive_time);
   }
 
   change_restrictions(*account, request, context_.now);
@@ -90,6 +82,37 @@ Refusal AccountOperations::change_account(const v1::ChangeAccount& request,
   }
   *result.mutable_account() = describe_account(player, *account, context_.now);
   return std::nullopt;
+}
+
+// Of an erased account, only a ban or a mute that it still has can be changed.
+Refusal AccountOperations::change_erased_account(const v1::ChangeAccount& request,
+                                                 v1::OperatorResult& result) {
+  const PlayerId player(request.player_id());
+  Account* erased = players_.erased_accounts.find_mutable(player);
+  if (erased == nullptr || !(erased->is_banned || erased->is_muted) ||
+      !(request.has_is_banned() || request.has_is_muted()) || request.has_advance_to_time() ||
+      !request.add_group_ids().empty()) {
+    return make_unknown_player_error(player);
+  }
+  change_restrictions(*erased, request, context_.now);
+  *result.mutable_account() = describe_account(player, *erased, context_.now);
+  result.mutable_account()->clear_clock();
+  result.mutable_account()->clear_idle_ms();
+  return std::nullopt;
+}
+
+void AccountOperations::advance_account(PlayerId player, UniverseTime time,
+                                        ClusterTime receive_time) {
+  Account& account = players_.accounts.get_mutable(player);
+  const ClusterTime advance_time = std::min(receive_time, context_.now);
+  if (context_.rules_version >= 3 && account.clock.is_warping(context_.now) &&
+      time < account.clock.stop_time) {
+    clocks_.advance_offline_warp(player, time, advance_time);
+  } else {
+    account.clock = make_offline_clock(time, advance_time, account.stops_offline);
+  }
+  account.min_stamp = time;
+  account.was_advanced = true;
 }
 
 Refusal AccountOperations::check_advance(PlayerId player, const Account& account,
@@ -113,18 +136,29 @@ uint64_t AccountOperations::advance_idle_accounts(const v1::AdvanceIdleAccounts&
         return account.clock.get_time(context_.now) < time && players_.is_idle(player) &&
                context_.now - account.logout_time >= Milliseconds(request.min_idle_ms());
       });
-  for (const PlayerId player : players) {
-    advance_account(players_.accounts.get_mutable(player), time, receive_time, context_.now);
-  }
+  for (const PlayerId player : players) advance_account(player, time, receive_time);
   return players.size();
 }
 
 uint64_t AccountOperations::erase_account(PlayerId player) {
   if (players_.accounts.find(player) == nullptr) return 0;
   logins_.revoke_login(player);
+  if (context_.rules_version >= 3) {
+    copy_permanent_fields(players_.accounts.get(player),
+                          players_.erased_accounts.get_mutable(player));
+  }
   players_.accounts.erase(player);
   if (SessionState* session = players_.sessions.find_mutable(player)) session->past_clocks.clear();
   return 1;
+}
+
+bool AccountOperations::has_chat_of_ended_login(PlayerId player) const {
+  const SessionState* session = players_.sessions.find(player);
+  return session != nullptr &&
+         std::ranges::any_of(session->pending_requests, [&](const PendingRequest& pending) {
+           return pending.command.request.has_send_chat() &&
+                  !session->has_login(pending.first_login_id);
+         });
 }
 
 }  // namespace subspace

@@ -16,7 +16,7 @@ class Logins {
 
   Logins(const ShardContext& context, RecordSet& records, PlayerTables& players,
          PlayerClocks& clocks, const FloorPromise& floor, const ReferenceTime& reference,
-         Mailboxes& mailboxes);
+         Mailboxes& mailboxes, uint64_t epoch);
 
   void log_in(const Origin& origin, const LoginCommand& command);
   // Does nothing for an offline player.
@@ -28,12 +28,20 @@ class Logins {
 
  private:
   bool is_reconnection(const LoginCommand& command) const;
+  // Every login id of this epoch is above the result, and every one of another epoch at most it.
+  uint64_t get_epoch_base_id() const { return context_.rules_version >= 3 ? epoch_base_id_ : 0; }
+  uint64_t allocate_login_id();
+  // Whether `login_id` was allocated after the login that `command` continues, if it continues one.
+  bool is_after_previous_login(uint64_t login_id, const LoginCommand& command) const;
+  Refusal check_erasure(const LoginCommand& command) const;
   Refusal check_login(const Origin& origin, const LoginCommand& command, const Account& account,
                       const SessionState& session) const;
   Account& find_or_create_account(const LoginCommand& command);
-  void begin_connection(const Origin& origin, const LoginCommand& command, Account& account,
-                        SessionState& session);
-  void switch_client(Account& account, SessionState& session, uint64_t client_id) const;
+  Refusal begin_connection(const Origin& origin, const LoginCommand& command, Account& account,
+                           SessionState& session);
+  void switch_client(PlayerId player, Account& account, SessionState& session, uint64_t client_id);
+  void store_former_client(PlayerId player, const Account& account);
+  void erase_past_clients(PlayerId player, SessionState& session, bool only_expired);
   bool has_expired(ClusterTime end_time) const;
 
   const ShardContext& context_;
@@ -42,6 +50,7 @@ class Logins {
   const FloorPromise& floor_;
   const ReferenceTime& reference_;
   Mailboxes& mailboxes_;
+  const uint64_t epoch_base_id_;
   // Login ids are unique within the shard, so they also rise across the erasure of an account.
   RecordValue<uint64_t> last_login_id_;
 };

@@ -7,7 +7,11 @@ namespace subspace {
 void OperatorCommands::apply_command(const Origin& origin, const OperatorCommand& command) {
   const RequestKey key{PlayerId(), command.client_id, command.request_id};
   if (const std::optional<v1::Reply> outcome = outcomes_.find_outcome(key)) {
-    return context_.send_reply(origin, *outcome);
+    return send_outcome(origin, command, *outcome);
+  }
+  if (const Refusal expiry = outcomes_.check_not_expired(key);
+      expiry && context_.rules_version >= 3) {
+    return context_.send_reply(origin, make_error_reply(*expiry));
   }
   if (command.request.has_undock_vessel()) {
     return undocks_.start_undock(origin, key, command.request.undock_vessel());
@@ -25,7 +29,19 @@ void OperatorCommands::apply_command(const Origin& origin, const OperatorCommand
     reply = make_error_reply(*std::move(refusal));
   }
   outcomes_.record_outcome(key, reply);
-  context_.send_reply(origin, reply);
+  send_outcome(origin, command, reply);
+}
+
+// The other shards redact an erased player's chat after this reply, so they must have all of it.
+void OperatorCommands::send_outcome(const Origin& origin, const OperatorCommand& command,
+                                    const v1::Reply& outcome) const {
+  const PlayerId player(command.request.erase_account().player_id());
+  if (context_.rules_version >= 3 && accounts_.has_chat_of_ended_login(player)) {
+    return context_.send_reply(
+        origin, make_error_reply(make_error(v1::OUTCOME_UNKNOWN,
+                                            "chat of player_id {} awaits another shard", player)));
+  }
+  context_.send_reply(origin, outcome);
 }
 
 Refusal OperatorCommands::apply_request(const OperatorCommand& command,

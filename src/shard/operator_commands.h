@@ -28,6 +28,8 @@ class OperatorCommands {
   void apply_command(const Origin& origin, const OperatorCommand& command);
 
  private:
+  void send_outcome(const Origin& origin, const OperatorCommand& command,
+                    const v1::Reply& outcome) const;
   Refusal apply_request(const OperatorCommand& command, v1::OperatorResult& result);
 
   const ShardContext& context_;

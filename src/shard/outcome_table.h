@@ -18,6 +18,9 @@ class OutcomeTable {
   void rebuild_index();
 
   std::optional<v1::Reply> find_outcome(const RequestKey& key) const;
+  // OUTCOME_UNKNOWN if `key`, of the operator or of a player's current client, may have had an
+  // outcome that has expired.
+  Refusal check_not_expired(const RequestKey& key) const;
   // `key` has no outcome.
   void record_outcome(const RequestKey& key, const v1::Reply& reply);
   void erase_expired_outcomes();

@@ -71,6 +71,23 @@ void PlayerClocks::revoke_warp(PlayerId player) {
   apply_logout(player, session);
 }
 
+// The clock runs at 1x until the warp has caught up with it, so the warp ends when and where it was
+// to end. If that is never, a last millisecond of it remains, at which stops_offline takes effect.
+void PlayerClocks::advance_offline_warp(PlayerId player, UniverseTime time,
+                                        ClusterTime advance_time) {
+  Account& account = players_.accounts.get_mutable(player);
+  // A clock that stops offline is in no subspace, and its stop must not be overdue.
+  if (account.stops_offline) advance_time = context_.now;
+  Clock& warp = account.clock;
+  const Milliseconds gain =
+      std::max(get_subspace_time(warp.get_final_subspace(context_.now), advance_time) - time, 0ms);
+  const int64_t gain_per_ms = warp.rate - 1;
+  const Milliseconds duration = std::max((gain + Milliseconds(gain_per_ms - 1)) / gain_per_ms, 1ms);
+  warp.start_time = warp.stop_time - gain - duration;
+  warp.start_cluster_time = advance_time + (warp.start_time - time);
+  schedule_stop(player, account);
+}
+
 void PlayerClocks::schedule_stop(PlayerId player, const Account& account) {
   if (!account.is_online && account.stops_offline && account.clock.is_warping(context_.now)) {
     scheduled_stops_.emplace(account.clock.get_warp_end(), player);

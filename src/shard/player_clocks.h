@@ -28,6 +28,9 @@ class PlayerClocks {
   void apply_logout(PlayerId player, SessionState& session);
   // Stops any warp of an offline player, when apply_logout() can.
   void revoke_warp(PlayerId player);
+  // Moves an idle player's warp forward to `time` at `advance_time`. `time` is before its
+  // stop_time.
+  void advance_offline_warp(PlayerId player, UniverseTime time, ClusterTime advance_time);
   // Call before the commands of each entry. A clock that stops offline, but was in a warp at the
   // logout, stops at the warp's stop_time.
   void stop_offline_clocks();

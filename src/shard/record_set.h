@@ -37,6 +37,8 @@ enum class RecordKind : uint8_t {
   kEventSerial = 22,
   kBudgets = 23,
   kSettings = 24,
+  kFormerClients = 25,
+  kErasedAccount = 26,
 };
 
 // The in-memory records of one kind.

@@ -104,6 +104,7 @@ void RequestAdmission::admit_request(const Origin& origin, RequestCommand comman
   const bool is_update = command.request.has_update();
   if (is_update ? answer_update_retry(origin, *session, command.request.update().update_number())
                 : answer_request_retry(origin, *session, command.key)) {
+    if (command.request.has_logout()) scheduler_.repeat_logout(command.key, *session);
     return;
   }
   clocks_.extend_warp(player, players_.accounts.get(player), *session);
@@ -168,13 +169,9 @@ bool RequestAdmission::answer_request_retry(const Origin& origin, SessionState& 
   }
   const auto is_same_request = [&](const RequestCommand& command) { return command.key == key; };
   if (join_pending_request(context_, session, origin, is_same_request)) return true;
-  if (key.request_id > players_.accounts.get(key.player).highest_expired_request_id) return false;
-  context_.send_reply(origin, make_error_reply(make_error(
-                                  v1::OUTCOME_UNKNOWN,
-                                  "request_id {} is older than request_retention_ms {}, so its "
-                                  "outcome is no longer recorded",
-                                  key.request_id, context_.settings.request_retention_ms())));
-  return true;
+  const Refusal expiry = outcomes_.check_not_expired(key);
+  if (expiry) context_.send_reply(origin, make_error_reply(*expiry));
+  return expiry.has_value();
 }
 
 Refusal RequestAdmission::check_rate(SessionState& session, bool is_update) const {

@@ -33,6 +33,10 @@ bool has_queued_requests(const SessionState& session) {
   return !std::ranges::all_of(session.pending_requests, &PendingRequest::is_in_flight);
 }
 
+v1::Error make_logout_error() {
+  return make_error(v1::LOGIN_REPLACED, "the client has logged out");
+}
+
 }  // namespace
 
 RequestScheduler::RequestScheduler(const ShardContext& context, PlayerTables& players,
@@ -71,6 +75,19 @@ void RequestScheduler::submit_request(const Origin& origin, RequestCommand comma
        .arrival_time = context_.now,
        .earliest_stamp = clocks_.get_earliest_stamp(players_.accounts.get(player), &session)});
   start_queued_requests(player, session);
+}
+
+void RequestScheduler::repeat_logout(const RequestKey& key, SessionState& session) {
+  if (context_.rules_version < 3) return;
+  for (PendingRequest& pending : session.pending_requests) {
+    if (pending.command.key == key && pending.command.request.has_logout()) {
+      pending.first_login_id = session.login->first_login_id;
+    }
+  }
+  if (const std::optional<v1::Reply> outcome = outcomes_.find_outcome(key);
+      outcome && !outcome->has_error()) {
+    logins_.end_login(key.player, make_logout_error());
+  }
 }
 
 Refusal RequestScheduler::check_pending_limits(const SessionState& session) const {
@@ -196,7 +213,7 @@ RequestScheduler::PendingIterator RequestScheduler::finish_request(SessionState&
                           session.has_login(pending->first_login_id);
   const auto next = session.pending_requests.erase(pending);
   if (ends_login) {
-    logins_.end_login(player, make_error(v1::LOGIN_REPLACED, "the client has logged out"));
+    logins_.end_login(player, make_logout_error());
   } else if (!session.login) {
     clocks_.apply_logout(player, session);
   }

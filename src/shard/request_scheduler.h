@@ -23,6 +23,9 @@ class RequestScheduler {
 
   // `command` is new. If it carries a refusal, that is its outcome.
   void submit_request(const Origin& origin, RequestCommand command, SessionState& session);
+  // Call after answering the retry of a Logout. Its client may have begun another login in order to
+  // send it, which has to end too.
+  void repeat_logout(const RequestKey& key, SessionState& session);
 
   void accept_host_reading(const HostReadingCommand& command);
   void accept_answer(Answer answer);

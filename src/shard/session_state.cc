@@ -21,7 +21,18 @@ bool PlayerTables::is_idle(PlayerId player) const {
 }
 
 PlayerTables::PlayerTables(RecordSet& records)
-    : accounts(records, RecordKind::kAccount), sessions(records, RecordKind::kSession) {}
+    : accounts(records, RecordKind::kAccount),
+      sessions(records, RecordKind::kSession),
+      erased_accounts(records, RecordKind::kErasedAccount),
+      former_clients(records) {}
+
+Account& PlayerTables::create_account(PlayerId player, Account account) {
+  if (const Account* erased = erased_accounts.find(player)) {
+    copy_permanent_fields(*erased, account);
+    erased_accounts.erase(player);
+  }
+  return accounts.get_mutable(player) = std::move(account);
+}
 
 // Each pass follows one pointer of every player, so that the cache misses of a pass overlap.
 void PlayerTables::prefetch_players(std::span<const PlayerId> players) const {

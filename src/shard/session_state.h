@@ -8,6 +8,7 @@
 
 #include "shard/account.h"
 #include "shard/command.h"
+#include "shard/former_clients.h"
 #include "shard/rate_limiter.h"
 #include "shard/record_map.h"
 #include "shard/update_window.h"
@@ -95,11 +96,16 @@ struct PlayerTables {
   bool has_connection(PlayerId player, uint64_t login_id) const;
   // True if the player is offline and has no pending request.
   bool is_idle(PlayerId player) const;
+  // `player` has no account. The new one inherits what erased_accounts holds for it.
+  Account& create_account(PlayerId player, Account account);
   // Loads into the CPU cache what the updates of `players` read.
   void prefetch_players(std::span<const PlayerId> players) const;
 
   RecordMap<PlayerId, Account> accounts;
   RecordMap<PlayerId, SessionState> sessions;
+  // Of players without an account: only the fields of copy_permanent_fields().
+  RecordMap<PlayerId, Account> erased_accounts;
+  FormerClients former_clients;
 };
 
 }  // namespace subspace

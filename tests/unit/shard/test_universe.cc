@@ -16,7 +16,7 @@ TestReplica::TestReplica(Simulation& simulation, std::string name, ShardId shard
 void TestReplica::load(ShardId shard, ClusterTime time) {
   shard_.reset();
   shard_ = Shard::load(shard, settings_, history_.get_solar_system(), history_.get_options(),
-                       get_store())
+                       get_store(), epoch_)
                .value();
   shard_->start(history_, time);
 }

@@ -25,12 +25,15 @@ class TestReplica {
   void write_checkpoint();
   // Checkpoints, and replaces the state machine with one loaded from the store.
   void reload();
+  // Takes effect at the next reload(), which then acts as a restore from a backup.
+  void set_epoch(uint64_t epoch) { epoch_ = epoch; }
   std::map<std::string, std::string> read_table(Table table);
 
  private:
   void load(ShardId shard, ClusterTime time);
 
   const v1::Settings& settings_;
+  uint64_t epoch_ = 0;
   SimulatedMachine machine_;
   History history_;
   std::unique_ptr<Shard> shard_;
