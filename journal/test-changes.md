@@ -394,3 +394,13 @@ It covers the tests, the checker and the scenarios from 9c73eb4 to d6bc531, and 
 | New draws: slow client streams, accounts near the floor, five gateways, large scenes, the cap on landings | Stricter, with no check or timeout changed. Small clusters without a gateway-only node fall from 50% to 40%. |
 | `aged` sets `storage.memory_mib` to 16 | Accepted. Its memory ratio now omits the growth of the cache, and is not that of the default configuration. |
 | `training` has eight nodes and two kills | Accepted. It only produces a compiler profile. |
+
+## Paying with another player's cargo
+
+See [the bug](bug-public-station-can-be-emptied.md).
+
+| change | why |
+|---|---|
+| The visitors of `PairWriteTest` and `LateRetryTest` list the actor in their trading grant. | They relied on the bug. No assertion changed. |
+| The simulator chooses a trade's visitor first, and in 70% of the trades one of the player's own. | With any neighbour as the visitor, nearly all trades would now be refused. The other 30% test the refusal. |
+| The checker requires the new right on a trade's visitor, and an offer to the actor no longer excuses that side. | Stricter. |

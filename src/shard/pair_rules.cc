@@ -124,8 +124,9 @@ Refusal check_visitor(const WriteContext& write, const VesselSnapshot& visitor,
   const NamedVessels named = get_named_vessels(request);
   SUBSPACE_RETURN_IF_REFUSED(check_history(write, visitor, named.vessel.expected_sequence));
   if (!request.has_undock()) {
+    const Right paying = write.rules_version >= 3 ? Right::kPaying : Right::kTrading;
     return check_right(write.actor, visitor.id, visitor.head->attributes->decode(),
-                       request.has_dock() ? Right::kPiloting : Right::kTrading);
+                       request.has_dock() ? Right::kPiloting : paying);
   }
   if (visitor.head->attributes->get_host() == named.host.id) return std::nullopt;
   return refuse_vessel(visitor.id, v1::NOT_DOCKED, "not docked to host_id {}", named.host.id);

@@ -13,14 +13,17 @@ Refusal add_current_version(const Version& head, Refusal refusal) {
   return refusal;
 }
 
-bool is_granted(const Actor& actor, const v1::Grant& grant) {
+bool is_listed(const Actor& actor, const v1::Grant& grant) {
   const auto is_actor = [&](uint64_t player) { return player == actor.player.value; };
   const auto has_actor = [&](uint64_t group) {
     return std::ranges::binary_search(actor.groups, GroupId(group));
   };
-  return grant.everyone() ||
-         std::any_of(grant.player_ids().begin(), grant.player_ids().end(), is_actor) ||
+  return std::any_of(grant.player_ids().begin(), grant.player_ids().end(), is_actor) ||
          std::any_of(grant.group_ids().begin(), grant.group_ids().end(), has_actor);
+}
+
+bool is_granted(const Actor& actor, const v1::Grant& grant) {
+  return grant.everyone() || is_listed(actor, grant);
 }
 
 Refusal check_pilot_subspace(const WriteContext& write, const VesselSnapshot& vessel) {
@@ -76,6 +79,11 @@ bool has_right(const Actor& actor, const v1::VesselAttributes& attributes, Right
       return is_granted(actor, attributes.access().docking());
     case Right::kTrading:
       return is_granted(actor, attributes.access().trading());
+    // The other vessel's owner sets the terms and may be the actor, so whoever pays with a cargo
+    // can take it. A grant that only opens the vessel's own offers must not allow that.
+    case Right::kPaying:
+      return is_granted(actor, attributes.access().piloting()) &&
+             is_listed(actor, attributes.access().trading());
     case Right::kOwnership:
       break;
   }
@@ -85,6 +93,12 @@ bool has_right(const Actor& actor, const v1::VesselAttributes& attributes, Right
 Refusal check_right(const Actor& actor, VesselId vessel, const v1::VesselAttributes& attributes,
                     Right right) {
   if (has_right(actor, attributes, right)) return std::nullopt;
+  if (right == Right::kPaying) {
+    return refuse_vessel(vessel, v1::PERMISSION_DENIED,
+                         "player_id {} needs the piloting right, and an entry in player_ids or "
+                         "group_ids of the trading grant, to pay with the cargo",
+                         actor.player);
+  }
   constexpr std::array kNames = {"ownership", "piloting", "docking", "trading"};
   return refuse_vessel(vessel, v1::PERMISSION_DENIED, "player_id {} lacks the {} right",
                        actor.player, kNames[static_cast<size_t>(right)]);

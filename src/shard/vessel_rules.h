@@ -75,7 +75,7 @@ struct WriteContext {
   uint8_t rules_version = kShardFormatVersion;
 };
 
-enum class Right { kOwnership, kPiloting, kDocking, kTrading };
+enum class Right { kOwnership, kPiloting, kDocking, kTrading, kPaying };
 
 // Sets `vessel` as the cause of `refusal`, if there is one.
 Refusal attribute_refusal(VesselId vessel, Refusal refusal);

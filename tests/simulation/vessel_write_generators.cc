@@ -158,10 +158,15 @@ v1::Request generate_set_offers(const RequestSource& source) {
 }
 
 v1::Request generate_trade(const RequestSource& source) {
-  const Vessel& host = source.world.choose_vessel(
-      [](const Vessel& vessel) { return !vessel.attributes.offers().empty(); });
+  // Few policies let a player pay with another player's cargo.
+  const Vessel& visitor =
+      source.random.generate_bool(0.7) ? choose_owned_vessel(source) : source.world.choose_vessel();
+  const Vessel& host = source.world.choose_vessel([&](const Vessel& vessel) {
+    return !vessel.attributes.offers().empty() && vessel.site_index == visitor.site_index &&
+           vessel.id != visitor.id;
+  });
   if (host.attributes.offers().empty()) return generate_set_offers(source);
-  auto trade = make_pair_write<v1::Trade>(source, choose_neighbor(source, host), host);
+  auto trade = make_pair_write<v1::Trade>(source, visitor, host);
   *trade.mutable_offer() = source.random.choose_element(host.attributes.offers());
   trade.set_lot_count(trade.offer().is_standing() ? choose_value(source.random, {1, 1, 2, 6}) : 1);
   return make_request(trade);

@@ -7,12 +7,23 @@ namespace subspace::checker {
 namespace {
 
 // A player counts as a member of every group that an operator ever asked to add them to.
-bool is_granted(const Run& run, const v1::Grant& grant, uint64_t player_id) {
-  return grant.everyone() || std::ranges::count(grant.player_ids(), player_id) > 0 ||
+bool is_listed(const Run& run, const v1::Grant& grant, uint64_t player_id) {
+  return std::ranges::count(grant.player_ids(), player_id) > 0 ||
          std::ranges::any_of(grant.group_ids(), [&](uint64_t group_id) {
            return !run.options.is_record_complete ||
                   run.group_memberships.contains({player_id, group_id});
          });
+}
+
+bool is_granted(const Run& run, const v1::Grant& grant, uint64_t player_id) {
+  return grant.everyone() || is_listed(run, grant, player_id);
+}
+
+// A trade without a reply may have been matched to a request with the two vessels swapped.
+bool is_trade_visitor(const Version& version, const v1::VesselAttributes& before) {
+  if (!version.write->is_acknowledged()) return before.offers().empty();
+  return static_cast<const SentRequest*>(version.write)->content.trade().visitor_id() ==
+         version.vessel_id;
 }
 
 bool has_access(const Run& run, const Version& version, const v1::VesselAttributes& before) {
@@ -28,6 +39,10 @@ bool has_access(const Run& run, const Version& version, const v1::VesselAttribut
     case v1::WRITE_KIND_DOCK:
       return is_granted(run, version.host_id != 0 ? access.piloting() : access.docking(), actor_id);
     case v1::WRITE_KIND_TRADE:
+      if (is_trade_visitor(version, before)) {
+        return is_granted(run, access.piloting(), actor_id) &&
+               is_listed(run, access.trading(), actor_id);
+      }
       return is_granted(run, access.trading(), actor_id) ||
              std::ranges::count(before.offers(), actor_id, &v1::Offer::player_id) > 0;
     // The right to undock may come from the other vessel.

@@ -1,3 +1,5 @@
+#include <span>
+
 #include "checker_fixture.h"
 
 namespace subspace::checker {
@@ -253,6 +255,24 @@ TEST_P(CheckerTest, TradeMatchesOffer) {
   expect_violations({"write-rules"},
                     {get_launch(), host, make_paired_version(7, 8, "TRADE", "", 12),
                      make_paired_version(8, 7, "TRADE", "", 8)});
+}
+
+TEST_P(CheckerTest, PayingWithAnotherPlayersCargoNeedsMoreThanAPublicGrant) {
+  TestVersion visitor = get_launch();
+  visitor.attributes = fmt::format("access {{ piloting {{ everyone: true }} trading {{ {} }} }}",
+                                   is_faulty() ? "everyone: true" : "player_ids: 2");
+  TestVersion host = launch_vessel(8, 0);
+  const std::string host_access = "access { trading { everyone: true } }";
+  host.attributes = host_access + "offers { takes { good_id: 1 quantity: 2 } }";
+  log_in(2, 2000);
+  call(2,
+       "trade { visitor_id: 7 host_id: 8 lot_count: 1 offer { takes { good_id: 1 quantity: 2 } } }",
+       kPairedWriteResult);
+  std::vector versions = {visitor, host, make_paired_version(7, 8, "TRADE", visitor.attributes, 8),
+                          make_paired_version(8, 7, "TRADE", host_access, 12)};
+  for (TestVersion& trade : std::span(versions).last(2))
+    trade.event.replace(trade.event.find("actor_id: 1"), 11, "actor_id: 2");
+  expect_violations({"write-rules"}, versions);
 }
 
 TEST_P(CheckerTest, DockIsRefusedDuringWarp) {

@@ -186,7 +186,9 @@ class PairWriteTest : public TestUniverse,
   VesselId launch_visitor() {
     return launch_unpiloted(
         visitor_owner_,
-        fmt::format("{} port_count: 1 cargo < good_id: 2 quantity: 5 >", kOpenAccess));
+        fmt::format("access < piloting < everyone: true > docking < everyone: true > trading < "
+                    "player_ids: {} > > port_count: 1 cargo < good_id: 2 quantity: 5 >",
+                    actor_.id));
   }
   VesselId launch_host() {
     return launch_unpiloted(host_owner_,
