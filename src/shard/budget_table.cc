@@ -7,6 +7,7 @@ namespace {
 
 // Logins that a client abandons must not lock its account out for long.
 constexpr Milliseconds kMaxLoginOverdraft = 2s;
+constexpr size_t kNewChannelBytes = size_t{64} << 10;
 
 }  // namespace
 
@@ -20,6 +21,13 @@ void BudgetTable::charge_login(PlayerId player) {
   ClusterTime& full_time = states_.get_mutable(player)[kCpuBudget];
   if (full_time - context_.now > kBudgetBursts[kCpuBudget] + kMaxLoginOverdraft) return;
   full_time = std::max(full_time, context_.now) + kMaxUnreportedDebt;
+}
+
+void BudgetTable::charge_new_channel(PlayerId player) {
+  const uint64_t debt_ms =
+      kNewChannelBytes * Milliseconds(1h).count() / context_.settings.max_stored_bytes_per_hour();
+  ClusterTime& full_time = states_.get_mutable(player)[kStorageBudget];
+  full_time = std::max(full_time, context_.now) + Milliseconds(debt_ms);
 }
 
 void BudgetTable::merge_state(PlayerId player, const BudgetState& reported) {

@@ -15,6 +15,8 @@ class BudgetTable {
   BudgetState get_state(PlayerId player) const;
 
   void charge_login(PlayerId player);
+  // The gateway charges it too, but only if the reply reaches the connection.
+  void charge_new_channel(PlayerId player);
   // Keeps the later time of each bucket, so reports may be repeated and reordered.
   void merge_state(PlayerId player, const BudgetState& reported);
   void erase_full_budgets();

@@ -39,6 +39,10 @@ void ChatService::accept_request(const ChatRequest& message) {
     reply = make_error_reply(*std::move(refusal));
   } else {
     reply.mutable_chat()->set_sequence(append_message(message.request, sender));
+    if (context_.rules_version >= 3 && message.request.channel().has_name() &&
+        reply.chat().sequence() == 1) {
+      mailboxes_.send(context_.get_shard(get_slot(sender)), ChannelCharge{sender});
+    }
   }
   mailboxes_.send_answer(message.address, std::move(reply));
 }

@@ -16,6 +16,15 @@ std::optional<SubspaceId> find_ceiling(const EventsByName& events, SubspaceId su
   return ceiling;
 }
 
+// Whether the warp's granted part reaches a ceiling that was ahead of it when both existed.
+bool reaches_ceiling(const EventsByName& events, const Clock& warp, SubspaceId final_subspace) {
+  return std::ranges::any_of(events, [&](const auto& entry) {
+    const Event& event = entry.second;
+    return event.is_ceiling && event.subspace <= final_subspace &&
+           event.subspace >= warp.get_subspace(event.set_time);
+  });
+}
+
 // Shortens the warp, if necessary, so that it ends exactly in subspace `ceiling`.
 void limit_warp(Clock& warp, SubspaceId ceiling, ClusterTime now) {
   if (warp.get_final_subspace(now) <= ceiling) return;
@@ -88,6 +97,7 @@ void ClockRules::extend_warp(Clock& clock) const {
   const SubspaceId final_subspace = clock.get_final_subspace(now);
   const std::optional<SubspaceId> ceiling = find_ceiling(events, final_subspace);
   if (ceiling == final_subspace) return;
+  if (rules_version >= 3 && reaches_ceiling(events, clock, final_subspace)) return;
   clock.stop_time = get_open_ended_stop_time(clock, settings, now);
   if (ceiling) limit_warp(clock, *ceiling, now);
 }

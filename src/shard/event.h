@@ -4,6 +4,7 @@
 #include <string>
 
 #include "common/ids.h"
+#include "common/time.h"
 #include "shard/format_version.h"
 
 namespace subspace {
@@ -16,6 +17,9 @@ struct Event {
   bool is_ceiling = false;
   FieldsSince<2> since_version_2;
   bool is_reference = false;
+  FieldsSince<3> since_version_3;
+  // The log time at which this shard set it.
+  ClusterTime set_time;
 };
 
 using EventsByName = std::map<std::string, Event>;

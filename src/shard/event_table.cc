@@ -20,9 +20,11 @@ Refusal EventTable::set_event(const v1::SetEvent& request, ClusterTime receive_t
     if (request.is_reference()) {
       for (auto& [name, event] : events) event.is_reference = false;
     }
-    events[request.name()] = {.subspace = subspace,
-                              .is_ceiling = request.is_ceiling(),
-                              .is_reference = request.is_reference()};
+    events[request.name()] = {
+        .subspace = subspace,
+        .is_ceiling = request.is_ceiling(),
+        .is_reference = request.is_reference(),
+        .set_time = context_.rules_version >= 3 ? context_.now : ClusterTime()};
     v1::Subspace& entry = *result.mutable_subspaces()->add_subspaces();
     entry.set_subspace_id(subspace.value);
     entry.set_time(get_subspace_time(subspace, context_.now).value);

@@ -3,6 +3,7 @@
 #include <optional>
 #include <variant>
 
+#include "shard/command.h"
 #include "shard/host_reading.h"
 #include "shard/vessel_rules.h"
 #include "subspace/v1/request.pb.h"
@@ -115,9 +116,21 @@ struct DetachNotice {
   Answer answer;
 };
 
+// From shard 0, which orders all changes of events, to each other shard.
+struct EventChange {
+  RequestKey key;
+  // Has no `time`.
+  v1::SetEvent request;
+};
+
+// From a new public channel's shard to that of its first sender.
+struct ChannelCharge {
+  PlayerId sender;
+};
+
 using MailboxMessage =
     std::variant<VesselRequest, DecisionRequest, Decision, Answer, PilotClockChange, PilotLogout,
                  PilotConfirmation, QuotaRefund, ChatRequest, CarrierQuery, OwnerClockQuery,
-                 OwnerClockAnswer, DetachNotice>;
+                 OwnerClockAnswer, DetachNotice, EventChange, ChannelCharge>;
 
 }  // namespace subspace

@@ -20,7 +20,7 @@ namespace subspace {
 //   see get_changed_vessel()       the vessel's                            versions (the new one)
 //   undock_vessel                  that of player zero
 //   announce                       the channel's, which is set             chat
-//   set_event                      all; gateways list those of shard 0     subspaces
+//   set_event                      0, then all, which await its message    subspaces
 //   change_account                 the player's                            account
 //   advance_idle_accounts          all                                     account_count
 //   erase_account                  all                                     account_count

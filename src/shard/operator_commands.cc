@@ -23,13 +23,49 @@ void OperatorCommands::apply_command(const Origin& origin, const OperatorCommand
         origin, make_error_reply(*refuse_vessel(vessel, v1::OUTCOME_UNKNOWN,
                                                 "a two-vessel write is in progress")));
   }
+  const bool orders_events =
+      context_.rules_version >= 3 && command.request.has_set_event() && !command.refusal;
+  if (const Refusal delay = orders_events ? check_event_order() : Refusal()) {
+    return context_.send_reply(
+        origin, make_error_reply(make_error(v1::OUTCOME_UNKNOWN, "{}", delay->message())));
+  }
 
   v1::Reply reply;
   if (Refusal refusal = apply_request(command, *reply.mutable_operator_result())) {
     reply = make_error_reply(*std::move(refusal));
+  } else if (orders_events) {
+    send_event_change(key, command.request.set_event());
   }
   outcomes_.record_outcome(key, reply);
   send_outcome(origin, command, reply);
+}
+
+Refusal OperatorCommands::check_event_order() const {
+  if (context_.shard != ShardId()) {
+    return make_error(v1::UNAVAILABLE, "shard {} awaits the event from shard 0", context_.shard);
+  }
+  for (uint32_t index = 1; index < context_.settings.shard_count(); ++index) {
+    SUBSPACE_RETURN_IF_REFUSED(mailboxes_.check_capacity(ShardId(index)));
+  }
+  return std::nullopt;
+}
+
+void OperatorCommands::send_event_change(const RequestKey& key, v1::SetEvent request) {
+  if (request.has_time())
+    request.set_subspace_id(events_.get_events().at(request.name()).subspace.value);
+  for (uint32_t index = 1; index < context_.settings.shard_count(); ++index) {
+    mailboxes_.send(ShardId(index), EventChange{key, request});
+  }
+}
+
+// The gateway's command finds this outcome.
+void OperatorCommands::accept_event_change(const EventChange& change) {
+  v1::Reply reply;
+  if (Refusal refusal =
+          events_.set_event(change.request, context_.now, *reply.mutable_operator_result())) {
+    reply = make_error_reply(*std::move(refusal));
+  }
+  outcomes_.record_outcome(change.key, reply);
 }
 
 // The other shards redact an erased player's chat after this reply, so they must have all of it.

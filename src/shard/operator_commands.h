@@ -15,7 +15,8 @@ class OperatorCommands {
  public:
   OperatorCommands(const ShardContext& context, OutcomeTable& outcomes, AccountOperations accounts,
                    VesselOperations vessels, OperatorUndocks& undocks,
-                   const PairWrites& pair_writes, EventTable& events, ChatService& chat)
+                   const PairWrites& pair_writes, EventTable& events, ChatService& chat,
+                   Mailboxes& mailboxes)
       : context_(context),
         outcomes_(outcomes),
         accounts_(accounts),
@@ -23,11 +24,16 @@ class OperatorCommands {
         undocks_(undocks),
         pair_writes_(pair_writes),
         events_(events),
-        chat_(chat) {}
+        chat_(chat),
+        mailboxes_(mailboxes) {}
 
   void apply_command(const Origin& origin, const OperatorCommand& command);
+  void accept_event_change(const EventChange& change);
 
  private:
+  // Why this shard cannot decide a SetEvent now.
+  Refusal check_event_order() const;
+  void send_event_change(const RequestKey& key, v1::SetEvent request);
   void send_outcome(const Origin& origin, const OperatorCommand& command,
                     const v1::Reply& outcome) const;
   Refusal apply_request(const OperatorCommand& command, v1::OperatorResult& result);
@@ -40,6 +46,7 @@ class OperatorCommands {
   const PairWrites& pair_writes_;
   EventTable& events_;
   ChatService& chat_;
+  Mailboxes& mailboxes_;
 };
 
 }  // namespace subspace

@@ -62,7 +62,7 @@ Shard::Shard(ShardId shard, const v1::Settings& settings, uint64_t epoch,
       operator_commands_(context_, outcomes_,
                          {context_, players_, clocks_, logins_, floor_promise_},
                          {context_, vessel_table_, controls_, mailboxes_}, operator_undocks_,
-                         pair_writes_, events_, chat_) {}
+                         pair_writes_, events_, chat_, mailboxes_) {}
 
 Shard::~Shard() = default;
 
@@ -217,6 +217,8 @@ void Shard::apply_received_messages() {
           refund_vessel(*account, refund.removal_stamp, context_.now);
         }
       },
+      [&](EventChange& change) { operator_commands_.accept_event_change(change); },
+      [&](ChannelCharge& charge) { budgets_.charge_new_channel(charge.sender); },
       [&](ChatRequest& request) { chat_.accept_request(request); }};
   while (std::optional<MailboxMessage> message = mailboxes_.take_received_message()) {
     std::visit(handlers, *message);
