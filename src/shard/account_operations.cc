@@ -76,6 +76,7 @@ Refusal AccountOperations::change_account(const v1::ChangeAccount& request,
   if (request.kick() || request.is_banned()) logins_.revoke_login(player);
   if (groups != account->get_lists().groups) {
     account->get_mutable_lists().groups = std::move(groups);
+    if (!request.remove_group_ids().empty()) logins_.revoke_group_controls(player);
     if (context_.listener != nullptr && account->is_online) {
       context_.listener->on_account_changed(*players_.sessions.get(player).login, *account);
     }

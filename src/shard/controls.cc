@@ -16,6 +16,10 @@ const Clock& Controls::get_pilot_clock(PlayerId pilot) const { return pilots_.ge
 
 bool Controls::has_controls(PlayerId player) const { return pilots_.find(player) != nullptr; }
 
+std::set<VesselId> Controls::list_vessels(PlayerId pilot) const {
+  return has_controls(pilot) ? pilots_.get(pilot).vessels : std::set<VesselId>();
+}
+
 void Controls::grant_control(VesselId vessel, const Actor& actor) {
   Control& control = controls_.get_mutable(vessel);
   control = {actor.player, std::max(control.first_login_id, actor.first_login_id)};
@@ -35,8 +39,7 @@ void Controls::release_control(VesselId vessel) {
 }
 
 void Controls::release_login(PlayerId player, uint64_t first_login_id) {
-  if (!has_controls(player)) return;
-  for (const VesselId vessel : std::set<VesselId>(pilots_.get(player).vessels)) {
+  for (const VesselId vessel : list_vessels(player)) {
     if (controls_.get(vessel).first_login_id <= first_login_id) release_control(vessel);
   }
 }

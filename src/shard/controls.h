@@ -18,6 +18,7 @@ class Controls {
   void prefetch_control(VesselId vessel) const;
   const Clock& get_pilot_clock(PlayerId pilot) const;
   bool has_controls(PlayerId player) const;
+  std::set<VesselId> list_vessels(PlayerId pilot) const;
   size_t get_piloted_vessel_count() const { return controls_.get_size(); }
 
   // `vessel` has no other pilot.

@@ -19,6 +19,10 @@ std::optional<LeadOrigin> find_lead_origin(const WriteContext& write, const Vess
   }
   if (const PlayerId owner(attributes.owner_id()); owner != PlayerId()) {
     const OwnerClock* fresh = write.actor.find_owner_clock(owner);
+    // A clock that stops leaves its subspace, so only its time is a lower bound.
+    if (fresh == nullptr && write.rules_version >= 3) {
+      return LeadOrigin{get_subspace_at(vessel.observed_owner_time, write.now)};
+    }
     if (fresh == nullptr) {
       return LeadOrigin{recorded.value_or(get_subspace_at(UniverseTime(), write.now))};
     }

@@ -2,7 +2,7 @@
 
 #include "shard/vessel_rules.h"
 
-// A vessel's shard knows the subspace in which it last observed the owner. That suffices to accept
+// A vessel's shard knows the time at which it last observed the owner. That suffices to accept
 // a write; before it refuses one, it reads the owner's clock and decides again.
 
 namespace subspace {

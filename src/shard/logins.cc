@@ -226,6 +226,15 @@ void Logins::revoke_login(PlayerId player) {
   account.client_id = 0;
 }
 
+void Logins::revoke_group_controls(PlayerId player) {
+  const Account& account = players_.accounts.get(player);
+  if (context_.rules_version < 3 || !account.is_online) return;
+  const std::set<GroupId>& groups = account.get_lists().groups;
+  for (const ShardId shard : players_.sessions.get(player).login->control_shards) {
+    mailboxes_.send(shard, PilotGroupsChange{player, {groups.begin(), groups.end()}});
+  }
+}
+
 void Logins::erase_expired_sessions() {
   const auto is_expired = [&](PlayerId player, const SessionState& session) {
     if (session.login || !session.pending_requests.empty()) return false;

@@ -23,6 +23,8 @@ class Logins {
   void end_login(PlayerId player, const v1::Error& reason);
   // Also ends any warp, and refuses the client's automatic reconnection.
   void revoke_login(PlayerId player);
+  // Ends the controls for which the player's current groups no longer give them the right.
+  void revoke_group_controls(PlayerId player);
 
   void erase_expired_sessions();
 

@@ -128,9 +128,16 @@ struct ChannelCharge {
   PlayerId sender;
 };
 
+// From a pilot's shard to those of the vessels, when the pilot has left a group.
+struct PilotGroupsChange {
+  PlayerId pilot;
+  // Those that remain, sorted.
+  std::vector<GroupId> groups;
+};
+
 using MailboxMessage =
     std::variant<VesselRequest, DecisionRequest, Decision, Answer, PilotClockChange, PilotLogout,
                  PilotConfirmation, QuotaRefund, ChatRequest, CarrierQuery, OwnerClockQuery,
-                 OwnerClockAnswer, DetachNotice, EventChange, ChannelCharge>;
+                 OwnerClockAnswer, DetachNotice, EventChange, ChannelCharge, PilotGroupsChange>;
 
 }  // namespace subspace

@@ -1,5 +1,6 @@
 #include "shard/pair_writes.h"
 
+#include <algorithm>
 #include <span>
 
 #include "common/path_counter.h"
@@ -165,6 +166,20 @@ void PairWrites::hold_request(VesselId vessel, VesselRequest message) {
       refuse_vessel(vessel, v1::UNAVAILABLE, "the limit of {} requests await a two-vessel write",
                     kMaxHeldRequestCount);
   mailboxes_.send_answer(message.get_reply_address(), make_error_reply(*refusal));
+}
+
+void PairWrites::set_held_groups(PlayerId player, const std::vector<GroupId>& groups) {
+  const auto is_from_player = [&](const VesselRequest& held) {
+    return held.actor.player == player;
+  };
+  const auto holds_request = [&](VesselId, const Intent& intent) {
+    return std::ranges::any_of(intent.held_requests, is_from_player);
+  };
+  for (const VesselId vessel : intents_.select_keys(holds_request)) {
+    for (VesselRequest& held : intents_.get_mutable(vessel).held_requests) {
+      if (is_from_player(held)) held.actor.groups = groups;
+    }
+  }
 }
 
 }  // namespace subspace

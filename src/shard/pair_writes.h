@@ -37,6 +37,8 @@ class PairWrites {
   bool has_intent(VesselId vessel) const;
   // `vessel` holds an intent.
   void hold_request(VesselId vessel, VesselRequest message);
+  // The requests of `player` that are held now will be decided with `groups`.
+  void set_held_groups(PlayerId player, const std::vector<GroupId>& groups);
 
   size_t get_intent_count() const { return intents_.get_size(); }
   // As ReadableShard::get_resolved_time().

@@ -39,6 +39,7 @@ enum class RecordKind : uint8_t {
   kSettings = 24,
   kFormerClients = 25,
   kErasedAccount = 26,
+  kOwnerTimes = 27,
 };
 
 // The in-memory records of one kind.

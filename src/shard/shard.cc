@@ -210,6 +210,7 @@ void Shard::apply_received_messages() {
         scheduler_.accept_answer(std::move(answer));
       },
       [&](PilotClockChange& change) { vessels_.accept_clock_change(change); },
+      [&](PilotGroupsChange& change) { vessels_.accept_groups_change(change); },
       [&](PilotLogout& logout) { vessels_.accept_logout(logout); },
       [&](PilotConfirmation& confirmation) { scheduler_.accept_confirmation(confirmation); },
       [&](QuotaRefund& refund) {

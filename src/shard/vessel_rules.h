@@ -58,6 +58,10 @@ struct VesselSnapshot {
   std::optional<SubspaceId> owner_update_subspace;
   FieldsSince<2> since_version_2;
   std::vector<DetachedVisitor> detached_visitors;
+  FieldsSince<3> since_version_3;
+  // The owner's time when their clock was last read for this vessel; zero if it never was, or if
+  // the actor is the owner.
+  UniverseTime observed_owner_time;
 };
 
 // One write, at the log time of the shard that decides it.

@@ -65,8 +65,7 @@ void VesselService::accept_decision(Decision decision) {
 void VesselService::accept_owner_clock(OwnerClockAnswer answer) {
   OwnerClockQuery& query = answer.query;
   if (answer.clock) {
-    vessels_.record_owner_subspace(query.vessel, query.owner,
-                                   answer.clock->get_subspace(answer.read_time));
+    vessels_.record_owner_clock(query.vessel, query.owner, *answer.clock, answer.read_time);
   }
   const OwnerClock owner_clock{query.owner, answer.clock};
   if (query.pair_write) {
@@ -99,7 +98,8 @@ Refusal VesselService::apply_request(const Actor& actor, const v1::Request& requ
     return std::nullopt;
   }
   if (request.has_release_control()) {
-    SUBSPACE_RETURN_IF_REFUSED(check_release_control(write, vessel));
+    SUBSPACE_RETURN_IF_REFUSED(
+        check_release_control(write, vessel, vessels_.find_ownership_stamp(vessel.id)));
     controls_.release_control(vessel.id);
     return std::nullopt;
   }
@@ -159,6 +159,16 @@ Refusal VesselService::apply_event(const WriteContext& write, const VesselSnapsh
 void VesselService::accept_clock_change(const PilotClockChange& message) {
   controls_.set_pilot_clock(message.address.player, message.clock);
   send_confirmation(message.address);
+}
+
+void VesselService::accept_groups_change(const PilotGroupsChange& message) {
+  pair_writes_.set_held_groups(message.pilot, message.groups);
+  const Actor pilot{.player = message.pilot, .groups = message.groups};
+  for (const VesselId vessel : controls_.list_vessels(message.pilot)) {
+    if (!has_right(pilot, vessels_.borrow_head(vessel)->attributes->decode(), Right::kPiloting)) {
+      controls_.release_control(vessel);
+    }
+  }
 }
 
 void VesselService::accept_logout(const PilotLogout& message) {

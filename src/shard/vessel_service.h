@@ -31,6 +31,7 @@ class VesselService {
   void accept_owner_clock(OwnerClockAnswer answer);
   void accept_detach_notice(DetachNotice notice);
   void accept_clock_change(const PilotClockChange& message);
+  void accept_groups_change(const PilotGroupsChange& message);
   void accept_logout(const PilotLogout& message);
 
  private:

@@ -29,6 +29,7 @@ VesselTable::VesselTable(const ShardContext& context, RecordSet& records, ShardH
       event_stream_(event_stream),
       last_serials_(records, RecordKind::kVesselSerial),
       owner_subspaces_(records, RecordKind::kOwnerSubspace),
+      owner_times_(records, RecordKind::kOwnerTimes),
       detached_visitors_(records, RecordKind::kDetachedVisitors) {}
 
 WriteContext VesselTable::begin_write(const Actor& actor,
@@ -49,6 +50,10 @@ VesselSnapshot VesselTable::read_vessel(VesselId vessel, PlayerId actor, Version
   }
   if (const SubspaceId* subspace = owner_subspaces_.find(vessel)) {
     snapshot.owner_update_subspace = *subspace;
+  }
+  if (snapshot.head != nullptr && snapshot.head->attributes->get_owner() != actor) {
+    if (const OwnerTimes* times = owner_times_.find(vessel))
+      snapshot.observed_owner_time = times->observed_time;
   }
   if (snapshot.head != nullptr && snapshot.head->attributes->has_visitors()) {
     if (const auto* visitors = detached_visitors_.find(vessel))
@@ -74,10 +79,32 @@ VesselId VesselTable::allocate_vessel_id(Slot slot) {
   return make_vessel_id(slot, serial);
 }
 
-void VesselTable::record_owner_subspace(VesselId vessel, PlayerId owner, SubspaceId subspace) {
+void VesselTable::record_owner_clock(VesselId vessel, PlayerId owner, const Clock& clock,
+                                     ClusterTime read_time) {
   const VersionPtr head = history_.find_head(vessel);
-  if (head != nullptr && head->attributes->get_owner() == owner) {
-    owner_subspaces_.get_mutable(vessel) = subspace;
+  if (head == nullptr || head->attributes->get_owner() != owner) return;
+  owner_subspaces_.get_mutable(vessel) = clock.get_subspace(read_time);
+  if (context_.rules_version >= 3) {
+    owner_times_.get_mutable(vessel).observed_time = clock.get_time(read_time);
+  }
+}
+
+std::optional<UniverseTime> VesselTable::find_ownership_stamp(VesselId vessel) const {
+  const OwnerTimes* times = owner_times_.find(vessel);
+  return times != nullptr ? times->ownership_stamp : std::nullopt;
+}
+
+void VesselTable::update_owner_times(const Version& event) {
+  const PlayerId owner = event.attributes->get_owner();
+  if (event.is_removal()) {
+    owner_times_.erase(event.vessel);
+  } else if (event.write_kind == v1::WRITE_KIND_TRANSFER_OWNERSHIP ||
+             (event.sequence == 1 && owner != PlayerId() && owner != event.actor)) {
+    owner_times_.get_mutable(event.vessel) = {event.stamp};
+  } else if (owner != PlayerId() && owner == event.actor && !find_ownership_stamp(event.vessel) &&
+             event.attributes->decode().launcher_id() != owner.value) {
+    // Older rules recorded no stamp when this player became the owner.
+    owner_times_.get_mutable(event.vessel).ownership_stamp = event.stamp;
   }
 }
 
@@ -106,6 +133,7 @@ void VesselTable::append_version(const VersionPtr& version) {
     // The attributes hold the previous owner's subspace, and the new owner may be at any time.
     owner_subspaces_.get_mutable(version->vessel) = get_subspace_at(UniverseTime(), context_.now);
   }
+  if (context_.rules_version >= 3 && version->is_event()) update_owner_times(*version);
   erase_freed_visitors(*version);
   event_stream_.append_event(version, history_.find_head(version->vessel).get());
   history_.append(version);

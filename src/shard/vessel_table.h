@@ -30,7 +30,11 @@ class VesselTable {
   VesselId allocate_vessel_id(Slot slot);
 
   // Does nothing unless `vessel` is a vessel of `owner` on this shard.
-  void record_owner_subspace(VesselId vessel, PlayerId owner, SubspaceId subspace);
+  void record_owner_clock(VesselId vessel, PlayerId owner, const Clock& clock,
+                          ClusterTime read_time);
+  // A stamp from which on the owner of the head has owned `vessel`. Empty if they have since they
+  // launched it, or if the rules before version 3 made them its owner.
+  std::optional<UniverseTime> find_ownership_stamp(VesselId vessel) const;
   void record_detached_visitor(VesselId host, const DetachedVisitor& visitor);
 
   void append_version(const VersionPtr& version);
@@ -39,6 +43,13 @@ class VesselTable {
                      const VesselUpdate& update);
 
  private:
+  // Of a vessel's current owner.
+  struct OwnerTimes {
+    std::optional<UniverseTime> ownership_stamp;
+    UniverseTime observed_time;
+  };
+
+  void update_owner_times(const Version& event);
   void erase_freed_visitors(const Version& event);
 
   const ShardContext& context_;
@@ -49,6 +60,7 @@ class VesselTable {
   RecordMap<Slot, uint64_t> last_serials_;
   // VesselSnapshot::owner_update_subspace.
   RecordMap<VesselId, SubspaceId> owner_subspaces_;
+  RecordMap<VesselId, OwnerTimes> owner_times_;
   // By host.
   RecordMap<VesselId, std::vector<DetachedVisitor>> detached_visitors_;
   // Reused by append_update(), to keep its memory.

@@ -89,11 +89,17 @@ void decide_access(const VesselSnapshot& vessel, const v1::AccessPolicy& access,
   *attributes.mutable_access() = access;
 }
 
-// Whether the actor, who owns a head in their future, is known to own the vessel already. A
-// transfer to them records the previous owner's subspace, which is then ahead of theirs.
-bool is_owner_before_head(const WriteContext& write, const Version& head) {
+// Whether the actor owns `head`, which may be in their future, and is known to own the vessel
+// already.
+bool is_owner_before_head(const WriteContext& write, const Version& head,
+                          std::optional<UniverseTime> ownership_stamp) {
   if (head.attributes->get_owner() != write.actor.player) return false;
   const v1::VesselAttributes attributes = head.attributes->decode();
+  if (write.rules_version >= 3) {
+    if (ownership_stamp) return *ownership_stamp <= write.get_actor_time();
+    if (attributes.launcher_id() == write.actor.player.value) return true;
+  }
+  // A transfer under older rules left only the previous owner's subspace.
   return attributes.has_owner_subspace_id() &&
          attributes.owner_subspace_id() <= write.get_actor_subspace().value;
 }
@@ -174,10 +180,12 @@ Refusal check_take_control(const WriteContext& write, const VesselSnapshot& vess
   return check_subspace(write, vessel, attributes);
 }
 
-Refusal check_release_control(const WriteContext& write, const VesselSnapshot& vessel) {
+Refusal check_release_control(const WriteContext& write, const VesselSnapshot& vessel,
+                              std::optional<UniverseTime> ownership_stamp) {
   if (vessel.pilot == write.actor.player) return std::nullopt;
   // An owner can dismiss a pilot who has flown into their future.
-  if (vessel.head != nullptr && is_owner_before_head(write, *vessel.head)) return std::nullopt;
+  if (vessel.head != nullptr && is_owner_before_head(write, *vessel.head, ownership_stamp))
+    return std::nullopt;
   SUBSPACE_RETURN_IF_REFUSED(check_history(write, vessel, 0));
   if (vessel.pilot == PlayerId()) return std::nullopt;
   return check_right(write.actor, vessel.id, vessel.head->attributes->decode(), Right::kOwnership);

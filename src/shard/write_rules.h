@@ -28,6 +28,8 @@ Refusal decide_detach(const WriteContext& write, const VesselSnapshot& visitor,
                       const HostReading& reading, EventDraft& draft);
 
 Refusal check_take_control(const WriteContext& write, const VesselSnapshot& vessel);
-Refusal check_release_control(const WriteContext& write, const VesselSnapshot& vessel);
+// `ownership_stamp` is as in VesselTable::find_ownership_stamp().
+Refusal check_release_control(const WriteContext& write, const VesselSnapshot& vessel,
+                              std::optional<UniverseTime> ownership_stamp);
 
 }  // namespace subspace
