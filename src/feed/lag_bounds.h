@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "common/time.h"
 
 // Every delay that feeds and views add on purpose, and the bounds that follow from them.
@@ -18,8 +20,7 @@ inline constexpr Milliseconds kMinBarrierInterval = 3 * kFeedRequestInterval;
 
 // A feed reports its log times, and releases corrections, at this interval.
 inline constexpr Milliseconds kReportInterval = 250ms;
-// A view is incomplete while the log time of a shard, or a write to a member of its scene, is
-// this late.
+// A view is incomplete while the log time of a shard is this late.
 inline constexpr Milliseconds kMaxFeedLag = 1s;
 static_assert(kMaxFeedLag >= 4 * kReportInterval, "one late report must not exceed kMaxFeedLag");
 
@@ -32,17 +33,22 @@ inline constexpr Milliseconds kMaxCorrectionDelay = kReportsPerCorrection * kRep
 // An update close to its vessel's matched orbit is matched against the scenes within this time.
 inline constexpr Milliseconds kMaxMatchDelay = 640ms;
 
-// A log time is settled at the first report after its corrections and matches, and the next one is
-// then taken.
-inline constexpr Milliseconds kSettlementInterval = (kReportsPerCorrection + 1) * kReportInterval;
-static_assert(kMaxMatchDelay <= kSettlementInterval);
+// A busy node matches less often, but then ahead of other work.
+inline constexpr Milliseconds kMaxLateMatchDelay = 1s;
+// A view is complete only if, at its last tick, the gateway had every write older than this, with
+// its contacts. So it never lags more than this plus its far lag.
+inline constexpr Milliseconds kMaxSettlementLag = 2s;
+// A scene lags once writes that wait for credit keep its settled time this far behind the log.
+inline constexpr Milliseconds kMaxQueuedSettlementLag = kMaxSettlementLag - 2 * kReportInterval;
+static_assert(std::max(kMaxLateMatchDelay, kMaxCorrectionDelay) + kReportInterval <
+              kMaxQueuedSettlementLag);
 // A gateway moves shards, and assigns those without a feed, at this interval.
 inline constexpr Milliseconds kFeedCheckInterval = 100ms;
 // The longest time from a replica's stall until its feed has reopened elsewhere.
 inline constexpr Milliseconds kMaxFeedMoveDelay = 5s;
 // A feed can resume from a settled time of this age.
 inline constexpr Milliseconds kMatchLogRetention = 8s;
-static_assert(kMatchLogRetention > 2 * kSettlementInterval + kMaxFeedMoveDelay);
+static_assert(kMatchLogRetention > kMaxSettlementLag + kMaxFeedMoveDelay);
 
 // Far vessels, and entering or leaving by motion, at full quality and in a degraded view.
 inline constexpr Milliseconds kMaxFarLag = 1s;

@@ -83,6 +83,7 @@ void ServedFeed::abandon_shard(ShardId shard) {
 }
 
 void ServedFeed::start_serving() {
+  members_.start_reports(get_log_time(), get_matched_time());
   const bool can_resume = context_.matcher.get_log().is_complete_from(resume_time_) &&
                           std::ranges::all_of(shards_, [this](ShardId shard) {
                             return context_.replicas.was_open_before(shard, resume_time_);
@@ -125,23 +126,26 @@ void ServedFeed::abandon_all_shards(const Status& reason) {
 }
 
 void ServedFeed::report_progress() {
-  members_.advance_report_index();
-  report_settled_time();
+  if (shards_.empty()) return;
+  members_.prepare_report(get_log_time(), get_matched_time());
+  output_.get_update().set_settled_time(members_.get_settled_time(kMaxSizeClass).value);
   output_.get_update().set_are_queries_stalled(loader_.check_stalled_queries());
   report_log_times();
   output_.request_flush();
 }
 
-void ServedFeed::report_settled_time() {
-  if (members_.get_oldest_report_index(kMaxSizeClass) <= settlement_.report_index ||
-      !context_.matcher.has_passed_mark(settlement_.matcher_mark))
-    return;
-  output_.get_update().set_settled_time(settlement_.log_time.value);
-  ClusterTime log_time(std::numeric_limits<int64_t>::max());
+ClusterTime ServedFeed::get_log_time() const {
+  ClusterTime time(std::numeric_limits<int64_t>::max());
   for (const ShardId shard : shards_)
-    log_time = std::min(log_time, context_.replicas.find_replica(shard)->get_log_time());
-  settlement_ = {log_time, context_.matcher.get_mark(),
-                 members_.get_report_index() + lag::kReportsPerCorrection};
+    time = std::min(time, context_.replicas.find_replica(shard)->get_log_time());
+  return time;
+}
+
+ClusterTime ServedFeed::get_matched_time() const {
+  ClusterTime time = get_log_time();
+  for (const ShardId shard : shards_)
+    time = std::min(time, context_.matcher.find_deferred_log_time(shard).value_or(time));
+  return time;
 }
 
 // Log times overtake the writes that await credit, so that only the scenes of those writes lag.
@@ -154,7 +158,7 @@ void ServedFeed::report_log_times() {
     update.add_shards(shard.value);
     update.add_log_times(context_.replicas.find_replica(shard)->get_log_time().value);
   }
-  subscriptions_.report_lagging_scenes();
+  subscriptions_.report_lagging_scenes(get_log_time());
 }
 
 void ServedFeed::flush_output() {

@@ -34,20 +34,15 @@ class ServedFeed {
     kServing,
   };
 
-  // A log time that is settled once the writes before it have been matched and sent.
-  struct Settlement {
-    ClusterTime log_time;
-    size_t matcher_mark = 0;
-    // Every such write has been queued for credit by this report.
-    uint64_t report_index = 0;
-  };
-
   void start_serving();
   void start_read_barrier();
   void on_read_barrier_passed(const internal::FeedBarrier& barrier);
   void abandon_all_shards(const Status& reason);
   void report_progress();
-  void report_settled_time();
+  // The replicas have applied every write with a lower log time.
+  ClusterTime get_log_time() const;
+  // The matcher has also reported the contacts of every such write.
+  ClusterTime get_matched_time() const;
   void report_log_times();
   void flush_output();
 
@@ -58,7 +53,6 @@ class ServedFeed {
   // The newest barrier that has not passed. The one that opens the feed has no id.
   std::optional<internal::FeedBarrier> barrier_;
   ClusterTime resume_time_;
-  Settlement settlement_;
   ClusterTime awaited_pair_time_;
   ClusterTime sent_resolved_time_;
   FeedOutput output_;

@@ -87,6 +87,9 @@ class Viewer {
   // Call it for every frame: it is cheap when nothing is pending. While a slow reader's frames are
   // held back, do not call it; changes coalesce in bounded memory.
   virtual void append_output(UniverseTime time, std::string& frame) = 0;
+  // Call it instead for any other frame that states `time`. It appends a few bytes if the view that
+  // the client holds is no longer complete at that time.
+  virtual void append_status(UniverseTime time, std::string& frame) = 0;
 
   // What append_output() reads lies along a chain of pointers. To overlap the cache misses of a
   // batch of frames, call this with each level for all its viewers before the next level.

@@ -106,18 +106,28 @@ void SubscriptionTable::stop_matching(ServedSubscription& scene) {
 }
 
 // A member is queued under its smallest scene, so a late one may be in any scene at least as large.
-void SubscriptionTable::report_lagging_scenes() {
-  constexpr uint64_t kMaxReportCount = lag::kMaxFeedLag / lag::kReportInterval;
-  const auto is_lagging = [this](SizeClass size_class) {
-    return members_.get_oldest_report_index(size_class) + kMaxReportCount <=
-           members_.get_report_index();
+void SubscriptionTable::report_lagging_scenes(ClusterTime log_time) {
+  ClusterTime settled_time = members_.get_queued_time();
+  const ClusterTime min_time = std::min(settled_time, log_time - lag::kMaxQueuedSettlementLag);
+  SizeClass lagging_class = 0;
+  for (; lagging_class <= kMaxSizeClass; ++lagging_class) {
+    const ClusterTime class_time = members_.get_settled_time(lagging_class);
+    if (class_time < min_time) break;
+    settled_time = class_time;
+  }
+  internal::FeedUpdate& update = output_.get_update();
+  update.set_non_lagging_settled_time(settled_time.value);
+  if (lagging_class > kMaxSizeClass) return;
+
+  const auto is_lagging = [&](const ServedSubscription& subscription) {
+    if (subscription.is_scene()) return subscription.get_size_class() >= lagging_class;
+    return std::ranges::any_of(subscription.members, [&](VesselId vessel) {
+      const UnsentWrite& unsent = members_.find_member(vessel)->unsent;
+      return unsent.version && unsent.first_log_time < settled_time;
+    });
   };
-  if (!is_lagging(kMaxSizeClass)) return;
-  SizeClass min_size_class = 0;
-  while (!is_lagging(min_size_class)) ++min_size_class;
   for (const auto& [id, subscription] : subscriptions_) {
-    if (subscription.is_scene() && subscription.get_size_class() >= min_size_class)
-      output_.get_update().add_lagging_scene_ids(id);
+    if (is_lagging(subscription)) update.add_lagging_scene_ids(id);
   }
 }
 

@@ -30,8 +30,9 @@ class SubscriptionTable {
   void match_writes(ServedSubscription& scene, const Tube& tube);
   void stop_matching(ServedSubscription& scene);
 
-  // Adds the scenes to the next update that have a member whose write has waited for kMaxFeedLag.
-  void report_lagging_scenes();
+  // Adds to the next update the subscriptions whose writes have waited too long for credit, and the
+  // settled time of all others. `log_time` is the lowest of the replicas.
+  void report_lagging_scenes(ClusterTime log_time);
 
  private:
   struct ClosedScene {

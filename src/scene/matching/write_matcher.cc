@@ -15,6 +15,8 @@ constexpr Duration kBatchInterval = lag::kMaxMatchDelay;
 constexpr size_t kMatchesPerStep = 8;
 // About half a millisecond of matching. Batches grow beyond it only if all are that large.
 constexpr size_t kPreferredBatchSize = 160;
+// Overdue batches let other urgent work run after this long.
+constexpr Duration kOverdueSliceDuration = 4ms;
 // Long enough for the updates of a coasting vessel to be deferred too.
 constexpr Duration kMaxIdleDuration = 6s;
 // An update is deferred only if it follows any deferred one within kMaxUpdateGap, and stays within
@@ -84,7 +86,10 @@ WriteMatcher::WriteMatcher(EventLoop& loop, const SolarSystem& system, uint32_t 
       index_(system),
       vessels_(shard_count),
       deferred_vessels_(system),
-      batch_timer_(loop, [this] { match_batch_slice(); }, SchedulingClass::kFeed) {}
+      deferrals_(shard_count),
+      batch_timer_(
+          loop, [this] { match_batch_slice(); }, SchedulingClass::kFeed),
+      deadline_timer_(loop, [this] { match_overdue_batches(); }) {}
 
 uint64_t WriteMatcher::add_scene(const Tube& tube, ContactCallback on_contact) {
   const uint64_t key = ++last_scene_key_;
@@ -121,6 +126,7 @@ void WriteMatcher::add_write(const Version& version, ClusterTime log_time) {
   ActiveVessel& vessel = vessels_[get_vessel_shard(version.vessel).value][version.vessel];
   vessel.remaining_idle_count = version.is_event() ? 0 : kMaxIdleDuration / kBatchInterval;
   if (defer_write(vessel, version)) {
+    record_deferral(get_vessel_shard(version.vessel), log_time);
     return deferred_vessels_.extend_band(version.vessel,
                                          make_orbit_band(system_, version.motion, version.stamp));
   }
@@ -133,6 +139,23 @@ void WriteMatcher::add_write(const Version& version, ClusterTime log_time) {
   vessel.head_stamp = version.stamp;
   vessel.head_motion = version.motion;
   match_vessel(version.vessel, vessel, kEndOfTime);
+}
+
+void WriteMatcher::record_deferral(ShardId shard, ClusterTime log_time) {
+  std::deque<Deferral>& deferrals = deferrals_[shard.value];
+  const size_t end_batch = next_batch_ + kBatchCount + (next_index_in_batch_ > 0 ? 1 : 0);
+  // A replica that does not serve yet states no log time. Scenes find its writes in the history.
+  if (log_time == ClusterTime() || (!deferrals.empty() && deferrals.back().end_batch == end_batch))
+    return;
+  deferrals.push_back({log_time, end_batch});
+  while (deferrals.front().end_batch <= next_batch_) deferrals.pop_front();
+}
+
+std::optional<ClusterTime> WriteMatcher::find_deferred_log_time(ShardId shard) const {
+  for (const Deferral& deferral : deferrals_[shard.value]) {
+    if (deferral.end_batch > next_batch_) return deferral.log_time;
+  }
+  return std::nullopt;
 }
 
 std::vector<VesselId> WriteMatcher::list_deferred_vessels(
@@ -200,8 +223,10 @@ void WriteMatcher::enqueue_vessel(VesselId id, const Motion& motion) {
   batches_[index % kBatchCount].push_back(id);
   ++vessel_count_;
   if (batch_timer_.is_running()) return;
-  batch_due_time_ = loop_.get_time() + kBatchInterval / kBatchCount;
-  batch_timer_.start(kBatchInterval / kBatchCount);
+  const MonotonicTime now = loop_.get_time();
+  batch_due_time_ = now + kBatchInterval / kBatchCount;
+  batch_end_times_.fill(now);
+  start_timers(now);
 }
 
 bool WriteMatcher::defer_write(ActiveVessel& vessel, const Version& version) const {
@@ -273,12 +298,42 @@ void WriteMatcher::match_vessel(VesselId id, ActiveVessel& vessel, UniverseTime 
 }
 
 void WriteMatcher::match_batch_slice() {
-  const TimeSlice slice(loop_);
+  if (!match_batch(loop_.get_time() + TimeSlice::kDuration)) return batch_timer_.start(0ms);
+  // A matcher that is late does not catch up. It matches each vessel less often instead.
+  const MonotonicTime now = loop_.get_time();
+  batch_due_time_ = std::max<MonotonicTime>(batch_due_time_ + kBatchInterval / kBatchCount, now);
+  start_timers(now);
+}
+
+// On a saturated node, the class of `batch_timer_` can take many seconds for all batches.
+void WriteMatcher::match_overdue_batches() {
+  MonotonicTime now = loop_.get_time();
+  const MonotonicTime end_time = now + kOverdueSliceDuration;
+  for (; vessel_count_ > 0 && now >= get_batch_deadline(); now = loop_.get_time()) {
+    if (now >= end_time || !match_batch(end_time)) break;
+  }
+  start_timers(now);
+}
+
+MonotonicTime WriteMatcher::get_batch_deadline() const {
+  return batch_end_times_[next_batch_ % kBatchCount] + lag::kMaxLateMatchDelay;
+}
+
+void WriteMatcher::start_timers(MonotonicTime now) {
+  if (vessel_count_ == 0) {
+    batch_timer_.stop();
+    return deadline_timer_.stop();
+  }
+  batch_timer_.start(std::max(batch_due_time_ - now, Duration()));
+  deadline_timer_.start(std::max(get_batch_deadline() - now, Duration()));
+}
+
+bool WriteMatcher::match_batch(MonotonicTime end_time) {
   std::vector<VesselId>& batch = batches_[next_batch_ % kBatchCount];
   size_t& index = next_index_in_batch_;
   for (size_t count = 0; index < batch.size(); ++count) {
     if (count % kMatchesPerStep == 0) {
-      if (count > 0 && slice.has_expired()) return batch_timer_.start(0ms);
+      if (count > 0 && loop_.get_time() >= end_time) return false;
       const auto upcoming =
           std::span(batch).subspan(index, std::min(kMatchesPerStep, batch.size() - index));
       prefetch_indexes(upcoming);
@@ -299,11 +354,8 @@ void WriteMatcher::match_batch_slice() {
   // An import passes millions of vessels through here.
   if (batch.capacity() > 4 * std::max(batch.size(), kPreferredBatchSize)) batch.shrink_to_fit();
   index = 0;
-  ++next_batch_;
-  // A matcher that is late does not catch up. It matches each vessel less often instead.
-  const MonotonicTime now = loop_.get_time();
-  batch_due_time_ = std::max<MonotonicTime>(batch_due_time_ + kBatchInterval / kBatchCount, now);
-  if (vessel_count_ > 0) batch_timer_.start(batch_due_time_ - now);
+  batch_end_times_[next_batch_++ % kBatchCount] = loop_.get_time();
+  return true;
 }
 
 }  // namespace subspace

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <span>
 
 #include <absl/container/inlined_vector.h>
@@ -38,9 +39,8 @@ class WriteMatcher {
   void match_deferred_writes(std::span<const uint64_t> scene_keys,
                              std::span<const VesselId> vessels);
 
-  // The updates that are deferred now are matched once has_passed_mark() holds for the result.
-  size_t get_mark() const { return next_batch_ + kBatchCount + (next_index_in_batch_ > 0 ? 1 : 0); }
-  bool has_passed_mark(size_t mark) const { return next_batch_ >= mark || vessel_count_ == 0; }
+  // No deferred write to `shard` has a lower log time. Empty only if there is no such write.
+  std::optional<ClusterTime> find_deferred_log_time(ShardId shard) const;
 
   const MatchLog& get_log() const { return log_; }
   // Sorted. At least the vessels written since `log_time`, from which the log must be complete.
@@ -73,6 +73,13 @@ class WriteMatcher {
     SceneKeys settled_scenes;
   };
 
+  // The writes to one shard from `log_time` on, which are matched once `next_batch_` reaches
+  // `end_batch`.
+  struct Deferral {
+    ClusterTime log_time;
+    size_t end_batch = 0;
+  };
+
   // Each timer tick matches one batch, which spreads the work over the interval.
   static constexpr size_t kBatchCount = 32;
 
@@ -82,7 +89,13 @@ class WriteMatcher {
   std::vector<Tube> make_deferred_tubes(const ActiveVessel& vessel, UniverseTime end) const;
   // The head is in effect until `end`.
   void match_vessel(VesselId id, ActiveVessel& vessel, UniverseTime end);
+  void record_deferral(ShardId shard, ClusterTime log_time);
   void match_batch_slice();
+  void match_overdue_batches();
+  // Returns false if `end_time` has come before the end of the batch.
+  bool match_batch(MonotonicTime end_time);
+  MonotonicTime get_batch_deadline() const;
+  void start_timers(MonotonicTime now);
 
   EventLoop& loop_;
   const SolarSystem& system_;
@@ -99,9 +112,14 @@ class WriteMatcher {
   size_t next_batch_ = 0;
   size_t next_index_in_batch_ = 0;
   MonotonicTime batch_due_time_;
+  // When each batch was last finished.
+  std::array<MonotonicTime, kBatchCount> batch_end_times_;
+  // By shard id, oldest first.
+  std::vector<std::deque<Deferral>> deferrals_;
   MatchLog log_;
   uint64_t query_count_ = 0;
   Timer batch_timer_;
+  Timer deadline_timer_;
 };
 
 }  // namespace subspace

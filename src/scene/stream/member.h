@@ -82,8 +82,9 @@ class Member {
   bool has_unsent_contacts_ = false;
 
  public:
-  // Indexed by WritePriority.
-  std::array<bool, 3> is_queued{};
+  static constexpr SizeClass kNotQueued = kMaxSizeClass + 1;
+  // Indexed by WritePriority: the size class under which it was last queued.
+  std::array<SizeClass, 3> queued_size_classes{kNotQueued, kNotQueued, kNotQueued};
   // Set while the gateway may take some version for the head. kEndOfTime if its stamp is unknown.
   std::optional<UniverseTime> sent_head_stamp;
   // A correction before this log time is delayed.

@@ -18,7 +18,8 @@ Lane get_lane(WritePriority priority) {
 }
 
 bool is_unused(const Member& member) {
-  return !member.has_memberships() && std::ranges::count(member.is_queued, true) == 0;
+  return !member.has_memberships() &&
+         std::ranges::min(member.queued_size_classes) == Member::kNotQueued;
 }
 
 }  // namespace
@@ -194,8 +195,14 @@ void MemberTable::schedule_sends() {
     update_timer_.start(0ms);
 }
 
-void MemberTable::advance_report_index() {
-  ++report_index_;
+void MemberTable::start_reports(ClusterTime log_time, ClusterTime matched_time) {
+  correction_log_times_.fill(log_time);
+  queued_time_ = matched_time;
+}
+
+void MemberTable::prepare_report(ClusterTime log_time, ClusterTime matched_time) {
+  queued_time_ = std::min(matched_time, std::exchange(correction_log_times_[0], log_time));
+  std::ranges::rotate(correction_log_times_, correction_log_times_.begin() + 1);
   prefetch_slots(corrections_[0]);
   for (const VesselId vessel : corrections_[0])
     dequeue_member(vessel, WritePriority::kDelayedCorrection);
@@ -203,15 +210,15 @@ void MemberTable::advance_report_index() {
   std::ranges::rotate(corrections_, corrections_.begin() + 1);
 }
 
-uint64_t MemberTable::get_oldest_report_index(SizeClass max_size_class) const {
-  uint64_t oldest_index = report_index_;
+ClusterTime MemberTable::get_settled_time(SizeClass max_size_class) const {
+  ClusterTime time = queued_time_;
   for (SizeClass size_class = 0; size_class <= max_size_class; ++size_class) {
     for (const auto* queue : {&events_, &updates_}) {
       if (const QueuedWrite* write = queue->find_oldest_item(size_class))
-        oldest_index = std::min(oldest_index, write->report_index);
+        time = std::min(time, write->queued_time);
     }
   }
-  return oldest_index;
+  return time;
 }
 
 Member* MemberTable::find_entry(VesselId vessel) const {
@@ -248,16 +255,24 @@ bool MemberTable::can_bypass_queue(const Member& member) const {
 }
 
 void MemberTable::enqueue_member(VesselId vessel, Member& member, WritePriority priority) {
-  if (std::exchange(member.is_queued[static_cast<size_t>(priority)], true)) return;
-  if (priority == WritePriority::kDelayedCorrection) return corrections_.back().push_back(vessel);
+  const bool is_delayed = priority == WritePriority::kDelayedCorrection;
+  const SizeClass size_class = is_delayed ? 0 : member.get_size_class();
+  // A member that has joined a smaller scene is queued again, or that scene would lag unreported.
+  SizeClass& queued_size_class = member.queued_size_classes[static_cast<size_t>(priority)];
+  if (queued_size_class <= size_class) return;
+  queued_size_class = size_class;
+  if (is_delayed) return corrections_.back().push_back(vessel);
   (priority == WritePriority::kEvent ? events_ : updates_)
-      .push_item(member.get_size_class(), {vessel, report_index_, resolved_time_});
+      .push_item(size_class, {vessel, queued_time_, resolved_time_});
   schedule_sends();
 }
 
 void MemberTable::dequeue_member(VesselId vessel, WritePriority priority) {
-  Member& member = *find_entry(vessel);
-  member.is_queued[static_cast<size_t>(priority)] = false;
+  Member* found = find_entry(vessel);
+  // It was queued twice.
+  if (found == nullptr) return;
+  Member& member = *found;
+  member.queued_size_classes[static_cast<size_t>(priority)] = Member::kNotQueued;
   if (is_unused(member)) {
     members_.erase(vessel);
   } else if (priority != WritePriority::kDelayedCorrection) {

@@ -18,7 +18,7 @@ namespace subspace {
 // next_stamp, it is told of the vessel's next write. All else it can fetch.
 //
 // A write that finds no credit stays with its member, where the next write replaces it. The queues
-// therefore hold each vessel once at most, however far the gateway falls behind.
+// therefore hold each vessel about once, however far the gateway falls behind.
 class MemberTable {
  public:
   MemberTable(FeedServerContext& context, FeedOutput& output);
@@ -57,18 +57,21 @@ class MemberTable {
   ClusterTime send_events(ClusterTime resolved_time);
   void schedule_sends();
 
-  // Call it before each report. It releases the corrections from before the previous one.
-  void advance_report_index();
-  uint64_t get_report_index() const { return report_index_; }
-  // The lowest report index at which a write that still awaits credit was queued, or else the
-  // current one. Only members of scenes up to `max_size_class` count.
-  uint64_t get_oldest_report_index(SizeClass max_size_class) const;
+  // Call the first before any write, and the second before each report, which releases the
+  // corrections from before the previous one. The replicas have applied every write before
+  // `log_time`, and the matcher has reported the contacts of those before `matched_time`.
+  void start_reports(ClusterTime log_time, ClusterTime matched_time);
+  void prepare_report(ClusterTime log_time, ClusterTime matched_time);
+  // Every write with a lower log time has been sent or queued for credit, with its contacts.
+  ClusterTime get_queued_time() const { return queued_time_; }
+  // Every such write has been sent, if its vessel is in a scene up to `max_size_class`.
+  ClusterTime get_settled_time(SizeClass max_size_class) const;
 
  private:
   struct QueuedWrite {
     VesselId vessel;
-    uint64_t report_index;
-    // It covers no write that was applied after this one was queued.
+    // Both cover no write that was queued with or after this one.
+    ClusterTime queued_time;
     ClusterTime resolved_time;
   };
 
@@ -91,7 +94,9 @@ class MemberTable {
   SizeClassQueue<QueuedWrite> updates_;
   // The first list is released next.
   std::array<std::vector<VesselId>, lag::kReportsPerCorrection> corrections_;
-  uint64_t report_index_ = 0;
+  // No correction in the list of the same index has a lower log time.
+  std::array<ClusterTime, lag::kReportsPerCorrection> correction_log_times_;
+  ClusterTime queued_time_;
   ClusterTime log_time_;
   ClusterTime resolved_time_;
   Timer update_timer_;

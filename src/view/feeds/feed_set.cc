@@ -57,7 +57,9 @@ internal::FeedRequest& FeedSet::get_request(Feed& feed) {
 void FeedSet::apply_progress(Feed& feed, const internal::FeedUpdate& update) {
   for (int index = 0; index < update.shards_size(); ++index) {
     ShardState& shard = shards_[update.shards(index)];
-    if (shard.feed == &feed) shard.log_time = ClusterTime(update.log_times(index));
+    if (shard.feed != &feed) continue;
+    shard.log_time = ClusterTime(update.log_times(index));
+    shard.non_lagging_settled_time = ClusterTime(update.non_lagging_settled_time());
     max_log_time_ = std::max(max_log_time_, shard.log_time);
   }
   for (const ShardId shard : feed.shards) {
@@ -70,7 +72,7 @@ void FeedSet::apply_progress(Feed& feed, const internal::FeedUpdate& update) {
   if (std::exchange(horizon_, horizon) != horizon) horizon_signal_.notify_all();
   feed.are_queries_stalled |= update.are_queries_stalled();
   feed.passed_barrier_id = std::max(feed.passed_barrier_id, update.passed_barrier_id());
-  if (!update.shards().empty() && !is_complete_) update_completeness();
+  if (!update.shards().empty()) update_completeness();
   if (!feed.input.is_credit_due()) return;
   feed.unsent.mutable_feed();
   send_request(feed);
@@ -196,11 +198,25 @@ void FeedSet::reopen_subscriptions() {
   }
 }
 
+bool FeedSet::is_settled(ClusterTime time) const {
+  return time <= min_non_lagging_settled_time_ + lag::kMaxSettlementLag;
+}
+
+bool FeedSet::is_settled(VesselId vessel, ClusterTime time) const {
+  const ShardState& shard = shards_[get_vessel_shard(vessel).value];
+  return time <= shard.non_lagging_settled_time + lag::kMaxSettlementLag;
+}
+
 void FeedSet::update_completeness() {
-  const ClusterTime min_log_time = clock_.get_time() - lag::kMaxFeedLag;
-  const bool is_complete = std::ranges::all_of(shards_, [&](const ShardState& shard) {
-    return shard.feed && shard.log_time > ClusterTime() && shard.log_time >= min_log_time;
-  });
+  const ClusterTime min_log_time =
+      std::ranges::min_element(shards_, {}, &ShardState::log_time)->log_time;
+  min_non_lagging_settled_time_ =
+      std::ranges::min_element(shards_, {}, &ShardState::non_lagging_settled_time)
+          ->non_lagging_settled_time;
+  complete_until_ = std::min(min_log_time + lag::kMaxFeedLag,
+                             min_non_lagging_settled_time_ + lag::kMaxSettlementLag);
+  const bool is_complete =
+      covers_all_shards() && min_log_time > ClusterTime() && clock_.get_time() <= complete_until_;
   if (std::exchange(is_complete_, is_complete) != is_complete) observer_.on_completeness_changed();
 }
 

@@ -85,6 +85,14 @@ class FeedSet {
   bool covers_all_shards() const { return unassigned_shard_count_ == 0; }
   // Every shard has a feed, and none lags.
   bool is_complete() const { return is_complete_; }
+  // Call it before relying on is_complete() at `time`, because the periodic check may be late.
+  void check_completeness(ClusterTime time) {
+    if (is_complete_ && time > complete_until_) update_completeness();
+  }
+  // Whether the subscriptions that are loaded and do not lag have every write that is
+  // kMaxSettlementLag older than `time`, with its contacts: on all shards, or on that of `vessel`.
+  bool is_settled(ClusterTime time) const;
+  bool is_settled(VesselId vessel, ClusterTime time) const;
   // The newest barrier that has passed on the current feeds of all shards.
   uint64_t get_passed_barrier_id() const;
 
@@ -102,6 +110,7 @@ class FeedSet {
     ClusterTime resolved_time;
     // The next feed resumes from here.
     ClusterTime settled_time;
+    ClusterTime non_lagging_settled_time;
     // Ahead of `log_time` while updates wait in the feed's input.
     ClusterTime arrived_log_time;
     // The last two distinct moments at which that advanced, the earlier one first.
@@ -140,6 +149,9 @@ class FeedSet {
   uint64_t last_feed_id_ = 0;
   const uint32_t max_window_bytes_;
   bool is_complete_ = false;
+  // Unless a report arrives.
+  ClusterTime complete_until_;
+  ClusterTime min_non_lagging_settled_time_;
   ClusterTime horizon_;
   ClusterTime awaited_pair_time_;
   ClusterTime max_log_time_;

@@ -42,7 +42,7 @@ struct Subscription : std::enable_shared_from_this<Subscription> {
   // Append-only. A vessel is repeated when its first contact becomes earlier.
   std::vector<Member> members;
   std::vector<uint64_t> loading_feed_ids;
-  // The feeds on which a write to a member has waited for credit for over a second.
+  // The feeds on which a write to a member may have waited too long for credit.
   std::vector<uint64_t> lagging_feed_ids;
   // It has loaded, and no shard has since left a feed on which it was loading.
   bool is_resumable = false;

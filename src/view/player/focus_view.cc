@@ -241,6 +241,7 @@ void FocusView::run_relevancy_pass() {
   degradation_ = table_->get_degradation();
   has_large_scene_ = table_->is_large();
   tick_time_ = table_->get_last_tick_time();
+  is_tick_settled_ = table_->is_tick_settled();
   if (!has_focus_) {
     filter_ = {};
     visible_.set_relevant_rows({}, true);

@@ -64,6 +64,8 @@ class FocusView {
   bool is_covered() const { return !has_focus_ || lease_.covers_focus(); }
   // The selection is current, and every version in it is known and may be shown.
   bool is_exact() const { return is_selection_exact_ && !is_behind_table(); }
+  // The tick that get_expiry() counts from lacked no write beyond kMaxSettlementLag.
+  bool is_settled() const { return is_tick_settled_; }
   std::optional<double> get_cut_distance() const { return filter_.get_cut_distance(); }
   Degradation get_degradation() const { return degradation_; }
   // Its scene is large, or it is degraded. Its work then yields to that of other views.
@@ -144,6 +146,7 @@ class FocusView {
   bool is_table_change_due_ = false;
   // The results of the last relevancy pass.
   bool has_focus_ = false;
+  bool is_tick_settled_ = false;
   Degradation degradation_ = Degradation::kNone;
   UniverseTime tick_time_ = kDistantPast;
   std::unique_ptr<Landing> landing_;

@@ -51,13 +51,11 @@ void PlayerViewer::set_focus(const v1::Focus& focus) {
 void PlayerViewer::on_clock_changed() {
   const ClusterTime now = host_.get_log_time();
   const Clock previous = std::exchange(clock_, host_.get_clock());
-  const bool was_warping = is_warping_;
+  // A fast warp can be replaced before update_view() has seen it run.
+  const bool has_missed_fast_warp = !is_suspended() && has_begun_fast_warp(previous, now);
   is_warping_ |= clock_.is_warping(now);
   if (prepared_) prepared_->needs_new_barrier |= clock_.rate > 1;
   const uint32_t max_rate = context_.settings.max_view_warp_rate();
-  // A fast warp can be replaced before update_view() has seen it run.
-  const bool has_missed_fast_warp = was_warping && !is_suspended() && previous.rate > max_rate &&
-                                    previous.start_cluster_time <= now;
   if ((has_missed_fast_warp || previous.get_time(now) != clock_.get_time(now)) &&
       clock_.get_rate(now) <= max_rate) {
     start_landing();
@@ -121,7 +119,8 @@ void PlayerViewer::await_landing() {
 }
 
 bool PlayerViewer::is_ready_to_land(const FocusView& view) const {
-  return view.is_assembled() && (!view.has_focus() || context_.feeds.is_complete());
+  return view.is_assembled() && view.is_settled() &&
+         (!view.has_focus() || context_.feeds.is_complete());
 }
 
 // Until the player's shard has reached the barrier, an acknowledged write of their own subspace
@@ -209,12 +208,13 @@ void PlayerViewer::prefetch_output(int level) const {
 // Acknowledgements come through here, so a landing or a degraded view leaves its long work to a
 // wake-up.
 void PlayerViewer::append_output(UniverseTime time, std::string& frame) {
+  const ClusterTime now = host_.get_log_time();
+  context_.feeds.check_completeness(now);
   if (get_output_delay() > 0ms) {
     // This frame has replaced the one that was requested.
     if (is_frame_requested_) request_frame(0ms);
     return;
   }
-  const ClusterTime now = host_.get_log_time();
   update_view(is_degraded() || is_landing() ? RefreshDepth::kPrompt : RefreshDepth::kDue,
               std::min(now - frame_log_time_, lag::kMaxFarLag) + kFrameJitter);
   const bool writes_landing = finish_landing();
@@ -223,7 +223,7 @@ void PlayerViewer::append_output(UniverseTime time, std::string& frame) {
   ViewChanges changes;
   if (state_ == State::kStreaming)
     view_->get_visible_set().take_changes(plan.view_scope, time, changes);
-  if (plan.view_scope == ChangeScope::kAll) complete_until_ = view_->get_expiry();
+  if (plan.is_current) complete_until_ = view_->get_expiry();
   if (context_.frame_sampler.should_sample()) sample_delivery_waits(changes);
   uint64_t& delivery_count = context_.statistics.delivery_count;
   if (writes_landing || !changes.empty() || writer_.is_worth_sending(plan.header)) {
@@ -235,6 +235,30 @@ void PlayerViewer::append_output(UniverseTime time, std::string& frame) {
   is_frame_requested_ = false;
   schedule_wake();
   frame_log_time_ = now;
+}
+
+void PlayerViewer::append_status(UniverseTime time, std::string& frame) {
+  ViewHeader header = writer_.get_sent_header();
+  const bool is_complete = header.status == v1::VIEW_STATUS_COMPLETE;
+  if (!is_complete && (header.status != v1::VIEW_STATUS_NO_FOCUS ||
+                       focus_.centre_case() == v1::Focus::CENTRE_NOT_SET)) {
+    return;
+  }
+  const ClusterTime now = host_.get_log_time();
+  context_.feeds.check_completeness(now);
+  if (state_ == State::kStreaming && time < complete_until_ && !has_begun_fast_warp(clock_, now) &&
+      (!is_complete || context_.feeds.is_complete())) {
+    return;
+  }
+  header.status = v1::VIEW_STATUS_INCOMPLETE;
+  if (is_suspended()) header = {.status = v1::VIEW_STATUS_SUSPENDED};
+  writer_.append_update(context_, header, nullptr, {}, time, frame);
+  if (state_ == State::kStreaming) request_frame(0ms);
+}
+
+bool PlayerViewer::has_begun_fast_warp(const Clock& clock, ClusterTime now) const {
+  return is_warping_ && clock.rate > context_.settings.max_view_warp_rate() &&
+         clock.start_cluster_time <= now;
 }
 
 // One version of a two-vessel write is shown only if the other is certain to be shown with it.
@@ -256,14 +280,14 @@ PlayerViewer::OutputPlan PlayerViewer::plan_output(UniverseTime time) {
     plan.header.cut_distance_m.reset();
     if (const auto distance_m = view_->get_cut_distance())
       plan.header.cut_distance_m = static_cast<uint32_t>(std::lround(*distance_m));
-  } else {
-    complete_until_ = std::min(complete_until_, time + lag::kMaxFetchDelay);
   }
-  plan.header.status = get_status(time, is_exact);
+  plan.is_current = is_exact && view_->is_settled();
+  if (!plan.is_current) complete_until_ = std::min(complete_until_, time + lag::kMaxFetchDelay);
+  plan.header.status = get_status(time, plan.is_current);
   return plan;
 }
 
-v1::ViewStatus PlayerViewer::get_status(UniverseTime time, bool is_exact) const {
+v1::ViewStatus PlayerViewer::get_status(UniverseTime time, bool is_current) const {
   if (!view_->has_focus() && focus_.centre_case() == v1::Focus::CENTRE_NOT_SET)
     return v1::VIEW_STATUS_NO_FOCUS;
   if ((view_->has_focus() && !context_.feeds.is_complete()) || !view_->is_covered() ||
@@ -273,7 +297,7 @@ v1::ViewStatus PlayerViewer::get_status(UniverseTime time, bool is_exact) const 
   // A view that withholds changes may keep its status for a moment, but not gain it: NO_FOCUS would
   // make the client discard vessels whose departure has not been sent.
   const auto status = view_->has_focus() ? v1::VIEW_STATUS_COMPLETE : v1::VIEW_STATUS_NO_FOCUS;
-  return is_exact || (writer_.get_sent_header().status == status && time < complete_until_)
+  return is_current || (writer_.get_sent_header().status == status && time < complete_until_)
              ? status
              : v1::VIEW_STATUS_INCOMPLETE;
 }

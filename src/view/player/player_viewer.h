@@ -34,6 +34,7 @@ class PlayerViewer final : public Viewer, private ViewOwner {
     return &view_->get_table()->get_scene()->tube.reference;
   }
   void append_output(UniverseTime time, std::string& frame) override;
+  void append_status(UniverseTime time, std::string& frame) override;
   void prefetch_output(int level) const override;
 
  private:
@@ -67,6 +68,8 @@ class PlayerViewer final : public Viewer, private ViewOwner {
   // What a frame may carry now.
   struct OutputPlan {
     ViewHeader header;
+    // Once the client has these changes, its view is complete until the expiry.
+    bool is_current = false;
     ChangeScope view_scope = ChangeScope::kIndependentVersions;
     ChangeScope tracker_scope = ChangeScope::kIndependentVersions;
   };
@@ -78,6 +81,8 @@ class PlayerViewer final : public Viewer, private ViewOwner {
   bool is_degraded() const {
     return state_ == State::kStreaming && view_->get_degradation() != Degradation::kNone;
   }
+  // Whether `clock` has run too fast for a view since update_view() last saw no warp.
+  bool has_begun_fast_warp(const Clock& clock, ClusterTime now) const;
   bool is_tracker_exact() const { return !tracker_ || tracker_->is_exact(); }
   // The time of the view's events, which tracked vessels share so that no write is shown by half.
   UniverseTime get_tracking_time() const {
@@ -97,7 +102,7 @@ class PlayerViewer final : public Viewer, private ViewOwner {
   void update_prepared_landing();
 
   OutputPlan plan_output(UniverseTime time);
-  v1::ViewStatus get_status(UniverseTime time, bool is_exact) const;
+  v1::ViewStatus get_status(UniverseTime time, bool is_current) const;
   bool has_output(const OutputPlan& plan, UniverseTime time) const;
   void sample_delivery_waits(const ViewChanges& changes);
 

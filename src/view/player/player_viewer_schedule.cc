@@ -97,7 +97,7 @@ void PlayerViewer::on_wake() {
     const OutputPlan plan = plan_output(time);
     if (has_output(plan, time)) {
       request_frame(kAssumedOutputAge);
-    } else if (plan.view_scope == ChangeScope::kAll) {
+    } else if (plan.is_current) {
       complete_until_ = view_->get_expiry();
     }
   }

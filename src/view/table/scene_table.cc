@@ -95,6 +95,20 @@ void SceneTable::advance_time(UniverseTime time) {
   cursors_.set_time(time);
   if (has_scene_change_) add_new_members();
   apply_events();
+  if (!is_tick_settled_ && are_subscriptions_settled()) next_tick_time_ = time;
+}
+
+bool SceneTable::are_subscriptions_settled() {
+  if (!scene_ && watches_.empty()) return true;
+  FeedSet& feeds = context_.feeds;
+  const ClusterTime now = context_.clock.get_time();
+  // Its signal then wakes the viewers when the feeds have caught up.
+  feeds.check_completeness(now);
+  if (!is_loaded() || (scene_ && !feeds.is_settled(now))) return false;
+  return std::ranges::all_of(watches_, [&](const auto& entry) {
+    return entry.second.subscription->lagging_feed_ids.empty() &&
+           feeds.is_settled(entry.first, now);
+  });
 }
 
 void SceneTable::add_new_members() {
@@ -179,6 +193,7 @@ void SceneTable::run_tick() {
   last_tick_time_ = get_time();
   next_tick_time_ = get_time() + lag::get_tick_interval(get_far_lag(degradation_));
   ++tick_count_;
+  is_tick_settled_ = are_subscriptions_settled();
   if (positions_) positions_->reset_jump_limit(get_far_lag(degradation_));
   if (get_time() >= watch_check_time_) release_unneeded_watches();
   update_all_rows();

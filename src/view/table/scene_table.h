@@ -65,6 +65,9 @@ class SceneTable final : public std::enable_shared_from_this<SceneTable>,
   // As of the last tick.
   Degradation get_degradation() const { return degradation_; }
 
+  // The last tick had every write that was kMaxSettlementLag old, with its contacts. Otherwise
+  // another tick is due as soon as it would have them.
+  bool is_tick_settled() const { return is_tick_settled_; }
   // The scene has loaded, and the version of every row is known.
   bool is_exact() const { return cursors_.is_exact() && is_loaded(); }
   bool is_loaded() const {
@@ -111,6 +114,7 @@ class SceneTable final : public std::enable_shared_from_this<SceneTable>,
 
   void notify_viewers();
   void add_new_members();
+  bool are_subscriptions_settled();
   RowIndex add_row(HeldVessel& vessel, UniverseTime first_time);
   RowIndex add_requirement(VesselId vessel);
   void release_unneeded_watches();
@@ -134,6 +138,7 @@ class SceneTable final : public std::enable_shared_from_this<SceneTable>,
   Degradation degradation_;
   bool has_scene_change_;
   bool is_scene_loaded_ = false;
+  bool is_tick_settled_ = false;
   bool is_duplicate_ = false;
   bool are_visitors_stale_ = false;
   // Their visitors have yet to be required.

@@ -147,6 +147,14 @@ void FeedCluster::announce_lag(size_t index) {
     router_hub_.announce_lag(nodes_[index]->id, replica.shard, true);
 }
 
+void FeedCluster::withdraw_leader(size_t index) {
+  router_hub_.announce_replica(nodes_[index]->id, ShardId(index), Term(2), false, true);
+}
+
+void FeedCluster::set_data_node_operation_cost(Duration cost) {
+  for (const auto& node : nodes_) node->machine.get_loop().set_operation_cost(cost);
+}
+
 void FeedCluster::set_node_paused(size_t index, bool is_paused) {
   SimulatedMachine& machine = nodes_[index]->machine;
   is_paused ? machine.pause_process() : machine.resume_process();

@@ -40,6 +40,9 @@ class FeedCluster {
   // A stalled node stays connected, but applies no entries.
   void set_node_stalled(size_t index, bool is_stalled);
   void announce_lag(size_t index);
+  // The shard that the node leads then has no leader.
+  void withdraw_leader(size_t index);
+  void set_data_node_operation_cost(Duration cost);
   // A paused node applies entries, but handles no messages.
   void set_node_paused(size_t index, bool is_paused);
   // Its queries then wait for about a minute, as if it were loading its orbit index.

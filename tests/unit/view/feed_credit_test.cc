@@ -77,6 +77,25 @@ TEST_F(FeedCreditTest, WritesCoalesceWithoutCreditWhileReportsContinue) {
   EXPECT_TRUE(gateway.lagging_ids.empty());
 }
 
+TEST_F(FeedCreditTest, SmallSceneLagsWithTheContactOfAVesselThatWaitsInACrowd) {
+  update_crowd();
+  simulation.run_for(100ms);
+  update_vessel(crowd.back(), get_current_motion(bystander));
+  simulation.run_for(2s);
+  EXPECT_EQ(gateway.lagging_ids, (std::set{kCrowdScene, kSmallScene}));
+  run_with_credit(20ms, 20ms);
+  EXPECT_TRUE(has_head(crowd.back()));
+}
+
+TEST_F(FeedCreditTest, WatchLagsWithItsVesselInACrowd) {
+  gateway.open_watch(3, crowd.back(), get_time());
+  gateway.open_watch(4, bystander, get_time());
+  simulation.run_for(100ms);
+  update_crowd();
+  simulation.run_for(2s);
+  EXPECT_EQ(gateway.lagging_ids, (std::set<uint64_t>{kCrowdScene, 3}));
+}
+
 TEST_F(FeedCreditTest, LoadOnAnIdleFeedTakesTheWindowsOfAllLanes) {
   constexpr Vector3 kSite{-200e3, 0, 0};
   VesselId vessel;

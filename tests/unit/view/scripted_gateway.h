@@ -43,6 +43,16 @@ class ScriptedGateway final : private PeerHandler {
     send_request(request);
   }
 
+  void open_watch(uint64_t id, VesselId vessel, UniverseTime time) {
+    internal::FeedRequest request;
+    internal::OpenSubscription& watch = *request.add_opened_subscriptions();
+    watch.set_subscription_id(id);
+    watch.set_start_time(time.value);
+    watch.set_end_time((time + 60s).value);
+    watch.add_vessel_ids(vessel.value);
+    send_request(request);
+  }
+
   void send_barrier(uint64_t barrier_id, const std::vector<uint64_t>& subscription_ids) {
     internal::FeedRequest request;
     request.mutable_barrier()->set_barrier_id(barrier_id);
