@@ -94,7 +94,7 @@ void ClientConnection::send_reply(uint64_t request_id, const v1::Reply& reply) {
   // A definition gets a frame of its own, which saves a copy.
   if (reply.definition().content().size() > kCongestionBytes) {
     const MonotonicTime now = context_.loop.get_time();
-    std::string& frame = begin_frame(now);
+    std::string& frame = begin_frame(false, now);
     append_reply_field(request_id, reply, frame);
     finish_frame(frame, now);
     return update_backpressure(now);
@@ -232,7 +232,6 @@ void ClientConnection::send_frame(MonotonicTime now) {
                                  kSlowReaderTimeout.count()));
   } else {
     if (!pending_fields_.empty()) write_pending_fields();
-    congestion_->queued_bytes = transport_->get_queued_bytes();
     send_time_ = now;
   }
   update_backpressure(now);
@@ -249,12 +248,10 @@ void ClientConnection::prefetch_indirect_state() const {
 }
 
 void ClientConnection::write_frame(bool includes_streams, MonotonicTime now) {
-  std::string& frame = begin_frame(now);
-  if (is_welcomed_ && includes_streams) session_->append_stream_fields(frame);
-  finish_frame(frame, now);
+  finish_frame(begin_frame(includes_streams, now), now);
 }
 
-std::string& ClientConnection::begin_frame(MonotonicTime now) {
+std::string& ClientConnection::begin_frame(bool includes_streams, MonotonicTime now) {
   std::string& frame = context_.frame_buffer;
   frame = pending_fields_;
   pending_fields_.clear();
@@ -274,6 +271,8 @@ std::string& ClientConnection::begin_frame(MonotonicTime now) {
       append_cluster_time_field(context_.clock.get_time(), frame);
     }
     session_->append_clock_fields(frame);
+    includes_streams ? session_->append_stream_fields(frame)
+                     : session_->append_status_fields(frame);
   }
   return frame;
 }
@@ -286,9 +285,14 @@ void ClientConnection::finish_frame(const std::string& frame, MonotonicTime now)
   context_.statistics.sent_bytes += frame.size();
 }
 
+int64_t ClientConnection::measure_delivered_bytes() const {
+  return sent_bytes_ - static_cast<int64_t>(transport_->measure_undelivered_bytes());
+}
+
 bool ClientConnection::is_reader_stalled() {
-  const Congestion current{transport_->get_queued_bytes(), context_.loop.get_time()};
-  if (!congestion_ || current.queued_bytes < congestion_->queued_bytes) congestion_ = current;
+  const Congestion current{measure_delivered_bytes(), context_.loop.get_time()};
+  if (!congestion_ || current.delivered_bytes > congestion_->delivered_bytes) congestion_ = current;
+  congestion_->delivered_bytes = current.delivered_bytes;
   return current.progress_time - congestion_->progress_time > kSlowReaderTimeout;
 }
 
@@ -303,8 +307,7 @@ Refusal ClientConnection::check_transfer_rates(MonotonicTime now) {
     return make_refusal(v1::UNAVAILABLE, "sent");
   }
   if (output_buffer_.is_reserved() &&
-      output_buffer_.should_revoke(
-          sent_bytes_ - static_cast<int64_t>(transport_->get_queued_bytes()), now)) {
+      output_buffer_.should_revoke(measure_delivered_bytes(), now)) {
     return make_refusal(v1::SLOW_READER, "read");
   }
   return {};
@@ -314,7 +317,7 @@ void ClientConnection::update_output_buffer(size_t queued_bytes, MonotonicTime n
   const size_t excess_bytes = queued_bytes - std::min(queued_bytes, kCongestionBytes);
   if (!output_buffer_.is_reserved()) {
     if (excess_bytes == 0) return;
-    output_buffer_.restart_timeout(sent_bytes_ - static_cast<int64_t>(queued_bytes), now);
+    output_buffer_.restart_timeout(measure_delivered_bytes(), now);
   }
   output_buffer_.reservation.set_bytes(excess_bytes);
 }

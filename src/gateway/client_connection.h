@@ -69,7 +69,7 @@ class ClientConnection final : private ConnectionHandler,
 
  private:
   struct Congestion {
-    size_t queued_bytes;
+    int64_t delivered_bytes;
     MonotonicTime progress_time;
   };
 
@@ -89,8 +89,10 @@ class ClientConnection final : private ConnectionHandler,
   void write_pending_fields() { write_frame(false, context_.loop.get_time()); }
   void write_frame(bool includes_streams, MonotonicTime now);
   // Between these two, a caller may append fields to the frame.
-  std::string& begin_frame(MonotonicTime now);
+  std::string& begin_frame(bool includes_streams, MonotonicTime now);
   void finish_frame(const std::string& frame, MonotonicTime now);
+  // Rises as the client reads, and falls by the framing of each frame. It costs a system call.
+  int64_t measure_delivered_bytes() const;
   bool is_reader_stalled();
   // Set if the client holds a buffer that others wait for, and transfers too little.
   Refusal check_transfer_rates(MonotonicTime now);

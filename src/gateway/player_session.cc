@@ -313,12 +313,19 @@ void PlayerSession::append_clock_fields(std::string& frame) {
 void PlayerSession::append_view_fields(std::string& frame) {
   if (!viewer_->is_landing_pending()) return viewer_->append_output(link_->get_time(), frame);
   // The size of a landing is unknown, so it takes no reservation.
-  if (context_.output_budget.is_exhausted()) return connection_.schedule_frame(Urgency::kDelivery);
+  if (context_.output_budget.is_exhausted()) {
+    append_status_fields(frame);
+    return connection_.schedule_frame(Urgency::kDelivery);
+  }
   const size_t previous_size = frame.size();
   viewer_->append_output(link_->get_time(), frame);
   if (viewer_->is_landing_pending()) return;
   budgets_.charge_cpu_time(estimate_landing_cost(viewer_->get_scene_size()) +
                            estimate_transfer_cost(frame.size() - previous_size));
+}
+
+void PlayerSession::append_status_fields(std::string& frame) {
+  viewer_->append_status(link_->get_time(), frame);
 }
 
 void PlayerSession::append_stream_fields(std::string& frame) {

@@ -30,6 +30,7 @@ class PlayerSession final : public Session, private PlayerListener, private View
   }
   void append_clock_fields(std::string& frame) override;
   void append_stream_fields(std::string& frame) override;
+  void append_status_fields(std::string& frame) override;
   void on_settings_changed(const v1::Settings& previous) override;
   void on_login_timeout() override { link_->end_login(); }
 

@@ -33,6 +33,8 @@ class Session {
   virtual void append_clock_fields(std::string& /*frame*/) {}
   // Appends the output that can coalesce or wait. It is not called while the client is slow.
   virtual void append_stream_fields(std::string& /*frame*/) {}
+  // Replaces it in all other frames after the Welcome, and says what that output lacks.
+  virtual void append_status_fields(std::string& /*frame*/) {}
 
   virtual void on_settings_changed(const v1::Settings& /*previous*/) {}
   // The client has been silent for login_timeout_ms.

@@ -41,6 +41,7 @@ class DatagramConnection final : public Connection,
   void set_handler(ConnectionHandler& handler, size_t max_frame_bytes) override;
   void send(std::string_view frame) override;
   size_t get_queued_bytes() const override;
+  size_t measure_undelivered_bytes() const override { return stream_->measure_undelivered_bytes(); }
   void prefetch_send_state() const override;
   uint64_t get_received_bytes() const override { return stream_->get_received_bytes(); }
   bool is_connecting() const override { return stream_->is_connecting(); }

@@ -28,6 +28,7 @@ class FramedConnection final : public Connection, private SocketStream::Handler 
   void send(std::string_view frame) override { codec_->send_frame(frame); }
   void send_batch(std::span<const std::string_view> frames) override;
   size_t get_queued_bytes() const override { return stream_->get_queued_bytes(); }
+  size_t measure_undelivered_bytes() const override { return stream_->measure_undelivered_bytes(); }
   void prefetch_send_state() const override;
   uint64_t get_received_bytes() const override { return stream_->get_received_bytes(); }
   bool is_connecting() const override { return stream_->is_connecting(); }

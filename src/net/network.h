@@ -52,6 +52,9 @@ class Connection {
     for (const std::string_view frame : frames) send(frame);
   }
   virtual size_t get_queued_bytes() const = 0;
+  // Also counts what the kernel holds until the peer acknowledges it, at the cost of a system call.
+  // The queue alone shrinks in steps of megabytes.
+  virtual size_t measure_undelivered_bytes() const { return get_queued_bytes(); }
   // A hint that send() follows soon.
   virtual void prefetch_send_state() const {}
   // Rises while a long frame is arriving. A transport that delivers frames whole may return zero.

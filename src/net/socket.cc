@@ -1,9 +1,11 @@
 #include "net/socket.h"
 
+#include <linux/sockios.h>
 #include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 
 #include <algorithm>
 #include <cstring>
@@ -165,6 +167,12 @@ Status get_connect_status(int socket) {
 bool has_peer_closed(int socket) {
   pollfd request{.fd = socket, .events = POLLRDHUP, .revents = 0};
   return poll(&request, 1, 0) > 0;
+}
+
+size_t get_unacknowledged_bytes(int socket) {
+  int byte_count = 0;
+  ioctl(socket, SIOCOUTQ, &byte_count);
+  return byte_count;
 }
 
 uint16_t get_local_port(int socket) {

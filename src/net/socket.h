@@ -46,5 +46,7 @@ uint16_t get_local_port(int socket);
 SocketAddress get_peer_address(int socket);
 // Whether the peer has stopped sending, even if some of its bytes are unread.
 bool has_peer_closed(int socket);
+// The bytes in the send buffer of a TCP socket, sent or not.
+size_t get_unacknowledged_bytes(int socket);
 
 }  // namespace subspace

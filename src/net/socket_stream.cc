@@ -47,6 +47,10 @@ void SocketStream::end_batch() {
   write(std::exchange(early_output_, {}));
 }
 
+size_t SocketStream::measure_undelivered_bytes() const {
+  return get_queued_bytes() + get_unacknowledged_bytes(socket_.get());
+}
+
 void SocketStream::set_reading_enabled(bool is_enabled) {
   is_reading_enabled_ = is_enabled;
   update_watch();

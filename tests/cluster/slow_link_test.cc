@@ -33,6 +33,25 @@ TEST_F(SlowLinkTest, UploadMayTakeLongerThanTheLoginTimeout) {
   EXPECT_GRANTED(create_client(options).launch(vessel));
 }
 
+// The kernel's send buffer takes megabytes, and asks for more only after far over 15 s.
+TEST_F(SlowLinkTest, SteadyReaderOfALongDownloadStaysConnected) {
+  v1::NewVessel vessel = make_landed_vessel();
+  vessel.set_definition(std::string(4 << 20, 'x'));
+  v1::Request request =
+      format_message("get_definition <vessel_id: {}>", import_vessels({vessel})[0]);
+  const ThrottlingRelay relay(make_client_options({PlayerId(1)}).addresses.front(),
+                              {.chunk_bytes = 4000, .chunk_interval = 100ms});
+  RawClient client(get_runtime(), relay.get_address());
+  ASSERT_TRUE(client.log_in(make_login(1)).has_welcome());
+  for (int count = 1; count <= 36; ++count) {
+    request.set_request_id(count);
+    client.send_requests(count <= 2 ? std::vector{request} : std::vector<v1::Request>());
+    run_for(500ms);
+  }
+  EXPECT_EQ(get_metric(NodeId(1), R"(disconnects_total{code="SLOW_READER"})"), 0);
+  EXPECT_FALSE(client.is_closed());
+}
+
 TEST_F(SlowLinkTest, UnreadRepliesTakeBoundedMemory) {
   v1::NewVessel vessel = make_landed_vessel();
   vessel.set_definition(std::string(4 << 20, 'x'));
