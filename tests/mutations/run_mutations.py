@@ -35,6 +35,7 @@ class Mutation:
     guarantee: str
     expected_reports: list[str]
     edits: list[Edit]
+    simulator_options: tuple[str, ...]
 
 
 def load_mutations(names: list[str]) -> list[Mutation]:
@@ -47,7 +48,8 @@ def load_mutations(names: list[str]) -> list[Mutation]:
         fields = dict(tables[name])
         fields.setdefault("expected_reports", [fields["guarantee"]])
         edits = [Edit(**edit) for edit in fields.pop("edits")]
-        mutations.append(Mutation(name=name, edits=edits, **fields))
+        options = tuple(fields.pop("simulator_options", ()))
+        mutations.append(Mutation(name=name, edits=edits, simulator_options=options, **fields))
     return mutations
 
 
@@ -95,9 +97,9 @@ def build_simulator(contents: dict[Path, str], job_count: int) -> None:
             path.write_text(content)
 
 
-def run_seed(simulator: Path, seed: int) -> list[str]:
+def run_seed(simulator: Path, options: tuple[str, ...], seed: int) -> list[str]:
     """Returns the failures of `seed`, each as 'id: message'."""
-    result = subprocess.run([str(simulator), "--seeds", f"{seed}..{seed}"],
+    result = subprocess.run([str(simulator), "--seeds", f"{seed}..{seed}", *options],
                             text=True, errors="replace", capture_output=True)
     failures = re.findall(rf"^seed {seed}: (.*)$", result.stdout, re.MULTILINE)
     if result.returncode != (1 if failures else 0):
@@ -106,8 +108,8 @@ def run_seed(simulator: Path, seed: int) -> list[str]:
 
 
 @functools.cache
-def passes_baseline(seed: int) -> bool:
-    return not run_seed(BASELINE_SIMULATOR, seed)
+def passes_baseline(options: tuple[str, ...], seed: int) -> bool:
+    return not run_seed(BASELINE_SIMULATOR, options, seed)
 
 
 def search_seeds(mutation: Mutation, seeds: range, job_count: int) -> bool:
@@ -116,16 +118,17 @@ def search_seeds(mutation: Mutation, seeds: range, job_count: int) -> bool:
     Returns whether there is such a report. Seeds that also fail without the mutation are ignored.
     """
     has_failed = False
+    options = mutation.simulator_options
     executor = ThreadPoolExecutor(job_count)
     try:
-        results = executor.map(functools.partial(run_seed, MUTATED_SIMULATOR), seeds)
+        results = executor.map(functools.partial(run_seed, MUTATED_SIMULATOR, options), seeds)
         for seed, failures in zip(seeds, results):
             reports = [failure for failure in failures
                        if failure.partition(":")[0] in mutation.expected_reports]
-            if reports and passes_baseline(seed):
+            if reports and passes_baseline(options, seed):
                 print(f"  caught at seed {seed}: {reports[0][:400]}", flush=True)
                 return True
-            if failures and not has_failed and passes_baseline(seed):
+            if failures and not has_failed and passes_baseline(options, seed):
                 print(f"  first failure at seed {seed}: {failures[0][:400]}", flush=True)
                 has_failed = True
     finally:

@@ -7,6 +7,12 @@ FaultInjector::FaultInjector(RunContext& context, NodeSupervisor& supervisor)
       supervisor_(supervisor),
       random_(context.get_random()),
       network_(context.simulation.get_network()) {
+  if (context.config.options.starves_classes) {
+    faults_.add_fixed(12, {"starve_class", &FaultInjector::starve_class});
+    faults_.add_varied(random_, 1, {"kill_process", &FaultInjector::kill_process});
+    faults_.add_varied(random_, 1, {"pause_process", &FaultInjector::pause_process});
+    return;
+  }
 #define SUBSPACE_ADD_FAULT(weight, name) \
   faults_.add_varied(random_, weight, {#name, &FaultInjector::name})
   SUBSPACE_ADD_FAULT(3, kill_process);

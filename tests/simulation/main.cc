@@ -46,6 +46,8 @@ int run_command(int argument_count, char** arguments) {
   app.add_flag("!--no-faults", options.has_faults, "Run the workload alone");
   app.add_flag("--crowd", options.has_crowd, "Use one site with many vessels, and small views")
       ->excludes("--nodes");
+  app.add_flag("--starve", options.starves_classes, "Mostly inject delays of scheduling classes")
+      ->excludes("--no-faults");
   app.add_flag("--trace", options.is_traced, "Print faults, client frames and node logs to stderr")
       ->excludes(range_option);
   CLI11_PARSE(app, argument_count, arguments);

@@ -73,6 +73,20 @@ void FaultInjector::throttle_cpus(NodeId node) {
   }
 }
 
+// Unlike a throttled CPU, it delays neither writes nor the players' times, and moves no feed.
+void FaultInjector::starve_class(NodeId node) {
+  using enum SchedulingClass;
+  context_.simulation.count_fault("class_starved");
+  const SchedulingClass scheduling_class =
+      choose_value(random_, {kFeed, kFeed, kFeed, kLanding, kNearUpdate, kFarUpdate});
+  const Duration delay = choose_value<Duration>(random_, {50ms, 400ms, 2s, 9s});
+  context_.write_trace("fault delays class {} by {} ms", get_class_name(scheduling_class),
+                       delay / 1ms);
+  SimulatedEventLoop& loop = get_machine(node).get_loop();
+  loop.set_class_delay(scheduling_class, delay);
+  schedule_repair(14s, [&loop, scheduling_class] { loop.set_class_delay(scheduling_class, {}); });
+}
+
 void FaultInjector::step_clock(NodeId node) {
   const Duration step =
       random_.generate_duration({1ms, choose_value<Duration>(random_, {500ms, 15s})});
