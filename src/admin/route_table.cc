@@ -28,7 +28,7 @@ void RouteTable::handle_request(HttpRequest request, HttpResponder respond) cons
     return respond(make_error_response(absl::NotFoundError("no such path; see /openapi.json")));
   }
   const auto& [path, route] = *entry;
-  const StatusOr<Identity> caller = authorize_caller(route.access, request.bearer_token);
+  const StatusOr<Identity> caller = authorize_caller(route.access, request);
   if (!caller.ok()) return respond(make_error_response(caller.status()));
   if (request.method != route.method) {
     HttpResponse response = make_error_response(
@@ -56,7 +56,8 @@ HttpResponder RouteTable::log_response(const RouteRequest& request,
   };
 }
 
-StatusOr<Identity> RouteTable::authorize_caller(Access access, const std::string& token) const {
+StatusOr<Identity> RouteTable::authorize_caller(Access access, const HttpRequest& request) const {
+  const std::string& token = request.bearer_token;
   if (access == Access::kPublic) return Identity();
   if (token.empty()) {
     return absl::UnauthenticatedError("the header \"Authorization: Bearer <token>\" is missing");
@@ -66,6 +67,9 @@ StatusOr<Identity> RouteTable::authorize_caller(Access access, const std::string
   if (identity->is_operator || (access == Access::kMonitor && identity->is_monitor) ||
       (access == Access::kModerator && identity->is_moderator)) {
     return identity;
+  }
+  if (identity->is_moderator && request.method == "POST") {
+    log_operator_action(*identity, request.path, "PERMISSION_DENIED");
   }
   return absl::PermissionDeniedError("the token is not an operator's");
 }

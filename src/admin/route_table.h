@@ -80,7 +80,7 @@ class RouteTable {
  private:
   static HttpResponder log_response(const RouteRequest& request,
                                     const google::protobuf::Message& body, HttpResponder respond);
-  StatusOr<Identity> authorize_caller(Access access, const std::string& token) const;
+  StatusOr<Identity> authorize_caller(Access access, const HttpRequest& request) const;
 
   const TokenVerifier& tokens_;
   std::map<std::string, Route> routes_;

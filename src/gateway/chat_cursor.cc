@@ -1,5 +1,7 @@
 #include "gateway/chat_cursor.h"
 
+#include <limits>
+
 #include "common/path_counter.h"
 #include "common/prefetch.h"
 #include "gateway/chat_page_reader.h"
@@ -17,14 +19,17 @@ constexpr size_t kPrefetchedConnectionBytes = 48;
 }  // namespace
 
 ChatCursor::ChatCursor(GatewayContext& context, ClientConnection& connection,
-                       AccountBudgets& budgets, const v1::Channel& channel,
+                       AccountBudgets& budgets, ChannelAccess& access, const v1::Channel& channel,
                        PendingCursors& pending_cursors)
     : context_(context),
       connection_(connection),
       pending_cursors_(pending_cursors),
+      has_access_(!access.check_cached_access(channel)),
       feed_(context.chat.add_subscriber(channel, *this)),
+      confirmed_sequence_(channel.has_group_id() ? 0 : std::numeric_limits<uint64_t>::max()),
       budgets_(budgets),
-      backlog_reservation_(context.output_budget) {}
+      backlog_reservation_(context.output_budget),
+      access_(access) {}
 
 ChatCursor::~ChatCursor() {
   pending_cursors_.erase(std::remove(pending_cursors_.begin(), pending_cursors_.end(), this),
@@ -37,20 +42,41 @@ void ChatCursor::start_after(uint64_t sequence) {
   discard_backlog();
 }
 
+void ChatCursor::update_access() {
+  const bool has_access = !access_.check_cached_access(get_channel());
+  if (std::exchange(has_access_, has_access) != has_access) discard_backlog();
+}
+
+void ChatCursor::confirm_access() {
+  const uint64_t sequence = feed_.get_newest_sequence();
+  if (confirmed_sequence_ >= sequence || !has_access_ || confirmation_) return;
+  const auto on_done = [this, sequence](const Refusal& refusal) {
+    confirmation_.reset();
+    if (!refusal) confirmed_sequence_ = sequence;
+    if (!is_pending_) request_frame(Urgency::kDelivery);
+    confirm_access();
+  };
+  access_.confirm_access(get_channel(), confirmation_.emplace(context_.loop).guard(on_done));
+}
+
 void ChatCursor::append_fields(std::string& frame) {
   is_pending_ = false;
   frame.append(redaction_fields_);
   redaction_fields_.clear();
-  if (!is_started()) return;
+  if (!is_started() || !has_access_) return;
+  confirm_access();
   const size_t size_limit = frame.size() + kMaxBytesPerFrame;
   while (append_next_message(frame)) {
     if (frame.size() >= size_limit) return request_frame(Urgency::kDelivery);
   }
-  if (*delivered_sequence_ < feed_.get_newest_sequence() && !backlog_read_) request_backlog();
+  if (*delivered_sequence_ < std::min(feed_.get_newest_sequence(), confirmed_sequence_) &&
+      !backlog_read_) {
+    request_backlog();
+  }
 }
 
 bool ChatCursor::append_next_message(std::string& frame) {
-  if (backlog_read_) return false;
+  if (backlog_read_ || *delivered_sequence_ >= confirmed_sequence_) return false;
   if (!backlog_.empty()) {
     append_message_field(v1::ServerFrame::kChatMessagesFieldNumber, backlog_.back(), frame);
     delivered_sequence_ = backlog_.back().sequence();
@@ -80,6 +106,8 @@ void ChatCursor::prefetch_connection() const {
 }
 
 void ChatCursor::on_channel_advanced(MonotonicTime deadline) {
+  if (!has_access_) return;
+  confirm_access();
   mark_pending();
   connection_.schedule_frame(deadline);
 }
@@ -94,6 +122,7 @@ void ChatCursor::request_frame(Urgency urgency) {
 }
 
 void ChatCursor::on_redaction(const v1::ChatMessage& message) {
+  if (!has_access_ && message.sequence() > confirmed_sequence_) return;
   append_message_field(v1::ServerFrame::kChatRedactionsFieldNumber, message, redaction_fields_);
   // The backlog may hold the text.
   discard_backlog();

@@ -7,6 +7,7 @@
 #include <boost/container/small_vector.hpp>
 
 #include "gateway/account_budgets.h"
+#include "gateway/channel_access.h"
 #include "gateway/client_connection.h"
 
 namespace subspace {
@@ -20,12 +21,16 @@ class ChatCursor final : private ChatSubscriber {
  public:
   // Adds itself to `pending_cursors` whenever append_fields() has work to do.
   ChatCursor(GatewayContext& context, ClientConnection& connection, AccountBudgets& budgets,
-             const v1::Channel& channel, PendingCursors& pending_cursors);
+             ChannelAccess& access, const v1::Channel& channel, PendingCursors& pending_cursors);
   ~ChatCursor() override;
 
   const v1::Channel& get_channel() const { return feed_.get_channel(); }
   bool is_started() const { return delivered_sequence_.has_value(); }
   void start_after(uint64_t sequence);
+  // True while the player is not in the group whose channel they have joined.
+  bool is_suspended() const { return is_started() && !has_access_; }
+  // Call it when the player's groups change.
+  void update_access();
 
   // Call it after removing the cursor from `pending_cursors`.
   void append_fields(std::string& frame);
@@ -35,6 +40,7 @@ class ChatCursor final : private ChatSubscriber {
   void on_channel_advanced(MonotonicTime deadline) override;
   void on_redaction(const v1::ChatMessage& message) override;
 
+  void confirm_access();
   void mark_pending();
   void request_frame(Urgency urgency);
   bool append_next_message(std::string& frame);
@@ -48,7 +54,10 @@ class ChatCursor final : private ChatSubscriber {
   ClientConnection& connection_;
   PendingCursors& pending_cursors_;
   bool is_pending_ = false;
+  bool has_access_;
   ChatFeed& feed_;
+  // The player has had access since this message was sent. Unlimited, unless it is a group's.
+  uint64_t confirmed_sequence_;
   std::optional<uint64_t> delivered_sequence_;
   // Messages read from the shard, with the next one last.
   std::vector<v1::ChatMessage> backlog_;
@@ -58,6 +67,9 @@ class ChatCursor final : private ChatSubscriber {
   AccountBudgets& budgets_;
   // From before the read until the backlog is sent.
   ByteBudget::Reservation backlog_reservation_;
+  ChannelAccess& access_;
+  // Exists while confirm_access() awaits its answer.
+  std::optional<TaskScope> confirmation_;
 };
 
 }  // namespace subspace

@@ -109,7 +109,7 @@ void Gateway::on_login(ClientConnection& connection, const v1::Login& login) {
   if (identity->is_player()) return admit_player(connection, *identity, login, std::nullopt);
   if (shard_health_.is_node_isolated()) return connection.disconnect(make_unreachable_error({}));
   connection.start_session(
-      std::make_unique<OperatorSession>(context_, connection, login.client_id(), *identity),
+      std::make_unique<OperatorSession>(context_, connection, login, *identity),
       /*is_operator=*/true);
   connection.send_welcome({});
 }

@@ -11,6 +11,7 @@
 #include "gateway/definition_cache.h"
 #include "gateway/frame_scheduler.h"
 #include "gateway/gateway_statistics.h"
+#include "gateway/group_barrier.h"
 #include "operations/operator_service.h"
 
 namespace subspace {
@@ -72,6 +73,7 @@ struct GatewayContext : GatewayDependencies {
   FrameScheduler scheduler;
   CoarseTimers<> liveness_timers;
   ChatHub chat;
+  GroupBarrier group_barrier{loop, shards};
   GatewayStatistics statistics;
   ByteBudget input_budget{loop, options.input_budget_bytes,
                           [this] { return shards.count_unanswered_bytes(); }};

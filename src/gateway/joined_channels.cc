@@ -7,35 +7,30 @@
 #include "model/reply.h"
 
 namespace subspace {
+namespace {
 
-Refusal check_channel_access(PlayerId player, const PlayerLink& link, const v1::Channel& channel) {
-  if (channel.has_player_id() && channel.player_id() != player.value) {
-    return make_error(v1::PERMISSION_DENIED, "only player {} reads their direct messages",
-                      channel.player_id());
-  }
-  const std::span<const GroupId> groups = link.get_groups();
-  if (channel.has_group_id() &&
-      !std::binary_search(groups.begin(), groups.end(), GroupId(channel.group_id()))) {
-    return make_error(v1::PERMISSION_DENIED, "player {} is not in group {}", player,
-                      channel.group_id());
-  }
-  return {};
-}
+// The rest of a frame is left to a landing, to replies and to the channel that passes this size.
+constexpr size_t kMaxFrameBytesForChat = kMaxServerFrameBytes / 2;
+
+}  // namespace
 
 void JoinedChannels::join_channel(const v1::JoinChannel& request, ReplyCallback on_reply) {
-  if (const Refusal refusal = check_channel_access(player_, link_, request.channel())) {
+  if (const Refusal refusal = access_.check_cached_access(request.channel());
+      refusal && !request.channel().has_group_id()) {
     return on_reply(make_error_reply(*refusal));
   }
   const std::string key = make_channel_key(request.channel());
   const size_t limit = context_.settings.max_joined_channels();
-  if (!cursors_.contains(key) && cursors_.size() >= limit) {
+  const auto counts_toward_limit = [](const auto& entry) { return !entry.second->is_suspended(); };
+  if (!cursors_.contains(key) && cursors_.size() >= limit &&
+      std::cmp_greater_equal(std::ranges::count_if(cursors_, counts_toward_limit), limit)) {
     return on_reply(make_error_reply(make_error(
         v1::LIMIT_EXCEEDED, "channel count {} exceeds max_joined_channels {}", limit + 1, limit)));
   }
   std::shared_ptr<ChatCursor>& cursor = cursors_[key];
   if (cursor == nullptr)
-    cursor = std::make_shared<ChatCursor>(context_, connection_, budgets_, request.channel(),
-                                          pending_cursors_);
+    cursor = std::make_shared<ChatCursor>(context_, connection_, budgets_, access_,
+                                          request.channel(), pending_cursors_);
 
   // Reading one message tells the channel's newest and expired sequences.
   v1::ReadChat read;
@@ -55,13 +50,11 @@ void JoinedChannels::join_channel(const v1::JoinChannel& request, ReplyCallback 
     }
     on_reply(reply);
   };
-  context_.shards.read_chat(read, tasks_.guard(std::move(on_read)));
+  access_.read_page(read, std::move(on_read));
 }
 
 void JoinedChannels::leave_forbidden_channels() {
-  std::erase_if(cursors_, [this](const auto& entry) {
-    return check_channel_access(player_, link_, entry.second->get_channel()).has_value();
-  });
+  for (const auto& [key, cursor] : cursors_) cursor->update_access();
 }
 
 void JoinedChannels::prefetch_output() const {
@@ -70,7 +63,14 @@ void JoinedChannels::prefetch_output() const {
 
 void JoinedChannels::append_fields(std::string& frame) {
   if (pending_cursors_.empty()) return;
-  for (ChatCursor* cursor : std::exchange(pending_cursors_, {})) cursor->append_fields(frame);
+  PendingCursors cursors = std::exchange(pending_cursors_, {});
+  auto next = cursors.begin();
+  while (next != cursors.end() && frame.size() < kMaxFrameBytesForChat) {
+    (*next++)->append_fields(frame);
+  }
+  if (next == cursors.end()) return;
+  pending_cursors_.insert(pending_cursors_.begin(), next, cursors.end());
+  connection_.schedule_frame(Urgency::kDelivery);
 }
 
 }  // namespace subspace

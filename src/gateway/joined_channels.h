@@ -8,9 +8,6 @@
 
 namespace subspace {
 
-// Whether the player of `link` may join or read `channel`.
-Refusal check_channel_access(PlayerId player, const PlayerLink& link, const v1::Channel& channel);
-
 // The chat channels of one connection.
 class JoinedChannels {
  public:
@@ -18,15 +15,14 @@ class JoinedChannels {
                  const PlayerLink& link, AccountBudgets& budgets)
       : context_(context),
         connection_(connection),
-        player_(player),
-        link_(link),
         budgets_(budgets),
-        tasks_(context.loop) {}
+        access_(context, player, link) {}
 
   // `on_reply` may run before this returns.
   void join_channel(const v1::JoinChannel& request, ReplyCallback on_reply);
   void leave_channel(const v1::Channel& channel) { cursors_.erase(make_channel_key(channel)); }
-  // Call it when the player's groups change.
+  // Call it when the player's groups change. A group's channel stays joined after the player's
+  // removal, and its delivery continues if they are added again.
   void leave_forbidden_channels();
 
   void prefetch_output() const;
@@ -35,13 +31,11 @@ class JoinedChannels {
  private:
   GatewayContext& context_;
   ClientConnection& connection_;
-  const PlayerId player_;
-  const PlayerLink& link_;
   AccountBudgets& budgets_;
   PendingCursors pending_cursors_;
+  ChannelAccess access_;
   // A join in flight holds a weak pointer, so leaving the channel cancels it.
   std::map<std::string, std::shared_ptr<ChatCursor>> cursors_;
-  TaskScope tasks_;
 };
 
 }  // namespace subspace

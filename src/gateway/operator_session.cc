@@ -5,11 +5,12 @@
 namespace subspace {
 
 OperatorSession::OperatorSession(GatewayContext& context, ClientConnection& connection,
-                                 uint64_t client_id, const VerifiedToken& token)
+                                 const v1::Login& login, const VerifiedToken& token)
     : context_(context),
       connection_(connection),
-      client_id_(client_id),
+      client_id_(login.client_id()),
       caller_(token),
+      token_(login.token()),
       expiry_timer_(
           context.loop,
           [this] {
@@ -20,6 +21,11 @@ OperatorSession::OperatorSession(GatewayContext& context, ClientConnection& conn
 }
 
 void OperatorSession::handle_frame(const v1::ClientFrame& frame) {
+  if (frame.requests().empty()) return;
+  if (const StatusOr<VerifiedToken> token = context_.tokens.verify_token(token_); !token.ok()) {
+    return connection_.disconnect(
+        make_error(v1::UNAUTHENTICATED, "{}", std::string(token.status().message())));
+  }
   for (const v1::Request& request : frame.requests()) {
     const uint64_t request_id = request.request_id();
     ++unanswered_count_;

@@ -10,8 +10,8 @@ namespace subspace {
 // requests.
 class OperatorSession final : public Session {
  public:
-  // Disconnects when `token` expires.
-  OperatorSession(GatewayContext& context, ClientConnection& connection, uint64_t client_id,
+  // Disconnects when the token expires, and at a request once its key has been removed.
+  OperatorSession(GatewayContext& context, ClientConnection& connection, const v1::Login& login,
                   const VerifiedToken& token);
 
   void handle_frame(const v1::ClientFrame& frame) override;
@@ -24,6 +24,7 @@ class OperatorSession final : public Session {
   ClientConnection& connection_;
   const uint64_t client_id_;
   const Identity caller_;
+  const std::string token_;
   size_t unanswered_count_ = 0;
   Timer expiry_timer_;
   TaskScope tasks_;

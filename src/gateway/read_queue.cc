@@ -3,24 +3,40 @@
 #include <algorithm>
 #include <functional>
 
-#include "gateway/chat_page_reader.h"
 #include "gateway/cpu_costs.h"
 #include "gateway/host_reader.h"
-#include "gateway/joined_channels.h"
 #include "gateway/reply_sizes.h"
+#include "model/history_errors.h"
 #include "model/reply.h"
 
 namespace subspace {
+namespace {
+
+constexpr UniverseTime kEarliestStamp(std::numeric_limits<int64_t>::min());
+
+// Any other code than the recorded one would give the request a second outcome.
+v1::Reply make_retry_reply(const v1::Error& failure) {
+  return make_error_reply(make_error(
+      v1::OUTCOME_UNKNOWN, "the details of the refusal were not read: {}", failure.message()));
+}
+
+ReplyCallback request_retry_on_failure(ReplyCallback on_reply) {
+  return [on_reply = std::move(on_reply)](const v1::Reply& reply) mutable {
+    on_reply(reply.error().code() == v1::UNAVAILABLE ? make_retry_reply(reply.error()) : reply);
+  };
+}
+
+}  // namespace
 
 ReadQueue::ReadQueue(GatewayContext& context, const ClientConnection& connection, PlayerId player,
                      PlayerLink& link, AccountBudgets& budgets, ReplySink send_reply)
     : context_(context),
       connection_(connection),
-      player_(player),
       link_(link),
       budgets_(budgets),
       send_reply_(std::move(send_reply)),
       page_reservation_(context.output_budget),
+      channel_access_(context, player, link),
       start_timer_(
           context.loop, [this] { start_reads(); }, SchedulingClass::kRead),
       tasks_(context.loop) {}
@@ -35,20 +51,35 @@ void ReadQueue::add_request(const v1::Request& request) {
 }
 
 void ReadQueue::add_provisional_refusal(uint64_t request_id, const v1::Error& error) {
-  add_read(write_completions_, request_id,
-           std::bind_front(&ViewService::finalize_refusal, &context_.views, error));
+  add_read(write_completions_, request_id, [this, error](ReplyCallback on_reply) {
+    context_.views.finalize_refusal(error, request_retry_on_failure(std::move(on_reply)));
+  });
 }
 
-// If the read fails, its error is as true a reason for the refusal.
 void ReadQueue::add_stale_refusal(uint64_t request_id, const v1::Error& error) {
   add_read(write_completions_, request_id, [this, error](ReplyCallback on_reply) {
-    auto on_read = [refusal = make_error_reply(error),
-                    on_reply = std::move(on_reply)](const v1::Reply& reply) mutable {
-      *refusal.mutable_error()->mutable_current_version() = reply.vessel().version();
-      on_reply(reply.has_error() ? reply : refusal);
+    auto on_version = [error, on_reply = std::move(on_reply)](const v1::Reply& reply) mutable {
+      const v1::VesselVersion& version =
+          reply.has_error() ? reply.error().current_version() : reply.vessel().version();
+      if (version.sequence() == 0) return on_reply(make_retry_reply(reply.error()));
+      v1::Reply refusal = make_error_reply(error);
+      *refusal.mutable_error()->mutable_current_version() = version;
+      on_reply(refusal);
     };
-    context_.views.get_vessel(VesselId(error.vessel_id()), link_.get_time(), std::move(on_read));
+    read_current_version(VesselId(error.vessel_id()), std::move(on_version));
   });
+}
+
+// Of a removed vessel that is its removal, which comes in the STALE of a write that precedes it.
+void ReadQueue::read_current_version(VesselId vessel, ReplyCallback on_reply) {
+  const UniverseTime time = link_.get_time();
+  auto on_read = [this, vessel, time,
+                  on_reply = std::move(on_reply)](const v1::Reply& reply) mutable {
+    if (reply.error().code() != v1::NOT_FOUND) return on_reply(reply);
+    context_.views.finalize_refusal(make_provisional_error(vessel, kEarliestStamp, time),
+                                    std::move(on_reply));
+  };
+  context_.views.get_vessel(vessel, time, tasks_.guard(std::move(on_read)));
 }
 
 void ReadQueue::add_host_read(const v1::Request& request) {
@@ -149,13 +180,9 @@ void ReadQueue::start_read(const v1::Request& request, ReplyCallback on_reply) {
       return;
     default:
       SUBSPACE_CHECK(request.has_read_chat());
-      if (const Refusal refusal =
-              check_channel_access(player_, link_, request.read_chat().channel())) {
-        return on_reply(make_error_reply(*refusal));
-      }
       v1::ReadChat page_request = request.read_chat();
       if (page_request.limit() == 0) page_request.set_limit(context_.settings.max_page_size());
-      return read_chat_page(context_.shards, std::move(page_request), std::move(on_reply));
+      return channel_access_.read_page(page_request, std::move(on_reply));
   }
 }
 

@@ -5,6 +5,7 @@
 #include <optional>
 #include <utility>
 
+#include "gateway/channel_access.h"
 #include "gateway/client_connection.h"
 #include "gateway/definition_read.h"
 
@@ -57,6 +58,7 @@ class ReadQueue {
   Duration start_lane(Lane& lane);
   void finish_read(Lane& lane, uint64_t request_id, const v1::Reply& reply);
 
+  void read_current_version(VesselId vessel, ReplyCallback on_reply);
   void start_page_read(const v1::Request& request, ReplyCallback on_reply);
   void start_read(const v1::Request& request, ReplyCallback on_reply);
   v1::Reply list_subspaces(const v1::ListSubspaces& request) const;
@@ -66,7 +68,6 @@ class ReadQueue {
   bool is_start_due_ = false;
   GatewayContext& context_;
   const ClientConnection& connection_;
-  const PlayerId player_;
   PlayerLink& link_;
   AccountBudgets& budgets_;
   ReplySink send_reply_;
@@ -77,6 +78,7 @@ class ReadQueue {
   // Of the running read in each of the last two lanes.
   ByteBudget::Reservation page_reservation_;
   std::unique_ptr<DefinitionRead> definition_read_;
+  ChannelAccess channel_access_;
   Timer start_timer_;
   TaskScope tasks_;
 };

@@ -6,6 +6,9 @@
 namespace subspace {
 namespace {
 
+// An invalid request may be as large as a frame.
+constexpr size_t kMaxLoggedRequestBytes = size_t{64} << 10;
+
 // The text format escapes strings, so a name cannot forge a log line.
 std::string describe_request(const v1::OperatorRequest& request) {
   if (request.has_create_accounts()) {
@@ -14,7 +17,7 @@ std::string describe_request(const v1::OperatorRequest& request) {
   if (request.has_create_vessels()) {
     return fmt::format("create_vessels ({})", request.create_vessels().vessels_size());
   }
-  return request.ShortDebugString();
+  return request.ShortDebugString().substr(0, kMaxLoggedRequestBytes);
 }
 
 // Every write, and the reads of private data.
@@ -38,12 +41,6 @@ OperatorService::OperatorService(EventLoop& loop, const v1::Settings& settings, 
 void OperatorService::execute_request(const Identity& caller, uint64_t client_id,
                                       uint64_t request_id, const v1::OperatorRequest& request,
                                       ReplyCallback on_reply) {
-  // An earlier attempt may have taken effect under a higher limit, which only the shards know.
-  Refusal validation_refusal = validator_.check_operator_request(request);
-  if (validation_refusal &&
-      (OperatorReads::is_read(request) || !validator_.is_valid_under_higher_limits(request))) {
-    return on_reply(make_error_reply(*validation_refusal));
-  }
   if (is_logged(request)) {
     on_reply = [caller, action = describe_request(request),
                 on_reply = std::move(on_reply)](const v1::Reply& reply) mutable {
@@ -51,6 +48,12 @@ void OperatorService::execute_request(const Identity& caller, uint64_t client_id
                           reply.has_error() ? v1::ErrorCode_Name(reply.error().code()) : "done");
       on_reply(reply);
     };
+  }
+  // An earlier attempt may have taken effect under a higher limit, which only the shards know.
+  Refusal validation_refusal = validator_.check_operator_request(request);
+  if (validation_refusal &&
+      (OperatorReads::is_read(request) || !validator_.is_valid_under_higher_limits(request))) {
+    return on_reply(make_error_reply(*validation_refusal));
   }
   if (const Refusal refusal = check_operator_access(caller, request)) {
     return on_reply(make_error_reply(*refusal));

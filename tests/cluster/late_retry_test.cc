@@ -12,7 +12,7 @@ class LateRetryTest : public SimulatedClusterTest {
     options_.settings.set_shard_count(2);
     options_.settings.set_request_retention_ms(kRetention.count());
     const auto vessels = import_vessels(
-        {make_station(),
+        {make_landed_vessel(0, "access <piloting <player_ids: 1> trading <player_ids: 1>>"),
          make_station(fmt::format("cargo <good_id: 1 quantity: 9> offers <{}>", kOffer))});
     visitor_ = vessels[0];
     trade_ =
@@ -75,6 +75,39 @@ TEST_F(LateRetryTest, ServerNeitherRepeatsNorRefusesAForgottenRequest) {
   EXPECT_EQ(list_versions(visitor_).size(), 2U);
   trade_.set_request_id(4);
   EXPECT_GRANTED(client->call(trade_));
+}
+
+TEST_F(LateRetryTest, StaleIsRepeatedAfterTheVesselIsRemoved) {
+  const auto client = connect_raw_player(1);
+  auto launch =
+      format_message("request_id: 1 launch <stamp: {}>", client->get_received().universe_time());
+  *launch.mutable_launch()->mutable_vessel() = make_landed_vessel();
+  const uint64_t vessel = client->call(launch).write().vessel_id();
+  const v1::Request stale =
+      format_message("request_id: 2 remove <vessel_id: {} expected_sequence: 9>", vessel);
+  EXPECT_REFUSED(client->call(stale), STALE);
+  EXPECT_GRANTED(client->call(format_message("request_id: 3 remove <vessel_id: {}>", vessel)));
+  const v1::Reply reply = client->call(stale);
+  EXPECT_REFUSED(reply, STALE);
+  EXPECT_EQ(reply.error().current_version().write_kind(), v1::WRITE_KIND_REMOVE);
+}
+
+TEST_F(LateRetryTest, ServerDoesNotRepeatAnOperatorsForgottenGrant) {
+  v1::Request grant = format_message(
+      "request_id: 1 operator_request <grant_goods <vessel_id: {} goods <good_id: 1 quantity: 1>>>",
+      visitor_);
+  EXPECT_GRANTED(connect_raw_operator()->call(grant));
+  run_for(2 * kRetention);
+  const auto client = connect_raw_operator();
+  client->send_requests({grant});
+  EXPECT_TRUE(poll_until([&] {
+    client->send_requests({});
+    return client->get_received().replies_size() == 1;
+  }));
+  EXPECT_REFUSED(client->get_received().replies(0), OUTCOME_UNKNOWN);
+  EXPECT_EQ(list_versions(visitor_).size(), 2U);
+  grant.set_request_id(2);
+  EXPECT_GRANTED(client->call(grant));
 }
 
 }  // namespace
