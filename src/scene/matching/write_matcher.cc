@@ -321,6 +321,8 @@ MonotonicTime WriteMatcher::get_batch_deadline() const {
 
 void WriteMatcher::start_timers(MonotonicTime now) {
   if (vessel_count_ == 0) {
+    // They would never reach their end_batch.
+    for (std::deque<Deferral>& deferrals : deferrals_) deferrals.clear();
     batch_timer_.stop();
     return deadline_timer_.stop();
   }

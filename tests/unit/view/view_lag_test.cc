@@ -70,6 +70,16 @@ TEST_F(ViewLagTest, ViewStaysCompleteWhileCorrectionsAreDeferred) {
   EXPECT_EQ(incomplete_frame_count, 0);
 }
 
+TEST_F(ViewLagTest, ViewStaysCompleteAfterTheLastActiveVesselIsRemoved) {
+  const VesselId vessel = launch_nearby({0, 0, 100});
+  update_vessel(vessel, get_current_motion(vessel));
+  check_frames(900ms);
+  update_vessel(vessel, get_current_motion(vessel));
+  commit_version(make_next_version(vessel, v1::WRITE_KIND_REMOVE));
+  check_frames(5s);
+  EXPECT_EQ(incomplete_frame_count, 0);
+}
+
 TEST_F(ViewLagTest, StarvedDataNodesKeepMatchingWithinTheLag) {
   for (int count = 0; count < 60; ++count) {
     write_deferred_correction();
