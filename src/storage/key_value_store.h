@@ -114,6 +114,9 @@ class KeyValueStore : public KeyValueReader {
   virtual Status compact_range(Table table, std::string_view start_key,
                                std::string_view end_key) = 0;
   virtual uint64_t get_disk_bytes(Table table) const = 0;
+  // If a read has met a corrupt block that overwriting its records does not remove, makes the next
+  // start treat the whole store as corrupt, and returns true.
+  virtual bool invalidate_if_corrupt() { return false; }
 };
 
 }  // namespace subspace

@@ -5,6 +5,9 @@
 #include <optional>
 #include <span>
 
+#include "storage/checked_block.h"
+#include "storage/whole_file.h"
+
 namespace subspace {
 namespace {
 
@@ -77,7 +80,35 @@ Status read_segment(FileSystem& files, std::span<const SegmentNumber> segments,
   return absl::OkStatus();
 }
 
+// Returns kDataLoss if the log ends before its marker. A power loss may tear the marker itself.
+Status check_end_marker(FileSystem& files, const LogRecovery& recovery) {
+  const StatusOr<std::string> bytes = read_whole_file(files, kEndMarkerName);
+  if (!bytes.ok()) return absl::IsNotFound(bytes.status()) ? absl::OkStatus() : bytes.status();
+  ByteReader block(*bytes);
+  const std::optional<std::string_view> payload = decode_checked_block(block);
+  if (!payload) return absl::OkStatus();
+  ByteReader reader(*payload);
+  const SegmentNumber segment(reader.read_big_endian<uint64_t>());
+  const auto end_offset = reader.read_big_endian<uint64_t>();
+  if (recovery.segments.empty() || recovery.segments.back() < segment) {
+    return absl::DataLossError(fmt::format("{} is missing", make_segment_name(segment)));
+  }
+  if (recovery.segments.back() > segment || recovery.end_offset >= end_offset) {
+    return absl::OkStatus();
+  }
+  return absl::DataLossError(
+      fmt::format("{}: its valid records end at offset {}, but {} records offset {}",
+                  make_segment_name(segment), recovery.end_offset, kEndMarkerName, end_offset));
+}
+
 }  // namespace
+
+std::string encode_end_marker(SegmentNumber segment, uint64_t end_offset) {
+  std::string payload;
+  append_big_endian(payload, segment.value);
+  append_big_endian(payload, end_offset);
+  return encode_checked_block(payload);
+}
 
 std::string make_segment_name(SegmentNumber segment) {
   return fmt::format("{}{:012}", kSegmentPrefix, segment.value);
@@ -103,7 +134,11 @@ StatusOr<LogRecovery> read_log(FileSystem& files, Callback<Status(std::string_vi
     recovery.corruption = status;
     recovery.unread_segments.assign(segments.begin() + std::ssize(recovery.segments),
                                     segments.end());
-    break;
+    return recovery;
+  }
+  recovery.corruption = check_end_marker(files, recovery);
+  if (!recovery.corruption.ok() && !absl::IsDataLoss(recovery.corruption)) {
+    return recovery.corruption;
   }
   return recovery;
 }

@@ -12,7 +12,12 @@ namespace subspace {
 
 inline constexpr std::string_view kSpareSegmentPrefix = "spare-";
 
+// The file that says how far the log reaches at least. Without it, a newest segment that has lost
+// its end, or is missing, looks like an interrupted write.
+inline constexpr std::string_view kEndMarkerName = "synced-log-end";
+
 std::string make_segment_name(SegmentNumber segment);
+std::string encode_end_marker(SegmentNumber segment, uint64_t end_offset);
 
 // The state in which read_log() found the log's files.
 struct LogRecovery {

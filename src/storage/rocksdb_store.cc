@@ -18,6 +18,7 @@
 
 #include "common/log.h"
 #include "storage/posix_file_system.h"
+#include "storage/rocksdb_monitoring.h"
 #include "storage/rocksdb_tuning.h"
 
 namespace subspace {
@@ -30,7 +31,7 @@ constexpr std::array<const char*, kTableCount> kColumnFamilyNames = {
 static_assert(kColumnFamilyNames.back() != nullptr, "every Table needs a column family");
 constexpr char kMaxTimeProperty[] = "subspace.max_cluster_time";
 // RocksDB refuses all writes once a compaction has read a corrupt block, and would do so again soon
-// after each restart. This file records that.
+// after each restart. This file records that, or a block that a snapshot has failed to replace.
 constexpr char kCorruptionMarkerName[] = "CORRUPT";
 constexpr char kCurrentFileName[] = "CURRENT";
 
@@ -156,20 +157,26 @@ struct Database {
     return families[static_cast<size_t>(table)];
   }
 
+  Status check_read(const rocksdb::Status& status) {
+    if (is_data_loss(status)) has_read_corrupt_block = true;
+    return convert_status(status);
+  }
+
   std::unique_ptr<FileSystem> files;
+  std::atomic<bool> has_read_corrupt_block = false;
   std::shared_ptr<WriteGate> write_gate = std::make_shared<WriteGate>();
   DetailExpiry detail_expiry;
   std::unique_ptr<rocksdb::DB> db;
   std::vector<rocksdb::ColumnFamilyHandle*> families;
 };
 
-StatusOr<std::optional<std::string>> get_value(const Database& database,
+StatusOr<std::optional<std::string>> get_value(Database& database,
                                                const rocksdb::ReadOptions& options, Table table,
                                                std::string_view key) {
   std::string value;
   const rocksdb::Status status = database.db->Get(options, database.get_family(table), key, &value);
   if (status.IsNotFound()) return std::optional<std::string>();
-  SUBSPACE_RETURN_IF_ERROR(convert_status(status));
+  SUBSPACE_RETURN_IF_ERROR(database.check_read(status));
   return std::optional(std::move(value));
 }
 
@@ -202,21 +209,50 @@ class RocksDbCursor final : public Cursor {
       : database_(std::move(database)) {
     options.total_order_seek = mode == SeekMode::kTotalOrder;
     options.prefix_same_as_start = mode == SeekMode::kPrefix;
-    iterator_.reset(database_->db->NewIterator(options, database_->get_family(table)));
+    run_step([&] {
+      iterator_.reset(database_->db->NewIterator(options, database_->get_family(table)));
+    });
+    has_failed_creation_ = has_failed_read_;
   }
 
-  void seek_at_or_after(std::string_view key) override { iterator_->Seek(key); }
-  void seek_at_or_before(std::string_view key) override { iterator_->SeekForPrev(key); }
-  void move_next() override { iterator_->Next(); }
-  void move_previous() override { iterator_->Prev(); }
-  bool is_valid() const override { return iterator_->Valid(); }
-  Status get_status() const override { return convert_status(iterator_->status()); }
+  void seek_at_or_after(std::string_view key) override {
+    run_seek([&] { iterator_->Seek(key); });
+  }
+  void seek_at_or_before(std::string_view key) override {
+    run_seek([&] { iterator_->SeekForPrev(key); });
+  }
+  void move_next() override {
+    run_step([&] { iterator_->Next(); });
+  }
+  void move_previous() override {
+    run_step([&] { iterator_->Prev(); });
+  }
+  bool is_valid() const override { return !has_failed_read_ && iterator_->Valid(); }
+  Status get_status() const override {
+    const rocksdb::Status status = iterator_->status();
+    if (!status.ok() || !has_failed_read_) return database_->check_read(status);
+    return database_->check_read(
+        rocksdb::Status::Corruption("a table file or one of its blocks is unreadable"));
+  }
   std::string_view get_key() const override { return iterator_->key().ToStringView(); }
   std::string_view get_value() const override { return iterator_->value().ToStringView(); }
 
  private:
+  void run_step(auto step) {
+    const uint64_t failed_read_count = get_failed_read_count();
+    step();
+    has_failed_read_ |= get_failed_read_count() != failed_read_count;
+  }
+
+  void run_seek(auto seek) {
+    has_failed_read_ = has_failed_creation_;
+    run_step(seek);
+  }
+
   std::shared_ptr<Database> database_;
   std::unique_ptr<rocksdb::Iterator> iterator_;
+  bool has_failed_creation_ = false;
+  bool has_failed_read_ = false;
 };
 
 class RocksDbSnapshot final : public KeyValueReader {
@@ -331,9 +367,17 @@ class RocksDbStore final : public KeyValueStore {
     return bytes;
   }
 
+  bool invalidate_if_corrupt() override {
+    return database_->has_read_corrupt_block && create_corruption_marker();
+  }
+
  private:
+  bool create_corruption_marker() {
+    return database_->files->open_file(kCorruptionMarkerName).ok();
+  }
+
   Status check_write(const rocksdb::Status& status) {
-    if (is_data_loss(status)) database_->files->open_file(kCorruptionMarkerName).IgnoreError();
+    if (is_data_loss(status)) create_corruption_marker();
     return convert_status(status);
   }
 
@@ -369,7 +413,7 @@ class RocksDbStore final : public KeyValueStore {
 Status check_store_files(FileSystem& files, const std::string& directory, bool must_exist) {
   SUBSPACE_ASSIGN_OR_RETURN(const auto names, files.list_files());
   if (std::ranges::count(names, kCorruptionMarkerName) > 0) {
-    return absl::DataLossError(fmt::format("{}/{} exists: a compaction has read a corrupt block",
+    return absl::DataLossError(fmt::format("{}/{} exists: a table file has a corrupt block",
                                            directory, kCorruptionMarkerName));
   }
   // RocksDB would create an empty store, and then delete every table file as obsolete.
@@ -397,6 +441,7 @@ StatusOr<std::unique_ptr<KeyValueStore>> open_database(const std::string& direct
       std::make_shared<MaxTimeCollectorFactory>()};
   rocksdb::DBOptions database_options = make_database_options(options, cache);
   database_options.listeners = {database->write_gate};
+  add_monitoring(database_options);
   rocksdb::DB* db = nullptr;
   SUBSPACE_RETURN_IF_ERROR(convert_status(
       rocksdb::DB::Open(database_options, directory, descriptors, &database->families, &db)));

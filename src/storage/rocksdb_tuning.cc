@@ -79,9 +79,6 @@ rocksdb::DBOptions make_database_options(const RocksDbOptions& limits,
   options.env->LowerThreadPoolCPUPriority(rocksdb::Env::LOW);
   // Gradual writeback keeps a large file's final sync from delaying the write-ahead log's.
   options.bytes_per_sync = 1 << 20;
-  options.info_log_level = rocksdb::WARN_LEVEL;
-  options.max_log_file_size = 4 << 20;
-  options.keep_log_file_num = 2;
   // Each change replaces the MANIFEST. An append would rewrite the block that records the last
   // flush, whose log segments have been released.
   options.max_manifest_file_size = 1;

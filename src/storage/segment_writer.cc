@@ -39,6 +39,20 @@ Status SegmentWriter::append_record(std::string_view payload) {
   return status_;
 }
 
+Status SegmentWriter::record_end() {
+  if (status_.ok()) status_ = write_end_marker();
+  return status_;
+}
+
+Status SegmentWriter::write_end_marker() {
+  if (end_marker_ == nullptr) {
+    SUBSPACE_ASSIGN_OR_RETURN(end_marker_, files_.open_file(kEndMarkerName));
+    SUBSPACE_RETURN_IF_ERROR(files_.sync_directory());
+  }
+  SUBSPACE_RETURN_IF_ERROR(end_marker_->write(0, encode_end_marker(header_.number, end_offset_)));
+  return end_marker_->sync();
+}
+
 Status SegmentWriter::release_segments_before(SegmentNumber segment) {
   while (status_.ok() && first_segment_ < std::min(segment, header_.number)) {
     status_ = release_first_segment();
@@ -61,6 +75,9 @@ Status SegmentWriter::quarantine_segments(const LogRecovery& recovery) {
     const std::string name = make_segment_name(segment);
     SUBSPACE_RETURN_IF_ERROR(files_.rename_file(name, prefix + name));
   }
+  // The log continues from an earlier position than the marker's.
+  const Status status = files_.remove_file(kEndMarkerName);
+  if (!absl::IsNotFound(status)) SUBSPACE_RETURN_IF_ERROR(status);
   return files_.sync_directory();
 }
 

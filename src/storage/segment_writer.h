@@ -25,6 +25,8 @@ class SegmentWriter {
   Status resume_log(const LogRecovery& recovery);
   // Writes and syncs one record.
   Status append_record(std::string_view payload);
+  // Writes and syncs the marker of the log's current end.
+  Status record_end();
   Status release_segments_before(SegmentNumber segment);
   // Removes the spare files and starts a segment in a new file. No earlier segment is reused, so
   // every byte written so far leaves the disk when those are released.
@@ -37,6 +39,7 @@ class SegmentWriter {
   // The segment appears together with a record that holds `first_payload`, unless that is empty.
   Status start_segment(std::string_view first_payload = {});
   Status write_record(std::string_view payload);
+  Status write_end_marker();
   Status release_first_segment();
 
   FileSystem& files_;
@@ -48,6 +51,7 @@ class SegmentWriter {
 
   SegmentHeader header_;
   std::unique_ptr<File> file_;
+  std::unique_ptr<File> end_marker_;
   uint64_t end_offset_ = 0;
   uint64_t file_size_ = 0;
   // Aligned, so that writes bypass the page cache.

@@ -73,8 +73,10 @@ void WriteAheadLog::start_sync() {
   next_record_.clear();
   scope_.run_in_background(
       BackgroundQueue::kLog,
-      [writer = writer_, record = syncing_record_]() -> StatusOr<SegmentNumber> {
+      [writer = writer_, record = syncing_record_,
+       needs_end_marker = std::exchange(needs_end_marker_, false)]() -> StatusOr<SegmentNumber> {
         if (!record->empty()) SUBSPACE_RETURN_IF_ERROR(writer->append_record(*record));
+        if (needs_end_marker) SUBSPACE_RETURN_IF_ERROR(writer->record_end());
         return writer->get_current_segment();
       },
       [this, callbacks = std::exchange(next_callbacks_, {})](

@@ -43,6 +43,8 @@ class WriteAheadLog {
   // Calls `on_durable` once all bytes appended so far are synced. Callbacks run in order, and never
   // before this returns.
   void commit(Task on_durable);
+  // The next record costs a second sync, after which read_log() reports its loss as corruption.
+  void request_end_marker() { needs_end_marker_ = true; }
   // No sync starts within the next `delay`, so that it covers more. Replaces any earlier delay;
   // zero starts a waiting sync at once.
   void delay_syncs(Duration delay);
@@ -83,6 +85,7 @@ class WriteAheadLog {
   MonotonicTime earliest_sync_time_;
   std::optional<MonotonicTime> sync_start_time_;
   size_t syncing_bytes_ = 0;
+  bool needs_end_marker_ = false;
   bool has_failed_ = false;
 
   uint64_t sync_count_ = 0;
