@@ -6,6 +6,11 @@
 namespace subspace {
 namespace {
 
+// Version 1 of a configuration continues with its number of voters, which is lower than this.
+// Version 2 is written only for a joint configuration.
+constexpr char kConfigurationVersion2Tag = 0x42;
+static_assert(kConfigurationVersion2Tag > kMaxRaftMembers);
+
 void encode_nodes(const std::vector<NodeId>& nodes, std::string& output) {
   append_varint(output, nodes.size());
   for (const NodeId node : nodes) append_varint(output, node.value);
@@ -57,14 +62,26 @@ LogPosition decode_log_position(ByteReader& reader) {
 
 void encode_configuration(const RaftConfiguration& configuration, std::string& output) {
   append_varint(output, configuration.index.value);
+  if (!configuration.swapped_voters.empty()) {
+    output.push_back(kConfigurationVersion2Tag);
+    encode_nodes(configuration.swapped_voters, output);
+  }
   encode_nodes(configuration.voters, output);
   encode_nodes(configuration.learners, output);
 }
 
 std::optional<RaftConfiguration> decode_configuration(ByteReader& reader) {
   RaftConfiguration result{.index = LogIndex(reader.read_varint())};
+  if (reader.get_remainder().starts_with(kConfigurationVersion2Tag)) {
+    reader.read_varint();
+    if (!decode_nodes(reader, result.swapped_voters) || result.swapped_voters.size() != 2) {
+      return std::nullopt;
+    }
+  }
+  const auto is_voter = [&](NodeId node) { return result.is_voter(node); };
   if (!decode_nodes(reader, result.voters) || !decode_nodes(reader, result.learners) ||
-      std::ranges::any_of(result.learners, [&](NodeId node) { return result.is_voter(node); })) {
+      std::ranges::any_of(result.learners, is_voter) ||
+      !std::ranges::all_of(result.swapped_voters, is_voter)) {
     return std::nullopt;
   }
   return result;

@@ -28,24 +28,32 @@ struct LogPosition {
   LogIndex index;
 };
 
-// Both lists are sorted and they are disjoint. No voters means that the configuration is unknown.
+// The lists are sorted, and no voter is a learner. No voters means that the configuration is
+// unknown.
 struct RaftConfiguration {
   bool is_voter(NodeId node) const;
   bool is_learner(NodeId node) const;
   bool is_member(NodeId node) const { return is_voter(node) || is_learner(node); }
   std::vector<NodeId> get_members() const;
-  // Whether `predicate` holds for a majority of the voters.
+  // Whether `predicate` holds for a majority of the voters, or for each of the two majorities of a
+  // joint configuration.
   template <typename Predicate>
   bool has_quorum(Predicate predicate) const {
     size_t voter_count = 0;
     for (const NodeId node : voters) voter_count += predicate(node) ? 1 : 0;
-    return voter_count > voters.size() / 2;
+    if (swapped_voters.empty()) return voter_count > voters.size() / 2;
+    // The smaller of the two counts is that without a swapped voter for which `predicate` holds.
+    if (predicate(swapped_voters[0]) || predicate(swapped_voters[1])) --voter_count;
+    return voter_count > (voters.size() - 1) / 2;
   }
   friend bool operator==(const RaftConfiguration&, const RaftConfiguration&) = default;
 
   LogIndex index;  // of the entry that holds this configuration
   std::vector<NodeId> voters;
   std::vector<NodeId> learners;
+  // Empty, or two voters of which one replaces the other. The configuration is then joint: a quorum
+  // is a majority of the voters without the first, and also of those without the second.
+  std::vector<NodeId> swapped_voters;
 };
 
 // The values are part of the wire and disk formats.

@@ -1,6 +1,7 @@
 #include "raft/membership.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace subspace {
 namespace {
@@ -18,6 +19,23 @@ RaftConfiguration change_member(RaftConfiguration configuration, NodeId node,
   return configuration;
 }
 
+// Only these successors have no quorum that is disjoint from one of `current`: that without one of
+// the swapped voters, and that with a plain majority of all voters.
+std::optional<RaftConfiguration> leave_joint_configuration(RaftConfiguration current,
+                                                           auto is_target, auto is_keeping_up,
+                                                           NodeId leader_node) {
+  const std::vector<NodeId> swapped_voters = std::exchange(current.swapped_voters, {});
+  for (const NodeId node : swapped_voters) {
+    if (is_target(node) || node == leader_node) continue;
+    RaftConfiguration next = change_member(current, node, Membership::kLearner);
+    if (next.has_quorum(is_keeping_up)) return next;
+  }
+  if (std::ranges::all_of(swapped_voters, is_target) && current.has_quorum(is_keeping_up)) {
+    return current;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 std::optional<RaftConfiguration> plan_membership_change(const RaftConfiguration& current,
@@ -27,9 +45,19 @@ std::optional<RaftConfiguration> plan_membership_change(const RaftConfiguration&
   const auto is_target = [&](NodeId node) { return std::ranges::count(target, node) > 0; };
   const auto is_keeping_up = [&](NodeId node) { return leader.is_keeping_up(node); };
 
+  if (!current.swapped_voters.empty()) {
+    return leave_joint_configuration(current, is_target, is_keeping_up, leader_node);
+  }
   for (const NodeId node : current.learners) {
     if (!is_target(node)) return change_member(current, node, Membership::kNone);
-    if (is_keeping_up(node)) return change_member(current, node, Membership::kVoter);
+    if (!is_keeping_up(node)) continue;
+    RaftConfiguration next = change_member(current, node, Membership::kVoter);
+    // A voter and its replacement are often on one machine, and would be half of a plain quorum.
+    const auto replaced = std::ranges::find_if_not(current.voters, is_target);
+    if (replaced != current.voters.end() && current.voters.size() >= target.size()) {
+      next.swapped_voters = {std::min(node, *replaced), std::max(node, *replaced)};
+    }
+    return next;
   }
   for (const NodeId node : target) {
     if (!current.is_member(node) && current.get_members().size() < kMaxRaftMembers) {

@@ -27,17 +27,44 @@ StatusOr<RaftMessage> decode_bytes(std::string_view bytes) {
 
 std::vector<std::string> encode_samples() {
   const RaftConfiguration configuration{LogIndex(5), {NodeId(1), NodeId(900)}, {NodeId(7)}};
-  return {encode_body(
-              AppendRequest{kPosition, LogIndex(299), 8, {make_entry(3, 301), make_entry(4, 302)}}),
-          encode_body(AppendResponse{8, LogIndex(302)}),
-          encode_body(AppendRejection{8, kPosition}),
-          encode_body(VoteRequest{VoteKind::kTransfer, UINT64_MAX, kPosition}),
-          encode_body(VoteResponse{VoteKind::kElection, 5, true}),
-          encode_body(TimeoutNow{}),
-          encode_body(ReadIndexRequest{5, 6}),
-          encode_body(ReadIndexResponse{5, 6, LogIndex(7)}),
-          encode_body(RecoveryRequest{5}),
-          encode_body(RecoveryResponse{5, true, false, kPosition, kPosition, {}, configuration})};
+  RaftConfiguration joint = configuration;
+  joint.swapped_voters = joint.voters;
+  return {
+      encode_body(
+          AppendRequest{kPosition, LogIndex(299), 8, {make_entry(3, 301), make_entry(4, 302)}}),
+      encode_body(AppendResponse{8, LogIndex(302)}),
+      encode_body(AppendRejection{8, kPosition}),
+      encode_body(VoteRequest{VoteKind::kTransfer, UINT64_MAX, kPosition}),
+      encode_body(VoteResponse{VoteKind::kElection, 5, true}),
+      encode_body(TimeoutNow{}),
+      encode_body(ReadIndexRequest{5, 6}),
+      encode_body(ReadIndexResponse{5, 6, LogIndex(7)}),
+      encode_body(RecoveryRequest{5}),
+      encode_body(RecoveryResponse{5, true, false, kPosition, kPosition, {}, configuration}),
+      encode_body(RecoveryResponse{5, true, false, kPosition, kPosition, configuration, joint})};
+}
+
+TEST(RaftConfiguration, PlainEncodingIsThatOfVersion1) {
+  const RaftConfiguration configuration{LogIndex(5), {NodeId(1), NodeId(2)}, {NodeId(7)}};
+  const std::string_view version_1_bytes = "\x05\x02\x01\x02\x01\x07";
+  ByteReader reader(version_1_bytes);
+  EXPECT_EQ(decode_configuration(reader), configuration);
+  std::string bytes;
+  encode_configuration(configuration, bytes);
+  EXPECT_EQ(bytes, version_1_bytes);
+}
+
+TEST(RaftConfiguration, JointQuorumIsAMajorityOfTheOldAndOfTheNewVoters) {
+  const std::vector voters = {NodeId(1), NodeId(2), NodeId(3), NodeId(4)};
+  const RaftConfiguration joint{.voters = voters, .swapped_voters = {NodeId(3), NodeId(4)}};
+  const RaftConfiguration before{.voters = {NodeId(1), NodeId(2), NodeId(3)}};
+  const RaftConfiguration after{.voters = {NodeId(1), NodeId(2), NodeId(4)}};
+  for (uint32_t mask = 0; mask < 16; ++mask) {
+    const auto is_in_set = [mask](NodeId node) { return (mask >> (node.value - 1) & 1) != 0; };
+    EXPECT_EQ(joint.has_quorum(is_in_set),
+              before.has_quorum(is_in_set) && after.has_quorum(is_in_set))
+        << mask;
+  }
 }
 
 TEST(RaftMessage, RoundTripsAndRejectsEveryTruncation) {
