@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "common/event_loop.h"
 #include "common/time.h"
 
@@ -14,15 +16,25 @@ class ClusterClock {
   ClusterTime get_time() const {
     return ClusterTime(std::chrono::floor<Milliseconds>(get_precise_time()).count());
   }
-  Duration get_precise_time() const { return loop_.get_time() - origin_; }
+  Duration get_precise_time() const { return get_monotonic_time() - origin_; }
 
   void raise_to(ClusterTime time) {
-    if (time > get_time()) origin_ = loop_.get_time() - Milliseconds(time.value);
+    if (time > get_time()) origin_ = get_monotonic_time() - Milliseconds(time.value);
+  }
+
+  // A paused clock changes only by raise_to().
+  void pause() { pause_time_ = get_monotonic_time(); }
+  void resume() {
+    if (pause_time_) origin_ += loop_.get_time() - *pause_time_;
+    pause_time_.reset();
   }
 
  private:
+  MonotonicTime get_monotonic_time() const { return pause_time_ ? *pause_time_ : loop_.get_time(); }
+
   const EventLoop& loop_;
   MonotonicTime origin_;
+  std::optional<MonotonicTime> pause_time_;
 };
 
 }  // namespace subspace

@@ -20,6 +20,13 @@ std::string encode_peer_hello(const PeerIdentity& identity) {
   hello.set_cluster_id(identity.cluster_id);
   hello.set_node_id(identity.node.value);
   hello.set_boot_id(identity.boot_id);
+  hello.set_topology_version(identity.lineage.topology_version);
+  for (const SoleStart& start : identity.lineage.sole_starts) {
+    internal::SoleStart& message = *hello.add_sole_starts();
+    message.set_id(start.id);
+    message.set_node_id(start.node.value);
+    message.set_topology_version(start.topology_version);
+  }
   return hello.SerializeAsString();
 }
 
@@ -35,7 +42,8 @@ StatusOr<PeerIdentity> decode_peer_hello(std::string_view bytes) {
                     hello.protocol_version(), kPeerProtocolVersion));
   }
   if (hello.node_id() == 0) return absl::InvalidArgumentError("peer hello has node_id 0");
-  return PeerIdentity{hello.cluster_id(), NodeId(hello.node_id()), hello.boot_id()};
+  return PeerIdentity{hello.cluster_id(), NodeId(hello.node_id()), hello.boot_id(),
+                      make_lineage(hello.topology_version(), hello)};
 }
 
 bool decode_peer_frame(std::string_view bytes, PeerFrame& frame) {

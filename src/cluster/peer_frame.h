@@ -5,6 +5,7 @@
 #include <string_view>
 #include <vector>
 
+#include "cluster/lineage.h"
 #include "cluster/peer_network.h"
 #include "common/buffer_trimmer.h"
 #include "common/status.h"
@@ -30,6 +31,7 @@ struct PeerIdentity {
   uint64_t cluster_id = 0;
   NodeId node;
   uint64_t boot_id = 0;
+  Lineage lineage;
 };
 
 std::string encode_peer_hello(const PeerIdentity& identity);

@@ -89,7 +89,7 @@ Status PeerLink::receive_messages(std::string_view bytes) {
   }
 
   time_since_receive_ = {};
-  context_.clock.raise_to(frame.cluster_time);
+  if (!context_.removed_nodes.contains(peer_.node)) context_.clock.raise_to(frame.cluster_time);
   context_.counters.messages_received += frame.messages.size();
   for (const PeerMessage& message : frame.messages) {
     if (!context_.owner.on_link_message(peer_.node, message)) {

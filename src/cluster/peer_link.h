@@ -7,6 +7,7 @@
 
 #include "cluster/cluster_clock.h"
 #include "cluster/peer_frame.h"
+#include "common/hash_map.h"
 #include "common/task_scope.h"
 #include "common/timer.h"
 #include "net/network.h"
@@ -71,6 +72,8 @@ class PeerLink final : private ConnectionHandler {
     PeerIdentity identity;
     PeerCounters counters;
     PeerFrame decoded_frame;
+    // Their clocks may have run while the cluster was down.
+    HashSet<NodeId> removed_nodes;
   };
 
   // `relay` is zero unless `connection` is a tunnel.

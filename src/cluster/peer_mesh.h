@@ -56,6 +56,11 @@ class PeerMesh final : public PeerNetwork, private PeerLink::Owner, private Peer
 
   // Refuses all links with `node` from now on, and ignores an existing one until it has closed.
   void fence_node(NodeId node);
+  // No link comes up between two forks of a cluster. `on_fork` is told if one of this node's own
+  // starts began the fork, which shows that its disk was an old copy.
+  void set_fork_listener(Callback<void(const SoleStart&, NodeId peer)> on_fork) {
+    on_fork_ = std::move(on_fork);
+  }
 
   const PeerCounters& get_counters() const { return context_.counters; }
   // In ascending order, without the local node.
@@ -83,6 +88,7 @@ class PeerMesh final : public PeerNetwork, private PeerLink::Owner, private Peer
   PeerLink& add_link(std::unique_ptr<Connection> connection, bool is_outgoing, NodeId relay);
   void close_link(PeerLink& link, const Status& reason);
   Status check_peer(const PeerLink& link) const;
+  Status check_lineage(const PeerIdentity& peer);
   bool should_replace(const PeerLink& current, const PeerLink& candidate) const;
   PeerLink* find_link(NodeId peer) const;
   void log_failure(const Status& reason);
@@ -107,6 +113,7 @@ class PeerMesh final : public PeerNetwork, private PeerLink::Owner, private Peer
   std::vector<std::unique_ptr<PeerLink>> links_;
   HashMap<NodeId, PeerLink*> up_links_;
   HashSet<NodeId> fenced_nodes_;
+  Callback<void(const SoleStart&, NodeId)> on_fork_;
   HashSet<std::string> logged_failures_;
 
   PeerFrameBuilder local_frame_;

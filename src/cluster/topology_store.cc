@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "cluster/lineage.h"
 #include "common/log.h"
 #include "common/path_counter.h"
 #include "storage/whole_file.h"
@@ -79,14 +80,33 @@ void TopologyStore::add_listener(Callback<void(const internal::Topology&)> on_ch
 }
 
 Status TopologyStore::offer_topology(const internal::Topology& topology) {
+  return adopt_topology(topology, /*is_from_peer=*/false);
+}
+
+Status TopologyStore::adopt_topology(const internal::Topology& topology, bool is_from_peer) {
   SUBSPACE_RETURN_IF_ERROR(validate_topology(topology));
   SUBSPACE_RETURN_IF_ERROR(check_cluster_id(topology.cluster_id(), newest_.cluster_id()));
   if (topology.version() <= newest_.version()) return absl::OkStatus();
   const internal::Topology previous = std::exchange(newest_, topology);
   *newest_.mutable_fenced_node_ids() = previous.fenced_node_ids();
   merge_fenced_nodes(topology.fenced_node_ids());
+  newest_.clear_sole_starts();
+  for (const internal::SoleStart& start : (is_from_peer ? topology : previous).sole_starts()) {
+    if (start.topology_version() < topology.version()) *newest_.add_sole_starts() = start;
+  }
   request_write();
   return absl::OkStatus();
+}
+
+bool TopologyStore::has_newest_topology() const {
+  return !is_writing_ && std::ranges::all_of(peer_versions_, [this](const auto& peer) {
+    return peer.second && *peer.second <= newest_.version();
+  });
+}
+
+void TopologyStore::record_sole_start(uint64_t id) {
+  add_sole_start(newest_, id, peers_.get_local_node());
+  request_write();
 }
 
 void TopologyStore::fence_nodes(const NodeIdList& node_ids, Task on_durable) {
@@ -112,7 +132,9 @@ bool TopologyStore::on_message(NodeId sender, std::string_view message) {
   internal::TopologyAnnouncement announcement;
   if (!announcement.ParseFromArray(message.data(), static_cast<int>(message.size()))) return false;
   Status status = check_cluster_id(announcement.cluster_id(), newest_.cluster_id());
-  if (status.ok() && announcement.has_topology()) status = offer_topology(announcement.topology());
+  if (status.ok() && announcement.has_topology()) {
+    status = adopt_topology(announcement.topology(), /*is_from_peer=*/true);
+  }
   if (!status.ok()) {
     log_warning("topology from node {} refused: {}", sender, std::string(status.message()));
     return false;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "cluster/topology_store.h"
@@ -14,21 +15,31 @@ class ReplicaReconciler {
  public:
   // `topology` is the TopologyStore's current one. If `is_founder`, the replicas that it places on
   // the node now are exempt from the restart rule.
-  ReplicaReconciler(EventLoop& loop, NodeId local_node, const internal::Topology& topology,
+  ReplicaReconciler(EventLoop& loop, const PeerNetwork& peers, const internal::Topology& topology,
                     ReplicaHost& replicas, bool is_founder);
 
   void on_topology_changed();
+  // Lets the replicas that wait only for `lost_nodes` go on, and returns their number. Those nodes
+  // must be fenced on this node's disk.
+  uint32_t recover_replicas(const NodeIdList& lost_nodes);
 
   // This node leads `group`, whose committed members are those of the current topology.
   bool has_converged(ShardId group) const { return converged_groups_.contains(group); }
 
  private:
   void reconfigure_groups();
+  void recover_without_fenced_nodes();
+  std::vector<NodeId> make_member_hint(const internal::Placement& placement) const;
+  std::vector<NodeId> choose_voters(ShardId group) const;
 
+  EventLoop& loop_;
+  const PeerNetwork& peers_;
   const NodeId local_node_;
   const internal::Topology& topology_;
   ReplicaHost& replicas_;
   std::set<ShardId> converged_groups_;
+  // For each fenced node, the time from which no replica waits for it.
+  std::map<uint32_t, MonotonicTime> exclusion_times_;
   Timer timer_;
 };
 

@@ -1,7 +1,9 @@
 #include "node/control_service.h"
 
 #include <algorithm>
+#include <set>
 
+#include "cluster/placement.h"
 #include "common/log.h"
 #include "metadata/cluster_status.h"
 #include "metadata/membership_changes.h"
@@ -29,22 +31,27 @@ internal::ReplicaReport make_replica_report(const GroupStatus& group, bool has_c
   return report;
 }
 
-// Only a replica that waits for nothing but lost nodes is overridden.
-internal::ControlResult recover_replicas(ReplicaHost& replicas,
-                                         const internal::RecoverCluster& request) {
-  const auto is_lost = [&](NodeId node) {
-    return std::ranges::count(request.lost_node_ids(), node.value) != 0;
-  };
-  internal::ControlResult result;
-  for (const ShardId group : replicas.list_groups()) {
-    const std::vector<NodeId> awaited_nodes = replicas.get_group_status(group)->awaited_nodes;
-    if (!awaited_nodes.empty() && std::ranges::all_of(awaited_nodes, is_lost) &&
-        replicas.override_restart_rule(group).ok()) {
-      result.set_recovered_replica_count(result.recovered_replica_count() + 1);
-    }
+Status check_unreachable(const PeerNetwork& peers, const internal::RecoverCluster& request) {
+  for (const uint32_t id : request.lost_node_ids()) {
+    if (!peers.is_link_up(NodeId(id))) continue;
+    return absl::FailedPreconditionError(fmt::format("node {} is reachable", id));
   }
-  for (const uint32_t id : request.lost_node_ids()) replicas.replace_lost_voter(NodeId(id));
-  return result;
+  return absl::OkStatus();
+}
+
+// The other nodes that hold a group together with a lost one, and are not fenced.
+std::vector<NodeId> list_witnesses(const internal::Topology& topology,
+                                   const internal::RecoverCluster& request) {
+  std::set<NodeId> nodes;
+  for (const internal::Placement& placement : topology.placements()) {
+    std::vector<NodeId> holders = list_holders(placement);
+    const size_t lost_count = std::erase_if(holders, [&](NodeId node) {
+      return std::ranges::count(request.lost_node_ids(), node.value) != 0;
+    });
+    if (lost_count > 0) nodes.insert(holders.begin(), holders.end());
+  }
+  std::erase_if(nodes, [&](NodeId node) { return is_fenced(topology, node.value); });
+  return {nodes.begin(), nodes.end()};
 }
 
 internal::ObjectStoreReport make_object_store_report(const TieringStatistics& statistics) {
@@ -98,12 +105,18 @@ void ControlService::execute_locally(const internal::ControlRequest& request,
     collect_status(std::move(on_done));
   } else if (request.has_recover_cluster()) {
     recover_cluster(request.recover_cluster(), std::move(on_done));
+  } else if (request.has_confirm_lost_nodes()) {
+    const Status status = check_unreachable(node_.get_context().mesh, request.confirm_lost_nodes());
+    status.ok() ? on_done(internal::ControlResult()) : on_done(status);
   } else if (request.has_fence_nodes()) {
     node_.get_context().topologies.fence_nodes(
         request.fence_nodes().lost_node_ids(),
         [on_done = std::move(on_done)]() mutable { on_done(internal::ControlResult()); });
   } else if (data != nullptr && request.has_recover_replicas()) {
-    on_done(recover_replicas(*data->replicas, request.recover_replicas()));
+    internal::ControlResult result;
+    result.set_recovered_replica_count(
+        data->reconciler->recover_replicas(request.recover_replicas().lost_node_ids()));
+    on_done(std::move(result));
   } else if (data != nullptr && is_membership_change(request)) {
     data->controller.submit_change(request, std::move(on_done));
   } else {
@@ -161,18 +174,33 @@ void ControlService::collect_status(ControlCallback on_done) {
 void ControlService::recover_cluster(const internal::RecoverCluster& request,
                                      ControlCallback on_done) {
   const internal::Topology& topology = *node_.find_topology();
-  for (const uint32_t id : request.lost_node_ids()) {
-    if (!node_.get_context().mesh.is_link_up(NodeId(id))) continue;
-    return on_done(absl::FailedPreconditionError(fmt::format("node {} is reachable", id)));
-  }
-  if (const Status status = check_can_fence(topology, request.lost_node_ids()); !status.ok()) {
-    return on_done(status);
-  }
+  Status status = check_unreachable(node_.get_context().mesh, request);
+  status.Update(check_can_fence(topology, request.lost_node_ids()));
+  if (!status.ok()) return on_done(status);
+  // This node may be the one that is cut off, while the named ones serve with the others.
+  internal::ControlRequest broadcast;
+  *broadcast.mutable_confirm_lost_nodes() = request;
+  const std::vector<NodeId> witnesses = list_witnesses(topology, request);
+  auto check_answers = [this, request, witnesses,
+                        on_done = std::move(on_done)](const ControlResults& results) mutable {
+    for (const NodeId node : witnesses) {
+      if (results.contains(node)) continue;
+      return on_done(absl::FailedPreconditionError(fmt::format(
+          "node {} shares a group with the named nodes, and has not confirmed their loss: either "
+          "it reaches one of them, or node {} does not reach it",
+          node, node_.get_context().id)));
+    }
+    fence_nodes(request, std::move(on_done));
+  };
+  channel_.call_nodes(witnesses, broadcast, std::move(check_answers));
+}
+
+void ControlService::fence_nodes(const internal::RecoverCluster& request, ControlCallback on_done) {
   log_warning("operator: recover_cluster {{ {} }}", request.ShortDebugString());
   internal::ControlRequest broadcast;
   *broadcast.mutable_fence_nodes() = request;
   channel_.call_nodes(
-      list_data_nodes(topology), broadcast,
+      list_data_nodes(*node_.find_topology()), broadcast,
       [this, request, on_done = std::move(on_done)](const ControlResults& results) mutable {
         request_replica_recovery(request, results, std::move(on_done));
       });

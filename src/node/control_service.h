@@ -23,6 +23,7 @@ class ControlService {
   void execute_locally(const internal::ControlRequest& request, ControlCallback on_done);
   void collect_status(ControlCallback on_done);
   void recover_cluster(const internal::RecoverCluster& request, ControlCallback on_done);
+  void fence_nodes(const internal::RecoverCluster& request, ControlCallback on_done);
   void request_replica_recovery(const internal::RecoverCluster& request,
                                 const ControlResults& fence_results, ControlCallback on_done);
 

@@ -50,7 +50,7 @@ DataServices::DataServices(NodeContext& node, const UniverseRules& rules, ShardC
       controller(node.loop, metadata, channel, node.options.control),
       storage_monitor(node.loop, node.store, node.files) {}
 
-Status DataServices::open_replicas(NodeContext& node) {
+Status DataServices::open_replicas(NodeContext& node, ForkGuard& fork_guard) {
   const internal::Topology& topology = *node.topologies.find_topology();
   const v1::Settings& founding_settings =
       topology.settings_version() == 0 ? topology.settings() : topology.founding_settings();
@@ -62,11 +62,15 @@ Status DataServices::open_replicas(NodeContext& node) {
         return id == metadata_id ? load_metadata(id, store) : load_shard(id, store);
       };
   const auto on_fatal_error = [&node](const Status& error) { node.on_fatal_error(error); };
+  const auto may_recover_alone = [&fork_guard] { return fork_guard.may_recover_alone(); };
+  const std::vector<NodeId> fenced_nodes(topology.fenced_node_ids().begin(),
+                                         topology.fenced_node_ids().end());
   SUBSPACE_ASSIGN_OR_RETURN(
-      replicas, open_replica_host({node.loop, node.mesh, node.router, node.clock, node.files,
-                                   node.store, load_state_machine, on_fatal_error},
-                                  fit_to_link_queue(node.options, topology.placements_size())));
-  reconciler.emplace(node.loop, node.id, topology, *replicas, is_founder(node, topology));
+      replicas,
+      open_replica_host({node.loop, node.mesh, node.router, node.clock, node.files, node.store,
+                         load_state_machine, on_fatal_error, may_recover_alone, fenced_nodes},
+                        fit_to_link_queue(node.options, topology.placements_size())));
+  reconciler.emplace(node.loop, node.mesh, topology, *replicas, is_founder(node, topology));
   leader_balancer.emplace(node.loop, topology, node.router, *replicas, node.options.control,
                           is_founder(node, topology));
   backup_source.emplace(node.loop, node.clock, node.store, *replicas, history.get_cold_tier());

@@ -10,6 +10,7 @@
 #include "metadata/leader_balancer.h"
 #include "metadata/metadata_group.h"
 #include "metadata/replica_reconciler.h"
+#include "node/fork_guard.h"
 #include "node/node_context.h"
 #include "node/storage_monitor.h"
 #include "node/universe_rules.h"
@@ -26,7 +27,7 @@ struct DataServices {
                ControlChannel& channel);
 
   // Reads the log, so it blocks. The members from `replicas` on exist once it has succeeded.
-  Status open_replicas(NodeContext& node);
+  Status open_replicas(NodeContext& node, ForkGuard& fork_guard);
   // Call it after the node has gained or lost replicas.
   void update_vacated_shards(NodeContext& node);
 

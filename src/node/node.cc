@@ -17,6 +17,7 @@ StatusOr<std::unique_ptr<Node>> Node::open(NodeDependencies dependencies, NodeOp
   std::unique_ptr<Node> node(new Node(std::move(dependencies), std::move(options)));
   NodeContext& context = node->context_;
   context.topologies.set_fence_listener([&context](NodeId id) { context.mesh.fence_node(id); });
+  SUBSPACE_RETURN_IF_ERROR(node->fork_guard_.check_disk());
   SUBSPACE_RETURN_IF_ERROR(context.topologies.load());
   if (const internal::Topology* topology = node->find_topology()) {
     SUBSPACE_RETURN_IF_ERROR(node->start_services(*topology));
@@ -161,11 +162,12 @@ Status Node::start_services(const internal::Topology& topology) {
   SUBSPACE_ASSIGN_OR_RETURN(rules_, make_universe_rules(topology.settings()));
   settings_version_ = topology.settings_version();
   context_.clock.raise_to(ClusterTime(topology.start_time()));
+  context_.clock.resume();
   gateway_services_ = std::make_unique<GatewayServices>(context_, *rules_, control_.get_channel());
   if (!record->is_gateway_only()) {
     auto data_services = std::make_unique<DataServices>(
         context_, *rules_, gateway_services_->shards, control_.get_channel());
-    SUBSPACE_RETURN_IF_ERROR(data_services->open_replicas(context_));
+    SUBSPACE_RETURN_IF_ERROR(data_services->open_replicas(context_, fork_guard_));
     data_services_ = std::move(data_services);
   }
   services_start_time_ = context_.loop.get_time();

@@ -7,6 +7,7 @@
 #include "node/address_announcer.h"
 #include "node/control_service.h"
 #include "node/data_services.h"
+#include "node/fork_guard.h"
 #include "node/gateway_services.h"
 #include "node/graceful_shutdown.h"
 #include "node/node_context.h"
@@ -59,6 +60,7 @@ class Node {
   Status start_services(const internal::Topology& topology);
 
   NodeContext context_;
+  ForkGuard fork_guard_{context_};
   ControlService control_{*this};
   AddressAnnouncer address_announcer_{context_, control_};
   std::shared_ptr<UniverseRules> rules_;

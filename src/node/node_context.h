@@ -14,7 +14,10 @@ namespace subspace {
 // The parts of a node that exist before it belongs to a cluster.
 struct NodeContext : NodeDependencies {
   NodeContext(NodeDependencies dependencies, NodeOptions node_options)
-      : NodeDependencies(std::move(dependencies)), options(std::move(node_options)) {}
+      : NodeDependencies(std::move(dependencies)), options(std::move(node_options)) {
+    // Until the node is a member, its uptime must not count as cluster time.
+    clock.pause();
+  }
 
   const NodeOptions options;
   const NodeId id = options.mesh.local_node;

@@ -34,6 +34,7 @@ Raft::Raft(const RaftOptions& options, RaftInitialState state)
     : options_(options),
       local_node_(state.local_node),
       incarnation_(state.incarnation),
+      defers_recovery_alone_(state.defers_recovery_alone),
       random_(state.incarnation),
       log_(state.snapshot),
       term_(state.hard_state.term),

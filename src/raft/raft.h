@@ -36,6 +36,9 @@ struct RaftInitialState {
   // the snapshot or ends before it (a crash during installation) is discarded. Earlier entries
   // are retained for lagging members, as far back as the snapshot's configuration.
   std::vector<RaftEntry> entries;
+
+  // If no other replica answers the restart rule, this one waits for recover_alone().
+  bool defers_recovery_alone = false;
 };
 
 // One replica of one Raft group, as a deterministic state machine without I/O. The host feeds it
@@ -96,6 +99,10 @@ class Raft {
   // has applied this index.
   std::optional<LogIndex> get_catch_up_index() const { return catch_up_index_; }
   void set_member_hint(std::vector<NodeId> nodes);
+  // The restart rule awaits nobody, but no other replica has answered it.
+  bool can_recover_alone() const;
+  // Passes the restart rule on the evidence of the local disk. Requires can_recover_alone().
+  void recover_alone() { accept_recovery_round(); }
   // The operator's override: finishes the restart rule without `node`. Committed entries are lost
   // if `node` has their only remaining copy, so it must not return with its data.
   void recover_without(NodeId node);
@@ -151,12 +158,14 @@ class Raft {
   void start_recovery_round();
   void tick_recovery();
   void apply_recovery_round();
+  void accept_recovery_round();
   void finish_recovery_if_caught_up();
   bool depends_on_voter(NodeId node) const;
 
   const RaftOptions options_;
   const NodeId local_node_;
   const uint64_t incarnation_;
+  const bool defers_recovery_alone_;
   std::minstd_rand random_;
   ClusterTime now_;
   RaftLog log_;

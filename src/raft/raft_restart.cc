@@ -19,6 +19,10 @@ void Raft::set_member_hint(std::vector<NodeId> nodes) {
   apply_recovery_round();
 }
 
+bool Raft::can_recover_alone() const {
+  return recovery_ && !recovery_->has_remote_replica() && recovery_->is_round_complete();
+}
+
 void Raft::recover_without(NodeId node) {
   if (!recovery_) return;
   recovery_->exclude_node(node);
@@ -84,7 +88,11 @@ void Raft::tick_recovery() {
 }
 
 void Raft::apply_recovery_round() {
-  if (!recovery_->is_round_complete()) return;
+  if (defers_recovery_alone_ && !recovery_->has_remote_replica()) return;
+  if (recovery_->is_round_complete()) accept_recovery_round();
+}
+
+void Raft::accept_recovery_round() {
   if (is_recovering()) {
     // This replica may have voted in the highest term. Recording a vote for itself, which it never
     // counts, rules out a second one.

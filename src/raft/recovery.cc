@@ -35,8 +35,7 @@ void RaftRecovery::send_request(NodeId node, RaftOutput& output) const {
 }
 
 void RaftRecovery::exclude_node(NodeId node) {
-  if (node == local_node_) return;
-  excluded_nodes_.insert(node);
+  if (node == local_node_ || !excluded_nodes_.insert(node).second) return;
   responses_.erase(node);
   highest_commit_index_ = LogIndex();
 }
@@ -97,6 +96,12 @@ std::vector<NodeId> RaftRecovery::get_awaited_nodes() const {
     }
   }
   return awaited_nodes;
+}
+
+bool RaftRecovery::has_remote_replica() const {
+  return std::ranges::any_of(responses_, [this](const auto& item) {
+    return item.first != local_node_ && item.second.has_replica;
+  });
 }
 
 bool RaftRecovery::is_round_complete() const {

@@ -31,6 +31,8 @@ class RaftRecovery {
 
   std::vector<NodeId> get_awaited_nodes() const;
   bool is_round_complete() const;
+  // Whether another node has answered this round from a replica.
+  bool has_remote_replica() const;
   Term get_highest_term() const { return highest_term_; }
   LogIndex get_highest_commit_index() const { return highest_commit_index_; }
   // A log that reaches this position holds every entry committed with this replica's help.

@@ -1,5 +1,7 @@
 #include "replication/disk_recovery.h"
 
+#include <algorithm>
+
 #include "common/log.h"
 #include "common/path_counter.h"
 #include "replication/snapshot_installer.h"
@@ -37,18 +39,22 @@ Status remove_staged_snapshots(FileSystem& files) {
 Status check_log_is_complete(const LogRecovery& log, const StoredReplica& replica) {
   SUBSPACE_RETURN_IF_ERROR(log.corruption);
   if (log.segments.empty()) return absl::DataLossError("every log-* file is missing");
-  // Only the founding checkpoint, at index 1, can be durable before the log has a base.
-  if (replica.has_base || replica.record.checkpoint.position.index <= LogIndex(1)) {
-    return absl::OkStatus();
-  }
+  // Only the founding checkpoint, at index 1, can be durable before the log has a base, and no
+  // segment is released until it has one.
+  const bool is_founding = replica.record.checkpoint.position.index <= LogIndex(1) &&
+                           log.segments.front() == SegmentNumber(1);
+  if (replica.has_base || is_founding) return absl::OkStatus();
   return absl::DataLossError(
       fmt::format("the segment before {} is missing, or the store is older than the log",
                   make_segment_name(log.segments.front())));
 }
 
-Status check_sole_voters(const RecoveredDisk& disk, NodeId local_node) {
+Status check_sole_voters(const RecoveredDisk& disk, NodeId local_node,
+                         std::span<const NodeId> fenced_nodes) {
   for (const auto& [shard, replica] : disk.replicas) {
-    if (replica.record.checkpoint.configuration.voters != std::vector{local_node}) continue;
+    std::vector<NodeId> voters = replica.record.checkpoint.configuration.voters;
+    std::erase_if(voters, [&](NodeId node) { return std::ranges::count(fenced_nodes, node) != 0; });
+    if (voters != std::vector{local_node}) continue;
     const Status status = check_log_is_complete(disk.log, replica);
     if (status.ok()) continue;
     return absl::DataLossError(fmt::format("the log is damaged and shard {} has no other voter: {}",
@@ -59,7 +65,8 @@ Status check_sole_voters(const RecoveredDisk& disk, NodeId local_node) {
 
 }  // namespace
 
-StatusOr<RecoveredDisk> recover_disk(FileSystem& files, KeyValueStore& store, NodeId local_node) {
+StatusOr<RecoveredDisk> recover_disk(FileSystem& files, KeyValueStore& store, NodeId local_node,
+                                     std::span<const NodeId> fenced_nodes) {
   RecoveredDisk disk;
   SUBSPACE_ASSIGN_OR_RETURN(auto records, read_replica_records(store));
   for (auto& [shard, record] : records) {
@@ -73,7 +80,7 @@ StatusOr<RecoveredDisk> recover_disk(FileSystem& files, KeyValueStore& store, No
     return replay_log_record(record, disk.replicas);
   };
   SUBSPACE_ASSIGN_OR_RETURN(disk.log, read_log(files, replay_record));
-  SUBSPACE_RETURN_IF_ERROR(check_sole_voters(disk, local_node));
+  SUBSPACE_RETURN_IF_ERROR(check_sole_voters(disk, local_node, fenced_nodes));
   if (!disk.log.corruption.ok()) {
     SUBSPACE_COUNT_PATH("log_corruption_detected");
     log_error("the log is corrupt; peers will resend the entries after the damage: {}",

@@ -50,13 +50,15 @@ ReplicaGroup::ReplicaGroup(ReplicaHostContext& host, SnapshotSender& snapshot_se
       shard_(shard),
       record_(std::move(stored.record)),
       hard_state_(stored.hard_state),
-      raft_(make_raft_options(host), {.local_node = host.network.get_local_node(),
-                                      .incarnation = host.loop.generate_random(),
-                                      .member_hint = record_.member_hint,
-                                      .is_founder = origin == Origin::kFounding,
-                                      .hard_state = hard_state_,
-                                      .snapshot = record_.checkpoint,
-                                      .entries = std::move(stored.entries)}),
+      raft_(make_raft_options(host),
+            {.local_node = host.network.get_local_node(),
+             .incarnation = host.loop.generate_random(),
+             .member_hint = record_.member_hint,
+             .is_founder = origin == Origin::kFounding,
+             .hard_state = hard_state_,
+             .snapshot = record_.checkpoint,
+             .entries = std::move(stored.entries),
+             .defers_recovery_alone = static_cast<bool>(host.may_recover_alone)}),
       log_writer_(*host.log, shard),
       scope_(host.loop) {
   const RaftLog& log = raft_.get_log();
@@ -80,6 +82,7 @@ ReplicaGroup::ReplicaGroup(ReplicaHostContext& host, SnapshotSender& snapshot_se
 
 void ReplicaGroup::on_tick() {
   if (!is_created_) return;
+  if (raft_.can_recover_alone() && host_.may_recover_alone()) raft_.recover_alone();
   raft_.tick(host_.clock.get_time());
   // Repeated, because the other founders may not have created the group yet.
   if (is_preferred_founder_ && raft_.get_term() == kFoundingTerm) raft_.start_election();
@@ -152,6 +155,8 @@ void ReplicaGroup::execute_output() {
       hard_state_ = *output_.hard_state;
       log_writer_.append_hard_state(hard_state_);
     }
+    // A sole voter has no peer that would notice if the end of its log were lost.
+    if (raft_.get_log().get_configuration().voters.size() == 1) host_.log->request_end_marker();
     host_.log->commit(scope_.guard([this, write_id = output_.write_id] {
       raft_.on_persisted(write_id);
       has_unreported_sync_ = true;

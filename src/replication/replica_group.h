@@ -128,6 +128,7 @@ class ReplicaGroup {
   bool is_created_ = false;
   bool is_store_busy_ = false;
   bool is_damaged_ = false;
+  uint32_t damage_count_ = 0;
   bool has_unreported_sync_ = false;
   bool is_preferred_founder_ = false;
   std::optional<Term> resignation_term_;

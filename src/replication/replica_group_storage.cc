@@ -44,10 +44,11 @@ void ReplicaGroup::load_state_machine(bool is_after_snapshot) {
         return load(shard, store);
       },
       [this, is_after_snapshot](StatusOr<std::unique_ptr<StateMachine>> state_machine) {
-        // Corruption that outlasts a snapshot is in data that no further snapshot would replace.
+        // A snapshot leaves a corrupt block in its file, so no further one would help.
         if (absl::IsDataLoss(state_machine.status()) && !is_after_snapshot) {
           return mark_damaged(state_machine.status());
         }
+        if (absl::IsDataLoss(state_machine.status())) host_.store.invalidate_if_corrupt();
         if (!state_machine.ok()) return host_.report_fatal_error(state_machine.status());
         driver_ = std::make_unique<StateMachineDriver>(
             host_, shard_, raft_, log_usage_, *std::move(state_machine), record_.checkpoint);
@@ -270,6 +271,11 @@ void ReplicaGroup::continue_installation(const std::shared_ptr<SnapshotInstaller
 
 void ReplicaGroup::mark_damaged(const Status& cause) {
   if (std::exchange(is_damaged_, true)) return;
+  // The second report may come from a read that began before the first snapshot was installed.
+  constexpr uint32_t kMaxRepairCount = 2;
+  if (++damage_count_ > kMaxRepairCount && host_.store.invalidate_if_corrupt()) {
+    return scope_.post([this, cause] { host_.report_fatal_error(cause); });
+  }
   SUBSPACE_COUNT_PATH("replica_damaged");
   ++host_.counters.replicas_damaged;
   log_error("shard {}: the replica is damaged and needs a snapshot from a peer: {}", shard_,

@@ -40,7 +40,8 @@ class MultiRaftHost final : public ReplicaHost, ReplicaHostContext, PeerHandler 
   ~MultiRaftHost() override { network.set_handler(Service::kReplication, nullptr); }
 
   Status open_groups() {
-    SUBSPACE_ASSIGN_OR_RETURN(auto disk, recover_disk(files, store, network.get_local_node()));
+    SUBSPACE_ASSIGN_OR_RETURN(auto disk,
+                              recover_disk(files, store, network.get_local_node(), fenced_nodes));
     const auto on_failure = [this](const Status& error) { report_fatal_error(error); };
     SUBSPACE_ASSIGN_OR_RETURN(log,
                               WriteAheadLog::open(loop, files, options.log, disk.log, on_failure));

@@ -31,6 +31,11 @@ struct ReplicaHostDependencies {
   // Called once if the disk fails or is full. By then every replica has stopped leading, serving
   // and acknowledging, for the rest of the host's lifetime. It may destroy the host.
   Callback<void(Status)> on_fatal_error;
+  // Polled while a replica could pass the restart rule without an answer from another replica.
+  // Null means always.
+  Callback<bool()> may_recover_alone;
+  // They never return, so they hold no copy from which a damaged log could be restored.
+  std::vector<NodeId> fenced_nodes;
 };
 
 // Runs the local replicas of all Raft groups on one log, one store and one link per peer. It is

@@ -4,8 +4,11 @@
 
 #include <absl/strings/numbers.h>
 
+#include "cluster/placement.h"
+#include "common/log.h"
 #include "config/text_file.h"
 #include "config/toml_reader.h"
+#include "storage/damaged_files.h"
 #include "storage/rocksdb_store.h"
 
 namespace subspace {
@@ -28,11 +31,33 @@ Status record_node_id(const NodeConfig& config, bool is_member) {
   return write_text_file(file, fmt::format("{}\n", node));
 }
 
+// Groups grow one at a time, and an arriving replica may still be empty.
+bool has_other_copies(const internal::Topology& topology, NodeId local_node) {
+  return std::ranges::all_of(topology.placements(), [&](const internal::Placement& placement) {
+    std::vector<NodeId> holders = list_holders(placement);
+    if (std::erase(holders, local_node) == 0) return true;
+    std::erase_if(holders, [&](NodeId node) {
+      return std::ranges::count(placement.arriving_nodes(), node.value) != 0;
+    });
+    return holders.size() >= 2;
+  });
+}
+
 Status make_fixed_key_error(std::string_view key, const auto& value, const auto& fixed_value) {
   return absl::FailedPreconditionError(
       fmt::format("{} {} differs from {}, with which this node joined the cluster; to change it, "
                   "drain and remove the node, and add a new one",
                   key, value, fixed_value));
+}
+
+bool has_recovered_replicas(Node& node) {
+  if (!node.check_membership().ok()) return false;
+  if (node.find_data_services() == nullptr) return true;
+  const ReplicaHost& replicas = *node.find_data_services()->replicas;
+  return std::ranges::all_of(replicas.list_groups(), [&](ShardId group) {
+    const GroupStatus status = replicas.get_group_status(group).value_or(GroupStatus());
+    return status.is_serving && !status.is_damaged;
+  });
 }
 
 }  // namespace
@@ -45,7 +70,7 @@ StatusOr<std::unique_ptr<KeyValueStore>> open_node_store(const NodeConfig& confi
                          .compresses_keyframes = config.object_store.has_value()};
   if (topology) {
     SUBSPACE_RETURN_IF_ERROR(check_fixed_keys(config, *topology));
-    options.replace_if_corrupt = config.is_gateway_only || topology->placements(0).nodes_size() > 2;
+    options.replace_if_corrupt = has_other_copies(*topology, config.node.mesh.local_node);
     options.must_exist = true;
   }
   return open_rocksdb_store(config.data_directory / "store", options);
@@ -65,14 +90,14 @@ Status check_fixed_keys(const NodeConfig& config, const internal::Topology& topo
   return absl::OkStatus();
 }
 
-bool has_recovered_replicas(Node& node) {
-  if (!node.check_membership().ok()) return false;
-  if (node.find_data_services() == nullptr) return true;
-  const ReplicaHost& replicas = *node.find_data_services()->replicas;
-  return std::ranges::all_of(replicas.list_groups(), [&](ShardId group) {
-    const GroupStatus status = replicas.get_group_status(group).value_or(GroupStatus());
-    return status.is_serving && !status.is_damaged;
-  });
+void expire_damaged_files(Node& node, const std::filesystem::path& directory,
+                          std::chrono::system_clock::time_point cutoff) {
+  if (!has_recovered_replicas(node)) return;
+  const auto remove_files = [directory, cutoff] {
+    const Status status = remove_damaged_files(directory, cutoff);
+    if (!status.ok()) log_error("cannot expire damaged files: {}", status.ToString());
+  };
+  node.get_context().loop.run_in_background(BackgroundQueue::kMaintenance, remove_files, [] {});
 }
 
 Status add_damage_remedies(const NodeConfig& config, const Status& status) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <chrono>
+#include <filesystem>
 #include <memory>
 
 #include "node/node.h"
@@ -18,8 +20,10 @@ StatusOr<std::unique_ptr<KeyValueStore>> open_node_store(const NodeConfig& confi
 // Fails if `config` sets a key that was fixed, with another value, when the node joined.
 Status check_fixed_keys(const NodeConfig& config, const internal::Topology& topology);
 
-// Whether quarantined files are no longer needed, because every replica of `node` has caught up.
-bool has_recovered_replicas(Node& node);
+// Removes, in the background, the files in `directory` that were quarantined before `cutoff`. They
+// may be the last copy, so they stay until every replica of `node` has caught up.
+void expire_damaged_files(Node& node, const std::filesystem::path& directory,
+                          std::chrono::system_clock::time_point cutoff);
 
 // Adds the data directory and the remedies to a kDataLoss error, and returns any other unchanged.
 Status add_damage_remedies(const NodeConfig& config, const Status& status);

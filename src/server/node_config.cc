@@ -110,6 +110,7 @@ void read_replication_table(TomlReader table, NodeOptions& options) {
   table.read_duration("slow_disk_timeout_ms", replication.slow_disk_timeout, 1ms, 10ms);
   table.read_duration("checkpoint_interval_s", replication.checkpoint_interval, 1s, 100ms);
   table.read_duration("rebuild_delay_s", options.control.rebuild_delay, 1s, 1s);
+  table.read_duration("sole_start_delay_s", options.control.sole_start_delay, 1s);
   table.read_duration("leader_return_delay_s", options.control.leader_return_delay, 1s);
   table.read_integer("max_incoming_moves", options.control.max_incoming_moves, 1, 1024);
   size_t snapshot_mib = replication.snapshot_bytes_per_second >> 20;

@@ -16,7 +16,6 @@
 #include "server/credentials.h"
 #include "server/data_directory.h"
 #include "server/load_monitor.h"
-#include "storage/damaged_files.h"
 #include "storage/posix_file_system.h"
 
 namespace subspace {
@@ -168,14 +167,9 @@ class NodeProcess final : private DescriptorHandler {
     return services != nullptr ? services->gateway.get_statistics().update_ack : WaitHistogram();
   }
 
-  void expire_damaged_files() {
-    if (!has_recovered_replicas(*node_)) return;
-    const auto remove_files = [directory = config_.data_directory] {
-      const Status status =
-          remove_damaged_files(directory, std::chrono::system_clock::now() - kDamagedFileRetention);
-      if (!status.ok()) log_error("cannot expire damaged files: {}", status.ToString());
-    };
-    loop_.run_in_background(BackgroundQueue::kMaintenance, remove_files, [] {});
+  void check_damaged_files() {
+    expire_damaged_files(*node_, config_.data_directory,
+                         std::chrono::system_clock::now() - kDamagedFileRetention);
   }
 
   Status listen_for_clients() {
@@ -252,7 +246,7 @@ class NodeProcess final : private DescriptorHandler {
                     [this] { return LoadTotals{loop_.get_busy_time(), get_update_waits()}; }};
   Timer shutdown_timer_{loop_, [this] { loop_.stop(); }};
   Timer startup_timer_{loop_, [this] { release_threads_after_startup(); }};
-  Timer damaged_file_timer_{loop_, [this] { expire_damaged_files(); }};
+  Timer damaged_file_timer_{loop_, [this] { check_damaged_files(); }};
   std::unique_ptr<Network> peer_network_;
   std::optional<S3Client> object_store_;
   std::unique_ptr<Node> node_;

@@ -1,7 +1,10 @@
 // Restarts and restores with damaged files or changed options.
 #include <fstream>
 
+#include <absl/strings/match.h>
+
 #include "cli/cli_fixture.h"
+#include "config/text_file.h"
 #include "support/sample_vessel.h"
 
 namespace subspace {
@@ -15,6 +18,7 @@ class DataDirectoryTest : public Cli {
   void start_cluster(size_t node_count) {
     LocalClusterOptions options{.directory = get_path("cluster"), .program = SUBSPACE_PROGRAM};
     options.nodes.resize(node_count);
+    options.config_overrides = {"replication.sole_start_delay_s=0"};
     options.settings.set_shard_count(2);
     options.settings.set_max_chat_bytes(100);
     cluster = LocalCluster::open(options).value();
@@ -78,6 +82,23 @@ TEST_F(DataDirectoryTest, PeersReplaceAStoreThatLacksAFile) {
     expect_start_to_recover_vessel();
   }
   EXPECT_TRUE(std::filesystem::exists(get_data_path("store.damaged-2/CURRENT")));
+}
+
+TEST_F(DataDirectoryTest, CorruptBlockOfSeveralShardsCostsAtMostOneExit) {
+  start_cluster(3);
+  cluster->stop_node(kNode);
+  for (const auto& entry : std::filesystem::directory_iterator(get_data_path("store"))) {
+    // The properties of a table file end the key rocksdb.column.family.name with the table's name.
+    if (entry.path().extension() != ".sst" ||
+        !absl::StrContains(read_text_file(entry).value(), "namestate"))
+      continue;
+    flip_bit("store" / entry.path().filename());
+  }
+  if (!cluster->start().ok()) {
+    EXPECT_TRUE(std::filesystem::exists(get_data_path("store/CORRUPT")));
+    cluster->kill_node(kNode);
+  }
+  expect_start_to_recover_vessel();
 }
 
 TEST_F(DataDirectoryTest, TopologyIsRepairedFromItsCopy) {

@@ -110,6 +110,20 @@ TEST_P(RecoveredCluster, KeepsFenceThroughPowerLoss) {
   expect_lost_node_has_no_effect();
 }
 
+TEST_P(RecoveredCluster, SurvivorsRestartWithoutAwaitingLostNode) {
+  for (const NodeId node : kSurvivors) {
+    SUBSPACE_ASSERT_OK(cluster_.restart_node(node));
+    SUBSPACE_EXPECT_OK(cluster_.wait_until_ready(10s));
+  }
+  for (const NodeId node : kSurvivors) cluster_.cut_power(node);
+  SUBSPACE_ASSERT_OK(cluster_.restart_node(kSurvivors[0]));
+  EXPECT_FALSE(cluster_.wait_until_ready(20s).ok());
+  get_disk(kSurvivors[1]).wipe();
+  SUBSPACE_ASSERT_OK(cluster_.restart_node(kSurvivors[1]));
+  SUBSPACE_ASSERT_OK(cluster_.wait_until_ready(20s));
+  EXPECT_TRUE(cluster_.connect_player(PlayerId(1))->get_vessel(vessel_).ok());
+}
+
 TEST_P(RecoveredCluster, PassesFenceToEmptyDisk) {
   cluster_.cut_power(kSurvivors[1]);
   get_disk(kSurvivors[1]).wipe();
@@ -133,6 +147,47 @@ TEST_P(RecoveredCluster, RefusesToFenceMajority) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RecoveredCluster, testing::Range<uint64_t>(1, 5));
+
+Status request_recovery(SimulatedCluster& cluster, NodeId lost_node) {
+  internal::ControlRequest request;
+  request.mutable_recover_cluster()->add_lost_node_ids(lost_node.value);
+  return cluster.execute_request(request, NodeId(1)).status();
+}
+
+TEST(Fencing, IsolatedNodeFencesNobody) {
+  set_log_level(LogLevel::kOff);
+  Simulation simulation(1);
+  SimulatedCluster cluster(simulation);
+  SUBSPACE_ASSERT_OK(cluster.initialize());
+  SUBSPACE_ASSERT_OK(cluster.wait_until_ready());
+  simulation.get_network().isolate_host("node1");
+  simulation.run_for(5s);
+  EXPECT_THAT(request_recovery(cluster, kLostNode), FailsWith("node 2"));
+  simulation.get_network().heal();
+  SUBSPACE_EXPECT_OK(cluster.wait_until_ready());
+  EXPECT_EQ(cluster.get_status()->nodes(2).state(), "ready");
+}
+
+TEST(Fencing, LastOfTwoNodesRestartsAloneButNotOnADamagedLog) {
+  set_log_level(LogLevel::kOff);
+  Simulation simulation(1);
+  SimulatedClusterOptions options{.data_node_count = 2};
+  options.node.replication.checkpoint_interval = 1h;
+  SimulatedCluster cluster(simulation, options);
+  SUBSPACE_ASSERT_OK(cluster.initialize());
+  SUBSPACE_ASSERT_OK(cluster.wait_until_ready());
+  cluster.cut_power(NodeId(2));
+  simulation.run_for(5s);
+  SUBSPACE_ASSERT_OK(request_recovery(cluster, NodeId(2)));
+  SUBSPACE_ASSERT_OK(cluster.wait_until_ready());
+  const VesselId vessel = cluster.connect_player(PlayerId(1))->launch(make_landed_vessel()).value();
+  SUBSPACE_ASSERT_OK(cluster.restart_node(NodeId(1)));
+  SUBSPACE_ASSERT_OK(cluster.wait_until_ready());
+  EXPECT_TRUE(cluster.connect_player(PlayerId(1))->get_vessel(vessel).ok());
+
+  cluster.get_machine(NodeId(1)).get_disk().corrupt_file("log-000000000001", kDiskBlockBytes + 8);
+  EXPECT_THAT(cluster.restart_node(NodeId(1)), FailsWith("has no other voter"));
+}
 
 }  // namespace
 }  // namespace subspace

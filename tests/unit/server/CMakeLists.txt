@@ -1,1 +1,1 @@
-subspace_add_test(server subspace_server subspace_test_support)
+subspace_add_test(server subspace_server subspace_test_harness)

@@ -1,0 +1,63 @@
+#include "common/log.h"
+#include "unit/node/cluster_fixture.h"
+
+namespace subspace {
+namespace {
+
+constexpr NodeId kDepartingNode{3};
+
+class InterruptedMove : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(InterruptedMove, SurvivesANodeLossAfterTheDepartingNodeHasRestarted) {
+  set_log_level(LogLevel::kOff);
+  Simulation simulation(GetParam());
+  SimulatedClusterOptions options;
+  // No arriving replica catches up during the test.
+  options.node.replication.snapshot_chunk_bytes = 16;
+  options.node.replication.snapshot_bytes_per_second = 1;
+  SimulatedCluster cluster(simulation, options);
+  SUBSPACE_ASSERT_OK(cluster.initialize());
+  SUBSPACE_ASSERT_OK(cluster.wait_until_ready());
+  const VesselId vessel = cluster.connect_player(PlayerId(1))->launch(make_landed_vessel()).value();
+  SUBSPACE_ASSERT_OK(cluster.add_nodes({cluster.create_node()}));
+  simulation.run_for(1s);
+  SUBSPACE_ASSERT_OK(cluster.drain_nodes({kDepartingNode}));
+  simulation.run_for(3s);
+
+  cluster.kill_node(kDepartingNode);
+  simulation.run_for(3s);
+  SUBSPACE_ASSERT_OK(cluster.restart_node(kDepartingNode));
+  simulation.run_for(3s);
+  ASSERT_GT(cluster.get_status()->moving_group_count(), 0);
+
+  cluster.cut_power(NodeId(1));
+  simulation.run_for(3s);
+  EXPECT_EQ(cluster.get_status()->leaderless_group_count(), 0);
+  EXPECT_TRUE(cluster.connect_player(PlayerId(1))->get_vessel(vessel).ok());
+}
+
+TEST_P(InterruptedMove, SurvivesTheLossOfTheMachineOfBothEndsWhileBothVote) {
+  set_log_level(LogLevel::kOff);
+  Simulation simulation(GetParam());
+  SimulatedCluster cluster(simulation);
+  SUBSPACE_ASSERT_OK(cluster.initialize());
+  SUBSPACE_ASSERT_OK(cluster.wait_until_ready());
+  const NodeId arriving_node = cluster.create_node(cluster.get_record(kDepartingNode).machine());
+  SUBSPACE_ASSERT_OK(cluster.add_nodes({arriving_node}));
+  const ReplicaHost& replicas = *cluster.find_node(NodeId(1))->find_data_services()->replicas;
+  const auto has_four_voters = [&](ShardId group) {
+    return replicas.get_group_status(group)->voters.size() == 4;
+  };
+  ASSERT_TRUE(simulation.run_until(
+      [&] { return std::ranges::any_of(replicas.list_groups(), has_four_voters); }, 20s));
+
+  cluster.cut_power(kDepartingNode);
+  cluster.cut_power(arriving_node);
+  simulation.run_for(3s);
+  EXPECT_EQ(cluster.get_status()->leaderless_group_count(), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, InterruptedMove, testing::Range<uint64_t>(1, 4));
+
+}  // namespace
+}  // namespace subspace
