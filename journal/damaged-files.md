@@ -12,7 +12,7 @@ Each of these faults of the release has a test on real files in `DataDirectoryTe
 | A restart with another `node_id` would erase the replicas that this id does not hold. | Nothing tied the directory to an id. | The file `node-id`. |
 
 Quarantined files were also deleted after 12 hours even if they were the last copy. They now stay until the node's replicas
-serve. That condition has no test.
+serve. `QuarantineTest` checks that.
 
 **Topology.** Discarding the damaged file and waiting for a peer would not help a single node. It would also let a node adopt an older version than it
 has acted on, and then erase replicas. The metadata group's record lacks version 1 and the fenced nodes. A second copy has neither problem.

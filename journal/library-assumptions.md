@@ -59,8 +59,6 @@ finish and stay atomic.
 
 ## Remaining risks
 
-- Before 8.7, an iterator over range tombstones can return wrong results if a file read fails at the
-  same time. That needs a disk fault soon after a replica was replaced. There is no workaround here.
 - A file system that accepts `O_DIRECT` but needs more than 4 KiB of alignment may fail the first log write
   with `EINVAL`. The node then stops before it has acknowledged anything.
 - A log write repeats the earlier sectors of its first block. A device that destroys a sector when it loses

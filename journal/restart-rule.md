@@ -51,7 +51,7 @@ the best position reported. It serves once it has applied the commit index that 
 - A replica that restarts while another member is down waits for it, even with an intact disk. In a
   group of three that stops the group until the member returns or the operator calls
   `recover_without`. The excluded node is fenced first, so it cannot return ([placement.md](placement.md)).
-- An old disk on which the replica was the only voter is detected only through a current placement.
+- An old disk on which the replica was the only voter is [detected only through a peer](bug-old-disk-elects-itself.md).
 
 ## Model
 
