@@ -21,6 +21,7 @@ class ReadableShard {
   // This replica has applied its half of every two-vessel write with a lower pair time.
   virtual ClusterTime get_resolved_time() const = 0;
   virtual bool has_intent(VesselId vessel) const = 0;
+  virtual bool has_intents() const = 0;
 
   // As Replica::pass_read_barrier().
   virtual void pass_read_barrier(Callback<void(bool)> on_done) = 0;

@@ -70,6 +70,8 @@ ClusterTime ShardReplica::get_resolved_time() const {
   return shard_->get_pair_writes().get_resolved_time();
 }
 
+bool ShardReplica::has_intents() const { return shard_->get_pair_writes().get_intent_count() > 0; }
+
 bool ShardReplica::has_intent(VesselId vessel) const {
   return shard_->get_pair_writes().has_intent(vessel);
 }

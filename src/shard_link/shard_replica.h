@@ -33,6 +33,7 @@ class ShardReplica final : public StateMachine, private ReadableShard {
   ClusterTime get_log_time() const override { return progress_.time; }
   ClusterTime get_resolved_time() const override;
   bool has_intent(VesselId vessel) const override;
+  bool has_intents() const override;
   void pass_read_barrier(Callback<void(bool)> on_done) override;
 
   ShardId get_shard_id() const { return shard_->get_context().shard; }

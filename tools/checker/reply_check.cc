@@ -12,9 +12,11 @@ void check_derived_state(const Run& run, const v1::VesselRecord& record, const R
   const Motion written = to_motion(version.state().motion());
   const Location expected =
       run.propagator.locate(written, version.stamp() - version.state_age_ms(), record.time());
-  // Beyond this distance, docs/guarantees.md leaves the motion unspecified.
+  // Beyond this distance, docs/guarantees.md omits the motion.
   constexpr double kMaxDistanceMetres = 4.6e15;
-  if (expected.is_ambiguous || expected.state.position.get_length() > kMaxDistanceMetres) return;
+  const bool may_omit_motion =
+      expected.state.position.get_length() + expected.error_m > kMaxDistanceMetres;
+  if (expected.is_ambiguous || (may_omit_motion && !record.has_motion())) return;
   bool is_valid = expected.is_crashed == (record.status() == v1::VESSEL_STATUS_CRASHED) &&
                   version.write_kind() != v1::WRITE_KIND_REMOVE;
   double distance = 0;

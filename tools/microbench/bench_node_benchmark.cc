@@ -33,6 +33,7 @@ struct Replica final : ReadableShard {
   ClusterTime get_log_time() const override { return shard->get_context().now; }
   ClusterTime get_resolved_time() const override { return get_log_time(); }
   bool has_intent(VesselId) const override { return false; }
+  bool has_intents() const override { return false; }
   void pass_read_barrier(Callback<void(bool)> on_done) override { on_done(true); }
 
   std::unique_ptr<Shard> shard;

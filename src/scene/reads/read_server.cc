@@ -85,18 +85,20 @@ void ReadServer::look_up_vessel(ReadPtr read) {
   }
   if (read->barrier_time == ClusterTime()) read->barrier_time = replica->get_log_time();
   if (replica->has_intent(query.vessel) && replica->get_resolved_time() <= read->barrier_time) {
-    if (context_.loop.get_time() > read->deadline) {
-      return finish_read(std::move(read), absl::UnavailableError("the read timed out"));
-    }
     SUBSPACE_COUNT_PATH("look_up_awaited_intent");
-    reads_awaiting_intents_.push_back(std::move(read));
-    if (!resume_timer_.is_running()) resume_timer_.start(kResumeDelay);
-    return;
+    return await_intents(std::move(read));
   }
   read_range(std::move(read), query, [this](ReadPtr finished, const VersionRange& range) {
     add_versions(*finished, range.versions);
     finish_read(std::move(finished));
   });
+}
+
+void ReadServer::await_intents(ReadPtr read) {
+  if (context_.loop.get_time() > read->deadline)
+    return finish_read(std::move(read), absl::UnavailableError("the read timed out"));
+  reads_awaiting_intents_.push_back(std::move(read));
+  if (!resume_timer_.is_running()) resume_timer_.start(kResumeDelay);
 }
 
 void ReadServer::find_bodies(ReadPtr read) {
@@ -124,7 +126,27 @@ void ReadServer::find_bodies(ReadPtr read) {
   context_.history.read_versions(queries, scope_.guard(std::move(on_read)));
 }
 
+// Like a look-up, it waits for the intents from before its barrier.
 void ReadServer::list_vessels(ReadPtr read) {
+  const bool is_first_attempt = read->barrier_time == ClusterTime();
+  ClusterTime resolved_time(std::numeric_limits<int64_t>::max());
+  ClusterTime intent_time = resolved_time;
+  for (const uint32_t shard : read->request.shards()) {
+    const ReadableShard* replica = context_.replicas.find_replica(ShardId(shard));
+    if (replica == nullptr)
+      return finish_read(std::move(read), absl::UnavailableError("the replica has closed"));
+    if (is_first_attempt)
+      read->barrier_time = std::max(read->barrier_time, replica->get_log_time());
+    resolved_time = std::min(resolved_time, replica->get_resolved_time());
+    if (replica->has_intents()) intent_time = std::min(intent_time, replica->get_resolved_time());
+  }
+  const ClusterTime awaited_pair_time(read->request.awaited_pair_time());
+  if (intent_time <= read->barrier_time ||
+      (awaited_pair_time != ClusterTime() && resolved_time <= awaited_pair_time)) {
+    return await_intents(std::move(read));
+  }
+  read->answer.mutable_read()->set_resolved_time(resolved_time.value);
+
   const v1::ListVessels& request = read->request.list_vessels();
   ListingQuery query{.filter = BodyId(request.body_id()),
                      .time = UniverseTime(read->request.time()),
@@ -214,7 +236,7 @@ void ReadServer::start_definition_reads() {
 }
 
 void ReadServer::resume_waiting_reads() {
-  for (ReadPtr& read : std::exchange(reads_awaiting_intents_, {})) look_up_vessel(std::move(read));
+  for (ReadPtr& read : std::exchange(reads_awaiting_intents_, {})) start_read(std::move(read));
   start_definition_reads();
 }
 

@@ -28,7 +28,7 @@ class ReadServer {
     uint64_t link_generation = 0;
     internal::ReadRequest request;
     MonotonicTime deadline;
-    // Look-ups: the shard's log time after the barrier.
+    // Look-ups and listings: the highest log time of the shards after the barrier.
     ClusterTime barrier_time;
     internal::FeedClientMessage answer;
   };
@@ -38,6 +38,8 @@ class ReadServer {
   void schedule_step(Task step);
   void start_read(ReadPtr read);
   void look_up_vessel(ReadPtr read);
+  // Starts `read` again after a delay, or fails it at its deadline.
+  void await_intents(ReadPtr read);
   void find_bodies(ReadPtr read);
   void list_vessels(ReadPtr read);
   void list_versions(ReadPtr read);

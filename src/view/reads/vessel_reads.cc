@@ -12,6 +12,9 @@
 namespace subspace {
 namespace {
 
+// Beyond it, make_motion() may clamp a coordinate.
+constexpr double kMaxEncodedDistanceM = 4.6e15;
+
 // A vessel that was removed, or is launched later, reads exactly like one that never existed.
 Refusal check_exists(const std::vector<HeldVersionPtr>& versions, VesselId vessel) {
   if (!versions.empty() && !versions[0]->is_removal) return {};
@@ -49,16 +52,37 @@ void VesselReads::list_vessels(const v1::ListVessels& listing, UniverseTime time
        index < context_.settings.shard_count(); ++index) {
     shards.emplace_back(index);
   }
-  const auto make_reply = [this, time, limit](Answer& answer) {
-    return merge_pages(answer, time, limit);
-  };
   if (!listing.has_owner_id()) {
     on_done = [this, body = BodyId(listing.body_id()), time,
                on_filtered = std::move(on_done)](v1::Reply page) mutable {
       filter_visitors(std::move(page), body, time, std::move(on_filtered));
     };
   }
-  run_read(std::move(shards), std::move(request), make_reply, std::move(on_done));
+  read_page(std::move(shards), std::move(request), std::move(on_done));
+}
+
+// The nodes read at different moments, so a write during the read may be on its host only. The page
+// is then read again after that write. If others keep coming, it ends before such a host, or holds
+// nothing else.
+void VesselReads::read_page(std::vector<ShardId> shards, internal::ReadRequest request,
+                            ReplyCallback on_done) {
+  auto on_answer = [this, shards, request, on_done = std::move(on_done)](const Refusal& refusal,
+                                                                         Answer& answer) mutable {
+    if (refusal) return on_done(make_error_reply(*refusal));
+    truncate_page(answer, request.list_vessels().limit());
+    const auto& versions = answer.versions;
+    const auto unresolved = std::ranges::find_if(versions, [&](const HeldVersionPtr& version) {
+      return !is_below_horizon(*version, answer.horizon);
+    });
+    if (unresolved != versions.end() && request.awaited_pair_time() == 0) {
+      request.set_awaited_pair_time(
+          std::ranges::max(versions, {}, &HeldVersion::pair_time)->pair_time.value);
+      return read_page(std::move(shards), std::move(request), std::move(on_done));
+    }
+    truncate_page(answer, std::max<size_t>(unresolved - versions.begin(), 1));
+    on_done(make_page(answer, UniverseTime(request.time())));
+  };
+  read_answer(std::move(shards), std::move(request), std::move(on_answer));
 }
 
 void VesselReads::filter_visitors(v1::Reply page, BodyId body, UniverseTime time,
@@ -146,16 +170,26 @@ void VesselReads::finalize_refusal(const v1::Error& provisional, ReplyCallback o
 
 void VesselReads::run_read(std::vector<ShardId> shards, internal::ReadRequest request,
                            Callback<v1::Reply(Answer&)> make_reply, ReplyCallback on_done) {
+  read_answer(std::move(shards), std::move(request),
+              [make_reply = std::move(make_reply), on_done = std::move(on_done)](
+                  const Refusal& refusal, Answer& answer) mutable {
+                on_done(refusal ? make_error_reply(*refusal) : make_reply(answer));
+              });
+}
+
+void VesselReads::read_answer(std::vector<ShardId> shards, internal::ReadRequest request,
+                              Callback<void(Refusal, Answer&)> on_answer) {
   ++context_.statistics.read_count;
-  auto on_responses = [this, make_reply = std::move(make_reply), on_done = std::move(on_done)](
+  auto on_responses = [this, on_answer = std::move(on_answer)](
                           std::vector<internal::ReadResponse> responses) mutable {
     Answer answer = decode_responses(std::move(responses));
+    Refusal refusal;
     if (answer.responses.empty() || std::ranges::count(answer.versions, HeldVersionPtr()) > 0) {
-      return on_done(make_error_reply(
+      refusal =
           make_error(v1::UNAVAILABLE, "no replica gave a valid answer within request_timeout_ms {}",
-                     context_.settings.request_timeout_ms())));
+                     context_.settings.request_timeout_ms());
     }
-    on_done(make_reply(answer));
+    on_answer(std::move(refusal), answer);
   };
   client_.start_read(std::move(shards), std::move(request), std::move(on_responses));
 }
@@ -165,6 +199,7 @@ VesselReads::Answer VesselReads::decode_responses(std::vector<internal::ReadResp
   for (const internal::ReadResponse& response : answer.responses) {
     const uint64_t end = response.next_after_vessel_id();
     if (end != 0 && (answer.cursor == 0 || end < answer.cursor)) answer.cursor = end;
+    answer.horizon = std::min(answer.horizon, ClusterTime(response.resolved_time()));
   }
   for (const internal::ReadResponse& response : answer.responses) {
     for (ByteReader reader(response.versions()); !reader.is_empty();) {
@@ -180,15 +215,16 @@ VesselReads::Answer VesselReads::decode_responses(std::vector<internal::ReadResp
   return answer;
 }
 
-v1::Reply VesselReads::merge_pages(Answer& answer, UniverseTime time, uint32_t limit) const {
-  uint64_t cursor = answer.cursor;
+void VesselReads::truncate_page(Answer& answer, size_t limit) {
   std::ranges::sort(answer.versions, {}, &HeldVersion::vessel);
-  if (answer.versions.size() > limit) {
-    answer.versions.resize(limit);
-    cursor = answer.versions.back()->vessel.value;
-  }
+  if (answer.versions.size() <= limit) return;
+  answer.versions.resize(limit);
+  answer.cursor = answer.versions.back()->vessel.value;
+}
+
+v1::Reply VesselReads::make_page(const Answer& answer, UniverseTime time) const {
   v1::Reply reply;
-  reply.mutable_vessels()->set_next_after_vessel_id(cursor);
+  reply.mutable_vessels()->set_next_after_vessel_id(answer.cursor);
   for (const HeldVersionPtr& version : answer.versions)
     *reply.mutable_vessels()->add_vessels() = make_record(*version, time);
   return reply;
@@ -206,7 +242,7 @@ v1::VesselRecord VesselReads::make_record(const HeldVersion& version, UniverseTi
   } else if (const Location location = locate(context_.system, version.motion, time);
              location.is_crashed) {
     record.set_status(v1::VESSEL_STATUS_CRASHED);
-  } else {
+  } else if (norm(location.state.position) <= kMaxEncodedDistanceM) {
     encode_motion(make_motion(location.body, time, location.state), *record.mutable_motion());
   }
   return record;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "model/refusal.h"
 #include "view/reads/read_client.h"
 #include "view/view_service.h"
 
@@ -26,14 +27,23 @@ class VesselReads {
     std::vector<HeldVersionPtr> versions;
     // Each node's page is complete up to its own cursor, and this is the lowest of them, or zero.
     uint64_t cursor = 0;
+    // Listings: a version with a lower pair time has its other half in the responses' shards.
+    ClusterTime horizon = kEndOfClusterTime;
   };
 
   void run_read(std::vector<ShardId> shards, internal::ReadRequest request,
                 Callback<v1::Reply(Answer&)> make_reply, ReplyCallback on_done);
+  // `on_answer` gets the reason if there is no valid answer.
+  void read_answer(std::vector<ShardId> shards, internal::ReadRequest request,
+                   Callback<void(Refusal, Answer&)> on_answer);
+  // Reads a page in which each two-vessel write is on both vessels or on neither.
+  void read_page(std::vector<ShardId> shards, internal::ReadRequest request, ReplyCallback on_done);
   // Drops the docked visitors of `page` whose hosts are not at `body`.
   void filter_visitors(v1::Reply page, BodyId body, UniverseTime time, ReplyCallback on_done);
   Answer decode_responses(std::vector<internal::ReadResponse> responses);
-  v1::Reply merge_pages(Answer& answer, UniverseTime time, uint32_t limit) const;
+  // Sorts the versions by vessel, and keeps the first `limit`.
+  static void truncate_page(Answer& answer, size_t limit);
+  v1::Reply make_page(const Answer& answer, UniverseTime time) const;
   v1::VesselRecord make_record(const HeldVersion& version, UniverseTime time) const;
   uint32_t get_page_size(uint32_t limit) const {
     return limit == 0 ? context_.settings.max_page_size() : limit;

@@ -27,6 +27,7 @@ struct FeedCluster::ScriptedReplica final : ReadableShard {
   bool has_intent(VesselId vessel) const override {
     return log[applied_count - 1].intents.contains(vessel);
   }
+  bool has_intents() const override { return !log[applied_count - 1].intents.empty(); }
   void pass_read_barrier(Callback<void(bool)> on_done) override {
     barriers.push_back(std::move(on_done));
   }

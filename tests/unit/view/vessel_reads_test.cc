@@ -41,6 +41,57 @@ TEST_F(VesselReadsTest, LookUpWaitsForAnIntent) {
   EXPECT_EQ(get_vessel(visitor, get_time()).vessel().status(), v1::VESSEL_STATUS_DOCKED);
 }
 
+TEST_F(VesselReadsTest, LookUpOmitsAMotionThatExceedsItsEncoding) {
+  const VesselId vessel = launch_vessel(make_motion(kSun, get_time(), {{1e12, 0, 0}, {0, 1e6, 0}}));
+  EXPECT_TRUE(get_vessel(vessel, get_time() + 4'000'000'000s).vessel().has_motion());
+  const v1::VesselRecord record = get_vessel(vessel, get_time() + 5'000'000'000s).vessel();
+  EXPECT_TRUE(record.has_version());
+  EXPECT_FALSE(record.has_motion());
+}
+
+TEST_F(VesselReadsTest, ListingWaitsForAnIntent) {
+  const VesselId visitor = launch_nearby({});
+  write_pair(v1::WRITE_KIND_TRADE, launch_nearby({}), visitor, 500ms);
+  v1::ListVessels request;
+  request.set_owner_id(7);
+  const v1::Reply reply = wait_for_reply(&ViewService::list_vessels, request, get_time());
+  ASSERT_EQ(reply.vessels().vessels_size(), 2);
+  for (const auto& record : reply.vessels().vessels()) EXPECT_EQ(record.version().sequence(), 2);
+}
+
+TEST_F(VesselReadsTest, NoPageShowsHalfOfAConcurrentTrade) {
+  // Each vessel trades with one partner, so both have the same sequence.
+  std::vector<VesselId> vessels(12);
+  for (VesselId& vessel : vessels) vessel = launch_nearby({});
+  Timer trade_timer(gateway_loop, [&] {
+    const size_t index = 2 * simulation.get_random().generate_below(vessels.size() / 2);
+    if (!has_intent(vessels[index + 1]))
+      write_pair(v1::WRITE_KIND_TRADE, vessels[index], vessels[index + 1], 5ms);
+  });
+  trade_timer.start_periodic(7ms);
+
+  for (int count = 0; count < 40; ++count) {
+    v1::ListVessels request;
+    request.set_owner_id(7);
+    size_t listed_count = 0;
+    do {
+      const v1::VesselPage page =
+          wait_for_reply(&ViewService::list_vessels, request, get_time() + 1h).vessels();
+      std::map<size_t, uint64_t> sequences;
+      for (const auto& record : page.vessels()) {
+        const v1::VesselVersion& version = record.version();
+        const size_t index =
+            std::ranges::find(vessels, VesselId(version.vessel_id())) - vessels.begin();
+        ASSERT_EQ(sequences.emplace(index / 2, version.sequence()).first->second,
+                  version.sequence());
+      }
+      listed_count += page.vessels_size();
+      request.set_after_vessel_id(page.next_after_vessel_id());
+    } while (request.after_vessel_id() != 0);
+    EXPECT_EQ(listed_count, vessels.size());
+  }
+}
+
 TEST_F(VesselReadsTest, ListingMergesTheShardsInIdOrder) {
   std::vector<uint64_t> expected;
   for (int index = 0; index < 50; ++index) expected.push_back(launch_nearby({}).value);
