@@ -8,3 +8,4 @@ foreach(first_seed RANGE 1 40 5)
   add_test(NAME simulation.seeds_${first_seed}_to_${last_seed}
     COMMAND subspace-simulate --seeds ${first_seed}..${last_seed})
 endforeach()
+add_test(NAME simulation.starved_seeds_1_to_10 COMMAND subspace-simulate --seeds 1..10 --starve)

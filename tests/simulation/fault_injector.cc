@@ -53,6 +53,7 @@ FaultInjector::FaultInjector(RunContext& context, NodeSupervisor& supervisor)
 void FaultInjector::start_faults() {
   if (!context_.config.options.has_faults || faults_.is_empty()) return;
   is_active_ = true;
+  end_time_ = context_.simulation.get_time() + context_.config.fault_phase_duration;
   supervisor_.set_max_downtime(context_.config.max_fault_duration);
   for (const NodeId node : context_.list_active_nodes()) {
     old_images_[node] = get_machine(node).get_disk().save_image();

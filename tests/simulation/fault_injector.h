@@ -92,6 +92,8 @@ class FaultInjector {
   NetworkFabric& network_;
   SwarmChoice<Fault> faults_;
   bool is_active_ = false;
+  // Of the fault phase, at the earliest.
+  Duration end_time_{};
   Duration next_targeted_fault_time_{};
   std::map<uint64_t, Task> pending_repairs_;
   uint64_t last_repair_id_ = 0;

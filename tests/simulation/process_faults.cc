@@ -79,12 +79,13 @@ void FaultInjector::starve_class(NodeId node) {
   context_.simulation.count_fault("class_starved");
   const SchedulingClass scheduling_class =
       choose_value(random_, {kFeed, kFeed, kFeed, kLanding, kNearUpdate, kFarUpdate});
-  const Duration delay = choose_value<Duration>(random_, {50ms, 400ms, 2s, 9s});
-  context_.write_trace("fault delays class {} by {} ms", get_class_name(scheduling_class),
-                       delay / 1ms);
-  SimulatedEventLoop& loop = get_machine(node).get_loop();
-  loop.set_class_delay(scheduling_class, delay);
-  schedule_repair(14s, [&loop, scheduling_class] { loop.set_class_delay(scheduling_class, {}); });
+  const Duration delay = choose_value<Duration>(random_, {50ms, 400ms, 2s, 9s, 9s});
+  // A repair could not advance the timers that are already delayed.
+  const Duration end_time =
+      std::min(context_.simulation.get_time() + random_.generate_duration({1s, 25s}), end_time_);
+  context_.write_trace("fault delays class {} by {} ms until {} ms",
+                       get_class_name(scheduling_class), delay / 1ms, end_time / 1ms);
+  get_machine(node).get_loop().set_class_delay(scheduling_class, delay, end_time);
 }
 
 void FaultInjector::step_clock(NodeId node) {

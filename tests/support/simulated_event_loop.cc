@@ -41,11 +41,11 @@ TimerId SimulatedEventLoop::start_timer(Duration delay, Task task) {
 TimerId SimulatedEventLoop::start_class_timer(SchedulingClass scheduling_class, Duration delay,
                                               Task task) {
   cpu_.consume_time(operation_cost_);
-  const TimerId timer =
-      classes_.add_timer(scheduling_class,
-                         get_true_time() + convert_to_true_delay(delay) +
-                             class_delays_.at(static_cast<size_t>(scheduling_class)),
-                         std::move(task));
+  const auto [class_delay, end_time] = class_delays_.at(static_cast<size_t>(scheduling_class));
+  const MonotonicTime deadline = get_true_time() + convert_to_true_delay(delay);
+  const TimerId timer = classes_.add_timer(
+      scheduling_class, std::clamp<MonotonicTime>(end_time, deadline, deadline + class_delay),
+      std::move(task));
   schedule_quantum();
   return timer;
 }

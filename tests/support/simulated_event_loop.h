@@ -44,9 +44,10 @@ class SimulatedEventLoop final : public EventLoop {
 
   // Each clock reading, posted task and timer then takes `cost` of the calling task's CPU time.
   void set_operation_cost(Duration cost) { operation_cost_ = cost; }
-  // Each timer that is then started in `scheduling_class` expires `delay` late.
-  void set_class_delay(SchedulingClass scheduling_class, Duration delay) {
-    class_delays_.at(static_cast<size_t>(scheduling_class)) = delay;
+  // Each timer that is then started in `scheduling_class` expires `delay` late, but is not delayed
+  // past `end_time` of the scheduler.
+  void set_class_delay(SchedulingClass scheduling_class, Duration delay, Duration end_time) {
+    class_delays_.at(static_cast<size_t>(scheduling_class)) = {delay, MonotonicTime(end_time)};
   }
   // Advances the clock within the running task, and delays all later tasks.
   void consume_cpu_time(Duration duration) { cpu_.consume_time(duration); }
@@ -100,7 +101,7 @@ class SimulatedEventLoop final : public EventLoop {
   bool is_disk_slow_ = false;
   std::array<JobQueue, static_cast<size_t>(BackgroundQueue::kMaintenance) + 1> job_queues_;
   Duration operation_cost_{};
-  std::array<Duration, kSchedulingClassCount> class_delays_{};
+  std::array<std::pair<Duration, MonotonicTime>, kSchedulingClassCount> class_delays_{};
   ClassScheduler classes_;
   TimerId quantum_event_;
   std::optional<MonotonicTime> quantum_deadline_;
