@@ -1,6 +1,7 @@
 #include "net/framed_network.h"
 
 #include <sys/epoll.h>
+#include <sys/resource.h>
 
 #include "common/hash_map.h"
 #include "common/log.h"
@@ -13,6 +14,15 @@ constexpr int kAcceptBatchSize = 32;
 // Further connections wait in the kernel's backlog.
 constexpr size_t kMaxPendingHandshakes = 8192;
 constexpr Duration kAcceptRetryDelay = 50ms;
+// For the store's 2,048 files, the log, outgoing connections and the HTTP API.
+constexpr rlim_t kReservedDescriptorCount = 2304;
+
+// The kernel assigns the lowest free descriptor, so refusing the highest ones keeps them free.
+rlim_t get_first_reserved_descriptor() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return limit.rlim_cur - std::min(kReservedDescriptorCount, limit.rlim_cur / 2);
+}
 
 class TcpListener final : public Listener, private DescriptorHandler {
  public:
@@ -44,11 +54,15 @@ class TcpListener final : public Listener, private DescriptorHandler {
   }
 
   void accept_batch() {
+    const rlim_t first_reserved_descriptor = get_first_reserved_descriptor();
     for (int count = 0; count < kAcceptBatchSize; ++count) {
       if (pending_.size() >= kMaxPendingHandshakes) return retry_timer_.start(kAcceptRetryDelay);
       const int socket = accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC);
       if (socket >= 0) {
-        start_handshake(UniqueDescriptor(socket));
+        UniqueDescriptor accepted(socket);
+        if (static_cast<rlim_t>(socket) >= first_reserved_descriptor)
+          return pause_accepting(make_socket_error("accept", EMFILE));
+        start_handshake(std::move(accepted));
       } else if (errno == EAGAIN) {
         has_logged_failure_ = false;
         break;

@@ -1,6 +1,7 @@
 #include <netinet/in.h>
 #include <sys/resource.h>
 
+#include <deque>
 #include <filesystem>
 #include <random>
 
@@ -179,6 +180,21 @@ TEST_F(TcpNetworkTest, ConnectsFromTheSourceHost) {
     return source.sin_port != 0;
   }));
   EXPECT_EQ(ntohl(source.sin_addr.s_addr), 0x7f000009);
+}
+
+TEST_F(TcpNetworkTest, AcceptedConnectionsLeaveDescriptorsForFiles) {
+  const std::string address = start_listener(*make_tcp_network(loop_));
+  std::deque<RawClient> clients;
+  for (int count = 0; count < 100; ++count) clients.emplace_back(address);
+  rlimit original{};
+  getrlimit(RLIMIT_NOFILE, &original);
+  const rlimit lowered{count_open_descriptors() + 50, original.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &lowered), 0);
+  EXPECT_TRUE(run_until([&] { return clients[0].is_closed() || accepted_.size() >= 45; }));
+  const UniqueDescriptor file(dup(STDERR_FILENO));
+  setrlimit(RLIMIT_NOFILE, &original);
+  EXPECT_LT(accepted_.size(), 45);
+  EXPECT_GE(file.get(), 0);
 }
 
 TEST_F(TcpNetworkTest, AcceptResumesAfterDescriptorExhaustion) {
