@@ -170,6 +170,16 @@ async def test_token_that_expired_during_an_outage_is_refreshed_again(connection
     assert client.closed_error == refusal
 
 
+async def test_move_is_repeated_with_a_refreshed_token(connections):
+    async def refresh_token():
+        return "second"
+
+    _, old = start_session(connections, refresh_token=refresh_token)
+    old.receive_frame(redirect_address="127.0.0.1:2")
+    new = await fail_connection(connections, v1.Error(code=v1.UNAUTHENTICATED))
+    assert (new.address, new.login.token) == ("tcp://127.0.0.1:2", "second")
+
+
 @pytest.mark.parametrize("iteration_count", range(1, 7))
 async def test_closed_session_does_not_reconnect(connections, iteration_count):
     client, connection = start_session(connections, idle_reconnection_delay_s=600)
@@ -183,6 +193,19 @@ async def test_closed_session_does_not_reconnect(connections, iteration_count):
     await asyncio.sleep(0.1)
     assert isinstance(request.exception(), RequestError)
     assert len(connections) == connection_count
+
+
+async def test_keepalives_follow_a_short_timeout(monkeypatch):
+    connection = NodeConnection("ws://127.0.0.1:1", 1, v1.Login(), Options(), Mock())
+    sent_frames = []
+    connection.on_open(sent_frames.append)
+    settings = v1.Settings(login_timeout_ms=1500)
+    connection.on_frame(v1.ServerFrame(settings=settings).SerializeToString())
+    monkeypatch.setattr("subspace.connection.time",
+                        SimpleNamespace(monotonic=lambda: time.monotonic() + 1))
+    connection.send_keepalive_if_due()
+    connection.close(v1.Error())
+    assert sent_frames[1:] == [b""]
 
 
 async def test_connection_closed_during_its_handshake_sends_no_login():

@@ -17,6 +17,11 @@ bool is_transient(v1::ErrorCode code) {
          code == v1::SLOW_READER || code == v1::LOGIN_TIMED_OUT;
 }
 
+Duration get_keepalive_interval(const v1::Settings& settings) {
+  const Milliseconds timeout(std::min(settings.login_timeout_ms(), settings.warp_timeout_ms()));
+  return std::min(kClientKeepaliveInterval, timeout / 3);
+}
+
 }  // namespace
 
 ClusterLink::ClusterLink(EventLoop& loop, Network& network, const ClientOptions& options,
@@ -93,6 +98,10 @@ void ClusterLink::on_frame(NodeConnection& connection, const v1::ServerFrame& fr
     login_id_ = frame.welcome().login_id();
     is_token_unproven_ = false;
   }
+  if (frame.has_welcome() || frame.has_settings()) {
+    keepalive_interval_ = get_keepalive_interval(frame.has_settings() ? frame.settings()
+                                                                      : frame.welcome().settings());
+  }
   if (!frame.addresses().empty()) policy_.record_addresses(frame);
   if (frame.has_welcome() || !frame.standby_address().empty())
     policy_.record_standby_address(frame.standby_address());
@@ -127,11 +136,12 @@ void ClusterLink::on_failure(NodeConnection& connection, const v1::Error& reason
   const bool is_moving = active_ && candidate_;
   if (!is_moving) policy_.record_failure(connection.get_address());
   connection.report_close(reason);
+  const std::string move_address = was_active || is_token_fresh() ? "" : connection.get_address();
   (was_active ? active_ : candidate_).reset();
   if (was_active) owner_.on_frames_interrupted();
   if (is_moving) {
     // Without a valid token the client could never leave a draining node.
-    if (reason.code() == v1::UNAUTHENTICATED && options_.refresh_token) refresh_token();
+    if (reason.code() == v1::UNAUTHENTICATED && options_.refresh_token) refresh_token(move_address);
     return;
   }
   last_error_ = reason;
@@ -158,19 +168,24 @@ void ClusterLink::recover_from_failure(const v1::Error& reason, Duration connect
                       policy_.choose_backoff(reason, connection_age, loop_.generate_random());
     return schedule_check();
   }
-  const bool is_token_fresh = loop_.get_time() - token_refresh_time_ < kMaxFreshTokenAge;
   if (reason.code() == v1::UNAUTHENTICATED && options_.refresh_token &&
-      !(std::exchange(is_token_unproven_, true) && is_token_fresh)) {
+      !(std::exchange(is_token_unproven_, true) && is_token_fresh())) {
     return refresh_token();
   }
   owner_.on_terminal_error(reason);
 }
 
-void ClusterLink::refresh_token() {
-  options_.refresh_token(tasks_.guard([this](std::string token) {
+bool ClusterLink::is_token_fresh() const {
+  return token_refresh_time_ && loop_.get_time() - *token_refresh_time_ < kMaxFreshTokenAge;
+}
+
+void ClusterLink::refresh_token(std::string move_address) {
+  options_.refresh_token(tasks_.guard([this, address = std::move(move_address)](std::string token) {
     const bool has_token = !token.empty();
     if (has_token) refreshed_token_ = std::move(token);
     token_refresh_time_ = loop_.get_time();
+    if (has_token && !address.empty() && active_ && !candidate_)
+      return start_login(address, /*declines_redirect=*/true);
     if (is_closed_ || active_ || candidate_ || reconnect_time_ != kNoDeadline) return;
     if (!has_token) return owner_.on_terminal_error(last_error_);
     reconnect_time_ = loop_.get_time();
@@ -182,7 +197,7 @@ void ClusterLink::check_deadlines(Duration lateness) {
   check_silence(candidate_.get(), lateness);
   check_silence(active_.get(), lateness);
   const MonotonicTime now = loop_.get_time();
-  if (active_ && now >= active_->get_send_time() + kClientKeepaliveInterval) send_frame("");
+  if (active_ && now >= active_->get_send_time() + keepalive_interval_) send_frame("");
   if (now >= reconnect_time_) {
     // After a failure, a redirect would probably name the node that has just failed.
     const bool accepts_redirect = options_.follows_redirects && last_error_.retry_after_ms() != 0;
@@ -220,7 +235,7 @@ void ClusterLink::schedule_check() {
   }
   if (active_) {
     deadline = std::min({deadline, active_->get_silence_deadline(get_silence_timeout(*active_)),
-                         active_->get_send_time() + kClientKeepaliveInterval});
+                         active_->get_send_time() + keepalive_interval_});
   }
   timer_.expire_by(deadline);
 }

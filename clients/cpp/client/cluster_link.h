@@ -52,7 +52,9 @@ class ClusterLink final : private NodeConnection::Owner {
   void start_login(const std::string& address, bool declines_redirect);
   void follow_login_redirect(const std::string& address);
   void recover_from_failure(const v1::Error& reason, Duration connection_age);
-  void refresh_token();
+  bool is_token_fresh() const;
+  // Then repeats the move to `move_address`, unless that is empty.
+  void refresh_token(std::string move_address = {});
   void check_deadlines(Duration lateness);
   void check_silence(NodeConnection* connection, Duration lateness);
   Duration get_silence_timeout(const NodeConnection& connection) const;
@@ -71,7 +73,8 @@ class ClusterLink final : private NodeConnection::Owner {
   std::string refreshed_token_;
   // No Welcome has followed the last refresh, so a refusal of the fresh token is final.
   bool is_token_unproven_ = false;
-  MonotonicTime token_refresh_time_;
+  std::optional<MonotonicTime> token_refresh_time_;
+  Duration keepalive_interval_{};
   bool has_declined_redirect_ = false;
   // The owner has had a Welcome, and no on_connection_lost() since.
   bool is_reported_connected_ = false;

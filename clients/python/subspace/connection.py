@@ -44,6 +44,7 @@ class NodeConnection:
         self._decoder = DifferenceDecoder()
         self._is_closed = False
         self._send_time = time.monotonic()
+        self._keepalive_interval_s = CLIENT_KEEPALIVE_INTERVAL_S
         self._silence_s = 0.0
         self._overdue_s = 0.0
         self._upload_s = 0.0
@@ -58,7 +59,7 @@ class NodeConnection:
         self._write_frame(data)
 
     def send_keepalive_if_due(self) -> None:
-        if time.monotonic() - self._send_time >= CLIENT_KEEPALIVE_INTERVAL_S:
+        if time.monotonic() - self._send_time >= self._keepalive_interval_s:
             self.send_frame(b"")
 
     def add_silence(self, elapsed_s: float) -> float:
@@ -91,6 +92,10 @@ class NodeConnection:
             return
         self.on_progress()
         frame = v1.ServerFrame.FromString(data)
+        if frame.HasField("welcome") or frame.HasField("settings"):
+            settings = frame.settings if frame.HasField("settings") else frame.welcome.settings
+            timeout_s = min(settings.login_timeout_ms, settings.warp_timeout_ms) / 1000
+            self._keepalive_interval_s = min(CLIENT_KEEPALIVE_INTERVAL_S, timeout_s / 3)
         if self.login.accepts_differences and frame.HasField("view"):
             self._decoder.decode_update(frame.view)
         self._options.observer.on_frame_received(self._number, frame, data)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import secrets
 import time
 from collections.abc import Coroutine
@@ -52,7 +53,7 @@ class ClusterLink:
         self._token = token
         # No Welcome has followed the last refresh, so a refusal of the fresh token is final.
         self._is_token_unproven = False
-        self._token_refresh_time = 0.0
+        self._token_refresh_time = -math.inf
         self._is_closed = False
         # The owner has had a Welcome, and no on_connection_lost() or close() since.
         self._is_reported_connected = False
@@ -134,7 +135,8 @@ class ClusterLink:
         is_token_fresh = time.monotonic() - self._token_refresh_time < _MAX_FRESH_TOKEN_AGE_S
         if reason.code == v1.UNAUTHENTICATED and not (self._is_token_unproven and is_token_fresh):
             self._is_token_unproven = not is_moving
-            self._start_recovery(self._refresh_token(reason))
+            move_address = None if was_active or is_token_fresh else connection.address
+            self._start_recovery(self._refresh_token(reason, move_address))
         elif is_moving:
             return
         elif reason.code in _TRANSIENT_CODES:
@@ -205,7 +207,7 @@ class ClusterLink:
         else:
             self._start_login(self._policy.choose_address())
 
-    async def _refresh_token(self, refusal: v1.Error) -> None:
+    async def _refresh_token(self, refusal: v1.Error, move_address: str | None) -> None:
         token = ""
         try:
             if self._options.refresh_token:
@@ -214,6 +216,8 @@ class ClusterLink:
             refusal.message += f"; refresh_token raised {error!r}"
         self._token = token or self._token
         self._token_refresh_time = time.monotonic()
+        if token and move_address and self.active and not self._candidate:
+            self._start_login(move_address)
         # The application's coroutine may have swallowed the cancellation from close().
         if self._is_closed or self._has_connection():
             return

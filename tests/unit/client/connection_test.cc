@@ -34,6 +34,13 @@ TEST_F(ClientConnectionTest, IdleClientSendsKeepalivesAndStays) {
   EXPECT_EQ(sessions_[0].frames.size(), 11);
 }
 
+TEST_F(ClientConnectionTest, SendsThreeKeepalivesWithinAShortTimeout) {
+  welcome_.mutable_settings()->set_warp_timeout_ms(1500);
+  connect_client();
+  simulation_.run_for(1600ms);
+  EXPECT_EQ(sessions_[0].frames.size(), 4);
+}
+
 TEST_F(ClientConnectionTest, ResumesAtOnceAfterKill) {
   connect_client();
   nodes_[0].kill_process();
@@ -283,6 +290,18 @@ TEST_F(ClientConnectionTest, RefreshesAgainATokenThatExpiredDuringAnOutage) {
   };
   create_client();
   simulation_.run_for(70s);
+  EXPECT_TRUE(client_->is_connected());
+}
+
+TEST_F(ClientConnectionTest, RepeatsAMoveOnceWithARefreshedToken) {
+  options_.refresh_token = [](TokenCallback on_token) { on_token("second"); };
+  connect_client();
+  handle_login_ = [](ScriptedSession& session) { session.disconnect(v1::UNAUTHENTICATED); };
+  sessions_[0].send_redirect("node2:1");
+  simulation_.run_for(1s);
+  ASSERT_EQ(sessions_.size(), 3);
+  EXPECT_EQ(sessions_[2].get_login().token(), "second");
+  EXPECT_EQ(&sessions_[2].machine, &nodes_[1]);
   EXPECT_TRUE(client_->is_connected());
 }
 
