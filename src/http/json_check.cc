@@ -1,8 +1,10 @@
 #include "http/json_check.h"
 
 #include <algorithm>
+#include <utility>
 #include <vector>
 
+#include <absl/strings/ascii.h>
 #include <fmt/core.h>
 #include <nlohmann/json.hpp>
 
@@ -13,6 +15,8 @@ using Json = nlohmann::json;
 
 // A decoded object takes about 100 bytes, however short its text is.
 constexpr size_t kMaxObjectCount = 1'000'000;
+// The parser keeps about 200 bytes for each array or scalar in an array.
+constexpr size_t kMaxElementCount = 1'000'000;
 // Above the field count of any message.
 constexpr size_t kMaxKeyCount = 100;
 
@@ -22,6 +26,7 @@ class JsonChecker final : public Json::json_sax_t {
 
   bool start_object(size_t /*size*/) override {
     keys_by_depth_.emplace_back();
+    is_after_key_ = false;
     if (++object_count_ <= kMaxObjectCount) return true;
     status_ = absl::ResourceExhaustedError(fmt::format(
         "JSON object count {} exceeds the limit of {}", object_count_, kMaxObjectCount));
@@ -30,9 +35,13 @@ class JsonChecker final : public Json::json_sax_t {
 
   bool key(std::string& name) override {
     std::vector<std::string>& keys = keys_by_depth_.back();
-    if (std::ranges::count(keys, name) != 0)
+    // Protobuf takes player_id and playerId for the same field.
+    std::string field = absl::AsciiStrToLower(name);
+    std::erase(field, '_');
+    if (std::ranges::count(keys, field) != 0)
       return reject_text("key " + Json(name).dump() + " occurs twice");
-    keys.push_back(name);
+    keys.push_back(std::move(field));
+    is_after_key_ = true;
     return keys.size() <= kMaxKeyCount ||
            reject_text(fmt::format("an object has over {} keys", kMaxKeyCount));
   }
@@ -55,18 +64,22 @@ class JsonChecker final : public Json::json_sax_t {
     return reject_text(fmt::format("{} at byte {}", cause, offset));
   }
 
-  bool null() override { return check_is_nested(); }
-  bool boolean(bool /*value*/) override { return check_is_nested(); }
-  bool number_integer(int64_t /*value*/) override { return check_is_nested(); }
-  bool number_unsigned(uint64_t /*value*/) override { return check_is_nested(); }
-  bool string(std::string& /*value*/) override { return check_is_nested(); }
-  bool binary(Json::binary_t& /*value*/) override { return check_is_nested(); }
-  bool start_array(size_t /*size*/) override { return check_is_nested(); }
+  bool null() override { return accept_value(); }
+  bool boolean(bool /*value*/) override { return accept_value(); }
+  bool number_integer(int64_t /*value*/) override { return accept_value(); }
+  bool number_unsigned(uint64_t /*value*/) override { return accept_value(); }
+  bool string(std::string& /*value*/) override { return accept_value(); }
+  bool binary(Json::binary_t& /*value*/) override { return accept_value(); }
+  bool start_array(size_t /*size*/) override { return accept_value(); }
   bool end_array() override { return true; }
 
  private:
-  bool check_is_nested() {
-    return !keys_by_depth_.empty() || reject_text("the text is an array or a scalar");
+  bool accept_value() {
+    if (keys_by_depth_.empty()) return reject_text("the text is an array or a scalar");
+    if (std::exchange(is_after_key_, false) || ++element_count_ <= kMaxElementCount) return true;
+    status_ = absl::ResourceExhaustedError(fmt::format(
+        "JSON array element count {} exceeds the limit of {}", element_count_, kMaxElementCount));
+    return false;
   }
 
   bool reject_text(const std::string& cause) {
@@ -76,6 +89,8 @@ class JsonChecker final : public Json::json_sax_t {
 
   Status status_;
   size_t object_count_ = 0;
+  size_t element_count_ = 0;
+  bool is_after_key_ = false;
   std::vector<std::vector<std::string>> keys_by_depth_;
 };
 

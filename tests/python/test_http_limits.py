@@ -90,6 +90,17 @@ def test_object_count(admin, object_count, expected_text):
     assert status == 413 and expected_text in text
 
 
+@pytest.mark.parametrize("element, count, expected_text", [
+    (b"1,", MAX_OBJECT_COUNT - 1, "group"),
+    (b"1,", 8 << 20, "element count 1000001"),
+    (b"[", 8 << 20, "element count 1000001"),
+])
+def test_array_element_count(admin, element, count, expected_text):
+    body = b'{"player_id":1,"add_group_ids":[' + element * count + b"1]}"
+    status, text = admin.send_request("/v1/operator/change_account", body)
+    assert status == 413 and expected_text in text
+
+
 def test_braces_in_a_string_are_not_objects(admin):
     body = {"name": '"' + "{" * MAX_OBJECT_COUNT, "time": 0}
     assert "max_name_bytes" in admin.send_request("/v1/operator/set_event", body)[1]
