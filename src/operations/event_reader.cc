@@ -113,13 +113,16 @@ void EventReader::read_page(const v1::ReadEvents& request, ReplyCallback on_repl
       return read->on_reply(make_error_reply(*refusal));
     }
   }
-  // A shard without a leader would delay every page by request_timeout_ms.
   std::vector<ShardId> shards;
-  for (uint32_t index = 0; index < settings_.shard_count(); ++index) {
-    if (request.latest() || shards_.is_attached(ShardId(index))) shards.emplace_back(index);
-  }
+  for (uint32_t index = 0; index < settings_.shard_count(); ++index) shards.emplace_back(index);
+  // A shard without a leader would delay every page by request_timeout_ms. On a node that reaches
+  // none, the read waits and fails like any other, so that its client moves to another node.
+  const auto is_detached = [this](ShardId shard) { return !shards_.is_attached(shard); };
+  if (!request.latest() && !std::ranges::all_of(shards, is_detached))
+    std::erase_if(shards, is_detached);
   read->page.set_unavailable_shard_count(settings_.shard_count() - shards.size());
   const ReplyCollector collector(shards.size(), [this, read, shards](const auto& replies) {
+    if (std::ranges::all_of(replies, &v1::Reply::has_error)) return read->on_reply(replies.front());
     for (size_t index = 0; index < shards.size(); ++index) {
       if (read->request.latest() && replies[index].has_error())
         return read->on_reply(replies[index]);

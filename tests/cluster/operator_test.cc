@@ -37,6 +37,19 @@ TEST_F(OperatorTest, IsolatedNodeListsNoOutdatedDirectory) {
   EXPECT_REFUSED(*result, UNAVAILABLE);
 }
 
+TEST_F(OperatorTest, IsolatedNodeReturnsNoEmptyPageOfEvents) {
+  OperatorService& service =
+      get_cluster().find_node(NodeId(1))->find_gateway_services()->operations;
+  simulation_.get_network().isolate_host("node1");
+  run_for(5s);
+  std::optional<v1::Reply> result;
+  service.execute_request(Identity::make_operator(), 1, 1,
+                          format_message<v1::OperatorRequest>("read_events <>"),
+                          [&](const v1::Reply& reply) { result = reply; });
+  ASSERT_TRUE(wait_until([&] { return result.has_value(); }));
+  EXPECT_REFUSED(*result, UNAVAILABLE);
+}
+
 TEST_F(OperatorTest, BulkRequestsAreValidatedAsAWhole) {
   EXPECT_REFUSED(call_operator("create_accounts <accounts [<player_id: 1>, <player_id: 0>]>"),
                  INVALID_ARGUMENT);
