@@ -50,11 +50,11 @@ class Importer {
     for (const v1::OperatorRequest& batch : batches_) {
       const StatusOr<v1::OperatorResult> result = session.send_request(batch);
       if (!result.ok()) {
-        return Status(
-            result.status().code(),
-            fmt::format("{}: {} records were imported, then the batch of the next {} failed: {}",
-                        session.file, record_count, count_records(batch),
-                        std::string(result.status().message())));
+        return Status(result.status().code(),
+                      fmt::format("{}: {} records were imported, and the import stopped at the "
+                                  "batch of the next {}: {}",
+                                  session.file, record_count, count_records(batch),
+                                  std::string(result.status().message())));
       }
       record_count += count_records(batch);
       total.set_account_count(total.account_count() + result->account_count());
@@ -78,7 +78,12 @@ class Importer {
 
 // Batches arrive at different cluster times, so equal times would not give one subspace.
 Status resolve_start(const v1::UniverseStatus& universe, v1::NewAccount& account) {
-  if (account.has_subspace_id()) return absl::OkStatus();
+  if (account.has_subspace_id()) {
+    if (account.subspace_id() >= universe.cleanup_floor() - universe.cluster_time())
+      return absl::OkStatus();
+    return absl::InvalidArgumentError(fmt::format("subspace_id {} is before the cleanup floor {}",
+                                                  account.subspace_id(), universe.cleanup_floor()));
+  }
   if (!account.has_time()) return absl::InvalidArgumentError("time or subspace_id is required");
   if (account.time() < universe.cleanup_floor()) {
     return absl::InvalidArgumentError(fmt::format("time {} is before the cleanup floor {}",

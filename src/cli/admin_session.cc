@@ -8,6 +8,7 @@
 #include "cli/commands.h"
 #include "cli/time_text.h"
 #include "deployment/cluster_calls.h"
+#include "operations/operator_reads.h"
 
 namespace subspace {
 namespace {
@@ -37,8 +38,10 @@ StatusOr<v1::OperatorResult> AdminSession::send_request(const v1::OperatorReques
     return keyed_client.post_message<v1::OperatorResult>("/v1/operator/" + kind->name(), body);
   };
   StatusOr<v1::OperatorResult> result;
-  SUBSPACE_RETURN_IF_ERROR(retry_until_available(kRetryTimeout, [&] {
+  bool has_unanswered_attempt = false;
+  const Status status = retry_until_available(kRetryTimeout, [&] {
     result = post_request();
+    has_unanswered_attempt |= is_transient_failure(result.status());
     // A new client also has a new token, unless the user passed one.
     if (is_transient_failure(result.status()) || absl::IsUnauthenticated(result.status())) {
       if (const StatusOr<AdminClient> member = connection.find_member(); member.ok()) {
@@ -47,7 +50,14 @@ StatusOr<v1::OperatorResult> AdminSession::send_request(const v1::OperatorReques
       }
     }
     return result.status();
-  }));
+  });
+  // Only a shard's refusal also speaks for the earlier attempts.
+  if (has_unanswered_attempt && !OperatorReads::is_read(request) &&
+      (is_transient_failure(status) || absl::IsUnauthenticated(status))) {
+    return Status(status.code(),
+                  "the outcome is unknown, so check whether it took effect before you repeat it: " +
+                      std::string(status.message()));
+  }
   return result;
 }
 

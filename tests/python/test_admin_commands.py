@@ -121,6 +121,7 @@ def test_account_import_advance_and_history(admin, tmp_path):
     ("{", "JSON object"),
     ('{"owner": 1}', "owner"),
     ('{"owner_id": 1, "owner_id": 2}', "twice"),
+    ('{"owner_id": 1, "ownerId": 2}', "twice"),
     ('{"owner_id": 1.2345678901234567e18}', "not an integer"),
     (json.dumps(make_imported_vessel(name="x" * 129)), "max_name_bytes"),
 ])
@@ -131,6 +132,15 @@ def test_bad_import_names_the_line_and_changes_nothing(admin, tmp_path, last_lin
     message = admin.run_command("import", "vessels", path, exit_code=1)
     assert f"{path}:2501: " in message and expected_text in message
     assert admin.run_json_command("history")["universe"]["vessel_count"] == vessel_count
+
+
+def test_subspace_before_the_floor_imports_no_account(admin, tmp_path):
+    path = tmp_path / "accounts.jsonl"
+    records = [{"player_id": 30_000 + index, "time": 9 * DAY_MS} for index in range(2500)]
+    records.append({"player_id": 29_999, "subspace_id": -DAY_MS})
+    path.write_text("\n".join(map(json.dumps, records)))
+    assert f"{path}:2501: " in admin.run_command("import", "accounts", path, exit_code=1)
+    admin.run_command("account", "show", 30_000, exit_code=1)
 
 
 def test_vessel_import_returns_ids_in_file_order(admin, tmp_path):
