@@ -1,6 +1,6 @@
-"""Writes release_0.1.0.tar.xz: a data directory and a backup of that release, and their contents.
+"""Writes release_NAME.tar.xz: a data directory and a backup of that release, and their contents.
 
-    PYTHONPATH=clients/python python3 tests/python/release_data.py RELEASE_BUILD/bin/subspace
+    PYTHONPATH=clients/python python3 tests/python/release_data.py NAME RELEASE_BUILD/bin/subspace
 
 The node is killed with commands in its log that the current rules would decide differently.
 """
@@ -23,7 +23,6 @@ from google.protobuf.json_format import MessageToDict
 
 from subspace import Client, RequestError, messages as v1
 
-ARCHIVE = Path(__file__).with_name("release_0.1.0.tar.xz")
 DAY_MS = 86_400_000
 OWNER, GUEST, RUNNER, CLIMBER, WARPER = range(1, 6)
 START_DAYS = {OWNER: 0, GUEST: 40, RUNNER: 50 * 365, CLIMBER: 0, WARPER: 100}
@@ -36,6 +35,10 @@ STATION = v1.NewVessel(
     cargo=[v1.Goods(good_id=1, quantity=10_000)],
     access=v1.AccessPolicy(docking=v1.Grant(everyone=True), trading=v1.Grant(everyone=True)))
 NEW_CLUSTER_ARGUMENTS = ("--nodes", "1", "--no-tls")
+
+
+def get_archive_path(release: str) -> Path:
+    return Path(__file__).with_name(f"release_{release}.tar.xz")
 
 
 class SingleNode:
@@ -119,7 +122,7 @@ async def write_checkpointed_part(node: SingleNode) -> int:
     return station
 
 
-async def write_log_tail(node: SingleNode, station: int) -> None:
+async def write_version_1_log_tail(node: SingleNode, station: int) -> None:
     operator, owner, guest, runner, climber, warper = (
         node.make_client(player_id) for player_id in (0, *START_DAYS))
     created = await operator.call_operator(
@@ -137,22 +140,45 @@ async def write_log_tail(node: SingleNode, station: int) -> None:
         client.close()
 
 
-async def write_archive(program: Path, directory: Path) -> None:
+async def write_version_2_log_tail(node: SingleNode, station: int) -> None:
+    operator, owner, guest, climber = (
+        node.make_client(player_id) for player_id in (0, OWNER, GUEST, CLIMBER))
+    await guest.launch(SHIP)
+    demand = v1.Offer(offer_id=1, is_standing=True, takes=[v1.Goods(good_id=1, quantity=100)])
+    rival = await climber.launch(
+        v1.NewVessel(kind=v1.VESSEL_KIND_STATION, state=STATE, offers=[demand]))
+    await climber.trade(station, rival, demand)
+    shared = await owner.launch(
+        v1.NewVessel(state=STATE, access=v1.AccessPolicy(piloting=v1.Grant(group_ids=[7]))))
+    await owner.release_control(shared)
+    await climber.take_control(shared)
+    await operator.send(v1.ChangeAccount(player_id=CLIMBER, remove_group_ids=[7]))
+    await climber.update(shared, STATE)
+    await operator.send(v1.SetEvent(name="race", subspace_id=50 * DAY_MS, is_ceiling=True))
+    await owner.send_chat(CHANNEL, "after the checkpoint")
+    for client in (operator, owner, guest, climber):
+        client.close()
+
+
+LOG_TAIL_WRITERS = {"0.1.0": write_version_1_log_tail, "303b1f4": write_version_2_log_tail}
+
+
+async def write_archive(release: str, program: Path, directory: Path) -> None:
     node = SingleNode(program, directory / "cluster")
     station = await write_checkpointed_part(node)
     with node.run_cluster("--set", "replication.checkpoint_interval_s=3600"):
-        await write_log_tail(node, station)
+        await LOG_TAIL_WRITERS[release](node, station)
         (directory / "expected.json").write_text(json.dumps(await read_universe(node)))
         os.kill(node.read_manifest()["pid"], signal.SIGKILL)
     shutil.copytree(node.data_directory, directory / "data", ignore=shutil.ignore_patterns("LOG*"))
     with node.run_cluster():
         subprocess.check_call(
             [program, "backup", "create", "--cluster", node.directory, directory / "backup"])
-    with tarfile.open(ARCHIVE, "w:xz") as archive:
+    with tarfile.open(get_archive_path(release), "w:xz") as archive:
         for name in ("data", "backup", "expected.json"):
             archive.add(directory / name, name)
 
 
 if __name__ == "__main__":
     with tempfile.TemporaryDirectory() as temporary_directory:
-        asyncio.run(write_archive(Path(sys.argv[1]), Path(temporary_directory)))
+        asyncio.run(write_archive(sys.argv[1], Path(sys.argv[2]), Path(temporary_directory)))

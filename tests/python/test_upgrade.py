@@ -1,19 +1,24 @@
-"""Opens what release 0.1.0 stored; see release_data.py."""
+"""Opens what each release stored; see release_data.py."""
 
 import json
 import shutil
 from pathlib import Path
 from typing import Any
 
+import pytest
+
 from local_cluster import PROGRAM
 from release_data import (
-    ARCHIVE, GUEST, NEW_CLUSTER_ARGUMENTS, RUNNER, SHIP, SingleNode, get_error_code, read_universe)
+    GUEST, LOG_TAIL_WRITERS, NEW_CLUSTER_ARGUMENTS, RUNNER, SHIP, SingleNode, get_archive_path,
+    get_error_code, read_universe)
 from subspace import messages as v1
 
+pytestmark = pytest.mark.parametrize("release", LOG_TAIL_WRITERS)
 
-def unpack_archive(directory: Path) -> Any:
+
+def unpack_archive(release: str, directory: Path) -> Any:
     """Returns the contents that the release reported."""
-    shutil.unpack_archive(ARCHIVE, directory)
+    shutil.unpack_archive(get_archive_path(release), directory)
     return json.loads((directory / "expected.json").read_text())
 
 
@@ -22,12 +27,12 @@ async def check_universe(node: SingleNode, expected: Any) -> None:
     async with node.make_client(GUEST) as guest:
         ship = (await guest.list_vessels(v1.ListVessels(owner_id=GUEST))).vessels[0]
         assert (await guest.get_definition(ship.version.vessel_id)).content == SHIP.definition
-        # The release's log holds a sync past the same ceiling, which stays granted.
+        # The log of 0.1.0 holds a sync past the same ceiling, which stays granted.
         assert await get_error_code(guest.sync(v1.Sync(player_id=RUNNER))) == v1.TOO_FAR_AHEAD
 
 
-async def test_log_tail_replays_under_the_rules_of_its_release(tmp_path: Path) -> None:
-    expected = unpack_archive(tmp_path)
+async def test_log_tail_replays_under_the_rules_of_its_release(release: str, tmp_path: Path) -> None:
+    expected = unpack_archive(release, tmp_path)
     node = SingleNode(PROGRAM, tmp_path / "cluster")
     with node.run_cluster(*NEW_CLUSTER_ARGUMENTS, "--setting", "shard_count=3"):
         pass
@@ -39,8 +44,8 @@ async def test_log_tail_replays_under_the_rules_of_its_release(tmp_path: Path) -
             await check_universe(node, expected)
 
 
-async def test_backup_of_the_release_restores(tmp_path: Path) -> None:
-    expected = unpack_archive(tmp_path)
+async def test_backup_of_the_release_restores(release: str, tmp_path: Path) -> None:
+    expected = unpack_archive(release, tmp_path)
     node = SingleNode(PROGRAM, tmp_path / "cluster")
     with node.run_cluster(*NEW_CLUSTER_ARGUMENTS, "--restore", tmp_path / "backup"):
         await check_universe(node, expected)
