@@ -55,6 +55,8 @@ class PeerLink final : private ConnectionHandler {
   class Owner {
    public:
     virtual void on_link_hello(PeerLink& link) = 0;
+    // The first frame after the hello has arrived, so the peer has been alive since the link began.
+    virtual void on_link_confirmed(PeerLink& link) = 0;
     // Returns false if `message` is malformed.
     virtual bool on_link_message(NodeId sender, const PeerMessage& message) = 0;
     virtual void on_link_failure(PeerLink& link, const Status& reason) = 0;
@@ -83,6 +85,7 @@ class PeerLink final : private ConnectionHandler {
   bool is_outgoing() const { return is_outgoing_; }
   NodeId get_relay() const { return relay_; }
   bool is_relayed() const { return relay_ != NodeId(); }
+  MonotonicTime get_creation_time() const { return creation_time_; }
   bool is_closed() const { return connection_ == nullptr; }
   // All zero until the hello has arrived.
   const PeerIdentity& get_peer() const { return peer_; }
@@ -117,6 +120,7 @@ class PeerLink final : private ConnectionHandler {
   std::unique_ptr<Connection> connection_;
   const bool is_outgoing_;
   const NodeId relay_;
+  const MonotonicTime creation_time_ = context_.loop.get_time();
   PeerIdentity peer_;
   std::string received_hello_;
 

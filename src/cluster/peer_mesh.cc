@@ -117,6 +117,7 @@ void PeerMesh::on_link_hello(PeerLink& link) {
     return close_link(link, absl::FailedPreconditionError(fmt::format(
                                 "node {} answered at the peer_address of another node", peer)));
   }
+  processes_.add_process(link.get_peer(), context_.loop.get_time());
   if (PeerLink* current = find_link(peer)) {
     SUBSPACE_COUNT_PATH("peer_link_duplicated");
     const Status reason = absl::CancelledError("superseded by another connection");
@@ -135,6 +136,10 @@ void PeerMesh::on_link_hello(PeerLink& link) {
   for (PeerHandler* handler : handlers_) {
     if (handler != nullptr) handler->on_link_up(peer);
   }
+}
+
+void PeerMesh::on_link_confirmed(PeerLink& link) {
+  processes_.replace_earlier_processes(link.get_peer(), link.get_creation_time());
 }
 
 bool PeerMesh::on_link_message(NodeId sender, const PeerMessage& message) {
@@ -192,6 +197,11 @@ Status PeerMesh::check_peer(const PeerLink& link) const {
     SUBSPACE_COUNT_PATH("fenced_node_refused");
     return absl::FailedPreconditionError(fmt::format(
         "node {} was fenced by `cluster recover`; replace it with a node of a new id", peer.node));
+  }
+  if (processes_.is_replaced(peer)) {
+    SUBSPACE_COUNT_PATH("replaced_process_refused");
+    return absl::FailedPreconditionError(fmt::format(
+        "a later process has taken node id {}; stop the earlier one, which still runs", peer.node));
   }
   if (peer.node != local.node) return absl::OkStatus();
   if (peer.boot_id == local.boot_id) return absl::CancelledError("the node dialed itself");

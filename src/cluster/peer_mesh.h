@@ -13,6 +13,7 @@
 #include "cluster/peer_link.h"
 #include "cluster/peer_network.h"
 #include "cluster/peer_relay.h"
+#include "cluster/process_registry.h"
 #include "common/hash_map.h"
 #include "common/task_scope.h"
 #include "common/timer.h"
@@ -79,6 +80,7 @@ class PeerMesh final : public PeerNetwork, private PeerLink::Owner, private Peer
 
  private:
   void on_link_hello(PeerLink& link) override;
+  void on_link_confirmed(PeerLink& link) override;
   bool on_link_message(NodeId sender, const PeerMessage& message) override;
   void on_link_failure(PeerLink& link, const Status& reason) override;
 
@@ -113,6 +115,7 @@ class PeerMesh final : public PeerNetwork, private PeerLink::Owner, private Peer
   std::vector<std::unique_ptr<PeerLink>> links_;
   HashMap<NodeId, PeerLink*> up_links_;
   HashSet<NodeId> fenced_nodes_;
+  ProcessRegistry processes_;
   Callback<void(const SoleStart&, NodeId)> on_fork_;
   HashSet<std::string> logged_failures_;
 
