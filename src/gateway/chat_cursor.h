@@ -27,6 +27,9 @@ class ChatCursor final : private ChatSubscriber {
   const v1::Channel& get_channel() const { return feed_.get_channel(); }
   bool is_started() const { return delivered_sequence_.has_value(); }
   void start_after(uint64_t sequence);
+  void begin_join() { ++pending_join_count_; }
+  // Returns false if no join has succeeded, and no other is in flight.
+  bool finish_join() { return --pending_join_count_ > 0 || is_started(); }
   // True while the player is not in the group whose channel they have joined.
   bool is_suspended() const { return is_started() && !has_access_; }
   // Call it when the player's groups change.
@@ -68,6 +71,7 @@ class ChatCursor final : private ChatSubscriber {
   // From before the read until the backlog is sent.
   ByteBudget::Reservation backlog_reservation_;
   ChannelAccess& access_;
+  size_t pending_join_count_ = 0;
   // Exists while confirm_access() awaits its answer.
   std::optional<TaskScope> confirmation_;
 };

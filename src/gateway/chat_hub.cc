@@ -32,8 +32,9 @@ const std::string* ChatFeed::find_encoded_message(uint64_t sequence) const {
 }
 
 void ChatFeed::on_subscribed(uint64_t newest_sequence) {
-  if (newest_sequence <= newest_sequence_) return;
+  // Any of them may have been redacted while this node was detached.
   recent_messages_.clear();
+  if (newest_sequence <= newest_sequence_) return;
   newest_sequence_ = newest_sequence;
   notify_subscribers();
 }

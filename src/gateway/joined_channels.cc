@@ -45,11 +45,11 @@ void JoinedChannels::join_channel(const v1::JoinChannel& request, ReplyCallback 
           request.has_after_sequence() ? request.after_sequence() : reply.chat().sequence();
       if (joined != nullptr) joined->start_after(std::max(start, reply.chat().expired_sequence()));
       reply.mutable_chat()->clear_messages();
-    } else if (joined != nullptr && !joined->is_started()) {
-      leave_channel(request.channel());
     }
+    if (joined != nullptr && !joined->finish_join()) leave_channel(request.channel());
     on_reply(reply);
   };
+  cursor->begin_join();
   access_.read_page(read, std::move(on_read));
 }
 

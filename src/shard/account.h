@@ -61,6 +61,10 @@ struct Account {
   // a retry of any age from taking effect again. FormerClients has those of other clients.
   uint64_t highest_expired_request_id = 0;
   uint64_t highest_expired_update_number = 0;
+
+  FieldsSince<3> since_version_3;
+  // The account has had no login, although a kick or an erasure has given it a `login_id`.
+  bool awaits_first_login = false;
 };
 
 // Charges one new vessel with `new_goods` to the quota and the allowances.

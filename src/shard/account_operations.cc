@@ -41,6 +41,7 @@ Refusal AccountOperations::create_accounts(const v1::CreateAccounts& request,
                                                 .min_stamp = floor,
                                                 .logout_time = context_.now,
                                                 .stops_offline = entry.stops_offline()});
+    account.awaits_first_login = account.login_id != 0;
     for (const uint64_t group : entry.group_ids())
       account.get_mutable_lists().groups.emplace(group);
     result.set_account_count(result.account_count() + 1);
@@ -62,7 +63,9 @@ Refusal AccountOperations::change_account(const v1::ChangeAccount& request,
   std::set<GroupId> groups = account->get_lists().groups;
   for (const uint64_t group : request.add_group_ids()) groups.emplace(group);
   for (const uint64_t group : request.remove_group_ids()) groups.erase(GroupId(group));
-  if (groups.size() > context_.settings.max_groups_per_account()) {
+  // An account above a lowered limit may still be changed in any way that adds no group.
+  if (groups.size() > context_.settings.max_groups_per_account() &&
+      (context_.rules_version < 3 || !std::ranges::includes(account->get_lists().groups, groups))) {
     return make_error(v1::LIMIT_EXCEEDED, "group count {} exceeds max_groups_per_account {}",
                       groups.size(), context_.settings.max_groups_per_account());
   }

@@ -9,7 +9,8 @@ v1::SubspacePage sample_accounts(const ShardContext& context, const PlayerTables
   const Milliseconds window(context.settings.reference_window_ms());
   std::vector<SubspaceId> subspaces;
   players.accounts.visit_records([&](PlayerId, const Account& account) {
-    const bool is_recent = account.login_id != 0 && context.now - account.logout_time <= window;
+    const bool is_recent = account.login_id != 0 && !account.awaits_first_login &&
+                           context.now - account.logout_time <= window;
     if (includes_inactive || account.is_online || is_recent) {
       subspaces.push_back(account.clock.get_subspace(context.now));
     }

@@ -140,6 +140,11 @@ void ChatService::redact_player(PlayerId player) {
   if (const uint64_t newest_sequence = get_channel(inbox).newest_sequence) {
     apply_redaction({make_channel_key(inbox), 1, newest_sequence});
   }
+  if (context_.rules_version >= 3) {
+    std::vector<SenderRedaction>& recent = counters_.get_mutable().recent_sender_redactions;
+    if (recent.size() == kMaxRecentRedactionCount) recent.erase(recent.begin());
+    recent.push_back({player, context_.now});
+  }
   if (context_.listener != nullptr) context_.listener->on_sender_redacted(player);
 }
 

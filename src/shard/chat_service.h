@@ -20,6 +20,11 @@ struct ChannelState {
   std::vector<RedactionNotice> recent_redactions;
 };
 
+struct SenderRedaction {
+  PlayerId sender;
+  ClusterTime time;
+};
+
 // Orders the messages of the channels of one shard.
 class ChatService {
  public:
@@ -37,6 +42,10 @@ class ChatService {
   ChannelRead prepare_channel_read(const v1::ReadChat& request) const;
   SenderRead prepare_sender_read(PlayerId sender, uint64_t after_serial) const;
   uint64_t get_redaction_count() const { return counters_.get().redaction_count; }
+  // The newest few, for gateways that were not attached at the time.
+  std::span<const SenderRedaction> get_recent_sender_redactions() const {
+    return counters_.get().recent_sender_redactions;
+  }
 
   Checkpoint begin_checkpoint(TieringChanges tiering) {
     return archive_.begin_checkpoint(std::move(tiering));
@@ -49,6 +58,8 @@ class ChatService {
     FieldsSince<2> since_version_2;
     // Those that players have created.
     uint64_t public_channel_count = 0;
+    FieldsSince<3> since_version_3;
+    std::vector<SenderRedaction> recent_sender_redactions;
   };
 
   Refusal check_recipient(const v1::Channel& channel, PlayerId sender) const;

@@ -164,6 +164,7 @@ Refusal Logins::begin_connection(const Origin& origin, const LoginCommand& comma
   account.login_id = login_id;
   account.client_id = command.client_id;
   account.is_online = true;
+  account.awaits_first_login = false;
   return std::nullopt;
 }
 
@@ -222,6 +223,7 @@ void Logins::revoke_login(PlayerId player) {
   if (context_.rules_version >= 2) clocks_.revoke_warp(player);
   Account& account = players_.accounts.get_mutable(player);
   store_former_client(player, account);
+  account.awaits_first_login |= context_.rules_version >= 3 && account.login_id == 0;
   account.login_id = allocate_login_id();
   account.client_id = 0;
 }

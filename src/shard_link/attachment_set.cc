@@ -5,6 +5,9 @@
 namespace subspace {
 namespace {
 
+// The notices of an erasure follow its entry, as the leader reads the sender's messages.
+constexpr Milliseconds kMaxAnnouncementDelay = 30s;
+
 link::PlayerState make_player_state(uint64_t login_id, const Account& account) {
   const std::set<GroupId>& groups = account.get_lists().groups;
   return {login_id, account.clock, {groups.begin(), groups.end()}};
@@ -82,6 +85,10 @@ void AttachmentSet::subscribe(Attachment& attachment, const link::Subscribe& req
     if (request.resume_time && notice.time >= *request.resume_time) {
       append_message(attachment, make_redaction_notice(request.channel, notice.sequence));
     }
+  }
+  if (!request.resume_time) return;
+  for (const auto& [sender, time] : shard_.get_chat().get_recent_sender_redactions()) {
+    if (time + kMaxAnnouncementDelay >= *request.resume_time) on_sender_redacted(sender);
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "shard/shard.h"
 #include "shard_link/link_frame.h"
@@ -38,7 +39,7 @@ class AttachmentSet final : public ShardListener {
   bool is_claimed(const Login& login) const;
   void publish_population(link::FlatPopulation population);
   // The senders whose messages have been redacted since the previous call.
-  std::vector<PlayerId> take_redacted_senders() { return std::exchange(redacted_senders_, {}); }
+  std::set<PlayerId> take_redacted_senders() { return std::exchange(redacted_senders_, {}); }
 
   // A gateway without players is told the log time only if `includes_idle_gateways`.
   void send_frames(bool includes_idle_gateways);
@@ -50,7 +51,7 @@ class AttachmentSet final : public ShardListener {
   void on_account_changed(const Login& login, const Account& account) override;
   void on_subspace_left(SubspaceId subspace) override { departed_subspaces_.push_back(subspace); }
   void on_chat_message(const v1::ChatMessage& message) override;
-  void on_sender_redacted(PlayerId sender) override { redacted_senders_.push_back(sender); }
+  void on_sender_redacted(PlayerId sender) override { redacted_senders_.insert(sender); }
   void on_events_changed() override;
   void on_median_changed() override;
 
@@ -68,7 +69,7 @@ class AttachmentSet final : public ShardListener {
   link::FlatPopulation population_;
   // Since population_ was published.
   std::vector<SubspaceId> departed_subspaces_;
-  std::vector<PlayerId> redacted_senders_;
+  std::set<PlayerId> redacted_senders_;
 };
 
 // Tells a gateway that the attachment named in `header` does not exist.

@@ -16,6 +16,13 @@ QueryService::QueryService(const ShardServerContext& context, const Shard& shard
       replica_(replica),
       attachments_(attachments),
       on_output_(std::move(on_output)),
+      announcement_timer_(
+          context.loop,
+          [this] {
+            for (const auto& [sender, cursor] : std::exchange(failed_announcements_, {})) {
+              announce_redactions(sender, cursor);
+            }
+          }),
       tasks_(context.loop) {}
 
 void QueryService::start_query(const Origin& origin, link::Query query) {
@@ -139,8 +146,13 @@ void QueryService::answer_event_query(const Origin& origin, const link::EventQue
 }
 
 void QueryService::announce_redactions(PlayerId sender, uint64_t cursor) {
-  const auto announce_page = [this, sender](StatusOr<v1::ChatResult> page) {
-    if (!page.ok()) return;
+  const auto announce_page = [this, sender, cursor](StatusOr<v1::ChatResult> page) {
+    if (!page.ok()) {
+      uint64_t& retry_cursor = failed_announcements_.try_emplace(sender, cursor).first->second;
+      retry_cursor = std::min(retry_cursor, cursor);
+      if (!announcement_timer_.is_running()) announcement_timer_.start(1s);
+      return;
+    }
     for (const v1::ChatMessage& message : page->messages()) {
       if (message.is_redacted()) attachments_.on_chat_message(message);
     }

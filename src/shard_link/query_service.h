@@ -1,6 +1,7 @@
 #pragma once
 
 #include "common/task_scope.h"
+#include "common/timer.h"
 #include "replication/state_machine.h"
 #include "shard_link/attachment_set.h"
 #include "shard_link/shard_server_context.h"
@@ -40,6 +41,9 @@ class QueryService {
   AttachmentSet& attachments_;
   Task on_output_;
   size_t store_read_count_ = 0;
+  // The cursors of the announcements whose read has failed, by sender.
+  std::map<PlayerId, uint64_t> failed_announcements_;
+  Timer announcement_timer_;
   TaskScope tasks_;
 };
 

@@ -129,6 +129,51 @@ TEST_F(ChatDeliveryTest, DeliveryContinuesWithoutAGapAfterReadmission) {
   EXPECT_THAT(list_texts(member), ElementsAre("before", "between", "after"));
 }
 
+TEST_F(ChatDeliveryTest, FailedJoinDoesNotCancelALaterOne) {
+  options_.settings.set_request_timeout_ms(300);
+  connect_members();
+  BlockingClient& reader = *members_.front();
+  int overlap_count = 0;
+  for (int index = 0; index < 9; ++index) {
+    std::vector<v1::ErrorCode> codes;
+    simulation_.get_network().partition_one_way({fmt::format("node{}", index % 3 + 1)}, {"node4"});
+    for (const Duration delay : {280ms, 90ms}) {
+      reader.get_client().send(
+          format_message("join_channel <channel <name: '{}'>>", index),
+          [&](const v1::Reply& reply) { codes.push_back(reply.error().code()); });
+      run_for(delay);
+    }
+    simulation_.get_network().heal();
+    run_for(2s);
+    ASSERT_EQ(codes.size(), 2U);
+    if (codes[0] != v1::UNAVAILABLE || codes[1] != v1::ERROR_CODE_UNSPECIFIED) continue;
+    ++overlap_count;
+    const std::string name = std::to_string(index);
+    EXPECT_GRANTED(reader.send_chat(make_channel(name), name));
+    run_for(1s);
+    EXPECT_THAT(list_texts(reader), testing::Contains(name));
+  }
+  EXPECT_GT(overlap_count, 0);
+}
+
+TEST_F(ChatDeliveryTest, ErasureIsAnnouncedToAGatewayThatWasDetached) {
+  connect_members();
+  BlockingClient& reader = *members_[0];
+  const v1::Channel channel = make_channel("all");
+  EXPECT_GRANTED(reader.join_channel(channel));
+  EXPECT_GRANTED(connect_to_node({PlayerId(9)}, 0).send_chat(channel, "private"));
+  run_for(200ms);
+  simulation_.get_network().partition({"node1", "node2", "node3"}, {"node4"});
+  EXPECT_GRANTED(
+      operator_->call_operator(parse_message<v1::OperatorRequest>("erase_account <player_id: 9>")));
+  simulation_.get_network().heal(/*reset_probability=*/1);
+  run_for(1500ms);
+  EXPECT_THAT(reader.get_chat_redactions(), testing::Not(testing::IsEmpty()));
+  EXPECT_GRANTED(members_[1]->join_channel(channel, 0));
+  run_for(1s);
+  EXPECT_THAT(list_texts(*members_[1]), ElementsAre(""));
+}
+
 TEST_F(ChatDeliveryTest, ErasureRedactsChatThatIsInFlight) {
   constexpr int kChannelCount = 6;
   for (uint64_t id = 1; id <= 6; ++id) {

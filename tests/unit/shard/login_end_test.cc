@@ -1,3 +1,4 @@
+#include "shard/account_sample.h"
 #include "unit/shard/test_universe.h"
 
 namespace subspace {
@@ -340,6 +341,43 @@ TEST_F(LoginEndTest, NewAccountInheritsTheTemporaryBanAndTheMuteOfAnErasedOne) {
     EXPECT_TRUE(get_account(player).get_lists().groups.empty());
     EXPECT_EQ(run_text(player, "send_chat < channel < name: 'a' > text: 'a' >"),
               v1::PERMISSION_DENIED);
+  }
+}
+
+TEST_F(LoginEndTest, AccountAboveALoweredGroupLimitCanBeChangedSinceVersion3) {
+  const TestPlayer player = add_player(0);
+  change_account(player, "add_group_ids: [1, 2, 3, 4, 5]");
+  settings_.set_max_groups_per_account(3);
+  for (const uint8_t version : {2, 3}) {
+    command_version_ = version;
+    for (const char* fields : {"is_banned: true", "remove_group_ids: 1"}) {
+      EXPECT_EQ(change_account(player, fields).error().code(),
+                version == 2 ? v1::LIMIT_EXCEEDED : kAccepted);
+    }
+    EXPECT_EQ(change_account(player, "add_group_ids: 6").error().code(), v1::LIMIT_EXCEEDED);
+  }
+}
+
+TEST_F(LoginEndTest, OnlyALoginMakesAnAccountCountForTheReferenceTimeSinceVersion3) {
+  for (const uint8_t version : {2, 3}) {
+    command_version_ = version;
+    const ShardId shard(version - 2);
+    TestPlayer player{find_player_on_shard(shard, kShardCount, PlayerId()), shard};
+    const auto count_sampled = [&] {
+      return sample_accounts(get_shard(shard).get_context(), get_shard(shard).get_players(), false)
+          .subspaces_size();
+    };
+    for (int round = 0; round < 2; ++round) {
+      run_operator(
+          shard, fmt::format("create_accounts < accounts < player_id: {} time: 0 > >", player.id));
+      EXPECT_EQ(count_sampled(), 0);
+      end_login(player, LoginEnd::kKick);
+      EXPECT_EQ(count_sampled(), version == 2 ? 1 : 0);
+      ASSERT_EQ(log_in(player), kAccepted);
+      end_login(player, LoginEnd::kKick);
+      EXPECT_EQ(count_sampled(), 1);
+      erase_account(player);
+    }
   }
 }
 
