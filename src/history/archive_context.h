@@ -27,14 +27,18 @@ struct ArchiveContext {
   const HistoryOptions& options;
   ShardId shard;
   ClusterTime log_time;
+  ClusterTime detail_cutoff;
   UniverseTime cleanup_floor;
   const RecordCache& cache;
   const KeyValueReader& store;
   WriteBatch& batch;
   TieringChanges tiering;
+  // Whether versions enter the detail although the retention is unlimited.
+  bool requires_detail = false;
 
   ArchiveCounters counters;
   size_t erased_record_count = 0;
+  bool has_deferred_cleanup = false;
   uint64_t erased_bytes = 0;
   std::vector<RecordCache::Entry> cache_changes;
   // For VersionRun::unpack_versions().

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 
@@ -12,17 +13,20 @@ namespace v1 {
 class Settings;
 }
 
+// Precedes every log time.
+inline constexpr ClusterTime kNoDetailTime{-1};
+
 struct HistoryOptions {
   bool is_exact_for_ever() const { return exact_retention < 0ms; }
-  Milliseconds get_detail_retention() const {
-    return is_exact_for_ever() ? former_exact_retention : exact_retention;
+  // Detail written at or before the result has expired by `log_time`.
+  ClusterTime get_detail_cutoff(ClusterTime log_time) const {
+    return is_exact_for_ever() ? kNoDetailTime
+                               : std::max(log_time - exact_retention, kNoDetailTime);
   }
 
   uint32_t shard_count = 96;
   // In cluster time. Negative keeps every version for ever.
   Milliseconds exact_retention = 10min;
-  // For the detail that was written before `exact_retention` became negative.
-  Milliseconds former_exact_retention = 10min;
   double position_tolerance_m = 25;
   double velocity_tolerance_m_s = 1;
 
@@ -36,5 +40,7 @@ struct HistoryOptions {
 
 // Returns `options` with the fields that `settings` determines.
 HistoryOptions make_history_options(const v1::Settings& settings, HistoryOptions options = {});
+// Returns `options` with the longer retention and the lower tolerances of itself and `settings`.
+HistoryOptions select_stricter_options(const v1::Settings& settings, HistoryOptions options);
 
 }  // namespace subspace

@@ -23,7 +23,8 @@ Status KeyframeWriter::resume_chunk(const OpenChunk& chunk, const Version& head)
   return encoder_.restore_state(chunk.encoder_state, chunk.segment, head);
 }
 
-StatusOr<std::optional<UniverseTime>> KeyframeWriter::erase_superseded(UniverseTime head_stamp) {
+StatusOr<std::optional<KeyframeWriter::CleanupResult>> KeyframeWriter::erase_superseded(
+    UniverseTime head_stamp) {
   ChunkScanner chunks = scan_chunks(std::nullopt);
   while (chunks.find_next_position()) {
     SUBSPACE_ASSIGN_OR_RETURN(const KeyframeChunk chunk, erase_next_chunk(chunks));
@@ -32,14 +33,15 @@ StatusOr<std::optional<UniverseTime>> KeyframeWriter::erase_superseded(UniverseT
     if (end >= context_.cleanup_floor) {
       if (chunk.is_open) return rewrite_chunk(chunk, end);
       KeyframeWriter writer(context_, vessel_);
-      const StatusOr<UniverseTime> next_time = writer.rewrite_chunk(chunk, end);
+      const StatusOr<CleanupResult> result = writer.rewrite_chunk(chunk, end);
       writer.close_chunk();
-      return next_time;
+      return result;
     }
-    if (next && !context_.has_cleanup_budget()) return std::optional(end);
+    if (next && !context_.has_cleanup_budget())
+      return std::optional(CleanupResult{next->sequence, end});
   }
   SUBSPACE_RETURN_IF_ERROR(chunks.get_status());
-  return std::optional<UniverseTime>();
+  return std::optional<CleanupResult>();
 }
 
 // What remains of the chunks is small, so it is merged, with an adjacent open chunk too.
@@ -91,13 +93,14 @@ StatusOr<KeyframeChunk> KeyframeWriter::erase_next_chunk(ChunkScanner& chunks) {
   return chunk;
 }
 
-StatusOr<UniverseTime> KeyframeWriter::rewrite_chunk(const KeyframeChunk& chunk, UniverseTime end) {
+StatusOr<KeyframeWriter::CleanupResult> KeyframeWriter::rewrite_chunk(const KeyframeChunk& chunk,
+                                                                      UniverseTime end) {
   position_ = chunk.position;
   stored_segment_count_ = 0;
   SUBSPACE_ASSIGN_OR_RETURN(const std::vector<VersionPtr> versions,
                             chunk.decode_versions(context_.cleanup_floor - 1ms));
   for (const VersionPtr& version : versions) extend_chunk(*version);
-  return versions.size() > 1 ? versions[1]->stamp : end;
+  return CleanupResult{versions.front()->sequence, versions.size() > 1 ? versions[1]->stamp : end};
 }
 
 std::optional<Motion> KeyframeWriter::find_last_motion() const {

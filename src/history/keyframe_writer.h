@@ -18,14 +18,21 @@ namespace subspace {
 // and never both in one checkpoint.
 class KeyframeWriter {
  public:
+  struct CleanupResult {
+    // Of the first keyframe that is left.
+    uint64_t first_sequence = 0;
+    // The time that the floor must pass for more to be erased.
+    UniverseTime next_time;
+  };
+
   KeyframeWriter(ArchiveContext& context, VesselId vessel)
       : context_(context), vessel_(vessel), encoder_(make_encoder()) {}
 
   // `chunk` is the result of suspend_chunk(head).
   Status resume_chunk(const OpenChunk& chunk, const Version& head);
   // Erases the keyframes superseded before the floor, as far as the cleanup budget allows. Returns
-  // the time that the floor must pass for more to be erased, or nothing if no keyframe is left.
-  StatusOr<std::optional<UniverseTime>> erase_superseded(UniverseTime head_stamp);
+  // nothing if no keyframe is left.
+  StatusOr<std::optional<CleanupResult>> erase_superseded(UniverseTime head_stamp);
   // Replaces `runs` by stubs, also among the keyframes that are appended afterwards. `runs` is not
   // empty, and outlives the writer.
   Status drop_cold_runs(std::span<const ColdRun> runs);
@@ -46,9 +53,9 @@ class KeyframeWriter {
   }
   ChunkScanner scan_chunks(std::optional<VersionPosition> start) const;
   StatusOr<KeyframeChunk> erase_next_chunk(ChunkScanner& chunks);
-  // Starts a chunk with the versions of `chunk` from the floor on. Returns the stamp of the second
-  // one, or else `end`.
-  StatusOr<UniverseTime> rewrite_chunk(const KeyframeChunk& chunk, UniverseTime end);
+  // Starts a chunk with the versions of `chunk` from the floor on. `next_time` is the stamp of the
+  // second one, or else `end`.
+  StatusOr<CleanupResult> rewrite_chunk(const KeyframeChunk& chunk, UniverseTime end);
 
   void encode_reopened_keyframes();
   void encode_keyframe(const Version& version);

@@ -10,7 +10,7 @@ bool RangeCollector::has_room_at(UniverseTime stamp) const {
 }
 
 void RangeCollector::add_version(const VersionPtr& version) {
-  if (is_complete()) return;
+  if (is_complete() || version->sequence <= skipped_sequence_) return;
   if (version->stamp <= query_.interval.start) range_.versions.clear();
   if (version->sequence <= query_.after_sequence) return;
   if (query_.events_only && !version->is_event()) return;
@@ -24,6 +24,16 @@ void RangeCollector::add_version(const VersionPtr& version) {
 bool RangeCollector::add_version_before(const VersionPtr& version, uint64_t end_sequence) {
   if (version->sequence < end_sequence) add_version(version);
   return version->sequence + 1 < end_sequence && !is_complete();
+}
+
+void RangeCollector::skip_through(uint64_t sequence) {
+  skipped_sequence_ = std::max(skipped_sequence_, sequence);
+  query_.after_sequence = std::max(query_.after_sequence, sequence);
+}
+
+void RangeCollector::end_range(UniverseTime next_stamp) {
+  range_.next_stamp =
+      range_.versions.empty() ? next_stamp : std::max(next_stamp, range_.versions.back()->stamp);
 }
 
 VersionRange RangeCollector::finish(const VersionRange& later) {

@@ -18,6 +18,7 @@ class RangeCollector {
  public:
   explicit RangeCollector(const VersionQuery& query) : query_(query) {}
 
+  // Its after_sequence reflects skip_through().
   const VersionQuery& get_query() const { return query_; }
   bool is_complete() const { return range_.has_next(); }
   // False if a version with `stamp` would complete the range instead of entering it.
@@ -26,13 +27,16 @@ class RangeCollector {
   void add_version(const VersionPtr& version);
   // Adds `version` if it is below `end_sequence`. Returns whether its successor may be added too.
   bool add_version_before(const VersionPtr& version, uint64_t end_sequence);
-  void end_range(UniverseTime next_stamp) { range_.next_stamp = next_stamp; }
+  // Ignores versions up to `sequence` from now on, so that a second source may overlap the first.
+  void skip_through(uint64_t sequence);
+  void end_range(UniverseTime next_stamp);
   void discard_versions() { range_.versions.clear(); }
   // `later` is the answer to the same query from all the remaining versions.
   VersionRange finish(const VersionRange& later = {});
 
  private:
-  const VersionQuery& query_;
+  VersionQuery query_;
+  uint64_t skipped_sequence_ = 0;
   VersionRange range_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "history/chunk_scanner.h"
 #include "history/definition_source.h"
 #include "history/keyframe_source.h"
 #include "history/memberships.h"
@@ -25,10 +26,12 @@ std::string encode_summary(const ShardSummary& summary) {
   append_varint(bytes, summary.max_removed_serial);
   append_varint(bytes, summary.tube_position.sequence);
   append_varint(bytes, summary.tube_position.writer_id);
+  append_signed_varint(bytes, summary.detail_cutoff.value);
   return bytes;
 }
 
-StatusOr<ShardSummary> decode_summary(std::string_view bytes, ShardId shard) {
+StatusOr<ShardSummary> decode_summary(std::string_view bytes, ShardId shard,
+                                      const HistoryOptions& options) {
   SUBSPACE_ASSIGN_OR_RETURN(ByteReader reader, open_record(bytes, "summary"));
   ShardSummary summary{read_time(reader), reader.read_varint(),
                        ClusterTime(reader.read_signed_varint())};
@@ -37,8 +40,24 @@ StatusOr<ShardSummary> decode_summary(std::string_view bytes, ShardId shard) {
     summary.max_removed_serial = reader.read_varint();
     summary.tube_position = {reader.read_varint(), reader.read_varint()};
   }
+  // A summary of shard format 2 ends here.
+  summary.detail_cutoff = reader.is_empty() ? options.get_detail_cutoff(summary.log_time)
+                                            : ClusterTime(reader.read_signed_varint());
   if (!reader.has_failed()) return summary;
   return absl::DataLossError(fmt::format("history summary of shard {} is malformed", shard));
+}
+
+// Once the budget has ended, a vessel's cleanup erases only its first chunk. A definition must stay
+// until the versions that name it are gone.
+StatusOr<bool> may_keep_versions_before(const ArchiveContext& context, const CleanupTask& task) {
+  SUBSPACE_ASSIGN_OR_RETURN(VesselRecord record,
+                            read_vessel_record(context.store, context.shard, task.vessel));
+  ChunkScanner chunks(context.store, context.shard, task.vessel, std::move(record.open_chunk),
+                      /*start=*/std::nullopt);
+  if (chunks.find_next_position()) SUBSPACE_RETURN_IF_ERROR(chunks.read_next_chunk().status());
+  const std::optional<VersionPosition> second = chunks.find_next_position();
+  SUBSPACE_RETURN_IF_ERROR(chunks.get_status());
+  return second && second->stamp <= task.time;
 }
 
 // Takes the due tasks off the cleanup queue and runs those for memberships. Returns the vessels of
@@ -49,16 +68,22 @@ StatusOr<std::set<VesselId>> run_cleanup_queue(ArchiveContext& context) {
   const std::string end_key = make_cleanup_key(context.shard, {context.cleanup_floor});
   const std::unique_ptr<Cursor> cursor = context.store.create_cursor(Table::kTubes);
   cursor->seek_at_or_after(make_index_prefix(context.shard, IndexKind::kCleanupQueue));
-  while (context.has_cleanup_budget() && cursor->is_valid() && cursor->get_key() < end_key) {
+  for (; context.has_cleanup_budget() && cursor->is_valid() && cursor->get_key() < end_key;
+       cursor->move_next()) {
     CleanupTask task = parse_cleanup_key(cursor->get_key());
     if (!cursor->get_value().empty()) task.duration_class = cursor->get_value().front();
+    if (task.membership && task.membership->kind == Membership::Kind::kDefinition &&
+        due_vessels.contains(task.vessel)) {
+      SUBSPACE_ASSIGN_OR_RETURN(const bool must_wait, may_keep_versions_before(context, task));
+      context.has_deferred_cleanup |= must_wait;
+      if (must_wait) continue;
+    }
     if (task.membership) {
       membership_tasks.push_back(task);
     } else {
       due_vessels.insert(task.vessel);
     }
     context.erase_record(Table::kTubes, cursor->get_key(), 0);
-    cursor->move_next();
   }
   SUBSPACE_RETURN_IF_ERROR(cursor->get_status());
   SUBSPACE_RETURN_IF_ERROR(erase_memberships(context, membership_tasks));
@@ -81,8 +106,10 @@ StatusOr<std::map<VesselId, VesselRewrite>> plan_rewrites(ArchiveContext& contex
   SUBSPACE_ASSIGN_OR_RETURN(auto cold_runs, decode_cold_runs(context.tiering));
   for (auto& [vessel, runs] : cold_runs) rewrites[vessel].cold_runs = std::move(runs);
   // Writing these records again moves them out of kHeads.
-  for (const VesselId vessel : context.cache.list_expired_removals(context.log_time))
+  for (const VesselId vessel :
+       context.cache.list_expired_removals(context.log_time, context.detail_cutoff)) {
     rewrites.try_emplace(vessel);
+  }
   return rewrites;
 }
 
@@ -109,9 +136,17 @@ StatusOr<ArchiveResult> archive_changes(const SolarSystem& system, const History
                                         const ShardChanges& changes, const KeyValueReader& store,
                                         WriteBatch& batch) {
   ShardSummary summary = changes.summary;
-  ArchiveContext context{
-      system,         options, changes.shard, summary.log_time, summary.cleanup_floor,
-      *changes.cache, store,   batch,         changes.tiering};
+  ArchiveContext context{system,
+                         options,
+                         changes.shard,
+                         summary.log_time,
+                         summary.detail_cutoff,
+                         summary.cleanup_floor,
+                         *changes.cache,
+                         store,
+                         batch,
+                         changes.tiering};
+  context.requires_detail = changes.requires_detail;
   ArchiveResult result;
 
   SUBSPACE_RETURN_IF_ERROR(
@@ -137,16 +172,18 @@ StatusOr<ArchiveResult> archive_changes(const SolarSystem& system, const History
   summary.uncompacted_bytes += context.erased_bytes;
   batch.put(Table::kHeads, make_shard_prefix(changes.shard), encode_summary(summary));
 
-  result.cache = changes.cache->merge_changes(std::move(context.cache_changes), summary.log_time);
+  result.cache = changes.cache->merge_changes(std::move(context.cache_changes), summary.log_time,
+                                              summary.detail_cutoff);
   result.counters = context.counters;
   result.erased_bytes = context.erased_bytes;
-  result.has_cleanup_backlog = !context.has_cleanup_budget();
+  result.has_cleanup_backlog = !context.has_cleanup_budget() || context.has_deferred_cleanup;
   return result;
 }
 
 StatusOr<LoadedShard> load_archive(const SolarSystem& system, const HistoryOptions& options,
                                    ShardId shard, const KeyValueReader& store, HeadTable& heads) {
   LoadedShard loaded;
+  const ShardSummary& summary = loaded.summary;
   std::vector<IndexEntry> entries;
   std::vector<RecordCache::Entry> cache_entries;
   size_t migrated_count = 0;
@@ -154,22 +191,24 @@ StatusOr<LoadedShard> load_archive(const SolarSystem& system, const HistoryOptio
   const std::unique_ptr<Cursor> cursor = store.create_cursor(Table::kHeads);
   for (cursor->seek_at_or_after(prefix); is_at_prefix(*cursor, prefix); cursor->move_next()) {
     if (cursor->get_key() == prefix) {
-      SUBSPACE_ASSIGN_OR_RETURN(loaded.summary, decode_summary(cursor->get_value(), shard));
+      SUBSPACE_ASSIGN_OR_RETURN(loaded.summary,
+                                decode_summary(cursor->get_value(), shard, options));
       heads.restore_max_removed_serial(loaded.summary.max_removed_serial);
       continue;
     }
     const VesselId vessel = parse_vessel_key(cursor->get_key());
     SUBSPACE_ASSIGN_OR_RETURN(const auto record, decode_vessel_record(cursor->get_value(), vessel));
     heads.insert_record(vessel, record);
-    ClusterTime expiry_time = record.get_detail_expiry_time(options.get_detail_retention());
-    if (record.is_removed() && expiry_time <= loaded.summary.log_time &&
+    RecordCache::Entry entry{.vessel = vessel,
+                             .detail_time = record.get_last_detail_time(),
+                             .is_removed = record.is_removed()};
+    if (record.is_removed() && entry.detail_time <= summary.detail_cutoff &&
         ++migrated_count <= kMaxMigratedTombstoneCount) {
-      expiry_time = loaded.summary.log_time + 1ms;
+      entry.min_expiry_time = summary.log_time + 1ms;
     }
-    if (expiry_time > loaded.summary.log_time) {
-      cache_entries.push_back({vessel, expiry_time,
-                               std::make_shared<const std::string>(cursor->get_value()),
-                               record.is_removed()});
+    if (entry.is_needed(summary.log_time, summary.detail_cutoff)) {
+      entry.record = std::make_shared<const std::string>(cursor->get_value());
+      cache_entries.push_back(std::move(entry));
     }
     if (record.is_removed()) continue;
     SUBSPACE_ASSIGN_OR_RETURN(const Head head, unpack_head(record.packed_head, vessel));
@@ -178,7 +217,8 @@ StatusOr<LoadedShard> load_archive(const SolarSystem& system, const HistoryOptio
     }
   }
   SUBSPACE_RETURN_IF_ERROR(cursor->get_status());
-  loaded.cache = RecordCache().merge_changes(std::move(cache_entries), loaded.summary.log_time);
+  loaded.cache = RecordCache().merge_changes(std::move(cache_entries), summary.log_time,
+                                             summary.detail_cutoff);
   loaded.tubes.current = HeadIndex::build_segment(system, entries);
   LoadedClosedTubes& closed = loaded.tubes.closed;
   closed.position = loaded.summary.tube_position;

@@ -22,6 +22,8 @@ struct ShardSummary {
   ClusterTime log_time;
   uint64_t max_removed_serial = 0;
   SourcePosition tube_position;
+  // As StoreMaintenance::get_detail_cutoff().
+  ClusterTime detail_cutoff = kNoDetailTime;
 };
 
 struct ShardChanges {
@@ -29,6 +31,8 @@ struct ShardChanges {
   ShardSummary summary;
   std::shared_ptr<const RecordCache> cache;
   bool runs_cleanup = false;
+  // As in ArchiveContext.
+  bool requires_detail = false;
   CapturedVessels vessels;
   std::vector<IndexEntry> closed_tubes;
   TubeJournalChange tube_journal;
@@ -64,7 +68,8 @@ struct LoadedShard {
   std::shared_ptr<const RecordCache> cache;
 };
 
-// Fills `heads`, which must be empty.
+// Fills `heads`, which must be empty. The retention of `options` applies only to a summary of an
+// earlier release, which has no detail_cutoff.
 StatusOr<LoadedShard> load_archive(const SolarSystem& system, const HistoryOptions& options,
                                    ShardId shard, const KeyValueReader& store, HeadTable& heads);
 

@@ -4,6 +4,7 @@
 #include "history/keyframe_source.h"
 #include "history/store_maintenance.h"
 #include "history/tube_index.h"
+#include "subspace/v1/settings.pb.h"
 #include "tiering/cold_tier.h"
 #include "tiering/segment_catalog.h"
 
@@ -39,21 +40,35 @@ ShardHistory::~ShardHistory() {
   history_->tube_index_->detach_shard(shard_);
 }
 
-void ShardHistory::attach(History& history) {
+void ShardHistory::attach(History& history, const v1::Settings* settings) {
   SUBSPACE_CHECK(history_ == nullptr && shard_.value < history.attachments_.size() &&
                  history.find_shard(shard_) == nullptr);
   history_ = &history;
+  settings_ = settings;
   scope_.emplace(history.loop_);
   pack_timer_.emplace(history.loop_, [this] { pack_idle_vessels(); });
   history.attachments_[shard_.value] = {this, ++history.attach_count_};
   history.tube_index_->get_closed_tubes().erase_before(cleanup_floor_);
   history.tube_index_->attach_shard(shard_, std::move(loaded_.tubes));
   history.maintenance_->restore_uncompacted_bytes(loaded_.summary.uncompacted_bytes);
+  history.maintenance_->raise_detail_cutoff(loaded_.summary.detail_cutoff);
+  set_log_time(log_time_);
+}
+
+HistoryOptions ShardHistory::get_options() const {
+  return settings_ ? select_stricter_options(*settings_, history_->options_) : history_->options_;
+}
+
+void ShardHistory::observe_retention() {
+  const bool is_unlimited =
+      settings_ ? settings_->exact_retention_ms() < 0 : history_->options_.is_exact_for_ever();
+  (is_unlimited ? has_had_unlimited_retention_ : has_had_limited_retention_) = true;
 }
 
 void ShardHistory::set_log_time(ClusterTime time) {
   log_time_ = time;
-  history_->maintenance_->observe_log_time(time);
+  observe_retention();
+  history_->maintenance_->raise_detail_cutoff(get_options().get_detail_cutoff(time));
 }
 
 void ShardHistory::prefetch_heads(std::span<const VesselId> vessels) const {
@@ -140,13 +155,23 @@ bool ShardHistory::needs_checkpoint() const {
 Checkpoint ShardHistory::begin_checkpoint() {
   created_bytes_ = 0;
   captured_definitions_ = std::exchange(new_definitions_, {});
+  // Replicas checkpoint at different entries, and the leader's keyframes replace the others' when
+  // they move to the object store. So a checkpoint that spans a change between a limited and an
+  // unlimited retention makes every version both a keyframe and detail.
+  observe_retention();
+  HistoryOptions options = get_options();
+  if (std::exchange(has_had_unlimited_retention_, false)) options.exact_retention = -1ms;
+  const bool requires_detail =
+      std::exchange(has_had_limited_retention_, false) && options.is_exact_for_ever();
   ShardChanges changes{
       .shard = shard_,
 
       .summary = {cleanup_floor_, history_->maintenance_->get_uncompacted_bytes(), log_time_,
-                  heads_.get_max_removed_serial()},
+                  heads_.get_max_removed_serial(), /*tube_position=*/{},
+                  history_->maintenance_->get_detail_cutoff()},
       .cache = record_cache_,
       .runs_cleanup = needs_cleanup_ && segment_changes_.empty(),
+      .requires_detail = requires_detail,
       .vessels = heads_.begin_checkpoint(),
       .closed_tubes = std::exchange(closed_tubes_, {}),
       .tube_journal = history_->tube_index_->get_closed_tubes().begin_checkpoint(shard_),
@@ -159,9 +184,8 @@ Checkpoint ShardHistory::begin_checkpoint() {
       std::exchange(has_write_below_floor_, false) || (needs_cleanup_ && !changes.runs_cleanup);
 
   auto result = std::make_shared<ArchiveResult>();
-  auto encode = [&system = history_->system_, options = history_->options_,
-                 changes = std::move(changes),
-                 result](const KeyValueReader& store, WriteBatch& batch) -> Status {
+  auto encode = [&system = history_->system_, options, changes = std::move(changes), result](
+                    const KeyValueReader& store, WriteBatch& batch) -> Status {
     SUBSPACE_ASSIGN_OR_RETURN(*result, archive_changes(system, options, changes, store, batch));
     return absl::OkStatus();
   };

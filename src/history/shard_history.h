@@ -26,7 +26,8 @@ class ShardHistory {
   ~ShardHistory();
 
   // The first call on the loop. At most one ShardHistory per shard is attached at a time.
-  void attach(History& history);
+  // `settings`, if any, are those of the shard's log, and must outlive this object.
+  void attach(History& history, const v1::Settings* settings = nullptr);
 
   // Null if the vessel is unknown or removed. A vessel without recent writes is decoded on each
   // call, which takes about 2 us.
@@ -79,6 +80,10 @@ class ShardHistory {
 
   ShardHistory(const SolarSystem& system, ShardId shard) : shard_(shard), heads_(system) {}
 
+  // A change of settings reaches the node and the log at different times, in either order, so
+  // versions are dropped only if both allow it.
+  HistoryOptions get_options() const;
+  void observe_retention();
   void finish_checkpoint(const ArchiveResult& result);
   void pack_idle_vessels();
   void index_head(const Version& head, bool have_tubes_changed, size_t old_tube_count);
@@ -90,6 +95,7 @@ class ShardHistory {
   // Handed to the History by attach().
   LoadedShard loaded_;
   History* history_ = nullptr;
+  const v1::Settings* settings_ = nullptr;
   ClusterTime log_time_;
   ClusterTime checkpoint_time_;
   UniverseTime cleanup_floor_;
@@ -102,6 +108,9 @@ class ShardHistory {
   std::vector<IndexEntry> closed_tubes_;
   DefinitionMap new_definitions_;
   std::string offered_dictionary_;
+  // The kinds of exact retention that the log has had.
+  bool has_had_limited_retention_ = false;
+  bool has_had_unlimited_retention_ = false;
   std::vector<std::shared_ptr<const SegmentChange>> segment_changes_;
   // The memory of new vessels and definitions.
   size_t created_bytes_ = 0;

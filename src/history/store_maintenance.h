@@ -16,10 +16,10 @@ class StoreMaintenance {
  public:
   StoreMaintenance(EventLoop& loop, KeyValueStore& store, const HistoryOptions& options);
 
-  // Detail files hold all shards, so they expire by the highest log time of any.
-  void observe_log_time(ClusterTime time) { log_time_ = std::max(log_time_, time); }
-  // Readers ignore detail written at or before this time.
-  ClusterTime get_detail_cutoff() const { return log_time_ - options_.get_detail_retention(); }
+  // Detail files hold all shards, so they expire by the highest cutoff of any.
+  void raise_detail_cutoff(ClusterTime time) { detail_cutoff_ = std::max(detail_cutoff_, time); }
+  // Detail written at or before this time has expired. A longer retention does not lower it.
+  ClusterTime get_detail_cutoff() const { return detail_cutoff_; }
 
   uint64_t get_uncompacted_bytes() const { return uncompacted_bytes_; }
   void add_uncompacted_bytes(uint64_t bytes) { uncompacted_bytes_ += bytes; }
@@ -37,7 +37,7 @@ class StoreMaintenance {
   EventLoop& loop_;
   KeyValueStore& store_;
   const HistoryOptions& options_;
-  ClusterTime log_time_;
+  ClusterTime detail_cutoff_ = kNoDetailTime;
   uint64_t uncompacted_bytes_ = 0;
   MonotonicTime next_compaction_time_;
   HistoryDiskBytes disk_bytes_;

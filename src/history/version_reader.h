@@ -6,6 +6,7 @@
 #include "history/chunk.h"
 #include "history/head_table.h"
 #include "history/history_statistics.h"
+#include "history/range_collector.h"
 #include "history/record_cache.h"
 #include "tiering/block_set.h"
 
@@ -25,7 +26,7 @@ struct StoredRead {
 // only the chunks that overlap the query, however long the vessel's history is.
 //
 // Detail expires in sequence order, so a history is always keyframes followed by exact versions,
-// and the error bound holds on both parts.
+// and the error bound holds on both parts. Exact versions that no detail chunk holds are keyframes.
 class VersionReader {
  public:
   // Ignores detail written at or before `detail_cutoff`.
@@ -41,14 +42,16 @@ class VersionReader {
  private:
   Status complete_read(StoredRead& read, ClusterTime detail_cutoff);
   StatusOr<uint64_t> read_removed_end_sequence(const StoredRead& read);
-  Status read_keyframes(const StoredRead& read, const std::optional<OpenChunk>& cached_chunk,
-                        ChunkDecoder& decoder);
-  StatusOr<const DetailChunkEntry*> read_detail(const StoredRead& read,
-                                                std::span<const DetailChunkEntry> entries,
-                                                ChunkDecoder& decoder);
-  StatusOr<VersionPosition> find_start_position(const StoredRead& read, const std::string& prefix);
-  StatusOr<std::string> read_start_chunk(const StoredRead& read, const std::string& prefix,
-                                         ChunkDecoder& decoder);
+  StatusOr<bool> collect_keyframes(const StoredRead& read, const VesselRecord& record,
+                                   uint64_t end_sequence, RangeCollector& collector);
+  Status read_keyframes(ShardId shard, const VersionQuery& query,
+                        const std::optional<OpenChunk>& cached_chunk, ChunkDecoder& decoder);
+  StatusOr<std::optional<uint64_t>> collect_detail(const StoredRead& read, VersionPosition first,
+                                                   RangeCollector& collector);
+  StatusOr<VersionPosition> find_start_position(ShardId shard, const VersionQuery& query,
+                                                const std::string& prefix);
+  StatusOr<std::string> read_start_chunk(ShardId shard, const VersionQuery& query,
+                                         const std::string& prefix, ChunkDecoder& decoder);
 
   KeyValueStore& store_;
   BlockSet& blocks_;

@@ -1,5 +1,7 @@
 #include "history/vessel_archiver.h"
 
+#include <algorithm>
+
 #include "history/keyframe_selection.h"
 #include "history/memberships.h"
 #include "history/record_format.h"
@@ -33,13 +35,19 @@ Status VesselArchiver::read_record(const Version* stored_head) {
 Status VesselArchiver::erase_superseded() {
   record_.is_in_cleanup_queue = false;
   SUBSPACE_ASSIGN_OR_RETURN(
-      const std::optional<UniverseTime> next_time,
+      const std::optional<KeyframeWriter::CleanupResult> result,
       keyframes_.erase_superseded(head_ ? head_->stamp : record_.tombstone.stamp));
-  if (next_time) {
-    queue_cleanup(*next_time);
-  } else {
-    record_.detail_chunks.clear();
+  std::vector<DetailChunkEntry>& chunks = record_.detail_chunks;
+  if (!result) {
+    chunks.clear();
+    return absl::OkStatus();
   }
+  queue_cleanup(result->next_time);
+  record_.last_erased_sequence = std::max(record_.last_erased_sequence, result->first_sequence - 1);
+  const auto later_chunk = std::ranges::partition_point(chunks, [&](const DetailChunkEntry& chunk) {
+    return chunk.first.sequence <= result->first_sequence;
+  });
+  if (later_chunk != chunks.begin()) chunks.erase(chunks.begin(), later_chunk - 1);
   return absl::OkStatus();
 }
 
@@ -87,10 +95,12 @@ size_t VesselArchiver::append_keyframes(std::span<const Version> versions) {
 
 void VesselArchiver::append_detail(std::span<const Version> versions, bool are_all_keyframes) {
   std::erase_if(record_.detail_chunks, [&](const DetailChunkEntry& entry) {
-    return context_.log_time - entry.write_time >= context_.options.get_detail_retention();
+    return entry.write_time <= context_.detail_cutoff;
   });
-  // The listed chunks must have no gap, so only the first may be omitted.
-  if (are_all_keyframes && record_.detail_chunks.empty()) return;
+  // A gap between chunks costs readers a seek, but detail that never expires must not grow.
+  const bool may_omit_detail =
+      record_.detail_chunks.empty() || context_.options.is_exact_for_ever();
+  if (are_all_keyframes && may_omit_detail && !context_.requires_detail) return;
   while (!versions.empty()) {
     const VersionPosition first{versions.front().stamp, versions.front().sequence};
     ChunkEncoder encoder(context_.system);
@@ -113,9 +123,8 @@ void VesselArchiver::write_record() {
     keyframes_.finish_last_chunk();
     record_.open_chunk.reset();
   }
-  const ClusterTime detail_expiry_time =
-      record_.get_detail_expiry_time(context_.options.get_detail_retention());
-  const bool leaves_heads = record_.is_removed() && detail_expiry_time <= context_.log_time;
+  const ClusterTime detail_time = record_.get_last_detail_time();
+  const bool leaves_heads = record_.is_removed() && detail_time <= context_.detail_cutoff;
   if (leaves_heads) record_.detail_chunks.clear();
   std::string key = make_vessel_key(context_.shard, vessel_);
   std::string value = encode_vessel_record(record_);
@@ -133,9 +142,9 @@ void VesselArchiver::write_record() {
     return;
   }
   cache_entry.is_removed = record_.is_removed();
-  cache_entry.expiry_time = std::max(
-      detail_expiry_time, context_.log_time + (head_ && !is_new_ ? kMinCacheDuration : 0ms));
-  if (cache_entry.expiry_time > context_.log_time) {
+  cache_entry.detail_time = detail_time;
+  cache_entry.min_expiry_time = context_.log_time + (head_ && !is_new_ ? kMinCacheDuration : 0ms);
+  if (cache_entry.is_needed(context_.log_time, context_.detail_cutoff)) {
     cache_entry.record = std::make_shared<const std::string>(value);
   }
   context_.batch.put(Table::kHeads, std::move(key), std::move(value));

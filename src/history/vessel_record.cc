@@ -10,6 +10,7 @@ constexpr uint8_t kHasOpenChunk = 1;
 constexpr uint8_t kWasThrusting = 2;
 constexpr uint8_t kIsInCleanupQueue = 4;
 constexpr uint8_t kEndsWithBurn = 8;
+constexpr uint8_t kHasErasedDetail = 16;
 
 }  // namespace
 
@@ -42,17 +43,21 @@ std::string encode_vessel_record(const VesselRecord& record) {
   bytes.reserve(record.packed_head.size() + (record.open_chunk ? kExpectedOpenChunkBytes : 8));
   append_length_prefixed(bytes, record.packed_head);
   if (record.is_removed()) append_position(bytes, record.tombstone);
-  append_varint(bytes,
-                (record.open_chunk ? kHasOpenChunk : 0) |
-                    (record.open_chunk && record.open_chunk->ends_with_burn ? kEndsWithBurn : 0) |
-                    (record.was_thrusting ? kWasThrusting : 0) |
-                    (record.is_in_cleanup_queue ? kIsInCleanupQueue : 0));
+  const bool has_erased_detail =
+      !record.detail_chunks.empty() &&
+      record.detail_chunks.front().first.sequence <= record.last_erased_sequence;
+  append_varint(
+      bytes, (has_erased_detail ? kHasErasedDetail : 0) | (record.open_chunk ? kHasOpenChunk : 0) |
+                 (record.open_chunk && record.open_chunk->ends_with_burn ? kEndsWithBurn : 0) |
+                 (record.was_thrusting ? kWasThrusting : 0) |
+                 (record.is_in_cleanup_queue ? kIsInCleanupQueue : 0));
   if (const std::optional<OpenChunk>& chunk = record.open_chunk) {
     append_position(bytes, chunk->position);
     append_big_endian(bytes, chunk->stored_segment_count);
     append_length_prefixed(bytes, chunk->encoder_state);
     append_length_prefixed(bytes, chunk->segment);
   }
+  if (has_erased_detail) append_varint(bytes, record.last_erased_sequence);
   DetailChunkEntry previous;
   for (const DetailChunkEntry& entry : record.detail_chunks) {
     append_position(bytes, entry.first, previous.first);
@@ -75,6 +80,7 @@ StatusOr<VesselRecord> decode_vessel_record(std::string_view bytes, VesselId ves
                          std::string(reader.read_length_prefixed()),
                          std::string(reader.read_length_prefixed()), (flags & kEndsWithBurn) != 0};
   }
+  if ((flags & kHasErasedDetail) != 0) record.last_erased_sequence = reader.read_varint();
   constexpr size_t kMinEntryBytes = 3;
   record.detail_chunks.reserve(reader.get_remainder().size() / kMinEntryBytes);
   for (DetailChunkEntry entry; !reader.is_empty();) {

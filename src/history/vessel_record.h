@@ -5,6 +5,7 @@
 #include <string_view>
 #include <vector>
 
+#include "history/history_options.h"
 #include "history/keys.h"
 #include "history/tube_fitting.h"
 
@@ -43,9 +44,8 @@ struct OpenChunk {
 // detail has expired.
 struct VesselRecord {
   bool is_removed() const { return packed_head.empty(); }
-  ClusterTime get_detail_expiry_time(Milliseconds exact_retention) const {
-    return detail_chunks.empty() ? ClusterTime()
-                                 : detail_chunks.back().write_time + exact_retention;
+  ClusterTime get_last_detail_time() const {
+    return detail_chunks.empty() ? kNoDetailTime : detail_chunks.back().write_time;
   }
 
   std::string packed_head;
@@ -56,7 +56,10 @@ struct VesselRecord {
   // As in KeyframeState.
   bool was_thrusting = false;
   bool is_in_cleanup_queue = false;
-  // In order. These chunks hold every superseded version from the first one's on, keyframes too.
+  // Cleanup has erased the versions up to this one, although `detail_chunks` may hold them.
+  uint64_t last_erased_sequence = 0;
+  // In order. Each holds consecutive versions, keyframes too. A superseded version that follows the
+  // first chunk and is in none is a keyframe, stored under an unlimited retention.
   // Listing them lets readers use point lookups, which Bloom filters direct to a single file.
   std::vector<DetailChunkEntry> detail_chunks;
 };

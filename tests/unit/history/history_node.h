@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "history/shard_history.h"
+#include "subspace/v1/settings.pb.h"
 #include "support/simulated_machine.h"
 #include "support/simulated_object_store.h"
 
@@ -62,6 +63,14 @@ class HistoryNode {
 
   void set_log_time(ClusterTime time) {
     for (const auto& shard : shards) shard->set_log_time(time);
+  }
+
+  void set_exact_retention(Milliseconds retention) {
+    options.exact_retention = retention;
+    v1::Settings settings;
+    settings.set_shard_count(options.shard_count);
+    settings.set_exact_retention_ms(retention.count());
+    history->apply_settings(settings);
   }
 
   // `start_read` passes its argument to one of History's methods as the callback.

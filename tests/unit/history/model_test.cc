@@ -139,6 +139,10 @@ class ModelTest : public testing::TestWithParam<uint64_t> {
   // Cleanup of all earlier keyframes restarts classification, so after it only the error bound is
   // the same as the model's.
   bool must_retain(const ModelVessel& vessel, size_t index) const {
+    if (expired_time) {
+      return vessel.versions[index]->is_event() || index + 1 == vessel.versions.size() ||
+             vessel.write_times[index] > *expired_time;
+    }
     return node.options.is_exact_for_ever() || vessel.versions[index]->is_event() ||
            index + 1 == vessel.versions.size() ||
            (vessel.is_keyframe[index] && vessel.versions[0]->stamp >= floor) ||
@@ -320,6 +324,8 @@ class ModelTest : public testing::TestWithParam<uint64_t> {
   std::vector<VesselId> live_vessels;
   ClusterTime log_time;
   UniverseTime floor;
+  // Set if the retention changes: the latest write time that any retention so far has passed.
+  std::optional<ClusterTime> expired_time;
   int contact_count = 0;
 };
 
@@ -339,6 +345,19 @@ TEST_P(ModelTest, ReadsMatchTheModelAndCleanupLeavesNothing) {
   for (const Table table :
        {Table::kKeyframes, Table::kDetail, Table::kTubes, Table::kDefinitions, Table::kQueues}) {
     EXPECT_EQ(node.list_keys(table).size(), 0) << "table " << static_cast<int>(table);
+  }
+}
+
+TEST_P(ModelTest, ReadsMatchTheModelWhileTheRetentionChanges) {
+  constexpr std::array<Milliseconds, 5> kRetentions = {-1ms, -1ms, 4s, 20s, 1h};
+  expired_time = ClusterTime();
+  for (int step = 0; step < 500; ++step) {
+    if (random.generate_bool(0.04)) node.set_exact_retention(random.choose_element(kRetentions));
+    if (!node.options.is_exact_for_ever()) {
+      expired_time = std::max(*expired_time, log_time + 200ms - node.options.exact_retention);
+    }
+    ASSERT_NO_FATAL_FAILURE(run_step()) << "step " << step;
+    for (int count = 0; count < 3; ++count) ASSERT_NO_FATAL_FAILURE(check_range());
   }
 }
 

@@ -177,6 +177,20 @@ class TieredHistoryTest : public testing::TestWithParam<uint64_t> {
   UniverseTime floor;
 };
 
+// The versions of the steps with an unlimited retention are read from keyframes, between detail.
+TEST_P(TieredHistoryTest, ReadsAreUnchangedWhileTheRetentionChanges) {
+  untiered.set_exact_retention(-1ms);
+  for (int count = 0; count < 4; ++count) launch_vessel();
+  for (int step = 0; step < 200; ++step) {
+    for (HistoryNode* replica : {&first, &second})
+      replica->set_exact_retention(step / 20 % 2 == 0 ? Milliseconds(1h) : -1ms);
+    run_random_step(/*raises_floor=*/step >= 150);
+    // Neither retention drops a version in this test, so check_random_read() compares all.
+    first.options.exact_retention = second.options.exact_retention = -1ms;
+    ASSERT_NO_FATAL_FAILURE(check_random_read()) << "step " << step;
+  }
+}
+
 TEST_P(TieredHistoryTest, ReadsAreUnchangedAndCleanupLeavesNothing) {
   for (int count = 0; count < 4; ++count) launch_vessel();
   for (int step = 0; step < 500; ++step) {
