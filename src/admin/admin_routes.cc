@@ -1,10 +1,13 @@
 #include "admin/admin_routes.h"
 
+#include <algorithm>
+
 #include "admin/cluster_routes.h"
 #include "admin/dashboard_routes.h"
 #include "admin/metrics_route.h"
 #include "admin/openapi_route.h"
 #include "admin/operator_routes.h"
+#include "metadata/cluster_status.h"
 #include "subspace/internal/control.pb.h"
 
 namespace subspace {
@@ -28,6 +31,23 @@ Status check_accepts_players(const AdminContext& context) {
   return absl::UnavailableError(fmt::format("node {} is draining", id));
 }
 
+void add_reachability(Node& node, internal::NodeIdentity& identity) {
+  const internal::Topology& topology = *node.find_topology();
+  identity.set_topology_version(topology.version());
+  const ShardClient& shards = node.find_gateway_services()->shards;
+  uint32_t unreachable_count = 0;
+  for (uint32_t index = 0; index < shards.get_shard_count(); ++index) {
+    unreachable_count += !shards.is_attached(ShardId(index));
+  }
+  identity.set_unreachable_shard_count(unreachable_count);
+  const NodeContext& context = node.get_context();
+  identity.set_reachable_data_node_count(std::ranges::count_if(
+      list_data_nodes(topology),
+      [&](NodeId peer) { return peer == context.id || context.mesh.is_link_up(peer); }));
+  *identity.mutable_excluded_node_ids() = topology.fenced_node_ids();
+  identity.mutable_excluded_node_ids()->MergeFrom(topology.removed_node_ids());
+}
+
 internal::NodeIdentity get_identity(const AdminContext& context) {
   internal::NodeIdentity identity;
   *identity.mutable_record() = context.record;
@@ -37,6 +57,7 @@ internal::NodeIdentity get_identity(const AdminContext& context) {
     identity.set_cluster_id(topology->cluster_id());
     identity.set_is_member(find_node_record(*topology, NodeId(context.record.id())) != nullptr);
   }
+  if (context.node.check_membership().ok()) add_reachability(context.node, identity);
   return identity;
 }
 

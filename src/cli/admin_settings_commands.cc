@@ -36,10 +36,14 @@ std::string format_settings(const v1::OperatorResult& result) {
   return table.format();
 }
 
-Status show_settings(const AdminSession& session) {
+v1::OperatorRequest make_read_request() {
   v1::OperatorRequest request;
   request.mutable_change_settings();
-  return session.run_request(request, format_settings);
+  return request;
+}
+
+Status show_settings(const AdminSession& session) {
+  return session.run_request(make_read_request(), format_settings);
 }
 
 Status set_settings(const AdminSession& session) {
@@ -49,6 +53,12 @@ Status set_settings(const AdminSession& session) {
   if (request.change_settings().settings().ByteSizeLong() == 0) {
     return absl::InvalidArgumentError(
         "pass at least one key=value, or --file; `settings reset` empties a table");
+  }
+  v1::Settings& settings = *request.mutable_change_settings()->mutable_settings();
+  if (!settings.good_allowances().empty()) {
+    SUBSPACE_ASSIGN_OR_RETURN(const v1::OperatorResult current,
+                              session.send_request(make_read_request()));
+    SUBSPACE_RETURN_IF_ERROR(session.settings.keep_other_allowances(current.settings(), settings));
   }
   return session.run_request(request);
 }

@@ -1,5 +1,6 @@
 #include <algorithm>
-#include <set>
+#include <map>
+#include <optional>
 
 #include <absl/strings/match.h>
 #include <fmt/core.h>
@@ -12,9 +13,12 @@
 namespace subspace {
 namespace {
 
+StatusOr<internal::BodyList> list_bodies(const AdminSession& session) {
+  return session.client.get_message<internal::BodyList>("/v1/bodies");
+}
+
 StatusOr<uint32_t> find_body_id(const AdminSession& session) {
-  SUBSPACE_ASSIGN_OR_RETURN(const auto list,
-                            session.client.get_message<internal::BodyList>("/v1/bodies"));
+  SUBSPACE_ASSIGN_OR_RETURN(const internal::BodyList list, list_bodies(session));
   for (const internal::BodySummary& body : list.bodies()) {
     if (absl::EqualsIgnoreCase(body.name(), session.name)) return body.body_id();
   }
@@ -38,43 +42,103 @@ StatusOr<v1::ListVesselsAtTime> make_listing(const AdminSession& session) {
   return request;
 }
 
+Status visit_vessels(const AdminSession& session, const v1::ListVesselsAtTime& listing,
+                     const std::function<Status(v1::VesselRecord&)>& visit) {
+  v1::OperatorRequest request;
+  *request.mutable_list_vessels() = listing;
+  v1::ListVessels& position = *request.mutable_list_vessels()->mutable_listing();
+  do {
+    SUBSPACE_ASSIGN_OR_RETURN(v1::OperatorResult page, session.send_request(request));
+    for (v1::VesselRecord& vessel : *page.mutable_vessels()->mutable_vessels()) {
+      SUBSPACE_RETURN_IF_ERROR(visit(vessel));
+    }
+    position.set_after_vessel_id(page.vessels().next_after_vessel_id());
+  } while (position.after_vessel_id() != 0);
+  return absl::OkStatus();
+}
+
+// Nothing if a player launched the vessel, or cleanup has erased its first version.
+StatusOr<std::optional<v1::VesselVersion>> find_imported_version(const AdminSession& session,
+                                                                 v1::VesselVersion version) {
+  if (version.attributes().launcher_id() != 0) return std::nullopt;
+  if (version.sequence() != 1) {
+    v1::OperatorRequest request;
+    request.mutable_list_versions()->set_vessel_id(version.vessel_id());
+    request.mutable_list_versions()->set_limit(1);
+    request.mutable_list_versions()->set_events_only(true);
+    SUBSPACE_ASSIGN_OR_RETURN(const v1::OperatorResult result, session.send_request(request));
+    if (!result.versions().empty()) version = result.versions(0);
+  }
+  if (version.sequence() != 1 || version.actor_id() != 0) return std::nullopt;
+  return version;
+}
+
+std::string encode_imported_content(v1::VesselVersion version) {
+  version.clear_vessel_id();
+  version.clear_cluster_time();
+  // These depend on the cluster time of the import.
+  version.mutable_attributes()->clear_owner_subspace_id();
+  for (v1::Offer& offer : *version.mutable_attributes()->mutable_offers())
+    offer.clear_subspace_id();
+  return version.SerializeAsString();
+}
+
 // The imported vessels that nobody has written to, and that equal one which was imported earlier.
-v1::VesselPage select_duplicates(v1::VesselPage page) {
-  auto& vessels = *page.mutable_vessels();
-  std::stable_sort(vessels.pointer_begin(), vessels.pointer_end(),
-                   [](const v1::VesselRecord* left, const v1::VesselRecord* right) {
-                     return left->version().cluster_time() < right->version().cluster_time();
-                   });
+// The filter applies to the imported versions, because a vessel may have any body or owner later.
+StatusOr<v1::VesselPage> list_duplicates(const AdminSession& session,
+                                         const v1::ListVesselsAtTime& filter) {
+  struct Import {
+    std::pair<int64_t, uint64_t> time_and_id;
+    std::string content;
+    // Absent if the vessel was written to.
+    std::optional<v1::VesselRecord> record;
+  };
+  std::vector<Import> imports;
+  const auto add_import = [&](v1::VesselRecord& vessel) {
+    SUBSPACE_ASSIGN_OR_RETURN(const auto first, find_imported_version(session, vessel.version()));
+    if (!first) return absl::OkStatus();
+    const v1::ListVessels& listing = filter.listing();
+    if (listing.has_owner_id() ? first->attributes().owner_id() == listing.owner_id()
+                               : first->state().motion().body_id() == listing.body_id()) {
+      Import& import = imports.emplace_back(
+          Import{{first->cluster_time(), first->vessel_id()}, encode_imported_content(*first)});
+      if (vessel.version().sequence() == 1) import.record = std::move(vessel);
+    }
+    return absl::OkStatus();
+  };
+  SUBSPACE_ASSIGN_OR_RETURN(const internal::BodyList list, list_bodies(session));
+  v1::ListVesselsAtTime listing = filter;
+  for (const internal::BodySummary& body : list.bodies()) {
+    listing.mutable_listing()->Clear();
+    listing.mutable_listing()->set_body_id(body.body_id());
+    SUBSPACE_RETURN_IF_ERROR(visit_vessels(session, listing, add_import));
+  }
+
+  std::ranges::sort(imports, {}, &Import::time_and_id);
   v1::VesselPage duplicates;
-  std::set<std::string> contents;
-  for (v1::VesselRecord& vessel : vessels) {
-    v1::VesselVersion content = vessel.version();
-    if (content.sequence() != 1 || content.actor_id() != 0) continue;
-    content.clear_vessel_id();
-    content.clear_cluster_time();
-    // These depend on the cluster time of the import.
-    content.mutable_attributes()->clear_owner_subspace_id();
-    for (v1::Offer& offer : *content.mutable_attributes()->mutable_offers())
-      offer.clear_subspace_id();
-    if (!contents.insert(content.SerializeAsString()).second) {
-      *duplicates.add_vessels() = std::move(vessel);
+  std::map<std::string_view, uint64_t> original_ids;
+  for (Import& import : imports) {
+    // A vessel that changes its body meanwhile is listed twice, and is no copy of itself.
+    const uint64_t id = import.time_and_id.second;
+    if (original_ids.emplace(import.content, id).first->second != id && import.record) {
+      *duplicates.add_vessels() = *std::move(import.record);
     }
   }
   return duplicates;
 }
 
 Status list_vessels(const AdminSession& session) {
-  v1::OperatorRequest request;
-  SUBSPACE_ASSIGN_OR_RETURN(*request.mutable_list_vessels(), make_listing(session));
-  v1::ListVessels& listing = *request.mutable_list_vessels()->mutable_listing();
+  SUBSPACE_ASSIGN_OR_RETURN(const v1::ListVesselsAtTime listing, make_listing(session));
   v1::OperatorResult result;
   v1::VesselPage& vessels = *result.mutable_vessels();
-  do {
-    SUBSPACE_ASSIGN_OR_RETURN(const v1::OperatorResult page, session.send_request(request));
-    vessels.mutable_vessels()->MergeFrom(page.vessels().vessels());
-    listing.set_after_vessel_id(page.vessels().next_after_vessel_id());
-  } while (listing.after_vessel_id() != 0);
-  if (session.selects_duplicates) vessels = select_duplicates(std::move(vessels));
+  if (session.selects_duplicates) {
+    SUBSPACE_ASSIGN_OR_RETURN(vessels, list_duplicates(session, listing));
+  } else {
+    SUBSPACE_RETURN_IF_ERROR(visit_vessels(session, listing, [&](v1::VesselRecord& vessel) {
+      *vessels.add_vessels() = std::move(vessel);
+      return absl::OkStatus();
+    }));
+  }
   if (!session.prints_ids) return session.print_result(result, format_vessels(result));
   std::string ids;
   for (const v1::VesselRecord& vessel : vessels.vessels()) {
@@ -91,8 +155,9 @@ void add_vessel_listing_command(CommandLine& vessel) {
   list.add_option("--body", list.arguments.name, "The central body, such as Earth");
   list.add_option("--owner", list.arguments.player_id, {1}, "The owner's player id");
   list.add_read_time();
-  list.add_flag("--duplicates", list.arguments.selects_duplicates,
-                "Only unchanged imports that equal an earlier one");
+  list.add_flag(
+      "--duplicates", list.arguments.selects_duplicates,
+      "Only unchanged imports that equal an earlier one, by their imported body or owner");
   list.add_flag("--ids", list.arguments.prints_ids, "Print only the ids, one per line");
 }
 

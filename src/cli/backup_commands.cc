@@ -5,7 +5,6 @@
 #include "deployment/backup_files.h"
 #include "deployment/backup_transfer.h"
 #include "deployment/cluster_calls.h"
-#include "node/settings_changes.h"
 
 namespace subspace {
 namespace {
@@ -43,10 +42,8 @@ Status run_create(const BackupArguments& arguments) {
 }
 
 Status run_restore(const BackupArguments& arguments) {
-  SUBSPACE_ASSIGN_OR_RETURN(const auto manifest, read_backup_manifest(arguments.backup_directory));
-  SUBSPACE_ASSIGN_OR_RETURN(const auto requested, arguments.settings.load_settings());
   SUBSPACE_ASSIGN_OR_RETURN(const auto settings,
-                            merge_restored_settings(manifest.settings(), requested));
+                            arguments.settings.load_restored_settings(arguments.backup_directory));
   SUBSPACE_ASSIGN_OR_RETURN(const auto nodes, arguments.connection.list_nodes());
   SUBSPACE_ASSIGN_OR_RETURN(const auto topology, plan_cluster(nodes, settings));
   SUBSPACE_RETURN_IF_ERROR(arguments.placement.check_placement(topology));

@@ -44,9 +44,10 @@ Status move_hosts(const HostArguments& arguments) {
   return absl::OkStatus();
 }
 
-// Passes if no node answers, as before the first start.
-Status check_not_members(const ClusterDirectory& directory, const std::vector<NodeId>& nodes) {
-  const StatusOr<AdminClient> member = find_cluster_member(directory.make_admin_clients());
+// Passes if no member answers, as before the first start.
+Status check_not_members(const std::vector<AdminClient>& clients,
+                         const std::vector<NodeId>& nodes) {
+  const StatusOr<AdminClient> member = find_cluster_member(clients);
   if (absl::IsUnauthenticated(member.status())) return member.status();
   if (!member.ok()) return absl::OkStatus();
   SUBSPACE_ASSIGN_OR_RETURN(const auto topology,
@@ -68,12 +69,19 @@ Status remove_hosts(const HostArguments& arguments) {
     SUBSPACE_ASSIGN_OR_RETURN(const auto nodes, directory.list_host_nodes(host));
     std::ranges::copy(nodes, std::back_inserter(removed_nodes));
   }
-  // A mistyped host may be anybody's, so it is not contacted.
+  const std::vector<AdminClient> all_clients = directory.make_admin_clients();
   directory.erase_nodes(removed_nodes);
-  SUBSPACE_RETURN_IF_ERROR(check_not_members(directory, removed_nodes));
+  // A mistyped host may be anybody's, so it is contacted only if no other node speaks for the
+  // cluster.
+  const StatusOr<ClusterMember> member = select_cluster_member(directory.make_admin_clients());
+  const bool is_confirmed = member.ok() && member->reaches_all_shards();
+  SUBSPACE_RETURN_IF_ERROR(
+      check_not_members(is_confirmed ? std::vector{member->client} : all_clients, removed_nodes));
   SUBSPACE_RETURN_IF_ERROR(directory.write_manifest());
-  fmt::print("Removed these nodes from cluster.json: {}. Their directories can be deleted.\n",
-             fmt::join(removed_nodes, ", "));
+  fmt::print("Removed these nodes from cluster.json: {}. {}\n", fmt::join(removed_nodes, ", "),
+             is_confirmed ? "Their directories can be deleted."
+                          : "No running cluster has confirmed that it does not need them, so keep "
+                            "their directories if they have ever been members.");
   return absl::OkStatus();
 }
 

@@ -1,5 +1,6 @@
 #include "cli/cluster_output.h"
 
+#include <algorithm>
 #include <set>
 #include <thread>
 
@@ -35,10 +36,19 @@ void print_warnings(const internal::ClusterStatus& status) {
                node.record().id());
   }
   if (!awaited_nodes.empty()) {
+    // A node that does not answer may be healthy behind a partition, so no advice drops its data.
     fmt::print(
-        "Restarted replicas are waiting for these nodes: {0}. Start them, with empty data "
-        "directories if need be, or see `subspace cluster recover {0}`.\n",
+        "Restarted replicas are waiting for these nodes: {}. Start them with their data, or repair "
+        "the network to them. If one is lost for good, see \"Failures\" in docs/operations.md.\n",
         absl::StrJoin(awaited_nodes, " "));
+  }
+  const auto data_node_count = std::ranges::count_if(
+      status.nodes(), [](const auto& node) { return !node.record().is_gateway_only(); });
+  if (const int64_t count = count_reachable_data_nodes(status); 2 * count <= data_node_count) {
+    fmt::print(
+        "The node that answered reaches only {} of {} data nodes. It may be cut off or fenced "
+        "while the others are healthy, so ask one of them before you act.\n",
+        count, data_node_count);
   }
   if (!status.survives_machine_loss()) {
     fmt::print("This placement cannot survive the loss of a machine.\n");

@@ -71,7 +71,10 @@ StatusOr<std::unique_ptr<LocalCluster>> open_cluster(const UpArguments& argument
       options.nodes[index].is_gateway_only = true;
     }
   }
-  SUBSPACE_ASSIGN_OR_RETURN(options.settings, arguments.settings.load_settings());
+  SUBSPACE_ASSIGN_OR_RETURN(options.settings, arguments.backup_directory.empty()
+                                                  ? arguments.settings.load_settings()
+                                                  : arguments.settings.load_restored_settings(
+                                                        arguments.backup_directory));
   if (ClusterDirectory::has_manifest(options.directory)) {
     SUBSPACE_RETURN_IF_ERROR(check_restart_options(arguments));
     fmt::print(stderr, "Restarting the cluster in {} with its own nodes, ports and settings...\n",

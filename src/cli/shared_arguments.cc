@@ -1,13 +1,17 @@
 #include "cli/shared_arguments.h"
 
+#include <algorithm>
+
 #include <absl/strings/numbers.h>
 
 #include "cli/role_arguments.h"
 #include "cluster/placement.h"
 #include "config/text_file.h"
 #include "config/toml_reader.h"
+#include "deployment/backup_files.h"
 #include "deployment/cluster_calls.h"
 #include "deployment/cluster_directory.h"
+#include "node/settings_changes.h"
 #include "node/universe_rules.h"
 
 namespace subspace {
@@ -112,6 +116,31 @@ StatusOr<v1::Settings> SettingsArguments::load_settings() const {
   SUBSPACE_ASSIGN_OR_RETURN(v1::Settings settings, parse_settings());
   SUBSPACE_RETURN_IF_ERROR(make_universe_rules(settings).status());
   return settings;
+}
+
+Status SettingsArguments::keep_other_allowances(const v1::Settings& current,
+                                                v1::Settings& settings) const {
+  if (settings.good_allowances().empty()) return absl::OkStatus();
+  SettingsArguments other_arguments = *this;
+  std::erase_if(other_arguments.overrides,
+                [](const std::string& entry) { return entry.starts_with("good_allowances."); });
+  SUBSPACE_ASSIGN_OR_RETURN(const v1::Settings other_settings, other_arguments.parse_settings());
+  if (!other_settings.good_allowances().empty()) return absl::OkStatus();
+  for (const v1::GoodAllowance& allowance : current.good_allowances()) {
+    if (std::ranges::count(settings.good_allowances(), allowance.good_id(),
+                           &v1::GoodAllowance::good_id) == 0) {
+      *settings.add_good_allowances() = allowance;
+    }
+  }
+  return absl::OkStatus();
+}
+
+StatusOr<v1::Settings> SettingsArguments::load_restored_settings(
+    const std::string& backup_directory) const {
+  SUBSPACE_ASSIGN_OR_RETURN(const auto manifest, read_backup_manifest(backup_directory));
+  SUBSPACE_ASSIGN_OR_RETURN(v1::Settings requested, parse_settings());
+  SUBSPACE_RETURN_IF_ERROR(keep_other_allowances(manifest.settings(), requested));
+  return merge_restored_settings(manifest.settings(), requested);
 }
 
 }  // namespace subspace

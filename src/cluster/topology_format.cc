@@ -49,6 +49,10 @@ const internal::NodeRecord* find_node_record(const internal::Topology& topology,
   return nullptr;
 }
 
+const v1::Settings& get_founding_settings(const internal::Topology& topology) {
+  return topology.settings_version() == 0 ? topology.settings() : topology.founding_settings();
+}
+
 bool is_fenced(const internal::Topology& topology, uint32_t node_id) {
   return std::ranges::count(topology.fenced_node_ids(), node_id) != 0;
 }

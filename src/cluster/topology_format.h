@@ -20,6 +20,8 @@ Status validate_topology(const internal::Topology& topology);
 
 const internal::NodeRecord* find_node_record(const internal::Topology& topology, NodeId node);
 
+// Those of settings_version 0.
+const v1::Settings& get_founding_settings(const internal::Topology& topology);
 bool is_fenced(const internal::Topology& topology, uint32_t node_id);
 
 // The file is the big-endian XXH3-64 of the encoded Topology, followed by that encoding.

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "backup/backup_plan.h"
+#include "backup/captured_settings.h"
 #include "backup/object_backup.h"
 #include "cluster/topology_format.h"
 #include "deployment/backup_files.h"
@@ -67,12 +68,14 @@ StatusOr<std::string> post_with_retries(const AdminClient& node, const std::stri
 StatusOr<internal::BackupFile> download_shard(const AdminClient& node,
                                               internal::ReadBackupBlock request,
                                               const std::filesystem::path& directory,
-                                              ParallelTransfer& transfer) {
+                                              ParallelTransfer& transfer,
+                                              CapturedSettings& settings) {
   BackupFileWriter writer(directory, request.shard());
   for (bool is_last = false; !is_last; request.set_block_index(request.block_index() + 1)) {
     SUBSPACE_ASSIGN_OR_RETURN(const std::string block,
                               post_with_retries(node, "/v1/backup/read", encode_json(request)));
     SUBSPACE_ASSIGN_OR_RETURN(is_last, check_is_last_block(block));
+    if (request.block_index() > 0) SUBSPACE_RETURN_IF_ERROR(settings.scan_block(block));
     SUBSPACE_RETURN_IF_ERROR(writer.append_block(block));
     SUBSPACE_RETURN_IF_ERROR(transfer.add_progress(block.size(), is_last ? 1 : 0));
   }
@@ -81,13 +84,15 @@ StatusOr<internal::BackupFile> download_shard(const AdminClient& node,
 
 Status download_shards(const AdminClient& node, const internal::StartBackup& request,
                        const std::filesystem::path& directory, ParallelTransfer& transfer,
-                       std::vector<internal::BackupFile>& files) {
+                       std::vector<internal::BackupFile>& files,
+                       std::vector<CapturedSettings>& settings) {
   SUBSPACE_RETURN_IF_ERROR(node.post_message("/v1/backup/start", request).status());
   internal::ReadBackupBlock read;
   read.set_cluster_time(request.cluster_time());
   for (const uint32_t shard : request.shards()) {
     read.set_shard(shard);
-    SUBSPACE_ASSIGN_OR_RETURN(files.at(shard), download_shard(node, read, directory, transfer));
+    SUBSPACE_ASSIGN_OR_RETURN(files.at(shard),
+                              download_shard(node, read, directory, transfer, settings.at(shard)));
   }
   return absl::OkStatus();
 }
@@ -162,6 +167,10 @@ Status create_backup(const AdminClient& member, const std::filesystem::path& dir
   SUBSPACE_ASSIGN_OR_RETURN(const auto requests, plan_backup(status, kLeadTime));
 
   std::vector<internal::BackupFile> files(topology.settings().shard_count());
+  std::vector<CapturedSettings> settings;
+  settings.reserve(files.size());
+  for (size_t shard = 0; shard < files.size(); ++shard)
+    settings.emplace_back(topology, ShardId(shard));
   ParallelTransfer transfer(files.size(), on_progress);
   for (const internal::NodeStatus& node_status : status.nodes()) {
     const auto request = requests.find(NodeId(node_status.record().id()));
@@ -169,7 +178,7 @@ Status create_backup(const AdminClient& member, const std::filesystem::path& dir
     AdminClient node = member;
     node.url = node_status.record().admin_url();
     transfer.start_thread([&, node, request] {
-      return download_shards(node, request->second, directory, transfer, files);
+      return download_shards(node, request->second, directory, transfer, files, settings);
     });
   }
   SUBSPACE_RETURN_IF_ERROR(transfer.join_threads());
@@ -178,7 +187,8 @@ Status create_backup(const AdminClient& member, const std::filesystem::path& dir
   manifest.set_cluster_id(topology.cluster_id());
   manifest.set_epoch(topology.epoch());
   manifest.set_cluster_time(requests.begin()->second.cluster_time());
-  *manifest.mutable_settings() = topology.settings();
+  *manifest.mutable_settings() =
+      std::ranges::max_element(settings, {}, &CapturedSettings::get_version)->get_settings();
   manifest.mutable_files()->Assign(files.begin(), files.end());
   return write_backup_manifest(directory, std::move(manifest));
 }
@@ -199,6 +209,11 @@ Status restore_backup(const std::vector<AdminClient>& nodes, internal::Topology 
     SUBSPACE_RETURN_IF_ERROR(upload_part(nodes, {directory, manifest, topology, part}, transfer));
   }
 
+  // An override is a change like any other, for which shards may have to adapt their state.
+  if (topology.settings().SerializeAsString() != manifest.settings().SerializeAsString()) {
+    *topology.mutable_founding_settings() = manifest.settings();
+    topology.set_settings_version(1);
+  }
   topology.set_epoch(choose_epoch(manifest));
   topology.set_start_time(manifest.cluster_time());
   return initialize_cluster(nodes, topology);

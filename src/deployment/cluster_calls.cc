@@ -10,7 +10,6 @@
 namespace subspace {
 namespace {
 
-constexpr Duration kProbeTimeout = 3s;
 constexpr Duration kElectionTimeout = 30s;
 
 StatusOr<internal::NodeIdentity> get_identity(const AdminClient& node) {
@@ -29,25 +28,6 @@ Status retry_until_available(Duration timeout, const std::function<Status()>& at
   }
 }
 
-StatusOr<AdminClient> find_cluster_member(const std::vector<AdminClient>& nodes) {
-  Status first_failure;
-  Status token_refusal;
-  bool has_answer = false;
-  for (const AdminClient& node : nodes) {
-    AdminClient probe = node;
-    probe.timeout = kProbeTimeout;
-    const StatusOr<internal::NodeIdentity> identity = get_identity(probe);
-    if (identity.ok() && identity->is_member()) return node;
-    has_answer |= identity.ok();
-    first_failure.Update(identity.status());
-    if (absl::IsUnauthenticated(identity.status())) token_refusal.Update(identity.status());
-  }
-  SUBSPACE_RETURN_IF_ERROR(token_refusal);
-  if (!has_answer && !first_failure.ok()) return first_failure;
-  return absl::FailedPreconditionError(
-      "no reachable node belongs to a cluster; run `subspace cluster init`");
-}
-
 StatusOr<internal::Topology> plan_cluster(const std::vector<AdminClient>& nodes,
                                           const v1::Settings& settings) {
   std::vector<internal::NodeRecord> records;
@@ -59,8 +39,9 @@ StatusOr<internal::Topology> plan_cluster(const std::vector<AdminClient>& nodes,
     }
     if (identity.has_orphaned_records()) {
       return absl::FailedPreconditionError(
-          fmt::format("node {} holds records but no topology, as after an interrupted restore; "
-                      "restart it with an empty data_directory",
+          fmt::format("node {} holds records but no topology. If a restore into it was "
+                      "interrupted, restart it with an empty data_directory; otherwise keep the "
+                      "records, and copy the topology file of another node of its cluster there",
                       identity.record().id()));
     }
     records.push_back(identity.record());

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "deployment/admin_client.h"
+#include "deployment/member_selection.h"
 
 // Blocking steps over the HTTP APIs of several nodes.
 
@@ -15,9 +16,6 @@ inline bool is_transient_failure(const Status& status) {
 
 // Repeats `attempt` while its failure is transient, for at most `timeout`.
 Status retry_until_available(Duration timeout, const std::function<Status()>& attempt);
-
-// The first of `nodes` that answers and belongs to a cluster.
-StatusOr<AdminClient> find_cluster_member(const std::vector<AdminClient>& nodes);
 
 // The topology that would found a cluster from `nodes`. Fails with kAlreadyExists if one of them
 // belongs to a cluster.

@@ -115,6 +115,12 @@ std::set<uint32_t> get_reachable_nodes(const internal::ClusterStatus& status) {
   return nodes;
 }
 
+uint32_t count_reachable_data_nodes(const internal::ClusterStatus& status) {
+  return std::ranges::count_if(status.nodes(), [](const internal::NodeStatus& node) {
+    return node.has_report() && !node.record().is_gateway_only();
+  });
+}
+
 std::vector<NodeId> list_data_nodes(const internal::Topology& topology) {
   std::vector<NodeId> nodes;
   for (const internal::NodeRecord& record : topology.nodes()) {

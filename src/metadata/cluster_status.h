@@ -15,6 +15,7 @@ internal::ClusterStatus summarize_cluster(const internal::Topology& topology,
                                           const ControlResults& reports);
 
 std::set<uint32_t> get_reachable_nodes(const internal::ClusterStatus& status);
+uint32_t count_reachable_data_nodes(const internal::ClusterStatus& status);
 std::vector<NodeId> list_data_nodes(const internal::Topology& topology);
 internal::ControlRequest make_report_request();
 

@@ -13,6 +13,9 @@ namespace subspace {
 namespace {
 
 constexpr int kMaxNodeCount = 16'384;
+// The keys of this many changes of the settings are kept whatever their age.
+constexpr int kMinRequestKeyCount = 64;
+constexpr int kMaxRequestKeyCount = 4096;
 
 template <typename... Arguments>
 Status make_refusal(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
@@ -49,14 +52,23 @@ Status add_node(internal::Topology& topology, const internal::NodeRecord& record
 }
 
 // New nodes join the plan together. One at a time, as their links came up, they would waste moves.
-Status add_nodes(internal::Topology& topology, const internal::AddNodes& request) {
+Status add_nodes(internal::Topology& topology, const internal::ClusterStatus& status,
+                 const internal::AddNodes& request) {
   const int old_planned_count = topology.planned_node_ids_size();
   for (const internal::NodeRecord& record : request.nodes()) {
     SUBSPACE_RETURN_IF_ERROR(add_node(topology, record));
   }
   if (topology.planned_node_ids_size() == old_planned_count) return absl::OkStatus();
-  set_target_placement(topology,
-                       {topology.planned_node_ids().begin(), topology.planned_node_ids().end()});
+  // A group with an unreachable replica makes no move but its repair, so such a node leaves the
+  // plan now. It rejoins when it is reachable.
+  std::vector<uint32_t> planned_nodes(topology.planned_node_ids().begin(),
+                                      topology.planned_node_ids().end());
+  const size_t replica_count = get_replica_count(topology);
+  for (const internal::NodeStatus& node : status.nodes()) {
+    if (node.has_report() || planned_nodes.size() <= replica_count) continue;
+    std::erase(planned_nodes, node.record().id());
+  }
+  set_target_placement(topology, planned_nodes);
   return absl::OkStatus();
 }
 
@@ -119,18 +131,35 @@ Status set_addresses(internal::Topology& topology, const internal::SetAddresses&
   return absl::OkStatus();
 }
 
+// A key stays for the new request_retention_ms, so a change that lowers it can always be made.
+Status record_request_key(internal::Topology& topology, const internal::ReplaceSettings& request) {
+  const int64_t now = request.request_key().cluster_time();
+  const int64_t retention_ms = request.settings().request_retention_ms();
+  auto& keys = *topology.mutable_settings_request_keys();
+  for (internal::OperatorRequestKey& key : keys) {
+    if (key.cluster_time() == 0) key.set_cluster_time(now);
+  }
+  while (keys.size() >= kMinRequestKeyCount && now - keys[0].cluster_time() > retention_ms) {
+    keys.erase(keys.begin());
+  }
+  if (keys.size() >= kMaxRequestKeyCount) {
+    return absl::ResourceExhaustedError(
+        fmt::format("the settings have changed {} times within request_retention_ms {}, which is "
+                    "the limit",
+                    keys.size(), retention_ms));
+  }
+  *keys.Add() = request.request_key();
+  return absl::OkStatus();
+}
+
 Status replace_settings(internal::Topology& topology, const internal::ReplaceSettings& request) {
-  constexpr int kMaxRequestKeyCount = 64;
   if (request.base_settings_version() != topology.settings_version()) {
     return absl::AbortedError("another request has changed the settings meanwhile");
   }
   if (topology.settings_version() == 0) *topology.mutable_founding_settings() = topology.settings();
   *topology.mutable_settings() = request.settings();
   topology.set_settings_version(topology.settings_version() + 1);
-  auto& keys = *topology.mutable_settings_request_keys();
-  if (keys.size() == kMaxRequestKeyCount) keys.erase(keys.begin());
-  *keys.Add() = request.request_key();
-  return absl::OkStatus();
+  return record_request_key(topology, request);
 }
 
 }  // namespace
@@ -149,7 +178,7 @@ StatusOr<internal::Topology> apply_membership_change(internal::Topology topology
   if (request.has_set_addresses()) {
     SUBSPACE_RETURN_IF_ERROR(set_addresses(topology, request.set_addresses()));
   }
-  SUBSPACE_RETURN_IF_ERROR(add_nodes(topology, request.add_nodes()));
+  SUBSPACE_RETURN_IF_ERROR(add_nodes(topology, status, request.add_nodes()));
   SUBSPACE_RETURN_IF_ERROR(drain_nodes(topology, status, request.drain_nodes()));
   for (const uint32_t id : request.remove_nodes().node_ids()) {
     SUBSPACE_RETURN_IF_ERROR(remove_node(topology, status, id));

@@ -98,7 +98,9 @@ Refusal RequestValidator::check_rename(const auto& request) const {
 Refusal RequestValidator::check_goods_removal(const auto& request) const {
   SUBSPACE_RETURN_IF_REFUSED(check_id("vessel_id", request.vessel_id()));
   SUBSPACE_RETURN_IF_REFUSED(check_present("goods", !request.goods().empty()));
-  return check_goods(request.goods());
+  // A vessel may hold more goods than a lowered limit allows, and must be able to lose them.
+  const uint32_t default_count = v1::Settings::default_instance().max_goods_per_vessel();
+  return check_goods(request.goods(), std::max(settings_.max_goods_per_vessel(), default_count));
 }
 
 Refusal RequestValidator::check_request(const v1::Request& request) const {
@@ -127,6 +129,8 @@ Refusal RequestValidator::check_request(const v1::Request& request) const {
     case v1::Request::kGetDefinition:
       return check_id("vessel_id", request.get_definition().vessel_id());
     case v1::Request::kSendChat:
+      SUBSPACE_RETURN_IF_REFUSED(
+          check_name("channel name size", request.send_chat().channel().name()));
       SUBSPACE_RETURN_IF_REFUSED(check_channel(request.send_chat().channel()));
       if (request.send_chat().channel().has_announcements()) {
         return make_error(v1::PERMISSION_DENIED, "only the operator sends announcements");
@@ -134,6 +138,10 @@ Refusal RequestValidator::check_request(const v1::Request& request) const {
       return check_chat_text(request.send_chat().text());
     case v1::Request::kJoinChannel:
       SUBSPACE_RETURN_IF_REFUSED(check_sequence(request.join_channel().after_sequence()));
+      // A reconnection joins again, also after the limit was lowered.
+      SUBSPACE_RETURN_IF_REFUSED(check_limit(
+          "channel name size", request.join_channel().channel().name().size(), "max_name_bytes",
+          std::max(settings_.max_name_bytes(), v1::Settings::default_instance().max_name_bytes())));
       return check_channel(request.join_channel().channel());
     case v1::Request::kLeaveChannel:
       return check_channel(request.leave_channel().channel());
@@ -358,10 +366,10 @@ Refusal RequestValidator::check_new_vessel(const v1::NewVessel& vessel, int64_t 
   return check_offers_for_kind(vessel.kind(), vessel.offers());
 }
 
-Refusal RequestValidator::check_goods(
-    const google::protobuf::RepeatedPtrField<v1::Goods>& goods) const {
+Refusal RequestValidator::check_goods(const google::protobuf::RepeatedPtrField<v1::Goods>& goods,
+                                      std::optional<uint32_t> max_count) const {
   SUBSPACE_RETURN_IF_REFUSED(check_limit("goods count", goods.size(), "max_goods_per_vessel",
-                                         settings_.max_goods_per_vessel()));
+                                         max_count.value_or(settings_.max_goods_per_vessel())));
   std::vector<uint64_t> ids;
   for (const v1::Goods& item : goods) {
     SUBSPACE_RETURN_IF_REFUSED(check_present("quantity", item.quantity() != 0));
@@ -451,7 +459,9 @@ Refusal RequestValidator::check_channel(const v1::Channel& channel) const {
   SUBSPACE_RETURN_IF_REFUSED(
       check_present("channel", !channel.name().empty() || channel.group_id() != 0 ||
                                    channel.player_id() != 0 || channel.announcements()));
-  return check_name("channel name size", channel.name());
+  // A channel that predates a lowered max_name_bytes can still be read, moderated and left.
+  return check_limit("channel name size", channel.name().size(), "the highest max_name_bytes",
+                     1024);
 }
 
 Refusal RequestValidator::check_chat_read(const v1::ReadChat& read) const {

@@ -42,7 +42,8 @@ class RequestValidator {
   Refusal check_state(const Motion& motion, std::string_view payload) const;
   Refusal check_state(const v1::VesselState& state, int64_t stamp) const;
   Refusal check_new_vessel(const v1::NewVessel& vessel, int64_t stamp) const;
-  Refusal check_goods(const google::protobuf::RepeatedPtrField<v1::Goods>& goods) const;
+  Refusal check_goods(const google::protobuf::RepeatedPtrField<v1::Goods>& goods,
+                      std::optional<uint32_t> max_count = {}) const;
   Refusal check_offer(const v1::Offer& offer) const;
   Refusal check_offers(const google::protobuf::RepeatedPtrField<v1::Offer>& offers) const;
   Refusal check_access(const v1::AccessPolicy& access) const;

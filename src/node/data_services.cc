@@ -52,12 +52,10 @@ DataServices::DataServices(NodeContext& node, const UniverseRules& rules, ShardC
 
 Status DataServices::open_replicas(NodeContext& node, ForkGuard& fork_guard) {
   const internal::Topology& topology = *node.topologies.find_topology();
-  const v1::Settings& founding_settings =
-      topology.settings_version() == 0 ? topology.settings() : topology.founding_settings();
   shard_server.set_settings_version(topology.settings_version());
   const auto load_state_machine =
       [metadata_id = get_metadata_group_id(topology), load_metadata = metadata.make_loader(),
-       load_shard = shard_server.make_loader(founding_settings, topology.epoch())](
+       load_shard = shard_server.make_loader(get_founding_settings(topology), topology.epoch())](
           ShardId id, const KeyValueReader& store) {
         return id == metadata_id ? load_metadata(id, store) : load_shard(id, store);
       };

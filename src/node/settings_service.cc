@@ -57,11 +57,15 @@ void SettingsService::continue_change(const std::shared_ptr<Change>& change) {
   *replacement.mutable_settings() = *settings;
   replacement.mutable_request_key()->set_client_id(command.client_id);
   replacement.mutable_request_key()->set_request_id(command.request_id);
-  channel_.call_node(
-      *leader, request, kSettingsDecisionTimeout,
-      tasks_.guard([this, change](const StatusOr<internal::ControlResult>& /*result*/) {
-        schedule_attempt(change);
-      }));
+  replacement.mutable_request_key()->set_cluster_time(node_.clock.get_time().value);
+  channel_.call_node(*leader, request, kSettingsDecisionTimeout,
+                     tasks_.guard([this, change](const StatusOr<internal::ControlResult>& result) {
+                       if (absl::IsResourceExhausted(result.status())) {
+                         return change->on_reply(make_error_reply(make_error(
+                             v1::RATE_LIMITED, "{}", std::string(result.status().message()))));
+                       }
+                       schedule_attempt(change);
+                     }));
 }
 
 void SettingsService::schedule_attempt(const std::shared_ptr<Change>& change) {

@@ -74,6 +74,12 @@ ReplyCallback reply_after_median_update(ShardClient& shards, ReplyCallback on_re
   };
 }
 
+void move_to_host(const v1::VesselVersion& host, v1::VesselVersion& visitor) {
+  *visitor.mutable_state()->mutable_motion() = host.state().motion();
+  visitor.set_stamp(std::max(visitor.stamp(), host.stamp()));
+  visitor.set_state_age_ms(visitor.stamp() - host.stamp() + host.state_age_ms());
+}
+
 v1::Reply make_unknown_outcome(v1::Reply failure) {
   failure.mutable_error()->set_code(v1::OUTCOME_UNKNOWN);
   return failure;
@@ -237,39 +243,58 @@ void OperatorWrites::relaunch_from_host(OperatorCommand command, ReplyCallback o
   const VesselId host(command.retained_version.attributes().host_id());
   const UniverseTime stamp(command.retained_version.stamp());
   if (host == VesselId()) return relaunch_with_definition(std::move(command), std::move(on_reply));
-  auto on_host = [this, command = std::move(command),
+  auto on_host = [this, host, command = std::move(command),
                   on_reply = std::move(on_reply)](const v1::Reply& reply) mutable {
     if (reply.error().code() == v1::UNAVAILABLE) return on_reply(make_unknown_outcome(reply));
-    const v1::VesselVersion& source = reply.vessel().version();
-    v1::VesselVersion& retained = command.retained_version;
-    *retained.mutable_state()->mutable_motion() = source.state().motion();
-    retained.set_state_age_ms(retained.stamp() - source.stamp() + source.state_age_ms());
-    if (reply.has_error()) retained.Clear();
+    if (reply.has_error()) {
+      return relaunch_from_first_host_version(host, std::move(command), std::move(on_reply));
+    }
+    move_to_host(reply.vessel().version(), command.retained_version);
     relaunch_with_definition(std::move(command), std::move(on_reply));
   };
   views_.get_vessel(host, stamp, std::move(on_host));
 }
 
+// Cleanup may have erased the host's version at the visitor's stamp. The first one that is left is
+// in effect at the floor, as is the visitor's.
+void OperatorWrites::relaunch_from_first_host_version(VesselId host, OperatorCommand command,
+                                                      ReplyCallback on_reply) {
+  v1::ListVersions listing;
+  listing.set_vessel_id(host.value);
+  listing.set_limit(1);
+  views_.list_versions(listing, [this, command = std::move(command),
+                                 on_reply = std::move(on_reply)](const v1::Reply& reply) mutable {
+    if (reply.has_error()) return on_reply(make_unknown_outcome(reply));
+    const auto& versions = reply.operator_result().versions();
+    if (!versions.empty() && versions[0].stamp() >= command.retained_version.stamp()) {
+      move_to_host(versions[0], command.retained_version);
+    } else {
+      command.retained_version.Clear();
+    }
+    relaunch_with_definition(std::move(command), std::move(on_reply));
+  });
+}
+
 void OperatorWrites::relaunch_with_definition(OperatorCommand command, ReplyCallback on_reply) {
   const VesselId vessel(command.request.relaunch().vessel_id());
-  const UniverseTime stamp(command.retained_version.stamp());
+  const uint64_t sequence = command.retained_version.sequence();
   const std::string hash = command.retained_version.attributes().definition_hash();
   const Slot slot = get_slot(vessel);
   if (hash.empty()) return run_on_slot(slot, command, std::move(on_reply));
 
-  views_.get_definition(vessel, stamp,
-                        [this, slot, hash, command = std::move(command),
-                         on_reply = std::move(on_reply)](const v1::Reply& reply) mutable {
-                          if (reply.error().code() == v1::UNAVAILABLE)
-                            return on_reply(make_unknown_outcome(reply));
-                          // A later version with the same stamp may have replaced the definition.
-                          if (reply.definition().hash() == hash) {
-                            command.retained_definition = reply.definition().content();
-                          } else {
-                            command.retained_version.Clear();
-                          }
-                          run_on_slot(slot, command, std::move(on_reply));
-                        });
+  views_.get_version_definition(vessel, sequence,
+                                [this, slot, hash, command = std::move(command),
+                                 on_reply = std::move(on_reply)](const v1::Reply& reply) mutable {
+                                  if (reply.error().code() == v1::UNAVAILABLE)
+                                    return on_reply(make_unknown_outcome(reply));
+                                  // Cleanup may have erased the version meanwhile.
+                                  if (reply.definition().hash() == hash) {
+                                    command.retained_definition = reply.definition().content();
+                                  } else {
+                                    command.retained_version.Clear();
+                                  }
+                                  run_on_slot(slot, command, std::move(on_reply));
+                                });
 }
 
 void OperatorWrites::run_on_slot(Slot slot, const OperatorCommand& command,

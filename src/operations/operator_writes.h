@@ -28,6 +28,8 @@ class OperatorWrites {
   void erase_account(OperatorCommand command, ReplyCallback on_reply);
   void relaunch_vessel(OperatorCommand command, ReplyCallback on_reply);
   void relaunch_from_host(OperatorCommand command, ReplyCallback on_reply);
+  void relaunch_from_first_host_version(VesselId host, OperatorCommand command,
+                                        ReplyCallback on_reply);
   void relaunch_with_definition(OperatorCommand command, ReplyCallback on_reply);
 
   void run_on_slot(Slot slot, const OperatorCommand& command, ReplyCallback on_reply);

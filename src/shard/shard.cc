@@ -68,7 +68,7 @@ Shard::~Shard() = default;
 
 void Shard::start(History& history, ClusterTime time) {
   context_.now = time;
-  history_->attach(history);
+  history_->attach(history, &context_.settings);
   history_->set_log_time(time);
   clocks_.rebuild_index();
 }
@@ -236,9 +236,11 @@ void Shard::answer_owner_clock_query(OwnerClockQuery query) {
 Checkpoint Shard::begin_checkpoint() {
   std::vector<decltype(Checkpoint::encode)> encoders;
   std::vector<Task> completions;
+  TieringChanges tiering = history_->get_tiering_changes();
+  // History erases the purge requests that a rewrite has met, so chat's new ones must follow.
   for (Checkpoint& part :
-       std::array{chat_.begin_checkpoint(history_->get_tiering_changes()),
-                  history_->begin_checkpoint(), event_stream_.begin_checkpoint()}) {
+       std::array{history_->begin_checkpoint(), chat_.begin_checkpoint(std::move(tiering)),
+                  event_stream_.begin_checkpoint()}) {
     encoders.push_back(std::move(part.encode));
     completions.push_back(std::move(part.on_written));
   }

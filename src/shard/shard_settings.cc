@@ -9,6 +9,15 @@ ShardSettings::ShardSettings(RecordSet& records, v1::Settings founding_settings,
       settings_(std::move(founding_settings)),
       last_change_(records, RecordKind::kSettings) {}
 
+StatusOr<std::optional<SetSettingsCommand>> ShardSettings::decode_last_change(
+    std::string_view record, uint8_t format_version, uint64_t epoch) {
+  Change change;
+  if (!decode_versioned_record(record, format_version, change)) {
+    return absl::DataLossError("the settings record of a shard is malformed");
+  }
+  return change.epoch == epoch ? std::optional(change.command) : std::nullopt;
+}
+
 void ShardSettings::select_stored_settings() {
   if (get_version() != 0) settings_ = last_change_.get().command.settings;
 }

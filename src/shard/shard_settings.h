@@ -15,6 +15,11 @@ class ShardSettings {
   // its settings override those in the backup.
   ShardSettings(RecordSet& records, v1::Settings founding_settings, uint64_t epoch);
 
+  // Decodes the record of RecordKind::kSettings. Returns nothing if it predates `epoch`.
+  static StatusOr<std::optional<SetSettingsCommand>> decode_last_change(std::string_view record,
+                                                                        uint8_t format_version,
+                                                                        uint64_t epoch);
+
   // Call once, after the records are loaded.
   void select_stored_settings();
 

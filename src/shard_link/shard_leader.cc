@@ -29,6 +29,7 @@ ShardLeader::ShardLeader(const ShardServerContext& context, Shard& shard, Replic
       tasks_(context.loop) {
   shard.set_listener(&attachments_);
   real_time_publisher_.publish_offset();
+  propose_newer_settings();
   if (shard.get_context().shard == ShardId(0)) {
     floor_coordinator_.emplace(context);
     reference_coordinator_.emplace(context.loop, context.client);
@@ -129,14 +130,17 @@ void ShardLeader::tick(uint64_t tick_count) {
   if (tick_count % kTicksPerLoginScan == 0) {
     real_time_publisher_.publish_offset();
     scan_logins();
-    if (context_.settings_version > shard_.get_settings_version()) {
-      proposals_.propose_command(
-          encode_command({}, SetSettingsCommand{context_.settings_version, context_.settings}));
-    }
+    propose_newer_settings();
     attachments_.send_frames(true);
     // A gateway that is detached sooner misses the replies to its queued commands, and resends all.
     if (proposals_.is_empty()) attachments_.detach_gateways_with_dropped_commands();
   }
+}
+
+void ShardLeader::propose_newer_settings() {
+  if (context_.settings_version <= shard_.get_settings_version()) return;
+  proposals_.propose_command(
+      encode_command({}, SetSettingsCommand{context_.settings_version, context_.settings}));
 }
 
 void ShardLeader::scan_logins() {

@@ -41,6 +41,7 @@ class ShardLeader {
  private:
   void attach_gateway(NodeId sender, const link::Header& header, const link::Attach& request);
   bool handle_message(Attachment& attachment, const link::GatewayMessage& message);
+  void propose_newer_settings();
   void scan_logins();
 
   const ShardServerContext& context_;

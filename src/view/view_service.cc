@@ -86,6 +86,11 @@ void ViewService::list_vessels(const v1::ListVessels& request, UniverseTime time
   components_->reads.list_vessels(request, time, std::move(on_done));
 }
 
+void ViewService::get_version_definition(VesselId vessel, uint64_t sequence,
+                                         ReplyCallback on_done) {
+  components_->reads.get_definition(vessel, kMaxUniverseTime, std::move(on_done), sequence);
+}
+
 void ViewService::get_definition(VesselId vessel, UniverseTime time, ReplyCallback on_done) {
   components_->reads.get_definition(vessel, time, std::move(on_done));
 }

@@ -24,5 +24,22 @@ TEST_F(CleanupFloorTest, DelayContinuesAcrossChangesOfTheCoordinator) {
   }
 }
 
+TEST_F(CleanupFloorTest, VisitorIsRelaunchedAfterTheFloorHasPassedItsDock) {
+  options_.settings.set_shard_count(2);
+  options_.node.shard_server.floor_delay = 5s;
+  options_.node.shard_server.floor_interval = 1s;
+  options_.node.replication.checkpoint_interval = 2s;
+  BlockingClient& player = create_player(1);
+  const VesselId station = player.launch(make_station()).value();
+  const VesselId ship = player.launch(make_landed_vessel()).value();
+  EXPECT_GRANTED(player.dock(ship, station));
+  run_for(1s);
+  EXPECT_GRANTED(player.rename(station, "Port"));
+  run_for(40s);
+  ASSERT_EQ(list_versions(station).size(), 1U);
+  EXPECT_GRANTED(call_operator("relaunch <vessel_id: {} sequence: {}>", ship.value,
+                               list_versions(ship).back().sequence()));
+}
+
 }  // namespace
 }  // namespace subspace

@@ -22,11 +22,19 @@ class ObjectStoreTest : public SimulatedClusterTest {
 
   SimulatedBucket& get_bucket() { return get_cluster().get_bucket(); }
 
+  // In order.
+  std::vector<std::string> list_segment_names() {
+    std::vector<std::string> names;
+    for (const auto& [name, content] : get_bucket().objects) {
+      if (name.find("/shard-") != std::string::npos) names.push_back(name);
+    }
+    return names;
+  }
+
   std::vector<std::string> list_segments() {
     std::vector<std::string> contents;
-    for (const auto& [name, content] : get_bucket().objects) {
-      if (name.find("/shard-") != std::string::npos) contents.push_back(content);
-    }
+    for (const std::string& name : list_segment_names())
+      contents.push_back(get_bucket().objects.at(name));
     return contents;
   }
 
@@ -256,6 +264,34 @@ TEST_F(ObjectStoreTest, RedactedTextLeavesTheBucketAndLaterBackups) {
   EXPECT_THAT(read_texts(player), testing::ElementsAre("", "retained text", ""));
   SUBSPACE_ASSERT_OK(restored.wait_until_ready());
   EXPECT_EQ(read_texts(*restored.connect_player(PlayerId(3))), read_texts(player));
+}
+
+TEST_F(ObjectStoreTest, TextThatIsRedactedDuringAPurgeLeavesTheBucket) {
+  options_.node.replication.checkpoint_interval = 5s;
+  BlockingClient& player = create_player(1);
+  const auto make_text = [](int sequence) { return fmt::format("text number {}", sequence); };
+  for (int sequence = 1; sequence <= 5; ++sequence) {
+    EXPECT_GRANTED(player.send_chat(channel_, make_text(sequence)));
+  }
+  run_for(30s);
+  get_bucket().faults.latency = {100ms, 100ms};
+
+  // A purge may rewrite its segment twice. The next redaction precedes the commit of either
+  // rewrite, in the same checkpoint.
+  for (const int rewrite_count : {1, 2}) {
+    const int sequence = 2 * rewrite_count;
+    EXPECT_GRANTED(call_operator("redact_chat <channel <name: 'all'> sequence: {}>", sequence - 1));
+    for (int index = 0; index < rewrite_count; ++index) {
+      ASSERT_TRUE(wait_until([&, old_names = list_segment_names()] {
+        return !std::ranges::includes(old_names, list_segment_names());
+      }));
+    }
+    EXPECT_GRANTED(call_operator("redact_chat <channel <name: 'all'> sequence: {}>", sequence));
+    run_for(100s);
+    EXPECT_THAT(decompress_objects(get_bucket()),
+                testing::AllOf(testing::HasSubstr(make_text(5)),
+                               testing::Not(testing::HasSubstr(make_text(sequence)))));
+  }
 }
 
 TEST_F(ObjectStoreTest, SlowBackupKeepsWhatTheClusterDeletesMeanwhile) {

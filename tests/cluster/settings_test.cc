@@ -120,6 +120,67 @@ TEST_F(SettingsTest, RetriedChangeDoesNotUndoALaterOne) {
   EXPECT_EQ(client->call(first).operator_result().settings().max_warp_rate(), 20U);
 }
 
+TEST_F(SettingsTest, RetriedChangeDoesNotUndoAHundredLaterOnes) {
+  const auto client = connect_raw_operator();
+  const v1::Request first = format_message(
+      "request_id: 1 operator_request <change_settings <settings <max_warp_rate: 10>>>");
+  EXPECT_GRANTED(client->call(first));
+  for (int rate = 101; rate <= 200; ++rate)
+    EXPECT_GRANTED(change_settings(fmt::format("max_warp_rate: {}", rate)));
+  EXPECT_EQ(connect_raw_operator()->call(first).operator_result().settings().max_warp_rate(), 200U);
+}
+
+TEST_F(SettingsTest, RaisedRetentionSurvivesTheAbsenceOfANodeAndARestart) {
+  options_.settings.set_exact_retention_ms(30'000);
+  options_.node.replication.checkpoint_interval = 2s;
+  create_player(2);
+  BlockingClient& player = create_player(1, 1);
+  const VesselId vessel = player.launch(make_landed_vessel()).value();
+  for (int index = 0; index < 5; ++index)
+    EXPECT_GRANTED(player.update(vessel, make_landed_state()));
+  run_for(5s);
+  get_cluster().kill_node(NodeId(3));
+  run_for(3s);
+  EXPECT_GRANTED(change_settings("exact_retention_ms: 3600000"));
+  run_for(70s);
+  SUBSPACE_ASSERT_OK(get_cluster().restart_node(NodeId(3)));
+  run_for(20s);
+  const auto expect_all_versions = [&] {
+    for (const NodeId node : get_cluster().list_nodes()) {
+      std::optional<size_t> version_count;
+      get_cluster().find_node(node)->find_data_services()->history.read_versions(
+          {{vessel}}, [&](const auto& ranges) { version_count = ranges->at(0).versions.size(); });
+      EXPECT_TRUE(wait_until([&] { return version_count.has_value(); }));
+      EXPECT_EQ(version_count, 6U) << "node " << node.value;
+    }
+  };
+  expect_all_versions();
+
+  EXPECT_GRANTED(change_settings("exact_retention_ms: -1"));
+  restart_all_nodes();
+  run_for(11min);
+  expect_all_versions();
+}
+
+TEST_F(SettingsTest, VesselAboveALoweredGoodsLimitCanLoseGoods) {
+  const std::string goods = "<good_id: 1 quantity: 1>, <good_id: 2 quantity: 1>";
+  const VesselId vessel = import_vessels({make_landed_vessel(0, "cargo: [" + goods + "]")})[0];
+  EXPECT_GRANTED(change_settings("max_goods_per_vessel: 1"));
+  EXPECT_GRANTED(call_operator("take_goods <vessel_id: {} goods: [{}]>", vessel.value, goods));
+  EXPECT_REFUSED(call_operator("grant_goods <vessel_id: {} goods: [{}]>", vessel.value, goods),
+                 LIMIT_EXCEEDED);
+}
+
+TEST_F(SettingsTest, ChannelAboveALoweredNameLimitCanBeReadAndRedacted) {
+  BlockingClient& player = create_player(1);
+  const v1::Channel channel = make_channel("general");
+  EXPECT_GRANTED(player.send_chat(channel, "text"));
+  EXPECT_GRANTED(change_settings("max_name_bytes: 2"));
+  EXPECT_GRANTED(player.read_chat(channel));
+  EXPECT_GRANTED(call_operator("redact_chat <channel <name: 'general'> sequence: 1>"));
+  EXPECT_REFUSED(player.send_chat(channel, "text"), LIMIT_EXCEEDED);
+}
+
 TEST_F(SettingsTest, OpenViewFollowsTheRadiusAndTheCap) {
   const auto vessels = import_vessels(
       {make_landed_vessel(100), make_landed_vessel(5'000), make_landed_vessel(200'000)});

@@ -1,5 +1,7 @@
 """Settings of a running cluster, through the CLI, the HTTP API and the SDK."""
 
+import asyncio
+import itertools
 import subprocess
 from pathlib import Path
 
@@ -61,3 +63,61 @@ async def test_restore_keeps_a_changed_setting_unless_it_overrides_it(tmp_path: 
             await player.launch(make_vessel())
             with pytest.raises(RequestError, match="daily_goods_allowance 0"):
                 await player.launch(make_vessel(cargo=[v1.Goods(good_id=1, quantity=1)]))
+
+
+async def test_backup_has_the_settings_of_its_cut(tmp_path: Path) -> None:
+    original, restored = (SingleNode(PROGRAM, tmp_path / name) for name in ("original", "restored"))
+    backup = tmp_path / "backup"
+    with original.run_cluster(
+            *NEW_CLUSTER_ARGUMENTS, "--setting", "shard_count=2", "--setting", "max_warp_rate=100"):
+        async with original.make_client() as operator:
+            command = [PROGRAM, "backup", "create", "--cluster", original.directory, backup]
+            with subprocess.Popen(command) as process:
+                for number in itertools.count(1):
+                    await operator.send(
+                        v1.ChangeSettings(settings=v1.Settings(max_warp_rate=100 + number)))
+                    await operator.send(
+                        v1.CreateVessels(vessels=[v1.ImportedVessel(vessel=make_vessel())]))
+                    await asyncio.sleep(0.01)
+                    if process.poll() is not None:
+                        break
+    assert process.returncode == 0
+    with restored.run_cluster(*NEW_CLUSTER_ARGUMENTS, "--restore", backup):
+        async with restored.make_client() as operator:
+            result = await operator.call_operator(v1.GetUniverseStatus())
+            vessel_count = result.universe_status.vessel_count
+            assert operator.welcome.settings.max_warp_rate - 100 in (vessel_count, vessel_count + 1)
+
+
+async def test_restore_with_a_longer_chat_retention_keeps_chat_expired(tmp_path: Path) -> None:
+    original, restored = (SingleNode(PROGRAM, tmp_path / name) for name in ("original", "restored"))
+    backup = tmp_path / "backup"
+    channel = v1.Channel(name="general")
+    with original.run_cluster(*NEW_CLUSTER_ARGUMENTS, "--setting", "shard_count=2",
+                              "--setting", "chat_retention_ms=100"):
+        async with original.make_client(1) as player:
+            await player.send_chat(channel, "expired")
+        subprocess.check_call(
+            [PROGRAM, "backup", "create", "--cluster", original.directory, backup])
+    with restored.run_cluster(
+            *NEW_CLUSTER_ARGUMENTS, "--restore", backup, "--setting", "chat_retention_ms=-1"):
+        async with restored.make_client(1) as player:
+            await player.send_chat(channel, "kept")
+            await asyncio.sleep(0.3)
+            page = await player.read_chat(channel)
+            assert page.expired_sequence == 1
+            assert [message.text for message in page.messages] == ["kept"]
+
+
+def test_assignment_to_one_good_keeps_the_others(admin: AdminApi, tmp_path: Path) -> None:
+    def get_allowances() -> dict[int, str]:
+        allowances = admin.call_operator("change_settings")["settings"].get("good_allowances", [])
+        return {entry["good_id"]: entry["daily_allowance"] for entry in allowances}
+
+    admin.run_command("settings", "set", "good_allowances.1=10", "good_allowances.7=70")
+    admin.run_command("settings", "set", "good_allowances.7=0")
+    assert get_allowances() == {1: "10", 7: "0"}
+    (tmp_path / "goods.toml").write_text("[good_allowances]\n2 = 20\n")
+    admin.run_command("settings", "set", "--file", tmp_path / "goods.toml")
+    assert get_allowances() == {2: "20"}
+    admin.run_command("settings", "reset", "good_allowances")

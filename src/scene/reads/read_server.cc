@@ -68,9 +68,11 @@ void ReadServer::start_read(ReadPtr read) {
   if (request.has_find_bodies()) return find_bodies(std::move(read));
   if (request.has_list_vessels()) return list_vessels(std::move(read));
   if (request.has_list_versions()) return list_versions(std::move(read));
-  read_range(std::move(read),
-             make_state_query(request.get_definition().vessel_id(), request.time()),
-             std::bind_front(&ReadServer::queue_definition, this));
+  VersionQuery query = make_state_query(request.get_definition().vessel_id(), request.time());
+  if (const uint64_t sequence = request.definition_sequence(); sequence != 0) {
+    query = {.vessel = query.vessel, .after_sequence = sequence - 1, .limit = 1};
+  }
+  read_range(std::move(read), query, std::bind_front(&ReadServer::queue_definition, this));
 }
 
 // An intent may belong to a write that the host already shows, so the answer waits for it. Intents

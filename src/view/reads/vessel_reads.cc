@@ -119,10 +119,12 @@ void VesselReads::filter_visitors(v1::Reply page, BodyId body, UniverseTime time
            std::move(on_done));
 }
 
-void VesselReads::get_definition(VesselId vessel, UniverseTime time, ReplyCallback on_done) {
+void VesselReads::get_definition(VesselId vessel, UniverseTime time, ReplyCallback on_done,
+                                 uint64_t sequence) {
   internal::ReadRequest request;
   request.set_time(time.value);
   request.mutable_get_definition()->set_vessel_id(vessel.value);
+  request.set_definition_sequence(sequence);
   const auto make_reply = [vessel, time](Answer& answer) {
     if (const Refusal refusal = check_exists(answer.versions, vessel))
       return make_error_reply(*refusal);
