@@ -1,6 +1,6 @@
 # One lost machine stopped a group during a replica move
 
-**Found by** a review of the documents, which admitted the first case; the second by reading the moves. Both were reproduced in simulation.
+**Found by** a review of the documents, which admitted the first case; the second by reading the moves. Neither was reproduced: the causes come from reading, and the tests were not seen to fail without the fix.
 
 **Symptom.** A group had no leader after the loss of one machine, although its placement survives that.
 

@@ -31,7 +31,9 @@ async def check_universe(node: SingleNode, expected: Any) -> None:
         assert await get_error_code(guest.sync(v1.Sync(player_id=RUNNER))) == v1.TOO_FAR_AHEAD
 
 
-async def test_log_tail_replays_under_the_rules_of_its_release(release: str, tmp_path: Path) -> None:
+async def test_log_tail_replays_under_the_rules_of_its_release(
+    release: str, tmp_path: Path
+) -> None:
     expected = unpack_archive(release, tmp_path)
     node = SingleNode(PROGRAM, tmp_path / "cluster")
     with node.run_cluster(*NEW_CLUSTER_ARGUMENTS, "--setting", "shard_count=3"):

@@ -1,0 +1,72 @@
+"""Defects that the README lists under "Known issues". Each test states the promised behavior."""
+
+import asyncio
+
+import pytest
+
+from admin_api import DAY_MS, EARTH_ID, AdminApi, make_imported_vessel, wait_until
+from local_cluster import Endpoint, make_vessel, run_cluster
+from subspace import messages as v1
+
+pytestmark = pytest.mark.xfail(raises=AssertionError)
+
+
+@pytest.fixture
+def cluster():
+    config = ["storage.floor_delay_s=1", "storage.floor_interval_s=1",
+              "replication.checkpoint_interval_s=1"]
+    with run_cluster(False, [f"--set={value}" for value in config]) as running:
+        yield running
+
+
+async def wait_for_cleanup(admin, vessel_id, version_count):
+    def is_cleaned_up():
+        versions = admin.call_operator("list_versions", vessel_id=vessel_id)["versions"]
+        return len(versions) == version_count
+
+    await asyncio.to_thread(wait_until, is_cleaned_up)
+
+
+async def test_listing_before_the_cleanup_floor_is_complete_or_refused(cluster):
+    admin = AdminApi(cluster)
+    async with Endpoint(cluster, "tcp").make_player() as player:
+        vessel_id = await player.launch(make_vessel())
+        await player.warp_to(120_000)
+        await player.rename(vessel_id, "renamed")
+        await wait_for_cleanup(admin, vessel_id, 1)
+    status, text = admin.send_request(
+        "/v1/operator/list_vessels", {"listing": {"body_id": EARTH_ID}, "time": 60_000})
+    assert status != 200 or str(vessel_id) in text
+
+
+async def test_tracked_vessel_ends_if_its_removal_is_cleaned_up_during_a_disconnection(cluster):
+    admin = AdminApi(cluster)
+    admin.call_operator("create_accounts", accounts=[{"player_id": 1, "time": DAY_MS}])
+    [vessel_id] = admin.call_operator(
+        "create_vessels", vessels=[make_imported_vessel()])["vessel_ids"]
+    async with Endpoint(cluster, "tcp").make_player(1) as player:
+        await player.track([int(vessel_id)])
+        await player.wait_until(lambda: player.view.tracked_vessels)
+        link, login_id = player._session.link, player.welcome.login_id
+        link.on_failure(link.active, v1.Error(code=v1.UNAVAILABLE))
+        # These calls block the client's loop, so it stays disconnected.
+        admin.call_operator("remove_vessel", vessel_id=vessel_id)
+        wait_until(
+            lambda: not admin.call_operator("list_versions", vessel_id=vessel_id)["versions"])
+        await player.wait_until(lambda: player.welcome.login_id != login_id)
+        await asyncio.sleep(3)
+        assert all(version.write_kind == v1.WRITE_KIND_REMOVE
+                   for version in player.view.tracked_vessels.values())
+
+
+async def test_docked_vessel_can_be_relaunched_after_cleanup(cluster):
+    admin = AdminApi(cluster)
+    async with Endpoint(cluster, "tcp").make_player() as player:
+        state = v1.VesselState(motion=v1.Motion(body_id=EARTH_ID, is_landed=True, x_mm=64 * 10**8))
+        host_id = await player.launch(v1.NewVessel(state=state, port_count=1))
+        visitor_id = await player.launch(v1.NewVessel(state=state))
+        docked = await player.dock(visitor_id, host_id)
+        await player.warp_to(120_000)
+        await player.rename(host_id, "renamed")
+        await wait_for_cleanup(admin, host_id, 1)
+    admin.call_operator("relaunch", vessel_id=visitor_id, sequence=docked.sequence)
