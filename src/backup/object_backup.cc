@@ -91,6 +91,11 @@ void ObjectBackupReader::read_block(BlockCallback on_done) {
 }
 
 void ObjectBackupReader::download_segment(const ColdSegment& segment, BlockCallback on_done) {
+  // A backup's purge can empty a segment, which a restored catalog then lists without an object.
+  if (segment.get_size() == 0) {
+    next_segment_id_ = segment.id + 1;
+    return read_block(std::move(on_done));
+  }
   auto on_encoded = [this, id = segment.id,
                      on_done = std::move(on_done)](StatusOr<ObjectBlocks> blocks) mutable {
     if (!blocks.ok()) return on_done(blocks.status());

@@ -27,6 +27,8 @@ class RestoreTarget {
   void write_block(internal::RestoreBlock request, Callback<void(Status)> on_done);
 
  private:
+  ClusterBucket& get_bucket(uint64_t cluster_id);
+  void probe_bucket(const internal::RestoreBlock& request, Callback<void(Status)> on_done);
   void upload_object(uint64_t cluster_id, const BackupObject& object,
                      Callback<void(Status)> on_done);
 
@@ -38,6 +40,8 @@ class RestoreTarget {
   std::unique_ptr<ClusterBucket> bucket_;
   const TopologyStore& topologies_;
   bool has_records_ = false;
+  // Of the restore whose records the store holds. Only the store's background queue uses it.
+  const std::shared_ptr<uint64_t> records_cluster_id_ = std::make_shared<uint64_t>();
   TaskScope scope_;
 };
 

@@ -73,6 +73,11 @@ std::vector<NodeId> PeerMesh::get_connected_peers() const {
   return peers;
 }
 
+uint64_t PeerMesh::find_boot_id(NodeId node) const {
+  const auto entry = boot_ids_.find(node);
+  return entry == boot_ids_.end() ? 0 : entry->second;
+}
+
 size_t PeerMesh::count_relayed_links() const {
   return std::ranges::count_if(up_links_,
                                [](const auto& entry) { return entry.second->is_relayed(); });
@@ -133,6 +138,7 @@ void PeerMesh::on_link_hello(PeerLink& link) {
     log_info("node {}: link to node {} is up", options_.local_node, peer);
   }
   up_links_[peer] = &link;
+  boot_ids_[peer] = link.get_peer().boot_id;
   for (PeerHandler* handler : handlers_) {
     if (handler != nullptr) handler->on_link_up(peer);
   }

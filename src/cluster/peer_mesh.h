@@ -67,6 +67,8 @@ class PeerMesh final : public PeerNetwork, private PeerLink::Owner, private Peer
   // In ascending order, without the local node.
   std::vector<NodeId> get_connected_peers() const;
   size_t count_relayed_links() const;
+  // Of the newest process of `node` that was linked with this one, or is this one. Otherwise zero.
+  uint64_t find_boot_id(NodeId node) const;
 
   NodeId get_local_node() const override { return options_.local_node; }
   // Links that are already up may have dropped messages for `service`, so they are reset and come
@@ -114,6 +116,7 @@ class PeerMesh final : public PeerNetwork, private PeerLink::Owner, private Peer
   // Includes links that await their hello, and closed ones until the next maintenance.
   std::vector<std::unique_ptr<PeerLink>> links_;
   HashMap<NodeId, PeerLink*> up_links_;
+  HashMap<NodeId, uint64_t> boot_ids_{{options_.local_node, options_.boot_id}};
   HashSet<NodeId> fenced_nodes_;
   ProcessRegistry processes_;
   Callback<void(const SoleStart&, NodeId)> on_fork_;

@@ -150,6 +150,26 @@ Status upload_part(const std::vector<AdminClient>& nodes, const RestorePass& pas
   return transfer.join_threads();
 }
 
+// An object is uploaded through one node, so all data nodes must have the same bucket.
+Status check_shared_bucket(const std::vector<AdminClient>& nodes,
+                           const internal::Topology& topology) {
+  internal::RestoreBlock probe;
+  probe.set_cluster_id(topology.cluster_id());
+  for (int index = 0; index < topology.nodes_size(); ++index) {
+    const internal::NodeRecord& record = topology.nodes(index);
+    if (record.is_gateway_only()) continue;
+    probe.set_is_probing_node(probe.probing_node_id() == 0);
+    if (probe.is_probing_node()) probe.set_probing_node_id(record.id());
+    const Status status =
+        post_with_retries(nodes.at(index), kRestorePath, probe.SerializeAsString()).status();
+    if (!status.ok()) {
+      return {status.code(),
+              fmt::format("node {}: {}", record.id(), std::string(status.message()))};
+    }
+  }
+  return absl::OkStatus();
+}
+
 // Two restores of one backup must not share an epoch, and only the wall clock tells them apart.
 uint64_t choose_epoch(const internal::BackupManifest& manifest) {
   const int64_t unix_seconds = std::chrono::system_clock::now().time_since_epoch() / 1s;
@@ -197,11 +217,16 @@ Status restore_backup(const std::vector<AdminClient>& nodes, internal::Topology 
                       const std::filesystem::path& directory, const ProgressCallback& on_progress) {
   SUBSPACE_ASSIGN_OR_RETURN(const auto manifest, read_backup_manifest(directory));
   size_t replica_count = 0;
+  bool has_objects = false;
   for (int shard = 0; shard < manifest.files_size(); ++shard) {
-    const auto skip_block = [](const std::string& /*block*/) { return absl::OkStatus(); };
-    SUBSPACE_RETURN_IF_ERROR(read_backup_file(directory, manifest, shard, skip_block));
+    const auto detect_object = [&](const std::string& block) {
+      if (!has_objects) has_objects = check_is_object_block(shard, block).value_or(false);
+      return absl::OkStatus();
+    };
+    SUBSPACE_RETURN_IF_ERROR(read_backup_file(directory, manifest, shard, detect_object));
     replica_count += topology.placements(shard).nodes_size();
   }
+  if (has_objects) SUBSPACE_RETURN_IF_ERROR(check_shared_bucket(nodes, topology));
 
   ParallelTransfer transfer(replica_count, on_progress);
   // Objects come first, so that nodes without a working object store stay empty.

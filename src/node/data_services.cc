@@ -1,5 +1,7 @@
 #include "node/data_services.h"
 
+#include <algorithm>
+
 namespace subspace {
 namespace {
 
@@ -21,11 +23,19 @@ ReplicationOptions fit_to_link_queue(const NodeOptions& options, size_t group_co
 }
 
 ColdTierDependencies make_cold_tier_dependencies(NodeContext& node) {
-  const auto list_nodes = [&topologies = node.topologies] {
+  const auto list_nodes = [&topologies = node.topologies, &mesh = node.mesh] {
     const internal::Topology& topology = *topologies.find_topology();
     DataNodeList nodes;
     for (const internal::NodeRecord& record : topology.nodes()) {
-      if (!record.is_gateway_only()) nodes.members.emplace_back(record.id());
+      const NodeId id(record.id());
+      const auto has_replica = [&](const internal::Placement& placement) {
+        return std::ranges::count(placement.nodes(), id.value) != 0;
+      };
+      // A node that has been absent for so long that its replicas were rebuilt is not awaited.
+      if (!record.is_gateway_only() &&
+          (mesh.find_boot_id(id) != 0 || std::ranges::any_of(topology.placements(), has_replica))) {
+        nodes.boot_ids[id] = mesh.find_boot_id(id);
+      }
     }
     for (const uint32_t id : topology.removed_node_ids()) nodes.removed_nodes.emplace_back(id);
     return nodes;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "common/callback.h"
@@ -10,7 +11,8 @@ namespace subspace {
 class ObjectStore;
 
 struct DataNodeList {
-  std::vector<NodeId> members;
+  // The boot id of each member's newest known process. Zero, which no process has, if unknown.
+  std::map<NodeId, uint64_t> boot_ids;
   std::vector<NodeId> removed_nodes;
 };
 

@@ -41,8 +41,13 @@ std::optional<ColdSegment> parse_segment_name(ShardId shard, std::string_view na
   return ColdSegment{.id = fields[0], .revision = fields[1], .checksum = fields[2]};
 }
 
-std::string make_registration_name(NodeId node) {
-  return fmt::format("{}{}", kRegistrationPrefix, node);
+std::string make_registration_name(NodeId node, uint64_t boot_id) {
+  return fmt::format("{}{}-{}", kRegistrationPrefix, node, boot_id);
+}
+
+NodeId parse_registered_node(std::string_view name) {
+  const std::vector<uint64_t> fields = parse_name_fields(kRegistrationPrefix, name);
+  return fields.empty() ? NodeId() : NodeId(static_cast<uint32_t>(fields[0]));
 }
 
 std::string make_lease_name(BackupLeaseName lease) {

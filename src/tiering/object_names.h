@@ -22,7 +22,9 @@ std::string make_segment_name(ShardId shard, const ColdSegment& segment);
 // The result has no kind and no blocks.
 std::optional<ColdSegment> parse_segment_name(ShardId shard, std::string_view name);
 
-std::string make_registration_name(NodeId node);
+std::string make_registration_name(NodeId node, uint64_t boot_id);
+// Zero if `name` is not a registration's.
+NodeId parse_registered_node(std::string_view name);
 
 // Protects the objects of the backup at `backup_time` until `expiry_time`.
 struct BackupLeaseName {

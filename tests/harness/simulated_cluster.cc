@@ -164,8 +164,10 @@ Status SimulatedCluster::open_node(Member& member) {
   NodeDependencies dependencies{machine.get_loop(), machine.get_network(),
                                 machine.get_file_system(), machine.get_store(), tokens_};
   if (has_object_store_) {
+    SimulatedBucket& bucket =
+        *buckets_by_node_.try_emplace(NodeId(member.record.id()), &bucket_).first->second;
     dependencies.object_store =
-        &member.object_stores.emplace_back(simulation_, machine.get_loop(), bucket_);
+        &member.object_stores.emplace_back(simulation_, machine.get_loop(), bucket);
   }
   dependencies.get_pressure = [this] { return is_overloaded_ ? kOverloadPressure : 0; };
   // The wall clocks of any two nodes differ by hours.

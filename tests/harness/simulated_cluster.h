@@ -77,6 +77,8 @@ class SimulatedCluster {
   // Each node gets it at its next start.
   void add_object_store() { has_object_store_ = true; }
   SimulatedBucket& get_bucket() { return bucket_; }
+  // From its next start on, `node` uses `bucket`, which must outlive the cluster.
+  void set_bucket(NodeId node, SimulatedBucket& bucket) { buckets_by_node_[node] = &bucket; }
 
   std::vector<NodeId> list_nodes() const;
   // Null unless the node's process is running.
@@ -121,6 +123,7 @@ class SimulatedCluster {
   bool is_overloaded_ = false;
   bool has_object_store_ = options_.has_object_store;
   SimulatedBucket bucket_;
+  std::map<NodeId, SimulatedBucket*> buckets_by_node_;
   SimulatedMachine client_machine_;
   std::deque<Member> members_;
 };

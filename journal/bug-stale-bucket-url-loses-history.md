@@ -1,0 +1,16 @@
+# A node with the old bucket's url moved history there
+
+**Found by** an independent test of the object store.
+
+**Symptom.** After the documented change of buckets, one node kept the old `url`. All nodes reported `can_upload 1`. That node uploaded to the old
+bucket and the replicas dropped their copies, so retiring the old bucket lost 7 of 12 definitions.
+
+**Cause.** A registration was an object with only the node's id, and the copy of the bucket had them all.
+
+**Fix.** A registration is named after the node's id and boot id, and a node uploads only while its bucket has the registration of each data node's newest
+process that it has linked with. A copy cannot hold those. Comparing the nodes' urls was rejected, because one bucket can have several, and one url several buckets.
+
+**Cost.** Uploads pause for up to about 20 s after a data node restarts. A node that restarts while another is down uploads again once that one has returned,
+or its replicas have been rebuilt.
+
+**Test.** `BucketTest.NothingMovesWhileANodeUsesACopyOfTheBucket`.

@@ -1,0 +1,75 @@
+"""What commands do and say when a node is lost or misconfigured."""
+
+import http.server
+import json
+import subprocess
+import sys
+import threading
+
+from admin_api import make_imported_vessel, wait_until
+from deployed_hosts import deploy_hosts
+from local_cluster import PROGRAM, Endpoint, make_vessel, run_cluster
+from paths import REPOSITORY
+
+sys.path.append(str(REPOSITORY / "tools/object_store"))
+from local_store import run_local_store  # noqa: E402
+
+
+def test_import_without_a_reply_says_that_the_outcome_is_unknown(admin, tmp_path):
+    class ReplyDroppingProxy(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            status, text = admin.send_request(self.path)
+            self.send_response(status)
+            self.send_header("Content-Length", len(text.encode()))
+            self.end_headers()
+            self.wfile.write(text.encode())
+
+        def do_POST(self):
+            admin.send_request(self.path, self.rfile.read(int(self.headers["Content-Length"])),
+                               headers={"Idempotency-Key": self.headers["Idempotency-Key"]})
+
+    path = tmp_path / "vessels.jsonl"
+    path.write_text(json.dumps(make_imported_vessel()))
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), ReplyDroppingProxy) as proxy:
+        threading.Thread(target=proxy.serve_forever).start()
+        try:
+            result = subprocess.run(
+                [PROGRAM, "admin", "import", "vessels", path, "--token", admin.token,
+                 "--url", f"http://127.0.0.1:{proxy.server_port}"], capture_output=True, text=True)
+        finally:
+            proxy.shutdown()
+    assert admin.run_json_command("history")["universe"]["vessel_count"] == "1"
+    assert result.returncode == 1 and "the outcome is unknown" in result.stderr
+
+
+def restart_with_stores(hosts, stores):
+    nodes = hosts.manifest["nodes"]
+    hosts.kill_nodes(nodes)
+    for path, store in zip(sorted(hosts.directory.glob("node*/node.toml")), stores):
+        lines = [line.removeprefix("object_store.") for line in store.node_config]
+        other_tables = path.read_text().partition("\n[object_store]")[0]
+        path.write_text("\n".join([other_tables, "[object_store]", *lines]))
+    hosts.start_nodes(nodes)
+    wait_until(lambda: all(map(hosts.is_listening, nodes)))
+
+
+async def test_restore_requires_all_nodes_to_have_one_bucket(tmp_path):
+    backup = tmp_path / "backup"
+    with (run_local_store(tmp_path / "store") as store,
+          run_local_store(tmp_path / "other") as other_store):
+        config = [*store.node_config, "object_store.upload_interval_s=1",
+                  "replication.checkpoint_interval_s=1"]
+        with run_cluster(False, [f"--set={value}" for value in config]) as cluster:
+            async with Endpoint(cluster, "tcp").make_player(1) as player:
+                for segment_id in (1, 2):
+                    await player.launch(make_vessel(definition=b"craft %d" % segment_id))
+                    wait_until(
+                        lambda: any(store.bucket_directory.glob(f"*/shard-*/{segment_id:010}-*")))
+            subprocess.run([PROGRAM, "backup", "create", backup, "--cluster", cluster.directory],
+                           check=True)
+        with deploy_hosts(tmp_path / "hosts") as hosts:
+            restart_with_stores(hosts, [store, store, other_store])
+            message = hosts.get_error("backup", "restore", backup)
+            assert "node 3" in message and "another bucket" in message
+            restart_with_stores(hosts, [store] * 3)
+            hosts.run_command("backup", "restore", backup)
