@@ -404,3 +404,10 @@ See [the bug](bug-public-station-can-be-emptied.md).
 | The visitors of `PairWriteTest` and `LateRetryTest` list the actor in their trading grant. | They relied on the bug. No assertion changed. |
 | The simulator chooses a trade's visitor first, and in 70% of the trades one of the player's own. | With any neighbour as the visitor, nearly all trades would now be refused. The other 30% test the refusal. |
 | The checker requires the new right on a trade's visitor, and an offer to the actor no longer excuses that side. | Stricter. |
+
+## The stamp of a detach
+
+| change | why |
+|---|---|
+| The checker requires the host's version at the stamp of a detach, where it allowed any since the request was sent. | Stricter; see [the bug](bug-detach-from-superseded-host-version.md). |
+| The readings in `DetachWithoutAMatchingReadingHasNoEffect` carry their time. | A new field. No assertion changed. |

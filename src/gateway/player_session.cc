@@ -48,6 +48,7 @@ PlayerSession::PlayerSession(GatewayContext& context, ClientConnection& connecti
       reads_(
           context, connection, identity.player, *link_, budgets_,
           [this](uint64_t request_id, const v1::Reply& reply) { send_reply(request_id, reply); }),
+      host_reader_(context, *link_),
       player_(identity.player) {
   ++context_.statistics.player_count;
 }
@@ -133,7 +134,7 @@ void PlayerSession::handle_request(const v1::Request& request, MonotonicTime now
       return submit_request(request, now, context_.statistics.chat);
     case v1::Request::kDetach:
       submit_request(request, now, context_.statistics.command);
-      return reads_.add_host_read(request);
+      return host_reader_.add_request(request);
     case v1::Request::kSync:
       return syncs_->add_request(request);
     case v1::Request::kGetPlayerClock:
@@ -230,7 +231,7 @@ void PlayerSession::submit_request(const v1::Request& request, MonotonicTime now
 
 size_t PlayerSession::get_unanswered_count() const {
   return unanswered_update_count_ + submitted_requests_.size() + reads_.get_unanswered_count() +
-         unanswered_join_count_ + held_replies_.size() +
+         host_reader_.get_unanswered_count() + unanswered_join_count_ + held_replies_.size() +
          (syncs_ ? syncs_->get_unanswered_count() : 0);
 }
 

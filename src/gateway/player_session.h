@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "common/hash_map.h"
+#include "gateway/host_reader.h"
 #include "gateway/joined_channels.h"
 #include "gateway/read_queue.h"
 #include "gateway/sync_queue.h"
@@ -100,6 +101,7 @@ class PlayerSession final : public Session, private PlayerListener, private View
   JoinedChannels channels_;
   // Frames read nothing beyond its first members.
   ReadQueue reads_;
+  HostReader host_reader_;
 
   const PlayerId player_;
   // Null unless the Welcome has had to wait for the CPU budget.

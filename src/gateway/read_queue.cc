@@ -4,7 +4,6 @@
 #include <functional>
 
 #include "gateway/cpu_costs.h"
-#include "gateway/host_reader.h"
 #include "gateway/reply_sizes.h"
 #include "model/history_errors.h"
 #include "model/reply.h"
@@ -82,19 +81,6 @@ void ReadQueue::read_current_version(VesselId vessel, ReplyCallback on_reply) {
   context_.views.get_vessel(vessel, time, tasks_.guard(std::move(on_read)));
 }
 
-void ReadQueue::add_host_read(const v1::Request& request) {
-  const auto start = [this, request_id = request.request_id(),
-                      visitor = VesselId(request.detach().visitor_id())](ReplyCallback on_reply) {
-    read_host(context_.views, visitor, link_.get_clock(), link_.get_log_time(),
-              tasks_.guard([this, request_id,
-                            on_done = std::move(on_reply)](const HostReading& reading) mutable {
-                link_.submit_host_reading(request_id, reading);
-                on_done({});
-              }));
-  };
-  add_read(write_completions_, 0, start);
-}
-
 void ReadQueue::add_read(Lane& lane, uint64_t request_id, Callback<void(ReplyCallback)> start) {
   ++unanswered_count_;
   lane.waiting.push_back({request_id, std::move(start), context_.loop.get_time()});
@@ -149,7 +135,7 @@ void ReadQueue::finish_read(Lane& lane, uint64_t request_id, const v1::Reply& re
   --lane.running_count;
   --unanswered_count_;
   if (pages_.running_count == 0) page_reservation_.set_bytes(0);
-  if (request_id != 0) send_reply_(request_id, reply);
+  send_reply_(request_id, reply);
   schedule_reads();
 }
 

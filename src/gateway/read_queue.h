@@ -26,8 +26,6 @@ class ReadQueue {
   void add_provisional_refusal(uint64_t request_id, const v1::Error& error);
   // Answers the retry of a STALE write, whose recorded `error` lacks the current version.
   void add_stale_refusal(uint64_t request_id, const v1::Error& error);
-  // Reads what the shard needs to decide `request`, a Detach that has been submitted.
-  void add_host_read(const v1::Request& request);
   // Call it when the client has caught up.
   void resume_reads() {
     if (std::exchange(is_awaiting_client_, false)) schedule_reads();
@@ -37,7 +35,6 @@ class ReadQueue {
 
  private:
   struct Read {
-    // Zero if the client gets no reply from this read.
     uint64_t request_id;
     Callback<void(ReplyCallback)> start;
     MonotonicTime arrival_time;

@@ -25,7 +25,12 @@ VersionPtr make_stub(const Version& predecessor, const ColdRun& run) {
 }  // namespace
 
 bool is_burn_keyframe(const Version& version) {
-  return !version.is_event() && version.motion.thrust_um_s2 != std::array<int32_t, 3>{};
+  return !version.is_event() && version.motion.thrust_um_s2 != std::array<int32_t, 3>{} &&
+         !version.attributes->has_visitors();
+}
+
+bool is_superseded_under_thrust(const Motion& motion, UniverseTime successor_stamp) {
+  return successor_stamp <= motion.epoch + kThrustDuration;
 }
 
 std::optional<BlockReference> find_stub_reference(const Version& version) {

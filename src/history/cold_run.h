@@ -22,8 +22,11 @@ struct ColdRun {
   BlockReference block;
 };
 
-// Such a keyframe can move once it has a successor.
+// Such a keyframe can move once it has a successor, if is_superseded_under_thrust(). Those of a
+// host stay, because a Detach reads them and no write may need the object store.
 bool is_burn_keyframe(const Version& version);
+// Otherwise the keyframe also describes the coast that follows its thrust.
+bool is_superseded_under_thrust(const Motion& motion, UniverseTime successor_stamp);
 // Nothing unless `version` is a stub.
 std::optional<BlockReference> find_stub_reference(const Version& version);
 

@@ -46,26 +46,32 @@ Status KeyframeSource::collect_blocks(const KeyValueReader& store,
   const auto add_entry = [&](std::string_view name, std::string_view) -> StatusOr<bool> {
     const VesselId vessel = parse_vessel_key(name);
     const VersionPosition position = parse_chunk_key(name);
-    if (std::exchange(previous_vessel, vessel) != vessel) {
+    if (vessel != previous_vessel) {
       chunk_count = 0;
     } else if (position.sequence != next_sequence || chunk_count == kMaxChunksPerVessel) {
       builder.request_next_segment();
       return true;
     }
+    SUBSPACE_ASSIGN_OR_RETURN(const auto end_sequence, add_chunk(store, vessel, position, builder));
+    // A backfill or an earlier release may have queued a chunk of which nothing can move. Its entry
+    // stays, and must not keep the vessel's later chunks from moving.
+    if (!end_sequence) return true;
+    previous_vessel = vessel;
+    next_sequence = *end_sequence;
     ++chunk_count;
-    SUBSPACE_ASSIGN_OR_RETURN(next_sequence, add_chunk(store, vessel, position, builder));
     return !builder.is_full();
   };
   return UploadQueue(shard_, ColdKind::kKeyframes).visit_entries(store, add_entry);
 }
 
-StatusOr<uint64_t> KeyframeSource::add_chunk(const KeyValueReader& store, VesselId vessel,
-                                             VersionPosition position,
-                                             ColdSegmentBuilder& builder) const {
+StatusOr<std::optional<uint64_t>> KeyframeSource::add_chunk(const KeyValueReader& store,
+                                                            VesselId vessel,
+                                                            VersionPosition position,
+                                                            ColdSegmentBuilder& builder) const {
   SUBSPACE_ASSIGN_OR_RETURN(VesselRecord record, read_vessel_record(store, shard_, vessel));
   ChunkScanner chunks(store, shard_, vessel, std::move(record.open_chunk), position);
   SUBSPACE_RETURN_IF_ERROR(chunks.get_status());
-  if (!chunks.find_next_position()) return 0;
+  if (!chunks.find_next_position()) return std::nullopt;
   SUBSPACE_ASSIGN_OR_RETURN(const KeyframeChunk chunk, chunks.read_next_chunk());
   SUBSPACE_ASSIGN_OR_RETURN(const std::vector<VersionPtr> versions, chunk.decode_versions());
   std::vector<VersionPosition> positions;
@@ -78,7 +84,10 @@ StatusOr<uint64_t> KeyframeSource::add_chunk(const KeyValueReader& store, Vessel
   std::vector<ColdRun> runs;
   UniverseTime end_stamp;
   for (size_t index = 0; index + 1 < positions.size(); ++index) {
-    if (!is_burn_keyframe(*versions[index])) continue;
+    if (!is_burn_keyframe(*versions[index]) ||
+        !is_superseded_under_thrust(versions[index]->motion, positions[index + 1].stamp)) {
+      continue;
+    }
     encoder.append(*versions[index]);
     if (runs.empty() || runs.back().end_sequence != positions[index].sequence) {
       runs.push_back({positions[index]});
@@ -86,10 +95,9 @@ StatusOr<uint64_t> KeyframeSource::add_chunk(const KeyValueReader& store, Vessel
     runs.back().end_sequence = positions[index + 1].sequence;
     end_stamp = positions[index + 1].stamp;
   }
-  if (!runs.empty()) {
-    builder.add_block(encoder.finish(), end_stamp.value, encode_cold_runs(vessel, runs));
-  }
-  return next_position ? next_position->sequence : 0;
+  if (runs.empty()) return std::nullopt;
+  builder.add_block(encoder.finish(), end_stamp.value, encode_cold_runs(vessel, runs));
+  return std::optional(next_position ? next_position->sequence : 0);
 }
 
 StatusOr<bool> KeyframeSource::is_block_live(const KeyValueReader& /*store*/,

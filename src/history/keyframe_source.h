@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "history/archive_context.h"
@@ -8,7 +9,7 @@
 
 namespace subspace {
 
-// The upload queue names each chunk in which a burn keyframe has a successor.
+// The upload queue names each chunk in which a burn keyframe can move.
 std::string make_queued_chunk_name(VesselId vessel, VersionPosition position);
 Status backfill_keyframe_queue(ArchiveContext& context);
 
@@ -25,9 +26,11 @@ class KeyframeSource final : public ColdSource {
                                uint64_t tag) const override;
 
  private:
-  // Returns the sequence of the next chunk's position, or zero if there is none.
-  StatusOr<uint64_t> add_chunk(const KeyValueReader& store, VesselId vessel,
-                               VersionPosition position, ColdSegmentBuilder& builder) const;
+  // Returns the sequence of the next chunk's position, or zero if there is none. Empty if the chunk
+  // has no keyframe that can move.
+  StatusOr<std::optional<uint64_t>> add_chunk(const KeyValueReader& store, VesselId vessel,
+                                              VersionPosition position,
+                                              ColdSegmentBuilder& builder) const;
 
   const SolarSystem& system_;
   ShardId shard_;

@@ -34,7 +34,7 @@ StatusOr<std::optional<KeyframeWriter::CleanupResult>> KeyframeWriter::erase_sup
       if (chunk.is_open) return rewrite_chunk(chunk, end);
       KeyframeWriter writer(context_, vessel_);
       const StatusOr<CleanupResult> result = writer.rewrite_chunk(chunk, end);
-      writer.close_chunk();
+      writer.close_chunk(end);
       return result;
     }
     if (next && !context_.has_cleanup_budget())
@@ -63,7 +63,7 @@ Status KeyframeWriter::drop_cold_runs(std::span<const ColdRun> runs) {
   KeyframeWriter& writer = next ? closed_writer : *this;
   writer.reopened_keyframes_ = std::move(keyframes);
   writer.cold_runs_ = runs;
-  closed_writer.finish_last_chunk();
+  closed_writer.finish_last_chunk(next ? next->stamp : kEndOfTime);
   return absl::OkStatus();
 }
 
@@ -122,9 +122,9 @@ std::optional<OpenChunk> KeyframeWriter::suspend_chunk(const Version& head) {
                    ends_with_burn_};
 }
 
-void KeyframeWriter::finish_last_chunk() {
+void KeyframeWriter::finish_last_chunk(UniverseTime successor_stamp) {
   encode_reopened_keyframes();
-  close_chunk();
+  close_chunk(successor_stamp);
 }
 
 void KeyframeWriter::encode_reopened_keyframes() {
@@ -134,7 +134,8 @@ void KeyframeWriter::encode_reopened_keyframes() {
 
 // A full chunk stays open until now, because its encoder holds the last motion.
 void KeyframeWriter::encode_keyframe(const Version& version) {
-  if (encoder_.is_full(kChunkBytes) || stored_segment_count_ == UINT8_MAX) close_chunk();
+  if (encoder_.is_full(kChunkBytes) || stored_segment_count_ == UINT8_MAX)
+    close_chunk(version.stamp);
   if (encoder_.is_empty()) {
     position_ = {version.stamp, version.sequence};
     stored_segment_count_ = 0;
@@ -143,20 +144,23 @@ void KeyframeWriter::encode_keyframe(const Version& version) {
 }
 
 void KeyframeWriter::extend_chunk(const Version& version) {
-  queue_chunk_if_movable();
+  queue_chunk_if_movable(version.stamp);
   encoder_.append(version);
   ends_with_burn_ = is_burn_keyframe(version);
 }
 
-void KeyframeWriter::queue_chunk_if_movable() {
-  if (!context_.tiering.has_object_store || has_queued_chunk_ || !ends_with_burn_) return;
+void KeyframeWriter::queue_chunk_if_movable(UniverseTime successor_stamp) {
+  if (!context_.tiering.has_object_store || has_queued_chunk_ || !ends_with_burn_ ||
+      !is_superseded_under_thrust(encoder_.get_last_motion(), successor_stamp)) {
+    return;
+  }
   has_queued_chunk_ = true;
   UploadQueue(context_.shard, ColdKind::kKeyframes)
       .add_entry(context_.batch, make_queued_chunk_name(vessel_, position_));
 }
 
-void KeyframeWriter::close_chunk() {
-  queue_chunk_if_movable();
+void KeyframeWriter::close_chunk(UniverseTime successor_stamp) {
+  queue_chunk_if_movable(successor_stamp);
   has_queued_chunk_ = ends_with_burn_ = false;
   if (encoder_.get_segment_size() > 0) write_segment();
   encoder_ = make_encoder();

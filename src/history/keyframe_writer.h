@@ -42,7 +42,7 @@ class KeyframeWriter {
 
   // The last call is one of these. finish_last_chunk() is for a removed vessel.
   std::optional<OpenChunk> suspend_chunk(const Version& head);
-  void finish_last_chunk();
+  void finish_last_chunk(UniverseTime successor_stamp = kEndOfTime);
 
  private:
   ChunkEncoder make_encoder() const {
@@ -61,8 +61,8 @@ class KeyframeWriter {
   void encode_keyframe(const Version& version);
   void extend_chunk(const Version& version);
   // Call it when the last keyframe gets a successor.
-  void queue_chunk_if_movable();
-  void close_chunk();
+  void queue_chunk_if_movable(UniverseTime successor_stamp);
+  void close_chunk(UniverseTime successor_stamp);
   void write_segment();
 
   ArchiveContext& context_;

@@ -48,8 +48,13 @@ EventDraft EventDraft::follow_head(const WriteContext& write, const VesselSnapsh
                                .pair_time = head.pair_time},
                    .attributes = head.attributes->decode()};
   stamp_event(write, kind, draft);
+  const int visitor_count = draft.attributes.occupied_ports_size();
   for (const DetachedVisitor& visitor : vessel.detached_visitors) {
     if (visitor.stamp <= write.stamp) draft.free_port(visitor.id);
+  }
+  // A freed port is the other half of a Detach, so no view may show it first.
+  if (write.rules_version >= 3 && draft.attributes.occupied_ports_size() < visitor_count) {
+    draft.version.pair_time = write.now;
   }
   return draft;
 }

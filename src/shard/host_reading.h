@@ -1,7 +1,10 @@
 #pragma once
 
+#include <optional>
+
 #include "common/ids.h"
 #include "orbit/motion.h"
+#include "shard/format_version.h"
 
 namespace subspace {
 
@@ -13,6 +16,10 @@ struct HostReading {
   // Zero if the visitor was not docked, or the read failed.
   VesselId host;
   Motion motion;
+  FieldsSince<3> since_version_3;
+  // When the host had `motion`, and so the stamp of the Detach: it may have another by the time
+  // that the visitor's shard decides.
+  std::optional<UniverseTime> time;
 };
 
 }  // namespace subspace

@@ -74,6 +74,11 @@ Refusal RequestDispatcher::send_vessel_request(const PendingRequest& pending,
     SUBSPACE_RETURN_IF_REFUSED(clocks_.check_stamp(
         account, session, *stamp, get_upload_time(request, context_.rules_version)));
   }
+  if (const auto& reading = pending.host_reading;
+      reading && reading->time && *reading->time < pending.earliest_stamp) {
+    return make_error(v1::UNAVAILABLE, "the host was read at time {}, before the earliest stamp {}",
+                      *reading->time, pending.earliest_stamp);
+  }
   const ShardId shard = get_vessel_shard(pending.command);
   SUBSPACE_RETURN_IF_REFUSED(mailboxes_.check_capacity(shard));
   if (creates_vessel(request)) {

@@ -12,10 +12,14 @@ namespace subspace {
 // change runs when no other shard can still evaluate the old clock.
 class RequestOrder {
  public:
+  explicit RequestOrder(uint8_t rules_version) : rules_version_(rules_version) {}
+
   void add_earlier_request(const PendingRequest& pending);
   bool can_start(const v1::Request& request) const;
 
  private:
+  uint8_t rules_version_;
+  bool has_state_write_ = false;
   bool has_vessel_request_ = false;
   bool has_queued_clock_change_ = false;
   // True for a vessel whose requests may not be followed yet.

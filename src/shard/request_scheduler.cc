@@ -179,7 +179,7 @@ Refusal RequestScheduler::check_queued_request(const PendingRequest& pending,
 }
 
 void RequestScheduler::start_queued_requests(PlayerId player, SessionState& session) {
-  RequestOrder order;
+  RequestOrder order(context_.rules_version);
   for (auto pending = session.pending_requests.begin();
        pending != session.pending_requests.end();) {
     Refusal refusal;

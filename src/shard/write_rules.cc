@@ -155,17 +155,25 @@ Refusal decide_event(const WriteContext& write, const VesselSnapshot& vessel,
 Refusal decide_detach(const WriteContext& write, const VesselSnapshot& visitor,
                       const HostReading& reading, EventDraft& draft) {
   SUBSPACE_RETURN_IF_REFUSED(check_history(write, visitor, 0));
-  draft = EventDraft::follow_head(write, visitor, v1::WRITE_KIND_DETACH);
-  SUBSPACE_RETURN_IF_REFUSED(
-      check_right(write.actor, visitor.id, draft.attributes, Right::kOwnership));
+  const v1::VesselAttributes attributes = visitor.head->attributes->decode();
+  SUBSPACE_RETURN_IF_REFUSED(check_right(write.actor, visitor.id, attributes, Right::kOwnership));
   const VesselId host = visitor.head->attributes->get_host();
   if (host == VesselId())
     return refuse_vessel(visitor.id, v1::NOT_DOCKED, "not docked to any host");
-  SUBSPACE_RETURN_IF_REFUSED(check_subspace(write, visitor, draft.attributes));
-  if (reading.host != host || reading.subspace != write.get_actor_subspace()) {
+  SUBSPACE_RETURN_IF_REFUSED(check_subspace(write, visitor, attributes));
+  WriteContext detach = write;
+  if (write.rules_version >= 3) detach.stamp = reading.time.value_or(kEndOfTime);
+  if (reading.host != host || reading.subspace != write.get_actor_subspace() ||
+      detach.stamp > write.stamp) {
     return refuse_vessel(visitor.id, v1::UNAVAILABLE, "host_id {} could not be read at time {}",
                          host, write.stamp);
   }
+  if (detach.stamp < visitor.head->stamp) {
+    return refuse_vessel(visitor.id, v1::UNAVAILABLE,
+                         "a write with stamp {} followed the read of host_id {} at time {}",
+                         visitor.head->stamp, host, detach.stamp);
+  }
+  draft = EventDraft::follow_head(detach, visitor, v1::WRITE_KIND_DETACH);
   draft.leave_host(write.solar_system, reading.motion);
   return std::nullopt;
 }

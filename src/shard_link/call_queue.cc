@@ -45,6 +45,18 @@ const ShardCall* ShardCallQueue::find_call(CallId id) const {
   return call ? &*call : nullptr;
 }
 
+bool ShardCallQueue::has_earlier_write(uint64_t login_id, uint64_t request_id,
+                                       VesselId vessel) const {
+  bool has_write = false;
+  for (uint64_t number = first_number_; number < next_number_; ++number) {
+    const ShardCall* call = find_call(CallId(number));
+    if (call == nullptr || call->login_id != login_id) continue;
+    if (call->request_id == request_id) return has_write;
+    has_write |= call->vessel == vessel || call->host == vessel;
+  }
+  return false;
+}
+
 std::optional<ShardCall> ShardCallQueue::take_call(CallId id) {
   if (find_call(id) == nullptr) return std::nullopt;
   CallSlot& slot = slots_[get_index(id.value)];

@@ -17,8 +17,10 @@ struct ShardCall {
   // kUpdate and kPlayerCommand only.
   uint64_t login_id = 0;
   uint64_t request_id = 0;
-  // kUpdate only.
+  // Zero unless the request names them.
   VesselId vessel;
+  VesselId host;
+  // kUpdate only.
   bool has_payload_patch = false;
   // kOperatorCommand and kQuery only.
   ReplyCallback on_reply;
@@ -41,6 +43,9 @@ class ShardCallQueue {
     encoded_bytes_ += encoded.size();
   }
   const ShardCall* find_call(CallId id) const;
+  // Whether the login has an unanswered call with `request_id`, and an earlier one that names
+  // `vessel`.
+  bool has_earlier_write(uint64_t login_id, uint64_t request_id, VesselId vessel) const;
   std::optional<ShardCall> take_call(CallId id);
   // The first call, if it was submitted by `submit_time`.
   std::optional<CallId> find_expired_call(MonotonicTime submit_time) const;

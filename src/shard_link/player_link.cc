@@ -77,10 +77,14 @@ void PlayerLink::submit_update(const UpdateRequest& request, MonotonicTime now) 
 }
 
 CallId PlayerLink::submit(const v1::Request& request) {
-  patcher_.forget_vessel(get_named_vessels(request).vessel.id);
+  const auto [vessel, host] = get_named_vessels(request);
+  patcher_.forget_vessel(vessel.id);
   return connection_.submit_command(
       RequestCommand{make_request_key(login_, request), login_id_, request},
-      {.login_id = login_id_, .request_id = request.request_id()});
+      {.login_id = login_id_,
+       .request_id = request.request_id(),
+       .vessel = vessel.id,
+       .host = host.id});
 }
 
 CallId PlayerLink::submit_sync(const v1::Request& request, const Clock& target) {
@@ -97,6 +101,10 @@ CallId PlayerLink::submit_refusal(const v1::Request& request, const v1::Error& e
   return connection_.submit_command(
       RequestCommand{make_request_key(login_, request), login_id_, identifier, {}, error},
       {.login_id = login_id_, .request_id = request.request_id()});
+}
+
+bool PlayerLink::has_earlier_write(uint64_t request_id, VesselId vessel) const {
+  return connection_.get_calls().has_earlier_write(login_id_, request_id, vessel);
 }
 
 void PlayerLink::submit_host_reading(uint64_t request_id, const HostReading& reading) const {

@@ -63,6 +63,8 @@ class PlayerLink {
   CallId submit_sync(const v1::Request& request, const Clock& target);
   // Records `error` as the outcome of `request`, unless an earlier attempt already has one.
   CallId submit_refusal(const v1::Request& request, const v1::Error& error);
+  // Whether the request with `request_id` is unanswered, and so is an earlier one to `vessel`.
+  bool has_earlier_write(uint64_t request_id, VesselId vessel) const;
   // Lets the submitted Detach with `request_id` start.
   void submit_host_reading(uint64_t request_id, const HostReading& reading) const;
   // Stops resending a request and drops its reply. It may still take effect.

@@ -35,6 +35,7 @@ class ShardConnection {
   const v1::Settings& get_settings() const { return context_.settings; }
   EventLoop& get_loop() const { return context_.loop; }
   PlayerRegistry& get_players() { return players_; }
+  const ShardCallQueue& get_calls() const { return calls_; }
   size_t get_unanswered_bytes() const { return calls_.get_encoded_bytes(); }
   bool is_attached() const { return is_attached_; }
   bool is_changing_leader() const { return context_.loop.get_time() < transfer_deadline_; }

@@ -76,12 +76,102 @@ TEST_F(DetachTest, LaterRequestDoesNotOvertakeTheReadOfTheHost) {
   EXPECT_GRANTED(guest_.remove(ship_));
 }
 
+TEST_F(DetachTest, VisitorContinuesFromTheHostsVersionAtTheStampOfTheDetach) {
+  // The friend records a version for every 5 ms of the second that the guest enters next.
+  create_player(3, 1);
+  EXPECT_GRANTED(friend_.sync_to_player(PlayerId(3)));
+  const UniverseTime start = friend_.get_stamp();
+  run_for(2s);
+  for (int index = 0; index < 200; ++index) {
+    EXPECT_GRANTED(friend_.update(station_, make_landed_state(index), start + index * 5ms));
+  }
+  EXPECT_GRANTED(guest_.warp_to(start));
+  const int64_t stamp = guest_.detach(ship_)->stamp();
+  ASSERT_LT(stamp, (start + 1s).value);
+  EXPECT_EQ(read_head(ship_).state().motion().z_mm(), (stamp - start.value) / 5 * 1000);
+}
+
+// The hosts are on the guest's shard and on others, and the links differ in their delay.
+TEST_F(DetachTest, ReadOfTheHostDoesNotOvertakeEarlierRequests) {
+  for (uint64_t builder_id = 2; builder_id <= 8; ++builder_id) {
+    BlockingClient& builder = builder_id == 2 ? guest_ : create_player(builder_id);
+    const VesselId host = builder.launch(make_station()).value();
+    const VesselId visitor = guest_.launch(make_landed_vessel()).value();
+    EXPECT_GRANTED(builder.transfer_ownership(host, PlayerId(2)));
+    EXPECT_GRANTED(guest_.take_control(host));
+    EXPECT_GRANTED(guest_.dock(visitor, host));
+    run_for(100ms);
+
+    auto update = format_message("update <vessel_id: {} stamp: {}>", host, guest_.get_stamp());
+    *update.mutable_update()->mutable_state() = make_landed_state(100);
+    guest_.get_client().send(update);
+    EXPECT_GRANTED(guest_.detach(visitor));
+    EXPECT_EQ(read_head(visitor).state().motion().z_mm(), 100'000);
+
+    guest_.get_client().send(format_message("dock <visitor_id: {} host_id: {}>", visitor, host));
+    guest_.get_client().send(format_message("rename <vessel_id: {} name: 'a'>", visitor));
+    EXPECT_GRANTED(guest_.detach(visitor));
+  }
+}
+
+TEST_F(DetachTest, FollowsAnotherPlayersAcknowledgedWriteToTheVisitor) {
+  EXPECT_GRANTED(
+      guest_.set_access(ship_, parse_message<v1::AccessPolicy>("piloting <everyone: true>")));
+  for (int round = 0; round < 10; ++round) {
+    EXPECT_GRANTED(friend_.change_definition(ship_, "module"));
+    EXPECT_GRANTED(guest_.detach(ship_));
+    EXPECT_GRANTED(friend_.dock(ship_, station_));
+  }
+}
+
 TEST_F(DetachTest, NeedsOwnershipAndNoWarp) {
   EXPECT_REFUSED(friend_.detach(ship_), PERMISSION_DENIED);
   EXPECT_REFUSED(guest_.detach(VesselId()), INVALID_ARGUMENT);
   EXPECT_REFUSED(guest_.detach(VesselId(1)), NOT_FOUND);
   EXPECT_GRANTED(guest_.warp(10));
   EXPECT_REFUSED(guest_.detach(ship_), WARPING);
+}
+
+using DetachViewTest = SimulatedClusterTest;
+
+// The viewer's gateway holds no replica, and one of its feeds is late in each round.
+TEST_F(DetachViewTest, RemovalOfAHostIsNotShownBeforeTheDetachOfItsVisitor) {
+  options_.data_node_count = 6;
+  options_.gateway_node_count = 1;
+  const auto connect_at = [&](uint64_t player_id, uint32_t node_id) -> BlockingClient& {
+    EXPECT_GRANTED(
+        call_operator("create_accounts <accounts <player_id: {} subspace_id: 0>>", player_id));
+    ClientOptions options = make_client_options({PlayerId(player_id)});
+    options.addresses = {options.addresses.at(node_id - 1)};
+    options.follows_redirects = false;
+    options.focus = make_surface_focus();
+    BlockingClient& player = create_client(std::move(options));
+    EXPECT_GRANTED(player.log_in());
+    return player;
+  };
+  BlockingClient& viewer = connect_at(1, 7);
+  BlockingClient& host_owner = connect_at(2, 1);
+  for (uint32_t round = 0; round < 24; ++round) {
+    BlockingClient& guest = connect_at(3 + round, 1);
+    const VesselId station = host_owner.launch(make_station()).value();
+    const VesselId ship = guest.launch(make_landed_vessel(10)).value();
+    EXPECT_GRANTED(guest.dock(ship, station));
+    run_for(3s);
+    const auto lacks_ship_or_host = [&] {
+      const v1::VesselVersion* shown = viewer.get_view().find_vessel(ship);
+      return shown == nullptr || (shown->attributes().host_id() != 0 &&
+                                  viewer.get_view().find_vessel(station) == nullptr);
+    };
+    ASSERT_FALSE(lacks_ship_or_host());
+
+    simulation_.get_network().partition_one_way({fmt::format("node{}", 1 + round % 6)}, {"node7"});
+    EXPECT_GRANTED(guest.detach(ship));
+    EXPECT_GRANTED(host_owner.remove(station));
+    EXPECT_FALSE(wait_until(lacks_ship_or_host, 300ms)) << "round " << round;
+    simulation_.get_network().heal();
+    EXPECT_FALSE(wait_until(lacks_ship_or_host, 2s)) << "round " << round;
+    EXPECT_EQ(viewer.get_view().find_vessel(station), nullptr);
+  }
 }
 
 }  // namespace

@@ -68,8 +68,8 @@ void check_detach_position(const Run& run, const Version& detach, uint64_t host_
                            Findings& findings) {
   const Outcome* write = detach.write;
   if (write == nullptr || !write->is_acknowledged()) return;
-  Read read{.time = detach.stamp, .received_at = write->acknowledged_at, .barrier = write->sent_at};
-  read.lag_ms = detach.stamp - write->time_when_sent;
+  const Read read{
+      .time = detach.stamp, .received_at = write->acknowledged_at, .barrier = write->sent_at};
   const Location visitor = run.propagator.locate(*detach.motion, detach.state_time, detach.stamp);
   const std::vector<Location> hosts = locate_host(run, host_id, read);
   if (hosts.empty() || visitor.is_ambiguous || visitor.is_crashed) return;

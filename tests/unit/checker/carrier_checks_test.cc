@@ -50,6 +50,24 @@ TEST_P(CarrierTest, OnlyATradeHasAParadoxOfTheCarrier) {
   expect_violations({"true-refusal"}, versions_);
 }
 
+TEST_P(CarrierTest, DetachContinuesFromTheHostsVersionAtItsOwnStamp) {
+  const std::string open_host =
+      fmt::format("access {{ piloting {{ everyone: true }} }} {}", kPorts);
+  versions_[1].attributes = "access { piloting { everyone: true } }";
+  versions_[4].attributes = open_host;
+  log_in(2, 2005);
+  call(2, "take_control { vessel_id: 8 }", "");
+  call(2, make_update(8, 2005, 100), "write { sequence: 3 }");
+  versions_.push_back({8, 3, 2005, 100, "", open_host});
+  send(1, "request_id: 90 detach { visitor_id: 7 }");
+  receive(1,
+          "universe_time: 2010 replies { request_id: 90 write { vessel_id: 7 sequence: 3 stamp: "
+          "2010 } }");
+  versions_.push_back(
+      {7, 3, 2010, is_faulty() ? 0 : 100, "write_kind: WRITE_KIND_DETACH actor_id: 1"});
+  expect_violations({"write-rules"}, versions_);
+}
+
 TEST_P(CarrierTest, VisitorIsListedOnlyUnderTheCarriersBody) {
   call(1, fmt::format("list_vessels {{ body_id: {} }}", is_faulty() ? 5 : 4),
        "vessels { next_after_vessel_id: 7 vessels { time: 2000 status: VESSEL_STATUS_DOCKED " +

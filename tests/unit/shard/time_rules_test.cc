@@ -55,8 +55,9 @@ TEST_F(TimeRulesTest, DetachWithoutAMatchingReadingHasNoEffect) {
   };
   EXPECT_EQ(run_detach(std::nullopt), v1::UNAVAILABLE);
   EXPECT_EQ(run_detach(HostReading{kHome}), v1::UNAVAILABLE);
-  EXPECT_EQ(run_detach(HostReading{kDayAhead, host, motion}), v1::UNAVAILABLE);
-  EXPECT_EQ(run_detach(HostReading{kHome, host, motion}), kAccepted);
+  EXPECT_EQ(run_detach(HostReading{kDayAhead, host, motion, {}, get_time(player)}),
+            v1::UNAVAILABLE);
+  EXPECT_EQ(run_detach(HostReading{kHome, host, motion, {}, get_time(player)}), kAccepted);
 }
 
 TEST_F(TimeRulesTest, DetachOfAnEndedConnectionDelaysNoLaterRequest) {

@@ -1,0 +1,81 @@
+#include "unit/shard/test_universe.h"
+
+namespace subspace {
+namespace {
+
+// Writes that depend on a vessel which they do not name. The player on shard 0 owns a visitor that
+// is docked to a host on shard 1, and pilots both.
+class ThirdVesselTest : public TestUniverse {
+ protected:
+  ThirdVesselTest() {
+    EXPECT_EQ(run_text(player_, "dock < visitor_id: {} host_id: {} >", visitor_, host_), kAccepted);
+    EXPECT_EQ(run_text(player_, "take_control < vessel_id: {} >", host_), kAccepted);
+  }
+
+  // The trade's messages reach the host's shard before the update, which moves the host away.
+  v1::ErrorCode trade_after_unanswered_update() {
+    constexpr std::string_view kOffer = "offer_id: 1 gives < good_id: 1 quantity: 1 >";
+    TestPlayer seller = add_player(2);
+    const VesselId shop = launch(
+        seller,
+        fmt::format("{} cargo < good_id: 1 quantity: 1 > offers < {} >", kOpenAccess, kOffer));
+    v1::Request update = make_update(host_, get_time(player_), 1);
+    update.mutable_update()->mutable_state()->mutable_motion()->set_z_mm(9'000'000);
+    submit(player_, update);
+    const uint64_t call =
+        submit(player_, parse_text("trade < visitor_id: {} host_id: {} offer < {} > lot_count: 1 >",
+                                   visitor_, shop, kOffer));
+    deliver(player_.shard, seller.shard);
+    deliver(seller.shard, host_owner_.shard);
+    deliver_all();
+    return get_code(call);
+  }
+
+  // Lets 50 ms pass between the read of the host and the decision.
+  v1::Reply detach_with_reading(std::optional<UniverseTime> read_time) {
+    const uint64_t call = submit(player_, parse_text("detach < visitor_id: {} >", visitor_));
+    advance_time(50ms);
+    apply(player_.shard,
+          HostReadingCommand{{player_.id, player_.client_id, player_.last_request_id},
+                             {kHome, host_, find_head(host_)->motion, {}, read_time}});
+    deliver_all();
+    return replies_.at(call);
+  }
+
+  TestPlayer player_ = add_player(0);
+  TestPlayer host_owner_ = add_player(1);
+  VesselId host_ = launch_unpiloted(host_owner_, fmt::format("{} port_count: 1", kOpenAccess));
+  VesselId visitor_ = launch(player_);
+};
+
+TEST_F(ThirdVesselTest, TradeDoesNotOvertakeAnUpdateOfTheCarrier) {
+  EXPECT_EQ(trade_after_unanswered_update(), v1::OUT_OF_RANGE);
+}
+
+TEST_F(ThirdVesselTest, TradeOfVersion2OvertakesAnUpdateOfTheCarrier) {
+  command_version_ = 2;
+  EXPECT_EQ(trade_after_unanswered_update(), kAccepted);
+}
+
+TEST_F(ThirdVesselTest, DetachIsStampedAtItsReadingOrRefused) {
+  const UniverseTime dock_stamp = get_time(player_);
+  EXPECT_EQ(detach_with_reading(dock_stamp - 1ms).error().code(), v1::UNAVAILABLE);
+  EXPECT_EQ(detach_with_reading(dock_stamp + 1h).error().code(), v1::UNAVAILABLE);
+  EXPECT_EQ(detach_with_reading(std::nullopt).error().code(), v1::UNAVAILABLE);
+  advance_time(1min);
+  EXPECT_EQ(detach_with_reading(dock_stamp).error().code(), v1::UNAVAILABLE);
+  const UniverseTime read_time = get_time(player_);
+  EXPECT_EQ(detach_with_reading(read_time).write().stamp(), read_time.value);
+}
+
+TEST_F(ThirdVesselTest, DetachOfVersion2IsStampedAtItsDecision) {
+  command_version_ = 2;
+  const UniverseTime read_time = get_time(player_);
+  EXPECT_EQ(detach_with_reading(read_time).write().stamp(), (read_time + 50ms).value);
+  const ClusterTime pair_time = find_head(host_)->pair_time;
+  EXPECT_EQ(run_text(host_owner_, "set_offers < vessel_id: {} >", host_), kAccepted);
+  EXPECT_EQ(find_head(host_)->pair_time, pair_time);
+}
+
+}  // namespace
+}  // namespace subspace
