@@ -53,7 +53,7 @@ void JoinedChannels::join_channel(const v1::JoinChannel& request, ReplyCallback 
   access_.read_page(read, std::move(on_read));
 }
 
-void JoinedChannels::leave_forbidden_channels() {
+void JoinedChannels::update_access() {
   for (const auto& [key, cursor] : cursors_) cursor->update_access();
 }
 

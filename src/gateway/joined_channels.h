@@ -23,7 +23,7 @@ class JoinedChannels {
   void leave_channel(const v1::Channel& channel) { cursors_.erase(make_channel_key(channel)); }
   // Call it when the player's groups change. A group's channel stays joined after the player's
   // removal, and its delivery continues if they are added again.
-  void leave_forbidden_channels();
+  void update_access();
 
   void prefetch_output() const;
   void append_fields(std::string& frame);

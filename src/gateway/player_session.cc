@@ -15,8 +15,6 @@
 namespace subspace {
 namespace {
 
-// A channel stays in the memory of three replicas for ever, so it costs more than its bytes.
-constexpr size_t kNewChannelBytes = size_t{64} << 10;
 constexpr size_t kMinCrowdSceneSize = 400;
 
 // Whether the request stores a definition, attributes of the client's choice, or text.

@@ -57,7 +57,7 @@ class PlayerSession final : public Session, private PlayerListener, private View
   void on_update_reply(const v1::Reply& reply, Duration wait) override;
   void prefetch_reply_state() const override { prefetch_object(&connection_); }
   void on_clock_changed() override;
-  void on_groups_changed() override { channels_.leave_forbidden_channels(); }
+  void on_groups_changed() override { channels_.update_access(); }
 
   const Clock& get_clock() const override { return link_->get_clock(); }
   ClusterTime get_log_time() const override { return link_->get_log_time(); }

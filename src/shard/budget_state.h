@@ -21,6 +21,9 @@ inline constexpr std::array<Milliseconds, kBudgetKindCount> kBudgetBursts = {1h,
 // login adds as much to the CPU budget, which bounds what reconnecting can gain.
 inline constexpr Milliseconds kMaxUnreportedDebt = 250ms;
 
+// A channel stays in the memory of three replicas for ever, so it costs more than its bytes.
+inline constexpr size_t kNewChannelBytes = size_t{64} << 10;
+
 // By BudgetKind: when the bucket is full again.
 using BudgetState = std::array<ClusterTime, kBudgetKindCount>;
 

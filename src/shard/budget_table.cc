@@ -7,7 +7,6 @@ namespace {
 
 // Logins that a client abandons must not lock its account out for long.
 constexpr Milliseconds kMaxLoginOverdraft = 2s;
-constexpr size_t kNewChannelBytes = size_t{64} << 10;
 
 }  // namespace
 

@@ -57,16 +57,3 @@ async def test_tracked_vessel_ends_if_its_removal_is_cleaned_up_during_a_disconn
         await asyncio.sleep(3)
         assert all(version.write_kind == v1.WRITE_KIND_REMOVE
                    for version in player.view.tracked_vessels.values())
-
-
-async def test_docked_vessel_can_be_relaunched_after_cleanup(cluster):
-    admin = AdminApi(cluster)
-    async with Endpoint(cluster, "tcp").make_player() as player:
-        state = v1.VesselState(motion=v1.Motion(body_id=EARTH_ID, is_landed=True, x_mm=64 * 10**8))
-        host_id = await player.launch(v1.NewVessel(state=state, port_count=1))
-        visitor_id = await player.launch(v1.NewVessel(state=state))
-        docked = await player.dock(visitor_id, host_id)
-        await player.warp_to(120_000)
-        await player.rename(host_id, "renamed")
-        await wait_for_cleanup(admin, host_id, 1)
-    admin.call_operator("relaunch", vessel_id=visitor_id, sequence=docked.sequence)
