@@ -86,6 +86,25 @@ TEST_F(DegradationTest, DegradedViewStillDeliversNearUpdatesAndEventsPromptly) {
     EXPECT_EQ(member->view.at(pilots[index]), find_version(pilots[index])) << index;
 }
 
+// The longest interval between outputs is 800 ms, and the delivery takes up to 200.
+TEST_F(DegradationTest, NearUpdatesAndEventsLagAtMostASecondWhileTheOverloadLasts) {
+  run_traffic(5s, 100ms);
+  for (int count = 0; count < 12; ++count) {
+    apply_thrust(pilots[5], 1);
+    write_pair(v1::WRITE_KIND_TRADE, pilots[30], pilots[31], 10ms);
+    simulation.run_for(20ms);
+    const std::array written{find_version(pilots[5]), find_version(pilots[30]),
+                             find_version(pilots[31])};
+    for (int step = 0; step < 49; ++step) {
+      for (int task = 0; task < 10; ++task) views->report_frame_lateness(100ms);
+      simulation.run_for(20ms);
+    }
+    ASSERT_EQ(member->last_update.degradation().near_set_size(), 8);
+    for (const VersionPtr& version : written) EXPECT_EQ(member->view.at(version->vessel), version);
+    run_traffic(200ms, 100ms);
+  }
+}
+
 TEST_F(DegradationTest, RepliesOnASaturatedGatewayCarryNoOutputOfADegradedView) {
   run_traffic(5s, 100ms);
   std::set<uint64_t> sequences;
