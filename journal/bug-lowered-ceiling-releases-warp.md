@@ -12,3 +12,6 @@ player then. What was granted is not shortened. Searching from the player's curr
 may come after the new ceiling; searching from the warp's start would end it for a ceiling that was set behind the player.
 
 **Tests.** `EventTest.LoweredCeilingDoesNotReleaseAnOpenEndedWarp`, with its version 2 twin and `CeilingBehindAWarpingPlayerDoesNotEndTheWarp`.
+
+**A gap**, found by an independent test of this fix: setting the same ceiling again renewed its time, which released a warp that had passed it meanwhile. A ceiling
+that moves back by at most a minute now keeps its time (`SettingACeilingAgainDoesNotReleaseAWarpThatHasPassedIt`).

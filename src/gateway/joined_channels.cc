@@ -21,7 +21,10 @@ void JoinedChannels::join_channel(const v1::JoinChannel& request, ReplyCallback 
   }
   const std::string key = make_channel_key(request.channel());
   const size_t limit = context_.settings.max_joined_channels();
-  const auto counts_toward_limit = [](const auto& entry) { return !entry.second->is_suspended(); };
+  const auto counts_toward_limit = [this](const auto& entry) {
+    return !entry.second->is_suspended() &&
+           !access_.check_cached_access(entry.second->get_channel());
+  };
   if (!cursors_.contains(key) && cursors_.size() >= limit &&
       std::cmp_greater_equal(std::ranges::count_if(cursors_, counts_toward_limit), limit)) {
     return on_reply(make_error_reply(make_error(

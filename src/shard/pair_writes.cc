@@ -92,8 +92,16 @@ void PairWrites::read_carrier(CarrierQuery query) {
 
 Decision PairWrites::make_decision(const DecisionRequest& message, const VesselSnapshot& host,
                                    bool lacks_carrier) {
+  const Intent* intent = has_intent(host.id) ? intents_.find(host.id) : nullptr;
+  const auto is_from_actor = [&](const VesselRequest& held) {
+    return held.actor.player == message.write.actor.player;
+  };
+  // An intent that awaits the owner's clock has decided nothing, and a pilot renews it at once.
+  const bool can_pass_intent =
+      intent == nullptr || (context_.rules_version >= 3 && intent->address.ticket == 0 &&
+                            std::ranges::none_of(intent->held_requests, is_from_actor));
   // Waiting for the host's own write could close a cycle of intents.
-  if (lacks_carrier || (has_intent(host.id) && !message.visitor_refusal)) {
+  if (lacks_carrier || (!can_pass_intent && !message.visitor_refusal)) {
     SUBSPACE_COUNT_PATH("pair_write_retried");
     return {message.visitor.id};
   }

@@ -229,5 +229,12 @@ TEST_F(ChatDeliveryTest, BacklogsOfManyChannelsStayWithinTheFrameLimit) {
   EXPECT_EQ(count_messages(), kMessageCount);
 }
 
+TEST_F(ChatDeliveryTest, RefusedGroupJoinDoesNotCountTowardTheChannelLimit) {
+  options_.settings.set_max_joined_channels(1);
+  BlockingClient& player = create_player(1);
+  player.get_client().send(format_message("join_channel <channel <group_id: 1>>"));
+  EXPECT_GRANTED(player.join_channel(format_message<v1::Channel>("name: 'all'")));
+}
+
 }  // namespace
 }  // namespace subspace

@@ -161,5 +161,30 @@ TEST_P(ControlTest, LeadLimitCountsFromAClockThatHasStopped) {
   EXPECT_EQ(run_text(guest, "change_definition < vessel_id: {} >", old_vessel), v1::TOO_FAR_AHEAD);
 }
 
+using OwnerClockReadTest = TestUniverse;
+
+TEST_F(OwnerClockReadTest, DockIsDecidedWhileAnUpdateOfTheHostAwaitsTheOwnersClock) {
+  TestPlayer pilot = add_player(0);
+  TestPlayer guest = add_player(0);
+  const TestPlayer owner = add_player(1);
+  const VesselId host = launch_unpiloted(
+      pilot,
+      "port_count: 1 access < piloting < everyone: true > docking < everyone: true > "
+      "lead_limit_ms: 0 >");
+  const VesselId visitor = launch(guest);
+  ASSERT_EQ(
+      run_text(pilot, "transfer_ownership < vessel_id: {} new_owner_id: {} >", host, owner.id),
+      kAccepted);
+  ASSERT_EQ(run_text(pilot, "take_control < vessel_id: {} >", host), kAccepted);
+  advance_time(1s);
+  submit(pilot, parse_text("update < vessel_id: {} stamp: {} update_number: {} {} >", host,
+                           get_time(pilot), ++pilot.last_update_number, kLandedState));
+  const uint64_t dock =
+      submit(guest, parse_text("dock < visitor_id: {} host_id: {} >", visitor, host));
+  // No time passes, so an attempt that was sent back would not be repeated.
+  deliver_all();
+  EXPECT_EQ(get_code(dock), kAccepted);
+}
+
 }  // namespace
 }  // namespace subspace

@@ -68,6 +68,16 @@ TEST_F(EventTest, Version2ExtendsAWarpPastALoweredCeiling) {
   EXPECT_TRUE(lower_ceiling_during_warp());
 }
 
+TEST_F(EventTest, SettingACeilingAgainDoesNotReleaseAWarpThatHasPassedIt) {
+  TestPlayer player = add_player(0);
+  ASSERT_EQ(run_text(player, "warp < rate: 100000 >"), kAccepted);
+  apply(player.shard, make_ceiling_command(1, 2));
+  keep_warping(player, 3);
+  apply(player.shard, make_ceiling_command(2, 2));
+  keep_warping(player, 20);
+  EXPECT_FALSE(get_account(player).clock.is_warping(now_));
+}
+
 TEST_F(EventTest, CeilingBehindAWarpingPlayerDoesNotEndTheWarp) {
   TestPlayer player = add_player(0);
   ASSERT_EQ(run_text(player, "warp < rate: 100000 >"), kAccepted);
