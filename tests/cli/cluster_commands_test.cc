@@ -136,7 +136,9 @@ TEST_F(Cli, RecoverNeedsConfirmation) {
         get_cluster_status(cluster->get_directory().make_admin_client(NodeId(1))));
     return status.nodes(1).has_report() ? Status() : absl::UnavailableError("no link");
   }));
-  EXPECT_THAT(run_on(*cluster, {"cluster", "status"}).value(), HasSubstr("cluster recover 3"));
+  EXPECT_THAT(run_on(*cluster, {"cluster", "status"}).value(),
+              testing::AllOf(HasSubstr("waiting for these nodes: 3."),
+                             testing::Not(HasSubstr("empty data"))));
   EXPECT_THAT(run_on(*cluster, {"cluster", "recover", "3"}).status(),
               FailsWith("--accept-data-loss"));
   SUBSPACE_ASSERT_OK(run_on(*cluster, {"cluster", "recover", "3", "--accept-data-loss"}).status());
