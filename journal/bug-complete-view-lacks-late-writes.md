@@ -38,3 +38,36 @@ in slices of 4 ms.
 
 A gateway that ignores lagging feeds had survived 230 seeds. Every fault that delayed a feed for 5 s also stopped the player's time, or
 moved the feed. `subspace-simulate --starve` delays one scheduling class while replication stays prompt, as saturation does.
+With it, the checker catches `ignore_lagging_feeds` at seed 34. Seeds 1 to 400 pass without that bug.
+
+## A mistake in the first fix
+
+If the last active vessel left its batch early, the matcher stopped with a deferral on record. The settled time then stood still, and all
+views stayed incomplete until the next write. `--starve` found it in one of 300 seeds, and an independent test of views found it too. An idle
+matcher now forgets its deferrals (`ViewLagTest.ViewStaysCompleteAfterTheLastActiveVesselIsRemoved`).
+
+## Measurements
+
+All ran on one 32-core machine whose host withheld up to 7 cores, one run each. The saturated command is
+`combined --nodes 16 --server-cpus 0-11 --bot-cpus 14-31 --node-config client.overload_utilization=1`.
+
+Without the 1 s limit, a cycle of the matcher took up to 41, 18, 19 and 17 s on its four data nodes, instead of 0.64. So the matcher alone explains the violations.
+
+| run | build | violations | views scanned between landings | incomplete view time |
+|---|---|---|---|---|
+| saturated, seeds 1, 2 and 3 | first fix | 0, 0, 0 | 3,136; 5,405; 51 | 73%, 69%, 99.8% |
+| saturated, seed 2 | 303b1f4 | 0 | 333 | 94% |
+| the same | fix | 0 | 399 | 94% |
+| the same at scale 0.4, 8 nodes on 5 cores, side by side | 303b1f4; fix | 0; 0 | 6,904; 6,996 | 61%; 59% |
+| the same at scale 0.3, on 4 cores | 303b1f4; fix | 0; 0 | 12,700; 11,382 | 39%; 45% |
+| `steady --scale 0.3 --nodes 8`, side by side | 303b1f4; fix | 0; 0 | | 0.0057%; 0.0057% |
+
+**The saturated runs are weak evidence.** This machine was slower than the one that showed the bug, most views were never complete, and
+303b1f4 had no violation on it either. The evidence is the measured cycle, the unit tests, and the starved data node, whose longest lag fell from 3.3 s to 1.0 s.
+No saturated run of either build recovered before its end: views waited up to 242 s, and writes up to 47 s.
+
+## Cost
+
+`steady` took 5.12 cores instead of 5.09. A landing now waits while a feed's settled time is over 2 s old.
+In three side-by-side runs of `crowd_overload`, 2.7, 7.0 and 4.9% of the view time was incomplete, against 5.0, 5.0 and 4.3% with 303b1f4.
+An earlier run had 15% while the host withheld over 5 cores, and a separate one of 303b1f4 had 0.2% while it withheld 0 to 4.

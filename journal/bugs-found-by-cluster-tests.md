@@ -75,11 +75,10 @@ A sanitized program aborted at start-up with libfaketime preloaded. The likely c
 allocator reads the clock while libfaketime is initializing: `allocator_release_to_os_interval_ms=-1`
 removes that read, and the abort with it.
 
-## Open: complete views lacked a vessel on a saturated cluster
+## Complete views lacked a vessel on a saturated cluster
 
 **Symptom.** One checked run of `combined` at full size (seed 1, 4 data and 12 gateway-only nodes, a slow 32-core machine) had 7
 violations of `complete-view`. Each view was uncut, held 11 to 223 vessels, and lacked one vessel 0.8 to 17 km away. All were received
 within 16 s of each other, 5.3 to 8.4 s after the time that they should have reflected. The servers were saturated for the second half of the run.
 
-**Not traced;** the record was not kept. By reading, a feed names a scene as lagging only for writes that await credit. Nothing reports a
-late matcher, and we have not checked the contacts that await a read or the replay of a resumed feed. The simulator's crowds have not shown it.
+It has since been [traced and fixed](bug-complete-view-lacks-late-writes.md).

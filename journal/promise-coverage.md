@@ -34,7 +34,7 @@ a complete view in it must reflect what was acknowledged well before that time.
 | The first moment at which any client was told that time | Tighter, but wrong if every client's frames are delayed while an acknowledgement is not. Not built. |
 
 The planted bug `freeze_cut_view` is now caught in a seed with faults. Another, a gateway that ignores lagging feeds, **survived 230
-seeds**. Probably a feed moves, or the player's own time stalls too, before 5 s have passed. It is not among the planted bugs.
+seeds**. Probably a feed moves, or the player's own time stalls too, before 5 s have passed. It [is now caught](bug-complete-view-lacks-late-writes.md#the-planted-bug) with `--starve`.
 
 The check for a missing landing had one false alarm, in a connection's last frame, which has no view. It then found a real one, a fast warp
 of 8 ms without a landing. Records of the released server in collapse pass the new checks. Reading found one error: the protocol gave `DiscardCargo` to the trading
