@@ -18,3 +18,5 @@ Continuing from the nearest local keyframe was rejected: it can be kilometres of
 **Cost.** The burns of hosts, and one keyframe per unfinished burn, take space on three replicas. Not measured.
 
 **Tests.** `StoreOutageTest`.
+
+The script that first showed it now stops in its set-up: it waits for the host's burn to move to the store, which no longer happens.

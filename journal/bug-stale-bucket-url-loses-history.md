@@ -10,7 +10,10 @@ bucket and the replicas dropped their copies, so retiring the old bucket lost 7 
 **Fix.** A registration is named after the node's id and boot id, and a node uploads only while its bucket has the registration of each data node's newest
 process that it has linked with. A copy cannot hold those. Comparing the nodes' urls was rejected, because one bucket can have several, and one url several buckets.
 
-**Cost.** Uploads pause for up to about 20 s after a data node restarts. A node that restarts while another is down uploads again once that one has returned,
+An independent test of this fix found that purges and audits still rewrote segments into the old bucket, which lost 9 of 12 messages. Every upload now
+waits for the registrations.
+
+**Cost.** While a data node cannot reach the bucket, redacted text is not purged from it. Uploads pause for up to about 20 s after a data node restarts. A node that restarts while another is down uploads again once that one has returned,
 or its replicas have been rebuilt.
 
-**Test.** `BucketTest.NothingMovesWhileANodeUsesACopyOfTheBucket`.
+**Tests.** `BucketTest.NothingMovesWhileANodeUsesACopyOfTheBucket` and `NoSegmentIsRewrittenWhileANodeUsesACopyOfTheBucket`.

@@ -427,3 +427,15 @@ wait for lack of CPU, and bystanders paid for it, so the spacing stays.
 |---|---|---|---|
 | `crowd_overload` | 246, 279 | 160, 172 | 88, 125 |
 | `crowd_one_subspace` | 213, 121 | 344, 336 | 52, 541 |
+
+## Review of the changes since 303b1f4
+
+A reader who wrote none of them compared the changes up to b094ef8 with their predecessors, and ran nothing. No assertion, bound or timeout was weakened, and the three
+changes of the checker are stricter. It noted that the planted bug `ignore_lagging_feeds` removes three checks at once, that the expected failures are not strict, and that
+`CorruptBlockOfSeveralShardsCostsAtMostOneExit` did not assert any damage, which it now does.
+
+| change | why |
+|---|---|
+| `DataDirectoryTest` sets `sole_start_delay_s` to 0. | The option is new, and 0 is the former behavior. |
+| `FormatTest` and `ShardLinkTest` use versions 3 and 4 for 2 and 3. | The current version rose. |
+| `Cli.RecoverNeedsConfirmation` expects `status` to name the awaited node, and no longer to advise `recover`. | That advice was part of a bug. This change came after the review, and has had none. |

@@ -153,6 +153,8 @@ void SegmentUploader::upload_segment(std::optional<SegmentUpload> upload) {
     finish_step(upload.has_more);
   };
   if (upload->content->empty()) return on_verified(absl::OkStatus());
+  // A rewrite makes this node's bucket the only one with the segment, as a move does.
+  if (!context_.tier.can_upload()) return finish_step(/*repeats=*/false);
   context_.tier.get_bucket().put_verified_object(
       make_segment_name(context_.shard.get_id(), upload->change.segment), upload->content,
       scope_.guard(on_verified));

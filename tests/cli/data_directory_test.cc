@@ -87,13 +87,16 @@ TEST_F(DataDirectoryTest, PeersReplaceAStoreThatLacksAFile) {
 TEST_F(DataDirectoryTest, CorruptBlockOfSeveralShardsCostsAtMostOneExit) {
   start_cluster(3);
   cluster->stop_node(kNode);
+  int damaged_count = 0;
   for (const auto& entry : std::filesystem::directory_iterator(get_data_path("store"))) {
     // The properties of a table file end the key rocksdb.column.family.name with the table's name.
     if (entry.path().extension() != ".sst" ||
         !absl::StrContains(read_text_file(entry).value(), "namestate"))
       continue;
     flip_bit("store" / entry.path().filename());
+    ++damaged_count;
   }
+  ASSERT_GT(damaged_count, 0);
   if (!cluster->start().ok()) {
     EXPECT_TRUE(std::filesystem::exists(get_data_path("store/CORRUPT")));
     cluster->kill_node(kNode);

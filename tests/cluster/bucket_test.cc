@@ -30,18 +30,23 @@ class BucketTest : protected SecondBucket, public SimulatedClusterTest {
     channel.set_name(name);
     EXPECT_GRANTED(player.send_chat(channel, "text"));
   }
+
+  void change_bucket_except_on_last_node() {
+    copied_bucket = get_cluster().get_bucket();
+    const std::vector<NodeId> nodes = get_cluster().list_nodes();
+    for (const NodeId node : nodes) {
+      if (node != nodes.back()) get_cluster().set_bucket(node, copied_bucket);
+      SUBSPACE_ASSERT_OK(get_cluster().restart_node(node));
+      SUBSPACE_ASSERT_OK(get_cluster().wait_until_ready());
+    }
+  }
 };
 
 TEST_F(BucketTest, NothingMovesWhileANodeUsesACopyOfTheBucket) {
   BlockingClient& player = create_player(1);
   run_for(10s);
-  copied_bucket = get_cluster().get_bucket();
   const std::vector<NodeId> nodes = get_cluster().list_nodes();
-  for (const NodeId node : nodes) {
-    if (node != nodes.back()) get_cluster().set_bucket(node, copied_bucket);
-    SUBSPACE_ASSERT_OK(get_cluster().restart_node(node));
-    SUBSPACE_ASSERT_OK(get_cluster().wait_until_ready());
-  }
+  change_bucket_except_on_last_node();
   for (int index = 0; index < 20; ++index) send_chat(player, std::to_string(index));
   run_for(30s);
   EXPECT_EQ(count_objects(get_cluster().get_bucket(), "/shard-"), 0);
@@ -52,6 +57,31 @@ TEST_F(BucketTest, NothingMovesWhileANodeUsesACopyOfTheBucket) {
   run_for(30s);
   EXPECT_GT(count_objects(copied_bucket, "/shard-"), 0);
   EXPECT_EQ(count_objects(copied_bucket, "/nodes/"), nodes.size());
+}
+
+TEST_F(BucketTest, NoSegmentIsRewrittenWhileANodeUsesACopyOfTheBucket) {
+  BlockingClient& player = create_player(1);
+  for (int index = 0; index < 5; ++index) send_chat(player, "all");
+  run_for(10s);
+  change_bucket_except_on_last_node();
+  const auto list_segments = [](const SimulatedBucket& bucket) {
+    auto segments = bucket.objects;
+    std::erase_if(segments, [](const auto& object) {
+      return object.first.find("/shard-") == std::string::npos;
+    });
+    return segments;
+  };
+  const auto original_segments = list_segments(copied_bucket);
+  ASSERT_FALSE(original_segments.empty());
+  EXPECT_GRANTED(call_operator("redact_chat <channel <name: 'all'> sequence: 3>"));
+  run_for(30s);
+  EXPECT_TRUE(list_segments(get_cluster().get_bucket()) == original_segments);
+  EXPECT_TRUE(list_segments(copied_bucket) == original_segments);
+
+  get_cluster().set_bucket(get_cluster().list_nodes().back(), copied_bucket);
+  SUBSPACE_ASSERT_OK(get_cluster().restart_node(get_cluster().list_nodes().back()));
+  run_for(30s);
+  EXPECT_FALSE(list_segments(copied_bucket) == original_segments);
 }
 
 TEST_F(BucketTest, RestoredClusterWithAnEmptiedSegmentCanBeBackedUp) {
