@@ -24,6 +24,11 @@ bool ColdRunExpander::add_version(const VersionPtr& version) {
 
 Status ColdRunExpander::expand_stub(const VersionPtr& stub, const Version& successor) {
   const VersionQuery& query = collector_.get_query();
+  // The run has no event, but may supersede the one before it.
+  if (query.events_only && stub->stamp <= query.interval.start &&
+      stub->sequence > query.after_sequence) {
+    collector_.discard_versions();
+  }
   if (query.events_only || can_start_at(query, {successor.stamp, successor.sequence})) return {};
   if (stub->sequence > query.after_sequence && !collector_.has_room_at(stub->stamp)) {
     collector_.end_range(stub->stamp);

@@ -224,6 +224,8 @@ TEST_P(TieredHistoryTest, ReadsAreUnchangedAndCleanupLeavesNothing) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, TieredHistoryTest, testing::Range<uint64_t>(0, 12));
+// With GCC, it reads only events, from a time inside a moved run.
+INSTANTIATE_TEST_SUITE_P(EventsOnlySeed, TieredHistoryTest, testing::Values(48));
 
 using ThinnedTieredHistoryTest = TieredHistoryTest;
 INSTANTIATE_TEST_SUITE_P(Seeds, ThinnedTieredHistoryTest, testing::Values(4));
