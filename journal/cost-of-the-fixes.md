@@ -1,0 +1,14 @@
+# What the fixes since 303b1f4 cost together
+
+`faults --scale 0.05` ran with both builds at the same time on a 32-core machine, on eight cores each, once for each of seeds 84,110 and 84,111. A seed does not fix
+which node a fault hits, so the gaps of single faults are not comparable.
+
+| | 303b1f4 | dd5611b |
+|---|---|---|
+| server CPU per update, µs | 229, 235 | 232, 239 |
+| peak memory, MiB | 1,073, 1,105 | 1,183, 1,155 |
+| `update_ack` p50, ms | 9.5, 9.7 | 9.7, 10.0 |
+| incomplete view time outside faults | 0.0023%, 0.0025% | 0.0093%, 0.0029% |
+| write gap after a restart of all nodes, s | 6.8, 6.3 | 7.3, 6.7 |
+
+Neither had a violation. Each bug's own file names the costs that this workload does not exercise.
