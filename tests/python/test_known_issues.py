@@ -57,3 +57,20 @@ async def test_tracked_vessel_ends_if_its_removal_is_cleaned_up_during_a_disconn
         await asyncio.sleep(3)
         assert all(version.write_kind == v1.WRITE_KIND_REMOVE
                    for version in player.view.tracked_vessels.values())
+
+
+def test_vessel_above_a_lowered_goods_limit_can_get_more_of_a_good_that_it_has(cluster):
+    admin = AdminApi(cluster)
+    cargo = [{"good_id": good_id, "quantity": 1} for good_id in (1, 2, 3)]
+    [vessel_id] = admin.call_operator(
+        "create_vessels", vessels=[make_imported_vessel(cargo=cargo)])["vessel_ids"]
+    admin.run_command("settings", "set", "max_goods_per_vessel=2")
+    admin.call_operator("grant_goods", vessel_id=vessel_id, goods=cargo[:1])
+
+
+async def test_concurrent_changes_of_different_allowances_all_last(cluster):
+    admin = AdminApi(cluster)
+    await asyncio.gather(*(
+        asyncio.to_thread(admin.run_command, "settings", "set", f"good_allowances.{good_id}=5")
+        for good_id in range(1, 9)))
+    assert len(admin.fetch_json("/v1/cluster/topology")["settings"]["good_allowances"]) == 8
