@@ -16,5 +16,4 @@ would also have repaired earlier splits, at up to 1,000 events a message; settin
 
 **Tests.** `EventTest` in `tests/unit/shard/event_test.cc`, which also shows the old outcome under version 2.
 
-**Still open**, found by an independent test of this fix: if shard 0 applied a change under version 2 and the cluster died before the others did, its retry after the upgrade
-never completes, because no message was sent. Setting the event again repairs it.
+This fix broke [a change that was in flight at the upgrade](bug-event-in-flight-at-upgrade.md).

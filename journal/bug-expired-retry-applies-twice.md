@@ -15,7 +15,7 @@ from rules version 3. Outcomes that expire in one entry are sorted first, becaus
 **What remains.** A client that is forgotten looks exactly like a new one, so bounded memory cannot do better. A player's
 client gets there only if it breaks the protocol twice: it omits `previous_login_id`, and retries after half of the retention.
 An HTTP `Idempotency-Key` is promised for `request_retention_ms` only, and is free for reuse afterwards. Its ids are hashes, which are not
-recorded, or they would evict the clients that count. `ChangeSettings` is decided by the metadata group, which this fix does not cover.
+recorded, or they would evict the clients that count. `ChangeSettings` is decided by the metadata group, which has [its own fix](bug-expired-settings-retry-applies-twice.md).
 
 **Cost.** 24 bytes of memory for each former client, so at most 1.5 kB a player. An operator's expired retry gets its
 `OUTCOME_UNKNOWN` only after `request_timeout_ms`, because the gateway asks the shard again until then.

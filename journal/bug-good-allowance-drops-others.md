@@ -8,6 +8,6 @@
 
 **Fix.** The command adds the other goods of the current table, unless a file or an assignment gives a whole one. The request is unchanged.
 
-**Cost.** One more read. Two operators who change the table at the same moment can still overwrite each other.
+**Cost.** One more read, and a race between two operators, which [a later fix](bug-concurrent-allowances-lose-change.md) removed.
 
 **Test.** `test_assignment_to_one_good_keeps_the_others`.

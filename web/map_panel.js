@@ -59,12 +59,8 @@ export class MapPanel {
       output.value = `${formatCount(vessels.length)} vessels${suffix}`;
     };
     const request = { body_id: body.body_id, time };
-    const showResult = async (suffix) => {
-      const cleanupNote = await this.#api.describeCleanup(time);
-      if (generation === this.#generation) showProgress(cleanupNote ? ` or more; ${cleanupNote}` : suffix);
-    };
     for (let pageCount = 0; pageCount < MAX_PAGES && vessels.length < MAX_VESSELS; ++pageCount) {
-      showProgress(" so far");
+      if (pageCount > 0) showProgress(" so far");
       const page = await this.#api.sendRequest("map", request);
       if (generation !== this.#generation) return;
       this.#hasLoaded = true;
@@ -72,9 +68,9 @@ export class MapPanel {
         const [x, y, z] = page.positions_km.slice(3 * index, 3 * index + 3);
         vessels.push({ id, kind: page.kinds[index], x, y, z });
       });
-      if (page.next_after_vessel_id === "0") return showResult("");
+      if (page.next_after_vessel_id === "0") return showProgress("");
       request.after_vessel_id = page.next_after_vessel_id;
     }
-    return showResult(`, a sample of about ${formatCount(100 * request.after_vessel_id / 2 ** 64)}%`);
+    return showProgress(`, a sample of about ${formatCount(100 * request.after_vessel_id / 2 ** 64)}%`);
   }
 }

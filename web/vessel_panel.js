@@ -109,7 +109,7 @@ export class VesselPanel {
     try {
       return (await this.#api.sendRequest("operator/get_vessel", { vessel_id: vesselId, time })).vessels.vessels[0];
     } catch (error) {
-      if (error.cause === "NOT_FOUND") return undefined;
+      if (["NOT_FOUND", "TARGET_IN_PAST"].includes(error.cause)) return undefined;
       throw error;
     }
   }

@@ -48,17 +48,10 @@ Status show_settings(const AdminSession& session) {
 
 Status set_settings(const AdminSession& session) {
   v1::OperatorRequest request;
-  SUBSPACE_ASSIGN_OR_RETURN(*request.mutable_change_settings()->mutable_settings(),
-                            session.settings.parse_settings());
+  SUBSPACE_ASSIGN_OR_RETURN(*request.mutable_change_settings(), session.settings.parse_change());
   if (request.change_settings().settings().ByteSizeLong() == 0) {
     return absl::InvalidArgumentError(
         "pass at least one key=value, or --file; `settings reset` empties a table");
-  }
-  v1::Settings& settings = *request.mutable_change_settings()->mutable_settings();
-  if (!settings.good_allowances().empty()) {
-    SUBSPACE_ASSIGN_OR_RETURN(const v1::OperatorResult current,
-                              session.send_request(make_read_request()));
-    SUBSPACE_RETURN_IF_ERROR(session.settings.keep_other_allowances(current.settings(), settings));
   }
   return session.run_request(request);
 }

@@ -118,29 +118,23 @@ StatusOr<v1::Settings> SettingsArguments::load_settings() const {
   return settings;
 }
 
-Status SettingsArguments::keep_other_allowances(const v1::Settings& current,
-                                                v1::Settings& settings) const {
-  if (settings.good_allowances().empty()) return absl::OkStatus();
+StatusOr<v1::ChangeSettings> SettingsArguments::parse_change() const {
+  v1::ChangeSettings change;
+  SUBSPACE_ASSIGN_OR_RETURN(*change.mutable_settings(), parse_settings());
+  if (change.settings().good_allowances().empty()) return change;
   SettingsArguments other_arguments = *this;
   std::erase_if(other_arguments.overrides,
                 [](const std::string& entry) { return entry.starts_with("good_allowances."); });
   SUBSPACE_ASSIGN_OR_RETURN(const v1::Settings other_settings, other_arguments.parse_settings());
-  if (!other_settings.good_allowances().empty()) return absl::OkStatus();
-  for (const v1::GoodAllowance& allowance : current.good_allowances()) {
-    if (std::ranges::count(settings.good_allowances(), allowance.good_id(),
-                           &v1::GoodAllowance::good_id) == 0) {
-      *settings.add_good_allowances() = allowance;
-    }
-  }
-  return absl::OkStatus();
+  change.set_keeps_other_allowances(other_settings.good_allowances().empty());
+  return change;
 }
 
 StatusOr<v1::Settings> SettingsArguments::load_restored_settings(
     const std::string& backup_directory) const {
   SUBSPACE_ASSIGN_OR_RETURN(const auto manifest, read_backup_manifest(backup_directory));
-  SUBSPACE_ASSIGN_OR_RETURN(v1::Settings requested, parse_settings());
-  SUBSPACE_RETURN_IF_ERROR(keep_other_allowances(manifest.settings(), requested));
-  return merge_restored_settings(manifest.settings(), requested);
+  SUBSPACE_ASSIGN_OR_RETURN(const v1::ChangeSettings change, parse_change());
+  return merge_settings(manifest.settings(), change);
 }
 
 }  // namespace subspace

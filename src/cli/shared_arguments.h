@@ -5,7 +5,7 @@
 
 #include "cli/command_line.h"
 #include "deployment/admin_client.h"
-#include "subspace/v1/settings.pb.h"
+#include "subspace/v1/operator.pb.h"
 
 namespace subspace {
 
@@ -41,9 +41,8 @@ struct SettingsArguments {
   StatusOr<v1::Settings> parse_settings() const;
   // Also checks that a universe can have them, with defaults for the others.
   StatusOr<v1::Settings> load_settings() const;
-  // `good_allowances.7=0` changes one good, unlike a whole table. If the arguments have only such
-  // assignments, this adds the other goods of `current` to `settings`, their parsed form.
-  Status keep_other_allowances(const v1::Settings& current, v1::Settings& settings) const;
+  // `good_allowances.7=0` changes one good, unlike a whole table.
+  StatusOr<v1::ChangeSettings> parse_change() const;
   // For a universe that is restored from `backup_directory`.
   StatusOr<v1::Settings> load_restored_settings(const std::string& backup_directory) const;
 

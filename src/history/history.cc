@@ -122,6 +122,11 @@ VersionPtr History::find_head(VesselId vessel) const {
   return shard ? shard->find_head(vessel) : nullptr;
 }
 
+UniverseTime History::get_cleanup_floor(ShardId shard) const {
+  const ShardHistory* history = find_shard(shard);
+  return history ? history->get_cleanup_floor() : UniverseTime();
+}
+
 std::optional<VersionRange> History::find_versions_in_memory(const VersionQuery& query) const {
   const ShardHistory* shard = find_shard(get_shard_id(query.vessel));
   if (shard == nullptr) return std::nullopt;

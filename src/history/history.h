@@ -57,6 +57,9 @@ class History {
   // Null if the vessel is unknown or removed, or its shard is not attached.
   VersionPtr find_head(VesselId vessel) const;
 
+  // Zero if `shard` is not attached.
+  UniverseTime get_cleanup_floor(ShardId shard) const;
+
   // Returns nothing if the answer needs read_versions().
   std::optional<VersionRange> find_versions_in_memory(const VersionQuery& query) const;
   // One range per query. Versions appended after the call are not included, not even in

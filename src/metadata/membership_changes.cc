@@ -7,6 +7,7 @@
 #include "cluster/topology_format.h"
 #include "metadata/cluster_status.h"
 #include "metadata/target_placement.h"
+#include "model/protocol.h"
 #include "net/address.h"
 
 namespace subspace {
@@ -16,6 +17,7 @@ constexpr int kMaxNodeCount = 16'384;
 // The keys of this many changes of the settings are kept whatever their age.
 constexpr int kMinRequestKeyCount = 64;
 constexpr int kMaxRequestKeyCount = 4096;
+constexpr int kMaxExpiredKeyCount = 1024;
 
 template <typename... Arguments>
 Status make_refusal(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
@@ -131,6 +133,19 @@ Status set_addresses(internal::Topology& topology, const internal::SetAddresses&
   return absl::OkStatus();
 }
 
+void record_expired_key(internal::Topology& topology, internal::OperatorRequestKey key) {
+  if (key.request_id() > kMaxSequentialRequestId) return;
+  auto& keys = *topology.mutable_expired_settings_request_keys();
+  const auto previous =
+      std::ranges::find(keys, key.client_id(), &internal::OperatorRequestKey::client_id);
+  if (previous != keys.end()) {
+    key.set_request_id(std::max(key.request_id(), previous->request_id()));
+    keys.erase(previous);
+  }
+  if (keys.size() >= kMaxExpiredKeyCount) keys.erase(keys.begin());
+  *keys.Add() = std::move(key);
+}
+
 // A key stays for the new request_retention_ms, so a change that lowers it can always be made.
 Status record_request_key(internal::Topology& topology, const internal::ReplaceSettings& request) {
   const int64_t now = request.request_key().cluster_time();
@@ -140,6 +155,7 @@ Status record_request_key(internal::Topology& topology, const internal::ReplaceS
     if (key.cluster_time() == 0) key.set_cluster_time(now);
   }
   while (keys.size() >= kMinRequestKeyCount && now - keys[0].cluster_time() > retention_ms) {
+    record_expired_key(topology, keys[0]);
     keys.erase(keys.begin());
   }
   if (keys.size() >= kMaxRequestKeyCount) {

@@ -35,5 +35,8 @@ inline constexpr uint32_t kMaxLotCount = 1000;
 inline constexpr size_t kMaxOfferedGoodsCount = 256;
 // Of a version, a chat message or an update_number.
 inline constexpr uint64_t kMaxSequence = uint64_t{1} << 62;
+// A client numbers its requests from 1. The HTTP API derives a client id and a 62-bit request id
+// from each Idempotency-Key, which is free for reuse once its outcome has expired.
+inline constexpr uint64_t kMaxSequentialRequestId = uint64_t{1} << 32;
 
 }  // namespace subspace

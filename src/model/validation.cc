@@ -76,6 +76,10 @@ v1::Settings make_unlimited_settings() {
   return settings;
 }
 
+Refusal check_stored_name(const char* description, const std::string& name) {
+  return check_limit(description, name.size(), "the highest max_name_bytes", 1024);
+}
+
 }  // namespace
 
 Refusal check_offers_for_kind(v1::VesselKind kind,
@@ -215,7 +219,11 @@ Refusal RequestValidator::check_operator_request(const v1::OperatorRequest& requ
       return check_new_accounts(request.create_accounts());
     case v1::OperatorRequest::kSetEvent:
       SUBSPACE_RETURN_IF_REFUSED(check_present("name", !request.set_event().name().empty()));
-      SUBSPACE_RETURN_IF_REFUSED(check_name("name size", request.set_event().name()));
+      // An event that predates a lowered max_name_bytes can still be deleted.
+      SUBSPACE_RETURN_IF_REFUSED(request.set_event().subspace_case() ==
+                                         v1::SetEvent::SUBSPACE_NOT_SET
+                                     ? check_stored_name("name size", request.set_event().name())
+                                     : check_name("name size", request.set_event().name()));
       SUBSPACE_RETURN_IF_REFUSED(check_time("time", request.set_event().time()));
       // Without either field, the request deletes the event.
       SUBSPACE_RETURN_IF_REFUSED(
@@ -443,7 +451,7 @@ Refusal RequestValidator::check_sync(const v1::Sync& sync) const {
     SUBSPACE_RETURN_IF_REFUSED(check_id("player_id", sync.player_id()));
   }
   SUBSPACE_RETURN_IF_REFUSED(check_subspace_id(sync.subspace_id()));
-  SUBSPACE_RETURN_IF_REFUSED(check_name("subspace_name size", sync.subspace_name()));
+  SUBSPACE_RETURN_IF_REFUSED(check_stored_name("subspace_name size", sync.subspace_name()));
   SUBSPACE_RETURN_IF_REFUSED(check_time("at_or_after_time", sync.at_or_after_time()));
   SUBSPACE_RETURN_IF_REFUSED(check_time("max_time", sync.max_time()));
   return check_focus(sync.focus());
@@ -460,8 +468,7 @@ Refusal RequestValidator::check_channel(const v1::Channel& channel) const {
       check_present("channel", !channel.name().empty() || channel.group_id() != 0 ||
                                    channel.player_id() != 0 || channel.announcements()));
   // A channel that predates a lowered max_name_bytes can still be read, moderated and left.
-  return check_limit("channel name size", channel.name().size(), "the highest max_name_bytes",
-                     1024);
+  return check_stored_name("channel name size", channel.name());
 }
 
 Refusal RequestValidator::check_chat_read(const v1::ReadChat& read) const {

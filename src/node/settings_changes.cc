@@ -60,6 +60,15 @@ Status check_transition(const v1::Settings& stored, const v1::Settings& changed)
   return absl::OkStatus();
 }
 
+void add_other_allowances(const v1::Settings& stored, v1::Settings& requested) {
+  for (const v1::GoodAllowance& allowance : stored.good_allowances()) {
+    if (std::ranges::count(requested.good_allowances(), allowance.good_id(),
+                           &v1::GoodAllowance::good_id) == 0) {
+      *requested.add_good_allowances() = allowance;
+    }
+  }
+}
+
 }  // namespace
 
 StatusOr<v1::Settings> merge_settings(const v1::Settings& stored,
@@ -74,6 +83,7 @@ StatusOr<v1::Settings> merge_settings(const v1::Settings& stored,
   }
   std::vector<const FieldDescriptor*> fields;
   v1::Settings replacements = change.settings();
+  if (change.keeps_other_allowances()) add_other_allowances(merged, replacements);
   reflection.ListFields(replacements, &fields);
   reflection.SwapFields(&merged, &replacements, fields);
   SUBSPACE_RETURN_IF_ERROR(check_transition(stored, merged));

@@ -37,6 +37,13 @@ void SettingsService::continue_change(const std::shared_ptr<Change>& change) {
       std::ranges::any_of(topology.settings_request_keys(), is_this_request)) {
     return switch_shards(topology, std::move(change->on_reply));
   }
+  if (std::ranges::any_of(topology.expired_settings_request_keys(), [&](const auto& key) {
+        return key.client_id() == command.client_id && key.request_id() >= command.request_id;
+      })) {
+    return change->on_reply(make_error_reply(
+        make_error(v1::OUTCOME_UNKNOWN, "the outcome of request_id {} is no longer recorded",
+                   command.request_id)));
+  }
   const StatusOr<v1::Settings> settings =
       merge_settings(topology.settings(), command.request.change_settings());
   if (!settings.ok()) {

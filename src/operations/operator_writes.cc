@@ -120,8 +120,8 @@ void OperatorWrites::execute_write(OperatorCommand command, ReplyCallback on_rep
       return erase_account(std::move(command), std::move(on_reply));
     default:
       SUBSPACE_CHECK(request.has_advance_idle_accounts());
-      return run_on_shards(command, copy_to_all_shards(request),
-                           reply_with_combined_outcome(std::move(on_reply)));
+      return run_after_first_shard(command, copy_to_all_shards(request),
+                                   reply_with_combined_outcome(std::move(on_reply)));
   }
 }
 
@@ -140,10 +140,10 @@ void OperatorWrites::create_accounts(OperatorCommand command, ReplyCallback on_r
       const ShardId shard = get_shard(get_slot(PlayerId(account.player_id())), shard_count_);
       *parts[shard].mutable_create_accounts()->add_accounts() = account;
     }
-    run_on_shards(std::move(command), std::move(parts),
-                  [on_reply = std::move(on_reply)](const auto& replies) mutable {
-                    on_reply(combine_account_outcomes(replies));
-                  });
+    run_after_first_shard(std::move(command), std::move(parts),
+                          [on_reply = std::move(on_reply)](const auto& replies) mutable {
+                            on_reply(combine_account_outcomes(replies));
+                          });
   };
   shards_.read_shard_status(ShardId(), std::move(on_status));
 }
@@ -190,15 +190,12 @@ void OperatorWrites::reply_after_checkpoints(v1::Reply reply, ReplyCallback on_r
       BackgroundQueue::kStore, [reply = std::move(reply)] { return reply; }, std::move(on_reply));
 }
 
-// Shard 0 turns a time into a subspace once, so that a retry gives every shard the same one.
+// Shard 0 decides. The other shards answer once its message has reached them.
 void OperatorWrites::set_event(OperatorCommand command, ReplyCallback on_reply) {
   auto on_decided = [this, command,
                      on_reply = std::move(on_reply)](const v1::Reply& decision) mutable {
     if (decision.has_error()) return on_reply(decision);
-    const auto& subspaces = decision.operator_result().subspaces().subspaces();
-    if (command.request.set_event().has_time() && !subspaces.empty()) {
-      command.request.mutable_set_event()->set_subspace_id(subspaces[0].subspace_id());
-    }
+    command.refusal.reset();
     run_on_shards(command, copy_to_all_shards(command.request),
                   [decision, on_reply = std::move(on_reply)](const auto& replies) mutable {
                     const v1::Reply combined = combine_outcomes(replies);
@@ -247,7 +244,7 @@ void OperatorWrites::relaunch_from_host(OperatorCommand command, ReplyCallback o
                   on_reply = std::move(on_reply)](const v1::Reply& reply) mutable {
     if (reply.error().code() == v1::UNAVAILABLE) return on_reply(make_unknown_outcome(reply));
     if (reply.has_error()) {
-      return relaunch_from_first_host_version(host, std::move(command), std::move(on_reply));
+      return relaunch_from_host_history(host, {}, std::move(command), std::move(on_reply));
     }
     move_to_host(reply.vessel().version(), command.retained_version);
     relaunch_with_definition(std::move(command), std::move(on_reply));
@@ -255,24 +252,38 @@ void OperatorWrites::relaunch_from_host(OperatorCommand command, ReplyCallback o
   views_.get_vessel(host, stamp, std::move(on_host));
 }
 
-// Cleanup may have erased the host's version at the visitor's stamp. The first one that is left is
-// in effect at the floor, as is the visitor's.
-void OperatorWrites::relaunch_from_first_host_version(VesselId host, OperatorCommand command,
-                                                      ReplyCallback on_reply) {
+// The host may have been removed at the visitor's stamp; its version before that counts. Or cleanup
+// has erased its version at that stamp. The first one that is left is then in effect at the floor,
+// as is the visitor's.
+void OperatorWrites::relaunch_from_host_history(VesselId host, v1::VesselVersion candidate,
+                                                OperatorCommand command, ReplyCallback on_reply) {
   v1::ListVersions listing;
   listing.set_vessel_id(host.value);
-  listing.set_limit(1);
-  views_.list_versions(listing, [this, command = std::move(command),
-                                 on_reply = std::move(on_reply)](const v1::Reply& reply) mutable {
+  listing.set_after_sequence(candidate.sequence());
+  auto on_page = [this, host, candidate = std::move(candidate), command = std::move(command),
+                  on_reply = std::move(on_reply)](const v1::Reply& reply) mutable {
     if (reply.has_error()) return on_reply(make_unknown_outcome(reply));
-    const auto& versions = reply.operator_result().versions();
-    if (!versions.empty() && versions[0].stamp() >= command.retained_version.stamp()) {
-      move_to_host(versions[0], command.retained_version);
+    bool needs_next_page = reply.operator_result().has_more_versions();
+    for (const v1::VesselVersion& version : reply.operator_result().versions()) {
+      if (candidate.sequence() != 0 && (version.stamp() > command.retained_version.stamp() ||
+                                        version.write_kind() == v1::WRITE_KIND_REMOVE)) {
+        needs_next_page = false;
+        break;
+      }
+      candidate = version;
+    }
+    if (needs_next_page) {
+      return relaunch_from_host_history(host, std::move(candidate), std::move(command),
+                                        std::move(on_reply));
+    }
+    if (candidate.sequence() != 0) {
+      move_to_host(candidate, command.retained_version);
     } else {
       command.retained_version.Clear();
     }
     relaunch_with_definition(std::move(command), std::move(on_reply));
-  });
+  };
+  views_.list_versions(listing, std::move(on_page));
 }
 
 void OperatorWrites::relaunch_with_definition(OperatorCommand command, ReplyCallback on_reply) {
@@ -313,17 +324,25 @@ void OperatorWrites::run_on_shards(OperatorCommand command, RequestsByShard part
 }
 
 // A limit may change between two attempts. The first shard repeats its decision to every retry, so
-// the others follow that, and not this attempt's validation.
+// the others follow that, and not this attempt's validation. The same holds for the receive_time,
+// which turns a time into a subspace. The cleanup floor applies to each part.
 void OperatorWrites::run_after_first_shard(OperatorCommand command, RequestsByShard parts,
                                            ReplyCollector::DoneCallback on_done) {
   if (parts.empty()) return on_done({});
   auto first = parts.extract(parts.begin());
   OperatorCommand first_command = command;
   first_command.request = std::move(first.mapped());
-  command.refusal.reset();
+  if (command.refusal && command.refusal->code() != v1::TARGET_IN_PAST) command.refusal.reset();
   auto on_decided = [this, command = std::move(command), parts = std::move(parts),
                      on_done = std::move(on_done)](const v1::Reply& decision) mutable {
-    if (decision.has_error()) return on_done({decision});
+    // Another shard may have applied its part before an upgrade, which then shows in its reply.
+    if (decision.error().code() == v1::TARGET_IN_PAST) {
+      command.refusal = decision.error();
+    } else if (decision.has_error()) {
+      return on_done({decision});
+    }
+    if (const auto& result = decision.operator_result(); result.has_universe_status())
+      command.receive_time = ClusterTime(result.universe_status().cluster_time());
     run_on_shards(std::move(command), std::move(parts),
                   [decision, on_all = std::move(on_done)](std::vector<v1::Reply> replies) mutable {
                     replies.insert(replies.begin(), decision);

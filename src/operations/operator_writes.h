@@ -28,14 +28,14 @@ class OperatorWrites {
   void erase_account(OperatorCommand command, ReplyCallback on_reply);
   void relaunch_vessel(OperatorCommand command, ReplyCallback on_reply);
   void relaunch_from_host(OperatorCommand command, ReplyCallback on_reply);
-  void relaunch_from_first_host_version(VesselId host, OperatorCommand command,
-                                        ReplyCallback on_reply);
+  void relaunch_from_host_history(VesselId host, v1::VesselVersion candidate,
+                                  OperatorCommand command, ReplyCallback on_reply);
   void relaunch_with_definition(OperatorCommand command, ReplyCallback on_reply);
 
   void run_on_slot(Slot slot, const OperatorCommand& command, ReplyCallback on_reply);
   void run_on_shards(OperatorCommand command, RequestsByShard parts,
                      ReplyCollector::DoneCallback on_done);
-  // For parts that a shard refuses only for `command.refusal`. All are applied, or none.
+  // The other parts follow the decision on the first.
   void run_after_first_shard(OperatorCommand command, RequestsByShard parts,
                              ReplyCollector::DoneCallback on_done);
   RequestsByShard copy_to_all_shards(const v1::OperatorRequest& request) const;

@@ -58,8 +58,13 @@ Refusal remove_goods(GoodsList& cargo, const GoodsList& lot, uint32_t lot_count)
   return std::nullopt;
 }
 
+uint32_t get_max_goods_count(const GoodsList& cargo, const v1::Settings& settings,
+                             uint8_t rules_version) {
+  return std::max<uint32_t>(settings.max_goods_per_vessel(), rules_version >= 3 ? cargo.size() : 0);
+}
+
 Refusal add_goods(GoodsList& cargo, const GoodsList& lot, uint32_t lot_count,
-                  const v1::Settings& settings) {
+                  const v1::Settings& settings, uint32_t max_goods_count) {
   for (const v1::Goods& goods : lot) {
     const uint64_t added = multiply_saturating(goods.quantity(), lot_count);
     const auto found = find_goods(cargo, goods.good_id());
@@ -71,7 +76,7 @@ Refusal add_goods(GoodsList& cargo, const GoodsList& lot, uint32_t lot_count,
     held.set_good_id(goods.good_id());
     held.set_quantity(held.quantity() + added);
   }
-  if (static_cast<uint32_t>(cargo.size()) > settings.max_goods_per_vessel()) {
+  if (static_cast<uint32_t>(cargo.size()) > max_goods_count) {
     return make_error(v1::LIMIT_EXCEEDED, "cargo of {} goods exceeds max_goods_per_vessel {}",
                       cargo.size(), settings.max_goods_per_vessel());
   }

@@ -20,7 +20,10 @@ GoodsList sort_goods(GoodsList goods);
 bool are_goods_equal(const GoodsList& left, const GoodsList& right);
 
 Refusal remove_goods(GoodsList& cargo, const GoodsList& lot, uint32_t lot_count);
+// The most goods that `cargo` may hold after a write. Above a lowered limit, it may keep its count.
+uint32_t get_max_goods_count(const GoodsList& cargo, const v1::Settings& settings,
+                             uint8_t rules_version);
 Refusal add_goods(GoodsList& cargo, const GoodsList& lot, uint32_t lot_count,
-                  const v1::Settings& settings);
+                  const v1::Settings& settings, uint32_t max_goods_count);
 
 }  // namespace subspace

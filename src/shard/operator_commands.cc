@@ -7,6 +7,11 @@ namespace subspace {
 void OperatorCommands::apply_command(const Origin& origin, const OperatorCommand& command) {
   const RequestKey key{PlayerId(), command.client_id, command.request_id};
   if (const std::optional<v1::Reply> outcome = outcomes_.find_outcome(key)) {
+    // The other shards await a message, which a decision under earlier rules did not send.
+    if (context_.rules_version >= 3 && command.request.has_set_event() && !outcome->has_error() &&
+        !check_event_order()) {
+      send_event_change(key, command.request.set_event().name());
+    }
     return send_outcome(origin, command, *outcome);
   }
   if (const Refusal expiry = outcomes_.check_not_expired(key);
@@ -34,7 +39,12 @@ void OperatorCommands::apply_command(const Origin& origin, const OperatorCommand
   if (Refusal refusal = apply_request(command, *reply.mutable_operator_result())) {
     reply = make_error_reply(*std::move(refusal));
   } else if (orders_events) {
-    send_event_change(key, command.request.set_event());
+    send_event_change(key, command.request.set_event().name());
+  } else if (context_.rules_version >= 3 && (command.request.has_create_accounts() ||
+                                             command.request.has_advance_idle_accounts())) {
+    // The gateway of every attempt passes it to the other shards.
+    reply.mutable_operator_result()->mutable_universe_status()->set_cluster_time(
+        command.receive_time.value);
   }
   outcomes_.record_outcome(key, reply);
   send_outcome(origin, command, reply);
@@ -50,9 +60,14 @@ Refusal OperatorCommands::check_event_order() const {
   return std::nullopt;
 }
 
-void OperatorCommands::send_event_change(const RequestKey& key, v1::SetEvent request) {
-  if (request.has_time())
-    request.set_subspace_id(events_.get_events().at(request.name()).subspace.value);
+void OperatorCommands::send_event_change(const RequestKey& key, const std::string& name) {
+  v1::SetEvent request;
+  request.set_name(name);
+  if (const auto event = events_.get_events().find(name); event != events_.get_events().end()) {
+    request.set_subspace_id(event->second.subspace.value);
+    request.set_is_ceiling(event->second.is_ceiling);
+    request.set_is_reference(event->second.is_reference);
+  }
   for (uint32_t index = 1; index < context_.settings.shard_count(); ++index) {
     mailboxes_.send(ShardId(index), EventChange{key, request});
   }
@@ -65,7 +80,7 @@ void OperatorCommands::accept_event_change(const EventChange& change) {
           events_.set_event(change.request, context_.now, *reply.mutable_operator_result())) {
     reply = make_error_reply(*std::move(refusal));
   }
-  outcomes_.record_outcome(change.key, reply);
+  if (!outcomes_.find_outcome(change.key)) outcomes_.record_outcome(change.key, reply);
 }
 
 // The other shards redact an erased player's chat after this reply, so they must have all of it.

@@ -33,7 +33,8 @@ class OperatorCommands {
  private:
   // Why this shard cannot decide a SetEvent now.
   Refusal check_event_order() const;
-  void send_event_change(const RequestKey& key, v1::SetEvent request);
+  // Sends the current state of the event to the other shards.
+  void send_event_change(const RequestKey& key, const std::string& name);
   void send_outcome(const Origin& origin, const OperatorCommand& command,
                     const v1::Reply& outcome) const;
   Refusal apply_request(const OperatorCommand& command, v1::OperatorResult& result);

@@ -2,16 +2,10 @@
 
 #include <algorithm>
 
+#include "model/protocol.h"
 #include "shard/replies.h"
 
 namespace subspace {
-namespace {
-
-// A client numbers its requests from 1. The HTTP API derives a client id and a 62-bit request id
-// from each Idempotency-Key, which is free for reuse once its outcome has expired.
-constexpr uint64_t kMaxSequentialRequestId = uint64_t{1} << 32;
-
-}  // namespace
 
 OutcomeTable::OutcomeTable(const ShardContext& context, RecordSet& records, PlayerTables& players)
     : context_(context), players_(players), outcomes_(records, RecordKind::kOutcome) {}

@@ -172,7 +172,7 @@ Refusal decide_pair_write(const WriteContext& write, const DecisionRequest& mess
   }
   SUBSPACE_RETURN_IF_REFUSED(check_offer(write, request.trade(), decision.host.attributes));
   SUBSPACE_RETURN_IF_REFUSED(check_trade_range(write, message, host));
-  return exchange_goods(write.settings, request.trade(), decision.visitor.attributes,
+  return exchange_goods(write, request.trade(), decision.visitor.attributes,
                         decision.host.attributes);
 }
 

@@ -47,21 +47,26 @@ Refusal check_offer(const WriteContext& write, const v1::Trade& trade,
                        trade.lot_count());
 }
 
-Refusal exchange_goods(const v1::Settings& settings, const v1::Trade& trade,
+Refusal exchange_goods(const WriteContext& write, const v1::Trade& trade,
                        v1::VesselAttributes& visitor, v1::VesselAttributes& host) {
   const VesselId visitor_id(trade.visitor_id());
   const VesselId host_id(trade.host_id());
   const auto offer = find_offer(trade, host);
   const uint32_t lot_count = trade.lot_count();
+  const v1::Settings& settings = write.settings;
+  const uint32_t host_limit = get_max_goods_count(host.cargo(), settings, write.rules_version);
+  const uint32_t visitor_limit =
+      get_max_goods_count(visitor.cargo(), settings, write.rules_version);
   // Both pay before either receives, so nobody pays with goods from this same trade.
   SUBSPACE_RETURN_IF_REFUSED(
       attribute_refusal(host_id, remove_goods(*host.mutable_cargo(), offer->gives(), lot_count)));
   SUBSPACE_RETURN_IF_REFUSED(attribute_refusal(
       visitor_id, remove_goods(*visitor.mutable_cargo(), offer->takes(), lot_count)));
   SUBSPACE_RETURN_IF_REFUSED(attribute_refusal(
-      host_id, add_goods(*host.mutable_cargo(), offer->takes(), lot_count, settings)));
+      host_id, add_goods(*host.mutable_cargo(), offer->takes(), lot_count, settings, host_limit)));
   SUBSPACE_RETURN_IF_REFUSED(attribute_refusal(
-      visitor_id, add_goods(*visitor.mutable_cargo(), offer->gives(), lot_count, settings)));
+      visitor_id,
+      add_goods(*visitor.mutable_cargo(), offer->gives(), lot_count, settings, visitor_limit)));
   if (!offer->is_standing()) host.mutable_offers()->erase(offer);
   return std::nullopt;
 }

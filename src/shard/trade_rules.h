@@ -14,7 +14,7 @@ Refusal check_offer(const WriteContext& write, const v1::Trade& trade,
                     const v1::VesselAttributes& host);
 
 // Moves the goods, and deletes the offer unless it is a standing offer.
-Refusal exchange_goods(const v1::Settings& settings, const v1::Trade& trade,
+Refusal exchange_goods(const WriteContext& write, const v1::Trade& trade,
                        v1::VesselAttributes& visitor, v1::VesselAttributes& host);
 
 }  // namespace subspace

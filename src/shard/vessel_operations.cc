@@ -80,8 +80,10 @@ Refusal VesselOperations::decide_change(const v1::OperatorRequest& request,
     case v1::OperatorRequest::kGrantGoods:
       draft = begin_event(vessel, v1::WRITE_KIND_GRANT_GOODS);
       return attribute_refusal(
-          vessel.id, add_goods(*attributes.mutable_cargo(), request.grant_goods().goods(), 1,
-                               context_.settings));
+          vessel.id,
+          add_goods(
+              *attributes.mutable_cargo(), request.grant_goods().goods(), 1, context_.settings,
+              get_max_goods_count(attributes.cargo(), context_.settings, context_.rules_version)));
     case v1::OperatorRequest::kTakeGoods:
       draft = begin_event(vessel, v1::WRITE_KIND_TAKE_GOODS);
       return attribute_refusal(

@@ -41,5 +41,41 @@ TEST_F(CleanupFloorTest, VisitorIsRelaunchedAfterTheFloorHasPassedItsDock) {
                                list_versions(ship).back().sequence()));
 }
 
+TEST_F(CleanupFloorTest, ReadBeforeTheFloorIsRefusedUnlessItFindsTheVersion) {
+  options_.settings.set_shard_count(2);
+  options_.node.shard_server.floor_delay = 5s;
+  options_.node.shard_server.floor_interval = 1s;
+  options_.node.replication.checkpoint_interval = 2s;
+  BlockingClient& player = create_player(1);
+  const VesselId idle = player.launch(make_landed_vessel()).value();
+  const VesselId renamed = player.launch(make_landed_vessel()).value();
+  const int64_t time = list_versions(renamed)[0].stamp();
+  run_for(1s);
+  EXPECT_GRANTED(player.rename(renamed, "Port"));
+  run_for(40s);
+  EXPECT_GRANTED(call_operator("get_vessel <vessel_id: {} time: {}>", idle, time));
+  EXPECT_REFUSED(call_operator("get_vessel <vessel_id: {} time: {}>", renamed, time),
+                 TARGET_IN_PAST);
+  EXPECT_REFUSED(call_operator("list_vessels <listing <owner_id: 1> time: {}>", time),
+                 TARGET_IN_PAST);
+  EXPECT_EQ(list_vessel_ids(player, "owner_id: 1").size(), 2U);
+}
+
+TEST_F(CleanupFloorTest, DockedVersionIsRelaunchedAfterAnOperatorHasRemovedItsHost) {
+  options_.settings.set_max_page_size(2);
+  BlockingClient& player = create_player(1);
+  const VesselId station = player.launch(make_station()).value();
+  const VesselId ship = player.launch(make_landed_vessel()).value();
+  for (const double offset_m : {10, 20, 30})
+    EXPECT_GRANTED(player.update(station, make_landed_state(offset_m)));
+  EXPECT_GRANTED(player.dock(ship, station));
+  EXPECT_GRANTED(call_operator("undock_vessel <visitor_id: {} host_id: {}>", ship, station));
+  EXPECT_GRANTED(call_operator("remove_vessel <vessel_id: {}>", station));
+  const auto result = call_operator("relaunch <vessel_id: {} sequence: 2>", ship);
+  ASSERT_TRUE(has_error_code(result.error(), v1::ERROR_CODE_UNSPECIFIED));
+  EXPECT_EQ(list_versions(VesselId(result.value().vessel_ids(0)))[0].state().motion().z_mm(),
+            make_landed_state(30).motion().z_mm());
+}
+
 }  // namespace
 }  // namespace subspace

@@ -171,6 +171,42 @@ TEST_F(SettingsTest, VesselAboveALoweredGoodsLimitCanLoseGoods) {
                  LIMIT_EXCEEDED);
 }
 
+TEST_F(SettingsTest, VesselAboveALoweredGoodsLimitTradesUnlessItsGoodsCountRises) {
+  const auto format_offer = [](int good_id) {
+    return fmt::format(
+        "offer_id: {0} is_standing: true gives <good_id: 1 quantity: 1> "
+        "takes <good_id: {0} quantity: 1>",
+        good_id);
+  };
+  const auto format_cargo = [](int good_id) {
+    return fmt::format("cargo <good_id: {} quantity: 3> ", good_id);
+  };
+  BlockingClient& player = create_player(1);
+  const std::string offers =
+      fmt::format("offers <{}> offers <{}>", format_offer(2), format_offer(3));
+  const VesselId station = player
+                               .launch(make_station(format_cargo(1) + format_cargo(2) +
+                                                    format_cargo(4) + format_cargo(5) + offers))
+                               .value();
+  const VesselId ship =
+      player.launch(make_landed_vessel(0, format_cargo(2) + format_cargo(3))).value();
+  EXPECT_GRANTED(change_settings("max_goods_per_vessel: 3"));
+  const auto pay_with = [&](int good_id, uint32_t lot_count) {
+    return player.trade(ship, station, parse_message<v1::Offer>(format_offer(good_id)), lot_count);
+  };
+  EXPECT_GRANTED(pay_with(2, 1));
+  EXPECT_REFUSED(pay_with(3, 1), LIMIT_EXCEEDED);
+  EXPECT_GRANTED(pay_with(3, 2));
+}
+
+TEST_F(SettingsTest, EventAboveALoweredNameLimitCanBeJoinedAndDeleted) {
+  EXPECT_GRANTED(call_operator("set_event <name: 'season' time: 9000000 is_ceiling: true>"));
+  EXPECT_GRANTED(change_settings("max_name_bytes: 2"));
+  EXPECT_GRANTED(create_player(1).call(format_message("sync <subspace_name: 'season'>")));
+  EXPECT_GRANTED(call_operator("set_event <name: 'season'>"));
+  EXPECT_REFUSED(call_operator("set_event <name: 'season' time: 1000>"), LIMIT_EXCEEDED);
+}
+
 TEST_F(SettingsTest, ChannelAboveALoweredNameLimitCanBeReadAndRedacted) {
   BlockingClient& player = create_player(1);
   const v1::Channel channel = make_channel("general");

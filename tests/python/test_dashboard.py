@@ -28,15 +28,15 @@ class Page:
     def __init__(self, driver):
         self.driver = driver
 
-    def open_dashboard(self, admin, state=""):
-        self.open_url(f"{admin.url}/#token={admin.token}&{state}")
+    def open_dashboard(self, admin, state="", map_text=("#map output", "vessels")):
+        self.open_url(f"{admin.url}/#token={admin.token}&{state}", map_text)
 
-    def open_url(self, url):
+    def open_url(self, url, map_text=("#map output", "vessels")):
         self.driver.get("about:blank")
         self.driver.get_log("browser")
         self.driver.get(url)
         self.wait_for_text("#health", "healthy")
-        self.wait_for_text("#map output", "vessels")
+        self.wait_for_text(*map_text)
 
     def find_element(self, selector):
         return self.driver.find_element(By.CSS_SELECTOR, selector)
@@ -213,8 +213,8 @@ async def test_cleaned_up_history_is_not_shown_as_absent(page):
             await player.warp_to(player.time + 60_000)
         await asyncio.to_thread(wait_until, lambda: not admin.call_operator(
             "list_versions", vessel_id=vessel_id, events_only=True)["versions"], 120)
-        page.open_dashboard(admin, f"time=1&vessel={vessel_id}")
-        page.wait_for_text("#map output", "vessels or more; history before the cleanup floor")
+        page.open_dashboard(admin, f"time=1&vessel={vessel_id}",
+                            ("#map .error", "time 1 is before the cleanup floor"))
         page.wait_for_text("#vessel output", "owned by player.*history before the cleanup floor")
 
 

@@ -109,6 +109,14 @@ async def test_restore_with_a_longer_chat_retention_keeps_chat_expired(tmp_path:
             assert [message.text for message in page.messages] == ["kept"]
 
 
+async def test_concurrent_changes_of_different_allowances_all_last(admin: AdminApi) -> None:
+    await asyncio.gather(*(
+        asyncio.to_thread(admin.run_command, "settings", "set", f"good_allowances.{good_id}=5")
+        for good_id in range(1, 9)))
+    assert len(admin.call_operator("change_settings")["settings"]["good_allowances"]) == 8
+    admin.run_command("settings", "reset", "good_allowances")
+
+
 def test_assignment_to_one_good_keeps_the_others(admin: AdminApi, tmp_path: Path) -> None:
     def get_allowances() -> dict[int, str]:
         allowances = admin.call_operator("change_settings")["settings"].get("good_allowances", [])

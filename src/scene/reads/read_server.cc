@@ -257,6 +257,10 @@ void ReadServer::finish_read(ReadPtr read, const Status& status) {
       on_data_loss_(read->gateway, ShardId(shard));
   }
   internal::ReadResponse& response = *read->answer.mutable_read();
+  for (const uint32_t shard : read->request.shards()) {
+    response.set_cleanup_floor(std::max(response.cleanup_floor(),
+                                        context_.history.get_cleanup_floor(ShardId(shard)).value));
+  }
   if (!status.ok() || queued_answer_bytes_[read->gateway] > kMaxQueuedAnswerBytes) {
     response.Clear();
     response.set_failure(status.ok() ? "too many answers are queued" : status.ToString());

@@ -23,6 +23,14 @@ Refusal check_exists(const std::vector<HeldVersionPtr>& versions, VesselId vesse
   return error;
 }
 
+// Only operators read before the floor, where the absence of a version proves nothing.
+Refusal check_floor(UniverseTime time, UniverseTime floor) {
+  if (time >= floor) return {};
+  return make_error(v1::TARGET_IN_PAST,
+                    "time {} is before the cleanup floor {}, where history is incomplete", time,
+                    floor);
+}
+
 }  // namespace
 
 void VesselReads::get_vessel(VesselId vessel, UniverseTime time, ReplyCallback on_done) {
@@ -31,7 +39,7 @@ void VesselReads::get_vessel(VesselId vessel, UniverseTime time, ReplyCallback o
   request.mutable_get_vessel()->set_vessel_id(vessel.value);
   const auto make_reply = [this, vessel, time](Answer& answer) {
     if (const Refusal refusal = check_exists(answer.versions, vessel))
-      return make_error_reply(*refusal);
+      return make_error_reply(check_floor(time, answer.cleanup_floor).value_or(*refusal));
     v1::Reply reply;
     *reply.mutable_vessel() = make_record(*answer.versions[0], time);
     return reply;
@@ -66,8 +74,9 @@ void VesselReads::list_vessels(const v1::ListVessels& listing, UniverseTime time
 // nothing else.
 void VesselReads::read_page(std::vector<ShardId> shards, internal::ReadRequest request,
                             ReplyCallback on_done) {
-  auto on_answer = [this, shards, request, on_done = std::move(on_done)](const Refusal& refusal,
+  auto on_answer = [this, shards, request, on_done = std::move(on_done)](Refusal refusal,
                                                                          Answer& answer) mutable {
+    if (!refusal) refusal = check_floor(UniverseTime(request.time()), answer.cleanup_floor);
     if (refusal) return on_done(make_error_reply(*refusal));
     truncate_page(answer, request.list_vessels().limit());
     const auto& versions = answer.versions;
@@ -202,6 +211,7 @@ VesselReads::Answer VesselReads::decode_responses(std::vector<internal::ReadResp
     const uint64_t end = response.next_after_vessel_id();
     if (end != 0 && (answer.cursor == 0 || end < answer.cursor)) answer.cursor = end;
     answer.horizon = std::min(answer.horizon, ClusterTime(response.resolved_time()));
+    answer.cleanup_floor = std::max(answer.cleanup_floor, UniverseTime(response.cleanup_floor()));
   }
   for (const internal::ReadResponse& response : answer.responses) {
     for (ByteReader reader(response.versions()); !reader.is_empty();) {

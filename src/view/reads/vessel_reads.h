@@ -30,6 +30,7 @@ class VesselReads {
     uint64_t cursor = 0;
     // Listings: a version with a lower pair time has its other half in the responses' shards.
     ClusterTime horizon = kEndOfClusterTime;
+    UniverseTime cleanup_floor;
   };
 
   void run_read(std::vector<ShardId> shards, internal::ReadRequest request,

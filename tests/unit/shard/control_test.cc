@@ -138,6 +138,17 @@ TEST_P(ControlTest, OwnerOfAnImportedVesselDismissesAPilotInTheFuture) {
   EXPECT_EQ(dismiss_pilot(vessel), kAccepted);
 }
 
+TEST_P(ControlTest, OwnerOfAVesselThatVersion2ImportedDismissesAPilotInTheFuture) {
+  command_version_ = 2;
+  const std::string creation =
+      fmt::format("create_vessels < vessels < owner_id: {} vessel < {} {} > > >", owner_.id,
+                  kLandedState, kOpenAccess);
+  const VesselId vessel(run_operator(owner_.shard, creation).operator_result().vessel_ids(0));
+  command_version_ = 3;
+  fly_ahead(vessel);
+  EXPECT_EQ(dismiss_pilot(vessel), kAccepted);
+}
+
 TEST_P(ControlTest, LeadLimitCountsFromAClockThatHasStopped) {
   const VesselId vessel =
       launch_unpiloted(owner_, "access < piloting < everyone: true > lead_limit_ms: 1000 >");

@@ -59,6 +59,17 @@ TEST_F(EventTest, AShardAcknowledgesAChangeOnlyOnceItHasIt) {
   EXPECT_EQ(get_code(apply(ShardId(1), make_ceiling_command(1, 1))), kAccepted);
 }
 
+TEST_F(EventTest, RetryCompletesAChangeOfVersion2AndUndoesNoLaterOne) {
+  command_version_ = 2;
+  apply(ShardId(0), make_ceiling_command(1, 1));
+  apply(ShardId(0), make_ceiling_command(2, 2));
+  command_version_ = kShardFormatVersion;
+  EXPECT_EQ(get_code(apply(ShardId(0), make_ceiling_command(1, 1))), kAccepted);
+  deliver_all();
+  ASSERT_EQ(get_code(apply(ShardId(1), make_ceiling_command(1, 1))), kAccepted);
+  EXPECT_EQ(get_shard(ShardId(1)).get_events().at("season").subspace, get_day(2));
+}
+
 TEST_F(EventTest, LoweredCeilingDoesNotReleaseAnOpenEndedWarp) {
   EXPECT_FALSE(lower_ceiling_during_warp());
 }
