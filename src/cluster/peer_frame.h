@@ -1,5 +1,6 @@
 #pragma once
 
+#include <compare>
 #include <cstdint>
 #include <string>
 #include <string_view>
@@ -26,12 +27,23 @@ inline constexpr size_t kPeerFrameHeaderBytes = 16;
 inline constexpr size_t kPeerFrameFlushBytes = size_t{256} << 10;
 inline constexpr size_t kMaxPeerFrameBytes = 2 * kPeerFrameFlushBytes + kMaxPeerMessageBytes;
 
+// Orders all processes that have run under one node id.
+struct Incarnation {
+  auto operator<=>(const Incarnation&) const = default;
+
+  uint64_t number = 0;
+  uint64_t boot_id = 0;
+};
+
 struct PeerIdentity {
+  Incarnation get_incarnation() const { return {incarnation_number, boot_id}; }
+
   // Zero for a node without a topology.
   uint64_t cluster_id = 0;
   NodeId node;
   uint64_t boot_id = 0;
   Lineage lineage;
+  uint64_t incarnation_number = 0;
 };
 
 std::string encode_peer_hello(const PeerIdentity& identity);

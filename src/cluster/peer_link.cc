@@ -89,14 +89,14 @@ Status PeerLink::receive_messages(std::string_view bytes) {
   }
 
   time_since_receive_ = {};
-  if (received_sequence_ == 1) context_.owner.on_link_confirmed(*this);
   // A node without a topology links with any cluster, and must not carry time from one to another.
   const bool is_foreign = peer_.cluster_id != 0 && peer_.cluster_id != context_.identity.cluster_id;
-  if (!is_foreign && !context_.removed_nodes.contains(peer_.node)) {
+  if (!is_foreign && !is_outdated_ && !context_.removed_nodes.contains(peer_.node)) {
     context_.clock.raise_to(frame.cluster_time);
   }
   context_.counters.messages_received += frame.messages.size();
   for (const PeerMessage& message : frame.messages) {
+    if (message.service == Service::kProcesses ? is_foreign : is_outdated_) continue;
     if (!context_.owner.on_link_message(peer_.node, message)) {
       return absl::InvalidArgumentError(
           fmt::format("malformed message for service {}", static_cast<int>(message.service)));

@@ -55,8 +55,6 @@ class PeerLink final : private ConnectionHandler {
   class Owner {
    public:
     virtual void on_link_hello(PeerLink& link) = 0;
-    // The first frame after the hello has arrived, so the peer has been alive since the link began.
-    virtual void on_link_confirmed(PeerLink& link) = 0;
     // Returns false if `message` is malformed.
     virtual bool on_link_message(NodeId sender, const PeerMessage& message) = 0;
     virtual void on_link_failure(PeerLink& link, const Status& reason) = 0;
@@ -85,7 +83,6 @@ class PeerLink final : private ConnectionHandler {
   bool is_outgoing() const { return is_outgoing_; }
   NodeId get_relay() const { return relay_; }
   bool is_relayed() const { return relay_ != NodeId(); }
-  MonotonicTime get_creation_time() const { return creation_time_; }
   bool is_closed() const { return connection_ == nullptr; }
   // All zero until the hello has arrived.
   const PeerIdentity& get_peer() const { return peer_; }
@@ -102,6 +99,11 @@ class PeerLink final : private ConnectionHandler {
     largest_message_bytes_ = std::max(largest_message_bytes_, frame_.get_message_bytes() - offset);
     on_message_appended(service);
   }
+
+  // One of the hellos no longer describes its node. From now on the link passes on no cluster time,
+  // and only the messages of Service::kProcesses.
+  void mark_outdated() { is_outdated_ = true; }
+  bool is_outdated() const { return is_outdated_; }
 
   void tick();
   void close() { connection_.reset(); }
@@ -120,7 +122,7 @@ class PeerLink final : private ConnectionHandler {
   std::unique_ptr<Connection> connection_;
   const bool is_outgoing_;
   const NodeId relay_;
-  const MonotonicTime creation_time_ = context_.loop.get_time();
+  bool is_outdated_ = false;
   PeerIdentity peer_;
   std::string received_hello_;
 

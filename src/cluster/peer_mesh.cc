@@ -26,10 +26,13 @@ PeerMesh::PeerMesh(EventLoop& loop, Network& network, ClusterClock& clock, PeerM
       dial_schedule_(loop, options_.local_node, options_.advertised_address,
                      options_.seed_addresses, options_.address_overrides),
       relay_(context_, *this),
+      processes_(loop, *this, context_.identity,
+                 [this](NodeId node) { on_process_replaced(node); }),
       maintenance_timer_(loop, [this] { run_maintenance(); }),
       scope_(loop) {
   SUBSPACE_CHECK(options_.local_node != NodeId());
   handlers_[static_cast<size_t>(Service::kRelay)] = &relay_;
+  handlers_[static_cast<size_t>(Service::kProcesses)] = &processes_;
 }
 
 // A tunnel that is destroyed must not send on a link that has been destroyed before it.
@@ -50,7 +53,11 @@ Status PeerMesh::start() {
 }
 
 void PeerMesh::set_topology(const internal::Topology& topology) {
-  context_.identity.cluster_id = topology.cluster_id();
+  // Peers check the incarnation only in a hello that names their cluster.
+  if (std::exchange(context_.identity.cluster_id, topology.cluster_id()) == 0) {
+    for (const auto& link : links_) link->mark_outdated();
+  }
+  processes_.set_topology(topology);
   context_.identity.lineage = make_lineage(topology.version(), topology);
   for (const uint32_t id : topology.removed_node_ids()) context_.removed_nodes.emplace(id);
   dial_schedule_.set_topology(topology);
@@ -122,7 +129,7 @@ void PeerMesh::on_link_hello(PeerLink& link) {
     return close_link(link, absl::FailedPreconditionError(fmt::format(
                                 "node {} answered at the peer_address of another node", peer)));
   }
-  processes_.add_process(link.get_peer(), context_.loop.get_time());
+  if (!admit_process(link)) return;
   if (PeerLink* current = find_link(peer)) {
     SUBSPACE_COUNT_PATH("peer_link_duplicated");
     const Status reason = absl::CancelledError("superseded by another connection");
@@ -144,12 +151,11 @@ void PeerMesh::on_link_hello(PeerLink& link) {
   }
 }
 
-void PeerMesh::on_link_confirmed(PeerLink& link) {
-  processes_.replace_earlier_processes(link.get_peer(), link.get_creation_time());
-}
-
 bool PeerMesh::on_link_message(NodeId sender, const PeerMessage& message) {
   if (!fenced_nodes_.empty() && fenced_nodes_.contains(sender)) return true;
+  // An answer to the restart rule promises that the sender's predecessors stay refused, also after
+  // a crash. Raft repeats its requests.
+  if (message.service == Service::kReplication && !processes_.is_durable(sender)) return true;
   PeerHandler* handler = handlers_[static_cast<size_t>(message.service)];
   return handler == nullptr || handler->on_message(sender, message.bytes);
 }
@@ -204,11 +210,8 @@ Status PeerMesh::check_peer(const PeerLink& link) const {
     return absl::FailedPreconditionError(fmt::format(
         "node {} was fenced by `cluster recover`; replace it with a node of a new id", peer.node));
   }
-  if (processes_.is_replaced(peer)) {
-    SUBSPACE_COUNT_PATH("replaced_process_refused");
-    return absl::FailedPreconditionError(fmt::format(
-        "a later process has taken node id {}; stop the earlier one, which still runs", peer.node));
-  }
+  SUBSPACE_RETURN_IF_ERROR(processes_.check_local_process());
+  if (link.is_outdated()) return absl::CancelledError("a cluster_id or an incarnation has changed");
   if (peer.node != local.node) return absl::OkStatus();
   if (peer.boot_id == local.boot_id) return absl::CancelledError("the node dialed itself");
   return absl::FailedPreconditionError(fmt::format("another process has node id {}", peer.node));
@@ -230,8 +233,35 @@ Status PeerMesh::check_lineage(const PeerIdentity& peer) {
       peer.node, fork->node, fork->topology_version));
 }
 
+// A refused link never comes up. The peer closes it once it has read the reason.
+bool PeerMesh::admit_process(PeerLink& link) {
+  const PeerIdentity& peer = link.get_peer();
+  if (peer.cluster_id == 0 || context_.identity.cluster_id == 0) return true;
+  processes_.record_incarnation(peer.node, peer.get_incarnation());
+  if (peer.get_incarnation() == processes_.find_incarnation(peer.node)) return true;
+  SUBSPACE_COUNT_PATH("replaced_process_refused");
+  log_failure(absl::FailedPreconditionError(
+      fmt::format("a later process has taken node id {}", peer.node)));
+  link.mark_outdated();
+  link.send(Service::kProcesses, std::string_view(processes_.encode_incarnation(peer.node)));
+  return false;
+}
+
+void PeerMesh::on_process_replaced(NodeId node) {
+  if (node == options_.local_node) {
+    for (const auto& link : links_) link->mark_outdated();
+  } else if (PeerLink* link = find_link(node)) {
+    link->mark_outdated();
+  }
+  if (is_link_up(node)) scope_.post([this] { close_obsolete_links(); });
+  for (PeerHandler* handler : handlers_) {
+    if (handler != nullptr) handler->on_process_replaced(node);
+  }
+}
+
 // Both ends must keep the same connection when they dial each other at once.
 bool PeerMesh::should_replace(const PeerLink& current, const PeerLink& candidate) const {
+  if (current.is_outdated()) return true;
   if (candidate.is_relayed() != current.is_relayed()) return current.is_relayed();
   if (candidate.get_peer().boot_id != current.get_peer().boot_id) return true;
   // A node dials again only after it has closed its previous connection.

@@ -54,6 +54,8 @@ class PeerMesh final : public PeerNetwork, private PeerLink::Owner, private Peer
 
   // Decides which links exist. Links change later, never within this call.
   void set_topology(const internal::Topology& topology);
+  // Before the first set_topology(): dials the nodes of `topology`, without joining its cluster.
+  void dial_nodes(const internal::Topology& topology) { dial_schedule_.set_topology(topology); }
 
   // Refuses all links with `node` from now on, and ignores an existing one until it has closed.
   void fence_node(NodeId node);
@@ -63,6 +65,8 @@ class PeerMesh final : public PeerNetwork, private PeerLink::Owner, private Peer
     on_fork_ = std::move(on_fork);
   }
 
+  ProcessRegistry& get_processes() { return processes_; }
+  const ProcessRegistry& get_processes() const { return processes_; }
   const PeerCounters& get_counters() const { return context_.counters; }
   // In ascending order, without the local node.
   std::vector<NodeId> get_connected_peers() const;
@@ -82,7 +86,6 @@ class PeerMesh final : public PeerNetwork, private PeerLink::Owner, private Peer
 
  private:
   void on_link_hello(PeerLink& link) override;
-  void on_link_confirmed(PeerLink& link) override;
   bool on_link_message(NodeId sender, const PeerMessage& message) override;
   void on_link_failure(PeerLink& link, const Status& reason) override;
 
@@ -93,6 +96,8 @@ class PeerMesh final : public PeerNetwork, private PeerLink::Owner, private Peer
   void close_link(PeerLink& link, const Status& reason);
   Status check_peer(const PeerLink& link) const;
   Status check_lineage(const PeerIdentity& peer);
+  bool admit_process(PeerLink& link);
+  void on_process_replaced(NodeId node);
   bool should_replace(const PeerLink& current, const PeerLink& candidate) const;
   PeerLink* find_link(NodeId peer) const;
   void log_failure(const Status& reason);

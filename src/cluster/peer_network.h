@@ -25,8 +25,9 @@ enum class Service : uint8_t {
   kRelay = 9,
   kPressure = 10,
   kGatewayLoad = 11,
+  kProcesses = 12,
 };
-inline constexpr size_t kServiceCount = 12;
+inline constexpr size_t kServiceCount = 13;
 
 inline constexpr size_t kMaxPeerMessageBytes = size_t{16} << 20;
 inline constexpr size_t kMaxCongestionBytes = size_t{2} << 20;
@@ -41,6 +42,9 @@ class PeerHandler {
   virtual void on_link_up(NodeId /*peer*/) {}
   // Both ends see this before any message of the next link. Soft state for `peer` is void.
   virtual void on_link_down(NodeId /*peer*/) {}
+  // `node`, which may be the local one, has a higher incarnation. Earlier exchanges with or by it
+  // may have missed what another process did under that id.
+  virtual void on_process_replaced(NodeId /*node*/) {}
 };
 
 // One link to each peer, shared by all services. While a link is up, messages arrive once and in

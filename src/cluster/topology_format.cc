@@ -57,20 +57,24 @@ bool is_fenced(const internal::Topology& topology, uint32_t node_id) {
   return std::ranges::count(topology.fenced_node_ids(), node_id) != 0;
 }
 
-std::string encode_topology_file(const internal::Topology& topology) {
-  const std::string payload = topology.SerializeAsString();
+std::string encode_message_file(const google::protobuf::MessageLite& message) {
+  const std::string payload = message.SerializeAsString();
   std::string bytes;
   append_big_endian<uint64_t>(bytes, XXH3_64bits(payload.data(), payload.size()));
   return bytes + payload;
 }
 
-StatusOr<internal::Topology> decode_topology_file(std::string_view bytes) {
+bool decode_message_file(std::string_view bytes, google::protobuf::MessageLite& message) {
   ByteReader reader(bytes);
   const auto checksum = reader.read_big_endian<uint64_t>();
   const std::string_view payload = reader.get_remainder();
+  return !reader.has_failed() && checksum == XXH3_64bits(payload.data(), payload.size()) &&
+         message.ParseFromArray(payload.data(), static_cast<int>(payload.size()));
+}
+
+StatusOr<internal::Topology> decode_topology_file(std::string_view bytes) {
   internal::Topology topology;
-  if (reader.has_failed() || checksum != XXH3_64bits(payload.data(), payload.size()) ||
-      !topology.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) {
+  if (!decode_message_file(bytes, topology)) {
     return absl::DataLossError(
         fmt::format("topology file of {} bytes does not match its checksum", bytes.size()));
   }

@@ -24,8 +24,14 @@ const internal::NodeRecord* find_node_record(const internal::Topology& topology,
 const v1::Settings& get_founding_settings(const internal::Topology& topology);
 bool is_fenced(const internal::Topology& topology, uint32_t node_id);
 
-// The file is the big-endian XXH3-64 of the encoded Topology, followed by that encoding.
-std::string encode_topology_file(const internal::Topology& topology);
+// The file is the big-endian XXH3-64 of the encoded `message`, followed by that encoding.
+std::string encode_message_file(const google::protobuf::MessageLite& message);
+// Returns false if `bytes` are damaged.
+bool decode_message_file(std::string_view bytes, google::protobuf::MessageLite& message);
+
+inline std::string encode_topology_file(const internal::Topology& topology) {
+  return encode_message_file(topology);
+}
 StatusOr<internal::Topology> decode_topology_file(std::string_view bytes);
 
 }  // namespace subspace

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include <fmt/format.h>
+
 #include "cluster/lineage.h"
 #include "common/log.h"
 #include "common/path_counter.h"
@@ -29,6 +31,18 @@ Status check_cluster_id(uint64_t actual, uint64_t expected) {
       fmt::format("topology has cluster_id {:016x}, expected {:016x}", actual, expected));
 }
 
+// The sender may have obtained `offered` after its hello. The hellos of its next link show the
+// fork.
+Status check_same_history(const internal::Topology& local, const internal::Topology& offered) {
+  const Lineage local_lineage = make_lineage(local.version(), local);
+  const Lineage offered_lineage = make_lineage(offered.version(), offered);
+  if (!find_fork(local_lineage, offered_lineage) && !find_fork(offered_lineage, local_lineage)) {
+    return absl::OkStatus();
+  }
+  return absl::FailedPreconditionError(fmt::format(
+      "topology version {} does not descend from version {}", offered.version(), local.version()));
+}
+
 }  // namespace
 
 StatusOr<std::optional<internal::Topology>> read_stored_topology(FileSystem& file_system) {
@@ -45,9 +59,11 @@ StatusOr<std::optional<internal::Topology>> read_stored_topology(FileSystem& fil
       std::string(second.status().message())));
 }
 
-TopologyStore::TopologyStore(EventLoop& loop, FileSystem& file_system, PeerNetwork& peers)
+TopologyStore::TopologyStore(EventLoop& loop, FileSystem& file_system, PeerNetwork& peers,
+                             uint64_t boot_id)
     : file_system_(file_system),
       peers_(peers),
+      selector_(peers.get_local_node(), boot_id),
       retry_timer_(loop, [this] { start_write(); }),
       scope_(loop) {
   peers_.set_handler(Service::kTopology, this);
@@ -98,6 +114,31 @@ Status TopologyStore::adopt_topology(const internal::Topology& topology, bool is
   return absl::OkStatus();
 }
 
+Status TopologyStore::receive_topology(NodeId sender,
+                                       const internal::TopologyAnnouncement& announcement) {
+  const internal::Topology& offered = announcement.topology();
+  if (announcement.has_topology()) SUBSPACE_RETURN_IF_ERROR(validate_topology(offered));
+  if (newest_.version() != 0) {
+    if (!announcement.has_topology()) return absl::OkStatus();
+    if (current_) SUBSPACE_RETURN_IF_ERROR(check_same_history(*current_, offered));
+    return adopt_topology(offered, /*is_from_peer=*/true);
+  }
+  const internal::Topology* candidate = selector_.add_announcement(sender, announcement);
+  if (candidate == nullptr) return absl::OkStatus();
+  if (selector_.is_confirmed(*candidate)) return adopt_topology(*candidate, /*is_from_peer=*/true);
+  on_candidate_(*candidate);
+  return absl::OkStatus();
+}
+
+Status TopologyStore::check_no_candidate() const {
+  if (newest_.version() != 0) return absl::OkStatus();
+  const std::set<NodeId> nodes = selector_.list_awaited_nodes();
+  if (nodes.empty()) return absl::OkStatus();
+  return absl::UnavailableError(fmt::format(
+      "node {} has no topology, and awaits node {} to confirm the cluster that a peer offers",
+      peers_.get_local_node(), fmt::join(nodes, " or ")));
+}
+
 bool TopologyStore::has_newest_topology() const {
   return !is_writing_ && std::ranges::all_of(peer_versions_, [this](const auto& peer) {
     return peer.second && *peer.second <= newest_.version();
@@ -132,9 +173,7 @@ bool TopologyStore::on_message(NodeId sender, std::string_view message) {
   internal::TopologyAnnouncement announcement;
   if (!announcement.ParseFromArray(message.data(), static_cast<int>(message.size()))) return false;
   Status status = check_cluster_id(announcement.cluster_id(), newest_.cluster_id());
-  if (status.ok() && announcement.has_topology()) {
-    status = adopt_topology(announcement.topology(), /*is_from_peer=*/true);
-  }
+  if (status.ok()) status = receive_topology(sender, announcement);
   if (!status.ok()) {
     log_warning("topology from node {} refused: {}", sender, std::string(status.message()));
     return false;
@@ -149,7 +188,10 @@ bool TopologyStore::on_message(NodeId sender, std::string_view message) {
 
 void TopologyStore::on_link_up(NodeId peer) { send_announcement(peer); }
 
-void TopologyStore::on_link_down(NodeId peer) { peer_versions_.erase(peer); }
+void TopologyStore::on_link_down(NodeId peer) {
+  peer_versions_.erase(peer);
+  selector_.remove_peer(peer);
+}
 
 void TopologyStore::request_write() {
   is_dirty_ = true;

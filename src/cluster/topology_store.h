@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "cluster/cluster_selector.h"
 #include "cluster/peer_network.h"
 #include "cluster/topology_format.h"
 #include "common/task_scope.h"
@@ -25,7 +26,7 @@ StatusOr<std::optional<internal::Topology>> read_stored_topology(FileSystem& fil
 class TopologyStore final : private PeerHandler {
  public:
   // `file_system` must outlive the loop's background work.
-  TopologyStore(EventLoop& loop, FileSystem& file_system, PeerNetwork& peers);
+  TopologyStore(EventLoop& loop, FileSystem& file_system, PeerNetwork& peers, uint64_t boot_id);
   ~TopologyStore() override;
 
   // Blocks on the disk, so it is for startup only. A missing file is not an error.
@@ -41,6 +42,14 @@ class TopologyStore final : private PeerHandler {
   // Ignores a version that is not the highest so far. Fails if `topology` is invalid or belongs
   // to another cluster.
   Status offer_topology(const internal::Topology& topology);
+
+  // Gets each topology that peers offer to a node without one, while ClusterSelector awaits its
+  // confirmation. The listener should dial its nodes.
+  void set_candidate_listener(Callback<void(const internal::Topology&)> on_candidate) {
+    on_candidate_ = std::move(on_candidate);
+  }
+  // Fails, naming the awaited nodes, while there is such a topology.
+  Status check_no_candidate() const;
 
   // No write is in progress, and every connected peer has stated a version that is not higher.
   bool has_newest_topology() const;
@@ -59,6 +68,7 @@ class TopologyStore final : private PeerHandler {
 
   // Only a peer's topology brings sole_starts. The metadata group's lacks the newest ones.
   Status adopt_topology(const internal::Topology& topology, bool is_from_peer);
+  Status receive_topology(NodeId sender, const internal::TopologyAnnouncement& announcement);
   bool merge_fenced_nodes(const NodeIdList& node_ids);
   void request_write();
   void start_write();
@@ -67,6 +77,8 @@ class TopologyStore final : private PeerHandler {
 
   FileSystem& file_system_;
   PeerNetwork& peers_;
+  ClusterSelector selector_;
+  Callback<void(const internal::Topology&)> on_candidate_ = [](const auto& /*topology*/) {};
   std::optional<internal::Topology> current_;
   // The highest version offered, durable or not.
   internal::Topology newest_;

@@ -95,7 +95,12 @@ void ControlService::execute_request(const internal::ControlRequest& request,
 
 void ControlService::execute_locally(const internal::ControlRequest& request,
                                      ControlCallback on_done) {
-  if (const Status status = node_.check_membership(); !status.ok()) return on_done(status);
+  // A node with an empty disk may await a lost one. `status` shows that, and `recover` ends it.
+  const bool is_exempt = (request.has_get_node_report() || request.has_confirm_lost_nodes()) &&
+                         !node_.get_context().topologies.check_no_candidate().ok();
+  if (const Status status = node_.check_membership(); !status.ok() && !is_exempt) {
+    return on_done(status);
+  }
   DataServices* data = node_.find_data_services();
   if (request.has_get_node_report()) {
     internal::ControlResult result;

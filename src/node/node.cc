@@ -17,6 +17,8 @@ StatusOr<std::unique_ptr<Node>> Node::open(NodeDependencies dependencies, NodeOp
   std::unique_ptr<Node> node(new Node(std::move(dependencies), std::move(options)));
   NodeContext& context = node->context_;
   context.topologies.set_fence_listener([&context](NodeId id) { context.mesh.fence_node(id); });
+  context.topologies.set_candidate_listener(
+      [&context](const internal::Topology& topology) { context.mesh.dial_nodes(topology); });
   SUBSPACE_RETURN_IF_ERROR(node->fork_guard_.check_disk());
   SUBSPACE_RETURN_IF_ERROR(context.topologies.load());
   if (const internal::Topology* topology = node->find_topology()) {
@@ -27,6 +29,7 @@ StatusOr<std::unique_ptr<Node>> Node::open(NodeDependencies dependencies, NodeOp
   context.router.set_stop_listener([&node = *node] {
     if (node.gateway_services_) node.gateway_services_->apply_topology(node.context_);
   });
+  SUBSPACE_RETURN_IF_ERROR(node->load_incarnations());
   SUBSPACE_RETURN_IF_ERROR(context.mesh.start());
   return node;
 }
@@ -69,6 +72,8 @@ Status Node::initialize(const internal::Topology& topology) {
 }
 
 Status Node::check_membership() const {
+  SUBSPACE_RETURN_IF_ERROR(context_.mesh.get_processes().check_local_process());
+  SUBSPACE_RETURN_IF_ERROR(context_.topologies.check_no_candidate());
   if (gateway_services_ && find_node_record(*find_topology(), context_.id) != nullptr) {
     return absl::OkStatus();
   }
@@ -127,6 +132,21 @@ void Node::prepare_shutdown(Task on_done) {
   shutdown_ = std::make_unique<GracefulShutdown>(
       context_, gateway_services_->gateway,
       data_services_ ? data_services_->replicas.get() : nullptr, std::move(on_done));
+}
+
+// The wall clock only spares a process on an old or empty disk the correction of its number.
+Status Node::load_incarnations() {
+  ProcessRegistry& processes = context_.mesh.get_processes();
+  processes.set_restart_rule_check([this] { return has_passed_restart_rule(); });
+  return processes.load(context_.files, std::max<int64_t>(context_.get_real_time().count(), 0));
+}
+
+bool Node::has_passed_restart_rule() const {
+  if (!data_services_) return false;
+  const ReplicaHost& replicas = *data_services_->replicas;
+  return std::ranges::any_of(replicas.list_groups(), [&](ShardId group) {
+    return !replicas.get_group_status(group)->is_recovering;
+  });
 }
 
 void Node::on_topology_changed(const internal::Topology& topology) {

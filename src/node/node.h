@@ -30,7 +30,7 @@ class Node {
   // nodes, which passes it to the others. Fails if this node already belongs to another cluster.
   Status initialize(const internal::Topology& topology);
 
-  // OK while the topology lists this node.
+  // OK while the topology lists this node, and no other process has taken its id.
   Status check_membership() const;
   // OK if the node reaches every shard and its own replicas serve; otherwise says what is missing.
   Status check_readiness() const;
@@ -55,6 +55,8 @@ class Node {
 
   // Ignores the replicas that `is_excused` selects.
   Status check_replicas(Callback<bool(const GroupStatus&)> is_excused) const;
+  Status load_incarnations();
+  bool has_passed_restart_rule() const;
   void on_topology_changed(const internal::Topology& topology);
   void apply_settings(const internal::Topology& topology);
   Status start_services(const internal::Topology& topology);

@@ -24,7 +24,7 @@ struct NodeContext : NodeDependencies {
   ClusterClock clock{loop};
   PeerMesh mesh{loop, peer_network, clock, options.mesh};
   PeerRouter router{loop, mesh};
-  TopologyStore topologies{loop, files, mesh};
+  TopologyStore topologies{loop, files, mesh, options.mesh.boot_id};
   RestoreTarget restore_target{loop, store, object_store, topologies};
   // Shared with background work, which may outlive the node.
   const std::shared_ptr<CorruptionTrackingStore> tracking_store =

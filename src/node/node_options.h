@@ -26,7 +26,7 @@ struct NodeDependencies {
   // Called when the node can no longer hold replicas, because its disk has failed or is full. The
   // owner should restart it, but must not destroy it within the call.
   Callback<void(Status)> on_fatal_error = [](const Status& /*error*/) {};
-  // The wall clock, since 1970. It only labels events.
+  // The wall clock, since 1970. It labels events and proposes the incarnation number.
   Callback<Milliseconds()> get_real_time;
   // Null if the node has none.
   ObjectStore* object_store = nullptr;

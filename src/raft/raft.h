@@ -57,6 +57,9 @@ class Raft {
   void on_persisted(uint64_t write_id);
   // If `peer` is the leader, campaigns within a few ticks and lets others do so.
   void on_link_down(NodeId peer);
+  // Another process may have voted as `node`. While is_recovering(), this discards the answer of
+  // `node` to the restart rule, or all answers if it is the local node.
+  void on_process_replaced(NodeId node);
   // Replaces the contents of `output`. Passing the same object each time avoids allocations.
   void take_output(RaftOutput& output);
 

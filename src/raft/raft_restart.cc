@@ -19,6 +19,13 @@ void Raft::set_member_hint(std::vector<NodeId> nodes) {
   apply_recovery_round();
 }
 
+void Raft::on_process_replaced(NodeId node) {
+  if (!is_recovering()) return;
+  if (node != local_node_) return recovery_->discard_response(node);
+  ++recovery_ticks_;  // Gives the round a new nonce.
+  start_recovery_round();
+}
+
 bool Raft::can_recover_alone() const {
   return recovery_ && !recovery_->has_remote_replica() && recovery_->is_round_complete();
 }

@@ -21,6 +21,7 @@ class RaftRecovery {
   // round.
   void start_round(RecoveryResponse local_state);
   void add_response(NodeId sender, Term term, RecoveryResponse response);
+  void discard_response(NodeId sender) { responses_.erase(sender); }
   // Asks the nodes that have not answered, or all nodes, whose configurations may have changed.
   void send_requests(bool include_answered, RaftOutput& output) const;
   // Asks `node` unless it has answered. It may be a member that no known configuration lists.

@@ -40,6 +40,8 @@ struct GroupStatus {
   bool is_serving = false;
   // Its data failed a checksum, and it is waiting for a snapshot.
   bool is_damaged = false;
+  // The restart rule keeps it out of every quorum. Unlike `role`, this is also set while it loads.
+  bool is_recovering = false;
   Term term;
   std::optional<NodeId> leader;
   std::vector<NodeId> voters;

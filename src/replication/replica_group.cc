@@ -276,6 +276,7 @@ GroupStatus ReplicaGroup::get_status() const {
   const RaftConfiguration& configuration = log.get_configuration();
   GroupStatus status{.shard = shard_,
                      .is_damaged = is_damaged_,
+                     .is_recovering = raft_.is_recovering(),
                      .term = raft_.get_term(),
                      .voters = configuration.voters,
                      .learners = configuration.learners,

@@ -308,6 +308,10 @@ class MultiRaftHost final : public ReplicaHost, ReplicaHostContext, PeerHandler 
     snapshot_receiver_.on_link_down(peer);
   }
 
+  void on_process_replaced(NodeId node) override {
+    for (const auto& [shard, group] : groups_) group->on_process_replaced(node);
+  }
+
   Status dispatch_message(NodeId sender, ByteReader reader) {
     const auto format = reader.read_big_endian<uint8_t>();
     switch (ReplicationMessageFormat{format}) {

@@ -7,6 +7,7 @@ import os
 import ssl
 import subprocess
 import sys
+import urllib.error
 import urllib.request
 
 from local_cluster import PROGRAM
@@ -59,6 +60,16 @@ class Hosts(Deployment):
         records = [node["record"] for node in self.fetch_json("/v1/cluster/status")["nodes"]]
         return all(record[key] == node[key] for record, node in zip(records, self.manifest["nodes"])
                    for key in ("peer_address", "client_address", "admin_url"))
+
+    def read_readiness(self, node):
+        """Returns "ready", or why /readyz fails."""
+        try:
+            with self.opener.open(node["admin_url"] + "/readyz"):
+                return "ready"
+        except urllib.error.HTTPError as error:
+            return error.read().decode()
+        except OSError as error:
+            return str(error)
 
     def make_player(self, player_id):
         token = self.run_command("token", "--player", player_id).strip()

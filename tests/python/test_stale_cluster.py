@@ -2,8 +2,6 @@
 
 import shutil
 
-import pytest
-
 from admin_api import wait_until
 from deployed_hosts import deploy_hosts
 
@@ -15,7 +13,6 @@ def read_cluster_id(hosts):
         return None
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="an empty node keeps the first topology offered")
 def test_node_with_an_empty_disk_does_not_join_the_earlier_cluster(tmp_path):
     with deploy_hosts(tmp_path) as hosts:
         nodes = hosts.manifest["nodes"]
@@ -28,11 +25,32 @@ def test_node_with_an_empty_disk_does_not_join_the_earlier_cluster(tmp_path):
         hosts.start_nodes(nodes)
         wait_until(lambda: all(map(hosts.is_listening, nodes)), timeout_s=60)
         hosts.found_cluster()
+        live_id = read_cluster_id(hosts)
 
         hosts.kill_nodes(nodes)
-        for node in nodes[::2]:
-            shutil.rmtree(node["data_directory"])
+        shutil.rmtree(nodes[0]["data_directory"])
+        shutil.move(nodes[2]["data_directory"], tmp_path / "live")
         shutil.move(tmp_path / "stale", nodes[2]["data_directory"])
         hosts.start_nodes(nodes[::2])
-        wait_until(lambda: read_cluster_id(hosts), timeout_s=60)
+        wait_until(
+            lambda: read_cluster_id(hosts) or "awaits node 2 " in hosts.read_readiness(nodes[0]))
         assert read_cluster_id(hosts) != stale_id
+
+        hosts.kill_nodes(nodes[2:])
+        shutil.rmtree(nodes[2]["data_directory"])
+        shutil.move(tmp_path / "live", nodes[2]["data_directory"])
+        hosts.start_nodes(nodes[1:])
+        wait_until(hosts.is_healthy)
+        assert read_cluster_id(hosts) == live_id
+
+
+def test_recover_ends_the_wait_of_an_empty_node_for_a_lost_one(tmp_path):
+    with deploy_hosts(tmp_path) as hosts:
+        nodes = hosts.manifest["nodes"]
+        hosts.found_cluster()
+        hosts.kill_nodes(nodes[:2])
+        shutil.rmtree(nodes[0]["data_directory"])
+        hosts.start_nodes(nodes[:1])
+        wait_until(lambda: "awaits node 2 " in hosts.read_readiness(nodes[0]))
+        hosts.run_command("cluster", "recover", 2, "--accept-data-loss")
+        wait_until(lambda: hosts.read_readiness(nodes[0]) == "ready")

@@ -61,17 +61,18 @@ struct LinkRecorder final : PeerHandler {
 };
 
 struct TestNode {
-  TestNode(SimulatedMachine& machine, PeerMeshOptions options)
+  TestNode(SimulatedMachine& machine, const PeerMeshOptions& options)
       : clock(machine.get_loop()),
-        mesh(machine.get_loop(), machine.get_network(), clock, std::move(options)),
+        mesh(machine.get_loop(), machine.get_network(), clock, options),
         router(machine.get_loop(), mesh),
-        store(machine.get_loop(), machine.get_file_system(), mesh) {
+        store(machine.get_loop(), machine.get_file_system(), mesh, options.boot_id) {
     mesh.set_handler(kTestService, &recorder);
     SUBSPACE_CHECK(store.load().ok());
     store.add_listener([this](const internal::Topology& topology) {
       mesh.set_topology(topology);
       router.set_topology(topology);
     });
+    SUBSPACE_CHECK(mesh.get_processes().load(machine.get_file_system(), /*min_number=*/0).ok());
     SUBSPACE_CHECK(mesh.start().ok());
   }
 
@@ -108,7 +109,7 @@ class ClusterFixture : public testing::Test {
     options.local_node = NodeId(id);
     options.boot_id = machine.get_loop().generate_random();
     if (options.listen_address.empty()) options.listen_address = get_peer_address(id);
-    return nodes_.try_emplace(id, machine, std::move(options)).first->second;
+    return nodes_.try_emplace(id, machine, options).first->second;
   }
 
   void offer_topology(uint32_t id, const internal::Topology& topology) {

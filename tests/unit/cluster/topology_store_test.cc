@@ -41,9 +41,11 @@ TEST_F(TopologyStoreTest, NewNodeLearnsFromASeedAndJoinsOnceListed) {
   simulation_.run_for(1s);
   EXPECT_EQ(get_node(3).get_topology_version(), 1);
   EXPECT_THAT(get_up_peers(3), ElementsAre(2));
+  // The first topology ends the link whose hello had no cluster_id.
+  EXPECT_EQ(get_node(3).mesh.get_counters().link_resets, 1);
   offer_topology(1, make_topology(3, 0, 2));
   EXPECT_THAT(get_up_peers(3), ElementsAre(1, 2));
-  EXPECT_EQ(get_node(3).mesh.get_counters().link_resets, 0);
+  EXPECT_EQ(get_node(3).mesh.get_counters().link_resets, 1);
 }
 
 TEST_F(TopologyStoreTest, RemovedNodeLearnsOfItsRemovalAndIsDisconnected) {

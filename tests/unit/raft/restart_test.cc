@@ -61,6 +61,18 @@ TEST_F(RestartRuleTest, OldDiskFormsNoQuorumWithALaggingReplica) {
   expect_progress();
 }
 
+TEST_F(RestartRuleTest, AnswersToOrFromAReplacedProcessAreDiscarded) {
+  group.isolate({1});
+  group.restart_with_disk(2, {});
+  for (const NodeId replaced_node : {NodeId(3), NodeId(2)}) {
+    group.run_ticks(4);
+    ASSERT_EQ(group[2].get_awaited_nodes(), std::vector{NodeId(1)});
+    group[2].on_process_replaced(replaced_node);
+    EXPECT_EQ(group[2].get_awaited_nodes(), (std::vector{NodeId(1), NodeId(3)}));
+  }
+  expect_progress();
+}
+
 TEST_F(RestartRuleTest, NoVoteGoesToALogBehindTheBestKnown) {
   const TestDisk old_disk = group.get_node(2).disk;
   commit_without_node_3("a");
