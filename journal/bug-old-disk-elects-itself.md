@@ -12,10 +12,15 @@ the two histories later. Terms cannot: both histories may use the same term for 
 
 ## What cannot be decided at the start
 
-Take two runs. In one, the only node stops and restarts. In the other, its disk is copied at that stop, the cluster grows, all nodes stop,
-and the copy is started. The process reads the same bytes and receives no message in both, for as long as the added nodes stay down.
-A node that ever serves in the first run serves in the second. Only a record outside the disk could separate them, and a node has none: its
-configuration is not rewritten by `cluster add`, and an object store is optional.
+**Claim.** No program both lets a one-node cluster restart unattended, and never serves from a copy of its disk that predates a growth.
+
+1. Run A: the only node stops with disk D, and starts on D. It receives no peer message, and by the first property serves after some time T.
+2. Run B: D is imaged at that stop. The cluster grows, acknowledges a write and stops. The node starts on the image, and no peer reaches it for T.
+3. Its inputs up to T are equal in both runs: the image holds its data and its configuration, and the clock may show the same time.
+4. So it serves in B after T, without that write. Nothing that the growth writes helps, because the image predates it.
+
+Only a record outside the machine separates the runs. A bucket or a client could be one, but a cluster need have neither. A marker beside the data directory, or its inode
+numbers, would catch a copied directory but no disk image, and would refuse a directory that was merely moved.
 
 ## Fix
 
@@ -33,6 +38,12 @@ The list also covers a fork whose topology version has overtaken the real one, w
 
 The tester's script starts the peers 7 s after the old disk, so step 3 passes it. With a longer gap, **the node serves its old data until a peer
 reaches it**. The README lists that, and `test_old_disk.py` shows it.
+
+## The fork's writes are never discarded silently
+
+The node acknowledges nothing before its start is durable in its topology. Only a peer's topology or Raft message can replace its data. Both need a link, and a peer of the grown
+cluster has a later version without that start, so the hello fails. A peer that gets that version after its hello is [caught by the same test](bug-fork-merges-through-linked-peer.md).
+`test_old_disk.py` reads such a write back by the documented steps.
 
 ## Not chosen
 

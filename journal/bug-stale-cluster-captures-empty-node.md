@@ -8,8 +8,14 @@
 
 **Fix.** A node adopts no time from a peer of a cluster that is not its own, so one without a topology carries none.
 
-**Still open.** The capture. An empty disk does not know its cluster, and both clusters have the same CA, ids and addresses. It needs the cluster id in the node's configuration, or a rule that a higher epoch wins; neither was built.
+It adopts a peer's topology only once more than half of the other replicas of one of its groups have announced that cluster (`ClusterSelector`). Replicas of a group are
+on different machines, so one leftover machine never suffices. Meanwhile it dials the offered nodes, and answers `status` and `recover`. Fenced nodes, arriving replicas and
+other empty nodes do not count, or `recover`, growth and two lost disks would wait for ever. A process that `init` named joins at once.
 
-**Cost.** None.
+**Not chosen.** A cluster id in the configuration: `init` and `restore` cannot rewrite it. The higher epoch: the leftover node may dial first, and two `init`s have the same.
 
-**Tests.** `StaleProcessTest.NodeWithoutATopologyPassesNoTimeBetweenClusters`; `test_stale_cluster.py` shows the capture.
+**Limits.** An earlier cluster that still has two running machines, or whose other members are all empty, is a cluster that has lost disks, and gets its members back.
+
+**Cost.** In a cluster of three data nodes, an empty one joins only while both others are up, which its restart rule needs anyway. A node's first topology resets its links.
+
+**Tests.** `StaleProcessTest.NodeWithoutATopology*` and `test_stale_cluster.py`.

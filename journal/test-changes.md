@@ -439,3 +439,10 @@ changes of the checker are stricter. It noted that the planted bug `ignore_laggi
 | `DataDirectoryTest` sets `sole_start_delay_s` to 0. | The option is new, and 0 is the former behavior. |
 | `FormatTest` and `ShardLinkTest` use versions 3 and 4 for 2 and 3. | The current version rose. |
 | `Cli.RecoverNeedsConfirmation` expects `status` to name the awaited node, and no longer to advise `recover`. | That advice was part of a bug. This change came after the review, and has had none. |
+
+## Joining a cluster
+
+| change | why |
+|---|---|
+| `NewNodeLearnsFromASeedAndJoinsOnceListed` expects exactly one link reset before the node is listed, and still none from the listing. | A first topology now ends the links whose hello had no cluster id. Real nodes already reset them when their services started. |
+| `test_stale_cluster.py` no longer waits for the empty node to be in some cluster while only the leftover node runs. It starts the live nodes afterwards, and expects their cluster id. | The expected failure could never have passed: the right behavior is to join none until then. |

@@ -59,9 +59,9 @@ def hosts(tmp_path):
         hosts.kill_nodes(hosts.list_running_nodes())
 
 
-def has_account(hosts):
+def has_account(hosts, player_id=7):
     try:
-        return "account" in hosts.fetch_json("/v1/operator/get_account", {"player_id": 7})
+        return "account" in hosts.fetch_json("/v1/operator/get_account", {"player_id": player_id})
     except OSError:
         return False
 
@@ -74,6 +74,7 @@ def test_ready_founder_has_the_acknowledged_account(hosts):
 
 def test_founder_stops_when_its_peers_return_and_rejoins_empty(hosts):
     founder, *peers = hosts.manifest["nodes"]
+    hosts.fetch_json("/v1/operator/create_accounts", {"accounts": [{"player_id": 8, "time": 1}]})
     hosts.start_nodes(peers)
     assert hosts.processes[1].wait(60) == 1
     assert "the data directory is an old copy" in hosts.read_founder_log()
@@ -83,3 +84,12 @@ def test_founder_stops_when_its_peers_return_and_rejoins_empty(hosts):
     hosts.start_nodes([founder])
     wait_until(hosts.is_founder_ready, timeout_s=60)
     assert has_account(hosts)
+
+    # The write that the founder acknowledged alone can still be read from its old directory.
+    hosts.kill_nodes(hosts.manifest["nodes"])
+    shutil.rmtree(founder["data_directory"])
+    (hosts.directory / "fork/forked").unlink()
+    shutil.move(hosts.directory / "fork", founder["data_directory"])
+    hosts.start_nodes([founder])
+    wait_until(hosts.is_founder_ready, timeout_s=60)
+    assert has_account(hosts, player_id=8)

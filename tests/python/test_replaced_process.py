@@ -33,7 +33,8 @@ def hosts(tmp_path):
             config_file.read_text().replace(hung_node["data_directory"], str(tmp_path / "empty")))
         hosts.start_nodes(hosts.manifest["nodes"][2:3])
         wait_until_ready(hosts, hosts.manifest["nodes"][:3])
-        hosts.fetch_json("/v1/operator/create_accounts", {"accounts": [{"player_id": 7, "time": 1}]})
+        accounts = [{"player_id": 7, "time": 1}]
+        hosts.fetch_json("/v1/operator/create_accounts", {"accounts": accounts})
         yield hosts
 
 

@@ -52,5 +52,6 @@ def test_recover_ends_the_wait_of_an_empty_node_for_a_lost_one(tmp_path):
         shutil.rmtree(nodes[0]["data_directory"])
         hosts.start_nodes(nodes[:1])
         wait_until(lambda: "awaits node 2 " in hosts.read_readiness(nodes[0]))
+        assert "awaits node 2 " in hosts.run_command("cluster", "status")
         hosts.run_command("cluster", "recover", 2, "--accept-data-loss")
         wait_until(lambda: hosts.read_readiness(nodes[0]) == "ready")
