@@ -10,15 +10,6 @@ class ChatDeliveryTest : public SimulatedClusterTest {
   static constexpr uint64_t kGroupCount = 4;
   static constexpr uint64_t kMemberCount = 4;
 
-  BlockingClient& connect_to_node(const Identity& identity, size_t node_index) {
-    ClientOptions options = make_client_options(identity);
-    options.addresses = {options.addresses.at(node_index)};
-    options.follows_redirects = options.uses_advertised_addresses = false;
-    BlockingClient& client = create_client(std::move(options));
-    EXPECT_GRANTED(client.log_in());
-    return client;
-  }
-
   // Connects players 1 to kMemberCount to node 4, which holds no data.
   void connect_members() {
     options_.gateway_node_count = 1;

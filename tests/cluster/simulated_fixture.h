@@ -24,6 +24,15 @@ class SimulatedClusterTest : public EndToEndTest {
     return get_cluster().make_client_options(identity);
   }
 
+  BlockingClient& connect_to_node(const Identity& identity, size_t node_index) {
+    ClientOptions options = make_client_options(identity);
+    options.addresses = {options.addresses.at(node_index)};
+    options.follows_redirects = options.uses_advertised_addresses = false;
+    BlockingClient& client = create_client(std::move(options));
+    EXPECT_GRANTED(client.log_in());
+    return client;
+  }
+
   SimulatedClusterOptions options_;
   Simulation simulation_;
 

@@ -116,6 +116,23 @@ async def test_refused_restoration_of_tracking_is_reported(connections):
     listener.on_tracking_error.assert_called_once_with(v1.Error(code=v1.LIMIT_EXCEEDED))
 
 
+async def test_tracked_vessels_that_a_new_connection_does_not_send_are_looked_up(connections):
+    listener = Mock()
+    client, connection = start_session(connections, listener=listener)
+    client.send(v1.Track(vessel_ids=[3, 4, 5, 6]))
+    await connection.answer_request(0)
+    versions = [v1.VesselVersion(vessel_id=vessel_id) for vessel_id in (4, 5, 6)]
+    connection.receive_frame(tracked_versions=versions)
+    connection = send_welcome(await fail_connection(connections))
+    connection.receive_frame(tracked_versions=versions[:1])
+    for index, code in enumerate([None, v1.UNAVAILABLE, v1.NOT_FOUND, None]):
+        await connection.answer_request(index, code)
+    assert [request.get_vessel.vessel_id for request in connection.requests[1:]] == [5, 6, 5]
+    removal = v1.VesselVersion(vessel_id=6, write_kind=v1.WRITE_KIND_REMOVE, attributes={})
+    assert list(client.view.tracked_vessels.values()) == [*versions[:2], removal]
+    listener.on_tracked_version.assert_called_with(removal)
+
+
 async def test_refused_leave_keeps_the_channel(connections):
     client, connection = start_session(connections)
     client.send(v1.JoinChannel(channel=CHANNEL))

@@ -38,7 +38,11 @@ void ViewCheck::on_frame(MonotonicTime received_at, const RecordedFrame& frame) 
   received_at_ = received_at;
   time_ = frame.universe_time;
   for (const VersionDigest& seen : frame.tracked_versions) {
-    store_version(seen, make_read("tracking"), tracked_versions_);
+    if (seen.sequence == 0) {
+      check_inferred_removal(seen);
+    } else {
+      store_version(seen, make_read("tracking"), tracked_versions_);
+    }
   }
   if (frame.has_view && frame.view.is_landing) {
     Read read = make_read("landing");
@@ -80,6 +84,23 @@ void ViewCheck::check_lag() {
   if (view_.status != v1::VIEW_STATUS_INCOMPLETE && !clock_.has_changed_recently()) {
     check_tracking_lag();
   }
+}
+
+// Replicas clean up at different times, so the read-back may still have the removal.
+void ViewCheck::check_inferred_removal(const VersionDigest& seen) {
+  findings_.add_count("inferred_removals");
+  const Vessel* vessel = run_.find_vessel(seen.vessel_id);
+  if (vessel != nullptr && seen.kind == v1::WRITE_KIND_REMOVE) {
+    if (run_.can_be_deleted(*vessel)) return;
+    if (vessel->has_head && vessel->versions.back().is_removal() &&
+        vessel->versions.back().stamp <= std::min(time_, run_.cleanup_floor)) {
+      tracked_versions_[seen.vessel_id] =
+          static_cast<const VersionDigest&>(vessel->versions.back());
+      return;
+    }
+  }
+  findings_.report(kDurable, "{} has sequence 0 of vessel {}, which cleanup cannot have deleted",
+                   describe(make_read("tracking")), seen.vessel_id);
 }
 
 void ViewCheck::check_tracking_lag() {

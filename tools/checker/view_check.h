@@ -27,6 +27,7 @@ class ViewCheck {
   Read make_read(std::string_view kind) const;
   MonotonicTime find_landing_barrier(const RecordedFrame& frame) const;
   MonotonicTime find_request_barrier(const v1::Focus& focus) const;
+  void check_inferred_removal(const VersionDigest& seen);
   void check_tracking_lag();
   void apply_degradation(const RecordedView& update, const Read& read);
   void apply_update(const RecordedView& update);

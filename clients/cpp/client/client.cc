@@ -101,7 +101,8 @@ void Client::on_frame(const v1::ServerFrame& frame, MonotonicTime now) {
   if (frame.has_welcome()) fail_overridden_requests();
   dispatch_frame(frame, now);
   if (frame.cluster_time() != 0) expire_requests_by_cluster_time();
-  if (requests_.has_unsent_request() || subscriptions_.get_restoration_time() != kNoDeadline) {
+  if (requests_.has_unsent_request() || subscriptions_.get_restoration_time() != kNoDeadline ||
+      removal_detector_.get_lookup_time() != kNoDeadline) {
     schedule_flush();
   }
   if (is_connected()) update_awaiting_answer();
@@ -112,10 +113,12 @@ void Client::accept_welcome(const v1::Welcome& welcome, bool is_new_epoch) {
   if (is_new_epoch) {
     clock_ = {};
     subscriptions_.forget_chat_positions();
+    removal_detector_ = {};
   }
   clock_.freeze();
   requests_.rewind();
   subscriptions_.start_restoration();
+  removal_detector_.start_connection(loop_.get_time());
 }
 
 void Client::dispatch_frame(const v1::ServerFrame& frame, MonotonicTime now) {
@@ -123,7 +126,10 @@ void Client::dispatch_frame(const v1::ServerFrame& frame, MonotonicTime now) {
   if (frame.has_settings()) listener_->on_settings_change(frame.settings());
   if (frame.has_clock()) listener_->on_clock_change(clock_.get_clock());
   if (frame.has_view()) listener_->on_view_update(frame.view());
-  for (const auto& version : frame.tracked_versions()) listener_->on_tracked_version(version);
+  for (const auto& version : frame.tracked_versions()) {
+    removal_detector_.record_version(version);
+    listener_->on_tracked_version(version);
+  }
   for (const v1::Reply& reply : frame.replies()) accept_reply(reply, now);
   for (const v1::ChatMessage& message : frame.chat_messages()) {
     subscriptions_.record_message(message);
@@ -154,6 +160,8 @@ void Client::on_terminal_error(const v1::Error& error) {
 void Client::accept_reply(const v1::Reply& reply, MonotonicTime now) {
   const QueuedRequest* request = requests_.find_in_flight(reply.request_id());
   if (request == nullptr) {
+    if (const auto removal = removal_detector_.accept_reply(reply, now))
+      return report_removal(*removal);
     if (subscriptions_.accept_restoration_reply(reply, now, *listener_)) return;
     drop_untracked_vessels();
     return listener_->on_tracking_error(reply.error());
@@ -164,11 +172,18 @@ void Client::accept_reply(const v1::Reply& reply, MonotonicTime now) {
   finish_request(reply);
 }
 
+void Client::report_removal(const v1::VesselVersion& removal) {
+  v1::ServerFrame frame;
+  *frame.add_tracked_versions() = removal;
+  if (view_) view_->apply_frame(frame);
+  listener_->on_tracked_version(removal);
+}
+
 // The versions for an unanswered Track may have arrived already.
 void Client::drop_untracked_vessels() {
-  if (view_ && !subscriptions_.is_tracking_changing()) {
-    view_->retain_tracked_vessels(subscriptions_.get_tracking());
-  }
+  if (subscriptions_.is_tracking_changing()) return;
+  removal_detector_.retain_vessels(subscriptions_.get_tracking());
+  if (view_) view_->retain_tracked_vessels(subscriptions_.get_tracking());
 }
 
 void Client::finish_request(const v1::Reply& reply) {
@@ -259,9 +274,13 @@ void Client::flush_requests() {
   if (now >= subscriptions_.get_restoration_time()) {
     restorations = subscriptions_.take_restoration_requests(last_request_id_, now);
   }
+  if (auto lookup = removal_detector_.take_lookup_request(last_request_id_, now)) {
+    restorations.push_back(*std::move(lookup));
+  }
   for (const std::string& field : restorations) batcher.add_request(field);
   flush_timer_.expire_by(requests_.send_requests(batcher, max_request_count, clock_, now));
   flush_timer_.expire_by(subscriptions_.get_restoration_time());
+  flush_timer_.expire_by(removal_detector_.get_lookup_time());
   batcher.send_frame();
   update_awaiting_answer();
 }

@@ -4,6 +4,7 @@
 
 #include "client/client_listener.h"
 #include "client/client_options.h"
+#include "client/removal_detector.h"
 #include "client/requests.h"
 #include "client/subscriptions.h"
 #include "client/view_mirror.h"
@@ -91,6 +92,7 @@ class Client final : private ClusterLink::Owner {
   void accept_welcome(const v1::Welcome& welcome, bool is_new_epoch);
   void dispatch_frame(const v1::ServerFrame& frame, MonotonicTime now);
   void accept_reply(const v1::Reply& reply, MonotonicTime now);
+  void report_removal(const v1::VesselVersion& removal);
   void drop_untracked_vessels();
   void finish_request(const v1::Reply& reply);
   void fail_request(const QueuedRequest& request, const v1::Error& cause);
@@ -114,6 +116,7 @@ class Client final : private ClusterLink::Owner {
   PlayerClock clock_;
   RequestQueue requests_;
   ClientSubscriptions subscriptions_;
+  RemovalDetector removal_detector_;
   std::unique_ptr<ViewMirror> view_;
   uint64_t last_request_id_ = 0;
   uint64_t last_update_number_ = 0;

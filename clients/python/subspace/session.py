@@ -15,6 +15,7 @@ from .errors import RequestError
 from .link import ClusterLink
 from .options import Listener, Options
 from .protocol import MAX_CLIENT_FRAME_BYTES
+from .removal_detector import RemovalDetector
 from .requests import QueuedRequest, RequestQueue, encode_request_field, make_request, pack_frames
 from .subscriptions import Subscriptions
 from .view import ViewMirror
@@ -39,6 +40,7 @@ class Session:
         self._listener = options.listener
         self._requests = RequestQueue()
         self._subscriptions = Subscriptions(options.focus)
+        self._removal_detector = RemovalDetector()
         self._request_ids = itertools.count(1)
         self._last_update_number = 0
         self._is_flush_scheduled = False
@@ -100,6 +102,7 @@ class Session:
         if frame.HasField("view"):
             _notify_listener(self._listener.on_view_update, frame.view)
         for version in frame.tracked_versions:
+            self._removal_detector.record_version(version)
             _notify_listener(self._listener.on_tracked_version, version)
         for reply in frame.replies:
             self._accept_reply(reply)
@@ -136,8 +139,10 @@ class Session:
         previous, self.welcome = self.welcome, welcome
         self._requests.rewind()
         self._subscriptions.start_restoration()
+        self._removal_detector.start_connection()
         if previous.protocol_version and previous.epoch != welcome.epoch:
             self.clock.forget_stamps()
+            self._removal_detector = RemovalDetector()
             self._subscriptions.forget_chat_positions()
             message = f"the universe was restored, and is in epoch {welcome.epoch}"
             self._fail_all_requests(v1.Error(code=v1.UNAVAILABLE, message=message))
@@ -153,6 +158,9 @@ class Session:
         if queued is None:
             if failure := self._subscriptions.accept_restoration_reply(reply):
                 self._report_restoration_error(*failure)
+            elif removal := self._removal_detector.accept_reply(reply):
+                self.view.apply_frame(v1.ServerFrame(tracked_versions=[removal]))
+                _notify_listener(self._listener.on_tracked_version, removal)
         elif (reply.error.code == v1.OUTCOME_UNKNOWN
               and not self._subscriptions.is_superseded(queued.request)):
             self._requests.schedule_retry(reply.request_id)
@@ -169,6 +177,7 @@ class Session:
     def _drop_untracked_vessels(self) -> None:
         # The versions for an unanswered Track may have arrived already.
         if not self._subscriptions.is_changing("tracking"):
+            self._removal_detector.retain_vessels(self._subscriptions.tracking.vessel_ids)
             self.view.retain_tracked_vessels(self._subscriptions.tracking.vessel_ids)
 
     def _finish_request(self, reply: v1.Reply) -> None:
@@ -232,6 +241,8 @@ class Session:
         # These go first, so that the application's unanswered requests override them.
         restorations = self._subscriptions.take_restoration_requests(self._request_ids)
         fields = [encode_request_field(request) for request in restorations]
+        if lookup := self._removal_detector.take_lookup_request(self._request_ids):
+            fields.append(encode_request_field(lookup))
         fields += self._requests.take_sendable_fields(max_request_count, self.clock)
         for frame in pack_frames(fields, max_request_count):
             self.link.active.send_frame(frame)

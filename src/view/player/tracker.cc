@@ -2,7 +2,11 @@
 
 #include <algorithm>
 
+#include "common/bytes.h"
 #include "feed/lag_bounds.h"
+#include "model/inferred_removal.h"
+#include "subspace/v1/frame.pb.h"
+#include "view/output/wire_fields.h"
 
 namespace subspace {
 
@@ -57,7 +61,17 @@ UniverseTime Tracker::get_due_time() const {
   return awaits_sample ? get_tick_time() : std::min(event_time, get_tick_time());
 }
 
+// Cleanup has deleted the vessel before a feed reported its removal.
+bool Tracker::has_missed_removal(RowIndex row) const {
+  const HeldVersion* sent = vessels_[row].sent.get();
+  const CursorTable::Row& cursor = cursors_.get_rows()[row];
+  return cursor.version == nullptr && cursor.state == CursorTable::RowState::kKnown &&
+         !cursor.is_blocked && sent != nullptr && !sent->is_removal &&
+         sent->stamp < cursor.change_time && sent->stamp <= cursors_.get_time();
+}
+
 bool Tracker::has_change(RowIndex row, ChangeScope scope) const {
+  if (has_missed_removal(row)) return scope == ChangeScope::kAll;
   const HeldVersion* sent = vessels_[row].sent.get();
   const HeldVersion* next = cursors_.get_rows()[row].version.get();
   return next != nullptr && next != sent && (sent == nullptr || next->sequence > sent->sequence) &&
@@ -76,7 +90,13 @@ size_t Tracker::append_changes(ChangeScope scope, UniverseTime player_time, std:
   for (RowIndex row = 0; row < vessels_.size(); ++row) {
     if (!has_change(row, scope)) continue;
     vessels_[row].sent = cursors_.get_rows()[row].version;
-    append_tracked_version(*vessels_[row].sent, player_time, frame);
+    if (vessels_[row].sent) {
+      append_tracked_version(*vessels_[row].sent, player_time, frame);
+    } else {
+      frame.push_back(kMessageTag<v1::ServerFrame::kTrackedVersionsFieldNumber>);
+      append_length_prefixed(
+          frame, make_inferred_removal(cursors_.get_rows()[row].vessel->id).SerializeAsString());
+    }
     ++version_count;
   }
   return version_count;

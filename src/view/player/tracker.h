@@ -40,6 +40,7 @@ class Tracker final : private CursorTable::Owner {
 
   UniverseTime get_tick_time() const;
   void run_tick(UniverseTime time);
+  bool has_missed_removal(RowIndex row) const;
   bool has_change(RowIndex row, ChangeScope scope) const;
 
   ViewContext& context_;

@@ -161,6 +161,17 @@ TEST_P(DegradedViewTest, FullQualityNeedsAFreshView) {
   expect_view_violation();
 }
 
+TEST_P(LagTest, InferredRemovalNeedsARemovedVessel) {
+  std::vector<TestVersion> retained{get_launch()};
+  if (!is_faulty()) {
+    call(1, "remove { vessel_id: 7 }", "write { sequence: 2 stamp: 2000 }");
+    retained.push_back(
+        {7, 2, 2000, 0, "write_kind: WRITE_KIND_REMOVE actor_id: 1 state_age_ms: 1000"});
+  }
+  receive(1, "tracked_versions { vessel_id: 7 write_kind: WRITE_KIND_REMOVE attributes {} }");
+  expect_violations({"durable"}, retained, "cleanup_floor: 2000");
+}
+
 TEST_P(LagTest, TrackedVesselArrivesWithinOneSecond) {
   log_in(2, 2000);
   receive(2, "view { status: VIEW_STATUS_NO_FOCUS }");

@@ -152,6 +152,30 @@ TEST_F(ClientRequestTest, ReportsARefusedRestorationOfTracking) {
   EXPECT_EQ(client_->get_view().find_tracked_vessel(VesselId(4)), nullptr);
 }
 
+TEST_F(ClientRequestTest, LooksUpTheTrackedVesselsThatANewConnectionDoesNotSend) {
+  connect_client();
+  send_request(parse_message<v1::Track>("vessel_ids: [4, 5, 6, 7]"));
+  wait_for_outcomes(1);
+  sessions_[0].send_frame(parse_message<v1::ServerFrame>(
+      "tracked_versions [{ vessel_id: 4 }, { vessel_id: 5 }, { vessel_id: 6 }]"));
+  std::set<uint64_t> looked_up_ids;
+  handle_request_ = [&](ScriptedSession& session, const v1::Request& request) {
+    if (request.has_track()) {
+      session.send_frame(parse_message<v1::ServerFrame>("tracked_versions { vessel_id: 6 }"));
+      return session.send_reply(request);
+    }
+    const uint64_t vessel_id = *looked_up_ids.insert(request.get_vessel().vessel_id()).first;
+    session.send_error(request, vessel_id == 4 ? v1::UNAVAILABLE : v1::NOT_FOUND);
+  };
+  force_reconnection();
+  simulation_.run_for(3s);
+  EXPECT_THAT(looked_up_ids, ElementsAre(4, 5));
+  ASSERT_EQ(client_->get_view().get_tracked_vessels().size(), 3);
+  for (const auto& [vessel, version] : client_->get_view().get_tracked_vessels()) {
+    EXPECT_EQ(version.write_kind() == v1::WRITE_KIND_REMOVE, vessel == VesselId(5));
+  }
+}
+
 TEST_F(ClientRequestTest, RefusedLeaveKeepsTheChannel) {
   connect_client();
   send_request(parse_message<v1::JoinChannel>("channel { group_id: 2 } after_sequence: 6"));
