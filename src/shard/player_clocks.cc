@@ -143,8 +143,7 @@ Refusal PlayerClocks::check_stamp(const Account& account, const SessionState& se
   return std::nullopt;
 }
 
-void PlayerClocks::replace_clock(Account& account, SessionState& session,
-                                 const Clock& clock) const {
+void PlayerClocks::replace_clock(Account& account, SessionState& session, const Clock& clock) {
   if (clock == account.clock) return;
   if (session.login) report_departure(account);
   std::erase_if(session.past_clocks, [&](const PastClock& past) {
@@ -154,10 +153,21 @@ void PlayerClocks::replace_clock(Account& account, SessionState& session,
   notify_gateway(account, session);
 }
 
-void PlayerClocks::report_departure(const Account& account) const {
-  if (context_.listener != nullptr && !account.clock.is_warping(context_.now)) {
-    context_.listener->on_subspace_left(account.clock.get_final_subspace(context_.now));
+void PlayerClocks::report_departure(const Account& account) {
+  if (account.clock.is_warping(context_.now)) return;
+  const SubspaceId subspace = account.clock.get_final_subspace(context_.now);
+  const Milliseconds retention(context_.settings.subspace_retention_ms());
+  while (!departures_.empty() && context_.now - departures_.front().first >= retention) {
+    departures_.pop_front();
   }
+  departures_.emplace_back(context_.now, subspace);
+  if (context_.listener != nullptr) context_.listener->on_subspace_left(subspace);
+}
+
+std::map<SubspaceId, ClusterTime> PlayerClocks::get_departure_times() const {
+  std::map<SubspaceId, ClusterTime> times;
+  for (const auto& [time, subspace] : departures_) times[subspace] = time;
+  return times;
 }
 
 void PlayerClocks::notify_gateway(const Account& account, const SessionState& session) const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "shard/clock_rules.h"
 #include "shard/mailboxes.h"
 #include "shard/session_state.h"
@@ -44,14 +46,16 @@ class PlayerClocks {
                       Milliseconds upload_time = 0ms) const;
 
   // Tells the listener that the online player of `account` leaves their subspace, if any.
-  void report_departure(const Account& account) const;
+  void report_departure(const Account& account);
+  // The last departure from each subspace. It covers at least subspace_retention_ms.
+  std::map<SubspaceId, ClusterTime> get_departure_times() const;
 
  private:
   ClockRules get_rules() const {
     return {context_.settings, events_, context_.now, context_.rules_version};
   }
   void schedule_stop(PlayerId player, const Account& account);
-  void replace_clock(Account& account, SessionState& session, const Clock& clock) const;
+  void replace_clock(Account& account, SessionState& session, const Clock& clock);
   void notify_gateway(const Account& account, const SessionState& session) const;
 
   const ShardContext& context_;
@@ -60,6 +64,8 @@ class PlayerClocks {
   Mailboxes& mailboxes_;
   // By warp end. An entry may be out of date.
   std::set<std::pair<ClusterTime, PlayerId>> scheduled_stops_;
+  // Soft state for a later leader: no decision reads it, and no checkpoint holds it.
+  std::deque<std::pair<ClusterTime, SubspaceId>> departures_;
 };
 
 }  // namespace subspace

@@ -37,6 +37,7 @@ class Shard {
 
   const ShardContext& get_context() const { return context_; }
   const ShardHistory& get_history() const { return *history_; }
+  const PlayerClocks& get_clocks() const { return clocks_; }
   const BudgetTable& get_budgets() const { return budgets_; }
   uint64_t get_settings_version() const { return settings_.get_version(); }
   const PlayerTables& get_players() const { return players_; }

@@ -27,7 +27,8 @@ void AttachmentSet::attach_gateway(NodeId node, const link::Header& header,
   link::Attached snapshot{.progress = progress_,
                           .population = {population_.begin(), population_.end()},
                           .events = shard_.get_events(),
-                          .latest_start = {shard_.get_reference().get_latest_start()}};
+                          .latest_start = {shard_.get_reference().get_latest_start()},
+                          .departure_times = shard_.get_clocks().get_departure_times()};
   const PlayerTables& players = shard_.get_players();
   for (const link::Claim& claim : request.claims) {
     const Account* account = players.accounts.find(claim.player);

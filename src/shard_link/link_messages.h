@@ -126,6 +126,8 @@ struct Attached {
   Population population;
   EventsByName events;
   LatestStart latest_start;
+  // The gateway may have missed the reports of these subspaces.
+  std::map<SubspaceId, ClusterTime> departure_times;
 };
 
 struct UpdateApplied {

@@ -60,6 +60,8 @@ class DirectoryListener {
   // The sum of all `change`s is the number of online players in `subspace` who are not warping. An
   // unreachable shard keeps its last counts.
   virtual void on_population_changed(SubspaceId subspace, int64_t change) = 0;
+  // An online player left `subspace` `age` ago.
+  virtual void on_subspace_left(SubspaceId /*subspace*/, Duration /*age*/) {}
   virtual void on_events_changed(const EventsByName& events) = 0;
   // The latest subspace in which a new account may start.
   virtual void on_latest_start_changed(SubspaceId /*subspace*/) {}

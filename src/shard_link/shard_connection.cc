@@ -192,6 +192,11 @@ void ShardConnection::complete_attachment(const link::Attached& snapshot) {
   players_.apply_snapshot(snapshot);
   apply_population_change(link::compare_populations(
       population_, {snapshot.population.begin(), snapshot.population.end()}));
+  if (context_.directory_listener != nullptr) {
+    for (const auto& [subspace, time] : snapshot.departure_times) {
+      context_.directory_listener->on_subspace_left(subspace, snapshot.progress.time - time);
+    }
+  }
   report_events(snapshot.events);
   report_latest_start(snapshot.latest_start);
 }

@@ -21,8 +21,15 @@ void SubspaceDirectory::on_population_changed(SubspaceId subspace, int64_t chang
   if (entry.online_count > 0) {
     by_population_.emplace(entry.online_count, subspace);
   } else {
-    schedule_expiry(subspace, entry);
+    schedule_expiry(subspace, entry, retention_);
   }
+}
+
+void SubspaceDirectory::on_subspace_left(SubspaceId subspace, Duration age) {
+  if (age >= retention_) return;
+  Entry& entry = entries_[subspace];
+  const Duration delay = retention_ - age;
+  if (entry.expiry_time < loop_.get_time() + delay) schedule_expiry(subspace, entry, delay);
 }
 
 void SubspaceDirectory::on_events_changed(const EventsByName& events) {
@@ -95,9 +102,9 @@ v1::SubspacePage SubspaceDirectory::list_subspaces(const v1::ListSubspaces& requ
   return page;
 }
 
-void SubspaceDirectory::schedule_expiry(SubspaceId subspace, Entry& entry) {
+void SubspaceDirectory::schedule_expiry(SubspaceId subspace, Entry& entry, Duration delay) {
   expiry_queue_.erase({entry.expiry_time, subspace});
-  entry.expiry_time = loop_.get_time() + retention_;
+  entry.expiry_time = loop_.get_time() + delay;
   expiry_queue_.emplace(entry.expiry_time, subspace);
 }
 

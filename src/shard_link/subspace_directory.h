@@ -21,6 +21,7 @@ class SubspaceDirectory final : public DirectoryListener {
   void set_retention(Duration retention) { retention_ = retention; }
 
   void on_population_changed(SubspaceId subspace, int64_t change) override;
+  void on_subspace_left(SubspaceId subspace, Duration age) override;
   void on_events_changed(const EventsByName& events) override;
   void on_latest_start_changed(SubspaceId subspace) override { latest_start_ = subspace; }
 
@@ -47,7 +48,7 @@ class SubspaceDirectory final : public DirectoryListener {
     const EventsByName::value_type* event = nullptr;
   };
 
-  void schedule_expiry(SubspaceId subspace, Entry& entry);
+  void schedule_expiry(SubspaceId subspace, Entry& entry, Duration delay);
   void remove_expired_entries();
 
   EventLoop& loop_;

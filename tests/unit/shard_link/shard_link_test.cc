@@ -320,6 +320,25 @@ TEST_F(ShardLinkTest, SubspacesLeftBeforeTheNextReportStaySyncTargetsForTheReten
   EXPECT_EQ(directory.find_latest(), std::nullopt);
 }
 
+TEST_F(ShardLinkTest, LeftSubspacesStaySyncTargetsAcrossALeaderChange) {
+  SubspaceDirectory directory(get_node(3).machine.get_loop(), 60s);
+  get_node(3).client.set_directory_listener(&directory);
+  simulation.run_for(1010ms);
+  const auto player = log_in(2);
+  run(*player, parse_text("logout <>"));
+  ASSERT_LT(simulation.get_time(), 1250ms);
+  move_leader(kShard, 2);
+  simulation.run_for(30s);
+  EXPECT_TRUE(directory.contains(kHome));
+
+  // A later attachment does not restart the retention.
+  move_leader(kShard, 1);
+  simulation.run_for(29s);
+  EXPECT_TRUE(directory.contains(kHome));
+  simulation.run_for(3s);
+  EXPECT_FALSE(directory.contains(kHome));
+}
+
 TEST_F(ShardLinkTest, FloorFollowsEarliestAccountAfterDelayAndNeedsEveryShard) {
   simulation.run_for(30s);
   const auto player = log_in(1);
