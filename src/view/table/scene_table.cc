@@ -57,8 +57,7 @@ SceneTable::SceneTable(ViewContext& context, SubscriptionPtr scene,
   is_duplicate_ =
       subspace && std::ranges::count(scene_->tables, subspace, &SceneTable::subspace_) > 0;
   scene_->tables.push_back(this);
-  positions_.emplace(context.system, scene_->tube.reference, time,
-                     context.settings.view_radius_m());
+  positions_.emplace(context.system, scene_->tube.reference, time, initial_view_radius_m_);
   const size_t row_count = scene_->members.size() + scene_->members.size() / 8 + 2;
   cursors_.reserve_rows(row_count);
   positions_->reserve_rows(row_count);
@@ -81,7 +80,9 @@ std::shared_ptr<SceneTable> SceneTable::find_table(const Subscription& scene, Su
                                 ? table->get_time() <= get_subspace_time(subspace, log_time)
                                 : std::chrono::abs(log_time - table->viewers_.get_min_log_time()) <=
                                       table->get_max_log_time_skew() / 2;
-    if (is_in_step) return table->shared_from_this();
+    if (!is_in_step) continue;
+    table->schedule_tick_if_imprecise();
+    return table->shared_from_this();
   }
   return nullptr;
 }
@@ -135,7 +136,7 @@ void SceneTable::add_new_members() {
 RowIndex SceneTable::add_row(HeldVessel& vessel, UniverseTime first_time) {
   if (positions_) {
     positions_->add_row();
-    if (!positions_->is_precise() && needs_precision()) next_tick_time_ = get_time();
+    schedule_tick_if_imprecise();
   }
   return rows_by_vessel_[vessel.id] = cursors_.add_row(vessel, first_time);
 }
@@ -178,7 +179,12 @@ void SceneTable::update_all_rows() {
 }
 
 // Otherwise no view is cut and every vessel is near, so only the radius matters.
+void SceneTable::schedule_tick_if_imprecise() {
+  if (!positions_->is_precise() && needs_precision()) next_tick_time_ = get_time();
+}
+
 bool SceneTable::needs_precision() const {
+  if (context_.settings.view_radius_m() < initial_view_radius_m_) return true;
   // This many may start to move before the next tick.
   constexpr size_t kMovingMargin = 8;
   const ViewQuality quality = get_view_quality(context_.settings, degradation_);

@@ -120,6 +120,7 @@ class SceneTable final : public std::enable_shared_from_this<SceneTable>,
   void release_unneeded_watches();
   void apply_events();
   bool needs_precision() const;
+  void schedule_tick_if_imprecise();
   void locate_row(RowIndex row, bool is_forced_jump);
   void locate_visitors();
   void report_cost();
@@ -141,6 +142,8 @@ class SceneTable final : public std::enable_shared_from_this<SceneTable>,
   bool is_tick_settled_ = false;
   bool is_duplicate_ = false;
   bool are_visitors_stale_ = false;
+  // The error bound of `positions_` is derived from it.
+  const uint32_t initial_view_radius_m_ = context_.settings.view_radius_m();
   // Their visitors have yet to be required.
   std::vector<RowIndex> changed_hosts_;
   ViewerGroup viewers_{context_.log_times};
