@@ -142,6 +142,8 @@ void ChatCursor::request_backlog() {
 
 void ChatCursor::read_backlog(uint32_t message_count) {
   SUBSPACE_COUNT_PATH("chat_backlog_read");
+  // In advance, so that leaving the channel does not avoid the charge.
+  budgets_.charge_cpu_time(estimate_lookup_cost(1) + estimate_chat_cost(message_count));
   v1::ReadChat request;
   *request.mutable_channel() = get_channel();
   request.set_after_sequence(*delivered_sequence_);
@@ -153,7 +155,7 @@ void ChatCursor::read_backlog(uint32_t message_count) {
 // After a failed read the backlog is empty, and the next frame reads again.
 void ChatCursor::accept_backlog(const v1::Reply& reply) {
   backlog_read_.reset();
-  budgets_.charge_cpu_time(estimate_read_cost(reply));
+  budgets_.charge_cpu_time(estimate_transfer_cost(reply.ByteSizeLong()));
   if (reply.chat().expired_sequence() > *delivered_sequence_) {
     return connection_.disconnect(
         make_error(v1::SLOW_READER, "chat messages {} to {} expired before they were delivered",

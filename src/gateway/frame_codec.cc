@@ -12,10 +12,14 @@ namespace {
 
 enum WireType { kVarint = 0, kFixed64 = 1, kLengthDelimited = 2, kFixed32 = 5 };
 
+// Each byte of a packed field can take 8 bytes of memory, so this many cost as much as a message.
+constexpr size_t kPackedBytesPerField = 8;
+
 // The fields of a message type by number; descriptor look-ups are too slow for every frame.
 struct FieldTree {
   // The parser treats a field with any other wire type as unknown.
   int wire_type = -1;
+  bool is_packed = false;
   // Empty unless this field is a message.
   std::vector<FieldTree> children;
 };
@@ -27,6 +31,7 @@ std::vector<FieldTree> build_field_trees(const google::protobuf::Descriptor& mes
     fields.resize(std::max<size_t>(fields.size(), field.number() + 1));
     fields[field.number()].wire_type =
         google::protobuf::internal::WireFormat::WireTypeForField(&field);
+    fields[field.number()].is_packed = field.is_packable();
     if (field.message_type() != nullptr) {
       fields[field.number()].children = build_field_trees(*field.message_type());
     }
@@ -47,6 +52,7 @@ struct FieldScan {
       has_unknown_field |= wire_type != field.wire_type;
       if (wire_type == kLengthDelimited) {
         const std::string_view content = reader.read_length_prefixed();
+        if (field.is_packed) field_count += content.size() / kPackedBytesPerField;
         if (!field.children.empty() && !scan_message(content, field.children)) return false;
       } else if (wire_type == kVarint) {
         reader.read_varint();

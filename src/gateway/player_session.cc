@@ -4,8 +4,10 @@
 #include <array>
 
 #include "common/prefetch.h"
+#include "common/slot.h"
 #include "gateway/cpu_costs.h"
 #include "gateway/frame_codec.h"
+#include "gateway/reply_sizes.h"
 #include "model/history_errors.h"
 #include "model/protocol.h"
 #include "model/reply.h"
@@ -16,6 +18,8 @@ namespace subspace {
 namespace {
 
 constexpr size_t kMinCrowdSceneSize = 400;
+// Longer than an election.
+constexpr Milliseconds kMaxShardStall = 2s;
 
 // Whether the request stores a definition, attributes of the client's choice, or text.
 bool stores_content(const v1::Request& request) {
@@ -151,9 +155,27 @@ void PlayerSession::handle_request(const v1::Request& request, MonotonicTime now
   }
 }
 
+// The replicas of the player's shard hold a request in memory, outside all budgets, until the
+// vessel's shard has answered.
+Refusal PlayerSession::check_vessel_shard(const v1::Request& request) const {
+  const VesselId vessel = get_named_vessels(request).vessel.id;
+  if (vessel == VesselId()) return {};
+  const ShardId shard = subspace::get_shard(get_slot(vessel), context_.settings.shard_count());
+  if (context_.shards.get_time_since_progress(shard) <= kMaxShardStall ||
+      request.ByteSizeLong() <= kLongFrameBytes) {
+    return {};
+  }
+  return attribute_error(
+      vessel, make_error(v1::UNAVAILABLE,
+                         "shard {} has made no progress for {} ms, and the request of {} bytes is "
+                         "too large to wait for it; the limit is {}",
+                         shard, kMaxShardStall.count(), request.ByteSizeLong(), kLongFrameBytes));
+}
+
 Refusal PlayerSession::admit_command(const v1::Request& request) {
   // The end of a warp is never refused, so its landing is admitted at the start.
   if (request.has_warp()) return budgets_.admit_landing(*viewer_);
+  SUBSPACE_RETURN_IF_REFUSED(check_vessel_shard(request));
   return stores_content(request) ? budgets_.admit_stored_bytes(request.ByteSizeLong()) : Refusal();
 }
 
@@ -309,10 +331,19 @@ void PlayerSession::append_clock_fields(std::string& frame) {
   append_message_field(v1::ServerFrame::kClockFieldNumber, clock, frame);
 }
 
+// The size of a landing is unknown, so it takes no reservation and may overdraw the budget. A
+// smaller view may overdraw it further, so full views never delay one of half their size.
+bool PlayerSession::has_room_for_landing() const {
+  const size_t max_view_size = context_.settings.max_view_size();
+  const size_t unused_count = max_view_size - std::min(viewer_->get_scene_size(), max_view_size);
+  const ByteBudget& budget = context_.output_budget;
+  return budget.get_used_bytes() <
+         budget.get_capacity_bytes() + 2 * unused_count * get_max_version_bytes(context_.settings);
+}
+
 void PlayerSession::append_view_fields(std::string& frame) {
   if (!viewer_->is_landing_pending()) return viewer_->append_output(link_->get_time(), frame);
-  // The size of a landing is unknown, so it takes no reservation.
-  if (context_.output_budget.is_exhausted()) {
+  if (!has_room_for_landing()) {
     append_status_fields(frame);
     return connection_.schedule_frame(Urgency::kDelivery);
   }

@@ -40,6 +40,10 @@ ReadQueue::ReadQueue(GatewayContext& context, const ClientConnection& connection
           context.loop, [this] { start_reads(); }, SchedulingClass::kRead),
       tasks_(context.loop) {}
 
+ReadQueue::~ReadQueue() {
+  if (page_reservation_.get_bytes() > 0) budgets_.charge_cpu_time(kAbandonedPageCost);
+}
+
 void ReadQueue::add_request(const v1::Request& request) {
   if (request.has_list_vessels() || request.has_read_chat()) {
     return add_read(pages_, request.request_id(),

@@ -19,6 +19,7 @@ class ReadQueue {
 
   ReadQueue(GatewayContext& context, const ClientConnection& connection, PlayerId player,
             PlayerLink& link, AccountBudgets& budgets, ReplySink send_reply);
+  ~ReadQueue();
 
   // GetPlayerClock, ListSubspaces, GetVessel, ListVessels, GetDefinition or ReadChat.
   void add_request(const v1::Request& request);

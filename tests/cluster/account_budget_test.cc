@@ -34,6 +34,15 @@ class AccountBudgetTest : public SimulatedClusterTest {
     return count;
   }
 
+  uint64_t count_cpu_throttles() {
+    uint64_t count = 0;
+    for (const NodeId node : get_cluster().list_nodes()) {
+      const Gateway& gateway = get_cluster().find_node(node)->find_gateway_services()->gateway;
+      count += gateway.get_context().statistics.throttle_counts[kCpuBudget];
+    }
+    return count;
+  }
+
   uint64_t get_log_bytes() {
     return get_cluster()
         .find_node(NodeId(1))
@@ -133,6 +142,37 @@ TEST_F(AccountBudgetTest, ReadThatWouldWaitPastTheRequestTimeoutIsRefused) {
   EXPECT_REFUSED(client->get_received().replies(49), RATE_LIMITED);
   EXPECT_THAT(client->get_received().replies(49).error().message(),
               testing::HasSubstr("max_cpu_us_per_second 100"));
+}
+
+// Each read of the backlog costs 1 ms, and other reads are refused at 37.5 ms.
+TEST_F(AccountBudgetTest, AbandonedBacklogReadsAreCharged) {
+  options_.settings.set_max_cpu_us_per_second(1000);
+  for (int count = 0; count < 100; ++count)
+    EXPECT_GRANTED(call_operator("announce <channel <name: 'a'> text: 'x'>"));
+  BlockingClient& player = reconnect_player();
+  for (int count = 0; count < 50; ++count) {
+    EXPECT_GRANTED(player.join_channel(make_channel("a"), 0));
+    EXPECT_GRANTED(player.leave_channel(make_channel("a")));
+  }
+  EXPECT_GT(count_cpu_throttles(), 0);
+}
+
+// It costs 10 ms, and a login waits from 6 ms on.
+TEST_F(AccountBudgetTest, AbandonedPageReadIsCharged) {
+  options_.gateway_node_count = 1;
+  options_.settings.set_max_cpu_us_per_second(100);
+  Client& client = connect_to_node({PlayerId(1)}, 3).get_client();
+  run_for(1s);
+  simulation_.get_network().partition({"node1", "node2", "node3"}, {"node4"});
+  client.send(format_message("list_vessels <body_id: 4>"));
+  run_for(50ms);
+  client.close();
+  run_for(50ms);
+  simulation_.get_network().heal(/*reset_probability=*/0);
+  run_for(1s);
+  create_client(make_client_options({PlayerId(1)}));
+  run_for(1s);
+  EXPECT_GT(count_cpu_throttles(), 0);
 }
 
 TEST_F(AccountBudgetTest, LandingCostsByTheSizeOfItsScene) {

@@ -45,6 +45,17 @@ TEST(FrameCodec, CountsNestedFieldsAgainstTheLimit) {
             v1::MALFORMED_FRAME);
 }
 
+TEST(FrameCodec, CountsPackedNumbersAgainstTheLimit) {
+  v1::ClientFrame sent;
+  v1::AccessPolicy& access = *sent.add_requests()->mutable_set_access()->mutable_access();
+  access.mutable_docking()->mutable_player_ids()->Resize(96 * 8, 1);
+  v1::ClientFrame parsed;
+  const Refusal refusal = parse_client_frame(sent.SerializeAsString(), 100, parsed);
+  ASSERT_TRUE(refusal);
+  EXPECT_EQ(refusal->code(), v1::LIMIT_EXCEEDED);
+  EXPECT_FALSE(parse_client_frame(sent.SerializeAsString(), 101, parsed));
+}
+
 TEST(FrameCodec, RefusesATagThatTheParserWouldTruncate) {
   v1::Request request;
   for (int index = 0; index < 200; ++index) request.mutable_set_offers()->add_offers();
