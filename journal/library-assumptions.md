@@ -71,7 +71,7 @@ finish and stay atomic.
 |---|---|---|---|
 | An older program skipped a command of a newer format, and would have diverged. | Applying an entry could not fail. | It can, and stops the node without a checkpoint. A leader refuses such a command from a gateway, so one node cannot stop a whole group. | `CommandOfAnUnknownVersion*`, `EntryThatFails*` |
 | Reads of a malformed chat record were retried for ever. | Only a checksum failure in the store led to a rebuild. | The chat reader requests one for any data loss. | `ChatRepairTest` |
-| A subspace left within 250 ms was never a sync target. | Reports sampled populations. | The leader also reports each subspace that was left. A leader change within those 250 ms still loses the report. | `SubspacesLeftBeforeTheNextReport*` |
+| A subspace left within 250 ms was never a sync target. | Reports sampled populations. | The leader also reports each subspace that was left. [A later fix](bug-sync-target-lost-at-attachment.md) covers a leader change within those 250 ms. | `SubspacesLeftBeforeTheNextReport*` |
 | Redacted text stayed in the log files of an idle node. | Segments were reused without being erased, and closed only when full. | All files are replaced every 6 hours and at each start. Zeroing each released segment would have doubled the log's writes. | `ReleasedTextLeavesAnIdleLog*` |
 | Redacted text stayed in the store if a backup or a replica transfer was reading it during the purge. | A compaction keeps what a snapshot can read, and the purge counted as done. | The purge is retried each minute until the snapshots from before its first attempt are closed. | `PurgeWaitsForAnOlderSnapshot*` |
 | Redacted text stayed in `damaged-*` files. | Only the operator removed them. | The node removes them after 12 hours by the files' own times. A timer alone would start again with each restart, and removal at start would leave nothing to salvage after a crash loop. | `DamagedFilesExpire*` |

@@ -82,6 +82,8 @@ for ever. A timer now drops them. The test is `GatewayHoldsNoMessagesOfAChannelT
 
 ## Not bounded by this
 
+[These were examined later.](bug-buffers-without-byte-bounds.md)
+
 - Mailboxes are bounded per pair of shards, not per node.
 - A connection holds up to about 64 KiB of input and 32 KiB of output outside the budgets.
 - Enough accounts that transfer just above the minimum rate keep other large transfers waiting.

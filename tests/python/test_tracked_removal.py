@@ -1,14 +1,10 @@
-"""Defects that the README lists under "Known issues". Each test states the promised behavior."""
-
-import asyncio
+"""Tracking across a disconnection, on a cluster that cleans up within seconds."""
 
 import pytest
 
 from admin_api import DAY_MS, AdminApi, make_imported_vessel, wait_until
 from local_cluster import Endpoint, run_cluster
 from subspace import messages as v1
-
-pytestmark = pytest.mark.xfail(raises=AssertionError)
 
 
 @pytest.fixture
@@ -34,6 +30,6 @@ async def test_tracked_vessel_ends_if_its_removal_is_cleaned_up_during_a_disconn
         wait_until(
             lambda: not admin.call_operator("list_versions", vessel_id=vessel_id)["versions"])
         await player.wait_until(lambda: player.welcome.login_id != login_id)
-        await asyncio.sleep(3)
-        assert all(version.write_kind == v1.WRITE_KIND_REMOVE
-                   for version in player.view.tracked_vessels.values())
+        await player.wait_until(
+            lambda: player.view.tracked_vessels[int(vessel_id)].write_kind == v1.WRITE_KIND_REMOVE)
+        assert player.view.locate_vessel(int(vessel_id), player.time) is None
