@@ -135,9 +135,13 @@ void S3Client::send_request(const Request& request, Callback<void(StatusOr<std::
   transfer->set_option(CURLOPT_AWS_SIGV4, fmt::format("aws:amz:{}:s3", config_.region).c_str());
   transfer->set_option(CURLOPT_USERNAME, config_.access_key_id.c_str());
   transfer->set_option(CURLOPT_PASSWORD, config_.secret_key.c_str());
-  if (!config_.ca_file.empty()) transfer->set_option(CURLOPT_CAINFO, config_.ca_file.c_str());
-  // With a CA directory, libcurl would parse the CA file again for each connection, and would trust
-  // the system's certificates beside `ca_file`.
+  if (!config_.ca_file.empty()) {
+    // libcurl caches a file by its name for a day, and so would ignore a reload.
+    curl_blob blob{const_cast<char*>(config_.ca_pem.data()), config_.ca_pem.size(), CURL_BLOB_COPY};
+    transfer->set_option(CURLOPT_CAINFO_BLOB, &blob);
+  }
+  // With a CA directory, libcurl would parse the system's CA file again for each connection, and
+  // would trust the system's certificates beside `ca_file`.
   transfer->set_option(CURLOPT_CAPATH, static_cast<const char*>(nullptr));
   if (!request.range.empty()) transfer->set_option(CURLOPT_RANGE, request.range.c_str());
   if (request.body) {

@@ -15,7 +15,7 @@ class TransferThread;
 // redirect, uses no proxy, and discovers no credentials. It retries nothing.
 class S3Client final : public ObjectStore {
  public:
-  // `config` is a result of load_secret_key(). It outlives the client, and may be replaced at any
+  // `config` is a result of load_s3_files(). It outlives the client, and may be replaced at any
   // time, on the loop.
   S3Client(EpollLoop& loop, const S3Config& config);
   ~S3Client() override;

@@ -10,6 +10,7 @@
 
 #include "config/text_file.h"
 #include "net/address.h"
+#include "net/openssl.h"
 
 namespace subspace {
 namespace {
@@ -71,7 +72,12 @@ S3Config read_s3_config(TomlReader& table) {
   return config;
 }
 
-StatusOr<S3Config> load_secret_key(S3Config config) {
+StatusOr<S3Config> load_s3_files(S3Config config) {
+  if (!config.ca_file.empty()) {
+    SUBSPACE_ASSIGN_OR_RETURN(config.ca_pem, read_text_file(config.ca_file));
+    SUBSPACE_RETURN_IF_ERROR(add_file_name(
+        config.ca_file, parse_certificates(config.ca_pem, "CA certificate").status()));
+  }
   SUBSPACE_ASSIGN_OR_RETURN(config.secret_key, read_text_file(config.secret_key_file));
   absl::StripAsciiWhitespace(&config.secret_key);
   if (!config.secret_key.empty()) return config;

@@ -1,11 +1,15 @@
 #include "server/credentials.h"
 
+#include <algorithm>
+
 #include "config/text_file.h"
+#include "net/openssl.h"
 
 namespace subspace {
 namespace {
 
 struct EndpointUpdate {
+  std::string table_name;
   const EndpointConfig& config;
   std::shared_ptr<TlsContext>& current;
   TlsOptions options;
@@ -27,6 +31,31 @@ Status prepare_update(EndpointUpdate& update, const std::string& groups) {
   const auto created = TlsContext::create(options);
   update.created = created.value_or(nullptr);
   return add_file_name(config.certificate_file, created.status());
+}
+
+bool is_in_validity_period(const CertificatePointer& certificate) {
+  return X509_cmp_current_time(X509_get0_notBefore(certificate.get())) < 0 &&
+         X509_cmp_current_time(X509_get0_notAfter(certificate.get())) > 0;
+}
+
+// A CA file needs only one usable certificate, but a chain needs all.
+Status check_validity_period(const std::string& key, const std::string& pem) {
+  SUBSPACE_ASSIGN_OR_RETURN(const auto certificates, parse_certificates(pem, key));
+  const size_t valid_count = std::ranges::count_if(certificates, is_in_validity_period);
+  if (valid_count >= (key.ends_with("ca_file") ? 1 : certificates.size())) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      fmt::format("{} holds a certificate that has expired, or is not valid yet", key));
+}
+
+std::map<std::string, std::string> collect_pems(std::span<const EndpointUpdate> updates,
+                                                const S3Config& object_store) {
+  std::map<std::string, std::string> pems{{"object_store.ca_file", object_store.ca_pem}};
+  for (const EndpointUpdate& update : updates) {
+    pems[update.table_name + ".certificate_file"] = update.options.identity.certificate_pem;
+    pems[update.table_name + ".ca_file"] = update.options.trusted_certificates_pem;
+  }
+  std::erase_if(pems, [](const auto& entry) { return entry.second.empty(); });
+  return pems;
 }
 
 StatusOr<std::vector<TokenKey>> read_token_keys(const std::vector<std::filesystem::path>& files) {
@@ -66,13 +95,14 @@ Status Credentials::load_files(const NodeConfig& config) {
   const bool is_reload = !tokens.keys.empty();
   S3Config new_object_store;
   if (config.object_store) {
-    SUBSPACE_ASSIGN_OR_RETURN(new_object_store, load_secret_key(*config.object_store));
+    SUBSPACE_ASSIGN_OR_RETURN(new_object_store, load_s3_files(*config.object_store));
   }
   if (is_reload && new_object_store.url != object_store.url) {
     return absl::FailedPreconditionError("changing object_store.url requires a restart");
   }
-  EndpointUpdate updates[] = {
-      {config.client, client_tls}, {config.peer, peer_tls}, {config.admin, admin_tls}};
+  EndpointUpdate updates[] = {{"client", config.client, client_tls},
+                              {"peer", config.peer, peer_tls},
+                              {"admin", config.admin, admin_tls}};
   for (EndpointUpdate& update : updates) {
     if (is_reload && update.config.has_tls() != (update.current != nullptr)) {
       return absl::FailedPreconditionError(fmt::format(
@@ -81,6 +111,14 @@ Status Credentials::load_files(const NodeConfig& config) {
     if (update.config.has_tls())
       SUBSPACE_RETURN_IF_ERROR(prepare_update(update, config.tls_groups));
   }
+  std::map<std::string, std::string> new_pems = collect_pems(updates, new_object_store);
+  for (const auto& [key, pem] : new_pems) {
+    Status status = check_validity_period(key, pem);
+    if (status.ok()) continue;
+    // One that is in use already must not prevent the revocation of a token key.
+    if (is_reload && pem != pems_by_key[key]) return status;
+    log_warning("{}", std::string(status.message()));
+  }
   for (EndpointUpdate& update : updates) {
     if (update.current) {
       SUBSPACE_RETURN_IF_ERROR(update.current->reload(update.options));
@@ -88,6 +126,7 @@ Status Credentials::load_files(const NodeConfig& config) {
       update.current = update.created;
     }
   }
+  pems_by_key = std::move(new_pems);
   tokens = std::move(new_tokens);
   object_store = std::move(new_object_store);
   return absl::OkStatus();

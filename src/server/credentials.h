@@ -1,6 +1,8 @@
 #pragma once
 
+#include <map>
 #include <memory>
+#include <string>
 
 #include "auth/token.h"
 #include "net/tls_context.h"
@@ -20,6 +22,8 @@ struct Credentials {
   TokenVerifier tokens;
   // Its URL is empty if the node has no object store.
   S3Config object_store;
+  // The contents of the certificate and CA files in use, by configuration key.
+  std::map<std::string, std::string> pems_by_key;
 };
 
 StatusOr<TokenKey> read_token_key(const std::filesystem::path& file);

@@ -26,7 +26,7 @@ class S3ClientTest : public testing::Test {
                  .value();
     while (!std::filesystem::exists(path / "store.toml")) ASSERT_FALSE(server->wait_for_exit(50ms));
     TomlReader table = TomlReader::parse_file(path / "store.toml")->get_table("object_store");
-    config = load_secret_key(read_s3_config(table)).value();
+    config = load_s3_files(read_s3_config(table)).value();
     client.emplace(loop, config);
   }
 

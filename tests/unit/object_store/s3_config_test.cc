@@ -41,11 +41,11 @@ TEST(S3ConfigTest, NamesTheKeyOfABadValue) {
 TEST(S3ConfigTest, ReadsASecretKeyAsEditorsSaveIt) {
   const TemporaryDirectory directory;
   const S3Config config{.secret_key_file = directory.get_path() / "key"};
-  EXPECT_THAT(load_secret_key(config).status(), FailsWith(config.secret_key_file.string()));
+  EXPECT_THAT(load_s3_files(config).status(), FailsWith(config.secret_key_file.string()));
   SUBSPACE_ASSERT_OK(write_text_file(config.secret_key_file, "\r\n"));
-  EXPECT_THAT(load_secret_key(config).status(), FailsWith("is empty"));
+  EXPECT_THAT(load_s3_files(config).status(), FailsWith("is empty"));
   SUBSPACE_ASSERT_OK(write_text_file(config.secret_key_file, "\xEF\xBB\xBFsecret\r\n\r\n"));
-  EXPECT_EQ(load_secret_key(config)->secret_key, "secret");
+  EXPECT_EQ(load_s3_files(config)->secret_key, "secret");
 }
 
 }  // namespace
