@@ -64,12 +64,12 @@ void RestoreTarget::probe_bucket(const internal::RestoreBlock& request,
   const BackupObject probe{make_registration_name(node, 0), std::make_shared<std::string>("\n")};
   if (request.is_probing_node())
     return upload_object(request.cluster_id(), probe, std::move(on_done));
-  auto on_listed = [node, on_done = std::move(on_done)](const auto& listing) mutable {
-    if (!listing.ok() || !listing->names.empty()) return on_done(listing.status());
+  auto on_listed = [node, on_done = std::move(on_done)](const Status& status) mutable {
+    if (!absl::IsNotFound(status)) return on_done(status);
     on_done(absl::FailedPreconditionError(
         fmt::format("its object_store.url names another bucket than that of node {}", node)));
   };
-  get_bucket(request.cluster_id()).list_objects(probe.name, "", std::move(on_listed));
+  get_bucket(request.cluster_id()).find_object(probe.name, std::move(on_listed));
 }
 
 void RestoreTarget::upload_object(uint64_t cluster_id, const BackupObject& object,

@@ -150,21 +150,29 @@ Status upload_part(const std::vector<AdminClient>& nodes, const RestorePass& pas
   return transfer.join_threads();
 }
 
-// An object is uploaded through one node, so all data nodes must have the same bucket.
+// An object is uploaded through one node, so all data nodes must have the same bucket. A mirror
+// would pass a probe in one direction.
 Status check_shared_bucket(const std::vector<AdminClient>& nodes,
                            const internal::Topology& topology) {
-  internal::RestoreBlock probe;
-  probe.set_cluster_id(topology.cluster_id());
-  for (int index = 0; index < topology.nodes_size(); ++index) {
-    const internal::NodeRecord& record = topology.nodes(index);
-    if (record.is_gateway_only()) continue;
-    probe.set_is_probing_node(probe.probing_node_id() == 0);
-    if (probe.is_probing_node()) probe.set_probing_node_id(record.id());
+  const auto send_probe = [&](int writer_index, int index) -> Status {
+    internal::RestoreBlock probe;
+    probe.set_cluster_id(topology.cluster_id());
+    probe.set_probing_node_id(topology.nodes(writer_index).id());
+    probe.set_is_probing_node(index == writer_index);
     const Status status =
         post_with_retries(nodes.at(index), kRestorePath, probe.SerializeAsString()).status();
-    if (!status.ok()) {
-      return {status.code(),
-              fmt::format("node {}: {}", record.id(), std::string(status.message()))};
+    return {status.code(),
+            fmt::format("node {}: {}", topology.nodes(index).id(), std::string(status.message()))};
+  };
+  std::optional<int> first_index;
+  for (int index = 0; index < topology.nodes_size(); ++index) {
+    if (topology.nodes(index).is_gateway_only()) continue;
+    SUBSPACE_RETURN_IF_ERROR(send_probe(index, index));
+    if (first_index) {
+      SUBSPACE_RETURN_IF_ERROR(send_probe(*first_index, index));
+      SUBSPACE_RETURN_IF_ERROR(send_probe(index, *first_index));
+    } else {
+      first_index = index;
     }
   }
   return absl::OkStatus();

@@ -122,6 +122,11 @@ void ControlService::execute_locally(const internal::ControlRequest& request,
     result.set_recovered_replica_count(
         data->reconciler->recover_replicas(request.recover_replicas().lost_node_ids()));
     on_done(std::move(result));
+  } else if (data != nullptr && request.has_find_object()) {
+    data->history.get_cold_tier().get_bucket().find_object(
+        request.find_object(), [on_done = std::move(on_done)](const Status& status) mutable {
+          status.ok() ? on_done(internal::ControlResult()) : on_done(status);
+        });
   } else if (data != nullptr && is_membership_change(request)) {
     data->controller.submit_change(request, std::move(on_done));
   } else {

@@ -6,6 +6,7 @@ namespace subspace {
 namespace {
 
 constexpr Duration kCorruptionCheckInterval = 200ms;
+constexpr Duration kFindObjectTimeout = 5s;
 
 // A process that first sees a later version may have missed replica moves, so it recovers instead.
 bool is_founder(const NodeContext& node, const internal::Topology& topology) {
@@ -22,7 +23,7 @@ ReplicationOptions fit_to_link_queue(const NodeOptions& options, size_t group_co
   return replication;
 }
 
-ColdTierDependencies make_cold_tier_dependencies(NodeContext& node) {
+ColdTierDependencies make_cold_tier_dependencies(NodeContext& node, ControlChannel& channel) {
   const auto list_nodes = [&topologies = node.topologies, &mesh = node.mesh] {
     const internal::Topology& topology = *topologies.find_topology();
     DataNodeList nodes;
@@ -31,16 +32,27 @@ ColdTierDependencies make_cold_tier_dependencies(NodeContext& node) {
       const auto has_replica = [&](const internal::Placement& placement) {
         return std::ranges::count(placement.nodes(), id.value) != 0;
       };
+      if (record.is_gateway_only()) continue;
       // A node that has been absent for so long that its replicas were rebuilt is not awaited.
-      if (!record.is_gateway_only() &&
-          (mesh.find_boot_id(id) != 0 || std::ranges::any_of(topology.placements(), has_replica))) {
+      if (mesh.is_link_up(id)) {
         nodes.boot_ids[id] = mesh.find_boot_id(id);
+      } else if (std::ranges::any_of(topology.placements(), has_replica)) {
+        nodes.boot_ids[id] = 0;
       }
     }
     for (const uint32_t id : topology.removed_node_ids()) nodes.removed_nodes.emplace_back(id);
     return nodes;
   };
-  return {node.object_store, node.topologies.find_topology()->cluster_id(), node.id, list_nodes};
+  const auto find_remote_object = [&channel](NodeId peer, const std::string& name,
+                                             Callback<void(Status)> on_done) {
+    internal::ControlRequest request;
+    request.set_find_object(name);
+    channel.call_node(
+        peer, request, kFindObjectTimeout,
+        [on_done = std::move(on_done)](const auto& result) mutable { on_done(result.status()); });
+  };
+  return {node.object_store, node.topologies.find_topology()->cluster_id(), node.id, list_nodes,
+          find_remote_object};
 }
 
 }  // namespace
@@ -49,7 +61,7 @@ DataServices::DataServices(NodeContext& node, const UniverseRules& rules, ShardC
                            ControlChannel& channel)
     : history(node.loop, *node.tracking_store, node.files, rules.solar_system,
               make_history_options(rules.settings, node.options.history),
-              make_cold_tier_dependencies(node)),
+              make_cold_tier_dependencies(node, channel)),
       feeds(node.loop, node.mesh, history, rules.settings),
       shard_server(
           {node.loop, node.mesh, node.router, *node.tracking_store, history, feeds, shards,

@@ -1,5 +1,7 @@
 #include "tiering/cluster_bucket.h"
 
+#include <algorithm>
+
 #include <fmt/format.h>
 
 #include "common/log.h"
@@ -61,6 +63,15 @@ void ClusterBucket::put_verified_object(const std::string& name, const SharedByt
                if (!status.ok()) return compare(status);
                read_range(std::move(range), std::move(compare));
              });
+}
+
+void ClusterBucket::find_object(const std::string& name, Callback<void(Status)> on_done) {
+  list_objects(name, "",
+               [name, on_done = std::move(on_done)](const StatusOr<ObjectListing>& page) mutable {
+                 if (!page.ok() || std::ranges::count(page->names, name) != 0)
+                   return on_done(page.status());
+                 on_done(absl::NotFoundError(fmt::format("the bucket lacks object {}", name)));
+               });
 }
 
 void ClusterBucket::put_object(std::string name, SharedBytes content,

@@ -32,6 +32,8 @@ class ClusterBucket final : public ObjectStore {
   // Puts the object, reads it back and compares it.
   void put_verified_object(const std::string& name, const SharedBytes& content,
                            Callback<void(Status)> on_done);
+  // Fails with kNotFound only if the store answers that it lacks the object.
+  void find_object(const std::string& name, Callback<void(Status)> on_done);
 
   void put_object(std::string name, SharedBytes content, Callback<void(Status)> on_done) override;
   void read_range(ObjectRange range, Callback<void(StatusOr<std::string>)> on_done) override;

@@ -29,6 +29,7 @@ class ColdTier {
   ClusterBucket& get_bucket() { return bucket_; }
   bool has_object_store() const { return bucket_.is_configured(); }
   bool can_upload() const { return registry_.has_all_nodes(); }
+  NodeRegistry& get_registry() { return registry_; }
   TieringStatistics get_statistics() const;
 
   // One shard at a time holds a segment in memory. Null while another holds the permit.

@@ -1,20 +1,25 @@
 #pragma once
 
 #include <map>
+#include <string>
 #include <vector>
 
 #include "common/callback.h"
 #include "common/ids.h"
+#include "common/status.h"
 
 namespace subspace {
 
 class ObjectStore;
 
 struct DataNodeList {
-  // The boot id of each member's newest known process. Zero, which no process has, if unknown.
+  // The boot id of each member's linked process. Zero, which no process has, if its link is down.
   std::map<NodeId, uint64_t> boot_ids;
   std::vector<NodeId> removed_nodes;
 };
+
+// Runs ClusterBucket::find_object() on another node. Fails if that node's link is or goes down.
+using RemoteObjectFinder = Callback<void(NodeId, const std::string& name, Callback<void(Status)>)>;
 
 struct ColdTierDependencies {
   // Null if the node has none. It outlives the tier.
@@ -22,6 +27,7 @@ struct ColdTierDependencies {
   uint64_t cluster_id = 0;
   NodeId local_node;
   Callback<DataNodeList()> list_nodes = [] { return DataNodeList(); };
+  RemoteObjectFinder find_remote_object;
 };
 
 }  // namespace subspace

@@ -16,15 +16,75 @@ constexpr Duration kRegistrationRetryDelay = 10s;
 }  // namespace
 
 NodeRegistry::NodeRegistry(EventLoop& loop, ClusterBucket& bucket, NodeId local_node,
-                           Callback<DataNodeList()> list_nodes, Duration check_interval)
+                           Callback<DataNodeList()> list_nodes,
+                           RemoteObjectFinder find_remote_object, Duration check_interval)
     : loop_(loop),
       bucket_(bucket),
       local_node_(local_node),
       list_nodes_(std::move(list_nodes)),
+      find_remote_object_(std::move(find_remote_object)),
       check_interval_(check_interval),
       timer_(loop, [this] { start_check_if_due(); }),
       scope_(loop) {
   if (bucket.is_configured()) timer_.start(0ms);
+}
+
+bool NodeRegistry::has_all_nodes() const {
+  return is_registered_ && std::ranges::all_of(list_nodes_().boot_ids, [this](const auto& process) {
+           const auto confirmed = confirmed_boot_ids_.find(process.first);
+           return confirmed != confirmed_boot_ids_.end() &&
+                  (process.second == 0 || process.second == confirmed->second);
+         });
+}
+
+void NodeRegistry::confirm_object(const std::string& name, Callback<void(Status)> on_done) {
+  struct Progress {
+    Callback<void(Status)> on_done;
+    std::vector<Status> answers;
+  };
+  const std::map<NodeId, uint64_t> boot_ids = list_nodes_().boot_ids;
+  if (boot_ids.empty()) return on_done(absl::OkStatus());
+  const auto on_answer =
+      [this, name, node_count = boot_ids.size(),
+       progress = std::make_shared<Progress>(Progress{std::move(on_done)})](const Status& answer) {
+        std::vector<Status>& answers = progress->answers;
+        answers.push_back(answer);
+        if (answers.size() < node_count) return;
+        const auto refusal = std::ranges::find_if(answers, absl::IsNotFound);
+        if (refusal != answers.end()) return progress->on_done(*refusal);
+        const size_t found_count = std::ranges::count(answers, absl::OkStatus());
+        if (2 * found_count > node_count && has_all_nodes())
+          return progress->on_done(absl::OkStatus());
+        progress->on_done(absl::UnavailableError(
+            fmt::format("object {} is not confirmed; {} of {} data nodes have found it", name,
+                        found_count, node_count)));
+      };
+  for (const auto& [node, boot_id] : boot_ids) find_on_node(node, name, on_answer);
+}
+
+// This node has found `name` already.
+void NodeRegistry::find_on_node(NodeId node, const std::string& name,
+                                Callback<void(Status)> on_done) {
+  if (node == local_node_) return on_done(absl::OkStatus());
+  auto on_answer = [this, node, name, on_done = std::move(on_done)](Status status) mutable {
+    if (absl::IsNotFound(status)) {
+      status =
+          absl::NotFoundError(fmt::format("node {} lacks object {}, so its object_store.url names "
+                                          "another bucket than that of node {}",
+                                          node, name, local_node_));
+      bucket_.record_failure(status);
+    }
+    on_done(status);
+  };
+  find_remote_object_(node, name, scope_.guard(std::move(on_answer)));
+}
+
+void NodeRegistry::confirm_node(NodeId node, uint64_t boot_id, const std::string& local_name) {
+  const auto confirmed = confirmed_boot_ids_.find(node);
+  if (confirmed != confirmed_boot_ids_.end() && confirmed->second == boot_id) return;
+  find_on_node(node, local_name, [this, node, boot_id](const Status& status) {
+    if (status.ok()) confirmed_boot_ids_[node] = boot_id;
+  });
 }
 
 void NodeRegistry::start_check_if_due() {
@@ -46,7 +106,7 @@ void NodeRegistry::list_registrations(std::set<std::string> names) {
 }
 
 void NodeRegistry::check_registrations(const StatusOr<std::set<std::string>>& names) {
-  registered_boot_ids_.reset();
+  is_registered_ = false;
   check_time_ = loop_.get_time();
   timer_.start(std::min(check_interval_, kRegistrationRetryDelay));
   if (!names.ok()) return;
@@ -65,11 +125,18 @@ void NodeRegistry::check_registrations(const StatusOr<std::set<std::string>>& na
     return bucket_.put_verified_object(
         local_name, std::make_shared<const std::string>("registered\n"), ignore_status);
   }
+  is_registered_ = true;
   std::vector<NodeId> missing_nodes;
   for (const auto& [node, boot_id] : boot_ids) {
-    if (!names->contains(make_registration_name(node, boot_id))) missing_nodes.push_back(node);
+    if (boot_id == 0) {
+      if (!confirmed_boot_ids_.contains(node)) missing_nodes.push_back(node);
+    } else if (names->contains(make_registration_name(node, boot_id))) {
+      confirm_node(node, boot_id, local_name);
+    } else {
+      missing_nodes.push_back(node);
+      if (confirmed_boot_ids_.contains(node)) confirmed_boot_ids_[node] = 0;
+    }
   }
-  if (missing_nodes.empty()) registered_boot_ids_ = std::move(boot_ids);
   if (std::exchange(missing_nodes_, missing_nodes) != missing_nodes && !missing_nodes.empty()) {
     log_warning("object store: no data moves until nodes {} have reached the same bucket",
                 fmt::format("{}", fmt::join(missing_nodes, ", ")));

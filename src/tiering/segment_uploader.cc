@@ -155,9 +155,12 @@ void SegmentUploader::upload_segment(std::optional<SegmentUpload> upload) {
   if (upload->content->empty()) return on_verified(absl::OkStatus());
   // A rewrite makes this node's bucket the only one with the segment, as a move does.
   if (!context_.tier.can_upload()) return finish_step(/*repeats=*/false);
-  context_.tier.get_bucket().put_verified_object(
-      make_segment_name(context_.shard.get_id(), upload->change.segment), upload->content,
-      scope_.guard(on_verified));
+  const std::string name = make_segment_name(context_.shard.get_id(), upload->change.segment);
+  const auto on_uploaded = [this, name, on_verified](const Status& status) {
+    if (!status.ok()) return fail_step(status);
+    context_.tier.get_registry().confirm_object(name, scope_.guard(on_verified));
+  };
+  context_.tier.get_bucket().put_verified_object(name, upload->content, scope_.guard(on_uploaded));
 }
 
 }  // namespace subspace

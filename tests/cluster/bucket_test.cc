@@ -1,5 +1,8 @@
 #include "harness/simulated_backup.h"
 #include "simulated_fixture.h"
+#include "tiering/cold_tier.h"
+#include "tiering/object_names.h"
+#include "tiering/segment_catalog.h"
 
 namespace subspace {
 namespace {
@@ -40,7 +43,142 @@ class BucketTest : protected SecondBucket, public SimulatedClusterTest {
       SUBSPACE_ASSERT_OK(get_cluster().wait_until_ready());
     }
   }
+
+  DataServices& get_data_services(NodeId node) {
+    return *get_cluster().find_node(node)->find_data_services();
+  }
+
+  void restart_with_bucket(NodeId node, SimulatedBucket& bucket) {
+    get_cluster().set_bucket(node, bucket);
+    SUBSPACE_ASSERT_OK(get_cluster().restart_node(node));
+    SUBSPACE_ASSERT_OK(get_cluster().wait_until_ready());
+  }
+
+  void wait_for_leadership(NodeId node) {
+    const auto is_leader = [&](uint32_t shard) {
+      return get_cluster().find_node(node)->get_context().router.find_leader(ShardId(shard)) ==
+             node;
+    };
+    ASSERT_TRUE(
+        simulation_.run_until([&] { return is_leader(0) || is_leader(1) || is_leader(2); }, 5min));
+  }
+
+  void send_chat_to_all_shards(BlockingClient& player) {
+    for (int index = 0; index < 20; ++index) send_chat(player, std::to_string(index));
+  }
+
+  // The objects that the catalogs of node 1 name.
+  std::set<std::string> list_committed_objects() {
+    Node& node = *get_cluster().find_node(NodeId(1));
+    std::set<std::string> names;
+    for (const ShardId shard : {ShardId(0), ShardId(1), ShardId(2)}) {
+      const auto segments =
+          SegmentCatalog(shard, node.get_context().store).list_segments(0, SIZE_MAX);
+      for (const ColdSegment& segment : segments.value()) {
+        names.insert(make_cluster_prefix(node.find_topology()->cluster_id()) +
+                     make_segment_name(shard, segment));
+      }
+    }
+    return names;
+  }
+
+  void expect_complete_bucket(const SimulatedBucket& bucket) {
+    for (const std::string& name : list_committed_objects()) {
+      EXPECT_TRUE(bucket.objects.contains(name)) << name;
+    }
+  }
 };
+
+TEST_F(BucketTest, NothingMovesToACopyThatWasMadeWhileTheNodesRan) {
+  BlockingClient& player = create_player(1);
+  run_for(10s);
+  copied_bucket = get_cluster().get_bucket();
+  restart_with_bucket(NodeId(3), copied_bucket);
+  wait_for_leadership(NodeId(3));
+  send_chat_to_all_shards(player);
+  run_for(20s);
+  EXPECT_FALSE(get_data_services(NodeId(3)).history.get_cold_tier().can_upload());
+  EXPECT_EQ(count_objects(copied_bucket, "/shard-"), 0);
+
+  restart_with_bucket(NodeId(3), get_cluster().get_bucket());
+  run_for(20s);
+  EXPECT_GE(list_committed_objects().size(), 3);
+  expect_complete_bucket(get_cluster().get_bucket());
+}
+
+TEST_F(BucketTest, NothingMovesToACopyWhenTheLastNodeWithTheOriginalStops) {
+  BlockingClient& player = create_player(1);
+  run_for(10s);
+  copied_bucket = get_cluster().get_bucket();
+  for (const NodeId node : {NodeId(1), NodeId(2)}) restart_with_bucket(node, copied_bucket);
+  run_for(10s);
+  send_chat_to_all_shards(player);
+  get_cluster().kill_node(NodeId(3));
+  run_for(20s);
+  EXPECT_EQ(count_objects(copied_bucket, "/shard-"), 0);
+}
+
+TEST_F(BucketTest, NothingMovesToARunningMirror) {
+  BlockingClient& player = create_player(1);
+  restart_with_bucket(NodeId(3), copied_bucket);
+  wait_for_leadership(NodeId(3));
+  send_chat_to_all_shards(player);
+  const auto& objects = get_cluster().get_bucket().objects;
+  for (int index = 0; index < 2000; ++index) {
+    copied_bucket.objects.insert(objects.begin(), objects.end());
+    run_for(10ms);
+  }
+  EXPECT_EQ(count_objects(copied_bucket, "/shard-"), 0);
+}
+
+TEST_F(BucketTest, NothingCommitsAfterTheUrlOfARunningNodeLeadsToACopy) {
+  BlockingClient& player = create_player(1);
+  restart_with_bucket(NodeId(3), copied_bucket);
+  wait_for_leadership(NodeId(3));
+  // The two buckets act as one, until all nodes are confirmed.
+  auto& objects = get_cluster().get_bucket().objects;
+  for (int index = 0; index < 1000; ++index) {
+    copied_bucket.objects.insert(objects.begin(), objects.end());
+    objects = copied_bucket.objects;
+    run_for(10ms);
+  }
+  ASSERT_TRUE(get_data_services(NodeId(3)).history.get_cold_tier().can_upload());
+  send_chat_to_all_shards(player);
+  run_for(20s);
+  EXPECT_TRUE(list_committed_objects().empty());
+}
+
+TEST_F(BucketTest, NodeThatStopsWithAWrongKeyBlocksNoPurge) {
+  BlockingClient& player = create_player(1);
+  for (int index = 0; index < 5; ++index) send_chat(player, "all");
+  run_for(10s);
+  SimulatedBucket& bucket = get_cluster().get_bucket();
+  ASSERT_EQ(count_objects(bucket, "/shard-"), 1);
+  const std::string original_name = bucket.objects.rbegin()->first;
+  copied_bucket.faults.failure_probability = 1;
+  restart_with_bucket(NodeId(3), copied_bucket);
+  run_for(5s);
+  get_cluster().kill_node(NodeId(3));
+  run_for(1min);
+  EXPECT_GRANTED(call_operator("redact_chat <channel <name: 'all'> sequence: 3>"));
+  run_for(20s);
+  EXPECT_FALSE(bucket.objects.contains(original_name));
+  EXPECT_EQ(count_objects(bucket, "/shard-"), 1);
+}
+
+TEST_F(BucketTest, StoppedNodeThatNeverReachedTheStoreIsIgnoredAfterTheRebuild) {
+  options_.data_node_count = 4;
+  options_.has_object_store = false;
+  options_.node.control.rebuild_delay = 10s;
+  send_chat(create_player(1), "all");
+  get_cluster().add_object_store();
+  for (const uint32_t id : {1, 2, 3}) restart_with_bucket(NodeId(id), get_cluster().get_bucket());
+  run_for(10s);
+  EXPECT_EQ(count_objects(get_cluster().get_bucket(), "/shard-"), 0);
+  get_cluster().kill_node(NodeId(4));
+  run_for(1min);
+  EXPECT_EQ(count_objects(get_cluster().get_bucket(), "/shard-"), 1);
+}
 
 TEST_F(BucketTest, NothingMovesWhileANodeUsesACopyOfTheBucket) {
   BlockingClient& player = create_player(1);

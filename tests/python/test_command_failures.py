@@ -1,7 +1,9 @@
 """What commands do and say when a node is lost or misconfigured."""
 
+import contextlib
 import http.server
 import json
+import shutil
 import subprocess
 import sys
 import threading
@@ -53,10 +55,29 @@ def restart_with_stores(hosts, stores):
     wait_until(lambda: all(map(hosts.is_listening, nodes)))
 
 
+@contextlib.contextmanager
+def run_mirror(source, target):
+    stop_event = threading.Event()
+
+    def copy_objects():
+        while not stop_event.wait(0.2):
+            with contextlib.suppress(OSError):
+                shutil.copytree(source.bucket_directory, target.bucket_directory,
+                                dirs_exist_ok=True)
+
+    thread = threading.Thread(target=copy_objects)
+    thread.start()
+    try:
+        yield
+    finally:
+        stop_event.set()
+        thread.join()
+
+
 async def test_restore_requires_all_nodes_to_have_one_bucket(tmp_path):
     backup = tmp_path / "backup"
     with (run_local_store(tmp_path / "store") as store,
-          run_local_store(tmp_path / "other") as other_store):
+          run_local_store(tmp_path / "other", delay_ms=500) as other_store):
         config = [*store.node_config, "object_store.upload_interval_s=1",
                   "replication.checkpoint_interval_s=1"]
         with run_cluster(False, [f"--set={value}" for value in config]) as cluster:
@@ -71,5 +92,7 @@ async def test_restore_requires_all_nodes_to_have_one_bucket(tmp_path):
             restart_with_stores(hosts, [store, store, other_store])
             message = hosts.get_error("backup", "restore", backup)
             assert "node 3" in message and "another bucket" in message
+            with run_mirror(store, other_store):
+                assert "another bucket" in hosts.get_error("backup", "restore", backup)
             restart_with_stores(hosts, [store] * 3)
             hosts.run_command("backup", "restore", backup)

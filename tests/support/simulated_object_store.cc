@@ -73,7 +73,8 @@ void SimulatedObjectStore::list_objects(std::string prefix, std::string start_af
                                         Callback<void(StatusOr<ObjectListing>)> on_done) {
   const auto list_page = [this, prefix = std::move(prefix), start_after = std::move(start_after)] {
     ObjectListing page;
-    for (auto object = bucket_.objects.upper_bound(std::max(prefix, start_after));
+    for (auto object = start_after < prefix ? bucket_.objects.lower_bound(prefix)
+                                            : bucket_.objects.upper_bound(start_after);
          object != bucket_.objects.end() && object->first.starts_with(prefix); ++object) {
       page.is_truncated = page.names.size() == bucket_.page_size;
       if (page.is_truncated) break;
