@@ -14,4 +14,4 @@ may come after the new ceiling; searching from the warp's start would end it for
 **Tests.** `EventTest.LoweredCeilingDoesNotReleaseAnOpenEndedWarp`, with its version 2 twin and `CeilingBehindAWarpingPlayerDoesNotEndTheWarp`.
 
 **A gap**, found by an independent test of this fix: setting the same ceiling again renewed its time, which released a warp that had passed it meanwhile. A ceiling
-that moves back by at most a minute now keeps its time (`SettingACeilingAgainDoesNotReleaseAWarpThatHasPassedIt`).
+that moves back by at most a minute then kept its time (`SettingACeilingAgainDoesNotReleaseAWarpThatHasPassedIt`), which [was wrong too](bug-lowered-ceiling-ends-warp-ahead.md).

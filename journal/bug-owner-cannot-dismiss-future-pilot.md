@@ -12,9 +12,12 @@ same inference failed for an imported vessel, which has none, and for a buyer in
 **Fix.** From rules version 3 on, the shard records the stamp at which a player acquires a vessel by a transfer, an import or another
 pilot's separation, and compares times. Without a record, the launcher has owned it throughout.
 
-Older rules recorded no stamp. For a vessel that they transferred or imported, the old inference applies until the owner's next event
-on it, which supplies one. If they gave a vessel back to its launcher, the launcher can dismiss its pilot before that transfer's stamp.
+Older rules recorded no stamp. For a vessel that they transferred or imported, the first write of another player records the earliest
+stamp that the head proves. At first only the owner's next event did, which left the bug for every imported vessel.
+If the head was already in the owner's future at the upgrade, nothing in a shard's state tells a past transfer from a future one, and the history is not replicated
+bit for bit, so no decision may read it. That owner gets a true `PARADOX` until their time passes that head, or they sync to the pilot.
+If older rules gave a vessel back to its launcher, the launcher can dismiss its pilot before that transfer's stamp.
 
 **Cost.** One record for each vessel that its owner did not launch.
 
-**Tests.** The four `ControlTest` cases with `Dismiss` in their names. One shows that a transfer in the future stays hidden.
+**Tests.** The five `ControlTest` cases with `Dismiss` in their names. One shows that a transfer in the future stays hidden.

@@ -5,8 +5,7 @@
 **How it showed.** A player moved a carrier 9 km away and, without awaiting the reply, traded from its port. The trade was accepted.
 
 **Cause.** The carrier's head is fetched through the visitor's and the host's shards, while the update has a mailbox of its own.
-Requests were ordered only by the vessels that they name. The other half of the detach's bug does not apply: the head includes every
-acknowledged write, and one in the actor's future is a `PARADOX`.
+Requests were ordered only by the vessels that they name. The other half of the detach's bug was thought not to apply, [wrongly](bug-trade-from-superseded-carrier.md).
 
 **Fix.** From rules version 3 on, a trade starts after the player's earlier updates and separations have been answered.
 

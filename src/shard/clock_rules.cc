@@ -18,10 +18,15 @@ std::optional<SubspaceId> find_ceiling(const EventsByName& events, SubspaceId su
 
 // Whether the warp's granted part reaches a ceiling that was ahead of it when both existed.
 bool reaches_ceiling(const EventsByName& events, const Clock& warp, SubspaceId final_subspace) {
+  const auto was_passed = [&](const FormerCeiling& ceiling) {
+    return warp.get_subspace(ceiling.set_time) <= ceiling.subspace &&
+           ceiling.subspace <= warp.get_subspace(ceiling.end_time);
+  };
   return std::ranges::any_of(events, [&](const auto& entry) {
     const Event& event = entry.second;
     return event.is_ceiling && event.subspace <= final_subspace &&
-           event.subspace >= warp.get_subspace(event.set_time);
+           (event.subspace >= warp.get_subspace(event.set_time) ||
+            std::ranges::any_of(event.former_ceilings, was_passed));
   });
 }
 

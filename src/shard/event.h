@@ -2,12 +2,22 @@
 
 #include <map>
 #include <string>
+#include <vector>
 
 #include "common/ids.h"
 #include "common/time.h"
 #include "shard/format_version.h"
 
 namespace subspace {
+
+// Where a ceiling was from `set_time` to `end_time`.
+struct FormerCeiling {
+  friend bool operator==(const FormerCeiling&, const FormerCeiling&) = default;
+
+  SubspaceId subspace;
+  ClusterTime set_time;
+  ClusterTime end_time;
+};
 
 // A subspace that the operator has named.
 struct Event {
@@ -20,6 +30,8 @@ struct Event {
   FieldsSince<3> since_version_3;
   // The log time at which this shard set it.
   ClusterTime set_time;
+  // Oldest first. A warp that has passed one may still be running.
+  std::vector<FormerCeiling> former_ceilings;
 };
 
 using EventsByName = std::map<std::string, Event>;

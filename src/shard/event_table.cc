@@ -3,7 +3,23 @@
 namespace subspace {
 namespace {
 
-constexpr int64_t kMaxRepetitionDelayMs = 60'000;
+constexpr size_t kMaxFormerCeilingCount = 64;
+
+void record_change(const ShardContext& context, Event previous, Event& event) {
+  event.set_time = context.now;
+  if (!previous.is_ceiling || !event.is_ceiling) return;
+  std::vector<FormerCeiling>& ceilings = event.former_ceilings;
+  ceilings = std::move(previous.former_ceilings);
+  if (previous.subspace == event.subspace) {
+    event.set_time = previous.set_time;
+    return;
+  }
+  std::erase_if(ceilings, [&](const FormerCeiling& ceiling) {
+    return context.now - ceiling.end_time > Milliseconds(context.settings.warp_timeout_ms());
+  });
+  if (ceilings.size() >= kMaxFormerCeilingCount) ceilings.erase(ceilings.begin());
+  ceilings.push_back({previous.subspace, previous.set_time, context.now});
+}
 
 }  // namespace
 
@@ -25,15 +41,11 @@ Refusal EventTable::set_event(const v1::SetEvent& request, ClusterTime receive_t
     if (request.is_reference()) {
       for (auto& [name, event] : events) event.is_reference = false;
     }
-    // Repeating a `time` lowers the subspace by the elapsed time, and is still the same ceiling.
-    const Event previous = events[request.name()];
-    const bool is_same_ceiling = previous.is_ceiling && subspace <= previous.subspace &&
-                                 previous.subspace.value - subspace.value <= kMaxRepetitionDelayMs;
-    const ClusterTime set_time = is_same_ceiling ? previous.set_time : context_.now;
-    events[request.name()] = {.subspace = subspace,
-                              .is_ceiling = request.is_ceiling(),
-                              .is_reference = request.is_reference(),
-                              .set_time = context_.rules_version >= 3 ? set_time : ClusterTime()};
+    Event& event = events[request.name()];
+    Event previous = std::exchange(event, {.subspace = subspace,
+                                           .is_ceiling = request.is_ceiling(),
+                                           .is_reference = request.is_reference()});
+    if (context_.rules_version >= 3) record_change(context_, std::move(previous), event);
     v1::Subspace& entry = *result.mutable_subspaces()->add_subspaces();
     entry.set_subspace_id(subspace.value);
     entry.set_time(get_subspace_time(subspace, context_.now).value);

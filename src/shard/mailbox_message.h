@@ -39,6 +39,9 @@ struct DecisionRequest {
   Refusal visitor_refusal;
   // For a trade: the third vessels to which its two vessels are docked, as far as they were read.
   std::vector<VesselSnapshot> carriers;
+  FieldsSince<3> since_version_3;
+  // The log time of the read of the first carrier.
+  std::optional<ClusterTime> carrier_read_time;
 };
 
 // From the host's shard to a carrier's, which adds the carrier to `request` and sends that back.

@@ -86,6 +86,8 @@ bool PairWrites::query_owner_clock(const DecisionRequest& message, const VesselS
 void PairWrites::read_carrier(CarrierQuery query) {
   const VesselRequest& write = query.request.write;
   const ShardId host_shard = context_.get_shard(get_slot(get_named_vessels(write.request).host.id));
+  if (context_.rules_version >= 3 && query.request.carriers.empty())
+    query.request.carrier_read_time = context_.now;
   query.request.carriers.push_back(vessels_.read_vessel(query.carrier, write.actor.player));
   mailboxes_.send(host_shard, std::move(query.request));
 }
@@ -108,6 +110,20 @@ Decision PairWrites::make_decision(const DecisionRequest& message, const VesselS
   WriteContext write = vessels_.begin_write(message.write.actor);
   if (write.actor.is_operator() && message.visitor.head != nullptr && host.head != nullptr) {
     write.stamp = std::max(message.visitor.head->stamp, host.head->stamp);
+  }
+  // A carrier holds no intent, so it may have moved since its read. The trade takes effect then.
+  if (message.carrier_read_time && context_.rules_version >= 3) {
+    const UniverseTime read_time =
+        write.actor.clock.get_time(std::min(*message.carrier_read_time, context_.now));
+    const auto is_written_since = [&](const VesselSnapshot& vessel) {
+      return vessel.head != nullptr && vessel.head->stamp > read_time &&
+             vessel.head->stamp <= write.stamp;
+    };
+    if (is_written_since(host) || is_written_since(message.visitor) ||
+        std::ranges::any_of(message.carriers, is_written_since)) {
+      return {message.visitor.id};
+    }
+    write.stamp = read_time;
   }
   PairDecision decision;
   if (Refusal refusal = decide_pair_write(write, message, host, decision)) {

@@ -101,11 +101,22 @@ void VesselTable::update_owner_times(const Version& event) {
   } else if (event.write_kind == v1::WRITE_KIND_TRANSFER_OWNERSHIP ||
              (event.sequence == 1 && owner != PlayerId() && owner != event.actor)) {
     owner_times_.get_mutable(event.vessel) = {event.stamp};
-  } else if (owner != PlayerId() && owner == event.actor && !find_ownership_stamp(event.vessel) &&
-             event.attributes->decode().launcher_id() != owner.value) {
-    // Older rules recorded no stamp when this player became the owner.
-    owner_times_.get_mutable(event.vessel).ownership_stamp = event.stamp;
   }
+}
+
+// Older rules recorded no stamp. The owner of `head` has owned it since its stamp at the latest,
+// and by now in the subspace that its attributes name.
+void VesselTable::record_missing_ownership_stamp(const Version* head, PlayerId actor) {
+  if (context_.rules_version < 3 || head == nullptr) return;
+  const PlayerId owner = head->attributes->get_owner();
+  if (owner == actor || owner == PlayerId() || find_ownership_stamp(head->vessel)) return;
+  const v1::VesselAttributes attributes = head->attributes->decode();
+  if (attributes.launcher_id() == owner.value) return;
+  const SubspaceId subspace(attributes.owner_subspace_id());
+  owner_times_.get_mutable(head->vessel).ownership_stamp =
+      attributes.has_owner_subspace_id()
+          ? std::min(head->stamp, get_subspace_time(subspace, context_.now))
+          : head->stamp;
 }
 
 void VesselTable::record_detached_visitor(VesselId host, const DetachedVisitor& visitor) {
@@ -133,9 +144,11 @@ void VesselTable::append_version(const VersionPtr& version) {
     // The attributes hold the previous owner's subspace, and the new owner may be at any time.
     owner_subspaces_.get_mutable(version->vessel) = get_subspace_at(UniverseTime(), context_.now);
   }
+  const VersionPtr head = history_.find_head(version->vessel);
+  record_missing_ownership_stamp(head.get(), version->actor);
   if (context_.rules_version >= 3 && version->is_event()) update_owner_times(*version);
   erase_freed_visitors(*version);
-  event_stream_.append_event(version, history_.find_head(version->vessel).get());
+  event_stream_.append_event(version, head.get());
   history_.append(version);
   if (context_.observer != nullptr)
     context_.observer->on_version_appended(context_.shard, version, nullptr);
@@ -157,6 +170,7 @@ void VesselTable::append_update(const WriteContext& write, const VesselSnapshot&
       vessel.owner_update_subspace != subspace) {
     owner_subspaces_.get_mutable(vessel.id) = subspace;
   }
+  record_missing_ownership_stamp(vessel.head.get(), write.actor.player);
   // The head is overwritten in place.
   VersionFields previous = get_version_fields(*vessel.head);
   previous.payload = previous_payload_.assign(previous.payload);

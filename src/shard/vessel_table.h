@@ -33,7 +33,7 @@ class VesselTable {
   void record_owner_clock(VesselId vessel, PlayerId owner, const Clock& clock,
                           ClusterTime read_time);
   // A stamp from which on the owner of the head has owned `vessel`. Empty if they have since they
-  // launched it, or if the rules before version 3 made them its owner.
+  // launched it, or if older rules made them its owner and nobody else has written to it since.
   std::optional<UniverseTime> find_ownership_stamp(VesselId vessel) const;
   void record_detached_visitor(VesselId host, const DetachedVisitor& visitor);
 
@@ -50,6 +50,8 @@ class VesselTable {
   };
 
   void update_owner_times(const Version& event);
+  // Call before `actor` writes after `head`, which may be null.
+  void record_missing_ownership_stamp(const Version* head, PlayerId actor);
   void erase_freed_visitors(const Version& event);
 
   const ShardContext& context_;

@@ -120,6 +120,7 @@ void ReadServer::find_bodies(ReadPtr read) {
           const Version& version = *range.versions.front();
           internal::VesselBody& entry = *read->answer.mutable_read()->add_bodies();
           entry.set_vessel_id(version.vessel.value);
+          entry.set_host_id(version.attributes->get_host().value);
           entry.set_body_id(
               locate(context_.history.get_solar_system(), version.motion, time).body.value);
         }

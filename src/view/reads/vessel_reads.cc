@@ -94,38 +94,61 @@ void VesselReads::read_page(std::vector<ShardId> shards, internal::ReadRequest r
   read_answer(std::move(shards), std::move(request), std::move(on_answer));
 }
 
+// The visitors are read again after their hosts. One that has left its host meanwhile has a
+// position of its own.
 void VesselReads::filter_visitors(v1::Reply page, BodyId body, UniverseTime time,
                                   ReplyCallback on_done) {
   std::set<uint64_t> hosts;
-  std::set<ShardId> shards;
+  std::set<uint64_t> visitors;
   for (const v1::VesselRecord& record : page.vessels().vessels()) {
-    const VesselId host(record.version().attributes().host_id());
-    if (host == VesselId()) continue;
-    hosts.insert(host.value);
-    shards.insert(context_.feeds.get_vessel_shard(host));
+    if (record.version().attributes().host_id() == 0) continue;
+    hosts.insert(record.version().attributes().host_id());
+    visitors.insert(record.version().vessel_id());
   }
   if (hosts.empty()) return on_done(std::move(page));
 
-  internal::ReadRequest request;
-  request.set_time(time.value);
-  request.mutable_find_bodies()->mutable_vessel_ids()->Add(hosts.begin(), hosts.end());
-  auto make_reply = [page = std::move(page), body](Answer& answer) mutable {
-    std::set<uint64_t> hosts_at_body;
-    for (const internal::ReadResponse& response : answer.responses) {
-      for (const internal::VesselBody& host : response.bodies()) {
-        if (host.body_id() == body.value) hosts_at_body.insert(host.vessel_id());
-      }
-    }
+  auto filter_page = [page = std::move(page), body](BodiesByVessel& host_bodies,
+                                                    BodiesByVessel& visitor_bodies) mutable {
     const auto is_elsewhere = [&](const v1::VesselRecord& record) {
       const uint64_t host = record.version().attributes().host_id();
-      return host != 0 && !hosts_at_body.contains(host);
+      if (host == 0) return false;
+      const internal::VesselBody& visitor = visitor_bodies[record.version().vessel_id()];
+      return (visitor.host_id() == host ? host_bodies[host] : visitor).body_id() != body.value;
     };
     auto& records = *page.mutable_vessels()->mutable_vessels();
     records.erase(std::remove_if(records.begin(), records.end(), is_elsewhere), records.end());
     return std::move(page);
   };
-  run_read({shards.begin(), shards.end()}, std::move(request), std::move(make_reply),
-           std::move(on_done));
+  auto on_hosts = [this, visitors, time, filter_page = std::move(filter_page),
+                   on_done = std::move(on_done)](const Refusal& host_refusal,
+                                                 BodiesByVessel host_bodies) mutable {
+    if (host_refusal) return on_done(make_error_reply(*host_refusal));
+    auto on_visitors = [host_bodies = std::move(host_bodies), filter = std::move(filter_page),
+                        on_page = std::move(on_done)](const Refusal& refusal,
+                                                      BodiesByVessel bodies) mutable {
+      on_page(refusal ? make_error_reply(*refusal) : filter(host_bodies, bodies));
+    };
+    find_bodies(visitors, time, std::move(on_visitors));
+  };
+  find_bodies(hosts, time, std::move(on_hosts));
+}
+
+void VesselReads::find_bodies(const std::set<uint64_t>& vessel_ids, UniverseTime time,
+                              Callback<void(Refusal, BodiesByVessel)> on_done) {
+  std::set<ShardId> shards;
+  for (const uint64_t id : vessel_ids) shards.insert(context_.feeds.get_vessel_shard(VesselId(id)));
+  internal::ReadRequest request;
+  request.set_time(time.value);
+  request.mutable_find_bodies()->mutable_vessel_ids()->Add(vessel_ids.begin(), vessel_ids.end());
+  auto on_answer = [time, on_done = std::move(on_done)](const Refusal& refusal,
+                                                        Answer& answer) mutable {
+    BodiesByVessel bodies;
+    for (const internal::ReadResponse& response : answer.responses) {
+      for (const internal::VesselBody& entry : response.bodies()) bodies[entry.vessel_id()] = entry;
+    }
+    on_done(refusal ? refusal : check_floor(time, answer.cleanup_floor), std::move(bodies));
+  };
+  read_answer({shards.begin(), shards.end()}, std::move(request), std::move(on_answer));
 }
 
 void VesselReads::get_definition(VesselId vessel, UniverseTime time, ReplyCallback on_done,

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+#include <set>
 #include "model/refusal.h"
 #include "view/reads/read_client.h"
 #include "view/view_service.h"
@@ -33,6 +35,8 @@ class VesselReads {
     UniverseTime cleanup_floor;
   };
 
+  using BodiesByVessel = std::map<uint64_t, internal::VesselBody>;
+
   void run_read(std::vector<ShardId> shards, internal::ReadRequest request,
                 Callback<v1::Reply(Answer&)> make_reply, ReplyCallback on_done);
   // `on_answer` gets the reason if there is no valid answer.
@@ -42,6 +46,8 @@ class VesselReads {
   void read_page(std::vector<ShardId> shards, internal::ReadRequest request, ReplyCallback on_done);
   // Drops the docked visitors of `page` whose hosts are not at `body`.
   void filter_visitors(v1::Reply page, BodyId body, UniverseTime time, ReplyCallback on_done);
+  void find_bodies(const std::set<uint64_t>& vessel_ids, UniverseTime time,
+                   Callback<void(Refusal, BodiesByVessel)> on_done);
   Answer decode_responses(std::vector<internal::ReadResponse> responses);
   // Sorts the versions by vessel, and keeps the first `limit`.
   static void truncate_page(Answer& answer, size_t limit);

@@ -89,6 +89,28 @@ TEST_F(EventTest, SettingACeilingAgainDoesNotReleaseAWarpThatHasPassedIt) {
   EXPECT_FALSE(get_account(player).clock.is_warping(now_));
 }
 
+TEST_F(EventTest, SlightlyLoweredCeilingEndsOnlyAWarpThatHadReachedTheFormerOne) {
+  TestPlayer slow = add_player(0);
+  TestPlayer fast = add_player(0);
+  const auto set_ceiling = [&](int lead_ms) {
+    run_operator(slow.shard,
+                 fmt::format("set_event < name: 'season' subspace_id: {} is_ceiling: true >",
+                             kHome.value + lead_ms));
+  };
+  ASSERT_EQ(run_text(slow, "warp < rate: 2 >"), kAccepted);
+  ASSERT_EQ(run_text(fast, "warp < rate: 100 >"), kAccepted);
+  set_ceiling(55'000);
+  advance_time(3s);
+  set_ceiling(1000);
+  set_ceiling(900);
+  for (int second = 0; second < 20; ++second) {
+    keep_warping(slow, 1);
+    apply(fast.shard, KeepaliveCommand{fast.id, fast.login_id});
+  }
+  EXPECT_TRUE(get_account(slow).clock.is_warping(now_));
+  EXPECT_FALSE(get_account(fast).clock.is_warping(now_));
+}
+
 TEST_F(EventTest, CeilingBehindAWarpingPlayerDoesNotEndTheWarp) {
   TestPlayer player = add_player(0);
   ASSERT_EQ(run_text(player, "warp < rate: 100000 >"), kAccepted);

@@ -31,6 +31,36 @@ class ThirdVesselTest : public TestUniverse {
     return get_code(call);
   }
 
+  // Calls `interleave` with the shop, 50 ms after the carrier's read and 50 ms before the decision.
+  v1::Reply trade_with_delay(const auto& interleave) {
+    run_text(host_owner_, "release_control < vessel_id: {} >", host_);
+    run_text(host_owner_, "take_control < vessel_id: {} >", host_);
+    constexpr std::string_view kOffer = "offer_id: 1 gives < good_id: 1 quantity: 1 >";
+    TestPlayer seller = add_player(2);
+    const VesselId shop = launch(
+        seller,
+        fmt::format("{} cargo < good_id: 1 quantity: 1 > offers < {} >", kOpenAccess, kOffer));
+    const uint64_t call =
+        submit(player_, parse_text("trade < visitor_id: {} host_id: {} offer < {} > lot_count: 1 >",
+                                   visitor_, shop, kOffer));
+    deliver(player_.shard, seller.shard);
+    deliver(seller.shard, host_owner_.shard);
+    advance_time(50ms);
+    interleave(seller, shop);
+    advance_time(50ms);
+    for (int round = 0; round < 10; ++round) {
+      deliver_all();
+      advance_time(100ms);
+    }
+    return replies_.at(call);
+  }
+
+  void move_carrier_away() {
+    v1::Request update = make_update(host_, get_time(host_owner_), 1);
+    update.mutable_update()->mutable_state()->mutable_motion()->set_z_mm(9'000'000);
+    EXPECT_EQ(get_code(submit(host_owner_, update)), kAccepted);
+  }
+
   // Lets 50 ms pass between the read of the host and the decision.
   v1::Reply detach_with_reading(std::optional<UniverseTime> read_time) {
     const uint64_t call = submit(player_, parse_text("detach < visitor_id: {} >", visitor_));
@@ -55,6 +85,26 @@ TEST_F(ThirdVesselTest, TradeDoesNotOvertakeAnUpdateOfTheCarrier) {
 TEST_F(ThirdVesselTest, TradeOfVersion2OvertakesAnUpdateOfTheCarrier) {
   command_version_ = 2;
   EXPECT_EQ(trade_after_unanswered_update(), kAccepted);
+}
+
+TEST_F(ThirdVesselTest, TradePrecedesAnUpdateThatFollowsTheReadOfItsCarrier) {
+  const v1::Reply reply = trade_with_delay([&](TestPlayer&, VesselId) { move_carrier_away(); });
+  EXPECT_FALSE(reply.has_error());
+  EXPECT_LT(reply.write().stamp(), find_head(host_)->stamp.value);
+}
+
+TEST_F(ThirdVesselTest, TradeOfVersion2IsStampedAtItsDecision) {
+  command_version_ = 2;
+  const v1::Reply reply = trade_with_delay([&](TestPlayer&, VesselId) { move_carrier_away(); });
+  EXPECT_GT(reply.write().stamp(), find_head(host_)->stamp.value);
+}
+
+TEST_F(ThirdVesselTest, TradeReadsItsCarrierAgainAfterAWriteToItsHost) {
+  const v1::Reply reply = trade_with_delay([&](TestPlayer& seller, VesselId shop) {
+    move_carrier_away();
+    EXPECT_EQ(get_code(submit(seller, make_update(shop, get_time(seller), 1))), kAccepted);
+  });
+  EXPECT_EQ(reply.error().code(), v1::OUT_OF_RANGE);
 }
 
 TEST_F(ThirdVesselTest, DetachIsStampedAtItsReadingOrRefused) {
