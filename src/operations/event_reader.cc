@@ -81,14 +81,19 @@ struct EventReader::PageRead {
     }
   }
 
-  void add_events(ShardId shard, const v1::Reply& reply) {
+  // A first page takes every shard past its expired events, which its consumer has not missed.
+  void add_events(const Backlog& backlog, const v1::Reply& reply) {
     if (reply.has_error()) return add_unavailable_shard();
-    if (byte_count >= kPreferredEventPageBytes) return;
     const v1::EventPage& part = reply.operator_result().events();
-    page.mutable_events()->MergeFrom(part.events());
-    byte_count += part.ByteSizeLong();
-    const uint64_t serial_count = part.expired_count() + part.events_size();
-    cursor.serials[shard.value] += serial_count;
+    uint64_t serial_count = part.expired_count();
+    if (backlog.limit > 0 && byte_count < kPreferredEventPageBytes) {
+      page.mutable_events()->MergeFrom(part.events());
+      byte_count += part.ByteSizeLong();
+      serial_count += part.events_size();
+    } else if (!request.cursor().empty()) {
+      return;
+    }
+    cursor.serials[backlog.shard.value] += serial_count;
     unread_count -= std::min(unread_count, serial_count);
     if (!request.cursor().empty())
       page.set_expired_count(page.expired_count() + part.expired_count());
@@ -142,18 +147,19 @@ void EventReader::read_backlogs(const std::shared_ptr<PageRead>& read) {
   std::ranges::rotate(backlogs, backlogs.begin() + loop_.generate_random() % backlogs.size());
   const uint32_t limit = read->request.limit();
   divide_limit(limit != 0 ? limit : settings_.max_page_size(), backlogs);
-  std::erase_if(backlogs, [](const Backlog& backlog) { return backlog.limit == 0; });
+  if (!read->request.cursor().empty())
+    std::erase_if(backlogs, [](const Backlog& backlog) { return backlog.limit == 0; });
 
   const ReplyCollector collector(backlogs.size(), [this, read](const auto& replies) {
     for (size_t index = 0; index < replies.size(); ++index) {
-      read->add_events(read->backlogs[index].shard, replies[index]);
+      read->add_events(read->backlogs[index], replies[index]);
     }
     finish_page(*read);
   });
   for (size_t index = 0; index < backlogs.size(); ++index) {
     const ShardId shard = backlogs[index].shard;
-    shards_.read_events(shard, read->cursor.serials[shard.value], backlogs[index].limit,
-                        collector.make_callback(index));
+    shards_.read_events(shard, read->cursor.serials[shard.value],
+                        std::max(backlogs[index].limit, 1U), collector.make_callback(index));
   }
 }
 
