@@ -45,9 +45,9 @@ bool LogBudget::can_apply(const LogUsage& group) const {
          total_.checkpointing_bytes <= max_committed_bytes_ / 4;
 }
 
-// An eighth is always allowed. Otherwise a burst would cost each slower follower a snapshot.
 bool LogBudget::has_excess_retention() const {
-  return total_.retained_bytes > capacity_bytes_ / 8 && get_used_bytes() > capacity_bytes_ / 8 * 5;
+  return total_.retained_bytes > get_min_retained_bytes() &&
+         get_used_bytes() > capacity_bytes_ / 8 * 5;
 }
 
 bool LogBudget::may_need_early_checkpoint() const {

@@ -45,6 +45,8 @@ class LogBudget {
   // False while the effects would only queue for the store, as when a restart replays a long log.
   bool can_apply(const LogUsage& group) const;
 
+  // This much may always be retained. Otherwise a burst would cost each slower follower a snapshot.
+  size_t get_min_retained_bytes() const { return capacity_bytes_ / 8; }
   bool has_excess_retention() const;
   bool may_need_early_checkpoint() const;
   // `byte_count` is the most that the checkpoint of one group would free.

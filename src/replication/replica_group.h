@@ -55,7 +55,9 @@ class ReplicaGroup {
   void update_log_usage();
   // The entry bytes that start_checkpoint() would cover.
   size_t get_checkpointable_bytes() const;
-  bool has_snapshot_recipient() const { return !snapshot_recipients_.empty(); }
+  // Whether a follower needs the retained entries after a snapshot that has begun or arrived.
+  bool has_snapshot_recipient() const;
+  void remove_snapshot_recipient(NodeId peer) { snapshot_recipients_.erase(peer); }
   void drop_retained_entries();
 
   // See ReplicaHost::capture_state().

@@ -190,6 +190,12 @@ void ReplicaGroup::update_snapshot_recipients() {
   }
 }
 
+bool ReplicaGroup::has_snapshot_recipient() const {
+  return std::ranges::any_of(snapshot_recipients_, [this](const auto& recipient) {
+    return !snapshot_sender_.is_waiting(shard_, recipient.first);
+  });
+}
+
 void ReplicaGroup::compact_log() {
   update_snapshot_recipients();
   const RaftLog& log = raft_.get_log();
@@ -198,7 +204,7 @@ void ReplicaGroup::compact_log() {
   const bool is_lag_brief =
       index < checkpoint_index && raft_.get_replicated_index() >= log.get_base_index() &&
       log.get_last_time() - log.get_entry(index + 1).time < host_.options.link_failover_time;
-  const size_t max_bytes = has_snapshot_recipient() || is_lag_brief
+  const size_t max_bytes = !snapshot_recipients_.empty() || is_lag_brief
                                ? host_.options.snapshot_retained_log_bytes
                                : host_.options.retained_log_bytes;
   while (index < checkpoint_index && log.count_bytes(index, checkpoint_index) > max_bytes) {

@@ -119,12 +119,14 @@ void SnapshotReceiver::start_transfer(ShardId shard, NodeId peer, uint64_t id,
 bool SnapshotReceiver::must_yield(const Transfer& transfer) const {
   constexpr uint64_t kStagedBytesPerRetainedByte = 8;
   uint64_t total_size = 0;
-  uint64_t max_size = 0;
+  size_t larger_count = 0;
   for (const auto& [shard, other] : transfers_) {
     total_size += other.file_size;
-    max_size = std::max(max_size, other.file_size);
+    larger_count += other.file_size > transfer.file_size;
   }
-  return transfer.file_size < max_size &&
+  // Two continue, so that one arrives while the other is installed.
+  if (larger_count >= 2 && total_size > host_.log_budget.get_min_retained_bytes()) return true;
+  return larger_count >= 1 &&
          total_size > kStagedBytesPerRetainedByte * host_.options.snapshot_retained_log_bytes;
 }
 

@@ -28,6 +28,13 @@ bool SnapshotSender::is_sending(ShardId shard, NodeId peer) const {
   });
 }
 
+bool SnapshotSender::is_waiting(ShardId shard, NodeId peer) const {
+  return std::ranges::any_of(transfers_, [&](const Transfer& transfer) {
+    return transfer.shard == shard && transfer.peer == peer &&
+           (!transfer.reader || transfer.is_refused);
+  });
+}
+
 void SnapshotSender::on_response(NodeId peer, const internal::SnapshotMessage& message) {
   const auto transfer = std::ranges::find(transfers_, message.transfer_id(), &Transfer::id);
   if (transfer == transfers_.end() || transfer->peer != peer || !transfer->is_awaiting_response)
@@ -38,6 +45,7 @@ void SnapshotSender::on_response(NodeId peer, const internal::SnapshotMessage& m
   transfer->is_awaiting_response = false;
   if (message.has_refusal() || message.acknowledgement().sequence() != transfer->sequence) {
     SUBSPACE_COUNT_PATH("snapshot_refused");
+    transfer->is_refused = true;
     set_deadline(*transfer, host_.options.heartbeat_interval);
   } else if (transfer->is_last_chunk) {
     ++host_.counters.snapshots_sent;
@@ -58,8 +66,10 @@ void SnapshotSender::on_link_down(NodeId peer) {
 void SnapshotSender::on_tick() {
   size_t active_count = 0;
   for (auto transfer = transfers_.begin(); transfer != transfers_.end();) {
+    ReplicaGroup* group = host_.find_group(transfer->shard);
     if (host_.tick_count > transfer->deadline_tick || transfer->is_link_lost ||
-        !host_.network.is_link_up(transfer->peer) || !host_.find_group(transfer->shard)) {
+        !host_.network.is_link_up(transfer->peer) || !group) {
+      if (group && transfer->is_refused) group->remove_snapshot_recipient(transfer->peer);
       if (transfer->on_finished) transfer->on_finished();
       transfer = transfers_.erase(transfer);
       continue;

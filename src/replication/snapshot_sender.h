@@ -22,6 +22,8 @@ class SnapshotSender {
   // of a running transfer; it is called when the transfer ends, successfully or not.
   void send_snapshot(ShardId shard, NodeId peer, Task on_finished);
   bool is_sending(ShardId shard, NodeId peer) const;
+  // Whether the transfer is queued or has been refused. It will start from a later checkpoint.
+  bool is_waiting(ShardId shard, NodeId peer) const;
 
   void on_response(NodeId peer, const internal::SnapshotMessage& message);
   void on_link_down(NodeId peer);
@@ -39,6 +41,7 @@ class SnapshotSender {
     uint64_t sequence = 0;
     bool is_awaiting_response = false;
     bool is_last_chunk = false;
+    bool is_refused = false;
     bool is_link_lost = false;
     // The transfer is removed after this tick, unless it progresses.
     uint64_t deadline_tick = UINT64_MAX;

@@ -12,7 +12,10 @@ void start_large_rebuild(ReplicationTestCluster& cluster, uint16_t shard_count) 
   for (int count = 0; count < 150; ++count) {
     for (uint16_t index = 0; index < shard_count; ++index) {
       TestStateMachine* leader = cluster.find_state_machine(NodeId(index % 3 + 1), ShardId(index));
-      ASSERT_TRUE(leader->propose_command(/*padding_bytes=*/4000));
+      for (int attempt = 0; !leader->propose_command(/*padding_bytes=*/4000); ++attempt) {
+        ASSERT_LT(attempt, 100);
+        cluster.run_for(10ms);
+      }
     }
     cluster.run_for(10ms);
   }
@@ -95,10 +98,8 @@ TEST(LargeSnapshotTest, LinkFailoverNeedsNoSnapshot) {
   EXPECT_EQ(count_snapshots_after_outage(/*seed=*/1, 900ms), 0);
 }
 
-TEST(LargeSnapshotTest, RebuildEndsAlthoughTheRetainedLogCoversOnlyOneTransfer) {
+void expect_rebuild_with_one_snapshot_per_shard(ReplicationOptions options) {
   constexpr uint16_t kShardCount = 8;
-  ReplicationOptions options = make_small_options();
-  options.snapshot_retained_log_bytes = 20 << 10;
   options.snapshot_bytes_per_second = 700 << 10;
   options.max_outgoing_snapshots = kShardCount;
   ReplicationTestCluster cluster(/*seed=*/1, kShardCount, options);
@@ -110,6 +111,18 @@ TEST(LargeSnapshotTest, RebuildEndsAlthoughTheRetainedLogCoversOnlyOneTransfer) 
   EXPECT_TRUE(
       cluster.run_until([&] { return std::ranges::all_of(host.list_groups(), is_serving); }));
   EXPECT_EQ(host.get_counters().snapshots_installed, kShardCount);
+}
+
+TEST(LargeSnapshotTest, RebuildEndsAlthoughTheRetainedLogCoversOnlyOneTransfer) {
+  ReplicationOptions options = make_small_options();
+  options.snapshot_retained_log_bytes = 20 << 10;
+  expect_rebuild_with_one_snapshot_per_shard(options);
+}
+
+TEST(LargeSnapshotTest, RebuildEndsAlthoughTheLogBudgetDoesNotCoverAllTransfers) {
+  ReplicationOptions options = make_small_options();
+  options.log_memory_bytes = 128 << 10;
+  expect_rebuild_with_one_snapshot_per_shard(options);
 }
 
 }  // namespace
