@@ -13,6 +13,9 @@ constexpr Duration kLookupInterval = 20ms;
 constexpr int kMaxFailedLookups = 50;
 // A target that was resolved longer ago than this is resolved again before the grant.
 constexpr Duration kMaxTargetAge = 1s;
+// The landing of a sync that has timed out is kept this long for a retry. Otherwise a backlog of
+// over request_timeout_ms would never drain, because every landing in it would start again.
+constexpr Duration kLandingRetention = 10s;
 
 }  // namespace
 
@@ -24,12 +27,16 @@ SyncQueue::SyncQueue(GatewayContext& context, PlayerLink& link, Viewer& viewer,
       budgets_(budgets),
       on_done_(std::move(on_done)),
       lookup_timer_(context.loop, [this] { resolve_target(); }),
-      timeout_timer_(context.loop, [this] {
-        SUBSPACE_COUNT_PATH("sync_timed_out");
-        refuse_sync(make_error(v1::UNAVAILABLE,
-                               "the landing view was not assembled within request_timeout_ms {}",
-                               context_.settings.request_timeout_ms()));
-      }) {}
+      timeout_timer_(
+          context.loop,
+          [this] {
+            SUBSPACE_COUNT_PATH("sync_timed_out");
+            has_timed_out_ = true;
+            refuse_sync(make_error(
+                v1::UNAVAILABLE, "the landing view was not assembled within request_timeout_ms {}",
+                context_.settings.request_timeout_ms()));
+          }),
+      retention_timer_(context.loop, [this] { viewer_.cancel_prepared_landing(); }) {}
 
 void SyncQueue::add_request(const v1::Request& request) {
   syncs_.push_back({request, context_.loop.get_time()});
@@ -42,6 +49,7 @@ void SyncQueue::discard_focuses() {
 
 void SyncQueue::start_sync() {
   failed_lookup_count_ = 0;
+  has_timed_out_ = false;
   preparation_.emplace(context_.loop);
   timeout_timer_.start(Milliseconds(context_.settings.request_timeout_ms()));
   resolve_target();
@@ -123,6 +131,7 @@ void SyncQueue::assemble_landing(const Clock& target) {
     await_reply(link_.submit_sync(syncs_.front().request, target));
   };
   is_landing_prepared_ = true;
+  retention_timer_.stop();
   viewer_.prepare_landing(target, sync.has_focus() ? sync.focus() : viewer_.get_focus(),
                           preparation_->guard(on_assembled));
 }
@@ -144,7 +153,7 @@ void SyncQueue::accept_reply(const v1::Reply& reply) {
   call_ = CallId();
   const bool was_prepared = std::exchange(is_landing_prepared_, false);
   if (reply.has_error()) {
-    viewer_.cancel_prepared_landing();
+    has_timed_out_ ? retention_timer_.start(kLandingRetention) : viewer_.cancel_prepared_landing();
     if (was_prepared) budgets_.charge_cpu_time(kAbandonedLandingCost);
   } else {
     // The player may have changed their focus since the landing was prepared.

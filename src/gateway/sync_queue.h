@@ -51,11 +51,14 @@ class SyncQueue {
   std::list<PendingSync> syncs_;
   int failed_lookup_count_ = 0;
   bool is_landing_prepared_ = false;
+  bool has_timed_out_ = false;
   CallId call_;
   // Exists until the sync is submitted; resetting it drops the callbacks of the earlier steps.
   std::optional<TaskScope> preparation_;
   Timer lookup_timer_;
   Timer timeout_timer_;
+  // Cancels the landing that a sync has left behind, unless another sync takes it over.
+  Timer retention_timer_;
 };
 
 }  // namespace subspace

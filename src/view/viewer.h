@@ -63,8 +63,9 @@ class Viewer {
   virtual void set_tracked_vessels(std::span<const VesselId> vessels) = 0;
 
   // Assembles the landing for a sync to `clock`, and shows nothing of it. It replaces any earlier
-  // prepared landing. `on_assembled` runs from its own task, and never after a cancellation or the
-  // viewer's destruction. There is no timeout: cancel it instead.
+  // prepared landing, and keeps its progress if the time and the focus are the same. `on_assembled`
+  // runs from its own task, and never after a cancellation or the viewer's destruction. There is no
+  // timeout: cancel it instead.
   virtual void prepare_landing(const Clock& clock, const v1::Focus& focus, Task on_assembled) = 0;
   // Does nothing if no landing is prepared.
   virtual void cancel_prepared_landing() = 0;

@@ -37,9 +37,13 @@ FocusView::~FocusView() {
 }
 
 void FocusView::begin_landing(LandingQueue& queue) {
+  renew_barrier();
+  if (permit_.get_queue() == nullptr) permit_.enter_queue(queue);
+}
+
+void FocusView::renew_barrier() {
   barrier_waiter_.unlink();
   landing_ = std::make_unique<Landing>(Landing{context_.barriers.get_next_barrier_id()});
-  if (permit_.get_queue() == nullptr) permit_.enter_queue(queue);
 }
 
 bool FocusView::acquire_permit() {

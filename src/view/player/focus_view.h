@@ -44,6 +44,8 @@ class FocusView {
   // From now on, is_assembled() requires every write acknowledged before this call.
   // A landing that is still queued keeps its position.
   void begin_landing(LandingQueue& queue);
+  // The same for a landing that has begun, which does not queue a second time.
+  void renew_barrier();
   bool is_assembled() const { return landing_ && landing_->is_assembled; }
   // Requires is_assembled(). No write acknowledged before the landing has a later log time.
   ClusterTime get_barrier_time() const { return *landing_->barrier_time; }

@@ -72,10 +72,14 @@ void PlayerViewer::set_tracked_vessels(std::span<const VesselId> vessels) {
 }
 
 void PlayerViewer::prepare_landing(const Clock& clock, const v1::Focus& focus, Task on_assembled) {
-  prepared_.reset(new PreparedLanding{clock, focus, create_view(focus), std::move(on_assembled),
+  const ClusterTime now = host_.get_log_time();
+  const bool is_repeated = prepared_ && prepared_->clock.get_time(now) == clock.get_time(now) &&
+                           prepared_->focus.SerializeAsString() == focus.SerializeAsString();
+  std::unique_ptr<FocusView> view = is_repeated ? std::move(prepared_->view) : create_view(focus);
+  is_repeated ? view->renew_barrier() : view->begin_landing(context_.landings);
+  prepared_.reset(new PreparedLanding{clock, focus, std::move(view), std::move(on_assembled),
                                       TaskScope(context_.loop)});
-  prepared_->needs_new_barrier = clock_.is_warping(host_.get_log_time());
-  prepared_->view->begin_landing(context_.landings);
+  prepared_->needs_new_barrier = clock_.is_warping(now);
   alarm_.wake_now(SchedulingClass::kLanding);
 }
 
