@@ -154,6 +154,19 @@ TEST_F(ClientConnectionTest, LateFrameWidensTheTimeoutForSomeSeconds) {
   EXPECT_EQ(sessions_.size(), 2);
 }
 
+TEST_F(ClientConnectionTest, HalfOpenConnectionIsLeftAfterTheWidenedTimeout) {
+  connect_client();
+  nodes_[0].pause_process();
+  simulation_.run_for(1600ms);
+  nodes_[0].resume_process();
+  simulation_.run_for(100ms);
+  ASSERT_EQ(sessions_.size(), 1);
+  simulation_.get_network().make_connections_half_open("client");
+  const Duration gap = measure_write_gap();
+  EXPECT_GT(gap, 3s);
+  EXPECT_LT(gap, 3200ms);
+}
+
 TEST_F(ClientConnectionTest, RequestsUseTheOldNodeUntilAMoveCompletes) {
   connect_client();
   handle_login_ = [](ScriptedSession&) {};
