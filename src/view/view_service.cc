@@ -46,6 +46,9 @@ struct ViewService::Components final : PeerHandler, FeedSet::Observer {
   void on_feed_closed(uint64_t feed_id) override { context.subscriptions.on_feed_closed(feed_id); }
   void on_completeness_changed() override { context.completeness_signal.notify_all(); }
   size_t get_scene_count() const override { return context.statistics.scene_count; }
+  bool is_reloading(uint64_t feed_id) const override {
+    return context.subscriptions.is_reloading(feed_id);
+  }
 
   PeerNetwork& network;
   ViewContext context;

@@ -28,6 +28,9 @@ constexpr uint64_t kMembershipBudget = 4'000'000;
 constexpr uint32_t kMemberLimitOverBudget = 256;
 // A scene comes with the recorded versions of this much of its window, which a landing needs.
 constexpr Milliseconds kInitialReplay = 1s;
+// A resumption that has taken this long continues as urgent work, in slices of this duration.
+constexpr Duration kResumptionDeadline = 500ms;
+constexpr Duration kOverdueSliceDuration = 4ms;
 
 }  // namespace
 
@@ -49,6 +52,7 @@ FeedLoader::FeedLoader(FeedServerContext& context, FeedOutput& output, MemberTab
           QuerySize::kAny, kMaxRunningLargeQueryCount,
           Timer(
               context.loop, [this] { run_slice(large_backlog_); }, SchedulingClass::kFarUpdate)},
+      resumption_timer_(context.loop, [this] { run_overdue_resumption(); }),
       scope_(context.loop) {}
 
 bool FeedLoader::open_subscription(const internal::OpenSubscription& request) {
@@ -96,7 +100,10 @@ void FeedLoader::confirm_subscription(uint64_t id, uint64_t barrier_id) {
 }
 
 void FeedLoader::start_loading(std::optional<ClusterTime> resume_time) {
-  if (resume_time) resumption_.emplace(context_, subscriptions_, *resume_time);
+  if (resume_time) {
+    resumption_.emplace(context_, subscriptions_, *resume_time);
+    resumption_timer_.start(kResumptionDeadline);
+  }
   is_started_ = true;
   schedule_slice();
 }
@@ -277,6 +284,16 @@ bool FeedLoader::run_resumption_step(Backlog& /*backlog*/) {
   }
   resumption_.reset();
   return true;
+}
+
+// On a saturated node, the match log would expire before the class of the slices has finished, and
+// querying every scene again costs ten times as much.
+void FeedLoader::run_overdue_resumption() {
+  const MonotonicTime end_time = context_.loop.get_time() + kOverdueSliceDuration;
+  while (run_resumption_step(small_backlog_)) {
+    if (context_.loop.get_time() >= end_time) break;
+  }
+  if (!resuming_scene_ids_.empty()) resumption_timer_.start(kOverdueSliceDuration);
 }
 
 void FeedLoader::enqueue_subscription(SubscriptionQueue Backlog::* member,

@@ -58,6 +58,8 @@ class FeedLoader {
   bool run_confirmation_step(Backlog& backlog);
   bool run_resumption_step(Backlog& backlog);
 
+  void run_overdue_resumption();
+
   void enqueue_subscription(SubscriptionQueue Backlog::* member,
                             const ServedSubscription& subscription,
                             std::optional<SizeClass> size_class = std::nullopt);
@@ -79,6 +81,7 @@ class FeedLoader {
   Backlog large_backlog_;
   std::vector<uint64_t> resuming_scene_ids_;
   std::optional<SceneResumption> resumption_;
+  Timer resumption_timer_;
   bool is_started_ = false;
   int stalled_report_count_ = 0;
   TaskScope scope_;

@@ -120,12 +120,16 @@ void WriteMatcher::prefetch_vessels(std::span<const VesselId> vessels) const {
 
 void WriteMatcher::add_write(const Version& version, ClusterTime log_time) {
   log_.advance_time(log_time);
-  if (scenes_.empty()) log_.mark_incomplete();
-  // A scene that opens later finds the write in the history.
-  if (scenes_.empty() && vessel_count_ == 0) return;
+  // A scene that opens later finds the write in the history, but a feed that moves here needs the
+  // log. So only bulk work is skipped: imports, and the catch-up of a replica that does not serve.
+  const bool is_serving = log_time != ClusterTime();
+  const bool is_import = version.sequence == 1 && version.actor == PlayerId();
+  const bool is_skipped = scenes_.empty() && (!is_serving || is_import);
+  if (is_skipped && is_serving) log_.mark_incomplete();
+  if (is_skipped && vessel_count_ == 0) return;
   ActiveVessel& vessel = vessels_[get_vessel_shard(version.vessel).value][version.vessel];
   vessel.remaining_idle_count = version.is_event() ? 0 : kMaxIdleDuration / kBatchInterval;
-  if (defer_write(vessel, version)) {
+  if (!is_skipped && defer_write(vessel, version)) {
     record_deferral(get_vessel_shard(version.vessel), log_time);
     return deferred_vessels_.extend_band(version.vessel,
                                          make_orbit_band(system_, version.motion, version.stamp));
@@ -134,7 +138,7 @@ void WriteMatcher::add_write(const Version& version, ClusterTime log_time) {
   if (vessel.has_deferred_updates) match_vessel(version.vessel, vessel, version.stamp);
 
   vessel.head_stamp.reset();
-  if (scenes_.empty()) return;
+  if (is_skipped) return;
   if (!has_position(version)) return log_.append_entry(version.vessel, {});
   vessel.head_stamp = version.stamp;
   vessel.head_motion = version.motion;
@@ -237,8 +241,7 @@ bool WriteMatcher::defer_write(ActiveVessel& vessel, const Version& version) con
       version.is_event() && (motion != vessel.head_motion || !has_position(version));
   if (!vessel.head_stamp || is_moving_event ||
       (vessel.has_deferred_updates && version.stamp - *vessel.head_stamp > kMaxUpdateGap) ||
-      motion.body != tube.reference.body || motion.is_landed != tube.reference.is_landed ||
-      scenes_.empty()) {
+      motion.body != tube.reference.body || motion.is_landed != tube.reference.is_landed) {
     return false;
   }
   // Thrust displacement grows with the square of the time, so a linear share bounds it.

@@ -117,8 +117,9 @@ void FeedSet::check_feeds() {
   release_loading_shards();
   if (!covers_all_shards()) {
     assign_shards();
-  } else if (!is_consolidated_ && is_complete_) {
-    consolidate_feeds();
+  } else if (is_complete_) {
+    if (!is_consolidated_) consolidate_feeds();
+    merge_feeds();
   }
   update_completeness();
 }
@@ -158,20 +159,25 @@ void FeedSet::open_feed(const PlannedFeed& planned) {
   Feed& feed =
       feeds_.emplace(id, Feed{id, planned.node, planned.shards, FeedInput(max_window_bytes_)})
           .first->second;
+  feed.opening_time = clock_.get_time();
   internal::FeedRequest& request = get_request(feed);
   request.set_awaited_pair_time(awaited_pair_time_.value);
-  ClusterTime resume_time(std::numeric_limits<int64_t>::max());
   for (const ShardId shard : feed.shards) {
     shards_[shard.value].feed = &feed;
-    resume_time = std::min(resume_time, shards_[shard.value].settled_time);
     request.add_opened_shards(shard.value);
   }
   *request.mutable_credit() = feed.input.take_credit();
-  request.set_resume_time(resume_time.value);
+  request.set_resume_time(get_resume_time(feed).value);
   unassigned_shard_count_ -= feed.shards.size();
   feed.reopening_ids.emplace();
   observer_.on_feed_opened(feed);
   reopen_timer_.start(0ms);
+}
+
+ClusterTime FeedSet::get_resume_time(const Feed& feed) const {
+  ClusterTime time(std::numeric_limits<int64_t>::max());
+  for (const ShardId shard : feed.shards) time = std::min(time, shards_[shard.value].settled_time);
+  return time;
 }
 
 void FeedSet::reopen_subscriptions() {

@@ -32,6 +32,7 @@ struct Feed {
   std::vector<uint64_t> lagging_scene_ids;
   // Set by a report, and cleared by the next check.
   bool are_queries_stalled = false;
+  ClusterTime opening_time;
 };
 
 // Assigns every shard to at most one feed, moves shards whose feed fails or lags, and derives the
@@ -52,6 +53,8 @@ class FeedSet {
     virtual void on_completeness_changed() = 0;
     // The number of scenes that a new feed would have to load.
     virtual size_t get_scene_count() const = 0;
+    // Whether the feed has yet to load a subscription that had loaded on its predecessor.
+    virtual bool is_reloading(uint64_t feed_id) const = 0;
   };
 
   FeedSet(EventLoop& loop, PeerNetwork& network, Router& router, const ClusterClock& clock,
@@ -125,6 +128,7 @@ class FeedSet {
   void check_feeds();
   void release_lagging_shards();
   void release_loading_shards();
+  void merge_feeds();
   void consolidate_feeds();
   // Releases `shard`, and avoids its node for a while.
   void abandon_shard(ShardId shard);
@@ -132,6 +136,8 @@ class FeedSet {
   void release_feed(const Feed& feed);
   void assign_shards();
   void open_feed(const PlannedFeed& planned);
+  // The lowest settled time of the feed's shards.
+  ClusterTime get_resume_time(const Feed& feed) const;
   void reopen_subscriptions();
   void update_completeness();
   void send_requests();

@@ -31,6 +31,8 @@ static_assert(lag::kMaxFeedLag + kLagCountBeforeMove * lag::kFeedCheckInterval +
 constexpr size_t kCheapSceneCount = 64;
 constexpr Duration kCheapConsolidationDelay = 1s;
 constexpr Duration kConsolidationDelay = 60s;
+// A merge reopens every scene, so those of one node are at least this far apart.
+constexpr Milliseconds kMinMergeAge = 5s;
 
 size_t count_lagging_replicas(const Router& router, ShardId shard) {
   return std::ranges::count_if(router.get_serving_nodes(shard),
@@ -111,6 +113,32 @@ void FeedSet::release_loading_shards() {
       abandon_shard(ShardId(index));
   }
   for (auto& [id, feed] : feeds_) feed.are_queries_stalled = false;
+}
+
+// Shards that become available or move one by one each get a feed of their own, and a node queries
+// every scene once per feed. Merging moves no shard, so it need not wait for stable routes.
+void FeedSet::merge_feeds() {
+  std::map<NodeId, std::vector<const Feed*>> feeds_by_node;
+  for (const auto& [id, feed] : feeds_) feeds_by_node[feed.node].push_back(&feed);
+  for (auto& [node, feeds] : feeds_by_node) {
+    if (feeds.size() < 2) continue;
+    ClusterTime resume_time = clock_.get_time();
+    for (const Feed* feed : feeds) resume_time = std::min(resume_time, get_resume_time(*feed));
+    // The merged feed must be able to resume, or it would query every scene again.
+    if (clock_.get_time() - resume_time > lag::kMatchLogRetention / 2) continue;
+    std::erase_if(feeds, [&](const Feed* feed) {
+      return resume_time < feed->opening_time + kMinMergeAge || observer_.is_reloading(feed->id);
+    });
+    if (feeds.size() < 2) continue;
+    SUBSPACE_COUNT_PATH("feeds_merged");
+    PlannedFeed merged{node};
+    for (const Feed* feed : feeds) {
+      std::ranges::copy(feed->shards, std::back_inserter(merged.shards));
+      release_feed(*feed);
+    }
+    std::ranges::sort(merged.shards);
+    open_feed(merged);
+  }
 }
 
 void FeedSet::consolidate_feeds() {

@@ -62,6 +62,13 @@ bool Subscriptions::belongs_on_feed(const Subscription& subscription, const Feed
   return subscription.is_scene() || feeds_.find_feed(subscription.members[0].vessel->id) == &feed;
 }
 
+bool Subscriptions::is_reloading(uint64_t feed_id) const {
+  return std::ranges::any_of(subscriptions_, [&](const auto& entry) {
+    return entry.second->is_resumable &&
+           std::ranges::count(entry.second->loading_feed_ids, feed_id) != 0;
+  });
+}
+
 bool Subscriptions::apply_update(Feed& feed, const internal::FeedUpdate& update) {
   bool has_loaded = !update.shards().empty() && apply_lagging_scenes(feed, update);
   for (const uint64_t id : update.large_scene_ids()) {

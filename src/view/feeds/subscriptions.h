@@ -87,6 +87,8 @@ class Subscriptions {
   }
 
   bool belongs_on_feed(const Subscription& subscription, const Feed& feed) const;
+  // As FeedSet::Observer defines it.
+  bool is_reloading(uint64_t feed_id) const;
   // Returns false if a run is malformed.
   bool apply_runs(const Feed& feed, std::span<const FeedRun> runs, MonotonicTime now);
   // Follows the update's runs. Returns true if a subscription has become loaded.

@@ -156,6 +156,15 @@ void FeedCluster::set_data_node_operation_cost(Duration cost) {
   for (const auto& node : nodes_) node->machine.get_loop().set_operation_cost(cost);
 }
 
+void FeedCluster::delay_class(SchedulingClass scheduling_class, Duration delay) {
+  for (const auto& node : nodes_)
+    node->machine.get_loop().set_class_delay(scheduling_class, delay, simulation.get_time() + 1min);
+}
+
+void FeedCluster::announce_serving(size_t index, ShardId shard, bool is_serving) {
+  router_hub_.announce_replica(nodes_[index]->id, shard, Term(1), shard.value == index, is_serving);
+}
+
 void FeedCluster::set_node_paused(size_t index, bool is_paused) {
   SimulatedMachine& machine = nodes_[index]->machine;
   is_paused ? machine.pause_process() : machine.resume_process();

@@ -43,6 +43,10 @@ class FeedCluster {
   // The shard that the node leads then has no leader.
   void withdraw_leader(size_t index);
   void set_data_node_operation_cost(Duration cost);
+  // For the next minute, each task of the class starts `delay` late on all data nodes.
+  void delay_class(SchedulingClass scheduling_class, Duration delay);
+  // Only the routes change. No feed opens on a replica that is not announced as serving.
+  void announce_serving(size_t index, ShardId shard, bool is_serving);
   // A paused node applies entries, but handles no messages.
   void set_node_paused(size_t index, bool is_paused);
   // Its queries then wait for about a minute, as if it were loading its orbit index.

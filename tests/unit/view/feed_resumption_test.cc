@@ -17,11 +17,16 @@ class FeedResumptionTest : public testing::TestWithParam<int>, public TestUniver
 
   void wait_for_settled_times() { simulation.run_for(3s + GetParam() * 100ms); }
 
-  // One of this node's two shards moves to the other node that has scenes, which resumes it.
-  void fail_busiest_node() {
+  std::array<size_t, kShardCount> sort_nodes_by_member_count() const {
     std::array<size_t, kShardCount> nodes{0, 1, 2};
     std::ranges::sort(nodes, {},
                       [this](size_t node) { return get_scene_statistics(node).member_count; });
+    return nodes;
+  }
+
+  // One of this node's two shards moves to the other node that has scenes, which resumes it.
+  void fail_busiest_node() {
+    const std::array nodes = sort_nodes_by_member_count();
     const SceneStatistics before = get_scene_statistics(nodes[1]);
     set_node_reachable(nodes[2], false);
     simulation.run_for(900ms);
@@ -85,6 +90,58 @@ TEST_P(FeedResumptionTest, ReportsContactsThatTheOldFeedHadDeferred) {
   simulation.run_for(300ms);
   fail_busiest_node();
   expect_heads(viewer, others);
+}
+
+TEST_P(FeedResumptionTest, NodeWithoutScenesResumesAFeed) {
+  const std::vector<VesselId> arriving = launch_vessels({500e3, 0, 0});
+  wait_for_settled_times();
+  const size_t idle_node = sort_nodes_by_member_count()[0];
+  const SceneStatistics before = get_scene_statistics(idle_node);
+  ASSERT_EQ(before.scene_count, 0);
+  for (const VesselId vessel : members) apply_thrust(vessel, 1);
+  for (const VesselId vessel : arriving)
+    update_vessel(vessel, make_nearby_motion({{0, 0, 200}, {}}, get_time()));
+  fail_busiest_node();
+  EXPECT_EQ(get_scene_statistics(idle_node).scene_count, 1);
+  EXPECT_EQ(get_scene_statistics(idle_node).scene_query_count, before.scene_query_count);
+  expect_heads(player, members);
+  expect_heads(player, arriving);
+}
+
+TEST_P(FeedResumptionTest, EndsAlthoughTheLandingClassIsStarved) {
+  wait_for_settled_times();
+  delay_class(SchedulingClass::kLanding, 20s);
+  for (const VesselId vessel : members) apply_thrust(vessel, 1);
+  fail_busiest_node();
+  EXPECT_EQ(player.last_update.status(), v1::VIEW_STATUS_COMPLETE);
+  expect_heads(player, members);
+}
+
+TEST_P(FeedResumptionTest, FeedsFromOneNodeMergeWithoutAQueryWhileRoutesChange) {
+  wait_for_settled_times();
+  // Shard 1 becomes available on node 0 after shard 0.
+  for (const size_t node : {0, 1, 2}) set_node_reachable(node, false);
+  announce_serving(0, ShardId(1), false);
+  simulation.run_for(300ms);
+  set_node_reachable(0, true);
+  simulation.run_for(300ms);
+  announce_serving(0, ShardId(1), true);
+  simulation.run_for(300ms);
+  set_node_reachable(1, true);
+  simulation.run_for(300ms);
+  const SceneStatistics before = get_scene_statistics(0);
+  ASSERT_EQ(before.feed_count, 2);
+
+  for (int count = 0; count < 80; ++count) {
+    set_node_reachable(2, count % 2 == 0);
+    for (const VesselId vessel : members) update_vessel(vessel, get_current_motion(vessel));
+    simulation.run_for(100ms);
+    ASSERT_EQ(player.last_update.status(), v1::VIEW_STATUS_COMPLETE);
+  }
+  EXPECT_EQ(get_scene_statistics(0).feed_count, 1);
+  EXPECT_EQ(get_scene_statistics(0).scene_query_count, before.scene_query_count);
+  simulation.run_for(200ms);
+  expect_heads(player, members);
 }
 
 INSTANTIATE_TEST_SUITE_P(Phases, FeedResumptionTest, testing::Range(0, 8));
