@@ -57,7 +57,9 @@ internal::NodeIdentity get_identity(const AdminContext& context) {
     identity.set_cluster_id(topology->cluster_id());
     identity.set_is_member(find_node_record(*topology, NodeId(context.record.id())) != nullptr);
   }
-  if (context.node.check_membership().ok()) add_reachability(context.node, identity);
+  if (identity.is_member() && context.node.find_gateway_services() != nullptr) {
+    add_reachability(context.node, identity);
+  }
   return identity;
 }
 

@@ -73,6 +73,15 @@ void PeerMesh::fence_node(NodeId node) {
   scope_.post([this] { close_obsolete_links(); });
 }
 
+void PeerMesh::set_suspension(Status reason) {
+  suspension_ = std::move(reason);
+  if (!suspension_.ok()) scope_.post([this] { close_obsolete_links(); });
+}
+
+Status PeerMesh::check_accepts_links() const {
+  return suspension_.ok() ? processes_.check_local_process() : suspension_;
+}
+
 std::vector<NodeId> PeerMesh::get_connected_peers() const {
   std::vector<NodeId> peers;
   for (const auto& [peer, link] : up_links_) peers.push_back(peer);
@@ -168,7 +177,8 @@ PeerLink* PeerMesh::find_direct_link(NodeId peer) const {
 }
 
 void PeerMesh::accept_connection(std::unique_ptr<Connection> connection, NodeId relay) {
-  if (links_.size() < kMaxLinks) add_link(std::move(connection), /*is_outgoing=*/false, relay);
+  if (links_.size() >= kMaxLinks || !check_accepts_links().ok()) return;
+  add_link(std::move(connection), /*is_outgoing=*/false, relay);
 }
 
 PeerLink& PeerMesh::add_link(std::unique_ptr<Connection> connection, bool is_outgoing,
@@ -210,7 +220,7 @@ Status PeerMesh::check_peer(const PeerLink& link) const {
     return absl::FailedPreconditionError(fmt::format(
         "node {} was fenced by `cluster recover`; replace it with a node of a new id", peer.node));
   }
-  SUBSPACE_RETURN_IF_ERROR(processes_.check_local_process());
+  SUBSPACE_RETURN_IF_ERROR(check_accepts_links());
   if (link.is_outdated()) return absl::CancelledError("a cluster_id or an incarnation has changed");
   if (peer.node != local.node) return absl::OkStatus();
   if (peer.boot_id == local.boot_id) return absl::CancelledError("the node dialed itself");
@@ -297,6 +307,7 @@ void PeerMesh::run_maintenance() {
 }
 
 void PeerMesh::dial_peers() {
+  if (!check_accepts_links().ok()) return;
   const MonotonicTime now = context_.loop.get_time();
   for (DialTarget& target : dial_schedule_.get_targets()) {
     if (target.link != nullptr || now < target.next_attempt_time) continue;

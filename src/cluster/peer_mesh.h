@@ -59,6 +59,10 @@ class PeerMesh final : public PeerNetwork, private PeerLink::Owner, private Peer
 
   // Refuses all links with `node` from now on, and ignores an existing one until it has closed.
   void fence_node(NodeId node);
+  // Closes and refuses all links for as long as `reason` is an error.
+  void set_suspension(Status reason);
+  // Fails during a suspension, and once another process has taken the local node id.
+  Status check_accepts_links() const;
   // No link comes up between two forks of a cluster. `on_fork` is told if one of this node's own
   // starts began the fork, which shows that its disk was an old copy.
   void set_fork_listener(Callback<void(const SoleStart&, NodeId peer)> on_fork) {
@@ -66,7 +70,6 @@ class PeerMesh final : public PeerNetwork, private PeerLink::Owner, private Peer
   }
 
   ProcessRegistry& get_processes() { return processes_; }
-  const ProcessRegistry& get_processes() const { return processes_; }
   const PeerCounters& get_counters() const { return context_.counters; }
   // In ascending order, without the local node.
   std::vector<NodeId> get_connected_peers() const;
@@ -123,6 +126,7 @@ class PeerMesh final : public PeerNetwork, private PeerLink::Owner, private Peer
   HashMap<NodeId, PeerLink*> up_links_;
   HashMap<NodeId, uint64_t> boot_ids_{{options_.local_node, options_.boot_id}};
   HashSet<NodeId> fenced_nodes_;
+  Status suspension_;
   ProcessRegistry processes_;
   Callback<void(const SoleStart&, NodeId)> on_fork_;
   HashSet<std::string> logged_failures_;

@@ -25,6 +25,12 @@ StatusOr<internal::Topology> read_topology_file(FileSystem& file_system, std::st
   return decode_topology_file(bytes);
 }
 
+// False for an unknown format version, a lack of descriptors or memory, and a lack of permission.
+bool is_damage(const Status& read_error) {
+  return !absl::IsFailedPrecondition(read_error) && !absl::IsResourceExhausted(read_error) &&
+         !absl::IsPermissionDenied(read_error);
+}
+
 Status check_cluster_id(uint64_t actual, uint64_t expected) {
   if (actual == 0 || expected == 0 || actual == expected) return absl::OkStatus();
   return absl::FailedPreconditionError(
@@ -48,10 +54,10 @@ Status check_same_history(const internal::Topology& local, const internal::Topol
 StatusOr<std::optional<internal::Topology>> read_stored_topology(FileSystem& file_system) {
   const auto first = read_topology_file(file_system, kFileNames[0]);
   if (first.ok()) return *first;
-  // An unknown format version is no damage.
-  if (absl::IsFailedPrecondition(first.status())) return first.status();
+  if (!is_damage(first.status())) return first.status();
   const auto second = read_topology_file(file_system, kFileNames[1]);
   if (second.ok()) return *second;
+  if (!is_damage(second.status())) return second.status();
   if (absl::IsNotFound(first.status()) && absl::IsNotFound(second.status())) return std::nullopt;
   return absl::DataLossError(fmt::format(
       "{}: {}; {}: {}; the topology file of any running node of the cluster can replace them",
@@ -210,19 +216,23 @@ void TopologyStore::start_write() {
         return absl::OkStatus();
       },
       [this, topology = newest_](const Status& status) mutable {
-        if (!status.ok()) {
-          SUBSPACE_COUNT_PATH("topology_write_failed");
-          log_error("cannot store topology version {}: {}", topology.version(),
-                    std::string(status.message()));
-          retry_timer_.start(kWriteRetryDelay);
-          return;
-        }
-        is_writing_ = false;
-        if (is_dirty_) start_write();
-        publish_topology(std::move(topology));
-        if (is_writing_) return;
-        for (Task& on_durable : std::exchange(durability_waiters_, {})) on_durable();
+        finish_write(std::move(topology), status);
       });
+}
+
+void TopologyStore::finish_write(internal::Topology topology, const Status& status) {
+  if (!status.ok()) {
+    SUBSPACE_COUNT_PATH("topology_write_failed");
+    retry_timer_.start(kWriteRetryDelay);
+    return on_failure_(
+        Status(status.code(), fmt::format("cannot store topology version {}: {}",
+                                          topology.version(), std::string(status.message()))));
+  }
+  is_writing_ = false;
+  if (is_dirty_) start_write();
+  publish_topology(std::move(topology));
+  if (is_writing_) return;
+  for (Task& on_durable : std::exchange(durability_waiters_, {})) on_durable();
 }
 
 void TopologyStore::publish_topology(internal::Topology topology) {

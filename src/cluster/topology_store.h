@@ -32,6 +32,11 @@ class TopologyStore final : private PeerHandler {
   // Blocks on the disk, so it is for startup only. A missing file is not an error.
   Status load();
 
+  // Gets each failure of a write, which is then retried.
+  void set_failure_listener(Callback<void(Status)> on_failure) {
+    on_failure_ = std::move(on_failure);
+  }
+
   // Null until a topology is known. Each new version overwrites the object.
   const internal::Topology* find_topology() const { return current_ ? &*current_ : nullptr; }
 
@@ -72,6 +77,7 @@ class TopologyStore final : private PeerHandler {
   bool merge_fenced_nodes(const NodeIdList& node_ids);
   void request_write();
   void start_write();
+  void finish_write(internal::Topology topology, const Status& status);
   void publish_topology(internal::Topology topology);
   void send_announcement(NodeId peer);
 
@@ -91,6 +97,7 @@ class TopologyStore final : private PeerHandler {
   std::map<NodeId, std::optional<uint64_t>> peer_versions_;
   // A list, because a listener may add another.
   std::list<Callback<void(const internal::Topology&)>> listeners_;
+  Callback<void(Status)> on_failure_ = [](const Status& /*error*/) {};
   Timer retry_timer_;
   TaskScope scope_;
 };

@@ -19,6 +19,8 @@ StatusOr<std::unique_ptr<Node>> Node::open(NodeDependencies dependencies, NodeOp
   context.topologies.set_fence_listener([&context](NodeId id) { context.mesh.fence_node(id); });
   context.topologies.set_candidate_listener(
       [&context](const internal::Topology& topology) { context.mesh.dial_nodes(topology); });
+  context.topologies.set_failure_listener(
+      [&context](const Status& error) { context.on_fatal_error(error); });
   SUBSPACE_RETURN_IF_ERROR(node->fork_guard_.check_disk());
   SUBSPACE_RETURN_IF_ERROR(context.topologies.load());
   if (const internal::Topology* topology = node->find_topology()) {
@@ -72,7 +74,7 @@ Status Node::initialize(const internal::Topology& topology) {
 }
 
 Status Node::check_membership() const {
-  SUBSPACE_RETURN_IF_ERROR(context_.mesh.get_processes().check_local_process());
+  SUBSPACE_RETURN_IF_ERROR(context_.mesh.check_accepts_links());
   SUBSPACE_RETURN_IF_ERROR(context_.topologies.check_no_candidate());
   if (gateway_services_ && find_node_record(*find_topology(), context_.id) != nullptr) {
     return absl::OkStatus();
@@ -118,10 +120,10 @@ Status Node::check_replicas(Callback<bool(const GroupStatus&)> is_excused) const
   const ReplicaHost& replicas = *data_services_->replicas;
   for (int index = 0; index < find_topology()->placements_size(); ++index) {
     const std::optional<GroupStatus> status = replicas.get_group_status(ShardId(index));
-    if (!status || status->is_serving || is_moving(find_topology()->placements(index)) ||
-        is_excused(*status)) {
-      continue;
-    }
+    if (!status || status->is_serving || is_excused(*status)) continue;
+    // Only a replica that a move is adding holds no data that the group depends on.
+    const NodeIdList& arriving_nodes = find_topology()->placements(index).arriving_nodes();
+    if (std::ranges::count(arriving_nodes, context_.id.value) != 0) continue;
     return absl::UnavailableError(fmt::format("the replica of group {} has not caught up", index));
   }
   return absl::OkStatus();

@@ -7,6 +7,7 @@
 #include "node/address_announcer.h"
 #include "node/control_service.h"
 #include "node/data_services.h"
+#include "node/disk_watchdog.h"
 #include "node/fork_guard.h"
 #include "node/gateway_services.h"
 #include "node/graceful_shutdown.h"
@@ -30,7 +31,7 @@ class Node {
   // nodes, which passes it to the others. Fails if this node already belongs to another cluster.
   Status initialize(const internal::Topology& topology);
 
-  // OK while the topology lists this node, and no other process has taken its id.
+  // OK while the topology lists this node, unless its disk hangs or another process has its id.
   Status check_membership() const;
   // OK if the node reaches every shard and its own replicas serve; otherwise says what is missing.
   Status check_readiness() const;
@@ -63,6 +64,7 @@ class Node {
 
   NodeContext context_;
   ForkGuard fork_guard_{context_};
+  DiskWatchdog disk_watchdog_{context_};
   ControlService control_{*this};
   AddressAnnouncer address_announcer_{context_, control_};
   std::shared_ptr<UniverseRules> rules_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <cerrno>
 #include <condition_variable>
 #include <filesystem>
 #include <map>
@@ -231,6 +232,9 @@ class RocksDbCursor final : public Cursor {
   Status get_status() const override {
     const rocksdb::Status status = iterator_->status();
     if (!status.ok() || !has_failed_read_) return database_->check_read(status);
+    if (read_error_number_ == EMFILE || read_error_number_ == ENFILE) {
+      return absl::ErrnoToStatus(read_error_number_, "key-value store: cannot open a table file");
+    }
     return database_->check_read(
         rocksdb::Status::Corruption("a table file or one of its blocks is unreadable"));
   }
@@ -240,8 +244,11 @@ class RocksDbCursor final : public Cursor {
  private:
   void run_step(auto step) {
     const uint64_t failed_read_count = get_failed_read_count();
+    errno = 0;
     step();
-    has_failed_read_ |= get_failed_read_count() != failed_read_count;
+    if (get_failed_read_count() == failed_read_count) return;
+    has_failed_read_ = true;
+    read_error_number_ = errno;
   }
 
   void run_seek(auto seek) {
@@ -253,6 +260,7 @@ class RocksDbCursor final : public Cursor {
   std::unique_ptr<rocksdb::Iterator> iterator_;
   bool has_failed_creation_ = false;
   bool has_failed_read_ = false;
+  int read_error_number_ = 0;
 };
 
 class RocksDbSnapshot final : public KeyValueReader {

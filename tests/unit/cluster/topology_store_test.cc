@@ -8,6 +8,21 @@ using testing::HasSubstr;
 using testing::IsEmpty;
 using TopologyStoreTest = ClusterFixture;
 
+struct FileSystemWithoutDescriptors final : FileSystem {
+  StatusOr<std::unique_ptr<File>> open_file(std::string_view) override { return error; }
+  StatusOr<std::vector<std::string>> list_files() override { return error; }
+  Status rename_file(std::string_view, std::string_view) override { return error; }
+  Status remove_file(std::string_view) override { return error; }
+  Status sync_directory() override { return error; }
+
+  Status error = absl::ErrnoToStatus(EMFILE, "cannot open");
+};
+
+TEST(TopologyFormatTest, LackOfDescriptorsIsNoDamage) {
+  FileSystemWithoutDescriptors files;
+  EXPECT_EQ(read_stored_topology(files).status(), files.error);
+}
+
 TEST(TopologyFormatTest, DetectsDamageAndUnknownVersions) {
   internal::Topology topology = make_topology(2);
   const std::string bytes = encode_topology_file(topology);

@@ -104,6 +104,33 @@ TEST_F(CorruptStoreTest, FailedWritesAreErrorsAndLoseNothing) {
   SUBSPACE_EXPECT_OK(scan_table(/*is_forward=*/true, kKeyCount));
 }
 
+// The store opens most table files at their first read.
+TEST_F(CorruptStoreTest, LackOfDescriptorsIsNoDataLoss) {
+  reopen_store();
+  for (int index = 0; index < 8; ++index) {
+    const auto snapshot = store_->create_snapshot();
+    const std::string key = make_key(index);
+    WriteBatch batch;
+    batch.put(Table::kTubes, key, "value");
+    batch.erase_range(Table::kTubes, key + "a", key + "b");
+    SUBSPACE_ASSERT_OK(store_->write(batch));
+    SUBSPACE_ASSERT_OK(store_->compact_range(Table::kTubes, key, key + "c"));
+  }
+  store_.reset();
+  store_ = open_rocksdb_store(directory_.get_path(), {.max_open_files = 20}).value();
+  rlimit original_limit{};
+  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &original_limit), 0);
+  const rlimit limit{0, original_limit.rlim_max};
+  const auto cursor = store_->create_cursor(Table::kTubes);
+  cursor->seek_at_or_after("");
+  setrlimit(RLIMIT_NOFILE, &limit);
+  while (cursor->is_valid()) cursor->move_next();
+  setrlimit(RLIMIT_NOFILE, &original_limit);
+  EXPECT_THAT(cursor->get_status(), FailsWith("Too many open files"));
+  EXPECT_FALSE(absl::IsDataLoss(cursor->get_status()));
+  EXPECT_FALSE(store_->invalidate_if_corrupt());
+}
+
 class CorruptBlockTest : public CorruptStoreTest,
                          public testing::WithParamInterface<std::tuple<int, bool>> {};
 

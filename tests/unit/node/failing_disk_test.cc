@@ -1,0 +1,81 @@
+#include "harness/simulated_backup.h"
+#include "unit/node/cluster_fixture.h"
+
+namespace subspace {
+namespace {
+
+constexpr NodeId kHungNode{1};
+
+class FailingDisk : public LoadedCluster {
+ protected:
+  void start_cluster_with_hung_disk(Duration latency = 1h) {
+    start_cluster({.loop = {.slow_disk_latency = {latency, latency}}});
+    cluster_->get_machine(kHungNode).set_disk_slow(true);
+    simulation_.run_for(10s);
+  }
+
+  bool wait_until_hung_node_is_drained() {
+    return wait_for_status(
+        [](const internal::ClusterStatus& status) { return status.nodes(0).state() == "drained"; });
+  }
+};
+
+TEST_P(FailingDisk, GatewayExitsIfItCannotStoreTheTopology) {
+  start_cluster({.gateway_node_count = 1});
+  cluster_->get_machine(NodeId(4)).get_disk().set_full(true);
+  SUBSPACE_ASSERT_OK(cluster_->add_nodes({cluster_->create_node()}));
+  simulation_.run_for(5s);
+  EXPECT_THAT(cluster_->get_fatal_error(NodeId(4)), FailsWith("cannot store topology version 2"));
+}
+
+TEST_P(FailingDisk, HungNodeIsUnreadyAndNoSourceOfABackup) {
+  start_cluster_with_hung_disk();
+  EXPECT_THAT(cluster_->find_node(kHungNode)->check_local_readiness(), FailsWith("a disk write"));
+  EXPECT_EQ(get_status().under_replicated_group_count(), get_status().groups_size());
+  SUBSPACE_EXPECT_OK(
+      download_backup(simulation_, *cluster_, start_backup(*cluster_).value()).status());
+}
+
+TEST_P(FailingDisk, HungNodeRejoinsOnceItsDiskResponds) {
+  start_cluster_with_hung_disk(/*latency=*/10s);
+  cluster_->get_machine(kHungNode).set_disk_slow(false);
+  EXPECT_EQ(get_status().nodes(0).state(), "unreachable");
+  ASSERT_TRUE(wait_until_healthy());
+  verify_launches();
+}
+
+TEST_P(FailingDisk, HungNodeIsReplacedByANewOne) {
+  start_cluster_with_hung_disk();
+  SUBSPACE_ASSERT_OK(cluster_->add_nodes({cluster_->create_node()}));
+  simulation_.run_for(3s);
+  SUBSPACE_ASSERT_OK(cluster_->drain_nodes({kHungNode}));
+  EXPECT_TRUE(wait_until_hung_node_is_drained());
+}
+
+TEST_P(FailingDisk, EmptiedVoterOfAMovingGroupIsUnreadyUntilItHasCaughtUp) {
+  SimulatedClusterOptions options;
+  options.settings.set_shard_count(1);
+  options.node.replication.snapshot_bytes_per_second = 2000;
+  options.node.replication.snapshot_chunk_bytes = 500;
+  options.node.replication.checkpoint_interval = 1s;
+  start_cluster(options);
+  simulation_.run_for(5s);
+  SUBSPACE_ASSERT_OK(cluster_->add_nodes({cluster_->create_node()}));
+  simulation_.run_for(2s);
+  SUBSPACE_ASSERT_OK(cluster_->drain_nodes({NodeId(3)}));
+  ASSERT_TRUE(wait_for_status([](const internal::ClusterStatus& status) {
+    return !status.groups(0).placement().arriving_nodes().empty();
+  }));
+  const NodeId voter(1);
+  cluster_->kill_node(voter);
+  cluster_->get_machine(voter).get_disk().wipe();
+  SUBSPACE_ASSERT_OK(cluster_->restart_node(voter));
+  Node& node = *cluster_->find_node(voter);
+  ASSERT_TRUE(simulation_.run_until([&] { return node.check_local_readiness().ok(); }, 10min));
+  EXPECT_TRUE(node.find_data_services()->replicas->get_group_status(ShardId(0))->is_serving);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, FailingDisk, testing::Values(1, 2));
+
+}  // namespace
+}  // namespace subspace
