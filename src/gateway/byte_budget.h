@@ -31,6 +31,7 @@ class ByteBudget {
   // Requests never cause this; only bytes that could not wait do.
   bool is_exhausted() const { return get_used_bytes() >= capacity_bytes_; }
   bool is_contended() const { return !waiters_.empty() || is_exhausted(); }
+  bool has_room(size_t byte_count) const;
 
  private:
   struct Waiter {
@@ -41,7 +42,6 @@ class ByteBudget {
   // By the bit width of byte_count, and then in order of arrival.
   using Waiters = std::multimap<size_t, Waiter>;
 
-  bool has_room(size_t byte_count) const;
   void grant_waiters();
 
   const size_t capacity_bytes_;

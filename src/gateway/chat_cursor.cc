@@ -28,7 +28,7 @@ ChatCursor::ChatCursor(GatewayContext& context, ClientConnection& connection,
       feed_(context.chat.add_subscriber(channel, *this)),
       confirmed_sequence_(channel.has_group_id() ? 0 : std::numeric_limits<uint64_t>::max()),
       budgets_(budgets),
-      backlog_reservation_(context.output_budget),
+      backlog_reservation_(context.stalled_reads),
       access_(access) {}
 
 ChatCursor::~ChatCursor() {
@@ -154,6 +154,7 @@ void ChatCursor::read_backlog(uint32_t message_count) {
 
 // After a failed read the backlog is empty, and the next frame reads again.
 void ChatCursor::accept_backlog(const v1::Reply& reply) {
+  if (!backlog_reservation_.accept_reply(reply)) return;
   backlog_read_.reset();
   budgets_.charge_cpu_time(estimate_transfer_cost(reply.ByteSizeLong()));
   if (reply.chat().expired_sequence() > *delivered_sequence_) {

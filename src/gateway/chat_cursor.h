@@ -69,7 +69,7 @@ class ChatCursor final : private ChatSubscriber {
   std::string redaction_fields_;
   AccountBudgets& budgets_;
   // From before the read until the backlog is sent.
-  ByteBudget::Reservation backlog_reservation_;
+  ReadReservation backlog_reservation_;
   ChannelAccess& access_;
   size_t pending_join_count_ = 0;
   // Exists while confirm_access() awaits its answer.

@@ -13,7 +13,7 @@ DefinitionRead::DefinitionRead(GatewayContext& context, AccountBudgets& budgets,
       budgets_(budgets),
       vessel_(vessel),
       time_(time),
-      reservation_(context.output_budget),
+      reservation_(context.stalled_reads),
       reply_timer_(
           context.loop, [this, on_reply = std::move(on_reply)]() mutable { on_reply(*reply_); },
           SchedulingClass::kRead),
@@ -42,7 +42,7 @@ void DefinitionRead::accept_vessel(v1::Reply reply) {
 void DefinitionRead::read_content() {
   const auto on_read = [this](DefinitionCache::ReplyPtr reply) {
     if (reply == nullptr) return look_up_vessel();
-    schedule_reply(std::move(reply));
+    if (reservation_.accept_reply(*reply)) schedule_reply(std::move(reply));
   };
   context_.definitions.read_definition(hash_, vessel_, time_, tasks_.guard(on_read));
 }

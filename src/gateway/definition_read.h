@@ -26,7 +26,7 @@ class DefinitionRead {
   const VesselId vessel_;
   const UniverseTime time_;
   std::string hash_;
-  ByteBudget::Reservation reservation_;
+  ReadReservation reservation_;
   DefinitionCache::ReplyPtr reply_;
   Timer reply_timer_;
   TaskScope tasks_;

@@ -12,6 +12,7 @@
 #include "gateway/frame_scheduler.h"
 #include "gateway/gateway_statistics.h"
 #include "gateway/group_barrier.h"
+#include "gateway/read_reservation.h"
 #include "operations/operator_service.h"
 
 namespace subspace {
@@ -78,6 +79,7 @@ struct GatewayContext : GatewayDependencies {
   ByteBudget input_budget{loop, options.input_budget_bytes,
                           [this] { return shards.count_unanswered_bytes(); }};
   ByteBudget output_budget{loop, options.output_budget_bytes};
+  StalledReadMonitor stalled_reads{loop, output_budget};
   DefinitionCache definitions{loop, views, settings.shard_count(), options.definition_cache_bytes};
   // The client addresses of the cluster's nodes.
   std::vector<std::string> addresses;

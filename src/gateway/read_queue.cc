@@ -34,14 +34,14 @@ ReadQueue::ReadQueue(GatewayContext& context, const ClientConnection& connection
       link_(link),
       budgets_(budgets),
       send_reply_(std::move(send_reply)),
-      page_reservation_(context.output_budget),
+      page_reservation_(context.stalled_reads),
       channel_access_(context, player, link),
       start_timer_(
           context.loop, [this] { start_reads(); }, SchedulingClass::kRead),
       tasks_(context.loop) {}
 
 ReadQueue::~ReadQueue() {
-  if (page_reservation_.get_bytes() > 0) budgets_.charge_cpu_time(kAbandonedPageCost);
+  if (page_reservation_.has_started_read()) budgets_.charge_cpu_time(kAbandonedPageCost);
 }
 
 void ReadQueue::add_request(const v1::Request& request) {
@@ -144,10 +144,13 @@ void ReadQueue::finish_read(Lane& lane, uint64_t request_id, const v1::Reply& re
 }
 
 void ReadQueue::start_page_read(const v1::Request& request, ReplyCallback on_reply) {
-  page_reservation_.run_when_granted(get_max_page_bytes(context_.settings, request),
-                                     [this, request, on_reply = std::move(on_reply)]() mutable {
-                                       start_read(request, std::move(on_reply));
-                                     });
+  const auto on_page = [this, on_accepted = std::make_shared<ReplyCallback>(std::move(on_reply))](
+                           const v1::Reply& page) {
+    if (page_reservation_.accept_reply(page)) (*on_accepted)(page);
+  };
+  page_reservation_.run_when_granted(
+      get_max_page_bytes(context_.settings, request),
+      [this, request, on_page] { start_read(request, tasks_.guard(on_page)); });
 }
 
 void ReadQueue::start_read(const v1::Request& request, ReplyCallback on_reply) {

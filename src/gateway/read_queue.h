@@ -74,7 +74,7 @@ class ReadQueue {
   Lane pages_{.max_running_count = 1, .cpu_use = CpuUse::kRead};
   Lane definitions_{.max_running_count = 1, .cpu_use = CpuUse::kDefinition};
   // Of the running read in each of the last two lanes.
-  ByteBudget::Reservation page_reservation_;
+  ReadReservation page_reservation_;
   std::unique_ptr<DefinitionRead> definition_read_;
   ChannelAccess channel_access_;
   Timer start_timer_;

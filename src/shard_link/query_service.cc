@@ -105,7 +105,8 @@ void QueryService::finish_chat_read(Read read, ChatCallback on_done) {
   if (!read.needs_store()) return on_done(std::move(read).finish_read({shard, context_.store}));
   ++store_read_count_;
   auto on_read = [this, on_done = std::move(on_done)](StatusOr<v1::ChatResult> result) mutable {
-    if (!result.ok()) {
+    // The bucket logs its own failures, at a bounded rate.
+    if (!result.ok() && !absl::IsUnavailable(result.status())) {
       log_warning("shard {} cannot read chat: {}", shard_.get_context().shard,
                   result.status().ToString());
     }

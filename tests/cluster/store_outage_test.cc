@@ -63,5 +63,63 @@ TEST_F(StoreOutageTest, CoastAfterAnUnfinishedBurnNeedsNoStore) {
   EXPECT_GRANTED(guest.get_vessel(ship));
 }
 
+// The store fails at once, or is slow. Every reader asks for a page, a definition and a backlog.
+TEST_F(StoreOutageTest, ReadsOfMovedDataDoNotDelayOtherReads) {
+  options_.node.gateway.output_budget_bytes = size_t{1} << 20;
+  options_.node.gateway.definition_cache_bytes = 0;
+  options_.node.history.tiering.min_chat_age = 1s;
+  options_.settings.set_max_chat_bytes(4096);
+  const auto old_channel = format_message<v1::Channel>("name: 'old'");
+  const auto new_channel = format_message<v1::Channel>("name: 'new'");
+  BlockingClient& player = connect_to_node({PlayerId(1)}, 0);
+  const auto launch_vessel = [&](char content) {
+    v1::NewVessel vessel = make_landed_vessel();
+    vessel.set_definition(std::string(300'000, content));
+    return player.launch(vessel).value();
+  };
+  const VesselId old_vessel = launch_vessel('a');
+  for (int index = 0; index < 64; ++index) {
+    EXPECT_GRANTED(player.send_chat(old_channel, "text"));
+    run_for(1s);
+  }
+  run_for(10s);
+  // Replicas hold recent chat in memory.
+  for (const NodeId node : get_cluster().list_nodes()) {
+    SUBSPACE_ASSERT_OK(get_cluster().restart_node(node));
+    SUBSPACE_ASSERT_OK(get_cluster().wait_until_ready());
+  }
+  uint64_t reader_id = 1;
+  for (const ObjectStoreFaults& faults :
+       {ObjectStoreFaults{.failure_probability = 1}, ObjectStoreFaults{.latency = {3s, 3s}}}) {
+    get_cluster().get_bucket().faults = faults;
+    const VesselId new_vessel = launch_vessel(static_cast<char>(reader_id));
+    EXPECT_GRANTED(player.send_chat(new_channel, "text"));
+    std::vector<BlockingClient*> readers(4);
+    for (BlockingClient*& reader : readers) reader = &connect_to_node({PlayerId(++reader_id)}, 0);
+    size_t reply_count = 0;
+    const auto count_reply = [&](const v1::Reply& reply) {
+      EXPECT_GRANTED(reply);
+      ++reply_count;
+    };
+    for (BlockingClient* reader : readers) {
+      reader->get_client().send(
+          format_message<v1::JoinChannel>("channel <name: 'old'> after_sequence: 0"), count_reply);
+      reader->get_client().send(format_message<v1::ReadChat>("channel <name: 'old'>"), count_reply);
+      reader->get_client().send(format_message<v1::GetDefinition>("vessel_id: {}", old_vessel),
+                                count_reply);
+    }
+    run_for(100ms);
+    EXPECT_GRANTED(player.read_chat(new_channel));
+    EXPECT_GRANTED(player.get_definition(new_vessel));
+    EXPECT_GRANTED(player.list_vessels(format_message<v1::ListVessels>("owner_id: 1")));
+    EXPECT_EQ(reply_count, 0);
+
+    get_cluster().get_bucket().faults = {};
+    run_for(2min);
+    ASSERT_EQ(reply_count, 3 * readers.size());
+    for (BlockingClient* reader : readers) EXPECT_EQ(reader->get_chat_messages().size(), 64);
+  }
+}
+
 }  // namespace
 }  // namespace subspace

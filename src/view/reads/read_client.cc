@@ -8,6 +8,7 @@ namespace subspace {
 namespace {
 
 constexpr Duration kRetryInterval = 100ms;
+constexpr Duration kMaxListingRetryDelay = 1s;
 
 }  // namespace
 
@@ -46,6 +47,12 @@ void ReadClient::accept_response(internal::ReadResponse response) {
   if (position == reads_.end()) return;
   Read& read = position->second;
   read.has_failed |= !response.failure().empty();
+  // Each attempt of a listing is work for every node, and any number may wait for the object store.
+  if (read.has_failed && read.request.has_list_vessels()) {
+    const MonotonicTime now = context_.loop.get_time();
+    const Duration age = now - read.deadline + Milliseconds(context_.settings.request_timeout_ms());
+    read.earliest_retry_time = now + std::min(age / 2, kMaxListingRetryDelay);
+  }
   read.responses.push_back(std::move(response));
   if (read.has_failed || read.responses.size() < read.feed_ids.size()) return;
   auto finished = reads_.extract(position);
@@ -62,6 +69,7 @@ void ReadClient::retry_reads() {
   for (auto next = reads_.begin(); next != reads_.end();) {
     const auto position = next++;
     const Read& read = position->second;
+    if (now < std::min(read.earliest_retry_time, read.deadline)) continue;
     if (read.has_failed || read.deadline <= now || std::ranges::any_of(read.feed_ids, is_closed)) {
       due_reads.push_back(std::move(reads_.extract(position).mapped()));
     }

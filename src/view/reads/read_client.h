@@ -26,6 +26,7 @@ class ReadClient {
     ResponseCallback on_done;
     MonotonicTime deadline;
     // Of the current attempt.
+    MonotonicTime earliest_retry_time;
     bool has_failed = false;
     std::vector<uint64_t> feed_ids;
     std::vector<internal::ReadResponse> responses;
