@@ -446,3 +446,7 @@ changes of the checker are stricter. It noted that the planted bug `ignore_laggi
 |---|---|
 | `NewNodeLearnsFromASeedAndJoinsOnceListed` expects exactly one link reset before the node is listed, and still none from the listing. | A first topology now ends the links whose hello had no cluster id. Real nodes already reset them when their services started. |
 | `test_stale_cluster.py` no longer waits for the empty node to be in some cluster while only the leftover node runs. It starts the live nodes afterwards, and expects their cluster id. | The expected failure could never have passed: the right behavior is to join none until then. |
+
+## Listings of the simulated object store
+
+A listing omitted an object whose name equals the prefix, unlike S3. It now includes it, because nodes [look for an upload](bug-live-bucket-copy-loses-data.md) that way. No fault changed.
