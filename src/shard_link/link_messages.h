@@ -145,6 +145,7 @@ struct LoginGranted {
   PlayerState player;
   v1::Welcome welcome;
   BudgetState budgets;
+  uint64_t first_login_id = 0;
 };
 
 struct Subscribed {

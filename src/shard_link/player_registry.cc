@@ -57,7 +57,11 @@ bool PlayerRegistry::grant_login(const link::LoginGranted& grant) {
   player.initial_budgets_ = grant.budgets;
   players_by_login_id_[player.login_id_] = &player;
   store_state(grant.player);
-  player.listener_.on_login_granted(grant.welcome);
+  v1::Welcome welcome = grant.welcome;
+  // A login is new until the client shows that it has received one of its Welcomes.
+  welcome.set_is_resumed(grant.player.login_id != grant.first_login_id &&
+                         player.login_.previous_login_id >= grant.first_login_id);
+  player.listener_.on_login_granted(welcome);
   return true;
 }
 

@@ -74,11 +74,13 @@ class ShardLinkTest : public testing::Test, protected FakeCluster {
     EXPECT_EQ(peer_hub.get_malformed_message_count(), expected_malformed_count_);
   }
 
-  std::unique_ptr<RecordingPlayer> log_in(uint32_t node, uint64_t client_id = 1) {
+  std::unique_ptr<RecordingPlayer> log_in(uint32_t node, uint64_t client_id = 1,
+                                          uint64_t previous_login_id = 0) {
     auto player = std::make_unique<RecordingPlayer>();
     get_node(node).client.run_command(kShard, SetMedianCommand{kHome, ClusterTime() + kDay},
                                       [](const v1::Reply&) {});
-    player->link = get_node(node).client.log_in({player_id_, client_id, 0, kHome}, *player);
+    player->link =
+        get_node(node).client.log_in({player_id_, client_id, previous_login_id, kHome}, *player);
     EXPECT_TRUE(simulation.run_until([&] { return player->welcome || player->end_code; }));
     return player;
   }
@@ -204,9 +206,10 @@ TEST_F(ShardLinkTest, ReleasedLoginEndsAfterTimeoutDespiteLeaderChange) {
   auto player = log_in(2);
   move_leader(kShard, 3);
   simulation.run_for(15s);
+  const uint64_t login_id = player->welcome->login_id();
   player.reset();
   simulation.run_for(9s);
-  player = log_in(1);
+  player = log_in(1, 1, login_id);
   EXPECT_TRUE(player->welcome->is_resumed());
   player.reset();
   move_leader(kShard, 2);
