@@ -15,7 +15,7 @@ using Json = nlohmann::json;
 
 // A decoded object takes about 100 bytes, however short its text is.
 constexpr size_t kMaxObjectCount = 1'000'000;
-// The parser keeps about 200 bytes for each array or scalar in an array.
+// The parser keeps about 200 bytes for each scalar in an array.
 constexpr size_t kMaxElementCount = 1'000'000;
 // Above the field count of any message.
 constexpr size_t kMaxKeyCount = 100;
@@ -70,7 +70,11 @@ class JsonChecker final : public Json::json_sax_t {
   bool number_unsigned(uint64_t /*value*/) override { return accept_value(); }
   bool string(std::string& /*value*/) override { return accept_value(); }
   bool binary(Json::binary_t& /*value*/) override { return accept_value(); }
-  bool start_array(size_t /*size*/) override { return accept_value(); }
+  // No message has nested arrays, and the parser's time is quadratic in their depth.
+  bool start_array(size_t /*size*/) override {
+    if (is_after_key_ || keys_by_depth_.empty()) return accept_value();
+    return reject_text("an array is an element of an array");
+  }
   bool end_array() override { return true; }
 
  private:

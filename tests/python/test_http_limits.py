@@ -93,12 +93,18 @@ def test_object_count(admin, object_count, expected_text):
 @pytest.mark.parametrize("element, count, expected_text", [
     (b"1,", MAX_OBJECT_COUNT - 1, "group"),
     (b"1,", 8 << 20, "element count 1000001"),
-    (b"[", 8 << 20, "element count 1000001"),
 ])
 def test_array_element_count(admin, element, count, expected_text):
     body = b'{"player_id":1,"add_group_ids":[' + element * count + b"1]}"
     status, text = admin.send_request("/v1/operator/change_account", body)
     assert status == 413 and expected_text in text
+
+
+@pytest.mark.parametrize("depth", [1, 8 << 20])
+def test_array_inside_an_array_is_refused(admin, depth):
+    body = b'{"player_id":1,"add_group_ids":[1,' + b"[" * depth + b"2]]}"
+    status, text = admin.send_request("/v1/operator/change_account", body)
+    assert status == 400 and "an array is an element of an array" in text
 
 
 def test_braces_in_a_string_are_not_objects(admin):
