@@ -83,6 +83,14 @@ async def fail_connection(connections, reason=LOSS):
     return connections[-1]
 
 
+async def expire_sent_requests(client, connection):
+    unanswered = list(client._requests.unanswered.values())
+    await wait_until(lambda: len(connection.requests) == len(unanswered))
+    for queued in unanswered:
+        queued.submit_time -= Options().request_timeout_s
+    await wait_until(unanswered[-1].outcome.done)
+
+
 async def list_sent_kinds(client, connection):
     """The requests before a marker, which is sent after all that are due."""
     client.send(v1.ListSubspaces())
@@ -131,6 +139,46 @@ async def test_tracked_vessels_that_a_new_connection_does_not_send_are_looked_up
     removal = v1.VesselVersion(vessel_id=6, write_kind=v1.WRITE_KIND_REMOVE, attributes={})
     assert list(client.view.tracked_vessels.values()) == [*versions[:2], removal]
     listener.on_tracked_version.assert_called_with(removal)
+
+
+async def test_download_outlasts_the_request_timeout_only_while_its_connection_lasts(connections):
+    client, connection = start_session(connections)
+    downloads = [client.send(v1.GetDefinition()) for _ in range(2)]
+    lookup = client.send(v1.GetVessel())
+    await expire_sent_requests(client, connection)
+    assert lookup.exception().code == v1.OUTCOME_UNKNOWN
+    await connection.answer_request(0)
+    assert downloads[0].exception() is None
+    await fail_connection(connections)
+    with pytest.raises(RequestError, match="OUTCOME_UNKNOWN"):
+        await downloads[1]
+
+
+async def test_subscriptions_that_took_effect_after_their_timeout_are_restored(connections):
+    client, connection = start_session(connections)
+    focus = v1.Focus(vessel_id=3)
+    outcomes = [client.send(request) for request in (
+        v1.SetFocus(focus=focus), v1.Track(vessel_ids=[4]), v1.JoinChannel(channel=CHANNEL),
+        v1.JoinChannel(channel=v1.Channel(group_id=3)))]
+    await expire_sent_requests(client, connection)
+    assert all(outcome.exception().code == v1.OUTCOME_UNKNOWN for outcome in outcomes)
+    connection.receive_frame(view=v1.ViewUpdate(is_landing=True, focus=focus))
+    for index, code in enumerate([None, None, None, v1.PERMISSION_DENIED]):
+        await connection.answer_request(index, code)
+    connection = send_welcome(await fail_connection(connections))
+    assert connection.login.focus == focus
+    assert sorted(await list_sent_kinds(client, connection)) == ["join_channel", "track"]
+
+
+async def test_delayed_retry_is_dropped_once_it_is_superseded(connections):
+    client, connection = start_session(connections)
+    older = client.send(v1.SetFocus(focus=v1.Focus(vessel_id=3)))
+    for index in range(2):
+        await connection.answer_request(index, v1.OUTCOME_UNKNOWN)
+    client.send(v1.SetFocus(focus=v1.Focus(vessel_id=4)))
+    await connection.answer_request(2)
+    assert older.done() and older.exception().code == v1.OUTCOME_UNKNOWN
+    assert connection.requests[-1].set_focus.focus.vessel_id == 4
 
 
 async def test_refused_leave_keeps_the_channel(connections):

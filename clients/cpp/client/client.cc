@@ -92,6 +92,7 @@ void Client::on_frame(const v1::ServerFrame& frame, MonotonicTime now) {
   if (frame.has_clock()) clock_.accept_clock(decode_clock(frame.clock()));
   if (frame.cluster_time() != 0) requests_.set_cluster_time(ClusterTime(frame.cluster_time()));
   if (view_) view_->apply_frame(frame);
+  if (frame.view().is_landing()) subscriptions_.record_landing(frame.view().focus());
 
   if (is_new_epoch) {
     fail_all_requests(make_error(v1::UNAVAILABLE, "the universe was restored, and is in epoch {}",
@@ -144,6 +145,7 @@ void Client::on_frames_interrupted() {
 
 void Client::on_connection_lost(const v1::Error& reason) {
   clock_.freeze();
+  if (has_unanswered_request()) schedule_flush();
   listener_->on_connection_lost(reason);
 }
 
@@ -196,6 +198,7 @@ void Client::finish_request(const v1::Reply& reply) {
 
 // Only a request that was never sent is certain to have had no effect.
 void Client::fail_request(const QueuedRequest& request, const v1::Error& cause) {
+  if (request.is_in_flight) subscriptions_.expect_late_reply(request);
   v1::Reply reply = make_error_reply(cause);
   reply.set_request_id(request.id);
   if (request.attempt_count > 0) reply.mutable_error()->set_code(v1::OUTCOME_UNKNOWN);
@@ -211,19 +214,32 @@ void Client::fail_all_requests(const v1::Error& cause) {
   }
 }
 
-// Handlers may add and remove requests, so each search starts again.
 void Client::fail_overridden_requests() {
-  const auto is_overridden = [this](const QueuedRequest& request) {
-    return subscriptions_.is_overridden(request);
-  };
-  while (const QueuedRequest* request = requests_.find_first(is_overridden)) {
+  fail_replaced_requests(
+      [this](const QueuedRequest& request) { return subscriptions_.is_overridden(request); });
+}
+
+void Client::fail_superseded_retries() {
+  if (!requests_.has_scheduled_retry()) return;
+  fail_replaced_requests([this](const QueuedRequest& request) {
+    return requests_.is_retry_scheduled(request.id) && subscriptions_.is_superseded(request);
+  });
+}
+
+// Handlers may add and remove requests, so each search starts again.
+void Client::fail_replaced_requests(const std::function<bool(const QueuedRequest&)>& is_replaced) {
+  while (const QueuedRequest* request = requests_.find_first(is_replaced)) {
     fail_request(*request, make_error(v1::UNAVAILABLE, "a later request has replaced this one"));
   }
 }
 
 void Client::expire_requests(MonotonicTime now) {
   const Duration timeout = get_request_timeout();
-  while (const QueuedRequest* request = requests_.find_oldest()) {
+  // On a slow link, a download that timed out would delay its own repetition past the timeout.
+  const auto can_expire = [this](const QueuedRequest& request) {
+    return request.kind != v1::Request::kGetDefinition || !request.is_in_flight || !is_connected();
+  };
+  while (const QueuedRequest* request = requests_.find_first(can_expire)) {
     const MonotonicTime deadline = request->submit_time + timeout;
     if (now < deadline) return flush_timer_.expire_by(deadline);
     fail_request(*request, make_error(v1::UNAVAILABLE, "no outcome within request_timeout {} ms{}",
@@ -262,6 +278,7 @@ void Client::schedule_flush() {
 void Client::flush_requests() {
   const MonotonicTime now = loop_.get_time();
   expire_requests(now);
+  fail_superseded_retries();
   if (!is_connected()) {
     if (has_unanswered_request()) link_.end_idle_delay();
     return;

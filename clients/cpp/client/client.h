@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "client/client_listener.h"
@@ -98,6 +99,8 @@ class Client final : private ClusterLink::Owner {
   void fail_request(const QueuedRequest& request, const v1::Error& cause);
   void fail_all_requests(const v1::Error& cause);
   void fail_overridden_requests();
+  void fail_superseded_retries();
+  void fail_replaced_requests(const std::function<bool(const QueuedRequest&)>& is_replaced);
   void expire_requests(MonotonicTime now);
   void expire_requests_by_cluster_time();
   Milliseconds get_max_retry_age() const;

@@ -36,6 +36,8 @@ class RequestQueue {
   const QueuedRequest* find_oldest() const;
   const QueuedRequest* find_in_flight(uint64_t id) const;
   const QueuedRequest* find_first(Callback<bool(const QueuedRequest&)> predicate) const;
+  bool has_scheduled_retry() const { return !retry_ids_.empty(); }
+  bool is_retry_scheduled(uint64_t id) const { return retry_ids_.contains(id); }
   bool has_request_in_flight() const { return in_flight_count_ > 0; }
   // The server owes no answer to a request that it is still receiving.
   bool may_be_uploading() const { return large_in_flight_count_ > 0; }

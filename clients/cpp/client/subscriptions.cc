@@ -114,6 +114,33 @@ void ClientSubscriptions::record_channel_reply(const v1::Request& request, const
   }
 }
 
+void ClientSubscriptions::expect_late_reply(const QueuedRequest& request) {
+  const bool is_track = request.kind == v1::Request::kTrack;
+  if ((!is_track && request.kind != v1::Request::kJoinChannel) || is_overridden(request)) return;
+  const v1::Request decoded = *request.decode_request();
+  restoration_ids_.push_back(request.id);
+  if (is_track) {
+    tracking_ = decoded.track();
+    track_restoration_ = {.request_id = request.id};
+    return;
+  }
+  const v1::JoinChannel& join = decoded.join_channel();
+  Membership& membership = *find_membership(join.channel());
+  if (!std::exchange(membership.is_joined, true)) membership.delivered_sequence.reset();
+  if (join.has_after_sequence()) membership.delivered_sequence = join.after_sequence();
+  membership.restoration = {.request_id = request.id};
+}
+
+void ClientSubscriptions::record_landing(const v1::Focus& focus) {
+  if (focus_history_.unanswered_count > 0 || focus_restoration_.is_due ||
+      std::ranges::count(restoration_ids_, focus_restoration_.request_id) > 0 ||
+      focus.SerializeAsString() == focus_.SerializeAsString()) {
+    return;
+  }
+  focus_ = focus;
+  has_focus_changed_since_login_ = true;
+}
+
 void ClientSubscriptions::record_message(const v1::ChatMessage& message) {
   const auto membership = find_membership(message.channel());
   if (membership != memberships_.end()) membership->delivered_sequence = message.sequence();

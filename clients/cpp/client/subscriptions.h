@@ -24,6 +24,11 @@ class ClientSubscriptions {
 
   void record_request(const v1::Request& request);
   void record_reply(const QueuedRequest& request, const v1::Reply& reply);
+  // Call it before a request in flight is failed. A Track or JoinChannel may yet take effect, so it
+  // continues as a restoration.
+  void expect_late_reply(const QueuedRequest& request);
+  // It reveals the effect of a SetFocus or Sync whose outcome was unknown.
+  void record_landing(const v1::Focus& focus);
   void record_message(const v1::ChatMessage& message);
 
   const v1::Focus& prepare_login_focus();

@@ -96,6 +96,9 @@ class RequestQueue:
             self._retry_time = time.monotonic() + delay_s
         self._retries[request_id] = queued
 
+    def list_scheduled_retries(self) -> list[QueuedRequest]:
+        return list(self._retries.values())
+
     def rewind(self) -> None:
         """For a new connection: every request is to be sent again."""
         self.in_flight, self._retries, self._unsent = {}, {}, dict(self.unanswered)

@@ -23,6 +23,7 @@ from .view import ViewMirror
 _TICK_S = 0.05
 # Beyond this many messages that receive_chat() has not taken, the oldest are dropped.
 _MAX_RETAINED_MESSAGES = 100_000
+_REPLACED_ERROR = v1.Error(code=v1.UNAVAILABLE, message="a later request has replaced this one")
 
 
 class Session:
@@ -94,6 +95,8 @@ class Session:
         self.view.apply_frame(frame)
         if frame.HasField("welcome"):
             self._accept_welcome(frame.welcome)
+        if frame.view.is_landing:
+            self._subscriptions.record_landing(frame.view.focus)
         if frame.HasField("settings"):
             self.welcome.settings.CopyFrom(frame.settings)
             _notify_listener(self._listener.on_settings_change, frame.settings)
@@ -149,8 +152,7 @@ class Session:
             _notify_listener(self._listener.on_epoch_change)
         for queued in list(self._requests.unanswered.values()):
             if self._subscriptions.is_overridden(queued.request):
-                self._fail_request(queued, v1.Error(
-                    code=v1.UNAVAILABLE, message="a later request has replaced this one"))
+                self._fail_request(queued, _REPLACED_ERROR)
         _notify_listener(self._listener.on_welcome, welcome)
 
     def _accept_reply(self, reply: v1.Reply) -> None:
@@ -195,6 +197,8 @@ class Session:
             self.close(v1.Error())
 
     def _fail_request(self, queued: QueuedRequest, cause: v1.Error) -> None:
+        if queued.request.request_id in self._requests.in_flight:
+            self._subscriptions.expect_late_reply(queued.request)
         # Only a request that was never sent is certain to have had no effect.
         code = v1.OUTCOME_UNKNOWN if queued.attempt_count else cause.code
         self._finish_request(v1.Reply(
@@ -215,9 +219,14 @@ class Session:
         for queued in self._requests.list_older_than(max_age_ms):
             self._fail_request(queued, v1.Error(code=v1.OUTCOME_UNKNOWN, message=message))
 
+    def _can_expire(self, queued: QueuedRequest) -> bool:
+        # On a slow link, a download that timed out would delay its own repetition past the timeout.
+        return (not queued.request.HasField("get_definition") or self.link.active is None
+                or queued.request.request_id not in self._requests.in_flight)
+
     def _expire_requests(self) -> None:
         timeout_s = min(self._options.request_timeout_s, self._get_max_retry_age_ms() / 1000)
-        while oldest := next(iter(self._requests.unanswered.values()), None):
+        while oldest := next(filter(self._can_expire, self._requests.unanswered.values()), None):
             if time.monotonic() < oldest.submit_time + timeout_s:
                 return
             message = f"no outcome within request_timeout_s {timeout_s}"
@@ -233,6 +242,9 @@ class Session:
     def _flush_requests(self) -> None:
         self._is_flush_scheduled = False
         self._expire_requests()
+        for queued in self._requests.list_scheduled_retries():
+            if self._subscriptions.is_superseded(queued.request):
+                self._fail_request(queued, _REPLACED_ERROR)
         if self.link.active is None:
             if self.has_unanswered_request():
                 self.link.end_idle_delay()

@@ -80,6 +80,29 @@ class Subscriptions:
             # The retry may have reached the server after the request that replaced its focus.
             self._schedule_retry(subject, 0)
 
+    def expect_late_reply(self, request: v1.Request) -> None:
+        """Continues a Track or JoinChannel as a restoration, before it is failed in flight."""
+        if self.is_overridden(request):
+            return
+        subject: _Subject
+        if request.HasField("track"):
+            subject, self.tracking = "tracking", request.track
+        elif request.HasField("join_channel"):
+            subject = key = request.join_channel.channel.SerializeToString()
+            membership = self._memberships.setdefault(key, _Membership(None))
+            if request.join_channel.HasField("after_sequence"):
+                membership.delivered_sequence = request.join_channel.after_sequence
+        else:
+            return
+        self._cancel_restoration(subject)
+        self.restorations_in_flight[request.request_id] = subject
+
+    def record_landing(self, focus: v1.Focus) -> None:
+        """It reveals the effect of a SetFocus or Sync whose outcome was unknown."""
+        if not (self.is_changing("focus") or "focus" in self._due_times
+                or "focus" in self.restorations_in_flight.values()):
+            self.focus = focus
+
     def record_message(self, message: v1.ChatMessage) -> None:
         if membership := self._memberships.get(message.channel.SerializeToString()):
             membership.delivered_sequence = message.sequence

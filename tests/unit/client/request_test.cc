@@ -61,6 +61,62 @@ TEST_F(ClientRequestTest, StopsRetryingBeforeTheServerForgets) {
   EXPECT_THAT(outcomes_, ElementsAre(v1::OUTCOME_UNKNOWN, v1::UNAVAILABLE));
 }
 
+TEST_F(ClientRequestTest, DownloadOutlastsTheRequestTimeoutOnlyWhileItsConnectionLasts) {
+  connect_client();
+  ignore_requests();
+  for (int count = 0; count < 2; ++count) send_request(v1::GetDefinition());
+  send_update();
+  simulation_.run_for(40s);
+  EXPECT_THAT(outcomes_, ElementsAre(v1::OUTCOME_UNKNOWN));
+  sessions_[0].send_reply(sessions_[0].requests.at(0));
+  simulation_.run_for(1s);
+  simulation_.get_network().isolate_host("client");
+  simulation_.run_for(5s);
+  EXPECT_THAT(outcomes_, ElementsAre(v1::OUTCOME_UNKNOWN, kOk, v1::OUTCOME_UNKNOWN));
+}
+
+TEST_F(ClientRequestTest, RestoresSubscriptionsThatTookEffectAfterTheirTimeout) {
+  connect_client();
+  ignore_requests();
+  send_request(parse_message<v1::SetFocus>("focus { vessel_id: 3 }"));
+  send_request(parse_message<v1::Track>("vessel_ids: 4"));
+  send_request(parse_message<v1::JoinChannel>("channel { group_id: 2 }"));
+  send_request(parse_message<v1::JoinChannel>("channel { group_id: 3 }"));
+  simulation_.run_for(40s);
+  EXPECT_EQ(outcomes_, std::vector(4, v1::OUTCOME_UNKNOWN));
+  ScriptedSession& session = sessions_[0];
+  session.send_frame(
+      parse_message<v1::ServerFrame>("view { is_landing: true focus { vessel_id: 3 } }"));
+  session.send_reply(session.requests.at(1));
+  session.send_reply(session.requests.at(2), parse_message<v1::Reply>("chat { sequence: 6 }"));
+  session.send_error(session.requests.at(3), v1::PERMISSION_DENIED);
+  simulation_.run_for(1s);
+  EXPECT_THAT(channel_errors_, ElementsAre(v1::PERMISSION_DENIED));
+  acknowledge_requests();
+  force_reconnection();
+  EXPECT_EQ(sessions_[1].frames.at(0).login().focus().vessel_id(), 3);
+  EXPECT_THAT(format_requests(sessions_[1]),
+              ElementsAre("track { vessel_ids: 4 }",
+                          "join_channel { channel { group_id: 2 } after_sequence: 6 }"));
+}
+
+TEST_F(ClientRequestTest, DelayedRetryIsDroppedOnceItIsSuperseded) {
+  connect_client();
+  ignore_requests();
+  send_request(parse_message<v1::SetFocus>("focus { vessel_id: 3 }"));
+  ScriptedSession& session = sessions_[0];
+  for (size_t index = 0; index < 2; ++index) {
+    simulation_.run_for(10ms);
+    session.send_error(session.requests.at(index), v1::OUTCOME_UNKNOWN);
+  }
+  simulation_.run_for(10ms);
+  acknowledge_requests();
+  send_request(parse_message<v1::SetFocus>("focus { vessel_id: 4 }"));
+  simulation_.run_for(2s);
+  EXPECT_EQ(session.requests.back().set_focus().focus().vessel_id(), 4);
+  EXPECT_THAT(outcomes_, ElementsAre(v1::OUTCOME_UNKNOWN, kOk));
+}
+
 TEST_F(ClientRequestTest, RefusesLocallyWhatWouldEndTheConnection) {
   options_.max_queued_requests = 1;
   connect_client();
