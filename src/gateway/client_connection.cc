@@ -353,7 +353,10 @@ void ClientConnection::on_deadline(MonotonicTime now) {
   const Milliseconds timeout(context_.settings.login_timeout_ms());
   // A client cannot send keepalives in the middle of a long frame.
   const uint64_t bytes = transport_->get_received_bytes();
-  if (is_welcomed_ && bytes != received_bytes_ && !has_received_frame_) receive_time_ = now;
+  if (is_welcomed_ && bytes != received_bytes_ && !has_received_frame_) {
+    receive_time_ = now;
+    session_->on_partial_frame();
+  }
   received_bytes_ = bytes;
   has_received_frame_ = false;
   if (now - receive_time_ >= timeout) {

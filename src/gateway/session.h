@@ -20,6 +20,8 @@ class Session {
   virtual void handle_frame(const v1::ClientFrame& frame) = 0;
   // Replaces handle_frame() for a player's frame that holds only updates.
   virtual void handle_updates(std::span<const UpdateRequest> /*requests*/, MonotonicTime /*now*/) {}
+  // More bytes of an incomplete frame have arrived.
+  virtual void on_partial_frame() {}
   // Precedes handle_frame() for a frame of several kilobytes or more.
   virtual void on_large_frame(size_t /*byte_count*/) {}
   virtual size_t get_unanswered_count() const = 0;

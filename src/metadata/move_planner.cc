@@ -58,6 +58,15 @@ class MovePlanner {
     for (const internal::Placement& placement : topology_.placements()) {
       for (const uint32_t node : placement.arriving_nodes()) --capacities_[node];
     }
+    const bool are_moves_blocked =
+        std::ranges::all_of(topology_.placements(), [this](const auto& placement) {
+          return !is_moving(placement) || has_abandoned_node(placement);
+        });
+    // Moves that await an abandoned node end only by repairs, so they must not take all capacity.
+    if (are_moves_blocked) {
+      for (const uint32_t node : reachable_nodes_)
+        capacities_[node] = std::max<int64_t>(capacities_[node], 1);
+    }
     for (const bool is_repair_pass : {true, false}) {
       for (int group = 0; group < topology_.placements_size(); ++group) {
         internal::Placement& placement = *topology_.mutable_placements(group);
@@ -89,6 +98,11 @@ class MovePlanner {
 
   bool is_abandoned(uint32_t node) const {
     return !reachable_nodes_.contains(node) && !contains_node(topology_.planned_node_ids(), node);
+  }
+
+  bool has_abandoned_node(const internal::Placement& placement) const {
+    const auto is_node_abandoned = [this](uint32_t node) { return is_abandoned(node); };
+    return std::ranges::any_of(placement.nodes(), is_node_abandoned);
   }
 
   // Only such a group can afford a move that repairs nothing.

@@ -30,7 +30,10 @@ TEST_F(SlowLinkTest, UploadMayTakeLongerThanTheLoginTimeout) {
   options.request_timeout = 40s;
   v1::NewVessel vessel = make_landed_vessel();
   vessel.set_definition(std::string(800'000, 'x'));
-  EXPECT_GRANTED(create_client(options).launch(vessel));
+  BlockingClient& player = create_client(options);
+  EXPECT_GRANTED(player.warp(2));
+  EXPECT_GRANTED(player.launch(vessel));
+  EXPECT_TRUE(player.get_client().is_warping());
 }
 
 // The kernel's send buffer takes megabytes, and asks for more only after far over 15 s.

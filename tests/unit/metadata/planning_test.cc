@@ -131,6 +131,26 @@ TEST(MovePlanner, LeavesNewClusterAlone) {
   EXPECT_EQ(cluster.topology.SerializeAsString(), expected);
 }
 
+TEST(MovePlanner, MovesThatAwaitALostNodeDoNotBlockItsRepair) {
+  for (uint32_t lost_node = 2; lost_node <= 5; ++lost_node) {
+    for (int round_count = 1; round_count <= 12; ++round_count) {
+      ClusterModel cluster(5, 5);
+      SUBSPACE_ASSERT_OK(cluster.drain_nodes({1}));
+      for (int round = 0; round < 200 && !cluster.get_status().is_balanced(); ++round) {
+        if (round == round_count) cluster.down_nodes = cluster.lost_nodes = {lost_node};
+        cluster.topology = plan_moves(cluster.topology, cluster.get_status(), cluster.lost_nodes,
+                                      /*max_incoming_moves=*/1);
+      }
+      EXPECT_TRUE(std::ranges::none_of(
+          cluster.topology.placements(),
+          [&](const auto& placement) {
+            return is_moving(placement) || std::ranges::count(placement.nodes(), lost_node) != 0;
+          }))
+          << "node " << lost_node << " lost in round " << round_count;
+    }
+  }
+}
+
 TEST(MovePlanner, DoublingMovesExactlyHalfOfTheReplicas) {
   for (const int node_count : {3, 6, 12}) {
     ClusterModel cluster(node_count, 3);
