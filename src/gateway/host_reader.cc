@@ -57,7 +57,7 @@ void HostReader::start_read(VesselRead read) {
   // does not, and the entry that carries the reading is no earlier than it.
   const ClusterTime now = context_.clock.get_time();
   const Clock& clock = link_.get_clock();
-  context_.views.get_vessel(
+  context_.views.get_vessel_for_write(
       read.vessel, clock.get_time(now),
       tasks_.guard([subspace = clock.get_subspace(now), on_done = std::move(read.on_done)](
                        const v1::Reply& reply) mutable { on_done(subspace, reply.vessel()); }));

@@ -82,7 +82,7 @@ void ReadQueue::read_current_version(VesselId vessel, ReplyCallback on_reply) {
     context_.views.finalize_refusal(make_provisional_error(vessel, kEarliestStamp, time),
                                     std::move(on_reply));
   };
-  context_.views.get_vessel(vessel, time, tasks_.guard(std::move(on_read)));
+  context_.views.get_vessel_for_write(vessel, time, tasks_.guard(std::move(on_read)));
 }
 
 void ReadQueue::add_read(Lane& lane, uint64_t request_id, Callback<void(ReplyCallback)> start) {

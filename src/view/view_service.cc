@@ -80,6 +80,10 @@ void ViewService::get_vessel(VesselId vessel, UniverseTime time, ReplyCallback o
   components_->reads.get_vessel(vessel, time, std::move(on_done));
 }
 
+void ViewService::get_vessel_for_write(VesselId vessel, UniverseTime time, ReplyCallback on_done) {
+  components_->reads.get_vessel(vessel, time, std::move(on_done), /*is_for_write=*/true);
+}
+
 void ViewService::finalize_refusal(const v1::Error& provisional, ReplyCallback on_done) {
   components_->reads.finalize_refusal(provisional, std::move(on_done));
 }

@@ -37,6 +37,8 @@ class ViewService {
   void get_vessel(VesselId vessel, UniverseTime time, ReplyCallback on_done);
   void list_vessels(const v1::ListVessels& request, UniverseTime time, ReplyCallback on_done);
   void get_definition(VesselId vessel, UniverseTime time, ReplyCallback on_done);
+  // As get_vessel(), but ahead of other reads, because a write or its refusal waits for it.
+  void get_vessel_for_write(VesselId vessel, UniverseTime time, ReplyCallback on_done);
   // For operators: that of the first retained version from `sequence` on, whatever its stamp.
   void get_version_definition(VesselId vessel, uint64_t sequence, ReplyCallback on_done);
   // Sets Reply.error; see model/history_errors.h.

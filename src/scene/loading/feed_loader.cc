@@ -67,7 +67,8 @@ bool FeedLoader::open_subscription(const internal::OpenSubscription& request) {
     resuming_scene_ids_.push_back(subscription->id);
   } else {
     // A new feed reopens every scene of the gateway, which must not delay new landings.
-    start_search(*subscription, request.is_reopened() ? kMaxSizeClass : 0);
+    const SizeClass size_class = request.is_for_sync() ? 1 : 0;
+    start_search(*subscription, request.is_reopened() ? kMaxSizeClass : size_class);
   }
   return true;
 }

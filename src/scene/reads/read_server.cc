@@ -53,12 +53,15 @@ bool ReadServer::handle_request(NodeId gateway, const ReadRequest& request) {
       shards, scope_.guard([this, read = std::move(read)](bool has_passed) mutable {
         if (!has_passed)
           return finish_read(std::move(read), absl::UnavailableError("the read barrier failed"));
-        schedule_step([this, read = std::move(read)]() mutable { start_read(std::move(read)); });
+        const bool is_urgent = read->request.is_for_write();
+        schedule_step(is_urgent,
+                      [this, read = std::move(read)]() mutable { start_read(std::move(read)); });
       }));
   return true;
 }
 
-void ReadServer::schedule_step(Task step) {
+void ReadServer::schedule_step(bool is_urgent, Task step) {
+  if (is_urgent) return scope_.post(std::move(step));
   context_.loop.start_class_timer(SchedulingClass::kRead, 0ms, scope_.guard(std::move(step)));
 }
 
@@ -99,6 +102,12 @@ void ReadServer::look_up_vessel(ReadPtr read) {
 void ReadServer::await_intents(ReadPtr read) {
   if (context_.loop.get_time() > read->deadline)
     return finish_read(std::move(read), absl::UnavailableError("the read timed out"));
+  if (read->request.is_for_write()) {
+    context_.loop.start_timer(kResumeDelay, scope_.guard([this, read = std::move(read)]() mutable {
+      start_read(std::move(read));
+    }));
+    return;
+  }
   reads_awaiting_intents_.push_back(std::move(read));
   if (!resume_timer_.is_running()) resume_timer_.start(kResumeDelay);
 }
@@ -272,7 +281,8 @@ void ReadServer::finish_read(ReadPtr read, const Status& status) {
   auto is_congested = [this, gateway] { return context_.is_link_busy(gateway); };
   PacedSendQueue& queue =
       answer_queues_.try_emplace(gateway, context_.loop, is_congested).first->second;
-  schedule_step([this, &queue, read = std::move(read)]() mutable {
+  const bool is_urgent = read->request.is_for_write();
+  schedule_step(is_urgent, [this, &queue, read = std::move(read)]() mutable {
     queue.run_when_uncongested([this, read = std::move(read)] { send_answer(*read); });
   });
 }

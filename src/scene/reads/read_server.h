@@ -34,8 +34,8 @@ class ReadServer {
   };
   using ReadPtr = std::unique_ptr<Read>;
 
-  // Runs `step` in the scheduling class of reads.
-  void schedule_step(Task step);
+  // Runs `step` as urgent work, or else in the scheduling class of reads.
+  void schedule_step(bool is_urgent, Task step);
   void start_read(ReadPtr read);
   void look_up_vessel(ReadPtr read);
   // Starts `read` again after a delay, or fails it at its deadline.

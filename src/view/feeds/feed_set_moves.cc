@@ -30,7 +30,7 @@ static_assert(lag::kMaxFeedLag + kLagCountBeforeMove * lag::kFeedCheckInterval +
 // With few scenes, replacing the feeds costs nothing. Otherwise it waits until routes are stable.
 constexpr size_t kCheapSceneCount = 64;
 constexpr Duration kCheapConsolidationDelay = 1s;
-constexpr Duration kConsolidationDelay = 60s;
+constexpr Duration kConsolidationDelay = 15s;
 // A merge reopens every scene, so those of one node are at least this far apart.
 constexpr Milliseconds kMinMergeAge = 5s;
 

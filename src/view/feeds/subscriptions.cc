@@ -19,8 +19,10 @@ Subscriptions::Subscriptions(FeedSet& feeds, VesselCache& cache, const SolarSyst
       statistics_(statistics),
       scene_index_(system) {}
 
-SubscriptionPtr Subscriptions::open_scene(const Tube& tube, uint32_t member_limit) {
+SubscriptionPtr Subscriptions::open_scene(const Tube& tube, uint32_t member_limit,
+                                          bool is_for_sync) {
   SubscriptionPtr scene = create_subscription(tube, member_limit);
+  scene->is_for_sync = is_for_sync;
   scene_index_.insert_scene(scene->id, tube);
   for (auto& [id, feed] : feeds_.get_feeds()) open_on_feed(*scene, feed);
   ++statistics_.scene_count;
@@ -86,6 +88,7 @@ bool Subscriptions::apply_update(Feed& feed, const internal::FeedUpdate& update)
     has_loaded = true;
     subscription->is_resumable = true;
     subscription->has_large_query = false;
+    subscription->is_for_sync = false;
     subscription->notify_load_change();
   }
   return has_loaded;
@@ -141,7 +144,7 @@ void Subscriptions::on_feed_opened(Feed& feed) {
 
 void Subscriptions::reopen_subscription(Feed& feed, uint64_t id) {
   if (const Subscription* subscription = find_subscription(id))
-    add_open_request(*subscription, feed).set_is_reopened(true);
+    add_open_request(*subscription, feed).set_is_reopened(!subscription->tables.empty());
 }
 
 void Subscriptions::on_shard_released(uint64_t feed_id) {
@@ -214,6 +217,7 @@ internal::OpenSubscription& Subscriptions::add_open_request(const Subscription& 
   encode_motion(subscription.tube.reference, *request.mutable_centre());
   request.set_centre_epoch(subscription.tube.reference.epoch.value);
   request.set_radius_m(subscription.covered_radius_m);
+  request.set_is_for_sync(subscription.is_for_sync);
   request.set_is_resumable(subscription.is_resumable);
   const uint64_t share = subscription.member_limit * feed.shards.size() / shard_count_;
   request.set_member_limit(

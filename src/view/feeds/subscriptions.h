@@ -48,6 +48,8 @@ struct Subscription : std::enable_shared_from_this<Subscription> {
   bool is_resumable = false;
   // Until it has loaded: a feed has queued it behind the queries of all small scenes.
   bool has_large_query = false;
+  // Until it has loaded: only syncs await it, so its queries have a lower priority.
+  bool is_for_sync = false;
   // The newest barrier that named this subscription, and the newest that it is known to reflect.
   uint64_t named_barrier_id = 0;
   uint64_t confirmed_barrier_id = 0;
@@ -70,7 +72,7 @@ class Subscriptions {
   Subscriptions(FeedSet& feeds, VesselCache& cache, const SolarSystem& system, uint32_t shard_count,
                 ViewStatistics& statistics);
 
-  SubscriptionPtr open_scene(const Tube& tube, uint32_t member_limit);
+  SubscriptionPtr open_scene(const Tube& tube, uint32_t member_limit, bool is_for_sync);
   // The open scenes that are within `radius_m` of `position` at `time`.
   std::vector<Subscription*> find_scenes(const Motion& position, double radius_m,
                                          UniverseTime time) const;

@@ -52,6 +52,8 @@ class FocusView {
   void end_landing() { landing_.reset(); }
   // The player has just warped, and so is likely to warp again before a long window ends.
   void prefer_short_scene() { lease_.prefer_short_scene(); }
+  // The player keeps another view meanwhile, so this one's first scene yields to all others.
+  void mark_for_sync() { lease_.mark_for_sync(); }
 
   void refresh(const RefreshRequest& request);
 

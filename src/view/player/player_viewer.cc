@@ -76,7 +76,12 @@ void PlayerViewer::prepare_landing(const Clock& clock, const v1::Focus& focus, T
   const bool is_repeated = prepared_ && prepared_->clock.get_time(now) == clock.get_time(now) &&
                            prepared_->focus.SerializeAsString() == focus.SerializeAsString();
   std::unique_ptr<FocusView> view = is_repeated ? std::move(prepared_->view) : create_view(focus);
-  is_repeated ? view->renew_barrier() : view->begin_landing(context_.landings);
+  if (is_repeated) {
+    view->renew_barrier();
+  } else {
+    view->mark_for_sync();
+    view->begin_landing(context_.landings);
+  }
   prepared_.reset(new PreparedLanding{clock, focus, std::move(view), std::move(on_assembled),
                                       TaskScope(context_.loop)});
   prepared_->needs_new_barrier = clock_.is_warping(now);

@@ -92,6 +92,7 @@ void SceneLease::acquire_successor(const MotionSample& focus) {
   const Motion centre = make_coasting_motion(context_.system, focus);
   update_member_limit(centre, focus.time);
   successor_ = find_shared_scene(centre, focus);
+  const bool is_for_sync = std::exchange(is_for_sync_, false);
   if (successor_) return;
 
   const double radius_factor = focus.is_thrusting ? kThrustingRadiusFactor : kCoastingRadiusFactor;
@@ -105,7 +106,7 @@ void SceneLease::acquire_successor(const MotionSample& focus) {
       context_.subscriptions.open_scene({centre,
                                          radius_factor * context_.settings.view_radius_m(),
                                          {focus.time - lag::kWindowLookBack, focus.time + window}},
-                                        member_limit_);
+                                        member_limit_, is_for_sync);
 }
 
 void SceneLease::update_member_limit(const Motion& centre, UniverseTime time) {
@@ -132,7 +133,8 @@ SubscriptionPtr SceneLease::find_shared_scene(const Motion& centre,
   for (Subscription* scene : context_.subscriptions.find_scenes(centre, 0, focus.time)) {
     // The limit of a scene that has loaded with its full radius no longer matters.
     const bool is_limited = scene->is_crowded() || !context_.subscriptions.is_loaded(*scene);
-    if (scene == scene_.get() || (is_limited && scene->member_limit < member_limit_) ||
+    if (scene == scene_.get() || (scene->is_for_sync && !is_for_sync_) ||
+        (is_limited && scene->member_limit < member_limit_) ||
         scene->tube.interval.end < focus.time + kMinSharedDuration) {
       continue;
     }

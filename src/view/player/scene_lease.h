@@ -28,8 +28,9 @@ class SceneLease {
   // `reach_m` is how far from `focus` the view extends. The next call follows within `interval`.
   void follow_focus(const MotionSample& focus, double reach_m, Milliseconds interval);
   void release_scenes();
-  // Applies to the next scene that it opens.
+  // Both apply to the next scene only.
   void prefer_short_scene() { prefers_short_scene_ = true; }
+  void mark_for_sync() { is_for_sync_ = true; }
 
   // Whether the scene held the whole sphere at the last follow_focus().
   bool covers_focus() const { return covers_focus_; }
@@ -52,6 +53,7 @@ class SceneLease {
   UniverseTime acquired_at_;
   TokenBucket<UniverseTime> acquisition_budget_;
   bool prefers_short_scene_ = false;
+  bool is_for_sync_ = false;
 };
 
 }  // namespace subspace

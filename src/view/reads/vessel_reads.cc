@@ -33,8 +33,10 @@ Refusal check_floor(UniverseTime time, UniverseTime floor) {
 
 }  // namespace
 
-void VesselReads::get_vessel(VesselId vessel, UniverseTime time, ReplyCallback on_done) {
+void VesselReads::get_vessel(VesselId vessel, UniverseTime time, ReplyCallback on_done,
+                             bool is_for_write) {
   internal::ReadRequest request;
+  request.set_is_for_write(is_for_write);
   request.set_time(time.value);
   request.mutable_get_vessel()->set_vessel_id(vessel.value);
   const auto make_reply = [this, vessel, time](Answer& answer) {
@@ -189,6 +191,7 @@ void VesselReads::list_versions(const v1::ListVersions& listing, ReplyCallback o
 void VesselReads::finalize_refusal(const v1::Error& provisional, ReplyCallback on_done) {
   const VesselId vessel(provisional.vessel_id());
   internal::ReadRequest request;
+  request.set_is_for_write(true);
   request.set_time(kMaxUniverseTime.value);
   request.mutable_get_vessel()->set_vessel_id(vessel.value);
   const auto make_reply = [provisional](Answer& answer) {

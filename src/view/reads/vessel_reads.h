@@ -16,7 +16,8 @@ class VesselReads {
   VesselReads(ViewContext& context, ReadClient& client)
       : context_(context), client_(client), decoder_(context.system) {}
 
-  void get_vessel(VesselId vessel, UniverseTime time, ReplyCallback on_done);
+  void get_vessel(VesselId vessel, UniverseTime time, ReplyCallback on_done,
+                  bool is_for_write = false);
   void list_vessels(const v1::ListVessels& listing, UniverseTime time, ReplyCallback on_done);
   void get_definition(VesselId vessel, UniverseTime time, ReplyCallback on_done,
                       uint64_t sequence = 0);
