@@ -13,10 +13,14 @@ leadership restarted that wait. A run was spared only if its gateways still had 
 which is why one of our three runs had no long stall.
 
 **Fix.** A gateway merges its feeds from one node once they are 5 s old. That moves no shard, so it need not wait for stable routes,
-and the merged feed resumes without a query. It waits while a feed still reloads scenes, or could not resume.
+and the merged feed resumes without a query. It waits while a feed still reloads scenes, or could not resume. A scene that a landing awaits keeps its
+priority on the new feed.
+
+The new plan now follows after 15 to 30 s. In one run a returned node had served no feed for 80 s beside three saturated ones.
 
 **Cost.** One more resumption about 6 s after a failover. It took 0.6 s on a saturated node, in which views can be incomplete.
 
-**Test.** `FeedResumptionTest.FeedsFromOneNodeMergeWithoutAQueryWhileRoutesChange`. [stalls.md](stalls.md) has the runs.
+**Tests.** `FeedResumptionTest.FeedsFromOneNodeMergeWithoutAQueryWhileRoutesChange` and
+`DataNodeOverloadTest.FeedsOfABusyGatewayReturnToARecoveredNodeWithinHalfAMinute`. [stalls.md](stalls.md) has the runs.
 
 **Wrong guess.** We first suspected the scheduling classes, and the settled times that landings now need.

@@ -13,6 +13,10 @@ load had fallen to a third.
 **Fix.** A landing is kept if its time and focus are asked for again, and for 10 s after a timeout. It passes a new barrier, so it still
 reflects every write before the new request.
 
+**A mistake in the first fix.** The timeouts had also bounded the data nodes' queues. Without them 6,000 queries waited on one node, in
+order, and the renewals of other players' scenes behind them: the longest view gap rose from 31 to 60 s. The queries of syncs, whose players still have a
+view, now get one turn in four while others wait.
+
 **Cost.** The scene of a sync that timed out stays open 10 s longer.
 
-**Tests.** `SlowLandingTest`. [stalls.md](stalls.md) has the runs.
+**Tests.** `SlowLandingTest` and `DataNodeOverloadTest.LoginOvertakesABacklogOfSyncs`. [stalls.md](stalls.md) has the runs.
