@@ -97,19 +97,23 @@ void ObjectSweeper::check_leases(const StatusOr<ObjectListing>& leases) {
       return deletion_timer_.start(delay);
     }
   }
+  const bool has_more_leases = leases->is_truncated && !expired_leases.empty();
   std::ranges::move(expired_leases, std::back_inserter(garbage_));
-  delete_next_object();
+  delete_next_object(has_more_leases);
 }
 
 // After a failure, the next sweep finds the object again.
-void ObjectSweeper::delete_next_object() {
+void ObjectSweeper::delete_next_object(bool has_more_leases) {
   if (garbage_.empty()) {
+    if (has_more_leases) return list_leases();
     const bool is_finished = last_listed_name_.empty();
     return list_timer_.start(is_finished ? context_.tier.get_options().sweep_interval : Duration());
   }
   SUBSPACE_COUNT_PATH("object_deleted");
   context_.tier.get_bucket().delete_object(
-      garbage_.back(), scope_.guard([this](const Status& /*status*/) { delete_next_object(); }));
+      garbage_.back(), scope_.guard([this, has_more_leases](const Status& status) {
+        delete_next_object(has_more_leases && status.ok());
+      }));
   garbage_.pop_back();
 }
 

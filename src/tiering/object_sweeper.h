@@ -21,7 +21,7 @@ class ObjectSweeper {
   void classify_page(StatusOr<ObjectListing> page);
   void list_leases();
   void check_leases(const StatusOr<ObjectListing>& leases);
-  void delete_next_object();
+  void delete_next_object(bool has_more_leases);
 
   const TieringContext context_;
   Task on_undecided_object_;

@@ -222,6 +222,18 @@ TEST_F(BucketTest, NoSegmentIsRewrittenWhileANodeUsesACopyOfTheBucket) {
   EXPECT_FALSE(list_segments(copied_bucket) == original_segments);
 }
 
+TEST_F(BucketTest, OneSweepDeletesAllPagesOfExpiredLeases) {
+  SimulatedBucket& bucket = get_cluster().get_bucket();
+  bucket.page_size = 2;
+  const std::string prefix =
+      make_cluster_prefix(get_cluster().find_node(NodeId(1))->find_topology()->cluster_id());
+  for (int64_t time = 1; time <= 100; ++time) {
+    bucket.objects[prefix + make_lease_name({ClusterTime(1), ClusterTime(time)})] = "";
+  }
+  run_for(10s);
+  EXPECT_EQ(count_objects(bucket, kLeasePrefix), 0);
+}
+
 TEST_F(BucketTest, RestoredClusterWithAnEmptiedSegmentCanBeBackedUp) {
   send_chat(create_player(1), "all");
   run_for(10s);
