@@ -6,6 +6,8 @@ namespace subspace {
 namespace {
 
 using VersionsBySequence = std::map<uint64_t, v1::VesselVersion>;
+// Fails unless the restored cluster itself removes the vessel, at or after the given sequence.
+using RemovalCheck = std::function<Status(VesselId, uint64_t)>;
 
 StatusOr<VersionsBySequence> read_versions(BlockingClient& client, VesselId vessel) {
   VersionsBySequence versions;
@@ -30,23 +32,22 @@ StatusOr<VersionsBySequence> read_versions(BlockingClient& client, VesselId vess
 }
 
 // Cleanup deletes all versions of a removed vessel, which must then be removed in the original too,
-// unless `is_removable`.
+// unless `check_removal` passes.
 Status check_has_sequence(BlockingClient& original, BlockingClient& restored, VesselId vessel,
-                          uint64_t sequence, bool is_removable) {
+                          uint64_t sequence, const RemovalCheck& check_removal) {
   SUBSPACE_ASSIGN_OR_RETURN(VersionsBySequence versions, read_versions(restored, vessel));
   if (versions.empty()) {
-    if (is_removable) return absl::OkStatus();
     SUBSPACE_ASSIGN_OR_RETURN(versions, read_versions(original, vessel));
     if (versions.empty() || versions.rbegin()->second.write_kind() == v1::WRITE_KIND_REMOVE)
       return absl::OkStatus();
-  } else if (versions.rbegin()->first >= sequence) {
-    return absl::OkStatus();
+    return check_removal(vessel, sequence);
   }
+  if (versions.rbegin()->first >= sequence) return absl::OkStatus();
   return absl::InternalError(fmt::format("vessel {} lacks sequence {}", vessel, sequence));
 }
 
 Status compare_vessels(BlockingClient& original, BlockingClient& restored,
-                       const SimulatedBackup& backup) {
+                       const SimulatedBackup& backup, const RemovalCheck& check_removal) {
   std::map<VesselId, uint64_t> required_sequences = backup.seen_sequences;
   for (const auto& [vessel, seen_sequence] : backup.seen_sequences) {
     SUBSPACE_ASSIGN_OR_RETURN(const auto original_versions, read_versions(original, vessel));
@@ -66,10 +67,30 @@ Status compare_vessels(BlockingClient& original, BlockingClient& restored,
     }
   }
   for (const auto& [vessel, sequence] : required_sequences) {
-    SUBSPACE_RETURN_IF_ERROR(check_has_sequence(original, restored, vessel, sequence,
-                                                backup.removable_vessels.contains(vessel)));
+    SUBSPACE_RETURN_IF_ERROR(
+        check_has_sequence(original, restored, vessel, sequence, check_removal));
   }
   return absl::OkStatus();
+}
+
+Status run_on_restored_cluster(const RunConfig& config, const SimulatedBackup& backup,
+                               uint64_t seed, bool runs_cleanup,
+                               const std::function<Status(BlockingClient&)>& check) {
+  Simulation simulation(seed);
+  SimulatedClusterOptions options{.settings = config.cluster.settings,
+                                  .node = config.cluster.node,
+                                  .has_object_store = config.cluster.has_object_store};
+  // Each leadership transfer would restart the login timeout that is awaited below.
+  options.node.control.min_busiest_cores = ControlOptions().min_busiest_cores;
+  if (!runs_cleanup) options.node.replication.checkpoint_interval = 24h;
+  SimulatedCluster cluster(simulation, options);
+  SUBSPACE_RETURN_IF_ERROR(restore_backup(simulation, cluster, backup.blocks));
+  SUBSPACE_RETURN_IF_ERROR(cluster.wait_until_ready());
+  // The logins in the backup have no clients.
+  simulation.run_for(Milliseconds(config.cluster.settings.login_timeout_ms()) + 2s);
+  const auto restored = cluster.connect_operator();
+  SUBSPACE_RETURN_IF_ERROR(check_idle_universe(restored->call(v1::GetUniverseStatus())));
+  return check(*restored);
 }
 
 }  // namespace
@@ -90,22 +111,27 @@ StatusOr<SimulatedBackup> take_backup(RunContext& context, const World& world) {
 }
 
 Status check_restore(RunContext& context, const SimulatedBackup& backup) {
-  const RunConfig& config = context.config;
-  Simulation simulation(context.get_random().generate_bits());
-  SimulatedClusterOptions options{.settings = config.cluster.settings,
-                                  .node = config.cluster.node,
-                                  .has_object_store = config.cluster.has_object_store};
-  // Each leadership transfer would restart the login timeout that is awaited below.
-  options.node.control.min_busiest_cores = ControlOptions().min_busiest_cores;
-  SimulatedCluster cluster(simulation, options);
-  SUBSPACE_RETURN_IF_ERROR(restore_backup(simulation, cluster, backup.blocks));
-  SUBSPACE_RETURN_IF_ERROR(cluster.wait_until_ready());
-  // The logins in the backup have no clients.
-  simulation.run_for(Milliseconds(config.cluster.settings.login_timeout_ms()) + 2s);
-  const auto restored = cluster.connect_operator();
-  SUBSPACE_RETURN_IF_ERROR(check_idle_universe(restored->call(v1::GetUniverseStatus())));
-  BlockingClient original(context.cluster.make_client_runtime(), context.make_client_options());
-  return compare_vessels(original, *restored, backup);
+  const uint64_t seed = context.get_random().generate_bits();
+  // Cleanup leaves no trace of the removal, so a second restore without it has to show one.
+  const auto check_removal = [&](VesselId vessel, uint64_t sequence) {
+    const auto check_versions = [&](BlockingClient& restored) -> Status {
+      SUBSPACE_ASSIGN_OR_RETURN(const auto versions, read_versions(restored, vessel));
+      if (backup.removable_vessels.contains(vessel) && !versions.empty() &&
+          versions.rbegin()->first >= sequence &&
+          versions.rbegin()->second.write_kind() == v1::WRITE_KIND_REMOVE) {
+        return absl::OkStatus();
+      }
+      return absl::InternalError(fmt::format("vessel {} is missing without a removal", vessel));
+    };
+    return run_on_restored_cluster(context.config, backup, seed, /*runs_cleanup=*/false,
+                                   check_versions);
+  };
+  const auto compare_with_original = [&](BlockingClient& restored) {
+    BlockingClient original(context.cluster.make_client_runtime(), context.make_client_options());
+    return compare_vessels(original, restored, backup, check_removal);
+  };
+  return run_on_restored_cluster(context.config, backup, seed, /*runs_cleanup=*/true,
+                                 compare_with_original);
 }
 
 }  // namespace subspace

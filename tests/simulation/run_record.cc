@@ -61,7 +61,8 @@ ClientObserver& RunRecord::create_observer(PlayerId player) {
 void RunRecord::read_back_and_check() {
   const Status status =
       checker::read_back(recorder_.get_record(), recorder_, context_.cluster.make_client_runtime(),
-                         context_.make_client_options());
+                         context_.make_client_options(),
+                         [this](PlayerId player) { return context_.make_client_options(player); });
   if (!status.ok()) return context_.add_failure("read-back: " + status.ToString());
 
   const RunConfig& config = context_.config;

@@ -21,8 +21,11 @@ Status read_back_universe(const std::filesystem::path& directory, const ClusterA
     SUBSPACE_ASSIGN_OR_RETURN(ClientOptions options, access.make_operator_options());
     return checker::OperatorConnection{std::move(runtime), std::move(options)};
   };
+  const auto make_player_options = [&](PlayerId player) {
+    return access.make_client_options({player});
+  };
   // The nodes may need the other half of the cores.
-  return checker::read_back(directory, make_connection,
+  return checker::read_back(directory, make_connection, make_player_options,
                             std::max(std::thread::hardware_concurrency() / 2, 1U));
 }
 

@@ -98,20 +98,20 @@ v1::Request& Session::prepare_update(VesselId vessel, const Motion& motion, uint
 // A server-stamped write may overtake a bot's update, and the STALE that follows is a committed
 // decision. Any other refusal, such as NOT_PILOT after an outage, is a failure.
 void Session::record_update_reply(const v1::Reply& reply, MonotonicTime scheduled_time) {
+  write_gaps_.record_reply(reply.error().code(), scheduled_time, get_time());
   if (reply.has_error() && reply.error().code() != v1::STALE) {
     meter_.record_refusal(reply.error().code());
     meter_.record_infinite_wait(Wait::kUpdateAck);
-    write_gap_start_ = std::min(write_gap_start_, scheduled_time);
     return;
   }
   if (!reply.has_error()) meter_.add_count(Counter::kUpdates);
   record_reply(reply, Wait::kUpdateAck, scheduled_time);
-  close_write_gap();
 }
 
-void Session::close_write_gap() {
-  if (write_gap_start_ == kNever || !get_cohort().is_measured) return;
-  meter_.record_gap(&FaultGaps::write_gap, std::exchange(write_gap_start_, kNever), get_time());
+void Session::close_write_gap() { write_gaps_.close_gap(get_time()); }
+
+void Session::record_write_gap(MonotonicTime start, MonotonicTime end) {
+  if (get_cohort().is_measured) meter_.record_gap(&FaultGaps::write_gap, start, end);
 }
 
 void Session::send_timed_request(v1::Request request, MonotonicTime scheduled_time,
@@ -135,9 +135,7 @@ void Session::record_reply(const v1::Reply& reply, Wait wait, MonotonicTime sche
   if (wait == Wait::kUpdateAck && !reply.has_error()) {
     environment_.cluster_time.add_round_trip(now - scheduled_time);
   }
-  if ((wait == Wait::kUpdateAck || wait == Wait::kCommand) && get_cohort().is_measured) {
-    meter_.record_gap(&FaultGaps::write_gap, scheduled_time, now);
-  }
+  if (wait == Wait::kUpdateAck || wait == Wait::kCommand) record_write_gap(scheduled_time, now);
 }
 
 }  // namespace subspace::bench

@@ -6,6 +6,7 @@
 #include "bench/cluster_time_estimator.h"
 #include "bench/meter.h"
 #include "bench/plan.h"
+#include "bench/write_gap.h"
 #include "client/client.h"
 #include "common/prefetch.h"
 
@@ -98,6 +99,7 @@ class Session {
  private:
   void send_timed_request(v1::Request request, MonotonicTime scheduled_time, ReplyHandler on_reply,
                           std::optional<Wait> wait);
+  void record_write_gap(MonotonicTime start, MonotonicTime end);
   void record_reply(const v1::Reply& reply, Wait wait, MonotonicTime scheduled_time);
 
   BotEnvironment& environment_;
@@ -111,8 +113,8 @@ class Session {
   MonotonicTime previous_update_time_;
   UniverseTime previous_update_stamp_;
   uint8_t repeated_stamp_count_ = 0;
-  // The scheduled time of the oldest update that failed since the last one was decided.
-  MonotonicTime write_gap_start_ = kNever;
+  WriteGapTracker write_gaps_{
+      [this](MonotonicTime start, MonotonicTime end) { record_write_gap(start, end); }};
 };
 
 // True if the request failed for a reason of the server's own, as opposed to a rule of the game.

@@ -4,13 +4,14 @@
 #include <mutex>
 #include <optional>
 
+#include "checker/definition_sample.h"
 #include "checker/record.h"
 #include "common/hash_map.h"
 #include "subspace/v1/operator.pb.h"
 
 namespace subspace::checker {
 
-// The vessels and channels that a read-back has to read. It is thread-safe.
+// The vessels, channels and definitions that a read-back has to read. It is thread-safe.
 class Inventory {
  public:
   // Adds everything that `record` mentions. Call it first.
@@ -21,6 +22,7 @@ class Inventory {
   std::optional<v1::OperatorRequest> take_request();
   // The latest universe time in the record.
   int64_t get_latest_time() const { return latest_time_; }
+  DefinitionSample& get_definitions() { return definitions_; }
 
  private:
   std::mutex mutex_;
@@ -28,6 +30,7 @@ class Inventory {
   std::deque<uint64_t> unread_vessel_ids_;
   std::deque<v1::Channel> unread_channels_;
   int64_t latest_time_ = 0;
+  DefinitionSample definitions_;
 };
 
 }  // namespace subspace::checker

@@ -131,6 +131,7 @@ class UniverseReader {
   void handle_result(const v1::OperatorRequest& request, const v1::OperatorResult& result) {
     if (result.has_universe_status()) universe_ = result.universe_status();
     if (!result.versions().empty()) {
+      inventory_.get_definitions().add_page(result, client_.get_settings().shard_count());
       for (const auto& version : result.versions()) inventory_.add_vessel(version.partner_id());
       const v1::VesselVersion& last = *result.versions().rbegin();
       if (result.has_more_versions()) {
@@ -183,18 +184,23 @@ Status read_into_stream(const std::filesystem::path& directory, size_t stream_in
 }  // namespace
 
 Status read_back(const Record& record, Recorder& recorder, const ClientRuntime& runtime,
-                 ClientOptions operator_options, const ReadBackOptions& options) {
+                 ClientOptions operator_options, const PlayerOptionsFactory& make_player_options,
+                 const ReadBackOptions& options) {
   Inventory inventory;
   SUBSPACE_RETURN_IF_ERROR(inventory.add_record(record, 1));
   operator_options.observer = recorder.add_read_back_observer();
-  UniverseReader reader(inventory, runtime, std::move(operator_options), options);
+  UniverseReader reader(inventory, runtime, operator_options, options);
   SUBSPACE_RETURN_IF_ERROR(reader.wait_until_idle());
   SUBSPACE_RETURN_IF_ERROR(reader.read_inventory());
-  return reader.finish_read_back(reader.get_live_vessel_count());
+  SUBSPACE_RETURN_IF_ERROR(reader.finish_read_back(reader.get_live_vessel_count()));
+  operator_options.observer = nullptr;
+  return verify_definitions(inventory.get_definitions(), runtime, std::move(operator_options),
+                            make_player_options);
 }
 
 Status read_back(const std::filesystem::path& directory, const ConnectionFactory& make_connection,
-                 size_t thread_count, const ReadBackOptions& options) {
+                 const PlayerOptionsFactory& make_player_options, size_t thread_count,
+                 const ReadBackOptions& options) {
   SUBSPACE_ASSIGN_OR_RETURN(const Record record, open_record(directory));
   Inventory inventory;
   SUBSPACE_RETURN_IF_ERROR(inventory.add_record(record, thread_count));
@@ -214,8 +220,11 @@ Status read_back(const std::filesystem::path& directory, const ConnectionFactory
     });
   });
   for (const Status& status : statuses) SUBSPACE_RETURN_IF_ERROR(status);
-  return run_reader(
-      [&](UniverseReader& reader) { return reader.finish_read_back(live_vessel_count); });
+  SUBSPACE_RETURN_IF_ERROR(run_reader(
+      [&](UniverseReader& reader) { return reader.finish_read_back(live_vessel_count); }));
+  SUBSPACE_ASSIGN_OR_RETURN(const OperatorConnection connection, make_connection());
+  return verify_definitions(inventory.get_definitions(), connection.runtime, connection.options,
+                            make_player_options);
 }
 
 }  // namespace subspace::checker

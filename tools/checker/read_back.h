@@ -1,5 +1,6 @@
 #pragma once
 
+#include "checker/definition_check.h"
 #include "checker/recorder.h"
 #include "client/client_options.h"
 #include "client/client_runtime.h"
@@ -16,9 +17,10 @@ struct ReadBackOptions {
 
 // Reads the final state of every vessel and chat channel of `record` into `recorder`, through a new
 // client with `operator_options`. Call it once, after the last write has been answered or abandoned
-// and all faults have ended. It runs the loop of `runtime`.
+// and all faults have ended. It runs the loop of `runtime`, and ends with verify_definitions().
 Status read_back(const Record& record, Recorder& recorder, const ClientRuntime& runtime,
-                 ClientOptions operator_options, const ReadBackOptions& options = {});
+                 ClientOptions operator_options, const PlayerOptionsFactory& make_player_options,
+                 const ReadBackOptions& options = {});
 
 struct OperatorConnection {
   ClientRuntime runtime;
@@ -31,6 +33,7 @@ using ConnectionFactory = std::function<StatusOr<OperatorConnection>()>;
 // The same for the flushed record in `directory`, with `thread_count` clients in parallel. Each
 // adds a stream to the record.
 Status read_back(const std::filesystem::path& directory, const ConnectionFactory& make_connection,
-                 size_t thread_count, const ReadBackOptions& options = {});
+                 const PlayerOptionsFactory& make_player_options, size_t thread_count,
+                 const ReadBackOptions& options = {});
 
 }  // namespace subspace::checker

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "checker/stream_reader.h"
 
@@ -33,9 +34,9 @@ class StatedClock {
   int64_t get_cluster_time() const { return cluster_time_; }
   // Whether the clock was replaced within the last kMaxLag.
   bool has_changed_recently() const { return has_changed_recently_; }
-  // The clock of a warp that has reached its stop_time after the last landing before this frame,
-  // unless the player has moved on since.
-  const std::optional<v1::Clock>& get_finished_warp() const { return finished_warp_; }
+  // The clocks of the warps that have reached their stop_time after the last landing before this
+  // frame, and after the last sync.
+  const std::vector<v1::Clock>& get_finished_warps() const { return finished_warps_; }
 
  private:
   void record_warp(int64_t time, int64_t cluster_time);
@@ -51,7 +52,7 @@ class StatedClock {
   int64_t elapsed_ms_ = 0;
   int64_t elapsed_cluster_ms_ = 0;
   std::optional<int64_t> last_warp_cluster_time_;
-  std::optional<v1::Clock> finished_warp_;
+  std::vector<v1::Clock> finished_warps_;
 };
 
 }  // namespace subspace::checker

@@ -137,11 +137,11 @@ MonotonicTime ViewCheck::find_landing_barrier(const RecordedFrame& frame) const 
       barrier = std::min(barrier, sent->sent_at);
     }
   }
-  if (const auto& warp = clock_.get_finished_warp();
-      barrier == kNever && warp && warp->rate() > run_.settings.max_view_warp_rate()) {
-    barrier = run_.get_real_time_before(get_stop_cluster_time(*warp));
-  }
   if (barrier == kNever || barrier < connection_.login_sent_at) barrier = connection_.login_sent_at;
+  for (const v1::Clock& warp : clock_.get_finished_warps()) {
+    if (warp.rate() <= run_.settings.max_view_warp_rate()) continue;
+    barrier = std::max(barrier, run_.get_real_time_before(get_stop_cluster_time(warp)));
+  }
   if (view_.status != v1::VIEW_STATUS_SUSPENDED) return barrier;
   for (const SentRequest* sent : run_.players.at(connection_.player_id).clock_requests) {
     const v1::Clock& clock = sent->reply.clock().clock();

@@ -142,6 +142,26 @@ TEST_P(CheckerTest, LandingReflectsWritesAcknowledgedBeforeWarpEnd) {
   expect_violations({"complete-view"}, {get_launch(), update});
 }
 
+TEST_P(CheckerTest, WarpEndDatesALandingDespiteAnEarlierFocusAndALaterWarp) {
+  const std::string clock = "clock { start_time: 2000 rate: 10 stop_time: 102000 }";
+  const std::string slow_clock =
+      "clock { start_cluster_time: 10000 start_time: 102000 rate: 2 stop_time: 104000 }";
+  log_in(2, 2000);
+  call(2, "warp { rate: 10 stop_time: 102000 }",
+       "clock {" + clock + "time: 2000 subspace_id: 92000 }");
+  receive(2, clock + "view { status: VIEW_STATUS_SUSPENDED }");
+  const uint64_t focus_id = send(2, "set_focus { focus { vessel_id: 7 } }");
+  advance_real_time(is_faulty() ? 5s : 10s);
+  const TestVersion update = update_vessel(2, 1500, 5);
+  advance_real_time(5s);
+  receive(2, "universe_time: 102000");
+  call(2, "warp { rate: 2 stop_time: 104000 }",
+       "clock {" + slow_clock + "time: 102000 subspace_id: 93000 }");
+  receive(2, slow_clock + "view { is_landing: true focus { vessel_id: 7 }" +
+                 get_launch().to_text() + fmt::format("}} replies {{ request_id: {} }}", focus_id));
+  expect_violations({"complete-view"}, {get_launch(), update});
+}
+
 TEST_P(CheckerTest, UnsampledLandingHoldsNoVesselBeyondRadius) {
   options.max_scan_count = 0;
   const TestVersion other = launch_vessel(8, is_faulty() ? 25'300 : 25'200);

@@ -105,6 +105,33 @@ TEST_F(DegradationTest, NearUpdatesAndEventsLagAtMostASecondWhileTheOverloadLast
   }
 }
 
+// A write must arrive within 200 ms, or else with the first output after that, which only the last
+// step may postpone.
+TEST_F(DegradationTest, NearUpdatesAndEventsMissNoOutputWhileTheOverloadLasts) {
+  const auto run_overloaded = [this](int step_count) {
+    for (int step = 0; step < step_count; ++step) {
+      for (int task = 0; task < 10; ++task) views->report_frame_lateness(100ms);
+      simulation.run_for(20ms);
+    }
+  };
+  int prompt_degraded_count = 0;
+  for (int count = 0; count < 25; ++count) {
+    for (const VesselId vessel : pilots) apply_thrust(vessel, 1);
+    write_pair(v1::WRITE_KIND_TRADE, pilots[30], pilots[31], 10ms);
+    run_overloaded(10);
+    if (member->last_update.degradation().max_view_size() == 32) {
+      const auto previous_view = member->view;
+      for (int step = 0; step < 40 && member->view == previous_view; ++step) run_overloaded(1);
+    } else {
+      prompt_degraded_count += member->last_update.has_degradation();
+    }
+    for (const size_t index : {5, 30, 31})
+      EXPECT_EQ(member->view.at(pilots[index]), find_version(pilots[index])) << count;
+  }
+  EXPECT_GT(prompt_degraded_count, 0);
+  EXPECT_EQ(member->view.size(), 32);
+}
+
 TEST_F(DegradationTest, RepliesOnASaturatedGatewayCarryNoOutputOfADegradedView) {
   run_traffic(5s, 100ms);
   std::set<uint64_t> sequences;
