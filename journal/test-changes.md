@@ -450,3 +450,15 @@ changes of the checker are stricter. It noted that the planted bug `ignore_laggi
 ## Listings of the simulated object store
 
 A listing omitted an object whose name equals the prefix, unlike S3. It now includes it, because nodes [look for an upload](bug-live-bucket-copy-loses-data.md) that way. No fault changed.
+
+## Checks that were made stricter again
+
+| change | what it catches now | shown by |
+|---|---|---|
+| `STALE` opens or extends a write gap, and only an acknowledgement ends it. | Any run of refused updates. Unlike before 670ff3a, a bot's own pause of over 1 s after `STALE` does not count, and `update_ack` stays finite. | `WriteGapTrackerTest` |
+| The end of a fast warp dates a landing also beside the reply to an earlier `SetFocus` or `Sync`, and after a further warp. | The plain case was already checked at the warp's end. Only a warp that a sync or an unseen clock replaced is still dated by requests. | `WarpEndDatesALandingDespiteAnEarlierFocusAndALaterWarp`, whose faulty record passed before |
+| A vessel with an undecided `Remove` may be missing after a restore only if a second restore, without periodic checkpoints, lists its removal. | The loss of such a vessel. | A build that asked this for every such vessel: all 20 live ones were rejected. It has no permanent test. |
+| The read-back downloads definitions. | A lost, corrupt or wrong definition, current or superseded. It misses one that lasted less than a login takes, and the loss of one that the gateway still caches. | `ReadBackTest`, `DefinitionResultTest` |
+| New: `NearUpdatesAndEventsMissNoOutputWhileTheOverloadLasts` | The original 200 ms at steps 1 and 2 during the overload, and at step 3 any output that omits an older write. **Step 3 still has 1 s, not 200 ms,** for the reason under "Views under overload". | |
+
+Two tests followed fixes: `ReleasedLoginEndsAfterTimeoutDespiteLeaderChange` now sends `previous_login_id`, with the same assertions, and nested JSON arrays expect status 400 instead of 413.
