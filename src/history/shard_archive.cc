@@ -7,6 +7,7 @@
 #include "history/keyframe_source.h"
 #include "history/memberships.h"
 #include "history/record_format.h"
+#include "history/tiering_migration.h"
 #include "history/vessel_archiver.h"
 #include "index/head_index.h"
 #include "tiering/segment_catalog.h"
@@ -149,6 +150,7 @@ StatusOr<ArchiveResult> archive_changes(const SolarSystem& system, const History
   context.requires_detail = changes.requires_detail;
   ArchiveResult result;
 
+  SUBSPACE_RETURN_IF_ERROR(continue_tiering_migration(context));
   SUBSPACE_RETURN_IF_ERROR(
       SegmentCatalog(changes.shard, store).write_changes(changes.tiering, batch));
   SUBSPACE_RETURN_IF_ERROR(backfill_keyframe_queue(context));

@@ -14,7 +14,10 @@ BackgroundThread::BackgroundThread(const char* name) {
   for (const int fault : {SIGSEGV, SIGBUS, SIGFPE, SIGILL}) sigdelset(&all_signals, fault);
   pthread_sigmask(SIG_BLOCK, &all_signals, &previous_mask);
   thread_ = std::thread([this] {
-    while (Task task = wait_for_task()) task();
+    while (Task task = wait_for_task()) {
+      task();
+      ++finished_count_;
+    }
   });
   pthread_sigmask(SIG_SETMASK, &previous_mask, nullptr);
   pthread_setname_np(thread_.native_handle(), name);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <deque>
 #include <mutex>
@@ -17,6 +18,7 @@ class BackgroundThread {
   ~BackgroundThread();
 
   void submit(Task task);
+  uint64_t get_finished_count() const { return finished_count_; }
 
  private:
   // Returns null once the thread should exit.
@@ -25,6 +27,7 @@ class BackgroundThread {
   std::mutex mutex_;
   std::condition_variable has_task_;
   std::deque<Task> tasks_;
+  std::atomic<uint64_t> finished_count_ = 0;
   std::thread thread_;
 };
 

@@ -211,6 +211,10 @@ void EpollLoop::collect_foreign_tasks() {
   foreign_tasks_.clear();
 }
 
+uint64_t EpollLoop::get_finished_job_count(BackgroundQueue queue) {
+  return get_background_thread(static_cast<size_t>(queue)).get_finished_count();
+}
+
 BackgroundThread& EpollLoop::get_background_thread(size_t thread_index) {
   auto& thread = background_threads_.at(thread_index);
   if (thread == nullptr) thread = std::make_unique<BackgroundThread>(kThreadNames[thread_index]);

@@ -58,6 +58,7 @@ class EpollLoop final : public EventLoop {
   }
   // Like run_in_background(), on a thread where a slow name server delays no disk work.
   void run_name_lookup(Task work, Task on_done);
+  uint64_t get_finished_job_count(BackgroundQueue queue);
 
   // `events` holds EPOLLIN and EPOLLOUT. Zero ends the watch, which must precede close().
   void watch_descriptor(int descriptor, uint32_t events, DescriptorHandler& handler);

@@ -67,6 +67,17 @@ internal::ObjectStoreReport make_object_store_report(const TieringStatistics& st
   return report;
 }
 
+void read_object_range(ClusterBucket& bucket, const internal::ReadObjectRange& request,
+                       ControlCallback on_done) {
+  bucket.read_range({request.name(), request.offset(), request.size()},
+                    [on_done = std::move(on_done)](StatusOr<std::string> bytes) mutable {
+                      if (!bytes.ok()) return on_done(bytes.status());
+                      internal::ControlResult result;
+                      result.set_object_range(*std::move(bytes));
+                      on_done(std::move(result));
+                    });
+}
+
 }  // namespace
 
 ControlService::ControlService(Node& node)
@@ -127,6 +138,9 @@ void ControlService::execute_locally(const internal::ControlRequest& request,
         request.find_object(), [on_done = std::move(on_done)](const Status& status) mutable {
           status.ok() ? on_done(internal::ControlResult()) : on_done(status);
         });
+  } else if (data != nullptr && request.read_object_range().size() > 0) {
+    read_object_range(data->history.get_cold_tier().get_bucket(), request.read_object_range(),
+                      std::move(on_done));
   } else if (data != nullptr && is_membership_change(request)) {
     data->controller.submit_change(request, std::move(on_done));
   } else {

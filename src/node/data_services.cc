@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kCorruptionCheckInterval = 200ms;
 constexpr Duration kFindObjectTimeout = 5s;
+constexpr Duration kRemoteReadTimeout = 10s;
 
 // A process that first sees a later version may have missed replica moves, so it recovers instead.
 bool is_founder(const NodeContext& node, const internal::Topology& topology) {
@@ -21,6 +22,36 @@ ReplicationOptions fit_to_link_queue(const NodeOptions& options, size_t group_co
   replication.max_inflight_bytes = std::min(
       replication.max_inflight_bytes, options.mesh.link.max_queued_bytes * 3 / 4 / group_count);
   return replication;
+}
+
+// A random linked data node, on another machine if possible. Zero if there is none.
+NodeId choose_data_peer(NodeContext& node) {
+  const internal::Topology& topology = *node.topologies.find_topology();
+  const internal::NodeRecord* local_record = find_node_record(topology, node.id);
+  std::tuple<bool, uint64_t, NodeId> best;
+  for (const internal::NodeRecord& record : topology.nodes()) {
+    const NodeId id(record.id());
+    if (id == node.id || record.is_gateway_only() || !node.mesh.is_link_up(id)) continue;
+    const bool is_on_other_machine = local_record && record.machine() != local_record->machine();
+    best = std::max(best, std::tuple(is_on_other_machine, node.loop.generate_random(), id));
+  }
+  return std::get<NodeId>(best);
+}
+
+RemoteRangeReader make_remote_range_reader(NodeContext& node, ControlChannel& channel) {
+  return [&node, &channel](const ObjectRange& range,
+                           Callback<void(StatusOr<std::string>)> on_done) {
+    internal::ControlRequest request;
+    request.mutable_read_object_range()->set_name(range.name);
+    request.mutable_read_object_range()->set_offset(range.offset);
+    request.mutable_read_object_range()->set_size(range.size);
+    auto on_result = [on_done =
+                          std::move(on_done)](StatusOr<internal::ControlResult> result) mutable {
+      if (!result.ok()) return on_done(result.status());
+      on_done(std::move(*result->mutable_object_range()));
+    };
+    channel.call_node(choose_data_peer(node), request, kRemoteReadTimeout, std::move(on_result));
+  };
 }
 
 ColdTierDependencies make_cold_tier_dependencies(NodeContext& node, ControlChannel& channel) {
@@ -51,8 +82,8 @@ ColdTierDependencies make_cold_tier_dependencies(NodeContext& node, ControlChann
         peer, request, kFindObjectTimeout,
         [on_done = std::move(on_done)](const auto& result) mutable { on_done(result.status()); });
   };
-  return {node.object_store, node.topologies.find_topology()->cluster_id(), node.id, list_nodes,
-          find_remote_object};
+  return {node.object_store,  node.topologies.find_topology()->cluster_id(), node.id, list_nodes,
+          find_remote_object, make_remote_range_reader(node, channel)};
 }
 
 }  // namespace
@@ -62,6 +93,7 @@ DataServices::DataServices(NodeContext& node, const UniverseRules& rules, ShardC
     : history(node.loop, *node.tracking_store, node.files, rules.solar_system,
               make_history_options(rules.settings, node.options.history),
               make_cold_tier_dependencies(node, channel)),
+      block_copier(node.loop, node.store, history.get_cold_tier(), rules.settings.shard_count()),
       feeds(node.loop, node.mesh, history, rules.settings),
       shard_server(
           {node.loop, node.mesh, node.router, *node.tracking_store, history, feeds, shards,

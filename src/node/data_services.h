@@ -18,6 +18,7 @@
 #include "scene/feed_server.h"
 #include "shard_link/shard_server.h"
 #include "shard_link/store_purger.h"
+#include "tiering/block_copier.h"
 
 namespace subspace {
 
@@ -32,6 +33,7 @@ struct DataServices {
   void update_vacated_shards(NodeContext& node);
 
   History history;
+  BlockCopier block_copier;
   FeedServer feeds;
   ShardServer shard_server;
   MetadataGroup metadata;

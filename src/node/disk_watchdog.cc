@@ -11,26 +11,28 @@ constexpr Duration kHungDiskTimeout = 5s;
 }  // namespace
 
 DiskWatchdog::DiskWatchdog(NodeContext& node)
-    : node_(node), timer_(node.loop, [this] { check_probe(); }), scope_(node.loop) {
+    : node_(node), timer_(node.loop, [this] { check_queues(); }) {
   timer_.start_periodic(kProbeInterval);
 }
 
-// The probe is an empty job behind the writes of the log, the topology and the incarnations.
-void DiskWatchdog::check_probe() {
-  const Duration probe_age = probe_tick_count_++ * kProbeInterval;
-  if (probe_age == kHungDiskTimeout) {
-    const Status reason = absl::UnavailableError(
-        fmt::format("node {} has closed its peer links, because a disk write has taken over {} s",
-                    node_.id, kHungDiskTimeout / 1s));
-    log_error("{}", std::string(reason.message()));
-    node_.mesh.set_suspension(reason);
+// Each check that finds progress adds an empty job, so only a queue whose job hangs finishes none.
+void DiskWatchdog::check_queues() {
+  Status suspension;
+  for (WatchedQueue& watched : queues_) {
+    const uint64_t job_count = node_.get_finished_job_count(watched.queue);
+    if (std::exchange(watched.finished_job_count, job_count) != job_count)
+      watched.stall_duration = 0s;
+    if (watched.stall_duration == 0s) node_.loop.run_in_background(watched.queue, [] {}, [] {});
+    if (watched.stall_duration >= kHungDiskTimeout) {
+      suspension.Update(absl::UnavailableError(
+          fmt::format("node {} has closed its peer links, because a disk {} has taken over {} s",
+                      node_.id, watched.operation, kHungDiskTimeout / 1s)));
+    }
+    if (watched.stall_duration == kHungDiskTimeout)
+      log_error("{}", std::string(suspension.message()));
+    watched.stall_duration += kProbeInterval;
   }
-  if (probe_age > 0s) return;
-  const auto on_done = [this] {
-    probe_tick_count_ = 0;
-    node_.mesh.set_suspension(absl::OkStatus());
-  };
-  node_.loop.run_in_background(BackgroundQueue::kLog, [] {}, scope_.guard(on_done));
+  node_.mesh.set_suspension(suspension);
 }
 
 }  // namespace subspace

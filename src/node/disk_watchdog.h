@@ -1,12 +1,13 @@
 #pragma once
 
-#include "common/task_scope.h"
+#include <array>
+
 #include "common/timer.h"
 #include "node/node_context.h"
 
 namespace subspace {
 
-// Closes all peer links while the disk hangs. Such a node stores no topology, entry or incarnation,
+// Closes all peer links while the disk hangs. Such a node cannot read or store anything,
 // so it would answer from outdated state and block restarts and moves. Peers, clients and commands
 // all handle a node that is cut off.
 class DiskWatchdog {
@@ -14,13 +15,21 @@ class DiskWatchdog {
   explicit DiskWatchdog(NodeContext& node);
 
  private:
-  void check_probe();
+  struct WatchedQueue {
+    BackgroundQueue queue;
+    const char* operation;
+    uint64_t finished_job_count = 0;
+    // In timer ticks, of which a paused process has none.
+    Duration stall_duration{};
+  };
+
+  void check_queues();
 
   NodeContext& node_;
-  // Since the pending probe was queued; zero if there is none. A paused process counts no ticks.
-  int probe_tick_count_ = 0;
+  // A single job of the other queues may take long on a healthy disk.
+  std::array<WatchedQueue, 2> queues_{
+      {{BackgroundQueue::kLog, "write"}, {BackgroundQueue::kRead, "read"}}};
   Timer timer_;
-  TaskScope scope_;
 };
 
 }  // namespace subspace

@@ -84,6 +84,7 @@ Status Node::check_membership() const {
 
 Status Node::check_readiness() const {
   SUBSPACE_RETURN_IF_ERROR(check_membership());
+  SUBSPACE_RETURN_IF_ERROR(check_groups_were_founded());
   for (uint32_t index = 0; index < rules_->settings.shard_count(); ++index) {
     // A leadership transfer would otherwise fail the readiness probes of all nodes at once.
     const ShardClient& shards = gateway_services_->shards;
@@ -113,6 +114,23 @@ Status Node::check_local_readiness() const {
     return !is_starting && group.role != ReplicaRole::kLoading &&
            !context_.router.find_leader(group.shard);
   });
+}
+
+// Founding such a group now could hide the loss of its disks, or of a restore's records.
+Status Node::check_groups_were_founded() const {
+  if (!data_services_ || find_topology()->version() != 1) return absl::OkStatus();
+  const ReplicaHost& replicas = *data_services_->replicas;
+  for (const ShardId group : replicas.list_groups()) {
+    const GroupStatus status = *replicas.get_group_status(group);
+    if (!status.is_recovering || status.last_index != LogIndex() || !status.awaited_nodes.empty())
+      continue;
+    return absl::UnavailableError(
+        fmt::format("no replica of group {} has a log. If `cluster init` or a restore was "
+                    "interrupted, move all "
+                    "data directories aside and repeat it",
+                    group));
+  }
+  return absl::OkStatus();
 }
 
 Status Node::check_replicas(Callback<bool(const GroupStatus&)> is_excused) const {

@@ -56,6 +56,8 @@ class Node {
 
   // Ignores the replicas that `is_excused` selects.
   Status check_replicas(Callback<bool(const GroupStatus&)> is_excused) const;
+  // Fails if all members of one of this node's groups have answered, and none has ever had a log.
+  Status check_groups_were_founded() const;
   Status load_incarnations();
   bool has_passed_restart_rule() const;
   void on_topology_changed(const internal::Topology& topology);

@@ -30,6 +30,8 @@ struct NodeDependencies {
   Callback<Milliseconds()> get_real_time;
   // Null if the node has none.
   ObjectStore* object_store = nullptr;
+  // The jobs that a background queue of `loop` has finished.
+  Callback<uint64_t(BackgroundQueue)> get_finished_job_count;
 };
 
 struct NodeOptions {

@@ -146,6 +146,9 @@ class NodeProcess final : private DescriptorHandler {
       dependencies.object_store = &object_store_.emplace(loop_, credentials_.object_store);
     }
     dependencies.get_pressure = [this] { return load_.get_pressure(); };
+    dependencies.get_finished_job_count = [this](BackgroundQueue queue) {
+      return loop_.get_finished_job_count(queue);
+    };
     dependencies.get_real_time = [] {
       return std::chrono::floor<Milliseconds>(std::chrono::system_clock::now().time_since_epoch());
     };

@@ -12,6 +12,10 @@ constexpr size_t kMaxRunningFetchCount = 64;
 constexpr size_t kMaxRunningFetchBytes = size_t{16} << 20;
 constexpr size_t kMaxFetchWaiterCount = 4096;
 constexpr Duration kFetchQueueTimeout = 1s;
+// Below the 2 s by which a gateway reads ahead of its viewers.
+constexpr Duration kHedgeDelay = 1s;
+constexpr Duration kHedgeDelayPerByte = 250ns;
+constexpr Duration kPeerPreferenceDuration = 10s;
 
 }  // namespace
 
@@ -44,14 +48,39 @@ void BlockFetcher::start_queued_fetches() {
     ++request_count_;
     ++running_count_;
     running_bytes_ += location.range.size;
-    const auto on_response = [this, location](const StatusOr<std::string>& block) {
-      --running_count_;
-      running_bytes_ -= location.range.size;
-      finish_fetch(location, accept_block(location, block));
-      start_queued_fetches();
-    };
-    bucket_.read_range(location.range, scope_.guard(on_response));
+    const auto fetch = std::make_shared<RunningFetch>(
+        RunningFetch{location, /*is_peer_first=*/loop_.get_time() < peer_preference_end_time_});
+    start_next_read(fetch);
+    loop_.start_timer(kHedgeDelay + kHedgeDelayPerByte * static_cast<int64_t>(location.range.size),
+                      scope_.guard([this, fetch] { start_next_read(fetch); }));
   }
+}
+
+void BlockFetcher::start_next_read(const std::shared_ptr<RunningFetch>& fetch) {
+  if (fetch->is_finished || fetch->started_read_count == (read_remote_range_ ? 2 : 1)) return;
+  const bool is_from_peer = fetch->is_peer_first == (++fetch->started_read_count == 1);
+  auto on_response = scope_.guard([this, fetch, is_from_peer](const StatusOr<std::string>& block) {
+    finish_read(fetch, is_from_peer, block);
+  });
+  if (is_from_peer) return read_remote_range_(fetch->location.range, std::move(on_response));
+  bucket_.read_range(fetch->location.range, std::move(on_response));
+}
+
+void BlockFetcher::finish_read(const std::shared_ptr<RunningFetch>& fetch, bool is_from_peer,
+                               const StatusOr<std::string>& block) {
+  if (fetch->is_finished) return;
+  const StatusOr<SharedBytes> payload = accept_block(fetch->location, block);
+  if (!payload.ok()) {
+    start_next_read(fetch);
+    if (++fetch->failed_read_count < fetch->started_read_count) return;
+  } else if (is_from_peer && !fetch->is_peer_first) {
+    peer_preference_end_time_ = loop_.get_time() + kPeerPreferenceDuration;
+  }
+  fetch->is_finished = true;
+  --running_count_;
+  running_bytes_ -= fetch->location.range.size;
+  finish_fetch(fetch->location, payload);
+  start_queued_fetches();
 }
 
 StatusOr<SharedBytes> BlockFetcher::accept_block(const BlockLocation& location,

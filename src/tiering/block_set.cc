@@ -1,5 +1,6 @@
 #include "tiering/block_set.h"
 
+#include "tiering/local_blocks.h"
 #include "tiering/object_names.h"
 #include "tiering/segment_catalog.h"
 
@@ -19,12 +20,14 @@ StatusOr<SharedBytes> BlockSet::find_block(const KeyValueReader& store, ShardId 
   SUBSPACE_ASSIGN_OR_RETURN(const ColdSegment segment,
                             SegmentCatalog(shard, store).read_segment(reference.segment_id));
   const size_t index = reference.block_index;
-  if (index >= segment.blocks.size() || segment.blocks[index].size == 0) {
-    return std::make_shared<const std::string>();
-  }
+  if (!segment.has_block(index)) return std::make_shared<const std::string>();
   ObjectRange range{make_segment_name(shard, segment), segment.get_block_offset(index),
                     segment.blocks[index].size};
   SharedBytes payload = cache_->find_block(range);
+  if (!payload && segment.kind == ColdKind::kKeyframes) {
+    SUBSPACE_ASSIGN_OR_RETURN(auto copy, LocalBlocks(shard, store).find_payload(reference));
+    if (copy) return std::make_shared<const std::string>(*std::move(copy));
+  }
   if (!payload && missing_blocks_.size() < kMaxMissingBlockCount) {
     missing_blocks_.insert({shard, reference, segment.kind, std::move(range)});
   }

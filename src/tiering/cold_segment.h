@@ -37,6 +37,7 @@ struct BlockEntry {
 struct ColdSegment {
   // `block_index` may be the number of blocks.
   uint64_t get_block_offset(size_t block_index) const;
+  bool has_block(size_t index) const { return index < blocks.size() && blocks[index].size != 0; }
   uint64_t get_size() const { return get_block_offset(blocks.size()); }
 
   // The catalog revisions that created the segment, and that last rewrote it.

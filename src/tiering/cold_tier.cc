@@ -8,9 +8,10 @@ ColdTier::ColdTier(EventLoop& loop, ColdTierDependencies dependencies,
       bucket_(loop, dependencies.object_store, dependencies.cluster_id),
       registry_(loop, bucket_, dependencies.local_node, std::move(dependencies.list_nodes),
                 std::move(dependencies.find_remote_object), options.upload_interval),
+      read_remote_range_(std::move(dependencies.read_remote_range)),
       cache_(std::make_shared<BlockCache>(options.cache_bytes)),
-      keyframe_fetcher_(loop, bucket_, *cache_),
-      bulk_fetcher_(loop, bucket_, *cache_),
+      keyframe_fetcher_(loop, bucket_, read_remote_range_, *cache_),
+      bulk_fetcher_(loop, bucket_, read_remote_range_, *cache_),
       scope_(loop) {}
 
 TieringStatistics ColdTier::get_statistics() const {

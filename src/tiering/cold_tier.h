@@ -71,6 +71,7 @@ class ColdTier {
   const TieringOptions options_;
   ClusterBucket bucket_;
   NodeRegistry registry_;
+  RemoteRangeReader read_remote_range_;
   // Shared with background work, which may outlive the tier.
   const std::shared_ptr<BlockCache> cache_;
   // Views wait for keyframes, which must not queue behind definitions or chat.

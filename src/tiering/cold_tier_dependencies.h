@@ -11,6 +11,7 @@
 namespace subspace {
 
 class ObjectStore;
+struct ObjectRange;
 
 struct DataNodeList {
   // The boot id of each member's linked process. Zero, which no process has, if its link is down.
@@ -21,6 +22,9 @@ struct DataNodeList {
 // Runs ClusterBucket::find_object() on another node. Fails if that node's link is or goes down.
 using RemoteObjectFinder = Callback<void(NodeId, const std::string& name, Callback<void(Status)>)>;
 
+// Runs ClusterBucket::read_range() on some other node.
+using RemoteRangeReader = Callback<void(const ObjectRange&, Callback<void(StatusOr<std::string>)>)>;
+
 struct ColdTierDependencies {
   // Null if the node has none. It outlives the tier.
   ObjectStore* object_store = nullptr;
@@ -28,6 +32,8 @@ struct ColdTierDependencies {
   NodeId local_node;
   Callback<DataNodeList()> list_nodes = [] { return DataNodeList(); };
   RemoteObjectFinder find_remote_object;
+  // May be null.
+  RemoteRangeReader read_remote_range;
 };
 
 }  // namespace subspace

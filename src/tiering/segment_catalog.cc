@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 
 #include "storage/key_prefix.h"
+#include "tiering/local_blocks.h"
 
 namespace subspace {
 namespace {
@@ -24,6 +25,11 @@ std::string encode_number_record(uint64_t number) {
   std::string value(1, kCatalogFormatVersion);
   append_varint(value, number);
   return value;
+}
+
+// In shard format 2, the record ends after the revision.
+std::string encode_revision_record(uint64_t revision) {
+  return encode_number_record(revision) + '\0';
 }
 
 std::string encode_segment_record(const ColdSegment& segment) {
@@ -62,6 +68,17 @@ StatusOr<uint64_t> SegmentCatalog::read_revision() const {
   return read_number(make_tiering_prefix(shard_, TieringRecordKind::kRevision));
 }
 
+StatusOr<bool> SegmentCatalog::upgrade_revision_record(WriteBatch& batch) const {
+  const std::string key = make_tiering_prefix(shard_, TieringRecordKind::kRevision);
+  SUBSPACE_ASSIGN_OR_RETURN(const auto value, store_.get(kTieringTable, key));
+  if (!value) return false;
+  SUBSPACE_ASSIGN_OR_RETURN(ByteReader reader, open_catalog_record(*value));
+  const uint64_t revision = reader.read_varint();
+  if (!reader.is_empty()) return false;
+  batch.put(kTieringTable, key, encode_revision_record(revision));
+  return true;
+}
+
 StatusOr<ColdSegment> SegmentCatalog::read_segment(uint64_t segment_id) const {
   SUBSPACE_ASSIGN_OR_RETURN(
       const auto value,
@@ -98,7 +115,8 @@ Status SegmentCatalog::write_changes(const TieringChanges& changes, WriteBatch& 
       put_segment(segment, batch);
     }
     batch.put(kTieringTable, make_tiering_prefix(shard_, TieringRecordKind::kRevision),
-              encode_number_record(segment.revision));
+              encode_revision_record(segment.revision));
+    SUBSPACE_RETURN_IF_ERROR(LocalBlocks(shard_, store_).erase_deleted_blocks(segment, batch));
 
     const std::string request_key = make_key(TieringRecordKind::kPurgeRequest, segment.id);
     SUBSPACE_ASSIGN_OR_RETURN(const uint64_t request_time, read_number(request_key));

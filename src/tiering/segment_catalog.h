@@ -13,11 +13,15 @@ namespace subspace {
 // Tiering's records share this table with history's indexes; see IndexKind.
 inline constexpr Table kTieringTable = Table::kTubes;
 enum class TieringRecordKind : char {
+  kMigration = 'g',
+  kLocalBlock = 'l',
   kBackupObject = 'o',  // only in backups
   kPurgeRequest = 'p',
   kRevision = 'r',
   kSegment = 's',
   kUploadQueue = 'u',  // in kQueues
+  // It sorts after kSegment, so a partly installed snapshot has the segment of each request.
+  kCopyRequest = 'w',
 };
 std::string make_tiering_prefix(ShardId shard, TieringRecordKind kind);
 
@@ -36,6 +40,8 @@ class SegmentCatalog {
 
   // The number of changes that have taken effect.
   StatusOr<uint64_t> read_revision() const;
+  // Returns true if the revision record is from shard format 2, and then rewrites it.
+  StatusOr<bool> upgrade_revision_record(WriteBatch& batch) const;
   // An unknown segment has no blocks.
   StatusOr<ColdSegment> read_segment(uint64_t segment_id) const;
   StatusOr<std::vector<ColdSegment>> list_segments(uint64_t first_id, size_t limit) const;

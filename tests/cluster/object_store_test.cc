@@ -5,6 +5,7 @@
 
 #include "harness/simulated_backup.h"
 #include "simulated_fixture.h"
+#include "tiering/segment_catalog.h"
 
 namespace subspace {
 namespace {
@@ -292,6 +293,67 @@ TEST_F(ObjectStoreTest, TextThatIsRedactedDuringAPurgeLeavesTheBucket) {
                 testing::AllOf(testing::HasSubstr(make_text(5)),
                                testing::Not(testing::HasSubstr(make_text(sequence)))));
   }
+}
+
+TEST_F(ObjectStoreTest, TextThatAnEarlierReleaseFailedToPurgeLeavesTheBucket) {
+  options_.settings.set_shard_count(1);
+  BlockingClient& player = create_player(1);
+  for (const char* text : {"redacted text", "retained text"}) {
+    EXPECT_GRANTED(player.send_chat(channel_, text));
+  }
+  run_for(10s);
+  const auto write_to_replicas = [&](const WriteBatch& batch) {
+    for (const NodeId node : get_cluster().list_nodes()) {
+      SUBSPACE_ASSERT_OK(get_cluster().get_machine(node).get_store().write(batch));
+    }
+  };
+  get_bucket().faults.failure_probability = 1;
+  EXPECT_GRANTED(call_operator("redact_chat <channel <name: 'all'> sequence: 1>"));
+  run_for(5s);
+  const std::string request_prefix =
+      make_tiering_prefix(ShardId(), TieringRecordKind::kPurgeRequest);
+  WriteBatch batch;
+  batch.erase_range(kTieringTable, request_prefix, request_prefix + "\xff");
+  write_to_replicas(batch);
+  get_bucket().faults.failure_probability = 0;
+  run_for(30s);
+  ASSERT_THAT(decompress_objects(get_bucket()), testing::HasSubstr("redacted text"));
+
+  const std::string key = make_tiering_prefix(ShardId(), TieringRecordKind::kRevision);
+  std::string old_record =
+      **get_cluster().get_machine(NodeId(1)).get_store().get(kTieringTable, key);
+  old_record.pop_back();
+  batch.put(kTieringTable, key, old_record);
+  write_to_replicas(batch);
+  run_for(30s);
+  EXPECT_THAT(decompress_objects(get_bucket()),
+              testing::AllOf(testing::HasSubstr("retained text"),
+                             testing::Not(testing::HasSubstr("redacted text"))));
+}
+
+TEST_F(ObjectStoreTest, NodeThatCannotReachTheStoreReadsThroughAPeer) {
+  options_.settings.set_shard_count(1);
+  BlockingClient& pilot = create_player(1, 1);
+  BlockingClient& guest = create_player(2);
+  const VesselId ship = record_burn(pilot);
+  EXPECT_GRANTED(pilot.send_chat(channel_, "text"));
+  run_for(10s);
+  const UniverseTime burn_time = pilot.get_time() - 30s;
+  SimulatedBucket unreachable_bucket;
+  for (const Duration latency : {Duration(1ms), Duration(20s)}) {
+    unreachable_bucket.faults = {.latency = {latency, latency}, .failure_probability = 1};
+    for (const NodeId node : get_cluster().list_nodes()) {
+      get_cluster().set_bucket(node, unreachable_bucket);
+      restart_nodes();
+      run_for(30s);
+      EXPECT_GRANTED(call_operator("get_vessel <vessel_id: {} time: {}>", ship, burn_time.value));
+      EXPECT_GRANTED(pilot.get_definition(ship));
+      EXPECT_GRANTED(guest.read_chat(channel_));
+      get_cluster().set_bucket(node, get_bucket());
+    }
+  }
+  restart_nodes();
+  run_for(1min);
 }
 
 TEST_F(ObjectStoreTest, SlowBackupKeepsWhatTheClusterDeletesMeanwhile) {

@@ -170,6 +170,9 @@ Status SimulatedCluster::open_node(Member& member) {
         &member.object_stores.emplace_back(simulation_, machine.get_loop(), bucket);
   }
   dependencies.get_pressure = [this] { return is_overloaded_ ? kOverloadPressure : 0; };
+  dependencies.get_finished_job_count = [&loop = machine.get_loop()](BackgroundQueue queue) {
+    return loop.get_finished_job_count(queue);
+  };
   // The wall clocks of any two nodes differ by hours.
   dependencies.get_real_time = [this, id = member.record.id()] {
     return std::chrono::floor<Milliseconds>(simulation_.get_time() + 20'000 * kDay + id * 2h);

@@ -113,6 +113,8 @@ void SimulatedEventLoop::schedule_first_job(JobQueue& queue) {
 }
 
 void SimulatedEventLoop::run_first_job(JobQueue& queue) {
+  if (queue.is_hung) return;
+  ++queue.finished_job_count;
   BackgroundJob& job = queue.jobs.front();
   job.work();
   // As with a real thread, the next job may run before this job's `on_done`.

@@ -70,6 +70,13 @@ class SimulatedEventLoop final : public EventLoop {
   void step_clock(Duration step);
 
   void set_disk_slow(bool is_slow) { is_disk_slow_ = is_slow; }
+  // No further job of `queue` runs.
+  void hang_queue(BackgroundQueue queue) {
+    job_queues_.at(static_cast<size_t>(queue)).is_hung = true;
+  }
+  uint64_t get_finished_job_count(BackgroundQueue queue) const {
+    return job_queues_.at(static_cast<size_t>(queue)).finished_job_count;
+  }
 
  private:
   struct BackgroundJob {
@@ -79,6 +86,8 @@ class SimulatedEventLoop final : public EventLoop {
   struct JobQueue {
     std::list<BackgroundJob> jobs;  // the first one is scheduled
     Duration last_completion_time{0};
+    uint64_t finished_job_count = 0;
+    bool is_hung = false;
   };
 
   // The clock of `classes_`, which neither drifts nor steps.

@@ -5,7 +5,10 @@
 #include <gtest/gtest.h>
 
 #include "common/slot.h"
+#include "history/chunk.h"
+#include "history/cold_run.h"
 #include "history/dictionary_training.h"
+#include "tiering/block_copier.h"
 #include "tiering/cold_tier.h"
 #include "tiering/object_names.h"
 #include "tiering/segment_planner.h"
@@ -253,6 +256,69 @@ TEST_P(ThinnedTieredHistoryTest, OnlyTimesInsideABurnNeedTheObjectStore) {
     EXPECT_EQ(read_state(30'000).value().versions.at(0)->stamp, UniverseTime(30'000));
     EXPECT_EQ(second.read_versions({.vessel = vessel, .events_only = true})->versions.size(), 1);
   }
+}
+
+TEST_P(ThinnedTieredHistoryTest, BurnsOfHostsThatAnEarlierReleaseMovedGetLocalCopies) {
+  // So many that the scan takes several checkpoints. Every second host's stub is in a closed chunk.
+  constexpr int kHostCount = 200;
+  ColdSegmentBuilder builder(ShardId(), {.id = 1, .revision = 1}, SIZE_MAX);
+  v1::VesselAttributes attributes;
+  attributes.add_occupied_ports();
+  for (int index = 0; index < kHostCount; ++index) {
+    const VesselId host = launch_vessel();
+    const auto append_event = [&] {
+      const Version& head = *vessels[host].back();
+      attributes.set_definition_hash(random.generate_bytes(200));
+      append_version(VersionGenerator::make_event(head, v1::WRITE_KIND_DOCK, head.stamp, log_time,
+                                                  attributes));
+    };
+    append_event();
+    for (const auto& [stamp, thrust] : {std::pair(10'000, 30.0), std::pair(12'000, 0.0)}) {
+      const Version& head = *vessels[host].back();
+      append_version(random.make_update(
+          head, random.continue_motion(head.motion, UniverseTime(stamp), {thrust, 0, 0})));
+    }
+    for (int count = 0; count < (index % 2 == 0 ? 60 : 1); ++count) append_event();
+    const Version& burn = *vessels[host][2];
+    ChunkEncoder encoder(first.system, ChunkEncoder::Lifetime::kPermanent);
+    encoder.append(burn);
+    const std::array runs = {ColdRun{{burn.stamp, burn.sequence}, burn.sequence + 1}};
+    builder.add_block(encoder.finish(), /*tag=*/12'000, encode_cold_runs(host, runs));
+  }
+  commit_upload(std::move(builder).finish());
+  first.checkpoint_all();
+  const auto count_unreadable_burns = [&] {
+    bucket.faults.failure_probability = 1;
+    const UniverseTime time(11'000);
+    const auto count = std::ranges::count_if(vessels, [&](const auto& entry) {
+      return !first.read_versions({entry.first, {time, time}}).ok();
+    });
+    bucket.faults.failure_probability = 0;
+    return count;
+  };
+  ASSERT_EQ(count_unreadable_burns(), kHostCount);
+
+  KeyValueStore& store = first.machine.get_store();
+  WriteBatch batch;
+  batch.put(kTieringTable, make_tiering_prefix(ShardId(), TieringRecordKind::kRevision), "\1\1");
+  ASSERT_EQ(store.write(batch), absl::OkStatus());
+  const auto has_record = [&](TieringRecordKind kind) {
+    return std::ranges::any_of(first.list_keys(kTieringTable), [&](const std::string& key) {
+      return key.starts_with(make_tiering_prefix(ShardId(), kind));
+    });
+  };
+  first.checkpoint_all();
+  ASSERT_TRUE(has_record(TieringRecordKind::kMigration));
+  for (int count = 0; count < 10; ++count) first.checkpoint_all();
+  EXPECT_FALSE(has_record(TieringRecordKind::kMigration));
+  BlockCopier copier(first.machine.get_loop(), store, first.history->get_cold_tier(), 1);
+  first.simulation.run_for(15min);
+  EXPECT_EQ(count_unreadable_burns(), 0);
+
+  apply_to_all([&](ShardHistory& shard) { shard.set_cleanup_floor(UniverseTime(20'000)); });
+  ASSERT_TRUE(commit_upload(build_rewrite(first, 0)));
+  first.checkpoint_all();
+  EXPECT_FALSE(has_record(TieringRecordKind::kLocalBlock));
 }
 
 TEST_P(ThinnedTieredHistoryTest, DefinitionStoredAgainOutlivesItsDeletedBlock) {

@@ -36,6 +36,26 @@ TEST_P(FailingDisk, HungNodeIsUnreadyAndNoSourceOfABackup) {
       download_backup(simulation_, *cluster_, start_backup(*cluster_).value()).status());
 }
 
+TEST_P(FailingDisk, NodeWhoseReadsHangLeadsNothing) {
+  start_cluster();
+  cluster_->get_machine(kHungNode).get_loop().hang_queue(BackgroundQueue::kRead);
+  simulation_.run_for(10s);
+  EXPECT_THAT(cluster_->find_node(kHungNode)->check_local_readiness(), FailsWith("a disk read"));
+  EXPECT_EQ(get_status().nodes(0).leader_count(), 0);
+  EXPECT_EQ(get_status().leaderless_group_count(), 0);
+}
+
+TEST_P(FailingDisk, BacklogOfReadsIsNoHang) {
+  start_cluster({.loop = {.slow_disk_latency = {50ms, 50ms}}});
+  SimulatedMachine& machine = cluster_->get_machine(NodeId(1));
+  machine.set_disk_slow(true);
+  for (int count = 0; count < 400; ++count) {
+    machine.get_loop().run_in_background(BackgroundQueue::kRead, [] {}, [] {});
+  }
+  simulation_.run_for(15s);
+  SUBSPACE_EXPECT_OK(cluster_->find_node(NodeId(1))->check_membership());
+}
+
 TEST_P(FailingDisk, HungNodeRejoinsOnceItsDiskResponds) {
   start_cluster_with_hung_disk(/*latency=*/10s);
   cluster_->get_machine(kHungNode).set_disk_slow(false);

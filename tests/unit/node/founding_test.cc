@@ -18,5 +18,18 @@ TEST(Founding, SurvivesAPowerLossOfAllNodesAsSoonAsTheyAreReady) {
   }
 }
 
+TEST(Founding, InterruptionIsReportedWithItsRemedy) {
+  set_log_level(LogLevel::kOff);
+  Simulation simulation;
+  SimulatedCluster cluster(simulation);
+  SUBSPACE_ASSERT_OK(cluster.find_node(NodeId(1))->initialize(cluster.make_topology().value()));
+  ASSERT_TRUE(simulation.run_until(
+      [&] { return cluster.find_node(NodeId(1))->find_topology() != nullptr; }));
+  for (const NodeId node : cluster.list_nodes()) cluster.cut_power(node);
+  for (const NodeId node : cluster.list_nodes()) SUBSPACE_ASSERT_OK(cluster.restart_node(node));
+  EXPECT_THAT(cluster.wait_until_ready(10s),
+              FailsWith("`cluster init` or a restore was interrupted"));
+}
+
 }  // namespace
 }  // namespace subspace
