@@ -13,7 +13,7 @@ queue applies the same rule. An entry of which nothing can move, as from an earl
 
 Continuing from the nearest local keyframe was rejected: it can be kilometres off.
 
-**What remains.** Keyframes that commit 303b1f4 has moved are not fetched back, so a detach inside them still needs the store.
+Keyframes that commit 303b1f4 has moved are [copied back](bug-earlier-release-left-data-in-store.md).
 
 **Cost.** The burns of hosts, and one keyframe per unfinished burn, take space on three replicas. Not measured.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The node stored no topology and applied no entry, but kept its links and reported its replicas as serving. Commands and backups therefore chose it.
 
-**Fix.** `DiskWatchdog` queues an empty job behind the node's writes every second. While one has waited for 5 s, the node closes its peer links and fails `/readyz`. It is
+**Fix.** `DiskWatchdog` queues an empty job behind the node's writes every second. While that queue has finished no job for 5 s, the node closes its peer links and fails `/readyz`. It is
 then a node that is cut off, which commands, views, rebuilds and `recover` already handle. It rejoins when the disk responds.
 
 **Tried in vain.** Publishing the topology before it is stored, and reporting the replicas as not serving. Each consumer then needed a rule of its own: the planner

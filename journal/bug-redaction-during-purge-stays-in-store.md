@@ -7,7 +7,7 @@
 **Cause.** If one checkpoint held both a redaction and the commit of that segment's previous purge, chat put a new purge request and history then
 erased the old one, under the same key.
 
-**Fix.** History is encoded first, as `SegmentCatalog` requires. Text that a release left behind goes with the next redaction or expiry in its segment.
+**Fix.** History is encoded first, as `SegmentCatalog` requires. Text that a release left behind is [purged after the upgrade](bug-earlier-release-left-data-in-store.md).
 
 **Cost.** None.
 

@@ -76,7 +76,6 @@ seeds, two reported the first, and one the second.
 
 ## Left open
 
-- If only one node cannot reach the store, gateways keep asking it, and do not try another replica.
 - A backup reads one object at a time per node, and is never incremental.
 - A sweep lists all of a shard's objects, at one request per thousand.
 - I did not measure what the moves cost in CPU at full size.
