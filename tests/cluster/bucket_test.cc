@@ -150,9 +150,13 @@ TEST_F(BucketTest, NothingCommitsAfterTheUrlOfARunningNodeLeadsToACopy) {
 
 TEST_F(BucketTest, NodeThatStopsWithAWrongKeyBlocksNoPurge) {
   BlockingClient& player = create_player(1);
-  for (int index = 0; index < 5; ++index) send_chat(player, "all");
-  run_for(10s);
   SimulatedBucket& bucket = get_cluster().get_bucket();
+  // The outage puts all messages into one segment.
+  bucket.faults.failure_probability = 1;
+  for (int index = 0; index < 5; ++index) send_chat(player, "all");
+  run_for(5s);
+  bucket.faults = {};
+  run_for(15s);
   ASSERT_EQ(count_objects(bucket, "/shard-"), 1);
   const std::string original_name = bucket.objects.rbegin()->first;
   copied_bucket.faults.failure_probability = 1;
