@@ -43,9 +43,11 @@ struct ViewContext {
   BarrierBatcher barriers;
   QualityController quality;
   WakeQueue wake_queue;
-  // Logins and large scenes queue apart, so that neither delays the landings of other players.
+  // Logins, syncs and large scenes queue apart, so that none delays the landings of other players.
   LandingQueue landings{loop, options.max_active_landing_count};
   LandingQueue login_landings{loop, options.max_active_landing_count};
+  LandingQueue sync_landings{loop, options.max_active_landing_count,
+                             LandingQueue::kSyncPermitTimeout};
   LandingQueue large_landings{loop, options.max_active_landing_count};
   // Notified when FeedSet::is_complete() changes.
   Signal completeness_signal;

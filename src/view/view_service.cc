@@ -116,7 +116,8 @@ ViewStatistics ViewService::get_statistics() const {
   ViewContext& context = components_->context;
   ViewStatistics statistics = context.statistics;
   statistics.degraded_viewer_count = context.quality.count_degraded_viewers();
-  for (const auto* queue : {&context.landings, &context.login_landings, &context.large_landings})
+  for (const auto* queue : {&context.landings, &context.login_landings, &context.sync_landings,
+                            &context.large_landings})
     statistics.queued_landing_count += queue->get_waiting_count();
   statistics.feed_count = context.feeds.get_feeds().size();
   statistics.opened_feed_count = context.feeds.get_opened_feed_count();

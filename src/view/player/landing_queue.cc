@@ -22,8 +22,11 @@ void LandingQueue::Permit::leave_queue() {
   queue_ = nullptr;
 }
 
-LandingQueue::LandingQueue(EventLoop& loop, size_t capacity)
-    : loop_(loop), capacity_(capacity), grant_timer_(loop, [this] { grant_permits(); }) {}
+LandingQueue::LandingQueue(EventLoop& loop, size_t capacity, Duration permit_timeout)
+    : loop_(loop),
+      capacity_(capacity),
+      permit_timeout_(permit_timeout),
+      grant_timer_(loop, [this] { grant_permits(); }) {}
 
 void LandingQueue::grant_permits() {
   const MonotonicTime now = loop_.get_time();
@@ -32,7 +35,7 @@ void LandingQueue::grant_permits() {
     Permit& permit = waiting_.front();
     waiting_.pop_front();
     granted_.push_back(permit);
-    permit.expiry_ = now + kPermitTimeout;
+    permit.expiry_ = now + permit_timeout_;
     permit.on_granted_();
   }
   if (waiting_.empty()) return;

@@ -12,6 +12,8 @@ class LandingQueue {
  public:
   // A landing that is stuck for this long continues, but no longer counts toward the capacity.
   static constexpr Duration kPermitTimeout = 1500ms;
+  // A backlog of syncs must wait here, and not in the data nodes' queues ahead of missing views.
+  static constexpr Duration kSyncPermitTimeout = 30s;
 
   // Waits in, or is granted by, one queue at a time.
   class Permit : public boost::intrusive::list_base_hook<> {
@@ -36,7 +38,7 @@ class LandingQueue {
     Task on_granted_;
   };
 
-  LandingQueue(EventLoop& loop, size_t capacity);
+  LandingQueue(EventLoop& loop, size_t capacity, Duration permit_timeout = kPermitTimeout);
 
   size_t get_waiting_count() const { return waiting_.size(); }
 
@@ -45,6 +47,7 @@ class LandingQueue {
 
   EventLoop& loop_;
   const size_t capacity_;
+  const Duration permit_timeout_;
   boost::intrusive::list<Permit> waiting_;
   // In the order of their expiry.
   boost::intrusive::list<Permit> granted_;

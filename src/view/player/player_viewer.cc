@@ -80,7 +80,7 @@ void PlayerViewer::prepare_landing(const Clock& clock, const v1::Focus& focus, T
     view->renew_barrier();
   } else {
     view->mark_for_sync();
-    view->begin_landing(context_.landings);
+    view->begin_landing(context_.sync_landings);
   }
   prepared_.reset(new PreparedLanding{clock, focus, std::move(view), std::move(on_assembled),
                                       TaskScope(context_.loop)});

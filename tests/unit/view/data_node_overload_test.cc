@@ -8,7 +8,20 @@
 namespace subspace {
 namespace {
 
-struct DataNodeOverloadTest : testing::Test, TestUniverse {};
+struct DataNodeOverloadTest : testing::Test, TestUniverse {
+  // Each goes to a time of its own, an hour after that of the previous one.
+  void start_syncs(int count) {
+    for (int index = 1; index <= count; ++index) {
+      players.emplace_back(*this, get_time(), v1::Focus())
+          .viewer->prepare_landing({get_log_time(), get_time() + index * 1h}, make_focus(station),
+                                   [this] { ++assembled_count; });
+    }
+  }
+
+  const VesselId station = launch_nearby({});
+  std::list<TestPlayer> players;
+  int assembled_count = 0;
+};
 
 TEST_F(DataNodeOverloadTest, LookUpsForWritesDoNotWaitForTheReadClass) {
   const VesselId vessel = launch_nearby({});
@@ -26,15 +39,8 @@ TEST_F(DataNodeOverloadTest, LookUpsForWritesDoNotWaitForTheReadClass) {
 
 TEST_F(DataNodeOverloadTest, LoginOvertakesABacklogOfSyncs) {
   constexpr int kSyncCount = 180;
-  const VesselId station = launch_nearby({});
   set_data_node_operation_cost(2ms);
-  std::list<TestPlayer> players;
-  int assembled_count = 0;
-  for (int index = 1; index <= kSyncCount; ++index) {
-    players.emplace_back(*this, get_time(), v1::Focus())
-        .viewer->prepare_landing({get_log_time(), get_time() + index * 1h}, make_focus(station),
-                                 [&] { ++assembled_count; });
-  }
+  start_syncs(kSyncCount);
   simulation.run_for(500ms);
   // It could share the scene of the last sync.
   TestPlayer player(*this, get_time() + kSyncCount * 1h, make_focus(station));
@@ -43,9 +49,17 @@ TEST_F(DataNodeOverloadTest, LoginOvertakesABacklogOfSyncs) {
   EXPECT_TRUE(simulation.run_until([&] { return assembled_count == kSyncCount; }, 30s));
 }
 
+TEST_F(DataNodeOverloadTest, BacklogOfSyncsWaitsAtTheGatewayWithoutScenes) {
+  constexpr int kSyncCount = 600;
+  delay_class(SchedulingClass::kLanding, 2s);
+  start_syncs(kSyncCount);
+  simulation.run_for(5s);
+  EXPECT_EQ(views->get_statistics().scene_count, ViewOptions().max_active_landing_count);
+  delay_class(SchedulingClass::kLanding, 0s);
+  EXPECT_TRUE(simulation.run_until([&] { return assembled_count == kSyncCount; }, 5s));
+}
+
 TEST_F(DataNodeOverloadTest, FeedsOfABusyGatewayReturnToARecoveredNodeWithinHalfAMinute) {
-  const VesselId station = launch_nearby({});
-  std::list<TestPlayer> players;
   for (int index = 0; index < 70; ++index)
     players.emplace_back(*this, get_time() + index * 1h, make_focus(station));
   simulation.run_for(3s);
