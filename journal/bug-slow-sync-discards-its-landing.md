@@ -15,8 +15,10 @@ reflects every write before the new request.
 
 **A mistake in the first fix.** The timeouts had also bounded the data nodes' queues. Without them 6,000 queries waited on one node, in
 order, and the renewals of other players' scenes behind them: the longest view gap rose from 31 to 60 s. The queries of syncs, whose players still have a
-view, now get one turn in four while others wait.
+view, now get one turn in four while others wait. That only moved the backlog to the confirmations, up to 1,900 per feed. So syncs also have their own queue
+at the gateway, whose permits last 30 s instead of 1.5.
 
-**Cost.** The scene of a sync that timed out stays open 10 s longer.
+**Cost.** The scene of a sync that timed out stays open 10 s longer. 192 syncs that are stuck hold up a gateway's other syncs for up to 30 s.
 
-**Tests.** `SlowLandingTest` and `DataNodeOverloadTest.LoginOvertakesABacklogOfSyncs`. [stalls.md](stalls.md) has the runs.
+**Tests.** `SlowLandingTest`, `DataNodeOverloadTest.LoginOvertakesABacklogOfSyncs` and `BacklogOfSyncsWaitsAtTheGatewayWithoutScenes`.
+[stalls.md](stalls.md) has the runs.
