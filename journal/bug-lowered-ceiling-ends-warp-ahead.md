@@ -11,3 +11,6 @@
 **Cost.** At most 64 entries of 24 bytes per ceiling.
 
 **Test.** `EventTest.SlightlyLoweredCeilingEndsOnlyAWarpThatHadReachedTheFormerOne`.
+
+**A regression**, found by an independent test of this fix: a later warp that began exactly at a former ceiling ended too. The warp must have started within
+or before the interval (`WarpFromAFormerCeilingContinues`).

@@ -6,10 +6,12 @@
 
 **Cause.** The carrier was read on its own shard, and the trade was stamped when that reading had returned. [An earlier fix](bug-trade-overtakes-carrier-update.md) wrongly dismissed this.
 
-**Fix.** Since rules version 3, such a trade is stamped with the actor's time at the read, as a detach is. If one of its vessels has a later write, the attempt is repeated.
-The carrier gets no version, so an update that arrives after the read does not undo the trade, whatever its stamp. An intent on the carrier was rejected:
-it would not prevent that either, and all visitors of a station would contend for it.
+**Fix.** Since rules version 3, such a trade is stamped with the actor's time at the read, as a detach is. If one of its vessels has a later write, the carriers are read again, and hold an intent
+until the decision. The trade never waits for one: if a carrier already has an intent and the host is written again, the attempt is repeated.
+The carrier gets no version, so an update that arrives after the read does not undo the trade, whatever its stamp.
 
-**Cost.** A trade from a third vessel's port needs more attempts at a busy host, and times out if the host is written during each read.
+The first fix only repeated the attempt. An independent test of it found that a trade then starved at a station with 100 to 200 trades a second, over links of 4 ms.
 
-**Test.** `ThirdVesselTest.TradePrecedesAnUpdateThatFollowsTheReadOfItsCarrier`, its version 2 twin, and `TradeReadsItsCarrierAgainAfterAWriteToItsHost`.
+**Cost.** At a busy host, such a trade takes one more round trip, during which its carrier's writes wait.
+
+**Test.** `ThirdVesselTest.TradePrecedesAnUpdateThatFollowsTheReadOfItsCarrier`, its version 2 twin, `TradeReadsItsCarrierAgainAfterAWriteToItsHost` and `TradeWithABusyHostHoldsBackItsCarrierInsteadOfStarving`.

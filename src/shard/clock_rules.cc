@@ -19,7 +19,8 @@ std::optional<SubspaceId> find_ceiling(const EventsByName& events, SubspaceId su
 // Whether the warp's granted part reaches a ceiling that was ahead of it when both existed.
 bool reaches_ceiling(const EventsByName& events, const Clock& warp, SubspaceId final_subspace) {
   const auto was_passed = [&](const FormerCeiling& ceiling) {
-    return warp.get_subspace(ceiling.set_time) <= ceiling.subspace &&
+    return warp.start_cluster_time < ceiling.end_time &&
+           warp.get_subspace(ceiling.set_time) <= ceiling.subspace &&
            ceiling.subspace <= warp.get_subspace(ceiling.end_time);
   };
   return std::ranges::any_of(events, [&](const auto& entry) {

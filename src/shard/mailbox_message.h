@@ -42,6 +42,10 @@ struct DecisionRequest {
   FieldsSince<3> since_version_3;
   // The log time of the read of the first carrier.
   std::optional<ClusterTime> carrier_read_time;
+  // Set for the second read, after a write to the host has followed the first.
+  bool locks_carriers = false;
+  // Each holds an intent until it gets a Decision.
+  std::vector<VesselId> locked_carriers;
 };
 
 // From the host's shard to a carrier's, which adds the carrier to `request` and sends that back.
@@ -50,7 +54,7 @@ struct CarrierQuery {
   DecisionRequest request;
 };
 
-// From the host's shard to that of a visitor that holds an intent.
+// From the host's shard to that of a visitor or carrier that holds an intent.
 struct Decision {
   VesselId visitor;
   // Null unless the write took effect.

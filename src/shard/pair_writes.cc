@@ -16,6 +16,28 @@ namespace {
 // retried.
 constexpr size_t kMaxCarrierCount = 2;
 
+// A carrier without an intent may have moved since its read, so the trade takes effect then.
+std::optional<UniverseTime> find_carrier_read_stamp(const ShardContext& context,
+                                                    const DecisionRequest& message) {
+  if (context.rules_version < 3 || !message.carrier_read_time ||
+      message.locked_carriers.size() == message.carriers.size()) {
+    return std::nullopt;
+  }
+  return message.write.actor.clock.get_time(std::min(*message.carrier_read_time, context.now));
+}
+
+// A write in the actor's future does not count, because it makes the trade a PARADOX.
+bool has_write_after_carrier_read(const ShardContext& context, const DecisionRequest& message,
+                                  const VesselSnapshot& host) {
+  const std::optional<UniverseTime> stamp = find_carrier_read_stamp(context, message);
+  const auto is_written_since = [&](const VesselSnapshot& vessel) {
+    return stamp && vessel.head != nullptr && vessel.head->stamp > *stamp &&
+           vessel.head->stamp <= message.write.actor.clock.get_time(context.now);
+  };
+  return is_written_since(host) || is_written_since(message.visitor) ||
+         std::ranges::any_of(message.carriers, is_written_since);
+}
+
 }  // namespace
 
 PairWrites::PairWrites(const ShardContext& context, RecordSet& records, VesselTable& vessels,
@@ -60,8 +82,17 @@ void PairWrites::decide_write(const DecisionRequest& message) {
     mailboxes_.send(context_.get_shard(get_slot(*carrier)), CarrierQuery{*carrier, message});
     return;
   }
-  Decision decision = make_decision(message, host, carrier.has_value());
+  const bool is_read_outdated = has_write_after_carrier_read(context_, message, host);
+  if (is_read_outdated && !message.locks_carriers) {
+    DecisionRequest repeated = message;
+    repeated.carriers.clear();
+    repeated.locks_carriers = true;
+    return decide_write(repeated);
+  }
+  Decision decision = make_decision(message, host, carrier.has_value() || is_read_outdated);
   if (query_owner_clock(message, host, decision)) return;
+  for (const VesselId locked : message.locked_carriers)
+    mailboxes_.send(context_.get_shard(get_slot(locked)), Decision{locked});
   if (message.visitor_refusal) {
     mailboxes_.send_answer(message.write.get_reply_address(), std::move(decision.reply));
   } else {
@@ -89,6 +120,10 @@ void PairWrites::read_carrier(CarrierQuery query) {
   if (context_.rules_version >= 3 && query.request.carriers.empty())
     query.request.carrier_read_time = context_.now;
   query.request.carriers.push_back(vessels_.read_vessel(query.carrier, write.actor.player));
+  if (query.request.locks_carriers && !has_intent(query.carrier)) {
+    add_intent(query.carrier, {});
+    query.request.locked_carriers.push_back(query.carrier);
+  }
   mailboxes_.send(host_shard, std::move(query.request));
 }
 
@@ -111,20 +146,7 @@ Decision PairWrites::make_decision(const DecisionRequest& message, const VesselS
   if (write.actor.is_operator() && message.visitor.head != nullptr && host.head != nullptr) {
     write.stamp = std::max(message.visitor.head->stamp, host.head->stamp);
   }
-  // A carrier holds no intent, so it may have moved since its read. The trade takes effect then.
-  if (message.carrier_read_time && context_.rules_version >= 3) {
-    const UniverseTime read_time =
-        write.actor.clock.get_time(std::min(*message.carrier_read_time, context_.now));
-    const auto is_written_since = [&](const VesselSnapshot& vessel) {
-      return vessel.head != nullptr && vessel.head->stamp > read_time &&
-             vessel.head->stamp <= write.stamp;
-    };
-    if (is_written_since(host) || is_written_since(message.visitor) ||
-        std::ranges::any_of(message.carriers, is_written_since)) {
-      return {message.visitor.id};
-    }
-    write.stamp = read_time;
-  }
+  write.stamp = find_carrier_read_stamp(context_, message).value_or(write.stamp);
   PairDecision decision;
   if (Refusal refusal = decide_pair_write(write, message, host, decision)) {
     return {message.visitor.id, nullptr, make_error_reply(*std::move(refusal))};
@@ -138,7 +160,8 @@ std::vector<VesselRequest> PairWrites::resolve_write(Decision decision) {
   if (!has_intent(decision.visitor)) return {};
   Intent intent = take_intent(decision.visitor);
   if (decision.visitor_version != nullptr) vessels_.append_version(decision.visitor_version);
-  mailboxes_.send_answer(intent.address, std::move(decision.reply));
+  // A carrier's intent has no address.
+  if (intent.address.ticket != 0) mailboxes_.send_answer(intent.address, std::move(decision.reply));
   return std::move(intent.held_requests);
 }
 

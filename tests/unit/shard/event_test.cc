@@ -111,6 +111,16 @@ TEST_F(EventTest, SlightlyLoweredCeilingEndsOnlyAWarpThatHadReachedTheFormerOne)
   EXPECT_FALSE(get_account(fast).clock.is_warping(now_));
 }
 
+TEST_F(EventTest, WarpFromAFormerCeilingContinues) {
+  TestPlayer player = add_player(0, get_day(2));
+  apply(player.shard, make_ceiling_command(1, 2));
+  advance_time(1s);
+  apply(player.shard, make_ceiling_command(2, 1));
+  ASSERT_EQ(run_text(player, "warp < rate: 100 >"), kAccepted);
+  keep_warping(player, 20);
+  EXPECT_TRUE(get_account(player).clock.is_warping(now_));
+}
+
 TEST_F(EventTest, CeilingBehindAWarpingPlayerDoesNotEndTheWarp) {
   TestPlayer player = add_player(0);
   ASSERT_EQ(run_text(player, "warp < rate: 100000 >"), kAccepted);

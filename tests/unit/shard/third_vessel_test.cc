@@ -107,6 +107,26 @@ TEST_F(ThirdVesselTest, TradeReadsItsCarrierAgainAfterAWriteToItsHost) {
   EXPECT_EQ(reply.error().code(), v1::OUT_OF_RANGE);
 }
 
+TEST_F(ThirdVesselTest, TradeWithABusyHostHoldsBackItsCarrierInsteadOfStarving) {
+  const v1::Reply reply = trade_with_delay([&](TestPlayer& seller, VesselId shop) {
+    const auto write_and_decide = [&] {
+      advance_time(10ms);
+      submit(seller, parse_text("rename < vessel_id: {} name: 'Shop' >", shop));
+      deliver(host_owner_.shard, seller.shard);
+    };
+    write_and_decide();
+    deliver(seller.shard, host_owner_.shard);
+    submit(host_owner_, make_update(host_, get_time(host_owner_), 1));
+    write_and_decide();
+    EXPECT_EQ(find_head(shop)->write_kind, v1::WRITE_KIND_TRADE);
+    EXPECT_EQ(find_head(host_)->write_kind, v1::WRITE_KIND_DOCK);
+    reload_all();
+  });
+  EXPECT_FALSE(reply.has_error());
+  EXPECT_EQ(find_head(host_)->write_kind, v1::WRITE_KIND_UPDATE);
+  EXPECT_EQ(get_shard(host_owner_.shard).get_pair_writes().get_intent_count(), 0U);
+}
+
 TEST_F(ThirdVesselTest, DetachIsStampedAtItsReadingOrRefused) {
   const UniverseTime dock_stamp = get_time(player_);
   EXPECT_EQ(detach_with_reading(dock_stamp - 1ms).error().code(), v1::UNAVAILABLE);
