@@ -48,7 +48,6 @@ std::vector<NodeId> ClusterSelector::list_witnesses(const internal::Topology& to
   std::vector<NodeId> nodes = list_holders(placement);
   std::erase_if(nodes, [&](NodeId node) {
     return node == local_node_ || is_fenced(topology, node.value) ||
-           has_announced(node, /*cluster_id=*/0) ||
            std::ranges::count(placement.arriving_nodes(), node.value) != 0;
   });
   return nodes;

@@ -11,7 +11,7 @@ namespace subspace {
 // Decides which cluster a node without a topology joins. A leftover node of an earlier cluster has
 // valid certificates and dials the same addresses, so one peer's offer is not enough. A topology is
 // confirmed once most other replicas of one of its groups have announced its cluster_id. Fenced
-// nodes, arriving replicas and nodes that have no topology either do not count.
+// nodes and arriving replicas do not count.
 class ClusterSelector {
  public:
   ClusterSelector(NodeId local_node, uint64_t boot_id)

@@ -140,9 +140,16 @@ Status TopologyStore::check_no_candidate() const {
   if (newest_.version() != 0) return absl::OkStatus();
   const std::set<NodeId> nodes = selector_.list_awaited_nodes();
   if (nodes.empty()) return absl::OkStatus();
+  const bool are_all_empty = std::ranges::all_of(nodes, [this](NodeId node) {
+    const auto entry = peer_versions_.find(node);
+    return entry != peer_versions_.end() && entry->second == 0U;
+  });
   return absl::UnavailableError(fmt::format(
-      "node {} has no topology, and awaits node {} to confirm the cluster that a peer offers",
-      peers_.get_local_node(), fmt::join(nodes, " or ")));
+      "node {} has no topology, and awaits node {} to confirm the cluster that a peer offers{}",
+      peers_.get_local_node(), fmt::join(nodes, " or "),
+      are_all_empty
+          ? ". Those have none either; see \"Empty data directories\" in docs/operations.md"
+          : ""));
 }
 
 bool TopologyStore::has_newest_topology() const {

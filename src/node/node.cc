@@ -11,6 +11,14 @@ namespace {
 // A starting node has heard from every shard that has a leader within this time.
 constexpr Duration kShardLossTimeout = 3s;
 
+// A moving group depends on the data of all its other replicas.
+bool is_arriving_or_demoted(NodeId node, const internal::Placement& placement,
+                            const GroupStatus& status) {
+  if (std::ranges::count(placement.arriving_nodes(), node.value) != 0) return true;
+  return std::ranges::count(placement.departing_nodes(), node.value) != 0 &&
+         !status.voters.empty() && std::ranges::count(status.voters, node) == 0;
+}
+
 }  // namespace
 
 StatusOr<std::unique_ptr<Node>> Node::open(NodeDependencies dependencies, NodeOptions options) {
@@ -126,8 +134,7 @@ Status Node::check_groups_were_founded() const {
       continue;
     return absl::UnavailableError(
         fmt::format("no replica of group {} has a log. If `cluster init` or a restore was "
-                    "interrupted, move all "
-                    "data directories aside and repeat it",
+                    "interrupted, move all data directories aside and repeat it",
                     group));
   }
   return absl::OkStatus();
@@ -139,9 +146,7 @@ Status Node::check_replicas(Callback<bool(const GroupStatus&)> is_excused) const
   for (int index = 0; index < find_topology()->placements_size(); ++index) {
     const std::optional<GroupStatus> status = replicas.get_group_status(ShardId(index));
     if (!status || status->is_serving || is_excused(*status)) continue;
-    // Only a replica that a move is adding holds no data that the group depends on.
-    const NodeIdList& arriving_nodes = find_topology()->placements(index).arriving_nodes();
-    if (std::ranges::count(arriving_nodes, context_.id.value) != 0) continue;
+    if (is_arriving_or_demoted(context_.id, find_topology()->placements(index), *status)) continue;
     return absl::UnavailableError(fmt::format("the replica of group {} has not caught up", index));
   }
   return absl::OkStatus();

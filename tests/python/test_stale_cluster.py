@@ -55,3 +55,22 @@ def test_recover_ends_the_wait_of_an_empty_node_for_a_lost_one(tmp_path):
         assert "awaits node 2 " in hosts.run_command("cluster", "status")
         hosts.run_command("cluster", "recover", 2, "--accept-data-loss")
         wait_until(lambda: hosts.read_readiness(nodes[0]) == "ready")
+
+
+def test_two_empty_nodes_join_the_third_only_with_a_copy_of_its_topology(tmp_path):
+    with deploy_hosts(tmp_path) as hosts:
+        nodes = hosts.manifest["nodes"]
+        hosts.found_cluster()
+        hosts.kill_nodes(nodes)
+        for node in nodes[:2]:
+            shutil.rmtree(node["data_directory"])
+        hosts.start_nodes(nodes)
+        for _ in range(2):
+            wait_until(lambda: "have none either" in hosts.read_readiness(nodes[0]))
+            hosts.kill_nodes(nodes[2:])
+            hosts.start_nodes(nodes[2:])
+
+        hosts.kill_nodes(nodes[:1])
+        shutil.copy(nodes[2]["data_directory"] + "/topology", nodes[0]["data_directory"])
+        hosts.start_nodes(nodes[:1])
+        wait_until(hosts.is_healthy)

@@ -95,6 +95,21 @@ TEST_P(FailingDisk, EmptiedVoterOfAMovingGroupIsUnreadyUntilItHasCaughtUp) {
   EXPECT_TRUE(node.find_data_services()->replicas->get_group_status(ShardId(0))->is_serving);
 }
 
+TEST_P(FailingDisk, HealthyNodesStayReadyWhileTheirReplicasDepart) {
+  start_cluster();
+  simulation_.run_for(5s);
+  const std::vector<NodeId> nodes = cluster_->list_nodes();
+  SUBSPACE_ASSERT_OK(cluster_->add_nodes(
+      {cluster_->create_node(), cluster_->create_node(), cluster_->create_node()}));
+  for (int count = 0; count < 1500; ++count) {
+    simulation_.run_for(20ms);
+    for (const NodeId node : nodes) {
+      SUBSPACE_ASSERT_OK(cluster_->find_node(node)->check_local_readiness());
+    }
+  }
+  EXPECT_GT(get_status().nodes(3).replica_count(), 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, FailingDisk, testing::Values(1, 2));
 
 }  // namespace
