@@ -9,13 +9,15 @@
 **Fix.** A node adopts no time from a peer of a cluster that is not its own, so one without a topology carries none.
 
 It adopts a peer's topology only once more than half of the other replicas of one of its groups have announced that cluster (`ClusterSelector`). Replicas of a group are
-on different machines, so one leftover machine never suffices. Meanwhile it dials the offered nodes, and answers `status` and `recover`. Fenced nodes, arriving replicas and
-other empty nodes do not count, or `recover`, growth and two lost disks would wait for ever. A process that `init` named joins at once.
+on different machines, so one leftover machine never suffices. Meanwhile it dials the offered nodes, and answers `status` and `recover`. Fenced nodes and arriving replicas
+do not count, or `recover` and growth would wait for ever. A process that `init` named joins at once.
+
+At first other empty nodes did not count either. An independent test of the fix showed that one leftover node then captured two that awaited a restore.
 
 **Not chosen.** A cluster id in the configuration: `init` and `restore` cannot rewrite it. The higher epoch: the leftover node may dial first, and two `init`s have the same.
 
-**Limits.** An earlier cluster that still has two running machines, or whose other members are all empty, is a cluster that has lost disks, and gets its members back.
+**Limits.** An earlier cluster that still has two running machines is a cluster that has lost one disk, and gets its member back.
 
-**Cost.** In a cluster of three data nodes, an empty one joins only while both others are up, which its restart rule needs anyway. A node's first topology resets its links.
+**Cost.** In a cluster of three data nodes, an empty one joins only while both others are up, which its restart rule needs anyway. After two lost disks, the operator copies the topology file. A node's first topology resets its links.
 
 **Tests.** `StaleProcessTest.NodeWithoutATopology*` and `test_stale_cluster.py`.
