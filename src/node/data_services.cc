@@ -71,6 +71,7 @@ ColdTierDependencies make_cold_tier_dependencies(NodeContext& node, ControlChann
         nodes.boot_ids[id] = 0;
       }
     }
+    if (!mesh.check_accepts_links().ok()) nodes.boot_ids[mesh.get_local_node()] = 0;
     for (const uint32_t id : topology.removed_node_ids()) nodes.removed_nodes.emplace_back(id);
     return nodes;
   };

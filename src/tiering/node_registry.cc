@@ -114,6 +114,8 @@ void NodeRegistry::check_registrations(const StatusOr<std::set<std::string>>& na
   const auto ignore_status = [](const Status& /*status*/) {};
   auto [boot_ids, removed_nodes] = list_nodes_();
   const auto local_boot = boot_ids.find(local_node_);
+  // Another process may have taken the node id, and its registration must stay.
+  if (local_boot != boot_ids.end() && local_boot->second == 0) return;
   const std::string local_name =
       local_boot == boot_ids.end() ? "" : make_registration_name(local_node_, local_boot->second);
   for (const std::string& name : *names) {

@@ -1,0 +1,13 @@
+# A replaced process stopped uploads
+
+**Found by** an independent test of the [fix for replaced processes](bug-replaced-process-still-votes.md).
+
+**Symptom.** While the earlier process of a node still ran, nothing moved to the object store.
+
+**Cause.** Peers refused it, but it still used the bucket, where each process deletes the other registrations of its node id.
+
+**Fix.** A process that accepts no peer links neither deletes nor writes registrations.
+
+**Cost.** None. An earlier process that reaches the bucket but no peer does not learn that it was replaced, and still delays uploads until it does or is stopped.
+
+**Test.** `ReplacedNode.KeepsTheRegistrationOfItsSuccessor`.
