@@ -322,8 +322,12 @@ Seeds 760,001 to 770,000 ran at d8770d3, after the simulator had gained clusters
 heard another's stop over a temporary link never learned of its return.
 **Fix.** Between two such nodes, the stop ends with the link. Both seeds pass; there is no unit test.
 
-### Open: a landing behind a half-open connection
+### A landing behind a half-open connection
 
 `set_focus` took 923 ms, against the limit of 900 (767802). The client's connection had been silent for 3.3 s when it sent the
-request. It gave the connection up 789 ms later, after 4,050 ms of silence, and the new login and landing took 135 ms. We presume that a
-recent late frame had lengthened its silence timeout, which is meant to keep overload from causing reconnections. Not fixed.
+request. It gave the connection up 789 ms later, after 4,050 ms of silence, and the new login and landing took 135 ms. That is exactly the keepalive interval, the
+fourfold silence timeout that follows a late frame, and the grace period.
+
+**Verdict: it breaks no promise.** docs/protocol.md states that timeout, and the request succeeded. A client cannot tell a half-open connection from a slow node, and
+the shorter timeout caused [reconnection storms](admission-control.md#amplifiers). If a connection dies within 5 s of a late frame, a write thus waits about 3.1 s, which misses the 2 s target
+(`ClientConnectionTest.HalfOpenConnectionIsLeftAfterTheWidenedTimeout`). The simulator's limit is unchanged.

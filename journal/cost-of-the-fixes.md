@@ -15,3 +15,4 @@ Neither had a violation. Each bug's own file names the costs that this workload 
 
 Whether the fixes lengthen the stalls of a full-size `combined` is not known. At dd5611b its gaps after the kill were 9.8 s and 26.8 s. A run of 303b1f4 with the same seed met a slower
 host, saturated at a third of the updates, and was cut off before its report.
+The causes of those stalls were [traced later](stalls.md).
