@@ -462,3 +462,16 @@ A listing omitted an object whose name equals the prefix, unlike S3. It now incl
 | New: `NearUpdatesAndEventsMissNoOutputWhileTheOverloadLasts` | The original 200 ms at steps 1 and 2 during the overload, and at step 3 any output that omits an older write. **Step 3 still has 1 s, not 200 ms,** for the reason under "Views under overload". | |
 
 Two tests followed fixes: `ReleasedLoginEndsAfterTimeoutDespiteLeaderChange` now sends `previous_login_id`, with the same assertions, and nested JSON arrays expect status 400 instead of 413.
+
+## Second readings
+
+Each was read by somebody who did not write the change.
+
+| change | verdict |
+|---|---|
+| `Cli.RecoverNeedsConfirmation` no longer expects the advice to recover. | As strict. It also forbids advice that loses data. |
+| The dashboard's test expects a refusal before the cleanup floor. | As strict. |
+| The two tests under "Joining a cluster" | As strict. |
+| The write gap, the landing at a warp's end, and the restore check | Stricter. A write gap can now include up to 1 s of a bot's own pause after `STALE`. |
+
+The planted bug `list_visitor_under_every_body` moved with the listing's filter, and has the same effect.
