@@ -331,3 +331,9 @@ fourfold silence timeout that follows a late frame, and the grace period.
 **Verdict: it breaks no promise.** docs/protocol.md states that timeout, and the request succeeded. A client cannot tell a half-open connection from a slow node, and
 the shorter timeout caused [reconnection storms](admission-control.md#amplifiers). If a connection dies within 5 s of a late frame, a write thus waits about 3.1 s, which misses the 2 s target
 (`ClientConnectionTest.HalfOpenConnectionIsLeftAfterTheWidenedTimeout`). The simulator's limit is unchanged.
+
+## A landing that chased a teleporting focus
+
+Seed 335 at commit bd61659 failed its liveness check: after healing, a `SetFocus` took 1,036 ms, against 900 ms. The trace shows that the player was replaying
+updates that moved the focus by 100 km or more about every 60 ms, for the whole wait. Other landings of that run took 55 to 110 ms, so each new scene was probably out of date
+before it had loaded. The view was marked incomplete, and landed in the first longer pause between two jumps. Neither the system nor the check was changed.
