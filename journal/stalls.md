@@ -46,7 +46,8 @@ The replacement served its six replicas after about 22 s, against 17 s before sn
 | second | 14.3 | 17.7, 109 | 9.8% | 105,000 | 1,006 | 13 |
 | final | 10.5 | 0.8, 4.7 | 0.2% | 0 | 725 | 15 |
 
-The final build met the fastest host, and did not run on a slow one. The benchmark's write gap includes the time that a bot holds a write back for its own sync:
+The final build met the fastest host. A checked run of 09b8af5, with admission control and a mean steal of about 3, took 11.1 cores before the storm. It had no violation, **gaps of 12.3 and 32.0 s**,
+2.9% of incomplete view time, 12,723 `UNAVAILABLE`, and 857 subspaces at the end. Its read-back of definitions took about 5 minutes. The benchmark's write gap includes the time that a bot holds a write back for its own sync:
 in the fourth run, two gateways that we read answered commands in 26 to 118 ms on average.
 
 **The same on 12 CPUs**, seed 1, where each data node shares its CPU with a gateway. That overload never ends: the gaps were 37.5 and 231 s before, and 35.1 and 221 s with the final build.

@@ -50,6 +50,8 @@ struct GatewayOptions {
   size_t input_budget_bytes = size_t{48} << 20;
   // For replies that are being read, and output that clients have not taken.
   size_t output_budget_bytes = size_t{48} << 20;
+  // The sum of the largest possible replies to stalled reads, which may all arrive at once.
+  size_t max_stalled_read_bytes = size_t{192} << 20;
   size_t definition_cache_bytes = size_t{32} << 20;
 };
 
@@ -79,7 +81,7 @@ struct GatewayContext : GatewayDependencies {
   ByteBudget input_budget{loop, options.input_budget_bytes,
                           [this] { return shards.count_unanswered_bytes(); }};
   ByteBudget output_budget{loop, options.output_budget_bytes};
-  StalledReadMonitor stalled_reads{loop, output_budget};
+  StalledReadMonitor stalled_reads{loop, output_budget, options.max_stalled_read_bytes};
   DefinitionCache definitions{loop, views, settings.shard_count(), options.definition_cache_bytes};
   // The client addresses of the cluster's nodes.
   std::vector<std::string> addresses;

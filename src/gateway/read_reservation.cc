@@ -13,8 +13,12 @@ constexpr Duration kMinStalledReadAge = 50ms;
 
 }  // namespace
 
-StalledReadMonitor::StalledReadMonitor(EventLoop& loop, ByteBudget& budget)
-    : loop_(loop), budget_(budget), timer_(loop, [this] { release_stalled_reads(); }) {}
+StalledReadMonitor::StalledReadMonitor(EventLoop& loop, ByteBudget& budget,
+                                       size_t max_released_bytes)
+    : loop_(loop),
+      budget_(budget),
+      max_released_bytes_(max_released_bytes),
+      timer_(loop, [this] { release_stalled_reads(); }) {}
 
 void StalledReadMonitor::schedule_check() {
   if (timer_.is_running() || reads_by_sequence_.empty()) return;
@@ -23,12 +27,15 @@ void StalledReadMonitor::schedule_check() {
 }
 
 void StalledReadMonitor::release_stalled_reads() {
-  while (budget_.is_contended() && !reads_by_sequence_.empty()) {
+  while (budget_.is_contended() && !reads_by_sequence_.empty() &&
+         released_bytes_ < max_released_bytes_) {
     const auto [sequence, read] = *reads_by_sequence_.begin();
     if (sequence > min_succeeded_sequence_ ||
         loop_.get_time() < read->start_time_ + kMinStalledReadAge)
       break;
     reads_by_sequence_.erase(sequence);
+    read->released_bytes_ = read->reservation_.get_bytes();
+    released_bytes_ += read->released_bytes_;
     read->reservation_.set_bytes(0);
   }
   schedule_check();
@@ -49,6 +56,7 @@ void ReadReservation::run_when_granted(size_t max_reply_bytes, std::function<voi
 
 bool ReadReservation::accept_reply(const v1::Reply& reply) {
   monitor_.reads_by_sequence_.erase(sequence_);
+  monitor_.released_bytes_ -= std::exchange(released_bytes_, 0);
   if (reply.has_error()) return true;
   monitor_.min_succeeded_sequence_ = std::min(monitor_.min_succeeded_sequence_, sequence_);
   if (reservation_.get_bytes() == max_reply_bytes_) return true;
@@ -63,6 +71,7 @@ bool ReadReservation::accept_reply(const v1::Reply& reply) {
 
 void ReadReservation::set_bytes(size_t byte_count) {
   monitor_.reads_by_sequence_.erase(std::exchange(sequence_, 0));
+  monitor_.released_bytes_ -= std::exchange(released_bytes_, 0);
   reservation_.set_bytes(byte_count);
 }
 

@@ -18,7 +18,7 @@ class ReadReservation;
 // while reads that started before it succeed, so the budget still bounds the reads of an overload.
 class StalledReadMonitor {
  public:
-  StalledReadMonitor(EventLoop& loop, ByteBudget& budget);
+  StalledReadMonitor(EventLoop& loop, ByteBudget& budget, size_t max_released_bytes);
 
  private:
   friend class ReadReservation;
@@ -28,11 +28,14 @@ class StalledReadMonitor {
 
   EventLoop& loop_;
   ByteBudget& budget_;
+  const size_t max_released_bytes_;
   // Sequences are in the order of the reads' starts.
   std::map<uint64_t, ReadReservation*> reads_by_sequence_;
   uint64_t last_sequence_ = 0;
   // Since the timer was started.
   uint64_t min_succeeded_sequence_ = 0;
+  // Of the reads that still run without their reservations.
+  size_t released_bytes_ = 0;
   Timer timer_;
 };
 
@@ -59,6 +62,7 @@ class ReadReservation {
   ByteBudget::Reservation reservation_;
   std::function<void()> read_;
   size_t max_reply_bytes_ = 0;
+  size_t released_bytes_ = 0;
   uint64_t sequence_ = 0;
   MonotonicTime start_time_;
 };

@@ -144,7 +144,7 @@ void read_buffer_memory(TomlReader& table, NodeOptions& options) {
   for (size_t* share :
        {&options.replication.log_memory_bytes, &options.shard_server.max_proposal_queue_bytes,
         &options.gateway.input_budget_bytes, &options.gateway.output_budget_bytes,
-        &options.gateway.definition_cache_bytes}) {
+        &options.gateway.max_stalled_read_bytes, &options.gateway.definition_cache_bytes}) {
     *share = *share * total_mib / kDefaultMib;
   }
 }

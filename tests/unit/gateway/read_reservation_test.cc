@@ -26,7 +26,7 @@ class ReadReservationTest : public testing::Test {
   Simulation simulation_;
   SimulatedMachine machine_{simulation_, "gateway"};
   ByteBudget budget_{machine_.get_loop(), 1200};
-  StalledReadMonitor monitor_{machine_.get_loop(), budget_};
+  StalledReadMonitor monitor_{machine_.get_loop(), budget_, /*max_released_bytes=*/4800};
   std::deque<ReadReservation> reservations_;
   std::vector<size_t> started_;
   v1::Reply reply_;
@@ -40,6 +40,15 @@ TEST_F(ReadReservationTest, QueuedReadsKeepTheirReservations) {
     EXPECT_TRUE(reservations_[index].accept_reply(reply_));
     reservations_[index].set_bytes(0);
   }
+}
+
+TEST_F(ReadReservationTest, StalledReadsKeepTheirReservationsBeyondMaxReleasedBytes) {
+  start_reads(30);
+  simulation_.run_for(5s);
+  EXPECT_EQ(started_.size(), 2 + 12);
+  reservations_[0].set_bytes(0);
+  simulation_.run_for(5s);
+  EXPECT_EQ(started_.size(), 2 + 12 + 1);
 }
 
 TEST_F(ReadReservationTest, LateReplyNeverOverdrawsTheBudget) {
