@@ -10,4 +10,4 @@
 
 **Cost.** Beyond about 100 stalled pages on one node, other reads wait behind them again. That is **still open**; pacing the replies on the data nodes has not been tried.
 
-**Test.** `ReadReservationTest.StalledReadsKeepTheirReservationsBeyondMaxReleasedBytes`.
+**Test.** `ReadReservationTest.StalledReadsKeepTheirReservationsBeyondMaxReleasedBytes`. `test_stalled_reads.py` shows what is open.

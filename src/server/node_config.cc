@@ -140,7 +140,7 @@ void read_buffer_memory(TomlReader& table, NodeOptions& options) {
   constexpr size_t kDefaultMib = 384;
   size_t total_mib = kDefaultMib;
   table.read_integer("buffer_memory_mib", total_mib, 128, 1 << 20);
-  // The defaults of these add up to kDefaultMib.
+  // The defaults of these, max_stalled_read_bytes aside, add up to kDefaultMib.
   for (size_t* share :
        {&options.replication.log_memory_bytes, &options.shard_server.max_proposal_queue_bytes,
         &options.gateway.input_budget_bytes, &options.gateway.output_budget_bytes,
