@@ -23,14 +23,17 @@ LeaderBalancer::LeaderBalancer(EventLoop& loop, const internal::Topology& topolo
       replicas_(replicas),
       options_(options),
       pacing_start_time_(loop.get_time() + (is_founder ? kFoundingPeriod : 0s)),
+      interim_balancer_(topology, router, replicas),
       timer_(loop, [this] {
-        sample_candidates();
+        const std::set<ShardId> returning_groups = sample_candidates();
+        interim_balancer_.transfer_leadership(returning_groups, loop_.get_time());
         transfer_leadership();
       }) {
   timer_.start_periodic(kSampleInterval);
 }
 
-void LeaderBalancer::sample_candidates() {
+std::set<ShardId> LeaderBalancer::sample_candidates() {
+  std::set<ShardId> returning_groups;
   std::map<ShardId, Candidate> candidates;
   for (int index = 0; index < topology_.placements_size(); ++index) {
     const ShardId shard(index);
@@ -52,8 +55,10 @@ void LeaderBalancer::sample_candidates() {
                              follower->match_index >= previous->second.commit_index;
     const MonotonicTime start_time = has_kept_up ? previous->second.start_time : loop_.get_time();
     candidates[shard] = {preferred, start_time, group->commit_index};
+    if (has_kept_up) returning_groups.insert(shard);
   }
   candidates_ = std::move(candidates);
+  return returning_groups;
 }
 
 void LeaderBalancer::transfer_leadership() {

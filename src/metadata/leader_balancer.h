@@ -6,6 +6,7 @@
 #include "cluster/router.h"
 #include "common/timer.h"
 #include "metadata/control_options.h"
+#include "metadata/interim_leader_balancer.h"
 #include "replication/replica_host.h"
 #include "subspace/internal/topology.pb.h"
 
@@ -28,7 +29,8 @@ class LeaderBalancer {
     LogIndex commit_index;
   };
 
-  void sample_candidates();
+  // Returns the groups whose preferred leader has kept up since the previous sample.
+  std::set<ShardId> sample_candidates();
   void transfer_leadership();
 
   EventLoop& loop_;
@@ -41,6 +43,7 @@ class LeaderBalancer {
   const MonotonicTime pacing_start_time_;
   std::set<ShardId> once_balanced_groups_;
   MonotonicTime next_transfer_time_;
+  InterimLeaderBalancer interim_balancer_;
   Timer timer_;
 };
 

@@ -1,6 +1,7 @@
 #include "node/graceful_shutdown.h"
 
 #include <algorithm>
+#include <map>
 #include <span>
 #include <utility>
 
@@ -70,12 +71,15 @@ void GracefulShutdown::enter_phase(Phase phase, Duration timeout) {
 // A repeated call picks the same successor unless it lags, and so continues the same transfer.
 bool GracefulShutdown::transfer_leaderships() {
   bool is_transferring = false;
+  std::map<std::vector<NodeId>, size_t> group_counts;
   for (const ShardId shard : replicas_->list_groups()) {
-    if (replicas_->get_group_status(shard)->role != ReplicaRole::kLeader) continue;
+    const GroupStatus group = *replicas_->get_group_status(shard);
+    const size_t rotation = group_counts[group.voters]++;
+    if (group.role != ReplicaRole::kLeader) continue;
     const std::vector<NodeId> successors = list_successors(shard);
     is_transferring |= !successors.empty();
     for (size_t index = 0; index < successors.size(); ++index) {
-      const NodeId successor = successors[(shard.value + index) % successors.size()];
+      const NodeId successor = successors[(rotation + index) % successors.size()];
       if (replicas_->transfer_leadership(shard, successor).ok()) break;
     }
   }

@@ -55,8 +55,9 @@ class Raft {
   void step(RaftMessage message, ClusterTime now);
   // All writes up to `write_id` are durable.
   void on_persisted(uint64_t write_id);
-  // If `peer` is the leader, campaigns within a few ticks and lets others do so.
-  void on_link_down(NodeId peer);
+  // If `peer` is the leader, campaigns within a few ticks and lets others do so. `rotation` shifts
+  // the order in which the voters campaign, and should be the same on all of them.
+  void on_link_down(NodeId peer, size_t rotation = 0);
   // Another process may have voted as `node`. While is_recovering(), this discards the answer of
   // `node` to the restart rule, or all answers if it is the local node.
   void on_process_replaced(NodeId node);

@@ -40,7 +40,7 @@ void Raft::reset_election_timer() {
   election_timeout_ticks_ = options_.election_ticks + random_() % options_.election_ticks;
 }
 
-void Raft::on_link_down(NodeId peer) {
+void Raft::on_link_down(NodeId peer, size_t rotation) {
   if (leader_ || peer != leader_node_) return;
   become_follower(term_);
   // All followers notice at the same moment. Each waits for a different number of ticks, which
@@ -49,7 +49,7 @@ void Raft::on_link_down(NodeId peer) {
   std::erase(voters, peer);
   const auto local_voter = std::ranges::find(voters, local_node_);
   if (local_voter == voters.end()) return;
-  const uint64_t rank = (local_voter - voters.begin() + term_.value) % voters.size();
+  const uint64_t rank = (local_voter - voters.begin() + term_.value + rotation) % voters.size();
   election_timeout_ticks_ = 1 + 2 * rank;
 }
 

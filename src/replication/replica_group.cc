@@ -114,8 +114,6 @@ bool ReplicaGroup::can_append_entries(std::span<const RaftEntry> entries) {
   return false;
 }
 
-void ReplicaGroup::on_link_down(NodeId peer) { raft_.on_link_down(peer); }
-
 void ReplicaGroup::propose_entry() {
   if (!driver_ || !driver_->can_propose_entry()) return;
   driver_->propose_entry();

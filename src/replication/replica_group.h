@@ -26,7 +26,7 @@ class ReplicaGroup {
 
   void on_tick();
   void on_message(RaftMessage message);
-  void on_link_down(NodeId peer);
+  void on_link_down(NodeId peer, size_t rotation) { raft_.on_link_down(peer, rotation); }
   void on_process_replaced(NodeId node) { raft_.on_process_replaced(node); }
   // Makes an entry of the pending commands, if one is due, and executes the output.
   void propose_entry();

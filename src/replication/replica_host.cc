@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <map>
 
 #include <boost/container/flat_map.hpp>
 #include <boost/container/flat_set.hpp>
@@ -303,7 +304,11 @@ class MultiRaftHost final : public ReplicaHost, ReplicaHostContext, PeerHandler 
   }
 
   void on_link_down(NodeId peer) override {
-    for (const auto& [shard, group] : groups_) group->on_link_down(peer);
+    // Groups with the same voters alternate in who campaigns first, or one node would win them all.
+    std::map<std::vector<NodeId>, size_t> group_counts;
+    for (const auto& [shard, group] : groups_) {
+      group->on_link_down(peer, group_counts[group->get_status().voters]++);
+    }
     snapshot_sender_.on_link_down(peer);
     snapshot_receiver_.on_link_down(peer);
   }

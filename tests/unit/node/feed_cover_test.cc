@@ -10,12 +10,13 @@ namespace {
 
 constexpr uint16_t kShardCount = 96;
 
-// Reports every replica of a new cluster of `node_count` machines as serving.
+// Reports every replica of a new cluster of `node_count` machines as serving. Their ids are
+// `id_stride` apart.
 class PlacementRouter final : public Router {
  public:
-  explicit PlacementRouter(uint32_t node_count) {
+  explicit PlacementRouter(uint32_t node_count, uint32_t id_stride = 1) {
     internal::Topology topology;
-    for (uint32_t id = 1; id <= node_count; ++id) {
+    for (uint32_t id = 1; id <= node_count * id_stride; id += id_stride) {
       internal::NodeRecord& record = *topology.add_nodes();
       record.set_id(id);
       record.set_machine(std::to_string(id));
@@ -84,6 +85,33 @@ TEST(FeedCoverTest, FeedsOfAFailedNodeSpreadOverItsCell) {
     }
     ASSERT_GE(new_feed_counts.size(), 2);
     for (const auto& [node, count] : new_feed_counts) EXPECT_LE(count, 4) << "node " << failed_id;
+  }
+}
+
+// The default layout, with the data nodes first in the cluster or first on each machine.
+TEST(FeedCoverTest, NoSurvivorGetsMostFeedsOfThePool) {
+  for (const uint32_t data_node_count : {3, 4}) {
+    for (const uint32_t id_stride : {1, 4}) {
+      const PlacementRouter router(data_node_count, id_stride);
+      std::map<NodeId, int> lost_counts;
+      std::map<std::pair<NodeId, NodeId>, int> moved_counts;
+      for (uint32_t id = 1; id <= 4 * data_node_count; ++id) {
+        if ((id - 1) % id_stride == 0 && id <= data_node_count * id_stride) continue;
+        for (const PlannedFeed& lost : plan_gateway_feeds(router, id)) {
+          ++lost_counts[lost.node];
+          PlacementRouter survivors(data_node_count, id_stride);
+          survivors.remove_node(lost.node);
+          const FeedPreferences preferences{NodeId(id), id, std::vector<NodeId>(kShardCount)};
+          for (const PlannedFeed& feed : plan_feeds(survivors, lost.shards, preferences))
+            ++moved_counts[{lost.node, feed.node}];
+        }
+      }
+      for (const auto& [nodes, count] : moved_counts) {
+        EXPECT_LE(count, (lost_counts[nodes.first] + 1) / 2)
+            << "from node " << nodes.first.value << " to " << nodes.second.value << " of "
+            << data_node_count << ", id_stride " << id_stride;
+      }
+    }
   }
 }
 
