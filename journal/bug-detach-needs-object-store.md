@@ -19,4 +19,5 @@ Keyframes that commit 303b1f4 has moved are [copied back](bug-earlier-release-le
 
 **Tests.** `StoreOutageTest`.
 
-The script that first showed it now stops in its set-up: it waits for the host's burn to move to the store, which no longer happens.
+The script that first showed it now stops in its set-up: it waits for the host's burn to move to the store, which no longer happens while a visitor is docked.
+A copy whose host has a definition, so that a segment exists, passes.

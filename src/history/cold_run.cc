@@ -24,9 +24,9 @@ VersionPtr make_stub(const Version& predecessor, const ColdRun& run) {
 
 }  // namespace
 
-bool is_burn_keyframe(const Version& version) {
+bool is_burn_keyframe(const Version& version, const FormerVisitors& former_visitors) {
   return !version.is_event() && version.motion.thrust_um_s2 != std::array<int32_t, 3>{} &&
-         !version.attributes->has_visitors();
+         !has_docked_visitor(version, former_visitors);
 }
 
 bool is_superseded_under_thrust(const Motion& motion, UniverseTime successor_stamp) {

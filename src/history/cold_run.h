@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "history/former_visitors.h"
 #include "history/keys.h"
 #include "model/version.h"
 #include "tiering/cold_segment.h"
@@ -24,7 +25,7 @@ struct ColdRun {
 
 // Such a keyframe can move once it has a successor, if is_superseded_under_thrust(). Those of a
 // host stay, because a Detach reads them and no write may need the object store.
-bool is_burn_keyframe(const Version& version);
+bool is_burn_keyframe(const Version& version, const FormerVisitors& former_visitors);
 // Otherwise the keyframe also describes the coast that follows its thrust.
 bool is_superseded_under_thrust(const Motion& motion, UniverseTime successor_stamp);
 // Nothing unless `version` is a stub.

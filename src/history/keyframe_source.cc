@@ -14,6 +14,20 @@ namespace {
 // takes only consecutive chunks of a vessel, and at most this many.
 constexpr size_t kMaxChunksPerVessel = 16;
 
+// `versions` are those of `chunk`. The successor of the last one is not known.
+void queue_chunk_with_burn(ArchiveContext& context, const KeyframeChunk& chunk,
+                           std::span<const VersionPtr> versions,
+                           const FormerVisitors& former_visitors) {
+  for (size_t index = 0; index < versions.size(); ++index) {
+    if (is_burn_keyframe(*versions[index], former_visitors) &&
+        (index + 1 == versions.size() ||
+         is_superseded_under_thrust(versions[index]->motion, versions[index + 1]->stamp))) {
+      return UploadQueue(context.shard, ColdKind::kKeyframes)
+          .add_entry(context.batch, make_queued_chunk_name(chunk.vessel, chunk.position));
+    }
+  }
+}
+
 }  // namespace
 
 std::string make_queued_chunk_name(VesselId vessel, VersionPosition position) {
@@ -22,13 +36,18 @@ std::string make_queued_chunk_name(VesselId vessel, VersionPosition position) {
 
 Status backfill_keyframe_queue(ArchiveContext& context) {
   const UploadQueue queue(context.shard, ColdKind::kKeyframes);
+  const auto lists_visitor = [](const auto& version) {
+    return version->attributes->has_visitors();
+  };
   const auto scan_chunk = [&](Cursor& cursor) -> StatusOr<size_t> {
     const KeyframeChunk chunk = read_stored_chunk(cursor);
     SUBSPACE_ASSIGN_OR_RETURN(const std::vector<VersionPtr> versions, chunk.decode_versions());
-    if (std::ranges::any_of(versions,
-                            [](const auto& version) { return is_burn_keyframe(*version); })) {
-      queue.add_entry(context.batch, make_queued_chunk_name(chunk.vessel, chunk.position));
+    VesselRecord record;
+    if (std::ranges::any_of(versions, lists_visitor)) {
+      SUBSPACE_ASSIGN_OR_RETURN(record,
+                                read_vessel_record(context.store, context.shard, chunk.vessel));
     }
+    queue_chunk_with_burn(context, chunk, versions, record.former_visitors);
     size_t byte_count = 0;
     for (const std::string& segment : chunk.segments) byte_count += segment.size();
     return byte_count;
@@ -36,6 +55,19 @@ Status backfill_keyframe_queue(ArchiveContext& context) {
   return queue.continue_backfill({context.tiering.has_object_store, Table::kKeyframes,
                                   make_shard_prefix(context.shard), scan_chunk},
                                  context.store, context.batch);
+}
+
+Status queue_stored_burns(ArchiveContext& context, VesselId vessel, const VesselRecord& record,
+                          UniverseTime start_time) {
+  if (!context.tiering.has_object_store) return absl::OkStatus();
+  ChunkScanner chunks(context.store, context.shard, vessel, record.open_chunk,
+                      VersionPosition{start_time, 0});
+  while (chunks.find_next_position()) {
+    SUBSPACE_ASSIGN_OR_RETURN(const KeyframeChunk chunk, chunks.read_next_chunk());
+    SUBSPACE_ASSIGN_OR_RETURN(const std::vector<VersionPtr> versions, chunk.decode_versions());
+    queue_chunk_with_burn(context, chunk, versions, record.former_visitors);
+  }
+  return chunks.get_status();
 }
 
 Status KeyframeSource::collect_blocks(const KeyValueReader& store,
@@ -84,7 +116,7 @@ StatusOr<std::optional<uint64_t>> KeyframeSource::add_chunk(const KeyValueReader
   std::vector<ColdRun> runs;
   UniverseTime end_stamp;
   for (size_t index = 0; index + 1 < positions.size(); ++index) {
-    if (!is_burn_keyframe(*versions[index]) ||
+    if (!is_burn_keyframe(*versions[index], record.former_visitors) ||
         !is_superseded_under_thrust(versions[index]->motion, positions[index + 1].stamp)) {
       continue;
     }

@@ -5,6 +5,7 @@
 
 #include "history/archive_context.h"
 #include "history/keys.h"
+#include "history/vessel_record.h"
 #include "tiering/cold_source.h"
 
 namespace subspace {
@@ -12,6 +13,9 @@ namespace subspace {
 // The upload queue names each chunk in which a burn keyframe can move.
 std::string make_queued_chunk_name(VesselId vessel, VersionPosition position);
 Status backfill_keyframe_queue(ArchiveContext& context);
+// The same for the chunks of `vessel` from `start_time` on. Call it before changing any of them.
+Status queue_stored_burns(ArchiveContext& context, VesselId vessel, const VesselRecord& record,
+                          UniverseTime start_time);
 
 // A block is a chunk of the burn keyframes of one stored chunk. Its tag is the stamp at which the
 // last of them is superseded.

@@ -32,7 +32,7 @@ StatusOr<std::optional<KeyframeWriter::CleanupResult>> KeyframeWriter::erase_sup
     const UniverseTime end = next ? next->stamp : head_stamp;
     if (end >= context_.cleanup_floor) {
       if (chunk.is_open) return rewrite_chunk(chunk, end);
-      KeyframeWriter writer(context_, vessel_);
+      KeyframeWriter writer(context_, vessel_, former_visitors_);
       const StatusOr<CleanupResult> result = writer.rewrite_chunk(chunk, end);
       writer.close_chunk(end);
       return result;
@@ -59,7 +59,7 @@ Status KeyframeWriter::drop_cold_runs(std::span<const ColdRun> runs) {
   }
   SUBSPACE_RETURN_IF_ERROR(chunks.get_status());
 
-  KeyframeWriter closed_writer(context_, vessel_);
+  KeyframeWriter closed_writer(context_, vessel_, former_visitors_);
   KeyframeWriter& writer = next ? closed_writer : *this;
   writer.reopened_keyframes_ = std::move(keyframes);
   writer.cold_runs_ = runs;
@@ -146,7 +146,7 @@ void KeyframeWriter::encode_keyframe(const Version& version) {
 void KeyframeWriter::extend_chunk(const Version& version) {
   queue_chunk_if_movable(version.stamp);
   encoder_.append(version);
-  ends_with_burn_ = is_burn_keyframe(version);
+  ends_with_burn_ = is_burn_keyframe(version, former_visitors_);
 }
 
 void KeyframeWriter::queue_chunk_if_movable(UniverseTime successor_stamp) {

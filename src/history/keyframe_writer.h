@@ -25,8 +25,12 @@ class KeyframeWriter {
     UniverseTime next_time;
   };
 
-  KeyframeWriter(ArchiveContext& context, VesselId vessel)
-      : context_(context), vessel_(vessel), encoder_(make_encoder()) {}
+  // `former_visitors` outlives the writer.
+  KeyframeWriter(ArchiveContext& context, VesselId vessel, const FormerVisitors& former_visitors)
+      : context_(context),
+        vessel_(vessel),
+        former_visitors_(former_visitors),
+        encoder_(make_encoder()) {}
 
   // `chunk` is the result of suspend_chunk(head).
   Status resume_chunk(const OpenChunk& chunk, const Version& head);
@@ -67,6 +71,7 @@ class KeyframeWriter {
 
   ArchiveContext& context_;
   VesselId vessel_;
+  const FormerVisitors& former_visitors_;
   ChunkEncoder encoder_;
   // These describe the open chunk, unless encoder_ is empty.
   VersionPosition position_;

@@ -95,6 +95,7 @@ StatusOr<std::set<VesselId>> run_cleanup_queue(ArchiveContext& context) {
 struct VesselRewrite {
   bool is_cleanup_due = false;
   std::vector<ColdRun> cold_runs;
+  FormerVisitors former_visitors;
 };
 
 StatusOr<std::map<VesselId, VesselRewrite>> plan_rewrites(ArchiveContext& context,
@@ -122,6 +123,7 @@ Status archive_vessel(ArchiveContext& context, VesselId vessel, const VesselRewr
   std::span<const Version> versions;
   if (changes) versions = changes->versions.unpack_versions(context.version_buffer);
   if (!is_new) SUBSPACE_RETURN_IF_ERROR(archiver.read_record(versions.data()));
+  SUBSPACE_RETURN_IF_ERROR(archiver.add_former_visitors(rewrite.former_visitors));
   if (rewrite.is_cleanup_due) SUBSPACE_RETURN_IF_ERROR(archiver.erase_superseded());
   if (!rewrite.cold_runs.empty()) {
     SUBSPACE_RETURN_IF_ERROR(archiver.drop_cold_runs(rewrite.cold_runs));
@@ -156,6 +158,8 @@ StatusOr<ArchiveResult> archive_changes(const SolarSystem& system, const History
   SUBSPACE_RETURN_IF_ERROR(backfill_keyframe_queue(context));
   SUBSPACE_RETURN_IF_ERROR(backfill_definition_queue(context));
   SUBSPACE_ASSIGN_OR_RETURN(auto rewrites, plan_rewrites(context, changes.runs_cleanup));
+  for (const auto& [host, visitors] : changes.former_visitors_by_host)
+    rewrites[host].former_visitors = visitors;
   if (changes.runs_cleanup) SUBSPACE_RETURN_IF_ERROR(erase_closed_tubes(context));
   for (const VesselChanges& vessel_changes : *changes.vessels) {
     const VesselId vessel = vessel_changes.vessel;

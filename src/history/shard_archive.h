@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -34,6 +35,7 @@ struct ShardChanges {
   // As in ArchiveContext.
   bool requires_detail = false;
   CapturedVessels vessels;
+  std::map<VesselId, FormerVisitors> former_visitors_by_host;
   std::vector<IndexEntry> closed_tubes;
   TubeJournalChange tube_journal;
   DefinitionMap definitions;

@@ -116,6 +116,10 @@ const std::string* ShardHistory::find_recent_definition(std::string_view hash) c
   return nullptr;
 }
 
+void ShardHistory::record_detach(VesselId host, VesselId visitor, UniverseTime stamp) {
+  add_former_visitor(former_visitors_by_host_[host], {visitor, stamp});
+}
+
 void ShardHistory::set_cleanup_floor(UniverseTime floor) {
   if (floor <= cleanup_floor_) return;
   cleanup_floor_ = floor;
@@ -173,6 +177,7 @@ Checkpoint ShardHistory::begin_checkpoint() {
       .runs_cleanup = needs_cleanup_ && segment_changes_.empty(),
       .requires_detail = requires_detail,
       .vessels = heads_.begin_checkpoint(),
+      .former_visitors_by_host = std::exchange(former_visitors_by_host_, {}),
       .closed_tubes = std::exchange(closed_tubes_, {}),
       .tube_journal = history_->tube_index_->get_closed_tubes().begin_checkpoint(shard_),
       .definitions = captured_definitions_,

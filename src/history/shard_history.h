@@ -52,6 +52,8 @@ class ShardHistory {
   // Call it in the same entry as each append() that gives a vessel a new definition_hash, and only
   // then. Equal definitions are stored once per shard.
   void store_definition(std::string hash, std::string content);
+  // `host` is live, and its head still lists `visitor`. A repeated call has no effect.
+  void record_detach(VesselId host, VesselId visitor, UniverseTime stamp);
   // No account of any shard is or will be earlier than `floor`. A lower value is ignored.
   void set_cleanup_floor(UniverseTime floor);
 
@@ -106,6 +108,7 @@ class ShardHistory {
 
   // Since the last begin_checkpoint().
   std::vector<IndexEntry> closed_tubes_;
+  std::map<VesselId, FormerVisitors> former_visitors_by_host_;
   DefinitionMap new_definitions_;
   std::string offered_dictionary_;
   // The kinds of exact retention that the log has had.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "history/keyframe_selection.h"
+#include "history/keyframe_source.h"
 #include "history/memberships.h"
 #include "history/record_format.h"
 
@@ -30,6 +31,16 @@ Status VesselArchiver::read_record(const Version* stored_head) {
     head_ = decoded_head_.get();
   }
   return record_.open_chunk ? keyframes_.resume_chunk(*record_.open_chunk, *head_) : Status();
+}
+
+Status VesselArchiver::add_former_visitors(const FormerVisitors& visitors) {
+  UniverseTime start_time = kEndOfTime;
+  for (const FormerVisitor& visitor : visitors) {
+    if (add_former_visitor(record_.former_visitors, visitor))
+      start_time = std::min(start_time, visitor.detach_stamp);
+  }
+  if (start_time == kEndOfTime) return absl::OkStatus();
+  return queue_stored_burns(context_, vessel_, record_, start_time);
 }
 
 Status VesselArchiver::erase_superseded() {
@@ -64,6 +75,7 @@ Status VesselArchiver::append_versions(std::span<const Version> versions, const 
   context_.counters.version_count += versions.size() - (head_ ? 1 : 0);
   if (versions.size() > 1 && !record_.is_in_cleanup_queue) queue_cleanup(versions[1].stamp);
 
+  set_dock_stamps(record_.former_visitors, versions);
   const bool are_all_keyframes = append_keyframes(versions) + 1 == versions.size();
   if (const Version& last = versions.back(); last.is_removal()) {
     keyframes_.append_keyframe(last);

@@ -13,10 +13,12 @@ namespace subspace {
 class VesselArchiver {
  public:
   VesselArchiver(ArchiveContext& context, VesselId vessel)
-      : context_(context), vessel_(vessel), keyframes_(context, vessel) {}
+      : context_(context), vessel_(vessel), keyframes_(context, vessel, record_.former_visitors) {}
 
   // `stored_head` saves decoding it. It is null, or outlives the archiver.
   Status read_record(const Version* stored_head);
+  // Also queues the stored burns that only `visitors` have kept on the replicas.
+  Status add_former_visitors(const FormerVisitors& visitors);
   // Runs the vessel's cleanup task, and queues the next one.
   Status erase_superseded();
   // Not together with erase_superseded().

@@ -11,6 +11,26 @@ constexpr uint8_t kWasThrusting = 2;
 constexpr uint8_t kIsInCleanupQueue = 4;
 constexpr uint8_t kEndsWithBurn = 8;
 constexpr uint8_t kHasErasedDetail = 16;
+constexpr uint8_t kHasFormerVisitors = 32;
+
+void append_former_visitors(std::string& bytes, const FormerVisitors& visitors) {
+  append_varint(bytes, visitors.size());
+  for (const FormerVisitor& visitor : visitors) {
+    append_big_endian(bytes, visitor.id.value);
+    append_signed_varint(bytes, visitor.detach_stamp.value);
+    append_signed_varint(bytes, visitor.dock_stamp.value);
+  }
+}
+
+FormerVisitors read_former_visitors(ByteReader& reader) {
+  FormerVisitors visitors;
+  for (uint64_t count = reader.read_varint(); count > 0 && !reader.has_failed(); --count) {
+    visitors.push_back({VesselId(reader.read_big_endian<uint64_t>()),
+                        UniverseTime(reader.read_signed_varint()),
+                        UniverseTime(reader.read_signed_varint())});
+  }
+  return visitors;
+}
 
 }  // namespace
 
@@ -49,6 +69,7 @@ std::string encode_vessel_record(const VesselRecord& record) {
   append_varint(
       bytes, (has_erased_detail ? kHasErasedDetail : 0) | (record.open_chunk ? kHasOpenChunk : 0) |
                  (record.open_chunk && record.open_chunk->ends_with_burn ? kEndsWithBurn : 0) |
+                 (record.former_visitors.empty() ? 0 : kHasFormerVisitors) |
                  (record.was_thrusting ? kWasThrusting : 0) |
                  (record.is_in_cleanup_queue ? kIsInCleanupQueue : 0));
   if (const std::optional<OpenChunk>& chunk = record.open_chunk) {
@@ -58,6 +79,7 @@ std::string encode_vessel_record(const VesselRecord& record) {
     append_length_prefixed(bytes, chunk->segment);
   }
   if (has_erased_detail) append_varint(bytes, record.last_erased_sequence);
+  if (!record.former_visitors.empty()) append_former_visitors(bytes, record.former_visitors);
   DetailChunkEntry previous;
   for (const DetailChunkEntry& entry : record.detail_chunks) {
     append_position(bytes, entry.first, previous.first);
@@ -81,6 +103,7 @@ StatusOr<VesselRecord> decode_vessel_record(std::string_view bytes, VesselId ves
                          std::string(reader.read_length_prefixed()), (flags & kEndsWithBurn) != 0};
   }
   if ((flags & kHasErasedDetail) != 0) record.last_erased_sequence = reader.read_varint();
+  if ((flags & kHasFormerVisitors) != 0) record.former_visitors = read_former_visitors(reader);
   constexpr size_t kMinEntryBytes = 3;
   record.detail_chunks.reserve(reader.get_remainder().size() / kMinEntryBytes);
   for (DetailChunkEntry entry; !reader.is_empty();) {

@@ -5,6 +5,7 @@
 #include <string_view>
 #include <vector>
 
+#include "history/former_visitors.h"
 #include "history/history_options.h"
 #include "history/keys.h"
 #include "history/tube_fitting.h"
@@ -62,6 +63,7 @@ struct VesselRecord {
   // first chunk and is in none is a keyframe, stored under an unlimited retention.
   // Listing them lets readers use point lookups, which Bloom filters direct to a single file.
   std::vector<DetailChunkEntry> detail_chunks;
+  FormerVisitors former_visitors;
 };
 
 std::string encode_vessel_record(const VesselRecord& record);

@@ -121,8 +121,9 @@ void VesselTable::record_missing_ownership_stamp(const Version* head, PlayerId a
 
 void VesselTable::record_detached_visitor(VesselId host, const DetachedVisitor& visitor) {
   const VersionPtr head = history_.find_head(host);
-  if (head != nullptr && lists_visitor(*head, visitor.id))
-    detached_visitors_.get_mutable(host).push_back(visitor);
+  if (head == nullptr || !lists_visitor(*head, visitor.id)) return;
+  detached_visitors_.get_mutable(host).push_back(visitor);
+  history_.record_detach(host, visitor.id, visitor.stamp);
 }
 
 // The stamp does not tell: an event that was decided on another shard may precede the notice.
@@ -171,6 +172,9 @@ void VesselTable::append_update(const WriteContext& write, const VesselSnapshot&
     owner_subspaces_.get_mutable(vessel.id) = subspace;
   }
   record_missing_ownership_stamp(vessel.head.get(), write.actor.player);
+  // The history of an earlier release has not recorded them.
+  for (const DetachedVisitor& visitor : vessel.detached_visitors)
+    history_.record_detach(vessel.id, visitor.id, visitor.stamp);
   // The head is overwritten in place.
   VersionFields previous = get_version_fields(*vessel.head);
   previous.payload = previous_payload_.assign(previous.payload);

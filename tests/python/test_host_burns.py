@@ -9,10 +9,8 @@ from local_cluster import Endpoint, run_cluster
 from subspace import messages as v1
 from test_object_store import make_arguments, run_local_store
 
-KNOWN_ISSUE = pytest.mark.xfail(raises=AssertionError, reason="the host still lists the port")
 
-
-@pytest.mark.parametrize("detaches", [False, pytest.param(True, marks=KNOWN_ISSUE)])
+@pytest.mark.parametrize("detaches", [False, True])
 async def test_burn_of_a_former_host_moves_to_the_object_store(tmp_path, detaches):
     state = v1.VesselState(motion=v1.Motion(body_id=4, x_mm=7 * 10**9, vy_um_s=7546 * 10**6))
     with run_local_store(tmp_path) as store, run_cluster(False, make_arguments(store)) as cluster:
