@@ -6,8 +6,9 @@
 
 **Cause.** Peers refused it, but it still used the bucket, where each process deletes the other registrations of its node id.
 
-**Fix.** A process that accepts no peer links neither deletes nor writes registrations.
+**Fix.** A process that accepts no peer links neither deletes nor writes registrations. One that has no link to another data node cannot learn that it was replaced, so it
+deletes none of its node id.
 
-**Cost.** None. An earlier process that reaches the bucket but no peer does not learn that it was replaced, and still delays uploads until it does or is stopped.
+**Cost.** None.
 
-**Test.** `ReplacedNode.KeepsTheRegistrationOfItsSuccessor`.
+**Tests.** `ReplacedNode.KeepsTheRegistrationOfItsSuccessor` and `KeepsTheRegistrationOfItsSuccessorWhileItReachesNoPeer`.

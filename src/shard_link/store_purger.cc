@@ -30,8 +30,10 @@ StorePurger::StorePurger(EventLoop& loop, KeyValueStore& store, ShardId shard, D
       stored_count_(stored_redaction_count),
       timer_(loop, [this] { attempt_purge(); }),
       tasks_(loop) {
-  // A random phase spreads the work of the node's replicas.
-  timer_.start(Duration(loop.generate_random() % interval.count()));
+  // A random phase spreads the work of the node's replicas. Within `min_delay`, 10 minutes by
+  // default, the queued erasure of a replica that has just left reaches the store.
+  const Duration min_delay = interval / 36;
+  timer_.start(min_delay + Duration(loop.generate_random() % (interval - min_delay).count()));
 }
 
 void StorePurger::attempt_purge() {

@@ -118,9 +118,15 @@ void NodeRegistry::check_registrations(const StatusOr<std::set<std::string>>& na
   if (local_boot != boot_ids.end() && local_boot->second == 0) return;
   const std::string local_name =
       local_boot == boot_ids.end() ? "" : make_registration_name(local_node_, local_boot->second);
+  // A process without any link cannot learn that it was replaced.
+  const bool is_isolated =
+      boot_ids.size() > 1 && std::ranges::all_of(boot_ids, [this](const auto& process) {
+        return process.first == local_node_ || process.second == 0;
+      });
   for (const std::string& name : *names) {
     const NodeId node = parse_registered_node(name);
-    if (node == local_node_ ? name != local_name : std::ranges::count(removed_nodes, node) != 0)
+    if (node == local_node_ ? name != local_name && !is_isolated
+                            : std::ranges::count(removed_nodes, node) != 0)
       bucket_.delete_object(name, ignore_status);
   }
   if (!local_name.empty() && !names->contains(local_name)) {

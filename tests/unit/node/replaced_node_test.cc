@@ -24,6 +24,20 @@ TEST_P(ReplacedNode, KeepsTheRegistrationOfItsSuccessor) {
   EXPECT_TRUE(cluster_->get_bucket().objects.contains(name));
 }
 
+TEST_P(ReplacedNode, KeepsTheRegistrationOfItsSuccessorWhileItReachesNoPeer) {
+  SimulatedClusterOptions options{.has_object_store = true};
+  options.node.history.tiering.upload_interval = 2s;
+  start_cluster(options);
+  simulation_.get_network().isolate_host("node3");
+  simulation_.run_for(20s);
+  const std::string name =
+      make_cluster_prefix(cluster_->find_node(NodeId(1))->find_topology()->cluster_id()) +
+      make_registration_name(NodeId(3), /*boot_id=*/1);
+  cluster_->get_bucket().objects[name] = "registered\n";
+  simulation_.run_for(10s);
+  EXPECT_TRUE(cluster_->get_bucket().objects.contains(name));
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, ReplacedNode, testing::Values(1));
 
 }  // namespace

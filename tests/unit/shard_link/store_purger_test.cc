@@ -1,5 +1,6 @@
 #include "shard_link/store_purger.h"
 
+#include <deque>
 #include <filesystem>
 #include <fstream>
 
@@ -46,6 +47,32 @@ TEST_F(StorePurgerTest, ErasedReplicaLeavesTheDiskOnlyWithThePurge) {
   ASSERT_TRUE(store->write(batch).ok() && store->flush().ok());
   ASSERT_TRUE(is_on_disk("original text"));
 
+  const StorePurger purger(machine.get_loop(), *store, ShardId(), 6h, /*stored_redaction_count=*/1);
+  simulation.run_for(6h);
+  store.reset();
+  EXPECT_FALSE(is_on_disk("original text"));
+}
+
+// A vacated shard's chat is purged only once, and its erasure may still be queued at first.
+TEST_F(StorePurgerTest, NoPurgeStartsInTheFirstMinutes) {
+  store_message("original text");
+  store_message("redacted");
+  std::deque<StorePurger> purgers;
+  for (int index = 0; index < 1000; ++index) {
+    purgers.emplace_back(machine.get_loop(), *store, ShardId(), 6h, /*stored_redaction_count=*/1);
+  }
+  simulation.run_for(9min);
+  store.reset();
+  EXPECT_TRUE(is_on_disk("original text"));
+}
+
+TEST_F(StorePurgerTest, TextThatATransferKeptInTheFileOfItsRedactionLeavesTheDisk) {
+  WriteBatch batch;
+  batch.put(Table::kChat, make_shard_prefix(ShardId()) + "message", "original text");
+  ASSERT_TRUE(store->write(batch).ok());
+  auto snapshot = store->create_snapshot();
+  store_message("redacted");
+  snapshot.reset();
   const StorePurger purger(machine.get_loop(), *store, ShardId(), 6h, /*stored_redaction_count=*/1);
   simulation.run_for(6h);
   store.reset();
