@@ -16,4 +16,7 @@ waits for the registrations.
 **Cost.** While a data node cannot reach the bucket, redacted text is not purged from it. Uploads pause for up to about 20 s after a data node restarts. A node that restarts while another is down uploads again once that one has returned,
 or its replicas have been rebuilt.
 
+**If all nodes get an outdated copy,** nothing detects that at the start. Object names hold a revision and a checksum, so no answer is wrong and no needed object is deleted:
+reads of the missing objects fail, as does a backup, until they are copied too. `ObjectStoreTest.OutdatedCopyOfTheBucketFailsReadsAndBackupsUntilItIsCompleted` shows it.
+
 **Tests.** `BucketTest.NothingMovesWhileANodeUsesACopyOfTheBucket` and `NoSegmentIsRewrittenWhileANodeUsesACopyOfTheBucket`.

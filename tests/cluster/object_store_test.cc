@@ -48,10 +48,11 @@ class ObjectStoreTest : public SimulatedClusterTest {
     const VesselId ship = pilot.launch(vessel).value();
     run_for(5s);
     for (int index = 0; index < 22; ++index) {
-      const UniverseTime now = pilot.get_time();
+      // A position for any other time than the stamp is a jump, which may leave a viewer's scene.
+      const UniverseTime now = pilot.get_stamp();
       Motion motion = make_motion(kEarth, now, propagate(SolarSystem::get_built_in(), orbit, now));
       if (index < 20) motion.thrust_um_s2[index % 3] = 20'000'000;
-      EXPECT_GRANTED(pilot.update(ship, make_vessel_state(motion)));
+      EXPECT_GRANTED(pilot.update(ship, make_vessel_state(motion), now));
       run_for(1s);
     }
     run_for(10s);
@@ -293,6 +294,57 @@ TEST_F(ObjectStoreTest, TextThatIsRedactedDuringAPurgeLeavesTheBucket) {
                 testing::AllOf(testing::HasSubstr(make_text(5)),
                                testing::Not(testing::HasSubstr(make_text(sequence)))));
   }
+}
+
+TEST_F(ObjectStoreTest, TextThatIsRedactedWhileAllReplicasMoveLeavesTheBucket) {
+  constexpr int kRedactionCount = 40;
+  BlockingClient& player = create_player(1);
+  // One segment for each, so that no purge stands in for another.
+  for (int index = 0; index <= kRedactionCount; ++index) {
+    EXPECT_GRANTED(
+        player.send_chat(channel_, index < kRedactionCount ? "redacted text" : "retained text"));
+    run_for(5s);
+  }
+  const std::vector<NodeId> old_nodes = get_cluster().list_nodes();
+  SUBSPACE_ASSERT_OK(get_cluster().add_nodes(
+      {get_cluster().create_node(), get_cluster().create_node(), get_cluster().create_node()}));
+  for (int sequence = 1; sequence <= kRedactionCount; ++sequence) {
+    if (sequence == kRedactionCount / 2) {
+      SUBSPACE_ASSERT_OK(get_cluster().drain_nodes(old_nodes));
+    }
+    EXPECT_GRANTED(call_operator("redact_chat <channel <name: 'all'> sequence: {}>", sequence));
+    run_for(100ms);
+  }
+  run_for(100s);
+  for (const NodeId node : old_nodes) {
+    EXPECT_THAT(get_cluster().find_node(node)->find_data_services()->replicas->list_groups(),
+                testing::IsEmpty());
+  }
+  EXPECT_THAT(decompress_objects(get_bucket()),
+              testing::AllOf(testing::HasSubstr("retained text"),
+                             testing::Not(testing::HasSubstr("redacted text"))));
+}
+
+TEST_F(ObjectStoreTest, OutdatedCopyOfTheBucketFailsReadsAndBackupsUntilItIsCompleted) {
+  BlockingClient& player = create_player(1);
+  EXPECT_GRANTED(player.send_chat(channel_, "redacted text"));
+  run_for(20s);
+  auto other_objects = get_bucket().objects;
+  EXPECT_GRANTED(call_operator("redact_chat <channel <name: 'all'> sequence: 1>"));
+  EXPECT_GRANTED(player.send_chat(channel_, "in the original"));
+  run_for(100s);
+  std::swap(get_bucket().objects, other_objects);
+  restart_nodes();
+  EXPECT_GRANTED(player.send_chat(channel_, "in the copy"));
+  run_for(100s);
+  restart_nodes();
+  EXPECT_REFUSED(player.read_chat(channel_), UNAVAILABLE);
+  EXPECT_FALSE(
+      download_backup(simulation_, get_cluster(), start_backup(get_cluster()).value()).ok());
+
+  get_bucket().objects.merge(other_objects);
+  EXPECT_THAT(read_texts(player), testing::ElementsAre("", "in the original", "in the copy"));
+  EXPECT_THAT(decompress_objects(get_bucket()), testing::Not(testing::HasSubstr("redacted text")));
 }
 
 TEST_F(ObjectStoreTest, TextThatAnEarlierReleaseFailedToPurgeLeavesTheBucket) {
