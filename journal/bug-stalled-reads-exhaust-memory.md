@@ -8,6 +8,6 @@
 
 **Fix.** The released reservations add up to at most 192 MiB, which scales with `buffer_memory_mib`. The same run peaked at 315 MiB. Each figure is from one run.
 
-**Cost.** Beyond about 100 stalled pages on one node, other reads wait behind them again. That is **still open**; pacing the replies on the data nodes has not been tried.
+**Cost.** Beyond about 100 stalled pages on one node, other reads wait behind them again, [for the first 4 s of an outage](bug-reads-wait-behind-stalled-reads.md).
 
-**Test.** `ReadReservationTest.StalledReadsKeepTheirReservationsBeyondMaxReleasedBytes`. `test_stalled_reads.py` shows what is open.
+**Test.** `ReadReservationTest.StalledReadsKeepTheirReservationsBeyondMaxReleasedBytes`.

@@ -13,6 +13,7 @@ namespace subspace {
 namespace {
 
 constexpr size_t kMaxBytesPerFrame = size_t{64} << 10;
+constexpr Duration kBacklogRetryDelay = 1s;
 // Covers what ClientConnection::schedule_frame() reads.
 constexpr size_t kPrefetchedConnectionBytes = 48;
 
@@ -152,9 +153,15 @@ void ChatCursor::read_backlog(uint32_t message_count) {
       request, backlog_read_->guard([this](const v1::Reply& reply) { accept_backlog(reply); }));
 }
 
-// After a failed read the backlog is empty, and the next frame reads again.
 void ChatCursor::accept_backlog(const v1::Reply& reply) {
   if (!backlog_reservation_.accept_reply(reply)) return;
+  // In an outage of the object store a read fails at once, and each one is charged.
+  if (reply.has_error()) {
+    backlog_reservation_.set_bytes(0);
+    context_.loop.start_timer(kBacklogRetryDelay,
+                              backlog_read_->guard([this] { discard_backlog(); }));
+    return;
+  }
   backlog_read_.reset();
   budgets_.charge_cpu_time(estimate_transfer_cost(reply.ByteSizeLong()));
   if (reply.chat().expired_sequence() > *delivered_sequence_) {

@@ -3,6 +3,7 @@
 #include "common/log.h"
 #include "common/overloaded.h"
 #include "common/path_counter.h"
+#include "model/store_outage.h"
 #include "shard/replies.h"
 #include "shard/shard_status.h"
 #include "tiering/cold_tier.h"
@@ -92,6 +93,10 @@ template <typename Read>
 void QueryService::answer_chat_query(const Origin& origin, Read read) {
   if (read.needs_store() && store_read_count_ >= kMaxStoreReadCount) return request_retry(origin);
   finish_chat_read(std::move(read), [this, origin](StatusOr<v1::ChatResult> result) {
+    if (is_store_outage(result.status().ToString())) {
+      return send_reply(origin,
+                        make_error_reply(make_error(v1::UNAVAILABLE, "{}", kStoreOutageMessage)));
+    }
     if (!result.ok()) return request_retry(origin);
     v1::Reply reply;
     *reply.mutable_chat() = *std::move(result);

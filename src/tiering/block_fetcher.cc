@@ -1,8 +1,11 @@
 #include "tiering/block_fetcher.h"
 
+#include <algorithm>
+
 #include <fmt/format.h>
 
 #include "common/path_counter.h"
+#include "model/store_outage.h"
 
 namespace subspace {
 namespace {
@@ -16,6 +19,8 @@ constexpr Duration kFetchQueueTimeout = 1s;
 constexpr Duration kHedgeDelay = 1s;
 constexpr Duration kHedgeDelayPerByte = 250ns;
 constexpr Duration kPeerPreferenceDuration = 10s;
+// Leaves a peer 2 s to read the largest block.
+constexpr Duration kOutageDelay = 4s;
 
 }  // namespace
 
@@ -25,19 +30,46 @@ void BlockFetcher::fetch_block(const BlockLocation& location, BlockCallback on_d
     return on_done(absl::UnavailableError(
         fmt::format("{} reads already wait for the object store", kMaxFetchWaiterCount)));
   }
-  ++waiter_count_;
-  std::vector<BlockCallback>& waiters = waiters_[location.range];
-  waiters.push_back(std::move(on_done));
-  if (waiters.size() == 1) queue_.push_back({location, loop_.get_time() + kFetchQueueTimeout});
+  if (running_count_ == 0) idle_end_time_ = loop_.get_time();
+  const bool is_hanging = loop_.get_time() >= get_wait_deadline();
+  // A fetch without a waiter can still end the outage, and fill the cache for the next attempt.
+  if (!(is_hanging && is_busy()) && waiters_.try_emplace(location.range).second)
+    queue_.push_back({location, loop_.get_time() + kFetchQueueTimeout});
+  if (is_hanging) {
+    on_done(absl::UnavailableError(kStoreOutageMessage));
+  } else {
+    ++waiter_count_;
+    waiters_[location.range].push_back(std::move(on_done));
+  }
   start_queued_fetches();
+}
+
+bool BlockFetcher::is_busy() const {
+  return running_count_ >= kMaxRunningFetchCount || running_bytes_ >= kMaxRunningFetchBytes;
+}
+
+// The store may have returned while no fetch was running.
+MonotonicTime BlockFetcher::get_wait_deadline() const {
+  if (running_count_ == 0) return MonotonicTime::max();
+  return std::max(outage_time_, idle_end_time_ + kHedgeDelay);
+}
+
+void BlockFetcher::fail_waiters_if_hanging() {
+  const MonotonicTime deadline = get_wait_deadline();
+  if (deadline == MonotonicTime::max()) return;
+  if (loop_.get_time() < deadline) return outage_timer_.start(deadline - loop_.get_time());
+  std::vector<BlockCallback> failed_waiters;
+  for (auto& [range, waiters] : waiters_)
+    std::ranges::move(std::exchange(waiters, {}), std::back_inserter(failed_waiters));
+  waiter_count_ = 0;
+  for (BlockCallback& on_done : failed_waiters)
+    on_done(absl::UnavailableError(kStoreOutageMessage));
 }
 
 void BlockFetcher::start_queued_fetches() {
   while (!queue_.empty()) {
     const bool has_timed_out = loop_.get_time() > queue_.front().deadline;
-    const bool is_busy =
-        running_count_ >= kMaxRunningFetchCount || running_bytes_ >= kMaxRunningFetchBytes;
-    if (is_busy && !has_timed_out) return;
+    if (is_busy() && !has_timed_out) break;
     const BlockLocation location = std::move(queue_.front().location);
     queue_.pop_front();
     if (has_timed_out) {
@@ -54,6 +86,9 @@ void BlockFetcher::start_queued_fetches() {
     loop_.start_timer(kHedgeDelay + kHedgeDelayPerByte * static_cast<int64_t>(location.range.size),
                       scope_.guard([this, fetch] { start_next_read(fetch); }));
   }
+  if (running_count_ == 0) return;
+  outage_time_ = std::min(outage_time_, loop_.get_time() + kOutageDelay);
+  if (!outage_timer_.is_running()) outage_timer_.start(kHedgeDelay);
 }
 
 void BlockFetcher::start_next_read(const std::shared_ptr<RunningFetch>& fetch) {
@@ -79,7 +114,10 @@ void BlockFetcher::finish_read(const std::shared_ptr<RunningFetch>& fetch, bool 
   fetch->is_finished = true;
   --running_count_;
   running_bytes_ -= fetch->location.range.size;
-  finish_fetch(fetch->location, payload);
+  if (payload.ok()) outage_time_ = MonotonicTime::max();
+  finish_fetch(fetch->location, loop_.get_time() < outage_time_
+                                    ? payload
+                                    : absl::UnavailableError(kStoreOutageMessage));
   start_queued_fetches();
 }
 

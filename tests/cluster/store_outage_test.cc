@@ -51,6 +51,52 @@ TEST_F(StoreOutageTest, DetachInsideABurnOfTheHostNeedsNoStore) {
   EXPECT_GRANTED(guest.detach(ship));
 }
 
+TEST_F(StoreOutageTest, RecordedBurnMovesOnceAllVisitorsHaveDetachedBeforeIt) {
+  BlockingClient& pilot = create_player(1);
+  BlockingClient& guest = create_player(2);
+  const VesselId station = pilot.launch(make_station()).value();
+  std::array<VesselId, 2> ships;
+  for (VesselId& ship : ships) {
+    ship = guest.launch(make_landed_vessel()).value();
+    EXPECT_GRANTED(guest.dock(ship, station));
+  }
+  EXPECT_GRANTED(pilot.warp_to(get_day_start(1)));
+  const UniverseTime burn_time = record_burn(pilot, station) - 5s;
+  fail_store_after_upload(pilot, station);
+  const auto read_burn = [&] {
+    return call_operator("get_vessel <vessel_id: {} time: {}>", station, burn_time.value);
+  };
+  for (const VesselId ship : ships) {
+    EXPECT_GRANTED(read_burn());
+    get_cluster().get_bucket().faults = {};
+    EXPECT_GRANTED(guest.detach(ship));
+    run_for(30s);
+    get_cluster().get_bucket().faults = {.failure_probability = 1};
+  }
+  EXPECT_REFUSED(read_burn(), UNAVAILABLE);
+  get_cluster().get_bucket().faults = {};
+  EXPECT_GRANTED(read_burn());
+}
+
+TEST_F(StoreOutageTest, OnlyTheBurnBetweenADetachAndTheNextDockMoves) {
+  BlockingClient& pilot = create_player(1);
+  const VesselId station = pilot.launch(make_station()).value();
+  const VesselId ship = pilot.launch(make_landed_vessel()).value();
+  // Nothing moves before the second dock.
+  get_cluster().get_bucket().faults = {.failure_probability = 1};
+  EXPECT_GRANTED(pilot.dock(ship, station));
+  EXPECT_GRANTED(pilot.detach(ship));
+  const UniverseTime detached_time = record_burn(pilot, station) - 5s;
+  EXPECT_GRANTED(pilot.update(station, make_landed_state()));
+  EXPECT_GRANTED(pilot.dock(ship, station));
+  const UniverseTime docked_time = record_burn(pilot, station) - 5s;
+  get_cluster().get_bucket().faults = {};
+  fail_store_after_upload(pilot, station);
+  EXPECT_REFUSED(call_operator("get_vessel <vessel_id: {} time: {}>", station, detached_time.value),
+                 UNAVAILABLE);
+  EXPECT_GRANTED(call_operator("get_vessel <vessel_id: {} time: {}>", station, docked_time.value));
+}
+
 TEST_F(StoreOutageTest, CoastAfterAnUnfinishedBurnNeedsNoStore) {
   BlockingClient& pilot = create_player(1, 1);
   BlockingClient& guest = create_player(2);
@@ -118,6 +164,50 @@ TEST_F(StoreOutageTest, ReadsOfMovedDataDoNotDelayOtherReads) {
     run_for(2min);
     ASSERT_EQ(reply_count, 3 * readers.size());
     for (BlockingClient* reader : readers) EXPECT_EQ(reader->get_chat_messages().size(), 64);
+  }
+}
+
+// The store fails at once, or hangs. No stalled read gives up its share of the output budget.
+TEST_F(StoreOutageTest, ReadsOfMovedDataFreeTheOutputBudgetBeforeTheirTimeout) {
+  options_.node.gateway.output_budget_bytes = size_t{1} << 20;
+  options_.node.gateway.max_stalled_read_bytes = 0;
+  options_.node.gateway.definition_cache_bytes = 0;
+  options_.node.history.tiering.min_chat_age = 1s;
+  options_.settings.set_shard_count(1);
+  const auto channel = format_message<v1::Channel>("name: 'old'");
+  BlockingClient& player = connect_to_node({PlayerId(1)}, 0);
+  v1::NewVessel vessel = make_landed_vessel();
+  vessel.set_definition(std::string(300'000, 'a'));
+  const VesselId ship = player.launch(vessel).value();
+  EXPECT_GRANTED(player.send_chat(channel, "text"));
+  run_for(30s);
+  for (const NodeId node : get_cluster().list_nodes()) {
+    SUBSPACE_ASSERT_OK(get_cluster().restart_node(node));
+    SUBSPACE_ASSERT_OK(get_cluster().wait_until_ready());
+  }
+  std::vector<BlockingClient*> readers(20);
+  for (uint64_t id = 1; BlockingClient * &reader : readers)
+    reader = &connect_to_node({PlayerId(++id)}, 0);
+  for (const Duration latency : {Duration(1ms), Duration(20s)}) {
+    get_cluster().get_bucket().faults = {.latency = {latency, latency}, .failure_probability = 1};
+    size_t reply_count = 0;
+    const auto count_reply = [&](const v1::Reply& reply) {
+      EXPECT_REFUSED(reply, UNAVAILABLE);
+      ++reply_count;
+    };
+    for (BlockingClient* reader : readers) {
+      reader->get_client().send(format_message<v1::ReadChat>("channel <name: 'old'>"), count_reply);
+      reader->get_client().send(format_message<v1::GetDefinition>("vessel_id: {}", ship),
+                                count_reply);
+    }
+    run_for(6s);
+    EXPECT_EQ(reply_count, 2 * readers.size());
+    EXPECT_GRANTED(player.read_chat(format_message<v1::Channel>("name: 'new'")));
+
+    get_cluster().get_bucket().faults = {};
+    run_for(2min);
+    EXPECT_GRANTED(player.read_chat(channel));
+    EXPECT_GRANTED(player.get_definition(ship));
   }
 }
 

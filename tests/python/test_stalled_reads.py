@@ -1,17 +1,14 @@
-"""A known issue: only so many stalled reads give up their share of the output budget."""
+"""More reads wait for the object store than can give up their share of the output budget."""
 
 import asyncio
 import contextlib
 import signal
-
-import pytest
 
 from local_cluster import make_vessel, run_cluster
 from subspace import Client, Options
 from test_object_store import make_arguments, run_local_store, sum_metric
 
 
-@pytest.mark.xfail(raises=TimeoutError, reason="the read waits behind the stalled ones")
 async def test_new_definition_is_read_beside_many_stalled_reads(tmp_path):
     with (run_local_store(tmp_path) as store,
           run_cluster(False, make_arguments(store, "buffer_memory_mib=128")) as cluster):

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/path_counter.h"
+#include "model/store_outage.h"
 
 namespace subspace {
 namespace {
@@ -46,6 +47,8 @@ void ReadClient::accept_response(internal::ReadResponse response) {
   const auto position = reads_.find(response.read_id());
   if (position == reads_.end()) return;
   Read& read = position->second;
+  if (is_store_outage(response.failure()) && !read.request.is_for_write())
+    return reads_.extract(position).mapped().on_done({std::move(response)});
   read.has_failed |= !response.failure().empty();
   // Each attempt of a listing is work for every node, and any number may wait for the object store.
   if (read.has_failed && read.request.has_list_vessels()) {

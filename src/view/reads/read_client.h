@@ -10,7 +10,8 @@ namespace subspace {
 // Sends one-shot reads to the nodes that feed their shards, and retries them until they time out.
 class ReadClient {
  public:
-  // One response from each node that was asked; none after request_timeout_ms.
+  // One response from each node that was asked; none after request_timeout_ms. In an outage of the
+  // object store, only the response with that failure.
   using ResponseCallback = Callback<void(std::vector<internal::ReadResponse>)>;
 
   ReadClient(ViewContext& context, PeerNetwork& network);

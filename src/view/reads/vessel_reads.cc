@@ -6,6 +6,7 @@
 #include "model/history_errors.h"
 #include "model/protocol.h"
 #include "model/reply.h"
+#include "model/store_outage.h"
 #include "model/version.h"
 #include "view/output/release.h"
 
@@ -225,6 +226,8 @@ void VesselReads::read_answer(std::vector<ShardId> shards, internal::ReadRequest
       refusal =
           make_error(v1::UNAVAILABLE, "no replica gave a valid answer within request_timeout_ms {}",
                      context_.settings.request_timeout_ms());
+    } else if (is_store_outage(answer.responses[0].failure())) {
+      refusal = make_error(v1::UNAVAILABLE, "{}", kStoreOutageMessage);
     }
     on_answer(std::move(refusal), answer);
   };
