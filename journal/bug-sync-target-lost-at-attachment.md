@@ -9,7 +9,9 @@ By reading, neither did a gateway that was detached or restarted meanwhile.
 
 **Fix.** Every replica remembers the departures within `subspace_retention_ms`, and a leader sends them with each attachment. Their times keep the retention from restarting.
 
-**Cost.** 16 bytes per departure for a minute. No decision reads them, so they are not stored: a replica that has just restarted knows those since its checkpoint.
-A gateway and the leader that both restarted within the minute can therefore still lack an older one, which the other gateways have.
+At first they were kept in memory only, so a restart of the gateway and the replicas still lost them. An independent test showed that with a rolling restart.
+From rules version 3 on they are shard records.
 
-**Test.** `ShardLinkTest.LeftSubspacesStaySyncTargetsAcrossALeaderChange`.
+**Cost.** One record per subspace that a shard's players have left, until its first departure after the retention.
+
+**Tests.** `ShardLinkTest.LeftSubspacesStaySyncTargetsAcrossALeaderChange`, `SyncTargetTest`.

@@ -7,6 +7,8 @@ namespace subspace {
 void PlayerClocks::rebuild_index() {
   players_.accounts.visit_records(
       [&](PlayerId player, const Account& account) { schedule_stop(player, account); });
+  departure_times_.visit_records(
+      [&](SubspaceId subspace, ClusterTime time) { departures_by_time_.emplace(time, subspace); });
 }
 
 Refusal PlayerClocks::change_clock(const RequestCommand& command, SessionState& session,
@@ -156,17 +158,26 @@ void PlayerClocks::replace_clock(Account& account, SessionState& session, const 
 void PlayerClocks::report_departure(const Account& account) {
   if (account.clock.is_warping(context_.now)) return;
   const SubspaceId subspace = account.clock.get_final_subspace(context_.now);
-  const Milliseconds retention(context_.settings.subspace_retention_ms());
-  while (!departures_.empty() && context_.now - departures_.front().first >= retention) {
-    departures_.pop_front();
-  }
-  departures_.emplace_back(context_.now, subspace);
+  if (context_.rules_version >= 3) record_departure(subspace);
   if (context_.listener != nullptr) context_.listener->on_subspace_left(subspace);
+}
+
+void PlayerClocks::record_departure(SubspaceId subspace) {
+  const Milliseconds retention(context_.settings.subspace_retention_ms());
+  while (!departures_by_time_.empty() &&
+         context_.now - departures_by_time_.begin()->first >= retention) {
+    departure_times_.erase(departures_by_time_.begin()->second);
+    departures_by_time_.erase(departures_by_time_.begin());
+  }
+  const ClusterTime previous_time =
+      std::exchange(departure_times_.get_mutable(subspace), context_.now);
+  departures_by_time_.erase({previous_time, subspace});
+  departures_by_time_.emplace(context_.now, subspace);
 }
 
 std::map<SubspaceId, ClusterTime> PlayerClocks::get_departure_times() const {
   std::map<SubspaceId, ClusterTime> times;
-  for (const auto& [time, subspace] : departures_) times[subspace] = time;
+  for (const auto& [time, subspace] : departures_by_time_) times[subspace] = time;
   return times;
 }
 

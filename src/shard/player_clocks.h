@@ -1,6 +1,7 @@
 #pragma once
 
-#include <deque>
+#include <map>
+#include <set>
 
 #include "shard/clock_rules.h"
 #include "shard/mailboxes.h"
@@ -12,9 +13,13 @@ namespace subspace {
 // shards on which they pilot vessels.
 class PlayerClocks {
  public:
-  PlayerClocks(const ShardContext& context, PlayerTables& players, const EventsByName& events,
-               Mailboxes& mailboxes)
-      : context_(context), players_(players), events_(events), mailboxes_(mailboxes) {}
+  PlayerClocks(const ShardContext& context, RecordSet& records, PlayerTables& players,
+               const EventsByName& events, Mailboxes& mailboxes)
+      : context_(context),
+        players_(players),
+        events_(events),
+        mailboxes_(mailboxes),
+        departure_times_(records, RecordKind::kDepartureTime) {}
 
   // Call once, after the records are loaded.
   void rebuild_index();
@@ -54,6 +59,7 @@ class PlayerClocks {
   ClockRules get_rules() const {
     return {context_.settings, events_, context_.now, context_.rules_version};
   }
+  void record_departure(SubspaceId subspace);
   void schedule_stop(PlayerId player, const Account& account);
   void replace_clock(Account& account, SessionState& session, const Clock& clock);
   void notify_gateway(const Account& account, const SessionState& session) const;
@@ -64,8 +70,9 @@ class PlayerClocks {
   Mailboxes& mailboxes_;
   // By warp end. An entry may be out of date.
   std::set<std::pair<ClusterTime, PlayerId>> scheduled_stops_;
-  // Soft state for a later leader: no decision reads it, and no checkpoint holds it.
-  std::deque<std::pair<ClusterTime, SubspaceId>> departures_;
+  // For the gateways' directories. No decision reads them.
+  RecordMap<SubspaceId, ClusterTime> departure_times_;
+  std::set<std::pair<ClusterTime, SubspaceId>> departures_by_time_;
 };
 
 }  // namespace subspace

@@ -40,6 +40,7 @@ enum class RecordKind : uint8_t {
   kFormerClients = 25,
   kErasedAccount = 26,
   kOwnerTimes = 27,
+  kDepartureTime = 28,
 };
 
 // The in-memory records of one kind.
