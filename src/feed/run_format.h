@@ -22,6 +22,8 @@ enum class RunCause : uint32_t {
   kContact,
   // With no versions, the vessel does not exist before next_stamp.
   kFetch,
+  // A fetch needs the object store, and is answered later. There are no versions.
+  kColdFetchNotice,
 };
 
 // Precedes the records of successive retained versions of one vessel.

@@ -17,6 +17,13 @@ VersionQuery make_query(const MemberRead& read) {
   return {.vessel = read.vessel, .interval = read.interval, .limit = kMaxRunLength};
 }
 
+void send_cold_fetch_notice(MemberTable& members, VesselId vessel) {
+  if (members.find_member(vessel) == nullptr) return;
+  members.send_versions(
+      Lane::kLoads,
+      {.cause = RunCause::kColdFetchNotice, .vessel = vessel, .next_stamp = UniverseTime()}, {});
+}
+
 }  // namespace
 
 MemberReader::MemberReader(FeedServerContext& context, MemberTable& members,
@@ -54,8 +61,9 @@ void MemberReader::submit_batch() {
     for (size_t index = 0; ranges.ok() && index < reads.size(); ++index) {
       StoreRead& read = reads[index];
       read.range = std::move((*ranges)[index]);
-      if (read.range.needs_object_store && read.request.is_fetch() &&
-          cold_fetch_count_ < kMaxColdFetchCount) {
+      const bool is_cold_fetch = read.range.needs_object_store && read.request.is_fetch();
+      if (is_cold_fetch) send_cold_fetch_notice(members_, read.request.vessel);
+      if (is_cold_fetch && cold_fetch_count_ < kMaxColdFetchCount) {
         start_cold_fetch(std::move(read));
       } else {
         add_result(std::move(read));

@@ -102,6 +102,10 @@ bool VesselCache::apply_run(const FeedRun& run, MonotonicTime now) {
   HeldVessel* found = find_vessel(run.header.vessel);
   if (found == nullptr) return true;
   HeldVessel& vessel = *found;
+  if (run.header.cause == RunCause::kColdFetchNotice) {
+    vessel.has_cold_fetch = true;
+    return true;
+  }
   Timeline& timeline = vessel.timeline;
   if (run.header.cause > RunCause::kFetch || !decode_run(vessel, run)) return false;
   statistics_.received_version_count += decoded_.size();
@@ -185,6 +189,8 @@ void VesselCache::apply_range(HeldVessel& vessel, const RunHeader& run, Monotoni
   if (run.cause == RunCause::kFetch) {
     std::erase_if(vessel.pending_fetches,
                   [&](TimeInterval fetch) { return fetch.start == run.time; });
+    const bool has_failed = decoded_.empty() && run.next_stamp == UniverseTime();
+    vessel.has_cold_fetch &= has_failed || !vessel.pending_fetches.empty();
     // The vessel is launched within the fetched interval, so it is absent until then.
     if (!decoded_.empty() && decoded_[0]->stamp > run.time)
       timeline.add_run({}, decoded_[0]->stamp, {});

@@ -73,6 +73,8 @@ struct HeldVessel {
   std::forward_list<TimeInterval> pending_fetches;
   uint32_t membership_count = 0;
   bool is_listed_for_eviction = false;
+  // A fetch needs the object store, and has not succeeded.
+  bool has_cold_fetch = false;
 };
 
 // Each write loads all of it.

@@ -14,6 +14,12 @@ constexpr Milliseconds kMaxLandingIdleTime = 3s;
 // Bounds what a shard that stalls again and again costs in changes of table.
 constexpr Milliseconds kMinMergeDelay = 5s;
 
+bool awaits_object_store(const CursorTable& cursors) {
+  return std::ranges::any_of(cursors.get_rows(), [](const CursorTable::Row& row) {
+    return row.state == CursorTable::RowState::kMissing && row.vessel->has_cold_fetch;
+  });
+}
+
 }  // namespace
 
 FocusView::FocusView(ViewContext& context, const ViewerHost& host, const v1::Focus& focus,
@@ -28,7 +34,8 @@ FocusView::FocusView(ViewContext& context, const ViewerHost& host, const v1::Foc
       focus_vessel_(focus.vessel_id()),
       target_vessel_(focus.target_id()),
       barrier_waiter_([&owner] { owner.request_refresh(); }),
-      permit_([&owner] { owner.request_refresh(); }) {
+      permit_([&owner] { owner.request_refresh(); },
+              [this] { return table_ && awaits_object_store(table_->get_cursors()); }) {
   if (focus.has_surface_point()) surface_point_ = make_surface_motion(focus.surface_point());
 }
 

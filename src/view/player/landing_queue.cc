@@ -30,12 +30,19 @@ LandingQueue::LandingQueue(EventLoop& loop, size_t capacity, Duration permit_tim
 
 void LandingQueue::grant_permits() {
   const MonotonicTime now = loop_.get_time();
-  while (!granted_.empty() && granted_.front().expiry_ <= now) granted_.pop_front();
+  while (!granted_.empty() && granted_.front().expiry_ <= now) {
+    Permit& permit = granted_.front();
+    granted_.pop_front();
+    if (now >= permit.renewal_deadline_ || permit.is_stalled_()) continue;
+    permit.expiry_ = now + kPermitTimeout;
+    granted_.push_back(permit);
+  }
   while (!waiting_.empty() && granted_.size() < capacity_) {
     Permit& permit = waiting_.front();
     waiting_.pop_front();
     granted_.push_back(permit);
-    permit.expiry_ = now + permit_timeout_;
+    permit.expiry_ = now + kPermitTimeout;
+    permit.renewal_deadline_ = now + permit_timeout_;
     permit.on_granted_();
   }
   if (waiting_.empty()) return;

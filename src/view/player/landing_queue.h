@@ -13,13 +13,17 @@ class LandingQueue {
   // A landing that is stuck for this long continues, but no longer counts toward the capacity.
   static constexpr Duration kPermitTimeout = 1500ms;
   // A backlog of syncs must wait here, and not in the data nodes' queues ahead of missing views.
+  // Until then a permit is renewed after each kPermitTimeout, unless its landing is stalled.
   static constexpr Duration kSyncPermitTimeout = 30s;
 
   // Waits in, or is granted by, one queue at a time.
   class Permit : public boost::intrusive::list_base_hook<> {
    public:
-    // `on_granted` runs in a task of the queue.
-    explicit Permit(Task on_granted) : on_granted_(std::move(on_granted)) {}
+    // Both run in a task of the queue. A stalled landing waits for something else than a node's
+    // CPU.
+    explicit Permit(
+        Task on_granted, Callback<bool()> is_stalled = [] { return false; })
+        : on_granted_(std::move(on_granted)), is_stalled_(std::move(is_stalled)) {}
     Permit(const Permit&) = delete;
     Permit& operator=(const Permit&) = delete;
     ~Permit() { leave_queue(); }
@@ -35,7 +39,9 @@ class LandingQueue {
 
     LandingQueue* queue_ = nullptr;
     MonotonicTime expiry_;
+    MonotonicTime renewal_deadline_;
     Task on_granted_;
+    Callback<bool()> is_stalled_;
   };
 
   LandingQueue(EventLoop& loop, size_t capacity, Duration permit_timeout = kPermitTimeout);
