@@ -2,7 +2,7 @@
 
 **Found by** a review of [the node's budgets](node-byte-budget.md), which admitted them. Each was tried on real processes with the default limits, once, on a busy machine.
 
-## Mailboxes: fixed for large requests
+## Mailboxes: fixed
 
 **Symptom.** With two of six nodes down, 57 players each changed the 4 MB definition of a vessel whose shard had no quorum. Three nodes grew from 80 MiB to over 1.2 GiB.
 
@@ -13,8 +13,7 @@ admitted request keeps its outcome. The same load now ends at 135 MiB. A limit i
 
 **Cost.** Such a request no longer waits out an outage. **Test.** `BufferIsolationTest.LargeDefinitionForAShardWithoutAQuorumIsRefused`.
 
-**What remains,** only while a shard has no quorum: what was admitted in those 2 s, which the input budget bounds; smaller requests; and requests that queue behind a waiting one of the same player.
-Those have only the limits per player on pending requests and their bytes, and `max_outbox_bytes`.
+Smaller requests were [bounded later](bug-small-requests-exhaust-memory.md).
 
 ## Pending landings and views: bounded, but a delay was fixed
 
@@ -31,8 +30,8 @@ Landings of similar size still share the budget. **Test.** `BufferIsolationTest.
 50,000 refused commands of ten accounts added 36 to 45 MiB to each replica, their log included. The rates allow an account 65,500 outcomes in `request_retention_ms`, about 12 MB by the
 [earlier estimate](account-budgets.md#outcomes-and-channels). They are the replicas' state, which the budgets exclude, and they expire. Dropping one sooner would let a retry apply twice.
 
-## Slow uploads: no fix within the memory bound
+## Slow uploads: fixed
 
 14 accounts uploaded 4 MB each at 64 KiB/s. A bystander's launches of 0.1 and 1 MB took 0.01 and 0.09 s, but one of 4 MB waited until its SDK gave up after 30 s, with a true `OUTCOME_UNKNOWN`.
-The node refused nothing and stayed at 167 MiB. Transfers of one size class are served in order, and each holder must finish within 1 s per 32 KiB. Serving the bystander sooner needs more memory,
-or the disconnection of clients that meet the documented rate. `buffer_memory_mib` sets how many fit.
+The node refused nothing and stayed at 167 MiB. Transfers of one size class are served in order, and each holder must finish within 1 s per 32 KiB.
+[The fix](bug-slow-uploads-block-fast-ones.md) came later.

@@ -26,6 +26,8 @@ class ByteBudget {
 
   size_t get_capacity_bytes() const { return capacity_bytes_; }
   size_t get_used_bytes() const { return reserved_bytes_ + other_bytes_; }
+  // As of the last sample.
+  size_t get_other_bytes() const { return other_bytes_; }
   // The number of requests that have had to wait.
   uint64_t get_wait_count() const { return wait_count_; }
   // Requests never cause this; only bytes that could not wait do.

@@ -153,7 +153,10 @@ void ClientConnection::on_frame(std::string_view bytes) {
   receive_time_ = context_.loop.get_time();
   unanswered_bytes_ += bytes.size();
   // From here on, the budget counts the frame's requests among the unanswered calls.
-  if (bytes.size() > kLongFrameBytes) input_buffer_.reservation.set_bytes(0);
+  if (bytes.size() > kLongFrameBytes) {
+    input_buffer_.reservation.set_bytes(0);
+    speculative_upload_.reset();
+  }
 
   std::vector<UpdateRequest>& updates = context_.update_buffer;
   if (is_welcomed_ && !is_operator_ &&
@@ -168,8 +171,13 @@ void ClientConnection::on_frame(std::string_view bytes) {
 
 void ClientConnection::on_long_frame(size_t max_bytes) {
   ByteBudget::Reservation& reservation = input_buffer_.reservation;
-  if (reservation.get_bytes() > 0 || reservation.is_waiting()) return;
+  if (reservation.get_bytes() > 0) return;
+  if (reservation.is_waiting()) return update_backpressure(context_.loop.get_time());
+  speculative_upload_ = std::make_unique<SpeculativeUpload>(
+      context_.speculative_input_budget, max_bytes, transport_->get_received_bytes(),
+      context_.loop.get_time());
   reservation.run_when_granted(max_bytes, [this] {
+    speculative_upload_.reset();
     const MonotonicTime now = context_.loop.get_time();
     input_buffer_.restart_timeout(static_cast<int64_t>(transport_->get_received_bytes()), now);
     update_backpressure(now);
@@ -327,9 +335,13 @@ void ClientConnection::update_backpressure(MonotonicTime now) {
   update_output_buffer(queued_bytes, now);
   const size_t unanswered_count = session_->get_unanswered_count();
   if (unanswered_count == 0) unanswered_bytes_ = 0;
+  const bool is_upload_paused =
+      speculative_upload_ != nullptr &&
+      !speculative_upload_->record_progress(transport_->get_received_bytes(),
+                                            context_.input_budget.get_other_bytes(), now);
   // Many small requests and replies can exhaust a budget too. That stops only those who use it.
   const bool awaits_budget =
-      input_buffer_.reservation.is_waiting() ||
+      is_upload_paused ||
       (unanswered_bytes_ > kLongFrameBytes && !input_buffer_.is_reserved() &&
        context_.input_budget.is_exhausted()) ||
       (output_buffer_.is_reserved() && context_.output_budget.is_exhausted());
@@ -344,7 +356,8 @@ void ClientConnection::update_backpressure(MonotonicTime now) {
   if (should_pause || congestion_ || is_congested()) {
     // No event reports the end of either condition, so they are polled.
     schedule_frame(Urgency::kDelivery);
-  } else if (unanswered_count > 0 || !is_welcomed_ || input_buffer_.is_reserved()) {
+  } else if (unanswered_count > 0 || !is_welcomed_ || input_buffer_.is_reserved() ||
+             speculative_upload_ != nullptr) {
     schedule_frame(Urgency::kKeepalive);
   }
 }
@@ -378,6 +391,7 @@ void ClientConnection::on_deadline(MonotonicTime now) {
 void ClientConnection::close_transport() {
   transport_.reset();
   input_buffer_.reservation.set_bytes(0);
+  speculative_upload_.reset();
   context_.liveness_timers.set_deadline(liveness_index_, MonotonicTime::max());
   owner_.on_closed(*this);
 }

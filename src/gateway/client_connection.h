@@ -7,6 +7,7 @@
 #include "common/token_bucket.h"
 #include "gateway/gateway_context.h"
 #include "gateway/session.h"
+#include "gateway/speculative_upload.h"
 #include "gateway/transfer_buffer.h"
 #include "net/network.h"
 
@@ -134,6 +135,8 @@ class ClientConnection final : private ConnectionHandler,
   // Received since all requests were last answered.
   size_t unanswered_bytes_ = 0;
   TransferBuffer input_buffer_{context_.input_budget};
+  // Null unless input_buffer_ waits for its reservation.
+  std::unique_ptr<SpeculativeUpload> speculative_upload_;
   TransferBuffer output_buffer_{context_.output_budget};
   std::string standby_address_;
 };

@@ -13,6 +13,7 @@
 #include "gateway/gateway_statistics.h"
 #include "gateway/group_barrier.h"
 #include "gateway/read_reservation.h"
+#include "gateway/stalled_shard_budget.h"
 #include "operations/operator_service.h"
 
 namespace subspace {
@@ -80,6 +81,9 @@ struct GatewayContext : GatewayDependencies {
   GatewayStatistics statistics;
   ByteBudget input_budget{loop, options.input_budget_bytes,
                           [this] { return shards.count_unanswered_bytes(); }};
+  // For SpeculativeUpload.
+  ByteBudget speculative_input_budget{loop, options.input_budget_bytes / 3};
+  StalledShardBudget stalled_shards{loop, shards, options.input_budget_bytes / 12};
   ByteBudget output_budget{loop, options.output_budget_bytes};
   StalledReadMonitor stalled_reads{loop, output_budget, options.max_stalled_read_bytes};
   DefinitionCache definitions{loop, views, settings.shard_count(), options.definition_cache_bytes};

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <list>
-#include <vector>
+#include <map>
 
 #include "gateway/gateway_context.h"
 
@@ -15,14 +15,9 @@ class HostReader {
 
   // `request` is a Detach that has been submitted.
   void add_request(const v1::Request& request);
-  size_t get_unanswered_count() const { return queued_detaches_.size() + running_count_; }
+  size_t get_unanswered_count() const { return unanswered_count_; }
 
  private:
-  struct QueuedDetach {
-    uint64_t request_id;
-    VesselId visitor;
-  };
-
   struct VesselRead {
     uint64_t request_id;
     VesselId vessel;
@@ -30,17 +25,22 @@ class HostReader {
     Callback<void(SubspaceId, const v1::VesselRecord&)> on_done;
   };
 
-  void start_detaches();
-  void read_host(uint64_t request_id, VesselId visitor);
-  void start_read(VesselRead read);
-  void resume_reads();
+  // The reads of one shard, so that an unreachable shard delays no other.
+  struct ShardQueue {
+    size_t running_count = 0;
+    std::list<VesselRead> reads;
+  };
+
+  void add_read(VesselRead read);
+  void start_reads(ShardId shard);
+  void poll_waiting_reads();
 
   GatewayContext& context_;
   const PlayerLink& link_;
-  std::list<QueuedDetach> queued_detaches_;
-  size_t running_count_ = 0;
+  size_t unanswered_count_ = 0;
+  std::map<ShardId, ShardQueue> queues_;
   // For the reply to an earlier write to their vessel.
-  std::vector<VesselRead> waiting_reads_;
+  std::list<VesselRead> waiting_reads_;
   Timer poll_timer_;
   TaskScope tasks_;
 };

@@ -11,6 +11,7 @@
 #include "model/history_errors.h"
 #include "model/protocol.h"
 #include "model/reply.h"
+#include "shard/channel_key.h"
 #include "shard/request_kinds.h"
 #include "view/output/release.h"
 
@@ -18,8 +19,6 @@ namespace subspace {
 namespace {
 
 constexpr size_t kMinCrowdSceneSize = 400;
-// Longer than an election.
-constexpr Milliseconds kMaxShardStall = 2s;
 
 // Whether the request stores a definition, attributes of the client's choice, or text.
 bool stores_content(const v1::Request& request) {
@@ -111,7 +110,10 @@ void PlayerSession::handle_updates(std::span<const UpdateRequest> requests, Mono
 }
 
 void PlayerSession::handle_update(const UpdateRequest& request, MonotonicTime now) {
-  if (const Refusal refusal = context_.validator.check_update(request)) {
+  Refusal refusal = context_.validator.check_update(request);
+  if (!refusal)
+    refusal = admit_to_vessel_shard(request.update.vessel, request.update.payload.size());
+  if (refusal) {
     v1::Request message;
     message.set_request_id(request.request_id);
     encode_update(request.update, *message.mutable_update());
@@ -155,28 +157,31 @@ void PlayerSession::handle_request(const v1::Request& request, MonotonicTime now
   }
 }
 
-// The replicas of the player's shard hold a request in memory, outside all budgets, until the
-// vessel's shard has answered.
-Refusal PlayerSession::check_vessel_shard(const v1::Request& request) const {
-  const VesselId vessel = get_named_vessels(request).vessel.id;
+Refusal PlayerSession::admit_to_shard(Slot slot, size_t request_bytes) {
+  const ShardId shard = subspace::get_shard(slot, context_.settings.shard_count());
+  // A request for the player's own shard waits in the input budget.
+  if (shard == link_->get_shard() && request_bytes <= kLongFrameBytes) return {};
+  return context_.stalled_shards.admit_request(shard, request_bytes);
+}
+
+Refusal PlayerSession::admit_to_vessel_shard(VesselId vessel, size_t request_bytes) {
   if (vessel == VesselId()) return {};
-  const ShardId shard = subspace::get_shard(get_slot(vessel), context_.settings.shard_count());
-  if (context_.shards.get_time_since_progress(shard) <= kMaxShardStall ||
-      request.ByteSizeLong() <= kLongFrameBytes) {
-    return {};
-  }
-  return attribute_error(
-      vessel, make_error(v1::UNAVAILABLE,
-                         "shard {} has made no progress for {} ms, and the request of {} bytes is "
-                         "too large to wait for it; the limit is {}",
-                         shard, kMaxShardStall.count(), request.ByteSizeLong(), kLongFrameBytes));
+  const Refusal refusal = admit_to_shard(get_slot(vessel), request_bytes);
+  return refusal ? attribute_error(vessel, *refusal) : Refusal();
 }
 
 Refusal PlayerSession::admit_command(const v1::Request& request) {
   // The end of a warp is never refused, so its landing is admitted at the start.
   if (request.has_warp()) return budgets_.admit_landing(*viewer_);
-  SUBSPACE_RETURN_IF_REFUSED(check_vessel_shard(request));
-  return stores_content(request) ? budgets_.admit_stored_bytes(request.ByteSizeLong()) : Refusal();
+  const size_t request_bytes = request.ByteSizeLong();
+  const auto [vessel, host] = get_named_vessels(request);
+  SUBSPACE_RETURN_IF_REFUSED(admit_to_vessel_shard(vessel.id, request_bytes));
+  SUBSPACE_RETURN_IF_REFUSED(admit_to_vessel_shard(host.id, request_bytes));
+  if (request.has_send_chat()) {
+    SUBSPACE_RETURN_IF_REFUSED(
+        admit_to_shard(get_slot(request.send_chat().channel()), request_bytes));
+  }
+  return stores_content(request) ? budgets_.admit_stored_bytes(request_bytes) : Refusal();
 }
 
 Refusal PlayerSession::admit_read(const v1::Request& request) {
@@ -226,13 +231,14 @@ void PlayerSession::handle_read(const v1::Request& request, MonotonicTime now) {
   }
 }
 
-// An earlier attempt may have taken effect under a higher limit, which only the shard knows.
+// An earlier attempt may have taken effect under a higher limit or before an outage, which only the
+// shard knows.
 void PlayerSession::refuse_request(const v1::Request& request, const v1::Error& error,
                                    MonotonicTime now) {
   const bool has_effect =
       is_vessel_request(request) || changes_clock(request) || request.has_send_chat();
-  if (error.code() != v1::LIMIT_EXCEEDED || !has_effect ||
-      request.update().update_number() > kMaxSequence) {
+  const bool is_transient = error.code() == v1::LIMIT_EXCEEDED || error.code() == v1::UNAVAILABLE;
+  if (!is_transient || !has_effect || request.update().update_number() > kMaxSequence) {
     return send_reply(request.request_id(), make_error_reply(error));
   }
   submitted_requests_.emplace(

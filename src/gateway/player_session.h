@@ -73,7 +73,8 @@ class PlayerSession final : public Session, private PlayerListener, private View
   void handle_read(const v1::Request& request, MonotonicTime now);
   // Both charge the account's budgets.
   Refusal admit_read(const v1::Request& request);
-  Refusal check_vessel_shard(const v1::Request& request) const;
+  Refusal admit_to_vessel_shard(VesselId vessel, size_t request_bytes);
+  Refusal admit_to_shard(Slot slot, size_t request_bytes);
   bool has_room_for_landing() const;
   Refusal admit_command(const v1::Request& request);
   void submit_request(const v1::Request& request, MonotonicTime now, WaitHistogram& histogram);

@@ -76,7 +76,9 @@ void FramedConnection::on_bytes(std::string_view bytes) {
     input_.swap(buffer.erase(0, buffer.size() - bytes.size()));
   }
   // Growth by doubling would allocate up to four times the frame. The last read may pass its end.
-  if (can_deliver() && input_.capacity() < long_frame_bytes_) {
+  // The first quarter does grow that way, because the handler may pause an upload that proves slow.
+  if (can_deliver() && input_.capacity() < long_frame_bytes_ &&
+      input_.size() >= long_frame_bytes_ / 4) {
     input_.reserve(long_frame_bytes_ + 2 * kLongFrameBytes);
   }
 }

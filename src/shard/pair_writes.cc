@@ -203,6 +203,18 @@ bool PairWrites::has_intent(VesselId vessel) const {
 void PairWrites::hold_request(VesselId vessel, VesselRequest message) {
   SUBSPACE_COUNT_PATH("request_held_by_intent");
   Intent& intent = intents_.get_mutable(vessel);
+  // The sender's gateway cannot tell that this request would wait for a shard without a quorum.
+  constexpr Milliseconds kMinStalledIntentAge = 2s;
+  constexpr size_t kMaxStalledRequestBytes = 2048;
+  if (context_.rules_version >= 3 && context_.now - intent.prepare_time > kMinStalledIntentAge &&
+      message.request.ByteSizeLong() > kMaxStalledRequestBytes) {
+    const Refusal refusal = refuse_vessel(
+        vessel, v1::UNAVAILABLE,
+        "an earlier write has awaited another shard for {} ms, and a request of over {} bytes "
+        "cannot wait for it",
+        kMinStalledIntentAge.count(), kMaxStalledRequestBytes);
+    return mailboxes_.send_answer(message.get_reply_address(), make_error_reply(*refusal));
+  }
   if (intent.held_requests.size() < kMaxHeldRequestCount) {
     intent.held_requests.push_back(std::move(message));
     if (context_.rules_version >= 2 && context_.now == intent.prepare_time)

@@ -1,12 +1,10 @@
-"""A known issue: slow uploads hold a node's input budget."""
+"""A fast upload beside slow ones that hold a node's input budget."""
 
 import asyncio
 import contextlib
 
-import pytest
-
 from local_cluster import make_vessel, run_cluster
-from subspace import Client, Options, RequestError
+from subspace import Client, Options
 
 
 async def copy_stream(reader, writer, delay_s):
@@ -17,7 +15,6 @@ async def copy_stream(reader, writer, delay_s):
             await asyncio.sleep(delay_s)
 
 
-@pytest.mark.xfail(raises=RequestError, reason="uploads of one size are served in order")
 async def test_large_launch_succeeds_beside_slow_uploads():
     with run_cluster(False) as cluster:
         address = cluster.manifest["nodes"][0]["client_address"]
