@@ -13,7 +13,11 @@ and take `NOT_FOUND` for its removal. A player's time never falls, so that answe
 
 **Rejected.** A frame field that lists absent vessels: a feed has no read barrier, so a lagging replica could deny a launch that the client has seen.
 
-**Cost.** One `GetVessel` per late vessel, one at a time. Released SDKs still miss a removal that is cleaned up during a disconnection.
+**Cost.** One `GetVessel` per late vessel, one at a time.
+
+**Open for released SDKs.** They still miss a removal that is cleaned up during a disconnection, and no server can tell them. Their new connection sends the same `Track`
+for a vessel that they hold as for one that they never saw, and no shard stores what a connection has sent. A removal for every absent id would be untrue for a vessel
+that is launched later, and omitting those would reveal the future. Keeping removals for ever would give up cleanup.
 
 **Tests.** `TrackedRemovalTest`, `ClientRequestTest.LooksUpTheTrackedVesselsThatANewConnectionDoesNotSend`, `tests/python/test_tracked_removal.py`.
 The checker accepts sequence 0 only for a vessel that cleanup can have deleted (`LagTest.InferredRemovalNeedsARemovedVessel`).

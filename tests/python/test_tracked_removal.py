@@ -5,6 +5,7 @@ import pytest
 from admin_api import DAY_MS, AdminApi, make_imported_vessel, wait_until
 from local_cluster import Endpoint, run_cluster
 from subspace import messages as v1
+from subspace.removal_detector import RemovalDetector
 
 
 @pytest.fixture
@@ -13,6 +14,12 @@ def cluster():
               "replication.checkpoint_interval_s=1"]
     with run_cluster(False, [f"--set={value}" for value in config]) as running:
         yield running
+
+
+@pytest.mark.xfail(raises=TimeoutError, reason="only the client knows that the vessel has existed")
+async def test_tracked_vessel_ends_without_the_lookup_that_released_sdks_lack(cluster, monkeypatch):
+    monkeypatch.setattr(RemovalDetector, "start_connection", lambda self: None)
+    await test_tracked_vessel_ends_if_its_removal_is_cleaned_up_during_a_disconnection(cluster)
 
 
 async def test_tracked_vessel_ends_if_its_removal_is_cleaned_up_during_a_disconnection(cluster):
