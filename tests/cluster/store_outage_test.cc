@@ -36,7 +36,40 @@ class StoreOutageTest : public SimulatedClusterTest {
     run_for(20s);
     get_cluster().get_bucket().faults = {.failure_probability = 1};
   }
+
+  // Syncs into a moved burn take all permits of node 1, and another sync needs no store.
+  void expect_sync_to_overtake_stalled_syncs(const ObjectStoreFaults& faults) {
+    constexpr uint64_t kPermitCount = 4;
+    options_.node.view.max_active_landing_count = kPermitCount;
+    BlockingClient& target = create_player(2);
+    BlockingClient& bystander = connect_to_node({PlayerId(3)}, 0);
+    std::vector<BlockingClient*> guests;
+    while (guests.size() < kPermitCount)
+      guests.push_back(&connect_to_node({PlayerId(4 + guests.size())}, 0));
+    BlockingClient& pilot = create_player(1, 1);
+    const VesselId ship = pilot.launch(make_landed_vessel()).value();
+    const UniverseTime last_stamp = record_burn(pilot, ship);
+    fail_store_after_upload(pilot, ship);
+    get_cluster().get_bucket().faults = faults;
+    EXPECT_GRANTED(target.warp_to(last_stamp - 8s));
+
+    for (BlockingClient* guest : guests)
+      guest->get_client().send(format_message("sync <player_id: 2 focus <vessel_id: {}>>", ship));
+    run_for(100ms);
+    EXPECT_GRANTED(
+        bystander.sync(format_message<v1::Sync>("player_id: 1 focus <vessel_id: {}>", ship)));
+    run_for(1s);
+    for (BlockingClient* guest : guests) EXPECT_EQ(guest->get_client().get_unanswered_count(), 1);
+  }
 };
+
+TEST_F(StoreOutageTest, SyncsThatAwaitAFailingStoreBlockNoOtherSync) {
+  expect_sync_to_overtake_stalled_syncs({.failure_probability = 1});
+}
+
+TEST_F(StoreOutageTest, SyncsThatAwaitAnUnresponsiveStoreBlockNoOtherSync) {
+  expect_sync_to_overtake_stalled_syncs({.latency = {1min, 1min}});
+}
 
 TEST_F(StoreOutageTest, DetachInsideABurnOfTheHostNeedsNoStore) {
   BlockingClient& pilot = create_player(1);
