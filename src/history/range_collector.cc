@@ -3,6 +3,12 @@
 #include <algorithm>
 
 namespace subspace {
+namespace {
+
+// About 50 ms of decoding.
+constexpr uint64_t kMaxScannedSequenceCount = 100'000;
+
+}  // namespace
 
 bool RangeCollector::has_room_at(UniverseTime stamp) const {
   return stamp <= query_.interval.start ||
@@ -13,9 +19,12 @@ void RangeCollector::add_version(const VersionPtr& version) {
   if (is_complete() || version->sequence <= skipped_sequence_) return;
   if (version->stamp <= query_.interval.start) range_.versions.clear();
   if (version->sequence <= query_.after_sequence) return;
-  if (query_.events_only && !version->is_event()) return;
+  const bool ends_scan =
+      query_.events_only && version->sequence - initial_after_sequence_ >= kMaxScannedSequenceCount;
+  if (query_.events_only && !version->is_event() && !ends_scan) return;
   if (has_room_at(version->stamp)) {
     range_.versions.push_back(version);
+    if (ends_scan && !version->is_event()) range_.next_stamp = version->stamp;
   } else {
     range_.next_stamp = version->stamp;
   }

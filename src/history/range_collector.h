@@ -14,9 +14,13 @@ inline bool can_start_at(const VersionQuery& query, VersionPosition position) {
 
 // Answers a query from the retained versions in sequence order, starting with the first one or with
 // any for which can_start_at() holds.
+//
+// Events may be millions of versions apart. So under events_only, a range that reaches far beyond
+// after_sequence ends with an update, after which the next query can continue.
 class RangeCollector {
  public:
-  explicit RangeCollector(const VersionQuery& query) : query_(query) {}
+  explicit RangeCollector(const VersionQuery& query)
+      : query_(query), initial_after_sequence_(query.after_sequence) {}
 
   // Its after_sequence reflects skip_through().
   const VersionQuery& get_query() const { return query_; }
@@ -36,6 +40,7 @@ class RangeCollector {
 
  private:
   VersionQuery query_;
+  uint64_t initial_after_sequence_;
   uint64_t skipped_sequence_ = 0;
   VersionRange range_;
 };

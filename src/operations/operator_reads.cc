@@ -96,11 +96,21 @@ void OperatorReads::execute_read(const v1::OperatorRequest& request, ReplyCallba
 }
 
 void OperatorReads::list_versions(const v1::ListVersions& request, ReplyCallback on_reply) {
-  if (!request.includes_real_time()) return views_.list_versions(request, std::move(on_reply));
-  views_.list_versions(request,
-                       [this, on_reply = std::move(on_reply)](const v1::Reply& page) mutable {
-                         add_real_times(page, std::move(on_reply));
-                       });
+  auto on_page = [this, listing = request, on_reply = std::move(on_reply)](v1::Reply page) mutable {
+    if (page.has_error()) return on_reply(page);
+    // A page of events ends with an update where the data node has stopped its scan. The scan
+    // continues here until it has an event, because a client stops at an empty page.
+    auto& versions = *page.mutable_operator_result()->mutable_versions();
+    if (listing.events_only() && !versions.empty() &&
+        versions.rbegin()->write_kind() == v1::WRITE_KIND_UPDATE) {
+      listing.set_after_sequence(versions.rbegin()->sequence());
+      versions.RemoveLast();
+      if (versions.empty()) return list_versions(listing, std::move(on_reply));
+    }
+    if (!listing.includes_real_time()) return on_reply(page);
+    add_real_times(std::move(page), std::move(on_reply));
+  };
+  views_.list_versions(request, scope_.guard(std::move(on_page)));
 }
 
 void OperatorReads::add_real_times(v1::Reply page, ReplyCallback on_reply) {
