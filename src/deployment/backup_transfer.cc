@@ -10,6 +10,7 @@
 #include "cluster/topology_format.h"
 #include "deployment/backup_files.h"
 #include "deployment/cluster_calls.h"
+#include "http/http_transport.h"
 #include "replication/snapshot_format.h"
 
 namespace subspace {
@@ -17,7 +18,6 @@ namespace {
 
 constexpr Milliseconds kLeadTime = 2s;
 constexpr Duration kBlockTimeout = 30s;
-constexpr char kRestorePath[] = "/v1/backup/restore";
 
 // Threads that share a progress count, and all stop after the first failure.
 class ParallelTransfer {

@@ -29,6 +29,8 @@ using asio::ip::tcp;
 
 constexpr size_t kReadBytes = size_t{64} << 10;
 constexpr size_t kMaxHeaderBytes = size_t{8} << 10;
+constexpr size_t kMaxResponseBodyBytes = size_t{1} << 30;
+constexpr size_t kMaxRestoreBodyBytes = kMaxResponseBodyBytes + 1024;
 // A longer body is read only once the handler has accepted the headers.
 constexpr size_t kMaxUnconfirmedBodyBytes = size_t{64} << 10;
 constexpr Duration kHeaderTimeout = 10s;
@@ -169,10 +171,15 @@ HttpRequest convert_header(const http::request<http::string_body>& message) {
   return request;
 }
 
-HttpResponse make_parse_error_response(const boost::system::error_code& error) {
+size_t get_max_body_bytes(const HttpRequest& request) {
+  return request.path == kRestorePath ? kMaxRestoreBodyBytes : kMaxHttpBodyBytes;
+}
+
+HttpResponse make_parse_error_response(const boost::system::error_code& error,
+                                       size_t max_body_bytes) {
   if (error == http::error::body_limit) {
     return make_error_response(absl::ResourceExhaustedError(
-        fmt::format("the request body exceeds the limit of {} bytes", kMaxHttpBodyBytes)));
+        fmt::format("the request body exceeds the limit of {} bytes", max_body_bytes)));
   }
   return make_error_response(absl::InvalidArgumentError("malformed request: " + error.message()));
 }
@@ -190,7 +197,7 @@ awaitable<void> run_client(const Address& server, const TlsContext* tls, const H
   co_await stream.write_text(encode_request(server, request));
 
   http::response_parser<http::string_body> parser;
-  parser.body_limit(size_t{1} << 30);
+  parser.body_limit(kMaxResponseBodyBytes);
   while (!parser.is_done()) {
     const boost::system::error_code error = co_await stream.read_part(parser);
     if (error) throw boost::system::system_error(error);
@@ -232,7 +239,7 @@ struct HttpServer::State : std::enable_shared_from_this<State> {
     co_await stream->accept_handshake();
     for (bool is_keep_alive = true; is_keep_alive; stream->set_timeout(kHeaderTimeout)) {
       RequestParser parser;
-      parser.body_limit(kMaxHttpBodyBytes);
+      parser.body_limit(kMaxRestoreBodyBytes);
       HttpResponse response = co_await serve_request(*stream, parser);
       is_keep_alive = parser.is_done() && parser.keep_alive();
       co_await stream->write_text(
@@ -243,9 +250,14 @@ struct HttpServer::State : std::enable_shared_from_this<State> {
 
   awaitable<HttpResponse> serve_request(HttpStream& stream, RequestParser& parser) {
     boost::system::error_code error = co_await stream.read_part(parser);
-    if (error) co_return make_parse_error_response(error);
-    stream.set_timeout(kExchangeTimeout);
     HttpRequest request = convert_header(parser.get());
+    // The parser has checked Content-Length already, so its new limit applies only to chunks.
+    const size_t max_body_bytes = get_max_body_bytes(request);
+    parser.body_limit(max_body_bytes);
+    if (!error && parser.content_length().value_or(0) > max_body_bytes)
+      error = http::error::body_limit;
+    if (error) co_return make_parse_error_response(error, max_body_bytes);
+    stream.set_timeout(kExchangeTimeout);
     if (parser.chunked() || parser.content_length().value_or(0) > kMaxUnconfirmedBodyBytes) {
       request.is_body_pending = true;
       HttpResponse response = co_await call_handler(request);
@@ -256,7 +268,7 @@ struct HttpServer::State : std::enable_shared_from_this<State> {
       co_await stream.write_text("HTTP/1.1 100 Continue\r\n\r\n");
     }
     error = co_await stream.read_part(parser);
-    if (error) co_return make_parse_error_response(error);
+    if (error) co_return make_parse_error_response(error, max_body_bytes);
     request.body = std::move(parser.get().body());
     co_return co_await call_handler(std::move(request));
   }

@@ -13,6 +13,9 @@
 
 namespace subspace {
 
+// Its body is a block of a backup, which may be as large as the response that delivered the block.
+inline constexpr char kRestorePath[] = "/v1/backup/restore";
+
 // Sends the response. Any thread may call it, even after the server is destroyed.
 using HttpResponder = std::function<void(HttpResponse)>;
 using HttpHandler = std::function<void(HttpRequest, HttpResponder)>;

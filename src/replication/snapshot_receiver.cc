@@ -19,6 +19,13 @@ internal::SnapshotMessage make_response(ShardId shard, uint64_t transfer_id) {
   return message;
 }
 
+StatusOr<std::string_view> decode_whole_block(std::string_view block) {
+  ByteReader reader(block);
+  SUBSPACE_ASSIGN_OR_RETURN(const std::string_view payload, decode_snapshot_block(reader));
+  if (reader.is_empty()) return payload;
+  return absl::DataLossError("snapshot chunk has bytes after its block");
+}
+
 // Syncing each block keeps one large sync from delaying those of the write-ahead log.
 Status stage_block(FileSystem& files, ShardId shard, uint64_t offset, std::string_view block) {
   SUBSPACE_ASSIGN_OR_RETURN(const auto file, files.open_file(make_staged_snapshot_name(shard)));
@@ -32,10 +39,8 @@ Status stage_block(FileSystem& files, ShardId shard, uint64_t offset, std::strin
 Status SnapshotReceiver::on_chunk(NodeId peer, internal::SnapshotMessage& message) {
   const ShardId shard(message.shard());
   internal::SnapshotMessage::Chunk& chunk = *message.mutable_chunk();
-  ByteReader reader(chunk.block());
-  SUBSPACE_ASSIGN_OR_RETURN(const std::string_view payload, decode_snapshot_block(reader));
-  if (!reader.is_empty()) return absl::DataLossError("snapshot chunk has bytes after its block");
   if (chunk.sequence() == 0) {
+    SUBSPACE_ASSIGN_OR_RETURN(const std::string_view payload, decode_whole_block(chunk.block()));
     SUBSPACE_ASSIGN_OR_RETURN(SnapshotMetadata metadata, decode_snapshot_header(payload));
     start_transfer(shard, peer, message.transfer_id(), std::move(metadata));
   }
@@ -48,7 +53,7 @@ Status SnapshotReceiver::on_chunk(NodeId peer, internal::SnapshotMessage& messag
   } else if (must_yield(found->second)) {
     cancel_transfer(shard);
   } else {
-    write_chunk(shard, found->second, std::move(*chunk.mutable_block()), payload.empty());
+    return accept_chunk(shard, found->second, chunk.block(), chunk.is_partial());
   }
   return absl::OkStatus();
 }
@@ -130,13 +135,26 @@ bool SnapshotReceiver::must_yield(const Transfer& transfer) const {
          total_size > kStagedBytesPerRetainedByte * host_.options.snapshot_retained_log_bytes;
 }
 
+Status SnapshotReceiver::accept_chunk(ShardId shard, Transfer& transfer, std::string_view bytes,
+                                      bool is_partial) {
+  ++transfer.next_sequence;
+  transfer.deadline_tick =
+      host_.tick_count + host_.convert_to_ticks(host_.options.snapshot_timeout);
+  transfer.partial_block.append(bytes);
+  if (is_partial) {
+    send_acknowledgement(shard, transfer);
+    return absl::OkStatus();
+  }
+  SUBSPACE_ASSIGN_OR_RETURN(const std::string_view payload,
+                            decode_whole_block(transfer.partial_block));
+  write_chunk(shard, transfer, std::exchange(transfer.partial_block, {}), payload.empty());
+  return absl::OkStatus();
+}
+
 void SnapshotReceiver::write_chunk(ShardId shard, Transfer& transfer, std::string block,
                                    bool is_last) {
   const uint64_t offset = std::exchange(transfer.file_size, transfer.file_size + block.size());
-  ++transfer.next_sequence;
   transfer.phase = Phase::kWriting;
-  transfer.deadline_tick =
-      host_.tick_count + host_.convert_to_ticks(host_.options.snapshot_timeout);
   transfer.scope.run_in_background(
       BackgroundQueue::kStore,
       [&files = host_.files, shard, offset, block = std::move(block)] {

@@ -36,6 +36,7 @@ class SnapshotReceiver {
     SnapshotMetadata metadata;
     Phase phase = Phase::kAwaitingChunk;
     uint64_t next_sequence = 0;
+    std::string partial_block;
     uint64_t file_size = 0;
     uint64_t deadline_tick = 0;
     TaskScope scope;
@@ -43,6 +44,7 @@ class SnapshotReceiver {
 
   void start_transfer(ShardId shard, NodeId peer, uint64_t id, SnapshotMetadata metadata);
   bool must_yield(const Transfer& transfer) const;
+  Status accept_chunk(ShardId shard, Transfer& transfer, std::string_view bytes, bool is_partial);
   void write_chunk(ShardId shard, Transfer& transfer, std::string block, bool is_last);
   void install_when_idle(ShardId shard, Transfer& transfer);
   void send_acknowledgement(ShardId shard, const Transfer& transfer);

@@ -6,6 +6,12 @@
 #include "subspace/internal/replication.pb.h"
 
 namespace subspace {
+namespace {
+
+// A block never splits a record, and some records have no bound below kMaxPeerMessageBytes.
+constexpr size_t kMaxChunkBytes = kMaxPeerMessageBytes / 2;
+
+}  // namespace
 
 SnapshotSender::Transfer::Transfer(SnapshotSender& sender, ShardId shard_id, NodeId recipient)
     : shard(shard_id),
@@ -83,6 +89,8 @@ void SnapshotSender::on_tick() {
 }
 
 void SnapshotSender::read_chunk(Transfer& transfer) {
+  if (!transfer.unsent_bytes.empty())
+    return send_chunk(transfer, std::exchange(transfer.unsent_bytes, {}));
   transfer.scope.run_in_background(
       BackgroundQueue::kMaintenance,
       [reader = transfer.reader, max_bytes = host_.options.snapshot_chunk_bytes] {
@@ -105,6 +113,11 @@ void SnapshotSender::send_chunk(Transfer& transfer, StatusOr<std::string> block)
     message.mutable_refusal();
     host_.outbox.send_snapshot_message(transfer.peer, message);
     return set_deadline(transfer, host_.options.election_timeout);
+  }
+  if (block->size() > kMaxChunkBytes) {
+    transfer.unsent_bytes = block->substr(kMaxChunkBytes);
+    block->resize(kMaxChunkBytes);
+    message.mutable_chunk()->set_is_partial(true);
   }
   const auto bytes_per_second = static_cast<int64_t>(host_.options.snapshot_bytes_per_second);
   next_chunk_time_ = std::max(next_chunk_time_, host_.loop.get_time()) +

@@ -38,6 +38,8 @@ class SnapshotSender {
     const uint64_t id;
     Task on_finished;
     std::shared_ptr<SnapshotReader> reader;  // null while queued; used in the background
+    // The rest of a block that takes several chunks.
+    std::string unsent_bytes;
     uint64_t sequence = 0;
     bool is_awaiting_response = false;
     bool is_last_chunk = false;

@@ -47,6 +47,12 @@ TEST_F(HttpTransport, LimitsTheBody) {
   EXPECT_THAT(get_response_status(send_request(request).value()), FailsWith("33554432 bytes"));
 }
 
+TEST_F(HttpTransport, AcceptsALongerBodyForAnAuthorizedRestore) {
+  HttpRequest request{"POST", "/v1/backup/restore", "valid",
+                      std::string(kMaxHttpBodyBytes + 1, 'x')};
+  EXPECT_EQ(send_request(request).value().status_code, kHttpOk);
+}
+
 TEST_F(HttpTransport, RefusesLongBodyFromItsHeaders) {
   EXPECT_EQ(send_request({"POST", "/", "", std::string(1 << 20, 'x')}).value().status_code, 401);
 }

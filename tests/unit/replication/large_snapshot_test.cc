@@ -54,6 +54,25 @@ TEST(LargeSnapshotTest, RemovalBetweenSlicesLeavesNoRecordAndNoFile) {
               testing::Not(testing::Contains(make_staged_snapshot_name(kShard))));
 }
 
+TEST(LargeSnapshotTest, CarriesARecordThatExceedsAPeerMessage) {
+  ReplicationOptions options = make_small_options();
+  options.snapshot_bytes_per_second = ReplicationOptions().snapshot_bytes_per_second;
+  ReplicationTestCluster cluster(/*seed=*/1, /*shard_count=*/1, options);
+  ASSERT_TRUE(cluster.wait_until_converged());
+  const std::string key = make_shard_prefix(kShard) + "large";
+  std::string value;
+  while (value.size() <= kMaxPeerMessageBytes + (size_t{1} << 20))
+    append_big_endian(value, value.size());
+  WriteBatch batch;
+  batch.put(Table::kState, key, value);
+  for (const NodeId node : {kNode1, kNode2}) {
+    ASSERT_TRUE(cluster.get_machine(node).get_store().write(batch).ok());
+  }
+  ASSERT_NO_FATAL_FAILURE(start_large_rebuild(cluster, 1));
+  ASSERT_TRUE(cluster.wait_until_converged());
+  EXPECT_TRUE(cluster.get_machine(kNode3).get_store().get(Table::kState, key).value() == value);
+}
+
 TEST(LargeSnapshotTest, RestartOfAllNodesNeedsNoSnapshot) {
   ReplicationOptions options = make_small_options();
   options.retained_log_bytes = 1 << 20;
