@@ -125,11 +125,13 @@ void ReadServer::find_bodies(ReadPtr read) {
         if (!ranges.ok()) return finish_read(std::move(read), ranges.status());
         const UniverseTime time(read->request.time());
         for (const VersionRange& range : *ranges) {
-          if (range.versions.empty()) continue;
+          if (range.versions.empty() || range.versions.front()->is_removal()) continue;
           const Version& version = *range.versions.front();
           internal::VesselBody& entry = *read->answer.mutable_read()->add_bodies();
           entry.set_vessel_id(version.vessel.value);
           entry.set_host_id(version.attributes->get_host().value);
+          if (version.attributes->is_docked())
+            append_version_record(version, true, *read->answer.mutable_read()->mutable_versions());
           entry.set_body_id(
               locate(context_.history.get_solar_system(), version.motion, time).body.value);
         }

@@ -32,6 +32,14 @@ Refusal check_floor(UniverseTime time, UniverseTime floor) {
                     floor);
 }
 
+std::set<uint64_t> list_hosts(const v1::VesselPage& page) {
+  std::set<uint64_t> hosts;
+  for (const v1::VesselRecord& record : page.vessels())
+    hosts.insert(record.version().attributes().host_id());
+  hosts.erase(0);
+  return hosts;
+}
+
 }  // namespace
 
 void VesselReads::get_vessel(VesselId vessel, UniverseTime time, ReplyCallback on_done,
@@ -63,13 +71,34 @@ void VesselReads::list_vessels(const v1::ListVessels& listing, UniverseTime time
        index < context_.settings.shard_count(); ++index) {
     shards.emplace_back(index);
   }
-  if (!listing.has_owner_id()) {
-    on_done = [this, body = BodyId(listing.body_id()), time,
-               on_filtered = std::move(on_done)](v1::Reply page) mutable {
-      filter_visitors(std::move(page), body, time, std::move(on_filtered));
+  read_page_with_hosts(std::move(shards), std::move(request), {}, std::move(on_done));
+}
+
+// A removal is not in the page, so read_page() cannot see that it follows a visitor's undock or
+// detach. Each repetition takes the removal of another host.
+void VesselReads::read_page_with_hosts(std::vector<ShardId> shards, internal::ReadRequest request,
+                                       std::set<uint64_t> absent_hosts, ReplyCallback on_done) {
+  auto on_page = [this, shards, request, absent_hosts = std::move(absent_hosts),
+                  on_done = std::move(on_done)](v1::Reply page) mutable {
+    const std::set<uint64_t> hosts = list_hosts(page.vessels());
+    if (hosts.empty()) return on_done(std::move(page));
+    const UniverseTime time(request.time());
+    auto on_hosts = [this, shards, request, absent_hosts, hosts, time, page = std::move(page),
+                     on_checked = std::move(on_done)](const Refusal& refusal,
+                                                      BodiesByVessel bodies) mutable {
+      if (refusal) return on_checked(make_error_reply(*refusal));
+      bool is_outdated = false;
+      for (const uint64_t host : hosts)
+        is_outdated |= !bodies.contains(host) && absent_hosts.insert(host).second;
+      if (is_outdated)
+        return read_page_with_hosts(shards, request, absent_hosts, std::move(on_checked));
+      if (request.list_vessels().has_owner_id()) return on_checked(std::move(page));
+      filter_visitors(std::move(page), std::move(bodies), BodyId(request.list_vessels().body_id()),
+                      time, std::move(on_checked));
     };
-  }
-  read_page(std::move(shards), std::move(request), std::move(on_done));
+    find_bodies(hosts, time, std::move(on_hosts));
+  };
+  read_page(std::move(shards), std::move(request), std::move(on_page));
 }
 
 // The nodes read at different moments, so a write during the read may be on its host only. The page
@@ -98,42 +127,30 @@ void VesselReads::read_page(std::vector<ShardId> shards, internal::ReadRequest r
 }
 
 // The visitors are read again after their hosts. One that has left its host meanwhile has a
-// position of its own.
-void VesselReads::filter_visitors(v1::Reply page, BodyId body, UniverseTime time,
-                                  ReplyCallback on_done) {
-  std::set<uint64_t> hosts;
+// position of its own, even if it has docked again.
+void VesselReads::filter_visitors(v1::Reply page, BodiesByVessel host_bodies, BodyId body,
+                                  UniverseTime time, ReplyCallback on_done) {
   std::set<uint64_t> visitors;
   for (const v1::VesselRecord& record : page.vessels().vessels()) {
-    if (record.version().attributes().host_id() == 0) continue;
-    hosts.insert(record.version().attributes().host_id());
-    visitors.insert(record.version().vessel_id());
+    if (record.version().attributes().host_id() != 0) visitors.insert(record.version().vessel_id());
   }
-  if (hosts.empty()) return on_done(std::move(page));
-
-  auto filter_page = [page = std::move(page), body](BodiesByVessel& host_bodies,
-                                                    BodiesByVessel& visitor_bodies) mutable {
+  auto on_visitors = [page = std::move(page), host_bodies = std::move(host_bodies), body,
+                      on_done = std::move(on_done)](const Refusal& refusal,
+                                                    BodiesByVessel visitor_bodies) mutable {
+    if (refusal) return on_done(make_error_reply(*refusal));
     const auto is_elsewhere = [&](const v1::VesselRecord& record) {
       const uint64_t host = record.version().attributes().host_id();
       if (host == 0) return false;
-      const internal::VesselBody& visitor = visitor_bodies[record.version().vessel_id()];
-      return (visitor.host_id() == host ? host_bodies[host] : visitor).body_id() != body.value;
+      const auto& [visitor, motion_epoch] = visitor_bodies[record.version().vessel_id()];
+      const bool is_same_dock = visitor.host_id() == host &&
+                                motion_epoch == decode_version(record.version()).motion.epoch;
+      return (is_same_dock ? host_bodies[host].entry : visitor).body_id() != body.value;
     };
     auto& records = *page.mutable_vessels()->mutable_vessels();
     records.erase(std::remove_if(records.begin(), records.end(), is_elsewhere), records.end());
-    return std::move(page);
+    on_done(std::move(page));
   };
-  auto on_hosts = [this, visitors, time, filter_page = std::move(filter_page),
-                   on_done = std::move(on_done)](const Refusal& host_refusal,
-                                                 BodiesByVessel host_bodies) mutable {
-    if (host_refusal) return on_done(make_error_reply(*host_refusal));
-    auto on_visitors = [host_bodies = std::move(host_bodies), filter = std::move(filter_page),
-                        on_page = std::move(on_done)](const Refusal& refusal,
-                                                      BodiesByVessel bodies) mutable {
-      on_page(refusal ? make_error_reply(*refusal) : filter(host_bodies, bodies));
-    };
-    find_bodies(visitors, time, std::move(on_visitors));
-  };
-  find_bodies(hosts, time, std::move(on_hosts));
+  find_bodies(visitors, time, std::move(on_visitors));
 }
 
 void VesselReads::find_bodies(const std::set<uint64_t>& vessel_ids, UniverseTime time,
@@ -147,7 +164,11 @@ void VesselReads::find_bodies(const std::set<uint64_t>& vessel_ids, UniverseTime
                                                         Answer& answer) mutable {
     BodiesByVessel bodies;
     for (const internal::ReadResponse& response : answer.responses) {
-      for (const internal::VesselBody& entry : response.bodies()) bodies[entry.vessel_id()] = entry;
+      for (const internal::VesselBody& entry : response.bodies())
+        bodies[entry.vessel_id()].entry = entry;
+    }
+    for (const HeldVersionPtr& version : answer.versions) {
+      if (version) bodies[version->vessel.value].motion_epoch = version->motion.epoch;
     }
     on_done(refusal ? refusal : check_floor(time, answer.cleanup_floor), std::move(bodies));
   };

@@ -36,7 +36,12 @@ class VesselReads {
     UniverseTime cleanup_floor;
   };
 
-  using BodiesByVessel = std::map<uint64_t, internal::VesselBody>;
+  struct FoundBody {
+    internal::VesselBody entry;
+    // Docked vessels only. It identifies the dock, because only leaving the host changes it.
+    UniverseTime motion_epoch;
+  };
+  using BodiesByVessel = std::map<uint64_t, FoundBody>;
 
   void run_read(std::vector<ShardId> shards, internal::ReadRequest request,
                 Callback<v1::Reply(Answer&)> make_reply, ReplyCallback on_done);
@@ -45,8 +50,14 @@ class VesselReads {
                    Callback<void(Refusal, Answer&)> on_answer);
   // Reads a page in which each two-vessel write is on both vessels or on neither.
   void read_page(std::vector<ShardId> shards, internal::ReadRequest request, ReplyCallback on_done);
+  // Reads a page in which no visitor's host was removed during the read. `absent_hosts` were found
+  // absent before it.
+  void read_page_with_hosts(std::vector<ShardId> shards, internal::ReadRequest request,
+                            std::set<uint64_t> absent_hosts, ReplyCallback on_done);
   // Drops the docked visitors of `page` whose hosts are not at `body`.
-  void filter_visitors(v1::Reply page, BodyId body, UniverseTime time, ReplyCallback on_done);
+  void filter_visitors(v1::Reply page, BodiesByVessel host_bodies, BodyId body, UniverseTime time,
+                       ReplyCallback on_done);
+  // Omits the vessels that do not exist at `time`.
   void find_bodies(const std::set<uint64_t>& vessel_ids, UniverseTime time,
                    Callback<void(Refusal, BodiesByVessel)> on_done);
   Answer decode_responses(std::vector<internal::ReadResponse> responses);

@@ -1,0 +1,13 @@
+# A listing by body misplaced a visitor that docked again during it
+
+**Found by** an independent test of the core.
+
+**Symptom.** A ship undocked on the Earth, its host went to the Moon and back, and the ship docked again. Of 1,560 concurrent listings, 24 missed it on the Earth and 38 had it on the Moon.
+
+**Cause.** The [third read](bug-listing-misses-undocked-visitor.md) compared only the host's id, so it took the second dock for the first.
+
+**Fix.** It also compares the epoch of the visitor's motion, which changes when it leaves a host and not while it is docked. The sequence would change with every trade.
+
+**Cost.** That read returns the visitors' versions.
+
+**Test.** `ListingRaceTest.VisitorThatDocksAgainDuringAListingHasNotFollowedItsHost`.
