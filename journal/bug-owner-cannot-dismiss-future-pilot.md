@@ -16,6 +16,8 @@ Older rules recorded no stamp. For a vessel that they transferred or imported, t
 stamp that the head proves. At first only the owner's next event did, which left the bug for every imported vessel.
 If the head was already in the owner's future at the upgrade, nothing in a shard's state tells a past transfer from a future one, and the history is not replicated
 bit for bit, so no decision may read it. That owner gets a true `PARADOX` until their time passes that head, or they sync to the pilot.
+This breaks no promise: the reason is true, the releases refused that request too, and granting it could reveal a transfer in the owner's future.
+`ControlTest.HeadThatVersion2LeftInTheOwnersFutureIsAParadoxUntilItsStamp` shows that the pilot's later writes do not prolong it.
 If older rules gave a vessel back to its launcher, the launcher can dismiss its pilot before that transfer's stamp.
 
 **Cost.** One record for each vessel that its owner did not launch.

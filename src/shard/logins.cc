@@ -8,6 +8,21 @@ namespace {
 
 // The epoch of a restore is its time in seconds, and no shard grants this many logins a second.
 constexpr uint64_t kLoginIdsPerEpoch = uint64_t{1} << 20;
+constexpr size_t kMaxPastClientsWithoutUpdates = 16;
+
+bool has_sent_updates(const std::pair<const uint64_t, PastClient>& entry) {
+  return entry.second.updates.highest_number != 0;
+}
+
+// These only serve to recognize a delayed Login, so they do not count toward kMaxClientCount.
+void trim_clients_without_updates(std::map<uint64_t, PastClient>& clients) {
+  std::vector<std::pair<ClusterTime, uint64_t>> candidates;
+  for (const auto& entry : clients) {
+    if (!has_sent_updates(entry)) candidates.emplace_back(entry.second.end_time, entry.first);
+  }
+  if (candidates.size() >= kMaxPastClientsWithoutUpdates)
+    clients.erase(std::ranges::min(candidates).second);
+}
 
 v1::Error make_replaced_error() {
   return make_error(v1::LOGIN_REPLACED, "another client or the operator has ended this login");
@@ -115,7 +130,13 @@ Refusal Logins::check_login(const Origin& origin, const LoginCommand& command,
   }
   if (command.client_id == account.client_id) return std::nullopt;
   if (is_after_previous_login(account.login_id, command)) return make_replaced_error();
-  if (session.past_clients.size() + 1 >= kMaxClientCount) {
+  // An attempt that the client abandoned before its first Welcome has no previous_login_id.
+  if (context_.rules_version >= 3 && command.previous_login_id == 0 &&
+      session.past_clients.contains(command.client_id)) {
+    return make_replaced_error();
+  }
+  const size_t past_client_count = std::ranges::count_if(session.past_clients, has_sent_updates);
+  if (past_client_count + 1 >= kMaxClientCount) {
     return make_error(v1::RATE_LIMITED,
                       "player_id {} has used the limit of {} client ids within "
                       "request_retention_ms {}",
@@ -176,7 +197,9 @@ void Logins::switch_client(PlayerId player, Account& account, SessionState& sess
     account.highest_expired_request_id = ids.request_id;
     account.highest_expired_update_number = ids.update_number;
   }
-  if (session.updates.highest_number != 0) {
+  const bool replaces_client = session.client_id != 0 && session.client_id != client_id;
+  if (session.updates.highest_number != 0 || (context_.rules_version >= 3 && replaces_client)) {
+    if (session.updates.highest_number == 0) trim_clients_without_updates(session.past_clients);
     session.past_clients[session.client_id] = {std::move(session.updates), context_.now};
   }
   auto past = session.past_clients.extract(client_id);

@@ -149,6 +149,23 @@ TEST_P(ControlTest, OwnerOfAVesselThatVersion2ImportedDismissesAPilotInTheFuture
   EXPECT_EQ(dismiss_pilot(vessel), kAccepted);
 }
 
+// The head does not show whether the import is in the owner's future too.
+TEST_P(ControlTest, HeadThatVersion2LeftInTheOwnersFutureIsAParadoxUntilItsStamp) {
+  command_version_ = 2;
+  const std::string creation =
+      fmt::format("create_vessels < vessels < owner_id: {} vessel < {} {} > > >", owner_.id,
+                  kLandedState, kOpenAccess);
+  const VesselId vessel(run_operator(owner_.shard, creation).operator_result().vessel_ids(0));
+  fly_ahead(vessel);
+  EXPECT_EQ(dismiss_pilot(vessel), v1::PARADOX);
+  command_version_ = 3;
+  sync(pilot_, SubspaceId(kDayAhead.value + 5000));
+  EXPECT_EQ(update(pilot_, vessel), kAccepted);
+  EXPECT_EQ(dismiss_pilot(vessel), v1::PARADOX);
+  sync(owner_, kDayAhead);
+  EXPECT_EQ(dismiss_pilot(vessel), kAccepted);
+}
+
 TEST_P(ControlTest, LeadLimitCountsFromAClockThatHasStopped) {
   const VesselId vessel =
       launch_unpiloted(owner_, "access < piloting < everyone: true > lead_limit_ms: 1000 >");

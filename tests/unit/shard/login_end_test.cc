@@ -152,7 +152,7 @@ TEST_F(LoginEndTest, ExpiredIdsOfThe64NewestFormerClientsAreKept) {
   player.client_id = 1;
   EXPECT_EQ(log_in(player, first_login_id), v1::LOGIN_REPLACED);
   for (player.client_id = 2; player.client_id <= 66; ++player.client_id) {
-    ASSERT_EQ(log_in(player), kAccepted);
+    ASSERT_EQ(log_in(player, player.login_id), kAccepted);
     EXPECT_EQ(run(player, request).error().code(), v1::OUTCOME_UNKNOWN) << player.client_id;
   }
 }
@@ -378,6 +378,19 @@ TEST_F(LoginEndTest, OnlyALoginMakesAnAccountCountForTheReferenceTimeSinceVersio
       EXPECT_EQ(count_sampled(), 1);
       erase_account(player);
     }
+  }
+}
+
+TEST_F(LoginEndTest, DelayedFirstLoginOfAReplacedClientEndsNoNewerLogin) {
+  TestPlayer player = add_player(0);
+  for (int count = 0; count < 1100; ++count) {
+    TestPlayer replaced = player;
+    if (count % 2 == 0) end_login(player, LoginEnd::kLogout);
+    ++player.client_id;
+    ASSERT_EQ(log_in(player), kAccepted);
+    if (count % 3 == 0) end_login(player, LoginEnd::kTimeout);
+    ASSERT_EQ(log_in(replaced), v1::LOGIN_REPLACED);
+    ASSERT_EQ(log_in(player, player.login_id), kAccepted);
   }
 }
 

@@ -27,6 +27,8 @@ TEST_F(LoginTest, AnotherClientEndsLoginAndRefusesReconnection) {
   EXPECT_EQ(fences_by_login_id_.at(player.login_id), v1::LOGIN_REPLACED);
   EXPECT_EQ(find_pilot(vessel), PlayerId());
   EXPECT_EQ(log_in(player, player.login_id), v1::LOGIN_REPLACED);
+  EXPECT_EQ(log_in(player), v1::LOGIN_REPLACED);
+  command_version_ = 2;
   EXPECT_EQ(log_in(player), kAccepted);
 }
 
@@ -251,7 +253,7 @@ TEST_F(DeduplicationTest, UpdatesKeepTheirOutcomesAcrossClients) {
   log_in(other_client);
   EXPECT_EQ(update(other_client, vessel), v1::NOT_PILOT);
   ASSERT_EQ(run_text(other_client, "remove < vessel_id: {} >", vessel), kAccepted);
-  log_in(player);
+  log_in(player, other_client.login_id);
   EXPECT_TRUE(run(player, applied).has_write());
   EXPECT_EQ(find_head(vessel), nullptr);
 }
