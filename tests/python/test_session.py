@@ -124,6 +124,45 @@ async def test_refused_restoration_of_tracking_is_reported(connections):
     listener.on_tracking_error.assert_called_once_with(v1.Error(code=v1.LIMIT_EXCEEDED))
 
 
+@pytest.mark.parametrize("new_ids", [[], [4]])
+async def test_late_refusal_of_a_track_resets_the_tracking_of_the_server(connections, new_ids):
+    client, connection = start_session(connections)
+    client.send(v1.Track(vessel_ids=[4]))
+    await connection.answer_request(0)
+    connection.requests.clear()
+    outcome = client.send(v1.Track(vessel_ids=[5]))
+    await expire_sent_requests(client, connection)
+    assert outcome.exception().code == v1.OUTCOME_UNKNOWN
+    await connection.answer_request(0, v1.LIMIT_EXCEEDED)
+    if new_ids:
+        client.send(v1.Track(vessel_ids=new_ids))
+        await connection.answer_request(1)
+    await list_sent_kinds(client, connection)
+    sent_ids = [list(request.track.vessel_ids) for request in connection.requests[1:-1]]
+    assert sent_ids == ([new_ids, [], new_ids] if new_ids else [[]])
+
+
+async def test_late_acknowledgement_of_a_track_drops_the_former_vessels(connections):
+    client, connection = start_session(connections)
+    outcome = client.send(v1.Track(vessel_ids=[5]))
+    await expire_sent_requests(client, connection)
+    assert outcome.exception().code == v1.OUTCOME_UNKNOWN
+    connection.receive_frame(tracked_versions=[v1.VesselVersion(vessel_id=4)])
+    await connection.answer_request(0)
+    assert not client.view.tracked_vessels
+
+
+async def test_late_landing_sets_the_focus_although_a_sync_is_then_refused(connections):
+    client, connection = start_session(connections)
+    outcomes = [client.send(v1.SetFocus(focus=v1.Focus(vessel_id=9)))]
+    await expire_sent_requests(client, connection)
+    outcomes.append(client.send(v1.Sync(latest=True, focus=v1.Focus(vessel_id=5))))
+    connection.receive_frame(view=v1.ViewUpdate(is_landing=True, focus=v1.Focus(vessel_id=9)))
+    await connection.answer_request(1, v1.NOT_FOUND)
+    assert [outcome.exception().code for outcome in outcomes] == [v1.OUTCOME_UNKNOWN, v1.NOT_FOUND]
+    assert (await fail_connection(connections)).login.focus.vessel_id == 9
+
+
 async def test_tracked_vessels_that_a_new_connection_does_not_send_are_looked_up(connections):
     listener = Mock()
     client, connection = start_session(connections, listener=listener)

@@ -27,9 +27,11 @@ void retain_message(const v1::ChatMessage& message, std::deque<v1::ChatMessage>&
 
 }  // namespace
 
-BlockingClient::BlockingClient(ClientRuntime runtime, ClientOptions options)
+BlockingClient::BlockingClient(ClientRuntime runtime, ClientOptions options,
+                               ClientListener* listener)
     : runtime_(std::move(runtime)),
       request_timeout_(options.request_timeout),
+      listener_(listener != nullptr ? *listener : null_listener_),
       client_(runtime_.loop, runtime_.network, enable_view_mirror(std::move(options)), this) {}
 
 bool BlockingClient::wait_until(Callback<bool()> predicate, Duration timeout) {
@@ -44,8 +46,15 @@ v1::Reply BlockingClient::call_request(v1::Request request) {
   // Shared, because the handler outlives this call if the client's loop is not running.
   const auto outcome = std::make_shared<std::optional<v1::Reply>>();
   client_.send_in_place(request, [outcome](const v1::Reply& reply) { *outcome = reply; });
-  if (wait_until([&] { return outcome->has_value(); }, 2 * request_timeout_)) {
-    return std::move(**outcome);
+  // The Client ends every request sooner. The settings may arrive or change during the wait.
+  const auto get_max_wait = [&]() -> Duration {
+    const Milliseconds retention(client_.get_settings().request_retention_ms());
+    return request_timeout_ + (request.has_get_definition() ? retention : request_timeout_);
+  };
+  for (Duration waited = 0s; waited < get_max_wait();) {
+    const Duration timeout = get_max_wait() - waited;
+    if (wait_until([&] { return outcome->has_value(); }, timeout)) return std::move(**outcome);
+    waited += timeout;
   }
   return make_error_reply(make_error(v1::OUTCOME_UNKNOWN, "the client's event loop did not run"));
 }
@@ -74,16 +83,33 @@ UniverseTime BlockingClient::get_stamp() { return wait_for_first_welcome().get_s
 
 void BlockingClient::on_chat_message(const v1::ChatMessage& message) {
   retain_message(message, chat_messages_);
+  listener_.on_chat_message(message);
 }
 
 void BlockingClient::on_chat_redaction(const v1::ChatMessage& message) {
   retain_message(message, chat_redactions_);
+  listener_.on_chat_redaction(message);
+}
+
+void BlockingClient::on_channel_error(const v1::Channel& channel, const v1::Error& error) {
+  if (channel_errors_.size() < kMaxRetainedMessages) channel_errors_.push_back(error);
+  listener_.on_channel_error(channel, error);
 }
 
 Result<v1::ChatMessage> BlockingClient::receive_chat(Duration timeout) {
-  if (!wait_until([this] { return !chat_messages_.empty(); }, timeout)) {
+  const auto has_outcome = [this] {
+    return !chat_messages_.empty() || !channel_errors_.empty() || client_.is_closed();
+  };
+  if (!wait_until(has_outcome, timeout)) {
     return make_error(v1::UNAVAILABLE, "no chat message within timeout {} ms", timeout / 1ms);
   }
+  if (!channel_errors_.empty()) {
+    v1::Error error = std::move(channel_errors_.front());
+    channel_errors_.pop_front();
+    return error;
+  }
+  // The client is closed, so log_in() returns the reason at once.
+  if (chat_messages_.empty()) return log_in().error();
   v1::ChatMessage message = std::move(chat_messages_.front());
   chat_messages_.pop_front();
   return message;

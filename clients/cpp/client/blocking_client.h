@@ -19,7 +19,9 @@ class BlockingClient final : private ClientListener {
   // The oldest chat messages and redactions are dropped beyond this many of each.
   static constexpr size_t kMaxRetainedMessages = 100'000;
 
-  BlockingClient(ClientRuntime runtime, ClientOptions options);
+  // `listener` gets every event of the Client. It must outlive this object, and make no blocking
+  // call.
+  BlockingClient(ClientRuntime runtime, ClientOptions options, ClientListener* listener = nullptr);
 
   // Waits until the client is connected. Other calls do so too.
   Result<v1::Welcome> log_in();
@@ -85,7 +87,8 @@ class BlockingClient final : private ClientListener {
   Result<v1::ChatResult> read_chat(const v1::Channel& channel, uint64_t after_sequence = 0,
                                    uint32_t limit = 0);
   Result<> block_player(PlayerId player, bool is_blocked = true);
-  // Removes the oldest message from get_chat_messages(), waiting for one if necessary.
+  // Removes the oldest message from get_chat_messages(), waiting for one if necessary. It fails
+  // once with the error of on_channel_error(), and instead of waiting if the client is closed.
   Result<v1::ChatMessage> receive_chat(Duration timeout = 30s);
   const std::deque<v1::ChatMessage>& get_chat_messages() const { return chat_messages_; }
   const std::deque<v1::ChatMessage>& get_chat_redactions() const { return chat_redactions_; }
@@ -109,6 +112,22 @@ class BlockingClient final : private ClientListener {
     return (reply.*get_value)();
   }
 
+  void on_welcome(const v1::Welcome& welcome) override { listener_.on_welcome(welcome); }
+  void on_epoch_change() override { listener_.on_epoch_change(); }
+  void on_settings_change(const v1::Settings& settings) override {
+    listener_.on_settings_change(settings);
+  }
+  void on_clock_change(const Clock& clock) override { listener_.on_clock_change(clock); }
+  void on_view_update(const v1::ViewUpdate& update) override { listener_.on_view_update(update); }
+  void on_tracked_version(const v1::VesselVersion& version) override {
+    listener_.on_tracked_version(version);
+  }
+  void on_channel_error(const v1::Channel& channel, const v1::Error& error) override;
+  void on_tracking_error(const v1::Error& error) override { listener_.on_tracking_error(error); }
+  void on_connection_lost(const v1::Error& reason) override {
+    listener_.on_connection_lost(reason);
+  }
+  void on_close(const v1::Error& reason) override { listener_.on_close(reason); }
   void on_chat_message(const v1::ChatMessage& message) override;
   void on_chat_redaction(const v1::ChatMessage& message) override;
   v1::Reply call_request(v1::Request request);
@@ -116,6 +135,10 @@ class BlockingClient final : private ClientListener {
 
   ClientRuntime runtime_;
   Duration request_timeout_;
+  ClientListener null_listener_;
+  ClientListener& listener_;
+  // Those that receive_chat() has not returned.
+  std::deque<v1::Error> channel_errors_;
   std::deque<v1::ChatMessage> chat_messages_;
   std::deque<v1::ChatMessage> chat_redactions_;
   Client client_;

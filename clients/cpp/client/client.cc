@@ -92,7 +92,12 @@ void Client::on_frame(const v1::ServerFrame& frame, MonotonicTime now) {
   if (frame.has_clock()) clock_.accept_clock(decode_clock(frame.clock()));
   if (frame.cluster_time() != 0) requests_.set_cluster_time(ClusterTime(frame.cluster_time()));
   if (view_) view_->apply_frame(frame);
-  if (frame.view().is_landing()) subscriptions_.record_landing(frame.view().focus());
+  // The retry of a Sync may land on a focus that a later request has replaced.
+  const auto is_resent_sync = [](const QueuedRequest& request) {
+    return request.kind == v1::Request::kSync && request.attempt_count > 1;
+  };
+  if (frame.view().is_landing() && requests_.find_first(is_resent_sync) == nullptr)
+    subscriptions_.record_landing(frame.view().focus());
 
   if (is_new_epoch) {
     fail_all_requests(make_error(v1::UNAVAILABLE, "the universe was restored, and is in epoch {}",
@@ -164,9 +169,10 @@ void Client::accept_reply(const v1::Reply& reply, MonotonicTime now) {
   if (request == nullptr) {
     if (const auto removal = removal_detector_.accept_reply(reply, now))
       return report_removal(*removal);
-    if (subscriptions_.accept_restoration_reply(reply, now, *listener_)) return;
+    const bool keeps_tracking = subscriptions_.accept_restoration_reply(reply, now, *listener_);
     drop_untracked_vessels();
-    return listener_->on_tracking_error(reply.error());
+    if (!keeps_tracking) listener_->on_tracking_error(reply.error());
+    return;
   }
   if (reply.error().code() == v1::OUTCOME_UNKNOWN && !subscriptions_.is_superseded(*request)) {
     return requests_.schedule_retry(request->id, now);

@@ -132,7 +132,7 @@ void ClientSubscriptions::expect_late_reply(const QueuedRequest& request) {
 }
 
 void ClientSubscriptions::record_landing(const v1::Focus& focus) {
-  if (focus_history_.unanswered_count > 0 || focus_restoration_.is_due ||
+  if (focus_restoration_.is_due ||
       std::ranges::count(restoration_ids_, focus_restoration_.request_id) > 0 ||
       focus.SerializeAsString() == focus_.SerializeAsString()) {
     return;
@@ -177,6 +177,13 @@ std::vector<std::string> ClientSubscriptions::take_restoration_requests(uint64_t
       restoration_time_ = now + kRestorationRetryDelay;
       return;
     }
+    // The mirror may have dropped a vessel for a Track that was refused after its timeout, and the
+    // server sends a version again only after it has stopped tracking it.
+    if (restoration.request_id != 0 && !request.track().vessel_ids().empty()) {
+      v1::Request reset = make_request(v1::Track());
+      reset.set_request_id(++last_request_id);
+      fields.push_back(encode_request_field(reset));
+    }
     restoration = {.request_id = ++last_request_id};
     restoration_ids_.push_back(last_request_id);
     request.set_request_id(last_request_id);
@@ -201,8 +208,11 @@ bool ClientSubscriptions::accept_restoration_reply(const v1::Reply& reply, Monot
   if (std::erase(restoration_ids_, id) == 0) return true;
   if (focus_restoration_.request_id == id) retry_if_transient(focus_restoration_, reply, now);
   if (track_restoration_.request_id == id && !retry_if_transient(track_restoration_, reply, now) &&
-      reply.has_error()) {
+      reply.has_error() && !tracking_.vessel_ids().empty()) {
     tracking_.Clear();
+    // The refusal has left any earlier Track of this connection in effect.
+    track_restoration_.is_due = true;
+    restoration_time_ = MonotonicTime::min();
     return false;
   }
   const auto membership = std::ranges::find_if(

@@ -95,7 +95,10 @@ class Session:
         self.view.apply_frame(frame)
         if frame.HasField("welcome"):
             self._accept_welcome(frame.welcome)
-        if frame.view.is_landing:
+        # The retry of a Sync may land on a focus that a later request has replaced.
+        if frame.view.is_landing and not any(
+                queued.request.HasField("sync") and queued.attempt_count > 1
+                for queued in self._requests.unanswered.values()):
             self._subscriptions.record_landing(frame.view.focus)
         if frame.HasField("settings"):
             self.welcome.settings.CopyFrom(frame.settings)
@@ -163,6 +166,8 @@ class Session:
             elif removal := self._removal_detector.accept_reply(reply):
                 self.view.apply_frame(v1.ServerFrame(tracked_versions=[removal]))
                 _notify_listener(self._listener.on_tracked_version, removal)
+            else:
+                self._drop_untracked_vessels()
         elif (reply.error.code == v1.OUTCOME_UNKNOWN
               and not self._subscriptions.is_superseded(queued.request)):
             self._requests.schedule_retry(reply.request_id)

@@ -99,8 +99,7 @@ class Subscriptions:
 
     def record_landing(self, focus: v1.Focus) -> None:
         """It reveals the effect of a SetFocus or Sync whose outcome was unknown."""
-        if not (self.is_changing("focus") or "focus" in self._due_times
-                or "focus" in self.restorations_in_flight.values()):
+        if not ("focus" in self._due_times or "focus" in self.restorations_in_flight.values()):
             self.focus = focus
 
     def record_message(self, message: v1.ChatMessage) -> None:
@@ -133,6 +132,10 @@ class Subscriptions:
             if due_time <= time.monotonic():
                 del self._due_times[subject]
                 request = self._make_restoration_request(subject)
+                # The view may have dropped a vessel for a Track that was refused after its timeout,
+                # and the server sends a version again only after it has stopped tracking it.
+                if subject in self._retried_subjects and request.track.vessel_ids:
+                    yield v1.Request(request_id=next(request_ids), track=v1.Track())
                 request.request_id = next(request_ids)
                 self.restorations_in_flight[request.request_id] = subject
                 yield request
@@ -150,8 +153,10 @@ class Subscriptions:
                 return v1.Channel.FromString(subject), reply.error
             if error := _accept_rejoin_reply(self._memberships[subject], reply):
                 return v1.Channel.FromString(subject), error
-        elif subject == "tracking" and reply.HasField("error"):
+        elif subject == "tracking" and reply.HasField("error") and self.tracking.vessel_ids:
             self.tracking = v1.Track()
+            # The refusal has left any earlier Track of this connection in effect.
+            self._schedule_retry(subject, 0)
             return None, reply.error
         return None
 
