@@ -32,7 +32,8 @@ class RemovalDetector:
 
     def retain_vessels(self, vessel_ids: Iterable[int]) -> None:
         self._live_ids.intersection_update(vessel_ids)
-        self._unconfirmed_ids = sorted(self._live_ids.intersection(self._unconfirmed_ids))
+        self._unconfirmed_ids = [
+            vessel_id for vessel_id in self._unconfirmed_ids if vessel_id in self._live_ids]
 
     def start_connection(self) -> None:
         self._unconfirmed_ids = sorted(self._live_ids)
