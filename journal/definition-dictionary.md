@@ -39,6 +39,9 @@ Training first sampled only definitions that had not moved to the object store y
 under 25,000 players never got a dictionary. Samples are now fetched from the store, at most 32 KiB each
 (`LeaderTrainsADictionaryOnDefinitionsThatHaveMoved`). Holding definitions back until 400 had arrived was the alternative, at the cost of local space.
 
+In one run on real processes with MinIO, training shrank synthetic definitions from 1,019 to 102 bytes in the store. They stayed at 102 after all replicas had moved to
+other nodes, and after each of two successive backups and restores into new buckets. All 502 definitions were read back unchanged.
+
 ## Left open
 
 A game update that renames its parts makes the dictionary useless, and nothing replaces it. Frames carry their dictionary's id, so that
