@@ -2,6 +2,10 @@
 
 #include <algorithm>
 
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+#include <openssl/x509v3.h>
+
 #include "config/text_file.h"
 #include "net/openssl.h"
 
@@ -45,6 +49,30 @@ Status check_validity_period(const std::string& key, const std::string& pem) {
   if (valid_count >= (key.ends_with("ca_file") ? 1 : certificates.size())) return absl::OkStatus();
   return absl::InvalidArgumentError(
       fmt::format("{} holds a certificate that has expired, or is not valid yet", key));
+}
+
+// Verifies the node's own certificate as a peer with the same CA file does, at each end of a link.
+Status check_peer_certificate(const TlsContext& tls, bool checks_time) {
+  const std::shared_ptr<SSL_CTX> context = tls.get_native_context();
+  STACK_OF(X509)* intermediates = nullptr;
+  SSL_CTX_get0_chain_certs(context.get(), static_cast<void*>(&intermediates));
+  for (const int purpose : {X509_PURPOSE_SSL_CLIENT, X509_PURPOSE_SSL_SERVER}) {
+    const std::unique_ptr<X509_STORE_CTX, OpenSslDeleter<X509_STORE_CTX_free>> verifier(
+        X509_STORE_CTX_new());
+    if (verifier == nullptr ||
+        X509_STORE_CTX_init(verifier.get(), SSL_CTX_get_cert_store(context.get()),
+                            SSL_CTX_get0_certificate(context.get()), intermediates) != 1 ||
+        X509_STORE_CTX_set_purpose(verifier.get(), purpose) != 1) {
+      return take_openssl_error(absl::StatusCode::kInternal, "cannot verify peer.certificate_file");
+    }
+    if (!checks_time) X509_STORE_CTX_set_flags(verifier.get(), X509_V_FLAG_NO_CHECK_TIME);
+    if (X509_verify_cert(verifier.get()) == 1) continue;
+    ERR_clear_error();
+    return absl::InvalidArgumentError(
+        fmt::format("peer.certificate_file is not valid under peer.ca_file: {}",
+                    X509_verify_cert_error_string(X509_STORE_CTX_get_error(verifier.get()))));
+  }
+  return absl::OkStatus();
 }
 
 std::map<std::string, std::string> collect_pems(std::span<const EndpointUpdate> updates,
@@ -118,6 +146,13 @@ Status Credentials::load_files(const NodeConfig& config) {
     // One that is in use already must not prevent the revocation of a token key.
     if (is_reload && pem != pems_by_key[key]) return status;
     log_warning("{}", std::string(status.message()));
+  }
+  for (const EndpointUpdate& update : updates) {
+    if (!update.options.is_mutual) continue;
+    const bool has_changed =
+        update.options.identity.certificate_pem != pems_by_key["peer.certificate_file"] ||
+        update.options.trusted_certificates_pem != pems_by_key["peer.ca_file"];
+    SUBSPACE_RETURN_IF_ERROR(check_peer_certificate(*update.created, is_reload && has_changed));
   }
   for (EndpointUpdate& update : updates) {
     if (update.current) {

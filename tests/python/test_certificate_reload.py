@@ -2,15 +2,18 @@
 
 import datetime
 import os
+import shutil
 import signal
 import ssl
+import subprocess
 
 import pytest
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 
 from admin_api import wait_until
-from local_cluster import run_cluster
+from deployed_hosts import deploy_hosts
+from local_cluster import PROGRAM, run_cluster
 from test_object_store import make_arguments, run_local_store, sum_metric
 from test_operator_access import read_logs, reload_nodes
 
@@ -48,6 +51,43 @@ def test_reload_refuses_a_certificate_outside_its_validity_period(first_day, las
             set_validity_period(cluster, path, -1, 1)
         reload_nodes(cluster)
         assert ssl.get_server_certificate((host, int(port))) != served_certificate
+
+
+def configure_foreign_node(directory):
+    subprocess.run([PROGRAM, "cluster", "configure", "127.0.0.1", "127.0.0.2", "127.0.0.3",
+                    "--cluster", directory], check=True, capture_output=True)
+    return directory / "node1"
+
+
+def test_reload_refuses_a_peer_certificate_of_another_ca(tmp_path):
+    foreign_directory = configure_foreign_node(tmp_path)
+    with run_cluster(has_tls=True) as cluster:
+        node_directory = cluster.directory / "node1"
+        ca_file = node_directory / "ca.crt"
+        old_ca, new_ca = ca_file.read_text(), (foreign_directory / "ca.crt").read_text()
+        ca_file.write_text(new_ca)
+        expect_refused_reload(cluster, "is not valid under peer.ca_file")
+
+        ca_file.write_text(old_ca)
+        for name in ("node.crt", "node.key"):
+            shutil.copy(foreign_directory / name, node_directory)
+        expect_refused_reload(cluster, "is not valid under peer.ca_file")
+
+        for trusted_certificates in (old_ca + new_ca, new_ca):
+            ca_file.write_text(trusted_certificates)
+            reload_nodes(cluster)
+
+
+def test_node_does_not_start_with_a_peer_certificate_of_another_ca(tmp_path):
+    foreign_directory = configure_foreign_node(tmp_path / "foreign")
+    with deploy_hosts(tmp_path / "cluster") as hosts:
+        nodes = hosts.manifest["nodes"][:1]
+        hosts.kill_nodes(nodes)
+        for name in ("node.crt", "node.key"):
+            shutil.copy(foreign_directory / name, hosts.directory / "node1")
+        hosts.start_nodes(nodes)
+        assert hosts.processes[1].wait(timeout=30) == 1
+        assert "is not valid under peer.ca_file" in (hosts.directory / "node1.log").read_text()
 
 
 def test_reload_replaces_the_ca_file_of_the_object_store(tmp_path):
