@@ -14,10 +14,14 @@ do not count, or `recover` and growth would wait for ever. A process that `init`
 
 At first other empty nodes did not count either. An independent test of the fix showed that one leftover node then captured two that awaited a restore.
 
+Two leftover machines confirm their cluster, and won whenever they dialed first. So a node now adopts nothing in its first 3 s, within which every running member dials it, and nothing
+while two clusters are confirmed. `/readyz` then names both, and the node joins the one that keeps running.
+
 **Not chosen.** A cluster id in the configuration: `init` and `restore` cannot rewrite it. The higher epoch: the leftover node may dial first, and two `init`s have the same.
 
-**Limits.** An earlier cluster that still has two running machines is a cluster that has lost one disk, and gets its member back.
+**Still open.** If the live cluster is down or cut off, two leftover machines capture the node, and no rule can prevent it. Its files and all messages that it gets are then the same as
+if the earlier cluster were the only one and had lost one disk, in which case it must join. A new CA for the new cluster, as `cluster configure` creates in a new directory, separates them.
 
-**Cost.** In a cluster of three data nodes, an empty one joins only while both others are up, which its restart rule needs anyway. After two lost disks, the operator copies the topology file. A node's first topology resets its links.
+**Cost.** An emptied node joins up to 3 s later. In a cluster of three data nodes, an empty one joins only while both others are up, which its restart rule needs anyway. After two lost disks, the operator copies the topology file. A node's first topology resets its links.
 
 **Tests.** `StaleProcessTest.NodeWithoutATopology*` and `test_stale_cluster.py`.

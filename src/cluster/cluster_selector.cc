@@ -5,6 +5,12 @@
 #include "cluster/placement.h"
 
 namespace subspace {
+namespace {
+
+// Every running member dials within this time: its hello timeout plus its longest redial delay.
+constexpr Duration kDiscoveryPeriod = 3s;
+
+}  // namespace
 
 const internal::Topology* ClusterSelector::add_announcement(
     NodeId sender, const internal::TopologyAnnouncement& announcement) {
@@ -18,16 +24,42 @@ const internal::Topology* ClusterSelector::add_announcement(
   return topology.version() == 0 ? nullptr : &topology;
 }
 
-bool ClusterSelector::is_confirmed(const internal::Topology& topology) const {
-  const internal::NodeRecord* record = find_node_record(topology, local_node_);
-  if (record != nullptr && record->founding_boot_id() == boot_id_) return true;
+void ClusterSelector::remove_peer(NodeId peer) {
+  if (const auto entry = cluster_ids_.extract(peer)) {
+    disconnection_times_[{peer, entry.mapped()}] = loop_.get_time();
+  }
+}
+
+const internal::Topology* ClusterSelector::select_topology() const {
+  for (const auto& [cluster_id, topology] : topologies_by_cluster_id_) {
+    const internal::NodeRecord* record = find_node_record(topology, local_node_);
+    if (record != nullptr && record->founding_boot_id() == boot_id_) return &topology;
+    if (topology.version() != 0 && topology.placements().empty()) return &topology;
+  }
+  const std::vector<uint64_t> cluster_ids = list_confirmed_cluster_ids();
+  if (cluster_ids.size() != 1 || loop_.get_time() - start_time_ < kDiscoveryPeriod) return nullptr;
+  const internal::Topology& topology = topologies_by_cluster_id_.at(cluster_ids.front());
+  return is_confirmed(topology, 0s) ? &topology : nullptr;
+}
+
+std::vector<uint64_t> ClusterSelector::list_confirmed_cluster_ids() const {
+  std::vector<uint64_t> cluster_ids;
+  for (const auto& [cluster_id, topology] : topologies_by_cluster_id_) {
+    if (is_confirmed(topology, kDiscoveryPeriod)) cluster_ids.push_back(cluster_id);
+  }
+  return cluster_ids;
+}
+
+bool ClusterSelector::is_confirmed(const internal::Topology& topology,
+                                   Duration max_disconnection_age) const {
   const auto has_majority = [&](const internal::Placement& placement) {
     const std::vector<NodeId> witnesses = list_witnesses(topology, placement);
-    const auto confirmation_count = std::ranges::count_if(
-        witnesses, [&](NodeId node) { return has_announced(node, topology.cluster_id()); });
+    const auto confirmation_count = std::ranges::count_if(witnesses, [&](NodeId node) {
+      return has_announced(node, topology.cluster_id(), max_disconnection_age);
+    });
     return 2 * confirmation_count > std::ssize(witnesses);
   };
-  return topology.placements().empty() || std::ranges::any_of(topology.placements(), has_majority);
+  return std::ranges::any_of(topology.placements(), has_majority);
 }
 
 std::set<NodeId> ClusterSelector::list_awaited_nodes() const {
@@ -36,7 +68,7 @@ std::set<NodeId> ClusterSelector::list_awaited_nodes() const {
     const internal::Topology& topology = topologies_by_cluster_id_.at(cluster_id);
     for (const internal::Placement& placement : topology.placements()) {
       for (const NodeId node : list_witnesses(topology, placement)) {
-        if (!has_announced(node, cluster_id)) nodes.insert(node);
+        if (!has_announced(node, cluster_id, 0s)) nodes.insert(node);
       }
     }
   }
@@ -53,9 +85,13 @@ std::vector<NodeId> ClusterSelector::list_witnesses(const internal::Topology& to
   return nodes;
 }
 
-bool ClusterSelector::has_announced(NodeId node, uint64_t cluster_id) const {
+bool ClusterSelector::has_announced(NodeId node, uint64_t cluster_id,
+                                    Duration max_disconnection_age) const {
   const auto entry = cluster_ids_.find(node);
-  return entry != cluster_ids_.end() && entry->second == cluster_id;
+  if (entry != cluster_ids_.end() && entry->second == cluster_id) return true;
+  const auto disconnection = disconnection_times_.find({node, cluster_id});
+  return disconnection != disconnection_times_.end() &&
+         loop_.get_time() - disconnection->second < max_disconnection_age;
 }
 
 }  // namespace subspace

@@ -18,6 +18,7 @@ namespace {
 // never older than the second.
 constexpr std::array<std::string_view, 2> kFileNames = {"topology", "topology.copy"};
 constexpr Duration kWriteRetryDelay = 1s;
+constexpr Duration kSelectionInterval = 100ms;
 constexpr size_t kMaxDurabilityWaiters = 64;
 
 StatusOr<internal::Topology> read_topology_file(FileSystem& file_system, std::string_view name) {
@@ -69,8 +70,9 @@ TopologyStore::TopologyStore(EventLoop& loop, FileSystem& file_system, PeerNetwo
                              uint64_t boot_id)
     : file_system_(file_system),
       peers_(peers),
-      selector_(peers.get_local_node(), boot_id),
+      selector_(loop, peers.get_local_node(), boot_id),
       retry_timer_(loop, [this] { start_write(); }),
+      selection_timer_(loop, [this] { adopt_selected_topology().IgnoreError(); }),
       scope_(loop) {
   peers_.set_handler(Service::kTopology, this);
 }
@@ -131,13 +133,27 @@ Status TopologyStore::receive_topology(NodeId sender,
   }
   const internal::Topology* candidate = selector_.add_announcement(sender, announcement);
   if (candidate == nullptr) return absl::OkStatus();
-  if (selector_.is_confirmed(*candidate)) return adopt_topology(*candidate, /*is_from_peer=*/true);
-  on_candidate_(*candidate);
+  SUBSPACE_RETURN_IF_ERROR(adopt_selected_topology());
+  if (newest_.version() == 0) on_candidate_(*candidate);
+  return absl::OkStatus();
+}
+
+Status TopologyStore::adopt_selected_topology() {
+  if (newest_.version() != 0) return absl::OkStatus();
+  const internal::Topology* topology = selector_.select_topology();
+  if (topology != nullptr) return adopt_topology(*topology, /*is_from_peer=*/true);
+  selection_timer_.start(kSelectionInterval);
   return absl::OkStatus();
 }
 
 Status TopologyStore::check_no_candidate() const {
   if (newest_.version() != 0) return absl::OkStatus();
+  if (const std::vector<uint64_t> ids = selector_.list_confirmed_cluster_ids(); !ids.empty()) {
+    return absl::UnavailableError(fmt::format(
+        "node {} has no topology, and peers offer cluster {:016x}; {}", peers_.get_local_node(),
+        fmt::join(ids, " and "),
+        ids.size() > 1 ? "stop the nodes of the obsolete one" : "it waits for other offers"));
+  }
   const std::set<NodeId> nodes = selector_.list_awaited_nodes();
   if (nodes.empty()) return absl::OkStatus();
   const bool are_all_empty = std::ranges::all_of(nodes, [this](NodeId node) {

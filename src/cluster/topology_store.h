@@ -74,6 +74,7 @@ class TopologyStore final : private PeerHandler {
   // Only a peer's topology brings sole_starts. The metadata group's lacks the newest ones.
   Status adopt_topology(const internal::Topology& topology, bool is_from_peer);
   Status receive_topology(NodeId sender, const internal::TopologyAnnouncement& announcement);
+  Status adopt_selected_topology();
   bool merge_fenced_nodes(const NodeIdList& node_ids);
   void request_write();
   void start_write();
@@ -99,6 +100,7 @@ class TopologyStore final : private PeerHandler {
   std::list<Callback<void(const internal::Topology&)>> listeners_;
   Callback<void(Status)> on_failure_ = [](const Status& /*error*/) {};
   Timer retry_timer_;
+  Timer selection_timer_;
   TaskScope scope_;
 };
 

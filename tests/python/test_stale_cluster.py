@@ -1,6 +1,11 @@
 """A node of an earlier cluster at the same addresses is still running."""
 
+import copy
+import json
 import shutil
+import time
+
+import pytest
 
 from admin_api import wait_until
 from deployed_hosts import deploy_hosts
@@ -42,6 +47,60 @@ def test_node_with_an_empty_disk_does_not_join_the_earlier_cluster(tmp_path):
         hosts.start_nodes(nodes[1:])
         wait_until(hosts.is_healthy)
         assert read_cluster_id(hosts) == live_id
+
+
+@pytest.fixture
+def two_clusters(tmp_path):
+    """A running earlier cluster and a stopped live one share a CA and the emptied node 1."""
+    with deploy_hosts(tmp_path / "live") as live:
+        live.found_cluster()
+        live.kill_nodes(live.manifest["nodes"])
+        earlier = copy.copy(live)
+        earlier.directory, earlier.processes = tmp_path / "earlier", {}
+        shutil.copytree(live.directory, earlier.directory)
+        for path in [earlier.directory / "cluster.json", *earlier.directory.glob("*/node.toml")]:
+            path.write_text(path.read_text().replace(str(live.directory), str(earlier.directory)))
+        earlier.manifest = json.loads((earlier.directory / "cluster.json").read_text())
+
+        shutil.rmtree(live.directory / "data")
+        live.start_nodes(live.manifest["nodes"])
+        live.move_hosts({2: 4, 3: 5})
+        wait_until(lambda: all(map(live.is_listening, live.manifest["nodes"])))
+        live.found_cluster()
+        live_id = read_cluster_id(live)
+        live.kill_nodes(live.manifest["nodes"])
+        shutil.rmtree(live.manifest["nodes"][0]["data_directory"])
+        try:
+            earlier.start_nodes(earlier.manifest["nodes"][1:])
+            wait_until(lambda: all(map(earlier.is_listening, earlier.list_running_nodes())))
+            yield earlier, live, live_id
+        finally:
+            earlier.kill_nodes(earlier.list_running_nodes())
+
+
+def test_empty_node_joins_neither_of_two_running_clusters(two_clusters):
+    earlier, live, live_id = two_clusters
+    nodes = live.manifest["nodes"]
+    live.start_nodes(nodes[1:])
+    wait_until(lambda: all(map(live.is_listening, nodes[1:])))
+    live.start_nodes(nodes[:1])
+    wait_until(lambda: "stop the nodes of the obsolete one" in live.read_readiness(nodes[0]))
+    time.sleep(6)
+    assert not live.fetch_json("/v1/node")["is_member"]
+
+    earlier.kill_nodes(earlier.list_running_nodes())
+    wait_until(live.is_healthy)
+    assert read_cluster_id(live) == live_id
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="nothing names an empty node's cluster")
+def test_empty_node_ignores_an_earlier_cluster_while_its_own_is_down(two_clusters):
+    _, live, _ = two_clusters
+    node = live.manifest["nodes"][0]
+    live.start_nodes([node])
+    wait_until(lambda: live.is_listening(node))
+    time.sleep(6)
+    assert not live.fetch_json("/v1/node")["is_member"]
 
 
 def test_recover_ends_the_wait_of_an_empty_node_for_a_lost_one(tmp_path):
