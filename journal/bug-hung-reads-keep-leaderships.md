@@ -8,6 +8,6 @@
 
 **Fix.** The [watchdog](bug-hung-disk-defeats-commands.md) also covers the read queue. It counts finished jobs, so a backlog under overload is no hang.
 
-**Cost.** One read that takes over 5 s cuts its node off until it returns. A hang that affects only checkpoints or compactions is not detected, since one such job may take longer on a healthy disk.
+**Cost.** One read that takes over 5 s cuts its node off until it returns. Checkpoints have a [longer timeout](bug-hung-checkpoints-keep-leaderships.md).
 
 **Tests.** `FailingDisk.NodeWhoseReadsHangLeadsNothing` and `BacklogOfReadsIsNoHang`.

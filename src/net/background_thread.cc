@@ -4,6 +4,10 @@
 
 #include <csignal>
 
+#include "common/check.h"
+#include "common/thread_progress.h"
+#include "common/time.h"
+
 namespace subspace {
 
 BackgroundThread::BackgroundThread(const char* name) {
@@ -14,6 +18,7 @@ BackgroundThread::BackgroundThread(const char* name) {
   for (const int fault : {SIGSEGV, SIGBUS, SIGFPE, SIGILL}) sigdelset(&all_signals, fault);
   pthread_sigmask(SIG_BLOCK, &all_signals, &previous_mask);
   thread_ = std::thread([this] {
+    thread_progress_counter = &finished_count_;
     while (Task task = wait_for_task()) {
       task();
       ++finished_count_;
@@ -21,6 +26,7 @@ BackgroundThread::BackgroundThread(const char* name) {
   });
   pthread_sigmask(SIG_SETMASK, &previous_mask, nullptr);
   pthread_setname_np(thread_.native_handle(), name);
+  SUBSPACE_CHECK(pthread_getcpuclockid(thread_.native_handle(), &cpu_clock_) == 0);
 }
 
 BackgroundThread::~BackgroundThread() {
@@ -34,6 +40,12 @@ void BackgroundThread::submit(Task task) {
     tasks_.push_back(std::move(task));
   }
   has_task_.notify_one();
+}
+
+uint64_t BackgroundThread::get_finished_count() const {
+  timespec cpu_time{};
+  clock_gettime(cpu_clock_, &cpu_time);
+  return finished_count_ + (cpu_time.tv_sec * 1s + cpu_time.tv_nsec * 1ns) / 10ms;
 }
 
 Task BackgroundThread::wait_for_task() {

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <condition_variable>
+#include <ctime>
 #include <deque>
 #include <mutex>
 #include <thread>
@@ -18,7 +19,9 @@ class BackgroundThread {
   ~BackgroundThread();
 
   void submit(Task task);
-  uint64_t get_finished_count() const { return finished_count_; }
+  // Each sync and each 10 ms of CPU time count as a task too, so this stands still only while the
+  // thread is idle or blocked.
+  uint64_t get_finished_count() const;
 
  private:
   // Returns null once the thread should exit.
@@ -29,6 +32,7 @@ class BackgroundThread {
   std::deque<Task> tasks_;
   std::atomic<uint64_t> finished_count_ = 0;
   std::thread thread_;
+  clockid_t cpu_clock_{};
 };
 
 }  // namespace subspace

@@ -6,7 +6,6 @@ namespace subspace {
 namespace {
 
 constexpr Duration kProbeInterval = 1s;
-constexpr Duration kHungDiskTimeout = 5s;
 
 }  // namespace
 
@@ -16,6 +15,7 @@ DiskWatchdog::DiskWatchdog(NodeContext& node)
 }
 
 // Each check that finds progress adds an empty job, so only a queue whose job hangs finishes none.
+// Syncs and CPU time within a job count as finished jobs too.
 void DiskWatchdog::check_queues() {
   Status suspension;
   for (WatchedQueue& watched : queues_) {
@@ -23,12 +23,12 @@ void DiskWatchdog::check_queues() {
     if (std::exchange(watched.finished_job_count, job_count) != job_count)
       watched.stall_duration = 0s;
     if (watched.stall_duration == 0s) node_.loop.run_in_background(watched.queue, [] {}, [] {});
-    if (watched.stall_duration >= kHungDiskTimeout) {
+    if (watched.stall_duration >= watched.timeout) {
       suspension.Update(absl::UnavailableError(
-          fmt::format("node {} has closed its peer links, because a disk {} has taken over {} s",
-                      node_.id, watched.operation, kHungDiskTimeout / 1s)));
+          fmt::format("node {} has closed its peer links, because a {} has taken over {} s",
+                      node_.id, watched.operation, watched.timeout / 1s)));
     }
-    if (watched.stall_duration == kHungDiskTimeout)
+    if (watched.stall_duration == watched.timeout)
       log_error("{}", std::string(suspension.message()));
     watched.stall_duration += kProbeInterval;
   }

@@ -18,6 +18,7 @@ class DiskWatchdog {
   struct WatchedQueue {
     BackgroundQueue queue;
     const char* operation;
+    Duration timeout;
     uint64_t finished_job_count = 0;
     // In timer ticks, of which a paused process has none.
     Duration stall_duration{};
@@ -26,9 +27,10 @@ class DiskWatchdog {
   void check_queues();
 
   NodeContext& node_;
-  // A single job of the other queues may take long on a healthy disk.
-  std::array<WatchedQueue, 2> queues_{
-      {{BackgroundQueue::kLog, "write"}, {BackgroundQueue::kRead, "read"}}};
+  // On a healthy disk, a checkpoint may take seconds, and a maintenance job has no bound.
+  std::array<WatchedQueue, 3> queues_{{{BackgroundQueue::kLog, "disk write", 5s},
+                                       {BackgroundQueue::kRead, "disk read", 5s},
+                                       {BackgroundQueue::kStore, "checkpoint", 60s}}};
   Timer timer_;
 };
 

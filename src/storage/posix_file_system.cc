@@ -11,6 +11,8 @@
 
 #include <fmt/core.h>
 
+#include "common/thread_progress.h"
+
 namespace subspace {
 namespace {
 
@@ -20,10 +22,15 @@ Status make_error(std::string_view operation, const Path& path, int error_number
   return absl::ErrnoToStatus(error_number, fmt::format("cannot {} {}", operation, path.native()));
 }
 
+Status finish_sync(int result, const Path& path) {
+  record_thread_progress();
+  return result == 0 ? absl::OkStatus() : make_error("sync", path);
+}
+
 Status sync_directory_entries(const Path& directory) {
   const int descriptor = ::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
   if (descriptor < 0) return make_error("open", directory);
-  Status status = ::fsync(descriptor) == 0 ? absl::OkStatus() : make_error("sync", directory);
+  Status status = finish_sync(::fsync(descriptor), directory);
   ::close(descriptor);
   return status;
 }
@@ -77,9 +84,7 @@ class PosixFile final : public File {
     return absl::OkStatus();
   }
 
-  Status sync() override {
-    return ::fdatasync(descriptor_) == 0 ? absl::OkStatus() : make_error("sync", path_);
-  }
+  Status sync() override { return finish_sync(::fdatasync(descriptor_), path_); }
 
   StatusOr<uint64_t> get_size() override {
     struct stat attributes{};
