@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 
 #include <csignal>
+#include <thread>
 
 #include "admin/admin_routes.h"
 #include "net/datagram_network.h"
@@ -23,7 +24,10 @@ namespace {
 
 // For the store's files, peer links and HTTP connections.
 constexpr size_t kReservedDescriptors = 3584;
+// Some libraries abort if they get no descriptor while the process starts.
+constexpr size_t kMinDescriptorLimit = 64;
 constexpr Duration kShutdownTimeout = 19s;
+constexpr Duration kExitTimeout = kShutdownTimeout + 700ms;
 // Together with one purge interval, these stay below the day in which redacted text must be gone.
 constexpr Duration kDamagedFileRetention = 12h;
 constexpr Duration kDamagedFileCheckInterval = 1min;
@@ -53,6 +57,12 @@ StatusOr<std::vector<int>> configure_process(const NodeConfig& config) {
   ::getrlimit(RLIMIT_NOFILE, &limit);
   limit.rlim_cur = limit.rlim_max;
   ::setrlimit(RLIMIT_NOFILE, &limit);
+  if (limit.rlim_cur < kMinDescriptorLimit) {
+    return absl::FailedPreconditionError(fmt::format(
+        "the descriptor limit {} is below the minimum of {}; client.max_connections {} needs {}",
+        limit.rlim_cur, kMinDescriptorLimit, config.node.gateway.max_connections,
+        config.node.gateway.max_connections + kReservedDescriptors));
+  }
   if (limit.rlim_cur < config.node.gateway.max_connections + kReservedDescriptors) {
     log_warning("the descriptor limit {} is too low for client.max_connections {}", limit.rlim_cur,
                 config.node.gateway.max_connections);
@@ -67,6 +77,16 @@ StatusOr<std::vector<int>> configure_process(const NodeConfig& config) {
     SUBSPACE_RETURN_IF_ERROR(set_thread_affinity(std::array{choose_loop_cpu(config, cpus)}));
   }
   return cpus;
+}
+
+// Destructors wait for background work, which never ends on a hung disk. Exiting without them
+// equals a crash.
+void start_exit_timer() {
+  std::thread([] {
+    std::this_thread::sleep_for(kExitTimeout);
+    log_error("exiting although disk work has not finished within {} ms", kExitTimeout / 1ms);
+    std::_Exit(EXIT_FAILURE);
+  }).detach();
 }
 
 class NodeProcess final : private DescriptorHandler {
@@ -95,6 +115,7 @@ class NodeProcess final : private DescriptorHandler {
     }
     SUBSPACE_RETURN_IF_ERROR(schedule_threads());
     loop_.run();
+    if (!is_shutting_down_) start_exit_timer();
     return exit_status_;
   }
 
@@ -223,7 +244,8 @@ class NodeProcess final : private DescriptorHandler {
   }
 
   void start_shutdown() {
-    if (shutdown_timer_.is_running()) return;
+    if (std::exchange(is_shutting_down_, true)) return;
+    start_exit_timer();
     log_info("shutting down");
     shutdown_timer_.start(kShutdownTimeout);
     node_->prepare_shutdown([this] { loop_.stop(); });
@@ -239,6 +261,7 @@ class NodeProcess final : private DescriptorHandler {
   const std::vector<int> cpus_;
   int startup_check_count_ = 0;
   int ready_check_count_ = 0;
+  bool is_shutting_down_ = false;
   Status exit_status_;
   Credentials credentials_;
   // The loop's destructor finishes background work, which uses these two.
