@@ -27,6 +27,16 @@ void serve_status(Node& node, const MessageResponder<internal::ClusterStatus>& r
   });
 }
 
+StatusOr<internal::Topology> get_unfinished_topology(Node& node) {
+  if (node.is_founding_unfinished()) return *node.find_topology();
+  return absl::NotFoundError("the node has no unfinished `cluster init`");
+}
+
+StatusOr<NoBody> resume_founding(Node& node, const internal::Topology& topology) {
+  SUBSPACE_RETURN_IF_ERROR(node.resume_founding(topology));
+  return NoBody();
+}
+
 StatusOr<BackupSource*> get_backup_source(Node& node) {
   if (DataServices* data = node.find_data_services()) return &*data->backup_source;
   return absl::FailedPreconditionError("the node holds no replicas");
@@ -88,6 +98,16 @@ void add_cluster_routes(RouteTable& routes, Node& node) {
   add_control_route(routes, node, "/v1/cluster/recover",
                     "Stops waiting for lost nodes, which may lose acknowledged writes",
                     &ControlRequest::mutable_recover_cluster);
+
+  routes.add_json_route<NoBody, internal::Topology>(
+      "/v1/cluster/init/unfinished", "", [&node](const NoBody& /*request*/, const auto& respond) {
+        respond(get_unfinished_topology(node));
+      });
+  routes.add_json_route<internal::Topology, NoBody>(
+      "/v1/cluster/init/resume", "",
+      [&node](const internal::Topology& topology, const auto& respond) {
+        respond(resume_founding(node, topology));
+      });
 
   routes.add_json_route<internal::StartBackup, NoBody>(
       "/v1/backup/start", "", [&node](const internal::StartBackup& request, const auto& respond) {

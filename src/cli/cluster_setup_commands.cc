@@ -1,6 +1,8 @@
 #include <algorithm>
 #include <set>
 
+#include <google/protobuf/util/message_differencer.h>
+
 #include "cli/cluster_output.h"
 #include "cli/commands.h"
 #include "cli/text_table.h"
@@ -139,12 +141,27 @@ Status configure_cluster(const ConfigureArguments& arguments) {
   return absl::OkStatus();
 }
 
+Status check_repeated_settings(const v1::Settings& stored, v1::Settings requested) {
+  if (!requested.has_shard_count()) requested.set_shard_count(stored.shard_count());
+  if (google::protobuf::util::MessageDifferencer::Equivalent(stored, requested)) {
+    return absl::OkStatus();
+  }
+  return absl::FailedPreconditionError(
+      "an interrupted `cluster init` had other settings; repeat it with those, or on empty data "
+      "directories");
+}
+
 Status init_cluster(const InitArguments& arguments) {
   SUBSPACE_ASSIGN_OR_RETURN(const v1::Settings settings, arguments.settings.load_settings());
   SUBSPACE_ASSIGN_OR_RETURN(const auto nodes, arguments.connection.list_nodes());
-  SUBSPACE_ASSIGN_OR_RETURN(const internal::Topology topology, plan_new_universe(nodes, settings));
-  SUBSPACE_RETURN_IF_ERROR(arguments.placement.check_placement(topology));
-  SUBSPACE_RETURN_IF_ERROR(initialize_cluster(nodes, topology));
+  if (const auto unfinished = find_unfinished_topology(nodes)) {
+    SUBSPACE_RETURN_IF_ERROR(check_repeated_settings(unfinished->settings(), settings));
+    SUBSPACE_RETURN_IF_ERROR(resume_initialization(nodes, *unfinished));
+  } else {
+    SUBSPACE_ASSIGN_OR_RETURN(const auto topology, plan_new_universe(nodes, settings));
+    SUBSPACE_RETURN_IF_ERROR(arguments.placement.check_placement(topology));
+    SUBSPACE_RETURN_IF_ERROR(initialize_cluster(nodes, topology));
+  }
   return wait_and_print_status(arguments.connection, 60s, describe_unready_node);
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <random>
+#include <set>
 #include <thread>
 
 #include "cluster/placement.h"
@@ -11,6 +12,7 @@ namespace subspace {
 namespace {
 
 constexpr Duration kElectionTimeout = 30s;
+constexpr Duration kTopologyWriteTimeout = 30s;
 
 StatusOr<internal::NodeIdentity> get_identity(const AdminClient& node) {
   return node.get_message<internal::NodeIdentity>("/v1/node");
@@ -65,6 +67,31 @@ Status initialize_cluster(const std::vector<AdminClient>& nodes,
     // The others would also learn the topology from the first, only later.
     const Status status = node.post_message("/v1/cluster/init", topology).status();
     if (&node == &nodes.front()) SUBSPACE_RETURN_IF_ERROR(status);
+  }
+  return absl::OkStatus();
+}
+
+std::optional<internal::Topology> find_unfinished_topology(const std::vector<AdminClient>& nodes) {
+  std::optional<internal::Topology> topology;
+  std::set<uint64_t> cluster_ids;
+  for (const AdminClient& node : nodes) {
+    const StatusOr<internal::NodeIdentity> identity = get_identity(node);
+    if (!identity.ok() || identity->has_orphaned_records() || identity->topology_version() > 1) {
+      return std::nullopt;
+    }
+    if (identity->cluster_id() != 0) cluster_ids.insert(identity->cluster_id());
+    const auto unfinished = node.get_message<internal::Topology>("/v1/cluster/init/unfinished");
+    if (unfinished.ok()) topology = *unfinished;
+  }
+  return cluster_ids.size() == 1 ? topology : std::nullopt;
+}
+
+Status resume_initialization(const std::vector<AdminClient>& nodes,
+                             const internal::Topology& topology) {
+  for (const AdminClient& node : nodes) {
+    SUBSPACE_RETURN_IF_ERROR(retry_until_available(kTopologyWriteTimeout, [&] {
+      return node.post_message("/v1/cluster/init/resume", topology).status();
+    }));
   }
   return absl::OkStatus();
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <vector>
 
 #include "deployment/admin_client.h"
@@ -26,6 +27,12 @@ StatusOr<internal::Topology> plan_new_universe(const std::vector<AdminClient>& n
                                                v1::Settings settings);
 Status initialize_cluster(const std::vector<AdminClient>& nodes,
                           const internal::Topology& topology);
+// The topology of an interrupted initialize_cluster(). Empty if there was none, or if one of
+// `nodes` does not answer or holds other data.
+std::optional<internal::Topology> find_unfinished_topology(const std::vector<AdminClient>& nodes);
+// `topology` comes from find_unfinished_topology().
+Status resume_initialization(const std::vector<AdminClient>& nodes,
+                             const internal::Topology& topology);
 
 StatusOr<internal::ClusterStatus> get_cluster_status(const AdminClient& member);
 

@@ -106,6 +106,10 @@ Status LocalCluster::found_cluster() {
   }
   const StatusOr<internal::Topology> topology = plan_new_universe(nodes, options_.settings);
   if (absl::IsAlreadyExists(topology.status())) {
+    if (const auto unfinished = find_unfinished_topology(nodes)) {
+      SUBSPACE_RETURN_IF_ERROR(check_restart_settings(unfinished->settings(), options_.settings));
+      return resume_initialization(nodes, *unfinished);
+    }
     SUBSPACE_ASSIGN_OR_RETURN(const AdminClient member, find_cluster_member(nodes));
     SUBSPACE_ASSIGN_OR_RETURN(const auto stored,
                               member.get_message<internal::Topology>("/v1/cluster/topology"));

@@ -10,6 +10,13 @@ namespace {
 
 // A starting node has heard from every shard that has a leader within this time.
 constexpr Duration kShardLossTimeout = 3s;
+constexpr Duration kMaxReadyReplicaLag = 10s;
+
+// A follower that falls behind after it has caught up still counts as serving.
+bool is_far_behind(const GroupStatus& status, const ShardClient& shards) {
+  return status.shard.value < shards.get_shard_count() &&
+         shards.get_log_time(status.shard) - status.applied_time > kMaxReadyReplicaLag;
+}
 
 // A moving group depends on the data of all its other replicas.
 bool is_arriving_or_demoted(NodeId node, const internal::Placement& placement,
@@ -31,6 +38,7 @@ StatusOr<std::unique_ptr<Node>> Node::open(NodeDependencies dependencies, NodeOp
       [&context](const Status& error) { context.on_fatal_error(error); });
   SUBSPACE_RETURN_IF_ERROR(node->fork_guard_.check_disk());
   SUBSPACE_RETURN_IF_ERROR(context.topologies.load());
+  node->founding_marker_.load_file();
   if (const internal::Topology* topology = node->find_topology()) {
     SUBSPACE_RETURN_IF_ERROR(node->start_services(*topology));
   }
@@ -78,7 +86,24 @@ Status Node::initialize(const internal::Topology& topology) {
         "a founding topology has version 1, lists node {} and places shard_count + 1 groups",
         context_.id));
   }
+  if (find_topology() == nullptr) founding_marker_.create_file(topology);
   return context_.topologies.offer_topology(topology);
+}
+
+Status Node::resume_founding(const internal::Topology& founding_topology) {
+  SUBSPACE_RETURN_IF_ERROR(initialize(founding_topology));
+  SUBSPACE_RETURN_IF_ERROR(check_membership());
+  const internal::Topology& topology = *find_topology();
+  if (!is_founding_resumable(topology)) {
+    return absl::FailedPreconditionError(
+        fmt::format("node {} has topology version {} and epoch {}, but both must be 1", context_.id,
+                    topology.version(), topology.epoch()));
+  }
+  for (int index = 0; data_services_ && index < topology.placements_size(); ++index) {
+    data_services_->replicas->resume_founding(ShardId(index),
+                                              list_voters(topology.placements(index)));
+  }
+  return absl::OkStatus();
 }
 
 Status Node::check_membership() const {
@@ -102,7 +127,7 @@ Status Node::check_readiness() const {
   if (!gateway_services_->views.is_complete()) {
     return absl::UnavailableError("some shard has no current feed");
   }
-  return check_replicas([](const GroupStatus& /*group*/) { return false; });
+  return check_replicas();
 }
 
 Status Node::check_local_readiness() const {
@@ -117,11 +142,7 @@ Status Node::check_local_readiness() const {
     if (is_starting && shards.get_log_time(shard) == ClusterTime()) return check_readiness();
   }
   if (reachable_count == 0) return absl::UnavailableError("no shard has a reachable leader");
-  // Without a leader no replica can catch up, on any node.
-  return check_replicas([&](const GroupStatus& group) {
-    return !is_starting && group.role != ReplicaRole::kLoading &&
-           !context_.router.find_leader(group.shard);
-  });
+  return check_replicas();
 }
 
 // Founding such a group now could hide the loss of its disks, or of a restore's records.
@@ -134,18 +155,21 @@ Status Node::check_groups_were_founded() const {
       continue;
     return absl::UnavailableError(
         fmt::format("no replica of group {} has a log. If `cluster init` or a restore was "
-                    "interrupted, move all data directories aside and repeat it",
+                    "interrupted, repeat it; before a restore, move all data directories aside",
                     group));
   }
   return absl::OkStatus();
 }
 
-Status Node::check_replicas(Callback<bool(const GroupStatus&)> is_excused) const {
+// A replica keeps serving when its group loses its leader. One that has not caught up by then may
+// lack acknowledged writes, and operators take readiness as permission to replace the next disk.
+Status Node::check_replicas() const {
   if (!data_services_) return absl::OkStatus();
   const ReplicaHost& replicas = *data_services_->replicas;
   for (int index = 0; index < find_topology()->placements_size(); ++index) {
     const std::optional<GroupStatus> status = replicas.get_group_status(ShardId(index));
-    if (!status || status->is_serving || is_excused(*status)) continue;
+    if (!status || (status->is_serving && !is_far_behind(*status, gateway_services_->shards)))
+      continue;
     if (is_arriving_or_demoted(context_.id, find_topology()->placements(index), *status)) continue;
     return absl::UnavailableError(fmt::format("the replica of group {} has not caught up", index));
   }

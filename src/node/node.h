@@ -9,6 +9,7 @@
 #include "node/data_services.h"
 #include "node/disk_watchdog.h"
 #include "node/fork_guard.h"
+#include "node/founding_marker.h"
 #include "node/gateway_services.h"
 #include "node/graceful_shutdown.h"
 #include "node/node_context.h"
@@ -30,6 +31,12 @@ class Node {
   // Founds a cluster from the result of make_founding_topology(). Call it on one of the listed
   // nodes, which passes it to the others. Fails if this node already belongs to another cluster.
   Status initialize(const internal::Topology& topology);
+  // Whether initialize() gave this node a new universe whose groups it has never all seen led.
+  bool is_founding_unfinished() { return founding_marker_.is_founding_unfinished(); }
+  // Founds the local replicas that have no log. That would hide the loss of all disks of a group,
+  // so call it only if is_founding_unfinished() holds on some node. Fails with kUnavailable until
+  // the node has stored the topology.
+  Status resume_founding(const internal::Topology& founding_topology);
 
   // OK while the topology lists this node, unless its disk hangs or another process has its id.
   Status check_membership() const;
@@ -54,8 +61,7 @@ class Node {
  private:
   Node(NodeDependencies dependencies, NodeOptions options);
 
-  // Ignores the replicas that `is_excused` selects.
-  Status check_replicas(Callback<bool(const GroupStatus&)> is_excused) const;
+  Status check_replicas() const;
   // Fails if all members of one of this node's groups have answered, and none has ever had a log.
   Status check_groups_were_founded() const;
   Status load_incarnations();
@@ -66,6 +72,7 @@ class Node {
 
   NodeContext context_;
   ForkGuard fork_guard_{context_};
+  FoundingMarker founding_marker_{context_};
   DiskWatchdog disk_watchdog_{context_};
   ControlService control_{*this};
   AddressAnnouncer address_announcer_{context_, control_};

@@ -58,6 +58,21 @@ class MultiRaftHost final : public ReplicaHost, ReplicaHostContext, PeerHandler 
     add_group(shard, std::move(voters), ReplicaGroup::Origin::kFounding);
   }
 
+  void resume_founding(ShardId shard, std::vector<NodeId> founding_voters) override {
+    const std::optional<GroupStatus> status = get_group_status(shard);
+    if (!status || !status->is_recovering || status->last_index != LogIndex()) return;
+    remove_group(shard);
+    std::ranges::sort(founding_voters);
+    const SnapshotMetadata checkpoint{
+        .position = {Term(1), LogIndex(1)},
+        .configuration = {.index = LogIndex(1), .voters = founding_voters}};
+    create_group(shard,
+                 {.record = {.replica_id = loop.generate_random(),
+                             .checkpoint = checkpoint,
+                             .member_hint = std::move(founding_voters)}},
+                 ReplicaGroup::Origin::kJoining);
+  }
+
   void add_recovering_group(ShardId shard, std::vector<NodeId> voter_hint) override {
     if (ReplicaGroup* group = find_group(shard))
       return group->set_member_hint(std::move(voter_hint));

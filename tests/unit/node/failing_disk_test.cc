@@ -45,6 +45,19 @@ TEST_P(FailingDisk, NodeWhoseReadsHangLeadsNothing) {
   EXPECT_EQ(get_status().leaderless_group_count(), 0);
 }
 
+TEST_P(FailingDisk, NodeWhoseCheckpointsHangLeadsNothing) {
+  SimulatedClusterOptions options;
+  options.node.replication.log_memory_bytes = 256 << 10;
+  start_cluster(options);
+  cluster_->get_machine(kHungNode).get_loop().hang_queue(BackgroundQueue::kStore);
+  simulation_.run_for(55s);
+  SUBSPACE_EXPECT_OK(cluster_->find_node(kHungNode)->check_membership());
+  simulation_.run_for(15s);
+  EXPECT_THAT(cluster_->find_node(kHungNode)->check_local_readiness(), FailsWith("a checkpoint"));
+  EXPECT_EQ(get_status().nodes(0).leader_count(), 0);
+  verify_launches();
+}
+
 TEST_P(FailingDisk, BacklogOfReadsIsNoHang) {
   start_cluster({.loop = {.slow_disk_latency = {50ms, 50ms}}});
   SimulatedMachine& machine = cluster_->get_machine(NodeId(1));
@@ -93,6 +106,41 @@ TEST_P(FailingDisk, EmptiedVoterOfAMovingGroupIsUnreadyUntilItHasCaughtUp) {
   Node& node = *cluster_->find_node(voter);
   ASSERT_TRUE(simulation_.run_until([&] { return node.check_local_readiness().ok(); }, 10min));
   EXPECT_TRUE(node.find_data_services()->replicas->get_group_status(ShardId(0))->is_serving);
+}
+
+TEST_P(FailingDisk, EmptiedNodeIsUnreadyWhileItsGroupsHaveNoLeader) {
+  start_cluster({.data_node_count = 6});
+  const NodeId emptied_node(1);
+  cluster_->kill_node(NodeId(2));
+  cluster_->kill_node(emptied_node);
+  cluster_->get_machine(emptied_node).get_disk().wipe();
+  SUBSPACE_ASSERT_OK(cluster_->restart_node(emptied_node));
+  const auto is_ready = [&] {
+    return cluster_->find_node(emptied_node)->check_local_readiness().ok();
+  };
+  EXPECT_FALSE(simulation_.run_until(is_ready, 12s));
+  SUBSPACE_EXPECT_OK(cluster_->find_node(NodeId(3))->check_local_readiness());
+  SUBSPACE_ASSERT_OK(cluster_->restart_node(NodeId(2)));
+  EXPECT_TRUE(simulation_.run_until(is_ready, 60s));
+}
+
+TEST_P(FailingDisk, ResumedNodeIsUnreadyWhileItAwaitsASnapshot) {
+  SimulatedClusterOptions options;
+  options.settings.set_shard_count(1);
+  options.node.replication.snapshot_bytes_per_second = 2000;
+  options.node.replication.snapshot_chunk_bytes = 500;
+  options.node.replication.checkpoint_interval = 1s;
+  options.node.replication.retained_log_bytes = 1;
+  start_cluster(options);
+  cluster_->get_machine(NodeId(2)).pause_process();
+  simulation_.run_for(12s);
+  verify_launches();
+  cluster_->get_machine(NodeId(2)).resume_process();
+  simulation_.run_for(3s);
+  const Node& node = *cluster_->find_node(NodeId(2));
+  EXPECT_THAT(node.check_local_readiness(), FailsWith("group 0 has not caught up"));
+  EXPECT_EQ(get_status().nodes(1).state(), "unready");
+  EXPECT_TRUE(simulation_.run_until([&] { return node.check_local_readiness().ok(); }, 10min));
 }
 
 TEST_P(FailingDisk, HealthyNodesStayReadyWhileTheirReplicasDepart) {

@@ -43,5 +43,64 @@ TEST(Founding, InterruptionIsReportedWithItsRemedy) {
               FailsWith("`cluster init` or a restore was interrupted"));
 }
 
+bool is_founding_unfinished(SimulatedCluster& cluster) {
+  return std::ranges::any_of(cluster.list_nodes(), [&](NodeId node) {
+    return cluster.find_node(node)->is_founding_unfinished();
+  });
+}
+
+// Each node loses power at a random disk operation, so some groups may have a log and others none.
+TEST(Founding, ResumesAfterAPowerLossAtAnyStep) {
+  set_log_level(LogLevel::kOff);
+  int resumed_count = 0;
+  for (uint64_t seed = 1; seed <= 120; ++seed) {
+    SCOPED_TRACE(seed);
+    Simulation simulation(seed);
+    SimulatedCluster cluster(simulation,
+                             {.data_node_count = 1 + seed % 7, .gateway_node_count = seed % 2});
+    const internal::Topology topology = cluster.make_topology().value();
+    for (const NodeId node : cluster.list_nodes()) {
+      SimulatedMachine& machine = cluster.get_machine(node);
+      machine.cut_power_after_disk_operations(machine.get_loop().generate_random() % 40);
+      SUBSPACE_ASSERT_OK(cluster.find_node(node)->initialize(topology));
+    }
+    simulation.run_for(2s);
+    bool has_topology = false;
+    for (const NodeId node : cluster.list_nodes()) cluster.cut_power(node);
+    for (const NodeId node : cluster.list_nodes()) {
+      SUBSPACE_ASSERT_OK(cluster.restart_node(node));
+      has_topology |= cluster.find_node(node)->find_topology() != nullptr;
+    }
+    // The command may be repeated at once, or after the nodes have recovered what they can.
+    if (!has_topology || cluster.wait_until_ready(seed % 3 == 0 ? 1ms : 15s).ok()) continue;
+    ASSERT_TRUE(is_founding_unfinished(cluster));
+    for (const NodeId node : cluster.list_nodes()) {
+      ASSERT_TRUE(simulation.run_until(
+          [&] { return cluster.find_node(node)->resume_founding(topology).ok(); }));
+    }
+    SUBSPACE_ASSERT_OK(cluster.wait_until_ready());
+    simulation.run_for(2s);
+    for (const NodeId node : cluster.list_nodes()) cluster.cut_power(node);
+    for (const NodeId node : cluster.list_nodes()) SUBSPACE_ASSERT_OK(cluster.restart_node(node));
+    EXPECT_FALSE(is_founding_unfinished(cluster));
+    SUBSPACE_ASSERT_OK(cluster.wait_until_ready());
+    ++resumed_count;
+  }
+  EXPECT_GE(resumed_count, 30);
+}
+
+TEST(Founding, RestoreIsNotResumed) {
+  set_log_level(LogLevel::kOff);
+  Simulation simulation;
+  SimulatedCluster cluster(simulation);
+  internal::Topology topology = cluster.make_topology().value();
+  topology.set_epoch(2);
+  simulation.get_network().isolate_host("node1");
+  SUBSPACE_ASSERT_OK(cluster.find_node(NodeId(1))->initialize(topology));
+  simulation.run_for(1s);
+  EXPECT_FALSE(is_founding_unfinished(cluster));
+  EXPECT_THAT(cluster.find_node(NodeId(1))->resume_founding(topology), FailsWith("epoch 2"));
+}
+
 }  // namespace
 }  // namespace subspace
