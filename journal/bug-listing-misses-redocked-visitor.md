@@ -8,6 +8,8 @@
 
 **Fix.** It also compares the epoch of the visitor's motion, which changes when it leaves a host and not while it is docked. The sequence would change with every trade.
 
-**Cost.** That read returns the visitors' versions.
+A review found a second way: that read did not wait for a visitor's intent, so it missed an undock that only the host had applied. It now waits, as a look-up does.
 
-**Test.** `ListingRaceTest.VisitorThatDocksAgainDuringAListingHasNotFollowedItsHost`.
+**Cost.** That read returns the visitors' versions, and waits for their writes in flight.
+
+**Tests.** `VesselReadsTest.VisitorWithAnUnresolvedUndockDoesNotFollowItsFormerHost`, `ListingRaceTest.VisitorThatDocksAgainDuringAListingHasNotFollowedItsHost`.

@@ -114,12 +114,23 @@ void ReadServer::await_intents(ReadPtr read) {
 
 void ReadServer::find_bodies(ReadPtr read) {
   const auto& shards = read->request.shards();
+  const bool is_first_attempt = read->barrier_time == ClusterTime();
+  ClusterTime intent_time(std::numeric_limits<int64_t>::max());
   std::vector<VersionQuery> queries;
   for (const uint64_t id : read->request.find_bodies().vessel_ids()) {
     const ShardId shard = context_.replicas.get_vessel_shard(VesselId(id));
-    if (std::find(shards.begin(), shards.end(), shard.value) != shards.end())
-      queries.push_back(make_state_query(id, read->request.time()));
+    if (std::find(shards.begin(), shards.end(), shard.value) == shards.end()) continue;
+    const ReadableShard* replica = context_.replicas.find_replica(shard);
+    if (replica == nullptr)
+      return finish_read(std::move(read), absl::UnavailableError("the replica has closed"));
+    if (is_first_attempt)
+      read->barrier_time = std::max(read->barrier_time, replica->get_log_time());
+    if (replica->has_intent(VesselId(id)))
+      intent_time = std::min(intent_time, replica->get_resolved_time());
+    queries.push_back(make_state_query(id, read->request.time()));
   }
+  // A visitor's intent may be an undock after which its host has moved.
+  if (intent_time <= read->barrier_time) return await_intents(std::move(read));
   auto on_read =
       [this, read = std::move(read)](const StatusOr<std::vector<VersionRange>>& ranges) mutable {
         if (!ranges.ok()) return finish_read(std::move(read), ranges.status());

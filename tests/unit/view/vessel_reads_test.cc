@@ -130,6 +130,24 @@ TEST_F(VesselReadsTest, DockedVisitorIsListedUnderItsHostsBody) {
   EXPECT_EQ(count_vessels(kMoon, capture_time), 2);
 }
 
+TEST_F(VesselReadsTest, VisitorWithAnUnresolvedUndockDoesNotFollowItsFormerHost) {
+  const VesselId host = launch_nearby({});
+  const VesselId visitor = launch_nearby({});
+  write_pair(v1::WRITE_KIND_DOCK, host, visitor, 0ms);
+  simulation.run_for(1s);
+  v1::ListVessels request;
+  request.set_body_id(kMoon.value);
+  std::optional<v1::Reply> reply;
+  views->list_vessels(request, get_time() + 1min, [&](v1::Reply page) { reply = std::move(page); });
+  // The page has been read, and the host has not.
+  ASSERT_TRUE(simulation.run_until([&] { return views->get_statistics().read_count == 2; }, 1s));
+  write_pair(v1::WRITE_KIND_UNDOCK, host, visitor, 500ms);
+  update_vessel(host, make_motion(kMoon, get_time(), {{2e6, 0, 0}, {0, 1600, 0}}));
+  ASSERT_TRUE(simulation.run_until([&] { return reply.has_value(); }, 10s));
+  ASSERT_TRUE(reply->has_vessels());
+  EXPECT_EQ(reply->vessels().vessels_size(), 0);
+}
+
 TEST_F(VesselReadsTest, OperatorPagesThroughVersions) {
   const VesselId vessel = launch_nearby({});
   for (int index = 0; index < 4; ++index) apply_thrust(vessel, 1);
