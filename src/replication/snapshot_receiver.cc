@@ -125,12 +125,18 @@ bool SnapshotReceiver::must_yield(const Transfer& transfer) const {
   constexpr uint64_t kStagedBytesPerRetainedByte = 8;
   uint64_t total_size = 0;
   size_t larger_count = 0;
+  bool is_sender_busy = false;
   for (const auto& [shard, other] : transfers_) {
     total_size += other.file_size;
-    larger_count += other.file_size > transfer.file_size;
+    if (other.file_size <= transfer.file_size) continue;
+    ++larger_count;
+    is_sender_busy |= other.peer == transfer.peer && other.phase < Phase::kStaged;
   }
-  // Two continue, so that one arrives while the other is installed.
-  if (larger_count >= 2 && total_size > host_.log_budget.get_min_retained_bytes()) return true;
+  // Two continue, so that one arrives while the other is installed. Two that arrive from one sender
+  // share its rate, so it would retain four times as many entries.
+  if ((larger_count >= 2 || is_sender_busy) &&
+      total_size > host_.log_budget.get_min_retained_bytes())
+    return true;
   return larger_count >= 1 &&
          total_size > kStagedBytesPerRetainedByte * host_.options.snapshot_retained_log_bytes;
 }
