@@ -15,6 +15,9 @@ namespace {
 // One for each vessel. A trade that needs more, because its host docked elsewhere meanwhile, is
 // retried.
 constexpr size_t kMaxCarrierCount = 2;
+// An intent delays views and the operator's writes, so overlapping trades must not prolong it for
+// ever.
+constexpr Milliseconds kMaxSharedIntentAge = 200ms;
 
 // A carrier without an intent may have moved since its read, so the trade takes effect then.
 std::optional<UniverseTime> find_carrier_read_stamp(const ShardContext& context,
@@ -120,11 +123,20 @@ void PairWrites::read_carrier(CarrierQuery query) {
   if (context_.rules_version >= 3 && query.request.carriers.empty())
     query.request.carrier_read_time = context_.now;
   query.request.carriers.push_back(vessels_.read_vessel(query.carrier, write.actor.player));
-  if (query.request.locks_carriers && !has_intent(query.carrier)) {
-    add_intent(query.carrier, {});
+  if (query.request.locks_carriers && try_lock_carrier(query.carrier))
     query.request.locked_carriers.push_back(query.carrier);
-  }
   mailboxes_.send(host_shard, std::move(query.request));
+}
+
+bool PairWrites::try_lock_carrier(VesselId carrier) {
+  if (const Intent* intent = intents_.find(carrier); intent == nullptr) {
+    add_intent(carrier, {});
+  } else if (intent->reader_count == 0 ||
+             context_.now - intent->prepare_time > kMaxSharedIntentAge) {
+    return false;
+  }
+  ++intents_.get_mutable(carrier).reader_count;
+  return true;
 }
 
 Decision PairWrites::make_decision(const DecisionRequest& message, const VesselSnapshot& host,
@@ -158,6 +170,11 @@ Decision PairWrites::make_decision(const DecisionRequest& message, const VesselS
 
 std::vector<VesselRequest> PairWrites::resolve_write(Decision decision) {
   if (!has_intent(decision.visitor)) return {};
+  if (uint32_t& reader_count = intents_.get_mutable(decision.visitor).reader_count;
+      reader_count > 1) {
+    --reader_count;
+    return {};
+  }
   Intent intent = take_intent(decision.visitor);
   if (decision.visitor_version != nullptr) vessels_.append_version(decision.visitor_version);
   // A carrier's intent has no address.

@@ -54,9 +54,13 @@ class PairWrites {
     FieldsSince<2> since_version_2;
     // How many of the held requests arrived at `prepare_time`.
     uint32_t initial_request_count = 0;
+    FieldsSince<3> since_version_3;
+    // The undecided trades that have read this vessel as a carrier.
+    uint32_t reader_count = 0;
   };
 
   void add_intent(VesselId vessel, const ReplyAddress& address);
+  bool try_lock_carrier(VesselId carrier);
   Intent take_intent(VesselId vessel);
   // Returns false if `decision` is final.
   bool query_owner_clock(const DecisionRequest& message, const VesselSnapshot& host,

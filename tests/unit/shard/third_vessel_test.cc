@@ -127,6 +127,38 @@ TEST_F(ThirdVesselTest, TradeWithABusyHostHoldsBackItsCarrierInsteadOfStarving) 
   EXPECT_EQ(get_shard(host_owner_.shard).get_pair_writes().get_intent_count(), 0U);
 }
 
+TEST_F(ThirdVesselTest, TradesFromOneCarrierShareItsIntent) {
+  constexpr std::string_view kOffer = "offer_id: 1 gives < good_id: 1 quantity: 1 >";
+  TestPlayer seller = add_player(2);
+  const VesselId shop =
+      launch(seller,
+             fmt::format("{} cargo < good_id: 1 quantity: 2 > offers < {} >", kOpenAccess, kOffer));
+  const VesselId carrier = launch(host_owner_, fmt::format("{} port_count: 2", kOpenAccess));
+  std::array buyers = {add_player(0), add_player(0)};
+  std::vector<v1::Request> trades;
+  for (TestPlayer& buyer : buyers) {
+    const VesselId visitor = launch(buyer);
+    ASSERT_EQ(run_text(buyer, "dock < visitor_id: {} host_id: {} port: {} >", visitor, carrier,
+                       trades.size()),
+              kAccepted);
+    trades.push_back(parse_text("trade < visitor_id: {} host_id: {} offer < {} > lot_count: 1 >",
+                                visitor, shop, kOffer));
+  }
+  const std::array calls = {submit(buyers[0], trades[0]), submit(buyers[1], trades[1])};
+  deliver(player_.shard, seller.shard);
+  for (int read = 0; read < 2; ++read) {
+    deliver(seller.shard, host_owner_.shard);
+    advance_time(10ms);
+    submit(seller, parse_text("rename < vessel_id: {} name: 'Shop' >", shop));
+    deliver(host_owner_.shard, seller.shard);
+  }
+  deliver(seller.shard, player_.shard);
+  for (const uint64_t call : calls) EXPECT_TRUE(replies_.contains(call));
+  reload_all();
+  deliver_all();
+  EXPECT_EQ(get_shard(host_owner_.shard).get_pair_writes().get_intent_count(), 0U);
+}
+
 TEST_F(ThirdVesselTest, DetachIsStampedAtItsReadingOrRefused) {
   const UniverseTime dock_stamp = get_time(player_);
   EXPECT_EQ(detach_with_reading(dock_stamp - 1ms).error().code(), v1::UNAVAILABLE);
