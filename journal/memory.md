@@ -104,3 +104,16 @@ The first two were changed together. History then grew from 28 to 351 MB, and re
 
 On a node, 11 times the keyframes (`sleeper_long_exact`) gave no more growth than the light run: 46 against 45 MiB resident,
 of which 36 and 31 are free parts of huge pages. That remains open, and belongs to the allocator.
+
+## Does a storm level off?
+
+Runs of five minutes at full size grew from 11 to 18 GiB. We ran `storm` and `combined` at scale 0.35 for 20 minutes, with eight nodes each, side by side on a 32-core
+machine (commit 4823fad, one run each). MiB on one data node:
+
+| minute | 2 | 6 | 10 | 13 | 17 | 19 |
+|---|---|---|---|---|---|---|
+| Allocated: `storm`, `combined` | 904, 896 | 945, 917 | 998, 977 | 952, 959 | 1,005, 984 | 980, 977 |
+| Free parts of huge pages | 259, 274 | 473, 512 | 610, 631 | 822, 808 | 828, 932 | 839, 910 |
+
+Nothing leaks: allocated memory is level once the ten-minute retentions are full, on gateways too. The free parts of pages grew for about 15 minutes, to nearly as much again.
+The run is too short to show that they stay there.
