@@ -94,6 +94,11 @@ Refusal check_offers_for_kind(v1::VesselKind kind,
   return std::nullopt;
 }
 
+Refusal check_payload_size(const v1::Settings& settings, std::string_view payload) {
+  return check_limit("payload size", payload.size(), "max_payload_bytes",
+                     settings.max_payload_bytes());
+}
+
 Refusal RequestValidator::check_rename(const auto& request) const {
   SUBSPACE_RETURN_IF_REFUSED(check_id("vessel_id", request.vessel_id()));
   return check_name("name size", request.name());
@@ -351,8 +356,7 @@ Refusal RequestValidator::check_update(const UpdateRequest& request) const {
 
 Refusal RequestValidator::check_state(const Motion& motion, std::string_view payload) const {
   SUBSPACE_RETURN_IF_REFUSED(check_time("stamp", motion.epoch.value));
-  SUBSPACE_RETURN_IF_REFUSED(check_limit("payload size", payload.size(), "max_payload_bytes",
-                                         settings_.max_payload_bytes()));
+  SUBSPACE_RETURN_IF_REFUSED(check_payload_size(settings_, payload));
   return check_motion(motion);
 }
 

@@ -14,6 +14,8 @@ struct UpdateRequest;
 Refusal check_offers_for_kind(v1::VesselKind kind,
                               const google::protobuf::RepeatedPtrField<v1::Offer>& offers);
 
+Refusal check_payload_size(const v1::Settings& settings, std::string_view payload);
+
 // Checks everything about a request that needs no state: required fields, sizes, counts, ranges of
 // times and quantities, and possible motion. The gateway calls it on every request, operator
 // requests included, so the layers below may rely on it. A retry gets the same result, unless a

@@ -91,6 +91,7 @@ std::optional<internal::GatewayLoad> GatewayServices::find_load(NodeContext& nod
 
 void GatewayServices::apply_topology(const NodeContext& node) {
   const internal::Topology& topology = *node.topologies.find_topology();
+  shards.set_settings_version(topology.settings_version());
   pressures.set_topology(topology);
   gateway.set_cluster_addresses(list_client_addresses(node));
   gateway.get_redirect_policy().set_topology(topology);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "metadata/metadata_group.h"
+#include "model/protocol.h"
 #include "model/reply.h"
 #include "node/settings_changes.h"
 #include "operations/reply_collector.h"
@@ -30,8 +31,15 @@ void SettingsService::change_settings(const OperatorCommand& command, ReplyCallb
 void SettingsService::continue_change(const std::shared_ptr<Change>& change) {
   const internal::Topology& topology = *node_.topologies.find_topology();
   const OperatorCommand& command = change->command;
+  const ClusterTime expiry_time =
+      command.receive_time - Milliseconds(topology.settings().request_retention_ms());
   const auto is_this_request = [&](const internal::OperatorRequestKey& key) {
-    return key.client_id() == command.client_id && key.request_id() == command.request_id;
+    // The topology keeps its newest keys at any age, but an expired Idempotency-Key is reusable.
+    const bool is_reusable = key.request_id() > kMaxSequentialRequestId &&
+                             key.cluster_time() != 0 &&
+                             ClusterTime(key.cluster_time()) < expiry_time;
+    return key.client_id() == command.client_id && key.request_id() == command.request_id &&
+           !is_reusable;
   };
   if (command.request.change_settings().ByteSizeLong() == 0 ||
       std::ranges::any_of(topology.settings_request_keys(), is_this_request)) {

@@ -8,6 +8,7 @@ namespace {
 
 // An invalid request may be as large as a frame.
 constexpr size_t kMaxLoggedRequestBytes = size_t{64} << 10;
+constexpr Duration kOutdatedSettingsRetryInterval = 50ms;
 
 // The text format escapes strings, so a name cannot forge a log line.
 std::string describe_request(const v1::OperatorRequest& request) {
@@ -33,10 +34,14 @@ OperatorService::OperatorService(EventLoop& loop, const v1::Settings& settings, 
                                  const RequestValidator& validator, const ClusterClock& clock,
                                  ShardClient& shards, ViewService& views,
                                  const SubspaceDirectory& directory)
-    : validator_(validator),
+    : loop_(loop),
+      settings_(settings),
+      shards_(shards),
+      validator_(validator),
       clock_(clock),
       reads_(loop, settings, cluster_id, clock, shards, views, directory),
-      writes_(loop, settings, shards, views) {}
+      writes_(loop, settings, shards, views),
+      tasks_(loop) {}
 
 void OperatorService::execute_request(const Identity& caller, uint64_t client_id,
                                       uint64_t request_id, const v1::OperatorRequest& request,
@@ -49,6 +54,18 @@ void OperatorService::execute_request(const Identity& caller, uint64_t client_id
       on_reply(reply);
     };
   }
+  validate_and_execute(caller,
+                       std::make_shared<OperatorCommand>(OperatorCommand{
+                           .client_id = client_id, .request_id = request_id, .request = request}),
+                       loop_.get_time() + Milliseconds(settings_.request_timeout_ms()),
+                       std::move(on_reply));
+}
+
+// Repeats while the deciding shard has newer settings than this node.
+void OperatorService::validate_and_execute(const Identity& caller,
+                                           const std::shared_ptr<const OperatorCommand>& original,
+                                           MonotonicTime deadline, ReplyCallback on_reply) {
+  const v1::OperatorRequest& request = original->request;
   // An earlier attempt may have taken effect under a higher limit, which only the shards know.
   Refusal validation_refusal = validator_.check_operator_request(request);
   if (validation_refusal &&
@@ -59,13 +76,24 @@ void OperatorService::execute_request(const Identity& caller, uint64_t client_id
     return on_reply(make_error_reply(*refusal));
   }
   if (OperatorReads::is_read(request)) return reads_.execute_read(request, std::move(on_reply));
-  OperatorCommand command{.client_id = client_id,
-                          .request_id = request_id,
-                          .receive_time = clock_.get_time(),
-                          .request = request,
-                          .refusal = std::move(validation_refusal)};
+  OperatorCommand command = *original;
+  command.receive_time = clock_.get_time();
+  command.refusal = std::move(validation_refusal);
+  command.settings_version = shards_.get_settings_version();
   if (request.has_change_settings()) return change_settings_(command, std::move(on_reply));
-  writes_.execute_write(std::move(command), std::move(on_reply));
+  writes_.execute_write(std::move(command), [this, caller, original, deadline,
+                                             on_reply = std::move(on_reply)](
+                                                const v1::Reply& reply) mutable {
+    if (reply.error().message() != kOutdatedSettingsMessage) return on_reply(reply);
+    if (loop_.get_time() >= deadline) {
+      return on_reply(
+          make_error_reply(make_error(v1::OUTCOME_UNKNOWN, "{}", kOutdatedSettingsMessage)));
+    }
+    auto retry = [this, caller, original, deadline, on_retried = std::move(on_reply)]() mutable {
+      validate_and_execute(caller, original, deadline, std::move(on_retried));
+    };
+    loop_.start_timer(kOutdatedSettingsRetryInterval, tasks_.guard(std::move(retry)));
+  });
 }
 
 }  // namespace subspace

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 
 #include "auth/token.h"
 #include "cluster/cluster_clock.h"
@@ -29,11 +30,19 @@ class OperatorService {
                        const v1::OperatorRequest& request, ReplyCallback on_reply);
 
  private:
+  void validate_and_execute(const Identity& caller,
+                            const std::shared_ptr<const OperatorCommand>& original,
+                            MonotonicTime deadline, ReplyCallback on_reply);
+
+  EventLoop& loop_;
+  const v1::Settings& settings_;
+  const ShardClient& shards_;
   const RequestValidator& validator_;
   const ClusterClock& clock_;
   OperatorReads reads_;
   OperatorWrites writes_;
   SettingsHandler change_settings_;
+  TaskScope tasks_;
 };
 
 }  // namespace subspace

@@ -130,6 +130,9 @@ void OperatorWrites::create_accounts(OperatorCommand command, ReplyCallback on_r
   auto on_status = [this, command = std::move(command),
                     on_reply = std::move(on_reply)](const v1::Reply& status) mutable {
     const UniverseTime floor(status.operator_result().universe_status().cleanup_floor());
+    command.receive_time =
+        std::max(command.receive_time,
+                 ClusterTime(status.operator_result().universe_status().cluster_time()));
     if (!command.refusal) command.refusal = check_floor(command, floor);
     if (!status.has_error() &&
         !status.operator_result().universe_status().has_median_subspace_id()) {
@@ -316,6 +319,7 @@ void OperatorWrites::run_on_slot(Slot slot, const OperatorCommand& command,
 void OperatorWrites::run_on_shards(OperatorCommand command, RequestsByShard parts,
                                    ReplyCollector::DoneCallback on_done) {
   const ReplyCollector collector(parts.size(), std::move(on_done));
+  command.settings_version.reset();
   size_t index = 0;
   for (auto& [shard, request] : parts) {
     command.request = std::move(request);

@@ -59,6 +59,9 @@ struct RequestCommand {
   Clock sync_target;
   // Decided by the gateway; it is the outcome unless the request has been seen before.
   Refusal refusal;
+  FieldsSince<3> since_version_3;
+  // Of the settings by which the gateway validated the request, if known.
+  std::optional<uint64_t> settings_version;
 };
 
 // Where a login creates a missing account, unless that is before the cleanup floor.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 
 #include "common/ids.h"
@@ -26,11 +27,13 @@ namespace subspace {
 //   erase_account                  all                                     account_count
 //   configure_channel, redact_chat the channel's
 struct OperatorCommand {
+  bool is_first_part() const { return settings_version.has_value(); }
+
   // Each shard applies a (client_id, request_id) once, and answers a retry with the first outcome.
   uint64_t client_id = 0;
   uint64_t request_id = 0;
-  // A `time` in the request means the subspace that has that time at this cluster time. Use one
-  // value, no later than the node's cluster clock, for all parts of a request.
+  // A `time` in the request means the subspace that has that time at this cluster time. The shard
+  // of the first part raises it to its log time, and all other parts use the result.
   ClusterTime receive_time;
   v1::OperatorRequest request;
   // Relaunch only: the retained version, with its attributes, and its definition.
@@ -39,7 +42,14 @@ struct OperatorCommand {
   FieldsSince<2> since_version_2;
   // Decided by the gateway; it is the outcome unless the request has been seen before.
   Refusal refusal;
+  FieldsSince<3> since_version_3;
+  // Of the settings by which the gateway validated the request. Empty once a shard has accepted it.
+  std::optional<uint64_t> settings_version;
 };
+
+// The message of the error for a command whose settings_version is older than the shard's. That is
+// not recorded as an outcome, so the gateway may validate the request again.
+inline constexpr const char* kOutdatedSettingsMessage = "this node lacks the newest settings";
 
 // Zero unless `request` is a write to one existing vessel.
 inline VesselId get_changed_vessel(const v1::OperatorRequest& request) {

@@ -1,6 +1,7 @@
 #include "shard/operator_commands.h"
 
 #include "shard/replies.h"
+#include "shard/shard_settings.h"
 
 namespace subspace {
 
@@ -17,6 +18,11 @@ void OperatorCommands::apply_command(const Origin& origin, const OperatorCommand
   if (const Refusal expiry = outcomes_.check_not_expired(key);
       expiry && context_.rules_version >= 3) {
     return context_.send_reply(origin, make_error_reply(*expiry));
+  }
+  if (command.settings_version &&
+      *command.settings_version < context_.settings_state.get_version()) {
+    return context_.send_reply(
+        origin, make_error_reply(make_error(v1::UNAVAILABLE, "{}", kOutdatedSettingsMessage)));
   }
   if (command.request.has_undock_vessel()) {
     return undocks_.start_undock(origin, key, command.request.undock_vessel());
@@ -35,8 +41,11 @@ void OperatorCommands::apply_command(const Origin& origin, const OperatorCommand
         origin, make_error_reply(make_error(v1::OUTCOME_UNKNOWN, "{}", delay->message())));
   }
 
+  // The clock of a node that has just started lags until it hears from a peer.
+  const ClusterTime receive_time =
+      command.is_first_part() ? std::max(command.receive_time, context_.now) : command.receive_time;
   v1::Reply reply;
-  if (Refusal refusal = apply_request(command, *reply.mutable_operator_result())) {
+  if (Refusal refusal = apply_request(command, receive_time, *reply.mutable_operator_result())) {
     reply = make_error_reply(*std::move(refusal));
   } else if (orders_events) {
     send_event_change(key, command.request.set_event().name());
@@ -44,7 +53,7 @@ void OperatorCommands::apply_command(const Origin& origin, const OperatorCommand
                                              command.request.has_advance_idle_accounts())) {
     // The gateway of every attempt passes it to the other shards.
     reply.mutable_operator_result()->mutable_universe_status()->set_cluster_time(
-        command.receive_time.value);
+        receive_time.value);
   }
   outcomes_.record_outcome(key, reply);
   send_outcome(origin, command, reply);
@@ -95,7 +104,7 @@ void OperatorCommands::send_outcome(const Origin& origin, const OperatorCommand&
   context_.send_reply(origin, outcome);
 }
 
-Refusal OperatorCommands::apply_request(const OperatorCommand& command,
+Refusal OperatorCommands::apply_request(const OperatorCommand& command, ClusterTime receive_time,
                                         v1::OperatorResult& result) {
   const v1::OperatorRequest& request = command.request;
   // The floor may have risen since other shards applied their parts, and this part is a no-op.
@@ -107,12 +116,12 @@ Refusal OperatorCommands::apply_request(const OperatorCommand& command,
   if (get_changed_vessel(request) != VesselId()) return vessels_.change_vessel(request, result);
   switch (request.kind_case()) {
     case v1::OperatorRequest::kCreateAccounts:
-      return accounts_.create_accounts(request.create_accounts(), command.receive_time, result);
+      return accounts_.create_accounts(request.create_accounts(), receive_time, result);
     case v1::OperatorRequest::kChangeAccount:
-      return accounts_.change_account(request.change_account(), command.receive_time, result);
+      return accounts_.change_account(request.change_account(), receive_time, result);
     case v1::OperatorRequest::kAdvanceIdleAccounts:
       result.set_account_count(
-          accounts_.advance_idle_accounts(request.advance_idle_accounts(), command.receive_time));
+          accounts_.advance_idle_accounts(request.advance_idle_accounts(), receive_time));
       return std::nullopt;
     case v1::OperatorRequest::kEraseAccount: {
       const PlayerId player(request.erase_account().player_id());
@@ -136,7 +145,7 @@ Refusal OperatorCommands::apply_request(const OperatorCommand& command,
     case v1::OperatorRequest::kAnnounce:
       return chat_.append_announcement(request.announce(), *result.mutable_chat());
     case v1::OperatorRequest::kSetEvent:
-      return events_.set_event(request.set_event(), command.receive_time, result);
+      return events_.set_event(request.set_event(), receive_time, result);
     case v1::OperatorRequest::kConfigureChannel:
       chat_.configure_channel(request.configure_channel());
       return std::nullopt;

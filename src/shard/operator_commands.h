@@ -37,7 +37,8 @@ class OperatorCommands {
   void send_event_change(const RequestKey& key, const std::string& name);
   void send_outcome(const Origin& origin, const OperatorCommand& command,
                     const v1::Reply& outcome) const;
-  Refusal apply_request(const OperatorCommand& command, v1::OperatorResult& result);
+  Refusal apply_request(const OperatorCommand& command, ClusterTime receive_time,
+                        v1::OperatorResult& result);
 
   const ShardContext& context_;
   OutcomeTable& outcomes_;

@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "common/path_counter.h"
+#include "model/validation.h"
 #include "shard/replies.h"
+#include "shard/shard_settings.h"
 
 namespace subspace {
 namespace {
@@ -40,6 +42,24 @@ RequestCommand make_request_command(const UpdateCommand& command, const SessionS
   return request;
 }
 
+// A gateway that was paused or cut off validates by its former settings after a change has
+// returned.
+Refusal check_current_limits(const ShardContext& context, const RequestCommand& command) {
+  if (!command.settings_version ||
+      *command.settings_version >= context.settings_state.get_version()) {
+    return command.refusal;
+  }
+  if (command.refusal) {
+    if (command.refusal->code() != v1::LIMIT_EXCEEDED) return command.refusal;
+    // The command lacks the content of a refused request.
+    return make_error(v1::UNAVAILABLE, "{}; by its own, {}", kOutdatedSettingsMessage,
+                      command.refusal->message());
+  }
+  Refusal refusal =
+      RequestValidator(context.settings, context.solar_system).check_request(command.request);
+  return refusal && refusal->code() == v1::LIMIT_EXCEEDED ? refusal : Refusal();
+}
+
 }  // namespace
 
 void RequestAdmission::admit_update(const Origin& origin, UpdateCommand& command) {
@@ -47,6 +67,13 @@ void RequestAdmission::admit_update(const Origin& origin, UpdateCommand& command
   SessionState* session = find_session(origin, player, command.login_id);
   if (session == nullptr) return;
   if (command.has_payload_patch && !restore_payload(origin, *session, command)) return;
+  // An UpdateCommand has no settings_version; see ShardClient::set_settings_version().
+  if (Refusal refusal = check_payload_size(context_.settings, command.update.payload);
+      refusal && context_.rules_version >= 3) {
+    RequestCommand request = make_request_command(command, *session);
+    request.refusal = std::move(refusal);
+    return admit_request(origin, std::move(request));
+  }
   if (!session->pending_requests.empty() || !vessels_.can_write_now(command.update.vessel)) {
     admit_request(origin, make_request_command(command, *session));
     return;
@@ -108,6 +135,7 @@ void RequestAdmission::admit_request(const Origin& origin, RequestCommand comman
     return;
   }
   clocks_.extend_warp(player, players_.accounts.get(player), *session);
+  command.refusal = check_current_limits(context_, command);
   // A logout ends the login, so it cannot flood the log, and a refusal would keep the player
   // online.
   if (Refusal refusal =

@@ -61,7 +61,8 @@ std::optional<ShardCall> ShardCallQueue::take_call(CallId id) {
   if (find_call(id) == nullptr) return std::nullopt;
   CallSlot& slot = slots_[get_index(id.value)];
   encoded_bytes_ -= slot.encoded.size();
-  if (id.value <= last_sent_number_) sent_bytes_ -= slot.encoded.size();
+  if (last_applied_number_ < id.value && id.value <= last_sent_number_)
+    sent_bytes_ -= slot.encoded.size();
   if (slot.encoded.capacity() > kMaxRetainedEncodingBytes) std::string().swap(slot.encoded);
   std::optional<ShardCall> call = std::exchange(slot.call, std::nullopt);
   while (first_number_ < next_number_ && !slots_[get_index(first_number_)].call) ++first_number_;
@@ -85,7 +86,7 @@ std::optional<CallId> ShardCallQueue::find_expired_call(MonotonicTime submit_tim
 
 void ShardCallQueue::write_unsent_calls(link::FrameWriter& writer, size_t min_window_bytes) {
   last_sent_number_ = std::max(last_sent_number_, first_number_ - 1);
-  while (has_unsent_calls() && sent_bytes_ < kWindowBytes) {
+  while (has_unsent_calls() && !is_window_full()) {
     const size_t byte_count = slots_[get_index(last_sent_number_ + 1)].encoded.size();
     if ((sent_bytes_ > min_window_bytes || byte_count > kBulkCallBytes) && writer.is_congested())
       return;
@@ -101,7 +102,16 @@ void ShardCallQueue::rewrite_call(CallId id, link::FrameWriter& writer) const {
 
 void ShardCallQueue::mark_all_unsent() {
   last_sent_number_ = 0;
+  last_applied_number_ = 0;
   sent_bytes_ = 0;
+}
+
+void ShardCallQueue::mark_applied(uint64_t number) {
+  last_applied_number_ = std::max(last_applied_number_, first_number_ - 1);
+  while (last_applied_number_ < number) {
+    if (find_call(CallId(++last_applied_number_)) != nullptr)
+      sent_bytes_ -= slots_[get_index(last_applied_number_)].encoded.size();
+  }
 }
 
 }  // namespace subspace

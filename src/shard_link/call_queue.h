@@ -31,7 +31,7 @@ struct ShardCall {
 // numbers, and a leader commits a prefix of what it receives, so they take effect in that order.
 class ShardCallQueue {
  public:
-  // No further call is sent while this many bytes are unanswered.
+  // No further call is sent while this many bytes are neither answered nor known to be applied.
   static constexpr size_t kWindowBytes = size_t{2} << 20;
 
   uint64_t get_next_number() const { return next_number_; }
@@ -58,6 +58,10 @@ class ShardCallQueue {
   // Does nothing unless the call has been sent on the current attachment.
   void rewrite_call(CallId id, link::FrameWriter& writer) const;
   void mark_all_unsent();
+  bool is_window_full() const { return sent_bytes_ >= kWindowBytes; }
+  uint64_t get_last_sent_number() const { return last_sent_number_; }
+  // The calls up to `number`, which were sent on the current attachment, leave the window.
+  void mark_applied(uint64_t number);
   // Frees the slots that a burst has left, if no call is unanswered.
   void release_memory();
 
@@ -80,6 +84,7 @@ class ShardCallQueue {
   uint64_t first_number_ = 1;
   uint64_t next_number_ = 1;
   uint64_t last_sent_number_ = 0;
+  uint64_t last_applied_number_ = 0;
   size_t encoded_bytes_ = 0;
   size_t sent_bytes_ = 0;
 };

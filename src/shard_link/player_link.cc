@@ -80,7 +80,10 @@ CallId PlayerLink::submit(const v1::Request& request) {
   const auto [vessel, host] = get_named_vessels(request);
   patcher_.forget_vessel(vessel.id);
   return connection_.submit_command(
-      RequestCommand{make_request_key(login_, request), login_id_, request},
+      RequestCommand{.key = make_request_key(login_, request),
+                     .login_id = login_id_,
+                     .request = request,
+                     .settings_version = connection_.get_settings_version()},
       {.login_id = login_id_,
        .request_id = request.request_id(),
        .vessel = vessel.id,
@@ -89,7 +92,11 @@ CallId PlayerLink::submit(const v1::Request& request) {
 
 CallId PlayerLink::submit_sync(const v1::Request& request, const Clock& target) {
   return connection_.submit_command(
-      RequestCommand{make_request_key(login_, request), login_id_, request, target},
+      RequestCommand{.key = make_request_key(login_, request),
+                     .login_id = login_id_,
+                     .request = request,
+                     .sync_target = target,
+                     .settings_version = connection_.get_settings_version()},
       {.login_id = login_id_, .request_id = request.request_id()});
 }
 
@@ -99,7 +106,11 @@ CallId PlayerLink::submit_refusal(const v1::Request& request, const v1::Error& e
   if (request.has_update())
     identifier.mutable_update()->set_update_number(request.update().update_number());
   return connection_.submit_command(
-      RequestCommand{make_request_key(login_, request), login_id_, identifier, {}, error},
+      RequestCommand{.key = make_request_key(login_, request),
+                     .login_id = login_id_,
+                     .request = identifier,
+                     .refusal = error,
+                     .settings_version = connection_.get_settings_version()},
       {.login_id = login_id_, .request_id = request.request_id()});
 }
 

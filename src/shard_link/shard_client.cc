@@ -100,13 +100,29 @@ void ShardClient::run_operator_command(ShardId shard, const OperatorCommand& com
   run_command(shard,
               OperatorCommand{.client_id = command.client_id,
                               .request_id = command.request_id,
-                              .refusal = command.refusal},
+                              .refusal = command.refusal,
+                              .settings_version = command.settings_version},
               std::move(on_reply));
 }
 
 void ShardClient::run_command(ShardId shard, const Command& command, ReplyCallback on_reply) {
   get_connection(shard).submit_command(
       command, {.kind = ShardCall::Kind::kOperatorCommand, .on_reply = std::move(on_reply)});
+}
+
+void ShardClient::set_settings_version(uint64_t version) {
+  context_->settings_version = version;
+  const uint32_t limit = context_->settings.max_payload_bytes();
+  if (limit <= std::exchange(max_payload_bytes_, limit).value_or(limit)) return;
+  // A shard checks each update by its own limit, so a higher one must precede the updates.
+  for (uint32_t index = 0; index < get_shard_count(); ++index) {
+    run_command(ShardId(index), SetSettingsCommand{version, context_->settings},
+                [](const v1::Reply&) {});
+  }
+}
+
+std::optional<uint64_t> ShardClient::get_settings_version() const {
+  return context_->settings_version;
 }
 
 ClusterTime ShardClient::get_log_time(ShardId shard) const {

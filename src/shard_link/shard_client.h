@@ -29,6 +29,10 @@ class ShardClient : private PeerHandler {
   // For a node that leads no shard; see UpdateBatcher. `clock` outlives this client.
   void enable_update_batching(const ClusterClock& clock, Duration round_interval);
 
+  // Call it whenever the constructor's `settings` have changed, before the next command.
+  void set_settings_version(uint64_t version);
+  std::optional<uint64_t> get_settings_version() const;
+
   // `listener` outlives the link.
   std::unique_ptr<PlayerLink> log_in(const LoginParameters& login, PlayerListener& listener);
 
@@ -93,6 +97,8 @@ class ShardClient : private PeerHandler {
 
   std::unique_ptr<ShardClientContext> context_;
   std::vector<std::unique_ptr<ShardConnection>> connections_;
+  // As of the last set_settings_version().
+  std::optional<uint32_t> max_payload_bytes_;
   Timer tick_timer_;
   TaskScope tasks_;
 };

@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kAttachTimeout = 2s;
 // A leadership transfer takes two disk syncs and a few round trips.
 constexpr Duration kMaxTransferTime = 250ms;
+// Marks the call number of a window probe.
+constexpr uint64_t kProbeNumberFlag = uint64_t{1} << 62;
 
 }  // namespace
 
@@ -78,8 +80,18 @@ void ShardConnection::schedule_flush() {
     if (!is_attached_) return;
     calls_.write_unsent_calls(
         *writer_, context_.network.get_congestion_bytes() / context_.settings.shard_count());
+    if (calls_.is_window_full() && probe_number_ == 0) write_window_probe();
     writer_->send_frame();
   });
+}
+
+// An applied request may wait for seconds behind others of its player, and must not block all
+// players meanwhile. The reply to a command without effect shows that the earlier ones are applied.
+void ShardConnection::write_window_probe() {
+  probe_number_ = kProbeNumberFlag | calls_.get_last_sent_number();
+  const std::string probe =
+      encode_command({context_.gateway_id, probe_number_}, SetSettingsCommand{});
+  writer_->append_gateway_message(link::Propose{probe});
 }
 
 void ShardConnection::subscribe(const v1::Channel& channel, ChannelListener& listener) {
@@ -122,6 +134,7 @@ void ShardConnection::drop_attachment() {
   if (std::exchange(is_attached_, false)) SUBSPACE_COUNT_PATH("shard_attachment_lost");
   writer_.reset();
   calls_.mark_all_unsent();
+  probe_number_ = 0;
   calls_to_retry_.clear();
   subscriptions_.suspend_subscriptions(players_.get_progress().time);
 }
@@ -221,6 +234,8 @@ void ShardConnection::prefetch_callers(CallId first_call) {
 }
 
 void ShardConnection::accept_reply(CallId id, v1::Reply& reply) {
+  if (id.value == probe_number_)
+    return calls_.mark_applied(std::exchange(probe_number_, 0) & ~kProbeNumberFlag);
   const ShardCall* call = calls_.find_call(id);
   if (call != nullptr && call->on_reply && reply.error().code() == v1::OUTCOME_UNKNOWN) {
     calls_to_retry_.push_back(id);

@@ -24,6 +24,8 @@ struct ShardClientContext {
   DirectoryListener* directory_listener = nullptr;
   // Null on a data node.
   std::unique_ptr<UpdateBatcher> update_batcher = nullptr;
+  // The version of `settings`, if known.
+  std::optional<uint64_t> settings_version = std::nullopt;
 };
 
 // A gateway's link to one shard, over a succession of attachments to its leaders.
@@ -33,6 +35,7 @@ class ShardConnection {
 
   ShardId get_shard() const { return shard_; }
   const v1::Settings& get_settings() const { return context_.settings; }
+  std::optional<uint64_t> get_settings_version() const { return context_.settings_version; }
   EventLoop& get_loop() const { return context_.loop; }
   PlayerRegistry& get_players() { return players_; }
   const ShardCallQueue& get_calls() const { return calls_; }
@@ -62,6 +65,7 @@ class ShardConnection {
  private:
   CallId add_call(ShardCall call, std::string encoded);
   void schedule_flush();
+  void write_window_probe();
   void leave_former_leader();
   void drop_attachment();
 
@@ -93,6 +97,8 @@ class ShardConnection {
   MonotonicTime reply_time_;
 
   ShardCallQueue calls_;
+  // Zero unless a window probe is unanswered.
+  uint64_t probe_number_ = 0;
   CallId first_unprefetched_call_;
   std::vector<CallId> calls_to_retry_;
   PlayerRegistry players_;

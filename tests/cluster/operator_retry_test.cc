@@ -1,5 +1,6 @@
 #include <set>
 
+#include "model/protocol.h"
 #include "simulated_fixture.h"
 
 namespace subspace {
@@ -75,6 +76,46 @@ TEST_F(OperatorRetryTest, ExpiredChangeOfSettingsIsNotAppliedAgain) {
   EXPECT_EQ(call_operator("change_settings <>").value().settings().max_warp_rate(), 200U);
   change.set_request_id(2);
   EXPECT_GRANTED(connect_raw_operator()->call(change));
+}
+
+TEST_F(OperatorRetryTest, ExpiredIdempotencyKeyStartsANewChangeOfSettings) {
+  const v1::Request change = format_message(
+      "request_id: {} operator_request <change_settings <settings <max_warp_rate: 10>>>",
+      kMaxSequentialRequestId + 1);
+  for (int round = 0; round < 2; ++round) {
+    EXPECT_EQ(connect_raw_operator()->call(change).operator_result().settings().max_warp_rate(),
+              10U);
+    EXPECT_GRANTED(call_operator("change_settings <settings <max_warp_rate: 20>>"));
+    EXPECT_EQ(connect_raw_operator()->call(change).operator_result().settings().max_warp_rate(),
+              20U);
+    run_for(2min);
+  }
+}
+
+TEST_F(OperatorRetryTest, RestartedNodeDoesNotShiftTheTimesOfARequest) {
+  options_.gateway_node_count = 1;
+  const int64_t time = get_day_start(10).value;
+  EXPECT_GRANTED(call_operator("{}", format_accounts()));
+  run_for(1min);
+  SUBSPACE_ASSERT_OK(get_cluster().restart_node(NodeId(4)));
+  uint64_t request_count = 0;
+  uint64_t reply_count = 0;
+  for (const std::string& request :
+       {fmt::format("create_accounts <accounts <player_id: 100 time: {}>>", time),
+        fmt::format("change_account <player_id: 1 advance_to_time: {}>", time),
+        fmt::format("advance_idle_accounts <time: {}>", time)}) {
+    get_cluster().find_node(NodeId(4))->find_gateway_services()->operations.execute_request(
+        Identity::make_operator(), 7, ++request_count, parse_message<v1::OperatorRequest>(request),
+        [&](const v1::Reply& reply) {
+          EXPECT_GRANTED(reply);
+          ++reply_count;
+        });
+  }
+  ASSERT_TRUE(wait_until([&] { return reply_count == request_count; }));
+  for (const int player : {1, 2, 3, 4, 100}) {
+    const v1::OperatorResult result = call_operator("get_account <player_id: {}>", player).value();
+    EXPECT_NEAR(result.account().clock().time() - time, 10'000, 10'000) << player;
+  }
 }
 
 }  // namespace
