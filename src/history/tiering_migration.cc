@@ -1,6 +1,8 @@
 #include "history/tiering_migration.h"
 
+#include <algorithm>
 #include <array>
+#include <map>
 
 #include "history/chunk_scanner.h"
 #include "history/cold_run.h"
@@ -12,12 +14,11 @@ namespace {
 
 constexpr size_t kSliceBytes = size_t{1} << 20;
 
-StatusOr<size_t> request_host_blocks(ArchiveContext& context, const KeyframeChunk& chunk) {
+StatusOr<size_t> request_blocks(ArchiveContext& context, const KeyframeChunk& chunk) {
   SUBSPACE_ASSIGN_OR_RETURN(const std::vector<VersionPtr> versions, chunk.decode_versions());
   for (const VersionPtr& version : versions) {
-    const std::optional<BlockReference> block = find_stub_reference(*version);
-    if (block && version->attributes->has_visitors()) {
-      LocalBlocks(context.shard, context.store).request_copy(*block, context.batch);
+    if (const std::optional<BlockReference> block = find_stub_reference(*version)) {
+      LocalBlocks(context.shard, context.store).request_copy(*block, chunk.vessel, context.batch);
     }
   }
   size_t byte_count = 0;
@@ -51,13 +52,13 @@ StatusOr<size_t> scan_open_chunk(ArchiveContext& context, Cursor& cursor) {
   ChunkScanner chunks(context.store, context.shard, vessel, record.open_chunk,
                       record.open_chunk->position);
   SUBSPACE_ASSIGN_OR_RETURN(const KeyframeChunk chunk, chunks.read_next_chunk());
-  return request_host_blocks(context, chunk);
+  return request_blocks(context, chunk);
 }
 
 StatusOr<size_t> scan_stored_chunk(ArchiveContext& context, Cursor& cursor) {
   const KeyframeChunk chunk = read_stored_chunk(cursor);
   SUBSPACE_RETURN_IF_ERROR(cursor.get_status());
-  return request_host_blocks(context, chunk);
+  return request_blocks(context, chunk);
 }
 
 struct Phase {
@@ -104,6 +105,40 @@ Status continue_tiering_migration(ArchiveContext& context) {
   }
   context.batch.erase(kTieringTable, position_key);
   return absl::OkStatus();
+}
+
+StatusOr<bool> requires_local_copy(const KeyValueReader& store, ShardId shard, BlockReference block,
+                                   const std::string& payload) {
+  SUBSPACE_ASSIGN_OR_RETURN(const VesselId vessel,
+                            LocalBlocks(shard, store).find_requested_vessel(block));
+  if (vessel == VesselId()) return true;
+  const KeyframeChunk moved_chunk{.vessel = vessel, .segments = {payload}};
+  SUBSPACE_ASSIGN_OR_RETURN(const std::vector<VersionPtr> keyframes, moved_chunk.decode_versions());
+  if (keyframes.empty()) return false;
+
+  // The successor of a run's last keyframe is in a local chunk.
+  std::map<uint64_t, UniverseTime> stamps_by_sequence;
+  const auto add_stamps = [&](const std::vector<VersionPtr>& versions) {
+    for (const VersionPtr& version : versions)
+      stamps_by_sequence[version->sequence] = version->stamp;
+  };
+  add_stamps(keyframes);
+  SUBSPACE_ASSIGN_OR_RETURN(VesselRecord record, read_vessel_record(store, shard, vessel));
+  ChunkScanner chunks(store, shard, vessel, std::move(record.open_chunk),
+                      VersionPosition{keyframes.front()->stamp, keyframes.front()->sequence});
+  while (stamps_by_sequence.rbegin()->first == keyframes.back()->sequence &&
+         chunks.find_next_position()) {
+    SUBSPACE_ASSIGN_OR_RETURN(const KeyframeChunk chunk, chunks.read_next_chunk());
+    SUBSPACE_ASSIGN_OR_RETURN(const std::vector<VersionPtr> versions, chunk.decode_versions());
+    add_stamps(versions);
+  }
+  SUBSPACE_RETURN_IF_ERROR(chunks.get_status());
+  return std::ranges::any_of(keyframes, [&](const VersionPtr& keyframe) {
+    const auto successor = stamps_by_sequence.upper_bound(keyframe->sequence);
+    return keyframe->attributes->has_visitors() ||
+           (successor != stamps_by_sequence.end() &&
+            !is_superseded_under_thrust(keyframe->motion, successor->second));
+  });
 }
 
 }  // namespace subspace

@@ -4,8 +4,18 @@
 
 namespace subspace {
 
-void LocalBlocks::request_copy(BlockReference block, WriteBatch& batch) const {
-  batch.put(kTieringTable, make_key(TieringRecordKind::kCopyRequest, block), {});
+void LocalBlocks::request_copy(BlockReference block, VesselId vessel, WriteBatch& batch) const {
+  std::string value;
+  append_big_endian(value, vessel.value);
+  batch.put(kTieringTable, make_key(TieringRecordKind::kCopyRequest, block), value);
+}
+
+StatusOr<VesselId> LocalBlocks::find_requested_vessel(BlockReference block) const {
+  SUBSPACE_ASSIGN_OR_RETURN(
+      const auto value,
+      store_.get(kTieringTable, make_key(TieringRecordKind::kCopyRequest, block)));
+  if (!value || value->empty()) return VesselId();
+  return VesselId(ByteReader(*value).read_big_endian<uint64_t>());
 }
 
 StatusOr<std::vector<BlockReference>> LocalBlocks::list_requests(size_t limit) const {

@@ -10,7 +10,10 @@ class LocalBlocks {
  public:
   LocalBlocks(ShardId shard, const KeyValueReader& store) : shard_(shard), store_(store) {}
 
-  void request_copy(BlockReference block, WriteBatch& batch) const;
+  // `block` has keyframes of `vessel`.
+  void request_copy(BlockReference block, VesselId vessel, WriteBatch& batch) const;
+  // Zero if no request for `block` names a vessel.
+  StatusOr<VesselId> find_requested_vessel(BlockReference block) const;
   StatusOr<std::vector<BlockReference>> list_requests(size_t limit) const;
   // Does nothing if the request has been erased. An empty `payload` only erases it.
   Status complete_request(BlockReference block, const std::string& payload,

@@ -11,6 +11,8 @@ namespace subspace {
 namespace {
 
 constexpr char kCatalogFormatVersion = 1;
+// A revision record with a lower one, or with none, starts continue_tiering_migration().
+constexpr char kMigrationVersion = 1;
 
 StatusOr<ByteReader> open_catalog_record(std::string_view value) {
   ByteReader reader(value);
@@ -29,7 +31,7 @@ std::string encode_number_record(uint64_t number) {
 
 // In shard format 2, the record ends after the revision.
 std::string encode_revision_record(uint64_t revision) {
-  return encode_number_record(revision) + '\0';
+  return encode_number_record(revision) + kMigrationVersion;
 }
 
 std::string encode_segment_record(const ColdSegment& segment) {
@@ -74,7 +76,7 @@ StatusOr<bool> SegmentCatalog::upgrade_revision_record(WriteBatch& batch) const 
   if (!value) return false;
   SUBSPACE_ASSIGN_OR_RETURN(ByteReader reader, open_catalog_record(*value));
   const uint64_t revision = reader.read_varint();
-  if (!reader.is_empty()) return false;
+  if (!reader.is_empty() && reader.read_big_endian<uint8_t>() >= kMigrationVersion) return false;
   batch.put(kTieringTable, key, encode_revision_record(revision));
   return true;
 }

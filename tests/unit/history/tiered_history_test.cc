@@ -10,6 +10,7 @@
 #include "history/dictionary_training.h"
 #include "tiering/block_copier.h"
 #include "tiering/cold_tier.h"
+#include "tiering/local_blocks.h"
 #include "tiering/object_names.h"
 #include "tiering/segment_planner.h"
 #include "unit/history/history_node.h"
@@ -319,6 +320,54 @@ TEST_P(ThinnedTieredHistoryTest, BurnsOfHostsThatAnEarlierReleaseMovedGetLocalCo
   ASSERT_TRUE(commit_upload(build_rewrite(first, 0)));
   first.checkpoint_all();
   EXPECT_FALSE(has_record(TieringRecordKind::kLocalBlock));
+}
+
+TEST_P(ThinnedTieredHistoryTest, CoastsThatAnEarlierReleaseMovedGetLocalCopies) {
+  // The last stamp of each ends a moved run. A gap of more than 5 s includes a coast.
+  const std::vector<std::vector<int64_t>> run_stamps = {
+      {10'000, 14'000, 90'000}, {10'000, 20'001, 21'000}, {10'000, 15'000, 20'000, 25'000}};
+  ColdSegmentBuilder builder(ShardId(), {.id = 1, .revision = 1}, SIZE_MAX);
+  for (const std::vector<int64_t>& stamps : run_stamps) {
+    const VesselId vessel = launch_vessel();
+    ChunkEncoder encoder(first.system, ChunkEncoder::Lifetime::kPermanent);
+    std::vector<ColdRun> runs;
+    // The coast between the block's two runs has a local keyframe.
+    for (const std::vector<int64_t>& run : {stamps, {100'000, 101'000}}) {
+      const uint64_t sequence = vessels[vessel].back()->sequence + 1;
+      runs.push_back({{UniverseTime(run.front()), sequence}, sequence + run.size() - 1});
+      for (const int64_t stamp : run) {
+        const Version& head = *vessels[vessel].back();
+        const Vector3 thrust{stamp == run.back() ? 0.0 : 30.0, 0, 0};
+        append_version(random.make_update(
+            head, random.continue_motion(head.motion, UniverseTime(stamp), thrust)));
+        if (stamp != run.back()) encoder.append(*vessels[vessel].back());
+      }
+    }
+    builder.add_block(encoder.finish(), /*tag=*/101'000, encode_cold_runs(vessel, runs));
+  }
+  commit_upload(std::move(builder).finish());
+  first.checkpoint_all();
+  const auto list_readability = [&] {
+    bucket.faults.failure_probability = 1;
+    const UniverseTime time(20'000);
+    std::vector<bool> results;
+    results.reserve(vessels.size());
+    for (const auto& [vessel, versions] : vessels)
+      results.push_back(first.read_versions({vessel, {time, time}}).ok());
+    bucket.faults.failure_probability = 0;
+    return results;
+  };
+  ASSERT_EQ(list_readability(), (std::vector{false, false, false}));
+
+  KeyValueStore& store = first.machine.get_store();
+  WriteBatch batch;
+  batch.put(kTieringTable, make_tiering_prefix(ShardId(), TieringRecordKind::kRevision), "\1\1");
+  ASSERT_EQ(store.write(batch), absl::OkStatus());
+  first.checkpoint_all();
+  BlockCopier copier(first.machine.get_loop(), store, first.history->get_cold_tier(), 1);
+  first.simulation.run_for(15min);
+  EXPECT_EQ(list_readability(), (std::vector{true, true, false}));
+  EXPECT_TRUE(LocalBlocks(ShardId(), store).list_requests(1).value().empty());
 }
 
 TEST_P(ThinnedTieredHistoryTest, DefinitionStoredAgainOutlivesItsDeletedBlock) {

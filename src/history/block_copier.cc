@@ -1,6 +1,7 @@
 #include "tiering/block_copier.h"
 
 #include "common/log.h"
+#include "history/tiering_migration.h"
 #include "tiering/local_blocks.h"
 
 namespace subspace {
@@ -28,7 +29,12 @@ void BlockCopier::fetch_blocks(ShardId shard) {
                               LocalBlocks(shard, *snapshot).list_requests(kCopyBatchSize));
     Payloads payloads;
     for (const BlockReference block : requests) {
-      SUBSPACE_ASSIGN_OR_RETURN(payloads[block], blocks.find_block(*snapshot, shard, block));
+      SharedBytes& payload = payloads[block];
+      SUBSPACE_ASSIGN_OR_RETURN(payload, blocks.find_block(*snapshot, shard, block));
+      if (!payload || payload->empty()) continue;
+      SUBSPACE_ASSIGN_OR_RETURN(const bool is_required,
+                                requires_local_copy(*snapshot, shard, block, *payload));
+      if (!is_required) payload = std::make_shared<const std::string>();
     }
     return payloads;
   };
