@@ -1,4 +1,4 @@
-#include "tiering/block_copier.h"
+#include "history/block_copier.h"
 
 #include "common/log.h"
 #include "history/tiering_migration.h"

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "backup/backup_source.h"
+#include "history/block_copier.h"
 #include "history/history.h"
 #include "metadata/controller.h"
 #include "metadata/leader_balancer.h"
@@ -18,7 +19,6 @@
 #include "scene/feed_server.h"
 #include "shard_link/shard_server.h"
 #include "shard_link/store_purger.h"
-#include "tiering/block_copier.h"
 
 namespace subspace {
 
