@@ -6,7 +6,10 @@
 
 **Cause.** [The carrier's intent](bug-trade-from-superseded-carrier.md) served one trade per round trip, although all only read.
 
-**Fix.** Trades share an intent that is at most 200 ms old. A trade that misses it starts over, as before.
+**Fix.** Trades share the intent. Once a write to the carrier waits, they join for at most 200 ms more; a trade that misses that starts over.
+An operator's write does not wait, because it never moves the carrier.
+
+The first fix shared every intent for only 200 ms. An independent test with slow disks found that 2 to 3% of the trades still failed at 80 ms per sync, and that an operator's rename took up to 20 s at 30 ms.
 
 **Cost.** The carrier's own writes can wait 200 ms longer.
 

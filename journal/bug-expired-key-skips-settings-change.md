@@ -6,8 +6,8 @@
 
 **Cause.** The topology keeps its newest 64 keys at any age, and the match ignored their times. Shards erase outcomes on time.
 
-**Fix.** A key of the HTTP API matches only within the retention.
+**Fix.** A key of the HTTP API matches only within the retention. An independent test then found that a node which had just started judged that by [its lagging clock](bug-restarted-node-shifts-operator-times.md), so a change now waits until the node knows the metadata group's leader.
 
-**Cost.** None.
+**Cost.** While that group has no leader, the retry of an applied change gets `OUTCOME_UNKNOWN` too.
 
-**Test.** `OperatorRetryTest.ExpiredIdempotencyKeyStartsANewChangeOfSettings`.
+**Test.** `OperatorRetryTest.ExpiredIdempotencyKeyStartsANewChangeOfSettings` and `RestartedNodeKnowsThatAnIdempotencyKeyHasExpired`.

@@ -14,6 +14,12 @@ namespace {
 constexpr Duration kSettingsAttemptInterval = 50ms;
 constexpr Duration kSettingsDecisionTimeout = 5s;
 
+v1::Reply make_timeout_reply() {
+  return make_error_reply(make_error(v1::OUTCOME_UNKNOWN,
+                                     "the metadata group did not decide within {} ms",
+                                     kSettingsDecisionTimeout / 1ms));
+}
+
 }  // namespace
 
 struct SettingsService::Change {
@@ -31,8 +37,18 @@ void SettingsService::change_settings(const OperatorCommand& command, ReplyCallb
 void SettingsService::continue_change(const std::shared_ptr<Change>& change) {
   const internal::Topology& topology = *node_.topologies.find_topology();
   const OperatorCommand& command = change->command;
+  const Duration time_left = change->deadline - node_.loop.get_time();
+  const std::optional<NodeId> leader = node_.router.find_leader(get_metadata_group_id(topology));
+  const bool is_read = command.request.change_settings().ByteSizeLong() == 0;
+  // The clock and the topology of a node that has just started lag until it hears from a peer.
+  if (!leader && !is_read) {
+    if (time_left <= 0s) return change->on_reply(make_timeout_reply());
+    return schedule_attempt(change);
+  }
   const ClusterTime expiry_time =
-      command.receive_time - Milliseconds(topology.settings().request_retention_ms());
+      node_.clock.get_time() -
+      std::chrono::ceil<Milliseconds>(kSettingsDecisionTimeout - time_left) -
+      Milliseconds(topology.settings().request_retention_ms());
   const auto is_this_request = [&](const internal::OperatorRequestKey& key) {
     // The topology keeps its newest keys at any age, but an expired Idempotency-Key is reusable.
     const bool is_reusable = key.request_id() > kMaxSequentialRequestId &&
@@ -41,8 +57,7 @@ void SettingsService::continue_change(const std::shared_ptr<Change>& change) {
     return key.client_id() == command.client_id && key.request_id() == command.request_id &&
            !is_reusable;
   };
-  if (command.request.change_settings().ByteSizeLong() == 0 ||
-      std::ranges::any_of(topology.settings_request_keys(), is_this_request)) {
+  if (is_read || std::ranges::any_of(topology.settings_request_keys(), is_this_request)) {
     return switch_shards(topology, std::move(change->on_reply));
   }
   if (std::ranges::any_of(topology.expired_settings_request_keys(), [&](const auto& key) {
@@ -58,13 +73,7 @@ void SettingsService::continue_change(const std::shared_ptr<Change>& change) {
     return change->on_reply(make_error_reply(
         make_error(v1::INVALID_ARGUMENT, "{}", std::string(settings.status().message()))));
   }
-  if (node_.loop.get_time() >= change->deadline) {
-    return change->on_reply(make_error_reply(
-        make_error(v1::OUTCOME_UNKNOWN, "the metadata group did not decide within {} ms",
-                   kSettingsDecisionTimeout / 1ms)));
-  }
-  const std::optional<NodeId> leader = node_.router.find_leader(get_metadata_group_id(topology));
-  if (!leader) return schedule_attempt(change);
+  if (time_left <= 0s) return change->on_reply(make_timeout_reply());
 
   internal::ControlRequest request;
   internal::ReplaceSettings& replacement = *request.mutable_replace_settings();

@@ -15,8 +15,7 @@ namespace {
 // One for each vessel. A trade that needs more, because its host docked elsewhere meanwhile, is
 // retried.
 constexpr size_t kMaxCarrierCount = 2;
-// An intent delays views and the operator's writes, so overlapping trades must not prolong it for
-// ever.
+// Once a write waits for a carrier's intent, further trades share it only until this age.
 constexpr Milliseconds kMaxSharedIntentAge = 200ms;
 
 // A carrier without an intent may have moved since its read, so the trade takes effect then.
@@ -129,10 +128,15 @@ void PairWrites::read_carrier(CarrierQuery query) {
 }
 
 bool PairWrites::try_lock_carrier(VesselId carrier) {
+  if (has_write_intent(carrier)) return false;
   if (const Intent* intent = intents_.find(carrier); intent == nullptr) {
     add_intent(carrier, {});
-  } else if (intent->reader_count == 0 ||
-             context_.now - intent->prepare_time > kMaxSharedIntentAge) {
+  } else if (intent->held_requests.empty()) {
+    // A new prepare_time, because the oldest one delays views.
+    const uint32_t reader_count = take_intent(carrier).reader_count;
+    add_intent(carrier, {});
+    intents_.get_mutable(carrier).reader_count = reader_count;
+  } else if (context_.now - intent->prepare_time > kMaxSharedIntentAge) {
     return false;
   }
   ++intents_.get_mutable(carrier).reader_count;
@@ -215,6 +219,10 @@ PairWrites::Intent PairWrites::take_intent(VesselId vessel) {
 bool PairWrites::has_intent(VesselId vessel) const {
   // Most shards have none, and need not load a slot.
   return intents_.get_size() > 0 && intents_.find(vessel) != nullptr;
+}
+
+bool PairWrites::has_write_intent(VesselId vessel) const {
+  return has_intent(vessel) && intents_.find(vessel)->reader_count == 0;
 }
 
 void PairWrites::hold_request(VesselId vessel, VesselRequest message) {

@@ -35,6 +35,8 @@ class PairWrites {
   std::vector<VesselRequest> resume_requests(VesselId vessel, const OwnerClock& owner_clock);
 
   bool has_intent(VesselId vessel) const;
+  // False for an intent that only keeps a carrier in place for trades.
+  bool has_write_intent(VesselId vessel) const;
   // `vessel` holds an intent.
   void hold_request(VesselId vessel, VesselRequest message);
   // The requests of `player` that are held now will be decided with `groups`.

@@ -92,6 +92,22 @@ TEST_F(OperatorRetryTest, ExpiredIdempotencyKeyStartsANewChangeOfSettings) {
   }
 }
 
+TEST_F(OperatorRetryTest, RestartedNodeKnowsThatAnIdempotencyKeyHasExpired) {
+  options_.gateway_node_count = 1;
+  for (int round = 0; round < 2; ++round) {
+    EXPECT_GRANTED(call_operator("change_settings <settings <max_warp_rate: 20>>"));
+    run_for(2min);
+    SUBSPACE_ASSERT_OK(get_cluster().restart_node(NodeId(4)));
+    std::optional<uint32_t> rate;
+    get_cluster().find_node(NodeId(4))->find_gateway_services()->operations.execute_request(
+        Identity::make_operator(), 7, kMaxSequentialRequestId + 1,
+        parse_message<v1::OperatorRequest>("change_settings <settings <max_warp_rate: 10>>"),
+        [&](const v1::Reply& reply) { rate = reply.operator_result().settings().max_warp_rate(); });
+    ASSERT_TRUE(wait_until([&] { return rate.has_value(); }));
+    EXPECT_EQ(rate, 10U);
+  }
+}
+
 TEST_F(OperatorRetryTest, RestartedNodeDoesNotShiftTheTimesOfARequest) {
   options_.gateway_node_count = 1;
   const int64_t time = get_day_start(10).value;

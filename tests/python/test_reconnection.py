@@ -33,6 +33,5 @@ def test_retried_restoration_does_not_undo_a_newer_request(monkeypatch):
     state.record_request(newer)
     assert not list(state.take_restoration_requests(request_ids))
     state.record_reply(newer, v1.Reply(request_id=newer.request_id))
-    [reset, retry] = state.take_restoration_requests(request_ids)
-    assert reset.HasField("track") and not reset.track.vessel_ids
+    [retry] = state.take_restoration_requests(request_ids)
     assert retry.track == newer.track

@@ -122,6 +122,7 @@ void ClientSubscriptions::expect_late_reply(const QueuedRequest& request) {
   if (is_track) {
     tracking_ = decoded.track();
     track_restoration_ = {.request_id = request.id};
+    track_reset_id_ = 0;
     return;
   }
   const v1::JoinChannel& join = decoded.join_channel();
@@ -161,6 +162,7 @@ void ClientSubscriptions::start_restoration() {
   for (Membership& membership : memberships_) {
     membership.restoration = {.is_due = membership.is_joined};
   }
+  track_reset_id_.reset();
   restoration_ids_.clear();
   restoration_time_ = MonotonicTime::min();
 }
@@ -179,9 +181,10 @@ std::vector<std::string> ClientSubscriptions::take_restoration_requests(uint64_t
     }
     // The mirror may have dropped a vessel for a Track that was refused after its timeout, and the
     // server sends a version again only after it has stopped tracking it.
-    if (restoration.request_id != 0 && !request.track().vessel_ids().empty()) {
+    if (track_reset_id_ && !request.track().vessel_ids().empty()) {
       v1::Request reset = make_request(v1::Track());
       reset.set_request_id(++last_request_id);
+      track_reset_id_ = last_request_id;
       fields.push_back(encode_request_field(reset));
     }
     restoration = {.request_id = ++last_request_id};
@@ -205,6 +208,7 @@ std::vector<std::string> ClientSubscriptions::take_restoration_requests(uint64_t
 bool ClientSubscriptions::accept_restoration_reply(const v1::Reply& reply, MonotonicTime now,
                                                    ClientListener& listener) {
   const uint64_t id = reply.request_id();
+  if (id == track_reset_id_ && !reply.has_error()) track_reset_id_.reset();
   if (std::erase(restoration_ids_, id) == 0) return true;
   if (focus_restoration_.request_id == id) retry_if_transient(focus_restoration_, reply, now);
   if (track_restoration_.request_id == id && !retry_if_transient(track_restoration_, reply, now) &&

@@ -87,6 +87,8 @@ class ClientSubscriptions {
   v1::Track tracking_;
   RequestHistory track_history_;
   Restoration track_restoration_;
+  // Empty unless the tracking needs a reset. Zero until that has been sent.
+  std::optional<uint64_t> track_reset_id_;
 
   std::vector<Membership> memberships_;
   MonotonicTime restoration_time_ = kNoDeadline;

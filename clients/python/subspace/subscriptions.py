@@ -39,6 +39,8 @@ class Subscriptions:
         self._retried_subjects: set[_Subject] = set()
         self._memberships: dict[bytes, _Membership] = {}
         self._due_times: dict[_Subject, float] = {}
+        # None unless the tracking needs a reset. Zero until that has been sent.
+        self._track_reset_id: int | None = None
         self.restorations_in_flight: dict[int, _Subject] = {}
 
     def is_changing(self, subject: _Subject) -> bool:
@@ -87,6 +89,7 @@ class Subscriptions:
         subject: _Subject
         if request.HasField("track"):
             subject, self.tracking = "tracking", request.track
+            self._track_reset_id = 0
         elif request.HasField("join_channel"):
             subject = key = request.join_channel.channel.SerializeToString()
             membership = self._memberships.setdefault(key, _Membership(None))
@@ -118,6 +121,7 @@ class Subscriptions:
     def start_restoration(self) -> None:
         self.restorations_in_flight = {}
         self._retried_subjects = set()
+        self._track_reset_id = None
         self._due_times = dict.fromkeys(self._memberships, 0)
         if self.focus != self._login_focus:
             self._due_times["focus"] = 0
@@ -134,8 +138,9 @@ class Subscriptions:
                 request = self._make_restoration_request(subject)
                 # The view may have dropped a vessel for a Track that was refused after its timeout,
                 # and the server sends a version again only after it has stopped tracking it.
-                if subject in self._retried_subjects and request.track.vessel_ids:
-                    yield v1.Request(request_id=next(request_ids), track=v1.Track())
+                if self._track_reset_id is not None and request.track.vessel_ids:
+                    self._track_reset_id = next(request_ids)
+                    yield v1.Request(request_id=self._track_reset_id, track=v1.Track())
                 request.request_id = next(request_ids)
                 self.restorations_in_flight[request.request_id] = subject
                 yield request
@@ -144,6 +149,8 @@ class Subscriptions:
         self, reply: v1.Reply
     ) -> tuple[v1.Channel | None, v1.Error] | None:
         """Returns any error for the listener, with its channel, or None for the tracking."""
+        if reply.request_id == self._track_reset_id and not reply.HasField("error"):
+            self._track_reset_id = None
         subject = self.restorations_in_flight.pop(reply.request_id, None)
         if subject is not None and reply.error.code in _TRANSIENT_CODES:
             self._schedule_retry(subject, _RETRY_DELAY_S)

@@ -195,6 +195,19 @@ TEST_F(ClientRequestTest, ResentSyncDoesNotUndoALaterFocus) {
                           "set_focus { focus { vessel_id: 9 } }"));
 }
 
+TEST_F(ClientRequestTest, RetriedRestorationOfTrackingTakesOneRead) {
+  connect_client();
+  send_request(parse_message<v1::Track>("vessel_ids: 4"));
+  wait_for_outcomes(1);
+  ignore_requests();
+  force_reconnection();
+  ScriptedSession& session = sessions_.at(1);
+  session.send_error(session.requests.at(0), v1::RATE_LIMITED);
+  simulation_.run_for(1s);
+  EXPECT_THAT(format_requests(session),
+              ElementsAre("track { vessel_ids: 4 }", "track { vessel_ids: 4 }"));
+}
+
 TEST_F(ClientRequestTest, ReportsARefusedRestorationOfTracking) {
   connect_client();
   send_request(parse_message<v1::Track>("vessel_ids: 4"));

@@ -144,11 +144,17 @@ TEST_F(ThirdVesselTest, TradesFromOneCarrierShareItsIntent) {
     trades.push_back(parse_text("trade < visitor_id: {} host_id: {} offer < {} > lot_count: 1 >",
                                 visitor, shop, kOffer));
   }
-  const std::array calls = {submit(buyers[0], trades[0]), submit(buyers[1], trades[1])};
+  // The second trade is one round trip of 300 ms behind the first.
+  std::vector<uint64_t> calls = {submit(buyers[0], trades[0])};
   deliver(player_.shard, seller.shard);
-  for (int read = 0; read < 2; ++read) {
+  for (int round = 0; round < 3; ++round) {
     deliver(seller.shard, host_owner_.shard);
-    advance_time(10ms);
+    if (round == 0) calls.push_back(submit(buyers[1], trades[1]));
+    deliver(player_.shard, seller.shard);
+    const std::string rename =
+        fmt::format("rename_vessel < vessel_id: {} name: 'Ferry' >", carrier);
+    EXPECT_EQ(run_operator(host_owner_.shard, rename).error().code(), kAccepted);
+    advance_time(300ms);
     submit(seller, parse_text("rename < vessel_id: {} name: 'Shop' >", shop));
     deliver(host_owner_.shard, seller.shard);
   }
