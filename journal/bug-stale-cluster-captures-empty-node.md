@@ -17,11 +17,15 @@ At first other empty nodes did not count either. An independent test of the fix 
 Two leftover machines confirm their cluster, and won whenever they dialed first. So a node now adopts nothing in its first 3 s, within which every running member dials it, and nothing
 while two clusters are confirmed. `/readyz` then names both, and the node joins the one that keeps running.
 
+Another independent test paused the empty node for 6 s, and it then joined the earlier cluster in 3 of 11 pauses. The 3 s counted from the start of the process, and a cluster was
+forgotten 3 s after its links closed. A partition had the same effect. Now the 3 s restart whenever no cluster was recently confirmed, and whenever the selection timer is over 1 s late.
+A disconnected cluster counts for 10 s.
+
 **Not chosen.** A cluster id in the configuration: `init` and `restore` cannot rewrite it. The higher epoch: the leftover node may dial first, and two `init`s have the same.
 
 **Still open.** If the live cluster is down or cut off, two leftover machines capture the node, and no rule can prevent it. Its files and all messages that it gets are then the same as
 if the earlier cluster were the only one and had lost one disk, in which case it must join. A new CA for the new cluster, as `cluster configure` creates in a new directory, separates them.
 
-**Cost.** An emptied node joins up to 3 s later. In a cluster of three data nodes, an empty one joins only while both others are up, which its restart rule needs anyway. After two lost disks, the operator copies the topology file. A node's first topology resets its links.
+**Cost.** An emptied node joins 3 s after its cluster is confirmed, or 10 s after a second one has stopped. In a cluster of three data nodes, an empty one joins only while both others are up, which its restart rule needs anyway. After two lost disks, the operator copies the topology file. A node's first topology resets its links.
 
-**Tests.** `StaleProcessTest.NodeWithoutATopology*` and `test_stale_cluster.py`.
+**Tests.** `StaleProcessTest.NodeWithoutATopology*`, `ClusterSelectionTest.*` and `test_stale_cluster.py`.

@@ -9,11 +9,20 @@ namespace {
 
 // Every running member dials within this time: its hello timeout plus its longest redial delay.
 constexpr Duration kDiscoveryPeriod = 3s;
+// In a partition, one cluster's links close later than another's. The other cluster must count
+// until the discovery period restarts.
+constexpr Duration kConfirmationLifetime = 10s;
 
 }  // namespace
 
 const internal::Topology* ClusterSelector::add_announcement(
     NodeId sender, const internal::TopologyAnnouncement& announcement) {
+  // Without a recent confirmation, the local node may itself have been disconnected until now.
+  if (std::ranges::none_of(topologies_by_cluster_id_, [this](const auto& entry) {
+        return is_confirmed(entry.second, kDiscoveryPeriod);
+      })) {
+    disconnection_times_[{local_node_, 0}] = loop_.get_time();
+  }
   cluster_ids_[sender] = announcement.cluster_id();
   internal::Topology& topology = topologies_by_cluster_id_[announcement.cluster_id()];
   std::set<uint32_t> fenced_ids(topology.fenced_node_ids().begin(),
@@ -37,7 +46,11 @@ const internal::Topology* ClusterSelector::select_topology() const {
     if (topology.version() != 0 && topology.placements().empty()) return &topology;
   }
   const std::vector<uint64_t> cluster_ids = list_confirmed_cluster_ids();
-  if (cluster_ids.size() != 1 || loop_.get_time() - start_time_ < kDiscoveryPeriod) return nullptr;
+  if (cluster_ids.size() != 1) return nullptr;
+  const auto local_disconnection = disconnection_times_.find({local_node_, 0});
+  const MonotonicTime discovery_start_time =
+      local_disconnection == disconnection_times_.end() ? start_time_ : local_disconnection->second;
+  if (loop_.get_time() - discovery_start_time < kDiscoveryPeriod) return nullptr;
   const internal::Topology& topology = topologies_by_cluster_id_.at(cluster_ids.front());
   return is_confirmed(topology, 0s) ? &topology : nullptr;
 }
@@ -45,7 +58,7 @@ const internal::Topology* ClusterSelector::select_topology() const {
 std::vector<uint64_t> ClusterSelector::list_confirmed_cluster_ids() const {
   std::vector<uint64_t> cluster_ids;
   for (const auto& [cluster_id, topology] : topologies_by_cluster_id_) {
-    if (is_confirmed(topology, kDiscoveryPeriod)) cluster_ids.push_back(cluster_id);
+    if (is_confirmed(topology, kConfirmationLifetime)) cluster_ids.push_back(cluster_id);
   }
   return cluster_ids;
 }

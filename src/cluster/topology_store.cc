@@ -19,6 +19,9 @@ namespace {
 constexpr std::array<std::string_view, 2> kFileNames = {"topology", "topology.copy"};
 constexpr Duration kWriteRetryDelay = 1s;
 constexpr Duration kSelectionInterval = 100ms;
+constexpr Duration kMaxSelectionLateness = 1s;
+// After a pause of the process, its links may be dead, and every cluster needs time to dial again.
+constexpr Duration kSelectionDelayAfterPause = 3s;
 constexpr size_t kMaxDurabilityWaiters = 64;
 
 StatusOr<internal::Topology> read_topology_file(FileSystem& file_system, std::string_view name) {
@@ -72,7 +75,15 @@ TopologyStore::TopologyStore(EventLoop& loop, FileSystem& file_system, PeerNetwo
       peers_(peers),
       selector_(loop, peers.get_local_node(), boot_id),
       retry_timer_(loop, [this] { start_write(); }),
-      selection_timer_(loop, [this] { adopt_selected_topology().IgnoreError(); }),
+      selection_timer_(loop,
+                       [this, &loop, deadline = loop.get_time() + kMaxSelectionLateness]() mutable {
+                         const bool was_paused = loop.get_time() > deadline;
+                         const Duration delay =
+                             was_paused ? kSelectionDelayAfterPause : kSelectionInterval;
+                         deadline = loop.get_time() + delay + kMaxSelectionLateness;
+                         if (was_paused) return selection_timer_.start(delay);
+                         adopt_selected_topology().IgnoreError();
+                       }),
       scope_(loop) {
   peers_.set_handler(Service::kTopology, this);
 }
@@ -133,7 +144,8 @@ Status TopologyStore::receive_topology(NodeId sender,
   }
   const internal::Topology* candidate = selector_.add_announcement(sender, announcement);
   if (candidate == nullptr) return absl::OkStatus();
-  SUBSPACE_RETURN_IF_ERROR(adopt_selected_topology());
+  // Only the timer detects a pause, so it makes every selection after the first.
+  if (!selection_timer_.is_running()) SUBSPACE_RETURN_IF_ERROR(adopt_selected_topology());
   if (newest_.version() == 0) on_candidate_(*candidate);
   return absl::OkStatus();
 }
