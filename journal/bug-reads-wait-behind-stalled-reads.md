@@ -9,8 +9,11 @@
 **Fix.** A data node whose fetches have had no success for 4 s, through a peer either, fails such reads with a message that gateways do not retry. While fetches hang, it
 fails them at once. Fetches still start, and the first success ends that state. The bound is unchanged.
 
+At first only a success ended it. An independent test showed that 20 s after an outage, reads that needed over 1 s still failed. The state now also ends after 4 s without a fetch,
+so in a long outage the first read after such an interval waits 4 s again.
+
 **Rejected.** A gateway that cancels reads by their age cannot tell an outage from a slow store or a failover.
 
 **Cost.** A read of moved data fails after 4 s of an outage, instead of 10 s. In those first 4 s, other large reads can still wait. A failed read of a chat backlog is repeated after 1 s.
 
-**Tests.** `test_stalled_reads.py` and `StoreOutageTest.ReadsOfMovedDataFreeTheOutputBudgetBeforeTheirTimeout`.
+**Tests.** `test_stalled_reads.py`, `StoreOutageTest.ReadsOfMovedDataFreeTheOutputBudgetBeforeTheirTimeout` and `PastOutageDoesNotFailASlowRead`.

@@ -21,6 +21,8 @@ constexpr Duration kHedgeDelayPerByte = 250ns;
 constexpr Duration kPeerPreferenceDuration = 10s;
 // Leaves a peer 2 s to read the largest block.
 constexpr Duration kOutageDelay = 4s;
+// After this time without a fetch, earlier failures no longer count towards an outage.
+constexpr Duration kOutageIdleTimeout = 4s;
 
 }  // namespace
 
@@ -30,7 +32,11 @@ void BlockFetcher::fetch_block(const BlockLocation& location, BlockCallback on_d
     return on_done(absl::UnavailableError(
         fmt::format("{} reads already wait for the object store", kMaxFetchWaiterCount)));
   }
-  if (running_count_ == 0) idle_end_time_ = loop_.get_time();
+  if (running_count_ == 0) {
+    idle_end_time_ = loop_.get_time();
+    if (!outage_timer_.is_running()) outage_time_ = MonotonicTime::max();
+    outage_timer_.stop();
+  }
   const bool is_hanging = loop_.get_time() >= get_wait_deadline();
   // A fetch without a waiter can still end the outage, and fill the cache for the next attempt.
   if (!(is_hanging && is_busy()) && waiters_.try_emplace(location.range).second)
@@ -112,7 +118,7 @@ void BlockFetcher::finish_read(const std::shared_ptr<RunningFetch>& fetch, bool 
     peer_preference_end_time_ = loop_.get_time() + kPeerPreferenceDuration;
   }
   fetch->is_finished = true;
-  --running_count_;
+  if (--running_count_ == 0) outage_timer_.start(kOutageIdleTimeout);
   running_bytes_ -= fetch->location.range.size;
   if (payload.ok()) outage_time_ = MonotonicTime::max();
   finish_fetch(fetch->location, loop_.get_time() < outage_time_

@@ -142,6 +142,21 @@ TEST_F(StoreOutageTest, CoastAfterAnUnfinishedBurnNeedsNoStore) {
   EXPECT_GRANTED(guest.get_vessel(ship));
 }
 
+TEST_F(StoreOutageTest, PastOutageDoesNotFailASlowRead) {
+  options_.node.gateway.definition_cache_bytes = 0;
+  BlockingClient& player = connect_to_node({PlayerId(1)}, 0);
+  v1::NewVessel vessel = make_landed_vessel();
+  vessel.set_definition(std::string(300'000, 'a'));
+  const VesselId ship = player.launch(vessel).value();
+  run_for(30s);
+  get_cluster().get_bucket().faults = {.failure_probability = 1};
+  EXPECT_REFUSED(player.get_definition(ship), UNAVAILABLE);
+  get_cluster().get_bucket().faults = {};
+  run_for(20s);
+  get_cluster().get_bucket().faults = {.latency = {1500ms, 1500ms}};
+  EXPECT_GRANTED(player.get_definition(ship));
+}
+
 // The store fails at once, or is slow. Every reader asks for a page, a definition and a backlog.
 TEST_F(StoreOutageTest, ReadsOfMovedDataDoNotDelayOtherReads) {
   options_.node.gateway.output_budget_bytes = size_t{1} << 20;
