@@ -1,7 +1,9 @@
 #include "server/node_process.h"
 
+#include <poll.h>
 #include <sys/epoll.h>
 #include <sys/resource.h>
+#include <sys/signalfd.h>
 #include <sys/stat.h>
 
 #include <csignal>
@@ -27,7 +29,8 @@ constexpr size_t kReservedDescriptors = 3584;
 // Some libraries abort if they get no descriptor while the process starts.
 constexpr size_t kMinDescriptorLimit = 64;
 constexpr Duration kShutdownTimeout = 19s;
-constexpr Duration kExitTimeout = kShutdownTimeout + 700ms;
+constexpr Duration kExitTimeout = kShutdownTimeout + 600ms;
+constexpr Duration kExitLogTimeout = 100ms;
 // Together with one purge interval, these stay below the day in which redacted text must be gone.
 constexpr Duration kDamagedFileRetention = 12h;
 constexpr Duration kDamagedFileCheckInterval = 1min;
@@ -81,12 +84,33 @@ StatusOr<std::vector<int>> configure_process(const NodeConfig& config) {
 
 // Destructors wait for background work, which never ends on a hung disk. Exiting without them
 // equals a crash.
-void start_exit_timer() {
+void exit_after_timeout() {
+  std::this_thread::sleep_for(kExitTimeout);
+  // Standard error may block too.
   std::thread([] {
-    std::this_thread::sleep_for(kExitTimeout);
     log_error("exiting although disk work has not finished within {} ms", kExitTimeout / 1ms);
-    std::_Exit(EXIT_FAILURE);
   }).detach();
+  std::this_thread::sleep_for(kExitLogTimeout);
+  std::_Exit(EXIT_FAILURE);
+}
+
+void start_exit_timer() { std::thread(exit_after_timeout).detach(); }
+
+// A signal stays pending while the loop's thread blocks, at startup or in a log write. This thread
+// does not consume it, and a loop that does starts the timer itself. All handled signals must
+// already be blocked.
+Status start_exit_timer_on_signal() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGINT);
+  sigaddset(&signals, SIGTERM);
+  pollfd watch{.fd = ::signalfd(-1, &signals, SFD_CLOEXEC), .events = POLLIN, .revents = 0};
+  if (watch.fd < 0) return absl::ErrnoToStatus(errno, "signalfd");
+  std::thread([watch]() mutable {
+    while (watch.revents == 0) ::poll(&watch, 1, -1);
+    exit_after_timeout();
+  }).detach();
+  return absl::OkStatus();
 }
 
 class NodeProcess final : private DescriptorHandler {
@@ -102,6 +126,7 @@ class NodeProcess final : private DescriptorHandler {
   void watch_stdin() { loop_.watch_descriptor(STDIN_FILENO, EPOLLIN, *this); }
 
   Status run() {
+    SUBSPACE_RETURN_IF_ERROR(start_exit_timer_on_signal());
     SUBSPACE_RETURN_IF_ERROR(credentials_.load_files(config_));
     SUBSPACE_RETURN_IF_ERROR(add_damage_remedies(config_, open_node()));
     SUBSPACE_RETURN_IF_ERROR(listen_for_clients());

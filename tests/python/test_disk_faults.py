@@ -1,8 +1,10 @@
 """Real nodes whose syncs are slow or hang."""
 
 import contextlib
+import os
 import resource
 import shutil
+import signal
 import subprocess
 from pathlib import Path
 
@@ -47,6 +49,38 @@ def restart_nodes(hosts, emptied_nodes):
 def test_sigterm_ends_a_node_whose_disk_hangs(hosts):
     hosts.found_cluster()
     with delay_syncs(hosts, HANG_MS, "/data/node1"):
+        hosts.processes[1].terminate()
+        assert hosts.processes[1].wait(timeout=60) == 1
+
+
+def has_blocked_sigterm(process):
+    status = Path(f"/proc/{process.pid}/status").read_text()
+    return int(status.split("SigBlk:")[1].split()[0], 16) >> (signal.SIGTERM - 1) & 1
+
+
+def test_sigterm_ends_a_node_whose_disk_hangs_during_its_start(hosts):
+    nodes = hosts.manifest["nodes"][:1]
+    hosts.found_cluster()
+    hosts.kill_nodes(nodes)
+    with delay_syncs(hosts, HANG_MS, "/data/node1"):
+        hosts.start_nodes(nodes)
+        wait_until(lambda: has_blocked_sigterm(hosts.processes[1]))
+        hosts.processes[1].terminate()
+        assert hosts.processes[1].wait(timeout=60) == 1
+
+
+def test_sigterm_ends_a_node_whose_log_blocks(hosts):
+    nodes = hosts.manifest["nodes"][:1]
+    hosts.kill_nodes(nodes)
+    log = hosts.directory / "node1.log"
+    log.unlink()
+    os.mkfifo(log)
+    with open(os.open(log, os.O_RDWR | os.O_NONBLOCK), "wb", buffering=0) as pipe:
+        hosts.start_nodes(nodes)
+        log.unlink()
+        wait_until(lambda: hosts.is_listening(nodes[0]))
+        while pipe.write(b"\n"):
+            pass
         hosts.processes[1].terminate()
         assert hosts.processes[1].wait(timeout=60) == 1
 
