@@ -168,10 +168,14 @@ Status Node::check_replicas() const {
   const ReplicaHost& replicas = *data_services_->replicas;
   for (int index = 0; index < find_topology()->placements_size(); ++index) {
     const std::optional<GroupStatus> status = replicas.get_group_status(ShardId(index));
-    if (!status || (status->is_serving && !is_far_behind(*status, gateway_services_->shards)))
+    if (!status) continue;
+    // No peer can repair a sole voter, and its node must keep serving the other shards.
+    const bool awaits_repair = status->is_damaged && status->voters.size() > 1;
+    if (!awaits_repair && status->is_serving && !is_far_behind(*status, gateway_services_->shards))
       continue;
     if (is_arriving_or_demoted(context_.id, find_topology()->placements(index), *status)) continue;
-    return absl::UnavailableError(fmt::format("the replica of group {} has not caught up", index));
+    return absl::UnavailableError(fmt::format("the replica of group {} {}", index,
+                                              awaits_repair ? "is damaged" : "has not caught up"));
   }
   return absl::OkStatus();
 }

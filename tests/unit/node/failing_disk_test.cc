@@ -143,6 +143,26 @@ TEST_P(FailingDisk, ResumedNodeIsUnreadyWhileItAwaitsASnapshot) {
   EXPECT_TRUE(simulation_.run_until([&] { return node.check_local_readiness().ok(); }, 10min));
 }
 
+TEST_P(FailingDisk, NodeIsUnreadyUntilItsDamagedReplicaIsRepaired) {
+  start_cluster();
+  simulation_.run_for(5s);
+  Node& node = *cluster_->find_node(NodeId(2));
+  ReplicaHost& replicas = *node.find_data_services()->replicas;
+  SUBSPACE_ASSERT_OK(node.check_local_readiness());
+  replicas.rebuild_group(ShardId(0));
+  EXPECT_THAT(node.check_local_readiness(), FailsWith("group 0 is damaged"));
+  ASSERT_TRUE(simulation_.run_until([&] { return node.check_local_readiness().ok(); }, 10min));
+  EXPECT_FALSE(replicas.get_group_status(ShardId(0))->is_damaged);
+}
+
+TEST_P(FailingDisk, SoleDataNodeStaysReadyWithADamagedReplica) {
+  start_cluster({.data_node_count = 1});
+  Node& node = *cluster_->find_node(NodeId(1));
+  node.find_data_services()->replicas->rebuild_group(ShardId(0));
+  simulation_.run_for(5s);
+  SUBSPACE_EXPECT_OK(node.check_local_readiness());
+}
+
 TEST_P(FailingDisk, HealthyNodesStayReadyWhileTheirReplicasDepart) {
   start_cluster();
   simulation_.run_for(5s);
