@@ -77,3 +77,7 @@ That a quote applies does not show that the bug exists; only a run does.
   unmodified run avoids. Requiring the expected report narrows that, but does not exclude it.
 - The bugs were chosen by reading the code, and most are reached often. They say little about bugs that
   need a rare interleaving.
+
+## At commit 4823fad
+
+All 34 were caught. The slowest were `ignore_lagging_feeds` (seed 238), `read_from_isolated_replica` (147), `forget_outcomes_on_reload` (58) and `delay_near_updates` (55).

@@ -62,3 +62,13 @@ Three nodes on one CPU with a crowd of 2,200 recovered with both builds.
 
 We suspected that crowds exhaust the credit of feeds. They do, as designed, but that caused none of these stalls. Of 26,260 reports of feeds with a
 backlog of loads in two stalled runs, 32 had no credit for loads. With three nodes on one CPU, half of the late feeds had none for updates, and all caught up when the crowd rested.
+
+## After leaderships were spread
+
+We suspected that [one partner's extra leaderships](bug-leaderships-go-to-one-node.md) caused what remained. They did not. A checked `combined --seed 84120` at 954e7fc, with a steal of 1.5 to 3,
+took 12.7 cores before the storm and about 15 of 16 from the gathering on. It had no violation, **gaps of 17.9 and 61.6 s**, 1.9% of incomplete view time and 19,350 `UNAVAILABLE`.
+After the node's return, no update took over 0.7 s; the waits were landings and syncs, and all had ended by 200 s.
+
+We repeated the run on 12 CPUs at 93304c1 for 460 s, unchecked, and sampled the data nodes. They were saturated from the start, and the gaps were **70 and 224 s**. After the kill the survivors led 10, 9 and 6 groups.
+The returned node caught up within 45 s, but got no feeds for 20 to 40 s more. 42,000 players left between 190 and 200 s. From 245 s to the end, each data node's loop was 30 to 55% busy,
+and from 360 s on every wait met its target. The node that had stayed saturated in the earlier run did not recur, and remains unexplained. We tuned nothing for these overloads.

@@ -475,3 +475,13 @@ Each was read by somebody who did not write the change.
 | The write gap, the landing at a warp's end, and the restore check | Stricter. A write gap can now include up to 1 s of a bot's own pause after `STALE`. |
 
 The planted bug `list_visitor_under_every_body` moved with the listing's filter, and has the same effect.
+
+A reader who wrote none of the following compared them with their predecessors, up to 954e7fc, and ran nothing.
+
+| change | verdict |
+|---|---|
+| `record_burn` computes each position for its stamp. Before, the focus could jump 6.4 km, which failed `ColdBurnReplaysWithoutAGap` for about one seed in 60. | As strict. |
+| Three tests of logins send a `previous_login_id`, or expect a refusal without one. | As strict. The reversed expectation stays for rules version 2. |
+| `listing_race_test`, `feed_cover_test`, `test_certificate_reload`; the simulated store's listing | As strict. |
+| The checker's `stated_clock`, the read-back of definitions, and the restore test's mirror step | Stricter. |
+| The moved planted bug | Equivalent. |
