@@ -21,7 +21,7 @@ const internal::Topology* ClusterSelector::add_announcement(
   if (std::ranges::none_of(topologies_by_cluster_id_, [this](const auto& entry) {
         return is_confirmed(entry.second, kDiscoveryPeriod);
       })) {
-    disconnection_times_[{local_node_, 0}] = loop_.get_time();
+    start_time_ = loop_.get_time();
   }
   cluster_ids_[sender] = announcement.cluster_id();
   internal::Topology& topology = topologies_by_cluster_id_[announcement.cluster_id()];
@@ -47,10 +47,7 @@ const internal::Topology* ClusterSelector::select_topology() const {
   }
   const std::vector<uint64_t> cluster_ids = list_confirmed_cluster_ids();
   if (cluster_ids.size() != 1) return nullptr;
-  const auto local_disconnection = disconnection_times_.find({local_node_, 0});
-  const MonotonicTime discovery_start_time =
-      local_disconnection == disconnection_times_.end() ? start_time_ : local_disconnection->second;
-  if (loop_.get_time() - discovery_start_time < kDiscoveryPeriod) return nullptr;
+  if (loop_.get_time() - start_time_ < kDiscoveryPeriod) return nullptr;
   const internal::Topology& topology = topologies_by_cluster_id_.at(cluster_ids.front());
   return is_confirmed(topology, 0s) ? &topology : nullptr;
 }

@@ -43,7 +43,8 @@ class ClusterSelector {
   const EventLoop& loop_;
   const NodeId local_node_;
   const uint64_t boot_id_;
-  const MonotonicTime start_time_;
+  // Of the discovery period.
+  MonotonicTime start_time_;
   // Of connected peers. Zero for one without a topology.
   std::map<NodeId, uint64_t> cluster_ids_;
   // By peer and cluster id.

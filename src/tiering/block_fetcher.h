@@ -15,8 +15,8 @@ namespace subspace {
 // what waits are both bounded, in number and in time. If the node's own read fails or is slow, a
 // peer reads the block too, and the first valid result counts.
 //
-// An outage lasts from a few seconds after a fetch has started until any fetch succeeds. Failures
-// then have kStoreOutageMessage, and nothing waits for fetches that hang.
+// An outage lasts from a few seconds after a fetch has started until any fetch succeeds, or none
+// has run for 4 s. Failures then have kStoreOutageMessage, and nothing waits for fetches that hang.
 class BlockFetcher {
  public:
   using BlockCallback = Callback<void(const StatusOr<SharedBytes>&)>;
