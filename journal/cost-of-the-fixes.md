@@ -16,3 +16,17 @@ Neither had a violation. Each bug's own file names the costs that this workload 
 Whether the fixes lengthen the stalls of a full-size `combined` is not known. At dd5611b its gaps after the kill were 9.8 s and 26.8 s. A run of 303b1f4 with the same seed met a slower
 host, saturated at a third of the updates, and was cut off before its report.
 The causes of those stalls were [traced later](stalls.md).
+
+## At commit 3b21b2c
+
+`steady --scale 0.2 --nodes 8 --seed 1 --duration 30 --no-check` ran on an otherwise idle 32-core machine, with eight cores for the server and no profile guidance. The builds took turns, three runs each. Medians and ranges:
+
+| | 303b1f4 | 3b21b2c |
+|---|---|---|
+| server CPU per update, µs | 99.9 (97.3 to 100.3) | 100.3 (95.4 to 102.0) |
+| CPU of the whole run, with the import and the bots, s | 514 (508 to 528) | 540 (532 to 540) |
+| peak memory, MiB | 2,699 (2,683 to 2,715) | 2,990 (2,978 to 3,009) |
+| `update_ack` p99, ms | 20.0 (19.5 to 20.0) | 19.5 |
+| incomplete view time | 0.0038% (0.0037 to 0.0039) | 0.0039% (0.0038 to 0.0043) |
+
+We did not trace the additional 11% of memory, or the 5% of total CPU.
