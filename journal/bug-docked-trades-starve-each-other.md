@@ -14,3 +14,6 @@ The first fix shared every intent for only 200 ms. An independent test with slow
 **Cost.** The carrier's own writes can wait 200 ms longer.
 
 **Test.** `ThirdVesselTest.TradesFromOneCarrierShareItsIntent`.
+
+**Still open.** A third test found the second fix sufficient only without a pilot. With one, a write nearly always waits, and 2% of the trades failed at 80 ms per sync.
+`TradesFromAPilotedCarrierNeedNoRetry` is expected to fail. We have not tried holding the read behind the waiting writes, which must not close a cycle of intents.

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "simulated_fixture.h"
 
 namespace subspace {
@@ -95,6 +97,15 @@ TEST_F(OutdatedSettingsTest, OperatorRequestAwaitsTheNewSettings) {
   EXPECT_REFUSED(call_after_change(*client, "max_name_bytes: 2", request), LIMIT_EXCEEDED);
   EXPECT_GRANTED(call_after_change(*client, "max_name_bytes: 20", request));
   EXPECT_EQ(call_operator("get_universe_status <>")->universe_status().vessel_count(), 4);
+}
+
+// An expected failure; see "Known issues" in the README.
+TEST_F(OutdatedSettingsTest, ReadOfSettingsFollowsAnAcknowledgedChange) {
+  const auto client = connect_to_gateway(Identity::make_operator());
+  const v1::Reply reply = call_after_change(
+      *client, "max_warp_rate: 10", format_message("operator_request <change_settings <>>"));
+  const uint32_t rate = reply.operator_result().settings().max_warp_rate();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rate, 10U), "100000");
 }
 
 }  // namespace

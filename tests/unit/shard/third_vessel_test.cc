@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "unit/shard/test_universe.h"
 
 namespace subspace {
@@ -53,6 +55,49 @@ class ThirdVesselTest : public TestUniverse {
       advance_time(100ms);
     }
     return replies_.at(call);
+  }
+
+  // Returns whether two trades from one carrier with a busy shop are decided at their first
+  // attempt.
+  bool run_overlapping_trades(bool is_piloted) {
+    constexpr std::string_view kOffer = "offer_id: 1 gives < good_id: 1 quantity: 1 >";
+    TestPlayer seller = add_player(2);
+    const VesselId shop = launch(
+        seller,
+        fmt::format("{} cargo < good_id: 1 quantity: 2 > offers < {} >", kOpenAccess, kOffer));
+    const VesselId carrier = launch(host_owner_, fmt::format("{} port_count: 2", kOpenAccess));
+    std::array buyers = {add_player(0), add_player(0)};
+    std::vector<v1::Request> trades;
+    for (TestPlayer& buyer : buyers) {
+      const VesselId visitor = launch(buyer);
+      ASSERT_EQ(run_text(buyer, "dock < visitor_id: {} host_id: {} port: {} >", visitor, carrier,
+                         trades.size()),
+                kAccepted);
+      trades.push_back(parse_text("trade < visitor_id: {} host_id: {} offer < {} > lot_count: 1 >",
+                                  visitor, shop, kOffer));
+    }
+    // The second trade is one round trip of 300 ms behind the first.
+    std::vector<uint64_t> calls = {submit(buyers[0], trades[0])};
+    deliver(player_.shard, seller.shard);
+    for (int round = 0; round < 3; ++round) {
+      deliver(seller.shard, host_owner_.shard);
+      if (round == 0) calls.push_back(submit(buyers[1], trades[1]));
+      deliver(player_.shard, seller.shard);
+      const std::string rename =
+          fmt::format("rename_vessel < vessel_id: {} name: 'Ferry' >", carrier);
+      EXPECT_EQ(run_operator(host_owner_.shard, rename).error().code(), kAccepted);
+      if (is_piloted && round == 1)
+        submit(host_owner_, make_update(carrier, get_time(host_owner_), 1));
+      advance_time(300ms);
+      submit(seller, parse_text("rename < vessel_id: {} name: 'Shop' >", shop));
+      deliver(host_owner_.shard, seller.shard);
+    }
+    deliver(seller.shard, player_.shard);
+    const bool are_decided = replies_.contains(calls[0]) && replies_.contains(calls[1]);
+    reload_all();
+    deliver_all();
+    EXPECT_EQ(get_shard(host_owner_.shard).get_pair_writes().get_intent_count(), 0U);
+    return are_decided;
   }
 
   void move_carrier_away() {
@@ -128,41 +173,13 @@ TEST_F(ThirdVesselTest, TradeWithABusyHostHoldsBackItsCarrierInsteadOfStarving) 
 }
 
 TEST_F(ThirdVesselTest, TradesFromOneCarrierShareItsIntent) {
-  constexpr std::string_view kOffer = "offer_id: 1 gives < good_id: 1 quantity: 1 >";
-  TestPlayer seller = add_player(2);
-  const VesselId shop =
-      launch(seller,
-             fmt::format("{} cargo < good_id: 1 quantity: 2 > offers < {} >", kOpenAccess, kOffer));
-  const VesselId carrier = launch(host_owner_, fmt::format("{} port_count: 2", kOpenAccess));
-  std::array buyers = {add_player(0), add_player(0)};
-  std::vector<v1::Request> trades;
-  for (TestPlayer& buyer : buyers) {
-    const VesselId visitor = launch(buyer);
-    ASSERT_EQ(run_text(buyer, "dock < visitor_id: {} host_id: {} port: {} >", visitor, carrier,
-                       trades.size()),
-              kAccepted);
-    trades.push_back(parse_text("trade < visitor_id: {} host_id: {} offer < {} > lot_count: 1 >",
-                                visitor, shop, kOffer));
-  }
-  // The second trade is one round trip of 300 ms behind the first.
-  std::vector<uint64_t> calls = {submit(buyers[0], trades[0])};
-  deliver(player_.shard, seller.shard);
-  for (int round = 0; round < 3; ++round) {
-    deliver(seller.shard, host_owner_.shard);
-    if (round == 0) calls.push_back(submit(buyers[1], trades[1]));
-    deliver(player_.shard, seller.shard);
-    const std::string rename =
-        fmt::format("rename_vessel < vessel_id: {} name: 'Ferry' >", carrier);
-    EXPECT_EQ(run_operator(host_owner_.shard, rename).error().code(), kAccepted);
-    advance_time(300ms);
-    submit(seller, parse_text("rename < vessel_id: {} name: 'Shop' >", shop));
-    deliver(host_owner_.shard, seller.shard);
-  }
-  deliver(seller.shard, player_.shard);
-  for (const uint64_t call : calls) EXPECT_TRUE(replies_.contains(call));
-  reload_all();
-  deliver_all();
-  EXPECT_EQ(get_shard(host_owner_.shard).get_pair_writes().get_intent_count(), 0U);
+  EXPECT_TRUE(run_overlapping_trades(false));
+}
+
+// An expected failure; see "Known issues" in the README.
+TEST_F(ThirdVesselTest, TradesFromAPilotedCarrierNeedNoRetry) {
+  const bool are_decided = run_overlapping_trades(true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(are_decided), "are_decided");
 }
 
 TEST_F(ThirdVesselTest, DetachIsStampedAtItsReadingOrRefused) {
