@@ -70,7 +70,7 @@ class ThirdVesselTest : public TestUniverse {
     std::vector<v1::Request> trades;
     for (TestPlayer& buyer : buyers) {
       const VesselId visitor = launch(buyer);
-      ASSERT_EQ(run_text(buyer, "dock < visitor_id: {} host_id: {} port: {} >", visitor, carrier,
+      EXPECT_EQ(run_text(buyer, "dock < visitor_id: {} host_id: {} port: {} >", visitor, carrier,
                          trades.size()),
                 kAccepted);
       trades.push_back(parse_text("trade < visitor_id: {} host_id: {} offer < {} > lot_count: 1 >",
