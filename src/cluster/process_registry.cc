@@ -14,7 +14,7 @@ constexpr std::string_view kFileName = "incarnations";
 constexpr uint32_t kFileFormatVersion = 1;
 constexpr Duration kWriteRetryDelay = 1s;
 // Two live processes without a vote would otherwise displace each other for ever.
-constexpr int kMaxRenumberingCount = 3;
+constexpr int kMaxRenumberingCount = 4;
 
 void add_entry(internal::IncarnationList& list, NodeId node, Incarnation incarnation) {
   internal::IncarnationList::Entry& entry = *list.add_entries();
@@ -109,6 +109,9 @@ bool ProcessRegistry::on_message(NodeId /*sender*/, std::string_view message) {
       record_incarnation(node, incarnation);
     }
   }
+  // Only the first message may use the first renumbering. Otherwise a process whose wall clock was
+  // behind its predecessor's would have one fewer left, and be the one that yields.
+  if (local_.cluster_id != 0) renumbering_count_ = std::max(renumbering_count_, 1);
   return true;
 }
 

@@ -104,6 +104,22 @@ TEST_F(StaleProcessTest, OneOfTwoProcessesWithoutAVoteYields) {
               testing::UnorderedElementsAre(0, 2));
 }
 
+// The later process starts with the lower incarnation, as if its wall clock were behind.
+TEST_F(StaleProcessTest, ResumedGatewayYieldsToAReplacementWithAnEarlierWallClock) {
+  start_cluster(2, 1);
+  get_machine(3).pause_process();
+  TestNode replacement(get_machine(4), {.local_node = NodeId(3),
+                                        .boot_id = 1,
+                                        .listen_address = get_peer_address(4),
+                                        .seed_addresses = {get_peer_address(1)}});
+  simulation_.run_for(10s);
+  ASSERT_THAT(replacement.recorder.up_peers, testing::ElementsAre(1, 2));
+  get_machine(3).resume_process();
+  simulation_.run_for(20s);
+  EXPECT_FALSE(get_node(3).mesh.get_processes().check_local_process().ok());
+  EXPECT_THAT(replacement.recorder.up_peers, testing::ElementsAre(1, 2));
+}
+
 internal::Topology make_placed_topology(uint64_t cluster_id) {
   internal::Topology topology = make_topology(3);
   topology.set_cluster_id(cluster_id);
