@@ -1,6 +1,7 @@
 #include "shard/pair_rules.h"
 
 #include <algorithm>
+#include <array>
 #include <limits>
 
 #include "orbit/frames.h"
@@ -138,7 +139,11 @@ std::optional<VesselId> find_missing_carrier(const DecisionRequest& message,
       get_carrier(message.visitor) == get_carrier(host)) {
     return std::nullopt;
   }
-  for (const VesselSnapshot* vessel : {&message.visitor, &host}) {
+  std::array vessels = {&message.visitor, &host};
+  // Locks are taken in ascending order of id, in which a trade may wait for them.
+  if (message.locks_carriers && get_carrier(host) < get_carrier(message.visitor))
+    std::ranges::reverse(vessels);
+  for (const VesselSnapshot* vessel : vessels) {
     if (find_carrier(message, *vessel) == nullptr) return get_carrier(*vessel);
   }
   return std::nullopt;

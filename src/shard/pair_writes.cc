@@ -17,6 +17,8 @@ namespace {
 constexpr size_t kMaxCarrierCount = 2;
 // Once a write waits for a carrier's intent, further trades share it only until this age.
 constexpr Milliseconds kMaxSharedIntentAge = 200ms;
+// Later trades wait for its end until this age. An older one may await a shard without a quorum.
+constexpr Milliseconds kMaxAwaitedIntentAge = 1s;
 
 // A carrier without an intent may have moved since its read, so the trade takes effect then.
 std::optional<UniverseTime> find_carrier_read_stamp(const ShardContext& context,
@@ -50,8 +52,10 @@ PairWrites::PairWrites(const ShardContext& context, RecordSet& records, VesselTa
       intents_(records, RecordKind::kIntent) {}
 
 void PairWrites::rebuild_index() {
-  intents_.visit_records(
-      [&](VesselId, const Intent& intent) { prepare_times_.insert(intent.prepare_time); });
+  intents_.visit_records([&](VesselId vessel, const Intent& intent) {
+    prepare_times_.insert(intent.prepare_time);
+    if (!intent.held_queries.empty()) carriers_with_held_queries_.insert(vessel);
+  });
 }
 
 void PairWrites::prepare_write(VesselRequest message) {
@@ -117,13 +121,21 @@ bool PairWrites::query_owner_clock(const DecisionRequest& message, const VesselS
 }
 
 void PairWrites::read_carrier(CarrierQuery query) {
+  if (query.request.locks_carriers) {
+    if (try_lock_carrier(query.carrier)) {
+      query.request.locked_carriers.push_back(query.carrier);
+    } else if (can_hold_query(query)) {
+      SUBSPACE_COUNT_PATH("carrier_query_held_by_intent");
+      carriers_with_held_queries_.insert(query.carrier);
+      Intent& intent = intents_.get_mutable(query.carrier);
+      return intent.held_queries.push_back(std::move(query));
+    }
+  }
   const VesselRequest& write = query.request.write;
   const ShardId host_shard = context_.get_shard(get_slot(get_named_vessels(write.request).host.id));
   if (context_.rules_version >= 3 && query.request.carriers.empty())
     query.request.carrier_read_time = context_.now;
   query.request.carriers.push_back(vessels_.read_vessel(query.carrier, write.actor.player));
-  if (query.request.locks_carriers && try_lock_carrier(query.carrier))
-    query.request.locked_carriers.push_back(query.carrier);
   mailboxes_.send(host_shard, std::move(query.request));
 }
 
@@ -141,6 +153,32 @@ bool PairWrites::try_lock_carrier(VesselId carrier) {
   }
   ++intents_.get_mutable(carrier).reader_count;
   return true;
+}
+
+// A trade waits only for other readers of a carrier, and those only for a carrier with a higher id,
+// so the waits form no cycle.
+bool PairWrites::can_hold_query(const CarrierQuery& query) const {
+  const Intent& intent = intents_.get(query.carrier);
+  const std::vector<VesselId>& locked = query.request.locked_carriers;
+  return intent.reader_count > 0 && context_.now - intent.prepare_time <= kMaxAwaitedIntentAge &&
+         intent.held_queries.size() < kMaxHeldRequestCount &&
+         locked.size() == query.request.carriers.size() &&
+         std::ranges::all_of(locked, [&](VesselId other) { return other < query.carrier; });
+}
+
+void PairWrites::release_queries(VesselId carrier) {
+  if (carriers_with_held_queries_.erase(carrier) == 0) return;
+  for (CarrierQuery& query : std::exchange(intents_.get_mutable(carrier).held_queries, {}))
+    mailboxes_.send(context_.shard, std::move(query));
+}
+
+void PairWrites::release_expired_queries() {
+  for (auto next = carriers_with_held_queries_.begin();
+       next != carriers_with_held_queries_.end();) {
+    const VesselId carrier = *next++;
+    if (context_.now - intents_.get(carrier).prepare_time > kMaxAwaitedIntentAge)
+      release_queries(carrier);
+  }
 }
 
 Decision PairWrites::make_decision(const DecisionRequest& message, const VesselSnapshot& host,
@@ -162,7 +200,9 @@ Decision PairWrites::make_decision(const DecisionRequest& message, const VesselS
   if (write.actor.is_operator() && message.visitor.head != nullptr && host.head != nullptr) {
     write.stamp = std::max(message.visitor.head->stamp, host.head->stamp);
   }
-  write.stamp = find_carrier_read_stamp(context_, message).value_or(write.stamp);
+  // A stamp before the host's removal would turn NOT_FOUND into STALE.
+  if (host.head != nullptr)
+    write.stamp = find_carrier_read_stamp(context_, message).value_or(write.stamp);
   PairDecision decision;
   if (Refusal refusal = decide_pair_write(write, message, host, decision)) {
     return {message.visitor.id, nullptr, make_error_reply(*std::move(refusal))};
@@ -210,6 +250,7 @@ void PairWrites::add_intent(VesselId vessel, const ReplyAddress& address) {
 }
 
 PairWrites::Intent PairWrites::take_intent(VesselId vessel) {
+  release_queries(vessel);
   Intent intent = std::move(intents_.get_mutable(vessel));
   intents_.erase(vessel);
   prepare_times_.erase(prepare_times_.find(intent.prepare_time));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "shard/mailboxes.h"
@@ -25,6 +26,8 @@ class PairWrites {
   void prepare_write(VesselRequest message);
   void decide_write(const DecisionRequest& message);
   void read_carrier(CarrierQuery query);
+  // Call at each log time. Repeats the carrier reads whose wait for an intent has timed out.
+  void release_expired_queries();
   // Returns the requests that the intent held back, in order of arrival.
   std::vector<VesselRequest> resolve_write(Decision decision);
 
@@ -59,10 +62,14 @@ class PairWrites {
     FieldsSince<3> since_version_3;
     // The undecided trades that have read this vessel as a carrier.
     uint32_t reader_count = 0;
+    // Reads that came too late to share this intent. They are repeated after `held_requests`.
+    std::vector<CarrierQuery> held_queries;
   };
 
   void add_intent(VesselId vessel, const ReplyAddress& address);
   bool try_lock_carrier(VesselId carrier);
+  bool can_hold_query(const CarrierQuery& query) const;
+  void release_queries(VesselId carrier);
   Intent take_intent(VesselId vessel);
   // Returns false if `decision` is final.
   bool query_owner_clock(const DecisionRequest& message, const VesselSnapshot& host,
@@ -75,6 +82,7 @@ class PairWrites {
   Mailboxes& mailboxes_;
   RecordMap<VesselId, Intent> intents_;
   std::multiset<ClusterTime> prepare_times_;
+  std::set<VesselId> carriers_with_held_queries_;
 };
 
 }  // namespace subspace

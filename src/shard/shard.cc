@@ -139,6 +139,7 @@ void Shard::advance_time(ClusterTime time) {
     budgets_.erase_full_budgets();
   }
   scheduler_.poll_queued_requests();
+  pair_writes_.release_expired_queries();
   apply_received_messages();
 }
 

@@ -1,5 +1,4 @@
-#include <gtest/gtest-spi.h>
-
+#include "model/history_errors.h"
 #include "unit/shard/test_universe.h"
 
 namespace subspace {
@@ -152,6 +151,16 @@ TEST_F(ThirdVesselTest, TradeReadsItsCarrierAgainAfterAWriteToItsHost) {
   EXPECT_EQ(reply.error().code(), v1::OUT_OF_RANGE);
 }
 
+TEST_F(ThirdVesselTest, TradeGetsNotFoundIfItsHostIsRemovedAfterTheReadOfItsCarrier) {
+  v1::VesselVersion removal;
+  const v1::Reply reply = trade_with_delay([&](TestPlayer& seller, VesselId shop) {
+    removal.set_stamp(get_time(seller).value);
+    EXPECT_EQ(get_code(submit(seller, parse_text("remove < vessel_id: {} >", shop))), kAccepted);
+  });
+  ASSERT_TRUE(is_provisional_error(reply.error()));
+  EXPECT_EQ(finalize_error(reply.error(), &removal).code(), v1::NOT_FOUND);
+}
+
 TEST_F(ThirdVesselTest, TradeWithABusyHostHoldsBackItsCarrierInsteadOfStarving) {
   const v1::Reply reply = trade_with_delay([&](TestPlayer& seller, VesselId shop) {
     const auto write_and_decide = [&] {
@@ -176,10 +185,24 @@ TEST_F(ThirdVesselTest, TradesFromOneCarrierShareItsIntent) {
   EXPECT_TRUE(run_overlapping_trades(false));
 }
 
-// An expected failure; see "Known issues" in the README.
 TEST_F(ThirdVesselTest, TradesFromAPilotedCarrierNeedNoRetry) {
-  const bool are_decided = run_overlapping_trades(true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(are_decided), "are_decided");
+  EXPECT_TRUE(run_overlapping_trades(true));
+}
+
+TEST_F(ThirdVesselTest, DetachNoticePrecedesTheNextDock) {
+  TestPlayer guest = add_player(0);
+  const VesselId station = launch(host_owner_, fmt::format("{} port_count: 1", kOpenAccess));
+  const VesselId ship = launch(player_, kOpenAccess);
+  const v1::Request dock = parse_text("dock < visitor_id: {} host_id: {} >", ship, station);
+  EXPECT_FALSE(run(player_, dock).has_error());
+  const uint64_t detach_call = submit(player_, parse_text("detach < visitor_id: {} >", ship));
+  apply(player_.shard,
+        HostReadingCommand{{player_.id, player_.client_id, player_.last_request_id},
+                           {kHome, station, find_head(station)->motion, {}, get_time(player_)}});
+  ASSERT_EQ(find_head(ship)->write_kind, v1::WRITE_KIND_DETACH);
+  ASSERT_FALSE(replies_.contains(detach_call));
+  // Only the notice frees the station's single port.
+  EXPECT_FALSE(run(guest, dock).has_error());
 }
 
 TEST_F(ThirdVesselTest, DetachIsStampedAtItsReadingOrRefused) {
@@ -201,6 +224,119 @@ TEST_F(ThirdVesselTest, DetachOfVersion2IsStampedAtItsDecision) {
   EXPECT_EQ(run_text(host_owner_, "set_offers < vessel_id: {} >", host_), kAccepted);
   EXPECT_EQ(find_head(host_)->pair_time, pair_time);
 }
+
+// Two buyers on shard 0 and a busy shop on shard 2 are docked to three carriers on shard 1. The
+// parameter is the index of the shop's carrier, in order of id. A pilot updates that one.
+class SharedCarrierTest : public TestUniverse, public testing::WithParamInterface<size_t> {
+ protected:
+  // Runs until the first trade has locked the shop's carrier. The second is one round behind.
+  SharedCarrierTest() {
+    constexpr std::string_view kOffer =
+        "offer_id: 1 gives < good_id: 1 quantity: 1 > is_standing: true";
+    const VesselId shop = launch(
+        seller_,
+        fmt::format("{} kind: VESSEL_KIND_STATION cargo < good_id: 1 quantity: 2 > offers < {} >",
+                    kOpenAccess, kOffer));
+    std::vector<std::pair<TestPlayer, VesselId>> buyers;
+    for (size_t index = 0; index < 3; ++index) {
+      const VesselId carrier = launch(pilot_, fmt::format("{} port_count: 1", kOpenAccess));
+      if (index == GetParam()) {
+        shop_carrier_ = carrier;
+        dock_vessel(seller_, shop, carrier);
+      } else {
+        auto& [buyer, ship] = buyers.emplace_back(add_player(0), VesselId());
+        ship = launch(buyer);
+        dock_vessel(buyer, ship, carrier);
+      }
+    }
+    shop_write_ = parse_text("rename < vessel_id: {} name: 'Shop' >", shop);
+    for (auto& [buyer, ship] : buyers) {
+      trade_calls_.push_back(
+          submit(buyer, parse_text("trade < visitor_id: {} host_id: {} offer < {} > lot_count: 1 >",
+                                   ship, shop, kOffer)));
+      deliver(buyer.shard, seller_.shard);
+      if (trade_calls_.size() == 1) deliver(seller_.shard, pilot_.shard);
+    }
+    const auto is_locked = [&] {
+      return get_shard(pilot_.shard).get_pair_writes().has_intent(shop_carrier_);
+    };
+    for (int round = 0; round < 3 && !is_locked(); ++round) run_round();
+    EXPECT_TRUE(is_locked());
+  }
+
+  void dock_vessel(TestPlayer& owner, VesselId visitor, VesselId host) {
+    EXPECT_EQ(run_text(owner, "dock < visitor_id: {} host_id: {} >", visitor, host), kAccepted);
+  }
+
+  // Before they arrive, the pilot sends an update, 300 ms pass and the shop is written.
+  void deliver_carrier_reads() {
+    v1::Request update = make_update(shop_carrier_, get_time(pilot_), ++pilot_.last_update_number);
+    update.mutable_update()->mutable_state()->mutable_motion()->set_z_mm(carrier_z_mm_);
+    submit(pilot_, update);
+    advance_time(300ms);
+    submit(seller_, shop_write_);
+    deliver(pilot_.shard, seller_.shard);
+  }
+
+  void run_round() {
+    deliver_carrier_reads();
+    deliver(seller_.shard, pilot_.shard);
+    reload_all();
+  }
+
+  // The buyers' shard gets no message before the last round, so no attempt is repeated.
+  std::vector<v1::ErrorCode> finish_first_attempts() {
+    for (int round = 0; round < 4; ++round) run_round();
+    deliver(seller_.shard, ShardId(0));
+    std::vector<v1::ErrorCode> codes;
+    for (const uint64_t call : trade_calls_) {
+      if (replies_.contains(call)) codes.push_back(get_code(call));
+    }
+    deliver_all();
+    EXPECT_EQ(get_shard(pilot_.shard).get_pair_writes().get_intent_count(), 0U);
+    return codes;
+  }
+
+  TestPlayer pilot_ = add_player(1);
+  TestPlayer seller_ = add_player(2);
+  VesselId shop_carrier_;
+  int64_t carrier_z_mm_ = 0;
+  v1::Request shop_write_;
+  std::vector<uint64_t> trade_calls_;
+};
+
+TEST_P(SharedCarrierTest, TradesWithTwoCarriersNeedNoRetry) {
+  EXPECT_EQ(finish_first_attempts(), (std::vector{kAccepted, kAccepted}));
+}
+
+TEST_P(SharedCarrierTest, HeldReadFollowsTheWaitingUpdates) {
+  carrier_z_mm_ = 9'000'000;
+  EXPECT_EQ(finish_first_attempts(), (std::vector{kAccepted, v1::OUT_OF_RANGE}));
+}
+
+TEST_P(SharedCarrierTest, ReadStopsWaitingForAStalledIntent) {
+  deliver_carrier_reads();
+  const auto get_position = [&] {
+    return get_shard(pilot_.shard).get_mailboxes().get_position(seller_.shard);
+  };
+  const uint64_t sent_count = get_position().last_sent_sequence;
+  // The second trade's query arrives, but not the first trade's decision.
+  const Mailboxes& source = get_shard(seller_.shard).get_mailboxes();
+  apply(pilot_.shard,
+        source.make_delivery(pilot_.shard, get_position().last_received_sequence + 1, 1));
+  reload_all();
+  advance_time(700ms);
+  EXPECT_EQ(get_position().last_sent_sequence, sent_count);
+  advance_time(1ms);
+  EXPECT_EQ(get_position().last_sent_sequence, sent_count + 1);
+  for (int round = 0; round < 10; ++round) {
+    deliver_all();
+    advance_time(100ms);
+  }
+  for (const uint64_t call : trade_calls_) EXPECT_EQ(get_code(call), kAccepted);
+}
+
+INSTANTIATE_TEST_SUITE_P(CarrierOrders, SharedCarrierTest, testing::Values(0, 2));
 
 }  // namespace
 }  // namespace subspace
