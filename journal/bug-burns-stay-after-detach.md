@@ -15,3 +15,7 @@ upgrade is recorded at the host's next update; if an event frees the port first,
 
 **Tests.** `test_burn_of_a_former_host_moves_to_the_object_store`, `StoreOutageTest.RecordedBurnMovesOnceAllVisitorsHaveDetachedBeforeIt` and
 `OnlyTheBurnBetweenADetachAndTheNextDockMoves`.
+
+**A false lead.** If a detach's notice reached the host after the visitor's next dock, its entry would never get that dock's stamp. That order cannot occur. The notice is sent in the
+entry that applies the detach, and the next dock's `DecisionRequest` follows it through the same ordered mailbox, whoever docks
+(`ThirdVesselTest.DetachNoticePrecedesTheNextDock`). The dock also erases the shard's record of the detach, so no later update repeats it.

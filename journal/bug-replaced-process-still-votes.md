@@ -16,7 +16,7 @@ Each process has an **incarnation**: a number and its boot id, totally ordered. 
 | Nodes send the incarnations of all data nodes when a link comes up, and each change, ahead of any later answer. | A peer with an old or empty disk, or a new member of the group, knows only the earlier process. |
 | A recovering replica discards the answer of a node whose incarnation has risen. | It heard the earlier process first, and misses what the later one acknowledged. |
 | A refused process is told why. If one of its replicas has passed the restart rule, it closes all links for good and fails `/readyz`. It does not exit, since a supervisor would restart it. | Two machines displace each other for ever. |
-| Otherwise it takes the next number, at most three times, and starts the restart rule again. | A legitimate start on an old or empty disk is refused. |
+| Otherwise it takes the next number, at most three times ([four if it is refused at once](bug-earlier-gateway-process-wins.md)), and starts the restart rule again. | A legitimate start on an old or empty disk is refused. |
 
 The first number is the wall clock, or one above the stored number if that is higher. Safety does not depend on the clock. Incarnations count per cluster id, so a restore starts afresh.
 
