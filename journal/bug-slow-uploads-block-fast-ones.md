@@ -12,6 +12,6 @@ also have room for the rest of the frame and for all unanswered requests. Otherw
 **Rejected.** Disconnecting slow clients breaks the documented minimum rate. A temporary file moves the same limit to the disk of the log.
 
 **Cost.** Up to a third more than the input budget, 16 MiB. By calculation, about 280 waiting uploads at 64 KiB/s leave no room for one of 4 MB, and fewer do if they slow down late.
-Uploads are then served in order, as slow ones always are.
+Uploads are then served in order, as slow ones always are. That is a capacity limit, which [Limits](../docs/limits.md#node-memory) states: memory stays bounded, and the budget refuses nothing.
 
 **Test.** `tests/python/test_slow_uploads.py`.
