@@ -6,7 +6,7 @@
 
 **Cause.** Readiness excused every replica of a moving group, although the group depends on most of them.
 
-**Fix.** It excuses only the arriving replica, and a departing one whose log shows that it no longer votes. The first fix lacked the latter, and an independent test
+**Fix.** It excuses only the arriving replica, [until it votes](bug-readyz-excuses-arriving-voter.md), and a departing one whose log shows that it no longer votes. The first fix lacked the latter, and an independent test
 found that all old nodes then failed `/readyz` during `cluster add`.
 
 **Cost.** None.

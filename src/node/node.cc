@@ -13,15 +13,21 @@ constexpr Duration kShardLossTimeout = 3s;
 constexpr Duration kMaxReadyReplicaLag = 10s;
 
 // A follower that falls behind after it has caught up still counts as serving.
-bool is_far_behind(const GroupStatus& status, const ShardClient& shards) {
-  return status.shard.value < shards.get_shard_count() &&
-         shards.get_log_time(status.shard) - status.applied_time > kMaxReadyReplicaLag;
+bool is_far_behind(const GroupStatus& status, const ShardClient& shards, const NodeContext& node) {
+  if (status.shard.value < shards.get_shard_count())
+    return shards.get_log_time(status.shard) - status.applied_time > kMaxReadyReplicaLag;
+  // The metadata group reports no log time, but that of a leader without lag is within 2 s of now.
+  const std::optional<NodeId> leader = node.router.find_leader(status.shard);
+  return leader && !node.router.is_lagging(status.shard, *leader) &&
+         node.clock.get_time() - status.applied_time > kMaxReadyReplicaLag;
 }
 
-// A moving group depends on the data of all its other replicas.
+// A moving group depends on the data of all its other replicas, and of an arriving one that votes.
 bool is_arriving_or_demoted(NodeId node, const internal::Placement& placement,
                             const GroupStatus& status) {
-  if (std::ranges::count(placement.arriving_nodes(), node.value) != 0) return true;
+  // Only voters serve.
+  if (std::ranges::count(placement.arriving_nodes(), node.value) != 0)
+    return !status.is_serving && !status.is_recovering_voter;
   return std::ranges::count(placement.departing_nodes(), node.value) != 0 &&
          !status.voters.empty() && std::ranges::count(status.voters, node) == 0;
 }
@@ -171,7 +177,8 @@ Status Node::check_replicas() const {
     if (!status) continue;
     // No peer can repair a sole voter, and its node must keep serving the other shards.
     const bool awaits_repair = status->is_damaged && status->voters.size() > 1;
-    if (!awaits_repair && status->is_serving && !is_far_behind(*status, gateway_services_->shards))
+    if (!awaits_repair && status->is_serving &&
+        !is_far_behind(*status, gateway_services_->shards, context_))
       continue;
     if (is_arriving_or_demoted(context_.id, find_topology()->placements(index), *status)) continue;
     return absl::UnavailableError(fmt::format("the replica of group {} {}", index,

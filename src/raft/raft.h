@@ -97,6 +97,8 @@ class Raft {
 
   // True while the restart rule keeps this replica out of every quorum.
   bool is_recovering() const;
+  // True from a voter's restart until its log has reached the vote floor, also on an empty disk.
+  bool is_recovering_voter() const;
   // The nodes whose answers the restart rule is waiting for.
   std::vector<NodeId> get_awaited_nodes() const;
   // Set once the restart rule is passed and a leader has been heard. The replica may serve when it

@@ -9,6 +9,8 @@ namespace subspace {
 
 bool Raft::is_recovering() const { return recovery_ && !vote_floor_; }
 
+bool Raft::is_recovering_voter() const { return recovery_ && recovery_->is_local_node_voter(); }
+
 std::vector<NodeId> Raft::get_awaited_nodes() const {
   return recovery_ ? recovery_->get_awaited_nodes() : std::vector<NodeId>();
 }

@@ -34,6 +34,10 @@ class RaftRecovery {
   bool is_round_complete() const;
   // Whether another node has answered this round from a replica.
   bool has_remote_replica() const;
+  // Whether the best log of this round lists the local node as a voter.
+  bool is_local_node_voter() const {
+    return get_best_response().latest_configuration.is_voter(local_node_);
+  }
   Term get_highest_term() const { return highest_term_; }
   LogIndex get_highest_commit_index() const { return highest_commit_index_; }
   // A log that reaches this position holds every entry committed with this replica's help.

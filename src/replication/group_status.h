@@ -42,6 +42,8 @@ struct GroupStatus {
   bool is_damaged = false;
   // The restart rule keeps it out of every quorum. Unlike `role`, this is also set while it loads.
   bool is_recovering = false;
+  // See Raft::is_recovering_voter(). `voters` may lack the node, if its disk is old or empty.
+  bool is_recovering_voter = false;
   Term term;
   std::optional<NodeId> leader;
   std::vector<NodeId> voters;

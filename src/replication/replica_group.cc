@@ -216,11 +216,18 @@ void ReplicaGroup::give_up_leadership() {
   SUBSPACE_COUNT_PATH("leader_resigned_for_disk");
   log_warning("shard {}: giving up leadership because {}", shard_,
               is_damaged_ ? "the replica is damaged" : "the disk has lagged for slow_disk_timeout");
-  const NodeId successor =
-      std::ranges::max(voters, {}, [this](NodeId node) { return raft_.get_match_index(node); });
+  if (is_damaged_) {
+    // With a fixed successor, two damaged replicas would exchange the leadership for ever.
+    const auto offset = static_cast<ptrdiff_t>(host_.loop.generate_random() % voters.size());
+    std::ranges::rotate(voters, voters.begin() + offset);
+  } else {
+    voters = {
+        std::ranges::max(voters, {}, [this](NodeId node) { return raft_.get_match_index(node); })};
+  }
+  const auto start_transfer = [this](NodeId node) { return transfer_leadership(node).ok(); };
   const bool has_tried_transfer =
       std::exchange(resignation_term_, raft_.get_term()) == raft_.get_term();
-  if (has_tried_transfer || !transfer_leadership(successor).ok()) raft_.step_down();
+  if (has_tried_transfer || std::ranges::none_of(voters, start_transfer)) raft_.step_down();
 }
 
 bool ReplicaGroup::has_remote_leader() const {
@@ -275,6 +282,7 @@ GroupStatus ReplicaGroup::get_status() const {
   GroupStatus status{.shard = shard_,
                      .is_damaged = is_damaged_,
                      .is_recovering = raft_.is_recovering(),
+                     .is_recovering_voter = raft_.is_recovering_voter(),
                      .term = raft_.get_term(),
                      .voters = configuration.voters,
                      .learners = configuration.learners,

@@ -1,3 +1,4 @@
+#include "cluster/placement.h"
 #include "harness/simulated_backup.h"
 #include "unit/node/cluster_fixture.h"
 
@@ -17,6 +18,38 @@ class FailingDisk : public LoadedCluster {
   bool wait_until_hung_node_is_drained() {
     return wait_for_status(
         [](const internal::ClusterStatus& status) { return status.nodes(0).state() == "drained"; });
+  }
+
+  std::optional<GroupStatus> find_group_status(NodeId node, ShardId group) {
+    const DataServices* data = cluster_->find_node(node)->find_data_services();
+    return data != nullptr ? data->replicas->get_group_status(group) : std::nullopt;
+  }
+
+  // The absence of another voter prolongs both the move and the restart rule of the arriving node.
+  void expect_restarted_arriving_voter_unready(bool is_disk_wiped) {
+    SimulatedClusterOptions options;
+    options.node.control.max_incoming_moves = 1;
+    start_cluster(options);
+    const NodeId arriving_node = cluster_->create_node();
+    SUBSPACE_ASSERT_OK(cluster_->add_nodes({arriving_node}));
+    ASSERT_TRUE(simulation_.run_until([&] {
+      const DataServices* data = cluster_->find_node(arriving_node)->find_data_services();
+      if (data == nullptr || data->replicas->list_groups().empty()) return false;
+      const auto status = find_group_status(arriving_node, data->replicas->list_groups().front());
+      return status->is_serving && !status->is_membership_change_pending;
+    }));
+    const auto& placements = cluster_->find_node(arriving_node)->find_topology()->placements();
+    const NodeId absent_voter(
+        std::ranges::min(std::ranges::find_if(placements, is_moving)->nodes()));
+    cluster_->kill_node(absent_voter);
+    cluster_->kill_node(arriving_node);
+    if (is_disk_wiped) cluster_->get_machine(arriving_node).get_disk().wipe();
+    SUBSPACE_ASSERT_OK(cluster_->restart_node(arriving_node));
+    const Node& node = *cluster_->find_node(arriving_node);
+    simulation_.run_for(10s);
+    EXPECT_THAT(node.check_local_readiness(), FailsWith("has not caught up"));
+    SUBSPACE_ASSERT_OK(cluster_->restart_node(absent_voter));
+    EXPECT_TRUE(simulation_.run_until([&] { return node.check_local_readiness().ok(); }, 60s));
   }
 };
 
@@ -141,6 +174,60 @@ TEST_P(FailingDisk, ResumedNodeIsUnreadyWhileItAwaitsASnapshot) {
   EXPECT_THAT(node.check_local_readiness(), FailsWith("group 0 has not caught up"));
   EXPECT_EQ(get_status().nodes(1).state(), "unready");
   EXPECT_TRUE(simulation_.run_until([&] { return node.check_local_readiness().ok(); }, 10min));
+}
+
+TEST_P(FailingDisk, ResumedNodeIsUnreadyWhileItsMetadataReplicaAwaitsASnapshot) {
+  SimulatedClusterOptions options;
+  options.settings.set_shard_count(1);
+  options.node.replication.snapshot_bytes_per_second = 2000;
+  options.node.replication.snapshot_chunk_bytes = 500;
+  options.node.replication.max_outgoing_snapshots = 1;
+  options.node.replication.checkpoint_interval = 1s;
+  options.node.replication.retained_log_bytes = 1;
+  cluster_ = std::make_unique<SimulatedCluster>(simulation_, options);
+  SUBSPACE_ASSERT_OK(cluster_->initialize());
+  SUBSPACE_ASSERT_OK(cluster_->wait_until_ready());
+  const NodeId paused_node(3);
+  cluster_->get_machine(paused_node).pause_process();
+  simulation_.run_for(5s);
+  // These make the metadata group's snapshot larger than the shard's.
+  std::vector<NodeId> gateways(40);
+  for (NodeId& gateway : gateways)
+    gateway = cluster_->create_node(std::string(60, 'm'), /*is_gateway_only=*/true);
+  SUBSPACE_ASSERT_OK(cluster_->add_nodes(gateways));
+  simulation_.run_for(12s);
+  const ShardId metadata_group(1);
+  const LogIndex commit_index = find_group_status(NodeId(1), metadata_group)->commit_index;
+  simulation_.run_for(12s);
+  cluster_->get_machine(paused_node).resume_process();
+  const Node& node = *cluster_->find_node(paused_node);
+  ASSERT_TRUE(simulation_.run_until([&] { return !node.check_local_readiness().ok(); }));
+  ASSERT_TRUE(simulation_.run_until([&] { return node.check_local_readiness().ok(); }, 10min));
+  EXPECT_GE(find_group_status(paused_node, metadata_group)->applied_index, commit_index);
+}
+
+TEST_P(FailingDisk, RestartedArrivingVoterIsUnreadyUntilItVotesAgain) {
+  expect_restarted_arriving_voter_unready(/*is_disk_wiped=*/false);
+}
+
+TEST_P(FailingDisk, EmptiedArrivingVoterIsUnreadyUntilItVotesAgain) {
+  expect_restarted_arriving_voter_unready(/*is_disk_wiped=*/true);
+}
+
+TEST_P(FailingDisk, SeveralDamagedReplicasOfOneGroupAreRepaired) {
+  cluster_ = std::make_unique<SimulatedCluster>(simulation_);
+  SUBSPACE_ASSERT_OK(cluster_->initialize());
+  for (const std::vector<uint32_t>& ids :
+       {std::vector<uint32_t>{1, 2}, {1, 3}, {2, 3}, {1, 2, 3}}) {
+    SCOPED_TRACE(testing::PrintToString(ids));
+    simulation_.run_for(15s);
+    for (const uint32_t id : ids) {
+      Node& node = *cluster_->find_node(NodeId(id));
+      node.find_data_services()->replicas->rebuild_group(ShardId(0));
+      EXPECT_THAT(node.check_local_readiness(), FailsWith("group 0 is damaged"));
+    }
+    SUBSPACE_ASSERT_OK(cluster_->wait_until_ready(5min));
+  }
 }
 
 TEST_P(FailingDisk, NodeIsUnreadyUntilItsDamagedReplicaIsRepaired) {
