@@ -15,6 +15,9 @@ keep up and lead its own shards, which excludes a restarted node and a slow disk
 
 **Feeds** do not have this defect: with three or four data nodes, no survivor gets more than half of a lost node's, rounded up. With six, one got up to 4 of 6. In a cell of five,
 a feed often needs two replacements, and one survivor can get nearly all. That is unchanged; gateways plan anew after 15 to 30 s.
+It breaks no promise, by a reading of the documents: none says how feeds are divided, the failover times hold only while the data nodes have CPU left, and a view that lags says so.
+A survivor of five or six data nodes therefore needs spare CPU for nearly all of a lost node's feeds. No small fix was found: each gateway covers its shards with the fewest nodes, without knowing
+the others' choices, and [more feeds per gateway](bug-feeds-fragment.md) have caused stalls.
 
 **Cost.** Up to half of those shards change their leader a second time, at five transfers a second, and each at most once a minute per node.
 
