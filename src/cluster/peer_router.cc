@@ -67,6 +67,21 @@ void PeerRouter::set_stopping(NodeId node, bool is_stopping) {
   if (has_changed) on_stop_changed_();
 }
 
+void PeerRouter::announce_store_access(StoreAccess access) {
+  if (std::exchange(store_access_by_node_[peers_.get_local_node()], access) != access)
+    broadcast_claims();
+}
+
+StoreAccess PeerRouter::get_store_access(NodeId node) const {
+  const auto entry = store_access_by_node_.find(node);
+  return entry == store_access_by_node_.end() ? StoreAccess::kUnknown : entry->second;
+}
+
+size_t PeerRouter::count_nodes(StoreAccess access) const {
+  return std::ranges::count_if(store_access_by_node_,
+                               [access](const auto& entry) { return entry.second == access; });
+}
+
 void PeerRouter::set_local_claim(ShardId shard, Claim claim) {
   if (std::exchange(local_claims_[shard], claim) == claim) return;
   unsent_claims_[shard] = claim;
@@ -77,6 +92,8 @@ void PeerRouter::set_local_claim(ShardId shard, Claim claim) {
 bool PeerRouter::on_message(NodeId sender, std::string_view message) {
   internal::RouteAnnouncement announcement;
   if (!announcement.ParseFromArray(message.data(), static_cast<int>(message.size()))) return false;
+  if (announcement.store_access() > static_cast<uint32_t>(StoreAccess::kLost)) return false;
+  store_access_by_node_[sender] = static_cast<StoreAccess>(announcement.store_access());
   for (const internal::ReplicaClaim& claim : announcement.claims()) {
     if (!std::in_range<uint16_t>(claim.shard())) return false;
     set_claim(ShardId(claim.shard()), sender,
@@ -89,12 +106,17 @@ bool PeerRouter::on_message(NodeId sender, std::string_view message) {
 void PeerRouter::on_link_up(NodeId peer) {
   connected_peers_.insert(peer);
   set_stopping(peer, false);
-  if (local_claims_.empty() && !is_stopping(peers_.get_local_node())) return;
+  const NodeId local_node = peers_.get_local_node();
+  if (local_claims_.empty() && !is_stopping(local_node) &&
+      get_store_access(local_node) == StoreAccess::kUnknown) {
+    return;
+  }
   peers_.send_bytes(peer, Service::kRouting, encode_claims(local_claims_));
 }
 
 void PeerRouter::on_link_down(NodeId peer) {
   connected_peers_.erase(peer);
+  store_access_by_node_.erase(peer);
   // Two gateway-only nodes link only by exception, so no later link would end the stop.
   if (gateway_only_nodes_.contains(peer) && gateway_only_nodes_.contains(peers_.get_local_node()))
     set_stopping(peer, false);
@@ -144,6 +166,7 @@ void PeerRouter::broadcast_claims() {
 std::string PeerRouter::encode_claims(const std::map<ShardId, Claim>& claims) const {
   internal::RouteAnnouncement announcement;
   announcement.set_is_stopping(is_stopping(peers_.get_local_node()));
+  announcement.set_store_access(static_cast<uint32_t>(get_store_access(peers_.get_local_node())));
   for (const auto& [shard, claim] : claims) {
     internal::ReplicaClaim& encoded = *announcement.add_claims();
     encoded.set_shard(shard.value);

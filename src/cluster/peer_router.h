@@ -18,6 +18,14 @@ namespace internal {
 class Topology;
 }
 
+// A node's access to the object store. Peers exchange the values.
+enum class StoreAccess : uint8_t {
+  kUnknown,  // it has no store, or its link is down
+  kWorking,
+  kFailing,  // its last probe failed
+  kLost,     // many probes in a row failed while most nodes had access
+};
+
 // The Router that learns from announcements on Service::kRouting. Construct it before any link is
 // up. Listeners run from a posted task, never within announce_replica().
 class PeerRouter final : public Router, private PeerHandler {
@@ -34,6 +42,14 @@ class PeerRouter final : public Router, private PeerHandler {
   bool is_stopping(NodeId node) const { return stopping_nodes_.contains(node); }
   // `on_change` runs whenever is_stopping() has changed for some node.
   void set_stop_listener(Task on_change) { on_stop_changed_ = std::move(on_change); }
+
+  // Tells all peers, if `access` has changed.
+  void announce_store_access(StoreAccess access);
+  bool has_lost_store_access(NodeId node) const {
+    return get_store_access(node) == StoreAccess::kLost;
+  }
+  // Of this node and its linked peers. `access` must not be kUnknown.
+  size_t count_nodes(StoreAccess access) const;
 
   std::optional<NodeId> find_leader(ShardId shard) const override;
   // In ascending order.
@@ -65,6 +81,7 @@ class PeerRouter final : public Router, private PeerHandler {
   void on_link_up(NodeId peer) override;
   void on_link_down(NodeId peer) override;
 
+  StoreAccess get_store_access(NodeId node) const;
   void set_local_claim(ShardId shard, Claim claim);
   void set_claim(ShardId shard, NodeId node, Claim claim);
   void update_route(ShardId shard);
@@ -81,6 +98,7 @@ class PeerRouter final : public Router, private PeerHandler {
   std::set<NodeId> connected_peers_;
   std::set<NodeId> stopping_nodes_;
   std::set<NodeId> gateway_only_nodes_;
+  std::map<NodeId, StoreAccess> store_access_by_node_;
   Task on_stop_changed_ = [] {};
   // A list, because a listener may add another.
   std::list<Callback<void(ShardId)>> listeners_;

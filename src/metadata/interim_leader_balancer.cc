@@ -66,7 +66,7 @@ std::vector<std::pair<ShardId, NodeId>> InterimLeaderBalancer::list_useful_trans
       const bool is_stopping_or_draining = router_.get_client_address(node).empty();
       if (interim_counts[node] + 1 < interim_counts[*group->leader] &&
           !ineligible_nodes.contains(node) && !is_stopping_or_draining &&
-          !router_.is_lagging(shard, node)) {
+          !router_.is_lagging(shard, node) && !router_.has_lost_store_access(node)) {
         transfers.emplace_back(shard, node);
       }
     }

@@ -6,7 +6,7 @@
 #include <utility>
 #include <vector>
 
-#include "cluster/router.h"
+#include "cluster/peer_router.h"
 #include "replication/replica_host.h"
 #include "subspace/internal/topology.pb.h"
 
@@ -16,7 +16,7 @@ namespace subspace {
 // cannot: the follower that received the leader's last frame has the longest log in every group.
 class InterimLeaderBalancer {
  public:
-  InterimLeaderBalancer(const internal::Topology& topology, const Router& router,
+  InterimLeaderBalancer(const internal::Topology& topology, const PeerRouter& router,
                         ReplicaHost& replicas)
       : topology_(topology), router_(router), replicas_(replicas) {}
 
@@ -34,7 +34,7 @@ class InterimLeaderBalancer {
   NodeId get_preferred_leader(ShardId shard) const;
 
   const internal::Topology& topology_;
-  const Router& router_;
+  const PeerRouter& router_;
   ReplicaHost& replicas_;
   std::map<ShardId, Transfer> recent_transfers_;
   std::optional<MonotonicTime> imbalance_start_time_;

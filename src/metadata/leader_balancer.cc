@@ -11,11 +11,13 @@ namespace {
 constexpr Duration kSampleInterval = 200ms;
 // A new cluster has few players, so its first transfers need no pacing.
 constexpr Duration kFoundingPeriod = 3s;
+// Per shard. It bounds the disturbance by a recipient that fails to take over, or resigns.
+constexpr Duration kStoreTransferRetryDelay = 10s;
 
 }  // namespace
 
 LeaderBalancer::LeaderBalancer(EventLoop& loop, const internal::Topology& topology,
-                               const Router& router, ReplicaHost& replicas,
+                               const PeerRouter& router, ReplicaHost& replicas,
                                const ControlOptions& options, bool is_founder)
     : loop_(loop),
       topology_(topology),
@@ -28,6 +30,7 @@ LeaderBalancer::LeaderBalancer(EventLoop& loop, const internal::Topology& topolo
         const std::set<ShardId> returning_groups = sample_candidates();
         interim_balancer_.transfer_leadership(returning_groups, loop_.get_time());
         transfer_leadership();
+        transfer_to_node_with_store_access();
       }) {
   timer_.start_periodic(kSampleInterval);
 }
@@ -42,7 +45,8 @@ std::set<ShardId> LeaderBalancer::sample_candidates() {
     const bool is_balanced = router_.find_leader(shard) == preferred;
     if (is_balanced) once_balanced_groups_.insert(shard);
     if (is_balanced || is_moving(placement) || !placement.target_nodes().empty() ||
-        std::ranges::count(router_.get_serving_nodes(shard), preferred) == 0) {
+        std::ranges::count(router_.get_serving_nodes(shard), preferred) == 0 ||
+        router_.has_lost_store_access(preferred)) {
       continue;
     }
     const std::optional<GroupStatus> group = replicas_.get_group_status(shard);
@@ -73,6 +77,35 @@ void LeaderBalancer::transfer_leadership() {
     SUBSPACE_COUNT_PATH("leadership_returned_to_preferred_node");
     candidate.start_time = now;
     next_transfer_time_ = now + options_.leader_transfer_interval;
+  }
+}
+
+void LeaderBalancer::transfer_to_node_with_store_access() {
+  const MonotonicTime now = loop_.get_time();
+  if (now < next_transfer_time_ || router_.count_nodes(StoreAccess::kLost) == 0) return;
+  for (uint32_t index = 0; index < topology_.settings().shard_count(); ++index) {
+    const ShardId shard(index);
+    const std::optional<GroupStatus> group = replicas_.get_group_status(shard);
+    if (!group || group->role != ReplicaRole::kLeader ||
+        !router_.has_lost_store_access(*group->leader)) {
+      continue;
+    }
+    std::vector<NodeId> recipients;
+    for (const NodeId node : router_.get_serving_nodes(shard)) {
+      const bool is_stopping_or_draining = router_.get_client_address(node).empty();
+      if (!router_.has_lost_store_access(node) && !is_stopping_or_draining &&
+          !router_.is_lagging(shard, node) &&
+          std::ranges::count(topology_.placements(shard.value).nodes(), node.value) != 0) {
+        recipients.push_back(node);
+      }
+    }
+    MonotonicTime& retry_time = store_transfer_retry_times_.try_emplace(shard, now).first->second;
+    if (recipients.empty() || now < retry_time) continue;
+    const NodeId recipient = recipients[store_transfer_count_++ % recipients.size()];
+    if (!replicas_.transfer_leadership(shard, recipient).ok()) continue;
+    retry_time = now + kStoreTransferRetryDelay;
+    next_transfer_time_ = now + options_.leader_transfer_interval;
+    return;
   }
 }
 

@@ -55,7 +55,8 @@ RemoteRangeReader make_remote_range_reader(NodeContext& node, ControlChannel& ch
 }
 
 ColdTierDependencies make_cold_tier_dependencies(NodeContext& node, ControlChannel& channel) {
-  const auto list_nodes = [&topologies = node.topologies, &mesh = node.mesh] {
+  const auto list_nodes = [&topologies = node.topologies, &mesh = node.mesh,
+                           &router = node.router] {
     const internal::Topology& topology = *topologies.find_topology();
     DataNodeList nodes;
     for (const internal::NodeRecord& record : topology.nodes()) {
@@ -65,7 +66,9 @@ ColdTierDependencies make_cold_tier_dependencies(NodeContext& node, ControlChann
       };
       if (record.is_gateway_only()) continue;
       // A node that has been absent for so long that its replicas were rebuilt is not awaited.
-      if (mesh.is_link_up(id)) {
+      // A peer that has lost access to the store cannot register, so it counts as absent too.
+      if (mesh.is_link_up(id) &&
+          (id == mesh.get_local_node() || !router.has_lost_store_access(id))) {
         nodes.boot_ids[id] = mesh.find_boot_id(id);
       } else if (std::ranges::any_of(topology.placements(), has_replica)) {
         nodes.boot_ids[id] = 0;
@@ -103,7 +106,9 @@ DataServices::DataServices(NodeContext& node, const UniverseRules& rules, ShardC
           node.options.shard_server),
       metadata(node.topologies),
       controller(node.loop, metadata, channel, node.options.control),
-      storage_monitor(node.loop, node.store, node.files) {}
+      storage_monitor(node.loop, node.store, node.files),
+      store_access_monitor(node.loop, history.get_cold_tier().get_bucket(), node.router, node.id,
+                           history.get_cold_tier().get_options().upload_interval) {}
 
 Status DataServices::open_replicas(NodeContext& node, ForkGuard& fork_guard) {
   const internal::Topology& topology = *node.topologies.find_topology();

@@ -14,6 +14,7 @@
 #include "node/fork_guard.h"
 #include "node/node_context.h"
 #include "node/storage_monitor.h"
+#include "node/store_access_monitor.h"
 #include "node/universe_rules.h"
 #include "replication/replica_host.h"
 #include "scene/feed_server.h"
@@ -39,6 +40,7 @@ struct DataServices {
   MetadataGroup metadata;
   Controller controller;
   StorageMonitor storage_monitor;
+  StoreAccessMonitor store_access_monitor;
   std::unique_ptr<ReplicaHost> replicas;
   std::optional<ReplicaReconciler> reconciler;
   std::optional<LeaderBalancer> leader_balancer;

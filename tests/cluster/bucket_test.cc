@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "harness/simulated_backup.h"
 #include "simulated_fixture.h"
 #include "tiering/cold_tier.h"
@@ -82,6 +84,33 @@ class BucketTest : protected SecondBucket, public SimulatedClusterTest {
     return names;
   }
 
+  std::vector<Term> list_terms() {
+    const ReplicaHost& replicas = *get_data_services(NodeId(1)).replicas;
+    std::vector<Term> terms;
+    for (const ShardId group : replicas.list_groups())
+      terms.push_back(replicas.get_group_status(group)->term);
+    return terms;
+  }
+
+  // Returns the name of the one object with five messages of the channel "all".
+  std::string upload_chat_segment() {
+    BlockingClient& player = create_player(1);
+    SimulatedBucket& bucket = get_cluster().get_bucket();
+    // The outage puts all messages into one segment.
+    bucket.faults.failure_probability = 1;
+    for (int index = 0; index < 5; ++index) send_chat(player, "all");
+    run_for(5s);
+    bucket.faults = {};
+    run_for(15s);
+    EXPECT_EQ(count_objects(bucket, "/shard-"), 1);
+    return bucket.objects.rbegin()->first;
+  }
+
+  void restart_without_store_access(NodeId node) {
+    copied_bucket.faults.failure_probability = 1;
+    restart_with_bucket(node, copied_bucket);
+  }
+
   void expect_complete_bucket(const SimulatedBucket& bucket) {
     for (const std::string& name : list_committed_objects()) {
       EXPECT_TRUE(bucket.objects.contains(name)) << name;
@@ -149,18 +178,9 @@ TEST_F(BucketTest, NothingCommitsAfterTheUrlOfARunningNodeLeadsToACopy) {
 }
 
 TEST_F(BucketTest, NodeThatStopsWithAWrongKeyBlocksNoPurge) {
-  BlockingClient& player = create_player(1);
-  SimulatedBucket& bucket = get_cluster().get_bucket();
-  // The outage puts all messages into one segment.
-  bucket.faults.failure_probability = 1;
-  for (int index = 0; index < 5; ++index) send_chat(player, "all");
-  run_for(5s);
-  bucket.faults = {};
-  run_for(15s);
-  ASSERT_EQ(count_objects(bucket, "/shard-"), 1);
-  const std::string original_name = bucket.objects.rbegin()->first;
-  copied_bucket.faults.failure_probability = 1;
-  restart_with_bucket(NodeId(3), copied_bucket);
+  const std::string original_name = upload_chat_segment();
+  const SimulatedBucket& bucket = get_cluster().get_bucket();
+  restart_without_store_access(NodeId(3));
   run_for(5s);
   get_cluster().kill_node(NodeId(3));
   run_for(1min);
@@ -168,6 +188,82 @@ TEST_F(BucketTest, NodeThatStopsWithAWrongKeyBlocksNoPurge) {
   run_for(20s);
   EXPECT_FALSE(bucket.objects.contains(original_name));
   EXPECT_EQ(count_objects(bucket, "/shard-"), 1);
+}
+
+TEST_F(BucketTest, NodeThatRunsWithAWrongKeyBlocksNoPurge) {
+  std::string object_name = upload_chat_segment();
+  SimulatedBucket& bucket = get_cluster().get_bucket();
+  // One of the nodes is the preferred leader of the channel's shard.
+  for (const NodeId node : get_cluster().list_nodes()) {
+    restart_without_store_access(node);
+    EXPECT_GRANTED(call_operator("redact_chat <channel <name: 'all'> sequence: {}>", node.value));
+    run_for(1min);
+    EXPECT_FALSE(bucket.objects.contains(object_name)) << "node " << node.value;
+    EXPECT_EQ(count_objects(bucket, "/shard-"), 1);
+    expect_complete_bucket(bucket);
+    object_name = bucket.objects.rbegin()->first;
+    const std::vector<Term> terms = list_terms();
+    run_for(90s);
+    EXPECT_EQ(list_terms(), terms);
+    restart_with_bucket(node, bucket);
+    wait_for_leadership(node);
+  }
+}
+
+// An expected failure; see "Known issues" in the README.
+TEST_F(BucketTest, NodeWithAWrongKeyBlocksNoPurgeAfterTheOthersRestart) {
+  const std::string object_name = upload_chat_segment();
+  SimulatedBucket& bucket = get_cluster().get_bucket();
+  restart_without_store_access(NodeId(3));
+  for (const NodeId node : {NodeId(1), NodeId(2)}) restart_with_bucket(node, bucket);
+  EXPECT_GRANTED(call_operator("redact_chat <channel <name: 'all'> sequence: 3>"));
+  run_for(2min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(bucket.objects.contains(object_name)), "object_name");
+}
+
+TEST_F(BucketTest, NothingMovesToACopyWhenTheLastNodeWithTheOriginalLosesAccess) {
+  upload_chat_segment();
+  const std::set<std::string> object_names = list_committed_objects();
+  copied_bucket = get_cluster().get_bucket();
+  for (const NodeId node : {NodeId(1), NodeId(2)}) restart_with_bucket(node, copied_bucket);
+  get_cluster().get_bucket().faults.failure_probability = 1;
+  send_chat_to_all_shards(create_player(2));
+  EXPECT_GRANTED(call_operator("redact_chat <channel <name: 'all'> sequence: 3>"));
+  run_for(2min);
+  EXPECT_EQ(list_committed_objects(), object_names);
+  expect_complete_bucket(copied_bucket);
+}
+
+TEST_F(BucketTest, NothingCommitsWhileANodeHasAReadOnlyCopy) {
+  BlockingClient& player = create_player(1);
+  run_for(10s);
+  copied_bucket = get_cluster().get_bucket();
+  copied_bucket.faults.bad_put_probability = 1;
+  restart_with_bucket(NodeId(3), copied_bucket);
+  send_chat_to_all_shards(player);
+  run_for(2min);
+  EXPECT_TRUE(list_committed_objects().empty());
+}
+
+TEST_F(BucketTest, StoreThatFailsForAllNodesMovesNoLeadership) {
+  BlockingClient& player = create_player(1);
+  run_for(30s);
+  const std::vector<Term> terms = list_terms();
+  for (const ObjectStoreFaults& faults :
+       {ObjectStoreFaults{.failure_probability = 1}, ObjectStoreFaults{.failure_probability = 0.1},
+        ObjectStoreFaults{.bad_put_probability = 1}}) {
+    get_cluster().get_bucket().faults = faults;
+    send_chat(player, "all");
+    run_for(2min);
+    get_cluster().get_bucket().faults = {};
+    run_for(20s);
+    EXPECT_EQ(list_terms(), terms);
+  }
+  const auto& counters =
+      get_data_services(NodeId(1)).history.get_cold_tier().get_bucket().get_counters();
+  const uint64_t put_count = counters.put_count;
+  run_for(20s);
+  EXPECT_EQ(counters.put_count, put_count);
 }
 
 TEST_F(BucketTest, StoppedNodeThatNeverReachedTheStoreIsIgnoredAfterTheRebuild) {

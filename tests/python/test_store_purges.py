@@ -13,11 +13,9 @@ from subspace import messages as v1
 from test_object_store import make_arguments, run_local_store, sum_metric
 
 SHARD_COUNT = 6
-LEADER_WITHOUT_ACCESS = pytest.mark.xfail(
-    raises=AssertionError, reason="only a shard's leader rewrites and deletes its objects")
 
 
-@pytest.mark.parametrize("failing_node_count", [0, pytest.param(1, marks=LEADER_WITHOUT_ACCESS)])
+@pytest.mark.parametrize("failing_node_count", [0, 1])
 async def test_redacted_chat_leaves_the_store(tmp_path, failing_node_count):
     names = [f"channel{index}" for index in range(20)]
     with (run_local_store(tmp_path) as store,
@@ -32,10 +30,23 @@ async def test_redacted_chat_leaves_the_store(tmp_path, failing_node_count):
 
         wait_until(lambda: count_shards_with_objects() == SHARD_COUNT)
         config = tomllib.loads("\n".join(store.node_config))
-        Path(config["object_store"]["secret_key_file"]).write_text("wrong")
-        for node in cluster.manifest["nodes"][:failing_node_count]:
-            os.kill(node["pid"], signal.SIGHUP)
+        key_path = Path(config["object_store"]["secret_key_file"])
+        valid_key = key_path.read_text()
+
+        def reload_key(key):
+            key_path.write_text(key)
+            for node in cluster.manifest["nodes"][:failing_node_count]:
+                os.kill(node["pid"], signal.SIGHUP)
+
+        reload_key("wrong")
         wait_until(lambda: sum_metric(cluster, "object_store_can_upload") == 3 - failing_node_count)
         for name in names:
             admin.call_operator("redact_chat", channel={"name": name}, sequence=1)
         wait_until(lambda: count_shards_with_objects() == 0)
+
+        def are_preferred_nodes_leading():
+            groups = admin.fetch_json("/v1/cluster/status")["groups"]
+            return all(group.get("leader") == group["placement"]["nodes"][0] for group in groups)
+
+        reload_key(valid_key)
+        wait_until(are_preferred_nodes_leading)
