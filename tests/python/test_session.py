@@ -124,6 +124,20 @@ async def test_refused_restoration_of_tracking_is_reported(connections):
     listener.on_tracking_error.assert_called_once_with(v1.Error(code=v1.LIMIT_EXCEEDED))
 
 
+@pytest.mark.parametrize("newer_code", [None, v1.LIMIT_EXCEEDED])
+async def test_refused_restoration_is_reported_only_if_a_newer_track_fails(connections, newer_code):
+    listener = Mock()
+    client, connection = start_session(connections, listener=listener)
+    client.send(v1.Track(vessel_ids=[4, 5]))
+    await connection.answer_request(0)
+    connection = send_welcome(await fail_connection(connections))
+    outcome = client.send(v1.Track(vessel_ids=[4]))
+    for index, code in enumerate([v1.LIMIT_EXCEEDED, newer_code, newer_code]):
+        await connection.answer_request(index, code)
+    assert bool(outcome.exception()) == bool(newer_code)
+    assert listener.on_tracking_error.call_count == (1 if newer_code else 0)
+
+
 @pytest.mark.parametrize("new_ids", [[], [4]])
 async def test_late_refusal_of_a_track_resets_the_tracking_of_the_server(connections, new_ids):
     client, connection = start_session(connections)
@@ -191,6 +205,19 @@ async def test_download_outlasts_the_request_timeout_only_while_its_connection_l
     await fail_connection(connections)
     with pytest.raises(RequestError, match="OUTCOME_UNKNOWN"):
         await downloads[1]
+
+
+async def test_upload_outlasts_the_request_timeout_only_while_its_connection_lasts(connections):
+    client, connection = start_session(connections)
+    uploads = [client.send(v1.ChangeDefinition(definition=bytes(100_000))) for _ in range(2)]
+    lookup = client.send(v1.GetVessel())
+    await expire_sent_requests(client, connection)
+    assert lookup.exception().code == v1.OUTCOME_UNKNOWN
+    await connection.answer_request(0)
+    assert uploads[0].exception() is None
+    await fail_connection(connections)
+    with pytest.raises(RequestError, match="OUTCOME_UNKNOWN"):
+        await uploads[1]
 
 
 async def test_subscriptions_that_took_effect_after_their_timeout_are_restored(connections):

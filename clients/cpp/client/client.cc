@@ -241,9 +241,12 @@ void Client::fail_replaced_requests(const std::function<bool(const QueuedRequest
 
 void Client::expire_requests(MonotonicTime now) {
   const Duration timeout = get_request_timeout();
-  // On a slow link, a download that timed out would delay its own repetition past the timeout.
+  // On a slow link, a download that timed out would delay its own repetition past the timeout,
+  // and an upload would take effect after it.
   const auto can_expire = [this](const QueuedRequest& request) {
-    return request.kind != v1::Request::kGetDefinition || !request.is_in_flight || !is_connected();
+    const bool is_bulk_transfer =
+        request.kind == v1::Request::kGetDefinition || request.field.size() > kMaxRequestBatchBytes;
+    return !is_bulk_transfer || !request.is_in_flight || !is_connected();
   };
   while (const QueuedRequest* request = requests_.find_first(can_expire)) {
     const MonotonicTime deadline = request->submit_time + timeout;

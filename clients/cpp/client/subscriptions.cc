@@ -213,10 +213,12 @@ bool ClientSubscriptions::accept_restoration_reply(const v1::Reply& reply, Monot
   if (focus_restoration_.request_id == id) retry_if_transient(focus_restoration_, reply, now);
   if (track_restoration_.request_id == id && !retry_if_transient(track_restoration_, reply, now) &&
       reply.has_error() && !tracking_.vessel_ids().empty()) {
-    tracking_.Clear();
     // The refusal has left any earlier Track of this connection in effect.
     track_restoration_.is_due = true;
     restoration_time_ = MonotonicTime::min();
+    // A newer Track may succeed. If it fails, the retry of the restoration gets this refusal again.
+    if (is_tracking_changing()) return true;
+    tracking_.Clear();
     return false;
   }
   const auto membership = std::ranges::find_if(

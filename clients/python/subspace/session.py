@@ -225,8 +225,9 @@ class Session:
             self._fail_request(queued, v1.Error(code=v1.OUTCOME_UNKNOWN, message=message))
 
     def _can_expire(self, queued: QueuedRequest) -> bool:
-        # On a slow link, a download that timed out would delay its own repetition past the timeout.
-        return (not queued.request.HasField("get_definition") or self.link.active is None
+        # On a slow link, a download that timed out would delay its own repetition past the timeout,
+        # and an upload would take effect after it.
+        return (not queued.is_bulk_transfer() or self.link.active is None
                 or queued.request.request_id not in self._requests.in_flight)
 
     def _expire_requests(self) -> None:

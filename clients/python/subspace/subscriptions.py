@@ -161,10 +161,12 @@ class Subscriptions:
             if error := _accept_rejoin_reply(self._memberships[subject], reply):
                 return v1.Channel.FromString(subject), error
         elif subject == "tracking" and reply.HasField("error") and self.tracking.vessel_ids:
-            self.tracking = v1.Track()
             # The refusal has left any earlier Track of this connection in effect.
             self._schedule_retry(subject, 0)
-            return None, reply.error
+            # A newer Track may succeed. If it fails, the retry gets this refusal again.
+            if not self.is_changing(subject):
+                self.tracking = v1.Track()
+                return None, reply.error
         return None
 
     def _schedule_retry(self, subject: _Subject, delay_s: float) -> None:

@@ -53,6 +53,14 @@ TEST_F(BlockingClientTest, DownloadOutlastsTwiceTheRequestTimeout) {
   EXPECT_EQ(player_.get_definition(VesselId(1)).code(), kOk);
 }
 
+TEST_F(BlockingClientTest, UploadOutlastsTwiceTheRequestTimeout) {
+  ignore_requests();
+  Timer reply_timer(nodes_[0].get_loop(),
+                    [this] { sessions_.back().send_reply(sessions_.back().requests.back()); });
+  reply_timer.start(3 * options_.request_timeout);
+  EXPECT_EQ(player_.change_definition(VesselId(1), std::string(100'000, 'x')).code(), kOk);
+}
+
 TEST_F(BlockingClientTest, TrackAfterALateRefusalDeliversItsVessels) {
   // Like a gateway, this sends only the vessels that the connection has not been tracking.
   bool is_tracking = true;

@@ -75,6 +75,20 @@ TEST_F(ClientRequestTest, DownloadOutlastsTheRequestTimeoutOnlyWhileItsConnectio
   EXPECT_THAT(outcomes_, ElementsAre(v1::OUTCOME_UNKNOWN, kOk, v1::OUTCOME_UNKNOWN));
 }
 
+TEST_F(ClientRequestTest, UploadOutlastsTheRequestTimeoutOnlyWhileItsConnectionLasts) {
+  connect_client();
+  ignore_requests();
+  v1::ChangeDefinition upload;
+  upload.set_definition(std::string(100'000, 'x'));
+  for (int count = 0; count < 2; ++count) send_request(upload);
+  simulation_.run_for(40s);
+  sessions_[0].send_reply(sessions_[0].requests.at(0));
+  simulation_.run_for(1s);
+  simulation_.get_network().isolate_host("client");
+  simulation_.run_for(5s);
+  EXPECT_THAT(outcomes_, ElementsAre(kOk, v1::OUTCOME_UNKNOWN));
+}
+
 TEST_F(ClientRequestTest, RestoresSubscriptionsThatTookEffectAfterTheirTimeout) {
   connect_client();
   ignore_requests();
@@ -219,6 +233,26 @@ TEST_F(ClientRequestTest, ReportsARefusedRestorationOfTracking) {
   force_reconnection();
   EXPECT_THAT(tracking_errors_, ElementsAre(v1::LIMIT_EXCEEDED));
   EXPECT_EQ(client_->get_view().find_tracked_vessel(VesselId(4)), nullptr);
+}
+
+TEST_F(ClientRequestTest, RefusedRestorationIsReportedOnlyIfTheNewerTrackFails) {
+  connect_client();
+  send_request(parse_message<v1::Track>("vessel_ids: [4, 5]"));
+  wait_for_outcomes(1);
+  for (const bool is_newer_refused : {false, true}) {
+    ignore_requests();
+    force_reconnection();
+    send_request(parse_message<v1::Track>("vessel_ids: 4"));
+    simulation_.run_for(1s);
+    handle_request_ = [=](ScriptedSession& session, const v1::Request& request) {
+      if (is_newer_refused) return session.send_error(request, v1::LIMIT_EXCEEDED);
+      session.send_reply(request);
+    };
+    sessions_.back().send_error(sessions_.back().requests.at(0), v1::LIMIT_EXCEEDED);
+    handle_request_(sessions_.back(), sessions_.back().requests.at(1));
+    simulation_.run_for(2s);
+    EXPECT_EQ(tracking_errors_.size(), is_newer_refused ? 1 : 0);
+  }
 }
 
 TEST_F(ClientRequestTest, LooksUpTheTrackedVesselsThatANewConnectionDoesNotSend) {
