@@ -44,6 +44,7 @@ class DatagramConnection final : public Connection,
   size_t measure_undelivered_bytes() const override { return stream_->measure_undelivered_bytes(); }
   void prefetch_send_state() const override;
   uint64_t get_received_bytes() const override { return stream_->get_received_bytes(); }
+  size_t measure_unread_bytes() const override { return stream_->measure_unread_bytes(); }
   bool is_connecting() const override { return stream_->is_connecting(); }
   void set_reading_paused(bool is_paused) override;
 

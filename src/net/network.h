@@ -59,6 +59,9 @@ class Connection {
   virtual void prefetch_send_state() const {}
   // Rises while a long frame is arriving. A transport that delivers frames whole may return zero.
   virtual uint64_t get_received_bytes() const { return 0; }
+  // The bytes that wait in the socket to be read. Zero if the peer has closed the connection or
+  // has stopped acknowledging.
+  virtual size_t measure_unread_bytes() const { return 0; }
   // True while a TCP connect is unanswered. Name resolution and the TLS handshake do not count.
   virtual bool is_connecting() const { return false; }
 

@@ -175,6 +175,16 @@ size_t get_unacknowledged_bytes(int socket) {
   return byte_count;
 }
 
+size_t get_unread_bytes(int socket) {
+  tcp_info info{};
+  socklen_t info_size = sizeof(info);
+  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &info_size);
+  if (info.tcpi_state != TCP_ESTABLISHED || info.tcpi_retransmits > 0) return 0;
+  int byte_count = 0;
+  ioctl(socket, SIOCINQ, &byte_count);
+  return byte_count;
+}
+
 uint16_t get_local_port(int socket) {
   SocketAddress address = get_local_address(socket);
   return ntohs(get_port_field(address));

@@ -48,5 +48,8 @@ SocketAddress get_peer_address(int socket);
 bool has_peer_closed(int socket);
 // The bytes in the send buffer of a TCP socket, sent or not.
 size_t get_unacknowledged_bytes(int socket);
+// The bytes in the receive buffer of a TCP socket. Zero if the peer has closed the connection, or
+// has acknowledged nothing since a retransmission timeout.
+size_t get_unread_bytes(int socket);
 
 }  // namespace subspace

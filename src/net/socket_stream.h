@@ -57,6 +57,7 @@ class SocketStream final : public std::enable_shared_from_this<SocketStream>,
   size_t get_queued_bytes() const { return early_output_.size() + output_.size() - output_offset_; }
   size_t measure_undelivered_bytes() const;
   uint64_t get_received_bytes() const { return received_bytes_; }
+  size_t measure_unread_bytes() const { return get_unread_bytes(socket_.get()); }
   bool is_connecting() const { return connector_ && connector_->is_connecting(); }
   OverheadMeter& get_overhead_meter() { return overhead_meter_; }
   void set_reading_enabled(bool is_enabled);

@@ -1,10 +1,12 @@
-"""A fast upload beside slow ones that hold a node's input budget."""
+"""Uploads beside slow ones that hold a node's input budget."""
 
 import asyncio
 import contextlib
 
+import pytest
+
 from local_cluster import make_vessel, run_cluster
-from subspace import Client, Options
+from subspace import Client, Options, RequestError
 
 
 async def copy_stream(reader, writer, delay_s):
@@ -42,3 +44,78 @@ async def test_large_launch_succeeds_beside_slow_uploads():
                 for upload in uploads:
                     upload.cancel()
                 await asyncio.gather(*uploads, return_exceptions=True)
+
+
+@contextlib.asynccontextmanager
+async def connect_slow_player(cluster, max_bytes=1 << 30):
+    """The player's link carries 68 kB/s to the node, and discards all after `max_bytes`."""
+    async def copy_upload(reader, writer):
+        remaining_bytes = max_bytes
+        with contextlib.closing(writer), contextlib.suppress(ConnectionError):
+            while relay.is_serving() and (chunk := await reader.read(8192)):
+                writer.write(chunk[:max(remaining_bytes, 0)])
+                remaining_bytes -= len(chunk)
+                await writer.drain()
+                await asyncio.sleep(0.12)
+
+    async def relay_connection(client_reader, client_writer):
+        address = cluster.manifest["nodes"][0]["client_address"]
+        reader, writer = await asyncio.open_connection(*address.rsplit(":", 1))
+        await asyncio.gather(copy_upload(client_reader, writer),
+                             copy_stream(reader, client_writer, 0))
+
+    options = Options(follows_redirects=False, uses_advertised_addresses=False,
+                      silence_timeout_s=30)
+    async with (await asyncio.start_server(relay_connection, "127.0.0.1", 0) as relay,
+                Client([f"tcp://127.0.0.1:{relay.sockets[0].getsockname()[1]}"],
+                       cluster.sign_player_token(), options) as player):
+        yield player
+
+
+@contextlib.asynccontextmanager
+async def run_upload(player, byte_count):
+    upload = asyncio.create_task(player.launch(make_vessel(definition=bytes(byte_count))))
+    try:
+        yield upload
+    finally:
+        upload.cancel()
+        await asyncio.gather(upload, return_exceptions=True)
+
+
+@contextlib.asynccontextmanager
+async def exhaust_input_budget(cluster):
+    async with contextlib.AsyncExitStack() as stack:
+        for _ in range(2):
+            player = await stack.enter_async_context(connect_slow_player(cluster))
+            await stack.enter_async_context(run_upload(player, (8 << 20) - 1000))
+        await asyncio.sleep(1)
+        yield
+
+
+@pytest.fixture
+def small_cluster():
+    """Each node has an input budget of 16 MiB."""
+    with run_cluster(False, ["--set=buffer_memory_mib=128"]) as cluster:
+        yield cluster
+
+
+async def test_paused_upload_ends_the_warp_of_a_silent_client_only(small_cluster):
+    async with (connect_slow_player(small_cluster) as active,
+                connect_slow_player(small_cluster, max_bytes=10_000) as silent,
+                exhaust_input_budget(small_cluster)):
+        await active.warp(2)
+        await silent.warp(2)
+        async with run_upload(active, 2 << 20), run_upload(silent, 2 << 20), asyncio.timeout(60):
+            while silent.clock.is_warping:
+                await asyncio.sleep(0.1)
+            await asyncio.sleep(10)
+            assert active.clock.is_warping
+
+
+@pytest.mark.xfail(raises=RequestError, reason="the wait for memory counts as the stamp's age")
+async def test_launch_succeeds_after_a_long_wait_for_the_input_budget(small_cluster):
+    async with connect_slow_player(small_cluster) as player, contextlib.AsyncExitStack() as stack:
+        async with exhaust_input_budget(small_cluster):
+            upload = await stack.enter_async_context(run_upload(player, 150_000))
+            await asyncio.sleep(14)
+        await upload

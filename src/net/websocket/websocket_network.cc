@@ -71,8 +71,7 @@ class WebSocketCodec final : public FrameCodec {
       }
     }
     if (!std::exchange(is_message_complete_, false)) {
-      return {.status = status_,
-              .long_frame_bytes = message_.size() > kLongFrameBytes ? max_frame_bytes : 0};
+      return {.status = status_, .long_frame_bytes = get_long_frame_bytes()};
     }
     storage = std::string(std::move(message_));
     message_.clear();
@@ -94,6 +93,15 @@ class WebSocketCodec final : public FrameCodec {
   }
 
  private:
+  // In a message's last fragment, read_size_hint() returns the bytes that remain. In any other, it
+  // returns at least its argument.
+  size_t get_long_frame_bytes() const {
+    if (!status_.ok() || message_.size() <= kLongFrameBytes) return 0;
+    const size_t remaining_bytes =
+        std::min(websocket_.read_size_hint(size_t{max_frame_bytes_}), max_frame_bytes_);
+    return std::min(message_.size() + remaining_bytes, max_frame_bytes_);
+  }
+
   void accept_upgrade(const std::string& request) {
     http::request_parser<http::empty_body> parser;
     parser.header_limit(kMaxUpgradeRequestBytes);

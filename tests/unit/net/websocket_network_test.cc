@@ -107,6 +107,22 @@ TEST_F(WebSocketTest, UnfinishedLongMessageIsReportedWithTheSizeLimit) {
   EXPECT_EQ(server.long_frame_bytes, kTestMaxFrameBytes);
 }
 
+TEST_F(WebSocketTest, UnfragmentedLongMessageIsReportedWithItsSize) {
+  const Endpoint& server = upgrade_connection();
+  const std::string message(3 * kLongFrameBytes, 'x');
+  client_.send_bytes(encode_client_frame(kFinal | kBinary, message).substr(0, 2 * kLongFrameBytes));
+  ASSERT_TRUE(run_until([&] { return server.long_frame_bytes != 0; }));
+  EXPECT_EQ(server.long_frame_bytes, message.size());
+}
+
+TEST_F(WebSocketTest, PingBetweenFragmentsDoesNotDetermineTheMessageSize) {
+  const Endpoint& server = upgrade_connection();
+  client_.send_bytes(encode_client_frame(kBinary, std::string(2 * kLongFrameBytes, 'x')));
+  send_in_pieces(encode_client_frame(kFinal | kPing, "p"), 1);
+  ASSERT_TRUE(wait_for_suffix("\x8a\x01p"));
+  EXPECT_EQ(server.long_frame_bytes, kTestMaxFrameBytes);
+}
+
 TEST_F(WebSocketTest, LimitsPings) {
   expect_limit_on_repeated_frame(encode_client_frame(kFinal | kPing, "p"));
 }

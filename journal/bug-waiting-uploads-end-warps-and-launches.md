@@ -1,0 +1,25 @@
+# Slow uploads ended other players' warps, and got their launches refused
+
+**Found by** an independent test of the clients.
+
+**Symptom.** Five players launched 2 MB each over WebSocket at 110 kB/s. A sixth player's launch of 300 kB got `INVALID_STAMP` after 19 s, and a seventh player's
+open-ended warp ended during a `ChangeDefinition`. The warp also ended over TLS, behind twelve uploads of 4 MB.
+
+**Causes.**
+1. Every WebSocket message over 32 KiB reserved 8 MiB of the input budget, which holds five of those.
+2. A warp was extended only by bytes that the node read, and it reads none while an upload waits.
+3. That wait counts against `max_stamp_age_ms`.
+
+**Fix.**
+1. An unfragmented message reserves the size in its header. Both small requests of the case now take 2.7 s.
+2. While reading is paused, a client is active if the unread bytes in its socket grow, or are at least 16 KiB, so that its window may be full. Neither counts once it has
+   closed the connection or stopped acknowledging. Counting every pause as activity was rejected: a dead client's warp would run on.
+
+**Cost.** Two system calls per liveness check of a paused connection. If a client freezes with a full window while its host or a proxy still acknowledges, its silence
+starts only when the node has read those bytes.
+
+**Open.** Cause 3 remains when the budget is really full, and a fragmented message still reserves 8 MiB, because its size is unknown. The refusal is true, and has no effect.
+A fix was considered but not written: the wait would have to enter the replicated command, and it has no bound, whereas the cleanup floor relies on a bound on the age of stamps.
+
+**Tests.** `WebSocketTest.UnfragmentedLongMessageIsReportedWithItsSize`. In `tests/python/test_slow_uploads.py`, `test_paused_upload_ends_the_warp_of_a_silent_client_only`,
+and the expected failure `test_launch_succeeds_after_a_long_wait_for_the_input_budget`.
