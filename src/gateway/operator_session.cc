@@ -3,6 +3,12 @@
 #include "model/reply.h"
 
 namespace subspace {
+namespace {
+
+// Leaves room for the node's other operators.
+constexpr size_t kMaxRunningPageCount = PageReadQueue::kMaxRunningCount / 2;
+
+}  // namespace
 
 OperatorSession::OperatorSession(GatewayContext& context, ClientConnection& connection,
                                  const v1::Login& login, const VerifiedToken& token)
@@ -35,11 +41,39 @@ void OperatorSession::handle_frame(const v1::ClientFrame& frame) {
                                  "an operator's request needs request_id and operator_request")));
       continue;
     }
-    context_.operations.execute_request(caller_, client_id_, request_id, request.operator_request(),
-                                        tasks_.guard([this, request_id](const v1::Reply& reply) {
-                                          send_reply(request_id, reply);
-                                        }));
+    if (OperatorReads::is_page_read(request.operator_request())) {
+      waiting_page_reads_.push_back(request);
+      start_page_reads();
+    } else {
+      execute_request(request);
+    }
   }
+}
+
+// Each reply causes a frame, and so does the end of congestion. No read may finish inside a frame.
+void OperatorSession::append_stream_fields(std::string& /*frame*/) {
+  if (!waiting_page_reads_.empty()) tasks_.post([this] { start_page_reads(); });
+}
+
+void OperatorSession::start_page_reads() {
+  while (!waiting_page_reads_.empty() && running_page_count_ < kMaxRunningPageCount &&
+         !connection_.is_congested()) {
+    const v1::Request request = std::move(waiting_page_reads_.front());
+    waiting_page_reads_.pop_front();
+    execute_request(request);
+  }
+}
+
+void OperatorSession::execute_request(const v1::Request& request) {
+  const uint64_t request_id = request.request_id();
+  const bool is_page_read = OperatorReads::is_page_read(request.operator_request());
+  if (is_page_read) ++running_page_count_;
+  context_.operations.execute_request(
+      caller_, client_id_, request_id, request.operator_request(),
+      tasks_.guard([this, request_id, is_page_read](const v1::Reply& reply) {
+        if (is_page_read) --running_page_count_;
+        send_reply(request_id, reply);
+      }));
 }
 
 void OperatorSession::send_reply(uint64_t request_id, const v1::Reply& reply) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "auth/token.h"
 #include "common/timer.h"
 #include "gateway/client_connection.h"
@@ -16,8 +18,12 @@ class OperatorSession final : public Session {
 
   void handle_frame(const v1::ClientFrame& frame) override;
   size_t get_unanswered_count() const override { return unanswered_count_; }
+  void append_stream_fields(std::string& frame) override;
 
  private:
+  void execute_request(const v1::Request& request);
+  // Starts a few, unless the connection is congested.
+  void start_page_reads();
   void send_reply(uint64_t request_id, const v1::Reply& reply);
 
   GatewayContext& context_;
@@ -26,6 +32,8 @@ class OperatorSession final : public Session {
   const Identity caller_;
   const std::string token_;
   size_t unanswered_count_ = 0;
+  std::deque<v1::Request> waiting_page_reads_;
+  size_t running_page_count_ = 0;
   Timer expiry_timer_;
   TaskScope tasks_;
 };

@@ -66,7 +66,19 @@ bool OperatorReads::is_read(const v1::OperatorRequest& request) {
          request.has_get_universe_status() || request.has_get_vessel() || request.has_read_events();
 }
 
+bool OperatorReads::is_page_read(const v1::OperatorRequest& request) {
+  return request.has_list_versions() || request.has_list_vessels() ||
+         request.has_export_account() || request.has_read_chat() || request.has_read_events();
+}
+
 void OperatorReads::execute_read(const v1::OperatorRequest& request, ReplyCallback on_reply) {
+  if (!is_page_read(request)) return start_read(request, std::move(on_reply));
+  page_reads_.add_read(
+      [this, request](ReplyCallback on_page) { start_read(request, std::move(on_page)); },
+      std::move(on_reply));
+}
+
+void OperatorReads::start_read(const v1::OperatorRequest& request, ReplyCallback on_reply) {
   switch (request.kind_case()) {
     case v1::OperatorRequest::kListVersions:
       return list_versions(request.list_versions(), std::move(on_reply));

@@ -4,6 +4,7 @@
 #include "common/task_scope.h"
 #include "operations/account_export.h"
 #include "operations/event_reader.h"
+#include "operations/page_read_queue.h"
 #include "shard_link/shard_client.h"
 #include "shard_link/subspace_directory.h"
 #include "view/view_service.h"
@@ -24,12 +25,16 @@ class OperatorReads {
         directory_(directory),
         account_export_(settings.shard_count(), shards, views),
         event_reader_(loop, settings, cluster_id, shards),
+        page_reads_(loop, settings),
         scope_(loop) {}
 
   static bool is_read(const v1::OperatorRequest& request);
+  // True for a read whose reply can take megabytes.
+  static bool is_page_read(const v1::OperatorRequest& request);
   void execute_read(const v1::OperatorRequest& request, ReplyCallback on_reply);
 
  private:
+  void start_read(const v1::OperatorRequest& request, ReplyCallback on_reply);
   // Waits until `deadline` for a current directory.
   void list_subspaces(const v1::ListSubspaces& request, MonotonicTime deadline,
                       ReplyCallback on_reply);
@@ -45,6 +50,7 @@ class OperatorReads {
   const SubspaceDirectory& directory_;
   AccountExport account_export_;
   EventReader event_reader_;
+  PageReadQueue page_reads_;
   TaskScope scope_;
 };
 

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "common/task_scope.h"
+#include "common/timer.h"
+#include "shard_link/listeners.h"
+#include "subspace/v1/settings.pb.h"
+
+namespace subspace {
+
+// Limits the number of pages that one node reads for operators at a time, because each can take
+// megabytes. A read that waits for request_timeout_ms gets UNAVAILABLE.
+class PageReadQueue {
+ public:
+  static constexpr size_t kMaxRunningCount = 8;
+  // An older read no longer counts as running: it may wait for a lost shard or the object store.
+  static constexpr Duration kStalledReadAge = 1s;
+
+  PageReadQueue(EventLoop& loop, const v1::Settings& settings)
+      : loop_(loop), settings_(settings), timer_(loop, [this] { start_reads(); }), tasks_(loop) {}
+
+  // May call `start` before it returns.
+  void add_read(Callback<void(ReplyCallback)> start, ReplyCallback on_reply);
+
+ private:
+  struct Read {
+    Callback<void(ReplyCallback)> start;
+    ReplyCallback on_reply;
+    MonotonicTime arrival_time;
+  };
+
+  void start_reads();
+
+  EventLoop& loop_;
+  const v1::Settings& settings_;
+  std::deque<Read> waiting_reads_;
+  // Of the running reads.
+  std::map<uint64_t, MonotonicTime> start_times_by_sequence_;
+  uint64_t last_sequence_ = 0;
+  Timer timer_;
+  TaskScope tasks_;
+};
+
+}  // namespace subspace
