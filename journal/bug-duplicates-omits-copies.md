@@ -9,6 +9,8 @@
 **Fix.** It lists the vessels of all bodies, reads the first version of each changed import, and filters and compares those. It still lists only
 unchanged copies. The copy of a removed vessel is no duplicate, since it may be a deliberate second import. Neither is that of a vessel whose first version cleanup has erased.
 
+Identical lines of one file are listed too. That is no defect: they are copies by the option's definition, and nothing stored tells one import from the next. The manual gives the exact way, by the ids that the import printed.
+
 **Cost.** The command pages through all vessels, and sends one request per changed import.
 
 **Test.** `test_duplicates_include_copies_of_changed_and_escaping_vessels`.

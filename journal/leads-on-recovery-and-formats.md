@@ -1,4 +1,4 @@
-# Two leads that break no promise
+# Leads that break no promise
 
 ## Event cursors after `recover`
 
@@ -6,8 +6,14 @@ A cursor holds one serial per shard, and serials follow the log. It can skip an 
 
 Only committed entries are read, and each is on two of three replicas. `recover` goes on without one replica, and both others answer the restart rule, so no committed entry is lost and no serial is reused.
 
-If a survivor's disk is old as well, two disks of the group are lost, and so may be acknowledged writes. A consumer that had read the lost events then skips as many new ones, without notice. The
-documented remedy for that case is a restore, after which the cursor is refused. This verdict comes from reading.
+If a survivor's disk is old as well, two disks of the group are lost, and so may be acknowledged writes. A consumer that had read the lost events then skipped as many new ones, without notice. A later test
+showed that, and [such a cursor is now refused](bug-cursor-beyond-lost-events.md).
+
+## The version of the settings after `recover`
+
+A shard refuses operators' writes from a node with older settings, so a topology that fell behind a shard would block them.
+A shard gets a version only from a topology that the metadata group has committed, and `recover` loses no committed entry. Every node also stores the newest topology and passes it on.
+So it takes two lost disks, before any other node has that topology. This verdict comes from reading.
 
 ## Fields that history records gained since commit 303b1f4
 

@@ -63,8 +63,13 @@ void serve_request(Node& node, const FieldDescriptor& kind, RouteRequest request
   EventLoop& loop = node.get_context().loop;
   const auto decoded = std::make_shared<StatusOr<v1::OperatorRequest>>(absl::in_place);
   auto execute = [&node, &loop, caller = request.caller, ids = make_request_ids(loop, request),
-                  decoded, respond] {
+                  has_key = !request.idempotency_key.empty(), decoded, respond] {
     if (!decoded->ok()) return respond(make_error_response(decoded->status()));
+    // An earlier attempt with this key may have taken effect.
+    if (has_key && node.find_gateway_services() == nullptr && !OperatorReads::is_read(**decoded)) {
+      return respond(make_error_response(
+          make_error(v1::OUTCOME_UNKNOWN, "{}", std::string(node.check_readiness().message()))));
+    }
     execute_request(node, caller, ids, **decoded, respond,
                     [&loop, respond](const auto& result) { send_message(loop, result, respond); });
   };

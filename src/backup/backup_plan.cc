@@ -18,7 +18,9 @@ StatusOr<std::map<NodeId, internal::StartBackup>> plan_backup(const internal::Cl
     }
     // A capture may pause a replica briefly, and a departing replica may be removed before it.
     const uint32_t node = std::ranges::min(group.serving_nodes(), {}, [&](uint32_t candidate) {
+      const auto& target_nodes = group.placement().target_nodes();
       return std::tuple(std::ranges::count(group.placement().nodes(), candidate) == 0,
+                        std::ranges::count(target_nodes, candidate) == 0,
                         candidate == group.leader(), shard_counts[candidate]);
     });
     ++shard_counts[node];

@@ -60,7 +60,7 @@ Status BackupSource::start_backup(const internal::StartBackup& request) {
   }
   for (const uint32_t shard : request.shards()) {
     if (shard <= UINT16_MAX && replicas_.has_group(ShardId(shard))) continue;
-    return absl::NotFoundError(fmt::format("the node has no replica of shard {}", shard));
+    return absl::AbortedError(fmt::format("the node has no replica of shard {}", shard));
   }
   log_info("operator: backup of {} shards at cluster time {}", request.shards_size(), time);
   time_ = time;
@@ -90,10 +90,16 @@ StatusOr<std::shared_ptr<BackupSource::Capture>> BackupSource::find_capture(
   const auto entry = captures_.find(request.shard());
   if (entry == captures_.end() || request.cluster_time() != time_.value) {
     return absl::NotFoundError(
-        fmt::format("the node holds no backup of shard {} at cluster time {}", request.shard(),
-                    request.cluster_time()));
+        fmt::format("the node holds no backup of shard {} at cluster time {}; a restart or a later "
+                    "backup discards it",
+                    request.shard(), request.cluster_time()));
   }
   const Capture& capture = *entry->second;
+  if (absl::IsUnavailable(capture.reader.status()) &&
+      !replicas_.has_group(ShardId(request.shard()))) {
+    return absl::AbortedError(
+        fmt::format("the replica of shard {} has moved to another node", request.shard()));
+  }
   SUBSPACE_RETURN_IF_ERROR(capture.reader.status());
   if (capture.is_reading) return absl::UnavailableError("another block is being read");
   if (request.block_index() > capture.block_count ||

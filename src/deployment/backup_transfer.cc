@@ -18,6 +18,7 @@ namespace {
 
 constexpr Milliseconds kLeadTime = 2s;
 constexpr Duration kBlockTimeout = 30s;
+constexpr int kMaxBackupAttemptCount = 5;
 
 // Threads that share a progress count, and all stop after the first failure.
 class ParallelTransfer {
@@ -184,11 +185,8 @@ uint64_t choose_epoch(const internal::BackupManifest& manifest) {
   return std::max<uint64_t>(manifest.epoch() + 1, unix_seconds);
 }
 
-}  // namespace
-
-Status create_backup(const AdminClient& member, const std::filesystem::path& directory,
-                     const ProgressCallback& on_progress) {
-  SUBSPACE_RETURN_IF_ERROR(create_backup_directory(directory));
+Status attempt_backup(const AdminClient& member, const std::filesystem::path& directory,
+                      const ProgressCallback& on_progress) {
   SUBSPACE_ASSIGN_OR_RETURN(const auto topology,
                             member.get_message<internal::Topology>("/v1/cluster/topology"));
   SUBSPACE_ASSIGN_OR_RETURN(const internal::ClusterStatus status, get_cluster_status(member));
@@ -219,6 +217,19 @@ Status create_backup(const AdminClient& member, const std::filesystem::path& dir
       std::ranges::max_element(settings, {}, &CapturedSettings::get_version)->get_settings();
   manifest.mutable_files()->Assign(files.begin(), files.end());
   return write_backup_manifest(directory, std::move(manifest));
+}
+
+}  // namespace
+
+Status create_backup(const AdminClient& member, const std::filesystem::path& directory,
+                     const ProgressCallback& on_progress) {
+  SUBSPACE_RETURN_IF_ERROR(create_backup_directory(directory));
+  for (int attempt_count = 1;; ++attempt_count) {
+    Status status = attempt_backup(member, directory, on_progress);
+    // A node answers so if the plan is outdated: a replica has moved, or the cut has passed.
+    if (!absl::IsFailedPrecondition(status) || attempt_count == kMaxBackupAttemptCount)
+      return status;
+  }
 }
 
 Status restore_backup(const std::vector<AdminClient>& nodes, internal::Topology topology,

@@ -26,6 +26,7 @@ struct SettingsService::Change {
   OperatorCommand command;
   MonotonicTime deadline;
   ReplyCallback on_reply;
+  bool is_decided = false;
 };
 
 void SettingsService::change_settings(const OperatorCommand& command, ReplyCallback on_reply) {
@@ -58,7 +59,10 @@ void SettingsService::continue_change(const std::shared_ptr<Change>& change) {
            !is_reusable;
   };
   if (is_read || std::ranges::any_of(topology.settings_request_keys(), is_this_request)) {
-    return switch_shards(topology, std::move(change->on_reply));
+    v1::Reply success;
+    *success.mutable_operator_result()->mutable_settings() = topology.settings();
+    change->is_decided = !is_read;
+    return switch_shards(change, std::move(success));
   }
   if (std::ranges::any_of(topology.expired_settings_request_keys(), [&](const auto& key) {
         return key.client_id() == command.client_id && key.request_id() >= command.request_id;
@@ -70,8 +74,9 @@ void SettingsService::continue_change(const std::shared_ptr<Change>& change) {
   const StatusOr<v1::Settings> settings =
       merge_settings(topology.settings(), command.request.change_settings());
   if (!settings.ok()) {
-    return change->on_reply(make_error_reply(
-        make_error(v1::INVALID_ARGUMENT, "{}", std::string(settings.status().message()))));
+    return switch_shards(change,
+                         make_error_reply(make_error(v1::INVALID_ARGUMENT, "{}",
+                                                     std::string(settings.status().message()))));
   }
   if (time_left <= 0s) return change->on_reply(make_timeout_reply());
 
@@ -97,16 +102,25 @@ void SettingsService::schedule_attempt(const std::shared_ptr<Change>& change) {
                          tasks_.guard([this, change] { continue_change(change); }));
 }
 
-void SettingsService::switch_shards(const internal::Topology& topology, ReplyCallback on_reply) {
+// Sends `reply` once all shards have this node's settings or newer ones. A change returns only when
+// all shards have it, so this node has missed none unless all of them have newer ones.
+void SettingsService::switch_shards(const std::shared_ptr<Change>& change, v1::Reply reply) {
+  const internal::Topology& topology = *node_.topologies.find_topology();
   const SetSettingsCommand command{topology.settings_version(), topology.settings()};
-  v1::Reply success;
-  *success.mutable_operator_result()->mutable_settings() = command.settings;
-  const ReplyCollector collector(
-      shards_.get_shard_count(),
-      [success, on_done = std::move(on_reply)](const std::vector<v1::Reply>& replies) mutable {
-        const auto failure = std::ranges::find_if(replies, &v1::Reply::has_error);
-        on_done(failure == replies.end() ? success : *failure);
-      });
+  auto on_replies = [this, change,
+                     result = std::move(reply)](const std::vector<v1::Reply>& replies) {
+    bool is_outdated = !change->is_decided;
+    for (const v1::Reply& shard_reply : replies) {
+      if (shard_reply.error().message() == kOutdatedSettingsMessage) continue;
+      if (shard_reply.has_error()) return change->on_reply(shard_reply);
+      is_outdated = false;
+    }
+    if (!is_outdated) return change->on_reply(result);
+    if (node_.loop.get_time() < change->deadline) return schedule_attempt(change);
+    change->on_reply(
+        make_error_reply(make_error(v1::OUTCOME_UNKNOWN, "{}", kOutdatedSettingsMessage)));
+  };
+  const ReplyCollector collector(shards_.get_shard_count(), tasks_.guard(std::move(on_replies)));
   for (uint32_t index = 0; index < shards_.get_shard_count(); ++index) {
     shards_.run_command(ShardId(index), command, collector.make_callback(index));
   }

@@ -68,7 +68,7 @@ struct EventReader::PageRead {
     page.set_unavailable_shard_count(page.unavailable_shard_count() + 1);
   }
 
-  void add_newest_serial(ShardId shard, const v1::Reply& reply) {
+  Refusal add_newest_serial(ShardId shard, const v1::Reply& reply) {
     uint64_t& serial = cursor.serials[shard.value];
     uint64_t newest_serial = 0;
     if (!absl::SimpleAtoi(reply.operator_result().events().next_cursor(), &newest_serial)) {
@@ -78,7 +78,13 @@ struct EventReader::PageRead {
     } else if (newest_serial > serial) {
       backlogs.push_back({shard, newest_serial - serial});
       unread_count += newest_serial - serial;
+    } else if (newest_serial < serial) {
+      return make_error(v1::INVALID_ARGUMENT,
+                        "cursor follows {} events that shard {} has lost; start again without a "
+                        "cursor",
+                        serial - newest_serial, shard);
     }
+    return std::nullopt;
   }
 
   // A first page takes every shard past its expired events, which its consumer has not missed.
@@ -131,7 +137,8 @@ void EventReader::read_page(const v1::ReadEvents& request, ReplyCallback on_repl
     for (size_t index = 0; index < shards.size(); ++index) {
       if (read->request.latest() && replies[index].has_error())
         return read->on_reply(replies[index]);
-      read->add_newest_serial(shards[index], replies[index]);
+      if (const Refusal refusal = read->add_newest_serial(shards[index], replies[index]))
+        return read->on_reply(make_error_reply(*refusal));
     }
     read_backlogs(read);
   });

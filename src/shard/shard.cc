@@ -175,7 +175,10 @@ Status Shard::apply_command(std::string_view encoded) {
       [&](RealTimeCommand& time) { real_times_.set_offset(context_.now, time.offset_ms); },
       [&](SetSettingsCommand& change) {
         change_settings(change);
-        context_.send_reply(origin, {});
+        if (change.settings_version == settings_.get_version())
+          return context_.send_reply(origin, {});
+        context_.send_reply(
+            origin, make_error_reply(make_error(v1::UNAVAILABLE, "{}", kOutdatedSettingsMessage)));
       },
       [&](SetMedianCommand& median) {
         reference_.set_median(median);

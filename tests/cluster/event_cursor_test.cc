@@ -1,3 +1,5 @@
+#include <absl/strings/escaping.h>
+
 #include "simulated_fixture.h"
 
 namespace subspace {
@@ -24,6 +26,17 @@ TEST_F(EventCursorTest, NewConsumerCountsOnlyEventsThatExpireAfterItsFirstPage) 
   import_vessels(vessels);
   run_for(5s);
   EXPECT_EQ(read_second_page().expired_count(), 23U);
+}
+
+TEST_F(EventCursorTest, CursorBeyondTheNewestEventIsRefused) {
+  const std::string cursor =
+      call_operator("read_events <latest: true>").value().events().next_cursor();
+  EXPECT_GRANTED(call_operator("read_events <cursor: '{}'>", cursor));
+  std::string bytes;
+  ASSERT_TRUE(absl::WebSafeBase64Unescape(cursor, &bytes));
+  ++bytes.back();  // The serial of the last shard.
+  EXPECT_REFUSED(call_operator("read_events <cursor: '{}'>", absl::WebSafeBase64Escape(bytes)),
+                 INVALID_ARGUMENT);
 }
 
 }  // namespace

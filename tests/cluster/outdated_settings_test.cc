@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "simulated_fixture.h"
 
 namespace subspace {
@@ -99,13 +97,19 @@ TEST_F(OutdatedSettingsTest, OperatorRequestAwaitsTheNewSettings) {
   EXPECT_EQ(call_operator("get_universe_status <>")->universe_status().vessel_count(), 4);
 }
 
-// An expected failure; see "Known issues" in the README.
 TEST_F(OutdatedSettingsTest, ReadOfSettingsFollowsAnAcknowledgedChange) {
   const auto client = connect_to_gateway(Identity::make_operator());
   const v1::Reply reply = call_after_change(
       *client, "max_warp_rate: 10", format_message("operator_request <change_settings <>>"));
-  const uint32_t rate = reply.operator_result().settings().max_warp_rate();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rate, 10U), "100000");
+  EXPECT_EQ(reply.operator_result().settings().max_warp_rate(), 10U);
+}
+
+TEST_F(OutdatedSettingsTest, ChangeIsValidatedAgainstTheNewestSettings) {
+  const auto client = connect_to_gateway(Identity::make_operator());
+  const v1::Request request =
+      format_message("operator_request <change_settings <settings <request_retention_ms: 9000>>>");
+  EXPECT_REFUSED(call_after_change(*client, "request_timeout_ms: 9001", request), INVALID_ARGUMENT);
+  EXPECT_GRANTED(call_after_change(*client, "request_timeout_ms: 9000", request));
 }
 
 }  // namespace

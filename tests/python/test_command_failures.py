@@ -7,6 +7,10 @@ import shutil
 import subprocess
 import sys
 import threading
+import urllib.error
+import urllib.request
+
+import pytest
 
 from admin_api import make_imported_vessel, wait_until
 from deployed_hosts import deploy_hosts
@@ -42,6 +46,52 @@ def test_import_without_a_reply_says_that_the_outcome_is_unknown(admin, tmp_path
             proxy.shutdown()
     assert admin.run_json_command("history")["universe"]["vessel_count"] == "1"
     assert result.returncode == 1 and "the outcome is unknown" in result.stderr
+
+
+def test_node_outside_the_cluster_does_not_refuse_a_keyed_write(tmp_path):
+    def get_error_code(kind, headers):
+        request = urllib.request.Request(
+            f"{node['admin_url']}/v1/operator/{kind}", b"{}",
+            dict(headers, Authorization=f"Bearer {hosts.token}"))
+        with pytest.raises(urllib.error.HTTPError) as failure:
+            hosts.opener.open(request)
+        with failure.value as response:
+            return json.load(response)["code"]
+
+    with deploy_hosts(tmp_path) as hosts:
+        node = hosts.manifest["nodes"][0]
+        wait_until(lambda: hosts.is_listening(node))
+        assert get_error_code("grant_goods", {"Idempotency-Key": "a"}) == "OUTCOME_UNKNOWN"
+        assert get_error_code("grant_goods", {}) == "UNAVAILABLE"
+        assert get_error_code("get_account", {"Idempotency-Key": "a"}) == "UNAVAILABLE"
+
+
+def test_backup_starts_over_if_a_replica_has_moved(tmp_path):
+    class OutdatedStatusProxy(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            body = json.dumps(outdated.pop(self.path, None) or hosts.fetch_json(self.path)).encode()
+            self.send_response(200)
+            self.send_header("Content-Length", len(body))
+            self.end_headers()
+            self.wfile.write(body)
+
+    with (deploy_hosts(tmp_path / "cluster") as hosts,
+          http.server.ThreadingHTTPServer(("127.0.0.1", 0), OutdatedStatusProxy) as proxy):
+        hosts.start_machines([4])
+        hosts.found_cluster()
+        wait_until(hosts.is_healthy)
+        status = hosts.fetch_json("/v1/cluster/status")
+        group = status["groups"][0]
+        group["serving_nodes"] = list({1, 2, 3, 4} - set(group["placement"]["nodes"]))
+        outdated = {"/v1/cluster/status": status}
+        threading.Thread(target=proxy.serve_forever).start()
+        try:
+            subprocess.run([PROGRAM, "backup", "create", tmp_path / "backup", "--token",
+                            hosts.token, "--url", f"http://127.0.0.1:{proxy.server_port}"],
+                           check=True)
+        finally:
+            proxy.shutdown()
+    assert not outdated and (tmp_path / "backup/backup.json").exists()
 
 
 def restart_with_stores(hosts, stores):

@@ -113,5 +113,38 @@ TEST_P(BackupUnderLoad, RestoresWholeTradesOnAnotherNodeCount) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, BackupUnderLoad, testing::Range<uint64_t>(1, 9));
 
+TEST(BackupPlanTest, AvoidsReplicasThatALaterMoveRemoves) {
+  internal::ClusterStatus status;
+  internal::GroupHealth& group = *status.add_groups();
+  status.add_groups();
+  group.set_leader(3);
+  for (const uint32_t node : {1, 2, 3}) {
+    group.add_serving_nodes(node);
+    group.mutable_placement()->add_nodes(node);
+    group.mutable_placement()->add_target_nodes(node + 2);
+  }
+  EXPECT_TRUE(plan_backup(status, 500ms).value().contains(NodeId(3)));
+}
+
+TEST(BackupSourceTest, ReportsTheRemovalOfAReplicaBeforeItsCapture) {
+  set_log_level(LogLevel::kOff);
+  Simulation simulation(1);
+  SimulatedCluster cluster(simulation, {.data_node_count = 4});
+  SUBSPACE_ASSERT_OK(cluster.initialize());
+  SUBSPACE_ASSERT_OK(cluster.wait_until_ready());
+  const auto requests = plan_backup(cluster.get_status().value(), 55s).value();
+  const auto& [node, request] = *requests.begin();
+  BackupSource& source = *cluster.find_node(node)->find_data_services()->backup_source;
+  SUBSPACE_ASSERT_OK(source.start_backup(request));
+  SUBSPACE_ASSERT_OK(cluster.drain_nodes({node}));
+  simulation.run_for(60s);
+  internal::ReadBackupBlock read;
+  read.set_cluster_time(request.cluster_time());
+  read.set_shard(request.shards(0));
+  Status status;
+  source.read_block(read, [&](const StatusOr<std::string>& block) { status = block.status(); });
+  EXPECT_THAT(status, FailsWith("has moved"));
+}
+
 }  // namespace
 }  // namespace subspace
