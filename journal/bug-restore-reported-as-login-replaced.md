@@ -13,7 +13,7 @@ of another epoch: it counts as later than everything in the backup and earlier t
 An erased account leaves its last login id behind, so that it can be told from one that the backup lacks. Released clients need no change.
 
 **Cost.** In a restored universe a login id takes 7 bytes of each logged update, where it took up to 3. A universe that a release
-had restored treats the upgrade like a restore: its clients get `is_resumed` false once.
+had restored [keeps its ids](bug-upgrade-revives-ended-logins.md).
 
 **Rejected.** An epoch in `Login` would not have helped released clients.
 

@@ -259,6 +259,7 @@ Status restore_backup(const std::vector<AdminClient>& nodes, internal::Topology 
     topology.set_settings_version(1);
   }
   topology.set_epoch(choose_epoch(manifest));
+  topology.set_separates_login_ids(true);
   topology.set_start_time(manifest.cluster_time());
   return initialize_cluster(nodes, topology);
 }

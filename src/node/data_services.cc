@@ -115,7 +115,8 @@ Status DataServices::open_replicas(NodeContext& node, ForkGuard& fork_guard) {
   shard_server.set_settings_version(topology.settings_version());
   const auto load_state_machine =
       [metadata_id = get_metadata_group_id(topology), load_metadata = metadata.make_loader(),
-       load_shard = shard_server.make_loader(get_founding_settings(topology), topology.epoch())](
+       load_shard = shard_server.make_loader(get_founding_settings(topology), topology.epoch(),
+                                             topology.separates_login_ids())](
           ShardId id, const KeyValueReader& store) {
         return id == metadata_id ? load_metadata(id, store) : load_shard(id, store);
       };

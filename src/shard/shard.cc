@@ -18,11 +18,12 @@ constexpr size_t kBatchSize = HeadTable::kPrefetchBatchSize;
 StatusOr<std::unique_ptr<Shard>> Shard::load(ShardId shard, const v1::Settings& settings,
                                              const SolarSystem& solar_system,
                                              const HistoryOptions& history_options,
-                                             const KeyValueReader& store, uint64_t epoch) {
+                                             const KeyValueReader& store, uint64_t epoch,
+                                             bool separates_login_ids) {
   SUBSPACE_ASSIGN_OR_RETURN(auto history,
                             ShardHistory::load(solar_system, history_options, shard, store));
   std::unique_ptr<Shard> loaded(
-      new Shard(shard, settings, epoch, solar_system, std::move(history)));
+      new Shard(shard, settings, epoch, separates_login_ids, solar_system, std::move(history)));
   SUBSPACE_RETURN_IF_ERROR(loaded->records_.load_records(store));
   loaded->context_.rules_version =
       std::max(loaded->stored_rules_version_.get(), kOldestShardFormatVersion);
@@ -33,7 +34,7 @@ StatusOr<std::unique_ptr<Shard>> Shard::load(ShardId shard, const v1::Settings& 
   return loaded;
 }
 
-Shard::Shard(ShardId shard, const v1::Settings& settings, uint64_t epoch,
+Shard::Shard(ShardId shard, const v1::Settings& settings, uint64_t epoch, bool separates_login_ids,
              const SolarSystem& solar_system, std::unique_ptr<ShardHistory> history)
     : records_(shard),
       settings_(records_, settings, epoch),
@@ -53,7 +54,8 @@ Shard::Shard(ShardId shard, const v1::Settings& settings, uint64_t epoch,
       clocks_(context_, records_, players_, events_.get_events(), mailboxes_),
       floor_promise_(records_, players_, clocks_),
       floor_delay_(context_, records_),
-      logins_(context_, records_, players_, clocks_, floor_promise_, reference_, mailboxes_, epoch),
+      logins_(context_, records_, players_, clocks_, floor_promise_, reference_, mailboxes_,
+              separates_login_ids ? epoch : 0),
       outcomes_(context_, records_, players_),
       scheduler_(context_, players_, clocks_, logins_, outcomes_, mailboxes_),
       admission_(context_, players_, clocks_, outcomes_, scheduler_, vessels_),

@@ -17,11 +17,12 @@ namespace subspace {
 class Shard {
  public:
   // Reads the last checkpoint, on any thread. `solar_system` outlives the shard. `settings` and
-  // `epoch` are as in ShardSettings.
+  // `epoch` are as in ShardSettings, and `separates_login_ids` as in Topology.
   static StatusOr<std::unique_ptr<Shard>> load(ShardId shard, const v1::Settings& settings,
                                                const SolarSystem& solar_system,
                                                const HistoryOptions& history_options,
-                                               const KeyValueReader& store, uint64_t epoch = 0);
+                                               const KeyValueReader& store, uint64_t epoch = 0,
+                                               bool separates_login_ids = true);
   ~Shard();
 
   // The first call on the loop. `time` is the log time of the checkpoint.
@@ -52,7 +53,7 @@ class Shard {
   Mailboxes& get_mailboxes() { return mailboxes_; }
 
  private:
-  Shard(ShardId shard, const v1::Settings& settings, uint64_t epoch,
+  Shard(ShardId shard, const v1::Settings& settings, uint64_t epoch, bool separates_login_ids,
         const SolarSystem& solar_system, std::unique_ptr<ShardHistory> history);
 
   void select_rules(std::string_view encoded_command);

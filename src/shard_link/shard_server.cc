@@ -17,14 +17,16 @@ ShardServer::~ShardServer() {
   context_.network.set_handler(Service::kMailbox, nullptr);
 }
 
-StateMachineLoader ShardServer::make_loader(const v1::Settings& founding_settings, uint64_t epoch) {
+StateMachineLoader ShardServer::make_loader(const v1::Settings& founding_settings, uint64_t epoch,
+                                            bool separates_login_ids) {
   // A load may still run after the server is destroyed, so it reads nothing through `this`.
-  return [&context = context_, &leaders = leaders_, founding_settings, epoch,
+  return [&context = context_, &leaders = leaders_, founding_settings, epoch, separates_login_ids,
           &solar_system = context_.history.get_solar_system(),
           history_options = context_.history.get_options()](
              ShardId id, const KeyValueReader& store) -> StatusOr<std::unique_ptr<StateMachine>> {
-    SUBSPACE_ASSIGN_OR_RETURN(auto shard, Shard::load(id, founding_settings, solar_system,
-                                                      history_options, store, epoch));
+    SUBSPACE_ASSIGN_OR_RETURN(
+        auto shard, Shard::load(id, founding_settings, solar_system, history_options, store, epoch,
+                                separates_login_ids));
     return std::make_unique<ShardReplica>(context, leaders, std::move(shard));
   };
 }

@@ -22,7 +22,8 @@ class ShardServer : private PeerHandler {
   ~ShardServer() override;
 
   // For the groups below Settings.shard_count.
-  StateMachineLoader make_loader(const v1::Settings& founding_settings, uint64_t epoch);
+  StateMachineLoader make_loader(const v1::Settings& founding_settings, uint64_t epoch,
+                                 bool separates_login_ids = true);
   void set_settings_version(uint64_t version) { context_.settings_version = version; }
   // Empty unless this node leads `shard`.
   std::optional<ShardLoad> find_load(ShardId shard) const;

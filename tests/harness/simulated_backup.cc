@@ -72,8 +72,8 @@ StatusOr<BackupBlocks> download_backup(Simulation& simulation, SimulatedCluster&
   return backup;
 }
 
-Status restore_backup(Simulation& simulation, SimulatedCluster& cluster,
-                      const BackupBlocks& backup) {
+Status restore_backup(Simulation& simulation, SimulatedCluster& cluster, const BackupBlocks& backup,
+                      bool separates_login_ids) {
   SUBSPACE_ASSIGN_OR_RETURN(internal::Topology topology, cluster.make_topology());
   for (const auto& [shard, blocks] : backup.blocks_by_shard) {
     for (const std::string& block : std::span(blocks).subspan(1)) {
@@ -89,6 +89,7 @@ Status restore_backup(Simulation& simulation, SimulatedCluster& cluster,
     }
   }
   topology.set_epoch(2);
+  topology.set_separates_login_ids(separates_login_ids);
   topology.set_start_time(backup.time.value);
   return cluster.find_node(NodeId(1))->initialize(topology);
 }

@@ -21,7 +21,7 @@ StatusOr<BackupRequests> start_backup(SimulatedCluster& cluster);
 StatusOr<BackupBlocks> download_backup(Simulation& simulation, SimulatedCluster& cluster,
                                        const BackupRequests& requests);
 // `cluster` is not initialized. Does not wait until it is ready.
-Status restore_backup(Simulation& simulation, SimulatedCluster& cluster,
-                      const BackupBlocks& backup);
+Status restore_backup(Simulation& simulation, SimulatedCluster& cluster, const BackupBlocks& backup,
+                      bool separates_login_ids = true);
 
 }  // namespace subspace

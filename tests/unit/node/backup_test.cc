@@ -113,6 +113,20 @@ TEST_P(BackupUnderLoad, RestoresWholeTradesOnAnotherNodeCount) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, BackupUnderLoad, testing::Range<uint64_t>(1, 9));
 
+// An earlier release's restore leaves separates_login_ids unset, and issues ids like the backup's.
+TEST(RestoredUniverseTest, KeepsTheLoginIdsOfAnEpochThatAnEarlierReleaseBegan) {
+  set_log_level(LogLevel::kOff);
+  const BackupBlocks backup = back_up_while_trading(1).backup;
+  for (const bool separates_login_ids : {false, true}) {
+    Simulation simulation(1);
+    SimulatedCluster cluster(simulation, {.data_node_count = 3});
+    SUBSPACE_ASSERT_OK(restore_backup(simulation, cluster, backup, separates_login_ids));
+    SUBSPACE_ASSERT_OK(cluster.wait_until_ready());
+    const uint64_t login_id = cluster.connect_player(PlayerId(1))->log_in()->login_id();
+    EXPECT_EQ(login_id > uint64_t{2} << 20, separates_login_ids) << login_id;
+  }
+}
+
 TEST(BackupPlanTest, AvoidsReplicasThatALaterMoveRemoves) {
   internal::ClusterStatus status;
   internal::GroupHealth& group = *status.add_groups();
