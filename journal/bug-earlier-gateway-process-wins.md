@@ -14,4 +14,4 @@ Letting a gateway yield at once after some uptime was rejected: after a partitio
 
 **Cost.** None.
 
-**Test.** `StaleProcessTest.ResumedGatewayYieldsToAReplacementWithAnEarlierWallClock`.
+**Test.** `ReplacedGatewayTest.YieldsToAReplacementWithAnEarlierWallClock`. `YieldsAfterItsPeersHaveRestarted` is expected to fail.

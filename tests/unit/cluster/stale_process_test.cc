@@ -1,4 +1,6 @@
 // Processes that keep running after they, or their cluster, have been replaced.
+#include <gtest/gtest-spi.h>
+
 #include "unit/cluster/cluster_fixture.h"
 
 namespace subspace {
@@ -104,20 +106,46 @@ TEST_F(StaleProcessTest, OneOfTwoProcessesWithoutAVoteYields) {
               testing::UnorderedElementsAre(0, 2));
 }
 
-// The later process starts with the lower incarnation, as if its wall clock were behind.
-TEST_F(StaleProcessTest, ResumedGatewayYieldsToAReplacementWithAnEarlierWallClock) {
-  start_cluster(2, 1);
-  get_machine(3).pause_process();
-  TestNode replacement(get_machine(4), {.local_node = NodeId(3),
-                                        .boot_id = 1,
-                                        .listen_address = get_peer_address(4),
-                                        .seed_addresses = {get_peer_address(1)}});
-  simulation_.run_for(10s);
-  ASSERT_THAT(replacement.recorder.up_peers, testing::ElementsAre(1, 2));
-  get_machine(3).resume_process();
-  simulation_.run_for(20s);
+class ReplacedGatewayTest : public ClusterFixture {
+ protected:
+  void SetUp() override {
+    start_cluster(2, 1);
+    get_machine(3).pause_process();
+  }
+
+  // The later process starts with the lower incarnation, as if its wall clock were behind.
+  void replace_and_resume_gateway() {
+    replacement_.emplace(get_machine(4), PeerMeshOptions{.local_node = NodeId(3),
+                                                         .boot_id = 1,
+                                                         .listen_address = get_peer_address(4),
+                                                         .seed_addresses = {get_peer_address(1)}});
+    simulation_.run_for(10s);
+    ASSERT_THAT(replacement_->recorder.up_peers, testing::ElementsAre(1, 2));
+    get_machine(3).resume_process();
+    simulation_.run_for(20s);
+  }
+
+  std::optional<TestNode> replacement_;
+};
+
+TEST_F(ReplacedGatewayTest, YieldsToAReplacementWithAnEarlierWallClock) {
+  replace_and_resume_gateway();
   EXPECT_FALSE(get_node(3).mesh.get_processes().check_local_process().ok());
-  EXPECT_THAT(replacement.recorder.up_peers, testing::ElementsAre(1, 2));
+  EXPECT_THAT(replacement_->recorder.up_peers, testing::ElementsAre(1, 2));
+}
+
+// An expected failure; see "Known issues" in the README.
+TEST_F(ReplacedGatewayTest, YieldsAfterItsPeersHaveRestarted) {
+  // The peers stored the first process's incarnation before they had a topology.
+  get_machine(3).kill_process();
+  start_node(3);
+  simulation_.run_for(10s);
+  get_machine(3).pause_process();
+  for (const uint32_t id : {1, 2}) get_machine(id).cut_power();
+  for (const uint32_t id : {1, 2}) start_node(id);
+  replace_and_resume_gateway();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(replacement_->recorder.up_peers, testing::ElementsAre(1, 2)),
+                          "up_peers");
 }
 
 internal::Topology make_placed_topology(uint64_t cluster_id) {
