@@ -15,6 +15,7 @@
 #include "gateway/read_reservation.h"
 #include "gateway/stalled_shard_budget.h"
 #include "operations/operator_service.h"
+#include "shard_link/directory_barrier.h"
 
 namespace subspace {
 
@@ -78,6 +79,8 @@ struct GatewayContext : GatewayDependencies {
   CoarseTimers<> liveness_timers;
   ChatHub chat;
   GroupBarrier group_barrier{loop, shards};
+  DirectoryBarrier event_barrier{loop, shards, directory, /*shard_count=*/1};
+  DirectoryBarrier directory_barrier{loop, shards, directory, shards.get_shard_count()};
   GatewayStatistics statistics;
   ByteBudget input_budget{loop, options.input_budget_bytes,
                           [this] { return shards.count_unanswered_bytes(); }};

@@ -52,7 +52,13 @@ void SyncQueue::start_sync() {
   has_timed_out_ = false;
   preparation_.emplace(context_.loop);
   timeout_timer_.start(Milliseconds(context_.settings.request_timeout_ms()));
-  resolve_target();
+  const v1::Sync& sync = get_sync();
+  // The directory does not select these targets.
+  if (sync.has_player_id() || sync.has_subspace_id()) return resolve_target();
+  DirectoryBarrier& barrier =
+      sync.has_subspace_name() ? context_.event_barrier : context_.directory_barrier;
+  barrier.await_directory(preparation_->guard(
+      [this](const Refusal& refusal) { refusal ? refuse_sync(*refusal) : resolve_target(); }));
 }
 
 void SyncQueue::resolve_target() {

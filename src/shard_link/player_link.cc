@@ -1,6 +1,7 @@
 #include "shard_link/player_link.h"
 
 #include "shard/request_kinds.h"
+#include "shard_link/directory_barrier.h"
 #include "shard_link/shard_client.h"
 #include "shard_link/shard_connection.h"
 
@@ -19,10 +20,10 @@ RequestKey make_request_key(const LoginParameters& login, const v1::Request& req
 PlayerLink::PlayerLink(ShardClient& client, ShardConnection& connection,
                        const LoginParameters& login, PlayerListener& listener)
     : client_(client), connection_(connection), listener_(listener), login_(login) {
-  if (login.start_beside == PlayerId()) {
+  if (login.start_beside == PlayerId() && login.directory_barrier == nullptr) {
     submit_default_login();
   } else {
-    // The login of an existing account must not depend on the other player's shard.
+    // The login of an existing account must not depend on any other shard.
     submit_login(AccountStart::kNone, {});
   }
 }
@@ -40,12 +41,22 @@ void PlayerLink::submit_login(AccountStart account_start, SubspaceId subspace) {
 }
 
 void PlayerLink::submit_default_login() {
-  submit_login(AccountStart::kBoundedByReference,
-               login_.initial_subspace.value_or(SubspaceId(kMaxUniverseTime.value)));
+  const auto submit_bounded_login = [this](std::optional<SubspaceId> subspace) {
+    submit_login(AccountStart::kBoundedByReference,
+                 subspace.value_or(SubspaceId(kMaxUniverseTime.value)));
+  };
+  if (login_.directory_barrier == nullptr) return submit_bounded_login(login_.initial_subspace);
+  const auto on_passed = [this, submit_bounded_login](const Refusal& refusal) {
+    if (refusal) return listener_.on_login_ended(*refusal);
+    submit_bounded_login(login_.directory_barrier->get_directory().find_initial_subspace());
+  };
+  login_.directory_barrier->await_directory(
+      tasks_.emplace(connection_.get_loop()).guard(on_passed));
 }
 
 void PlayerLink::handle_login_refusal(const v1::Error& error) {
   if (error.code() != v1::NOT_FOUND) return listener_.on_login_ended(error);
+  if (login_.start_beside == PlayerId()) return submit_default_login();
   const auto on_clock = [this](const v1::Reply& reply) {
     if (reply.error().code() == v1::NOT_FOUND) return submit_default_login();
     if (reply.has_error()) return listener_.on_login_ended(reply.error());

@@ -13,6 +13,7 @@
 
 namespace subspace {
 
+class DirectoryBarrier;
 class ShardClient;
 class ShardConnection;
 
@@ -26,6 +27,8 @@ struct LoginParameters {
   bool requires_reconnection = false;
   // If this player has an account, a new account starts at their time instead.
   PlayerId start_beside;
+  // If set, its directory supplies initial_subspace, after the barrier. It outlives the link.
+  DirectoryBarrier* directory_barrier = nullptr;
 };
 
 // One connection's login at its player's shard. Destroying it releases the player: requests already
@@ -97,7 +100,7 @@ class PlayerLink {
   ClusterTime next_keepalive_time_;
   PayloadPatcher patcher_;
   BudgetState initial_budgets_;
-  // Guards the read of the clock of login_.start_beside.
+  // Guards the read of the clock of login_.start_beside, and login_.directory_barrier.
   std::optional<TaskScope> tasks_;
 };
 

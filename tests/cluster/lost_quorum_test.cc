@@ -16,6 +16,14 @@ class LostQuorumTest : public SimulatedClusterTest {
       BlockingClient& pilot = connect_to_node({PlayerId(id)}, 0);
       pilots.emplace_back(&pilot, pilot.launch(make_station()).value());
     }
+    // A first login needs all shards, so the accounts for logins during the outage precede it.
+    v1::CreateAccounts request;
+    for (uint64_t id = 100; id < 300; ++id) {
+      v1::NewAccount& account = *request.add_accounts();
+      account.set_player_id(id);
+      account.set_time(pilots.front().first->get_time().value);
+    }
+    EXPECT_GRANTED(get_operator().call_operator(request));
     kill_two_nodes();
     for (const auto& [pilot, vessel] : pilots) {
       if (pilot->get_client().is_connected()) {
