@@ -11,7 +11,10 @@
 against the eight after 1 s, so that reads that wait for a lost shard or the object store do not block other operators.
 In one run of each case, the first peaked at 184 MiB with 1,000 replies, and the second at 389 MiB with a longest write of 1.5 s.
 
-**Cost.** Four stalled page reads delay the others of their connection. A read that waits in the node's queue for `request_timeout_ms` gets `UNAVAILABLE`.
+A second test found that stalled reads still held their connection's four: during a shard's outage, its event pages took 17 s, and longer each time.
+They now stop counting there too, and once a read fails, those that have waited for `request_timeout_ms` are refused.
+
+**Cost.** Every four stalled page reads delay the others of their connection by 1 s. A read that waits in the node's queue for `request_timeout_ms` gets `UNAVAILABLE`.
 Unread HTTP responses are still bounded only by the 256 connections.
 
-**Tests.** `tests/python/test_operator_read_memory.py`, and `PageReadQueueTest`.
+**Tests.** `tests/python/test_operator_read_memory.py`, `PageReadQueueTest`, and `LostQuorumTest.StalledPageReadsDoNotBlockAnOperatorsConnection`.

@@ -42,7 +42,7 @@ void OperatorSession::handle_frame(const v1::ClientFrame& frame) {
       continue;
     }
     if (OperatorReads::is_page_read(request.operator_request())) {
-      waiting_page_reads_.push_back(request);
+      waiting_page_reads_.push_back({request, context_.loop.get_time()});
       start_page_reads();
     } else {
       execute_request(request);
@@ -56,9 +56,12 @@ void OperatorSession::append_stream_fields(std::string& /*frame*/) {
 }
 
 void OperatorSession::start_page_reads() {
-  while (!waiting_page_reads_.empty() && running_page_count_ < kMaxRunningPageCount &&
+  page_start_times_.erase(
+      page_start_times_.begin(),
+      page_start_times_.upper_bound(context_.loop.get_time() - PageReadQueue::kStalledReadAge));
+  while (!waiting_page_reads_.empty() && page_start_times_.size() < kMaxRunningPageCount &&
          !connection_.is_congested()) {
-    const v1::Request request = std::move(waiting_page_reads_.front());
+    const v1::Request request = std::move(waiting_page_reads_.front().request);
     waiting_page_reads_.pop_front();
     execute_request(request);
   }
@@ -67,13 +70,29 @@ void OperatorSession::start_page_reads() {
 void OperatorSession::execute_request(const v1::Request& request) {
   const uint64_t request_id = request.request_id();
   const bool is_page_read = OperatorReads::is_page_read(request.operator_request());
-  if (is_page_read) ++running_page_count_;
+  const MonotonicTime start_time = context_.loop.get_time();
+  if (is_page_read) page_start_times_.insert(start_time);
   context_.operations.execute_request(
       caller_, client_id_, request_id, request.operator_request(),
-      tasks_.guard([this, request_id, is_page_read](const v1::Reply& reply) {
-        if (is_page_read) --running_page_count_;
+      tasks_.guard([this, request_id, is_page_read, start_time](const v1::Reply& reply) {
+        if (is_page_read) page_start_times_.extract(start_time);
+        if (reply.error().code() == v1::UNAVAILABLE) refuse_expired_page_reads();
         send_reply(request_id, reply);
       }));
+}
+
+// A long queue of reads that succeed may take any time, but one of reads that time out may not.
+void OperatorSession::refuse_expired_page_reads() {
+  const Milliseconds timeout(context_.settings.request_timeout_ms());
+  while (!waiting_page_reads_.empty() &&
+         context_.loop.get_time() - waiting_page_reads_.front().arrival_time >= timeout) {
+    const uint64_t request_id = waiting_page_reads_.front().request.request_id();
+    waiting_page_reads_.pop_front();
+    send_reply(request_id, make_error_reply(make_error(
+                               v1::UNAVAILABLE,
+                               "the read waited behind failing reads for request_timeout_ms {}",
+                               timeout.count())));
+  }
 }
 
 void OperatorSession::send_reply(uint64_t request_id, const v1::Reply& reply) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "auth/token.h"
 #include "common/timer.h"
@@ -21,9 +22,15 @@ class OperatorSession final : public Session {
   void append_stream_fields(std::string& frame) override;
 
  private:
+  struct WaitingRead {
+    v1::Request request;
+    MonotonicTime arrival_time;
+  };
+
   void execute_request(const v1::Request& request);
   // Starts a few, unless the connection is congested.
   void start_page_reads();
+  void refuse_expired_page_reads();
   void send_reply(uint64_t request_id, const v1::Reply& reply);
 
   GatewayContext& context_;
@@ -32,8 +39,9 @@ class OperatorSession final : public Session {
   const Identity caller_;
   const std::string token_;
   size_t unanswered_count_ = 0;
-  std::deque<v1::Request> waiting_page_reads_;
-  size_t running_page_count_ = 0;
+  std::deque<WaitingRead> waiting_page_reads_;
+  // Of the running page reads that have not stalled.
+  std::multiset<MonotonicTime> page_start_times_;
   Timer expiry_timer_;
   TaskScope tasks_;
 };

@@ -111,5 +111,23 @@ TEST_F(LostQuorumTest, DefinitionDoesNotWaitBehindAStalledDock) {
   EXPECT_REFUSED(other.change_definition(ship, std::string(30'000, 'x')), UNAVAILABLE);
 }
 
+TEST_F(LostQuorumTest, StalledPageReadsDoNotBlockAnOperatorsConnection) {
+  BlockingClient& client = connect_to_node(Identity::make_operator(), 0);
+  const auto send_stalled_reads = [&](int count) {
+    for (int index = 0; index < count; ++index) {
+      client.get_client().send(format_message<v1::Request>(
+          "operator_request <list_versions <vessel_id: {}>>", unavailable_vessel_));
+    }
+  };
+  send_stalled_reads(8);
+  EXPECT_GRANTED(client.call_operator(format_message<v1::OperatorRequest>(
+      "read_chat <channel <player_id: {}>>", player_->get_client().get_player_id())));
+  EXPECT_EQ(client.get_client().get_unanswered_count(), 8U);
+
+  send_stalled_reads(200);
+  run_for(15s);
+  EXPECT_LT(client.get_client().get_unanswered_count(), 50U);
+}
+
 }  // namespace
 }  // namespace subspace

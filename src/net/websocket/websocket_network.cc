@@ -94,11 +94,12 @@ class WebSocketCodec final : public FrameCodec {
 
  private:
   // In a message's last fragment, read_size_hint() returns the bytes that remain. In any other, it
-  // returns at least its argument.
+  // returns at least its argument. While a control frame lacks its payload, it returns 0.
   size_t get_long_frame_bytes() const {
     if (!status_.ok() || message_.size() <= kLongFrameBytes) return 0;
     const size_t remaining_bytes =
         std::min(websocket_.read_size_hint(size_t{max_frame_bytes_}), max_frame_bytes_);
+    if (remaining_bytes == 0) return max_frame_bytes_;
     return std::min(message_.size() + remaining_bytes, max_frame_bytes_);
   }
 

@@ -123,6 +123,20 @@ TEST_F(WebSocketTest, PingBetweenFragmentsDoesNotDetermineTheMessageSize) {
   EXPECT_EQ(server.long_frame_bytes, kTestMaxFrameBytes);
 }
 
+TEST_F(WebSocketTest, IncompletePingDoesNotDetermineTheMessageSize) {
+  const Endpoint& server = upgrade_connection();
+  // A first fragment with a 16-bit length, which is short enough to arrive in one read with the
+  // ping.
+  std::string bytes = "\x02\xfe";
+  append_big_endian<uint16_t>(bytes, kLongFrameBytes + 1);
+  bytes +=
+      "mask" + std::string(kLongFrameBytes + 1, 'x') + encode_client_frame(kFinal | kPing, "p");
+  bytes.pop_back();
+  client_.send_bytes(bytes);
+  ASSERT_TRUE(run_until([&] { return server.long_frame_bytes != 0; }));
+  EXPECT_EQ(server.long_frame_bytes, kTestMaxFrameBytes);
+}
+
 TEST_F(WebSocketTest, LimitsPings) {
   expect_limit_on_repeated_frame(encode_client_frame(kFinal | kPing, "p"));
 }
