@@ -9,6 +9,6 @@
 **Fix.** A read already sent the node's settings to every shard, and now a refusal does too. A shard says if it has newer ones. A change returns only once all shards have it, so if all say so,
 the node waits up to 5 s for the topology, and answers anew. The shards' reply is no recorded outcome, so replay is unaffected.
 
-**Cost.** Refusing an invalid change needs every shard, as accepting one does.
+**Cost.** Refusing an invalid change needs one shard. It first needed all, and an independent test got `OUTCOME_UNKNOWN` for a value out of range during an outage.
 
-**Test.** `OutdatedSettingsTest.ReadOfSettingsFollowsAnAcknowledgedChange` and `ChangeIsValidatedAgainstTheNewestSettings`.
+**Test.** `OutdatedSettingsTest.ReadOfSettingsFollowsAnAcknowledgedChange` and `ChangeIsValidatedAgainstTheNewestSettings`; `LostQuorumTest.InvalidSettingIsRefused`.

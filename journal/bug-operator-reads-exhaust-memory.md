@@ -13,6 +13,8 @@ In one run of each case, the first peaked at 184 MiB with 1,000 replies, and the
 
 A second test found that stalled reads still held their connection's four: during a shard's outage, its event pages took 17 s, and longer each time.
 They now stop counting there too, and once a read fails, those that have waited for `request_timeout_ms` are refused.
+It also found small pages 11 to 19 times slower. Both limits now rise by one with each page of up to 128 KiB, to 16 times their value, and fall back at a larger page or a pause.
+So where large pages follow small ones without a pause, up to 64 per connection and 128 per node are read at once.
 
 **Cost.** Every four stalled page reads delay the others of their connection by 1 s. A read that waits in the node's queue for `request_timeout_ms` gets `UNAVAILABLE`.
 Unread HTTP responses are still bounded only by the 256 connections.

@@ -485,3 +485,15 @@ A reader who wrote none of the following compared them with their predecessors, 
 | `listing_race_test`, `feed_cover_test`, `test_certificate_reload`; the simulated store's listing | As strict. |
 | The checker's `stated_clock`, the read-back of definitions, and the restore test's mirror step | Stricter. |
 | The moved planted bug | Equivalent. |
+
+Another reader compared the changes from 954e7fc to d383b84.
+
+| change | verdict |
+|---|---|
+| `LostQuorumTest` creates its accounts before the outage, because a first login now waits for all shards. | Weaker: it no longer shows a first login during the outage, which could start at a wrong time for good. |
+| `TradesFromOneCarrierShareItsIntent` staggers its trades. | The same checks with harder timing; the case of two simultaneous trades is gone. |
+| The test of a resumed node's metadata replica waits 1 s, instead of for an unready phase. | Slightly weaker than its first form. |
+| `test_reconnection`, `bucket_test`, `stale_process_test` | As strict. |
+| `outdated_settings_test`, `test_store_purges` | Stricter. |
+
+Afterwards, `EachReplyStartsOneWaitingRead` got a large page for its reply, because a small one raises the limit. Nobody else has read that.

@@ -17,6 +17,7 @@ OperatorSession::OperatorSession(GatewayContext& context, ClientConnection& conn
       client_id_(login.client_id()),
       caller_(token),
       token_(login.token()),
+      page_window_(kMaxRunningPageCount),
       expiry_timer_(
           context.loop,
           [this] {
@@ -42,6 +43,7 @@ void OperatorSession::handle_frame(const v1::ClientFrame& frame) {
       continue;
     }
     if (OperatorReads::is_page_read(request.operator_request())) {
+      if (waiting_page_reads_.empty() && page_start_times_.empty()) page_window_.reset_size();
       waiting_page_reads_.push_back({request, context_.loop.get_time()});
       start_page_reads();
     } else {
@@ -59,7 +61,7 @@ void OperatorSession::start_page_reads() {
   page_start_times_.erase(
       page_start_times_.begin(),
       page_start_times_.upper_bound(context_.loop.get_time() - PageReadQueue::kStalledReadAge));
-  while (!waiting_page_reads_.empty() && page_start_times_.size() < kMaxRunningPageCount &&
+  while (!waiting_page_reads_.empty() && page_start_times_.size() < page_window_.get_size() &&
          !connection_.is_congested()) {
     const v1::Request request = std::move(waiting_page_reads_.front().request);
     waiting_page_reads_.pop_front();
@@ -75,7 +77,10 @@ void OperatorSession::execute_request(const v1::Request& request) {
   context_.operations.execute_request(
       caller_, client_id_, request_id, request.operator_request(),
       tasks_.guard([this, request_id, is_page_read, start_time](const v1::Reply& reply) {
-        if (is_page_read) page_start_times_.extract(start_time);
+        if (is_page_read) {
+          page_start_times_.extract(start_time);
+          page_window_.record_reply(reply);
+        }
         if (reply.error().code() == v1::UNAVAILABLE) refuse_expired_page_reads();
         send_reply(request_id, reply);
       }));

@@ -6,6 +6,7 @@
 #include "auth/token.h"
 #include "common/timer.h"
 #include "gateway/client_connection.h"
+#include "operations/page_read_window.h"
 
 namespace subspace {
 
@@ -42,6 +43,7 @@ class OperatorSession final : public Session {
   std::deque<WaitingRead> waiting_page_reads_;
   // Of the running page reads that have not stalled.
   std::multiset<MonotonicTime> page_start_times_;
+  PageReadWindow page_window_;
   Timer expiry_timer_;
   TaskScope tasks_;
 };

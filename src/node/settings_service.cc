@@ -104,11 +104,10 @@ void SettingsService::schedule_attempt(const std::shared_ptr<Change>& change) {
 
 // Sends `reply` once all shards have this node's settings or newer ones. A change returns only when
 // all shards have it, so this node has missed none unless all of them have newer ones.
-void SettingsService::switch_shards(const std::shared_ptr<Change>& change, v1::Reply reply) {
+void SettingsService::switch_shards(const std::shared_ptr<Change>& change, const v1::Reply& reply) {
   const internal::Topology& topology = *node_.topologies.find_topology();
   const SetSettingsCommand command{topology.settings_version(), topology.settings()};
-  auto on_replies = [this, change,
-                     result = std::move(reply)](const std::vector<v1::Reply>& replies) {
+  auto on_replies = [this, change, result = reply](const std::vector<v1::Reply>& replies) {
     bool is_outdated = !change->is_decided;
     for (const v1::Reply& shard_reply : replies) {
       if (shard_reply.error().message() == kOutdatedSettingsMessage) continue;
@@ -122,7 +121,14 @@ void SettingsService::switch_shards(const std::shared_ptr<Change>& change, v1::R
   };
   const ReplyCollector collector(shards_.get_shard_count(), tasks_.guard(std::move(on_replies)));
   for (uint32_t index = 0; index < shards_.get_shard_count(); ++index) {
-    shards_.run_command(ShardId(index), command, collector.make_callback(index));
+    auto on_reply = [change, reply, collect_reply = collector.make_callback(index)](
+                        const v1::Reply& shard_reply) mutable {
+      // A refusal needs only one shard without newer settings.
+      if (reply.has_error() && !shard_reply.has_error())
+        std::exchange(change->on_reply, [](const v1::Reply&) {})(reply);
+      collect_reply(shard_reply);
+    };
+    shards_.run_command(ShardId(index), command, tasks_.guard(std::move(on_reply)));
   }
 }
 

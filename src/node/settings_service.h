@@ -24,7 +24,7 @@ class SettingsService {
 
   void continue_change(const std::shared_ptr<Change>& change);
   void schedule_attempt(const std::shared_ptr<Change>& change);
-  void switch_shards(const std::shared_ptr<Change>& change, v1::Reply reply);
+  void switch_shards(const std::shared_ptr<Change>& change, const v1::Reply& reply);
 
   NodeContext& node_;
   ControlChannel& channel_;

@@ -11,6 +11,7 @@ constexpr Duration kPageReadPollInterval = 2ms;
 }  // namespace
 
 void PageReadQueue::add_read(Callback<void(ReplyCallback)> start, ReplyCallback on_reply) {
+  if (waiting_reads_.empty() && start_times_by_sequence_.empty()) window_.reset_size();
   waiting_reads_.push_back({std::move(start), std::move(on_reply), loop_.get_time()});
   if (!timer_.is_running()) start_reads();
 }
@@ -22,7 +23,7 @@ void PageReadQueue::start_reads() {
                 [now](const auto& entry) { return now - entry.second >= kStalledReadAge; });
   while (!waiting_reads_.empty()) {
     const bool has_expired = now - waiting_reads_.front().arrival_time >= timeout;
-    if (!has_expired && start_times_by_sequence_.size() >= kMaxRunningCount) {
+    if (!has_expired && start_times_by_sequence_.size() >= window_.get_size()) {
       return timer_.start(kPageReadPollInterval);
     }
     Read read = std::move(waiting_reads_.front());
@@ -37,6 +38,7 @@ void PageReadQueue::start_reads() {
     read.start(tasks_.guard([this, sequence = last_sequence_,
                              on_reply = std::move(read.on_reply)](const v1::Reply& reply) mutable {
       start_times_by_sequence_.erase(sequence);
+      window_.record_reply(reply);
       on_reply(reply);
     }));
   }

@@ -5,6 +5,7 @@
 
 #include "common/task_scope.h"
 #include "common/timer.h"
+#include "operations/page_read_window.h"
 #include "shard_link/listeners.h"
 #include "subspace/v1/settings.pb.h"
 
@@ -14,6 +15,7 @@ namespace subspace {
 // megabytes. A read that waits for request_timeout_ms gets UNAVAILABLE.
 class PageReadQueue {
  public:
+  // Of pages that are large, or of unknown size.
   static constexpr size_t kMaxRunningCount = 8;
   // An older read no longer counts as running: it may wait for a lost shard or the object store.
   static constexpr Duration kStalledReadAge = 1s;
@@ -39,6 +41,7 @@ class PageReadQueue {
   // Of the running reads.
   std::map<uint64_t, MonotonicTime> start_times_by_sequence_;
   uint64_t last_sequence_ = 0;
+  PageReadWindow window_{kMaxRunningCount};
   Timer timer_;
   TaskScope tasks_;
 };

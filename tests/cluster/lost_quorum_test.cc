@@ -129,5 +129,12 @@ TEST_F(LostQuorumTest, StalledPageReadsDoNotBlockAnOperatorsConnection) {
   EXPECT_LT(client.get_client().get_unanswered_count(), 50U);
 }
 
+TEST_F(LostQuorumTest, InvalidSettingIsRefused) {
+  EXPECT_REFUSED(connect_to_node(Identity::make_operator(), 0)
+                     .call_operator(format_message<v1::OperatorRequest>(
+                         "change_settings <settings <max_warp_rate: 0>>")),
+                 INVALID_ARGUMENT);
+}
+
 }  // namespace
 }  // namespace subspace

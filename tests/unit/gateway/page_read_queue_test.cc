@@ -30,10 +30,18 @@ class PageReadQueueTest : public testing::Test {
 
 TEST_F(PageReadQueueTest, EachReplyStartsOneWaitingRead) {
   ASSERT_EQ(started_reads_.size(), kMaxRunningCount);
-  started_reads_.back()(v1::Reply());
+  v1::Reply large_page;
+  large_page.mutable_chat()->add_messages()->set_text(std::string(size_t{1} << 20, 'x'));
+  started_reads_.back()(large_page);
   simulation_.run_for(100ms);
   EXPECT_EQ(started_reads_.size(), kMaxRunningCount + 1);
   EXPECT_EQ(outcomes_, std::vector{v1::ERROR_CODE_UNSPECIFIED});
+}
+
+TEST_F(PageReadQueueTest, SmallPageRaisesTheLimit) {
+  started_reads_.back()(v1::Reply());
+  simulation_.run_for(100ms);
+  EXPECT_EQ(started_reads_.size(), kMaxRunningCount + 2);
 }
 
 TEST_F(PageReadQueueTest, StalledReadsStopCountingAndWaitingReadsTimeOut) {
