@@ -13,14 +13,16 @@ open-ended warp ended during a `ChangeDefinition`. The warp also ended over TLS,
 **Fix.**
 1. An unfragmented message reserves the size in its header. Both small requests of the case now take 2.7 s.
    A second test found that a ping without its payload, after a first fragment, made the message look finished: 100 players grew a node by 1,118 MiB. That case reserves 8 MiB again.
-2. While reading is paused, a client is active if the unread bytes in its socket grow, or are at least 16 KiB, so that its window may be full. Neither counts once it has
-   closed the connection or stopped acknowledging. Counting every pause as activity was rejected: a dead client's warp would run on.
+2. While reading is paused, a client is active if the unread bytes in its socket grow.
+   Counting every pause as activity was rejected: a dead client's warp would run on.
 
-**Cost.** Two system calls per liveness check of a paused connection. If a client freezes with a full window while its host or a proxy still acknowledges, its silence
-starts only when the node has read those bytes.
+**Cost.** Two system calls per liveness check of a paused connection.
+
+**Undone.** We also counted a full receive window as activity. An independent test showed a silent client behind a proxy warping for 68 s instead of 7 s, which is 70 more days at 100,000x.
+That cannot be reversed, whereas a warp that ends early can be started again. So cause 2 remains for an upload that fills the window.
 
 **Open.** Cause 3 remains when the budget is really full, and a fragmented message still reserves 8 MiB, because its size is unknown. The refusal is true, and has no effect.
 A fix was considered but not written: the wait would have to enter the replicated command, and it has no bound, whereas the cleanup floor relies on a bound on the age of stamps.
 
-**Tests.** `WebSocketTest.UnfragmentedLongMessageIsReportedWithItsSize` and `IncompletePingDoesNotDetermineTheMessageSize`. In `tests/python/test_slow_uploads.py`, `test_paused_upload_ends_the_warp_of_a_silent_client_only`,
+**Tests.** `WebSocketTest.UnfragmentedLongMessageIsReportedWithItsSize` and `IncompletePingDoesNotDetermineTheMessageSize`. In `tests/python/test_slow_uploads.py`, `test_paused_upload_ends_the_warp_of_a_silent_client_only`, whose large case is expected to fail,
 and the expected failure `test_launch_succeeds_after_a_long_wait_for_the_input_budget`.

@@ -72,3 +72,8 @@ After the node's return, no update took over 0.7 s; the waits were landings and 
 We repeated the run on 12 CPUs at 93304c1 for 460 s, unchecked, and sampled the data nodes. They were saturated from the start, and the gaps were **70 and 224 s**. After the kill the survivors led 10, 9 and 6 groups.
 The returned node caught up within 45 s, but got no feeds for 20 to 40 s more. 42,000 players left between 190 and 200 s. From 245 s to the end, each data node's loop was 30 to 55% busy,
 and from 360 s on every wait met its target. The node that had stayed saturated in the earlier run did not recur, and remains unexplained. We tuned nothing for these overloads.
+
+## A host that did not admit everybody
+
+At 1b2df12, `combined --seed 84120` on 16 CPUs did not start: logins stalled at 45,486 of 65,500 players, with the servers at 11.6 cores. We take that for admission control on a slow host, but did not trace it.
+Side by side on that host, `steady --scale 0.2` took 181 us per update at 1b2df12 and 188 at 4c1d28e, in one run each.

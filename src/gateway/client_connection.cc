@@ -19,8 +19,6 @@ constexpr Milliseconds kSlowReaderTimeout = 15s;
 constexpr size_t kMaxPendingBytes = size_t{256} << 10;
 // Replies cannot coalesce, so past this many queued bytes the server stops reading requests.
 constexpr size_t kMaxQueuedReplyBytes = size_t{8} << 20;
-// With this many unread bytes in its socket, the receive window may keep a client from sending.
-constexpr size_t kMinBlockingUnreadBytes = size_t{16} << 10;
 constexpr size_t kPrefetchedTransportBytes = 176;
 constexpr size_t kPrefetchedSessionBytes = 768;
 constexpr size_t kBytesPerInputToken = 4096;
@@ -370,8 +368,7 @@ void ClientConnection::on_deadline(MonotonicTime now) {
   // While reading is paused, its activity shows only in the socket.
   const size_t unread_bytes = is_reading_paused_ ? transport_->measure_unread_bytes() : 0;
   const uint64_t bytes = transport_->get_received_bytes() + unread_bytes;
-  const bool is_sending = bytes > received_bytes_ || unread_bytes >= kMinBlockingUnreadBytes;
-  if (is_welcomed_ && is_sending && !has_received_frame_) {
+  if (is_welcomed_ && bytes > received_bytes_ && !has_received_frame_) {
     receive_time_ = now;
     session_->on_partial_frame();
   }
