@@ -62,7 +62,7 @@ void SettingsService::continue_change(const std::shared_ptr<Change>& change) {
     v1::Reply success;
     *success.mutable_operator_result()->mutable_settings() = topology.settings();
     change->is_decided = !is_read;
-    return switch_shards(change, std::move(success));
+    return switch_shards(change, success);
   }
   if (std::ranges::any_of(topology.expired_settings_request_keys(), [&](const auto& key) {
         return key.client_id() == command.client_id && key.request_id() >= command.request_id;
