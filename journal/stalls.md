@@ -77,3 +77,6 @@ and from 360 s on every wait met its target. The node that had stayed saturated 
 
 At 1b2df12, `combined --seed 84120` on 16 CPUs did not start: logins stalled at 45,486 of 65,500 players, with the servers at 11.6 cores. We take that for admission control on a slow host, but did not trace it.
 Side by side on that host, `steady --scale 0.2` took 181 us per update at 1b2df12 and 188 at 4c1d28e, in one run each.
+
+Without admission control and on 18 CPUs, the checked run had no violation, at a steal of up to 3.4. It took about 15 cores throughout, had **gaps of 34.6 and 176 s**, 16.7% of incomplete view time
+and 256,415 `UNAVAILABLE`, and did not recover before its end. No earlier commit ran it on that host, so a share of the new read barrier for syncs is not ruled out.
