@@ -4,7 +4,7 @@
 
 #include "common/log.h"
 #include "replication/snapshot_format.h"
-#include "shard/chat_source.h"
+#include "shard/chat/chat_source.h"
 
 namespace subspace {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <string_view>
 
-#include "shard/command.h"
+#include "shard/records/command.h"
 #include "subspace/internal/topology.pb.h"
 
 namespace subspace {

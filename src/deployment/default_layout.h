@@ -7,7 +7,8 @@
 namespace subspace {
 
 // How many of a new cluster's nodes hold replicas; the others are gateway-only. Data nodes do a
-// fifth of the event loops' work, and need headroom for a failure. See journal/gateway-layout.md.
+// fifth of the event loops' work, and need headroom for a failure. See
+// journal/decisions/gateway-layout.md.
 constexpr size_t choose_data_node_count(size_t node_count) {
   // Three data nodes would take too large a part of a smaller cluster.
   if (node_count < 8) return node_count;

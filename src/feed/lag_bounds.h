@@ -38,7 +38,7 @@ inline constexpr Milliseconds kMaxLateMatchDelay = 1s;
 // A view is complete only if, at its last tick, the gateway had every write older than this, with
 // its contacts. So it never lags more than this plus its far lag.
 inline constexpr Milliseconds kMaxSettlementLag = 2s;
-// A scene lags once writes that wait for credit keep its settled time this far behind the log.
+// A scene lags once writes that wait for credit keep its resume timestamp this far behind the log.
 inline constexpr Milliseconds kMaxQueuedSettlementLag = kMaxSettlementLag - 2 * kReportInterval;
 static_assert(std::max(kMaxLateMatchDelay, kMaxCorrectionDelay) + kReportInterval <
               kMaxQueuedSettlementLag);
@@ -46,7 +46,7 @@ static_assert(std::max(kMaxLateMatchDelay, kMaxCorrectionDelay) + kReportInterva
 inline constexpr Milliseconds kFeedCheckInterval = 100ms;
 // The longest time from a replica's stall until its feed has reopened elsewhere.
 inline constexpr Milliseconds kMaxFeedMoveDelay = 5s;
-// A feed can resume from a settled time of this age.
+// A feed can resume from a resume timestamp of this age.
 inline constexpr Milliseconds kMatchLogRetention = 8s;
 static_assert(kMatchLogRetention > kMaxSettlementLag + kMaxFeedMoveDelay);
 
@@ -69,8 +69,8 @@ constexpr Milliseconds get_tick_interval(Milliseconds far_lag) {
 
 // A view is late rather than incomplete while it waits this long for a version.
 inline constexpr Milliseconds kMaxFetchDelay = 350ms;
-// The same for a version that the horizon holds back.
-inline constexpr Milliseconds kMaxHorizonDelay = 900ms;
+// The same for a version that the low watermark holds back.
+inline constexpr Milliseconds kMaxLowWatermarkDelay = 900ms;
 // Each tick fetches the versions up to this long after the next one.
 inline constexpr Milliseconds kFetchLead = 1200ms;
 // How long a gateway collects corrections.
@@ -92,6 +92,6 @@ static_assert(kWindowLookBack > kMaxLogTimeSkew);
 
 static_assert(kMaxDegradedFarLag <= 5s, "the protocol's limit on ViewDegradation.far_lag_ms");
 static_assert(kFetchLead >= 3 * kMaxFetchDelay, "a slow fetch must not interrupt a replay");
-static_assert(kMaxHorizonDelay < kMaxFarLag && kMaxFetchDelay < kMaxFarLag);
+static_assert(kMaxLowWatermarkDelay < kMaxFarLag && kMaxFetchDelay < kMaxFarLag);
 
 }  // namespace subspace::lag

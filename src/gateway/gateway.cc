@@ -1,9 +1,9 @@
 #include "gateway/gateway.h"
 
 #include "common/path_counter.h"
-#include "gateway/affinity_lookup.h"
-#include "gateway/operator_session.h"
-#include "gateway/player_session.h"
+#include "gateway/routing/affinity_lookup.h"
+#include "gateway/session/operator_session.h"
+#include "gateway/session/player_session.h"
 #include "model/protocol.h"
 
 namespace subspace {
@@ -170,7 +170,7 @@ void Gateway::disconnect_unreachable_clients() {
   const bool is_isolated = shard_health_.is_node_isolated();
   for (auto& [id, client] : clients_) {
     const bool is_affected = client.shard ? shard_health_.is_unreachable(*client.shard)
-                                          : is_isolated && client.connection->is_welcomed() &&
+                                          : is_isolated && client.connection->is_logged_in() &&
                                                 client.connection->is_awaiting_answer();
     if (!is_affected) continue;
     const uint64_t idle_delay = kIdleDisconnectDelaySamples + id % kIdleDisconnectSpreadSamples;
@@ -199,7 +199,7 @@ void Gateway::suggest_redirects() {
 
 bool Gateway::visit_for_redirect(Client& client) {
   const MonotonicTime now = context_.loop.get_time();
-  if (!client.shard || !client.connection->is_welcomed()) return true;
+  if (!client.shard || !client.connection->is_logged_in()) return true;
   const RedirectPolicy::Player player = describe_player(client);
   client.connection->set_standby_address(redirects_.choose_standby_address(player));
   if (now < client.next_redirect_time) return true;
@@ -221,7 +221,7 @@ void Gateway::hand_over_players(size_t player_count) {
     handover_cursor_ = id;
     if (!client.shard) continue;
     --player_count;
-    if (client.connection->is_welcomed()) {
+    if (client.connection->is_logged_in()) {
       client.connection->suggest_redirect(redirects_.choose_exit_address(describe_player(client)));
       handover_deadlines_.emplace_back(id, now + kHandoverTimeout);
     } else {

@@ -8,10 +8,10 @@
 #include <utility>
 #include <vector>
 
-#include "gateway/admission_control.h"
-#include "gateway/client_connection.h"
-#include "gateway/redirect_policy.h"
-#include "gateway/shard_health.h"
+#include "gateway/admission/admission_control.h"
+#include "gateway/connection/client_connection.h"
+#include "gateway/routing/redirect_policy.h"
+#include "gateway/routing/shard_health.h"
 
 namespace subspace {
 

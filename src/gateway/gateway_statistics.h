@@ -4,7 +4,7 @@
 #include <cstdint>
 
 #include "common/wait_histogram.h"
-#include "shard/budget_state.h"
+#include "shard/accounts/budget_state.h"
 #include "subspace/v1/error.pb.h"
 
 namespace subspace {

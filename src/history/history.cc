@@ -4,13 +4,13 @@
 
 #include "common/slot.h"
 
-#include "history/definitions.h"
-#include "history/listing_scan.h"
-#include "history/memberships.h"
+#include "history/archive/store_maintenance.h"
+#include "history/definitions/definitions.h"
+#include "history/reads/listing_scan.h"
+#include "history/reads/version_reader.h"
+#include "history/records/memberships.h"
 #include "history/shard_history.h"
-#include "history/store_maintenance.h"
-#include "history/tube_index.h"
-#include "history/version_reader.h"
+#include "history/tubes/tube_index.h"
 #include "tiering/cold_tier.h"
 
 namespace subspace {

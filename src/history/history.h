@@ -9,7 +9,7 @@
 #include "common/task_scope.h"
 #include "history/history_options.h"
 #include "history/history_statistics.h"
-#include "history/queries.h"
+#include "history/reads/queries.h"
 #include "index/tube.h"
 #include "storage/file_system.h"
 #include "storage/key_value_store.h"

@@ -1,9 +1,9 @@
 #include "history/shard_history.h"
 
-#include "history/definition_source.h"
-#include "history/keyframe_source.h"
-#include "history/store_maintenance.h"
-#include "history/tube_index.h"
+#include "history/archive/store_maintenance.h"
+#include "history/cold/definition_source.h"
+#include "history/cold/keyframe_source.h"
+#include "history/tubes/tube_index.h"
 #include "subspace/v1/settings.pb.h"
 #include "tiering/cold_tier.h"
 #include "tiering/segment_catalog.h"

@@ -5,9 +5,9 @@
 #include <string>
 
 #include "common/timer.h"
-#include "history/definition_codec.h"
+#include "history/archive/shard_archive.h"
+#include "history/definitions/definition_codec.h"
 #include "history/history.h"
-#include "history/shard_archive.h"
 #include "storage/checkpoint.h"
 #include "tiering/cold_source.h"
 

@@ -11,12 +11,13 @@ std::vector<Tube> make_tubes(const SolarSystem& system, const Motion& motion, do
                              TimeInterval interval) {
   std::vector<Tube> tubes;
   for (Motion reference = motion;;) {
-    const Fate fate = predict_fate(system, reference);
-    const TimeInterval around_body{interval.start, std::min(interval.end, fate.time)};
+    const TrajectoryEnd trajectory_end = predict_trajectory_end(system, reference);
+    const TimeInterval around_body{interval.start, std::min(interval.end, trajectory_end.time)};
     if (!around_body.is_empty()) tubes.push_back({reference, radius_m, around_body});
-    if (fate.kind != Fate::Kind::kEscape || fate.time >= interval.end) return tubes;
-    reference = continue_around_parent(system, reference, fate.time);
-    interval.start = std::max(interval.start, fate.time);
+    if (trajectory_end.kind != TrajectoryEnd::Kind::kEscape || trajectory_end.time >= interval.end)
+      return tubes;
+    reference = continue_around_parent(system, reference, trajectory_end.time);
+    interval.start = std::max(interval.start, trajectory_end.time);
   }
 }
 

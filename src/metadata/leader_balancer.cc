@@ -10,7 +10,7 @@ namespace {
 
 constexpr Duration kSampleInterval = 200ms;
 // A new cluster has few players, so its first transfers need no pacing.
-constexpr Duration kFoundingPeriod = 3s;
+constexpr Duration kBootstrapPeriod = 3s;
 // Per shard. It bounds the disturbance by a recipient that fails to take over, or resigns.
 constexpr Duration kStoreTransferRetryDelay = 10s;
 
@@ -18,13 +18,13 @@ constexpr Duration kStoreTransferRetryDelay = 10s;
 
 LeaderBalancer::LeaderBalancer(EventLoop& loop, const internal::Topology& topology,
                                const PeerRouter& router, ReplicaHost& replicas,
-                               const ControlOptions& options, bool is_founder)
+                               const ControlOptions& options, bool is_bootstrap_member)
     : loop_(loop),
       topology_(topology),
       router_(router),
       replicas_(replicas),
       options_(options),
-      pacing_start_time_(loop.get_time() + (is_founder ? kFoundingPeriod : 0s)),
+      pacing_start_time_(loop.get_time() + (is_bootstrap_member ? kBootstrapPeriod : 0s)),
       interim_balancer_(topology, router, replicas),
       timer_(loop, [this] {
         const std::set<ShardId> returning_groups = sample_candidates();

@@ -19,7 +19,7 @@ class LeaderBalancer {
  public:
   // `topology` is the TopologyStore's current one.
   LeaderBalancer(EventLoop& loop, const internal::Topology& topology, const PeerRouter& router,
-                 ReplicaHost& replicas, const ControlOptions& options, bool is_founder);
+                 ReplicaHost& replicas, const ControlOptions& options, bool is_bootstrap_member);
 
  private:
   struct Candidate {

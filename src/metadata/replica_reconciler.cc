@@ -15,7 +15,7 @@ constexpr Duration kExclusionDelay = 3s;
 
 ReplicaReconciler::ReplicaReconciler(EventLoop& loop, const PeerNetwork& peers,
                                      const internal::Topology& topology, ReplicaHost& replicas,
-                                     bool is_founder)
+                                     bool is_bootstrap_member)
     : loop_(loop),
       peers_(peers),
       local_node_(peers.get_local_node()),
@@ -26,7 +26,7 @@ ReplicaReconciler::ReplicaReconciler(EventLoop& loop, const PeerNetwork& peers,
         reconfigure_groups();
       }) {
   for (const uint32_t id : topology_.fenced_node_ids()) exclusion_times_[id] = loop.get_time();
-  for (int index = 0; is_founder && index < topology_.placements_size(); ++index) {
+  for (int index = 0; is_bootstrap_member && index < topology_.placements_size(); ++index) {
     const std::vector<NodeId> voters = list_voters(topology_.placements(index));
     if (std::ranges::count(voters, local_node_) != 0) {
       replicas_.add_founding_group(ShardId(index), voters);

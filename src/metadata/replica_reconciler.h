@@ -13,10 +13,10 @@ namespace subspace {
 // of the groups that the node leads.
 class ReplicaReconciler {
  public:
-  // `topology` is the TopologyStore's current one. If `is_founder`, the replicas that it places on
-  // the node now are exempt from the restart rule.
+  // `topology` is the TopologyStore's current one. If `is_bootstrap_member`, the replicas that it
+  // places on the node now are exempt from the restart rule.
   ReplicaReconciler(EventLoop& loop, const PeerNetwork& peers, const internal::Topology& topology,
-                    ReplicaHost& replicas, bool is_founder);
+                    ReplicaHost& replicas, bool is_bootstrap_member);
 
   void on_topology_changed();
   // Lets the replicas that wait only for `lost_nodes` go on, and returns their number. Those nodes

@@ -10,7 +10,7 @@ struct evp_cipher_st;
 namespace subspace {
 
 // An authenticated cipher (RFC 5116) for the connections of one thread. Each call expands its key,
-// so a connection stores 32 bytes instead of a kilobyte: see journal/tls-records.md.
+// so a connection stores 32 bytes instead of a kilobyte: see journal/decisions/tls-records.md.
 class Aead {
  public:
   using Nonce = std::array<uint8_t, 12>;

@@ -10,7 +10,7 @@ constexpr Duration kFindObjectTimeout = 5s;
 constexpr Duration kRemoteReadTimeout = 10s;
 
 // A process that first sees a later version may have missed replica moves, so it recovers instead.
-bool is_founder(const NodeContext& node, const internal::Topology& topology) {
+bool is_bootstrap_member(const NodeContext& node, const internal::Topology& topology) {
   return topology.version() == 1 &&
          find_node_record(topology, node.id)->founding_boot_id() == node.options.mesh.boot_id;
 }
@@ -129,9 +129,10 @@ Status DataServices::open_replicas(NodeContext& node, ForkGuard& fork_guard) {
       open_replica_host({node.loop, node.mesh, node.router, node.clock, node.files, node.store,
                          load_state_machine, on_fatal_error, may_recover_alone, fenced_nodes},
                         fit_to_link_queue(node.options, topology.placements_size())));
-  reconciler.emplace(node.loop, node.mesh, topology, *replicas, is_founder(node, topology));
+  reconciler.emplace(node.loop, node.mesh, topology, *replicas,
+                     is_bootstrap_member(node, topology));
   leader_balancer.emplace(node.loop, topology, node.router, *replicas, node.options.control,
-                          is_founder(node, topology));
+                          is_bootstrap_member(node, topology));
   backup_source.emplace(node.loop, node.clock, node.store, *replicas, history.get_cold_tier());
   corruption_timer.emplace(node.loop, [this, &store = *node.tracking_store] {
     for (const ShardId shard : store.take_corrupt_shards()) replicas->rebuild_group(shard);

@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "backup/backup_source.h"
-#include "history/block_copier.h"
+#include "history/cold/block_copier.h"
 #include "history/history.h"
 #include "metadata/controller.h"
 #include "metadata/leader_balancer.h"

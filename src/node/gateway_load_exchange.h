@@ -3,7 +3,7 @@
 #include <map>
 
 #include "common/timer.h"
-#include "gateway/gateway_pool.h"
+#include "gateway/routing/gateway_pool.h"
 #include "node/node_context.h"
 
 namespace subspace {

@@ -7,7 +7,7 @@
 
 #include "cluster/peer_network.h"
 #include "common/timer.h"
-#include "gateway/admission_control.h"
+#include "gateway/admission/admission_control.h"
 #include "subspace/internal/topology.pb.h"
 
 namespace subspace {

@@ -5,7 +5,7 @@
 #include <set>
 #include <string_view>
 
-#include "gateway/reply_sizes.h"
+#include "gateway/admission/reply_sizes.h"
 #include "model/protocol.h"
 
 namespace subspace {

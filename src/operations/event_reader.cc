@@ -7,7 +7,7 @@
 
 #include "model/reply.h"
 #include "operations/reply_collector.h"
-#include "shard/record_codec.h"
+#include "shard/records/record_codec.h"
 
 namespace subspace {
 namespace {

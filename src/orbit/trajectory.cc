@@ -5,9 +5,10 @@
 namespace subspace {
 namespace {
 
-// The first millisecond after `elapsed_s`. A vessel under thrust has no fate until the thrust
-// ends: the Kepler orbit of a rocket that is lifting off leads straight into the ground.
-Fate make_fate(Fate::Kind kind, const Motion& motion, double elapsed_s) {
+// The first millisecond after `elapsed_s`. A vessel under thrust has no trajectory end until the
+// thrust ends: the Kepler orbit of a rocket that is lifting off leads straight into the ground.
+TrajectoryEnd make_trajectory_end(TrajectoryEnd::Kind kind, const Motion& motion,
+                                  double elapsed_s) {
   if (!(elapsed_s < to_seconds(kMaxUniverseTime - motion.epoch))) return {};
   Milliseconds elapsed(static_cast<int64_t>(elapsed_s * 1e3));
   if (motion.thrust_um_s2 != std::array<int32_t, 3>{}) elapsed = std::max(elapsed, kThrustDuration);
@@ -22,17 +23,20 @@ Motion transfer_to_parent(const SolarSystem& system, BodyId body_id, UniverseTim
                      {origin.position + state.position, origin.velocity + state.velocity});
 }
 
-// `state` is the state around `body` at the earlier of `time` and fate.time.
-Location apply_fate(const SolarSystem& system, BodyId body, const Fate& fate,
-                    const StateVector& state, UniverseTime time) {
-  if (time < fate.time || fate.kind == Fate::Kind::kStable) return {body, state};
-  if (fate.kind == Fate::Kind::kImpact) return {.body = body, .state = state, .is_crashed = true};
-  return locate(system, transfer_to_parent(system, body, fate.time, state), time);
+// `state` is the state around `body` at the earlier of `time` and trajectory_end.time.
+Location apply_trajectory_end(const SolarSystem& system, BodyId body,
+                              const TrajectoryEnd& trajectory_end, const StateVector& state,
+                              UniverseTime time) {
+  if (time < trajectory_end.time || trajectory_end.kind == TrajectoryEnd::Kind::kStable)
+    return {body, state};
+  if (trajectory_end.kind == TrajectoryEnd::Kind::kImpact)
+    return {.body = body, .state = state, .is_crashed = true};
+  return locate(system, transfer_to_parent(system, body, trajectory_end.time, state), time);
 }
 
 }  // namespace
 
-Fate predict_fate(const SolarSystem& system, const Motion& motion) {
+TrajectoryEnd predict_trajectory_end(const SolarSystem& system, const Motion& motion) {
   if (motion.is_landed) return {};
   const Body& body = system.get_body(motion.body);
   const Conic conic = make_conic(body, motion);
@@ -40,9 +44,10 @@ Fate predict_fate(const SolarSystem& system, const Motion& motion) {
   const std::optional<double> escape_s =
       body.has_parent() ? conic.find_ascent_time(body.sphere_of_influence_m) : std::nullopt;
   if (escape_s && (!impact_s || *escape_s < *impact_s)) {
-    return make_fate(Fate::Kind::kEscape, motion, *escape_s);
+    return make_trajectory_end(TrajectoryEnd::Kind::kEscape, motion, *escape_s);
   }
-  return impact_s ? make_fate(Fate::Kind::kImpact, motion, *impact_s) : Fate();
+  return impact_s ? make_trajectory_end(TrajectoryEnd::Kind::kImpact, motion, *impact_s)
+                  : TrajectoryEnd();
 }
 
 Motion continue_around_parent(const SolarSystem& system, const Motion& motion,
@@ -52,26 +57,26 @@ Motion continue_around_parent(const SolarSystem& system, const Motion& motion,
 }
 
 UniverseTime predict_crash_time(const SolarSystem& system, const Motion& motion) {
-  const Fate fate = predict_fate(system, motion);
-  if (fate.kind != Fate::Kind::kEscape) return fate.time;
-  return predict_crash_time(system, continue_around_parent(system, motion, fate.time));
+  const TrajectoryEnd trajectory_end = predict_trajectory_end(system, motion);
+  if (trajectory_end.kind != TrajectoryEnd::Kind::kEscape) return trajectory_end.time;
+  return predict_crash_time(system, continue_around_parent(system, motion, trajectory_end.time));
 }
 
 Location locate(const SolarSystem& system, const Motion& motion, UniverseTime time) {
-  const Fate fate = predict_fate(system, motion);
-  const StateVector state = propagate(system, motion, std::min(time, fate.time));
-  return apply_fate(system, motion.body, fate, state, time);
+  const TrajectoryEnd trajectory_end = predict_trajectory_end(system, motion);
+  const StateVector state = propagate(system, motion, std::min(time, trajectory_end.time));
+  return apply_trajectory_end(system, motion.body, trajectory_end, state, time);
 }
 
 Trajectory::Trajectory(const SolarSystem& system, const Motion& motion)
     : system_(&system),
       body_(motion.body),
-      fate_(predict_fate(system, motion)),
+      trajectory_end_(predict_trajectory_end(system, motion)),
       propagator_(system, motion) {}
 
 Location Trajectory::locate(UniverseTime time) const {
-  const StateVector state = propagator_.get_state(std::min(time, fate_.time));
-  return apply_fate(*system_, body_, fate_, state, time);
+  const StateVector state = propagator_.get_state(std::min(time, trajectory_end_.time));
+  return apply_trajectory_end(*system_, body_, trajectory_end_, state, time);
 }
 
 }  // namespace subspace

@@ -7,7 +7,7 @@
 namespace subspace {
 
 // How a Motion's stay around its central body ends. It is derived when read, and never written.
-struct Fate {
+struct TrajectoryEnd {
   enum class Kind { kStable, kImpact, kEscape };
 
   Kind kind = Kind::kStable;
@@ -15,7 +15,7 @@ struct Fate {
   UniverseTime time = kEndOfTime;
 };
 
-Fate predict_fate(const SolarSystem& system, const Motion& motion);
+TrajectoryEnd predict_trajectory_end(const SolarSystem& system, const Motion& motion);
 
 // The coasting Motion around the parent of motion.body that continues `motion` at `escape_time`.
 Motion continue_around_parent(const SolarSystem& system, const Motion& motion,
@@ -46,7 +46,7 @@ class Trajectory {
  private:
   const SolarSystem* system_;
   BodyId body_;
-  Fate fate_;
+  TrajectoryEnd trajectory_end_;
   Propagator propagator_;
 };
 

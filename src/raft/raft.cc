@@ -43,7 +43,7 @@ Raft::Raft(const RaftOptions& options, RaftInitialState state)
   load_log(state);
   // A crash can separate entries from the hard state that was written after them.
   become_follower(std::max(term_, log_.get_last_position().term));
-  if (state.is_founder && term_ == Term()) {
+  if (state.is_bootstrap_member && term_ == Term()) {
     SUBSPACE_CHECK(!state.member_hint.empty() && state.member_hint.size() <= kMaxRaftMembers);
     std::ranges::sort(state.member_hint);
     set_term_and_vote(Term(1), local_node_);

@@ -26,8 +26,8 @@ struct RaftInitialState {
   // Where the group is believed to be. A replica without a log has nobody else to ask.
   std::vector<NodeId> member_hint;
   // Creates the group, with `member_hint` as the voters of entry 1, and skips the restart rule.
-  // All founders must pass the same hint, and a node may found a group only once, ever.
-  bool is_founder = false;
+  // All bootstrap members must pass the same hint, and a node may found a group only once, ever.
+  bool is_bootstrap_member = false;
 
   // What the disk holds; all empty for a new replica or an empty disk.
   RaftHardState hard_state;

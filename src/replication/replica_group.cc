@@ -10,7 +10,7 @@ namespace subspace {
 namespace {
 
 // The term of entry 1, which has no leader.
-constexpr Term kFoundingTerm{1};
+constexpr Term kBootstrapTerm{1};
 // A disk keeps up while its lag is below this fraction of slow_disk_timeout, and lags at twice
 // that.
 constexpr int kDiskLagDivisor = 10;
@@ -54,7 +54,7 @@ ReplicaGroup::ReplicaGroup(ReplicaHostContext& host, SnapshotSender& snapshot_se
             {.local_node = host.network.get_local_node(),
              .incarnation = host.loop.generate_random(),
              .member_hint = record_.member_hint,
-             .is_founder = origin == Origin::kFounding,
+             .is_bootstrap_member = origin == Origin::kBootstrap,
              .hard_state = hard_state_,
              .snapshot = record_.checkpoint,
              .entries = std::move(stored.entries),
@@ -63,8 +63,8 @@ ReplicaGroup::ReplicaGroup(ReplicaHostContext& host, SnapshotSender& snapshot_se
       scope_(host.loop) {
   const RaftLog& log = raft_.get_log();
   host_.clock.raise_to(log.get_last_time());
-  if (origin == Origin::kFounding) {
-    is_preferred_founder_ = record_.member_hint.front() == host_.network.get_local_node();
+  if (origin == Origin::kBootstrap) {
+    is_preferred_bootstrap_member_ = record_.member_hint.front() == host_.network.get_local_node();
     // A restored backup is in no entry, so an empty replica must never replay from entry 1.
     record_.checkpoint = log.get_snapshot_metadata(log.get_last_index());
     raft_.on_snapshot_installed(record_.checkpoint);
@@ -84,8 +84,8 @@ void ReplicaGroup::on_tick() {
   if (!is_created_) return;
   if (raft_.can_recover_alone() && host_.may_recover_alone()) raft_.recover_alone();
   raft_.tick(host_.clock.get_time());
-  // Repeated, because the other founders may not have created the group yet.
-  if (is_preferred_founder_ && raft_.get_term() == kFoundingTerm) raft_.start_election();
+  // Repeated, because the other bootstrap members may not have created the group yet.
+  if (is_preferred_bootstrap_member_ && raft_.get_term() == kBootstrapTerm) raft_.start_election();
   if (driver_) driver_->on_tick();
   sample_disk_lag();
   if (host_.tick_count % host_.convert_to_ticks(host_.options.election_timeout) == 0) {

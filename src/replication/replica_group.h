@@ -15,7 +15,7 @@ class SnapshotSender;
 // entries.
 class ReplicaGroup {
  public:
-  enum class Origin { kDisk, kFounding, kJoining };
+  enum class Origin { kDisk, kBootstrap, kJoining };
 
   ReplicaGroup(ReplicaHostContext& host, SnapshotSender& snapshot_sender, ShardId shard,
                StoredReplica stored, Origin origin);
@@ -133,7 +133,7 @@ class ReplicaGroup {
   bool is_damaged_ = false;
   uint32_t damage_count_ = 0;
   bool has_unreported_sync_ = false;
-  bool is_preferred_founder_ = false;
+  bool is_preferred_bootstrap_member_ = false;
   std::optional<Term> resignation_term_;
   // How much longer this leader's disk has lagged than it has kept up.
   Duration disk_lag_balance_{};

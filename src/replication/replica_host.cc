@@ -55,7 +55,7 @@ class MultiRaftHost final : public ReplicaHost, ReplicaHostContext, PeerHandler 
   }
 
   void add_founding_group(ShardId shard, std::vector<NodeId> voters) override {
-    add_group(shard, std::move(voters), ReplicaGroup::Origin::kFounding);
+    add_group(shard, std::move(voters), ReplicaGroup::Origin::kBootstrap);
   }
 
   void resume_founding(ShardId shard, std::vector<NodeId> founding_voters) override {

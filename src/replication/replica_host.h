@@ -50,8 +50,8 @@ class ReplicaHost {
   // already holds under the shard's prefix (a restored backup) become the initial state.
   // Does nothing if the replica exists.
   virtual void add_founding_group(ShardId shard, std::vector<NodeId> voters) = 0;
-  // Gives a replica without a log the state of a founder that crashed at once, with no records. The
-  // restart rule applies, so any longer log prevails. Does nothing to other replicas.
+  // Gives a replica without a log the state of a bootstrap member that crashed at once, with no
+  // records. The restart rule applies, so any longer log prevails. Does nothing to other replicas.
   virtual void resume_founding(ShardId shard, std::vector<NodeId> founding_voters) = 0;
   // Creates an empty replica of an existing group: a future learner, or a voter that lost its disk.
   // If the replica exists, this only updates its hint.

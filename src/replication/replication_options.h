@@ -23,7 +23,8 @@ struct ReplicationOptions {
   // Updates wait for every second round while nearly all are still committed within this time.
   // Zero also keeps the loop from coalescing its wake-ups. At twice round_interval, every round is
   // used. 23 ms took 1,200 players from 2.06 to 1.53 cores, but missed the acknowledgement target
-  // around faults: use it where CPU matters more than 6 ms. See journal/cost-per-node.md.
+  // around faults: use it where CPU matters more than 6 ms. See
+  // journal/measurements/cost-per-node.md.
   Duration update_commit_target = 16ms;
   // How far into a round a sync may wait for entries. Later ones need a second sync.
   Duration sync_delay = 5ms;

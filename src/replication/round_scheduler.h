@@ -22,7 +22,7 @@ enum class RoundCause { kCommand, kUpdate, kOther };
 //
 // With a steady flow of updates, the loop coalesces its wake-ups between rounds. If commits are
 // quick too, the node is at half rate: only a command starts a round in an odd slot. See
-// journal/cost-per-node.md.
+// journal/measurements/cost-per-node.md.
 class RoundScheduler {
  public:
   RoundScheduler(EventLoop& loop, const ClusterClock& clock, const ReplicationOptions& options,

@@ -128,7 +128,7 @@ void ServedFeed::abandon_all_shards(const Status& reason) {
 void ServedFeed::report_progress() {
   if (shards_.empty()) return;
   members_.prepare_report(get_log_time(), get_matched_time());
-  output_.get_update().set_settled_time(members_.get_settled_time(kMaxSizeClass).value);
+  output_.get_update().set_resume_timestamp(members_.get_resume_timestamp(kMaxSizeClass).value);
   output_.get_update().set_are_queries_stalled(loader_.check_stalled_queries());
   report_log_times();
   output_.request_flush();

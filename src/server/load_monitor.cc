@@ -14,7 +14,8 @@ constexpr double kSlowWeight = 0.03;
 // One long stall is not overload.
 constexpr double kMaxSample = 3;
 
-// The mean timer delays of pressure 0 and 1; journal/admission-control.md has the measurements.
+// The mean timer delays of pressure 0 and 1; journal/decisions/admission-control.md has the
+// measurements.
 constexpr Duration kUnloadedDelay = 300us;
 constexpr Duration kFullLoadDelay = 750us;
 // Acknowledgements pass sliced work, which falls behind unnoticed once the loop is never idle.

@@ -5,7 +5,7 @@
 #include "common/log.h"
 #include "common/overloaded.h"
 #include "common/prefetch.h"
-#include "shard/replies.h"
+#include "shard/requests/replies.h"
 
 namespace subspace {
 namespace {

@@ -3,11 +3,11 @@
 #include <memory>
 #include <span>
 
-#include "shard/budget_table.h"
-#include "shard/floor_delay.h"
-#include "shard/operator_commands.h"
-#include "shard/reference_time.h"
-#include "shard/request_admission.h"
+#include "shard/accounts/budget_table.h"
+#include "shard/clocks/floor_delay.h"
+#include "shard/clocks/reference_time.h"
+#include "shard/operator/operator_commands.h"
+#include "shard/requests/request_admission.h"
 #include "shard/shard_settings.h"
 
 namespace subspace {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "shard/command.h"
+#include "shard/records/command.h"
 
 namespace subspace {
 

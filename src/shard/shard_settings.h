@@ -2,8 +2,8 @@
 
 #include <optional>
 
-#include "shard/command.h"
-#include "shard/record_map.h"
+#include "shard/records/command.h"
+#include "shard/records/record_map.h"
 
 namespace subspace {
 

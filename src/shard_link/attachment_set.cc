@@ -1,6 +1,6 @@
 #include "shard_link/attachment_set.h"
 
-#include "shard/channel_key.h"
+#include "shard/chat/channel_key.h"
 
 namespace subspace {
 namespace {

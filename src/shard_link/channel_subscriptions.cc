@@ -1,6 +1,6 @@
 #include "shard_link/channel_subscriptions.h"
 
-#include "shard/channel_key.h"
+#include "shard/chat/channel_key.h"
 
 namespace subspace {
 

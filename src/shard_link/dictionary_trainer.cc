@@ -1,8 +1,8 @@
 #include "shard_link/dictionary_trainer.h"
 
 #include "common/log.h"
-#include "history/dictionary_training.h"
-#include "shard/command.h"
+#include "history/definitions/dictionary_training.h"
+#include "shard/records/command.h"
 #include "tiering/cold_tier.h"
 
 namespace subspace {

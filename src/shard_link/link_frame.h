@@ -4,7 +4,7 @@
 
 #include "cluster/peer_network.h"
 #include "common/buffer_trimmer.h"
-#include "shard/record_codec.h"
+#include "shard/records/record_codec.h"
 #include "shard_link/link_messages.h"
 
 namespace subspace::link {

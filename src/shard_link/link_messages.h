@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "model/clock.h"
-#include "shard/budget_state.h"
-#include "shard/event.h"
+#include "shard/accounts/budget_state.h"
+#include "shard/clocks/event.h"
 #include "subspace/v1/frame.pb.h"
 
 // The messages of a shard link. A frame is the format version, a Header and any number of them.

@@ -5,7 +5,7 @@
 #include "common/callback.h"
 #include "common/ids.h"
 #include "common/time.h"
-#include "shard/event.h"
+#include "shard/clocks/event.h"
 #include "subspace/v1/frame.pb.h"
 
 // What a ShardClient tells its gateway. Calls run on the event loop in the shard's log order, never

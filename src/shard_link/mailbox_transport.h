@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "shard/mailboxes.h"
+#include "shard/mailbox/mailboxes.h"
 #include "shard_link/proposal_queue.h"
 #include "shard_link/shard_server_context.h"
 

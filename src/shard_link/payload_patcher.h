@@ -4,7 +4,7 @@
 
 #include "common/id_map.h"
 #include "model/vessel_update.h"
-#include "shard/payload_patch.h"
+#include "shard/records/payload_patch.h"
 #include "shard_link/listeners.h"
 
 namespace subspace {

@@ -1,6 +1,6 @@
 #include "shard_link/player_link.h"
 
-#include "shard/request_kinds.h"
+#include "shard/requests/request_kinds.h"
 #include "shard_link/directory_barrier.h"
 #include "shard_link/shard_client.h"
 #include "shard_link/shard_connection.h"

@@ -7,7 +7,7 @@
 #include "common/task_scope.h"
 #include "model/clock.h"
 #include "model/vessel_update.h"
-#include "shard/command.h"
+#include "shard/records/command.h"
 #include "shard_link/listeners.h"
 #include "shard_link/payload_patcher.h"
 

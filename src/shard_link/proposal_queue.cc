@@ -1,7 +1,7 @@
 #include "shard_link/proposal_queue.h"
 
 #include "common/path_counter.h"
-#include "shard/update_codec.h"
+#include "shard/records/update_codec.h"
 
 namespace subspace {
 namespace {

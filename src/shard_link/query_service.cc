@@ -4,8 +4,8 @@
 #include "common/overloaded.h"
 #include "common/path_counter.h"
 #include "model/store_outage.h"
-#include "shard/replies.h"
-#include "shard/shard_status.h"
+#include "shard/operator/shard_status.h"
+#include "shard/requests/replies.h"
 #include "tiering/cold_tier.h"
 
 namespace subspace {

@@ -4,7 +4,7 @@
 #include <memory>
 #include <utility>
 
-#include "shard/account_sample.h"
+#include "shard/accounts/account_sample.h"
 #include "shard_link/shard_client.h"
 #include "shard_link/shard_scan.h"
 

@@ -8,8 +8,8 @@
 #include "cluster/router.h"
 #include "common/task_scope.h"
 #include "common/timer.h"
-#include "shard/channel_key.h"
-#include "shard/command.h"
+#include "shard/chat/channel_key.h"
+#include "shard/records/command.h"
 #include "shard_link/listeners.h"
 #include "shard_link/player_link.h"
 

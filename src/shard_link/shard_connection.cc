@@ -4,7 +4,7 @@
 
 #include "common/overloaded.h"
 #include "common/path_counter.h"
-#include "shard/replies.h"
+#include "shard/requests/replies.h"
 
 namespace subspace {
 namespace {

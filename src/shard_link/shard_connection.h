@@ -5,7 +5,7 @@
 
 #include "cluster/router.h"
 #include "common/task_scope.h"
-#include "shard/command.h"
+#include "shard/records/command.h"
 #include "shard_link/call_queue.h"
 #include "shard_link/channel_subscriptions.h"
 #include "shard_link/player_registry.h"

@@ -2,7 +2,7 @@
 
 #include "common/overloaded.h"
 #include "common/path_counter.h"
-#include "shard/channel_key.h"
+#include "shard/chat/channel_key.h"
 #include "shard_link/shard_tiering.h"
 
 namespace subspace {

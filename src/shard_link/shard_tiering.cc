@@ -1,6 +1,6 @@
 #include "shard_link/shard_tiering.h"
 
-#include "shard/chat_source.h"
+#include "shard/chat/chat_source.h"
 
 namespace subspace {
 

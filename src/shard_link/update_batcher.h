@@ -7,7 +7,7 @@ namespace subspace {
 
 // Times the updates that a gateway-only node forwards. A leader proposes only at multiples of the
 // round interval in cluster time, so all updates of one interval leave together, just before its
-// end. The loop then sleeps until replies are due. See journal/gateway-layout.md.
+// end. The loop then sleeps until replies are due. See journal/decisions/gateway-layout.md.
 class UpdateBatcher {
  public:
   UpdateBatcher(EventLoop& loop, const ClusterClock& clock, Duration round_interval,

@@ -15,7 +15,7 @@ struct RocksDbOptions {
   int max_open_files = 2048;
   int compaction_thread_count = 1;
   // Gains 15% once burns have moved to an object store, and otherwise too little to repay its CPU;
-  // see journal/object-store.md.
+  // see journal/decisions/object-store.md.
   bool compresses_keyframes = false;
   // If set, a store that is too corrupt to open is renamed to `<directory>.damaged-<n>` and
   // replaced by an empty one. Set it only if peers hold other copies.

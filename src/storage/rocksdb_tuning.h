@@ -9,7 +9,8 @@
 
 namespace subspace {
 
-// How RocksDB lays out and compacts each table. journal/store-cpu.md has the measurements.
+// How RocksDB lays out and compacts each table. journal/measurements/store-cpu.md has the
+// measurements.
 
 rocksdb::DBOptions make_database_options(const RocksDbOptions& limits,
                                          const std::shared_ptr<rocksdb::Cache>& cache);

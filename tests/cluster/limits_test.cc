@@ -1,6 +1,6 @@
 // The limits of docs/limits.md, each at its value and just over it.
 
-#include "gateway/frame_codec.h"
+#include "gateway/connection/frame_codec.h"
 #include "model/protocol.h"
 #include "process_fixture.h"
 #include "simulated_fixture.h"

@@ -17,7 +17,7 @@ function(subspace_add_fuzzer name library)
     "rm -rf ${name}_corpus && exec \"$0\" -seed=1 -runs=10000 ${name}_corpus" $<TARGET_FILE:${name}_fuzzer>)
 endfunction()
 
-subspace_add_fuzzer(client_frame subspace_model gateway/frame_codec.cc gateway/update_frame.cc
+subspace_add_fuzzer(client_frame subspace_model gateway/connection/frame_codec.cc gateway/connection/update_frame.cc
   model/validation.cc orbit/conic.cc orbit/propagation.cc orbit/trajectory.cc)
 subspace_add_fuzzer(token subspace_auth auth/signing_key.cc auth/token.cc)
 subspace_add_fuzzer(version_difference subspace_model model/version_difference.cc)
@@ -26,8 +26,8 @@ subspace_add_fuzzer(peer_frame subspace_replication cluster/peer_frame.cc raft/e
 subspace_add_fuzzer(log_segment subspace_common storage/log_format.cc)
 subspace_add_fuzzer(snapshot subspace_replication replication/snapshot_format.cc raft/entry.cc)
 target_link_libraries(snapshot_fuzzer PRIVATE subspace_test_support)
-subspace_add_fuzzer(chunk subspace_history history/byte_patch.cc history/chunk.cc
-  history/field_coder.cc history/motion_prediction.cc)
+subspace_add_fuzzer(chunk subspace_history history/codec/byte_patch.cc history/codec/chunk.cc
+  history/codec/field_coder.cc history/codec/motion_prediction.cc)
 subspace_add_fuzzer(tls_record subspace_net net/tls_record_cipher.cc net/tls_session.cc)
 subspace_add_fuzzer(datagram subspace_net net/datagram_connection.cc net/datagram_dispatcher.cc
   net/datagram_negotiation.cc net/datagram_path.cc)

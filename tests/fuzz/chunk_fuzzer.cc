@@ -1,5 +1,5 @@
 #include "fuzz_target.h"
-#include "history/chunk.h"
+#include "history/codec/chunk.h"
 #include "orbit/propagation.h"
 
 namespace subspace {

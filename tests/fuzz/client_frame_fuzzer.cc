@@ -1,8 +1,8 @@
 #include <google/protobuf/text_format.h>
 
 #include "fuzz_target.h"
-#include "gateway/frame_codec.h"
-#include "gateway/update_frame.h"
+#include "gateway/connection/frame_codec.h"
+#include "gateway/connection/update_frame.h"
 #include "model/validation.h"
 #include "model/version.h"
 #include "orbit/trajectory.h"

@@ -12,7 +12,7 @@
 #ifndef MAX_TERM
 #define MAX_TERM 2
 #endif
-/* Leaders of later terms do not continue the move. 2 takes 40 s; see journal/restart-rule.md. */
+/* Leaders of later terms do not continue the move. 2 takes 40 s; see journal/decisions/restart-rule.md. */
 #ifndef MAX_MOVE_TERM
 #define MAX_MOVE_TERM 1
 #endif

@@ -1,5 +1,5 @@
 /*
- * Two-vessel writes and the readers' horizon (docs/architecture.md).
+ * Two-vessel writes and the readers' low watermark (docs/architecture.md).
  *
  * Three shards hold one vessel each. Write 0 has visitor 0 and host 1. Write 1 has any other pair,
  * which covers a cycle, both chains and a shared host. Vessel 1 also gets one ordinary update. Each
@@ -14,7 +14,7 @@
  *
  * Checked: a write is applied at most once on each vessel and on both before it is acknowledged,
  * the visitor is unchanged between prepare and resolve, no view shows half of a write, and when no
- * step is left every write has been answered and no intent holds the horizon back.
+ * step is left every write has been answered and no intent holds the low watermark back.
  */
 #define SHARD_COUNT 3
 #define MAX_TIME 3
@@ -52,7 +52,7 @@ Write writes[2];
 Mailbox queries, query_answers;  /* of write 0 */
 bool has_query;
 bool is_updated, is_update_waiting;
-hidden byte horizon, cursor, visible_index;
+hidden byte low_watermark, cursor, visible_index;
 hidden byte shown[SHARD_COUNT];
 
 #ifdef APPLY_REPEATS
@@ -61,10 +61,10 @@ hidden byte shown[SHARD_COUNT];
 #define CAN_APPLY(mailbox, number) (number < mailbox.sent_count && number == mailbox.applied_count)
 #endif
 
-#ifdef SHOW_AT_HORIZON
-#define IS_VISIBLE(version) (version.pair_time <= horizon)
+#ifdef SHOW_AT_LOW_WATERMARK
+#define IS_VISIBLE(version) (version.pair_time <= low_watermark)
 #else
-#define IS_VISIBLE(version) (version.pair_time < horizon)
+#define IS_VISIBLE(version) (version.pair_time < low_watermark)
 #endif
 
 #ifdef IGNORE_HOST_INTENT
@@ -107,8 +107,8 @@ inline append_version(owner, added_writes, new_pair_time) {
 #define IS_WHOLE(write) (((shown[VISITOR(write)] ^ shown[HOST(write)]) & BIT(write)) == 0)
 
 inline check_view() {
-  horizon = MIN(shards[0].feed_resolved_time, shards[1].feed_resolved_time);
-  horizon = MIN(horizon, shards[2].feed_resolved_time);
+  low_watermark = MIN(shards[0].feed_resolved_time, shards[1].feed_resolved_time);
+  low_watermark = MIN(low_watermark, shards[2].feed_resolved_time);
   for (cursor : 0 .. SHARD_COUNT - 1) {
     visible_index = shards[cursor].feed_head;
     do

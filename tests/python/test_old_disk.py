@@ -18,7 +18,7 @@ class GrowingHosts(Hosts):
         is_placing = words[1] in ("configure", "init")
         return super().run_command(*words, *["--allow-unsafe-placement"] * is_placing)
 
-    def is_founder_ready(self):
+    def is_first_node_ready(self):
         try:
             with self.opener.open(self.manifest["nodes"][0]["admin_url"] + "/readyz"):
                 return True
@@ -43,7 +43,7 @@ def hosts(tmp_path):
         hosts.kill_nodes([founder])
         shutil.copytree(founder["data_directory"], tmp_path / "copy")
         hosts.start_nodes([founder])
-        wait_until(hosts.is_founder_ready, timeout_s=60)
+        wait_until(hosts.is_first_node_ready, timeout_s=60)
 
         hosts.start_machines([2, 3])
         hosts.run_command("cluster", "add")
@@ -53,7 +53,7 @@ def hosts(tmp_path):
         shutil.rmtree(founder["data_directory"])
         shutil.move(tmp_path / "copy", founder["data_directory"])
         hosts.start_nodes([founder])
-        wait_until(hosts.is_founder_ready, timeout_s=60)
+        wait_until(hosts.is_first_node_ready, timeout_s=60)
         yield hosts
     finally:
         hosts.kill_nodes(hosts.list_running_nodes())
@@ -82,7 +82,7 @@ def test_founder_stops_when_its_peers_return_and_rejoins_empty(hosts):
     hosts.kill_nodes([founder])
     shutil.move(founder["data_directory"], hosts.directory / "fork")
     hosts.start_nodes([founder])
-    wait_until(hosts.is_founder_ready, timeout_s=60)
+    wait_until(hosts.is_first_node_ready, timeout_s=60)
     assert has_account(hosts)
 
     # The write that the founder acknowledged alone can still be read from its old directory.
@@ -91,5 +91,5 @@ def test_founder_stops_when_its_peers_return_and_rejoins_empty(hosts):
     (hosts.directory / "fork/forked").unlink()
     shutil.move(hosts.directory / "fork", founder["data_directory"])
     hosts.start_nodes([founder])
-    wait_until(hosts.is_founder_ready, timeout_s=60)
+    wait_until(hosts.is_first_node_ready, timeout_s=60)
     assert has_account(hosts, player_id=8)

@@ -41,7 +41,7 @@ std::string FaultyClient::make_first_frame() const {
 void FaultyClient::on_frame(std::string_view bytes) {
   v1::ServerFrame frame;
   SUBSPACE_CHECK(frame.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())));
-  is_welcomed_ |= frame.has_welcome();
+  is_logged_in_ |= frame.has_welcome();
   if (frame.has_welcome() && expected_code_ == v1::SLOW_READER) stop_reading();
   if (!frame.has_disconnect()) return;
   const v1::ErrorCode code = frame.disconnect().code();
@@ -51,7 +51,7 @@ void FaultyClient::on_frame(std::string_view bytes) {
   // A fault may also isolate the node, which then refuses valid logins.
   const bool has_valid_login =
       expected_code_ == v1::LOGIN_TIMED_OUT || expected_code_ == v1::SLOW_READER;
-  if (code == v1::UNAVAILABLE && has_valid_login && !is_welcomed_) return;
+  if (code == v1::UNAVAILABLE && has_valid_login && !is_logged_in_) return;
   // A clean stop ends every connection, whether or not the node has read its bad frame.
   if (code == v1::UNAVAILABLE && frame.disconnect().message() == "this node is stopping") return;
   context_.add_failure(fmt::format("a faulty client expected {}, and got {}",

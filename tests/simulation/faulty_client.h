@@ -25,7 +25,7 @@ class FaultyClient final : private ConnectionHandler {
   const v1::ErrorCode expected_code_;
   std::unique_ptr<Connection> connection_;
   int keepalive_count_ = 0;
-  bool is_welcomed_ = false;
+  bool is_logged_in_ = false;
   Timer keepalive_timer_;
 };
 

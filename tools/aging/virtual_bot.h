@@ -5,7 +5,7 @@
 #include "bench/flight.h"
 #include "bench/plan.h"
 #include "history/shard_history.h"
-#include "shard/event_draft.h"
+#include "shard/vessels/event_draft.h"
 
 namespace subspace::bench {
 

@@ -10,7 +10,7 @@
 #include "bench/vessels.h"
 #include "feed/flow_control.h"
 #include "scene/feed_server.h"
-#include "shard/payload_patch.h"
+#include "shard/records/payload_patch.h"
 #include "shard/shard.h"
 #include "storage/rocksdb_store.h"
 #include "subspace/internal/feed.pb.h"

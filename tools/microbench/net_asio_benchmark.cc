@@ -1,4 +1,5 @@
-// The alternative to EpollLoop, on the traffic of net_benchmark.cc. See journal/event-loop.md.
+// The alternative to EpollLoop, on the traffic of net_benchmark.cc. See
+// journal/decisions/event-loop.md.
 
 #include <array>
 #include <deque>

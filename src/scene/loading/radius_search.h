@@ -3,7 +3,7 @@
 #include <optional>
 #include <vector>
 
-#include "history/queries.h"
+#include "history/reads/queries.h"
 
 namespace subspace {
 

@@ -93,7 +93,7 @@ void SubscriptionTable::match_writes(ServedSubscription& scene, const Tube& tube
     ServedSubscription& met_scene = subscriptions_.at(id);
     if (!is_served(vessel) || !add_member(met_scene, vessel, first_contact)) return;
     members_.add_contact(vessel, id, first_contact);
-    // A replayed write may precede the settled time, so its contact belongs to the load.
+    // A replayed write may precede the resume timestamp, so its contact belongs to the load.
     if (std::holds_alternative<ServedSubscription::Resuming>(met_scene.state))
       members_.send_unsent_writes(vessel);
   };
@@ -107,23 +107,23 @@ void SubscriptionTable::stop_matching(ServedSubscription& scene) {
 
 // A member is queued under its smallest scene, so a late one may be in any scene at least as large.
 void SubscriptionTable::report_lagging_scenes(ClusterTime log_time) {
-  ClusterTime settled_time = members_.get_queued_time();
-  const ClusterTime min_time = std::min(settled_time, log_time - lag::kMaxQueuedSettlementLag);
+  ClusterTime resume_timestamp = members_.get_queued_time();
+  const ClusterTime min_time = std::min(resume_timestamp, log_time - lag::kMaxQueuedSettlementLag);
   SizeClass lagging_class = 0;
   for (; lagging_class <= kMaxSizeClass; ++lagging_class) {
-    const ClusterTime class_time = members_.get_settled_time(lagging_class);
+    const ClusterTime class_time = members_.get_resume_timestamp(lagging_class);
     if (class_time < min_time) break;
-    settled_time = class_time;
+    resume_timestamp = class_time;
   }
   internal::FeedUpdate& update = output_.get_update();
-  update.set_non_lagging_settled_time(settled_time.value);
+  update.set_non_lagging_resume_timestamp(resume_timestamp.value);
   if (lagging_class > kMaxSizeClass) return;
 
   const auto is_lagging = [&](const ServedSubscription& subscription) {
     if (subscription.is_scene()) return subscription.get_size_class() >= lagging_class;
     return std::ranges::any_of(subscription.members, [&](VesselId vessel) {
       const UnsentWrite& unsent = members_.find_member(vessel)->unsent;
-      return unsent.version && unsent.first_log_time < settled_time;
+      return unsent.version && unsent.first_log_time < resume_timestamp;
     });
   };
   for (const auto& [id, subscription] : subscriptions_) {

@@ -31,7 +31,7 @@ class SubscriptionTable {
   void stop_matching(ServedSubscription& scene);
 
   // Adds to the next update the subscriptions whose writes have waited too long for credit, and the
-  // settled time of all others. `log_time` is the lowest of the replicas.
+  // resume timestamp of all others. `log_time` is the lowest of the replicas.
   void report_lagging_scenes(ClusterTime log_time);
 
  private:

@@ -5,7 +5,7 @@
 #include <utility>
 #include <vector>
 
-#include "history/queries.h"
+#include "history/reads/queries.h"
 #include "scene/stream/size_class_queue.h"
 
 namespace subspace {

@@ -210,7 +210,7 @@ void MemberTable::prepare_report(ClusterTime log_time, ClusterTime matched_time)
   std::ranges::rotate(corrections_, corrections_.begin() + 1);
 }
 
-ClusterTime MemberTable::get_settled_time(SizeClass max_size_class) const {
+ClusterTime MemberTable::get_resume_timestamp(SizeClass max_size_class) const {
   ClusterTime time = queued_time_;
   for (SizeClass size_class = 0; size_class <= max_size_class; ++size_class) {
     for (const auto* queue : {&events_, &updates_}) {
@@ -242,7 +242,7 @@ bool MemberTable::should_send_separately(const UnsentWrite& unsent, const Versio
                                          WritePriority next_priority) const {
   if (unsent.version->pair_time != next.pair_time)
     return output_.has_credit(Lane::kEvents, kPairWriteWindowCount);
-  // No time and horizon select a version whose successor has the same stamp and pair time.
+  // No time and low watermark select a version whose successor has the same stamp and pair time.
   if (unsent.version->stamp == next.stamp) return false;
   const WritePriority priority = std::max(unsent.priority, next_priority);
   // A queued update must not overtake those of smaller scenes.
@@ -302,8 +302,8 @@ void MemberTable::send_unsent_write(Lane lane, Member& member) {
                    .log_time = unsent.first_log_time};
   if (unsent.has_several_pair_times) {
     SUBSPACE_COUNT_PATH("feed_pair_writes_coalesced");
-    // Some horizon selects a skipped version. A separate run leaves those as a gap, or a viewer
-    // would fall back to the version before them and show half of a two-vessel write.
+    // Some low watermark selects a skipped version. A separate run leaves those as a gap, or a
+    // viewer would fall back to the version before them and show half of a two-vessel write.
     output_.add_run(lane, header, {});
     header.time = version->stamp;
     header.first_sequence = version->sequence;

@@ -65,7 +65,7 @@ class MemberTable {
   // Every write with a lower log time has been sent or queued for credit, with its contacts.
   ClusterTime get_queued_time() const { return queued_time_; }
   // Every such write has been sent, if its vessel is in a scene up to `max_size_class`.
-  ClusterTime get_settled_time(SizeClass max_size_class) const;
+  ClusterTime get_resume_timestamp(SizeClass max_size_class) const;
 
  private:
   struct QueuedWrite {

@@ -58,8 +58,9 @@ struct HeldVersion {
     return !is_event && time - stamp < kMovingDuration;
   }
   MotionSample get_sample(const SolarSystem& system, UniverseTime time) const {
-    if (fate_time == UniverseTime()) fate_time = predict_fate(system, motion).time;
-    return sample_motion(system, motion, fate_time, time);
+    if (trajectory_end_time == UniverseTime())
+      trajectory_end_time = predict_trajectory_end(system, motion).time;
+    return sample_motion(system, motion, trajectory_end_time, time);
   }
   // Zero unless the vessel is docked.
   VesselId get_host() const { return is_docked ? attributes->host : VesselId(); }
@@ -93,15 +94,15 @@ struct HeldVersion {
   Motion motion;
   uint64_t attitude = 0;
   // Zero until a viewer needs it.
-  mutable UniverseTime fate_time;
+  mutable UniverseTime trajectory_end_time;
   // Zero unless a feed reported the version as a write.
   mutable ClusterTime log_time;
 };
 
 using HeldVersionPtr = boost::intrusive_ptr<const HeldVersion>;
 
-inline bool is_below_horizon(const HeldVersion& version, ClusterTime horizon) {
-  return version.pair_time == ClusterTime() || version.pair_time < horizon;
+inline bool is_below_low_watermark(const HeldVersion& version, ClusterTime low_watermark) {
+  return version.pair_time == ClusterTime() || version.pair_time < low_watermark;
 }
 
 // In these functions, `previous` may be null.

@@ -39,13 +39,13 @@ StateVector coast_backward(const SolarSystem& system, Motion motion, UniverseTim
   return approximate_state(system, motion, time);
 }
 
-MotionSample sample_motion(const SolarSystem& system, const Motion& motion, UniverseTime fate_time,
-                           UniverseTime time) {
+MotionSample sample_motion(const SolarSystem& system, const Motion& motion,
+                           UniverseTime trajectory_end_time, UniverseTime time) {
   MotionSample sample{time,
                       {motion.body},
                       motion.is_landed,
                       has_thrust(motion) && time <= motion.epoch + kThrustDuration};
-  if (time >= fate_time) {
+  if (time >= trajectory_end_time) {
     sample.location = locate(system, motion, time);
   } else {
     sample.location.state = approximate_state(system, motion, time);

@@ -21,9 +21,9 @@ struct MotionSample {
 // propagate() without thrust, for a state in flight and a `time` before its epoch.
 StateVector coast_backward(const SolarSystem& system, Motion motion, UniverseTime time);
 
-// `fate_time` is that of predict_fate().
-MotionSample sample_motion(const SolarSystem& system, const Motion& motion, UniverseTime fate_time,
-                           UniverseTime time);
+// `trajectory_end_time` is that of predict_trajectory_end().
+MotionSample sample_motion(const SolarSystem& system, const Motion& motion,
+                           UniverseTime trajectory_end_time, UniverseTime time);
 // For a motion without thrust that is only a reference, and so neither crashes nor escapes.
 MotionSample sample_reference(const SolarSystem& system, const Motion& motion, UniverseTime time);
 Motion make_coasting_motion(const SolarSystem& system, const MotionSample& sample);

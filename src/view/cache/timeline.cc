@@ -4,13 +4,13 @@
 
 namespace subspace {
 
-Timeline::Selection Timeline::select_version(UniverseTime time, ClusterTime horizon) const {
+Timeline::Selection Timeline::select_version(UniverseTime time, ClusterTime low_watermark) const {
   size_t count = count_entries_until(time);
   Selection selection{.next_stamp = count == 0 ? absent_until_ : entries_[count - 1].next_stamp};
   if (selection.next_stamp <= time) return selection;
   for (; count > 0; --count) {
     const HeldVersionPtr& version = entries_[count - 1].version;
-    if (is_below_horizon(*version, horizon)) {
+    if (is_below_low_watermark(*version, low_watermark)) {
       selection.version = version.get();
       break;
     }

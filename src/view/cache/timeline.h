@@ -18,19 +18,19 @@ inline constexpr ClusterTime kEndOfClusterTime{kEndOfTime.value};
 class Timeline {
  public:
   struct Selection {
-    // False in a gap, or if the version that the horizon allows is not held.
+    // False in a gap, or if the version that the low watermark allows is not held.
     bool is_exact = false;
     // Null if the vessel does not exist yet. Valid until the timeline changes.
     const HeldVersion* version = nullptr;
-    // The selection is unchanged until then, unless the horizon advances. Not later than the
+    // The selection is unchanged until then, unless the low watermark advances. Not later than the
     // selected time in a gap.
     UniverseTime next_stamp;
-    // The lowest pair time that the horizon holds back, or zero.
+    // The lowest pair time that the low watermark holds back, or zero.
     ClusterTime blocked_pair_time;
   };
 
-  // The newest version stamped at or before `time` whose pair time is below `horizon`.
-  Selection select_version(UniverseTime time, ClusterTime horizon) const;
+  // The newest version stamped at or before `time` whose pair time is below `low_watermark`.
+  Selection select_version(UniverseTime time, ClusterTime low_watermark) const;
   // The start of the gap that contains `time`, if there is one.
   std::optional<UniverseTime> find_gap(UniverseTime time) const;
   // Whether an event may lie after `sequence` and at or before `time`.
@@ -80,7 +80,8 @@ class Timeline {
     UniverseTime stamp;
     UniverseTime next_stamp;
     uint64_t sequence = 0;
-    // No time and horizon select a version from this sequence up to, but excluding, `sequence`.
+    // No time and low watermark select a version from this sequence up to, but excluding,
+    // `sequence`.
     uint64_t first_sequence = 0;
     // No version after this one, up to and including `sequence`, is an event.
     uint64_t event_sequence = 0;

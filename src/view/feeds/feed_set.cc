@@ -59,17 +59,19 @@ void FeedSet::apply_progress(Feed& feed, const internal::FeedUpdate& update) {
     ShardState& shard = shards_[update.shards(index)];
     if (shard.feed != &feed) continue;
     shard.log_time = ClusterTime(update.log_times(index));
-    shard.non_lagging_settled_time = ClusterTime(update.non_lagging_settled_time());
+    shard.non_lagging_resume_timestamp = ClusterTime(update.non_lagging_resume_timestamp());
     max_log_time_ = std::max(max_log_time_, shard.log_time);
   }
   for (const ShardId shard : feed.shards) {
     ShardState& state = shards_[shard.value];
     state.resolved_time = std::max(state.resolved_time, ClusterTime(update.resolved_time()));
-    state.settled_time = std::max(state.settled_time, ClusterTime(update.settled_time()));
+    state.resume_timestamp =
+        std::max(state.resume_timestamp, ClusterTime(update.resume_timestamp()));
   }
-  const ClusterTime horizon =
+  const ClusterTime low_watermark =
       std::ranges::min_element(shards_, {}, &ShardState::resolved_time)->resolved_time;
-  if (std::exchange(horizon_, horizon) != horizon) horizon_signal_.notify_all();
+  if (std::exchange(low_watermark_, low_watermark) != low_watermark)
+    low_watermark_signal_.notify_all();
   feed.are_queries_stalled |= update.are_queries_stalled();
   feed.passed_barrier_id = std::max(feed.passed_barrier_id, update.passed_barrier_id());
   if (!update.shards().empty()) update_completeness();
@@ -105,8 +107,8 @@ uint64_t FeedSet::get_passed_barrier_id() const {
   return barrier_id;
 }
 
-void FeedSet::await_horizon(ClusterTime pair_time, Waiter& waiter) {
-  horizon_signal_.add_waiter(waiter);
+void FeedSet::await_low_watermark(ClusterTime pair_time, Waiter& waiter) {
+  low_watermark_signal_.add_waiter(waiter);
   if (pair_time <= awaited_pair_time_) return;
   awaited_pair_time_ = pair_time;
   for (auto& [id, feed] : feeds_) get_request(feed).set_awaited_pair_time(pair_time.value);
@@ -176,7 +178,8 @@ void FeedSet::open_feed(const PlannedFeed& planned) {
 
 ClusterTime FeedSet::get_resume_time(const Feed& feed) const {
   ClusterTime time(std::numeric_limits<int64_t>::max());
-  for (const ShardId shard : feed.shards) time = std::min(time, shards_[shard.value].settled_time);
+  for (const ShardId shard : feed.shards)
+    time = std::min(time, shards_[shard.value].resume_timestamp);
   return time;
 }
 
@@ -205,22 +208,22 @@ void FeedSet::reopen_subscriptions() {
 }
 
 bool FeedSet::is_settled(ClusterTime time) const {
-  return time <= min_non_lagging_settled_time_ + lag::kMaxSettlementLag;
+  return time <= min_non_lagging_resume_timestamp_ + lag::kMaxSettlementLag;
 }
 
 bool FeedSet::is_settled(VesselId vessel, ClusterTime time) const {
   const ShardState& shard = shards_[get_vessel_shard(vessel).value];
-  return time <= shard.non_lagging_settled_time + lag::kMaxSettlementLag;
+  return time <= shard.non_lagging_resume_timestamp + lag::kMaxSettlementLag;
 }
 
 void FeedSet::update_completeness() {
   const ClusterTime min_log_time =
       std::ranges::min_element(shards_, {}, &ShardState::log_time)->log_time;
-  min_non_lagging_settled_time_ =
-      std::ranges::min_element(shards_, {}, &ShardState::non_lagging_settled_time)
-          ->non_lagging_settled_time;
+  min_non_lagging_resume_timestamp_ =
+      std::ranges::min_element(shards_, {}, &ShardState::non_lagging_resume_timestamp)
+          ->non_lagging_resume_timestamp;
   complete_until_ = std::min(min_log_time + lag::kMaxFeedLag,
-                             min_non_lagging_settled_time_ + lag::kMaxSettlementLag);
+                             min_non_lagging_resume_timestamp_ + lag::kMaxSettlementLag);
   const bool is_complete =
       covers_all_shards() && min_log_time > ClusterTime() && clock_.get_time() <= complete_until_;
   if (std::exchange(is_complete_, is_complete) != is_complete) observer_.on_completeness_changed();

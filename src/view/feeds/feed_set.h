@@ -36,7 +36,7 @@ struct Feed {
 };
 
 // Assigns every shard to at most one feed, moves shards whose feed fails or lags, and derives the
-// horizon from the feeds' progress.
+// low watermark from the feeds' progress.
 class FeedSet {
  public:
   class Observer {
@@ -100,9 +100,10 @@ class FeedSet {
   uint64_t get_passed_barrier_id() const;
 
   // Both versions of every two-vessel write with a lower pair time have been reported.
-  ClusterTime get_horizon() const { return horizon_; }
-  // Notifies `waiter` when the horizon advances, and asks for prompt progress up to `pair_time`.
-  void await_horizon(ClusterTime pair_time, Waiter& waiter);
+  ClusterTime get_low_watermark() const { return low_watermark_; }
+  // Notifies `waiter` when the low watermark advances, and asks for prompt progress up to
+  // `pair_time`.
+  void await_low_watermark(ClusterTime pair_time, Waiter& waiter);
   // No reported entry, and so no write acknowledged before a passed barrier, is later.
   ClusterTime get_max_log_time() const { return max_log_time_; }
 
@@ -112,8 +113,8 @@ class FeedSet {
     ClusterTime log_time;
     ClusterTime resolved_time;
     // The next feed resumes from here.
-    ClusterTime settled_time;
-    ClusterTime non_lagging_settled_time;
+    ClusterTime resume_timestamp;
+    ClusterTime non_lagging_resume_timestamp;
     // Ahead of `log_time` while updates wait in the feed's input.
     ClusterTime arrived_log_time;
     // The last two distinct moments at which that advanced, the earlier one first.
@@ -136,7 +137,7 @@ class FeedSet {
   void release_feed(const Feed& feed);
   void assign_shards();
   void open_feed(const PlannedFeed& planned);
-  // The lowest settled time of the feed's shards.
+  // The lowest resume timestamp of the feed's shards.
   ClusterTime get_resume_time(const Feed& feed) const;
   void reopen_subscriptions();
   void update_completeness();
@@ -157,11 +158,11 @@ class FeedSet {
   bool is_complete_ = false;
   // Unless a report arrives.
   ClusterTime complete_until_;
-  ClusterTime min_non_lagging_settled_time_;
-  ClusterTime horizon_;
+  ClusterTime min_non_lagging_resume_timestamp_;
+  ClusterTime low_watermark_;
   ClusterTime awaited_pair_time_;
   ClusterTime max_log_time_;
-  Signal horizon_signal_;
+  Signal low_watermark_signal_;
   MonotonicTime next_lag_move_;
   MonotonicTime routes_changed_at_;
   bool is_consolidated_ = false;

@@ -325,9 +325,9 @@ void FocusView::check_landing() {
   if (landing_->is_assembled) permit_.leave_queue();
 }
 
-ClusterTime FocusView::get_horizon_deadline() const {
+ClusterTime FocusView::get_low_watermark_deadline() const {
   const auto blocked = table_ ? table_->get_cursors().get_blocked_pair_time() : std::nullopt;
-  return blocked ? *blocked + lag::kMaxHorizonDelay : kEndOfClusterTime;
+  return blocked ? *blocked + lag::kMaxLowWatermarkDelay : kEndOfClusterTime;
 }
 
 UniverseTime FocusView::get_due_time() const {

@@ -76,8 +76,8 @@ class FocusView {
   bool is_expensive() const { return has_large_scene_ || degradation_ != Degradation::kNone; }
   // From then on, the view would lag more than its quality allows.
   UniverseTime get_expiry() const { return tick_time_ + get_far_lag(degradation_); }
-  // When a version that the horizon holds back makes the view incomplete.
-  ClusterTime get_horizon_deadline() const;
+  // When a version that the low watermark holds back makes the view incomplete.
+  ClusterTime get_low_watermark_deadline() const;
 
   // The player's times, and the log time, at which refresh() has work.
   UniverseTime get_due_time() const;

@@ -300,7 +300,7 @@ v1::ViewStatus PlayerViewer::get_status(UniverseTime time, bool is_current) cons
   if (!view_->has_focus() && focus_.centre_case() == v1::Focus::CENTRE_NOT_SET)
     return v1::VIEW_STATUS_NO_FOCUS;
   if ((view_->has_focus() && !context_.feeds.is_complete()) || !view_->is_covered() ||
-      update_log_time_ >= view_->get_horizon_deadline()) {
+      update_log_time_ >= view_->get_low_watermark_deadline()) {
     return v1::VIEW_STATUS_INCOMPLETE;
   }
   // A view that withholds changes may keep its status for a moment, but not gain it: NO_FOCUS would

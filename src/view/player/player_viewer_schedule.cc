@@ -168,7 +168,7 @@ ClusterTime PlayerViewer::get_wake_time(ClusterTime now) const {
     if (view_->is_assembled()) include_future(view_->get_barrier_time());
     return earliest;
   }
-  include_future(view_->get_horizon_deadline());
+  include_future(view_->get_low_watermark_deadline());
   const ClusterTime output_time =
       estimate_arrival(clock_, now, view_->get_visible_set().get_output_time());
   if (output_time != kEndOfClusterTime && output_time - kLiveLead > now)

@@ -113,7 +113,7 @@ void VesselReads::read_page(std::vector<ShardId> shards, internal::ReadRequest r
     truncate_page(answer, request.list_vessels().limit());
     const auto& versions = answer.versions;
     const auto unresolved = std::ranges::find_if(versions, [&](const HeldVersionPtr& version) {
-      return !is_below_horizon(*version, answer.horizon);
+      return !is_below_low_watermark(*version, answer.low_watermark);
     });
     if (unresolved != versions.end() && request.awaited_pair_time() == 0) {
       request.set_awaited_pair_time(
@@ -260,7 +260,7 @@ VesselReads::Answer VesselReads::decode_responses(std::vector<internal::ReadResp
   for (const internal::ReadResponse& response : answer.responses) {
     const uint64_t end = response.next_after_vessel_id();
     if (end != 0 && (answer.cursor == 0 || end < answer.cursor)) answer.cursor = end;
-    answer.horizon = std::min(answer.horizon, ClusterTime(response.resolved_time()));
+    answer.low_watermark = std::min(answer.low_watermark, ClusterTime(response.resolved_time()));
     answer.cleanup_floor = std::max(answer.cleanup_floor, UniverseTime(response.cleanup_floor()));
   }
   for (const internal::ReadResponse& response : answer.responses) {

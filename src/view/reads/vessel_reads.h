@@ -32,7 +32,7 @@ class VesselReads {
     // Each node's page is complete up to its own cursor, and this is the lowest of them, or zero.
     uint64_t cursor = 0;
     // Listings: a version with a lower pair time has its other half in the responses' shards.
-    ClusterTime horizon = kEndOfClusterTime;
+    ClusterTime low_watermark = kEndOfClusterTime;
     UniverseTime cleanup_floor;
   };
 

@@ -9,9 +9,11 @@
 namespace subspace {
 
 CursorTable::CursorTable(ViewContext& context, Owner& owner, UniverseTime time)
-    : time_(time), look_ahead_end_(time), context_(context), owner_(owner), horizon_waiter_([this] {
-        lower_event_time(kDistantPast);
-      }) {}
+    : time_(time),
+      look_ahead_end_(time),
+      context_(context),
+      owner_(owner),
+      low_watermark_waiter_([this] { lower_event_time(kDistantPast); }) {}
 
 void CursorTable::clear_rows() {
   visit_prefetched(
@@ -90,11 +92,12 @@ void CursorTable::select_version(RowIndex index) {
   Row& row = rows_[index];
   if (std::exchange(row.is_muted, false)) find_observation(row).is_muted = false;
   const bool was_dormant = row.state == RowState::kDormant;
-  const ClusterTime horizon = context_.feeds.get_horizon();
+  const ClusterTime low_watermark = context_.feeds.get_low_watermark();
   const Timeline::Selection selection =
-      row.head != nullptr && row.head->stamp <= time_ && is_below_horizon(*row.head, horizon)
+      row.head != nullptr && row.head->stamp <= time_ &&
+              is_below_low_watermark(*row.head, low_watermark)
           ? Timeline::Selection{.is_exact = true, .version = row.head, .next_stamp = kEndOfTime}
-          : row.vessel->timeline.select_version(time_, horizon);
+          : row.vessel->timeline.select_version(time_, low_watermark);
   set_state(row, selection.is_exact ? RowState::kKnown : RowState::kMissing);
   row.change_time = selection.next_stamp;
   if (row.change_time <= time_) {
@@ -107,7 +110,7 @@ void CursorTable::select_version(RowIndex index) {
   if (row.is_blocked) {
     blocked_pair_time_ =
         std::min(selection.blocked_pair_time, blocked_pair_time_.value_or(kEndOfClusterTime));
-    context_.feeds.await_horizon(selection.blocked_pair_time, horizon_waiter_);
+    context_.feeds.await_low_watermark(selection.blocked_pair_time, low_watermark_waiter_);
   }
   if (row.is_blocked || !selection.is_exact) add_to_event_list(index);
 

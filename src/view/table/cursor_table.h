@@ -31,7 +31,7 @@ class NearReader {
 //
 // Updates are applied lazily, so any number of them costs one step. Events are not: after
 // apply_events(), every row of an exact table has all its events up to the table's time and below
-// the horizon. Any subset of its rows then shows each two-vessel write wholly or not at all.
+// the low watermark. Any subset of its rows then shows each two-vessel write wholly or not at all.
 class CursorTable final : private VesselObserver {
  public:
   class Owner {
@@ -60,7 +60,7 @@ class CursorTable final : private VesselObserver {
     HeldVessel* vessel = nullptr;
     absl::InlinedVector<std::pair<NearReader*, uint32_t>, 1> near_readers;
     RowState state = RowState::kDormant;
-    // The horizon holds back a version.
+    // The low watermark holds back a version.
     bool is_blocked = false;
     bool is_in_event_list = false;
     bool is_in_correction_list = false;
@@ -116,9 +116,9 @@ class CursorTable final : private VesselObserver {
   void apply_corrections();
 
   bool is_exact() const { return missing_count_ == 0 && time_ <= look_ahead_end_; }
-  // The lowest pair time that the horizon holds back.
+  // The lowest pair time that the low watermark holds back.
   std::optional<ClusterTime> get_blocked_pair_time() const { return blocked_pair_time_; }
-  // The visitors that only the versions that the horizon holds back list.
+  // The visitors that only the versions that the low watermark holds back list.
   std::vector<VesselId> list_withheld_visitors() const;
 
   // The number of writes since the last call.
@@ -157,7 +157,7 @@ class CursorTable final : private VesselObserver {
   // The rows that are missing or blocked, or may have an event by `look_ahead_end_`.
   std::vector<RowIndex> event_list_;
   std::vector<RowIndex> correction_list_;
-  Waiter horizon_waiter_;
+  Waiter low_watermark_waiter_;
 };
 
 static_assert(sizeof(CursorTable::Row) <= 64);

@@ -84,13 +84,13 @@ Position PositionTable::locate_version(const HeldVersion& version) const {
   } else if (const MotionSample sample = version.get_sample(system_, time_);
              !sample.location.is_crashed) {
     position = convert_state(convert_to_frame(system_, sample.location, body_.id, time_));
-    if (!is_landed_ && motion.body == body_.id && time_ < version.fate_time) {
+    if (!is_landed_ && motion.body == body_.id && time_ < version.trajectory_end_time) {
       const UniverseTime thrust_end = motion.epoch + kThrustDuration;
       const double thrust_m_s2 =
           time_ <= thrust_end ? norm(to_vector(motion.thrust_um_s2, 1e-6)) : 0;
       position.validity_s = get_validity(position, thrust_m_s2);
       const UniverseTime end_time = thrust_m_s2 > 0 ? thrust_end : time_ + 1h;
-      limit_validity(position, std::min(end_time, version.fate_time - 1ms) - time_);
+      limit_validity(position, std::min(end_time, version.trajectory_end_time - 1ms) - time_);
     }
   }
   position.is_moving = version.is_recent_update(time_);

@@ -141,7 +141,7 @@ RowIndex SceneTable::add_row(HeldVessel& vessel, UniverseTime first_time) {
   return rows_by_vessel_[vessel.id] = cursors_.add_row(vessel, first_time);
 }
 
-// A scene omits docked visitors, even those whose dock is still above the horizon.
+// A scene omits docked visitors, even those whose dock is still above the low watermark.
 void SceneTable::apply_events() {
   while (cursors_.get_event_time() <= get_time() || !changed_hosts_.empty()) {
     cursors_.apply_events();

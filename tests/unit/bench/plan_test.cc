@@ -98,7 +98,7 @@ TEST(PlanTest, VesselsAreValidAndHaveTheStatedShares) {
     const Motion motion =
         decode_motion(imported.vessel().state().motion(), UniverseTime(imported.stamp()));
     ASSERT_EQ(validate_motion(system, motion), absl::OkStatus());
-    ASSERT_EQ(predict_fate(system, motion).kind, Fate::Kind::kStable);
+    ASSERT_EQ(predict_trajectory_end(system, motion).kind, TrajectoryEnd::Kind::kStable);
     ASSERT_EQ(imported.vessel().definition().empty(),
               imported.vessel().kind() == v1::VESSEL_KIND_DEBRIS);
     definition_bytes += imported.vessel().definition().size();

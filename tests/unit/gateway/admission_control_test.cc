@@ -1,4 +1,4 @@
-#include "gateway/admission_control.h"
+#include "gateway/admission/admission_control.h"
 
 #include <set>
 

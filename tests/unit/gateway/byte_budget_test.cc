@@ -1,4 +1,4 @@
-#include "gateway/byte_budget.h"
+#include "gateway/admission/byte_budget.h"
 
 #include <deque>
 #include <vector>

@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
-#include "gateway/frame_codec.h"
-#include "gateway/frame_scheduler.h"
+#include "gateway/connection/frame_codec.h"
+#include "gateway/connection/frame_scheduler.h"
 #include "support/simulated_machine.h"
 
 namespace subspace {

@@ -1,4 +1,4 @@
-#include "gateway/gateway_pool.h"
+#include "gateway/routing/gateway_pool.h"
 
 #include <map>
 #include <set>
@@ -77,14 +77,14 @@ TEST_F(Pool, UsesFewMembersForFewPlayers) {
 
 TEST_F(Pool, AvoidsSilentAndOverloadedMembers) {
   create_pool(3, 4, 1000);
-  const NodeId home = pool_.assign_node(make_site(1)).value();
-  set_load(home, 1000, 1);
+  const NodeId preferred_gateway = pool_.assign_node(make_site(1)).value();
+  set_load(preferred_gateway, 1000, 1);
   const NodeId substitute = pool_.assign_node(make_site(1)).value();
-  EXPECT_NE(substitute, home);
+  EXPECT_NE(substitute, preferred_gateway);
   EXPECT_EQ(pool_.find_better_node(make_site(1), substitute), std::nullopt);
-  set_load(home, 1000, 0);
-  EXPECT_EQ(pool_.find_better_node(make_site(1), substitute), home);
-  EXPECT_EQ(pool_.find_better_node(make_site(1), home), std::nullopt);
+  set_load(preferred_gateway, 1000, 0);
+  EXPECT_EQ(pool_.find_better_node(make_site(1), substitute), preferred_gateway);
+  EXPECT_EQ(pool_.find_better_node(make_site(1), preferred_gateway), std::nullopt);
   pool_.set_loads({});
   EXPECT_EQ(pool_.assign_node(make_site(1)), std::nullopt);
   EXPECT_EQ(pool_.find_better_node(make_site(1), substitute), std::nullopt);
@@ -103,12 +103,12 @@ TEST_F(Pool, MovesCrowdsOnlyAwayFromPressure) {
   create_pool(3, 4, 1000);
   Affinity crowd = make_site(1);
   crowd.is_in_crowd = true;
-  const NodeId home = pool_.assign_node(crowd).value();
-  const NodeId other(home.value == kFirstGateway ? kFirstGateway + 1 : kFirstGateway);
+  const NodeId preferred_gateway = pool_.assign_node(crowd).value();
+  const NodeId other(preferred_gateway.value == kFirstGateway ? kFirstGateway + 1 : kFirstGateway);
   EXPECT_EQ(pool_.find_better_node(crowd, other), std::nullopt);
-  set_load(home, 1000, 1);
-  EXPECT_NE(pool_.find_better_node(crowd, home).value(), home);
-  EXPECT_EQ(pool_.find_better_node(make_site(1), home), std::nullopt);
+  set_load(preferred_gateway, 1000, 1);
+  EXPECT_NE(pool_.find_better_node(crowd, preferred_gateway).value(), preferred_gateway);
+  EXPECT_EQ(pool_.find_better_node(make_site(1), preferred_gateway), std::nullopt);
 }
 
 TEST_F(Pool, ServesItsShareUnlessItIsLargeAndSpread) {

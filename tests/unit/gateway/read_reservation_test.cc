@@ -1,4 +1,4 @@
-#include "gateway/read_reservation.h"
+#include "gateway/admission/read_reservation.h"
 
 #include <deque>
 #include <vector>

@@ -1,4 +1,4 @@
-#include "gateway/update_frame.h"
+#include "gateway/connection/update_frame.h"
 
 #include <random>
 

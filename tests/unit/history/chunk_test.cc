@@ -1,9 +1,9 @@
-#include "history/chunk.h"
+#include "history/codec/chunk.h"
 
 #include <gmock/gmock.h>
 #include <xxhash.h>
 
-#include "history/version_run.h"
+#include "history/heads/version_run.h"
 #include "unit/history/version_generator.h"
 
 namespace subspace {

@@ -1,4 +1,4 @@
-#include "history/dictionary_training.h"
+#include "history/definitions/dictionary_training.h"
 
 #include <cstdlib>
 #include <fstream>
@@ -7,7 +7,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
-#include "history/definition_codec.h"
+#include "history/definitions/definition_codec.h"
 #include "support/temporary_directory.h"
 #include "unit/history/version_generator.h"
 

@@ -1,8 +1,8 @@
 #include <gtest/gtest.h>
 
-#include "history/deviation.h"
-#include "history/keyframe_selection.h"
-#include "history/tube_fitting.h"
+#include "history/archive/deviation.h"
+#include "history/archive/keyframe_selection.h"
+#include "history/tubes/tube_fitting.h"
 #include "unit/history/version_generator.h"
 
 namespace subspace {

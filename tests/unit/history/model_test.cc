@@ -5,7 +5,7 @@
 #include <gtest/gtest.h>
 
 #include "common/slot.h"
-#include "history/keyframe_selection.h"
+#include "history/archive/keyframe_selection.h"
 #include "unit/history/history_node.h"
 #include "unit/history/version_generator.h"
 

@@ -5,10 +5,10 @@
 #include <gtest/gtest.h>
 
 #include "common/slot.h"
-#include "history/block_copier.h"
-#include "history/chunk.h"
-#include "history/cold_run.h"
-#include "history/dictionary_training.h"
+#include "history/codec/chunk.h"
+#include "history/cold/block_copier.h"
+#include "history/cold/cold_run.h"
+#include "history/definitions/dictionary_training.h"
 #include "tiering/cold_tier.h"
 #include "tiering/local_blocks.h"
 #include "tiering/object_names.h"

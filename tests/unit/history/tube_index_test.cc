@@ -1,8 +1,8 @@
-#include "history/tube_index.h"
+#include "history/tubes/tube_index.h"
 
 #include <gtest/gtest.h>
 
-#include "history/tube_fitting.h"
+#include "history/tubes/tube_fitting.h"
 #include "unit/history/history_node.h"
 #include "unit/history/version_generator.h"
 

@@ -1,4 +1,4 @@
-#include "history/version_run.h"
+#include "history/heads/version_run.h"
 
 #include <random>
 

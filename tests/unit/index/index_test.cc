@@ -102,9 +102,9 @@ TEST_P(IndexTest, LongWindowsEqualAFullScan) {
   // As in make_tubes(), a tube ends at impact. A day of passes through a body's centre would
   // exhaust the contact test's step limit.
   for (IndexEntry& entry : entries) {
-    const Fate fate = predict_fate(system, entry.tube.reference);
-    if (fate.kind != Fate::Kind::kImpact) continue;
-    entry.tube.interval.end = std::min(entry.tube.interval.end, fate.time);
+    const TrajectoryEnd trajectory_end = predict_trajectory_end(system, entry.tube.reference);
+    if (trajectory_end.kind != TrajectoryEnd::Kind::kImpact) continue;
+    entry.tube.interval.end = std::min(entry.tube.interval.end, trajectory_end.time);
   }
   std::erase_if(entries, [](const IndexEntry& entry) {
     return entry.tube.interval.end <= entry.tube.interval.start;

@@ -9,7 +9,7 @@ namespace {
 
 using testing::HasSubstr;
 
-constexpr NodeId kFounder{1};
+constexpr NodeId kFirstNode{1};
 
 class SoleDataNode : public testing::TestWithParam<uint64_t> {
  protected:
@@ -25,17 +25,17 @@ class SoleDataNode : public testing::TestWithParam<uint64_t> {
     SUBSPACE_ASSERT_OK(cluster_.wait_until_ready());
   }
 
-  SimulatedDisk& get_disk() { return cluster_.get_machine(kFounder).get_disk(); }
-  FileSystem& get_files() { return cluster_.get_machine(kFounder).get_file_system(); }
+  SimulatedDisk& get_disk() { return cluster_.get_machine(kFirstNode).get_disk(); }
+  FileSystem& get_files() { return cluster_.get_machine(kFirstNode).get_file_system(); }
 
   VesselId launch_vessel(PlayerId player = PlayerId(1)) {
     return cluster_.connect_player(player)->launch(make_landed_vessel()).value();
   }
 
   void restart_founder() {
-    SUBSPACE_ASSERT_OK(cluster_.restart_node(kFounder));
+    SUBSPACE_ASSERT_OK(cluster_.restart_node(kFirstNode));
     SUBSPACE_ASSERT_OK(cluster_.wait_until_ready());
-    SUBSPACE_ASSERT_OK(cluster_.get_fatal_error(kFounder));
+    SUBSPACE_ASSERT_OK(cluster_.get_fatal_error(kFirstNode));
   }
 
   void add_two_nodes() {
@@ -54,7 +54,7 @@ class SoleDataNode : public testing::TestWithParam<uint64_t> {
     vessel_ = launch_vessel();
     for (const NodeId node : cluster_.list_nodes()) cluster_.kill_node(node);
     get_disk().restore_image(image);
-    SUBSPACE_ASSERT_OK(cluster_.restart_node(kFounder));
+    SUBSPACE_ASSERT_OK(cluster_.restart_node(kFirstNode));
   }
 
   void start_added_nodes() {
@@ -80,29 +80,29 @@ class SoleDataNode : public testing::TestWithParam<uint64_t> {
     const VesselId forked_vessel = launch_vessel(PlayerId(2));
     start_added_nodes();
     simulation_.run_for(5s);
-    ASSERT_EQ(cluster_.find_node(kFounder), nullptr);
-    EXPECT_THAT(cluster_.get_fatal_error(kFounder), FailsWith("old copy"));
-    EXPECT_THAT(cluster_.restart_node(kFounder), FailsWith("old copy"));
+    ASSERT_EQ(cluster_.find_node(kFirstNode), nullptr);
+    EXPECT_THAT(cluster_.get_fatal_error(kFirstNode), FailsWith("old copy"));
+    EXPECT_THAT(cluster_.restart_node(kFirstNode), FailsWith("old copy"));
 
     for (const NodeId node : added_nodes_) cluster_.kill_node(node);
     simulation_.run_for(5s);  // Their last hellos are still in flight.
-    cluster_.get_machine(kFounder).start_process();
+    cluster_.get_machine(kFirstNode).start_process();
     SUBSPACE_ASSERT_OK(get_files().remove_file("forked"));
     restart_founder();
     EXPECT_EQ(cluster_.connect_player(PlayerId(2))->get_vessel(forked_vessel).error().message(),
               "");
 
-    cluster_.kill_node(kFounder);
+    cluster_.kill_node(kFirstNode);
     get_disk().wipe();
-    SUBSPACE_ASSERT_OK(cluster_.restart_node(kFounder));
+    SUBSPACE_ASSERT_OK(cluster_.restart_node(kFirstNode));
     start_added_nodes();
     expect_vessel_on_all_nodes();
   }
 
   // Kills the founder, and returns the names of its segments in ascending order.
   std::vector<std::string> stop_and_list_segments() {
-    cluster_.kill_node(kFounder);
-    cluster_.get_machine(kFounder).start_process();
+    cluster_.kill_node(kFirstNode);
+    cluster_.get_machine(kFirstNode).start_process();
     std::vector<std::string> names = get_files().list_files().value();
     std::erase_if(names, [](const std::string& name) { return !name.starts_with("log-"); });
     std::ranges::sort(names);
@@ -129,7 +129,7 @@ TEST_P(SoleDataNode, OldDiskCatchesUpIfItsPeersStartSoonAfterIt) {
 TEST_P(SoleDataNode, OldDiskThatListsOtherDataNodesWaitsForThem) {
   add_two_nodes();
   ASSERT_TRUE(simulation_.run_until(
-      [&] { return cluster_.find_node(kFounder)->find_topology()->nodes_size() == 3; }, 5s));
+      [&] { return cluster_.find_node(kFirstNode)->find_topology()->nodes_size() == 3; }, 5s));
   start_founder_from(get_disk().save_image());
   EXPECT_FALSE(cluster_.wait_until_ready(60s).ok());
   start_added_nodes();
@@ -157,7 +157,7 @@ TEST_P(SoleDataNode, ForkWithAHigherTopologyVersionIsDetected) {
     internal::ControlRequest request;
     request.mutable_replace_settings()->set_base_settings_version(count);
     *request.mutable_replace_settings()->mutable_settings() =
-        cluster_.find_node(kFounder)->find_topology()->settings();
+        cluster_.find_node(kFirstNode)->find_topology()->settings();
     SUBSPACE_ASSERT_OK(cluster_.execute_request(request).status());
   }
   expect_fork_to_be_detected();
@@ -183,19 +183,19 @@ TEST_P(SoleDataNode, RefusesANewestSegmentThatIsShortZeroedOrMissing) {
   const std::string name = stop_and_list_segments().back();
   const std::string bytes = read_whole_file(get_files(), name).value();
   const size_t last_block_offset = bytes.find_last_not_of('\0') / kDiskBlockBytes * kDiskBlockBytes;
-  cluster_.kill_node(kFounder);
+  cluster_.kill_node(kFirstNode);
   const DiskImage image = get_disk().save_image();
 
   for (const std::string& damaged_bytes :
        {std::string(), bytes.substr(0, kDiskBlockBytes), bytes.substr(0, last_block_offset / 2),
         bytes.substr(0, 2 * kDiskBlockBytes).append(bytes.size(), '\0')}) {
-    cluster_.get_machine(kFounder).start_process();
+    cluster_.get_machine(kFirstNode).start_process();
     SUBSPACE_ASSERT_OK(damaged_bytes.empty()
                            ? get_files().remove_file(name)
                            : replace_whole_file(get_files(), name, damaged_bytes));
-    EXPECT_THAT(cluster_.restart_node(kFounder).ToString(),
+    EXPECT_THAT(cluster_.restart_node(kFirstNode).ToString(),
                 testing::AllOf(HasSubstr(name), HasSubstr("has no other voter")));
-    cluster_.kill_node(kFounder);
+    cluster_.kill_node(kFirstNode);
     get_disk().restore_image(image);
   }
   restart_founder();
@@ -204,17 +204,17 @@ TEST_P(SoleDataNode, RefusesANewestSegmentThatIsShortZeroedOrMissing) {
 
 TEST_P(SoleDataNode, RefusesALogWithoutItsFirstSegmentBeforeTheFirstCheckpoint) {
   launch_vessel();
-  SUBSPACE_ASSERT_OK(cluster_.restart_node(kFounder));
+  SUBSPACE_ASSERT_OK(cluster_.restart_node(kFirstNode));
   SUBSPACE_ASSERT_OK(get_files().remove_file(make_segment_name(SegmentNumber(1))));
-  EXPECT_THAT(cluster_.restart_node(kFounder), FailsWith("has no other voter"));
+  EXPECT_THAT(cluster_.restart_node(kFirstNode), FailsWith("has no other voter"));
 }
 
 TEST_P(SoleDataNode, StartsAfterAPowerLossAtAnyDiskOperation) {
   vessel_ = launch_vessel();
   for (uint64_t operation_count = 0; operation_count < 12; ++operation_count) {
     get_disk().scramble_at_next_power_loss();
-    cluster_.get_machine(kFounder).cut_power_after_disk_operations(operation_count);
-    ASSERT_TRUE(simulation_.run_until([&] { return !cluster_.find_node(kFounder); }, 10s));
+    cluster_.get_machine(kFirstNode).cut_power_after_disk_operations(operation_count);
+    ASSERT_TRUE(simulation_.run_until([&] { return !cluster_.find_node(kFirstNode); }, 10s));
     restart_founder();
   }
   EXPECT_TRUE(cluster_.connect_player(PlayerId(1))->get_vessel(vessel_).ok());

@@ -139,7 +139,7 @@ TEST(Propagation, IsFiniteAndEqualToThePreparedFormForEveryValidState) {
     const Location location = locate(solar_system, motion, time);
     ASSERT_TRUE(std::isfinite(norm(location.state.position))) << iteration;
     ASSERT_EQ(location, Trajectory(solar_system, motion).locate(time)) << iteration;
-    ASSERT_GT(predict_fate(solar_system, motion).time, motion.epoch) << iteration;
+    ASSERT_GT(predict_trajectory_end(solar_system, motion).time, motion.epoch) << iteration;
   }
 }
 
@@ -179,7 +179,8 @@ TEST(GrazingEscapeTest, NearlyCircularOrbitEscapesAtTheExactMillisecond) {
   const Motion motion{.position_mm = {2'495'066'718, 66'152'934'669, 49'516},
                       .velocity_um_s = {-271'947'156, 10'256'779, 0},
                       .body = kMoon};
-  EXPECT_NEAR(predict_fate(SolarSystem::get_built_in(), motion).time.value, 958'935'963, 1);
+  EXPECT_NEAR(predict_trajectory_end(SolarSystem::get_built_in(), motion).time.value, 958'935'963,
+              1);
 }
 
 }  // namespace

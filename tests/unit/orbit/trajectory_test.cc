@@ -19,13 +19,13 @@ TEST(Trajectory, RadialFallTakesTheAnalyticTime) {
   const Motion motion = make_motion(kEarth, {}, {{start, 0, 0}, {}});
   const double expected_s =
       std::sqrt(start * start * start / (2 * earth.mu)) * (0.5 + std::acos(std::sqrt(0.5)));
-  const Fate fate = predict_fate(solar_system, motion);
-  EXPECT_EQ(fate.kind, Fate::Kind::kImpact);
-  EXPECT_EQ(fate.time.value, static_cast<int64_t>(expected_s * 1000) + 1);
-  EXPECT_FALSE(locate(solar_system, motion, fate.time - 1ms).is_crashed);
-  EXPECT_TRUE(locate(solar_system, motion, fate.time).is_crashed);
-  EXPECT_EQ(locate(solar_system, motion, fate.time + kDay),
-            locate(solar_system, motion, fate.time));
+  const TrajectoryEnd trajectory_end = predict_trajectory_end(solar_system, motion);
+  EXPECT_EQ(trajectory_end.kind, TrajectoryEnd::Kind::kImpact);
+  EXPECT_EQ(trajectory_end.time.value, static_cast<int64_t>(expected_s * 1000) + 1);
+  EXPECT_FALSE(locate(solar_system, motion, trajectory_end.time - 1ms).is_crashed);
+  EXPECT_TRUE(locate(solar_system, motion, trajectory_end.time).is_crashed);
+  EXPECT_EQ(locate(solar_system, motion, trajectory_end.time + kDay),
+            locate(solar_system, motion, trajectory_end.time));
 }
 
 TEST(Trajectory, ThrustPostponesImpact) {
@@ -44,14 +44,14 @@ TEST(Trajectory, StableOrbitsAndLandedVesselsNeverCrash) {
   for (const Motion& motion : {make_motion(kEarth, {}, {{7e6, 0, 0}, {0, 7546, 0}}),
                                make_motion(kSun, {}, {{1e11, 0, 0}, {0, 1e5, 0}}),
                                make_landed_motion(kEarth, {}, {6.37e6, 0, 0})}) {
-    EXPECT_EQ(predict_fate(solar_system, motion).kind, Fate::Kind::kStable);
+    EXPECT_EQ(predict_trajectory_end(solar_system, motion).kind, TrajectoryEnd::Kind::kStable);
     EXPECT_EQ(predict_crash_time(solar_system, motion), kEndOfTime);
   }
 }
 
 TEST(Trajectory, EscapesContinuouslyThroughTwoSpheresOfInfluence) {
   const Motion motion = make_motion(kMoon, {}, {{2e6, 0, 0}, {0, 0, 6000}});
-  const UniverseTime escape_time = predict_fate(solar_system, motion).time;
+  const UniverseTime escape_time = predict_trajectory_end(solar_system, motion).time;
   EXPECT_EQ(locate(solar_system, motion, escape_time - 1ms).body, kMoon);
   const Location escaped = locate(solar_system, motion, escape_time);
   EXPECT_EQ(escaped.body, kEarth);
@@ -61,7 +61,7 @@ TEST(Trajectory, EscapesContinuouslyThroughTwoSpheresOfInfluence) {
   EXPECT_EQ(locate(solar_system, motion, escape_time + 30 * kDay).body, kSun);
 }
 
-TEST(Trajectory, FateIsTheFirstCrossingThatSamplingFinds) {
+TEST(Trajectory, TrajectoryEndIsTheFirstCrossingThatSamplingFinds) {
   std::mt19937_64 random(3);
   std::normal_distribution<double> normal;
   const auto generate_vector = [&] {
@@ -73,18 +73,21 @@ TEST(Trajectory, FateIsTheFirstCrossingThatSamplingFinds) {
     if (norm(position) < earth.radius_m) continue;
     const Vector3 velocity = generate_vector() * std::sqrt(0.5 * earth.mu / norm(position));
     const Motion motion = make_motion(kEarth, {}, {position, velocity});
-    const Fate fate = predict_fate(solar_system, motion);
-    ++kind_counts[static_cast<int>(fate.kind)];
-    const int64_t last_ms = fate.kind == Fate::Kind::kStable ? 10'000'000'000 : fate.time.value - 1;
+    const TrajectoryEnd trajectory_end = predict_trajectory_end(solar_system, motion);
+    ++kind_counts[static_cast<int>(trajectory_end.kind)];
+    const int64_t last_ms = trajectory_end.kind == TrajectoryEnd::Kind::kStable
+                                ? 10'000'000'000
+                                : trajectory_end.time.value - 1;
     for (int sample = 0; sample <= 100; ++sample) {
       const double distance = get_distance(motion, UniverseTime(last_ms * sample / 100));
       ASSERT_GT(distance, earth.radius_m - 1e-3) << iteration;
       ASSERT_LT(distance, earth.sphere_of_influence_m + 1e-3) << iteration;
     }
-    if (fate.kind == Fate::Kind::kImpact) {
-      ASSERT_LT(get_distance(motion, fate.time), earth.radius_m + 1e-3) << iteration;
-    } else if (fate.kind == Fate::Kind::kEscape) {
-      ASSERT_GT(get_distance(motion, fate.time), earth.sphere_of_influence_m - 1e-3) << iteration;
+    if (trajectory_end.kind == TrajectoryEnd::Kind::kImpact) {
+      ASSERT_LT(get_distance(motion, trajectory_end.time), earth.radius_m + 1e-3) << iteration;
+    } else if (trajectory_end.kind == TrajectoryEnd::Kind::kEscape) {
+      ASSERT_GT(get_distance(motion, trajectory_end.time), earth.sphere_of_influence_m - 1e-3)
+          << iteration;
     }
   }
   for (const int count : kind_counts) EXPECT_GT(count, 100);

@@ -20,10 +20,10 @@ TestGroup::TestGroup(int voter_count, int node_count, RaftOptions options, uint6
   settle();
 }
 
-void TestGroup::start(int id, bool is_founder) {
+void TestGroup::start(int id, bool is_bootstrap_member) {
   TestNode& node = nodes_[id];
   node.raft = std::make_unique<Raft>(
-      options_, RaftInitialState{NodeId(id), random_(), placement_, is_founder,
+      options_, RaftInitialState{NodeId(id), random_(), placement_, is_bootstrap_member,
                                  node.disk.hard_state, node.disk.snapshot, node.disk.entries});
   collect_output(id);
 }
@@ -34,7 +34,7 @@ void TestGroup::restart(int id) { restart_with_disk(id, nodes_[id].disk); }
 
 void TestGroup::restart_with_disk(int id, TestDisk disk) {
   nodes_[id] = TestNode{.disk = std::move(disk)};
-  start(id, /*is_founder=*/false);
+  start(id, /*is_bootstrap_member=*/false);
 }
 
 void TestGroup::delete_replica_if_removed(int id) {

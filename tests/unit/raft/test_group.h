@@ -95,7 +95,7 @@ class TestGroup {
     Term commit_term;  // at least the term in which it was committed
   };
 
-  void start(int id, bool is_founder);
+  void start(int id, bool is_bootstrap_member);
   ClusterTime get_time(int id) const;
   void check_committed_entries(TestNode& node);
   void check_leader(int id, const Raft& raft);

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "gateway/admission_control.h"
+#include "gateway/admission/admission_control.h"
 #include "support/simulated_machine.h"
 
 namespace subspace {

@@ -1,4 +1,4 @@
-#include "shard/channel_key.h"
+#include "shard/chat/channel_key.h"
 #include "unit/shard/test_universe.h"
 
 namespace subspace {

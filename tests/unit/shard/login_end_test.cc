@@ -1,4 +1,4 @@
-#include "shard/account_sample.h"
+#include "shard/accounts/account_sample.h"
 #include "unit/shard/test_universe.h"
 
 namespace subspace {

@@ -1,4 +1,4 @@
-#include "shard/shard_status.h"
+#include "shard/operator/shard_status.h"
 #include "unit/shard/test_universe.h"
 
 namespace subspace {

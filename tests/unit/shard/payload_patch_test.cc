@@ -1,4 +1,4 @@
-#include "shard/payload_patch.h"
+#include "shard/records/payload_patch.h"
 
 #include "unit/shard/test_universe.h"
 

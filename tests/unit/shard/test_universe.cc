@@ -1,6 +1,6 @@
 #include "unit/shard/test_universe.h"
 
-#include "shard/replies.h"
+#include "shard/requests/replies.h"
 
 namespace subspace {
 

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "shard/command.h"
+#include "shard/records/command.h"
 #include "shard_link/link_frame.h"
 #include "shard_link/subspace_directory.h"
 #include "unit/shard/requests.h"

@@ -64,7 +64,7 @@ TEST_F(FeedCreditTest, WritesCoalesceWithoutCreditWhileReportsContinue) {
   }
   EXPECT_LT(gateway.run_bytes - loaded_bytes, kMinFeedWindowBytes + 2048);
   EXPECT_GT(gateway.log_time, get_log_time() - 400ms);
-  EXPECT_LE(gateway.settled_time, start_time);
+  EXPECT_LE(gateway.resume_timestamp, start_time);
   EXPECT_EQ(gateway.lagging_ids, std::set{kCrowdScene});
 
   gateway.runs.clear();
@@ -73,7 +73,7 @@ TEST_F(FeedCreditTest, WritesCoalesceWithoutCreditWhileReportsContinue) {
     EXPECT_EQ(gateway.runs[vessel].size(), 1);
     EXPECT_TRUE(has_head(vessel));
   }
-  EXPECT_GT(gateway.settled_time, start_time + 3s);
+  EXPECT_GT(gateway.resume_timestamp, start_time + 3s);
   EXPECT_TRUE(gateway.lagging_ids.empty());
 }
 

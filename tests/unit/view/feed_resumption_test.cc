@@ -5,7 +5,7 @@
 namespace subspace {
 namespace {
 
-// The parameter shifts the failure against the periods of matching and of settled times.
+// The parameter shifts the failure against the periods of matching and of resume timestamps.
 class FeedResumptionTest : public testing::TestWithParam<int>, public TestUniverse {
  protected:
   // One vessel per shard.
@@ -15,7 +15,7 @@ class FeedResumptionTest : public testing::TestWithParam<int>, public TestUniver
     return vessels;
   }
 
-  void wait_for_settled_times() { simulation.run_for(3s + GetParam() * 100ms); }
+  void wait_for_resume_timestamps() { simulation.run_for(3s + GetParam() * 100ms); }
 
   std::array<size_t, kShardCount> sort_nodes_by_member_count() const {
     std::array<size_t, kShardCount> nodes{0, 1, 2};
@@ -50,7 +50,7 @@ class FeedResumptionTest : public testing::TestWithParam<int>, public TestUniver
 
 TEST_P(FeedResumptionTest, ReportsMissedLaunchesUpdatesAndRemovals) {
   const std::vector<VesselId> removed = launch_vessels({0, 0, 200});
-  wait_for_settled_times();
+  wait_for_resume_timestamps();
   const std::vector<VesselId> launched = launch_vessels({0, 0, 300});
   for (const VesselId vessel : members) apply_thrust(vessel, 1);
   for (const VesselId vessel : removed)
@@ -63,7 +63,7 @@ TEST_P(FeedResumptionTest, ReportsMissedLaunchesUpdatesAndRemovals) {
 
 TEST_P(FeedResumptionTest, ReportsCorrectionsThatTheOldFeedHadDelayed) {
   TestPlayer viewer(*this, get_time() + 10min, make_focus(members[0]));
-  wait_for_settled_times();
+  wait_for_resume_timestamps();
   for (const VesselId vessel : members) apply_thrust(vessel, 1);
   player.viewer->set_focus({});
   simulation.run_for(100ms);
@@ -82,7 +82,7 @@ TEST_P(FeedResumptionTest, ReportsContactsThatTheOldFeedHadDeferred) {
   const VesselId focus = launch_vessel(make_motion(kEarth, later, propagate(system, burn, later)));
   for (int count = 0; count < 4; ++count) launch_vessels({0, 0, 200});
   TestPlayer viewer(*this, later, make_focus(focus));
-  wait_for_settled_times();
+  wait_for_resume_timestamps();
   for (const VesselId vessel : others) {
     commit_version(make_next_version(vessel, v1::WRITE_KIND_SET_ACCESS));
     update_vessel(vessel, burn);
@@ -94,7 +94,7 @@ TEST_P(FeedResumptionTest, ReportsContactsThatTheOldFeedHadDeferred) {
 
 TEST_P(FeedResumptionTest, NodeWithoutScenesResumesAFeed) {
   const std::vector<VesselId> arriving = launch_vessels({500e3, 0, 0});
-  wait_for_settled_times();
+  wait_for_resume_timestamps();
   const size_t idle_node = sort_nodes_by_member_count()[0];
   const SceneStatistics before = get_scene_statistics(idle_node);
   ASSERT_EQ(before.scene_count, 0);
@@ -109,7 +109,7 @@ TEST_P(FeedResumptionTest, NodeWithoutScenesResumesAFeed) {
 }
 
 TEST_P(FeedResumptionTest, EndsAlthoughTheLandingClassIsStarved) {
-  wait_for_settled_times();
+  wait_for_resume_timestamps();
   delay_class(SchedulingClass::kLanding, 20s);
   for (const VesselId vessel : members) apply_thrust(vessel, 1);
   fail_busiest_node();
@@ -118,7 +118,7 @@ TEST_P(FeedResumptionTest, EndsAlthoughTheLandingClassIsStarved) {
 }
 
 TEST_P(FeedResumptionTest, FeedsFromOneNodeMergeWithoutAQueryWhileRoutesChange) {
-  wait_for_settled_times();
+  wait_for_resume_timestamps();
   // Shard 1 becomes available on node 0 after shard 0.
   for (const size_t node : {0, 1, 2}) set_node_reachable(node, false);
   announce_serving(0, ShardId(1), false);

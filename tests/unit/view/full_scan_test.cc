@@ -105,7 +105,7 @@ class FullScanTest : public testing::TestWithParam<uint64_t>, public TestUnivers
     std::vector<VersionPtr> allowed{nullptr};
     for (const auto& [version, committed_at] : histories.at(vessel)) {
       if (version->stamp > time) break;
-      // The horizon holds back a recent two-vessel write, and so its successors.
+      // The low watermark holds back a recent two-vessel write, and so its successors.
       const bool is_recent_pair = get_log_time() - version->pair_time < 400ms;
       if (committed_at < commit_time && !is_recent_pair) allowed.clear();
       allowed.push_back(version);

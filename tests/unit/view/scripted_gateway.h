@@ -84,7 +84,7 @@ class ScriptedGateway final : private PeerHandler {
   std::set<uint64_t> lagging_ids;
   ClusterTime log_time;
   ClusterTime resolved_time;
-  ClusterTime settled_time;
+  ClusterTime resume_timestamp;
 
  private:
   void send_request(const internal::FeedRequest& request) {
@@ -120,7 +120,7 @@ class ScriptedGateway final : private PeerHandler {
       loaded_ids.insert(loaded.subscription_id());
     for (const uint64_t id : update.confirmed_subscription_ids()) confirmed_ids.insert(id);
     resolved_time = std::max(resolved_time, ClusterTime(update.resolved_time()));
-    settled_time = std::max(settled_time, ClusterTime(update.settled_time()));
+    resume_timestamp = std::max(resume_timestamp, ClusterTime(update.resume_timestamp()));
     if (update.log_times().empty()) return;
     log_time = ClusterTime(update.log_times(0));
     lagging_ids = std::set(update.lagging_scene_ids().begin(), update.lagging_scene_ids().end());

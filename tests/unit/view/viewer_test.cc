@@ -259,13 +259,13 @@ TEST_F(ViewerTest, DockedFocusStaysInViewAndFollowsItsHost) {
   EXPECT_TRUE(shows_head(future, ship) && shows_head(future, station));
 }
 
-TEST_F(ViewerTest, NewSceneKeepsAVisitorWhoseDockIsAboveTheHorizon) {
+TEST_F(ViewerTest, NewSceneKeepsAVisitorWhoseDockIsAboveTheLowWatermark) {
   const VesselId station = launch_nearby({0, 0, 100});
   const VesselId visitor = launch_nearby({0, 0, 110});
   const VesselId remote_host = launch_nearby({0, 0, 500e3});
   const VesselId remote_visitor = launch_nearby({0, 0, 500e3});
   simulation.run_for(1s);
-  // The intent of this trade keeps the horizon below the pair time of the dock.
+  // The intent of this trade keeps the low watermark below the pair time of the dock.
   write_pair(v1::WRITE_KIND_TRADE, remote_host, remote_visitor, 800ms);
   write_pair(v1::WRITE_KIND_DOCK, station, visitor, 10ms);
   simulation.run_for(400ms);
@@ -274,7 +274,7 @@ TEST_F(ViewerTest, NewSceneKeepsAVisitorWhoseDockIsAboveTheHorizon) {
   EXPECT_TRUE(shows_head(player, station) && shows_head(player, visitor));
 }
 
-TEST_F(ViewerTest, NewSceneShowsAnUnseenVisitorWhoseDockIsAboveTheHorizon) {
+TEST_F(ViewerTest, NewSceneShowsAnUnseenVisitorWhoseDockIsAboveTheLowWatermark) {
   const VesselId station = launch_nearby({0, 0, 100e3});
   const VesselId visitor = launch_nearby({0, 0, 100e3 + 10});
   // The gateway holds the station's version from before the dock, but not the visitor's.

@@ -1,0 +1,60 @@
+# Journal
+
+`decisions/` has one file per design decision: the problem, the options with their numbers, and the choice.
+`measurements/` has runs and profiles, and `bugs/` has defects, audits and reviews of changed tests.
+
+## Decisions
+
+| file | subject |
+|---|---|
+| [access-control](decisions/access-control.md) | Tokens, keys and unmetered records |
+| [account-budgets](decisions/account-budgets.md) | Budgets that belong to the account |
+| [address-changes](decisions/address-changes.md) | Nodes that return with new addresses |
+| [admission-control](decisions/admission-control.md) | When to refuse a login |
+| [background-scheduling](decisions/background-scheduling.md) | What takes an event loop's CPU |
+| [backup](decisions/backup.md) | Backups |
+| [checker](decisions/checker.md) | An independent record checker |
+| [clean-stop](decisions/clean-stop.md) | Stopping a node without interrupting anybody |
+| [client-failover](decisions/client-failover.md) | Client failover |
+| [client-transport](decisions/client-transport.md) | The transport to clients |
+| [compiler-options](decisions/compiler-options.md) | Compiler options |
+| [crew-affinity](decisions/crew-affinity.md) | Serving a crew from one gateway |
+| [crowd-isolation](decisions/crowd-isolation.md) | Isolating a crowd |
+| [crowd-samples](decisions/crowd-samples.md) | Samples instead of cursors for the far members of a crowd |
+| [crowds-and-corrections](decisions/crowds-and-corrections.md) | Crowds, corrections, and work that need not happen |
+| [damaged-files](decisions/damaged-files.md) | Missing and damaged files |
+| [dashboard](decisions/dashboard.md) | A dashboard that stays fast with 2,000,000 vessels |
+| [definition-dictionary](decisions/definition-dictionary.md) | A dictionary for definitions |
+| [detach](decisions/detach.md) | Detach |
+| [event-loop](decisions/event-loop.md) | Event loop and transport |
+| [event-stream](decisions/event-stream.md) | The event stream, and operators' writes |
+| [feed-credit](decisions/feed-credit.md) | Feeds with credit |
+| [gateway-layout](decisions/gateway-layout.md) | Few data nodes, and gateways by site |
+| [history](decisions/history.md) | Storing vessel history |
+| [live-settings](decisions/live-settings.md) | Changing settings on a live universe |
+| [mailboxes](decisions/mailboxes.md) | Mailboxes between shards |
+| [node-byte-budget](decisions/node-byte-budget.md) | Bounding a node's memory in bytes |
+| [object-store](decisions/object-store.md) | Moving cold history to an object store |
+| [orbit-index](decisions/orbit-index.md) | The orbit index |
+| [pair-horizon](decisions/pair-horizon.md) | Showing two-vessel writes whole |
+| [peer-certificates](decisions/peer-certificates.md) | Peer certificates are not bound to node ids |
+| [peer-links](decisions/peer-links.md) | Peer links and placement |
+| [placement](decisions/placement.md) | Moving replicas |
+| [propagation](decisions/propagation.md) | Propagation that replicas can agree on |
+| [raft](decisions/raft.md) | The Raft core |
+| [reference-time](decisions/reference-time.md) | The reference time and lead limits |
+| [replication](decisions/replication.md) | Hosting many Raft groups on one event loop |
+| [request-deduplication](decisions/request-deduplication.md) | Request deduplication |
+| [restart-rule](decisions/restart-rule.md) | The restart rule |
+| [rule-versions](decisions/rule-versions.md) | Changing rules under a replicated log |
+| [scenes](decisions/scenes.md) | Scenes |
+| [scheduling-classes](decisions/scheduling-classes.md) | Scheduling classes |
+| [shared-tables](decisions/shared-tables.md) | One table per scene and subspace |
+| [simulated-environment](decisions/simulated-environment.md) | The simulated environment |
+| [simulator](decisions/simulator.md) | The simulator |
+| [third-vessels-and-frames](decisions/third-vessels-and-frames.md) | Rules that need a third vessel or a second frame |
+| [time-model](decisions/time-model.md) | The time model |
+| [tls-records](decisions/tls-records.md) | TLS records |
+| [version-differences](decisions/version-differences.md) | Versions as differences |
+| [workload](decisions/workload.md) | Turning the workload into bots |
+| [write-ahead-log](decisions/write-ahead-log.md) | One write-ahead log for all groups |

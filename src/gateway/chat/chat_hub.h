@@ -1,0 +1,98 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "gateway/connection/frame_scheduler.h"
+#include "shard_link/shard_client.h"
+
+namespace subspace {
+
+// One connection's interest in one channel.
+class ChatSubscriber {
+ public:
+  virtual ~ChatSubscriber() = default;
+
+  // A hint that on_channel_advanced() follows soon.
+  virtual void prefetch_connection() const {}
+  // Neither may add or remove a subscriber.
+  virtual void on_channel_advanced(MonotonicTime deadline) = 0;
+  virtual void on_redaction(const v1::ChatMessage& message) = 0;
+
+ private:
+  friend class ChatHub;
+
+  // In ChatFeed::subscribers_.
+  size_t index_ = 0;
+};
+
+// A node's one subscription to a channel. It keeps the last few seconds of messages, encoded once;
+// subscribers pull them at their own pace, and read the shard if they fall further behind.
+class ChatFeed final : private ChannelListener {
+ public:
+  using BroadcastPredicate = Callback<bool(size_t reader_count)>;
+
+  ChatFeed(EventLoop& loop, const FrameScheduler& scheduler, ShardClient& shards,
+           v1::Channel channel, BroadcastPredicate& is_broadcast);
+  ~ChatFeed() override;
+
+  const v1::Channel& get_channel() const { return channel_; }
+  uint64_t get_newest_sequence() const { return newest_sequence_; }
+  // The message as a ServerFrame field, or null if it is not among the recent ones.
+  const std::string* find_encoded_message(uint64_t sequence) const;
+  // Requires that find_encoded_message() finds the message.
+  MonotonicTime get_receive_time(uint64_t sequence) const {
+    return recent_messages_[recent_messages_.size() - 1 - (newest_sequence_ - sequence)]
+        .receive_time;
+  }
+  bool is_broadcast() const { return is_broadcast_(subscribers_.size()); }
+
+ private:
+  friend class ChatHub;
+
+  struct RecentMessage {
+    MonotonicTime receive_time;
+    std::string encoded;
+  };
+
+  void on_subscribed(uint64_t newest_sequence) override;
+  void on_chat_message(const v1::ChatMessage& message) override;
+  void on_chat_redaction(const v1::ChatMessage& message) override;
+  void notify_subscribers();
+  void drop_old_messages(MonotonicTime now);
+
+  EventLoop& loop_;
+  const FrameScheduler& scheduler_;
+  ShardClient& shards_;
+  const v1::Channel channel_;
+  BroadcastPredicate& is_broadcast_;
+  uint64_t newest_sequence_ = 0;
+  // Consecutive, and ending at newest_sequence_.
+  std::deque<RecentMessage> recent_messages_;
+  std::vector<ChatSubscriber*> subscribers_;
+};
+
+// The feeds of the channels that this node's connections have joined.
+class ChatHub {
+ public:
+  ChatHub(EventLoop& loop, const FrameScheduler& scheduler, ShardClient& shards,
+          ChatFeed::BroadcastPredicate is_broadcast);
+
+  size_t count_held_messages() const;
+
+  // The feed exists until its last subscriber is removed.
+  ChatFeed& add_subscriber(const v1::Channel& channel, ChatSubscriber& subscriber);
+  void remove_subscriber(ChatFeed& feed, ChatSubscriber& subscriber);
+
+ private:
+  EventLoop& loop_;
+  const FrameScheduler& scheduler_;
+  ShardClient& shards_;
+  ChatFeed::BroadcastPredicate is_broadcast_;
+  std::map<std::string, ChatFeed> feeds_;
+  Timer expiry_timer_;
+};
+
+}  // namespace subspace

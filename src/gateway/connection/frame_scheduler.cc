@@ -1,0 +1,154 @@
+#include "gateway/connection/frame_scheduler.h"
+
+#include <algorithm>
+
+#include <absl/container/inlined_vector.h>
+
+#include "common/prefetch.h"
+#include "model/protocol.h"
+
+namespace subspace {
+namespace {
+
+// Frames this close to their deadline go with those that are due, which saves wake-ups.
+constexpr Duration kDeadlineSlack = 2ms;
+// A quarter of a millisecond of sends, after which requests and commits get their turn.
+constexpr size_t kFramesPerSlice = 16;
+using Batch = absl::InlinedVector<uint32_t, kFramesPerSlice>;
+// Deadlines below any other, of the senders that are queued.
+constexpr MonotonicTime kImmediate = MonotonicTime::min();
+constexpr MonotonicTime kDue = kImmediate + 1ns;
+constexpr MonotonicTime kUnscheduled = MonotonicTime::max();
+// If all readers of a chat message had one deadline, the last would be far past it, and so would
+// the deliveries behind them.
+constexpr Duration kMaxChatDeadlineSpacing = 100us;
+constexpr Duration kMaxChatDeadlineSpread = 100ms;
+// Covers what FrameSender::prefetch_direct_state() reads.
+constexpr size_t kPrefetchedSenderBytes = 256;
+
+}  // namespace
+
+FrameSender::FrameSender(FrameScheduler& scheduler)
+    : scheduler_(scheduler), index_(scheduler.near_queue_.get_senders().add_owner(*this)) {
+  scheduler.far_queue_.get_senders().add_owner(*this);
+}
+
+FrameSender::~FrameSender() {
+  scheduler_.near_queue_.get_senders().remove_owner(index_);
+  scheduler_.far_queue_.get_senders().remove_owner(index_);
+}
+
+FrameScheduler::FrameScheduler(EventLoop& loop, Duration delivery_delay, Duration broadcast_delay,
+                               Callback<void(Duration)> on_deadline_served)
+    : loop_(loop),
+      delivery_delay_(delivery_delay),
+      broadcast_delay_(broadcast_delay),
+      on_deadline_served_(std::move(on_deadline_served)),
+      tasks_(loop) {}
+
+void FrameScheduler::schedule_frame(const FrameSender& sender, Urgency urgency) {
+  const uint32_t index = sender.index_;
+  switch (urgency) {
+    case Urgency::kImmediate:
+      if (near_queue_.get_senders().get_deadline(index) == kImmediate) return;
+      near_queue_.get_senders().set_deadline(index, kImmediate);
+      if (!std::exchange(is_flush_posted_, true)) tasks_.post([this] { send_immediate_frames(); });
+      return immediate_queue_.push_back(index);
+    case Urgency::kDelivery:
+      return schedule_frame(sender, loop_.get_time() + delivery_delay_);
+    case Urgency::kKeepalive:
+      return schedule_frame(sender, loop_.get_time() + kPendingKeepaliveInterval * 4 / 5);
+  }
+}
+
+void FrameScheduler::schedule_frame(const FrameSender& sender, MonotonicTime deadline) {
+  near_queue_.lower_deadline(sender.index_, deadline);
+}
+
+void FrameScheduler::schedule_delivery(const FrameSender& sender, const FrameRequest& request) {
+  // Output is old when the cluster is overloaded, and more frames would add to that load.
+  const Duration delay =
+      std::clamp(delivery_delay_ - request.age, delivery_delay_ / 2, delivery_delay_ * 5 / 4);
+  (request.scheduling_class == SchedulingClass::kFarUpdate ? far_queue_ : near_queue_)
+      .lower_deadline(sender.index_, loop_.get_time() + delay + request.extra_delay);
+}
+
+DeadlineSeries FrameScheduler::spread_chat_deadlines(bool is_broadcast, size_t reader_count) const {
+  // A chat message has already passed two logs.
+  const Duration delay = is_broadcast ? broadcast_delay_ : delivery_delay_ / 2;
+  const Duration spread = std::min(delay * 3 / 4, kMaxChatDeadlineSpread);
+  const auto divisor = static_cast<int64_t>(std::max<size_t>(reader_count, 1));
+  return {.latest = loop_.get_time() + delay,
+          .spacing = std::min(spread / divisor, kMaxChatDeadlineSpacing)};
+}
+
+void FrameScheduler::send_immediate_frames() {
+  while (!immediate_queue_.empty()) {
+    Batch batch;
+    for (; !immediate_queue_.empty() && batch.size() < kFramesPerSlice;
+         immediate_queue_.pop_front()) {
+      const uint32_t index = immediate_queue_.front();
+      if (near_queue_.get_senders().get_deadline(index) == kImmediate) batch.push_back(index);
+    }
+    send_batch(batch);
+  }
+  is_flush_posted_ = false;
+}
+
+void FrameScheduler::send_batch(std::span<const uint32_t> indexes) {
+  DeadlineTable<FrameSender>& senders = near_queue_.get_senders();
+  for (const uint32_t index : indexes)
+    prefetch_bytes(&senders.get_owner(index), kPrefetchedSenderBytes);
+  for (const uint32_t index : indexes) senders.get_owner(index).prefetch_direct_state();
+  for (const uint32_t index : indexes) senders.get_owner(index).prefetch_indirect_state();
+  for (int level = 0; level < Viewer::kPrefetchLevelCount; ++level) {
+    for (const uint32_t index : indexes) senders.get_owner(index).prefetch_view_state(level);
+  }
+  const MonotonicTime now = loop_.get_time();
+  for (const uint32_t index : indexes) {
+    senders.set_deadline(index, kUnscheduled);
+    far_queue_.get_senders().set_deadline(index, kUnscheduled);
+    if (FrameSender* sender = senders.find_owner(index)) sender->send_frame(now);
+  }
+}
+
+FrameScheduler::DeadlineQueue::DeadlineQueue(FrameScheduler& scheduler,
+                                             SchedulingClass scheduling_class)
+    : scheduler_(scheduler),
+      timer_(scheduler.loop_, [this] { send_due_frames(); }, scheduling_class) {}
+
+void FrameScheduler::DeadlineQueue::lower_deadline(uint32_t index, MonotonicTime deadline) {
+  if (deadline >= senders_.get_deadline(index)) return;
+  senders_.set_deadline(index, deadline);
+  if (deadline >= scan_time_) return;
+  scan_time_ = deadline;
+  if (due_senders_.empty()) start_timer();
+}
+
+void FrameScheduler::DeadlineQueue::send_due_frames() {
+  const MonotonicTime now = scheduler_.loop_.get_time();
+  if (scan_time_ <= now) {
+    scan_time_ = senders_.scan_deadlines(now + kDeadlineSlack, [this](uint32_t index) {
+      if (senders_.get_deadline(index) <= kDue) return;
+      due_senders_.emplace_back(index, senders_.get_deadline(index));
+      senders_.set_deadline(index, kDue);
+    });
+  }
+  Batch batch;
+  for (; !due_senders_.empty() && batch.size() < kFramesPerSlice; due_senders_.pop_front()) {
+    const auto [index, deadline] = due_senders_.front();
+    // An immediate frame may have taken its place, which is late all the same.
+    if (this == &scheduler_.near_queue_) scheduler_.on_deadline_served_(now - deadline);
+    if (senders_.get_deadline(index) == kDue) batch.push_back(index);
+  }
+  scheduler_.send_batch(batch);
+  start_timer();
+}
+
+void FrameScheduler::DeadlineQueue::start_timer() {
+  if (!due_senders_.empty()) return timer_.start(0s);
+  if (scan_time_ != kUnscheduled)
+    timer_.start(std::max(scan_time_ - scheduler_.loop_.get_time(), Duration()));
+}
+
+}  // namespace subspace

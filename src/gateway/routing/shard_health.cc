@@ -1,0 +1,37 @@
+#include "gateway/routing/shard_health.h"
+
+namespace subspace {
+namespace {
+
+// A link reports log time at least every 250 ms.
+constexpr Duration kStallThreshold = 300ms;
+constexpr int kSamplesInMinority = 3;
+// Longer than an election, which moving to another node would not shorten.
+constexpr int kSamplesWithoutLeader = 12;
+
+}  // namespace
+
+void ShardHealth::take_samples() {
+  for (size_t index = 0; index < stalled_sample_counts_.size(); ++index) {
+    const bool is_stalled =
+        dependencies_.shards.get_time_since_progress(ShardId(index)) > kStallThreshold;
+    int& count = stalled_sample_counts_[index];
+    count = is_stalled ? std::min(count + 1, kSamplesWithoutLeader) : 0;
+  }
+}
+
+bool ShardHealth::is_unreachable(ShardId shard) const {
+  const int count = stalled_sample_counts_[shard.value];
+  const Router& router = dependencies_.router;
+  return (count >= kSamplesInMinority && router.get_serving_nodes(shard).size() < 2) ||
+         (count >= kSamplesWithoutLeader && !router.find_leader(shard));
+}
+
+bool ShardHealth::is_node_isolated() const {
+  for (size_t index = 0; index < stalled_sample_counts_.size(); ++index) {
+    if (!is_unreachable(ShardId(index))) return false;
+  }
+  return true;
+}
+
+}  // namespace subspace

@@ -1,0 +1,46 @@
+#include "history/archive/keyframe_selection.h"
+
+#include <utility>
+
+#include "history/archive/deviation.h"
+#include "history/heads/trajectory_end_checks.h"
+
+namespace subspace {
+namespace {
+
+bool is_thrusting(const Motion& motion) { return motion.thrust_um_s2 != std::array<int32_t, 3>{}; }
+
+bool can_substitute(const SolarSystem& system, const HistoryOptions& options,
+                    const Motion& keyframe, const Motion& exact, TimeInterval interval) {
+  if (interval.is_empty()) return true;
+  const Deviation limit{options.position_tolerance_m, options.velocity_tolerance_m_s};
+  if (interval.start == exact.epoch &&
+      prove_brief_deviation(system, keyframe, exact, interval.end, limit)) {
+    return true;
+  }
+  // Nearby orbits crash or escape at different times, which no tolerance covers.
+  return bound_deviation(system, exact, keyframe, interval, limit) &&
+         !has_trajectory_end_before(system, exact, interval.end) &&
+         !has_trajectory_end_before(system, keyframe, interval.end);
+}
+
+}  // namespace
+
+bool select_keyframe(const SolarSystem& system, const HistoryOptions& options,
+                     const Version& version, const Version& successor, KeyframeState& state) {
+  const bool has_thrust = is_thrusting(version.motion);
+  const bool was_thrusting = std::exchange(state.was_thrusting, has_thrust);
+  const bool thrust_continues =
+      is_thrusting(successor.motion) && successor.stamp - version.motion.epoch <= kThrustDuration;
+  // Both the last state under thrust and the coasting state that follows it.
+  const bool ends_burn = has_thrust ? !thrust_continues : was_thrusting;
+
+  const bool is_keyframe = options.is_exact_for_ever() || version.is_event() || ends_burn ||
+                           !state.last_keyframe ||
+                           !can_substitute(system, options, *state.last_keyframe, version.motion,
+                                           {version.stamp, successor.stamp});
+  if (is_keyframe) state.last_keyframe = version.motion;
+  return is_keyframe;
+}
+
+}  // namespace subspace

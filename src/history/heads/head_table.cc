@@ -1,0 +1,286 @@
+#include "history/heads/head_table.h"
+
+#include <algorithm>
+
+#include <absl/container/inlined_vector.h>
+
+#include "common/prefetch.h"
+#include "history/heads/trajectory_end_checks.h"
+#include "history/reads/range_collector.h"
+#include "history/records/memberships.h"
+
+namespace subspace {
+namespace {
+
+constexpr size_t kPrefetchDistance = 8;
+
+// Includes the reference counts, which std::make_shared() puts before the object.
+template <typename Object>
+void prefetch_shared(const std::shared_ptr<Object>& pointer) {
+  constexpr size_t kCountBytes = 8;
+  prefetch_bytes(reinterpret_cast<const char*>(pointer.get()) - kCountBytes,
+                 kCountBytes + sizeof(Object));
+}
+
+uint64_t get_serial(VesselId vessel) { return vessel.value << kSlotBits >> kSlotBits; }
+
+bool can_supersede(const Version& head, UniverseTime stamp) {
+  return !head.is_removal() && stamp >= head.stamp;
+}
+
+}  // namespace
+
+void HeadTable::insert_record(VesselId vessel, const VesselRecord& record) {
+  if (record.is_removed()) {
+    record_removal(vessel);
+  } else {
+    insert_packed(vessel, record.packed_head);
+    ++live_vessel_count_;
+  }
+}
+
+void HeadTable::insert_packed(VesselId vessel, std::string_view packed_head) {
+  auto bytes = std::make_unique_for_overwrite<char[]>(packed_head.size());
+  packed_head.copy(bytes.get(), packed_head.size());
+  packed_[vessel] = {std::move(bytes), packed_head.size()};
+}
+
+std::optional<Head> HeadTable::find_packed(VesselId vessel) const {
+  const auto entry = packed_.find(vessel);
+  if (entry == packed_.end()) return std::nullopt;
+  StatusOr<Head> head = unpack_head({entry->second.bytes.get(), entry->second.size}, vessel);
+  SUBSPACE_CHECK(head.ok());  // loading has decoded it once
+  return *std::move(head);
+}
+
+const HeadTable::ActiveVessel* HeadTable::find_active(VesselId vessel) const {
+  const auto* entry = active_.find(vessel);
+  return entry == nullptr ? nullptr : entry->get();
+}
+
+VersionPtr HeadTable::find_head(VesselId vessel) const {
+  if (const ActiveVessel* active = find_active(vessel)) {
+    const VersionPtr& head = active->versions.get_last();
+    return head->is_removal() ? nullptr : head;
+  }
+  std::optional<Head> head = find_packed(vessel);
+  return head ? std::move(head->version) : nullptr;
+}
+
+VersionPtr HeadTable::borrow_head(VesselId vessel) const {
+  const ActiveVessel* active = find_active(vessel);
+  if (active == nullptr || active->versions.get_last()->is_removal()) return find_head(vessel);
+  return {VersionPtr(), active->versions.get_last().get()};
+}
+
+void HeadTable::prefetch_slots(std::span<const VesselId> vessels) const {
+  for (const VesselId vessel : vessels) active_.prefetch(vessel);
+}
+
+// Each pass follows one pointer of every vessel, so that the cache misses of a pass overlap.
+void HeadTable::prefetch_heads(std::span<const VesselId> vessels,
+                               absl::FunctionRef<const HeadTable*(VesselId)> find_table) {
+  absl::InlinedVector<const ActiveVessel*, kPrefetchBatchSize> found;
+  for (const VesselId vessel : vessels) {
+    const HeadTable* table = find_table(vessel);
+    if (const ActiveVessel* active = table != nullptr ? table->find_active(vessel) : nullptr) {
+      prefetch_bytes(active, sizeof(ActiveVessel));
+      found.push_back(active);
+    }
+  }
+  for (const ActiveVessel* active : found) {
+    prefetch_shared(active->versions.get_last());
+    active->versions.prefetch_buffer();
+  }
+  for (const ActiveVessel* active : found) {
+    const Version& head = *active->versions.get_last();
+    prefetch_object(head.attributes.get());
+    prefetch_bytes(head.payload.data(), head.payload.size());
+  }
+}
+
+void HeadTable::record_removal(VesselId vessel) {
+  VesselId& last_removed = last_removed_vessels_[get_slot(vessel)];
+  last_removed = std::max(last_removed, vessel);
+  max_removed_serial_ = std::max(max_removed_serial_, get_serial(vessel));
+}
+
+std::vector<Tube> HeadTable::get_current_tubes(VesselId vessel) const {
+  if (const ActiveVessel* active = find_active(vessel)) {
+    return make_current_tubes(system_, *active->versions.get_last(), active->tubes);
+  }
+  const std::optional<Head> head = find_packed(vessel);
+  return head ? make_current_tubes(system_, *head->version, head->tubes) : std::vector<Tube>();
+}
+
+RecentVersions HeadTable::find_versions(const VersionQuery& query) const {
+  const auto select_from = [&](std::span<const VersionPtr> versions) -> RecentVersions {
+    const VersionPosition first{versions.front()->stamp, versions.front()->sequence};
+    return {select_versions(query, versions), can_start_at(query, first) ? 0 : first.sequence};
+  };
+  if (const ActiveVessel* active = find_active(query.vessel)) {
+    std::vector<VersionPtr> versions{active->versions.get_last()};
+    active->versions.append_predecessors(query, versions);
+    if (const VesselChanges* captured = find_captured(query.vessel)) {
+      captured->versions.append_predecessors(query, versions);
+    }
+    std::ranges::reverse(versions);
+    return select_from(versions);
+  }
+  if (const auto head = find_packed(query.vessel)) return select_from({&head->version, 1});
+  const auto last_removed = last_removed_vessels_.find(get_slot(query.vessel));
+  const bool may_be_removed =
+      get_serial(query.vessel) <= stored_removed_serial_ ||
+      (last_removed != last_removed_vessels_.end() && query.vessel <= last_removed->second);
+  if (!may_be_removed) return {};
+  return {.stored_end_sequence = RecentVersions::kUntilRemoval};
+}
+
+void HeadTable::find_recently_listed(const ListingQuery& query, Membership membership,
+                                     std::vector<VesselId>& vessels) const {
+  for (auto entry = listing_changes_.upper_bound({membership, query.after_vessel});
+       entry != listing_changes_.end() && vessels.size() <= query.limit; ++entry) {
+    const auto& [entry_membership, vessel] = entry->first;
+    if (entry_membership != membership) return;
+    const VersionRange range = find_versions({vessel, {query.time, query.time}}).range;
+    if (!range.versions.empty() && is_listed(system_, query, *range.versions.front())) {
+      vessels.push_back(vessel);
+    }
+  }
+}
+
+const VesselChanges* HeadTable::find_captured(VesselId vessel) const {
+  if (!captured_) return nullptr;
+  const auto changes = std::ranges::lower_bound(*captured_, vessel, {}, &VesselChanges::vessel);
+  return changes != captured_->end() && changes->vessel == vessel ? &*changes : nullptr;
+}
+
+HeadTable::ActiveVessel* HeadTable::activate(VesselId vessel) {
+  if (const auto* entry = active_.find(vessel)) return entry->get();
+  std::optional<Head> head = find_packed(vessel);
+  if (!head) return nullptr;
+  packed_.erase(vessel);
+  return (active_[vessel] =
+              std::make_unique<ActiveVessel>(VersionRun(std::move(head->version)), head->tubes))
+      .get();
+}
+
+void HeadTable::record_listing_changes(const Version& version) {
+  const auto record_change = [&](Membership::Kind kind, uint64_t id) {
+    listing_changes_[{{kind, id}, version.vessel}] = checkpoint_count_;
+  };
+  record_change(Membership::Kind::kOwner, version.attributes->get_owner().value);
+  if (version.attributes->is_docked())
+    return record_change(kDockedMembership.kind, kDockedMembership.id);
+  BodyId body = version.motion.body;
+  record_change(Membership::Kind::kBody, body.value);
+  if (!may_escape(system_, version.motion)) return;
+  while (system_.get_body(body).has_parent()) {
+    body = system_.get_body(body).parent;
+    record_change(Membership::Kind::kBody, body.value);
+  }
+}
+
+bool HeadTable::append(VersionPtr version, std::vector<IndexEntry>& closed_tubes) {
+  const VesselId vessel = version->vessel;
+  ActiveVessel* active = activate(vessel);
+  if (active == nullptr) {
+    append_first_version(std::move(version));
+    return true;
+  }
+  const Version& head = *active->versions.get_last();
+  SUBSPACE_CHECK(can_supersede(head, version->stamp) && version->sequence == head.sequence + 1);
+  const bool have_tubes_changed =
+      advance_tubes(system_, head, *version, active->tubes, closed_tubes);
+  if (version->is_removal()) {
+    record_removal(vessel);
+    --live_vessel_count_;
+  }
+  if (may_add_listing(system_, &head, *version)) record_listing_changes(*version);
+  mark_changed(vessel, *active);
+  active->versions.append_version(std::move(version));
+  return have_tubes_changed;
+}
+
+HeadTable::AppendedUpdate HeadTable::append_update(const VesselUpdate& update,
+                                                   std::vector<IndexEntry>& closed_tubes) {
+  ActiveVessel* active = activate(update.vessel);
+  SUBSPACE_CHECK(active != nullptr);
+  const VersionPtr& head = active->versions.get_last();
+  SUBSPACE_CHECK(can_supersede(*head, update.motion.epoch));
+  const bool has_new_motion = head->motion != update.motion;
+  const bool has_new_body = head->motion.body != update.motion.body;
+  if (has_new_motion) {
+    end_head_motion(system_, *head, update.motion.epoch, active->tubes, closed_tubes);
+  }
+  mark_changed(update.vessel, *active);
+  active->versions.append_update(update);
+  if (has_new_body || may_escape(system_, update.motion)) record_listing_changes(*head);
+  return {head, has_new_motion};
+}
+
+void HeadTable::mark_changed(VesselId vessel, ActiveVessel& active) {
+  if (std::exchange(active.change_checkpoint_count, checkpoint_count_) != checkpoint_count_) {
+    changed_vessels_.push_back(vessel);
+  }
+}
+
+void HeadTable::append_first_version(VersionPtr version) {
+  const VesselId vessel = version->vessel;
+  SUBSPACE_CHECK(version->sequence == 1 && !version->is_removal());
+  record_listing_changes(*version);
+  const TubeState tubes{.head_start = version->stamp};
+  active_[vessel] = std::make_unique<ActiveVessel>(VersionRun(std::move(version)), tubes,
+                                                   checkpoint_count_, /*is_new=*/true);
+  changed_vessels_.push_back(vessel);
+  ++live_vessel_count_;
+}
+
+CapturedVessels HeadTable::begin_checkpoint() {
+  ++checkpoint_count_;
+  idle_candidates_.insert(idle_candidates_.end(), captured_vessels_.begin(),
+                          captured_vessels_.end());
+  captured_vessels_ = std::exchange(changed_vessels_, {});
+  std::ranges::sort(captured_vessels_);
+
+  auto changes = std::make_shared<std::vector<VesselChanges>>();
+  changes->reserve(captured_vessels_.size());
+  for (std::span<const VesselId> vessels = captured_vessels_; !vessels.empty();
+       vessels = vessels.subspan(1)) {
+    if (vessels.size() > 3 * kPrefetchDistance) {
+      active_.prefetch(vessels[3 * kPrefetchDistance]);
+      prefetch_object(find_active(vessels[2 * kPrefetchDistance]));
+      prefetch_shared(find_active(vessels[kPrefetchDistance])->versions.get_last());
+    }
+    const VesselId vessel = vessels.front();
+    ActiveVessel& active = **active_.find(vessel);
+    changes->push_back({vessel, active.versions.take_versions(),
+                        std::exchange(active.is_new, false), active.tubes});
+  }
+  return captured_ = std::move(changes);
+}
+
+CapturedVessels HeadTable::finish_checkpoint() {
+  // Most entries go, and copying the others is faster than rebalancing after each erasure.
+  for (const auto& entry : std::exchange(listing_changes_, {})) {
+    if (entry.second == checkpoint_count_) listing_changes_.insert(listing_changes_.end(), entry);
+  }
+  return std::exchange(captured_, nullptr);
+}
+
+bool HeadTable::pack_idle_vessels(size_t limit) {
+  for (; limit > 0 && !idle_candidates_.empty(); --limit, idle_candidates_.pop_back()) {
+    const VesselId vessel = idle_candidates_.back();
+    if (find_active(vessel) == nullptr) continue;
+    const ActiveVessel& active = *find_active(vessel);
+    if (active.change_checkpoint_count + 1 >= checkpoint_count_) continue;
+    const VersionPtr& head = active.versions.get_last();
+    if (!head->is_removal()) insert_packed(vessel, pack_head(system_, *head, active.tubes));
+    active_.erase(vessel);
+  }
+  if (!idle_candidates_.empty()) return true;
+  idle_candidates_.shrink_to_fit();
+  return false;
+}
+
+}  // namespace subspace

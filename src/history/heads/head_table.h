@@ -1,0 +1,144 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
+
+#include "common/hash_map.h"
+#include "common/id_map.h"
+#include "common/slot.h"
+#include "history/heads/version_run.h"
+#include "history/reads/queries.h"
+#include "history/records/vessel_record.h"
+
+namespace subspace {
+
+struct VesselChanges {
+  VesselId vessel;
+  // From the stored head on, unless the vessel is new.
+  VersionRun versions;
+  bool is_new = false;
+  TubeState tubes;
+};
+
+// Sorted by vessel.
+using CapturedVessels = std::shared_ptr<const std::vector<VesselChanges>>;
+
+// What memory contributes to a VersionQuery.
+struct RecentVersions {
+  // The vessel is not in memory, and any stored versions end with its removal.
+  static constexpr uint64_t kUntilRemoval = ~uint64_t{0};
+
+  bool is_complete() const { return stored_end_sequence == 0; }
+
+  VersionRange range;
+  // If not zero, the stored versions with a lower sequence must be read too.
+  uint64_t stored_end_sequence = 0;
+};
+
+// The part of one shard's history that is in memory. A vessel is active, with the versions from
+// its stored head on, until a checkpoint finds it unchanged. It is then packed, or dropped if it
+// has been removed.
+class HeadTable {
+ public:
+  static constexpr size_t kPrefetchBatchSize = 32;
+
+  explicit HeadTable(const SolarSystem& system) : system_(system) {}
+
+  void insert_record(VesselId vessel, const VesselRecord& record);
+  // It stands in for the removed vessels that insert_record() does not get.
+  void restore_max_removed_serial(uint64_t serial) {
+    stored_removed_serial_ = max_removed_serial_ = serial;
+  }
+  uint64_t get_max_removed_serial() const { return max_removed_serial_; }
+
+  VersionPtr find_head(VesselId vessel) const;
+  VersionPtr borrow_head(VesselId vessel) const;
+  // Precedes prefetch_heads(), and waits for no load.
+  void prefetch_slots(std::span<const VesselId> vessels) const;
+  // `find_table` may return null.
+  static void prefetch_heads(std::span<const VesselId> vessels,
+                             absl::FunctionRef<const HeadTable*(VesselId)> find_table);
+  std::vector<Tube> get_current_tubes(VesselId vessel) const;
+  RecentVersions find_versions(const VersionQuery& query) const;
+  // Appends the members that `query` selects and that the stored memberships may lack, in order,
+  // until `vessels` has more than query.limit.
+  void find_recently_listed(const ListingQuery& query, Membership membership,
+                            std::vector<VesselId>& vessels) const;
+
+  uint64_t get_live_vessel_count() const { return live_vessel_count_; }
+
+  // The result and `closed_tubes` are as for advance_tubes().
+  bool append(VersionPtr version, std::vector<IndexEntry>& closed_tubes);
+
+  struct AppendedUpdate {
+    const VersionPtr& head;
+    bool have_tubes_changed;
+  };
+  AppendedUpdate append_update(const VesselUpdate& update, std::vector<IndexEntry>& closed_tubes);
+
+  // The captured versions stay readable here until finish_checkpoint().
+  CapturedVessels begin_checkpoint();
+  // Returns them, so that the caller can free them on another thread.
+  CapturedVessels finish_checkpoint();
+  // Visits up to `limit` of the vessels that the last checkpoint but one captured, and packs those
+  // that are unchanged since. Returns whether any remain.
+  bool pack_idle_vessels(size_t limit);
+
+ private:
+  struct ActiveVessel {
+    // From the head in the newest checkpoint on.
+    VersionRun versions;
+    TubeState tubes;
+    // The value of checkpoint_count_ at the last append.
+    uint64_t change_checkpoint_count = 0;
+    // True until a checkpoint captures the vessel.
+    bool is_new = false;
+  };
+
+  // Half the size of a std::string, and without spare capacity.
+  struct PackedHead {
+    std::unique_ptr<char[]> bytes;
+    size_t size;
+  };
+
+  void insert_packed(VesselId vessel, std::string_view packed_head);
+  std::optional<Head> find_packed(VesselId vessel) const;
+  const ActiveVessel* find_active(VesselId vessel) const;
+  // Null for an unknown vessel.
+  ActiveVessel* activate(VesselId vessel);
+  const VesselChanges* find_captured(VesselId vessel) const;
+  void append_first_version(VersionPtr version);
+  void mark_changed(VesselId vessel, ActiveVessel& active);
+  void record_removal(VesselId vessel);
+  void record_listing_changes(const Version& version);
+
+  const SolarSystem& system_;
+  // A vessel is in at most one of these two.
+  IdMap<VesselId, std::unique_ptr<ActiveVessel>> active_;
+  HashMap<VesselId, PackedHead> packed_;
+  // The highest removed id of each slot. A slot's ids are launched in ascending order, so an
+  // unknown vessel
+  // up to it can only have been removed, and one above it has no version yet.
+  HashMap<Slot, VesselId> last_removed_vessels_;
+  // Of all slots: now, and when the shard was loaded.
+  uint64_t max_removed_serial_ = 0;
+  uint64_t stored_removed_serial_ = 0;
+  uint64_t checkpoint_count_ = 1;
+  // Since the last begin_checkpoint().
+  std::vector<VesselId> changed_vessels_;
+  // Null unless a checkpoint is in flight.
+  CapturedVessels captured_;
+  // Those of the last checkpoint, and those that pack_idle_vessels() has yet to visit.
+  std::vector<VesselId> captured_vessels_;
+  std::vector<VesselId> idle_candidates_;
+  // The checkpoint_count_ when may_add_listing() last held, until that version is stored.
+  absl::btree_map<std::pair<Membership, VesselId>, uint64_t> listing_changes_;
+  uint64_t live_vessel_count_ = 0;
+};
+
+}  // namespace subspace

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "history/reads/queries.h"
+#include "storage/key_value_store.h"
+
+namespace subspace {
+
+struct ListingCandidates {
+  std::vector<VesselId> vessels;
+  // As in ListingPage.
+  VesselId next_after_vessel;
+};
+
+// Scans the membership index. `shards` are in ascending order. The work is proportional to
+// query.limit, and does not depend on the memberships that ended far from the query's time. Blocks.
+StatusOr<ListingCandidates> find_listing_candidates(const KeyValueReader& store,
+                                                    const ListingQuery& query,
+                                                    std::span<const ShardId> shards);
+
+}  // namespace subspace

@@ -1,0 +1,111 @@
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "common/hash_map.h"
+#include "common/task_scope.h"
+#include "common/timer.h"
+#include "history/archive/shard_archive.h"
+#include "history/reads/queries.h"
+#include "history/tubes/closed_tube_index.h"
+#include "index/band_table.h"
+#include "index/head_index.h"
+
+namespace subspace {
+
+// Keeps the node's orbit index in step with the attached shards, and queries it.
+class TubeIndex {
+ public:
+  using TubeSource = Callback<std::vector<Tube>(VesselId)>;
+  // A hint that the TubeSource is about to be called for these vessels.
+  using TubePrefetcher = Callback<void(std::span<const VesselId>)>;
+  using ContactCallback = Callback<void(StatusOr<std::vector<VesselContact>>)>;
+
+  TubeIndex(EventLoop& loop, KeyValueStore& store, FileSystem& files, const SolarSystem& system,
+            const HistoryOptions& options, TubeSource get_current_tubes,
+            TubePrefetcher prefetch_tubes);
+
+  // Queries of the shard wait while its closed tubes are loading.
+  void attach_shard(ShardId shard, LoadedTubes tubes);
+  void detach_shard(ShardId shard);
+
+  // The vessel's current tubes are fetched before the next query that `head` may meet. Until then
+  // the tubes in the index cover the versions up to the previous refresh.
+  void mark_stale(const Version& head);
+  const BandTable& get_stale_vessels() const { return stale_vessels_; }
+  ClosedTubeIndex& get_closed_tubes() { return closed_; }
+
+  void find_vessels(const Tube& scene, std::vector<ShardId> shards, ContactCallback on_done,
+                    QuerySize size = QuerySize::kAny);
+
+ private:
+  struct WaitingQuery {
+    Tube scene;
+    std::vector<ShardId> shards;
+    ContactCallback on_done;
+    QuerySize size;
+  };
+
+  // A query whose heads have been searched, as of `rebuild_count`.
+  struct HeadResult {
+    WaitingQuery request;
+    uint64_t rebuild_count;
+    std::vector<IndexMatch> matches;
+    std::vector<IndexEntry> untested_entries;
+  };
+
+  // A query of the past, with the result for the heads.
+  struct PastQuery {
+    Tube tube;
+    std::vector<ShardId> shards;
+    std::vector<IndexMatch> matches;
+  };
+
+  void refresh_vessel(VesselId vessel);
+  // Returns false if it stopped early, so that other tasks can run.
+  bool refresh_for_query(std::vector<VesselId> vessels);
+  Tube make_query_tube(const Tube& scene) const;
+  void start_query(WaitingQuery request);
+  void test_entry_slice();
+  void add_past_query(HeadResult heads);
+  void start_past_queries();
+  bool has_backlog() const;
+  void add_refresh_debt(size_t vessel_count);
+  void refresh_slice();
+  void finish_load(const Status& status);
+  void resume_queries();
+  void fail_query(ContactCallback on_done, Status status);
+
+  const SolarSystem& system_;
+  const HistoryOptions& options_;
+  TubeSource get_current_tubes_;
+  TubePrefetcher prefetch_tubes_;
+  HeadIndex heads_;
+  ClosedTubeIndex closed_;
+
+  // Each band covers the versions since the vessel was last refreshed.
+  BandTable stale_vessels_;
+  // How many vessels of a backlog to refresh without delay. Queries and new vessels add to it, and
+  // updates do not: their vessels would be stale again before anything reads them.
+  size_t refresh_debt_ = 0;
+  Timer refresh_timer_;
+  // How many queries in a row have had to yield before their vessels were refreshed.
+  size_t yield_count_ = 0;
+  Timer resume_timer_;
+
+  std::vector<WaitingQuery> waiting_queries_;
+  // The callers bound their number.
+  std::deque<HeadResult> large_queries_;
+  Timer large_query_timer_;
+
+  // Parallel. Queries that arrive together share one wake-up of the read thread.
+  std::vector<PastQuery> past_queries_;
+  std::vector<WaitingQuery> past_requests_;
+  // The lowest of them.
+  uint64_t past_query_rebuild_count_ = 0;
+  Timer past_query_timer_;
+  TaskScope scope_;
+};
+
+}  // namespace subspace

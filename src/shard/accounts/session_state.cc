@@ -1,0 +1,53 @@
+#include "shard/accounts/session_state.h"
+
+#include "common/prefetch.h"
+
+namespace subspace {
+
+UpdateWindow* SessionState::find_update_window(uint64_t window_client_id) {
+  if (window_client_id == client_id) return &updates;
+  const auto past = past_clients.find(window_client_id);
+  return past == past_clients.end() ? nullptr : &past->second.updates;
+}
+
+bool PlayerTables::has_connection(PlayerId player, uint64_t login_id) const {
+  const SessionState* session = sessions.find(player);
+  return session != nullptr && session->has_connection(login_id);
+}
+
+bool PlayerTables::is_idle(PlayerId player) const {
+  const SessionState* session = sessions.find(player);
+  return session == nullptr || (!session->login && session->pending_requests.empty());
+}
+
+PlayerTables::PlayerTables(RecordSet& records)
+    : accounts(records, RecordKind::kAccount),
+      sessions(records, RecordKind::kSession),
+      erased_accounts(records, RecordKind::kErasedAccount),
+      former_clients(records) {}
+
+Account& PlayerTables::create_account(PlayerId player, Account account) {
+  if (const Account* erased = erased_accounts.find(player)) {
+    copy_permanent_fields(*erased, account);
+    erased_accounts.erase(player);
+  }
+  return accounts.get_mutable(player) = std::move(account);
+}
+
+// Each pass follows one pointer of every player, so that the cache misses of a pass overlap.
+void PlayerTables::prefetch_players(std::span<const PlayerId> players) const {
+  for (const PlayerId player : players) {
+    sessions.prefetch_record(player);
+    accounts.prefetch_record(player);
+  }
+  for (const PlayerId player : players) {
+    sessions.prefetch_large_record(player);
+    accounts.prefetch_large_record(player);
+  }
+  for (const PlayerId player : players) {
+    if (const SessionState* session = sessions.find(player))
+      prefetch_object(session->past_clocks.data());
+  }
+}
+
+}  // namespace subspace

@@ -1,0 +1,74 @@
+#include "shard/vessels/trade_rules.h"
+
+#include <algorithm>
+
+#include "shard/vessels/goods.h"
+
+namespace subspace {
+namespace {
+
+auto find_offer(const v1::Trade& trade, const v1::VesselAttributes& host) {
+  return std::find_if(host.offers().begin(), host.offers().end(), [&](const v1::Offer& offer) {
+    return offer.offer_id() == trade.offer().offer_id();
+  });
+}
+
+}  // namespace
+
+Refusal check_offer_permission(const Actor& actor, const v1::Trade& trade,
+                               const v1::VesselAttributes& host) {
+  const VesselId host_id(trade.host_id());
+  const auto offer = find_offer(trade, host);
+  if (offer == host.offers().end()) return std::nullopt;
+  if (offer->player_id() == 0) return check_right(actor, host_id, host, Right::kTrading);
+  if (offer->player_id() == actor.player.value) return std::nullopt;
+  return refuse_vessel(host_id, v1::PERMISSION_DENIED, "offer_id {} is reserved for player_id {}",
+                       offer->offer_id(), offer->player_id());
+}
+
+Refusal check_offer(const WriteContext& write, const v1::Trade& trade,
+                    const v1::VesselAttributes& host) {
+  const VesselId host_id(trade.host_id());
+  const auto offer = find_offer(trade, host);
+  if (offer == host.offers().end() || !are_goods_equal(offer->gives(), trade.offer().gives()) ||
+      !are_goods_equal(offer->takes(), trade.offer().takes())) {
+    return refuse_vessel(host_id, v1::NOT_FOUND, "no offer has offer_id {} and these goods",
+                         trade.offer().offer_id());
+  }
+  if (offer->is_standing()) return std::nullopt;
+  if (offer->subspace_id() != write.get_actor_subspace().value) {
+    return refuse_vessel(host_id, v1::DIFFERENT_SUBSPACE,
+                         "offer_id {} was made in subspace_id {}, and the player is in {}",
+                         offer->offer_id(), offer->subspace_id(), write.get_actor_subspace());
+  }
+  if (trade.lot_count() == 1) return std::nullopt;
+  return refuse_vessel(host_id, v1::INVALID_ARGUMENT,
+                       "lot_count {} exceeds 1, the limit of an offer that is not standing",
+                       trade.lot_count());
+}
+
+Refusal exchange_goods(const WriteContext& write, const v1::Trade& trade,
+                       v1::VesselAttributes& visitor, v1::VesselAttributes& host) {
+  const VesselId visitor_id(trade.visitor_id());
+  const VesselId host_id(trade.host_id());
+  const auto offer = find_offer(trade, host);
+  const uint32_t lot_count = trade.lot_count();
+  const v1::Settings& settings = write.settings;
+  const uint32_t host_limit = get_max_goods_count(host.cargo(), settings, write.rules_version);
+  const uint32_t visitor_limit =
+      get_max_goods_count(visitor.cargo(), settings, write.rules_version);
+  // Both pay before either receives, so nobody pays with goods from this same trade.
+  SUBSPACE_RETURN_IF_REFUSED(
+      attribute_refusal(host_id, remove_goods(*host.mutable_cargo(), offer->gives(), lot_count)));
+  SUBSPACE_RETURN_IF_REFUSED(attribute_refusal(
+      visitor_id, remove_goods(*visitor.mutable_cargo(), offer->takes(), lot_count)));
+  SUBSPACE_RETURN_IF_REFUSED(attribute_refusal(
+      host_id, add_goods(*host.mutable_cargo(), offer->takes(), lot_count, settings, host_limit)));
+  SUBSPACE_RETURN_IF_REFUSED(attribute_refusal(
+      visitor_id,
+      add_goods(*visitor.mutable_cargo(), offer->gives(), lot_count, settings, visitor_limit)));
+  if (!offer->is_standing()) host.mutable_offers()->erase(offer);
+  return std::nullopt;
+}
+
+}  // namespace subspace
