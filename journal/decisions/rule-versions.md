@@ -33,3 +33,10 @@ None was measured; they differ in what can go wrong.
 `tests/python/test_upgrade.py` opens a 25 kB archive that the release wrote. Its log ends with a dock 50 years
 ahead at an ownerless station, a dock refused after the owner had synced, a sync past a ceiling and a ban during
 a warp. The current rules would decide all four differently. It has one node, because a topology holds addresses.
+
+## Named rules
+
+By version 3 there were 49 comparisons with a bare number in 24 files, and nothing said which of them belonged
+to one change. `Rules` now has one `bool` for each change, initialized from the version. A bit set indexed by an
+enum would be 8 bytes instead of 36, but needs a second table for the versions; the struct is held once per shard.
+The archive of 3f07c25 (23 kB) ends with docks that later rules may accept, a detach and an escaping vessel.

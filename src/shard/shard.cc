@@ -25,8 +25,8 @@ StatusOr<std::unique_ptr<Shard>> Shard::load(ShardId shard, const v1::Settings& 
   std::unique_ptr<Shard> loaded(
       new Shard(shard, settings, epoch, separates_login_ids, solar_system, std::move(history)));
   SUBSPACE_RETURN_IF_ERROR(loaded->records_.load_records(store));
-  loaded->context_.rules_version =
-      std::max(loaded->stored_rules_version_.get(), kOldestShardFormatVersion);
+  loaded->context_.rules =
+      Rules{std::max(loaded->stored_rules_version_.get(), kOldestShardFormatVersion)};
   loaded->settings_.select_stored_settings();
   loaded->outcomes_.rebuild_index();
   loaded->scheduler_.rebuild_index();
@@ -118,8 +118,9 @@ Status Shard::apply_batch(std::span<const std::string_view> commands) {
 
 void Shard::select_rules(std::string_view encoded_command) {
   const uint8_t version = get_command_version(encoded_command);
-  if (version != context_.rules_version) {
-    context_.rules_version = stored_rules_version_.get_mutable() = version;
+  if (version != context_.rules.version) {
+    stored_rules_version_.get_mutable() = version;
+    context_.rules = Rules{version};
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include "common/slot.h"
 #include "history/shard_observer.h"
+#include "shard/rules.h"
 #include "shard/shard_listener.h"
 #include "subspace/v1/settings.pb.h"
 
@@ -25,9 +26,8 @@ struct ShardContext {
   const ShardSettings& settings_state;
   // The log time of the newest entry.
   ClusterTime now;
-  // The version of the newest applied command. A changed decision tests it, so that the log of an
-  // older release replays to the outcomes that were acknowledged.
-  uint8_t rules_version = kOldestShardFormatVersion;
+  // Those of the newest applied command's version.
+  Rules rules{kOldestShardFormatVersion};
   // Null unless this replica leads.
   ShardListener* listener = nullptr;
   // Null unless this replica serves.

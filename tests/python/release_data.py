@@ -2,7 +2,7 @@
 
     PYTHONPATH=clients/python python3 tests/python/release_data.py NAME RELEASE_BUILD/bin/subspace
 
-The node is killed with commands in its log that the current rules would decide differently.
+The node is killed with commands in its log, some of which later rules would decide differently.
 """
 
 import asyncio
@@ -160,7 +160,34 @@ async def write_version_2_log_tail(node: SingleNode, station: int) -> None:
         client.close()
 
 
-LOG_TAIL_WRITERS = {"0.1.0": write_version_1_log_tail, "303b1f4": write_version_2_log_tail}
+async def write_version_3_log_tail(node: SingleNode, station: int) -> None:
+    """Writes each kind of version, and requests that only later rules accept."""
+    operator, owner, guest, climber = (
+        node.make_client(player_id) for player_id in (0, OWNER, GUEST, CLIMBER))
+    await guest.launch(SHIP)
+    module = await climber.launch(STATION)
+    passenger = await climber.launch(SHIP)
+    await climber.dock(module, station)
+    assert await get_error_code(climber.dock(passenger, module)) == v1.DOCKED
+    assert await get_error_code(climber.update(module, STATE)) == v1.DOCKED
+    await climber.trade(module, station, OFFER)
+    await climber.send(v1.Detach(visitor_id=module))
+    await climber.dock(passenger, module)
+    assert await get_error_code(climber.dock(module, station)) == v1.DOCKED
+    await climber.undock(passenger, module)
+    # The vessel coasts to the end of the Earth's sphere of influence.
+    escaping = v1.VesselState(motion=v1.Motion(body_id=4, x_mm=7_000_000_000, vy_um_s=12 * 10**9))
+    probe = await owner.launch(v1.NewVessel(state=STATE))
+    await owner.update(probe, escaping)
+    await owner.remove(await owner.launch(SHIP))
+    await owner.send_chat(CHANNEL, "after the checkpoint")
+    for client in (operator, owner, guest, climber):
+        client.close()
+
+
+LOG_TAIL_WRITERS = {
+    "0.1.0": write_version_1_log_tail, "303b1f4": write_version_2_log_tail,
+    "3f07c25": write_version_3_log_tail}
 
 
 async def write_archive(release: str, program: Path, directory: Path) -> None:

@@ -16,7 +16,7 @@ BudgetState BudgetTable::get_state(PlayerId player) const {
 }
 
 void BudgetTable::charge_login(PlayerId player) {
-  if (context_.rules_version < 2) return;
+  if (!context_.rules.charges_logins) return;
   ClusterTime& full_time = states_.get_mutable(player)[kCpuBudget];
   if (full_time - context_.now > kBudgetBursts[kCpuBudget] + kMaxLoginOverdraft) return;
   full_time = std::max(full_time, context_.now) + kMaxUnreportedDebt;

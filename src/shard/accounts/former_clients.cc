@@ -20,8 +20,9 @@ ExpiredIds FormerClients::take_ids(PlayerId player, uint64_t client_id) {
   return ids;
 }
 
-void FormerClients::raise_ids(PlayerId player, ExpiredIds ids, uint8_t rules_version) {
-  if (rules_version < 3 || ids.client_id == 0 || (ids.request_id == 0 && ids.update_number == 0)) {
+void FormerClients::raise_ids(PlayerId player, ExpiredIds ids, const Rules& rules) {
+  if (!rules.tracks_former_clients || ids.client_id == 0 ||
+      (ids.request_id == 0 && ids.update_number == 0)) {
     return;
   }
   const ExpiredIds previous = take_ids(player, ids.client_id);

@@ -4,6 +4,7 @@
 
 #include "common/ids.h"
 #include "shard/records/record_map.h"
+#include "shard/rules.h"
 
 namespace subspace {
 
@@ -28,7 +29,7 @@ class FormerClients {
   ExpiredIds get_ids(PlayerId player, uint64_t client_id) const;
   ExpiredIds take_ids(PlayerId player, uint64_t client_id);
   // Does nothing before rules version 3.
-  void raise_ids(PlayerId player, ExpiredIds ids, uint8_t rules_version);
+  void raise_ids(PlayerId player, ExpiredIds ids, const Rules& rules);
 
  private:
   // The most recently raised is last.

@@ -131,7 +131,7 @@ Refusal Logins::check_login(const Origin& origin, const LoginCommand& command,
   if (command.client_id == account.client_id) return std::nullopt;
   if (is_after_previous_login(account.login_id, command)) return make_replaced_error();
   // An attempt that the client abandoned before its first Welcome has no previous_login_id.
-  if (context_.rules_version >= 3 && command.previous_login_id == 0 &&
+  if (context_.rules.tracks_former_clients && command.previous_login_id == 0 &&
       session.past_clients.contains(command.client_id)) {
     return make_replaced_error();
   }
@@ -171,7 +171,7 @@ Refusal Logins::begin_connection(const Origin& origin, const LoginCommand& comma
   } else {
     end_login(command.player, make_replaced_error());
     // Requests in flight defer the end of an open-ended warp, and the new login would extend it.
-    if (context_.rules_version >= 3 && account.clock.is_open_ended &&
+    if (context_.rules.refuses_login_during_ending_warp && account.clock.is_open_ended &&
         account.clock.is_warping(context_.now)) {
       return make_ending_warp_error(command.player);
     }
@@ -198,7 +198,8 @@ void Logins::switch_client(PlayerId player, Account& account, SessionState& sess
     account.highest_expired_update_number = ids.update_number;
   }
   const bool replaces_client = session.client_id != 0 && session.client_id != client_id;
-  if (session.updates.highest_number != 0 || (context_.rules_version >= 3 && replaces_client)) {
+  if (session.updates.highest_number != 0 ||
+      (context_.rules.tracks_former_clients && replaces_client)) {
     if (session.updates.highest_number == 0) trim_clients_without_updates(session.past_clients);
     session.past_clients[session.client_id] = {std::move(session.updates), context_.now};
   }
@@ -213,7 +214,7 @@ void Logins::store_former_client(PlayerId player, const Account& account) {
   players_.former_clients.raise_ids(player,
                                     {account.client_id, account.highest_expired_request_id,
                                      account.highest_expired_update_number},
-                                    context_.rules_version);
+                                    context_.rules);
 }
 
 void Logins::erase_past_clients(PlayerId player, SessionState& session, bool only_expired) {
@@ -221,7 +222,7 @@ void Logins::erase_past_clients(PlayerId player, SessionState& session, bool onl
     const auto& [client_id, client] = entry;
     if (only_expired && !has_expired(client.end_time)) return false;
     players_.former_clients.raise_ids(player, {client_id, 0, client.updates.highest_number},
-                                      context_.rules_version);
+                                      context_.rules);
     return true;
   });
 }
@@ -243,17 +244,17 @@ void Logins::end_login(PlayerId player, const v1::Error& reason) {
 
 void Logins::revoke_login(PlayerId player) {
   end_login(player, make_error(v1::LOGIN_REPLACED, "the operator has ended this login"));
-  if (context_.rules_version >= 2) clocks_.revoke_warp(player);
+  if (context_.rules.ends_warp_on_revoked_login) clocks_.revoke_warp(player);
   Account& account = players_.accounts.get_mutable(player);
   store_former_client(player, account);
-  account.awaits_first_login |= context_.rules_version >= 3 && account.login_id == 0;
+  account.awaits_first_login |= context_.rules.preserves_first_login && account.login_id == 0;
   account.login_id = allocate_login_id();
   account.client_id = 0;
 }
 
 void Logins::revoke_group_controls(PlayerId player) {
   const Account& account = players_.accounts.get(player);
-  if (context_.rules_version < 3 || !account.is_online) return;
+  if (!context_.rules.revokes_group_controls || !account.is_online) return;
   const std::set<GroupId>& groups = account.get_lists().groups;
   for (const ShardId shard : players_.sessions.get(player).login->control_shards) {
     mailboxes_.send(shard, PilotGroupsChange{player, {groups.begin(), groups.end()}});
@@ -270,12 +271,12 @@ void Logins::erase_expired_sessions() {
     SessionState& session = players_.sessions.get_mutable(player);
     erase_past_clients(player, session, /*only_expired=*/false);
     if (Account* account = players_.accounts.find_mutable(player);
-        context_.rules_version >= 2 && account != nullptr &&
+        context_.rules.records_expired_ids && account != nullptr &&
         account->client_id == session.client_id) {
       account->highest_expired_update_number = session.updates.highest_number;
     } else {
       players_.former_clients.raise_ids(
-          player, {session.client_id, 0, session.updates.highest_number}, context_.rules_version);
+          player, {session.client_id, 0, session.updates.highest_number}, context_.rules);
     }
     players_.sessions.erase(player);
   }

@@ -31,7 +31,9 @@ class Logins {
  private:
   bool is_reconnection(const LoginCommand& command) const;
   // Every login id of this epoch is above the result, and every one of another epoch at most it.
-  uint64_t get_epoch_base_id() const { return context_.rules_version >= 3 ? epoch_base_id_ : 0; }
+  uint64_t get_epoch_base_id() const {
+    return context_.rules.separates_login_ids_by_epoch ? epoch_base_id_ : 0;
+  }
   uint64_t allocate_login_id();
   // Whether `login_id` was allocated after the login that `command` continues, if it continues one.
   bool is_after_previous_login(uint64_t login_id, const LoginCommand& command) const;

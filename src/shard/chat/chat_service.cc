@@ -39,7 +39,7 @@ void ChatService::accept_request(const ChatRequest& message) {
     reply = make_error_reply(*std::move(refusal));
   } else {
     reply.mutable_chat()->set_sequence(append_message(message.request, sender));
-    if (context_.rules_version >= 3 && message.request.channel().has_name() &&
+    if (context_.rules.charges_public_channels && message.request.channel().has_name() &&
         reply.chat().sequence() == 1) {
       mailboxes_.send(context_.get_shard(get_slot(sender)), ChannelCharge{sender});
     }
@@ -67,7 +67,7 @@ Refusal ChatService::check_slow_mode(const ChannelState& channel, PlayerId sende
 }
 
 Refusal ChatService::admit_public_channel(const v1::Channel& channel) {
-  if (context_.rules_version < 2 || !channel.has_name() ||
+  if (!context_.rules.limits_public_channels || !channel.has_name() ||
       channels_.find(make_channel_key(channel)) != nullptr) {
     return std::nullopt;
   }
@@ -140,7 +140,7 @@ void ChatService::redact_player(PlayerId player) {
   if (const uint64_t newest_sequence = get_channel(inbox).newest_sequence) {
     apply_redaction({make_channel_key(inbox), 1, newest_sequence});
   }
-  if (context_.rules_version >= 3) {
+  if (context_.rules.records_erased_senders) {
     std::vector<SenderRedaction>& recent = counters_.get_mutable().recent_sender_redactions;
     if (recent.size() == kMaxRecentRedactionCount) recent.erase(recent.begin());
     recent.push_back({player, context_.now});

@@ -103,7 +103,7 @@ void ClockRules::extend_warp(Clock& clock) const {
   const SubspaceId final_subspace = clock.get_final_subspace(now);
   const std::optional<SubspaceId> ceiling = find_ceiling(events, final_subspace);
   if (ceiling == final_subspace) return;
-  if (rules_version >= 3 && reaches_ceiling(events, clock, final_subspace)) return;
+  if (rules.keeps_warp_end_at_ceiling && reaches_ceiling(events, clock, final_subspace)) return;
   clock.stop_time = get_open_ended_stop_time(clock, settings, now);
   if (ceiling) limit_warp(clock, *ceiling, now);
 }
@@ -121,7 +121,7 @@ Refusal ClockRules::sync_clock(Clock& clock, const v1::Sync& sync, const Clock& 
                       target_time, time);
   }
   if (const std::optional<SubspaceId> ceiling = find_ceiling(events, clock.get_subspace(now));
-      rules_version >= 2 && ceiling && target.get_subspace(now) > *ceiling) {
+      rules.refuses_sync_past_ceiling && ceiling && target.get_subspace(now) > *ceiling) {
     return make_error(v1::TOO_FAR_AHEAD,
                       "target subspace_id {} is past an event's ceiling at subspace_id {}",
                       target.get_subspace(now), *ceiling);

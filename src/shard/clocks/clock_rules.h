@@ -3,6 +3,7 @@
 #include "model/clock.h"
 #include "model/refusal.h"
 #include "shard/clocks/event.h"
+#include "shard/rules.h"
 #include "subspace/v1/clock.pb.h"
 #include "subspace/v1/settings.pb.h"
 
@@ -25,7 +26,7 @@ struct ClockRules {
   const EventsByName& events;
   ClusterTime now;
   // As in ShardContext.
-  uint8_t rules_version = kShardFormatVersion;
+  const Rules& rules;
 };
 
 }  // namespace subspace

@@ -45,7 +45,7 @@ Refusal EventTable::set_event(const v1::SetEvent& request, ClusterTime receive_t
     Event previous = std::exchange(event, {.subspace = subspace,
                                            .is_ceiling = request.is_ceiling(),
                                            .is_reference = request.is_reference()});
-    if (context_.rules_version >= 3) record_change(context_, std::move(previous), event);
+    if (context_.rules.records_event_changes) record_change(context_, std::move(previous), event);
     v1::Subspace& entry = *result.mutable_subspaces()->add_subspaces();
     entry.set_subspace_id(subspace.value);
     entry.set_time(get_subspace_time(subspace, context_.now).value);

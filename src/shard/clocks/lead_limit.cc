@@ -14,13 +14,13 @@ struct LeadOrigin {
 std::optional<LeadOrigin> find_lead_origin(const WriteContext& write, const VesselSnapshot& vessel,
                                            const v1::VesselAttributes& attributes) {
   const std::optional<SubspaceId> recorded = find_owner_subspace(vessel, attributes);
-  if (write.rules_version < 2) {
+  if (!write.rules.reads_owner_clocks) {
     return recorded ? std::optional(LeadOrigin{*recorded}) : std::nullopt;
   }
   if (const PlayerId owner(attributes.owner_id()); owner != PlayerId()) {
     const OwnerClock* fresh = write.actor.find_owner_clock(owner);
     // A clock that stops leaves its subspace, so only its time is a lower bound.
-    if (fresh == nullptr && write.rules_version >= 3) {
+    if (fresh == nullptr && write.rules.records_owner_times) {
       return LeadOrigin{get_subspace_at(vessel.observed_owner_time, write.now)};
     }
     if (fresh == nullptr) {
@@ -52,7 +52,7 @@ Refusal check_lead_limit(const WriteContext& write, const VesselSnapshot& vessel
 
 std::optional<PlayerId> find_unread_owner(const WriteContext& write, const VesselSnapshot& vessel,
                                           const v1::Error& refusal) {
-  if (write.rules_version < 2 || refusal.code() != v1::TOO_FAR_AHEAD ||
+  if (!write.rules.reads_owner_clocks || refusal.code() != v1::TOO_FAR_AHEAD ||
       refusal.vessel_id() != vessel.id.value) {
     return std::nullopt;
   }

@@ -158,7 +158,7 @@ void PlayerClocks::replace_clock(Account& account, SessionState& session, const 
 void PlayerClocks::report_departure(const Account& account) {
   if (account.clock.is_warping(context_.now)) return;
   const SubspaceId subspace = account.clock.get_final_subspace(context_.now);
-  if (context_.rules_version >= 3) record_departure(subspace);
+  if (context_.rules.records_subspace_departures) record_departure(subspace);
   if (context_.listener != nullptr) context_.listener->on_subspace_left(subspace);
 }
 

@@ -58,7 +58,7 @@ class PlayerClocks {
 
  private:
   ClockRules get_rules() const {
-    return {context_.settings, events_, context_.now, context_.rules_version};
+    return {context_.settings, events_, context_.now, context_.rules};
   }
   void record_departure(SubspaceId subspace);
   void schedule_stop(PlayerId player, const Account& account);

@@ -87,7 +87,7 @@ EventStream::EventStream(const ShardContext& context, RecordSet& records, RealTi
       expiry_position_(std::make_shared<EventStreamStore::ExpiryPosition>()) {}
 
 void EventStream::append_event(const VersionPtr& event, const Version* previous) {
-  if (context_.rules_version < 2 || context_.settings.event_retention_ms() == 0) return;
+  if (!context_.rules.records_event_stream || context_.settings.event_retention_ms() == 0) return;
   ++newest_serial_.get_mutable();
   real_times_.freeze_through(event->cluster_time);
   unstored_events_.push_back({event, previous != nullptr ? previous->attributes : nullptr,

@@ -39,7 +39,7 @@ void Mailboxes::send(ShardId destination, MailboxMessage message) {
   }
   MailboxPosition& position = positions_.get_mutable(destination);
   std::string& encoded = outbox_messages_.get_mutable({destination, ++position.last_sent_sequence});
-  encoded = encode_mailbox_message(message, context_.rules_version);
+  encoded = encode_mailbox_message(message, context_.rules.version);
   position.outbox_bytes += encoded.size();
   active_destinations_.insert(destination);
 }

@@ -65,7 +65,8 @@ Refusal AccountOperations::change_account(const v1::ChangeAccount& request,
   for (const uint64_t group : request.remove_group_ids()) groups.erase(GroupId(group));
   // An account above a lowered limit may still be changed in any way that adds no group.
   if (groups.size() > context_.settings.max_groups_per_account() &&
-      (context_.rules_version < 3 || !std::ranges::includes(account->get_lists().groups, groups))) {
+      (!context_.rules.tolerates_lowered_limits ||
+       !std::ranges::includes(account->get_lists().groups, groups))) {
     return make_error(v1::LIMIT_EXCEEDED, "group count {} exceeds max_groups_per_account {}",
                       groups.size(), context_.settings.max_groups_per_account());
   }
@@ -109,7 +110,7 @@ void AccountOperations::advance_account(PlayerId player, UniverseTime time,
                                         ClusterTime receive_time) {
   Account& account = players_.accounts.get_mutable(player);
   const ClusterTime advance_time = std::min(receive_time, context_.now);
-  if (context_.rules_version >= 3 && account.clock.is_warping(context_.now) &&
+  if (context_.rules.advances_offline_warps && account.clock.is_warping(context_.now) &&
       time < account.clock.stop_time) {
     clocks_.advance_offline_warp(player, time, advance_time);
   } else {
@@ -147,7 +148,7 @@ uint64_t AccountOperations::advance_idle_accounts(const v1::AdvanceIdleAccounts&
 uint64_t AccountOperations::erase_account(PlayerId player) {
   if (players_.accounts.find(player) == nullptr) return 0;
   logins_.revoke_login(player);
-  if (context_.rules_version >= 3) {
+  if (context_.rules.retains_bans_of_erased_accounts) {
     copy_permanent_fields(players_.accounts.get(player),
                           players_.erased_accounts.get_mutable(player));
   }

@@ -9,14 +9,14 @@ void OperatorCommands::apply_command(const Origin& origin, const OperatorCommand
   const RequestKey key{PlayerId(), command.client_id, command.request_id};
   if (const std::optional<v1::Reply> outcome = outcomes_.find_outcome(key)) {
     // The other shards await a message, which a decision under earlier rules did not send.
-    if (context_.rules_version >= 3 && command.request.has_set_event() && !outcome->has_error() &&
-        !check_event_order()) {
+    if (context_.rules.orders_event_changes && command.request.has_set_event() &&
+        !outcome->has_error() && !check_event_order()) {
       send_event_change(key, command.request.set_event().name());
     }
     return send_outcome(origin, command, *outcome);
   }
   if (const Refusal expiry = outcomes_.check_not_expired(key);
-      expiry && context_.rules_version >= 3) {
+      expiry && context_.rules.refuses_expired_operator_requests) {
     return context_.send_reply(origin, make_error_reply(*expiry));
   }
   if (command.settings_version &&
@@ -35,7 +35,7 @@ void OperatorCommands::apply_command(const Origin& origin, const OperatorCommand
                                                 "a two-vessel write is in progress")));
   }
   const bool orders_events =
-      context_.rules_version >= 3 && command.request.has_set_event() && !command.refusal;
+      context_.rules.orders_event_changes && command.request.has_set_event() && !command.refusal;
   if (const Refusal delay = orders_events ? check_event_order() : Refusal()) {
     return context_.send_reply(
         origin, make_error_reply(make_error(v1::OUTCOME_UNKNOWN, "{}", delay->message())));
@@ -49,8 +49,9 @@ void OperatorCommands::apply_command(const Origin& origin, const OperatorCommand
     reply = make_error_reply(*std::move(refusal));
   } else if (orders_events) {
     send_event_change(key, command.request.set_event().name());
-  } else if (context_.rules_version >= 3 && (command.request.has_create_accounts() ||
-                                             command.request.has_advance_idle_accounts())) {
+  } else if (context_.rules.returns_time_of_account_batches &&
+             (command.request.has_create_accounts() ||
+              command.request.has_advance_idle_accounts())) {
     // The gateway of every attempt passes it to the other shards.
     reply.mutable_operator_result()->mutable_universe_status()->set_cluster_time(
         receive_time.value);
@@ -96,7 +97,8 @@ void OperatorCommands::accept_event_change(const EventChange& change) {
 void OperatorCommands::send_outcome(const Origin& origin, const OperatorCommand& command,
                                     const v1::Reply& outcome) const {
   const PlayerId player(command.request.erase_account().player_id());
-  if (context_.rules_version >= 3 && accounts_.has_chat_of_ended_login(player)) {
+  if (context_.rules.awaits_chat_before_erasure_reply &&
+      accounts_.has_chat_of_ended_login(player)) {
     return context_.send_reply(
         origin, make_error_reply(make_error(v1::OUTCOME_UNKNOWN,
                                             "chat of player_id {} awaits another shard", player)));

@@ -7,11 +7,11 @@ namespace {
 
 // The explicit lead limit of an ownerless vessel counts from the subspace of the version that sets
 // it.
-void anchor_lead_limit(EventDraft& draft, uint8_t rules_version) {
+void anchor_lead_limit(EventDraft& draft, const Rules& rules) {
   v1::VesselAttributes& attributes = draft.attributes;
   const bool has_explicit_limit =
       attributes.access().has_lead_limit_ms() && attributes.access().lead_limit_ms() >= 0;
-  if (rules_version >= 2) {
+  if (rules.anchors_only_ownerless_lead_limits) {
     if (attributes.owner_id() != 0) return;
     if (!has_explicit_limit) attributes.clear_owner_subspace_id();
   }
@@ -37,7 +37,7 @@ void VesselOperations::create_vessels(const v1::CreateVessels& request,
     EventDraft draft =
         EventDraft::create_vessel(vessels_.begin_write(actor), imported.vessel(),
                                   PlayerId(imported.owner_id()), v1::WRITE_KIND_LAUNCH);
-    anchor_lead_limit(draft, context_.rules_version);
+    anchor_lead_limit(draft, context_.rules);
     result.add_vessel_ids(append_new_vessel(std::move(draft)).value);
   }
 }
@@ -81,9 +81,9 @@ Refusal VesselOperations::decide_change(const v1::OperatorRequest& request,
       draft = begin_event(vessel, v1::WRITE_KIND_GRANT_GOODS);
       return attribute_refusal(
           vessel.id,
-          add_goods(
-              *attributes.mutable_cargo(), request.grant_goods().goods(), 1, context_.settings,
-              get_max_goods_count(attributes.cargo(), context_.settings, context_.rules_version)));
+          add_goods(*attributes.mutable_cargo(), request.grant_goods().goods(), 1,
+                    context_.settings,
+                    get_max_goods_count(attributes.cargo(), context_.settings, context_.rules)));
     case v1::OperatorRequest::kTakeGoods:
       draft = begin_event(vessel, v1::WRITE_KIND_TAKE_GOODS);
       return attribute_refusal(
@@ -102,7 +102,7 @@ Refusal VesselOperations::decide_change(const v1::OperatorRequest& request,
       if (request.set_lead_limit().has_lead_limit_ms()) {
         attributes.mutable_access()->set_lead_limit_ms(request.set_lead_limit().lead_limit_ms());
       }
-      anchor_lead_limit(draft, context_.rules_version);
+      anchor_lead_limit(draft, context_.rules);
       return std::nullopt;
   }
 }

@@ -7,7 +7,7 @@
 namespace subspace {
 
 // What this program writes. Raise kPeerProtocolVersion with it, so that unlike nodes never link.
-inline constexpr uint8_t kShardFormatVersion = 3;
+inline constexpr uint8_t kShardFormatVersion = 4;
 inline constexpr uint8_t kOldestShardFormatVersion = 1;
 
 constexpr bool is_supported_shard_format(uint64_t version) {

@@ -27,10 +27,10 @@ std::optional<v1::Reply> OutcomeTable::find_outcome(const RequestKey& key) const
 
 void OutcomeTable::record_outcome(const RequestKey& key, const v1::Reply& reply) {
   outcomes_.get_mutable(key) = {
-      context_.now, reply.has_error() ? make_error_reply(make_recorded_error(
-                                                             reply.error(), context_.rules_version))
-                                            .SerializeAsString()
-                                      : reply.SerializeAsString()};
+      context_.now,
+      reply.has_error()
+          ? make_error_reply(make_recorded_error(reply.error(), context_.rules)).SerializeAsString()
+          : reply.SerializeAsString()};
   keys_by_time_.emplace_back(context_.now, key);
 }
 
@@ -43,12 +43,13 @@ void OutcomeTable::erase_expired_outcomes() {
   std::sort(keys_by_time_.begin(), end);
   for (const auto& [time, key] : std::ranges::subrange(keys_by_time_.begin(), end)) {
     if (Account* account = players_.accounts.find_mutable(key.player);
-        context_.rules_version >= 2 && account != nullptr && account->client_id == key.client_id) {
+        context_.rules.records_expired_ids && account != nullptr &&
+        account->client_id == key.client_id) {
       account->highest_expired_request_id =
           std::max(account->highest_expired_request_id, key.request_id);
     } else if (key.player != PlayerId() || key.request_id <= kMaxSequentialRequestId) {
       players_.former_clients.raise_ids(key.player, {key.client_id, key.request_id},
-                                        context_.rules_version);
+                                        context_.rules);
     }
     outcomes_.erase(key);
   }

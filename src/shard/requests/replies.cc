@@ -4,8 +4,9 @@
 
 namespace subspace {
 
-v1::Error make_recorded_error(v1::Error error, uint8_t rules_version) {
-  if (rules_version >= 2 && error.code() == v1::STALE) error.clear_current_version();
+v1::Error make_recorded_error(v1::Error error, const Rules& rules) {
+  if (rules.omits_version_from_recorded_errors && error.code() == v1::STALE)
+    error.clear_current_version();
   return error;
 }
 

@@ -2,6 +2,7 @@
 
 #include "model/clock.h"
 #include "model/version.h"
+#include "shard/rules.h"
 #include "subspace/v1/request.pb.h"
 #include "subspace/v1/settings.pb.h"
 
@@ -11,7 +12,7 @@ namespace subspace {
 
 // What a shard keeps of `error` for retries. A version may take 10 KB, so a STALE error is kept
 // without it, and the gateway reads it again.
-v1::Error make_recorded_error(v1::Error error, uint8_t rules_version);
+v1::Error make_recorded_error(v1::Error error, const Rules& rules);
 
 v1::Reply make_error_reply(v1::Error error);
 v1::Reply make_update_reply(uint64_t sequence);

@@ -69,7 +69,7 @@ void RequestAdmission::admit_update(const Origin& origin, UpdateCommand& command
   if (command.has_payload_patch && !restore_payload(origin, *session, command)) return;
   // An UpdateCommand has no settings_version; see ShardClient::set_settings_version().
   if (Refusal refusal = check_payload_size(context_.settings, command.update.payload);
-      refusal && context_.rules_version >= 3) {
+      refusal && context_.rules.checks_update_payload_size) {
     RequestCommand request = make_request_command(command, *session);
     request.refusal = std::move(refusal);
     return admit_request(origin, std::move(request));
@@ -117,7 +117,7 @@ void RequestAdmission::decide_update(const Origin& origin, const UpdateCommand& 
     scheduler_.submit_request(origin, make_request_command(command, session), session);
   } else if (refusal) {
     session.updates.record_refusal(update.update_number,
-                                   make_recorded_error(*refusal, context_.rules_version));
+                                   make_recorded_error(*refusal, context_.rules));
     context_.send_reply(origin, make_error_reply(*std::move(refusal)));
   } else if (context_.listener != nullptr) {
     context_.listener->on_update_applied(origin, sequence);

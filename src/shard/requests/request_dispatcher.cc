@@ -11,8 +11,8 @@ namespace subspace {
 namespace {
 
 // A large definition may have waited for a slow link, or for its gateway's memory.
-Milliseconds get_upload_time(const v1::Request& request, uint8_t rules_version) {
-  if (rules_version < 2) return 0ms;
+Milliseconds get_upload_time(const v1::Request& request, const Rules& rules) {
+  if (!rules.extends_stamp_age_by_upload_time) return 0ms;
   const v1::NewVessel& vessel =
       request.has_launch() ? request.launch().vessel() : request.separate().part();
   return 1s * (std::ssize(vessel.definition()) / kMinUploadBytesPerSecond);
@@ -73,8 +73,8 @@ Refusal RequestDispatcher::send_vessel_request(const PendingRequest& pending,
     return make_error(v1::WARPING, "a detach is not allowed during a warp");
   }
   if (const std::optional<UniverseTime> stamp = get_client_stamp(request)) {
-    SUBSPACE_RETURN_IF_REFUSED(clocks_.check_stamp(
-        account, session, *stamp, get_upload_time(request, context_.rules_version)));
+    SUBSPACE_RETURN_IF_REFUSED(
+        clocks_.check_stamp(account, session, *stamp, get_upload_time(request, context_.rules)));
   }
   if (const auto& reading = pending.host_reading;
       reading && reading->time && *reading->time < pending.earliest_stamp) {

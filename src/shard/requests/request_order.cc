@@ -20,7 +20,8 @@ bool RequestOrder::can_start(const v1::Request& request) const {
   if (has_queued_clock_change_) return false;
   if (changes_clock(request)) return !has_vessel_request_;
   // Any vessel may be a carrier, whose position the trade reads by a path of its own.
-  if (rules_version_ >= 3 && request.has_trade() && has_state_write_) return false;
+  if (rules_.orders_trades_after_state_writes && request.has_trade() && has_state_write_)
+    return false;
   const auto [vessel, host] = get_named_vessels(request);
   if (is_pair_write(request)) {
     return !is_blocked_by_vessel_.contains(vessel.id) && !is_blocked_by_vessel_.contains(host.id);

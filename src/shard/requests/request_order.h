@@ -2,6 +2,7 @@
 
 #include "common/hash_map.h"
 #include "shard/accounts/session_state.h"
+#include "shard/rules.h"
 
 namespace subspace {
 
@@ -12,13 +13,13 @@ namespace subspace {
 // change runs when no other shard can still evaluate the old clock.
 class RequestOrder {
  public:
-  explicit RequestOrder(uint8_t rules_version) : rules_version_(rules_version) {}
+  explicit RequestOrder(const Rules& rules) : rules_(rules) {}
 
   void add_earlier_request(const PendingRequest& pending);
   bool can_start(const v1::Request& request) const;
 
  private:
-  uint8_t rules_version_;
+  const Rules& rules_;
   bool has_state_write_ = false;
   bool has_vessel_request_ = false;
   bool has_queued_clock_change_ = false;

@@ -78,7 +78,7 @@ void RequestScheduler::submit_request(const Origin& origin, RequestCommand comma
 }
 
 void RequestScheduler::repeat_logout(const RequestKey& key, SessionState& session) {
-  if (context_.rules_version < 3) return;
+  if (!context_.rules.applies_retried_logouts) return;
   for (PendingRequest& pending : session.pending_requests) {
     if (pending.command.key == key && pending.command.request.has_logout()) {
       pending.first_login_id = session.login->first_login_id;
@@ -112,7 +112,7 @@ void RequestScheduler::record_outcome(const RequestCommand& command, SessionStat
   } else if (UpdateWindow* window = session.find_update_window(command.key.client_id);
              window != nullptr && reply.has_error()) {
     window->record_refusal(command.request.update().update_number(),
-                           make_recorded_error(reply.error(), context_.rules_version));
+                           make_recorded_error(reply.error(), context_.rules));
   }
 }
 
@@ -179,7 +179,7 @@ Refusal RequestScheduler::check_queued_request(const PendingRequest& pending,
 }
 
 void RequestScheduler::start_queued_requests(PlayerId player, SessionState& session) {
-  RequestOrder order(context_.rules_version);
+  RequestOrder order(context_.rules);
   for (auto pending = session.pending_requests.begin();
        pending != session.pending_requests.end();) {
     Refusal refusal;

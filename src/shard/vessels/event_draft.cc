@@ -53,7 +53,8 @@ EventDraft EventDraft::follow_head(const WriteContext& write, const VesselSnapsh
     if (visitor.stamp <= write.stamp) draft.free_port(visitor.id);
   }
   // A freed port is the other half of a Detach, so no view may show it first.
-  if (write.rules_version >= 3 && draft.attributes.occupied_ports_size() < visitor_count) {
+  if (write.rules.sets_pair_time_on_freed_ports &&
+      draft.attributes.occupied_ports_size() < visitor_count) {
     draft.version.pair_time = write.now;
   }
   return draft;

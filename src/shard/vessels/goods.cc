@@ -59,8 +59,9 @@ Refusal remove_goods(GoodsList& cargo, const GoodsList& lot, uint32_t lot_count)
 }
 
 uint32_t get_max_goods_count(const GoodsList& cargo, const v1::Settings& settings,
-                             uint8_t rules_version) {
-  return std::max<uint32_t>(settings.max_goods_per_vessel(), rules_version >= 3 ? cargo.size() : 0);
+                             const Rules& rules) {
+  return std::max<uint32_t>(settings.max_goods_per_vessel(),
+                            rules.tolerates_lowered_limits ? cargo.size() : 0);
 }
 
 Refusal add_goods(GoodsList& cargo, const GoodsList& lot, uint32_t lot_count,

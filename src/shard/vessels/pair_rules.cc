@@ -125,7 +125,7 @@ Refusal check_visitor(const WriteContext& write, const VesselSnapshot& visitor,
   const NamedVessels named = get_named_vessels(request);
   SUBSPACE_RETURN_IF_REFUSED(check_history(write, visitor, named.vessel.expected_sequence));
   if (!request.has_undock()) {
-    const Right paying = write.rules_version >= 3 ? Right::kPaying : Right::kTrading;
+    const Right paying = write.rules.requires_paying_right ? Right::kPaying : Right::kTrading;
     return check_right(write.actor, visitor.id, visitor.head->attributes->decode(),
                        request.has_dock() ? Right::kPiloting : paying);
   }

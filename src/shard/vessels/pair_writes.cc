@@ -23,7 +23,7 @@ constexpr Milliseconds kMaxAwaitedIntentAge = 1s;
 // A carrier without an intent may have moved since its read, so the trade takes effect then.
 std::optional<UniverseTime> find_carrier_read_stamp(const ShardContext& context,
                                                     const DecisionRequest& message) {
-  if (context.rules_version < 3 || !message.carrier_read_time ||
+  if (!context.rules.stamps_trades_at_carrier_read || !message.carrier_read_time ||
       message.locked_carriers.size() == message.carriers.size()) {
     return std::nullopt;
   }
@@ -133,7 +133,7 @@ void PairWrites::read_carrier(CarrierQuery query) {
   }
   const VesselRequest& write = query.request.write;
   const ShardId host_shard = context_.get_shard(get_slot(get_named_vessels(write.request).host.id));
-  if (context_.rules_version >= 3 && query.request.carriers.empty())
+  if (context_.rules.stamps_trades_at_carrier_read && query.request.carriers.empty())
     query.request.carrier_read_time = context_.now;
   query.request.carriers.push_back(vessels_.read_vessel(query.carrier, write.actor.player));
   mailboxes_.send(host_shard, std::move(query.request));
@@ -189,8 +189,9 @@ Decision PairWrites::make_decision(const DecisionRequest& message, const VesselS
   };
   // An intent that awaits the owner's clock has decided nothing, and a pilot renews it at once.
   const bool can_pass_intent =
-      intent == nullptr || (context_.rules_version >= 3 && intent->address.correlation_id == 0 &&
-                            std::ranges::none_of(intent->held_requests, is_from_actor));
+      intent == nullptr ||
+      (context_.rules.decides_past_undecided_locks && intent->address.correlation_id == 0 &&
+       std::ranges::none_of(intent->held_requests, is_from_actor));
   // Waiting for the host's own write could close a cycle of intents.
   if (lacks_carrier || (!can_pass_intent && !message.visitor_refusal)) {
     SUBSPACE_COUNT_PATH("pair_write_retried");
@@ -273,7 +274,8 @@ void PairWrites::hold_request(VesselId vessel, VesselRequest message) {
   // The sender's gateway cannot tell that this request would wait for a shard without a quorum.
   constexpr Milliseconds kMinStalledIntentAge = 2s;
   constexpr size_t kMaxStalledRequestBytes = 2048;
-  if (context_.rules_version >= 3 && context_.now - intent.prepare_time > kMinStalledIntentAge &&
+  if (context_.rules.refuses_large_requests_behind_stalled_locks &&
+      context_.now - intent.prepare_time > kMinStalledIntentAge &&
       message.request.ByteSizeLong() > kMaxStalledRequestBytes) {
     const Refusal refusal = refuse_vessel(
         vessel, v1::UNAVAILABLE,
@@ -284,7 +286,7 @@ void PairWrites::hold_request(VesselId vessel, VesselRequest message) {
   }
   if (intent.held_requests.size() < kMaxHeldRequestCount) {
     intent.held_requests.push_back(std::move(message));
-    if (context_.rules_version >= 2 && context_.now == intent.prepare_time)
+    if (context_.rules.reads_owner_clocks && context_.now == intent.prepare_time)
       ++intent.initial_request_count;
     return;
   }

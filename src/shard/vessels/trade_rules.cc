@@ -54,9 +54,8 @@ Refusal exchange_goods(const WriteContext& write, const v1::Trade& trade,
   const auto offer = find_offer(trade, host);
   const uint32_t lot_count = trade.lot_count();
   const v1::Settings& settings = write.settings;
-  const uint32_t host_limit = get_max_goods_count(host.cargo(), settings, write.rules_version);
-  const uint32_t visitor_limit =
-      get_max_goods_count(visitor.cargo(), settings, write.rules_version);
+  const uint32_t host_limit = get_max_goods_count(host.cargo(), settings, write.rules);
+  const uint32_t visitor_limit = get_max_goods_count(visitor.cargo(), settings, write.rules);
   // Both pay before either receives, so nobody pays with goods from this same trade.
   SUBSPACE_RETURN_IF_REFUSED(
       attribute_refusal(host_id, remove_goods(*host.mutable_cargo(), offer->gives(), lot_count)));

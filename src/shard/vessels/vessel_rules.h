@@ -7,6 +7,7 @@
 #include "model/refusal.h"
 #include "model/version.h"
 #include "shard/records/format_version.h"
+#include "shard/rules.h"
 #include "subspace/v1/settings.pb.h"
 
 // The checks that vessel writes share, as pure functions.
@@ -76,7 +77,7 @@ struct WriteContext {
   ClusterTime now;
   UniverseTime stamp;
   // As in ShardContext.
-  uint8_t rules_version = kShardFormatVersion;
+  const Rules& rules;
 };
 
 enum class Right { kOwnership, kPiloting, kDocking, kTrading, kPaying };

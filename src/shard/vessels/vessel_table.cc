@@ -34,13 +34,10 @@ VesselTable::VesselTable(const ShardContext& context, RecordSet& records, ShardH
 
 WriteContext VesselTable::begin_write(const Actor& actor,
                                       std::optional<UniverseTime> client_stamp) const {
-  return {context_.settings,
-          context_.solar_system,
-          reference_,
-          actor,
-          context_.now,
-          client_stamp ? *client_stamp : actor.clock.get_time(context_.now),
-          context_.rules_version};
+  return {context_.settings, context_.solar_system,
+          reference_,        actor,
+          context_.now,      client_stamp ? *client_stamp : actor.clock.get_time(context_.now),
+          context_.rules};
 }
 
 VesselSnapshot VesselTable::read_vessel(VesselId vessel, PlayerId actor, VersionPtr head) const {
@@ -84,7 +81,7 @@ void VesselTable::record_owner_clock(VesselId vessel, PlayerId owner, const Cloc
   const VersionPtr head = history_.find_head(vessel);
   if (head == nullptr || head->attributes->get_owner() != owner) return;
   owner_subspaces_.get_mutable(vessel) = clock.get_subspace(read_time);
-  if (context_.rules_version >= 3) {
+  if (context_.rules.records_owner_times) {
     owner_times_.get_mutable(vessel).observed_time = clock.get_time(read_time);
   }
 }
@@ -107,7 +104,7 @@ void VesselTable::update_owner_times(const Version& event) {
 // Older rules recorded no stamp. The owner of `head` has owned it since its stamp at the latest,
 // and by now in the subspace that its attributes name.
 void VesselTable::record_missing_ownership_stamp(const Version* head, PlayerId actor) {
-  if (context_.rules_version < 3 || head == nullptr) return;
+  if (!context_.rules.records_owner_times || head == nullptr) return;
   const PlayerId owner = head->attributes->get_owner();
   if (owner == actor || owner == PlayerId() || find_ownership_stamp(head->vessel)) return;
   const v1::VesselAttributes attributes = head->attributes->decode();
@@ -141,13 +138,14 @@ void VesselTable::append_version(const VersionPtr& version) {
   const bool is_by_owner = version->actor == version->attributes->get_owner() ||
                            version->write_kind == v1::WRITE_KIND_TRANSFER_OWNERSHIP;
   if (version->is_event() && is_by_owner) owner_subspaces_.erase(version->vessel);
-  if (context_.rules_version >= 2 && version->write_kind == v1::WRITE_KIND_TRANSFER_OWNERSHIP) {
+  if (context_.rules.reads_owner_clocks &&
+      version->write_kind == v1::WRITE_KIND_TRANSFER_OWNERSHIP) {
     // The attributes hold the previous owner's subspace, and the new owner may be at any time.
     owner_subspaces_.get_mutable(version->vessel) = get_subspace_at(UniverseTime(), context_.now);
   }
   const VersionPtr head = history_.find_head(version->vessel);
   record_missing_ownership_stamp(head.get(), version->actor);
-  if (context_.rules_version >= 3 && version->is_event()) update_owner_times(*version);
+  if (context_.rules.records_owner_times && version->is_event()) update_owner_times(*version);
   erase_freed_visitors(*version);
   event_stream_.append_event(version, head.get());
   history_.append(version);

@@ -95,7 +95,7 @@ bool is_owner_before_head(const WriteContext& write, const Version& head,
                           std::optional<UniverseTime> ownership_stamp) {
   if (head.attributes->get_owner() != write.actor.player) return false;
   const v1::VesselAttributes attributes = head.attributes->decode();
-  if (write.rules_version >= 3) {
+  if (write.rules.records_owner_times) {
     if (ownership_stamp) return *ownership_stamp <= write.get_actor_time();
     if (attributes.launcher_id() == write.actor.player.value) return true;
   }
@@ -162,7 +162,7 @@ Refusal decide_detach(const WriteContext& write, const VesselSnapshot& visitor,
     return refuse_vessel(visitor.id, v1::NOT_DOCKED, "not docked to any host");
   SUBSPACE_RETURN_IF_REFUSED(check_subspace(write, visitor, attributes));
   WriteContext detach = write;
-  if (write.rules_version >= 3) detach.stamp = reading.time.value_or(kEndOfTime);
+  if (write.rules.stamps_detach_at_host_read) detach.stamp = reading.time.value_or(kEndOfTime);
   if (reading.host != host || reading.subspace != write.get_actor_subspace() ||
       detach.stamp > write.stamp) {
     return refuse_vessel(visitor.id, v1::UNAVAILABLE, "host_id {} could not be read at time {}",

@@ -14,7 +14,7 @@ TEST_F(FormatTest, UpdateCommandHasDocumentedLayout) {
   const std::string encoded = encode_command(
       {1, 2}, UpdateCommand{PlayerId(3), 4, 5, true, {VesselId(300), 7, 8, motion, 9, "xy"}});
   EXPECT_EQ(encoded,
-            "\x03\x01\0\0\0\0\0\0\0\x02\0\0\0\0\0\0\0"
+            "\x04\x01\0\0\0\0\0\0\0\x02\0\0\0\0\0\0\0"
             "\x00\x00\x10\x00\x00\x00\x00\x00\x00\x03\x04\x05\x01\x2c\x01\x07\x08"
             "\xff\x01\x02\x03\x04\x05\x06\x07\x08\x09\x04\x01\x09\x02xy"sv);
   for (size_t size = 0; size <= encoded.size(); ++size) {
@@ -57,16 +57,16 @@ TEST_F(FormatTest, UnknownVersionAndMalformedRecordAreRefused) {
         .status();
   };
   EXPECT_EQ(load_with_record("\x01\x01", "x").code(), absl::StatusCode::kDataLoss);
-  EXPECT_EQ(load_with_record("\x00"sv, "\x04").message(),
-            "shard 0 is stored in format version 4; this program reads versions 1 to 3");
+  EXPECT_EQ(load_with_record("\x00"sv, "\x05").message(),
+            "shard 0 is stored in format version 5; this program reads versions 1 to 4");
 }
 
 TEST_F(FormatTest, UndecodableCommandFailsItsEntry) {
   const auto apply_command = [&](std::string_view command) {
     return get_shard(ShardId(0)).apply_entry(now_, {&command, 1});
   };
-  EXPECT_EQ(apply_command(encode_command({}, KeepaliveCommand{}, 4)).message(),
-            "a command is in format version 4; this program reads versions 1 to 3");
+  EXPECT_EQ(apply_command(encode_command({}, KeepaliveCommand{}, 5)).message(),
+            "a command is in format version 5; this program reads versions 1 to 4");
   EXPECT_EQ(apply_command(encode_command({}, KeepaliveCommand{}) + "x").message(),
             "a command of 21 bytes is malformed");
 }
@@ -91,12 +91,12 @@ TEST_F(FormatTest, AddedFieldIsAbsentFromOlderVersions) {
 }
 
 TEST_F(FormatTest, RulesFollowTheNewestCommandAcrossCheckpoints) {
-  for (const uint8_t version : {1, 2}) {
+  for (const uint8_t version : {1, 2, 3, 4}) {
     command_version_ = version;
     add_player(0);
     reload_all();
     advance_time(1ms);
-    EXPECT_EQ(get_shard(ShardId(0)).get_context().rules_version, version);
+    EXPECT_EQ(get_shard(ShardId(0)).get_context().rules.version, version);
   }
 }
 

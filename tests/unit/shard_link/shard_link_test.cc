@@ -361,7 +361,7 @@ TEST_F(ShardLinkTest, FloorFollowsEarliestAccountAfterDelayAndNeedsEveryShard) {
 TEST_F(ShardLinkTest, MalformedPeerMessagesResetOnlyTheLink) {
   const auto player = log_in(2);
   for (const Service service : {Service::kShardServer, Service::kShardClient, Service::kMailbox}) {
-    for (const char* message : {"", "\x03", "\x04\x01\x01\x01"}) {
+    for (const char* message : {"", "\x04", "\x05\x01\x01\x01"}) {
       get_node(2).network.send_bytes(NodeId(1), service, message);
       simulation.run_for(100ms);
       ++expected_malformed_count_;
@@ -373,7 +373,7 @@ TEST_F(ShardLinkTest, MalformedPeerMessagesResetOnlyTheLink) {
 TEST_F(ShardLinkTest, UndecodableCommandNeverEntersTheLog) {
   const auto player = log_in(2);
   for (const std::string& command :
-       {encode_command({}, KeepaliveCommand{}, 4), encode_command({}, KeepaliveCommand{}) + "x"}) {
+       {encode_command({}, KeepaliveCommand{}, 5), encode_command({}, KeepaliveCommand{}) + "x"}) {
     link::FrameWriter writer(get_node(3).network, NodeId(1), Service::kShardServer,
                              {kShard, 77, 1});
     writer.append_gateway_message(link::Attach{});
