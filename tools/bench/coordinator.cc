@@ -30,6 +30,7 @@ constexpr size_t kMaxImporterCount = 8;
 constexpr uint64_t kMaxRemainingRampPeriods = 5;
 constexpr Duration kRampStallTimeout = 60s;
 constexpr Duration kProgressInterval = 5s;
+constexpr Duration kThreadPollInterval = 47ms;
 
 MonotonicTime get_time() { return std::chrono::steady_clock::now(); }
 
@@ -185,8 +186,8 @@ class Coordinator {
   // then.
   void replace_node_cpus(const std::vector<int>& old_cpus, const std::vector<int>& new_cpus) {
     if (!cluster_ || options_.server_cpus.empty()) return;
-    for (const pid_t pid : cluster_->get_footprint().pids)
-      replace_affinity(pid, old_cpus, new_cpus);
+    for (const MonitoredProcess& process : cluster_->get_footprint().processes)
+      replace_affinity(process.pid, old_cpus, new_cpus);
   }
 
   StatusOr<ImportedIds> populate_cluster(const ClusterAccess& access) {
@@ -266,6 +267,13 @@ class Coordinator {
       SUBSPACE_ASSIGN_OR_RETURN(
           result_.samples.emplace_back(),
           take_sample_at(start_time + second * 1s, fmt::format("{} s", second)));
+      if (second == plan_.scenario.duration_s ||
+          std::ranges::count(shared_.get_segments(), second, &Segment::start_s) > 0) {
+        continue;
+      }
+      // The report reads them only at the bounds of segments, and they are most of a sample's size.
+      result_.samples.back().server.threads.clear();
+      result_.samples.back().bots.threads.clear();
     }
     while (!workers_.get_pids().empty()) SUBSPACE_RETURN_IF_ERROR(wait_until(get_time() + 100ms));
     if (!cluster_) return absl::OkStatus();
@@ -275,6 +283,10 @@ class Coordinator {
   }
 
   StatusOr<Sample> take_sample_at(MonotonicTime time, std::string_view label) {
+    while (get_time() + kThreadPollInterval < time) {
+      std::this_thread::sleep_for(kThreadPollInterval);
+      sampler_->poll_thread_states();
+    }
     SUBSPACE_RETURN_IF_ERROR(wait_until(time));
     SUBSPACE_ASSIGN_OR_RETURN(const Sample sample, sampler_->take_sample());
     if (time >= next_progress_time_) {

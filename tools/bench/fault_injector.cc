@@ -99,7 +99,7 @@ StatusOr<NodeId> FaultInjector::select_target(const Fault& fault) {
   if (fault.target == FaultTarget::kNewest) return running.back();
   if (fault.target == FaultTarget::kRandom) return running[random_.draw_index(running.size())];
   return std::ranges::max(running, {}, [this](NodeId node) {
-    return ProcessMonitor().sample_usage({nodes_.get_pid(node)}).cpu_s;
+    return ProcessMonitor().sample_usage({{.pid = nodes_.get_pid(node)}}).cpu_s;
   });
 }
 

@@ -12,6 +12,7 @@
 #endif
 
 #include "bench/coordinator.h"
+#include "bench/report.h"
 
 namespace subspace::bench {
 namespace {
@@ -107,6 +108,12 @@ void add_cluster_options(CLI::App& command, RunOptions& options) {
       ->excludes(connect);
 }
 
+Status print_digest(const std::string& report_file) {
+  SUBSPACE_ASSIGN_OR_RETURN(const std::string digest, read_digest(report_file));
+  fmt::print("{}", digest);
+  return absl::OkStatus();
+}
+
 }  // namespace
 }  // namespace subspace::bench
 
@@ -124,12 +131,16 @@ int main(int argument_count, char** arguments) {
       *program.require_subcommand(1)->add_subcommand("run", "Run and check a scenario");
   bench::add_workload_options(command, options);
   bench::add_cluster_options(command, options);
+  CLI::App& digest_command = *program.add_subcommand("digest", "Print a report's main figures");
+  digest_command.add_option("report", options.report_file, "JSON report")->required();
   CLI11_PARSE(program, argument_count, arguments);
 
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
   std::signal(SIGINT, bench::handle_interrupt);
   std::signal(SIGTERM, bench::handle_interrupt);
-  const subspace::Status status = bench::run_benchmark(options, bench::is_interrupted);
+  const subspace::Status status = digest_command.parsed()
+                                      ? bench::print_digest(options.report_file)
+                                      : bench::run_benchmark(options, bench::is_interrupted);
   if (!status.ok()) fmt::print(stderr, "error: {}\n", std::string(status.message()));
   if (!status.ok() && bench::is_interrupted) std::quick_exit(1);
   return status.ok() ? 0 : 1;

@@ -5,6 +5,7 @@
 #include "bench/cluster_access.h"
 #include "bench/peer_proxy.h"
 #include "bench/scenario.h"
+#include "bench/thread_monitor.h"
 #include "deployment/local_cluster.h"
 
 namespace subspace::bench {
@@ -14,7 +15,7 @@ namespace subspace::bench {
 class ManagedCluster {
  public:
   struct Footprint {
-    std::vector<pid_t> pids;
+    std::vector<MonitoredProcess> processes;
     std::vector<std::filesystem::path> data_directories;
     std::vector<uint16_t> peer_ports;
   };

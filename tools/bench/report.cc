@@ -3,9 +3,10 @@
 #include <cmath>
 #include <functional>
 
-#include <nlohmann/json.hpp>
-
+#include "bench/digest.h"
 #include "bench/summary.h"
+#include "bench/thread_report.h"
+#include "config/text_file.h"
 
 namespace subspace::bench {
 namespace {
@@ -21,14 +22,6 @@ struct Selection {
 
 std::string format_json(const Json& json) {
   return json.dump(2, ' ', false, Json::error_handler_t::replace) + "\n";
-}
-
-double round_value(double value) { return std::round(value * 1e3) / 1e3; }
-
-double compute_ratio(auto numerator, auto denominator) {
-  return denominator == 0
-             ? 0
-             : round_value(static_cast<double>(numerator) / static_cast<double>(denominator));
 }
 
 double get_quantile_ms(const Histogram& histogram, double fraction) {
@@ -64,11 +57,13 @@ Json describe_usage(std::span<const Sample> samples, ProcessUsage Sample::* usag
   const double cpu_s = (samples.back().*usage).cpu_s - (samples.front().*usage).cpu_s;
   const uint64_t update_count =
       samples.back().counts[Counter::kUpdates] - samples.front().counts[Counter::kUpdates];
-  return {
-      {"cpu_cores", compute_ratio(cpu_s, (samples.back().time - samples.front().time) / kSecond)},
-      {"cpu_us_per_update", compute_ratio(cpu_s * 1e6, update_count)},
-      {"peak_memory_bytes", peak_bytes},
-      {"final_memory_bytes", (samples.back().*usage).memory_bytes}};
+  const double elapsed_s = (samples.back().time - samples.front().time) / kSecond;
+  return {{"cpu_cores", compute_ratio(cpu_s, elapsed_s)},
+          {"cpu_us_per_update", compute_ratio(cpu_s * 1e6, update_count)},
+          {"peak_memory_bytes", peak_bytes},
+          {"final_memory_bytes", (samples.back().*usage).memory_bytes},
+          {"threads", describe_threads((samples.front().*usage).threads,
+                                       (samples.back().*usage).threads, elapsed_s)}};
 }
 
 Json describe_peer_traffic(std::span<const Sample> samples) {
@@ -108,7 +103,9 @@ Json describe_windows(std::span<const Sample> samples) {
         {{"start_s", start_s},
          {"server_cpu_cores", compute_ratio(last.server.cpu_s - first.server.cpu_s, elapsed_s)},
          {"server_memory_bytes", last.server.memory_bytes},
-         {"steal_cores", compute_ratio(last.steal_time_s - first.steal_time_s, elapsed_s)}});
+         {"steal_cores", compute_ratio(last.steal_time_s - first.steal_time_s, elapsed_s)},
+         {"bot_cpu_cores", compute_ratio(last.bots.cpu_s - first.bots.cpu_s, elapsed_s)},
+         {"threads", describe_threads(first.server.threads, last.server.threads, elapsed_s)}});
   }
   return windows;
 }
@@ -337,6 +334,16 @@ class ReportBuilder {
 };
 
 }  // namespace
+
+StatusOr<std::string> read_digest(const std::string& report_file) {
+  SUBSPACE_ASSIGN_OR_RETURN(const std::string text, read_text_file(report_file));
+  try {
+    return format_digest(Json::parse(text));
+  } catch (const Json::exception& error) {
+    return absl::InvalidArgumentError(
+        fmt::format("{} is not a report: {}", report_file, error.what()));
+  }
+}
 
 std::string format_failure_report(const Status& failure) {
   const Json json{{"error", std::string(failure.message())},

@@ -14,6 +14,8 @@ struct Report {
   Status verdict;
 };
 
+// Reads a report, and returns format_digest() of it.
+StatusOr<std::string> read_digest(const std::string& report_file);
 // The JSON for a run that ended without a result.
 std::string format_failure_report(const Status& failure);
 // Requires that the workers have exited.

@@ -24,9 +24,10 @@ uint64_t read_memory_bytes(pid_t pid) {
 
 }  // namespace
 
-ProcessUsage ProcessMonitor::sample_usage(const std::vector<pid_t>& pids) {
-  ProcessUsage usage;
-  for (const pid_t pid : pids) {
+ProcessUsage ProcessMonitor::sample_usage(const std::vector<MonitoredProcess>& processes) {
+  ProcessUsage usage{.threads = thread_monitor_.sample_usage(processes)};
+  for (const MonitoredProcess& process : processes) {
+    const pid_t pid = process.pid;
     clockid_t clock{};
     timespec time{};
     if (::clock_getcpuclockid(pid, &clock) != 0 || ::clock_gettime(clock, &time) != 0) continue;

@@ -7,6 +7,8 @@
 #include <map>
 #include <vector>
 
+#include "bench/thread_monitor.h"
+
 namespace subspace::bench {
 
 struct ProcessUsage {
@@ -14,15 +16,18 @@ struct ProcessUsage {
   double cpu_s = 0;
   // Resident anonymous and shared memory, plus swap: everything but file-backed pages.
   uint64_t memory_bytes = 0;
+  ThreadUsage threads;
 };
 
 // Sums the usage of a changing set of processes.
 class ProcessMonitor {
  public:
-  ProcessUsage sample_usage(const std::vector<pid_t>& pids);
+  ProcessUsage sample_usage(const std::vector<MonitoredProcess>& processes);
+  void poll_thread_states() { thread_monitor_.poll_states(); }
 
  private:
   std::map<pid_t, double> cpu_s_by_pid_;
+  ThreadMonitor thread_monitor_;
 };
 
 // The time for which a hypervisor has withheld this machine's CPUs, summed over them.

@@ -10,8 +10,11 @@ constexpr size_t kReplicaCount = 3;
 }  // namespace
 
 StatusOr<Sample> Sampler::take_sample() {
+  std::vector<MonitoredProcess> workers;
+  for (const pid_t pid : workers_.get_pids())
+    workers.push_back({.pid = pid, .node = static_cast<uint32_t>(workers.size() + 1)});
   Sample sample{.time = std::chrono::steady_clock::now(),
-                .bots = bot_monitor_.sample_usage(workers_.get_pids()),
+                .bots = bot_monitor_.sample_usage(workers),
                 .steal_time_s = read_steal_time_s()};
   for (const WorkerProgress& progress : shared_.get_progress()) {
     sample.online_count += progress.online_count;
@@ -20,9 +23,9 @@ StatusOr<Sample> Sampler::take_sample() {
       sample.counts[counter] += progress.counts[counter];
   }
   if (cluster_ != nullptr) {
-    const auto [pids, directories, peer_ports] = cluster_->get_footprint();
+    const auto [processes, directories, peer_ports] = cluster_->get_footprint();
+    sample.server = server_monitor_.sample_usage(processes);
     SUBSPACE_ASSIGN_OR_RETURN(sample.peer_traffic, peer_monitor_.sample_traffic(peer_ports));
-    sample.server = server_monitor_.sample_usage(pids);
     for (const auto& directory : directories) {
       sample.disk_bytes_per_replica +=
           measure_disk_bytes(directory) / std::min(kReplicaCount, directories.size());

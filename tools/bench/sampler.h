@@ -15,6 +15,8 @@ class Sampler {
       : cluster_(cluster), workers_(workers), shared_(shared) {}
 
   StatusOr<Sample> take_sample();
+  // Call it several times between samples. It estimates the time that threads wait for the disk.
+  void poll_thread_states() { server_monitor_.poll_thread_states(); }
 
  private:
   const ManagedCluster* cluster_;

@@ -1,18 +1,11 @@
 #include "bench/summary.h"
 
-#include <cmath>
-
 #include <fmt/format.h>
-#include <nlohmann/json.hpp>
+
+#include "bench/thread_report.h"
 
 namespace subspace::bench {
 namespace {
-
-double get_number(const Json& object, const char* key) { return object.value(key, 0.0); }
-
-double get_ms(const Json& wait, const char* key) {
-  return get_number(wait, key) < kInfiniteMs ? get_number(wait, key) : INFINITY;
-}
 
 std::string format_wait_table(const Json& waits) {
   std::string text = fmt::format("{:<16}{:>10}{:>9}{:>9}{:>9}{:>18}{:>7}\n", "wait (ms)", "count",
@@ -104,6 +97,15 @@ std::string format_return_table(const Json& faults) {
                      fmt::join(kColumns, "   "), text);
 }
 
+std::string format_check(const Json& report) {
+  if (report["violation_count"].is_null()) return "The run was not checked.\n";
+  std::string text;
+  for (const Json& violation : report["violations"])
+    text += "Violation: " + violation.get<std::string>() + "\n";
+  return text + fmt::format("Checked: {}\nViolations: {:.0f}\n", format_counts(report["checked"]),
+                            get_number(report, "violation_count"));
+}
+
 }  // namespace
 
 std::string format_summary(const Json& report) {
@@ -145,11 +147,11 @@ std::string format_summary(const Json& report) {
   if (report.contains("tour")) text += fmt::format("Tour: {}\n", format_counts(report["tour"]));
   for (const Json& fault : report["faults"]) text += format_fault(fault);
   text += format_return_table(report["faults"]);
-  if (report["violation_count"].is_null()) return text + "The run was not checked.\n";
-  for (const Json& violation : report["violations"])
-    text += "Violation: " + violation.get<std::string>() + "\n";
-  return text + fmt::format("Checked: {}\nViolations: {:.0f}\n", format_counts(report["checked"]),
-                            get_number(report, "violation_count"));
+  text += format_check(report);
+  Json threads = report.value("/server/threads"_json_pointer, Json::object());
+  for (const auto& item : report["bots"]["threads"].items())
+    threads[item.key() == "bots" ? "bots" : item.key() + " (bots)"] = item.value();
+  return text + "\n" + format_thread_table(threads);
 }
 
 }  // namespace subspace::bench

@@ -1,5 +1,7 @@
 #include "bench/worker.h"
 
+#include <pthread.h>
+
 #include <deque>
 #include <thread>
 
@@ -51,6 +53,7 @@ class Worker {
     SUBSPACE_ASSIGN_OR_RETURN(
         recording_, Recording::open(input_.record_directory, fmt::format("worker{}", index_)));
     SUBSPACE_RETURN_IF_ERROR(create_bots());
+    pthread_setname_np(pthread_self(), "bots");
     const RunControl& control = input_.shared.get_control();
     while (control.start_time.load() == kNever) run_until(loop_.get_time() + kStartPollInterval);
 
