@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <optional>
 
 #include "common/event_loop.h"
@@ -11,12 +12,18 @@ namespace subspace {
 // log time read from disk and every cluster time received from a peer.
 class ClusterClock {
  public:
-  explicit ClusterClock(const EventLoop& loop) : loop_(loop), origin_(loop.get_time()) {}
+  explicit ClusterClock(const EventLoop& loop) : loop_(loop), own_origin_(loop.get_time()) {}
+  // Reads `main_clock` from another loop of the process, while that clock is not paused.
+  ClusterClock(const EventLoop& loop, const ClusterClock& main_clock)
+      : loop_(loop), origin_(main_clock.origin_) {}
 
   ClusterTime get_time() const {
     return ClusterTime(std::chrono::floor<Milliseconds>(get_precise_time()).count());
   }
-  Duration get_precise_time() const { return get_monotonic_time() - origin_; }
+  Duration get_precise_time() const {
+    const MonotonicTime origin = origin_;
+    return get_monotonic_time() - origin;
+  }
 
   void raise_to(ClusterTime time) {
     if (time > get_time()) origin_ = get_monotonic_time() - Milliseconds(time.value);
@@ -25,7 +32,7 @@ class ClusterClock {
   // A paused clock changes only by raise_to().
   void pause() { pause_time_ = get_monotonic_time(); }
   void resume() {
-    if (pause_time_) origin_ += loop_.get_time() - *pause_time_;
+    if (pause_time_) origin_ = origin_.load() + (loop_.get_time() - *pause_time_);
     pause_time_.reset();
   }
 
@@ -33,7 +40,8 @@ class ClusterClock {
   MonotonicTime get_monotonic_time() const { return pause_time_ ? *pause_time_ : loop_.get_time(); }
 
   const EventLoop& loop_;
-  MonotonicTime origin_;
+  std::atomic<MonotonicTime> own_origin_;
+  std::atomic<MonotonicTime>& origin_ = own_origin_;
   std::optional<MonotonicTime> pause_time_;
 };
 

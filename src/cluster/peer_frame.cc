@@ -57,21 +57,25 @@ bool decode_peer_frame(std::string_view bytes, PeerFrame& frame) {
   while (!reader.is_empty()) {
     const auto service = reader.read_big_endian<uint8_t>();
     if (service >= kServiceCount) return false;
-    frame.messages.push_back({static_cast<Service>(service), reader.read_length_prefixed()});
+    const MessageHeader header{static_cast<Service>(service),
+                               LoopIndex(reader.read_big_endian<uint8_t>()),
+                               LoopIndex(reader.read_big_endian<uint8_t>())};
+    if (header.sender_loop == kAllLoops) return false;
+    frame.messages.push_back({header, reader.read_length_prefixed()});
   }
   return !reader.has_failed();
 }
 
-void PeerFrameBuilder::append(Service service, const google::protobuf::MessageLite& message) {
+void PeerFrameBuilder::append(MessageHeader header, const google::protobuf::MessageLite& message) {
   const size_t size = message.ByteSizeLong();
-  append_message_header(service, size);
+  append_message_header(header, size);
   const size_t offset = bytes_.size();
   bytes_.resize(offset + size);
   message.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(bytes_.data() + offset));
 }
 
-void PeerFrameBuilder::append(Service service, std::string_view message) {
-  append_message_header(service, message.size());
+void PeerFrameBuilder::append(MessageHeader header, std::string_view message) {
+  append_message_header(header, message.size());
   bytes_.append(message);
 }
 
@@ -88,8 +92,10 @@ void PeerFrameBuilder::clear() {
   if (bytes_.capacity() > kMaxRetainedCapacity) bytes_.shrink_to_fit();
 }
 
-void PeerFrameBuilder::append_message_header(Service service, size_t size) {
-  bytes_.push_back(static_cast<char>(service));
+void PeerFrameBuilder::append_message_header(MessageHeader header, size_t size) {
+  bytes_.push_back(static_cast<char>(header.service));
+  bytes_.push_back(static_cast<char>(header.sender_loop.value));
+  bytes_.push_back(static_cast<char>(header.receiver_loop.value));
   append_varint(bytes_, size);
 }
 

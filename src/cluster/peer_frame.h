@@ -15,13 +15,14 @@
 // The wire format of a peer link. The first frame in each direction is an internal::PeerHello.
 // Each later one is, with big-endian integers:
 //
-//   u64 sequence (from 1) | u64 cluster time | { u8 service | varint length | message }*
+//   u64 sequence (from 1) | u64 cluster time | { u8 service | u8 sender loop | u8 receiver loop |
+//                                                varint length | message }*
 //
 // A frame without messages is a keepalive.
 
 namespace subspace {
 
-inline constexpr uint32_t kPeerProtocolVersion = 3;
+inline constexpr uint32_t kPeerProtocolVersion = 4;
 inline constexpr size_t kPeerFrameHeaderBytes = 16;
 // A frame is sent as soon as it reaches this size, so it exceeds it by at most one message.
 inline constexpr size_t kPeerFrameFlushBytes = size_t{256} << 10;
@@ -49,8 +50,13 @@ struct PeerIdentity {
 std::string encode_peer_hello(const PeerIdentity& identity);
 StatusOr<PeerIdentity> decode_peer_hello(std::string_view bytes);
 
-struct PeerMessage {
+struct MessageHeader {
   Service service;
+  LoopIndex sender_loop = kMainLoop;
+  LoopIndex receiver_loop = kMainLoop;
+};
+
+struct PeerMessage : MessageHeader {
   std::string_view bytes;
 };
 
@@ -65,8 +71,8 @@ bool decode_peer_frame(std::string_view bytes, PeerFrame& frame);
 
 class PeerFrameBuilder {
  public:
-  void append(Service service, const google::protobuf::MessageLite& message);
-  void append(Service service, std::string_view message);
+  void append(MessageHeader header, const google::protobuf::MessageLite& message);
+  void append(MessageHeader header, std::string_view message);
 
   size_t get_message_bytes() const { return bytes_.size() - kPeerFrameHeaderBytes; }
   // The result is valid until the next call of a non-const method.
@@ -74,7 +80,7 @@ class PeerFrameBuilder {
   void clear();
 
  private:
-  void append_message_header(Service service, size_t size);
+  void append_message_header(MessageHeader header, size_t size);
 
   std::string bytes_ = std::string(kPeerFrameHeaderBytes, '\0');
   BufferTrimmer trimmer_;

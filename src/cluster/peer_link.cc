@@ -8,6 +8,7 @@ namespace subspace {
 namespace {
 
 constexpr size_t kMaxHelloBytes = 1024;
+constexpr Duration kPublishInterval = 1ms;
 
 }  // namespace
 
@@ -18,7 +19,9 @@ PeerLink::PeerLink(Context& context, std::unique_ptr<Connection> connection, boo
       is_outgoing_(is_outgoing),
       relay_(relay),
       deferred_flush_timer_(context.loop, [this] { flush_messages(); }),
+      publish_timer_(context.loop, [this] { publish_queued_bytes(); }),
       scope_(context.loop) {
+  shared_state_->id = ++context.last_link_id;
   connection_->set_handler(*this, kMaxHelloBytes);
   connection_->send(encode_peer_hello(context_.identity));
 }
@@ -97,7 +100,7 @@ Status PeerLink::receive_messages(std::string_view bytes) {
   context_.counters.messages_received += frame.messages.size();
   for (const PeerMessage& message : frame.messages) {
     if (message.service == Service::kProcesses ? is_foreign : is_outdated_) continue;
-    if (!context_.owner.on_link_message(peer_.node, message)) {
+    if (!context_.owner.on_link_message(*this, message)) {
       return absl::InvalidArgumentError(
           fmt::format("malformed message for service {}", static_cast<int>(message.service)));
     }
@@ -120,6 +123,15 @@ void PeerLink::on_message_appended(Service service) {
     const MonotonicTime now = context_.loop.get_time();
     if (flush_time > now) return deferred_flush_timer_.start(flush_time - now);
   }
+  post_flush();
+}
+
+void PeerLink::fail_later(Status reason) {
+  send_status_.Update(std::move(reason));
+  post_flush();
+}
+
+void PeerLink::post_flush() {
   if (!std::exchange(is_flush_posted_, true)) scope_.post([this] { flush_messages(); });
 }
 
@@ -142,6 +154,15 @@ void PeerLink::send_frame() {
   deferred_flush_timer_.stop();
   send_time_ = context_.loop.get_time();
   time_since_send_ = {};
+  publish_queued_bytes();
+}
+
+void PeerLink::publish_queued_bytes() {
+  if (is_closed()) return;
+  const size_t byte_count = get_queued_bytes();
+  shared_state_->queued_bytes.store(byte_count, std::memory_order_relaxed);
+  if (byte_count >= context_.options.get_congestion_bytes() / 16)
+    publish_timer_.start(kPublishInterval);
 }
 
 }  // namespace subspace

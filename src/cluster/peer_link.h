@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <string>
@@ -47,6 +48,14 @@ struct PeerCounters {
   uint64_t link_resets = 0;
 };
 
+// What a node's other loops know of one link.
+struct SharedLinkState {
+  // Unique in the process, and never zero.
+  uint64_t id = 0;
+  // At most a millisecond old, unless it is too small to congest the link.
+  std::atomic<size_t> queued_bytes = 0;
+};
+
 // One connection to a peer: hello, batching, sequence numbers and keepalives. The end that stops
 // receiving closes the link and so stops sending, which the other end then detects.
 class PeerLink final : private ConnectionHandler {
@@ -56,7 +65,7 @@ class PeerLink final : private ConnectionHandler {
    public:
     virtual void on_link_hello(PeerLink& link) = 0;
     // Returns false if `message` is malformed.
-    virtual bool on_link_message(NodeId sender, const PeerMessage& message) = 0;
+    virtual bool on_link_message(PeerLink& link, const PeerMessage& message) = 0;
     virtual void on_link_failure(PeerLink& link, const Status& reason) = 0;
 
    protected:
@@ -74,6 +83,7 @@ class PeerLink final : private ConnectionHandler {
     PeerFrame decoded_frame;
     // Their clocks may have run while the cluster was down.
     HashSet<NodeId> removed_nodes;
+    uint64_t last_link_id = 0;
   };
 
   // `relay` is zero unless `connection` is a tunnel.
@@ -86,24 +96,29 @@ class PeerLink final : private ConnectionHandler {
   bool is_closed() const { return connection_ == nullptr; }
   // All zero until the hello has arrived.
   const PeerIdentity& get_peer() const { return peer_; }
+  uint64_t get_id() const { return shared_state_->id; }
+  std::shared_ptr<const SharedLinkState> get_shared_state() const { return shared_state_; }
   size_t get_queued_bytes() const;
   // The part that counts toward PeerLinkOptions::max_queued_bytes.
   size_t get_bounded_bytes() const;
 
   // `Message` is a protobuf message or its encoding.
   template <typename Message>
-  void send(Service service, const Message& message) {
+  void send(MessageHeader header, const Message& message) {
     if (!send_status_.ok()) return;
     const size_t offset = frame_.get_message_bytes();
-    frame_.append(service, message);
+    frame_.append(header, message);
     largest_message_bytes_ = std::max(largest_message_bytes_, frame_.get_message_bytes() - offset);
-    on_message_appended(service);
+    on_message_appended(header.service);
   }
 
   // One of the hellos no longer describes its node. From now on the link passes on no cluster time,
   // and only the messages of Service::kProcesses.
   void mark_outdated() { is_outdated_ = true; }
   bool is_outdated() const { return is_outdated_; }
+
+  // Sends nothing more, and reports `reason` to the owner from a later task.
+  void fail_later(Status reason);
 
   void tick();
   void close() { connection_.reset(); }
@@ -116,7 +131,9 @@ class PeerLink final : private ConnectionHandler {
   Status receive_messages(std::string_view bytes);
   void on_message_appended(Service service);
   void flush_messages();
+  void post_flush();
   void send_frame();
+  void publish_queued_bytes();
 
   Context& context_;
   std::unique_ptr<Connection> connection_;
@@ -129,7 +146,7 @@ class PeerLink final : private ConnectionHandler {
   PeerFrameBuilder frame_;
   size_t largest_message_bytes_ = 0;
   bool is_flush_posted_ = false;
-  // A queue overflow, which the posted flush reports because send() may not call the owner.
+  // The posted flush reports a failure, because send() may not call the owner.
   Status send_status_;
   uint64_t sent_sequence_ = 0;
   uint64_t received_sequence_ = 0;
@@ -138,6 +155,8 @@ class PeerLink final : private ConnectionHandler {
   uint64_t received_bytes_at_tick_ = 0;
   MonotonicTime send_time_ = MonotonicTime::min();
   Timer deferred_flush_timer_;
+  const std::shared_ptr<SharedLinkState> shared_state_ = std::make_shared<SharedLinkState>();
+  Timer publish_timer_;
   TaskScope scope_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/loop_network.h"
 #include "common/check.h"
 #include "common/log.h"
 #include "common/path_counter.h"
@@ -28,6 +29,7 @@ PeerMesh::PeerMesh(EventLoop& loop, Network& network, ClusterClock& clock, PeerM
       relay_(context_, *this),
       processes_(loop, *this, context_.identity,
                  [this](NodeId node) { on_process_replaced(node); }),
+      exchange_(loop, std::bind_front(&PeerMesh::on_loop_message, this)),
       maintenance_timer_(loop, [this] { run_maintenance(); }),
       scope_(loop) {
   SUBSPACE_CHECK(options_.local_node != NodeId());
@@ -109,11 +111,11 @@ void PeerMesh::set_handler(Service service, PeerHandler* handler) {
   });
 }
 
-void PeerMesh::send(NodeId peer, Service service, const google::protobuf::MessageLite& message) {
+void PeerMesh::send(Endpoint peer, Service service, const google::protobuf::MessageLite& message) {
   enqueue_message(peer, service, message);
 }
 
-void PeerMesh::send_bytes(NodeId peer, Service service, std::string_view message) {
+void PeerMesh::send_bytes(Endpoint peer, Service service, std::string_view message) {
   enqueue_message(peer, service, message);
 }
 
@@ -121,9 +123,9 @@ bool PeerMesh::is_link_up(NodeId peer) const {
   return peer == options_.local_node || up_links_.contains(peer);
 }
 
-size_t PeerMesh::get_queued_bytes(NodeId peer) const {
-  if (peer == options_.local_node) return local_frame_.get_message_bytes();
-  const PeerLink* link = find_link(peer);
+size_t PeerMesh::get_queued_bytes(Endpoint peer) const {
+  if (peer.node == options_.local_node) return exchange_.get_queued_bytes(peer.loop);
+  const PeerLink* link = find_link(peer.node);
   return link == nullptr ? 0 : link->get_queued_bytes();
 }
 
@@ -155,18 +157,35 @@ void PeerMesh::on_link_hello(PeerLink& link) {
   }
   up_links_[peer] = &link;
   boot_ids_[peer] = link.get_peer().boot_id;
-  for (PeerHandler* handler : handlers_) {
-    if (handler != nullptr) handler->on_link_up(peer);
-  }
+  announce_link(peer, &link);
 }
 
-bool PeerMesh::on_link_message(NodeId sender, const PeerMessage& message) {
+bool PeerMesh::on_link_message(PeerLink& link, const PeerMessage& message) {
+  const NodeId sender = link.get_peer().node;
   if (!fenced_nodes_.empty() && fenced_nodes_.contains(sender)) return true;
+  const LoopIndex loop = message.receiver_loop;
+  const Envelope envelope{
+      {sender, message.sender_loop}, {options_.local_node, loop}, message.service, link.get_id()};
+  if (loop == kMainLoop || loop == kAllLoops) {
+    if (!handle_message(envelope, message.bytes)) return false;
+  } else if (loop.value >= exchange_.get_loop_count()) {
+    return false;
+  } else if (exchange_.get_queued_bytes(loop) >
+             options_.link.max_queued_bytes + kMaxPeerMessageBytes) {
+    link.fail_later(absl::ResourceExhaustedError(fmt::format(
+        "the input of loop {} exceeds max_queued_bytes {}", loop, options_.link.max_queued_bytes)));
+  }
+  if (loop != kMainLoop) send_to_loops(envelope, message.bytes);
+  return true;
+}
+
+bool PeerMesh::handle_message(const Envelope& envelope, std::string_view message) {
   // An answer to the restart rule promises that the sender's predecessors stay refused, also after
   // a crash. Raft repeats its requests.
-  if (message.service == Service::kReplication && !processes_.is_durable(sender)) return true;
-  PeerHandler* handler = handlers_[static_cast<size_t>(message.service)];
-  return handler == nullptr || handler->on_message(sender, message.bytes);
+  if (envelope.service == Service::kReplication && !processes_.is_durable(envelope.sender.node))
+    return true;
+  PeerHandler* handler = handlers_[static_cast<size_t>(envelope.service)];
+  return handler == nullptr || handler->on_message(envelope.sender, message);
 }
 
 void PeerMesh::on_link_failure(PeerLink& link, const Status& reason) { close_link(link, reason); }
@@ -202,8 +221,19 @@ void PeerMesh::close_link(PeerLink& link, const Status& reason) {
 
   up_links_.erase(peer);
   ++context_.counters.link_resets;
+  announce_link(peer, nullptr);
+}
+
+void PeerMesh::announce_link(NodeId peer, const PeerLink* link) {
+  for (LoopNetwork* network : loop_networks_) {
+    network->submit_from_main_loop(
+        [network, peer, state = link != nullptr ? link->get_shared_state() : nullptr] {
+          network->set_link(peer, state);
+        });
+  }
   for (PeerHandler* handler : handlers_) {
-    if (handler != nullptr) handler->on_link_down(peer);
+    if (handler == nullptr) continue;
+    link != nullptr ? handler->on_link_up(peer) : handler->on_link_down(peer);
   }
 }
 
@@ -253,7 +283,7 @@ bool PeerMesh::admit_process(PeerLink& link) {
   log_failure(absl::FailedPreconditionError(
       fmt::format("a later process has taken node id {}", peer.node)));
   link.mark_outdated();
-  link.send(Service::kProcesses, std::string_view(processes_.encode_incarnation(peer.node)));
+  link.send({Service::kProcesses}, std::string_view(processes_.encode_incarnation(peer.node)));
   return false;
 }
 
@@ -342,27 +372,43 @@ void PeerMesh::close_obsolete_links() {
 }
 
 template <typename Message>
-void PeerMesh::enqueue_message(NodeId peer, Service service, const Message& message) {
-  if (peer == options_.local_node) {
-    if (local_frame_.get_message_bytes() == 0) scope_.post([this] { deliver_local_messages(); });
-    local_frame_.append(service, message);
-  } else if (PeerLink* link = find_link(peer)) {
-    link->send(service, message);
+void PeerMesh::enqueue_message(Endpoint peer, Service service, const Message& message) {
+  if (peer.node == options_.local_node) {
+    send_to_loops({options_.local_node, peer, service}, message);
+  } else if (PeerLink* link = find_link(peer.node)) {
+    link->send({service, kMainLoop, peer.loop}, message);
   }
 }
 
-void PeerMesh::deliver_local_messages() {
-  // Handlers append to `local_frame_` while this one is read.
-  std::swap(local_frame_, delivered_local_frame_);
-  PeerFrame& frame = context_.decoded_frame;
-  SUBSPACE_CHECK(decode_peer_frame(delivered_local_frame_.finish(1, ClusterTime()), frame));
-  for (const PeerMessage& message : frame.messages) {
-    if (!on_link_message(options_.local_node, message)) {
-      log_error("node {}: malformed local message for service {}", options_.local_node,
-                static_cast<int>(message.service));
-    }
+// Here kAllLoops omits the main loop, which has sent or handled the message.
+template <typename Message>
+void PeerMesh::send_to_loops(const Envelope& envelope, const Message& message) {
+  if (envelope.receiver.loop != kAllLoops)
+    return exchange_.send(envelope.receiver.loop, envelope, message);
+  for (size_t index = 1; index < exchange_.get_loop_count(); ++index)
+    exchange_.send(LoopIndex(index), envelope, message);
+}
+
+void PeerMesh::on_loop_message(const Envelope& envelope, std::string_view message) {
+  if (envelope.receiver.node == options_.local_node) {
+    if (fenced_nodes_.contains(options_.local_node)) return;
+    if (!handle_message(envelope, message)) reject_message(envelope);
+    return;
   }
-  delivered_local_frame_.clear();
+  // The sender may not have seen the end of its link yet.
+  PeerLink* link = find_link(envelope.receiver.node);
+  if (link == nullptr || link->get_id() != envelope.link_id) return;
+  link->send({envelope.service, envelope.sender.loop, envelope.receiver.loop}, message);
+}
+
+void PeerMesh::reject_message(const Envelope& envelope) {
+  const std::string reason =
+      fmt::format("malformed message for service {}", static_cast<int>(envelope.service));
+  if (envelope.sender.node == options_.local_node)
+    return log_error("node {}: local {}", options_.local_node, reason);
+  PeerLink* link = find_link(envelope.sender.node);
+  if (link != nullptr && link->get_id() == envelope.link_id)
+    link->fail_later(absl::InvalidArgumentError(reason));
 }
 
 }  // namespace subspace

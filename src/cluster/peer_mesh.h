@@ -9,6 +9,7 @@
 
 #include "cluster/cluster_clock.h"
 #include "cluster/dial_schedule.h"
+#include "cluster/loop_exchange.h"
 #include "cluster/peer_frame.h"
 #include "cluster/peer_link.h"
 #include "cluster/peer_network.h"
@@ -20,6 +21,8 @@
 #include "net/network.h"
 
 namespace subspace {
+
+class LoopNetwork;
 
 struct PeerMeshOptions {
   NodeId local_node;
@@ -36,8 +39,8 @@ struct PeerMeshOptions {
   PeerLinkOptions link;
 };
 
-// The PeerNetwork over a Network. It dials the peers that its DialSchedule names, and accepts any
-// node of the same cluster or without a topology. Authentication is the Network's job.
+// The main loop's PeerNetwork, over a Network. It dials the peers that its DialSchedule names, and
+// accepts any node of the same cluster or without a topology. Authentication is the Network's job.
 //
 //   PeerMesh mesh(loop, network, clock, options);
 //   PeerRouter router(loop, mesh);
@@ -77,19 +80,21 @@ class PeerMesh final : public PeerNetwork, private PeerLink::Owner, private Peer
   // Of the newest process of `node` that was linked with this one, or is this one. Otherwise zero.
   uint64_t find_boot_id(NodeId node) const;
 
-  NodeId get_local_node() const override { return options_.local_node; }
+  Endpoint get_local_endpoint() const override { return options_.local_node; }
   // Links that are already up may have dropped messages for `service`, so they are reset and come
   // up again. on_link_up() is never called for the local node.
   void set_handler(Service service, PeerHandler* handler) override;
-  void send(NodeId peer, Service service, const google::protobuf::MessageLite& message) override;
-  void send_bytes(NodeId peer, Service service, std::string_view message) override;
+  void send(Endpoint peer, Service service, const google::protobuf::MessageLite& message) override;
+  void send_bytes(Endpoint peer, Service service, std::string_view message) override;
   bool is_link_up(NodeId peer) const override;
-  size_t get_queued_bytes(NodeId peer) const override;
+  size_t get_queued_bytes(Endpoint peer) const override;
   size_t get_congestion_bytes() const override { return options_.link.get_congestion_bytes(); }
 
  private:
+  friend class LoopNetwork;
+
   void on_link_hello(PeerLink& link) override;
-  bool on_link_message(NodeId sender, const PeerMessage& message) override;
+  bool on_link_message(PeerLink& link, const PeerMessage& message) override;
   void on_link_failure(PeerLink& link, const Status& reason) override;
 
   PeerLink* find_direct_link(NodeId peer) const override;
@@ -111,8 +116,15 @@ class PeerMesh final : public PeerNetwork, private PeerLink::Owner, private Peer
   void close_obsolete_links();
 
   template <typename Message>
-  void enqueue_message(NodeId peer, Service service, const Message& message);
-  void deliver_local_messages();
+  void enqueue_message(Endpoint peer, Service service, const Message& message);
+  template <typename Message>
+  void send_to_loops(const Envelope& envelope, const Message& message);
+  bool handle_message(const Envelope& envelope, std::string_view message);
+  void on_loop_message(const Envelope& envelope, std::string_view message);
+  // For a message that a handler has found malformed.
+  void reject_message(const Envelope& envelope);
+  // A null `link` has gone down.
+  void announce_link(NodeId peer, const PeerLink* link);
 
   Network& network_;
   const PeerMeshOptions options_;
@@ -131,8 +143,8 @@ class PeerMesh final : public PeerNetwork, private PeerLink::Owner, private Peer
   Callback<void(const SoleStart&, NodeId)> on_fork_;
   HashSet<std::string> logged_failures_;
 
-  PeerFrameBuilder local_frame_;
-  PeerFrameBuilder delivered_local_frame_;
+  LoopExchange exchange_;
+  std::vector<LoopNetwork*> loop_networks_;
 
   std::unique_ptr<Listener> listener_;
   Timer maintenance_timer_;

@@ -148,7 +148,7 @@ std::unique_ptr<Connection> PeerRelay::open_tunnel(NodeId relay, NodeId peer) {
   return tunnel;
 }
 
-bool PeerRelay::on_message(NodeId sender, std::string_view bytes) {
+bool PeerRelay::on_message(Endpoint sender, std::string_view bytes) {
   ByteReader reader(bytes);
   const Segment segment{static_cast<SegmentKind>(reader.read_big_endian<uint8_t>()),
                         NodeId(reader.read_big_endian<uint32_t>()),
@@ -156,9 +156,9 @@ bool PeerRelay::on_message(NodeId sender, std::string_view bytes) {
                         reader.read_big_endian<uint64_t>(), reader.get_remainder()};
   if (reader.has_failed() || segment.kind > SegmentKind::kAcknowledgement) return false;
   if (segment.destination == context_.identity.node) {
-    receive_segment(sender, segment);
+    receive_segment(sender.node, segment);
   } else {
-    if (segment.source != sender) return false;
+    if (segment.source != sender.node) return false;
     forward_segment(segment);
   }
   return true;
@@ -204,7 +204,7 @@ void PeerRelay::send_segment(NodeId next_hop, const Segment& segment) {
   append_big_endian<uint32_t>(encoded_segment_, segment.destination.value);
   append_big_endian(encoded_segment_, segment.tunnel_id);
   encoded_segment_.append(segment.payload);
-  link->send(Service::kRelay, std::string_view(encoded_segment_));
+  link->send({Service::kRelay}, std::string_view(encoded_segment_));
 }
 
 }  // namespace subspace

@@ -31,7 +31,7 @@ class PeerRelay final : public PeerHandler {
   // Like Network::connect(). Requires a direct link to `relay`.
   std::unique_ptr<Connection> open_tunnel(NodeId relay, NodeId peer);
 
-  bool on_message(NodeId sender, std::string_view bytes) override;
+  bool on_message(Endpoint sender, std::string_view bytes) override;
   void on_link_down(NodeId peer) override;
 
  private:

@@ -89,29 +89,30 @@ void PeerRouter::set_local_claim(ShardId shard, Claim claim) {
   schedule_flush();
 }
 
-bool PeerRouter::on_message(NodeId sender, std::string_view message) {
+bool PeerRouter::on_message(Endpoint sender, std::string_view message) {
   internal::RouteAnnouncement announcement;
   if (!announcement.ParseFromArray(message.data(), static_cast<int>(message.size()))) return false;
   if (announcement.store_access() > static_cast<uint32_t>(StoreAccess::kLost)) return false;
-  store_access_by_node_[sender] = static_cast<StoreAccess>(announcement.store_access());
+  store_access_by_node_[sender.node] = static_cast<StoreAccess>(announcement.store_access());
   for (const internal::ReplicaClaim& claim : announcement.claims()) {
     if (!std::in_range<uint16_t>(claim.shard())) return false;
-    set_claim(ShardId(claim.shard()), sender,
+    set_claim(ShardId(claim.shard()), sender.node,
               {Term(claim.term()), claim.is_leader(), claim.is_serving(), claim.is_lagging()});
   }
-  set_stopping(sender, announcement.is_stopping());
+  set_stopping(sender.node, announcement.is_stopping());
   return true;
 }
 
 void PeerRouter::on_link_up(NodeId peer) {
   connected_peers_.insert(peer);
   set_stopping(peer, false);
-  const NodeId local_node = peers_.get_local_node();
+  const auto [local_node, local_loop] = peers_.get_local_endpoint();
+  if (local_loop != kMainLoop) return;
   if (local_claims_.empty() && !is_stopping(local_node) &&
       get_store_access(local_node) == StoreAccess::kUnknown) {
     return;
   }
-  peers_.send_bytes(peer, Service::kRouting, encode_claims(local_claims_));
+  peers_.send_bytes({peer, kAllLoops}, Service::kRouting, encode_claims(local_claims_));
 }
 
 void PeerRouter::on_link_down(NodeId peer) {
@@ -160,7 +161,9 @@ void PeerRouter::flush_changes() {
 
 void PeerRouter::broadcast_claims() {
   const std::string message = encode_claims(std::exchange(unsent_claims_, {}));
-  for (const NodeId peer : connected_peers_) peers_.send_bytes(peer, Service::kRouting, message);
+  for (const NodeId peer : connected_peers_)
+    peers_.send_bytes({peer, kAllLoops}, Service::kRouting, message);
+  peers_.send_bytes({peers_.get_local_node(), kAllLoops}, Service::kRouting, message);
 }
 
 std::string PeerRouter::encode_claims(const std::map<ShardId, Claim>& claims) const {

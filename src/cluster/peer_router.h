@@ -27,7 +27,8 @@ enum class StoreAccess : uint8_t {
 };
 
 // The Router that learns from announcements on Service::kRouting. Construct it before any link is
-// up. Listeners run from a posted task, never within announce_replica().
+// up. Listeners run from a posted task, never within announce_replica(). Each loop of a node has
+// one, and only the main loop's announces.
 class PeerRouter final : public Router, private PeerHandler {
  public:
   PeerRouter(EventLoop& loop, PeerNetwork& peers);
@@ -77,7 +78,7 @@ class PeerRouter final : public Router, private PeerHandler {
     std::vector<NodeId> serving_nodes;
   };
 
-  bool on_message(NodeId sender, std::string_view message) override;
+  bool on_message(Endpoint sender, std::string_view message) override;
   void on_link_up(NodeId peer) override;
   void on_link_down(NodeId peer) override;
 

@@ -97,7 +97,7 @@ std::string ProcessRegistry::encode_incarnation(NodeId node) const {
   return list.SerializeAsString();
 }
 
-bool ProcessRegistry::on_message(NodeId /*sender*/, std::string_view message) {
+bool ProcessRegistry::on_message(Endpoint /*sender*/, std::string_view message) {
   internal::IncarnationList list;
   if (!list.ParseFromArray(message.data(), static_cast<int>(message.size()))) return false;
   for (const auto& entry : list.entries()) {

@@ -45,7 +45,7 @@ class ProcessRegistry final : public PeerHandler {
  private:
   using Incarnations = std::map<NodeId, Incarnation>;
 
-  bool on_message(NodeId sender, std::string_view message) override;
+  bool on_message(Endpoint sender, std::string_view message) override;
   void on_link_up(NodeId peer) override;
   void on_link_down(NodeId peer) override { linked_peers_.erase(peer); }
 

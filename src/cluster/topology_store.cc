@@ -210,20 +210,20 @@ bool TopologyStore::merge_fenced_nodes(const NodeIdList& node_ids) {
   return newest_.fenced_node_ids_size() != old_count;
 }
 
-bool TopologyStore::on_message(NodeId sender, std::string_view message) {
+bool TopologyStore::on_message(Endpoint sender, std::string_view message) {
   internal::TopologyAnnouncement announcement;
   if (!announcement.ParseFromArray(message.data(), static_cast<int>(message.size()))) return false;
   Status status = check_cluster_id(announcement.cluster_id(), newest_.cluster_id());
-  if (status.ok()) status = receive_topology(sender, announcement);
+  if (status.ok()) status = receive_topology(sender.node, announcement);
   if (!status.ok()) {
-    log_warning("topology from node {} refused: {}", sender, std::string(status.message()));
+    log_warning("topology from node {} refused: {}", sender.node, std::string(status.message()));
     return false;
   }
   // A node without a topology gets the set with its first one.
   if (newest_.version() != 0 && merge_fenced_nodes(announcement.fenced_node_ids())) request_write();
-  std::optional<uint64_t>& peer_version = peer_versions_[sender];
+  std::optional<uint64_t>& peer_version = peer_versions_[sender.node];
   peer_version = std::max(peer_version.value_or(0), announcement.version());
-  if (current_ && *peer_version < current_->version()) send_announcement(sender);
+  if (current_ && *peer_version < current_->version()) send_announcement(sender.node);
   return true;
 }
 

@@ -67,7 +67,7 @@ class TopologyStore final : private PeerHandler {
   void set_fence_listener(Callback<void(NodeId)> on_fenced) { on_fenced_ = std::move(on_fenced); }
 
  private:
-  bool on_message(NodeId sender, std::string_view message) override;
+  bool on_message(Endpoint sender, std::string_view message) override;
   void on_link_up(NodeId peer) override;
   void on_link_down(NodeId peer) override;
 

@@ -35,9 +35,9 @@ inline constexpr size_t kSchedulingClassCount =
     static_cast<size_t>(SchedulingClass::kBackground) + 1;
 
 // The only source of time, randomness and concurrency for everything below `node`, so that the
-// simulator can run the production code. All methods must be called on the loop's thread, and none
-// runs a task before it returns. Objects that may be destroyed before the loop use it through
-// Timer and TaskScope.
+// simulator can run the production code. All methods but submit() must be called on the loop's
+// thread, and none runs a task before it returns. Objects that may be destroyed before the loop use
+// it through Timer and TaskScope.
 class EventLoop {
  public:
   virtual ~EventLoop() = default;
@@ -51,6 +51,10 @@ class EventLoop {
   // batching point: handlers queue output, and a posted task flushes it.
   virtual void post(Task task) = 0;
 
+  // Like post(), but any thread may call it. The tasks of one caller run in order. It may cost a
+  // wake-up, so batch what crosses between loops.
+  virtual void submit(Task task) = 0;
+
   // A zero `delay` lets pending I/O run first.
   virtual TimerId start_timer(Duration delay, Task task) = 0;
   // The same for a task that then waits for the turn of its class, which is not kUrgent. The tasks
@@ -61,12 +65,12 @@ class EventLoop {
   virtual void cancel_timer(TimerId timer) = 0;
 
   // A hint that nothing urgent is expected before `time`. Until then the loop may leave I/O and
-  // timers pending for a few milliseconds, so that one wake-up serves many. It replaces the last
-  // hint.
+  // timers pending for a few milliseconds, so that one wake-up serves many. Submitted tasks still
+  // run at once. It replaces the last hint.
   virtual void coalesce_wakeups_until(MonotonicTime /*time*/) {}
 
   // Runs `work` on another thread and then `on_done` on the loop. `work` may block, and must own
-  // its data or share it immutably.
+  // its data or share it immutably. The loops of a process share the queues.
   virtual void run_in_background(BackgroundQueue queue, Task work, Task on_done) = 0;
 
   // The total time spent on tasks and I/O handlers, the running task possibly aside. Its rate of

@@ -17,7 +17,8 @@ class TaskScope {
   TaskScope(const TaskScope&) = delete;
   TaskScope& operator=(const TaskScope&) = delete;
 
-  // Returns a callable that invokes `function` only while this scope exists.
+  // Returns a callable that invokes `function` only while this scope exists. Any thread may
+  // call this, but the result must run on the scope's loop.
   template <typename Function>
   auto guard(Function function) const {
     return [token = std::weak_ptr(token_),

@@ -54,14 +54,14 @@ void ControlChannel::call_nodes(const std::vector<NodeId>& nodes,
   }
 }
 
-bool ControlChannel::on_message(NodeId sender, std::string_view bytes) {
+bool ControlChannel::on_message(Endpoint sender, std::string_view bytes) {
   internal::ControlMessage message;
   if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) return false;
   const uint64_t call_id = message.call_id();
   if (message.has_request()) {
     on_request_(message.request(),
                 scope_.guard([this, sender, call_id](StatusOr<internal::ControlResult> result) {
-                  send_answer(sender, call_id, std::move(result));
+                  send_answer(sender.node, call_id, std::move(result));
                 }));
   } else if (message.error_code() != 0) {
     const auto code = static_cast<absl::StatusCode>(message.error_code());

@@ -35,7 +35,7 @@ class ControlChannel final : private PeerHandler {
     ControlCallback on_done;
   };
 
-  bool on_message(NodeId sender, std::string_view bytes) override;
+  bool on_message(Endpoint sender, std::string_view bytes) override;
   void on_link_down(NodeId peer) override;
 
   void send_answer(NodeId caller, uint64_t call_id, StatusOr<internal::ControlResult> result);

@@ -1,12 +1,12 @@
 #include "net/epoll_loop.h"
 
+#include <poll.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <sys/signalfd.h>
 
 #include <algorithm>
 #include <csignal>
-#include <thread>
 
 #include "common/check.h"
 #include "common/prefetch.h"
@@ -30,6 +30,10 @@ constexpr Duration kMaxTimerDelay = std::chrono::years(100);
 // Indexed by BackgroundQueue, followed by the name lookup thread.
 constexpr std::array kThreadNames = {"log", "store", "read", "maintenance", "name-lookup"};
 
+timespec convert_to_timespec(Duration duration) {
+  return {.tv_sec = duration / 1s, .tv_nsec = (duration % 1s).count()};
+}
+
 }  // namespace
 
 // Runs a task whenever an eventfd or a signalfd becomes readable.
@@ -41,6 +45,7 @@ class EpollLoop::Notifier final : private DescriptorHandler {
     loop.watch_descriptor(descriptor, EPOLLIN, *this);
   }
 
+  int get_descriptor() const { return descriptor_.get(); }
   void notify() { eventfd_write(descriptor_.get(), 1); }
 
  private:
@@ -64,13 +69,26 @@ EpollLoop::EpollLoop() : epoll_(epoll_create1(EPOLL_CLOEXEC)) {
 
 EpollLoop::~EpollLoop() {
   for (auto& thread : background_threads_) thread.reset();
-  collect_foreign_tasks();
-  // A task may own an object whose destructor queues another task.
-  while (!posted_.empty() || timers_.find_next_deadline() || classes_.find_next_deadline()) {
-    std::exchange(posted_, {}).clear();
-    timers_.pop_expired(MonotonicTime::max());
-    classes_.discard_tasks();
+  // A task may own an object whose destructor queues another task, on any loop.
+  while (discard_tasks() || std::ranges::any_of(siblings_, &EpollLoop::discard_tasks)) {
   }
+}
+
+bool EpollLoop::discard_tasks() {
+  collect_foreign_tasks();
+  if (posted_.empty() && !timers_.find_next_deadline() && !classes_.find_next_deadline())
+    return false;
+  std::exchange(posted_, {}).clear();
+  timers_.pop_expired(MonotonicTime::max());
+  classes_.discard_tasks();
+  return true;
+}
+
+EpollLoop& EpollLoop::add_sibling() {
+  start_background_threads();
+  siblings_.push_back(std::make_unique<EpollLoop>());
+  siblings_.back()->main_loop_ = this;
+  return *siblings_.back();
 }
 
 void EpollLoop::run() {
@@ -79,8 +97,7 @@ void EpollLoop::run() {
 
 void EpollLoop::run_once(Duration max_wait) {
   sleep_while_coalescing(max_wait);
-  const Duration wait_time = get_wait_time(max_wait);
-  const timespec timeout{.tv_sec = wait_time / 1s, .tv_nsec = (wait_time % 1s).count()};
+  const timespec timeout = convert_to_timespec(get_wait_time(max_wait));
   std::array<epoll_event, kMaxEventsPerIteration> events;
   const int event_count =
       epoll_pwait2(epoll_.get(), events.data(), kMaxEventsPerIteration, &timeout, nullptr);
@@ -103,7 +120,7 @@ void EpollLoop::stop() {
   wakeup_->notify();
 }
 
-void EpollLoop::post_from_any_thread(Task task) {
+void EpollLoop::submit(Task task) {
   std::unique_lock lock(foreign_mutex_);
   const bool needs_wakeup = foreign_tasks_.empty();
   foreign_tasks_.push_back(std::move(task));
@@ -121,8 +138,12 @@ void EpollLoop::handle_signal(int signal_number, Task on_signal) {
 }
 
 Status EpollLoop::pin_to_cpu(int cpu) {
-  for (size_t index = 0; index < background_threads_.size(); ++index) get_background_thread(index);
+  start_background_threads();
   return set_thread_affinity({&cpu, 1});
+}
+
+void EpollLoop::start_background_threads() {
+  for (size_t index = 0; index < background_threads_.size(); ++index) get_background_thread(index);
 }
 
 void EpollLoop::run_name_lookup(Task work, Task on_done) {
@@ -174,7 +195,9 @@ Duration EpollLoop::get_wait_time(Duration max_wait) {
 void EpollLoop::sleep_while_coalescing(Duration max_wait) {
   const Duration duration = std::min(coalescing_end_time_ - get_time(), kCoalescingInterval);
   if (duration > Duration() && get_wait_time(max_wait) > Duration()) {
-    std::this_thread::sleep_for(duration);
+    pollfd wakeup{.fd = wakeup_->get_descriptor(), .events = POLLIN, .revents = 0};
+    const timespec timeout = convert_to_timespec(duration);
+    ppoll(&wakeup, 1, &timeout, nullptr);
   }
 }
 
@@ -216,7 +239,7 @@ uint64_t EpollLoop::get_finished_job_count(BackgroundQueue queue) {
 }
 
 BackgroundThread& EpollLoop::get_background_thread(size_t thread_index) {
-  auto& thread = background_threads_.at(thread_index);
+  auto& thread = main_loop_->background_threads_.at(thread_index);
   if (thread == nullptr) thread = std::make_unique<BackgroundThread>(kThreadNames[thread_index]);
   return *thread;
 }
@@ -226,7 +249,7 @@ void EpollLoop::run_on_thread(size_t thread_index, Task work, Task on_done) {
       .submit([this, work = std::move(work), on_done = std::move(on_done)]() mutable {
         // What `work` captured is released before `on_done` can run.
         std::exchange(work, nullptr)();
-        if (on_done) post_from_any_thread(std::move(on_done));
+        if (on_done) submit(std::move(on_done));
       });
 }
 

@@ -42,7 +42,11 @@ class EpollLoop final : public EventLoop {
 
   // These two are the only methods that other threads may call.
   void stop();
-  void post_from_any_thread(Task task);
+  void submit(Task task) override;
+
+  // Creates a loop for another thread, which shares this one's background threads and lives as long
+  // as this one. Call it before any of them runs.
+  EpollLoop& add_sibling();
 
   // Runs `on_signal` on the loop whenever the process receives `signal_number`. It blocks the
   // signal in the calling thread, so call it before starting any thread. Child processes inherit
@@ -91,6 +95,9 @@ class EpollLoop final : public EventLoop {
   void run_posted_tasks();
   void run_class_quantum(MonotonicTime iteration_start);
   void collect_foreign_tasks();
+  // Returns false if there was none.
+  bool discard_tasks();
+  void start_background_threads();
   BackgroundThread& get_background_thread(size_t thread_index);
   void run_on_thread(size_t thread_index, Task work, Task on_done);
 
@@ -112,6 +119,9 @@ class EpollLoop final : public EventLoop {
   std::unique_ptr<Notifier> wakeup_;
   std::vector<std::unique_ptr<Notifier>> signal_notifiers_;
   std::array<std::unique_ptr<BackgroundThread>, 5> background_threads_;
+  // Owns the background threads.
+  EpollLoop* main_loop_ = this;
+  std::vector<std::unique_ptr<EpollLoop>> siblings_;
 };
 
 }  // namespace subspace

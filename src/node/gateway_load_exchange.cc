@@ -24,11 +24,11 @@ GatewayLoadExchange::~GatewayLoadExchange() {
   node_.mesh.set_handler(Service::kGatewayLoad, nullptr);
 }
 
-bool GatewayLoadExchange::on_message(NodeId sender, std::string_view bytes) {
+bool GatewayLoadExchange::on_message(Endpoint sender, std::string_view bytes) {
   internal::GatewayLoads message;
   if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) return false;
   if (message.is_poll()) {
-    answer_poll(sender, message);
+    answer_poll(sender.node, message);
   } else {
     answer_time_ = node_.loop.get_time();
     pool_.set_loads(message);

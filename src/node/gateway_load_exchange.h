@@ -24,7 +24,7 @@ class GatewayLoadExchange final : private PeerHandler {
     MonotonicTime time;
   };
 
-  bool on_message(NodeId sender, std::string_view bytes) override;
+  bool on_message(Endpoint sender, std::string_view bytes) override;
   Duration get_poll_interval() const;
   bool is_expired(MonotonicTime time) const;
   void send_poll();

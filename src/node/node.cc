@@ -46,6 +46,7 @@ StatusOr<std::unique_ptr<Node>> Node::open(NodeDependencies dependencies, NodeOp
   SUBSPACE_RETURN_IF_ERROR(context.topologies.load());
   node->founding_marker_.load_file();
   if (const internal::Topology* topology = node->find_topology()) {
+    context.publish_topology(*topology);
     SUBSPACE_RETURN_IF_ERROR(node->start_services(*topology));
   }
   context.topologies.add_listener(
@@ -213,7 +214,7 @@ void Node::on_topology_changed(const internal::Topology& topology) {
   log_info("node {}: topology version {} has {} nodes", context_.id, topology.version(),
            topology.nodes_size());
   context_.mesh.set_topology(topology);
-  context_.router.set_topology(topology);
+  context_.publish_topology(topology);
   if (const Status status = start_services(topology); !status.ok()) {
     return context_.on_fatal_error(status);
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <utility>
 
 #include "backup/restore_target.h"
@@ -7,6 +8,7 @@
 #include "cluster/peer_router.h"
 #include "cluster/topology_store.h"
 #include "node/corruption_tracking_store.h"
+#include "node/loop_context.h"
 #include "node/node_options.h"
 
 namespace subspace {
@@ -17,6 +19,20 @@ struct NodeContext : NodeDependencies {
       : NodeDependencies(std::move(dependencies)), options(std::move(node_options)) {
     // Until the node is a member, its uptime must not count as cluster time.
     clock.pause();
+    for (EventLoop* scene_loop : scene_loops)
+      scene_contexts.push_back(&secondary_loops.emplace_back(*scene_loop, mesh, clock).context);
+    for (EventLoop* gateway_loop : gateway_loops)
+      gateway_contexts.push_back(&secondary_loops.emplace_back(*gateway_loop, mesh, clock).context);
+    if (scene_contexts.empty()) scene_contexts.push_back(&main_context);
+    if (gateway_contexts.empty()) gateway_contexts.push_back(&main_context);
+  }
+
+  // Gives every loop its copy.
+  void publish_topology(const internal::Topology& topology) {
+    const auto copy = std::make_shared<const internal::Topology>(topology);
+    main_context.set_topology(copy);
+    for (SecondaryLoop& secondary : secondary_loops)
+      secondary.context.run_task([&secondary, copy] { secondary.context.set_topology(copy); });
   }
 
   const NodeOptions options;
@@ -24,6 +40,11 @@ struct NodeContext : NodeDependencies {
   ClusterClock clock{loop};
   PeerMesh mesh{loop, peer_network, clock, options.mesh};
   PeerRouter router{loop, mesh};
+  LoopContext main_context{loop, mesh, router, clock};
+  std::deque<SecondaryLoop> secondary_loops;
+  // Never empty.
+  std::vector<LoopContext*> scene_contexts;
+  std::vector<LoopContext*> gateway_contexts;
   TopologyStore topologies{loop, files, mesh, options.mesh.boot_id};
   RestoreTarget restore_target{loop, store, object_store, topologies};
   // Shared with background work, which may outlive the node.

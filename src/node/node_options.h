@@ -15,6 +15,7 @@ namespace subspace {
 
 // All of these outlive the node. `files` and `store` also outlive the loop's background work.
 struct NodeDependencies {
+  // The main loop: links, replicas and control.
   EventLoop& loop;
   Network& peer_network;
   FileSystem& files;
@@ -32,6 +33,10 @@ struct NodeDependencies {
   ObjectStore* object_store = nullptr;
   // The jobs that a background queue of `loop` has finished.
   Callback<uint64_t(BackgroundQueue)> get_finished_job_count;
+  // Loops on other threads, which run only between Node::open() and the node's destruction. Work
+  // that has none runs on the main loop.
+  std::vector<EventLoop*> scene_loops;
+  std::vector<EventLoop*> gateway_loops;
 };
 
 struct NodeOptions {

@@ -41,10 +41,10 @@ void PressureExchange::set_topology(const internal::Topology& topology) {
   if (!is_data_node) receivers_.clear();
 }
 
-bool PressureExchange::on_message(NodeId sender, std::string_view message) {
+bool PressureExchange::on_message(Endpoint sender, std::string_view message) {
   if (message.size() != 1) return false;
-  reports_[sender] = {kPressureUnit * static_cast<uint8_t>(message[0]),
-                      loop_.get_time() + kReportLifetime};
+  reports_[sender.node] = {kPressureUnit * static_cast<uint8_t>(message[0]),
+                           loop_.get_time() + kReportLifetime};
   return true;
 }
 

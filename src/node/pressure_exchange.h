@@ -30,7 +30,7 @@ class PressureExchange final : private PeerHandler {
     MonotonicTime expiry_time;
   };
 
-  bool on_message(NodeId sender, std::string_view message) override;
+  bool on_message(Endpoint sender, std::string_view message) override;
   void send_reports();
   void update_cluster_pressure();
 

@@ -90,7 +90,7 @@ void TransferThread::finish_transfer(CURL* handle, CURLcode result) {
     const bool has_detail = transfer->error_text_[0] != '\0';
     transfer->transport_error = has_detail ? transfer->error_text_ : curl_easy_strerror(result);
   }
-  loop_.post_from_any_thread([transfer = std::move(transfer)] { transfer->on_done(*transfer); });
+  loop_.submit([transfer = std::move(transfer)] { transfer->on_done(*transfer); });
 }
 
 }  // namespace subspace

@@ -311,10 +311,10 @@ class MultiRaftHost final : public ReplicaHost, ReplicaHostContext, PeerHandler 
             })->second;
   }
 
-  bool on_message(NodeId sender, std::string_view message) override {
-    const Status status = dispatch_message(sender, ByteReader(message));
+  bool on_message(Endpoint sender, std::string_view message) override {
+    const Status status = dispatch_message(sender.node, ByteReader(message));
     if (!status.ok())
-      log_warning("invalid replication message from node {}: {}", sender, status.ToString());
+      log_warning("invalid replication message from node {}: {}", sender.node, status.ToString());
     return status.ok();
   }
 

@@ -17,12 +17,12 @@ struct FeedServer::Components {
                 ReplicaTable(loop, shard_count),
                 WriteMatcher(loop, history.get_solar_system(), shard_count),
                 std::vector<FeedMaskCache>(shard_count)},
-        reads(context, [this](NodeId gateway, ShardId shard) { abandon_shard(gateway, shard); }),
+        reads(context, [this](Endpoint gateway, ShardId shard) { abandon_shard(gateway, shard); }),
         feeds_by_shard(shard_count) {}
 
-  bool handle_feed_request(NodeId gateway, const internal::FeedRequest& request);
+  bool handle_feed_request(Endpoint gateway, const internal::FeedRequest& request);
   // Makes `gateway` move `shard`, and with it the retries of its reads, to another replica.
-  void abandon_shard(NodeId gateway, ShardId shard);
+  void abandon_shard(Endpoint gateway, ShardId shard);
   // Destroys the feeds that have ended, and rebuilds `feeds_by_shard`.
   void index_feeds();
   // At least the feeds in feeds_by_shard[shard] that have `vessel` as a member.
@@ -30,12 +30,12 @@ struct FeedServer::Components {
 
   FeedServerContext context;
   ReadServer reads;
-  std::map<std::pair<NodeId, uint64_t>, ServedFeed> feeds;
+  std::map<std::pair<Endpoint, uint64_t>, ServedFeed> feeds;
   std::vector<std::vector<ServedFeed*>> feeds_by_shard;
   std::string difference_buffer;
 };
 
-bool FeedServer::Components::handle_feed_request(NodeId gateway,
+bool FeedServer::Components::handle_feed_request(Endpoint gateway,
                                                  const internal::FeedRequest& request) {
   const std::pair key(gateway, request.feed_id());
   const auto& opened_shards = request.opened_shards();
@@ -52,7 +52,7 @@ bool FeedServer::Components::handle_feed_request(NodeId gateway,
   return is_valid;
 }
 
-void FeedServer::Components::abandon_shard(NodeId gateway, ShardId shard) {
+void FeedServer::Components::abandon_shard(Endpoint gateway, ShardId shard) {
   for (auto& [key, feed] : feeds) {
     if (key.first == gateway) feed.abandon_shard(shard);
   }
@@ -142,7 +142,7 @@ SceneStatistics FeedServer::get_statistics() const {
   return statistics;
 }
 
-bool FeedServer::on_message(NodeId sender, std::string_view message) {
+bool FeedServer::on_message(Endpoint sender, std::string_view message) {
   internal::FeedServerMessage parsed;
   if (!parsed.ParseFromArray(message.data(), static_cast<int>(message.size()))) return false;
   if (parsed.has_read()) return components_->reads.handle_request(sender, parsed.read());
@@ -150,7 +150,8 @@ bool FeedServer::on_message(NodeId sender, std::string_view message) {
 }
 
 void FeedServer::on_link_down(NodeId peer) {
-  std::erase_if(components_->feeds, [&](const auto& entry) { return entry.first.first == peer; });
+  std::erase_if(components_->feeds,
+                [&](const auto& entry) { return entry.first.first.node == peer; });
   components_->index_feeds();
   components_->reads.on_link_down(peer);
 }

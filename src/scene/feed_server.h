@@ -30,7 +30,7 @@ class FeedServer final : public ShardObserver, private PeerHandler {
  private:
   struct Components;
 
-  bool on_message(NodeId sender, std::string_view message) override;
+  bool on_message(Endpoint sender, std::string_view message) override;
   void on_link_down(NodeId peer) override;
 
   std::unique_ptr<Components> components_;

@@ -14,7 +14,7 @@ constexpr Duration kBarrierRetryDelay = 50ms;
 
 }  // namespace
 
-ServedFeed::ServedFeed(FeedServerContext& context, NodeId gateway, uint64_t feed_id,
+ServedFeed::ServedFeed(FeedServerContext& context, Endpoint gateway, uint64_t feed_id,
                        std::vector<ShardId> shards, ClusterTime resume_time)
     : context_(context),
       shards_(shards),

@@ -10,7 +10,7 @@ namespace subspace {
 // The server's end of one feed: an ordered stream to one gateway for a set of local replicas.
 class ServedFeed {
  public:
-  ServedFeed(FeedServerContext& context, NodeId gateway, uint64_t feed_id,
+  ServedFeed(FeedServerContext& context, Endpoint gateway, uint64_t feed_id,
              std::vector<ShardId> shards, ClusterTime resume_time);
 
   // Returns false if `request` is malformed.

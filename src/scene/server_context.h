@@ -16,7 +16,7 @@ namespace subspace {
 // What the feeds and the reads of one FeedServer share.
 struct FeedServerContext {
   // Feeds and answers wait while this holds, so that a Raft message queues behind little.
-  bool is_link_busy(NodeId gateway) const {
+  bool is_link_busy(Endpoint gateway) const {
     return network.get_queued_bytes(gateway) >= congestion_bytes;
   }
 

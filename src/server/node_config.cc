@@ -175,6 +175,8 @@ StatusOr<NodeConfig> load_node_config(const NodeConfigSource& source) {
   root.read_boolean("gateway_only", config.is_gateway_only);
   root.read_integers("cpus", config.cpus, 0, CPU_SETSIZE - 1);
   root.read_integer("loop_cpu_index", config.loop_cpu_index, 0, CPU_SETSIZE - 1);
+  root.read_integer("scene_loop_count", config.scene_loop_count, 0, 64);
+  root.read_integer("gateway_loop_count", config.gateway_loop_count, 0, 128);
   root.read_string("tls_groups", config.tls_groups);
   read_log_level(root, config.log_level);
   read_buffer_memory(root, config.node);

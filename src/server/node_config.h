@@ -36,6 +36,9 @@ struct NodeConfig {
   std::vector<int> cpus;
   // Negative if the event loop may run on any of `cpus`.
   int loop_cpu_index = -1;
+  // Beside the main loop.
+  size_t scene_loop_count = 0;
+  size_t gateway_loop_count = 0;
   LogLevel log_level = LogLevel::kInfo;
   size_t store_memory_mib = 128;
   std::optional<S3Config> object_store;

@@ -19,6 +19,7 @@
 #include "server/credentials.h"
 #include "server/data_directory.h"
 #include "server/load_monitor.h"
+#include "server/loop_threads.h"
 #include "storage/posix_file_system.h"
 
 namespace subspace {
@@ -139,8 +140,10 @@ class NodeProcess final : private DescriptorHandler {
       log_info("waiting for `subspace cluster init`, `subspace cluster add` or a peer");
     }
     SUBSPACE_RETURN_IF_ERROR(schedule_threads());
+    loop_threads_.start_threads();
     loop_.run();
     if (!is_shutting_down_) start_exit_timer();
+    loop_threads_.stop_threads();
     return exit_status_;
   }
 
@@ -188,6 +191,10 @@ class NodeProcess final : private DescriptorHandler {
 
     peer_network_ = make_tcp_network(loop_, {.tls = credentials_.peer_tls});
     NodeDependencies dependencies{loop_, *peer_network_, *files_, *store_, credentials_.tokens};
+    for (EpollLoop* loop : loop_threads_.add_loops("scene", config_.scene_loop_count))
+      dependencies.scene_loops.push_back(loop);
+    for (EpollLoop* loop : loop_threads_.add_loops("gateway", config_.gateway_loop_count))
+      dependencies.gateway_loops.push_back(loop);
     if (config_.object_store) {
       dependencies.object_store = &object_store_.emplace(loop_, credentials_.object_store);
     }
@@ -247,7 +254,7 @@ class NodeProcess final : private DescriptorHandler {
     admin_context_.emplace(*node_, make_record(), [this] { return loop_.get_busy_time(); });
     add_admin_routes(routes_, *admin_context_);
     const auto post_to_loop = [this](HttpRequest request, HttpResponder respond) {
-      loop_.post_from_any_thread([this, request = std::move(request), respond]() mutable {
+      loop_.submit([this, request = std::move(request), respond]() mutable {
         routes_.handle_request(std::move(request), std::move(respond));
       });
     };
@@ -293,6 +300,7 @@ class NodeProcess final : private DescriptorHandler {
   std::unique_ptr<FileSystem> files_;
   std::unique_ptr<KeyValueStore> store_;
   EpollLoop loop_;
+  LoopThreads loop_threads_{loop_};
   LoadMonitor load_{loop_, config_.overload_utilization,
                     [this] { return LoadTotals{loop_.get_busy_time(), get_update_waits()}; }};
   Timer shutdown_timer_{loop_, [this] { loop_.stop(); }};

@@ -15,15 +15,15 @@ link::PlayerState make_player_state(uint64_t login_id, const Account& account) {
 
 }  // namespace
 
-void send_detach(PeerNetwork& network, NodeId node, const link::Header& header) {
-  link::FrameWriter writer(network, node, Service::kShardClient, header);
+void send_detach(PeerNetwork& network, Endpoint gateway, const link::Header& header) {
+  link::FrameWriter writer(network, gateway, Service::kShardClient, header);
   writer.append_leader_message(link::Detach{});
   writer.send_frame();
 }
 
-void AttachmentSet::attach_gateway(NodeId node, const link::Header& header,
+void AttachmentSet::attach_gateway(Endpoint gateway, const link::Header& header,
                                    const link::Attach& request) {
-  Attachment attachment{{network_, node, Service::kShardClient, header}, progress_.index};
+  Attachment attachment{{network_, gateway, Service::kShardClient, header}, progress_.index};
   link::Attached snapshot{.progress = progress_,
                           .population = {population_.begin(), population_.end()},
                           .events = shard_.get_events(),
@@ -73,8 +73,8 @@ void AttachmentSet::detach_all_gateways() {
 
 void AttachmentSet::forget_node(NodeId node) {
   for (auto entry = attachments_by_gateway_.begin(); entry != attachments_by_gateway_.end();) {
-    entry =
-        entry->second->writer.get_peer() == node ? attachments_by_gateway_.erase(entry) : entry + 1;
+    entry = entry->second->writer.get_peer().node == node ? attachments_by_gateway_.erase(entry)
+                                                          : entry + 1;
   }
 }
 

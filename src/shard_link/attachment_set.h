@@ -28,7 +28,7 @@ class AttachmentSet final : public ShardListener {
       : network_(network), shard_(shard), progress_(progress) {}
 
   // Replaces any earlier attachment of the gateway.
-  void attach_gateway(NodeId node, const link::Header& header, const link::Attach& request);
+  void attach_gateway(Endpoint gateway, const link::Header& header, const link::Attach& request);
   Attachment* find_attachment(const link::Header& header);
   void detach_gateway(uint64_t gateway_id);
   void detach_gateways_with_dropped_commands();
@@ -73,6 +73,6 @@ class AttachmentSet final : public ShardListener {
 };
 
 // Tells a gateway that the attachment named in `header` does not exist.
-void send_detach(PeerNetwork& network, NodeId node, const link::Header& header);
+void send_detach(PeerNetwork& network, Endpoint gateway, const link::Header& header);
 
 }  // namespace subspace

@@ -10,7 +10,7 @@ constexpr size_t kFullFrameBytes = size_t{64} << 10;
 
 }  // namespace
 
-FrameWriter::FrameWriter(PeerNetwork& network, NodeId peer, Service service, const Header& header)
+FrameWriter::FrameWriter(PeerNetwork& network, Endpoint peer, Service service, const Header& header)
     : network_(network),
       peer_(peer),
       service_(service),

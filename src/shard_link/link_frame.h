@@ -12,9 +12,9 @@ namespace subspace::link {
 // Batches the messages of one attachment in one direction.
 class FrameWriter {
  public:
-  FrameWriter(PeerNetwork& network, NodeId peer, Service service, const Header& header);
+  FrameWriter(PeerNetwork& network, Endpoint peer, Service service, const Header& header);
 
-  NodeId get_peer() const { return peer_; }
+  Endpoint get_peer() const { return peer_; }
   const Header& get_header() const { return header_; }
   bool is_congested() const { return network_.is_congested(peer_, frame_.size()); }
 
@@ -26,7 +26,7 @@ class FrameWriter {
 
  private:
   PeerNetwork& network_;
-  NodeId peer_;
+  Endpoint peer_;
   Service service_;
   Header header_;
   std::string frame_;

@@ -151,10 +151,10 @@ bool ShardClient::is_directory_current() const {
   });
 }
 
-bool ShardClient::on_message(NodeId sender, std::string_view message) {
+bool ShardClient::on_message(Endpoint sender, std::string_view message) {
   link::FrameReader frame(message);
   if (frame.has_failed() || frame.get_header().shard.value >= connections_.size()) return false;
-  get_connection(frame.get_header().shard).handle_frame(sender, frame);
+  get_connection(frame.get_header().shard).handle_frame(sender.node, frame);
   return !frame.has_failed();
 }
 

@@ -87,7 +87,7 @@ class ShardClient : private PeerHandler {
   size_t count_unanswered_bytes() const;
 
  private:
-  bool on_message(NodeId sender, std::string_view message) override;
+  bool on_message(Endpoint sender, std::string_view message) override;
   void on_link_up(NodeId peer) override;
   void on_link_down(NodeId peer) override;
 

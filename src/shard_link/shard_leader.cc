@@ -46,7 +46,7 @@ ShardLeader::~ShardLeader() {
   attachments_.detach_all_gateways();
 }
 
-bool ShardLeader::handle_frame(NodeId sender, link::FrameReader& frame) {
+bool ShardLeader::handle_frame(Endpoint sender, link::FrameReader& frame) {
   link::GatewayMessage message;
   while (frame.read_message(message)) {
     if (const auto* attach = std::get_if<link::Attach>(&message)) {
@@ -62,7 +62,7 @@ bool ShardLeader::handle_frame(NodeId sender, link::FrameReader& frame) {
   return !frame.has_failed();
 }
 
-void ShardLeader::attach_gateway(NodeId sender, const link::Header& header,
+void ShardLeader::attach_gateway(Endpoint sender, const link::Header& header,
                                  const link::Attach& request) {
   if (progress_.index < request.min_index) {
     SUBSPACE_COUNT_PATH("attachment_to_stale_leader_refused");

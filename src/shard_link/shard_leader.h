@@ -28,7 +28,7 @@ class ShardLeader {
   ~ShardLeader();
 
   // Both return false for malformed input.
-  bool handle_frame(NodeId sender, link::FrameReader& frame);
+  bool handle_frame(Endpoint sender, link::FrameReader& frame);
   bool handle_delivery(std::string_view encoded_command);
 
   void handle_link_down(NodeId peer) { attachments_.forget_node(peer); }
@@ -39,7 +39,7 @@ class ShardLeader {
   const ShardLoad& get_load() const { return load_; }
 
  private:
-  void attach_gateway(NodeId sender, const link::Header& header, const link::Attach& request);
+  void attach_gateway(Endpoint sender, const link::Header& header, const link::Attach& request);
   bool handle_message(Attachment& attachment, const link::GatewayMessage& message);
   void propose_newer_settings();
   void scan_logins();

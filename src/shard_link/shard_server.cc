@@ -36,7 +36,7 @@ std::optional<ShardLoad> ShardServer::find_load(ShardId shard) const {
   return leader != nullptr ? std::optional(leader->get_load()) : std::nullopt;
 }
 
-bool ShardServer::on_message(NodeId sender, std::string_view message) {
+bool ShardServer::on_message(Endpoint sender, std::string_view message) {
   link::FrameReader frame(message);
   if (frame.has_failed()) return false;
   if (ShardLeader* leader = find_leader(frame.get_header().shard)) {
@@ -46,7 +46,7 @@ bool ShardServer::on_message(NodeId sender, std::string_view message) {
   return true;
 }
 
-bool ShardServer::MailboxHandler::on_message(NodeId /*sender*/, std::string_view message) {
+bool ShardServer::MailboxHandler::on_message(Endpoint /*sender*/, std::string_view message) {
   ShardId destination;
   std::string_view encoded_command;
   if (!decode_record(message, destination, encoded_command)) return false;

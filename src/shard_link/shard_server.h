@@ -30,13 +30,13 @@ class ShardServer : private PeerHandler {
   size_t get_queued_proposal_bytes() const { return context_.queued_proposal_bytes; }
 
  private:
-  bool on_message(NodeId sender, std::string_view message) override;
+  bool on_message(Endpoint sender, std::string_view message) override;
   void on_link_down(NodeId peer) override;
 
   class MailboxHandler : public PeerHandler {
    public:
     explicit MailboxHandler(ShardServer& server) : server_(server) {}
-    bool on_message(NodeId sender, std::string_view message) override;
+    bool on_message(Endpoint sender, std::string_view message) override;
 
    private:
     ShardServer& server_;

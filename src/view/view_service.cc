@@ -18,12 +18,12 @@ struct ViewService::Components final : PeerHandler, FeedSet::Observer {
   }
   ~Components() override { network.set_handler(Service::kFeedClient, nullptr); }
 
-  bool on_message(NodeId sender, std::string_view bytes) override {
+  bool on_message(Endpoint sender, std::string_view bytes) override {
     if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) return false;
     for (internal::FeedUpdate& update : *message.mutable_updates()) {
-      if (!intake.accept_update(sender, update)) return false;
+      if (!intake.accept_update(sender.node, update)) return false;
     }
-    if (message.has_lost_shard()) context.feeds.on_shard_lost(sender, message.lost_shard());
+    if (message.has_lost_shard()) context.feeds.on_shard_lost(sender.node, message.lost_shard());
     if (message.has_read()) read_client.accept_response(std::move(*message.mutable_read()));
     return true;
   }

@@ -35,7 +35,7 @@ std::vector<std::string> make_seed_inputs() {
            AppendRequest{.entries = {entry}}, VoteRequest{}, ReadIndexResponse{},
            RecoveryResponse{.has_replica = true, .latest_configuration = configuration}}) {
     inputs.push_back(encode_message({.term = Term(2), .body = body}));
-    frame.append(Service::kRouting, inputs.back());
+    frame.append({Service::kRouting}, inputs.back());
   }
   inputs.emplace_back(frame.finish(1, ClusterTime(1000)));
   return inputs;

@@ -163,6 +163,10 @@ Status SimulatedCluster::open_node(Member& member) {
 
   NodeDependencies dependencies{machine.get_loop(), machine.get_network(),
                                 machine.get_file_system(), machine.get_store(), tokens_};
+  for (size_t index = 0; index < options_.scene_loop_count; ++index)
+    dependencies.scene_loops.push_back(&machine.get_loop().add_sibling());
+  for (size_t index = 0; index < options_.gateway_loop_count; ++index)
+    dependencies.gateway_loops.push_back(&machine.get_loop().add_sibling());
   if (has_object_store_) {
     SimulatedBucket& bucket =
         *buckets_by_node_.try_emplace(NodeId(member.record.id()), &bucket_).first->second;

@@ -28,6 +28,9 @@ struct SimulatedClusterOptions {
   // For every node; the cluster sets the id, the boot id and the address.
   NodeOptions node;
   SimulatedLoopOptions loop;
+  // Of each node, beside its main loop.
+  size_t scene_loop_count = 0;
+  size_t gateway_loop_count = 0;
   bool has_object_store = false;
 };
 

@@ -67,9 +67,13 @@ void FaultInjector::throttle_cpus(NodeId node) {
   context_.write_trace("fault charges {} us per operation", cost / 1us);
   for (const NodeId id :
        random_.generate_bool(0.5) ? context_.list_active_nodes() : std::vector{node}) {
-    SimulatedEventLoop& loop = get_machine(id).get_loop();
-    loop.set_operation_cost(cost);
-    schedule_repair([&loop] { loop.set_operation_cost({}); });
+    const bool includes_all_loops = random_.generate_bool(0.5);
+    const std::vector<SimulatedEventLoop*> loops = get_machine(id).get_loop().list_loops();
+    for (SimulatedEventLoop* loop :
+         includes_all_loops ? loops : std::vector{random_.choose_element(loops)}) {
+      loop->set_operation_cost(cost);
+      schedule_repair([loop] { loop->set_operation_cost({}); });
+    }
   }
 }
 
@@ -85,7 +89,8 @@ void FaultInjector::starve_class(NodeId node) {
       std::min(context_.simulation.get_time() + random_.generate_duration({1s, 25s}), end_time_);
   context_.write_trace("fault delays class {} by {} ms until {} ms",
                        get_class_name(scheduling_class), delay / 1ms, end_time / 1ms);
-  get_machine(node).get_loop().set_class_delay(scheduling_class, delay, end_time);
+  for (SimulatedEventLoop* loop : get_machine(node).get_loop().list_loops())
+    loop->set_class_delay(scheduling_class, delay, end_time);
 }
 
 void FaultInjector::step_clock(NodeId node) {

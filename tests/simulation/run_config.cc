@@ -91,6 +91,8 @@ void generate_small_cluster(SeededRandom& random, RunConfig& config) {
   SimulatedClusterOptions& cluster = config.cluster;
   cluster.data_node_count = choose_value(random, {3, 3, 3, 4, 4, 5});
   cluster.gateway_node_count = choose_value(random, {0, 0, 1, 2, 5});
+  cluster.scene_loop_count = choose_value(random, {0, 1, 1, 2});
+  cluster.gateway_loop_count = choose_value(random, {0, 1, 2, 3});
   config.player_count = generate_between(random, 3, 9);
 }
 

@@ -96,24 +96,25 @@ void FakePeerNetwork::set_handler(Service service, PeerHandler* handler) {
   handlers_.at(static_cast<size_t>(service)) = handler;
 }
 
-void FakePeerNetwork::send(NodeId peer, Service service,
+void FakePeerNetwork::send(Endpoint peer, Service service,
                            const google::protobuf::MessageLite& message) {
   send_bytes(peer, service, message.SerializeAsString());
 }
 
-void FakePeerNetwork::send_bytes(NodeId peer, Service service, std::string_view message) {
+void FakePeerNetwork::send_bytes(Endpoint peer, Service service, std::string_view message) {
   SUBSPACE_CHECK(message.size() <= kMaxPeerMessageBytes);
-  if (loop_.has_crashed() || !is_link_up(peer)) return;
+  if (loop_.has_crashed() || !is_link_up(peer.node)) return;
+  if (peer == Endpoint(node_, kAllLoops)) return;
   const ClusterTime time = clock_ ? clock_->get_time() : ClusterTime();
-  hub_.send_message({node_, peer, service, time, std::string(message)});
+  hub_.send_message({node_, peer.node, service, time, std::string(message)});
 }
 
 bool FakePeerNetwork::is_link_up(NodeId peer) const {
   return hub_.get_channel(node_, peer).is_up && !unreported_down_counts_.contains(peer);
 }
 
-size_t FakePeerNetwork::get_queued_bytes(NodeId peer) const {
-  return hub_.get_channel(node_, peer).queued_bytes;
+size_t FakePeerNetwork::get_queued_bytes(Endpoint peer) const {
+  return hub_.get_channel(node_, peer.node).queued_bytes;
 }
 
 void FakePeerNetwork::post_link_change(NodeId peer, bool is_up) {

@@ -67,8 +67,8 @@ class FakePeerHub {
   EventGroup events_;
 };
 
-// A PeerNetwork without connections, framing or heartbeats. Its links go down when it is destroyed;
-// they stay up while its loop is paused or has crashed.
+// A PeerNetwork without connections, framing or heartbeats, for a node of one loop. Its links go
+// down when it is destroyed; they stay up while its loop is paused or has crashed.
 class FakePeerNetwork final : public PeerNetwork {
  public:
   // If `clock` is given, messages carry its time and raise it.
@@ -76,13 +76,13 @@ class FakePeerNetwork final : public PeerNetwork {
                   ClusterClock* clock = nullptr);
   ~FakePeerNetwork() override;
 
-  NodeId get_local_node() const override { return node_; }
+  Endpoint get_local_endpoint() const override { return node_; }
   void set_handler(Service service, PeerHandler* handler) override;
-  void send(NodeId peer, Service service, const google::protobuf::MessageLite& message) override;
-  void send_bytes(NodeId peer, Service service, std::string_view message) override;
+  void send(Endpoint peer, Service service, const google::protobuf::MessageLite& message) override;
+  void send_bytes(Endpoint peer, Service service, std::string_view message) override;
   bool is_link_up(NodeId peer) const override;
   // All bytes that `peer` has not handled yet.
-  size_t get_queued_bytes(NodeId peer) const override;
+  size_t get_queued_bytes(Endpoint peer) const override;
 
  private:
   friend class FakePeerHub;

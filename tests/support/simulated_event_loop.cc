@@ -21,10 +21,43 @@ SimulatedEventLoop::SimulatedEventLoop(Scheduler& scheduler, const SimulatedLoop
                       random_.generate_below(2 * options.max_clock_drift_ppm + 1)),
       events_(scheduler) {}
 
+SimulatedEventLoop& SimulatedEventLoop::add_sibling() {
+  SimulatedEventLoop& sibling = siblings_.emplace_back(scheduler_, options_);
+  sibling.main_loop_ = this;
+  sibling.clock_rate_ppm_ = clock_rate_ppm_;
+  return sibling;
+}
+
+std::vector<SimulatedEventLoop*> SimulatedEventLoop::list_loops() {
+  std::vector loops{this};
+  for (SimulatedEventLoop& sibling : siblings_) loops.push_back(&sibling);
+  return loops;
+}
+
+Duration SimulatedEventLoop::get_output_delay() const {
+  for (const SimulatedEventLoop& sibling : main_loop_->siblings_) {
+    if (sibling.events_.is_task_running()) return sibling.cpu_.get_lead();
+  }
+  return main_loop_->cpu_.get_lead();
+}
+
+void SimulatedEventLoop::pause() {
+  for (SimulatedEventLoop* loop : list_loops()) loop->events_.pause();
+}
+
+void SimulatedEventLoop::resume() {
+  for (SimulatedEventLoop* loop : list_loops()) loop->events_.resume();
+}
+
+void SimulatedEventLoop::crash() {
+  for (SimulatedEventLoop* loop : list_loops()) loop->events_.stop();
+}
+
 MonotonicTime SimulatedEventLoop::get_time() const {
   cpu_.consume_time(operation_cost_);
   const __int128_t true_time = get_true_time().time_since_epoch().count();
-  return clock_origin_ + Duration(static_cast<int64_t>(true_time * clock_rate_ppm_ / kMillion));
+  return main_loop_->clock_origin_ +
+         Duration(static_cast<int64_t>(true_time * clock_rate_ppm_ / kMillion));
 }
 
 void SimulatedEventLoop::step_clock(Duration step) {
@@ -33,6 +66,13 @@ void SimulatedEventLoop::step_clock(Duration step) {
 }
 
 void SimulatedEventLoop::post(Task task) { schedule_task(0ns, std::move(task)); }
+
+void SimulatedEventLoop::submit(Task task) {
+  const Duration now = scheduler_.get_time();
+  const Duration latency = get_output_delay() + random_.generate_duration(options_.wakeup_latency);
+  last_submission_time_ = std::max(last_submission_time_, now + latency);
+  events_.schedule(last_submission_time_ - now, std::move(task));
+}
 
 TimerId SimulatedEventLoop::start_timer(Duration delay, Task task) {
   return schedule_task(convert_to_true_delay(delay), std::move(task));
@@ -55,14 +95,15 @@ void SimulatedEventLoop::cancel_timer(TimerId timer) {
 }
 
 void SimulatedEventLoop::run_in_background(BackgroundQueue queue, Task work, Task on_done) {
-  JobQueue& job_queue = job_queues_.at(static_cast<size_t>(queue));
-  job_queue.jobs.push_back({std::move(work), std::move(on_done)});
-  if (job_queue.jobs.size() == 1) schedule_first_job(job_queue);
+  JobQueue& job_queue = main_loop_->job_queues_.at(static_cast<size_t>(queue));
+  job_queue.jobs.push_back({std::move(work), std::move(on_done), this});
+  if (job_queue.jobs.size() == 1) main_loop_->schedule_first_job(job_queue);
 }
 
 void SimulatedEventLoop::discard_tasks() {
   crash();
   for (JobQueue& queue : job_queues_) std::list<BackgroundJob>().swap(queue.jobs);
+  for (SimulatedEventLoop& sibling : siblings_) sibling.discard_tasks();
   // A task may own an object whose destructor starts a timer.
   do {
     classes_.discard_tasks();
@@ -121,7 +162,8 @@ void SimulatedEventLoop::run_first_job(JobQueue& queue) {
   const Duration now = scheduler_.get_time();
   queue.last_completion_time =
       std::max(queue.last_completion_time, now + generate_background_latency());
-  if (job.on_done) events_.schedule(queue.last_completion_time - now, std::move(job.on_done));
+  if (job.on_done)
+    job.caller->events_.schedule(queue.last_completion_time - now, std::move(job.on_done));
   queue.jobs.pop_front();
   if (!queue.jobs.empty()) schedule_first_job(queue);
 }

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <list>
 #include <optional>
+#include <vector>
 
 #include "common/class_scheduler.h"
 #include "common/event_loop.h"
@@ -18,10 +19,12 @@ struct SimulatedLoopOptions {
   int64_t max_clock_drift_ppm = 0;
   // Passes once before background work runs, and once more before its `on_done`.
   DurationRange background_latency{20us, 300us};
+  // From submit() until the task is ready.
+  DurationRange wakeup_latency{5us, 100us};
   DurationRange slow_disk_latency{10ms, 250ms};
 };
 
-// The event loop and background threads of one process. By default, tasks take no virtual time.
+// An event loop and the background threads of one process. By default, tasks take no virtual time.
 class SimulatedEventLoop final : public EventLoop {
  public:
   // A shorter delay is raised to this, so a chain of zero-delay timers cannot stop virtual time.
@@ -30,9 +33,16 @@ class SimulatedEventLoop final : public EventLoop {
   explicit SimulatedEventLoop(Scheduler& scheduler, const SimulatedLoopOptions& options = {});
   ~SimulatedEventLoop() override { discard_tasks(); }
 
+  // Creates another loop of the process, with a CPU of its own. It shares this loop's clock and
+  // background queues, and is paused, resumed and crashed with it.
+  SimulatedEventLoop& add_sibling();
+  // This loop first.
+  std::vector<SimulatedEventLoop*> list_loops();
+
   MonotonicTime get_time() const override;
   uint64_t generate_random() override { return random_.generate_bits(); }
   void post(Task task) override;
+  void submit(Task task) override;
   TimerId start_timer(Duration delay, Task task) override;
   TimerId start_class_timer(SchedulingClass scheduling_class, Duration delay, Task task) override;
   void cancel_timer(TimerId timer) override;
@@ -53,15 +63,15 @@ class SimulatedEventLoop final : public EventLoop {
   void consume_cpu_time(Duration duration) { cpu_.consume_time(duration); }
   // The CPU time that the running task has consumed so far. Its output must be delayed by as much,
   // or the cluster time in a message would be ahead of every clock.
-  Duration get_output_delay() const { return cpu_.get_lead(); }
+  Duration get_output_delay() const;
 
   // Like SIGSTOP and SIGCONT: the background queues stop too, and the clock does not.
-  void pause() { events_.pause(); }
-  void resume() { events_.resume(); }
+  void pause();
+  void resume();
   bool is_paused() const { return events_.is_paused(); }
 
   // No task starts after this. All methods remain safe to call, as destructors will.
-  void crash() { events_.stop(); }
+  void crash();
   bool has_crashed() const { return events_.is_stopped(); }
   // Crashes and frees all pending tasks. Must not be called from a task of this loop.
   void discard_tasks();
@@ -82,6 +92,7 @@ class SimulatedEventLoop final : public EventLoop {
   struct BackgroundJob {
     Task work;
     Task on_done;
+    SimulatedEventLoop* caller;
   };
   struct JobQueue {
     std::list<BackgroundJob> jobs;  // the first one is scheduled
@@ -115,6 +126,9 @@ class SimulatedEventLoop final : public EventLoop {
   TimerId quantum_event_;
   std::optional<MonotonicTime> quantum_deadline_;
   Duration busy_time_after_quantum_{};
+  Duration last_submission_time_{};
+  SimulatedEventLoop* main_loop_ = this;
+  std::list<SimulatedEventLoop> siblings_;
   EventGroup events_;
   mutable SimulatedCpu cpu_{scheduler_, events_};
 };

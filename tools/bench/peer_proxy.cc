@@ -114,7 +114,7 @@ class PeerProxy::Route final : public DescriptorHandler {
 PeerProxy::PeerProxy() : thread_([this] { loop_.run(); }) {}
 
 PeerProxy::~PeerProxy() {
-  loop_.post_from_any_thread([this] { loop_.stop(); });
+  loop_.submit([this] { loop_.stop(); });
   thread_.join();
 }
 
@@ -124,7 +124,7 @@ StatusOr<std::string> PeerProxy::add_route(Direction direction, const std::strin
   Address address{.host = "127.0.0.1"};
   SUBSPACE_ASSIGN_OR_RETURN(UniqueDescriptor listener, open_listening_socket(address));
   address.port = get_local_port(listener.get());
-  loop_.post_from_any_thread([=, this, listener = std::move(listener)]() mutable {
+  loop_.submit([=, this, listener = std::move(listener)]() mutable {
     routes_.push_back(
         std::make_unique<Route>(*this, direction, std::move(listener), resolved.front()));
   });
@@ -137,7 +137,7 @@ void PeerProxy::set_blocked_directions(std::set<Direction> directions) {
     for (const auto& [key, relay] : relays_) relay->update_watches();
   });
   const std::future<void> completion = task.get_future();
-  loop_.post_from_any_thread(std::move(task));
+  loop_.submit(std::move(task));
   completion.wait();
 }
 

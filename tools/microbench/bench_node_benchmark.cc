@@ -42,17 +42,17 @@ struct Replica final : ReadableShard {
 
 // Gateways that discard their input and return its credit.
 struct Gateways final : PeerNetwork {
-  NodeId get_local_node() const override { return NodeId(kGatewayCount); }
+  Endpoint get_local_endpoint() const override { return NodeId(kGatewayCount); }
   void set_handler(Service, PeerHandler* handler) override { server = handler; }
-  void send(NodeId peer, Service service, const google::protobuf::MessageLite&) override {
+  void send(Endpoint peer, Service service, const google::protobuf::MessageLite&) override {
     send_bytes(peer, service, {});
   }
-  void send_bytes(NodeId peer, Service, std::string_view) override {
-    internal::FeedCredit& credit = *get_request(peer.value).mutable_credit();
+  void send_bytes(Endpoint peer, Service, std::string_view) override {
+    internal::FeedCredit& credit = *get_request(peer.node.value).mutable_credit();
     credit.set_applied_update_count(credit.applied_update_count() + 1);
   }
   bool is_link_up(NodeId) const override { return true; }
-  size_t get_queued_bytes(NodeId) const override { return 0; }
+  size_t get_queued_bytes(Endpoint) const override { return 0; }
 
   internal::FeedRequest& get_request(size_t gateway) { return *messages[gateway].mutable_feed(); }
   void send_requests() {

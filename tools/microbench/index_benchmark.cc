@@ -27,6 +27,7 @@ class IdleLoop final : public EventLoop {
   MonotonicTime get_time() const override { return {}; }
   uint64_t generate_random() override { return 0; }
   void post(Task) override {}
+  void submit(Task) override {}
   TimerId start_timer(Duration, Task) override { return {}; }
   TimerId start_class_timer(SchedulingClass, Duration, Task) override { return {}; }
   void cancel_timer(TimerId) override {}

@@ -39,10 +39,10 @@ ReadServer::ReadServer(FeedServerContext& context, DataLossCallback on_data_loss
           context.loop, [this] { resume_waiting_reads(); }, SchedulingClass::kRead),
       scope_(context.loop) {}
 
-bool ReadServer::handle_request(NodeId gateway, const ReadRequest& request) {
+bool ReadServer::handle_request(Endpoint gateway, const ReadRequest& request) {
   if (request.shards().empty() || request.kind_case() == ReadRequest::KIND_NOT_SET) return false;
-  auto read = std::make_unique<Read>(
-      Read{gateway, link_generations_[gateway], request, context_.loop.get_time() + kReadTimeout});
+  auto read = std::make_unique<Read>(Read{gateway, link_generations_[gateway.node], request,
+                                          context_.loop.get_time() + kReadTimeout});
   ++context_.statistics.read_count;
   if (++pending_read_count_ > kMaxPendingReads) {
     finish_read(std::move(read), absl::UnavailableError("too many reads are pending"));
@@ -289,7 +289,7 @@ void ReadServer::finish_read(ReadPtr read, const Status& status) {
     response.set_failure(status.ok() ? "too many answers are queued" : status.ToString());
   }
   response.set_read_id(read->request.read_id());
-  const NodeId gateway = read->gateway;
+  const Endpoint gateway = read->gateway;
   queued_answer_bytes_[gateway] += get_payload_bytes(response);
   auto is_congested = [this, gateway] { return context_.is_link_busy(gateway); };
   PacedSendQueue& queue =
@@ -304,7 +304,7 @@ void ReadServer::send_answer(const Read& read) {
   --pending_read_count_;
   queued_answer_bytes_[read.gateway] -= get_payload_bytes(read.answer.read());
   // A restarted gateway reuses read ids.
-  if (read.link_generation != link_generations_[read.gateway]) return;
+  if (read.link_generation != link_generations_[read.gateway.node]) return;
   context_.network.send(read.gateway, Service::kFeedClient, read.answer);
 }
 

@@ -14,17 +14,17 @@ namespace subspace {
 class ReadServer {
  public:
   // Runs for each shard of a read that fails with DATA_LOSS, before the read is answered.
-  using DataLossCallback = Callback<void(NodeId gateway, ShardId shard)>;
+  using DataLossCallback = Callback<void(Endpoint gateway, ShardId shard)>;
 
   ReadServer(FeedServerContext& context, DataLossCallback on_data_loss);
 
   // Returns false if `request` is malformed.
-  bool handle_request(NodeId gateway, const internal::ReadRequest& request);
-  void on_link_down(NodeId gateway) { ++link_generations_[gateway]; }
+  bool handle_request(Endpoint gateway, const internal::ReadRequest& request);
+  void on_link_down(NodeId node) { ++link_generations_[node]; }
 
  private:
   struct Read {
-    NodeId gateway;
+    Endpoint gateway;
     uint64_t link_generation = 0;
     internal::ReadRequest request;
     MonotonicTime deadline;
@@ -57,8 +57,8 @@ class ReadServer {
   DataLossCallback on_data_loss_;
   HashMap<NodeId, uint64_t> link_generations_;
   // By gateway. A read stays pending while its answer waits here.
-  std::map<NodeId, PacedSendQueue> answer_queues_;
-  HashMap<NodeId, size_t> queued_answer_bytes_;
+  std::map<Endpoint, PacedSendQueue> answer_queues_;
+  std::map<Endpoint, size_t> queued_answer_bytes_;
   size_t pending_read_count_ = 0;
   std::vector<ReadPtr> reads_awaiting_intents_;
   // Each with the hash of its definition.

@@ -18,7 +18,7 @@ constexpr Duration kBacklogPollInterval = 2ms;
 
 }  // namespace
 
-FeedOutput::FeedOutput(FeedServerContext& context, NodeId gateway, uint64_t feed_id,
+FeedOutput::FeedOutput(FeedServerContext& context, Endpoint gateway, uint64_t feed_id,
                        Task on_flush_due)
     : context_(context),
       gateway_(gateway),

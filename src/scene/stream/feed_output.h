@@ -22,7 +22,7 @@ enum class Lane : uint8_t {
 class FeedOutput {
  public:
   // `on_flush_due` completes the update and calls send_update(). It never runs within a log entry.
-  FeedOutput(FeedServerContext& context, NodeId gateway, uint64_t feed_id, Task on_flush_due);
+  FeedOutput(FeedServerContext& context, Endpoint gateway, uint64_t feed_id, Task on_flush_due);
 
   // Whether `lane` has used less than `window_count` windows. Without credit, a producer keeps its
   // work as state, and resumes after accept_credit().
@@ -76,7 +76,7 @@ class FeedOutput {
   void send_backlog();
 
   FeedServerContext& context_;
-  NodeId gateway_;
+  Endpoint gateway_;
   uint64_t feed_id_;
   Task on_flush_due_;
 

@@ -9,6 +9,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "cluster/loop_network.h"
 #include "cluster/peer_mesh.h"
 #include "cluster/peer_router.h"
 #include "cluster/topology_store.h"
@@ -41,10 +42,10 @@ inline internal::Topology make_topology(uint32_t data_node_count, uint32_t gatew
 
 // Checks that link events alternate, and keeps the messages of each link separately.
 struct LinkRecorder final : PeerHandler {
-  bool on_message(NodeId sender, std::string_view message) override {
+  bool on_message(Endpoint sender, std::string_view message) override {
     if (on_receive) on_receive();
-    if (links[sender.value].empty()) links[sender.value].emplace_back();
-    links[sender.value].back().emplace_back(message);
+    if (links[sender.node.value].empty()) links[sender.node.value].emplace_back();
+    links[sender.node.value].back().emplace_back(message);
     return message != "malformed";
   }
 
@@ -60,12 +61,25 @@ struct LinkRecorder final : PeerHandler {
   std::map<uint32_t, std::vector<std::vector<std::string>>> links;
 };
 
+struct TestLoop {
+  TestLoop(SimulatedEventLoop& event_loop, PeerMesh& mesh)
+      : loop(event_loop), network(loop, mesh), router(loop, network) {
+    network.set_handler(kTestService, &recorder);
+  }
+
+  SimulatedEventLoop& loop;
+  LinkRecorder recorder;
+  LoopNetwork network;
+  PeerRouter router;
+};
+
 struct TestNode {
   TestNode(SimulatedMachine& machine, const PeerMeshOptions& options)
       : clock(machine.get_loop()),
         mesh(machine.get_loop(), machine.get_network(), clock, options),
         router(machine.get_loop(), mesh),
-        store(machine.get_loop(), machine.get_file_system(), mesh, options.boot_id) {
+        store(machine.get_loop(), machine.get_file_system(), mesh, options.boot_id),
+        secondary(machine.get_loop().add_sibling(), mesh) {
     mesh.set_handler(kTestService, &recorder);
     SUBSPACE_CHECK(store.load().ok());
     store.add_listener([this](const internal::Topology& topology) {
@@ -89,6 +103,7 @@ struct TestNode {
   PeerMesh mesh;
   PeerRouter router;
   TopologyStore store;
+  TestLoop secondary;
 };
 
 class ClusterFixture : public testing::Test {

@@ -11,7 +11,7 @@ using testing::IsEmpty;
 
 TEST(PeerFrameTest, RoundTripsAndRejectsDamage) {
   PeerFrameBuilder builder;
-  builder.append(Service::kRouting, make_topology(9));
+  builder.append({Service::kRouting}, make_topology(9));
   std::string bytes(builder.finish(3, ClusterTime(99)));
   PeerFrame frame;
   ASSERT_TRUE(decode_peer_frame(bytes, frame));

@@ -133,9 +133,9 @@ TEST(EpollLoopTest, RunsTasksFromAnotherThreadInOrder) {
   int run_count = 0;
   const std::jthread thread([&] {
     for (int index = 0; index < 10'000; ++index) {
-      loop.post_from_any_thread([&, index] { EXPECT_EQ(run_count++, index); });
+      loop.submit([&, index] { EXPECT_EQ(run_count++, index); });
     }
-    loop.post_from_any_thread([&] { loop.stop(); });
+    loop.submit([&] { loop.stop(); });
   });
   loop.run();
   EXPECT_EQ(run_count, 10'000);

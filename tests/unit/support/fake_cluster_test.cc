@@ -20,7 +20,7 @@ struct RecordingPeer : PeerHandler {
   void send_message(NodeId peer, std::string_view message) {
     network.send_bytes(peer, Service::kMailbox, message);
   }
-  bool on_message(NodeId, std::string_view message) override {
+  bool on_message(Endpoint, std::string_view message) override {
     trace += fmt::format("{} ", message);
     return message != "malformed";
   }

@@ -94,7 +94,7 @@ class ScriptedGateway final : private PeerHandler {
     network_.send(NodeId(1), Service::kFeedServer, message);
   }
 
-  bool on_message(NodeId /*sender*/, std::string_view bytes) override {
+  bool on_message(Endpoint /*sender*/, std::string_view bytes) override {
     internal::FeedClientMessage message;
     EXPECT_TRUE(message.ParseFromString(std::string(bytes)));
     EXPECT_FALSE(message.has_lost_shard());
