@@ -25,6 +25,8 @@ class RequestValidator {
   RequestValidator(const v1::Settings& settings, const SolarSystem& solar_system)
       : settings_(settings), solar_system_(solar_system) {}
 
+  const SolarSystem& get_solar_system() const { return solar_system_; }
+
   Refusal check_request(const v1::Request& request) const;
   // The same as check_request() on the equivalent message.
   Refusal check_update(const UpdateRequest& request) const;

@@ -31,6 +31,7 @@ class FrameCodec {
   virtual DecodeResult decode_frame(std::string_view& input, size_t max_frame_bytes,
                                     std::string& storage) = 0;
   virtual void send_frame(std::string_view frame) = 0;
+  virtual void send_ping() {}
   virtual void send_close() {}
 };
 

@@ -27,6 +27,7 @@ class FramedConnection final : public Connection, private SocketStream::Handler 
   void set_handler(ConnectionHandler& handler, size_t max_frame_bytes) override;
   void send(std::string_view frame) override { codec_->send_frame(frame); }
   void send_batch(std::span<const std::string_view> frames) override;
+  void send_ping() override { codec_->send_ping(); }
   size_t get_queued_bytes() const override { return stream_->get_queued_bytes(); }
   size_t measure_undelivered_bytes() const override { return stream_->measure_undelivered_bytes(); }
   void prefetch_send_state() const override;

@@ -51,6 +51,8 @@ class Connection {
   virtual void send_batch(std::span<const std::string_view> frames) {
     for (const std::string_view frame : frames) send(frame);
   }
+  // Asks the peer's transport for an answer, which raises get_received_bytes(). Only WebSocket can.
+  virtual void send_ping() {}
   virtual size_t get_queued_bytes() const = 0;
   // Also counts what the kernel holds until the peer acknowledges it, at the cost of a system call.
   // The queue alone shrinks in steps of megabytes.

@@ -12,6 +12,8 @@ namespace {
 
 constexpr const char* kCipherSuites =
     "TLS_AES_128_GCM_SHA256:TLS_CHACHA20_POLY1305_SHA256:TLS_AES_256_GCM_SHA384";
+// Only those with forward secrecy and authenticated encryption.
+constexpr const char* kTls12Ciphers = "ECDHE+AES128+AESGCM:ECDHE+CHACHA20:ECDHE+AES256+AESGCM";
 
 Status check_result(long result, std::string_view context) {
   return result == 1 ? absl::OkStatus()
@@ -50,11 +52,14 @@ Status load_trusted_certificates(SSL_CTX* context, const TlsOptions& options) {
 }
 
 Status configure_protocol(SSL_CTX* context, const TlsOptions& options) {
-  SUBSPACE_CHECK(SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1);
+  const int min_version = options.is_mutual ? TLS1_3_VERSION : TLS1_2_VERSION;
+  SUBSPACE_CHECK(SSL_CTX_set_min_proto_version(context, min_version) == 1);
+  SUBSPACE_CHECK(SSL_CTX_set_cipher_list(context, kTls12Ciphers) == 1);
   SUBSPACE_CHECK(SSL_CTX_set_ciphersuites(context, kCipherSuites) == 1);
   // Automatic chain building would verify our own certificate in every handshake.
-  SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN);
-  SSL_CTX_set_options(context, SSL_OP_CIPHER_SERVER_PREFERENCE | SSL_OP_PRIORITIZE_CHACHA);
+  SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN | SSL_MODE_RELEASE_BUFFERS);
+  SSL_CTX_set_options(context, SSL_OP_CIPHER_SERVER_PREFERENCE | SSL_OP_PRIORITIZE_CHACHA |
+                                   SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET);
   SSL_CTX_set_keylog_callback(context, TlsHandshake::capture_secret);
   // Clients reconnect to other nodes, where a session ticket would be useless. TlsSession relies on
   // this: a ticket would have used the first nonce of the traffic key.

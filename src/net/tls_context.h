@@ -24,7 +24,8 @@ struct TlsOptions {
   std::string groups = "X25519:P-256";
 };
 
-// TLS 1.3 credentials. Thread-safe, so networks on several loops may share one.
+// Credentials for TLS 1.3 and, unless mutual, 1.2. Thread-safe, so networks on several loops may
+// share one.
 class TlsContext {
  public:
   static StatusOr<std::shared_ptr<TlsContext>> create(const TlsOptions& options);

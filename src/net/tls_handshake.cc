@@ -23,7 +23,7 @@ int get_handshake_data_index() {
 
 TlsHandshake::TlsHandshake(const TlsContext& context, const std::string& server_host,
                            std::string& output)
-    : ssl_(SSL_new(context.get_native_context().get())), output_(output) {
+    : ssl_(SSL_new(context.get_native_context().get())), output_(&output) {
   BIO* bio = BIO_new(get_bio_method());
   SUBSPACE_CHECK(ssl_ != nullptr && bio != nullptr);
   SUBSPACE_CHECK(SSL_set_ex_data(ssl_, get_handshake_data_index(), this) == 1);
@@ -58,6 +58,39 @@ StatusOr<bool> TlsHandshake::advance(std::string_view& input) {
         fmt::format("TLS certificate of the peer ({})", X509_verify_cert_error_string(error)));
   }
   return take_openssl_error(absl::StatusCode::kFailedPrecondition, "TLS failure");
+}
+
+bool TlsHandshake::is_tls12() const { return SSL_version(ssl_) == TLS1_2_VERSION; }
+
+StatusOr<size_t> TlsHandshake::open_record(std::string_view record, char* plaintext,
+                                           std::string& output) {
+  ERR_clear_error();
+  input_ = record;
+  output_ = &output;
+  size_t size = 0;
+  const int result = SSL_read_ex(ssl_, plaintext, record.size(), &size);
+  input_ = {};
+  switch (SSL_get_error(ssl_, result)) {
+    case SSL_ERROR_NONE:
+    case SSL_ERROR_WANT_READ:
+      return size;
+    case SSL_ERROR_ZERO_RETURN:
+      return absl::UnavailableError("connection closed by the peer");
+    default:
+      return take_openssl_error(absl::StatusCode::kFailedPrecondition, "TLS failure");
+  }
+}
+
+// The BIO accepts every write, so these two fail only after open_record() has reported an error.
+void TlsHandshake::seal_records(std::string_view plaintext, std::string& output) {
+  output_ = &output;
+  size_t size = 0;
+  if (SSL_write_ex(ssl_, plaintext.data(), plaintext.size(), &size) != 1) ERR_clear_error();
+}
+
+void TlsHandshake::send_close_notify(std::string& output) {
+  output_ = &output;
+  if (SSL_shutdown(ssl_) < 0) ERR_clear_error();
 }
 
 uint16_t TlsHandshake::get_cipher_suite() const {
@@ -99,7 +132,7 @@ const BIO_METHOD* TlsHandshake::get_bio_method() {
       return *size > 0 ? 1 : 0;
     });
     BIO_meth_set_write_ex(method, [](BIO* bio, const char* data, size_t size, size_t* written) {
-      static_cast<TlsHandshake*>(BIO_get_data(bio))->output_.append(data, size);
+      static_cast<TlsHandshake*>(BIO_get_data(bio))->output_->append(data, size);
       *written = size;
       return 1;
     });

@@ -15,6 +15,9 @@ using namespace std::string_view_literals;
 // Above the longest session ticket message.
 constexpr size_t kMaxHandshakeMessageBytes = size_t{132} << 10;
 
+// TLS 1.2 has no content type within a record, but an explicit nonce.
+constexpr size_t kMaxTls12RecordBytes = kMaxTlsRecordBytes - 1 + 8;
+
 constexpr std::string_view kKeyUpdateHeader = "\x18\0\0\x01"sv;
 constexpr std::string_view kKeyUpdate = "\x18\0\0\x01\0"sv;
 constexpr std::string_view kKeyUpdateWithRequest = "\x18\0\0\x01\x01"sv;
@@ -51,7 +54,9 @@ std::string_view TlsSession::decrypt(std::string_view ciphertext, std::span<char
   while (status_.ok() && ciphertext.size() >= kTlsHeaderBytes) {
     const size_t record_size =
         kTlsHeaderBytes + ByteReader(ciphertext.substr(3)).read_big_endian<uint16_t>();
-    if (record_size > kMaxTlsRecordBytes) send_fatal_alert(SSL_AD_RECORD_OVERFLOW);
+    if (record_size > (is_tls12_ ? kMaxTls12RecordBytes : kMaxTlsRecordBytes)) {
+      send_fatal_alert(SSL_AD_RECORD_OVERFLOW);
+    }
     if (!status_.ok() || record_size > ciphertext.size()) break;
     const size_t data_size = receive_record(ciphertext.substr(0, record_size), &plaintext[size]);
     status_.Update(meter_.count_record(data_size));
@@ -63,6 +68,7 @@ std::string_view TlsSession::decrypt(std::string_view ciphertext, std::span<char
 }
 
 void TlsSession::encrypt(std::string_view plaintext) {
+  if (is_tls12_) return handshake_->seal_records(plaintext, workspace_.output);
   while (!plaintext.empty()) {
     if (std::exchange(is_key_update_requested_, false) ||
         writer_->get_record_count() >= kMaxTlsRecordsPerKey) {
@@ -75,12 +81,17 @@ void TlsSession::encrypt(std::string_view plaintext) {
   }
 }
 
-void TlsSession::send_close_notify() { send_record(TlsContentType::kAlert, kCloseNotify); }
+void TlsSession::send_close_notify() {
+  if (is_tls12_) return handshake_->send_close_notify(workspace_.output);
+  send_record(TlsContentType::kAlert, kCloseNotify);
+}
 
 void TlsSession::advance_handshake(std::string_view& input) {
   const StatusOr<bool> is_complete = handshake_->advance(input);
   status_ = is_complete.status();
   if (!is_complete.value_or(false)) return;
+  is_tls12_ = handshake_->is_tls12();
+  if (is_tls12_) return;
   reader_.emplace(handshake_->get_cipher_suite(), handshake_->get_read_secret(), workspace_);
   writer_.emplace(handshake_->get_cipher_suite(), handshake_->get_write_secret(), workspace_);
   max_content_bytes_ = handshake_->get_max_content_bytes();
@@ -88,6 +99,11 @@ void TlsSession::advance_handshake(std::string_view& input) {
 }
 
 size_t TlsSession::receive_record(std::string_view record, char* plaintext) {
+  if (is_tls12_) {
+    const StatusOr<size_t> size = handshake_->open_record(record, plaintext, workspace_.output);
+    status_ = size.status();
+    return size.value_or(0);
+  }
   if (static_cast<TlsContentType>(record.front()) != TlsContentType::kApplicationData) {
     send_fatal_alert(SSL_AD_UNEXPECTED_MESSAGE);
     return 0;
@@ -164,7 +180,9 @@ void TlsSession::send_record(TlsContentType type, std::string_view content) {
 }
 
 void TlsSession::send_fatal_alert(int description) {
-  send_record(TlsContentType::kAlert, std::string{SSL3_AL_FATAL, static_cast<char>(description)});
+  // OpenSSL has no call that sends an alert.
+  if (!is_tls12_)
+    send_record(TlsContentType::kAlert, std::string{SSL3_AL_FATAL, static_cast<char>(description)});
   status_ = make_alert_error("sent", description);
 }
 

@@ -13,9 +13,9 @@
 
 namespace subspace {
 
-// The TLS 1.3 state of one connection, as a filter without I/O. Each call consumes all of its
-// input, and appends the records that must be sent to the workspace. As with kernel TLS, OpenSSL's
-// connection object serves only the handshake.
+// The TLS state of one connection, as a filter without I/O. Each call consumes all of its input,
+// and appends the records that must be sent to the workspace. As with kernel TLS, OpenSSL's
+// connection object serves only the handshake, except in a TLS 1.2 session.
 class TlsSession {
  public:
   // An empty `server_host` selects the server side. `workspace` and `meter` must outlive the
@@ -23,7 +23,7 @@ class TlsSession {
   TlsSession(const TlsContext& context, const std::string& server_host, TlsWorkspace& workspace,
              OverheadMeter& meter);
 
-  bool is_established() const { return writer_.has_value(); }
+  bool is_established() const { return writer_.has_value() || is_tls12_; }
   // Not OK once the session has failed or the peer has closed it.
   const Status& get_status() const { return status_; }
 
@@ -51,6 +51,8 @@ class TlsSession {
   size_t max_content_bytes_ = kMaxTlsContentBytes;
   const bool is_server_;
   bool is_key_update_requested_ = false;
+  // If set, `handshake_` remains, in place of `writer_` and `reader_`.
+  bool is_tls12_ = false;
   std::optional<TlsRecordCipher> writer_;
   std::optional<TlsRecordCipher> reader_;
   std::string partial_record_;

@@ -122,6 +122,7 @@ StatusOr<Body> read_body(TableReader reader, const SolarSystem& system) {
   body.mu = reader.read_number("mu", 1, body.radius_m * kMaxSpeedMS * kMaxSpeedMS / 2);
   const double period_s = reader.read_number("rotation_period_s", -1e12, 1e12, 0);
   if (std::abs(period_s) >= 1 && std::isfinite(period_s)) {
+    body.rotation_period_s = period_s;
     body.rotation = Frequency::from_period(period_s);
     body.rotation_rad_s = kTwoPi / period_s;
   } else if (period_s != 0) {

@@ -26,6 +26,7 @@ struct Body {
   double mu = 0;  // m^3/s^2
   double radius_m = 0;
   // About +z. The body-fixed and inertial axes coincide at universe time 0.
+  double rotation_period_s = 0;
   Frequency rotation;
   double rotation_rad_s = 0;
   // The root has no parent, no orbit and an infinite sphere of influence.

@@ -3,6 +3,7 @@
 #include "common/path_counter.h"
 #include "model/protocol.h"
 #include "model/refusal.h"
+#include "model/welcome.h"
 
 namespace subspace {
 namespace {
@@ -15,11 +16,6 @@ constexpr Duration kMaxFreshTokenAge = 10s;
 bool is_transient(v1::ErrorCode code) {
   return code == v1::UNAVAILABLE || code == v1::OUTCOME_UNKNOWN || code == v1::OVERLOADED ||
          code == v1::SLOW_READER || code == v1::LOGIN_TIMED_OUT;
-}
-
-Duration get_keepalive_interval(const v1::Settings& settings) {
-  const Milliseconds timeout(std::min(settings.login_timeout_ms(), settings.warp_timeout_ms()));
-  return std::min(kClientKeepaliveInterval, timeout / 3);
 }
 
 }  // namespace
@@ -99,8 +95,8 @@ void ClusterLink::on_frame(NodeConnection& connection, const v1::ServerFrame& fr
     is_token_unproven_ = false;
   }
   if (frame.has_welcome() || frame.has_settings()) {
-    keepalive_interval_ = get_keepalive_interval(frame.has_settings() ? frame.settings()
-                                                                      : frame.welcome().settings());
+    keepalive_interval_ = get_client_keepalive_interval(
+        frame.has_settings() ? frame.settings() : frame.welcome().settings());
   }
   if (!frame.addresses().empty()) policy_.record_addresses(frame);
   if (frame.has_welcome() || !frame.standby_address().empty())

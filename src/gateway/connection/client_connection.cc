@@ -7,6 +7,7 @@
 #include "gateway/connection/frame_codec.h"
 #include "gateway/connection/update_frame.h"
 #include "model/protocol.h"
+#include "model/welcome.h"
 
 namespace subspace {
 namespace {
@@ -77,7 +78,8 @@ void ClientConnection::send_welcome(v1::Welcome welcome) {
   if (transport_ == nullptr) return;
   welcome.set_protocol_version(kProtocolVersion);
   welcome.set_epoch(context_.options.epoch);
-  *welcome.mutable_settings() = context_.settings;
+  *welcome.mutable_settings() = fill_default_settings(context_.settings);
+  if (requests_bodies_) append_bodies(context_.validator.get_solar_system(), welcome);
   append_message_field(v1::ServerFrame::kWelcomeFieldNumber, welcome, pending_fields_);
   advertise_addresses();
   is_logged_in_ = true;
@@ -196,6 +198,7 @@ void ClientConnection::handle_protobuf_frame(std::string_view bytes) {
 
   if (!is_operator_) charge_input(frame.requests_size(), bytes.size());
   if (session_ == nullptr) {
+    requests_bodies_ = frame.login().requests_bodies();
     owner_.on_login(*this, frame.login());
   } else if (is_logged_in_) {
     if (bytes.size() > kBytesPerInputToken) session_->on_large_frame(bytes.size());
@@ -272,7 +275,8 @@ std::string& ClientConnection::begin_frame(bool includes_streams, MonotonicTime 
     if (std::exchange(has_unsent_standby_address_, false))
       append_bytes_field(v1::ServerFrame::kStandbyAddressFieldNumber, standby_address_, frame);
     if (std::exchange(has_unsent_settings_, false)) {
-      append_message_field(v1::ServerFrame::kSettingsFieldNumber, context_.settings, frame);
+      append_message_field(v1::ServerFrame::kSettingsFieldNumber,
+                           fill_default_settings(context_.settings), frame);
     }
     if (now >= next_cluster_time_report_) {
       next_cluster_time_report_ = now + kIdleFrameInterval;
@@ -378,6 +382,11 @@ void ClientConnection::on_deadline(MonotonicTime now) {
     if (is_logged_in_) session_->on_login_timeout();
     return disconnect(make_error(v1::LOGIN_TIMED_OUT, "no frame arrived within login_timeout_ms {}",
                                  timeout.count()));
+  }
+  // A hidden browser tab runs no timers, but the browser answers pings.
+  const Duration max_silence = get_client_keepalive_interval(context_.settings);
+  if (is_logged_in_ && now - receive_time_ + kIdleFrameInterval >= max_silence) {
+    transport_->send_ping();
   }
   MonotonicTime keepalive_time = send_time_ + kIdleFrameInterval;
   if (keepalive_time <= now) {

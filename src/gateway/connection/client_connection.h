@@ -113,6 +113,7 @@ class ClientConnection final : private ConnectionHandler,
   std::string pending_fields_;
   bool is_operator_ = false;
   bool is_logged_in_ = false;
+  bool requests_bodies_ = false;
   bool has_unsent_addresses_ = false;
   bool has_unsent_standby_address_ = false;
   bool has_unsent_settings_ = false;

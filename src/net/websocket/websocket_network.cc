@@ -84,6 +84,12 @@ class WebSocketCodec final : public FrameCodec {
     context_->completions.run_tasks();
   }
 
+  void send_ping() override {
+    if (!websocket_.is_open()) return;
+    websocket_.async_ping({}, [](BoostError) {});
+    context_->completions.run_tasks();
+  }
+
   void send_close() override {
     if (!websocket_.is_open()) return;
     websocket_.async_close(absl::IsResourceExhausted(status_) ? websocket::close_code::too_big
