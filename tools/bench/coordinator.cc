@@ -92,12 +92,6 @@ std::string describe_cpus(const std::vector<int>& cpus) {
   return cpus.empty() ? "" : fmt::format(" on {} CPUs", cpus.size());
 }
 
-std::vector<int> list_all_cpus(const RunOptions& options) {
-  std::vector<int> cpus = options.server_cpus;
-  cpus.insert(cpus.end(), options.bot_cpus.begin(), options.bot_cpus.end());
-  return cpus;
-}
-
 // The files of an earlier run would be taken for part of this one.
 Status create_empty_directory(std::string_view option_name, const fs::path& directory) {
   std::error_code error;
@@ -118,9 +112,11 @@ class Coordinator {
 
   StatusOr<Report> run_scenario() {
     SUBSPACE_ASSIGN_OR_RETURN(const ClusterAccess access, open_cluster());
-    replace_node_cpus(options_.server_cpus, list_all_cpus(options_));
+    end_stage("start");
+    lend_bot_cpus(true);
     SUBSPACE_ASSIGN_OR_RETURN(const ImportedIds ids, populate_cluster(access));
-    replace_node_cpus(list_all_cpus(options_), options_.server_cpus);
+    end_stage("import");
+    lend_bot_cpus(false);
     const WorkerInput input{plan_, ids, access, shared_, options_.record_directory};
     sampler_.emplace(cluster_.get(), workers_, shared_);
     fmt::print("Starting {} bots in {} workers{}\n", plan_.bots.size(), shared_.get_worker_count(),
@@ -132,7 +128,9 @@ class Coordinator {
     if (!options_.bot_cpus.empty())
       SUBSPACE_RETURN_IF_ERROR(set_thread_affinity(options_.bot_cpus));
     SUBSPACE_RETURN_IF_ERROR(wait_for_ramp());
+    end_stage("ramp");
     SUBSPACE_RETURN_IF_ERROR(measure_scenario(ids));
+    end_stage("drain");
     SUBSPACE_RETURN_IF_ERROR(set_thread_affinity(own_cpus));
     if (!options_.skips_check) SUBSPACE_RETURN_IF_ERROR(check_run(access));
     return make_report(plan_, shared_, result_);
@@ -142,17 +140,18 @@ class Coordinator {
   Status check_run(const ClusterAccess& access) {
     const fs::path directory = options_.record_directory;
     fmt::print("Reading everything back\n");
-    replace_node_cpus(options_.server_cpus, list_all_cpus(options_));
+    lend_bot_cpus(true);
     SUBSPACE_RETURN_IF_ERROR(
         run_interruptibly(std::bind_front(read_back_universe, directory, access)));
     cluster_.reset();
+    end_stage("read_back");
     fmt::print("Checking the record, {} MiB\n", measure_disk_bytes(directory) >> 20);
-    const MonotonicTime start_time = get_time();
     SUBSPACE_ASSIGN_OR_RETURN(result_.check, run_interruptibly(std::bind_front(
                                                  check_recording, directory,
                                                  options_.addresses.empty() && !options_.is_aged,
                                                  list_touring_players(plan_))));
-    fmt::print("Checked it in {:.1f} s\n", (get_time() - start_time) / kSecond);
+    end_stage("check");
+    fmt::print("Checked it in {:.1f} s\n", result_.stage_durations_s.back().second);
     return absl::OkStatus();
   }
 
@@ -184,10 +183,15 @@ class Coordinator {
 
   // The import and the read-back are not measured, so background threads may use the bots' CPUs
   // then.
-  void replace_node_cpus(const std::vector<int>& old_cpus, const std::vector<int>& new_cpus) {
-    if (!cluster_ || options_.server_cpus.empty()) return;
-    for (const MonitoredProcess& process : cluster_->get_footprint().processes)
-      replace_affinity(process.pid, old_cpus, new_cpus);
+  void lend_bot_cpus(bool is_lent) {
+    if (cluster_) cluster_->lend_cpus(options_.bot_cpus, is_lent);
+  }
+
+  // Reports the time since the previous stage ended.
+  void end_stage(std::string name) {
+    const MonotonicTime now = get_time();
+    result_.stage_durations_s.emplace_back(std::move(name),
+                                           (now - std::exchange(stage_start_time_, now)) / kSecond);
   }
 
   StatusOr<ImportedIds> populate_cluster(const ClusterAccess& access) {
@@ -275,6 +279,7 @@ class Coordinator {
       result_.samples.back().server.threads.clear();
       result_.samples.back().bots.threads.clear();
     }
+    end_stage("measurement");
     while (!workers_.get_pids().empty()) SUBSPACE_RETURN_IF_ERROR(wait_until(get_time() + 100ms));
     if (!cluster_) return absl::OkStatus();
     SUBSPACE_ASSIGN_OR_RETURN(result_.faults, injector->finish_schedule());
@@ -311,6 +316,7 @@ class Coordinator {
   std::optional<Sampler> sampler_;
   Sample printed_sample_;
   MonotonicTime next_progress_time_;
+  MonotonicTime stage_start_time_ = get_time();
   RunResult result_;
 };
 

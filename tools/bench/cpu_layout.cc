@@ -91,6 +91,17 @@ Status complete_cpu_layout(const MachineLimits& machine, size_t bot_count, RunOp
       *options.worker_count, min_worker_count, bot_count, machine.max_descriptor_count));
 }
 
+std::vector<int> select_machine_cpus(const std::vector<int>& cpus, size_t machine_index,
+                                     size_t machine_count) {
+  if (cpus.empty()) return {};
+  if (cpus.size() < machine_count) return {cpus[machine_index % cpus.size()]};
+  const auto get_start = [&](size_t index) {
+    return cpus.begin() +
+           static_cast<ptrdiff_t>(divide_rounding_up(index * cpus.size(), machine_count));
+  };
+  return {get_start(machine_index), get_start(machine_index + 1)};
+}
+
 void replace_affinity(pid_t pid, const std::vector<int>& old_cpus,
                       const std::vector<int>& new_cpus) {
   const cpu_set_t old_set = make_cpu_set(old_cpus);

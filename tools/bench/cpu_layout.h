@@ -26,6 +26,11 @@ uint32_t choose_node_count(const MachineLimits& machine, size_t bot_count,
 // a worker would exceed the descriptor limit.
 Status complete_cpu_layout(const MachineLimits& machine, size_t bot_count, RunOptions& options);
 
+// The share of `cpus` that belongs to one of `machine_count` machines. Shares are disjoint and
+// differ by at most one CPU. With fewer CPUs than machines, each has one, which others use too.
+std::vector<int> select_machine_cpus(const std::vector<int>& cpus, size_t machine_index,
+                                     size_t machine_count);
+
 // Applies to the threads of `pid` whose affinity is exactly `old_cpus`, so a pinned loop stays
 // pinned.
 void replace_affinity(pid_t pid, const std::vector<int>& old_cpus,

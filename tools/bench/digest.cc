@@ -112,6 +112,7 @@ std::string format_digest(const Json& report) {
     lines.emplace_back("phases: cores, p99 of update_ack, update_delivery, landing, misses\n");
   for (const auto& item : report.at("phases").items())
     lines.push_back(format_phase(item.key(), item.value()));
+  lines.push_back(fmt::format("stages_s {}\n", report.value("stages_s", Json()).dump()));
   lines.emplace_back("windows: cores, % busy of the worst threads above 50\n");
   for (const Json& window : report.at("windows")) lines.push_back(format_window(window));
 

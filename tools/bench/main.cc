@@ -106,6 +106,10 @@ void add_cluster_options(CLI::App& command, RunOptions& options) {
       ->excludes(connect);
   add_cpu_option(command, "--server-cpus", options.server_cpus, "CPUs for the nodes, such as 0-15")
       ->excludes(connect);
+  command
+      .add_flag("--share-cpus", options.shares_cpus,
+                "Let every node use all of them, instead of its machine's share")
+      ->excludes(connect);
 }
 
 Status print_digest(const std::string& report_file) {

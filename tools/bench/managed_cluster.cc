@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "bench/cpu_layout.h"
 #include "common/slot.h"
 #include "deployment/cluster_calls.h"
 #include "net/address.h"
@@ -29,7 +30,7 @@ StatusOr<std::unique_ptr<ManagedCluster>> ManagedCluster::start_cluster(
                             .config_overrides = scenario.node_config,
                             .settings = scenario.settings};
   std::ranges::copy(options.node_config, std::back_inserter(local.config_overrides));
-  const size_t machine_count = (scenario.node_count - 1) / scenario.nodes_per_machine + 1;
+  const size_t machine_count = scenario.get_initial_machine_count();
   for (size_t index = 0; index < scenario.node_count; ++index) {
     local.nodes.push_back(cluster->make_node_options(index));
     // The data nodes are dealt out to the machines in turn.
@@ -48,6 +49,18 @@ StatusOr<std::unique_ptr<ManagedCluster>> ManagedCluster::start_cluster(
   SUBSPACE_RETURN_IF_ERROR(cluster->nodes_->start());
   cluster->refresh_footprint();
   return cluster;
+}
+
+ManagedCluster::ManagedCluster(const Scenario& scenario, const RunOptions& options)
+    : nodes_per_machine_(scenario.nodes_per_machine) {
+  const size_t machine_count =
+      scenario.get_initial_machine_count() +
+      std::ranges::count(scenario.faults, FaultKind::kAddMachine, &Fault::kind);
+  for (size_t index = 0; index < machine_count; ++index) {
+    machine_cpus_.push_back(options.shares_cpus
+                                ? options.server_cpus
+                                : select_machine_cpus(options.server_cpus, index, machine_count));
+  }
 }
 
 ClusterAccess ManagedCluster::get_access() const {
@@ -80,6 +93,16 @@ Status ManagedCluster::check_processes() {
   for (const NodeId node : list_running_nodes())
     SUBSPACE_RETURN_IF_ERROR(nodes_->check_process(node));
   return absl::OkStatus();
+}
+
+void ManagedCluster::lend_cpus(const std::vector<int>& cpus, bool is_lent) {
+  for (const NodeId node : list_running_nodes()) {
+    const std::vector<int>& own_cpus = nodes_->get_node_options(node).cpus;
+    std::vector<int> all_cpus = own_cpus;
+    all_cpus.insert(all_cpus.end(), cpus.begin(), cpus.end());
+    replace_affinity(nodes_->get_pid(node), is_lent ? own_cpus : all_cpus,
+                     is_lent ? all_cpus : own_cpus);
+  }
 }
 
 std::vector<NodeId> ManagedCluster::list_running_nodes() const {
@@ -142,7 +165,9 @@ Status ManagedCluster::finish_drain(const std::vector<NodeId>& nodes) {
 }
 
 LocalNodeOptions ManagedCluster::make_node_options(size_t node_index) const {
-  return {.machine = fmt::format("machine{}", node_index / nodes_per_machine_ + 1), .cpus = cpus_};
+  const size_t machine_index = node_index / nodes_per_machine_;
+  return {.machine = fmt::format("machine{}", machine_index + 1),
+          .cpus = machine_cpus_.at(machine_index)};
 }
 
 Status ManagedCluster::add_proxy_routes(NodeId node) {

@@ -32,6 +32,9 @@ class ManagedCluster {
   // Fails if a node has exited by itself.
   Status check_processes();
 
+  // Adds `cpus` to the affinity of the nodes' threads that are not pinned, or removes them again.
+  void lend_cpus(const std::vector<int>& cpus, bool is_lent);
+
   std::vector<NodeId> list_running_nodes() const;
   std::vector<NodeId> list_machine_nodes(NodeId node) const;
   StatusOr<NodeId> find_leader(VesselId vessel) const;
@@ -43,8 +46,7 @@ class ManagedCluster {
   Status finish_drain(const std::vector<NodeId>& nodes);
 
  private:
-  ManagedCluster(const Scenario& scenario, const RunOptions& options)
-      : nodes_per_machine_(scenario.nodes_per_machine), cpus_(options.server_cpus) {}
+  ManagedCluster(const Scenario& scenario, const RunOptions& options);
 
   LocalNodeOptions make_node_options(size_t node_index) const;
   Status add_proxy_routes(NodeId node);
@@ -52,7 +54,8 @@ class ManagedCluster {
   StatusOr<internal::ClusterStatus> read_status() const;
 
   uint32_t nodes_per_machine_;
-  std::vector<int> cpus_;
+  // By machine index, including the machines that faults add later.
+  std::vector<std::vector<int>> machine_cpus_;
   std::unique_ptr<PeerProxy> proxy_;
   std::unique_ptr<LocalCluster> nodes_;
   mutable std::mutex footprint_mutex_;

@@ -131,6 +131,8 @@ class ReportBuilder {
                    {"player_count", plan_.bots.size()},
                    {"vessel_count", result_.vessel_count},
                    {"population_s", round_value(result_.population_s)}});
+    for (const auto& [name, duration_s] : result_.stage_durations_s)
+      report["stages_s"][name] = std::round(duration_s * 10) / 10;
     report.update(describe_interval(whole_run));
     report["is_load_offered"] = report["bot_lag_p99_ms"] <= scenario_.max_bot_lag_ms;
     report["bots"] = describe_usage(result_.samples, &Sample::bots);

@@ -27,6 +27,7 @@ struct RunOptions {
   std::string server_program;
   std::vector<std::string> node_config;
   std::vector<int> server_cpus;
+  bool shares_cpus = false;
 
   std::vector<std::string> addresses;
   std::string ca_file;

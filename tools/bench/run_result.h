@@ -39,6 +39,8 @@ struct RunResult {
   bool has_server_usage = false;
   uint64_t vessel_count = 0;
   double population_s = 0;
+  // In the order in which the stages ran.
+  std::vector<std::pair<std::string, double>> stage_durations_s;
   // One for each second of the measurement, and one for its end.
   std::vector<Sample> samples;
   std::vector<InjectedFault> faults;

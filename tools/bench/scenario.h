@@ -224,6 +224,7 @@ std::string describe_fault(const Fault& fault);
 
 struct Scenario {
   bool has_fault(FaultKind kind) const;
+  size_t get_initial_machine_count() const { return (node_count - 1) / nodes_per_machine + 1; }
 
   uint32_t duration_s = 60;
   double warmup_s = 5;

@@ -32,6 +32,20 @@ TEST(CpuLayoutTest, NodeCountFollowsTheBotsUpToTheCpus) {
   EXPECT_EQ(choose_node_count({list_cpus(0, 1), 20'000}, 30'000, {}), 3);
 }
 
+TEST(CpuLayoutTest, MachinesGetDisjointSharesThatCoverTheCpus) {
+  for (size_t machine_count = 1; machine_count <= 16; ++machine_count) {
+    std::vector<int> all_shares;
+    for (size_t index = 0; index < machine_count; ++index) {
+      const std::vector<int> share = select_machine_cpus(list_cpus(4, 19), index, machine_count);
+      EXPECT_LE(share.size() - 16 / machine_count, 1);
+      all_shares.insert(all_shares.end(), share.begin(), share.end());
+    }
+    EXPECT_EQ(all_shares, list_cpus(4, 19));
+  }
+  EXPECT_EQ(select_machine_cpus({4, 5}, 2, 3), std::vector{4});
+  EXPECT_TRUE(select_machine_cpus({}, 2, 3).empty());
+}
+
 TEST(CpuLayoutTest, SmallMachineIsSharedUnlessOneSideIsRestricted) {
   RunOptions options;
   ASSERT_TRUE(complete_cpu_layout({list_cpus(0, 7), 20'000}, 3000, options).ok());
