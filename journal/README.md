@@ -32,6 +32,7 @@
 | [gateway-layout](decisions/gateway-layout.md) | Few data nodes, and gateways by site |
 | [history](decisions/history.md) | Storing vessel history |
 | [live-settings](decisions/live-settings.md) | Changing settings on a live universe |
+| [lock-table](decisions/lock-table.md) | A lock table with explicit modes |
 | [mailboxes](decisions/mailboxes.md) | Mailboxes between shards |
 | [node-byte-budget](decisions/node-byte-budget.md) | Bounding a node's memory in bytes |
 | [object-store](decisions/object-store.md) | Moving cold history to an object store |

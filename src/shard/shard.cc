@@ -30,7 +30,7 @@ StatusOr<std::unique_ptr<Shard>> Shard::load(ShardId shard, const v1::Settings& 
   loaded->settings_.select_stored_settings();
   loaded->outcomes_.rebuild_index();
   loaded->scheduler_.rebuild_index();
-  loaded->pair_writes_.rebuild_index();
+  loaded->locks_.rebuild_index();
   return loaded;
 }
 
@@ -48,8 +48,9 @@ Shard::Shard(ShardId shard, const v1::Settings& settings, uint64_t epoch, bool s
       reference_(context_, records_, events_.get_events(), *history_),
       controls_(records_),
       vessel_table_(context_, records_, *history_, controls_, reference_, event_stream_),
-      pair_writes_(context_, records_, vessel_table_, mailboxes_),
-      vessels_(context_, vessel_table_, controls_, pair_writes_, mailboxes_),
+      locks_(context_, records_, mailboxes_),
+      pair_writes_(context_, vessel_table_, locks_, mailboxes_),
+      vessels_(context_, vessel_table_, controls_, locks_, pair_writes_, mailboxes_),
       players_(records_),
       clocks_(context_, records_, players_, events_.get_events(), mailboxes_),
       floor_promise_(records_, players_, clocks_),
@@ -64,7 +65,7 @@ Shard::Shard(ShardId shard, const v1::Settings& settings, uint64_t epoch, bool s
       operator_commands_(context_, outcomes_,
                          {context_, players_, clocks_, logins_, floor_promise_},
                          {context_, vessel_table_, controls_, mailboxes_}, operator_undocks_,
-                         pair_writes_, events_, chat_, mailboxes_) {}
+                         locks_, events_, chat_, mailboxes_) {}
 
 Shard::~Shard() = default;
 
@@ -142,7 +143,7 @@ void Shard::advance_time(ClusterTime time) {
     budgets_.erase_full_budgets();
   }
   scheduler_.poll_queued_requests();
-  pair_writes_.release_expired_queries();
+  locks_.resend_expired_queries();
   apply_received_messages();
 }
 

@@ -45,7 +45,7 @@ class Shard {
   const EventsByName& get_events() const { return events_.get_events(); }
   const ReferenceTime& get_reference() const { return reference_; }
   const Controls& get_controls() const { return controls_; }
-  const PairWrites& get_pair_writes() const { return pair_writes_; }
+  const LockTable& get_locks() const { return locks_; }
   const ChatService& get_chat() const { return chat_; }
   const RealTimeMap& get_real_times() const { return real_times_; }
   const EventStream& get_event_stream() const { return event_stream_; }
@@ -79,6 +79,7 @@ class Shard {
   // The side of a request's vessel.
   Controls controls_;
   VesselTable vessel_table_;
+  LockTable locks_;
   PairWrites pair_writes_;
   VesselService vessels_;
 

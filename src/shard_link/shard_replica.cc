@@ -67,13 +67,13 @@ Checkpoint ShardReplica::begin_checkpoint() {
 }
 
 ClusterTime ShardReplica::get_resolved_time() const {
-  return shard_->get_pair_writes().get_resolved_time();
+  return shard_->get_locks().get_resolved_time();
 }
 
-bool ShardReplica::has_intents() const { return shard_->get_pair_writes().get_intent_count() > 0; }
+bool ShardReplica::has_intents() const { return shard_->get_locks().get_lock_count() > 0; }
 
 bool ShardReplica::has_intent(VesselId vessel) const {
-  return shard_->get_pair_writes().has_intent(vessel);
+  return shard_->get_locks().is_locked(vessel);
 }
 
 void ShardReplica::pass_read_barrier(Callback<void(bool)> on_done) {

@@ -7,14 +7,15 @@
  *
  * Write 0 may be a trade whose host first queries shard 2, for a carrier or an owner's clock. Its
  * attempt may then be sent back although the host is free, as when the carrier has changed.
- * Otherwise the update may hold an intent while it awaits an owner's clock.
+ * Otherwise the update may hold an ordering lock while it awaits an owner's clock, and a decision
+ * passes that lock. lock_table.pml covers the shared locks of carriers.
  *
  * A message that was ever sent may arrive at any later step, any number of times, or never: that is
  * loss, repetition, reordering and resending. A version is the set of the writes that it reflects.
  *
  * Checked: a write is applied at most once on each vessel and on both before it is acknowledged,
  * the visitor is unchanged between prepare and resolve, no view shows half of a write, and when no
- * step is left every write has been answered and no intent holds the low watermark back.
+ * step is left every write has been answered and no lock holds the low watermark back.
  */
 #define SHARD_COUNT 3
 #define MAX_TIME 3
@@ -25,11 +26,14 @@
 #define VISITOR(write) writes[write].visitor
 #define HOST(write) writes[write].host
 
+mtype = { EXCLUSIVE, ORDERING };
+
 typedef Version { byte reflected_writes; byte pair_time };
 
 typedef Shard {
   byte log_time = 1;
-  byte intent_time;  /* zero without an intent */
+  mtype lock_mode;  /* zero without a lock */
+  byte lock_time;
   byte head;
   Version versions[4];
   byte feed_head;  /* what the gateway has received */
@@ -51,7 +55,7 @@ Shard shards[SHARD_COUNT];
 Write writes[2];
 Mailbox queries, query_answers;  /* of write 0 */
 bool has_query;
-bool is_updated, is_update_waiting;
+bool is_updated;
 hidden byte low_watermark, cursor, visible_index;
 hidden byte shown[SHARD_COUNT];
 
@@ -70,15 +74,20 @@ hidden byte shown[SHARD_COUNT];
 #ifdef IGNORE_HOST_INTENT
 #define CAN_DECIDE(shard) true
 #else
-#define CAN_DECIDE(shard) (shards[shard].intent_time == 0)
+#define CAN_DECIDE(shard) (shards[shard].lock_mode != EXCLUSIVE)
 #endif
 
 #ifdef RESOLVE_PAST_INTENTS
 #define RESOLVED_TIME(shard) shards[shard].log_time
 #else
 #define RESOLVED_TIME(shard) \
-  (shards[shard].intent_time -> shards[shard].intent_time : shards[shard].log_time)
+  (shards[shard].lock_mode -> shards[shard].lock_time : shards[shard].log_time)
 #endif
+
+inline set_lock(shard, mode) {
+  shards[shard].lock_mode = mode;
+  shards[shard].lock_time = (mode -> shards[shard].log_time : 0)
+}
 
 inline send_message(mailbox, sender) {
   mailbox.send_time[mailbox.sent_count] = shards[sender].log_time;
@@ -163,7 +172,7 @@ inline decide_attempt(is_enabled, inbox, attempt, has_carrier) {
 inline resolve_attempt(attempt) {
   CAN_APPLY(writes[id].decisions, attempt) ->
   apply_message(writes[id].decisions, attempt, VISITOR(id));
-  shards[VISITOR(id)].intent_time = 0;
+  set_lock(VISITOR(id), 0);
   if
   :: writes[id].is_accepted[attempt] ->
      assert(shards[VISITOR(id)].head == writes[id].prepared_head);
@@ -179,9 +188,9 @@ proctype run_write(byte id) {
 end:
   do
   :: d_step {  /* Prepare. */
-       !writes[id].is_answered && shards[VISITOR(id)].intent_time == 0 &&
+       !writes[id].is_answered && !shards[VISITOR(id)].lock_mode &&
        writes[id].prepares.sent_count < MAX_ATTEMPTS ->
-       shards[VISITOR(id)].intent_time = shards[VISITOR(id)].log_time;
+       set_lock(VISITOR(id), EXCLUSIVE);
        writes[id].prepared_head = shards[VISITOR(id)].head;
        send_message(writes[id].prepares, VISITOR(id))
      }
@@ -204,14 +213,12 @@ end:
   do
   :: d_step { shards[self].log_time < MAX_TIME -> shards[self].log_time++ }
   :: d_step {  /* The update awaits an owner's clock. */
-       self == 1 && !has_query && !is_updated && shards[self].intent_time == 0 ->
-       is_update_waiting = true;
-       shards[self].intent_time = shards[self].log_time
+       self == 1 && !has_query && !is_updated && !shards[self].lock_mode ->
+       set_lock(self, ORDERING)
      }
   :: d_step {  /* The update is applied. */
-       self == 1 && !is_updated && (is_update_waiting || shards[self].intent_time == 0) ->
-       is_update_waiting = false;
-       shards[self].intent_time = 0;
+       self == 1 && !is_updated && shards[self].lock_mode != EXCLUSIVE ->
+       set_lock(self, 0);
        is_updated = true;
 #ifdef DROP_PAIR_TIME
        append_version(self, 0, 0)

@@ -34,7 +34,7 @@ struct VesselRequest {
 struct DecisionRequest {
   VesselRequest write;
   VesselSnapshot visitor;
-  // If set, the visitor holds no intent. The host still has to be asked, because its PARADOX would
+  // If set, the visitor is not locked. The host still has to be asked, because its PARADOX would
   // take precedence.
   Refusal visitor_refusal;
   // For a trade: the third vessels to which its two vessels are docked, as far as they were read.
@@ -44,7 +44,7 @@ struct DecisionRequest {
   std::optional<ClusterTime> carrier_read_time;
   // Set for the second read, after a write to the host has followed the first.
   bool locks_carriers = false;
-  // Each holds an intent until it gets a Decision.
+  // Each has a shared lock until it gets a Decision.
   std::vector<VesselId> locked_carriers;
 };
 
@@ -54,7 +54,7 @@ struct CarrierQuery {
   DecisionRequest request;
 };
 
-// From the host's shard to that of a visitor or carrier that holds an intent.
+// From the host's shard to that of a locked visitor or carrier.
 struct Decision {
   VesselId visitor;
   // Null unless the write took effect.
@@ -100,7 +100,7 @@ struct ChatRequest {
 };
 
 // From the shard that decides a write to that of the owner of `vessel`, and back. For a write to
-// one vessel, an intent holds the request meanwhile.
+// one vessel, an ordering lock queues the request meanwhile.
 struct OwnerClockQuery {
   VesselId vessel;
   PlayerId owner;

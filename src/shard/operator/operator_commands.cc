@@ -29,7 +29,7 @@ void OperatorCommands::apply_command(const Origin& origin, const OperatorCommand
   }
   // No outcome is recorded, so the sender's retry is decided afresh.
   if (const VesselId vessel = get_changed_vessel(command.request);
-      pair_writes_.has_write_intent(vessel)) {
+      !locks_.admits_operator_write(vessel)) {
     return context_.send_reply(
         origin, make_error_reply(*refuse_vessel(vessel, v1::OUTCOME_UNKNOWN,
                                                 "a two-vessel write is in progress")));

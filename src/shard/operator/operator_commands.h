@@ -6,7 +6,7 @@
 #include "shard/operator/operator_undocks.h"
 #include "shard/operator/vessel_operations.h"
 #include "shard/requests/outcome_table.h"
-#include "shard/vessels/pair_writes.h"
+#include "shard/vessels/lock_table.h"
 
 namespace subspace {
 
@@ -14,15 +14,14 @@ namespace subspace {
 class OperatorCommands {
  public:
   OperatorCommands(const ShardContext& context, OutcomeTable& outcomes, AccountOperations accounts,
-                   VesselOperations vessels, OperatorUndocks& undocks,
-                   const PairWrites& pair_writes, EventTable& events, ChatService& chat,
-                   Mailboxes& mailboxes)
+                   VesselOperations vessels, OperatorUndocks& undocks, const LockTable& locks,
+                   EventTable& events, ChatService& chat, Mailboxes& mailboxes)
       : context_(context),
         outcomes_(outcomes),
         accounts_(accounts),
         vessels_(vessels),
         undocks_(undocks),
-        pair_writes_(pair_writes),
+        locks_(locks),
         events_(events),
         chat_(chat),
         mailboxes_(mailboxes) {}
@@ -45,7 +44,7 @@ class OperatorCommands {
   AccountOperations accounts_;
   VesselOperations vessels_;
   OperatorUndocks& undocks_;
-  const PairWrites& pair_writes_;
+  const LockTable& locks_;
   EventTable& events_;
   ChatService& chat_;
   Mailboxes& mailboxes_;

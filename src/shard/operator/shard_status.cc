@@ -54,7 +54,7 @@ v1::UniverseStatus describe_shard(const Shard& shard, const v1::GetUniverseStatu
   }
   status.set_vessel_count(shard.get_history().get_live_vessel_count());
   status.set_piloted_vessel_count(shard.get_controls().get_piloted_vessel_count());
-  status.set_intent_count(shard.get_pair_writes().get_intent_count());
+  status.set_intent_count(shard.get_locks().get_lock_count());
   status.set_unconfirmed_message_count(shard.get_mailboxes().count_unconfirmed_messages());
   status.set_cleanup_floor(shard.get_history().get_cleanup_floor().value);
   add_floor_holders(players, shard.get_context().now, status);

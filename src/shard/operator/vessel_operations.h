@@ -8,7 +8,7 @@ namespace subspace {
 
 v1::Error make_missing_vessel_error(VesselId vessel);
 
-// The operator's writes to vessels. A vessel that a request names holds no intent.
+// The operator's writes to vessels. They require LockTable::admits_operator_write().
 class VesselOperations {
  public:
   VesselOperations(const ShardContext& context, VesselTable& vessels, Controls& controls,

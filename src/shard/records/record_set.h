@@ -23,7 +23,7 @@ enum class RecordKind : uint8_t {
   kOutboxMessage = 8,
   kControl = 9,
   kPilot = 10,
-  kIntent = 11,
+  kLock = 11,
   kVesselSerial = 12,
   kOwnerSubspace = 13,
   kChannel = 14,

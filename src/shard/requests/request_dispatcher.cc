@@ -125,7 +125,7 @@ void RequestDispatcher::settle_request(const PendingRequest& pending, const Sess
     }
     return;
   }
-  // While an intent held the request back, a logout or a warp extension may have overtaken it.
+  // While a lock queued the request, a logout or a warp extension may have overtaken it.
   const ShardId shard = get_vessel_shard(pending.command);
   if (!session.has_login(pending.first_login_id)) {
     SUBSPACE_COUNT_PATH("control_granted_after_logout");

@@ -12,7 +12,7 @@ struct PairDecision {
   EventDraft host;
 };
 
-// The checks that precede an intent, so that a player cannot hold back another player's vessel.
+// The checks that precede a lock, so that a player cannot hold back another player's vessel.
 Refusal check_visitor(const WriteContext& write, const VesselSnapshot& visitor,
                       const v1::Request& request);
 

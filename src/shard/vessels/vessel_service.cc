@@ -1,5 +1,6 @@
 #include "shard/vessels/vessel_service.h"
 
+#include "common/path_counter.h"
 #include "shard/clocks/lead_limit.h"
 #include "shard/records/payload_patch.h"
 #include "shard/requests/replies.h"
@@ -9,7 +10,7 @@
 namespace subspace {
 
 bool VesselService::can_write_now(VesselId vessel) const {
-  return context_.get_shard(get_slot(vessel)) == context_.shard && !pair_writes_.has_intent(vessel);
+  return context_.get_shard(get_slot(vessel)) == context_.shard && !locks_.is_locked(vessel);
 }
 
 bool VesselService::restore_payload(const VesselUpdate& update, std::string& payload) const {
@@ -38,8 +39,8 @@ std::optional<PlayerId> VesselService::find_owner_to_read(const Actor& actor,
 
 void VesselService::accept_request(VesselRequest message) {
   const VesselId vessel = get_named_vessels(message.request).vessel.id;
-  if (pair_writes_.has_intent(vessel)) {
-    pair_writes_.hold_request(vessel, std::move(message));
+  if (locks_.is_locked(vessel)) {
+    locks_.enqueue_request(vessel, std::move(message));
   } else if (is_pair_write(message.request)) {
     pair_writes_.prepare_write(std::move(message));
   } else if (message.request.has_detach()) {
@@ -48,7 +49,10 @@ void VesselService::accept_request(VesselRequest message) {
     v1::Reply reply;
     if (Refusal refusal = apply_request(message.actor, message.request, reply)) {
       if (const std::optional<PlayerId> owner = find_owner_to_read(message.actor, *refusal)) {
-        return pair_writes_.await_owner_clock(vessel, *owner, std::move(message));
+        SUBSPACE_COUNT_PATH("write_awaited_owner_clock");
+        locks_.lock_ordering(vessel, std::move(message));
+        return mailboxes_.send(context_.get_shard(get_slot(*owner)),
+                               OwnerClockQuery{vessel, *owner, context_.shard});
       }
       reply = make_error_reply(*std::move(refusal));
     }
@@ -72,8 +76,13 @@ void VesselService::accept_owner_clock(OwnerClockAnswer answer) {
     query.pair_write->write.actor.owner_clocks.push_back(owner_clock);
     return pair_writes_.decide_write(*query.pair_write);
   }
-  for (VesselRequest& held : pair_writes_.resume_requests(query.vessel, owner_clock)) {
-    accept_request(std::move(held));
+  std::optional<LockTable::Lock> lock = locks_.unlock_vessel(query.vessel);
+  if (!lock) return;
+  for (size_t index = 0; index < lock->queued_requests.size(); ++index) {
+    VesselRequest& queued = lock->queued_requests[index];
+    // A later request may have been sent after the clock was read.
+    if (index < lock->initial_request_count) queued.actor.owner_clocks = {owner_clock};
+    accept_request(std::move(queued));
   }
 }
 
@@ -162,7 +171,7 @@ void VesselService::accept_clock_change(const PilotClockChange& message) {
 }
 
 void VesselService::accept_groups_change(const PilotGroupsChange& message) {
-  pair_writes_.set_held_groups(message.pilot, message.groups);
+  locks_.set_queued_groups(message.pilot, message.groups);
   const Actor pilot{.player = message.pilot, .groups = message.groups};
   for (const VesselId vessel : controls_.list_vessels(message.pilot)) {
     if (!has_right(pilot, vessels_.borrow_head(vessel)->attributes->decode(), Right::kPiloting)) {

@@ -9,14 +9,15 @@ namespace subspace {
 class VesselService {
  public:
   VesselService(const ShardContext& context, VesselTable& vessels, Controls& controls,
-                PairWrites& pair_writes, Mailboxes& mailboxes)
+                LockTable& locks, PairWrites& pair_writes, Mailboxes& mailboxes)
       : context_(context),
         vessels_(vessels),
         controls_(controls),
+        locks_(locks),
         pair_writes_(pair_writes),
         mailboxes_(mailboxes) {}
 
-  // True if `vessel` belongs to this shard and holds no intent.
+  // True if `vessel` belongs to this shard and is not locked.
   bool can_write_now(VesselId vessel) const;
   PlayerId find_pilot(VesselId vessel) const { return controls_.find_pilot(vessel); }
   // Applies the patch of `update` to the payload of the head. Returns false if it does not fit.
@@ -45,6 +46,7 @@ class VesselService {
   const ShardContext& context_;
   VesselTable& vessels_;
   Controls& controls_;
+  LockTable& locks_;
   PairWrites& pair_writes_;
   Mailboxes& mailboxes_;
 };

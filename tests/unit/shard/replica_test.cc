@@ -61,6 +61,29 @@ TEST_F(FormatTest, UnknownVersionAndMalformedRecordAreRefused) {
             "shard 0 is stored in format version 5; this program reads versions 1 to 4");
 }
 
+TEST_F(FormatTest, LocksOfVersion3GetTheirModes) {
+  const std::map<LockMode, LockTable::Lock> locks{
+      {LockMode::kExclusive, {.address = {PlayerId(1), 7}}},
+      {LockMode::kShared, {.holder_count = 2}},
+      {LockMode::kOrdering, {.queued_requests = {{}}}}};
+  const auto get_vessel = [](LockMode mode) { return VesselId(static_cast<uint64_t>(mode)); };
+  const std::string prefix = make_shard_prefix(ShardId(0));
+  WriteBatch batch;
+  batch.put(Table::kState, prefix + encode_record(RecordKind::kFormatVersion), "\x03");
+  for (const auto& [mode, lock] : locks) {
+    std::string value;
+    append_record(value, lock, 3);
+    batch.put(Table::kState, prefix + encode_record(RecordKind::kLock, get_vessel(mode)), value);
+  }
+  KeyValueStore& store = get_replica(ShardId(0)).get_store();
+  ASSERT_TRUE(store.write(batch).ok());
+  const auto shard = Shard::load(ShardId(0), settings_, SolarSystem::get_built_in(),
+                                 make_history_options(settings_), store);
+  ASSERT_TRUE(shard.ok());
+  for (const auto& [mode, lock] : locks)
+    EXPECT_EQ((*shard)->get_locks().find_lock(get_vessel(mode))->mode, mode);
+}
+
 TEST_F(FormatTest, UndecodableCommandFailsItsEntry) {
   const auto apply_command = [&](std::string_view command) {
     return get_shard(ShardId(0)).apply_entry(now_, {&command, 1});

@@ -95,7 +95,7 @@ class ThirdVesselTest : public TestUniverse {
     const bool are_decided = replies_.contains(calls[0]) && replies_.contains(calls[1]);
     reload_all();
     deliver_all();
-    EXPECT_EQ(get_shard(host_owner_.shard).get_pair_writes().get_intent_count(), 0U);
+    EXPECT_EQ(get_shard(host_owner_.shard).get_locks().get_lock_count(), 0U);
     return are_decided;
   }
 
@@ -178,7 +178,7 @@ TEST_F(ThirdVesselTest, TradeWithABusyHostHoldsBackItsCarrierInsteadOfStarving) 
   });
   EXPECT_FALSE(reply.has_error());
   EXPECT_EQ(find_head(host_)->write_kind, v1::WRITE_KIND_UPDATE);
-  EXPECT_EQ(get_shard(host_owner_.shard).get_pair_writes().get_intent_count(), 0U);
+  EXPECT_EQ(get_shard(host_owner_.shard).get_locks().get_lock_count(), 0U);
 }
 
 TEST_F(ThirdVesselTest, TradesFromOneCarrierShareItsIntent) {
@@ -258,7 +258,7 @@ class SharedCarrierTest : public TestUniverse, public testing::WithParamInterfac
       if (trade_calls_.size() == 1) deliver(seller_.shard, pilot_.shard);
     }
     const auto is_locked = [&] {
-      return get_shard(pilot_.shard).get_pair_writes().has_intent(shop_carrier_);
+      return get_shard(pilot_.shard).get_locks().is_locked(shop_carrier_);
     };
     for (int round = 0; round < 3 && !is_locked(); ++round) run_round();
     EXPECT_TRUE(is_locked());
@@ -293,7 +293,7 @@ class SharedCarrierTest : public TestUniverse, public testing::WithParamInterfac
       if (replies_.contains(call)) codes.push_back(get_code(call));
     }
     deliver_all();
-    EXPECT_EQ(get_shard(pilot_.shard).get_pair_writes().get_intent_count(), 0U);
+    EXPECT_EQ(get_shard(pilot_.shard).get_locks().get_lock_count(), 0U);
     return codes;
   }
 

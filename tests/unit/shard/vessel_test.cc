@@ -377,14 +377,14 @@ TEST_P(IntentTest, HoldsRequestsAndResolvedTimeAcrossReload) {
   advance_time(1min);
   reload_all();
   EXPECT_FALSE(replies_.contains(held));
-  EXPECT_EQ(get_shard(ShardId(0)).get_pair_writes().get_resolved_time(), prepare_time);
+  EXPECT_EQ(get_shard(ShardId(0)).get_locks().get_resolved_time(), prepare_time);
   EXPECT_EQ(run_operator(ShardId(0), grant).error().code(), v1::OUTCOME_UNKNOWN);
 
   deliver_all();
   EXPECT_EQ(get_code(held), kAccepted);
   EXPECT_EQ(find_pilot(visitor_), PlayerId()) << "the control outlasted its login";
   EXPECT_EQ(find_head(visitor_)->pair_time, now_);
-  EXPECT_EQ(get_shard(ShardId(0)).get_pair_writes().get_resolved_time(), now_);
+  EXPECT_EQ(get_shard(ShardId(0)).get_locks().get_resolved_time(), now_);
   EXPECT_FALSE(run_operator(ShardId(0), grant).has_error());
   EXPECT_EQ(get_quantity(visitor_, 2), 6U);
 }
