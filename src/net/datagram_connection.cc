@@ -22,6 +22,12 @@ constexpr uint64_t kFramesBeforeRequest = 4;
 constexpr size_t kMaxUnacknowledgedBytes = size_t{12} << 10;
 // Longer than the 200 ms between a pilot's updates, which then carry every acknowledgement.
 constexpr Duration kAcknowledgementDelay = 250ms;
+// While frames keep arriving, each reveals the loss of its predecessor, so a client acknowledges up
+// to this much later. A failed path is still repaired within the 1.8 s that clients tolerate.
+constexpr Duration kMaxPostponement = 650ms;
+constexpr size_t kMaxPostponedBytes = kMaxUnacknowledgedBytes / 4;
+// The stream may overtake the acknowledgement that was sent before it.
+constexpr Duration kMaxAcknowledgementSkew = 100ms;
 // Two round trips are added to it.
 constexpr Duration kRepairTimeout = 400ms;
 // TCP retransmits after 200 ms and a round trip, and again after twice that. An announced frame
@@ -69,7 +75,14 @@ void DatagramConnection::send(std::string_view frame) {
     announce_if_idle(sent_count_, now);
     return send_on_stream(frame, now);
   }
-  if (unacknowledged_frames_.empty()) restart_repair_deadline(now);
+  if (unacknowledged_frames_.empty()) {
+    restart_repair_deadline(now);
+  } else {
+    repair_deadline_ = std::min(now + get_repair_timeout(), max_repair_deadline_);
+  }
+  // An empty frame is a keepalive, which gets no reply.
+  if (is_client_ && !frame.empty())
+    tail_loss_probe_.on_request_sent(now, path_->get_round_trip_time());
   append_length_prefixed(unacknowledged_frames_, frame);
   datagram_send_time_ = now;
   send_packet(Packet::Type::kFrame, sent_count_++, frame);
@@ -99,6 +112,7 @@ void DatagramConnection::on_frame(std::string_view frame) {
   if (is_closed_) return;
   is_stream_stalled_ = false;
   stream_deadline_ = MonotonicTime::max();
+  end_repair_postponement();
   if (frame.starts_with('\0') && accept_control_message(frame)) return;
   if (stream_receive_index_++ < received_count_) {
     // A longer frame cannot repeat a datagram, and must not evade the handler's rate limit.
@@ -137,9 +151,10 @@ void DatagramConnection::on_datagram(const Datagram& datagram, MonotonicTime now
     await_stream_bytes(now);
   if (packet->type == Packet::Type::kStall) handler_->on_stall();
   path_->send_probe_if_due(now, dispatcher_->get_entropy());
-  if (packet->type == Packet::Type::kFrame && packet->number >= received_count_) {
-    accept_frame(*packet, now);
-  }
+  if (packet->type != Packet::Type::kFrame) return;
+  if (packet->number >= received_count_) return accept_frame(*packet, now);
+  // A tail loss probe: the request has arrived, so its reply may have been lost.
+  if (!is_client_) repeat_newest_frame(now);
 }
 
 void DatagramConnection::accept_frame(const Packet& packet, MonotonicTime now) {
@@ -148,7 +163,7 @@ void DatagramConnection::accept_frame(const Packet& packet, MonotonicTime now) {
     return report_gap(now);
   }
   if (packet.number == received_count_) {
-    count_datagram_frame(now);
+    count_datagram_frame(packet.frame.size(), now);
     return deliver_frame(packet.frame);
   }
   if (reorder_buffer_ == nullptr) {
@@ -163,10 +178,17 @@ void DatagramConnection::accept_frame(const Packet& packet, MonotonicTime now) {
     report_gap(now);
 }
 
-void DatagramConnection::count_datagram_frame(MonotonicTime now) {
+void DatagramConnection::count_datagram_frame(size_t frame_size, MonotonicTime now) {
   ++received_count_;
-  if (acknowledgement_deadline_ != MonotonicTime::max()) return;
-  acknowledgement_deadline_ = now + kAcknowledgementDelay;
+  if (acknowledgement_deadline_ == MonotonicTime::max()) {
+    bytes_to_acknowledge_ = 0;
+    max_acknowledgement_deadline_ = now + kAcknowledgementDelay;
+    if (is_client_ && allows_postponement_) max_acknowledgement_deadline_ += kMaxPostponement;
+  }
+  acknowledgement_deadline_ = std::min(now + kAcknowledgementDelay, max_acknowledgement_deadline_);
+  bytes_to_acknowledge_ += frame_size;
+  if (bytes_to_acknowledge_ > kMaxPostponedBytes)
+    max_acknowledgement_deadline_ = acknowledgement_deadline_;
   publish_deadline();
 }
 
@@ -178,7 +200,7 @@ void DatagramConnection::deliver_frame(std::string_view frame) {
     const std::optional<std::string> next_frame = take_buffered_frame();
     if (!next_frame) return;
     SUBSPACE_COUNT_PATH("datagram_reordered");
-    count_datagram_frame(dispatcher_->get_time());
+    count_datagram_frame(next_frame->size(), dispatcher_->get_time());
     handler_->on_frame(*next_frame);
   }
 }
@@ -201,15 +223,20 @@ void DatagramConnection::report_gap(MonotonicTime now) {
   send_limited_packet(Packet::Type::kGap, 0, now);
 }
 
-void DatagramConnection::send_limited_packet(Packet::Type type, uint64_t number,
-                                             MonotonicTime now) {
+void DatagramConnection::send_limited_packet(Packet::Type type, uint64_t number, MonotonicTime now,
+                                             std::string_view frame) {
   if (answer_budget_.is_exhausted(now)) return;
   answer_budget_.consume_tokens(1, now);
-  send_packet(type, number);
+  send_packet(type, number, frame);
 }
 
 void DatagramConnection::on_deadline(MonotonicTime now) {
   if (reorder_buffer_ != nullptr && reorder_buffer_->deadline <= now) report_gap(now);
+  if (tail_loss_probe_.get_deadline() <= now) {
+    SUBSPACE_COUNT_PATH("tail_loss_probe");
+    tail_loss_probe_.on_probe_sent();
+    repeat_newest_frame(now);
+  }
   if (acknowledgement_deadline_ <= now) send_packet(Packet::Type::kAcknowledgement);
   if (repair_deadline_ <= now) {
     path_->record_failure(now);
@@ -234,6 +261,7 @@ bool DatagramConnection::accept_control_message(std::string_view message) {
   if (!outcome) return false;
   if (!outcome->reply.empty()) stream_->send(outcome->reply);
   if (outcome->path) {
+    allows_postponement_ = outcome->allows_postponement;
     path_.emplace(std::move(*outcome->path), dispatcher_->get_workspace());
     path_->send_probe_if_due(dispatcher_->get_time(), dispatcher_->get_entropy());
   }
@@ -264,12 +292,22 @@ void DatagramConnection::send_packet(Packet::Type type, uint64_t number, std::st
   publish_deadline();
 }
 
+void DatagramConnection::repeat_newest_frame(MonotonicTime now) {
+  if (unacknowledged_frames_.empty() || !path_->is_validated()) return;
+  std::string_view frame;
+  for (ByteReader reader(unacknowledged_frames_); !reader.is_empty();)
+    frame = reader.read_length_prefixed();
+  send_limited_packet(Packet::Type::kFrame, sent_count_ - 1, now, frame);
+}
+
 void DatagramConnection::announce_if_idle(uint64_t frame_index, MonotonicTime now) {
   if (path_ && now > stream_idle_time_ + kMaxUnannouncedIdleTime)
     send_packet(Packet::Type::kAnnouncement, frame_index);
 }
 
 void DatagramConnection::send_on_stream(std::optional<std::string_view> frame, MonotonicTime now) {
+  if (is_client_ && allows_postponement_ && acknowledgement_deadline_ != MonotonicTime::max())
+    send_packet(Packet::Type::kAcknowledgement);
   if (frame && stream_send_index_ == sent_count_) {
     stream_->send(*frame);
   } else {
@@ -284,6 +322,7 @@ void DatagramConnection::send_on_stream(std::optional<std::string_view> frame, M
     stream_->send_batch(frames);
     unacknowledged_frames_.clear();
     repair_deadline_ = MonotonicTime::max();
+    tail_loss_probe_.cancel_probe();
     publish_deadline();
   }
   if (frame) ++sent_count_;
@@ -302,6 +341,7 @@ void DatagramConnection::accept_acknowledgement(uint64_t received_count, Monoton
     path_->limit_round_trip_time(now - datagram_send_time_);
     unacknowledged_frames_.clear();
     repair_deadline_ = MonotonicTime::max();
+    tail_loss_probe_.on_acknowledged(now);
   } else {
     ByteReader reader(unacknowledged_frames_);
     for (uint64_t index = first_unacknowledged_index_; index < received_count; ++index) {
@@ -363,13 +403,29 @@ void DatagramConnection::repair_loss(MonotonicTime now) {
   stream_idle_time_ += path_->get_round_trip_time();
 }
 
+Duration DatagramConnection::get_repair_timeout() const {
+  return kRepairTimeout + 2 * path_->get_round_trip_time();
+}
+
 void DatagramConnection::restart_repair_deadline(MonotonicTime now) {
-  repair_deadline_ = now + kRepairTimeout + 2 * path_->get_round_trip_time();
+  unacknowledged_since_ = now;
+  max_repair_deadline_ = repair_deadline_ = now + get_repair_timeout();
+  if (!is_client_ && allows_postponement_) max_repair_deadline_ += kMaxPostponement;
+}
+
+// The client acknowledges whenever it uses the stream, which restarts the deadline.
+void DatagramConnection::end_repair_postponement() {
+  if (is_client_ || !allows_postponement_ || unacknowledged_frames_.empty()) return;
+  const MonotonicTime deadline = std::max(unacknowledged_since_ + get_repair_timeout(),
+                                          dispatcher_->get_time() + kMaxAcknowledgementSkew);
+  max_repair_deadline_ = std::min(max_repair_deadline_, deadline);
+  repair_deadline_ = std::min(repair_deadline_, deadline);
+  publish_deadline();
 }
 
 void DatagramConnection::publish_deadline() {
-  const MonotonicTime deadline =
-      std::min({repair_deadline_, acknowledgement_deadline_, stream_deadline_});
+  const MonotonicTime deadline = std::min({repair_deadline_, acknowledgement_deadline_,
+                                           stream_deadline_, tail_loss_probe_.get_deadline()});
   dispatcher_->set_deadline(
       id_, reorder_buffer_ == nullptr ? deadline : std::min(deadline, reorder_buffer_->deadline));
 }

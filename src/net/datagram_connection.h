@@ -8,6 +8,7 @@
 #include "net/datagram_dispatcher.h"
 #include "net/datagram_negotiation.h"
 #include "net/network.h"
+#include "net/tail_loss_probe.h"
 
 namespace subspace {
 
@@ -32,6 +33,7 @@ class DatagramConnection final : public Connection,
   // One of these precedes set_handler().
   void start_as_server(ServerSocket socket) { negotiation_.start_as_server(std::move(socket)); }
   void start_as_client(ClientSocketFactory open_socket) {
+    is_client_ = true;
     negotiation_.start_as_client(std::move(open_socket));
   }
   const Connection& get_stream() const { return *stream_; }
@@ -70,16 +72,18 @@ class DatagramConnection final : public Connection,
   bool accept_skip(std::string_view message);
 
   void accept_frame(const Packet& packet, MonotonicTime now);
-  void count_datagram_frame(MonotonicTime now);
+  void count_datagram_frame(size_t frame_size, MonotonicTime now);
   // Also delivers the buffered frames that follow `frame`. The handler may destroy the connection.
   void deliver_frame(std::string_view frame);
   std::optional<std::string> take_buffered_frame();
   void report_gap(MonotonicTime now);
   // For the answers to datagrams that deliver no frame, which the handler cannot charge.
-  void send_limited_packet(Packet::Type type, uint64_t number, MonotonicTime now);
+  void send_limited_packet(Packet::Type type, uint64_t number, MonotonicTime now,
+                           std::string_view frame = {});
 
   bool can_send_datagram(size_t frame_size, MonotonicTime now);
   void send_packet(Packet::Type type, uint64_t number = 0, std::string_view frame = {});
+  void repeat_newest_frame(MonotonicTime now);
   void announce_if_idle(uint64_t frame_index, MonotonicTime now);
   // Sends the unacknowledged frames, and then `frame` if there is one.
   void send_on_stream(std::optional<std::string_view> frame, MonotonicTime now);
@@ -92,12 +96,18 @@ class DatagramConnection final : public Connection,
   void report_stall();
   void reset_connection();
   void repair_loss(MonotonicTime now);
+  Duration get_repair_timeout() const;
   void restart_repair_deadline(MonotonicTime now);
+  // The peer uses the stream, perhaps because the path has failed.
+  void end_repair_postponement();
   void publish_deadline();
 
   const std::unique_ptr<Connection> stream_;
   const std::shared_ptr<DatagramDispatcher> dispatcher_;
   const uint32_t id_;
+  bool is_client_ = false;
+  // The client may postpone its acknowledgements, and the server waits for them.
+  bool allows_postponement_ = false;
   bool is_paused_ = false;
   bool is_closed_ = false;
   bool is_stream_stalled_ = false;
@@ -117,6 +127,13 @@ class DatagramConnection final : public Connection,
   std::string unacknowledged_frames_;
   MonotonicTime repair_deadline_ = MonotonicTime::max();
   MonotonicTime acknowledgement_deadline_ = MonotonicTime::max();
+  // When `repair_deadline_` was last restarted.
+  MonotonicTime unacknowledged_since_;
+  // Each further frame postpones these two deadlines, up to these limits.
+  MonotonicTime max_repair_deadline_;
+  MonotonicTime max_acknowledgement_deadline_;
+  size_t bytes_to_acknowledge_ = 0;
+  TailLossProbe tail_loss_probe_;
   // If the stream has received only `stream_received_bytes_` by then, it is reported as stalled,
   // and at the second deadline it is reset.
   MonotonicTime stream_deadline_ = MonotonicTime::max();

@@ -34,6 +34,8 @@ class DatagramNegotiation {
     std::optional<DatagramPath::Parameters> path;
     // To be sent on the stream, unless it is empty.
     std::string reply;
+    // The client may postpone an acknowledgement while frames keep arriving.
+    bool allows_postponement = false;
   };
 
   // `entropy` must outlive the negotiation.

@@ -195,6 +195,80 @@ TEST(DatagramConnectionTest, TheNextDatagramOrATimeoutRepairsALoss) {
   }
 }
 
+TEST(DatagramConnectionTest, ATailLossProbeRepairsALostRequestOrReplyWithoutTheStream) {
+  for (const bool is_request_lost : {true, false}) {
+    ConnectedPair pair;
+    pair.block_stream();
+    pair.server.endpoint->before_frame = [&] {
+      pair.server.loss_probability = is_request_lost ? 0 : 1;
+      pair.server.send_frame("reply");
+      pair.server.loss_probability = 0;
+    };
+    pair.client.loss_probability = is_request_lost ? 1 : 0;
+    pair.client.send_frame("request");
+    pair.client.loss_probability = 0;
+    pair.simulation.run_for(60ms);
+    EXPECT_THAT(pair.server.endpoint->frames, ElementsAre("request"));
+    EXPECT_THAT(pair.client.endpoint->frames, ElementsAre("reply"));
+  }
+}
+
+TEST(DatagramConnectionTest, ASlowServerGetsFewTailLossProbes) {
+  ConnectedPair pair;
+  for (int count = 0; count < 100; ++count) {
+    pair.client.send_frame("request");
+    pair.simulation.run_for(150ms);
+    pair.server.send_frame("reply");
+    pair.simulation.run_for(50ms);
+  }
+  EXPECT_LE(pair.client.datagrams.size(), 105);
+}
+
+TEST(DatagramConnectionTest, AClientAcknowledgesASteadyFlowAboutOnceASecond) {
+  // Large frames are acknowledged sooner, or they would fill the sender's window.
+  for (const auto& [frame_size, max_count] : {std::pair(100U, 11U), {1100U, 25U}}) {
+    ConnectedPair pair;
+    pair.block_stream();
+    for (int count = 0; count < 143; ++count) {
+      pair.server.send_frame(std::string(frame_size, 'x'));
+      pair.simulation.run_for(70ms);
+    }
+    EXPECT_EQ(pair.client.endpoint->frames.size(), 143);
+    EXPECT_LE(pair.client.datagrams.size(), max_count);
+  }
+}
+
+// The limits are the silence that the SDKs tolerate with and without an unanswered request.
+TEST(DatagramConnectionTest, APathThatFailsUnderASteadyFlowIsRepairedBeforeTheClientTimesOut) {
+  for (const bool has_request : {true, false}) {
+    ConnectedPair pair;
+    pair.server.loss_probability = 1;
+    if (has_request) pair.client.send_frame("request");
+    for (int count = 0; count < (has_request ? 12 : 24); ++count) {
+      pair.server.send_frame("update");
+      pair.simulation.run_for(50ms);
+    }
+    EXPECT_EQ(pair.client.endpoint->frames.size(), has_request ? 12 : 24);
+  }
+}
+
+TEST(DatagramNegotiationTest, OnlyVersionTwoPostponesAcknowledgements) {
+  const EntropySource entropy = [] { return 1; };
+  ConnectedPair pair;
+  for (const char max_version : {'\1', '\2', '\3'}) {
+    DatagramNegotiation server(entropy);
+    DatagramNegotiation client(entropy);
+    server.start_as_server({pair.server.sender});
+    client.start_as_client([&](uint16_t /*port*/) {
+      return DatagramNegotiation::ClientSocket{pair.client.sender, pair.server.address};
+    });
+    const auto offer = server.accept_message("\0\1"s + max_version + "\0\0\0\0"s, 0).value();
+    EXPECT_EQ(offer.reply.at(2), std::min(max_version, '\2'));
+    EXPECT_EQ(offer.allows_postponement, max_version > 1);
+    EXPECT_EQ(client.accept_message(offer.reply, 0).value().allows_postponement, max_version > 1);
+  }
+}
+
 TEST(DatagramConnectionTest, LateDatagramFillsAReportedGapWithoutTheStream) {
   ConnectedPair pair;
   pair.block_stream();
