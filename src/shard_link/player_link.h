@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "common/prefetch.h"
 #include "common/task_scope.h"
 #include "model/clock.h"
 #include "model/vessel_update.h"
@@ -48,6 +49,10 @@ class PlayerLink {
   ClusterTime get_log_time() const { return *log_time_; }
   // Always safe to state: no later login of the player has a lower time.
   UniverseTime get_time() const { return clock_.get_time(*log_time_); }
+  void prefetch_time() const {
+    prefetch_object(&clock_);
+    prefetch_object(&log_time_);
+  }
   // Sorted.
   std::span<const GroupId> get_groups() const { return groups_; }
   // As they were just before this login.

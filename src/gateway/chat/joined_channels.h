@@ -29,10 +29,11 @@ class JoinedChannels {
   void append_fields(std::string& frame);
 
  private:
+  // First, because every frame reads it.
+  PendingCursors pending_cursors_;
   GatewayContext& context_;
   ClientConnection& connection_;
   AccountBudgets& budgets_;
-  PendingCursors pending_cursors_;
   ChannelAccess access_;
   // A join in flight holds a weak pointer, so leaving the channel cancels it.
   std::map<std::string, std::shared_ptr<ChatCursor>> cursors_;

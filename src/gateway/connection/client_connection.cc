@@ -20,8 +20,8 @@ constexpr Milliseconds kSlowReaderTimeout = 15s;
 constexpr size_t kMaxPendingBytes = size_t{256} << 10;
 // Replies cannot coalesce, so past this many queued bytes the server stops reading requests.
 constexpr size_t kMaxQueuedReplyBytes = size_t{8} << 20;
-constexpr size_t kPrefetchedTransportBytes = 176;
-constexpr size_t kPrefetchedSessionBytes = 768;
+constexpr size_t kPrefetchedTransportBytes = 192;
+constexpr size_t kPrefetchedSessionBytes = 192;
 constexpr size_t kBytesPerInputToken = 4096;
 constexpr size_t kMaxAdvertisedAddresses = 16;
 constexpr Duration kIdleFrameInterval = kServerKeepaliveInterval * 9 / 10;

@@ -49,9 +49,7 @@ class ClientConnection final : private ConnectionHandler,
   void schedule_frame(MonotonicTime deadline) {
     context_.scheduler.schedule_frame(*this, deadline);
   }
-  void schedule_delivery(const FrameRequest& request) {
-    context_.scheduler.schedule_delivery(*this, request);
-  }
+  using FrameSender::get_sender_index;
   void announce_settings(const v1::Settings& previous);
   void suggest_redirect(std::string_view address);
   // The next frame states it, if it is new and not empty.

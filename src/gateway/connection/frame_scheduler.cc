@@ -10,8 +10,8 @@
 namespace subspace {
 namespace {
 
-// Frames this close to their deadline go with those that are due, which saves wake-ups.
-constexpr Duration kDeadlineSlack = 2ms;
+// The next bucket goes with those that are due, which saves wake-ups.
+constexpr Duration kDeadlineSlack = 1ms;
 // A quarter of a millisecond of sends, after which requests and commits get their turn.
 constexpr size_t kFramesPerSlice = 16;
 using Batch = absl::InlinedVector<uint32_t, kFramesPerSlice>;
@@ -25,6 +25,10 @@ constexpr Duration kMaxChatDeadlineSpacing = 100us;
 constexpr Duration kMaxChatDeadlineSpread = 100ms;
 // Covers what FrameSender::prefetch_direct_state() reads.
 constexpr size_t kPrefetchedSenderBytes = 256;
+
+MonotonicTime get_bucket_time(MonotonicTime deadline) {
+  return std::chrono::floor<Milliseconds>(deadline);
+}
 
 }  // namespace
 
@@ -65,12 +69,12 @@ void FrameScheduler::schedule_frame(const FrameSender& sender, MonotonicTime dea
   near_queue_.lower_deadline(sender.index_, deadline);
 }
 
-void FrameScheduler::schedule_delivery(const FrameSender& sender, const FrameRequest& request) {
+void FrameScheduler::schedule_delivery(uint32_t sender_index, const FrameRequest& request) {
   // Output is old when the cluster is overloaded, and more frames would add to that load.
   const Duration delay =
       std::clamp(delivery_delay_ - request.age, delivery_delay_ / 2, delivery_delay_ * 5 / 4);
   (request.scheduling_class == SchedulingClass::kFarUpdate ? far_queue_ : near_queue_)
-      .lower_deadline(sender.index_, loop_.get_time() + delay + request.extra_delay);
+      .lower_deadline(sender_index, loop_.get_time() + delay + request.extra_delay);
 }
 
 DeadlineSeries FrameScheduler::spread_chat_deadlines(bool is_broadcast, size_t reader_count) const {
@@ -115,25 +119,33 @@ void FrameScheduler::send_batch(std::span<const uint32_t> indexes) {
 FrameScheduler::DeadlineQueue::DeadlineQueue(FrameScheduler& scheduler,
                                              SchedulingClass scheduling_class)
     : scheduler_(scheduler),
-      timer_(scheduler.loop_, [this] { send_due_frames(); }, scheduling_class) {}
+      timer_(
+          scheduler.loop_, [this] { send_due_frames(); }, scheduling_class) {}
 
 void FrameScheduler::DeadlineQueue::lower_deadline(uint32_t index, MonotonicTime deadline) {
   if (deadline >= senders_.get_deadline(index)) return;
   senders_.set_deadline(index, deadline);
-  if (deadline >= scan_time_) return;
-  scan_time_ = deadline;
-  if (due_senders_.empty()) start_timer();
+  const auto [bucket, is_new] = buckets_.try_emplace(get_bucket_time(deadline));
+  bucket->second.push_back(index);
+  if (is_new && bucket == buckets_.begin() && due_senders_.empty()) start_timer();
+}
+
+void FrameScheduler::DeadlineQueue::collect_due_senders(MonotonicTime limit) {
+  for (; !buckets_.empty() && buckets_.begin()->first <= limit; buckets_.erase(buckets_.begin())) {
+    const auto& [bucket_time, indexes] = *buckets_.begin();
+    for (const uint32_t index : indexes) {
+      const MonotonicTime deadline = senders_.get_deadline(index);
+      if (deadline < bucket_time || deadline >= bucket_time + 1ms) continue;
+      due_senders_.emplace_back(index, deadline);
+      senders_.set_deadline(index, kDue);
+    }
+  }
 }
 
 void FrameScheduler::DeadlineQueue::send_due_frames() {
   const MonotonicTime now = scheduler_.loop_.get_time();
-  if (scan_time_ <= now) {
-    scan_time_ = senders_.scan_deadlines(now + kDeadlineSlack, [this](uint32_t index) {
-      if (senders_.get_deadline(index) <= kDue) return;
-      due_senders_.emplace_back(index, senders_.get_deadline(index));
-      senders_.set_deadline(index, kDue);
-    });
-  }
+  if (!buckets_.empty() && buckets_.begin()->first <= now)
+    collect_due_senders(now + kDeadlineSlack);
   Batch batch;
   for (; !due_senders_.empty() && batch.size() < kFramesPerSlice; due_senders_.pop_front()) {
     const auto [index, deadline] = due_senders_.front();
@@ -147,8 +159,8 @@ void FrameScheduler::DeadlineQueue::send_due_frames() {
 
 void FrameScheduler::DeadlineQueue::start_timer() {
   if (!due_senders_.empty()) return timer_.start(0s);
-  if (scan_time_ != kUnscheduled)
-    timer_.start(std::max(scan_time_ - scheduler_.loop_.get_time(), Duration()));
+  if (!buckets_.empty())
+    timer_.start(std::max(buckets_.begin()->first - scheduler_.loop_.get_time(), Duration()));
 }
 
 }  // namespace subspace

@@ -4,6 +4,9 @@
 #include <deque>
 #include <span>
 #include <utility>
+#include <vector>
+
+#include <absl/container/btree_map.h>
 
 #include "common/deadline_table.h"
 #include "common/task_scope.h"
@@ -38,6 +41,8 @@ class FrameSender {
   FrameSender& operator=(const FrameSender&) = delete;
   virtual ~FrameSender();
 
+  uint32_t get_sender_index() const { return index_; }
+
   virtual void send_frame(MonotonicTime now) = 0;
   // Each is called for a whole batch before the next, so that the cache misses of its senders
   // overlap: first for what the sender points to, then for what that points to.
@@ -67,7 +72,7 @@ class FrameScheduler {
   void schedule_frame(const FrameSender& sender, MonotonicTime deadline);
   // A negative age is the time until the wait starts. Deliveries of kFarUpdate queue apart, so that
   // they delay no others.
-  void schedule_delivery(const FrameSender& sender, const FrameRequest& request);
+  void schedule_delivery(uint32_t sender_index, const FrameRequest& request);
   DeadlineSeries spread_chat_deadlines(bool is_broadcast, size_t reader_count) const;
 
  private:
@@ -82,6 +87,7 @@ class FrameScheduler {
     void lower_deadline(uint32_t index, MonotonicTime deadline);
 
    private:
+    void collect_due_senders(MonotonicTime limit);
     void send_due_frames();
     void start_timer();
 
@@ -89,8 +95,10 @@ class FrameScheduler {
     DeadlineTable<FrameSender> senders_;
     // Indexes and deadlines.
     std::deque<std::pair<uint32_t, MonotonicTime>> due_senders_;
-    // No other sender has an earlier deadline.
-    MonotonicTime scan_time_ = MonotonicTime::max();
+    // The indexes of the other senders, by their deadline rounded down to a millisecond. The
+    // viewers of one write stay adjacent. An entry is obsolete once its sender has another
+    // deadline.
+    absl::btree_map<MonotonicTime, std::vector<uint32_t>> buckets_;
     Timer timer_;
   };
 

@@ -34,9 +34,7 @@ PlayerSession::PlayerSession(GatewayContext& context, ClientConnection& connecti
                              bool requires_reconnection)
     : context_(context),
       connection_(connection),
-      initial_focus_(login.focus()),
-      viewer_features_{login.accepts_degraded_views(), login.accepts_differences()},
-      login_time_(context.loop.get_time()),
+      sender_index_(connection.get_sender_index()),
       link_(context.shards.log_in({.player = identity.player,
                                    .client_id = login.client_id(),
                                    .previous_login_id = login.previous_login_id(),
@@ -45,8 +43,11 @@ PlayerSession::PlayerSession(GatewayContext& context, ClientConnection& connecti
                                    .start_beside = identity.start_beside,
                                    .directory_barrier = &context.directory_barrier},
                                   *this)),
+      login_time_(context.loop.get_time()),
       budgets_(context, *link_),
       channels_(context, connection, identity.player, *link_, budgets_),
+      initial_focus_(login.focus()),
+      viewer_features_{login.accepts_degraded_views(), login.accepts_differences()},
       reads_(
           context, connection, identity.player, *link_, budgets_,
           [this](uint64_t request_id, const v1::Reply& reply) { send_reply(request_id, reply); }),
@@ -115,6 +116,7 @@ void PlayerSession::handle_update(const UpdateRequest& request, MonotonicTime no
   if (!refusal)
     refusal = admit_to_vessel_shard(request.update.vessel, request.update.payload.size());
   if (refusal) {
+    may_have_other_requests_ = true;
     v1::Request message;
     message.set_request_id(request.request_id);
     encode_update(request.update, *message.mutable_update());
@@ -128,6 +130,7 @@ void PlayerSession::handle_request(const v1::Request& request, MonotonicTime now
   if (request.has_update()) {
     return handle_update({request.request_id(), decode_update(request.update())}, now);
   }
+  may_have_other_requests_ = true;
   const Refusal refusal =
       request.has_operator_request()
           ? make_error(v1::PERMISSION_DENIED, "operator_request needs an operator token")
@@ -257,9 +260,12 @@ void PlayerSession::submit_request(const v1::Request& request, MonotonicTime now
 }
 
 size_t PlayerSession::get_unanswered_count() const {
-  return unanswered_update_count_ + submitted_requests_.size() + reads_.get_unanswered_count() +
-         host_reader_.get_unanswered_count() + unanswered_join_count_ + held_replies_.size() +
-         (syncs_ ? syncs_->get_unanswered_count() : 0);
+  if (!may_have_other_requests_) return unanswered_update_count_;
+  const size_t other_count = submitted_requests_.size() + reads_.get_unanswered_count() +
+                             host_reader_.get_unanswered_count() + unanswered_join_count_ +
+                             held_replies_.size() + (syncs_ ? syncs_->get_unanswered_count() : 0);
+  may_have_other_requests_ = other_count > 0;
+  return unanswered_update_count_ + other_count;
 }
 
 std::optional<Affinity> PlayerSession::find_affinity() const {
@@ -299,7 +305,7 @@ void PlayerSession::on_clock_changed() {
 }
 
 void PlayerSession::on_view_output(const FrameRequest& request) {
-  connection_.schedule_delivery(request);
+  context_.scheduler.schedule_delivery(sender_index_, request);
 }
 
 void PlayerSession::on_landing_ready() { connection_.schedule_frame(Urgency::kImmediate); }
@@ -307,6 +313,7 @@ void PlayerSession::on_landing_ready() { connection_.schedule_frame(Urgency::kIm
 void PlayerSession::send_reply(uint64_t request_id, const v1::Reply& reply) {
   // Any other reply holds what the player wrote, or what was read at their time.
   if (!reply.has_error()) return connection_.send_reply(request_id, reply);
+  may_have_other_requests_ = true;
   if (reply.error().code() == v1::STALE && !reply.error().has_current_version())
     return reads_.add_stale_refusal(request_id, reply.error());
   if (is_provisional_error(reply.error()))
@@ -320,13 +327,14 @@ void PlayerSession::send_reply_after_landing(uint64_t request_id, MonotonicTime 
                                              const v1::Reply& reply) {
   if (reply.has_error()) return send_reply(request_id, reply);
   const Milliseconds timeout(context_.settings.request_timeout_ms());
+  may_have_other_requests_ = true;
   held_replies_.push_back({request_id, start_time, context_.loop.get_time() + timeout, reply});
   connection_.schedule_frame(viewer_->is_landing_pending() ? Urgency::kKeepalive
                                                            : Urgency::kImmediate);
 }
 
 void PlayerSession::prefetch_frame_state() const {
-  prefetch_object(link_.get());
+  link_->prefetch_time();
   channels_.prefetch_output();
 }
 
@@ -368,11 +376,12 @@ void PlayerSession::append_status_fields(std::string& frame) {
 void PlayerSession::append_stream_fields(std::string& frame) {
   append_view_fields(frame);
   channels_.append_fields(frame);
-  reads_.resume_reads();
   if (login_time_ && !viewer_->is_landing_pending()) {
     context_.statistics.login.add_sample(context_.loop.get_time() - *login_time_);
     login_time_.reset();
   }
+  if (!may_have_other_requests_) return;
+  reads_.resume_reads();
   append_held_replies(frame);
 }
 

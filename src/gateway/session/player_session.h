@@ -87,23 +87,28 @@ class PlayerSession final : public Session, private PlayerListener, private View
 
   GatewayContext& context_;
   ClientConnection& connection_;
-  const v1::Focus initial_focus_;
-  const ViewerFeatures viewer_features_;
+  // A copy, so that a delivery does not load the connection.
+  const uint32_t sender_index_;
+  bool has_unsent_clock_ = false;
+  // False only if all unanswered requests are updates at their shard. Frames then read no member
+  // after `channels_`.
+  mutable bool may_have_other_requests_ = false;
+  std::unique_ptr<PlayerLink> link_;
+  // Exists from the Welcome on.
+  std::unique_ptr<Viewer> viewer_;
+  size_t unanswered_update_count_ = 0;
   // Until the first landing is written.
   std::optional<MonotonicTime> login_time_;
-  bool has_unsent_clock_ = false;
+  AccountBudgets budgets_;
+  JoinedChannels channels_;
 
-  std::unique_ptr<PlayerLink> link_;
-  size_t unanswered_update_count_ = 0;
+  const v1::Focus initial_focus_;
+  const ViewerFeatures viewer_features_;
   HashMap<CallId, SubmittedRequest> submitted_requests_;
   size_t unanswered_join_count_ = 0;
   std::list<HeldReply> held_replies_;
-  AccountBudgets budgets_;
-  // Both exist from the Welcome on.
-  std::unique_ptr<Viewer> viewer_;
+  // Exists from the Welcome on.
   std::optional<SyncQueue> syncs_;
-  JoinedChannels channels_;
-  // Frames read nothing beyond its first members.
   ReadQueue reads_;
   HostReader host_reader_;
 

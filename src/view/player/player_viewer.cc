@@ -170,6 +170,7 @@ void PlayerViewer::update_view(RefreshDepth depth, Milliseconds frame_interval) 
     request.depth = depth;
     request.frame_interval = frame_interval;
     view_->refresh(request);
+    is_expensive_ = view_->is_expensive();
   }
   if (tracker_) {
     tracker_->refresh(get_tracking_time(), now,

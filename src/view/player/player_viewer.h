@@ -79,7 +79,8 @@ class PlayerViewer final : public Viewer, private ViewOwner {
     return state_ == State::kSuspended || state_ == State::kLandingSuspended;
   }
   bool is_degraded() const {
-    return state_ == State::kStreaming && view_->get_degradation() != Degradation::kNone;
+    return state_ == State::kStreaming && is_expensive_ &&
+           view_->get_degradation() != Degradation::kNone;
   }
   // Whether `clock` has run too fast for a view since update_view() last saw no warp.
   bool has_begun_fast_warp(const Clock& clock, ClusterTime now) const;
@@ -106,9 +107,7 @@ class PlayerViewer final : public Viewer, private ViewOwner {
   bool has_output(const OutputPlan& plan, UniverseTime time) const;
   void sample_delivery_waits(const ViewChanges& changes);
 
-  void prefetch_host() const override {
-    if (!is_frame_requested_) prefetch_bytes(&host_, 4 * sizeof(void*));
-  }
+  void prefetch_host() const override { prefetch_bytes(&host_, 4 * sizeof(void*)); }
   void on_output_earlier() override;
   void request_refresh() override;
   // How much longer a fully degraded view has to wait for its next output.
@@ -132,6 +131,8 @@ class PlayerViewer final : public Viewer, private ViewOwner {
   bool is_frame_requested_ = false;
   bool is_refresh_requested_ = false;
   bool has_landed_ = false;
+  // That of `view_` while it streams, so that a write does not load the view.
+  bool is_expensive_ = false;
   // The host's clock, and whether it was warping, when they were last looked at.
   Clock clock_;
   bool is_warping_;

@@ -45,8 +45,8 @@ void PlayerViewer::request_refresh() {
 
 // The output of a tick has to keep the stated lag. Tracked vessels and an outage do not wait.
 Milliseconds PlayerViewer::get_output_delay() const {
-  if (state_ != State::kStreaming || view_->get_degradation() != Degradation::kSmallView ||
-      is_warping_ || tracker_)
+  if (!is_degraded() || view_->get_degradation() != Degradation::kSmallView || is_warping_ ||
+      tracker_)
     return 0ms;
   Milliseconds delay =
       frame_log_time_ + context_.quality.get_min_output_interval() - host_.get_log_time();
@@ -59,7 +59,7 @@ Milliseconds PlayerViewer::get_output_delay() const {
 
 void PlayerViewer::request_frame(Milliseconds age) {
   is_frame_requested_ = true;
-  const bool is_expensive = state_ == State::kStreaming && view_->is_expensive();
+  const bool is_expensive = state_ == State::kStreaming && is_expensive_;
   host_.on_view_output({age,
                         is_expensive ? SchedulingClass::kFarUpdate : SchedulingClass::kNearUpdate,
                         get_output_delay()});

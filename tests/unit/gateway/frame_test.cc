@@ -96,9 +96,9 @@ TEST_F(FrameSchedulerTest, DeliveriesShareOneFrameAtTheFirstDeadline) {
 }
 
 TEST_F(FrameSchedulerTest, OlderDeliveryAdvancesTheDeadline) {
-  scheduler.schedule_delivery(sender, {0ms});
+  scheduler.schedule_delivery(sender.get_sender_index(), {0ms});
   simulation.run_for(5ms);
-  scheduler.schedule_delivery(sender, {20ms});
+  scheduler.schedule_delivery(sender.get_sender_index(), {20ms});
   simulation.run_for(27ms);
   EXPECT_EQ(sender.frame_count, 0);
   simulation.run_for(5ms);
@@ -108,7 +108,7 @@ TEST_F(FrameSchedulerTest, OlderDeliveryAdvancesTheDeadline) {
 }
 
 TEST_F(FrameSchedulerTest, OverdueDeliveryStillWaitsHalfTheDelay) {
-  scheduler.schedule_delivery(sender, {1s});
+  scheduler.schedule_delivery(sender.get_sender_index(), {1s});
   simulation.run_for(22ms);
   EXPECT_EQ(sender.frame_count, 0);
   simulation.run_for(5ms);
