@@ -119,8 +119,7 @@ void FrameScheduler::send_batch(std::span<const uint32_t> indexes) {
 FrameScheduler::DeadlineQueue::DeadlineQueue(FrameScheduler& scheduler,
                                              SchedulingClass scheduling_class)
     : scheduler_(scheduler),
-      timer_(
-          scheduler.loop_, [this] { send_due_frames(); }, scheduling_class) {}
+      timer_(scheduler.loop_, [this] { send_due_frames(); }, scheduling_class) {}
 
 void FrameScheduler::DeadlineQueue::lower_deadline(uint32_t index, MonotonicTime deadline) {
   if (deadline >= senders_.get_deadline(index)) return;
