@@ -30,12 +30,12 @@ void add_gateway_budgets(MetricSet& metrics, const GatewayContext& gateway) {
     add_memory_budget(metrics, {name, budget->get_used_bytes(), budget->get_capacity_bytes(),
                                 budget->get_wait_count()});
   }
-  const DefinitionCache& cache = gateway.definitions;
-  add_memory_budget(metrics, {"definitions", cache.get_used_bytes(), cache.get_capacity_bytes()});
+  const DefinitionCache::Statistics cache = gateway.definitions.get_statistics();
+  add_memory_budget(metrics, {"definitions", cache.used_bytes, cache.capacity_bytes});
   metrics.add_counter("definition_cache_requests", "Definitions that players asked for",
-                      cache.get_request_count());
+                      cache.request_count);
   metrics.add_counter("definition_cache_misses", "Those that were read from a replica",
-                      cache.get_miss_count());
+                      gateway.views.get_statistics().definition_read_count);
   for (const auto& [name, kind] :
        {std::pair("storage", kStorageBudget), {"cpu", kCpuBudget}, {"reads", kReadRateBudget}}) {
     metrics.add_counter("account_budget_throttles", "Delays and refusals by an account's budget",

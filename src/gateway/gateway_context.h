@@ -33,6 +33,8 @@ struct GatewayDependencies {
   ViewService& views;
   OperatorService& operations;
   const ClusterClock& clock;
+  // Shared by all gateways of the process.
+  DefinitionCache& definitions;
 };
 
 struct GatewayOptions {
@@ -89,7 +91,6 @@ struct GatewayContext : GatewayDependencies {
   StalledShardBudget stalled_shards{loop, shards, options.input_budget_bytes / 12};
   ByteBudget output_budget{loop, options.output_budget_bytes};
   StalledReadMonitor stalled_reads{loop, output_budget, options.max_stalled_read_bytes};
-  DefinitionCache definitions{loop, views, settings.shard_count(), options.definition_cache_bytes};
   // The client addresses of the cluster's nodes.
   std::vector<std::string> addresses;
   // Reused for each outgoing frame.

@@ -11,6 +11,7 @@
 #include "history/records/memberships.h"
 #include "history/shard_history.h"
 #include "history/tubes/tube_index.h"
+#include "model/definition_frame.h"
 #include "tiering/cold_tier.h"
 
 namespace subspace {
@@ -244,24 +245,42 @@ void History::verify_listing(const ListingQuery& query, ListingCandidates candid
   read_versions(queries, std::move(on_read));
 }
 
-void History::read_definition(VesselId vessel, std::string hash,
-                              ResultCallback<std::string> on_done, Task on_local_read) {
-  const ShardId shard = get_shard_id(vessel);
-  if (const Status status = check_attached({shard}, attach_count_); !status.ok()) {
+void History::read_definitions(std::vector<DefinitionQuery> queries, bool awaits_object_store,
+                               ResultCallback<std::vector<std::string>> on_done,
+                               Task on_local_read) {
+  std::vector<ShardId> shards;
+  for (const DefinitionQuery& query : queries) shards.push_back(query.shard);
+  if (const Status status = check_attached(shards, attach_count_); !status.ok()) {
     scope_.post(std::move(on_local_read));
     return post_result(std::move(on_done), status);
   }
-  if (const std::string* content = find_shard(shard)->find_recent_definition(hash)) {
-    scope_.post(std::move(on_local_read));
-    return post_result(std::move(on_done), *content);
+  struct Source {
+    DefinitionQuery query;
+    std::shared_ptr<const std::string> recent_content;
+    std::shared_ptr<DefinitionDecompressor> decompressor;
+  };
+  std::vector<Source> sources;
+  for (DefinitionQuery& query : queries) {
+    const ShardHistory& shard = *find_shard(query.shard);
+    auto content = shard.find_recent_definition(query.hash);
+    sources.push_back({std::move(query), std::move(content), shard.definition_decompressor_});
   }
-  cold_tier_->run_read(
-      [&store = store_, decompressor = find_shard(shard)->definition_decompressor_, shard, vessel,
-       hash = std::move(hash)](BlockSet& blocks) {
-        return read_stored_definition(*store.create_snapshot(), blocks, *decompressor, shard,
-                                      vessel, hash);
-      },
-      require_attached({shard}, std::move(on_done)), std::move(on_local_read));
+  auto read_frames = [&store = store_, sources = std::move(sources),
+                      awaits_object_store](BlockSet& blocks) -> StatusOr<std::vector<std::string>> {
+    const std::unique_ptr<KeyValueReader> snapshot = store.create_snapshot();
+    std::vector<std::string> frames;
+    for (const auto& [query, content, decompressor] : sources) {
+      SUBSPACE_ASSIGN_OR_RETURN(frames.emplace_back(),
+                                content ? compress_definition_frame(*content)
+                                        : read_definition_frame(*snapshot, blocks, *decompressor,
+                                                                query.shard, query.hash));
+    }
+    if (!awaits_object_store) blocks.take_missing_blocks();
+    return frames;
+  };
+  cold_tier_->run_read(std::move(read_frames),
+                       require_attached(std::move(shards), std::move(on_done)),
+                       std::move(on_local_read));
 }
 
 HistoryStatistics History::get_statistics() const {

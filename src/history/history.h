@@ -75,11 +75,12 @@ class History {
   void list_vessels(const ListingQuery& query, std::vector<ShardId> shards,
                     ResultCallback<ListingPage> on_done);
 
-  // The uncompressed definition that a retained version of `vessel` names; otherwise kNotFound.
+  // One frame of model/definition_frame.h per query, which is empty if no retained version names
+  // that definition. Without `awaits_object_store` it is also empty if it would have to be fetched.
   // `on_local_read` runs before `on_done`, and before any wait for the object store.
-  void read_definition(
-      VesselId vessel, std::string hash, ResultCallback<std::string> on_done,
-      Task on_local_read = [] {});
+  void read_definitions(
+      std::vector<DefinitionQuery> queries, bool awaits_object_store,
+      ResultCallback<std::vector<std::string>> on_done, Task on_local_read = [] {});
 
   HistoryStatistics get_statistics() const;
 

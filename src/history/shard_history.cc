@@ -108,10 +108,11 @@ void ShardHistory::store_definition(std::string hash, std::string content) {
                                        catalog_revision_};
 }
 
-const std::string* ShardHistory::find_recent_definition(std::string_view hash) const {
+std::shared_ptr<const std::string> ShardHistory::find_recent_definition(
+    std::string_view hash) const {
   for (const DefinitionMap* definitions : {&new_definitions_, &captured_definitions_}) {
     const auto entry = definitions->find(hash);
-    if (entry != definitions->end()) return entry->second.content.get();
+    if (entry != definitions->end()) return entry->second.content;
   }
   return nullptr;
 }

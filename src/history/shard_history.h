@@ -90,7 +90,7 @@ class ShardHistory {
   void pack_idle_vessels();
   void index_head(const Version& head, bool have_tubes_changed, size_t old_tube_count);
   // Null unless the definition is still on its way to the store.
-  const std::string* find_recent_definition(std::string_view hash) const;
+  std::shared_ptr<const std::string> find_recent_definition(std::string_view hash) const;
 
   ShardId shard_;
   HeadTable heads_;

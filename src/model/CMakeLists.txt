@@ -1,1 +1,1 @@
-subspace_add_library(model subspace_common subspace_orbit subspace_proto)
+subspace_add_library(model subspace_common subspace_orbit subspace_proto PkgConfig::zstd)

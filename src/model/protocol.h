@@ -26,6 +26,9 @@ inline constexpr int64_t kMinUploadBytesPerSecond = 64 << 10;
 inline constexpr Milliseconds kMaxWarpStartDelay = 10min;
 // A page is built in one task, at several microseconds a vessel on a data node and on the gateway.
 inline constexpr uint32_t kMaxVesselPageSize = 250;
+// Of one GetViewDefinitions. The bytes are uncompressed, and one definition alone may exceed them.
+inline constexpr size_t kMaxViewDefinitionCount = 256;
+inline constexpr size_t kMaxDefinitionBatchBytes = size_t{512} << 10;
 inline constexpr size_t kMaxBulkCount = 10'000;
 // Of one good on one vessel. Sums of two quantities therefore never overflow.
 inline constexpr uint64_t kMaxGoodsQuantity = uint64_t{1} << 53;

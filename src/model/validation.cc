@@ -137,6 +137,9 @@ Refusal RequestValidator::check_request(const v1::Request& request) const {
       return check_listing(request.list_vessels());
     case v1::Request::kGetDefinition:
       return check_id("vessel_id", request.get_definition().vessel_id());
+    case v1::Request::kGetViewDefinitions:
+      return check_limit("vessel_ids count", request.get_view_definitions().vessel_ids_size(),
+                         "the protocol's limit", kMaxViewDefinitionCount);
     case v1::Request::kSendChat:
       SUBSPACE_RETURN_IF_REFUSED(
           check_name("channel name size", request.send_chat().channel().name()));

@@ -31,6 +31,7 @@ struct GatewayServices {
   SettingsService settings_service;
   OperatorService operations;
   PressureExchange pressures;
+  DefinitionCache definitions;
   Gateway gateway;
   GatewayLoadExchange loads;
 };

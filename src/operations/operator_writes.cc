@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "model/definition_frame.h"
 #include "model/reply.h"
 #include "shard_link/reference_coordinator.h"
 
@@ -291,24 +292,28 @@ void OperatorWrites::relaunch_from_host_history(VesselId host, v1::VesselVersion
 
 void OperatorWrites::relaunch_with_definition(OperatorCommand command, ReplyCallback on_reply) {
   const VesselId vessel(command.request.relaunch().vessel_id());
-  const uint64_t sequence = command.retained_version.sequence();
-  const std::string hash = command.retained_version.attributes().definition_hash();
+  const v1::VesselAttributes& attributes = command.retained_version.attributes();
+  const DefinitionReference definition{vessel, attributes.definition_hash(),
+                                       attributes.definition_size()};
   const Slot slot = get_slot(vessel);
-  if (hash.empty()) return run_on_slot(slot, command, std::move(on_reply));
+  if (definition.hash.empty()) return run_on_slot(slot, command, std::move(on_reply));
 
-  views_.get_version_definition(vessel, sequence,
-                                [this, slot, hash, command = std::move(command),
-                                 on_reply = std::move(on_reply)](const v1::Reply& reply) mutable {
-                                  if (reply.error().code() == v1::UNAVAILABLE)
-                                    return on_reply(make_unknown_outcome(reply));
-                                  // Cleanup may have erased the version meanwhile.
-                                  if (reply.definition().hash() == hash) {
-                                    command.retained_definition = reply.definition().content();
-                                  } else {
-                                    command.retained_version.Clear();
-                                  }
-                                  run_on_slot(slot, command, std::move(on_reply));
-                                });
+  auto on_read = [this, slot, command = std::move(command), on_reply = std::move(on_reply)](
+                     const DefinitionFrame& frame, const Refusal& refusal) mutable {
+    if (refusal && refusal->code() == v1::NOT_FOUND) {
+      // Cleanup has erased the version meanwhile.
+      command.retained_version.Clear();
+      return run_on_slot(slot, command, std::move(on_reply));
+    }
+    auto content = frame ? decompress_definition_frame(*frame) : std::nullopt;
+    if (!content) {
+      return on_reply(make_unknown_outcome(make_error_reply(
+          refusal.value_or(make_error(v1::UNAVAILABLE, "the stored definition is malformed")))));
+    }
+    command.retained_definition = *std::move(content);
+    run_on_slot(slot, command, std::move(on_reply));
+  };
+  views_.read_definition(definition, std::move(on_read));
 }
 
 void OperatorWrites::run_on_slot(Slot slot, const OperatorCommand& command,

@@ -2,6 +2,7 @@
 
 #include "view/feeds/feed_intake.h"
 #include "view/player/player_viewer.h"
+#include "view/reads/definition_reader.h"
 #include "view/reads/vessel_reads.h"
 
 namespace subspace {
@@ -54,6 +55,7 @@ struct ViewService::Components final : PeerHandler, FeedSet::Observer {
   ViewContext context;
   ReadClient read_client;
   VesselReads reads;
+  DefinitionReader definitions{context, read_client};
   FeedIntake intake{context.loop, context.feeds, context.cache, context.subscriptions,
                     context.barriers};
   // Reused, to keep its memory.
@@ -93,13 +95,9 @@ void ViewService::list_vessels(const v1::ListVessels& request, UniverseTime time
   components_->reads.list_vessels(request, time, std::move(on_done));
 }
 
-void ViewService::get_version_definition(VesselId vessel, uint64_t sequence,
-                                         ReplyCallback on_done) {
-  components_->reads.get_definition(vessel, kMaxUniverseTime, std::move(on_done), sequence);
-}
-
-void ViewService::get_definition(VesselId vessel, UniverseTime time, ReplyCallback on_done) {
-  components_->reads.get_definition(vessel, time, std::move(on_done));
+void ViewService::read_definition(const DefinitionReference& definition,
+                                  DefinitionCallback on_done) {
+  components_->definitions.read_definition(definition, std::move(on_done));
 }
 
 void ViewService::list_versions(const v1::ListVersions& request, ReplyCallback on_done) {

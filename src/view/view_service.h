@@ -5,6 +5,7 @@
 #include "cluster/cluster_clock.h"
 #include "cluster/peer_network.h"
 #include "cluster/router.h"
+#include "model/refusal.h"
 #include "orbit/solar_system.h"
 #include "subspace/v1/request.pb.h"
 #include "subspace/v1/settings.pb.h"
@@ -22,6 +23,8 @@ class ViewService {
   // The reply has a result or an error, and no request_id. The callback runs exactly once, within
   // request_timeout_ms, never before the call returns and never after the service is destroyed.
   using ReplyCallback = Callback<void(v1::Reply)>;
+  // Gets a frame or a refusal, likewise.
+  using DefinitionCallback = Callback<void(const DefinitionFrame&, const Refusal&)>;
 
   ViewService(EventLoop& loop, PeerNetwork& network, Router& router, const ClusterClock& clock,
               const v1::Settings& settings, const SolarSystem& system, ViewOptions options = {});
@@ -33,14 +36,14 @@ class ViewService {
   void report_frame_lateness(Duration lateness);
 
   // One-shot reads, which reflect every write acknowledged before the call. For a player, `time` is
-  // their time now; an operator may name any. They set Reply.vessel, .vessels and .definition.
+  // their time now; an operator may name any. They set Reply.vessel and .vessels.
   void get_vessel(VesselId vessel, UniverseTime time, ReplyCallback on_done);
   void list_vessels(const v1::ListVessels& request, UniverseTime time, ReplyCallback on_done);
-  void get_definition(VesselId vessel, UniverseTime time, ReplyCallback on_done);
   // As get_vessel(), but ahead of other reads, because a write or its refusal waits for it.
   void get_vessel_for_write(VesselId vessel, UniverseTime time, ReplyCallback on_done);
-  // For operators: that of the first retained version from `sequence` on, whatever its stamp.
-  void get_version_definition(VesselId vessel, uint64_t sequence, ReplyCallback on_done);
+  // It decides nothing about visibility: take `definition` from a version that the reader may see.
+  // The refusal is NOT_FOUND if cleanup has erased that version, and otherwise UNAVAILABLE.
+  void read_definition(const DefinitionReference& definition, DefinitionCallback on_done);
   // Sets Reply.error; see model/history_errors.h.
   void finalize_refusal(const v1::Error& provisional, ReplyCallback on_done);
   // For operators only. Sets `versions` and `has_more_versions` of Reply.operator_result.

@@ -26,6 +26,8 @@ struct ViewStatistics {
   uint64_t relevancy_pass_count = 0;
   uint64_t propagation_count = 0;
   uint64_t read_count = 0;
+  // Definitions that were read from a replica.
+  uint64_t definition_read_count = 0;
 };
 
 }  // namespace subspace

@@ -2,12 +2,14 @@
 
 #include <span>
 #include <string>
+#include <vector>
 
 #include "common/callback.h"
 #include "common/event_loop.h"
 #include "model/clock.h"
 #include "orbit/motion.h"
 #include "subspace/v1/clock.pb.h"
+#include "view/definition_reference.h"
 
 namespace subspace {
 
@@ -82,6 +84,10 @@ class Viewer {
   virtual size_t get_scene_size() const = 0;
   // Null while the view has no scene.
   virtual const Motion* find_scene_centre() const = 0;
+  // The definitions of the versions of these vessels that the client has been sent, in that order.
+  // It omits the vessels that have none or are not in the view, and all while a landing is pending.
+  virtual std::vector<DefinitionReference> list_sent_definitions(
+      std::span<const uint64_t> vessel_ids) const = 0;
 
   // Appends the encoded ServerFrame fields `view` and `tracked_versions`, if there is any change,
   // to the frame that states `time`, which is the player's time now. The frame must then be sent.

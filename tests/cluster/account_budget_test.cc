@@ -240,40 +240,5 @@ TEST_F(AccountBudgetTest, GatewayHoldsNoMessagesOfAChannelThatHasGoneIdle) {
   EXPECT_EQ(gateway.get_context().chat.count_held_messages(), 0);
 }
 
-using DefinitionCacheTest = SimulatedClusterTest;
-
-TEST_F(DefinitionCacheTest, EachPlayerGetsTheDefinitionOfTheirOwnTime) {
-  options_.data_node_count = 1;
-  BlockingClient& owner = create_player(1, 1);
-  BlockingClient& follower = create_player(2, 1);
-  v1::NewVessel craft = make_landed_vessel();
-  craft.set_definition("first");
-  const VesselId vessel = owner.launch(craft).value();
-  EXPECT_GRANTED(owner.warp_to(get_day_start(2)));
-  EXPECT_EQ(owner.get_definition(vessel)->content(), "first");
-  EXPECT_GRANTED(owner.change_definition(vessel, "second"));
-  EXPECT_EQ(owner.get_definition(vessel)->content(), "second");
-  EXPECT_EQ(follower.get_definition(vessel)->content(), "first");
-  EXPECT_REFUSED(create_player(3, 0).get_definition(vessel), NOT_FOUND);
-  EXPECT_GRANTED(owner.remove(vessel));
-  EXPECT_REFUSED(owner.get_definition(vessel), NOT_FOUND);
-}
-
-TEST_F(DefinitionCacheTest, EvictsTheLeastRecentlyUsedBytes) {
-  options_.data_node_count = 1;
-  options_.node.gateway.definition_cache_bytes = 25'000;
-  std::vector crafts(3, make_landed_vessel());
-  for (char letter = 'a'; v1::NewVessel & craft : crafts) {
-    craft.set_definition(std::string(10'000, letter++));
-  }
-  const std::vector<VesselId> vessels = import_vessels(crafts);
-  BlockingClient& player = create_player(1);
-  for (const int index : {0, 1, 0, 2, 0, 1}) {
-    EXPECT_EQ(player.get_definition(vessels[index])->content(), crafts[index].definition());
-  }
-  const Gateway& gateway = get_cluster().find_node(NodeId(1))->find_gateway_services()->gateway;
-  EXPECT_EQ(gateway.get_context().definitions.get_miss_count(), 4);
-}
-
 }  // namespace
 }  // namespace subspace

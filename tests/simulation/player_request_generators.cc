@@ -99,6 +99,14 @@ v1::Request generate_vessel_read(const RequestSource& source) {
   return make_request(request);
 }
 
+v1::Request generate_get_view_definitions(const RequestSource& source) {
+  v1::GetViewDefinitions request;
+  request.set_accepts_zstd(source.random.generate_bool(0.5));
+  for (uint64_t count = source.random.generate_below(12); count > 0; --count)
+    request.add_vessel_ids(source.world.choose_vessel().id.value);
+  return make_request(request);
+}
+
 v1::Request generate_list_vessels(const RequestSource& source) {
   v1::ListVessels request;
   if (source.random.generate_bool(0.5)) {
@@ -169,6 +177,7 @@ void add_player_requests(RequestMix& mix, SeededRandom& random) {
   mix.add_varied(random, 3, generate_track);
   mix.add_varied(random, 8, generate_vessel_read<v1::GetVessel>);
   mix.add_varied(random, 3, generate_vessel_read<v1::GetDefinition>);
+  mix.add_varied(random, 3, generate_get_view_definitions);
   mix.add_varied(random, 3, generate_list_vessels);
   mix.add_varied(random, 20, generate_send_chat);
   mix.add_varied(random, 6, generate_join_channel);

@@ -32,7 +32,7 @@ Bot::Bot(BotEnvironment& environment, const BotPlan& plan, Meter& meter, Network
     writer_ = std::make_unique<PipelinedWriter>(session_);
   }
   if (session_.get_cohort().downloads != Downloads::kNone) {
-    downloader_ = std::make_unique<DefinitionDownloader>(session_);
+    downloader_ = std::make_unique<DefinitionDownloader>(session_, view_meter_);
   }
 }
 
@@ -86,6 +86,7 @@ bool Bot::is_waiting(MonotonicTime end_time) const {
 
 void Bot::finish_run(MonotonicTime end_time) {
   landing_meter_.abandon_waits(end_time);
+  if (downloader_) downloader_->abandon_downloads(end_time);
   view_meter_.abandon_deliveries(session_.get_time());
   if (session_.has_client()) session_.get_client().close();
   session_.close_write_gap();
@@ -108,6 +109,7 @@ void Bot::log_in(MonotonicTime time) {
 void Bot::log_out(MonotonicTime time) {
   pilot_.stop_activity(time);
   session_.set_online(false);
+  if (downloader_) downloader_->abandon_downloads(time);
   send_logout_when_idle();
 }
 

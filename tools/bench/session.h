@@ -28,6 +28,8 @@ struct BotEnvironment {
   Milliseconds exact_retention{};
   // Reused, so that building an update allocates nothing.
   v1::Request update_request;
+  // False once the server has refused GetViewDefinitions, as the releases up to 3f07c25 do.
+  bool has_definition_batches = true;
   // Set when the measurement ends. Bots then only wait for what is outstanding.
   bool is_stopping = false;
 };

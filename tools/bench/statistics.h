@@ -24,8 +24,8 @@ inline constexpr EnumNames<Wait> kWaitNames{
     "update_ack", "update_delivery", "landing", "command",    "chat",         "chat_broadcast",
     "replay",     "correction",      "login",   "definition", "other_request"};
 // Zero means no limit.
-inline constexpr EnumArray<Wait, double> kP99LimitsMs{25,  100,  250,  100, 100, 500,
-                                                      100, 1000, 2000, 0,   0};
+inline constexpr EnumArray<Wait, double> kP99LimitsMs{25,  100,  250,  100,  100, 500,
+                                                      100, 1000, 2000, 2000, 0};
 // p99.9 may be this many times as long.
 inline constexpr int kP999LimitFactor = 4;
 

@@ -91,6 +91,16 @@ void ViewMeter::measure_update(const v1::ViewUpdate& update, const ViewerState& 
   if (has_far_vessels() && viewer.now >= next_ranking_time_) rank_moving_vessels(viewer.now);
 }
 
+float ViewMeter::get_distance_of_rank(size_t rank) const {
+  if (vessels_.get_size() <= rank) return std::numeric_limits<float>::infinity();
+  std::vector<float> distances_m;
+  vessels_.visit_entries(
+      [&](VesselId, const ViewedVessel& vessel) { distances_m.push_back(vessel.distance_m); });
+  const auto position = distances_m.begin() + static_cast<ptrdiff_t>(rank - 1);
+  std::ranges::nth_element(distances_m, position);
+  return *position;
+}
+
 void ViewMeter::expire_deliveries(MonotonicTime now) {
   visit_vessels([&](VesselId id, ViewedVessel& vessel) {
     count_missing_updates(id, vessel, now - kDeliveryTimeout);

@@ -37,6 +37,11 @@ class ViewMeter {
   // The same for all that are overdue, since they can no longer arrive. It empties the view.
   void abandon_deliveries(MonotonicTime now);
   size_t get_view_size() const { return vessels_.get_size(); }
+  bool has_vessel(VesselId id) const { return vessels_.find(id) != nullptr; }
+  // Distances are from the focus, as of each vessel's newest version. `id` is in the view.
+  float get_distance(VesselId id) const { return vessels_.find(id)->distance_m; }
+  // The nearest vessel has rank 1. Infinite if the view has no more than `rank` vessels.
+  float get_distance_of_rank(size_t rank) const;
 
  private:
   class RelativeLocator;

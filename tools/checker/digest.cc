@@ -5,6 +5,8 @@
 
 #include "common/bytes.h"
 
+#include "model/definition_frame.h"
+
 namespace subspace::checker {
 namespace {
 
@@ -144,6 +146,13 @@ void compact_reply(v1::Reply& reply) {
     compact_page(*reply.mutable_vessels());
   } else if (reply.has_definition()) {
     reply.mutable_definition()->set_content(hash_definition(reply.definition().content()));
+  } else if (reply.has_definitions()) {
+    for (v1::Definition& definition : *reply.mutable_definitions()->mutable_definitions()) {
+      if (!definition.zstd_frame().empty())
+        definition.set_content(decompress_definition_frame(definition.zstd_frame()).value_or(""));
+      definition.set_content(hash_definition(definition.content()));
+      definition.clear_zstd_frame();
+    }
   } else if (reply.has_operator_result()) {
     v1::OperatorResult& result = *reply.mutable_operator_result();
     for (v1::VesselVersion& version : *result.mutable_versions()) compact_version(version);

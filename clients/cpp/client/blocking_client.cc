@@ -46,8 +46,9 @@ v1::Reply BlockingClient::call_request(v1::Request request) {
   // Shared, because the handler outlives this call if the client's loop is not running.
   const auto outcome = std::make_shared<std::optional<v1::Reply>>();
   client_.send_in_place(request, [outcome](const v1::Reply& reply) { *outcome = reply; });
-  const bool is_bulk_transfer =
-      request.has_get_definition() || encode_request_field(request).size() > kMaxRequestBatchBytes;
+  const bool is_bulk_transfer = request.has_get_definition() ||
+                                request.has_get_view_definitions() ||
+                                encode_request_field(request).size() > kMaxRequestBatchBytes;
   // The Client ends every request sooner. The settings may arrive or change during the wait.
   const auto get_max_wait = [&]() -> Duration {
     const Milliseconds retention(client_.get_settings().request_retention_ms());

@@ -244,8 +244,9 @@ void Client::expire_requests(MonotonicTime now) {
   // On a slow link, a download that timed out would delay its own repetition past the timeout,
   // and an upload would take effect after it.
   const auto can_expire = [this](const QueuedRequest& request) {
-    const bool is_bulk_transfer =
-        request.kind == v1::Request::kGetDefinition || request.field.size() > kMaxRequestBatchBytes;
+    const bool is_bulk_transfer = request.kind == v1::Request::kGetDefinition ||
+                                  request.kind == v1::Request::kGetViewDefinitions ||
+                                  request.field.size() > kMaxRequestBatchBytes;
     return !is_bulk_transfer || !request.is_in_flight || !is_connected();
   };
   while (const QueuedRequest* request = requests_.find_first(can_expire)) {

@@ -37,8 +37,8 @@ struct ClientOptions {
   bool uses_advertised_addresses = true;
 
   // How long a request is retried. At most half of Settings.request_retention_ms is used.
-  // A GetDefinition or a request over 64 KiB may take that half while its connection lasts,
-  // because the link may be slow.
+  // A download of definitions or a request over 64 KiB may take that half while its connection
+  // lasts, because the link may be slow.
   Duration request_timeout = 30s;
   // A node that owes an answer and sends nothing for this long is abandoned.
   Duration silence_timeout = 750ms;

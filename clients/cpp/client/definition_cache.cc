@@ -1,6 +1,7 @@
 #include "client/definition_cache.h"
 
-#include <algorithm>
+#include "model/definition_frame.h"
+#include "model/protocol.h"
 
 namespace subspace {
 
@@ -14,7 +15,6 @@ void DefinitionCache::fetch_missing() {
     }
   }
   waiting_vessels_ = view.list_nearest_first(client_.get_time());
-  std::ranges::reverse(waiting_vessels_);
   fetch_next();
 }
 
@@ -26,24 +26,32 @@ const std::string* DefinitionCache::find_definition(VesselId vessel) const {
 }
 
 void DefinitionCache::fetch_next() {
-  for (; !is_fetching_ && !waiting_vessels_.empty(); waiting_vessels_.pop_back()) {
-    const VesselId vessel = waiting_vessels_.back();
+  if (is_fetching_) return;
+  std::erase_if(waiting_vessels_, [this](VesselId vessel) {
     const v1::VesselVersion* version = client_.get_view().find_vessel(vessel);
-    if (version == nullptr || version->attributes().definition_hash().empty() ||
-        find_definition(vessel) != nullptr) {
-      continue;
-    }
-    v1::GetDefinition request;
-    request.set_vessel_id(vessel.value);
-    is_fetching_ = true;
-    client_.send(request, tasks_.guard([this](const v1::Reply& reply) {
-      if (reply.has_definition()) {
-        contents_by_hash_.emplace(reply.definition().hash(), reply.definition().content());
-      }
-      is_fetching_ = false;
-      fetch_next();
-    }));
+    return version == nullptr || version->attributes().definition_hash().empty() ||
+           find_definition(vessel) != nullptr;
+  });
+  if (waiting_vessels_.empty()) return;
+  v1::GetViewDefinitions request;
+  request.set_accepts_zstd(true);
+  for (size_t index = 0; index < std::min(waiting_vessels_.size(), kMaxViewDefinitionCount);
+       ++index)
+    request.add_vessel_ids(waiting_vessels_[index].value);
+  is_fetching_ = true;
+  client_.send(request,
+               tasks_.guard([this](const v1::Reply& reply) { accept_batch(reply.definitions()); }));
+}
+
+void DefinitionCache::accept_batch(const v1::DefinitionBatch& batch) {
+  is_fetching_ = false;
+  const size_t previous_count = contents_by_hash_.size();
+  for (const v1::Definition& definition : batch.definitions()) {
+    if (auto content = decompress_definition_frame(definition.zstd_frame()))
+      contents_by_hash_.emplace(definition.hash(), *std::move(content));
   }
+  // After a refusal or during a landing, the next fetch_missing() tries again.
+  if (contents_by_hash_.size() > previous_count) fetch_next();
 }
 
 }  // namespace subspace

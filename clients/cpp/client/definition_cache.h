@@ -25,12 +25,13 @@ class DefinitionCache {
 
  private:
   void fetch_next();
+  void accept_batch(const v1::DefinitionBatch& batch);
 
   Client& client_;
   std::map<std::string, std::string> contents_by_hash_;
-  // Farthest first.
+  // Nearest first.
   std::vector<VesselId> waiting_vessels_;
-  // One download at a time, so that states and replies queue behind at most one definition.
+  // One request at a time, so that states and replies queue behind at most one batch.
   bool is_fetching_ = false;
   TaskScope tasks_;
 };

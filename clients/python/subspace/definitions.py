@@ -1,8 +1,11 @@
 """Downloads of craft files."""
 
+import zstandard
+
 from . import messages as v1
 from .client import Client
-from .errors import RequestError
+
+_MAX_BATCH_SIZE = 256
 
 
 class DefinitionCache:
@@ -23,16 +26,21 @@ class DefinitionCache:
         if view.is_complete:
             for unused in self._contents_by_hash.keys() - map(self._get_hash, view.vessels):
                 del self._contents_by_hash[unused]
-        # One at a time, so that states and replies queue behind at most one definition.
-        for vessel_id in view.list_nearest_first(self._client.time):
-            if not self._get_hash(vessel_id) or self.find_definition(vessel_id):
-                continue
-            try:
-                definition = await self._client.get_definition(vessel_id)
-                self._contents_by_hash[definition.hash] = definition.content
-            except RequestError as error:
-                if error.code != v1.NOT_FOUND:
-                    raise
+        # One request at a time, so that states and replies queue behind at most one batch.
+        vessel_ids = view.list_nearest_first(self._client.time)
+        while vessel_ids := list(filter(self._is_missing, vessel_ids)):
+            request = v1.GetViewDefinitions(
+                vessel_ids=vessel_ids[:_MAX_BATCH_SIZE], accepts_zstd=True)
+            definitions = (await self._client.send(request)).definitions.definitions
+            # During a landing the reply is empty, and the next call asks again.
+            if all(definition.hash in self._contents_by_hash for definition in definitions):
+                return
+            for definition in definitions:
+                content = zstandard.decompress(definition.zstd_frame)
+                self._contents_by_hash[definition.hash] = content
+
+    def _is_missing(self, vessel_id: int) -> bool:
+        return bool(self._get_hash(vessel_id)) and self.find_definition(vessel_id) is None
 
     def _get_hash(self, vessel_id: int) -> bytes:
         version = self._client.view.vessels.get(vessel_id)

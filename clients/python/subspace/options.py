@@ -83,7 +83,7 @@ class Options:
     follows_redirects: bool = True
     uses_advertised_addresses: bool = True
     # How long a request is retried. At most half of Settings.request_retention_ms is used.
-    # A GetDefinition or a request over 64 KiB may take that half while its connection lasts,
+    # A download or a request over 64 KiB may take that half while its connection lasts,
     # because the link may be slow.
     request_timeout_s: float = 30.0
     # A node that owes an answer and sends nothing for this long is abandoned.

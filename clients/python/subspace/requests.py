@@ -67,7 +67,8 @@ class QueuedRequest:
         return self.request.update.stamp or self.request.launch.stamp or self.request.separate.stamp
 
     def is_bulk_transfer(self) -> bool:
-        return len(self.field) > _MAX_BATCH_BYTES or self.request.HasField("get_definition")
+        return (len(self.field) > _MAX_BATCH_BYTES
+                or self.request.WhichOneof("kind") in ("get_definition", "get_view_definitions"))
 
 
 class RequestQueue:

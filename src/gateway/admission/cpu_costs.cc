@@ -8,6 +8,10 @@ Duration estimate_transfer_cost(size_t byte_count) {
 
 Duration estimate_lookup_cost(size_t count) { return 50us * static_cast<int64_t>(count); }
 
+Duration estimate_definition_cost(size_t count, size_t byte_count) {
+  return 20us * static_cast<int64_t>(count) + estimate_transfer_cost(byte_count);
+}
+
 Duration estimate_chat_cost(size_t message_count) {
   return 10us * static_cast<int64_t>(message_count);
 }

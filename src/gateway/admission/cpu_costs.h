@@ -18,6 +18,8 @@ inline constexpr Duration kAbandonedPageCost = 10ms;
 Duration estimate_transfer_cost(size_t byte_count);
 // Of reading or subscribing to `count` single vessels or channels.
 Duration estimate_lookup_cost(size_t count);
+// Of reading definitions by hash. `byte_count` is uncompressed.
+Duration estimate_definition_cost(size_t count, size_t byte_count);
 Duration estimate_chat_cost(size_t message_count);
 Duration estimate_read_cost(const v1::Reply& reply);
 Duration estimate_landing_cost(size_t scene_size);

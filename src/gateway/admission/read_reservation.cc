@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "model/reply.h"
-
 namespace subspace {
 namespace {
 
@@ -54,19 +52,16 @@ void ReadReservation::run_when_granted(size_t max_reply_bytes, std::function<voi
   });
 }
 
-bool ReadReservation::accept_reply(const v1::Reply& reply) {
+bool ReadReservation::accept_reply(size_t reply_bytes) {
   monitor_.reads_by_sequence_.erase(sequence_);
   monitor_.released_bytes_ -= std::exchange(released_bytes_, 0);
-  if (reply.has_error()) return true;
+  if (reply_bytes == 0) return true;
   monitor_.min_succeeded_sequence_ = std::min(monitor_.min_succeeded_sequence_, sequence_);
   if (reservation_.get_bytes() == max_reply_bytes_) return true;
-  const size_t reply_bytes = std::min(reply.ByteSizeLong(), max_reply_bytes_);
-  if (monitor_.budget_.has_capacity(reply_bytes)) {
-    reservation_.set_bytes(reply_bytes);
-    return true;
-  }
-  reservation_.run_when_granted(max_reply_bytes_, read_);
-  return false;
+  reply_bytes = std::min(reply_bytes, max_reply_bytes_);
+  if (!monitor_.budget_.has_capacity(reply_bytes)) return false;
+  reservation_.set_bytes(reply_bytes);
+  return true;
 }
 
 void ReadReservation::set_bytes(size_t byte_count) {

@@ -7,10 +7,6 @@
 
 namespace subspace {
 
-namespace v1 {
-class Reply;
-}
-
 class ReadReservation;
 
 // While requests wait for a budget, this takes back the reservations of stalled reads, such as
@@ -48,9 +44,11 @@ class ReadReservation {
 
   // Runs `read` once `max_reply_bytes` are reserved, possibly before it returns.
   void run_when_granted(size_t max_reply_bytes, std::function<void()> read);
-  // False if the read has stalled and the budget has no room for `reply`. The caller then drops it,
-  // and `read` runs once more, with a reservation that it keeps.
-  bool accept_reply(const v1::Reply& reply);
+  // `reply_bytes` is zero for an error. False if the read has stalled and the budget has no room
+  // for the reply. The caller then drops it, and calls repeat_read().
+  bool accept_reply(size_t reply_bytes);
+  // Runs `read` once more, with a reservation that it keeps.
+  void repeat_read() { reservation_.run_when_granted(max_reply_bytes_, read_); }
   bool has_started_read() const { return sequence_ != 0; }
   // Ends any read.
   void set_bytes(size_t byte_count);

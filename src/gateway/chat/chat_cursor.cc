@@ -154,7 +154,8 @@ void ChatCursor::read_backlog(uint32_t message_count) {
 }
 
 void ChatCursor::accept_backlog(const v1::Reply& reply) {
-  if (!backlog_reservation_.accept_reply(reply)) return;
+  if (!backlog_reservation_.accept_reply(reply.has_error() ? 0 : reply.ByteSizeLong()))
+    return backlog_reservation_.repeat_read();
   // In an outage of the object store a read fails at once, and each one is charged.
   if (reply.has_error()) {
     backlog_reservation_.set_bytes(0);

@@ -53,6 +53,15 @@ void ReadQueue::add_request(const v1::Request& request) {
            std::bind_front(&ReadQueue::start_read, this, request));
 }
 
+void ReadQueue::add_view_request(const v1::Request& request, const Viewer& viewer) {
+  add_read(definitions_, request.request_id(),
+           [this, &viewer, batch = request.get_view_definitions()](ReplyCallback on_reply) {
+             definition_read_ =
+                 std::make_unique<DefinitionRead>(context_, budgets_, std::move(on_reply));
+             definition_read_->read_from_view(batch, viewer);
+           });
+}
+
 void ReadQueue::add_provisional_refusal(uint64_t request_id, const v1::Error& error) {
   add_read(write_completions_, request_id, [this, error](ReplyCallback on_reply) {
     context_.views.finalize_refusal(error, request_retry_on_failure(std::move(on_reply)));
@@ -146,7 +155,9 @@ void ReadQueue::finish_read(Lane& lane, uint64_t request_id, const v1::Reply& re
 void ReadQueue::start_page_read(const v1::Request& request, ReplyCallback on_reply) {
   const auto on_page = [this, on_accepted = std::make_shared<ReplyCallback>(std::move(on_reply))](
                            const v1::Reply& page) {
-    if (page_reservation_.accept_reply(page)) (*on_accepted)(page);
+    if (!page_reservation_.accept_reply(page.has_error() ? 0 : page.ByteSizeLong()))
+      return page_reservation_.repeat_read();
+    (*on_accepted)(page);
   };
   page_reservation_.run_when_granted(
       get_max_page_bytes(context_.settings, request),
@@ -167,10 +178,8 @@ void ReadQueue::start_read(const v1::Request& request, ReplyCallback on_reply) {
     case v1::Request::kListVessels:
       return context_.views.list_vessels(request.list_vessels(), time, std::move(on_reply));
     case v1::Request::kGetDefinition:
-      definition_read_ = std::make_unique<DefinitionRead>(
-          context_, budgets_, VesselId(request.get_definition().vessel_id()), time,
-          std::move(on_reply));
-      return;
+      definition_read_ = std::make_unique<DefinitionRead>(context_, budgets_, std::move(on_reply));
+      return definition_read_->read_at_time(VesselId(request.get_definition().vessel_id()), time);
     default:
       SUBSPACE_CHECK(request.has_read_chat());
       v1::ReadChat page_request = request.read_chat();

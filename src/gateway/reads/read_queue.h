@@ -23,6 +23,8 @@ class ReadQueue {
 
   // GetPlayerClock, ListSubspaces, GetVessel, ListVessels, GetDefinition or ReadChat.
   void add_request(const v1::Request& request);
+  // GetViewDefinitions. `viewer` must outlive the queue.
+  void add_view_request(const v1::Request& request, const Viewer& viewer);
   // Answers a refused write, once a read has settled the reason.
   void add_provisional_refusal(uint64_t request_id, const v1::Error& error);
   // Answers the retry of a STALE write, whose recorded `error` lacks the current version.

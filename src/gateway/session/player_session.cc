@@ -152,6 +152,7 @@ void PlayerSession::handle_request(const v1::Request& request, MonotonicTime now
     case v1::Request::kGetVessel:
     case v1::Request::kListVessels:
     case v1::Request::kGetDefinition:
+    case v1::Request::kGetViewDefinitions:
     case v1::Request::kJoinChannel:
     case v1::Request::kLeaveChannel:
     case v1::Request::kReadChat:
@@ -230,6 +231,8 @@ void PlayerSession::handle_read(const v1::Request& request, MonotonicTime now) {
     case v1::Request::kLeaveChannel:
       channels_.leave_channel(request.leave_channel().channel());
       return send_reply(request_id, {});
+    case v1::Request::kGetViewDefinitions:
+      return reads_.add_view_request(request, *viewer_);
     default:
       return reads_.add_request(request);
   }

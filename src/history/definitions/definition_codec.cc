@@ -5,14 +5,17 @@
 #include "common/check.h"
 #include "history/records/keys.h"
 #include "history/records/record_format.h"
+#include "model/definition_frame.h"
 
 namespace subspace {
 namespace {
 
 // Definitions are a large share of permanent data and arrive at only about 1 MB/s.
 constexpr int kCompressionLevel = 6;
-// Bounds the allocation that a corrupt size can cause.
-constexpr size_t kMaxContentBytes = size_t{1} << 28;
+
+bool needs_dictionary(std::string_view frame) {
+  return ZSTD_getDictID_fromFrame(frame.data(), frame.size()) != 0;
+}
 
 }  // namespace
 
@@ -45,21 +48,40 @@ StatusOr<std::string> DefinitionDecompressor::decompress_definition(const KeyVal
                                                                     std::string_view record) {
   SUBSPACE_ASSIGN_OR_RETURN(const ByteReader reader, open_record(record, "definition"));
   const std::string_view frame = reader.get_remainder();
-  const bool needs_dictionary = ZSTD_getDictID_fromFrame(frame.data(), frame.size()) != 0;
-  if (needs_dictionary && !dictionary_) {
+  const ZSTD_DDict* dictionary = nullptr;
+  if (needs_dictionary(frame)) {
+    SUBSPACE_ASSIGN_OR_RETURN(dictionary, load_dictionary(store));
+  }
+  std::optional<std::string> content = decompress_definition_frame(frame, dictionary);
+  if (!content) return make_malformed_error();
+  return *std::move(content);
+}
+
+StatusOr<std::string> DefinitionDecompressor::extract_frame(const KeyValueReader& store,
+                                                            std::string_view record) {
+  SUBSPACE_ASSIGN_OR_RETURN(const ByteReader reader, open_record(record, "definition"));
+  const std::string_view frame = reader.get_remainder();
+  if (needs_dictionary(frame)) {
+    SUBSPACE_ASSIGN_OR_RETURN(const std::string content, decompress_definition(store, record));
+    return compress_definition_frame(content);
+  }
+  // The store and the object store's blocks have checksums, so this checks only the structure.
+  if (ZSTD_findFrameCompressedSize(frame.data(), frame.size()) != frame.size())
+    return make_malformed_error();
+  return std::string(frame);
+}
+
+StatusOr<const ZSTD_DDict*> DefinitionDecompressor::load_dictionary(const KeyValueReader& store) {
+  const std::scoped_lock lock(mutex_);
+  if (!dictionary_) {
     SUBSPACE_ASSIGN_OR_RETURN(const std::string bytes, read_dictionary(store, shard_));
     if (!bytes.empty())
       dictionary_.reset(ZSTD_createDDict(bytes.data(), bytes.size()), ZSTD_freeDDict);
   }
-  thread_local const std::shared_ptr<ZSTD_DCtx> context(ZSTD_createDCtx(), ZSTD_freeDCtx);
-  const size_t size = ZSTD_getFrameContentSize(frame.data(), frame.size());
-  if (size <= kMaxContentBytes) {
-    std::string content(size, '\0');
-    if (ZSTD_decompress_usingDDict(context.get(), content.data(), size, frame.data(), frame.size(),
-                                   needs_dictionary ? dictionary_.get() : nullptr) == size) {
-      return content;
-    }
-  }
+  return dictionary_.get();
+}
+
+Status DefinitionDecompressor::make_malformed_error() const {
   return absl::DataLossError(fmt::format("a definition of shard {} is malformed", shard_));
 }
 

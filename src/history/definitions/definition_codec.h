@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <mutex>
 #include <string>
 #include <string_view>
 
@@ -30,18 +31,26 @@ class DefinitionCompressor {
   std::string frame_;
 };
 
-// Keeps the dictionary of one replica, which costs more to read than a definition does. Not
-// thread-safe.
+// Keeps the dictionary of one replica, which costs more to read than a definition does.
+// Thread-safe.
 class DefinitionDecompressor {
  public:
   explicit DefinitionDecompressor(ShardId shard) : shard_(shard) {}
 
-  // Blocks.
+  // Both block.
   StatusOr<std::string> decompress_definition(const KeyValueReader& store, std::string_view record);
+  // The frame that model/definition_frame.h describes: the stored one, unless that needs the
+  // dictionary.
+  StatusOr<std::string> extract_frame(const KeyValueReader& store, std::string_view record);
 
  private:
+  // Null if the shard has none.
+  StatusOr<const ZSTD_DDict_s*> load_dictionary(const KeyValueReader& store);
+  Status make_malformed_error() const;
+
   ShardId shard_;
-  // Null until a record needs it.
+  std::mutex mutex_;
+  // Null until a record needs it, and then constant.
   std::shared_ptr<ZSTD_DDict_s> dictionary_;
 };
 

@@ -98,19 +98,17 @@ Status write_dictionary(ArchiveContext& context, const std::string& dictionary) 
   return absl::OkStatus();
 }
 
-StatusOr<std::string> read_stored_definition(const KeyValueReader& store, BlockSet& blocks,
-                                             DefinitionDecompressor& decompressor, ShardId shard,
-                                             VesselId vessel, std::string_view hash) {
+StatusOr<std::string> read_definition_frame(const KeyValueReader& store, BlockSet& blocks,
+                                            DefinitionDecompressor& decompressor, ShardId shard,
+                                            std::string_view hash) {
   SUBSPACE_ASSIGN_OR_RETURN(const auto record,
                             store.get(Table::kDefinitions, make_definition_key(shard, hash)));
-  if (record) {
-    const std::optional<BlockReference> reference = find_definition_reference(*record);
-    if (!reference) return decompressor.decompress_definition(store, *record);
-    SUBSPACE_ASSIGN_OR_RETURN(const SharedBytes block, blocks.find_block(store, shard, *reference));
-    if (block && !block->empty()) return decompressor.decompress_definition(store, *block);
-  }
-  return absl::NotFoundError(
-      fmt::format("vessel {} has no retained definition with the requested hash", vessel));
+  if (!record) return std::string();
+  const std::optional<BlockReference> reference = find_definition_reference(*record);
+  if (!reference) return decompressor.extract_frame(store, *record);
+  SUBSPACE_ASSIGN_OR_RETURN(const SharedBytes block, blocks.find_block(store, shard, *reference));
+  if (!block || block->empty()) return std::string();
+  return decompressor.extract_frame(store, *block);
 }
 
 }  // namespace subspace

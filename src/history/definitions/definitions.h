@@ -38,9 +38,10 @@ Status erase_definitions(ArchiveContext& context, uint64_t hash_prefix);
 // Does nothing if `dictionary` is empty or the shard has one.
 Status write_dictionary(ArchiveContext& context, const std::string& dictionary);
 
-// The result is not valid if `blocks` then has a missing block.
-StatusOr<std::string> read_stored_definition(const KeyValueReader& store, BlockSet& blocks,
-                                             DefinitionDecompressor& decompressor, ShardId shard,
-                                             VesselId vessel, std::string_view hash);
+// The frame that model/definition_frame.h describes. Empty if the shard retains no such definition,
+// or if this call has added a missing block to `blocks`.
+StatusOr<std::string> read_definition_frame(const KeyValueReader& store, BlockSet& blocks,
+                                            DefinitionDecompressor& decompressor, ShardId shard,
+                                            std::string_view hash);
 
 }  // namespace subspace

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <limits>
+#include <string>
 #include <variant>
 #include <vector>
 
@@ -33,6 +34,11 @@ struct VersionRange {
   UniverseTime next_stamp = kEndOfTime;
   // Only from History::read_local_versions(). If set, the other fields are not valid.
   bool needs_object_store = false;
+};
+
+struct DefinitionQuery {
+  ShardId shard;
+  std::string hash;
 };
 
 // A query is large if it has over about a thousand candidates, as one in a crowd does. It then runs

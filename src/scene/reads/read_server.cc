@@ -1,7 +1,6 @@
 #include "scene/reads/read_server.h"
 
 #include <algorithm>
-#include <functional>
 
 #include "common/path_counter.h"
 #include "feed/run_format.h"
@@ -19,7 +18,7 @@ constexpr size_t kMaxQueuedAnswerBytes = size_t{64} << 20;
 constexpr Duration kReadTimeout = 5s;
 constexpr Duration kResumeDelay = 5ms;
 // Definitions leave the read queue and the links to everything else.
-constexpr size_t kMaxRunningDefinitions = 2;
+constexpr size_t kMaxRunningDefinitions = 4;
 constexpr size_t kIdleLinkBytes = size_t{256} << 10;
 
 VersionQuery make_state_query(uint64_t vessel_id, int64_t time) {
@@ -27,7 +26,9 @@ VersionQuery make_state_query(uint64_t vessel_id, int64_t time) {
 }
 
 size_t get_payload_bytes(const internal::ReadResponse& response) {
-  return response.versions().size() + response.definition().size();
+  size_t byte_count = response.versions().size();
+  for (const std::string& frame : response.definition_frames()) byte_count += frame.size();
+  return byte_count;
 }
 
 }  // namespace
@@ -41,11 +42,17 @@ ReadServer::ReadServer(FeedServerContext& context, DataLossCallback on_data_loss
 
 bool ReadServer::handle_request(Endpoint gateway, const ReadRequest& request) {
   if (request.shards().empty() || request.kind_case() == ReadRequest::KIND_NOT_SET) return false;
+  const internal::ReadDefinitions& definitions = request.read_definitions();
+  if (definitions.shards_size() != definitions.hashes_size()) return false;
   auto read = std::make_unique<Read>(Read{gateway, link_generations_[gateway.node], request,
                                           context_.loop.get_time() + kReadTimeout});
   ++context_.statistics.read_count;
   if (++pending_read_count_ > kMaxPendingReads) {
     finish_read(std::move(read), absl::UnavailableError("too many reads are pending"));
+    return true;
+  }
+  if (definitions.is_best_effort()) {
+    queue_definition_read(std::move(read));
     return true;
   }
   const std::vector<ShardId> shards(request.shards().begin(), request.shards().end());
@@ -71,11 +78,7 @@ void ReadServer::start_read(ReadPtr read) {
   if (request.has_find_bodies()) return find_bodies(std::move(read));
   if (request.has_list_vessels()) return list_vessels(std::move(read));
   if (request.has_list_versions()) return list_versions(std::move(read));
-  VersionQuery query = make_state_query(request.get_definition().vessel_id(), request.time());
-  if (const uint64_t sequence = request.definition_sequence(); sequence != 0) {
-    query = {.vessel = query.vessel, .after_sequence = sequence - 1, .limit = 1};
-  }
-  read_range(std::move(read), query, std::bind_front(&ReadServer::queue_definition, this));
+  queue_definition_read(std::move(read));
 }
 
 // An intent may belong to a write that the host already shows, so the answer waits for it. Intents
@@ -217,46 +220,47 @@ void ReadServer::read_range(ReadPtr read, const VersionQuery& query,
   context_.history.read_versions({query}, scope_.guard(std::move(on_read)));
 }
 
-void ReadServer::queue_definition(ReadPtr read, const VersionRange& range) {
-  add_versions(*read, range.versions);
-  if (range.versions.empty() || range.versions[0]->is_removal())
-    return finish_read(std::move(read));
-  std::string hash = range.versions[0]->attributes->decode().definition_hash();
-  if (hash.empty()) return finish_read(std::move(read));
+void ReadServer::queue_definition_read(ReadPtr read) {
   if (definition_reads_.size() >= kMaxQueuedDefinitions) {
     return finish_read(std::move(read), absl::UnavailableError("too many definitions are queued"));
   }
-  definition_reads_.emplace_back(std::move(read), std::move(hash));
+  definition_reads_.push_back(std::move(read));
   start_definition_reads();
 }
 
 void ReadServer::start_definition_reads() {
   while (!definition_reads_.empty() && running_definition_count_ < kMaxRunningDefinitions) {
-    ReadPtr read = std::move(definition_reads_.front().first);
-    std::string hash = std::move(definition_reads_.front().second);
+    ReadPtr read = std::move(definition_reads_.front());
     definition_reads_.pop_front();
     if (context_.loop.get_time() > read->deadline) {
       finish_read(std::move(read), absl::UnavailableError("the read timed out"));
       continue;
     }
     if (context_.network.get_queued_bytes(read->gateway) > kIdleLinkBytes) {
-      definition_reads_.emplace_back(std::move(read), std::move(hash));
+      definition_reads_.push_back(std::move(read));
       if (!resume_timer_.is_running()) resume_timer_.start(kResumeDelay);
       return;
     }
     ++running_definition_count_;
-    const VesselId vessel(read->request.get_definition().vessel_id());
+    const internal::ReadDefinitions& request = read->request.read_definitions();
+    std::vector<DefinitionQuery> queries;
+    for (int index = 0; index < request.hashes_size(); ++index)
+      queries.push_back({ShardId(request.shards(index)), request.hashes(index)});
+    const bool awaits_object_store = !request.is_best_effort();
     // A read that waits for the object store must not hold back local ones.
     const auto release_slot = [this] {
       --running_definition_count_;
       start_definition_reads();
     };
-    auto on_done = [this, read = std::move(read)](StatusOr<std::string> content) mutable {
-      if (content.ok()) read->answer.mutable_read()->set_definition(std::move(*content));
-      finish_read(std::move(read), content.status());
+    auto on_done = [this,
+                    read = std::move(read)](StatusOr<std::vector<std::string>> frames) mutable {
+      if (!frames.ok()) return finish_read(std::move(read), frames.status());
+      for (std::string& frame : *frames)
+        read->answer.mutable_read()->add_definition_frames(std::move(frame));
+      finish_read(std::move(read));
     };
-    context_.history.read_definition(vessel, std::move(hash), scope_.guard(std::move(on_done)),
-                                     scope_.guard(release_slot));
+    context_.history.read_definitions(std::move(queries), awaits_object_store,
+                                      scope_.guard(std::move(on_done)), scope_.guard(release_slot));
   }
 }
 
@@ -275,7 +279,8 @@ size_t ReadServer::add_versions(Read& read, const std::vector<VersionPtr>& versi
 }
 
 void ReadServer::finish_read(ReadPtr read, const Status& status) {
-  if (absl::IsDataLoss(status)) {
+  // The gateway repeats a best-effort read for each definition, which finds the corrupt shard.
+  if (absl::IsDataLoss(status) && !read->request.read_definitions().is_best_effort()) {
     for (const uint32_t shard : read->request.shards())
       on_data_loss_(read->gateway, ShardId(shard));
   }

@@ -45,7 +45,7 @@ class ReadServer {
   void list_versions(ReadPtr read);
   void read_range(ReadPtr read, const VersionQuery& query,
                   Callback<void(ReadPtr, const VersionRange&)> on_done);
-  void queue_definition(ReadPtr read, const VersionRange& range);
+  void queue_definition_read(ReadPtr read);
   void start_definition_reads();
   void resume_waiting_reads();
   // Returns how many of `versions` fit into the answer.
@@ -61,8 +61,7 @@ class ReadServer {
   std::map<Endpoint, size_t> queued_answer_bytes_;
   size_t pending_read_count_ = 0;
   std::vector<ReadPtr> reads_awaiting_intents_;
-  // Each with the hash of its definition.
-  std::deque<std::pair<ReadPtr, std::string>> definition_reads_;
+  std::deque<ReadPtr> definition_reads_;
   size_t running_definition_count_ = 0;
   Timer resume_timer_;
   TaskScope scope_;

@@ -33,6 +33,11 @@ class PlayerViewer final : public Viewer, private ViewOwner {
     if (!view_ || !view_->get_table() || !view_->get_table()->get_scene()) return nullptr;
     return &view_->get_table()->get_scene()->tube.reference;
   }
+  std::vector<DefinitionReference> list_sent_definitions(
+      std::span<const uint64_t> vessel_ids) const override {
+    if (state_ != State::kStreaming) return {};
+    return view_->get_visible_set().list_sent_definitions(vessel_ids);
+  }
   void append_output(UniverseTime time, std::string& frame) override;
   void append_status(UniverseTime time, std::string& frame) override;
   void prefetch_output(int level) const override;

@@ -25,6 +25,26 @@ VisibleSet::~VisibleSet() {
   for (uint32_t index = 0; index < entries_.size(); ++index) set_near(index, false);
 }
 
+std::vector<DefinitionReference> VisibleSet::list_sent_definitions(
+    std::span<const uint64_t> vessel_ids) const {
+  std::vector<const HeldVersion*> versions(vessel_ids.size());
+  for (const Entry& entry : entries_) {
+    if (!entry.sent) continue;
+    const auto position = std::ranges::find(vessel_ids, entry.sent->vessel.value);
+    if (position != vessel_ids.end()) versions[position - vessel_ids.begin()] = entry.sent.get();
+  }
+  std::vector<DefinitionReference> definitions;
+  v1::VesselAttributes attributes;
+  for (const HeldVersion* version : versions) {
+    if (version == nullptr) continue;
+    SUBSPACE_CHECK(attributes.ParseFromString(version->attributes->encoded));
+    if (attributes.definition_hash().empty()) continue;
+    definitions.push_back(
+        {version->vessel, attributes.definition_hash(), attributes.definition_size()});
+  }
+  return definitions;
+}
+
 void VisibleSet::move_to_table(SceneTable& table) {
   std::vector<uint32_t> near_indexes;
   for (uint32_t index = 0; index < entries_.size(); ++index) {

@@ -54,6 +54,10 @@ class VisibleSet final : private NearReader {
   // The client is assumed to get them.
   void take_changes(ChangeScope scope, UniverseTime player_time, ViewChanges& changes);
 
+  // As Viewer::list_sent_definitions().
+  std::vector<DefinitionReference> list_sent_definitions(
+      std::span<const uint64_t> vessel_ids) const;
+
   void prefetch_entries() const;
   void prefetch_rows() const;
   void prefetch_versions() const;

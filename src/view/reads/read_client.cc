@@ -62,6 +62,16 @@ void ReadClient::accept_response(internal::ReadResponse response) {
   finished.mapped().on_done(std::move(finished.mapped().responses));
 }
 
+Refusal ReadClient::check_responses(const std::vector<internal::ReadResponse>& responses) const {
+  if (responses.empty()) {
+    return make_error(v1::UNAVAILABLE,
+                      "no replica gave a valid answer within request_timeout_ms {}",
+                      context_.settings.request_timeout_ms());
+  }
+  if (!is_store_outage(responses[0].failure())) return {};
+  return make_error(v1::UNAVAILABLE, "{}", kStoreOutageMessage);
+}
+
 // A node answers every read unless its link fails, and then its feed closes too.
 void ReadClient::retry_reads() {
   const MonotonicTime now = context_.loop.get_time();
@@ -78,7 +88,7 @@ void ReadClient::retry_reads() {
     }
   }
   for (Read& read : due_reads) {
-    if (read.deadline <= now) {
+    if (read.deadline <= now || read.request.read_definitions().is_best_effort()) {
       read.on_done({});
     } else {
       SUBSPACE_COUNT_PATH("vessel_read_retried");

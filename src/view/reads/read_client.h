@@ -3,6 +3,7 @@
 #include <map>
 #include <vector>
 
+#include "model/refusal.h"
 #include "view/view_context.h"
 
 namespace subspace {
@@ -11,7 +12,7 @@ namespace subspace {
 class ReadClient {
  public:
   // One response from each node that was asked; none after request_timeout_ms. In an outage of the
-  // object store, only the response with that failure.
+  // object store, only the response with that failure. None if a best-effort read fails.
   using ResponseCallback = Callback<void(std::vector<internal::ReadResponse>)>;
 
   ReadClient(ViewContext& context, PeerNetwork& network);
@@ -19,6 +20,8 @@ class ReadClient {
   void start_read(std::vector<ShardId> shards, internal::ReadRequest request,
                   ResponseCallback on_done);
   void accept_response(internal::ReadResponse response);
+  // The error for a client if `responses` are no answer.
+  Refusal check_responses(const std::vector<internal::ReadResponse>& responses) const;
 
  private:
   struct Read {

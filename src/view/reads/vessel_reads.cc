@@ -6,7 +6,6 @@
 #include "model/history_errors.h"
 #include "model/protocol.h"
 #include "model/reply.h"
-#include "model/store_outage.h"
 #include "model/version.h"
 #include "view/output/release.h"
 
@@ -175,25 +174,6 @@ void VesselReads::find_bodies(const std::set<uint64_t>& vessel_ids, UniverseTime
   read_answer({shards.begin(), shards.end()}, std::move(request), std::move(on_answer));
 }
 
-void VesselReads::get_definition(VesselId vessel, UniverseTime time, ReplyCallback on_done,
-                                 uint64_t sequence) {
-  internal::ReadRequest request;
-  request.set_time(time.value);
-  request.mutable_get_definition()->set_vessel_id(vessel.value);
-  request.set_definition_sequence(sequence);
-  const auto make_reply = [vessel, time](Answer& answer) {
-    if (const Refusal refusal = check_exists(answer.versions, vessel))
-      return make_error_reply(*refusal);
-    v1::Reply reply;
-    v1::Definition& definition = *reply.mutable_definition();
-    definition.set_hash(release_message(*answer.versions[0], time).attributes().definition_hash());
-    definition.set_content(std::move(*answer.responses[0].mutable_definition()));
-    return reply;
-  };
-  run_read({context_.feeds.get_vessel_shard(vessel)}, std::move(request), make_reply,
-           std::move(on_done));
-}
-
 void VesselReads::list_versions(const v1::ListVersions& listing, ReplyCallback on_done) {
   internal::ReadRequest request;
   *request.mutable_list_versions() = listing;
@@ -242,15 +222,8 @@ void VesselReads::read_answer(std::vector<ShardId> shards, internal::ReadRequest
   auto on_responses = [this, on_answer = std::move(on_answer)](
                           std::vector<internal::ReadResponse> responses) mutable {
     Answer answer = decode_responses(std::move(responses));
-    Refusal refusal;
-    if (answer.responses.empty() || std::ranges::count(answer.versions, HeldVersionPtr()) > 0) {
-      refusal =
-          make_error(v1::UNAVAILABLE, "no replica gave a valid answer within request_timeout_ms {}",
-                     context_.settings.request_timeout_ms());
-    } else if (is_store_outage(answer.responses[0].failure())) {
-      refusal = make_error(v1::UNAVAILABLE, "{}", kStoreOutageMessage);
-    }
-    on_answer(std::move(refusal), answer);
+    if (std::ranges::count(answer.versions, HeldVersionPtr()) > 0) answer.responses.clear();
+    on_answer(client_.check_responses(answer.responses), answer);
   };
   client_.start_read(std::move(shards), std::move(request), std::move(on_responses));
 }

@@ -19,8 +19,6 @@ class VesselReads {
   void get_vessel(VesselId vessel, UniverseTime time, ReplyCallback on_done,
                   bool is_for_write = false);
   void list_vessels(const v1::ListVessels& listing, UniverseTime time, ReplyCallback on_done);
-  void get_definition(VesselId vessel, UniverseTime time, ReplyCallback on_done,
-                      uint64_t sequence = 0);
   void list_versions(const v1::ListVersions& listing, ReplyCallback on_done);
   void finalize_refusal(const v1::Error& provisional, ReplyCallback on_done);
 

@@ -1,5 +1,6 @@
 #include "client/blocking_client.h"
 #include "client/definition_cache.h"
+#include "model/definition_frame.h"
 #include "scripted_cluster.h"
 
 namespace subspace {
@@ -427,17 +428,24 @@ TEST(ViewMirrorTest, CarriesAttributesOverAndLocatesVisitorsAtTheirHost) {
 TEST_F(ClientRequestTest, FetchesEachDefinitionOnceNearestFirst) {
   connect_client();
   handle_request_ = [](ScriptedSession& session, const v1::Request& request) {
-    session.send_reply(request, parse_message<v1::Reply>(
-                                    fmt::format("definition {{ hash: '{0}' content: 'craft {0}' }}",
-                                                request.get_definition().vessel_id())));
+    // Each reply holds only the first definition.
+    const uint64_t vessel_id = request.get_view_definitions().vessel_ids(0);
+    v1::Reply reply;
+    v1::Definition& definition = *reply.mutable_definitions()->add_definitions();
+    definition.set_hash(std::to_string(vessel_id));
+    definition.set_zstd_frame(compress_definition_frame(fmt::format("craft {}", vessel_id)));
+    session.send_reply(request, reply);
   };
   sessions_[0].send_frame(parse_message<v1::ServerFrame>(kLanding));
   simulation_.run_for(10ms);
   DefinitionCache definitions(machine_.get_loop(), *client_);
   definitions.fetch_missing();
   simulation_.run_for(10ms);
-  ASSERT_THAT(format_requests(sessions_[0]),
-              ElementsAre("get_definition { vessel_id: 3 }", "get_definition { vessel_id: 1 }"));
+  ASSERT_THAT(
+      format_requests(sessions_[0]),
+      ElementsAre(
+          "get_view_definitions { vessel_ids: 3 vessel_ids: 1 vessel_ids: 2 accepts_zstd: true }",
+          "get_view_definitions { vessel_ids: 1 vessel_ids: 2 accepts_zstd: true }"));
   EXPECT_EQ(*definitions.find_definition(VesselId(2)), "craft 1");
 }
 

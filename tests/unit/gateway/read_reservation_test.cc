@@ -5,7 +5,6 @@
 
 #include <gmock/gmock.h>
 
-#include "model/reply.h"
 #include "support/simulated_machine.h"
 
 namespace subspace {
@@ -14,7 +13,7 @@ namespace {
 // Two reads fit into the budget.
 class ReadReservationTest : public testing::Test {
  protected:
-  ReadReservationTest() { reply_.mutable_definition()->set_content(std::string(390, 'x')); }
+  static constexpr size_t kReplyBytes = 396;
 
   void start_reads(size_t count) {
     for (size_t index = 0; index < count; ++index) {
@@ -29,7 +28,6 @@ class ReadReservationTest : public testing::Test {
   StalledReadMonitor monitor_{machine_.get_loop(), budget_, /*max_released_bytes=*/4800};
   std::deque<ReadReservation> reservations_;
   std::vector<size_t> started_;
-  v1::Reply reply_;
 };
 
 TEST_F(ReadReservationTest, QueuedReadsKeepTheirReservations) {
@@ -37,7 +35,7 @@ TEST_F(ReadReservationTest, QueuedReadsKeepTheirReservations) {
   for (size_t index = 0; index < 20; ++index) {
     simulation_.run_for(90ms);
     ASSERT_EQ(started_.size(), index + 2);
-    EXPECT_TRUE(reservations_[index].accept_reply(reply_));
+    EXPECT_TRUE(reservations_[index].accept_reply(kReplyBytes));
     reservations_[index].set_bytes(0);
   }
 }
@@ -55,18 +53,20 @@ TEST_F(ReadReservationTest, LateReplyNeverOverdrawsTheBudget) {
   start_reads(4);
   simulation_.run_for(1s);
   EXPECT_THAT(started_, testing::ElementsAre(0, 1, 2, 3));
-  EXPECT_FALSE(reservations_[0].accept_reply(reply_));
+  EXPECT_FALSE(reservations_[0].accept_reply(kReplyBytes));
+  reservations_[0].repeat_read();
   EXPECT_EQ(budget_.get_used_bytes(), 800);
 
   simulation_.run_for(1s);
   EXPECT_THAT(started_, testing::ElementsAre(0, 1, 2, 3, 0));
-  EXPECT_TRUE(reservations_[1].accept_reply(reply_));
-  EXPECT_FALSE(reservations_[2].accept_reply(reply_));
+  EXPECT_TRUE(reservations_[1].accept_reply(kReplyBytes));
+  EXPECT_FALSE(reservations_[2].accept_reply(kReplyBytes));
+  reservations_[2].repeat_read();
 
   // A repeated read keeps its reservation, however long it takes.
   simulation_.run_for(1s);
   EXPECT_EQ(started_.size(), 5);
-  EXPECT_TRUE(reservations_[0].accept_reply(reply_));
+  EXPECT_TRUE(reservations_[0].accept_reply(kReplyBytes));
 }
 
 }  // namespace

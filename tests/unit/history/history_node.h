@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "history/shard_history.h"
+#include "model/definition_frame.h"
 #include "subspace/v1/settings.pb.h"
 #include "support/simulated_machine.h"
 #include "support/simulated_object_store.h"
@@ -90,8 +91,14 @@ class HistoryNode {
   }
 
   StatusOr<std::string> read_definition(VesselId vessel, const std::string& hash) {
-    return wait_for_result<std::string>(
-        [&](auto on_done) { history->read_definition(vessel, hash, on_done); });
+    const ShardId shard = get_shard(get_slot(vessel), history->get_options().shard_count);
+    const auto start_read = [&](auto on_done) {
+      history->read_definitions({{shard, hash}}, /*awaits_object_store=*/true, on_done);
+    };
+    SUBSPACE_ASSIGN_OR_RETURN(const auto frames,
+                              wait_for_result<std::vector<std::string>>(start_read));
+    if (frames.at(0).empty()) return absl::NotFoundError("the shard retains no such definition");
+    return decompress_definition_frame(frames[0]).value();
   }
 
   StatusOr<std::vector<VesselContact>> find_vessels(const Tube& scene,

@@ -31,8 +31,6 @@ TEST_F(VesselReadsTest, LookUpAnswersAtTheGivenTime) {
   EXPECT_EQ(get_vessel(vessel, start - 1ms).error().code(), v1::NOT_FOUND);
   EXPECT_NEAR(get_vessel(vessel, start + 1s).vessel().motion().y_mm(), 10'000, 1);
   EXPECT_EQ(get_vessel(vessel, start + 1h).vessel().status(), v1::VESSEL_STATUS_CRASHED);
-  EXPECT_EQ(wait_for_reply(&ViewService::get_definition, vessel, start - 1ms).error().code(),
-            v1::NOT_FOUND);
 }
 
 TEST_F(VesselReadsTest, LookUpWaitsForAnIntent) {
