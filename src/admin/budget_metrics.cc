@@ -1,17 +1,9 @@
 #include "admin/budget_metrics.h"
 
-#include <optional>
 #include <utility>
 
 namespace subspace {
 namespace {
-
-struct MemoryBudgetSample {
-  const char* name;
-  size_t used_bytes;
-  size_t capacity_bytes;
-  std::optional<uint64_t> wait_count;
-};
 
 void add_memory_budget(MetricSet& metrics, const MemoryBudgetSample& budget) {
   const MetricSet::Labels labels = {{"budget", budget.name}};
@@ -24,31 +16,26 @@ void add_memory_budget(MetricSet& metrics, const MemoryBudgetSample& budget) {
                       *budget.wait_count, labels);
 }
 
-void add_gateway_budgets(MetricSet& metrics, const GatewayContext& gateway) {
-  for (const auto& [name, budget] :
-       {std::pair("input", &gateway.input_budget), {"output", &gateway.output_budget}}) {
-    add_memory_budget(metrics, {name, budget->get_used_bytes(), budget->get_capacity_bytes(),
-                                budget->get_wait_count()});
-  }
-  const DefinitionCache::Statistics cache = gateway.definitions.get_statistics();
-  add_memory_budget(metrics, {"definitions", cache.used_bytes, cache.capacity_bytes});
-  metrics.add_counter("definition_cache_requests", "Definitions that players asked for",
-                      cache.request_count);
+void add_gateway_budgets(MetricSet& metrics, const GatewayReport& report) {
+  for (const MemoryBudgetSample& budget : report.budgets) add_memory_budget(metrics, budget);
   metrics.add_counter("definition_cache_misses", "Those that were read from a replica",
-                      gateway.views.get_statistics().definition_read_count);
+                      report.views.definition_read_count);
   for (const auto& [name, kind] :
        {std::pair("storage", kStorageBudget), {"cpu", kCpuBudget}, {"reads", kReadRateBudget}}) {
     metrics.add_counter("account_budget_throttles", "Delays and refusals by an account's budget",
-                        gateway.statistics.throttle_counts[kind], {{"budget", name}});
+                        report.gateway.throttle_counts[kind], {{"budget", name}});
   }
 }
 
 }  // namespace
 
 void add_budget_metrics(MetricSet& metrics, Node& node) {
-  if (const GatewayServices* services = node.find_gateway_services()) {
-    add_gateway_budgets(metrics, services->gateway.get_context());
-  }
+  for (const GatewayReport& report : node.get_gateways().collect_reports())
+    add_gateway_budgets(metrics, report);
+  const DefinitionCache::Statistics cache = node.get_gateways().get_definitions().get_statistics();
+  add_memory_budget(metrics, {"definitions", cache.used_bytes, cache.capacity_bytes});
+  metrics.add_counter("definition_cache_requests", "Definitions that players asked for",
+                      cache.request_count);
   const DataServices* data = node.find_data_services();
   if (data == nullptr || data->replicas == nullptr) return;
   const NodeOptions& options = node.get_context().options;

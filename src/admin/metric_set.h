@@ -13,7 +13,8 @@
 namespace subspace {
 
 // The samples of one scrape. Components keep plain counters, so the hot path pays for no registry.
-// Each name gets the prefix "subspace_", and each counter the suffix "_total".
+// Each name gets the prefix "subspace_", and each counter the suffix "_total". Samples with equal
+// names and labels add up.
 class MetricSet {
  public:
   using Labels = std::vector<prometheus::ClientMetric::Label>;
@@ -37,8 +38,8 @@ class MetricSet {
   std::string serialize() &&;
 
  private:
-  prometheus::ClientMetric& add_sample(const std::string& name, const char* help,
-                                       prometheus::MetricType type, Labels labels);
+  prometheus::ClientMetric& find_or_add_sample(const std::string& name, const char* help,
+                                               prometheus::MetricType type, Labels labels);
 
   std::map<std::string, prometheus::MetricFamily> families_;
 };

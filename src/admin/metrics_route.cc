@@ -66,8 +66,6 @@ void add_gateway_metrics(MetricSet& metrics, const GatewayStatistics& gateway) {
   metrics.add_gauge("players", "Players logged in on this node", gateway.player_count);
   metrics.add_counter("client_received_frames", "Frames from clients",
                       gateway.received_frame_count);
-  metrics.add_counter("datagram_authentication_failures", "Forged, damaged or stray datagrams",
-                      DatagramPath::get_total_authentication_failures());
   metrics.add_counter("client_sent_frames", "Frames to clients", gateway.sent_frame_count);
   metrics.add_counter("client_sent_bytes", "Bytes to clients", gateway.sent_bytes);
   metrics.add_counter("client_redirects", "Redirects to other nodes", gateway.redirect_count);
@@ -79,9 +77,7 @@ void add_gateway_metrics(MetricSet& metrics, const GatewayStatistics& gateway) {
   }
 }
 
-void add_view_metrics(MetricSet& metrics, const ViewService& service) {
-  const ViewStatistics views = service.get_statistics();
-  metrics.add_gauge("view_complete", "1 if every shard has a current feed", service.is_complete());
+void add_view_metrics(MetricSet& metrics, const ViewStatistics& views) {
   metrics.add_gauge("view_viewers", "Viewers on this gateway", views.viewer_count);
   metrics.add_gauge("view_degraded_viewers", "Viewers whose view overload has degraded",
                     views.degraded_viewer_count);
@@ -179,13 +175,19 @@ std::string format_metrics(const AdminContext& context, const HeapMonitor& heap)
   if (const GatewayServices* services = context.node.find_gateway_services()) {
     metrics.add_gauge("subspaces", "Subspaces with online players, in the whole cluster",
                       services->directory.get_populated_count());
-    add_gateway_metrics(metrics, services->gateway.get_statistics());
+    metrics.add_gauge("view_complete", "1 if every shard has a current feed",
+                      services->views.is_complete());
+    metrics.add_counter("datagram_authentication_failures", "Forged, damaged or stray datagrams",
+                        DatagramPath::get_total_authentication_failures());
     metrics.add_gauge("pressure", "Used share of the headroom, which limits new logins",
-                      services->pressures.get_pressure());
-    add_view_metrics(metrics, services->views);
-    for (const auto& [name, histogram] : services->list_waits()) {
+                      context.node.get_gateways().get_pressure());
+  }
+  for (const GatewayReport& report : context.node.get_gateways().collect_reports()) {
+    add_gateway_metrics(metrics, report.gateway);
+    add_view_metrics(metrics, report.views);
+    for (const auto& [name, histogram] : report.waits) {
       metrics.add_histogram("wait_seconds",
-                            "Time until a reply, view or delivery leaves the gateway", *histogram,
+                            "Time until a reply, view or delivery leaves the gateway", histogram,
                             {{"wait", name}});
     }
   }

@@ -11,6 +11,7 @@ namespace {
 
 // A move costs a handshake and a landing, so after a failure players return to their nodes slowly.
 constexpr Duration kRedirectInterval = 15s;
+constexpr Duration kLoopMoveInterval = 25ms;
 constexpr int kRedirectVisitsPerSample = 10;
 constexpr int kVisitsPerSampleUnderPressure = 2;
 constexpr int kMaxVisitsPerSample = 50;
@@ -39,23 +40,40 @@ v1::Error make_overload_error(Duration retry_delay) {
 }  // namespace
 
 Gateway::Gateway(const GatewayDependencies& dependencies, NodeId local_node,
-                 const GatewayOptions& options, Callback<double()> get_pressure)
+                 const GatewayOptions& options, Callback<double()> get_pressure,
+                 GatewayGroup* group, size_t group_index)
     : context_(dependencies, options),
       redirects_(context_, local_node),
-      admission_(context_.loop, std::move(get_pressure)),
+      local_node_(local_node),
+      group_(group),
+      group_index_(group_index),
+      get_pressure_(std::move(get_pressure)),
+      admission_(context_.loop, [this] { return get_pressure_(); }),
       shard_health_(context_),
       maintenance_timer_(context_.loop,
                          [this] {
+                           get_group_member().pressure = static_cast<float>(get_pressure_());
                            shard_health_.take_samples();
                            update_byte_budgets();
                            disconnect_unreachable_clients();
                            suggest_redirects();
                          }),
       tasks_(context_.loop) {
+  if (group_ == nullptr) return;
+  get_group_member().gateway = this;
+  if (group_->get_size() > 1) loop_placement_.emplace(*group_);
   maintenance_timer_.start_periodic(ShardHealth::kSampleInterval);
 }
 
+Gateway::~Gateway() {
+  if (group_ != nullptr) get_group_member().gateway = nullptr;
+}
+
 void Gateway::accept_connection(std::unique_ptr<Connection> transport) {
+  add_client(std::move(transport));
+}
+
+Gateway::Client& Gateway::add_client(std::unique_ptr<Connection> transport) {
   const uint64_t id = next_client_id_++;
   ClientConnection::Owner& owner = *this;
   Client& client = clients_[id];
@@ -64,6 +82,7 @@ void Gateway::accept_connection(std::unique_ptr<Connection> transport) {
     client.connection->disconnect(make_error(v1::OVERLOADED, "this node is at max_connections {}",
                                              context_.options.max_connections));
   }
+  return client;
 }
 
 void Gateway::set_cluster_addresses(std::vector<std::string> addresses) {
@@ -78,7 +97,10 @@ void Gateway::announce_settings(const v1::Settings& previous) {
 
 void Gateway::on_closed(ClientConnection& connection) {
   --context_.statistics.connection_count;
-  if (clients_.at(connection.get_id()).shard) admission_.on_player_left();
+  if (clients_.at(connection.get_id()).shard) {
+    admission_.on_player_left();
+    --get_group_member().player_count;
+  }
   if (const size_t byte_count = connection.get_buffered_output_bytes()) {
     lingering_outputs_
         .emplace_back(context_.output_budget, context_.loop.get_time() + kLingerTimeout)
@@ -129,31 +151,69 @@ void Gateway::admit_player(ClientConnection& connection, const Identity& identit
   const ShardId shard = get_shard(get_slot(identity.player), context_.settings.shard_count());
   if (shard_health_.is_unreachable(shard))
     return connection.disconnect(make_unreachable_error(shard));
-  const bool is_new = login.previous_login_id() == 0;
-  const bool is_overloaded = !admission_.can_admit_login();
   // Before the redirect, which would cost a second handshake.
-  if (is_new && is_overloaded)
+  if (login.previous_login_id() == 0 && !admission_.can_admit_login())
     return connection.disconnect(make_overload_error(admission_.reserve_retry_delay()));
   const RedirectPolicy::Player player{identity.player, shard, affinity};
+  if (!affinity &&
+      (loop_placement_ || (!login.declines_redirect() && redirects_.needs_affinity()))) {
+    const auto resume = [=, this, &connection](const Affinity& result) {
+      if (is_stopping_) connection.disconnect(make_stop_error());
+      if (connection.is_open()) admit_player(connection, identity, login, result);
+    };
+    return connection.start_session(
+        std::make_unique<AffinityLookup>(context_, identity.player, login.focus(), resume),
+        /*is_operator=*/false);
+  }
   if (!login.declines_redirect()) {
-    if (!affinity && redirects_.needs_affinity()) {
-      const auto resume = [=, this, &connection](const Affinity& result) {
-        if (is_stopping_) connection.disconnect(make_stop_error());
-        if (connection.is_open()) admit_player(connection, identity, login, result);
-      };
-      return connection.start_session(
-          std::make_unique<AffinityLookup>(context_, identity.player, login.focus(), resume),
-          /*is_operator=*/false);
-    }
     const std::string_view address = is_draining_ ? redirects_.choose_exit_address(player)
                                                   : redirects_.choose_login_address(player);
     if (!address.empty()) return connection.redirect_login(address);
   }
-  if (is_new) admission_.on_login_admitted();
+  if (loop_placement_) {
+    const size_t loop_index = group_->take_reserved_loop(identity.player, context_.loop.get_time())
+                                  .value_or(loop_placement_->choose_loop(*affinity));
+    if (loop_index != group_index_ &&
+        move_login(connection, identity, login, *affinity, loop_index))
+      return;
+  }
+  start_player_session(connection, identity, login, affinity);
+}
+
+bool Gateway::move_login(ClientConnection& connection, const Identity& identity,
+                         const v1::Login& login, const Affinity& affinity, size_t loop_index) {
+  std::unique_ptr<Connection> transport = connection.take_transport();
+  if (transport == nullptr) return false;
+  SUBSPACE_COUNT_PATH("login_moved_to_other_loop");
+  GatewayGroup::Member& target = group_->get_member(loop_index);
+  ++target.player_count;
+  target.loop.submit([=, &target, transport = std::move(transport)]() mutable {
+    --target.player_count;
+    transport->attach_to_loop(loop_index);
+    if (target.gateway == nullptr) return;
+    ClientConnection& moved = *target.gateway->add_client(std::move(transport)).connection;
+    if (moved.is_open()) target.gateway->start_player_session(moved, identity, login, affinity);
+  });
+  return true;
+}
+
+void Gateway::start_player_session(ClientConnection& connection, const Identity& identity,
+                                   const v1::Login& login,
+                                   const std::optional<Affinity>& affinity) {
+  if (is_stopping_) return connection.disconnect(make_stop_error());
+  const bool is_overloaded = !admission_.can_admit_login();
+  if (login.previous_login_id() == 0) {
+    if (is_overloaded)
+      return connection.disconnect(make_overload_error(admission_.reserve_retry_delay()));
+    admission_.on_login_admitted();
+  }
+  ++get_group_member().player_count;
+  const ShardId shard = get_shard(get_slot(identity.player), context_.settings.shard_count());
   Client& client = clients_.at(connection.get_id());
   client.shard = shard;
   client.player = identity.player;
-  connection.set_standby_address(redirects_.choose_standby_address(player));
+  connection.set_standby_address(
+      redirects_.choose_standby_address({identity.player, shard, affinity}));
   client.next_redirect_time = context_.loop.get_time() + kRedirectInterval;
   connection.start_session(
       std::make_unique<PlayerSession>(context_, connection, identity, login, is_overloaded),
@@ -209,8 +269,27 @@ bool Gateway::visit_for_redirect(Client& client) {
   if (address && !address->empty()) {
     client.connection->suggest_redirect(*address);
     client.next_redirect_time = now + kRedirectInterval;
+  } else if (address && loop_placement_ && player.affinity) {
+    return suggest_other_loop(client, *player.affinity);
   }
   return address.has_value();
+}
+
+bool Gateway::suggest_other_loop(Client& client, const Affinity& affinity) {
+  const std::string_view address = context_.router.get_client_address(local_node_);
+  if (!context_.options.redirects_players || address.empty()) return true;
+  const std::optional<size_t> loop_index =
+      loop_placement_->find_better_loop(affinity, group_index_);
+  if (!loop_index) return true;
+  const MonotonicTime now = context_.loop.get_time();
+  if (now < next_loop_move_time_) return false;
+  next_loop_move_time_ =
+      std::max(next_loop_move_time_, now - ShardHealth::kSampleInterval) + kLoopMoveInterval;
+  SUBSPACE_COUNT_PATH("player_moved_to_other_loop");
+  group_->reserve_loop(client.player, *loop_index, now);
+  client.connection->suggest_redirect(address);
+  client.next_redirect_time = now + kRedirectInterval;
+  return true;
 }
 
 void Gateway::hand_over_players(size_t player_count) {

@@ -10,17 +10,20 @@
 
 #include "gateway/admission/admission_control.h"
 #include "gateway/connection/client_connection.h"
+#include "gateway/routing/loop_placement.h"
 #include "gateway/routing/redirect_policy.h"
 #include "gateway/routing/shard_health.h"
 
 namespace subspace {
 
-// A node's client connections: admits logins, and steers players to the node that serves them best.
-// It is used on the event loop.
+// One loop's client connections: admits logins, and steers players to the node and the loop that
+// serve them best. It is used on that loop.
 class Gateway final : private ClientConnection::Owner {
  public:
+  // Without a `group`, the gateway gets no connections.
   Gateway(const GatewayDependencies& dependencies, NodeId local_node, const GatewayOptions& options,
-          Callback<double()> get_pressure);
+          Callback<double()> get_pressure, GatewayGroup* group, size_t group_index);
+  ~Gateway() override;
 
   // Takes over a connection from any client listener.
   void accept_connection(std::unique_ptr<Connection> transport);
@@ -39,10 +42,8 @@ class Gateway final : private ClientConnection::Owner {
   // Suggests another node to the next `player_count` players, and disconnects those that have not
   // followed an earlier suggestion. Call it periodically after set_stopping().
   void hand_over_players(size_t player_count);
-  // False if no player is left, or no other node could take one.
-  bool can_hand_over_players() const {
-    return context_.statistics.player_count > 0 && !context_.addresses.empty();
-  }
+  // False if no other node could take a player.
+  bool can_hand_over_players() const { return !context_.addresses.empty(); }
 
   const GatewayContext& get_context() const { return context_; }
   const GatewayStatistics& get_statistics() const { return context_.statistics; }
@@ -67,10 +68,17 @@ class Gateway final : private ClientConnection::Owner {
   void on_login(ClientConnection& connection, const v1::Login& login) override;
   void on_closed(ClientConnection& connection) override;
 
+  Client& add_client(std::unique_ptr<Connection> transport);
   Refusal check_login(const v1::Login& login) const;
   // `affinity` is empty until it has been looked up.
   void admit_player(ClientConnection& connection, const Identity& identity, const v1::Login& login,
                     const std::optional<Affinity>& affinity);
+  // Returns false if the connection cannot change its loop.
+  bool move_login(ClientConnection& connection, const Identity& identity, const v1::Login& login,
+                  const Affinity& affinity, size_t loop_index);
+  void start_player_session(ClientConnection& connection, const Identity& identity,
+                            const v1::Login& login, const std::optional<Affinity>& affinity);
+  GatewayGroup::Member& get_group_member() { return group_->get_member(group_index_); }
   static RedirectPolicy::Player describe_player(const Client& client) {
     return {client.player, *client.shard, client.connection->find_affinity()};
   }
@@ -80,9 +88,18 @@ class Gateway final : private ClientConnection::Owner {
   void suggest_redirects();
   // Returns false if the client's next node must not get another player yet.
   bool visit_for_redirect(Client& client);
+  // The same for the loops of this node.
+  bool suggest_other_loop(Client& client, const Affinity& affinity);
 
   GatewayContext context_;
   RedirectPolicy redirects_;
+  const NodeId local_node_;
+  GatewayGroup* const group_;
+  const size_t group_index_;
+  // Empty unless the group has several loops.
+  std::optional<LoopPlacement> loop_placement_;
+  MonotonicTime next_loop_move_time_;
+  Callback<double()> get_pressure_;
   AdmissionControl admission_;
   ShardHealth shard_health_;
   bool is_draining_ = false;

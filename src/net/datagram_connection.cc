@@ -51,6 +51,15 @@ constexpr size_t kPrefetchedHandlerBytes = 256;
 
 }  // namespace
 
+std::unique_ptr<DatagramConnection> DatagramConnection::accept_stream(
+    std::unique_ptr<Connection> stream, ServerLoops loops) {
+  const ServerLoop& loop = loops->at(stream->get_loop_index());
+  auto connection = std::make_unique<DatagramConnection>(std::move(stream), loop.dispatcher);
+  connection->start_as_server(loop.socket);
+  connection->server_loops_ = std::move(loops);
+  return connection;
+}
+
 DatagramConnection::DatagramConnection(std::unique_ptr<Connection> stream,
                                        std::shared_ptr<DatagramDispatcher> dispatcher)
     : stream_(std::move(stream)),
@@ -60,7 +69,23 @@ DatagramConnection::DatagramConnection(std::unique_ptr<Connection> stream,
 
 DatagramConnection::~DatagramConnection() {
   if (!unacknowledged_frames_.empty()) send_on_stream(std::nullopt, dispatcher_->get_time());
-  dispatcher_->remove_target(id_);
+  if (dispatcher_ != nullptr) dispatcher_->remove_target(id_);
+}
+
+bool DatagramConnection::detach_from_loop() {
+  if (!server_loops_ || !negotiation_.awaits_request() || !stream_->detach_from_loop())
+    return false;
+  std::exchange(dispatcher_, nullptr)->remove_target(id_);
+  return true;
+}
+
+void DatagramConnection::attach_to_loop(size_t loop_index) {
+  stream_->attach_to_loop(loop_index);
+  const ServerLoop& loop = server_loops_->at(loop_index);
+  dispatcher_ = loop.dispatcher;
+  id_ = dispatcher_->add_target(*this);
+  negotiation_ = DatagramNegotiation(dispatcher_->get_entropy());
+  start_as_server(loop.socket);
 }
 
 void DatagramConnection::set_handler(ConnectionHandler& handler, size_t max_frame_bytes) {

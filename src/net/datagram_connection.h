@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "net/datagram_dispatcher.h"
 #include "net/datagram_negotiation.h"
@@ -25,6 +26,17 @@ class DatagramConnection final : public Connection,
   using ServerSocket = DatagramNegotiation::ServerSocket;
   using ClientSocket = DatagramNegotiation::ClientSocket;
   using ClientSocketFactory = DatagramNegotiation::ClientSocketFactory;
+
+  struct ServerLoop {
+    std::shared_ptr<DatagramDispatcher> dispatcher;
+    ServerSocket socket;
+  };
+  // Indexed like the loops of the stream's network.
+  using ServerLoops = std::shared_ptr<const std::vector<ServerLoop>>;
+
+  // Starts a server's connection that can change its loop until the client asks for datagrams.
+  static std::unique_ptr<DatagramConnection> accept_stream(std::unique_ptr<Connection> stream,
+                                                           ServerLoops loops);
 
   DatagramConnection(std::unique_ptr<Connection> stream,
                      std::shared_ptr<DatagramDispatcher> dispatcher);
@@ -49,6 +61,9 @@ class DatagramConnection final : public Connection,
   size_t measure_unread_bytes() const override { return stream_->measure_unread_bytes(); }
   bool is_connecting() const override { return stream_->is_connecting(); }
   void set_reading_paused(bool is_paused) override;
+  size_t get_loop_index() const override { return stream_->get_loop_index(); }
+  bool detach_from_loop() override;
+  void attach_to_loop(size_t loop_index) override;
 
  private:
   // Frames that have overtaken another.
@@ -103,8 +118,9 @@ class DatagramConnection final : public Connection,
   void publish_deadline();
 
   const std::unique_ptr<Connection> stream_;
-  const std::shared_ptr<DatagramDispatcher> dispatcher_;
-  const uint32_t id_;
+  // Null while the connection is detached.
+  std::shared_ptr<DatagramDispatcher> dispatcher_;
+  uint32_t id_;
   bool is_client_ = false;
   // The client may postpone its acknowledgements, and the server waits for them.
   bool allows_postponement_ = false;
@@ -153,6 +169,7 @@ class DatagramConnection final : public Connection,
   uint64_t stream_received_bytes_ = 0;
   TokenBucket<MonotonicTime> answer_budget_{10ms, 2s};
   DatagramNegotiation negotiation_;
+  ServerLoops server_loops_;
 };
 
 }  // namespace subspace

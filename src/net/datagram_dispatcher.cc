@@ -40,7 +40,7 @@ uint64_t DatagramDispatcher::generate_secure_random() {
 }
 
 DatagramDispatcher::Target* DatagramDispatcher::find_target(const Datagram& datagram) const {
-  return targets_.find_owner(ByteReader(datagram.bytes).read_big_endian<uint32_t>());
+  return targets_.find_owner(ByteReader(datagram.bytes).read_big_endian<uint32_t>() ^ id_prefix_);
 }
 
 }  // namespace subspace

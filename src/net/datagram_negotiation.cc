@@ -53,8 +53,8 @@ std::optional<DatagramNegotiation::Outcome> DatagramNegotiation::accept_request(
 
   DatagramPath::Parameters path{.sender = socket->sender,
                                 .peer_connection_id = peer_connection_id,
-                                .write_secret = generate_secret(entropy_),
-                                .read_secret = generate_secret(entropy_)};
+                                .write_secret = generate_secret(*entropy_),
+                                .read_secret = generate_secret(*entropy_)};
   std::string offer = encode_header(kOfferPrefix, version, connection_id);
   append_big_endian(offer, socket->port);
   offer.append(path.read_secret).append(path.write_secret);

@@ -39,11 +39,12 @@ class DatagramNegotiation {
   };
 
   // `entropy` must outlive the negotiation.
-  explicit DatagramNegotiation(const EntropySource& entropy) : entropy_(entropy) {}
+  explicit DatagramNegotiation(const EntropySource& entropy) : entropy_(&entropy) {}
 
   void start_as_server(ServerSocket socket) { role_ = std::move(socket); }
   void start_as_client(ClientSocketFactory open_socket) { role_ = std::move(open_socket); }
 
+  bool awaits_request() const { return std::holds_alternative<ServerSocket>(role_); }
   bool needs_offer() const { return std::holds_alternative<ClientSocketFactory>(role_); }
   static std::string encode_request(uint32_t connection_id);
   // Returns nothing if `message` is malformed or not expected.
@@ -53,7 +54,7 @@ class DatagramNegotiation {
   std::optional<Outcome> accept_request(ByteReader reader, uint32_t connection_id);
   std::optional<Outcome> accept_offer(ByteReader reader);
 
-  const EntropySource& entropy_;
+  const EntropySource* entropy_;
   // Empty once the negotiation has ended.
   std::variant<std::monostate, ServerSocket, ClientSocketFactory> role_;
 };

@@ -10,7 +10,7 @@ namespace {
 
 class LengthPrefixCodec final : public FrameCodec {
  public:
-  LengthPrefixCodec(std::string& buffer, SocketStream& stream) : buffer_(buffer), stream_(stream) {}
+  explicit LengthPrefixCodec(SocketStream& stream) : stream_(stream) {}
 
   DecodeResult decode_frame(std::string_view& input, size_t max_frame_bytes,
                             std::string& /*storage*/) override {
@@ -28,22 +28,21 @@ class LengthPrefixCodec final : public FrameCodec {
 
   void send_frame(std::string_view frame) override {
     SUBSPACE_CHECK(std::in_range<uint32_t>(frame.size()));
-    buffer_.clear();
-    append_big_endian(buffer_, static_cast<uint32_t>(frame.size()));
-    buffer_.append(frame);
-    stream_.write(buffer_);
+    std::string& buffer = stream_.get_context().outgoing_frame;
+    buffer.clear();
+    append_big_endian(buffer, static_cast<uint32_t>(frame.size()));
+    buffer.append(frame);
+    stream_.write(buffer);
   }
 
  private:
-  std::string& buffer_;
   SocketStream& stream_;
 };
 
 }  // namespace
 
-std::unique_ptr<FrameCodec> make_length_prefix_codec(TransportContext& context,
-                                                     SocketStream& stream) {
-  return std::make_unique<LengthPrefixCodec>(context.outgoing_frame, stream);
+std::unique_ptr<FrameCodec> make_length_prefix_codec(SocketStream& stream) {
+  return std::make_unique<LengthPrefixCodec>(stream);
 }
 
 }  // namespace subspace

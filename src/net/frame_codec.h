@@ -33,12 +33,11 @@ class FrameCodec {
   virtual void send_frame(std::string_view frame) = 0;
   virtual void send_ping() {}
   virtual void send_close() {}
+  virtual bool can_change_loop() const { return true; }
 };
 
-using FrameCodecFactory =
-    std::function<std::unique_ptr<FrameCodec>(TransportContext&, SocketStream&)>;
+using FrameCodecFactory = std::function<std::unique_ptr<FrameCodec>(SocketStream&)>;
 
-std::unique_ptr<FrameCodec> make_length_prefix_codec(TransportContext& context,
-                                                     SocketStream& stream);
+std::unique_ptr<FrameCodec> make_length_prefix_codec(SocketStream& stream);
 
 }  // namespace subspace

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "common/check.h"
 #include "common/prefetch.h"
 
 namespace subspace {
@@ -9,13 +10,12 @@ namespace subspace {
 FramedConnection::FramedConnection(const std::shared_ptr<TransportContext>& context,
                                    const FrameCodecFactory& make_codec)
     : stream_(std::make_shared<SocketStream>(context, static_cast<Handler&>(*this))),
-      codec_(make_codec(*context, *stream_)),
-      handshake_timer_(context->loop,
-                       [this, timeout = context->options.handshake_timeout] {
-                         on_end(absl::DeadlineExceededError(fmt::format(
-                             "no connection within handshake_timeout {} ms", timeout / 1ms)));
-                       }),
-      delivery_timer_(context->loop, [this] { on_bytes({}); }) {
+      codec_(make_codec(*stream_)),
+      handshake_timer_(context->loop, [this, timeout = context->options.handshake_timeout] {
+        on_end(absl::DeadlineExceededError(
+            fmt::format("no connection within handshake_timeout {} ms", timeout / 1ms)));
+      }) {
+  create_delivery_timer();
   handshake_timer_.start(context->options.handshake_timeout);
 }
 
@@ -60,6 +60,23 @@ void FramedConnection::set_reading_paused(bool is_paused) {
   if (std::exchange(is_paused_, is_paused) != is_paused) update_delivery();
 }
 
+bool FramedConnection::detach_from_loop() {
+  SUBSPACE_CHECK(is_destroyed_ == nullptr);
+  if (is_closed_ || !codec_->can_change_loop() || !stream_->detach_from_loop()) return false;
+  handler_ = nullptr;
+  delivery_timer_.reset();
+  return true;
+}
+
+void FramedConnection::attach_to_loop(size_t loop_index) {
+  stream_->attach_to_loop(loop_index);
+  create_delivery_timer();
+}
+
+void FramedConnection::create_delivery_timer() {
+  delivery_timer_.emplace(stream_->get_context().loop, [this] { on_bytes({}); });
+}
+
 void FramedConnection::on_bytes(std::string_view bytes) {
   // As a local, the buffer outlives a callback that destroys the connection.
   std::string buffer;
@@ -97,7 +114,7 @@ void FramedConnection::update_delivery() {
   if (is_handshaking_) return;
   stream_->set_reading_enabled(can_deliver());
   // Within a callback, on_bytes() is about to deliver what is buffered.
-  if (can_deliver() && is_destroyed_ == nullptr) delivery_timer_.start(Duration());
+  if (can_deliver() && is_destroyed_ == nullptr) delivery_timer_->start(Duration());
 }
 
 bool FramedConnection::advance_handshake(std::string_view& input) {

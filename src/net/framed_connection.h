@@ -35,6 +35,9 @@ class FramedConnection final : public Connection, private SocketStream::Handler 
   size_t measure_unread_bytes() const override { return stream_->measure_unread_bytes(); }
   bool is_connecting() const override { return stream_->is_connecting(); }
   void set_reading_paused(bool is_paused) override;
+  size_t get_loop_index() const override { return stream_->get_context().loop_index; }
+  bool detach_from_loop() override;
+  void attach_to_loop(size_t loop_index) override;
 
  private:
   void on_bytes(std::string_view bytes) override;
@@ -42,6 +45,7 @@ class FramedConnection final : public Connection, private SocketStream::Handler 
   void prefetch_receiver() const override;
 
   bool can_deliver() const { return handler_ != nullptr && !is_paused_ && !is_closed_; }
+  void create_delivery_timer();
   void update_delivery();
 
   // These return false if a callback has destroyed the connection.
@@ -67,7 +71,8 @@ class FramedConnection final : public Connection, private SocketStream::Handler 
 
   Callback<void(const Status&)> on_handshake_;
   Timer handshake_timer_;
-  Timer delivery_timer_;
+  // Empty while the connection is detached.
+  std::optional<Timer> delivery_timer_;
 };
 
 }  // namespace subspace

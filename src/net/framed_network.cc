@@ -24,27 +24,30 @@ rlim_t get_first_reserved_descriptor() {
   return limit.rlim_cur - std::min(kReservedDescriptorCount, limit.rlim_cur / 2);
 }
 
-class TcpListener final : public Listener, private DescriptorHandler {
+struct ListeningSocket {
+  UniqueDescriptor descriptor;
+  std::string address;
+  Network::AcceptHandler on_accept;
+};
+
+// One loop's use of a listening socket. The least busy loops accept the most connections.
+class Acceptor final : private DescriptorHandler {
  public:
-  TcpListener(std::shared_ptr<TransportContext> context, FrameCodecFactory make_codec,
-              UniqueDescriptor socket, const std::string& host, Network::AcceptHandler on_accept)
+  Acceptor(std::shared_ptr<TransportContext> context, FrameCodecFactory make_codec,
+           ListeningSocket& socket)
       : context_(std::move(context)),
         make_codec_(std::move(make_codec)),
-        socket_(std::move(socket)),
-        address_(format_address({host, get_local_port(socket_.get())})),
-        on_accept_(std::move(on_accept)),
+        socket_(socket),
         retry_timer_(context_->loop, [this] { watch_socket(EPOLLIN); }),
         scope_(context_->loop) {
     watch_socket(EPOLLIN);
   }
 
-  ~TcpListener() override { watch_socket(0); }
-
-  std::string get_address() const override { return address_; }
+  ~Acceptor() override { watch_socket(0); }
 
  private:
   void watch_socket(uint32_t events) {
-    context_->loop.watch_descriptor(socket_.get(), events, *this);
+    context_->loop.watch_descriptor(socket_.descriptor.get(), events, *this);
   }
 
   // Accepts share a queue with handshake steps, so they never outpace them.
@@ -57,7 +60,8 @@ class TcpListener final : public Listener, private DescriptorHandler {
     const rlim_t first_reserved_descriptor = get_first_reserved_descriptor();
     for (int count = 0; count < kAcceptBatchSize; ++count) {
       if (pending_.size() >= kMaxPendingHandshakes) return retry_timer_.start(kAcceptRetryDelay);
-      const int socket = accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC);
+      const int socket =
+          accept4(socket_.descriptor.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC);
       if (socket >= 0) {
         UniqueDescriptor accepted(socket);
         if (static_cast<rlim_t>(socket) >= first_reserved_descriptor)
@@ -76,7 +80,7 @@ class TcpListener final : public Listener, private DescriptorHandler {
   // Without descriptors the socket stays readable, so watching it would spin.
   void pause_accepting(const Status& reason) {
     if (!std::exchange(has_logged_failure_, true)) {
-      log_warning("listener {}: {}", address_, std::string(reason.message()));
+      log_warning("listener {}: {}", socket_.address, std::string(reason.message()));
     }
     retry_timer_.start(kAcceptRetryDelay);
   }
@@ -91,15 +95,13 @@ class TcpListener final : public Listener, private DescriptorHandler {
   void finish_handshake(uint64_t id, const Status& status) {
     std::unique_ptr<Connection> connection = std::move(pending_.at(id));
     pending_.erase(id);
-    if (status.ok()) return on_accept_(std::move(connection));
-    log_debug("listener {}: handshake failed: {}", address_, std::string(status.message()));
+    if (status.ok()) return socket_.on_accept(std::move(connection));
+    log_debug("listener {}: handshake failed: {}", socket_.address, std::string(status.message()));
   }
 
   const std::shared_ptr<TransportContext> context_;
   const FrameCodecFactory make_codec_;
-  const UniqueDescriptor socket_;
-  const std::string address_;
-  Network::AcceptHandler on_accept_;
+  ListeningSocket& socket_;
   HashMap<uint64_t, std::unique_ptr<FramedConnection>> pending_;
   uint64_t last_id_ = 0;
   bool has_logged_failure_ = false;
@@ -107,22 +109,36 @@ class TcpListener final : public Listener, private DescriptorHandler {
   TaskScope scope_;
 };
 
+struct TcpListener final : Listener {
+  std::string get_address() const override { return socket.address; }
+
+  ListeningSocket socket;
+  std::deque<Acceptor> acceptors;
+};
+
 }  // namespace
 
-FramedNetwork::FramedNetwork(EpollLoop& loop, TcpOptions options, FrameCodecFactory make_codec)
-    : context_(new TransportContext{.loop = loop, .options = std::move(options)}),
-      make_codec_(std::move(make_codec)) {}
+FramedNetwork::FramedNetwork(const NetworkLoops& loops, const TcpOptions& options,
+                             FrameCodecFactory make_codec)
+    : make_codec_(std::move(make_codec)) {
+  for (EpollLoop* loop : loops)
+    contexts_->push_back({*loop, options, *contexts_, /*loop_index=*/contexts_->size()});
+}
 
 StatusOr<std::unique_ptr<Listener>> FramedNetwork::listen(std::string_view address,
                                                           AcceptHandler on_accept) {
-  if (const auto& tls = context_->options.tls; tls != nullptr && !tls->has_identity()) {
+  if (const auto& tls = contexts_->front().options.tls; tls != nullptr && !tls->has_identity()) {
     return absl::InvalidArgumentError(
         fmt::format("the TLS listener on {} needs a certificate and a private key", address));
   }
   SUBSPACE_ASSIGN_OR_RETURN(const Address local, parse_address(address));
   SUBSPACE_ASSIGN_OR_RETURN(UniqueDescriptor socket, open_listening_socket(local));
-  return std::make_unique<TcpListener>(context_, make_codec_, std::move(socket), local.host,
-                                       std::move(on_accept));
+  auto listener = std::make_unique<TcpListener>();
+  std::string bound_address = format_address({local.host, get_local_port(socket.get())});
+  listener->socket = {std::move(socket), std::move(bound_address), std::move(on_accept)};
+  for (size_t index = 0; index < contexts_->size(); ++index)
+    listener->acceptors.emplace_back(get_context(index), make_codec_, listener->socket);
+  return listener;
 }
 
 std::unique_ptr<Connection> FramedNetwork::connect(std::string_view address) {
@@ -130,7 +146,7 @@ std::unique_ptr<Connection> FramedNetwork::connect(std::string_view address) {
 }
 
 std::unique_ptr<FramedConnection> FramedNetwork::open_connection(const StatusOr<Address>& address) {
-  auto connection = std::make_unique<FramedConnection>(context_, make_codec_);
+  auto connection = std::make_unique<FramedConnection>(get_context(0), make_codec_);
   connection->start_as_client(address);
   return connection;
 }

@@ -10,7 +10,7 @@ namespace subspace {
 // The Network over TCP sockets, for any FrameCodec.
 class FramedNetwork : public Network {
  public:
-  FramedNetwork(EpollLoop& loop, TcpOptions options, FrameCodecFactory make_codec);
+  FramedNetwork(const NetworkLoops& loops, const TcpOptions& options, FrameCodecFactory make_codec);
 
   // Blocks while it resolves a host name, so it belongs in startup.
   StatusOr<std::unique_ptr<Listener>> listen(std::string_view address,
@@ -21,7 +21,12 @@ class FramedNetwork : public Network {
   std::unique_ptr<FramedConnection> open_connection(const StatusOr<Address>& address);
 
  private:
-  const std::shared_ptr<TransportContext> context_;
+  std::shared_ptr<TransportContext> get_context(size_t loop_index) const {
+    return {contexts_, &contexts_->at(loop_index)};
+  }
+
+  const std::shared_ptr<std::deque<TransportContext>> contexts_ =
+      std::make_shared<std::deque<TransportContext>>();
   const FrameCodecFactory make_codec_;
 };
 

@@ -69,6 +69,15 @@ class Connection {
 
   // Backpressure: no on_frame() call is made while paused.
   virtual void set_reading_paused(bool is_paused) = 0;
+
+  // A network of several loops accepts on all of them, and its connections can move between them.
+  // This is the connection's index among those loops.
+  virtual size_t get_loop_index() const { return 0; }
+  // Call it outside the handler's callbacks, and before the peer's second frame.
+  // Unless it returns false, the connection has no handler, and the only valid call is
+  // attach_to_loop(), on the thread of that loop.
+  virtual bool detach_from_loop() { return false; }
+  virtual void attach_to_loop(size_t /*loop_index*/) {}
 };
 
 // Accepts connections until it is destroyed.
@@ -87,6 +96,8 @@ class Network {
 
   virtual ~Network() = default;
 
+  // With several loops, `on_accept` runs on all of them, and the listener is created and destroyed
+  // while only the caller's runs.
   virtual StatusOr<std::unique_ptr<Listener>> listen(std::string_view address,
                                                      AcceptHandler on_accept) = 0;
 

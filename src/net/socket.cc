@@ -1,5 +1,6 @@
 #include "net/socket.h"
 
+#include <linux/filter.h>
 #include <linux/sockios.h>
 #include <netdb.h>
 #include <netinet/in.h>
@@ -39,9 +40,11 @@ in_port_t& get_port_field(SocketAddress& address) {
   return reinterpret_cast<sockaddr_in*>(address.get_pointer())->sin_port;
 }
 
-StatusOr<UniqueDescriptor> open_udp_socket(const SocketAddress& local, std::string_view operation) {
+StatusOr<UniqueDescriptor> open_udp_socket(const SocketAddress& local, std::string_view operation,
+                                           bool shares_port = false) {
   UniqueDescriptor descriptor(
       socket(local.storage.ss_family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (shares_port) set_option(descriptor, SOL_SOCKET, SO_REUSEPORT);
   if (!descriptor.is_open() || bind(descriptor.get(), local.get_pointer(), local.size) != 0) {
     return make_socket_error(operation, errno);
   }
@@ -134,15 +137,30 @@ StatusOr<UniqueDescriptor> start_connect(const SocketAddress& destination,
   return socket;
 }
 
-StatusOr<UniqueDescriptor> open_udp_server_socket(const Address& address) {
+StatusOr<std::vector<UniqueDescriptor>> open_udp_server_sockets(const Address& address,
+                                                                size_t socket_count) {
   SUBSPACE_ASSIGN_OR_RETURN(const auto candidates, resolve_address(address));
-  SUBSPACE_ASSIGN_OR_RETURN(
-      UniqueDescriptor socket,
-      open_udp_socket(candidates.front(),
-                      "cannot listen on " + format_address(address) + " (UDP)"));
-  set_option(socket, SOL_SOCKET, SO_RCVBUF, kUdpBufferBytes);
-  set_option(socket, SOL_SOCKET, SO_SNDBUF, kUdpBufferBytes);
-  return socket;
+  const std::string operation = "cannot listen on " + format_address(address) + " (UDP)";
+  SocketAddress local = candidates.front();
+  std::vector<UniqueDescriptor> sockets;
+  while (sockets.size() < socket_count) {
+    // The first bind is exclusive, so the sockets join no other process's group.
+    SUBSPACE_ASSIGN_OR_RETURN(UniqueDescriptor socket,
+                              open_udp_socket(local, operation, /*shares_port=*/!sockets.empty()));
+    if (socket_count > 1) set_option(socket, SOL_SOCKET, SO_REUSEPORT);
+    set_option(socket, SOL_SOCKET, SO_RCVBUF, kUdpBufferBytes);
+    set_option(socket, SOL_SOCKET, SO_SNDBUF, kUdpBufferBytes);
+    local = get_local_address(socket.get());
+    sockets.push_back(std::move(socket));
+  }
+  sock_filter instructions[] = {BPF_STMT(BPF_LD | BPF_B | BPF_ABS, 0),
+                                BPF_STMT(BPF_RET | BPF_A, 0)};
+  const sock_fprog program{.len = std::size(instructions), .filter = instructions};
+  if (socket_count > 1 && setsockopt(sockets.front().get(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF,
+                                     &program, sizeof(program)) != 0) {
+    return make_socket_error(operation, errno);
+  }
+  return sockets;
 }
 
 StatusOr<UniqueDescriptor> open_udp_client_socket(int tcp_socket, uint16_t port) {

@@ -37,7 +37,9 @@ StatusOr<UniqueDescriptor> reserve_port(const Address& address);
 
 // Both return non-blocking UDP sockets. A client's joins the same hosts as `tcp_socket`, and has
 // the same destination port unless `port` is not zero.
-StatusOr<UniqueDescriptor> open_udp_server_socket(const Address& address);
+// A server's sockets share the port: the first byte of a datagram is the index of its socket.
+StatusOr<std::vector<UniqueDescriptor>> open_udp_server_sockets(const Address& address,
+                                                                size_t socket_count);
 StatusOr<UniqueDescriptor> open_udp_client_socket(int tcp_socket, uint16_t port);
 
 // Call it once the socket from start_connect() is writable.

@@ -56,6 +56,18 @@ void SocketStream::set_reading_enabled(bool is_enabled) {
   update_watch();
 }
 
+bool SocketStream::detach_from_loop() {
+  if (state_ != State::kEstablished) return false;
+  context_->loop.watch_descriptor(socket_.get(), 0, *this);
+  return true;
+}
+
+void SocketStream::attach_to_loop(size_t loop_index) {
+  context_ = {context_, &context_->group.at(loop_index)};
+  if (tls_) tls_->set_workspace(context_->tls);
+  update_watch();
+}
+
 void SocketStream::close() {
   if (std::exchange(handler_, nullptr) == nullptr) return;
   if (state_ != State::kEstablished) return release_socket();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <optional>
 #include <string>
@@ -11,15 +12,18 @@
 
 namespace subspace {
 
-// Shared by the connections of one network, so that an idle connection owns no buffer.
+// Shared by the connections of one network and loop, so that an idle connection owns no buffer.
 struct TransportContext {
   static constexpr size_t kReceiveBytes = size_t{256} << 10;
   static constexpr size_t kPlaintextBytes = kReceiveBytes + kMaxTlsRecordBytes;
 
   EpollLoop& loop;
   const TcpOptions options;
-  const std::unique_ptr<char[]> received = std::make_unique_for_overwrite<char[]>(kReceiveBytes);
-  const std::unique_ptr<char[]> plaintext = std::make_unique_for_overwrite<char[]>(kPlaintextBytes);
+  // The contexts of all loops of the network, which share one owner.
+  std::deque<TransportContext>& group;
+  const size_t loop_index;
+  std::unique_ptr<char[]> received = std::make_unique_for_overwrite<char[]>(kReceiveBytes);
+  std::unique_ptr<char[]> plaintext = std::make_unique_for_overwrite<char[]>(kPlaintextBytes);
   std::string outgoing_frame;
   TlsWorkspace tls;
 };
@@ -61,6 +65,11 @@ class SocketStream final : public std::enable_shared_from_this<SocketStream>,
   bool is_connecting() const { return connector_ && connector_->is_connecting(); }
   OverheadMeter& get_overhead_meter() { return overhead_meter_; }
   void set_reading_enabled(bool is_enabled);
+  TransportContext& get_context() const { return *context_; }
+
+  // As in Connection.
+  bool detach_from_loop();
+  void attach_to_loop(size_t loop_index);
 
   // No callback follows. An established stream sends its queue and then discards input until the
   // peer closes too, because closing with unread input would reset the connection and lose output.
@@ -84,7 +93,7 @@ class SocketStream final : public std::enable_shared_from_this<SocketStream>,
   void update_watch();
   void release_socket();
 
-  const std::shared_ptr<TransportContext> context_;
+  std::shared_ptr<TransportContext> context_;
   Handler* handler_;
   UniqueDescriptor socket_;
   State state_ = State::kConnecting;

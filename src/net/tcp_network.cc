@@ -4,8 +4,8 @@
 
 namespace subspace {
 
-std::unique_ptr<Network> make_tcp_network(EpollLoop& loop, TcpOptions options) {
-  return std::make_unique<FramedNetwork>(loop, std::move(options), make_length_prefix_codec);
+std::unique_ptr<Network> make_tcp_network(EpollLoop& loop, const TcpOptions& options) {
+  return std::make_unique<FramedNetwork>(loop, options, make_length_prefix_codec);
 }
 
 }  // namespace subspace

@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "common/time.h"
 #include "net/epoll_loop.h"
@@ -9,6 +10,14 @@
 #include "net/tls_context.h"
 
 namespace subspace {
+
+// The loops of one network. Outgoing connections use the first.
+struct NetworkLoops : std::vector<EpollLoop*> {
+  // NOLINTBEGIN(google-explicit-constructor)
+  NetworkLoops(EpollLoop& loop) : vector{&loop} {}
+  NetworkLoops(vector loops) : vector(std::move(loops)) {}
+  // NOLINTEND(google-explicit-constructor)
+};
 
 struct TcpOptions {
   // Null selects plain TCP.
@@ -26,6 +35,6 @@ struct TcpOptions {
 // Frames over TCP, each preceded by its length as 4 big-endian bytes. A listener reports a
 // connection once its handshake is complete. Connections and listeners may outlive the network,
 // but not `loop`.
-std::unique_ptr<Network> make_tcp_network(EpollLoop& loop, TcpOptions options = {});
+std::unique_ptr<Network> make_tcp_network(EpollLoop& loop, const TcpOptions& options = {});
 
 }  // namespace subspace

@@ -24,6 +24,8 @@ class TlsHandshake {
   TlsHandshake& operator=(const TlsHandshake&) = delete;
   ~TlsHandshake();
 
+  void set_output(std::string& output) { output_ = &output; }
+
   // Removes the handshake's records from the front of `input`. Returns whether it is complete.
   StatusOr<bool> advance(std::string_view& input);
 

@@ -33,7 +33,7 @@ Aead& get_cipher(uint16_t suite, TlsWorkspace& workspace) {
 
 TlsRecordCipher::TlsRecordCipher(uint16_t suite, std::span<const uint8_t> traffic_secret,
                                  TlsWorkspace& workspace)
-    : cipher_(get_cipher(suite, workspace)), suite_(suite), secret_size_(traffic_secret.size()) {
+    : cipher_(&get_cipher(suite, workspace)), suite_(suite), secret_size_(traffic_secret.size()) {
   SUBSPACE_CHECK(secret_size_ == EVP_MD_get_size(kSuites.at(suite - kFirstSuite).get_digest()));
   std::ranges::copy(traffic_secret, secret_.begin());
   derive_key();
@@ -55,7 +55,7 @@ void TlsRecordCipher::seal_record(Content content, std::string& output) {
 
   const std::string_view record = std::string_view(output).substr(record_offset);
   char* const body = &output[record_offset + kTlsHeaderBytes];
-  std::ranges::copy(cipher_.seal_message(describe_record(sequence_++, record, body)),
+  std::ranges::copy(cipher_->seal_message(describe_record(sequence_++, record, body)),
                     body + body_size);
 }
 
@@ -66,7 +66,7 @@ std::optional<TlsRecordCipher::Content> TlsRecordCipher::open_record_at(uint64_t
   const std::string_view body(buffer, record.size() - kTlsHeaderBytes - kTlsTagBytes);
   Aead::Tag tag;
   std::copy(record.end() - kTlsTagBytes, record.end(), tag.begin());
-  if (!cipher_.open_message(describe_record(sequence, record, buffer), tag)) return std::nullopt;
+  if (!cipher_->open_message(describe_record(sequence, record, buffer), tag)) return std::nullopt;
 
   // The body is the content, its type, and any number of zeros.
   const size_t type_index = body.find_last_not_of('\0');
@@ -77,6 +77,10 @@ std::optional<TlsRecordCipher::Content> TlsRecordCipher::open_record_at(uint64_t
 void TlsRecordCipher::update_key() {
   expand_secret("traffic upd", std::span(secret_).first(secret_size_));
   derive_key();
+}
+
+void TlsRecordCipher::set_workspace(TlsWorkspace& workspace) {
+  cipher_ = &get_cipher(suite_, workspace);
 }
 
 void TlsRecordCipher::derive_key() {

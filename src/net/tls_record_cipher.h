@@ -68,13 +68,14 @@ class TlsRecordCipher {
   // Under the current key.
   uint64_t get_record_count() const { return sequence_; }
   void update_key();
+  void set_workspace(TlsWorkspace& workspace);
 
  private:
   void derive_key();
   void expand_secret(std::string_view label, std::span<uint8_t> output) const;
   Aead::Message describe_record(uint64_t sequence, std::string_view record, char* output) const;
 
-  Aead& cipher_;
+  Aead* cipher_;
   uint64_t sequence_ = 0;
   std::array<uint8_t, 32> key_{};
   Aead::Nonce initial_nonce_{};

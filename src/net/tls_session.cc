@@ -35,7 +35,7 @@ Status make_alert_error(std::string_view direction, int description) {
 
 TlsSession::TlsSession(const TlsContext& context, const std::string& server_host,
                        TlsWorkspace& workspace, OverheadMeter& meter)
-    : workspace_(workspace),
+    : workspace_(&workspace),
       meter_(meter),
       is_server_(server_host.empty()),
       handshake_(std::make_unique<TlsHandshake>(context, server_host, workspace.output)) {}
@@ -68,7 +68,7 @@ std::string_view TlsSession::decrypt(std::string_view ciphertext, std::span<char
 }
 
 void TlsSession::encrypt(std::string_view plaintext) {
-  if (is_tls12_) return handshake_->seal_records(plaintext, workspace_.output);
+  if (is_tls12_) return handshake_->seal_records(plaintext, workspace_->output);
   while (!plaintext.empty()) {
     if (std::exchange(is_key_update_requested_, false) ||
         writer_->get_record_count() >= kMaxTlsRecordsPerKey) {
@@ -82,8 +82,15 @@ void TlsSession::encrypt(std::string_view plaintext) {
 }
 
 void TlsSession::send_close_notify() {
-  if (is_tls12_) return handshake_->send_close_notify(workspace_.output);
+  if (is_tls12_) return handshake_->send_close_notify(workspace_->output);
   send_record(TlsContentType::kAlert, kCloseNotify);
+}
+
+void TlsSession::set_workspace(TlsWorkspace& workspace) {
+  workspace_ = &workspace;
+  if (handshake_) handshake_->set_output(workspace.output);
+  if (writer_) writer_->set_workspace(workspace);
+  if (reader_) reader_->set_workspace(workspace);
 }
 
 void TlsSession::advance_handshake(std::string_view& input) {
@@ -92,15 +99,15 @@ void TlsSession::advance_handshake(std::string_view& input) {
   if (!is_complete.value_or(false)) return;
   is_tls12_ = handshake_->is_tls12();
   if (is_tls12_) return;
-  reader_.emplace(handshake_->get_cipher_suite(), handshake_->get_read_secret(), workspace_);
-  writer_.emplace(handshake_->get_cipher_suite(), handshake_->get_write_secret(), workspace_);
+  reader_.emplace(handshake_->get_cipher_suite(), handshake_->get_read_secret(), *workspace_);
+  writer_.emplace(handshake_->get_cipher_suite(), handshake_->get_write_secret(), *workspace_);
   max_content_bytes_ = handshake_->get_max_content_bytes();
   handshake_.reset();
 }
 
 size_t TlsSession::receive_record(std::string_view record, char* plaintext) {
   if (is_tls12_) {
-    const StatusOr<size_t> size = handshake_->open_record(record, plaintext, workspace_.output);
+    const StatusOr<size_t> size = handshake_->open_record(record, plaintext, workspace_->output);
     status_ = size.status();
     return size.value_or(0);
   }
@@ -176,7 +183,7 @@ void TlsSession::send_record(TlsContentType type, std::string_view content) {
   // A peer that has closed its direction or exceeded a limit may still read, but nothing follows
   // an alert.
   if (status_.ok() || absl::IsUnavailable(status_) || absl::IsResourceExhausted(status_))
-    writer_->seal_record({type, content}, workspace_.output);
+    writer_->seal_record({type, content}, workspace_->output);
 }
 
 void TlsSession::send_fatal_alert(int description) {

@@ -34,6 +34,7 @@ class TlsSession {
   // These require an established session.
   void encrypt(std::string_view plaintext);
   void send_close_notify();
+  void set_workspace(TlsWorkspace& workspace);
 
  private:
   void advance_handshake(std::string_view& input);
@@ -45,7 +46,7 @@ class TlsSession {
   void send_record(TlsContentType type, std::string_view content);
   void send_fatal_alert(int description);
 
-  TlsWorkspace& workspace_;
+  TlsWorkspace* workspace_;
   OverheadMeter& meter_;
   Status status_;
   size_t max_content_bytes_ = kMaxTlsContentBytes;

@@ -78,6 +78,22 @@ void read_object_range(ClusterBucket& bucket, const internal::ReadObjectRange& r
                     });
 }
 
+void add_gateway_report(const GatewayReport& loop, internal::NodeReport& report) {
+  report.set_player_count(report.player_count() + loop.gateway.player_count);
+  report.set_degraded_view_count(report.degraded_view_count() + loop.views.degraded_viewer_count);
+  for (int index = 0; index < std::ssize(loop.waits); ++index) {
+    const auto& [name, histogram] = loop.waits[index];
+    if (index == report.waits_size()) {
+      internal::WaitCounts& wait = *report.add_waits();
+      wait.set_name(name);
+      for (const Duration bound : WaitHistogram::kBounds) wait.add_bounds_ms(bound / 1ms);
+      wait.mutable_counts()->Resize(std::ssize(histogram.bucket_counts), 0);
+    }
+    auto& counts = *report.mutable_waits(index)->mutable_counts();
+    std::ranges::transform(counts, histogram.bucket_counts, counts.begin(), std::plus());
+  }
+}
+
 }  // namespace
 
 ControlService::ControlService(Node& node)
@@ -153,17 +169,10 @@ internal::NodeReport ControlService::make_report() const {
   report.set_node(node_.get_context().id.value);
   report.set_uptime_ms((node_.get_context().loop.get_time() - start_time_) / 1ms);
   report.set_readiness_error(std::string(node_.check_readiness().message()));
-  if (const GatewayServices* services = node_.find_gateway_services()) {
+  if (node_.find_gateway_services() != nullptr)
     report.set_topology_version(node_.find_topology()->version());
-    report.set_player_count(services->gateway.get_statistics().player_count);
-    report.set_degraded_view_count(services->views.get_statistics().degraded_viewer_count);
-    for (const auto& [name, histogram] : services->list_waits()) {
-      internal::WaitCounts& wait = *report.add_waits();
-      wait.set_name(name);
-      for (const Duration bound : WaitHistogram::kBounds) wait.add_bounds_ms(bound / 1ms);
-      for (const uint64_t count : histogram->bucket_counts) wait.add_counts(count);
-    }
-  }
+  for (const GatewayReport& loop : node_.get_gateways().collect_reports())
+    add_gateway_report(loop, report);
   if (const DataServices* data = node_.find_data_services()) {
     *report.mutable_disk_bytes() = data->storage_monitor.get_disk_bytes();
     *report.mutable_growth_bytes_per_hour() = data->storage_monitor.get_growth_per_hour();

@@ -10,11 +10,12 @@ constexpr int kLifetimeInPolls = 3;
 
 }  // namespace
 
-GatewayLoadExchange::GatewayLoadExchange(NodeContext& node, GatewayPool& pool,
-                                         Callback<std::optional<internal::GatewayLoad>()> get_load)
+GatewayLoadExchange::GatewayLoadExchange(NodeContext& node,
+                                         Callback<std::optional<internal::GatewayLoad>()> get_load,
+                                         Callback<void(const internal::GatewayLoads&)> on_loads)
     : node_(node),
-      pool_(pool),
       get_load_(std::move(get_load)),
+      on_loads_(std::move(on_loads)),
       timer_(node.loop, [this] { send_poll(); }) {
   node.mesh.set_handler(Service::kGatewayLoad, this);
   timer_.start(kMinPollInterval);
@@ -31,7 +32,7 @@ bool GatewayLoadExchange::on_message(Endpoint sender, std::string_view bytes) {
     answer_poll(sender.node, message);
   } else {
     answer_time_ = node_.loop.get_time();
-    pool_.set_loads(message);
+    on_loads_(message);
   }
   return true;
 }
@@ -47,9 +48,9 @@ bool GatewayLoadExchange::is_expired(MonotonicTime time) const {
 
 void GatewayLoadExchange::send_poll() {
   timer_.start(get_poll_interval());
-  if (is_expired(answer_time_)) pool_.set_loads({});
+  if (is_expired(answer_time_)) on_loads_({});
   const std::optional<NodeId> leader = node_.router.find_leader(ShardId(0));
-  if (pool_.is_empty() || !leader) return;
+  if (!leader) return;
   internal::GatewayLoads poll;
   poll.set_is_poll(true);
   if (const auto load = get_load_()) *poll.add_gateways() = *load;

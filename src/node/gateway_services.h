@@ -2,11 +2,9 @@
 
 #include "gateway/gateway.h"
 #include "model/validation.h"
-#include "node/gateway_load_exchange.h"
-#include "node/node_context.h"
-#include "node/pressure_exchange.h"
-#include "node/settings_service.h"
-#include "node/universe_rules.h"
+#include "node/gateway_report.h"
+#include "node/loop_context.h"
+#include "node/node_options.h"
 #include "operations/operator_service.h"
 #include "shard_link/shard_client.h"
 #include "shard_link/subspace_directory.h"
@@ -14,26 +12,39 @@
 
 namespace subspace {
 
-// What every member of a cluster runs. Each member uses only those declared before it.
+struct GatewayServicesDependencies {
+  LoopContext& context;
+  const NodeOptions& options;
+  const SolarSystem& solar_system;
+  const TokenVerifier& tokens;
+  DefinitionCache& definitions;
+  // Null if the loop takes no clients.
+  GatewayGroup* group;
+  size_t group_index;
+  Callback<double()> get_pressure;
+};
+
+// The services with which one loop serves players and operators. Each gateway loop runs them, and
+// so does the main loop, for the HTTP API and the shards' coordinators. Each member uses only those
+// declared before it.
 struct GatewayServices {
-  GatewayServices(NodeContext& node, const UniverseRules& rules, ControlChannel& channel);
+  explicit GatewayServices(GatewayServicesDependencies dependencies);
 
   // Call it after the topology has changed, or some node has begun or ceased to stop.
-  void apply_topology(const NodeContext& node);
-  std::vector<std::pair<const char*, const WaitHistogram*>> list_waits() const;
-  // Empty unless this is a gateway-only node that can take players.
-  std::optional<internal::GatewayLoad> find_load(NodeContext& node) const;
+  void apply_topology();
+  // OK if this loop reaches every shard.
+  Status check_readiness() const;
+  GatewayReport make_report() const;
 
+  LoopContext& context;
   RequestValidator validator;
   SubspaceDirectory directory;
   ShardClient shards;
   ViewService views;
-  SettingsService settings_service;
   OperatorService operations;
-  PressureExchange pressures;
-  DefinitionCache definitions;
   Gateway gateway;
-  GatewayLoadExchange loads;
+  // The one that apply_topology() last saw.
+  std::shared_ptr<const internal::Topology> applied_topology = context.topology;
 };
 
 }  // namespace subspace

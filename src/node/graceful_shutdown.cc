@@ -19,20 +19,27 @@ constexpr Duration kMaxRedirectTime = 10s;
 // Includes the time that the last players have to follow.
 constexpr Duration kPlayerTimeout = kMaxRedirectTime + 5s;
 
+uint64_t count_players_of_fullest_loop(const GatewayLoops& gateways) {
+  uint64_t player_count = 0;
+  for (const GatewayReport& report : gateways.collect_reports())
+    player_count = std::max(player_count, report.gateway.player_count);
+  return player_count;
+}
+
 }  // namespace
 
-GracefulShutdown::GracefulShutdown(NodeContext& node, Gateway& gateway, ReplicaHost* replicas,
+GracefulShutdown::GracefulShutdown(NodeContext& node, GatewayLoops& gateways, ReplicaHost* replicas,
                                    Task on_done)
     : node_(node),
-      gateway_(gateway),
+      gateways_(gateways),
       replicas_(replicas),
       on_done_(std::move(on_done)),
       players_per_step_(std::max<size_t>(
           kMinPlayersPerStep,
-          gateway.get_statistics().player_count / (kMaxRedirectTime / kStepInterval) + 1)),
+          count_players_of_fullest_loop(gateways) / (kMaxRedirectTime / kStepInterval) + 1)),
       timer_(node.loop, [this] { advance_phase(); }) {
   node.router.announce_stop();
-  gateway.set_stopping();
+  gateways.run_on_each_loop([](GatewayServices& services) { services.gateway.set_stopping(); });
   if (replicas != nullptr) {
     enter_phase(Phase::kLeaderships, kTransferTimeout);
   } else {
@@ -49,18 +56,25 @@ void GracefulShutdown::advance_phase() {
       release_feeds();
       return enter_phase(Phase::kFeeds, kFeedMoveTime);
     case Phase::kFeeds:
-      if (gateway_.can_hand_over_players() && !is_overdue) return;
+      if (can_hand_over_players() && !is_overdue) return;
       return enter_phase(Phase::kPlayers, kPlayerTimeout);
     case Phase::kPlayers:
       // The node may have won an election since the first phase.
       if (replicas_ != nullptr) transfer_leaderships();
-      if (gateway_.can_hand_over_players() && !is_overdue) {
-        return gateway_.hand_over_players(players_per_step_);
+      if (can_hand_over_players() && !is_overdue) {
+        return gateways_.run_on_each_loop([count = players_per_step_](GatewayServices& services) {
+          services.gateway.hand_over_players(count);
+        });
       }
       timer_.stop();
       if (replicas_ == nullptr) return node_.loop.post(std::move(on_done_));
       return replicas_->checkpoint_groups(std::move(on_done_));
   }
+}
+
+bool GracefulShutdown::can_hand_over_players() const {
+  return gateways_.count_players() > 0 &&
+         gateways_.find_main_services()->gateway.can_hand_over_players();
 }
 
 void GracefulShutdown::enter_phase(Phase phase, Duration timeout) {

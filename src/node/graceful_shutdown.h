@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "common/timer.h"
-#include "gateway/gateway.h"
+#include "node/gateway_loops.h"
 #include "node/node_context.h"
 #include "replication/replica_host.h"
 
@@ -14,7 +14,7 @@ namespace subspace {
 class GracefulShutdown {
  public:
   // `replicas` is null on a gateway-only node.
-  GracefulShutdown(NodeContext& node, Gateway& gateway, ReplicaHost* replicas, Task on_done);
+  GracefulShutdown(NodeContext& node, GatewayLoops& gateways, ReplicaHost* replicas, Task on_done);
 
  private:
   enum class Phase { kLeaderships, kFeeds, kPlayers };
@@ -24,11 +24,12 @@ class GracefulShutdown {
   // Returns whether any transfer is in progress.
   bool transfer_leaderships();
   void release_feeds();
+  bool can_hand_over_players() const;
   // The nodes that serve `shard` and are not stopping.
   std::vector<NodeId> list_successors(ShardId shard) const;
 
   NodeContext& node_;
-  Gateway& gateway_;
+  GatewayLoops& gateways_;
   ReplicaHost* const replicas_;
   Task on_done_;
   const size_t players_per_step_;

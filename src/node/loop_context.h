@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <vector>
 
 #include "cluster/cluster_clock.h"
 #include "cluster/loop_network.h"
@@ -23,6 +24,7 @@ struct LoopContext {
     topology = std::move(new_topology);
     router.set_topology(*topology);
     settings = topology->settings();
+    for (Task& listener : topology_listeners) listener();
   }
 
   EventLoop& loop;
@@ -34,6 +36,8 @@ struct LoopContext {
   // Both are set before any service starts, and follow the node's topology.
   std::shared_ptr<const internal::Topology> topology;
   v1::Settings settings;
+  // They run in the task that changes those two.
+  std::vector<Task> topology_listeners;
 };
 
 struct SecondaryLoop {

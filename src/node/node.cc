@@ -51,9 +51,6 @@ StatusOr<std::unique_ptr<Node>> Node::open(NodeDependencies dependencies, NodeOp
   }
   context.topologies.add_listener(
       [&node = *node](const internal::Topology& topology) { node.on_topology_changed(topology); });
-  context.router.set_stop_listener([&node = *node] {
-    if (node.gateway_services_) node.gateway_services_->apply_topology(node.context_);
-  });
   SUBSPACE_RETURN_IF_ERROR(node->load_incarnations());
   SUBSPACE_RETURN_IF_ERROR(context.mesh.start());
   return node;
@@ -66,7 +63,7 @@ Node::~Node() {
   client_listeners_.clear();
   shutdown_.reset();
   data_services_.reset();
-  gateway_services_.reset();
+  gateways_.reset();
   // Queued background work refers to these two, so a last job on each queue keeps them alive.
   for (const BackgroundQueue queue : {BackgroundQueue::kLog, BackgroundQueue::kStore,
                                       BackgroundQueue::kRead, BackgroundQueue::kMaintenance}) {
@@ -77,7 +74,7 @@ Node::~Node() {
 
 Status Node::listen_for_clients(Network& network, std::string_view address) {
   const auto on_accept = [this](std::unique_ptr<Connection> connection) {
-    if (gateway_services_) gateway_services_->gateway.accept_connection(std::move(connection));
+    gateways_->accept_connection(std::move(connection));
   };
   SUBSPACE_ASSIGN_OR_RETURN(auto listener, network.listen(address, on_accept));
   client_listeners_.push_back(std::move(listener));
@@ -125,15 +122,8 @@ Status Node::check_membership() const {
 Status Node::check_readiness() const {
   SUBSPACE_RETURN_IF_ERROR(check_membership());
   SUBSPACE_RETURN_IF_ERROR(check_groups_were_founded());
-  for (uint32_t index = 0; index < rules_->settings.shard_count(); ++index) {
-    // A leadership transfer would otherwise fail the readiness probes of all nodes at once.
-    const ShardClient& shards = gateway_services_->shards;
-    if (shards.is_attached(ShardId(index)) || shards.is_changing_leader(ShardId(index))) continue;
-    return absl::UnavailableError(fmt::format("shard {} has no reachable leader", index));
-  }
-  if (!gateway_services_->views.is_complete()) {
-    return absl::UnavailableError("some shard has no current feed");
-  }
+  for (const GatewayReport& report : gateways_->collect_reports())
+    SUBSPACE_RETURN_IF_ERROR(report.readiness);
   return check_replicas();
 }
 
@@ -191,8 +181,8 @@ Status Node::check_replicas() const {
 void Node::prepare_shutdown(Task on_done) {
   if (!gateway_services_) return on_done();
   shutdown_ = std::make_unique<GracefulShutdown>(
-      context_, gateway_services_->gateway,
-      data_services_ ? data_services_->replicas.get() : nullptr, std::move(on_done));
+      context_, *gateways_, data_services_ ? data_services_->replicas.get() : nullptr,
+      std::move(on_done));
 }
 
 // The wall clock only spares a process on an old or empty disk the correction of its number.
@@ -220,7 +210,6 @@ void Node::on_topology_changed(const internal::Topology& topology) {
   }
   if (gateway_services_ && topology.settings_version() != settings_version_)
     apply_settings(topology);
-  if (gateway_services_) gateway_services_->apply_topology(context_);
   if (!data_services_) return;
   data_services_->reconciler->on_topology_changed();
   data_services_->update_vacated_shards(context_);
@@ -228,10 +217,7 @@ void Node::on_topology_changed(const internal::Topology& topology) {
 
 void Node::apply_settings(const internal::Topology& topology) {
   settings_version_ = topology.settings_version();
-  const v1::Settings previous = std::exchange(rules_->settings, topology.settings());
-  gateway_services_->directory.set_retention(
-      Milliseconds(rules_->settings.subspace_retention_ms()));
-  gateway_services_->gateway.announce_settings(previous);
+  rules_->settings = topology.settings();
   if (!data_services_) return;
   data_services_->history.apply_settings(rules_->settings);
   data_services_->shard_server.set_settings_version(settings_version_);
@@ -244,7 +230,8 @@ Status Node::start_services(const internal::Topology& topology) {
   settings_version_ = topology.settings_version();
   context_.clock.raise_to(ClusterTime(topology.start_time()));
   context_.clock.resume();
-  gateway_services_ = std::make_unique<GatewayServices>(context_, *rules_, control_.get_channel());
+  gateways_->start_services(rules_->solar_system, control_.get_channel());
+  gateway_services_ = gateways_->find_main_services();
   if (!record->is_gateway_only()) {
     auto data_services = std::make_unique<DataServices>(
         context_, *rules_, gateway_services_->shards, control_.get_channel());

@@ -10,22 +10,23 @@
 #include "node/disk_watchdog.h"
 #include "node/fork_guard.h"
 #include "node/founding_marker.h"
-#include "node/gateway_services.h"
+#include "node/gateway_loops.h"
 #include "node/graceful_shutdown.h"
 #include "node/node_context.h"
 
 namespace subspace {
 
 // One member of a cluster, built on interfaces alone, so that the real process and the simulator
-// run the same code. Until a topology lists it, it only listens to peers. It is used on the event
-// loop, and may be destroyed between any two events, which equals a crash.
+// run the same code. Until a topology lists it, it only listens to peers. It is used on the main
+// loop, and may be destroyed whenever no loop runs, which equals a crash.
 class Node {
  public:
   // Reads the disk, so it blocks.
   static StatusOr<std::unique_ptr<Node>> open(NodeDependencies dependencies, NodeOptions options);
   ~Node();
 
-  // Call it once per transport. Connections are closed while the node is in no cluster.
+  // Call it once per transport, with a network of the gateway loops, before those run. Connections
+  // are closed while the node is in no cluster.
   Status listen_for_clients(Network& network, std::string_view address);
 
   // Founds a cluster from the result of make_founding_topology(). Call it on one of the listed
@@ -50,12 +51,14 @@ class Node {
   void prepare_shutdown(Task on_done);
 
   NodeContext& get_context() { return context_; }
+  GatewayLoops& get_gateways() { return *gateways_; }
   // Status, add, drain, remove and recover.
   ControlService& get_control() { return control_; }
   // These are null until a topology lists the node; the last one also on a gateway-only node.
   const internal::Topology* find_topology() const { return context_.topologies.find_topology(); }
   const UniverseRules* find_rules() const { return rules_.get(); }
-  GatewayServices* find_gateway_services() { return gateway_services_.get(); }
+  // Those of the main loop.
+  GatewayServices* find_gateway_services() { return gateway_services_; }
   DataServices* find_data_services() { return data_services_.get(); }
 
  private:
@@ -78,7 +81,8 @@ class Node {
   AddressAnnouncer address_announcer_{context_, control_};
   std::shared_ptr<UniverseRules> rules_;
   uint64_t settings_version_ = 0;
-  std::unique_ptr<GatewayServices> gateway_services_;
+  std::optional<GatewayLoops> gateways_{std::in_place, context_};
+  GatewayServices* gateway_services_ = nullptr;
   std::unique_ptr<DataServices> data_services_;
   MonotonicTime services_start_time_;
   std::unique_ptr<GracefulShutdown> shutdown_;

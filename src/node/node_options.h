@@ -20,10 +20,11 @@ struct NodeDependencies {
   Network& peer_network;
   FileSystem& files;
   KeyValueStore& store;
-  // Its keys may be replaced at any time, on the loop.
+  // Its keys may be replaced at any time, on the main loop; call GatewayLoops::publish_tokens()
+  // then.
   const TokenVerifier& tokens;
-  // Limits new logins; see AdmissionControl.
-  Callback<double()> get_pressure = [] { return 0.0; };
+  // Limits new logins; see AdmissionControl. Any loop may ask about any other.
+  Callback<double(const EventLoop&)> get_pressure = [](const EventLoop& /*loop*/) { return 0.0; };
   // Called when the node can no longer hold replicas, because its disk has failed or is full. The
   // owner should restart it, but must not destroy it within the call.
   Callback<void(Status)> on_fatal_error = [](const Status& /*error*/) {};

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <atomic>
 #include <functional>
 #include <map>
 #include <vector>
@@ -21,8 +22,11 @@ class PressureExchange final : private PeerHandler {
 
   void set_topology(const internal::Topology& topology);
   // The higher of this node's and the data nodes', which every player loads through scenes and
-  // replication.
-  double get_pressure() const { return std::max(get_local_pressure_(), cluster_pressure_); }
+  // replication. Any loop may call it.
+  double get_pressure() const {
+    const double cluster_pressure = cluster_pressure_;
+    return std::max(get_local_pressure_(), cluster_pressure);
+  }
 
  private:
   struct Report {
@@ -41,7 +45,7 @@ class PressureExchange final : private PeerHandler {
   std::vector<NodeId> receivers_;
   size_t data_node_count_ = 0;
   std::map<NodeId, Report> reports_;
-  double cluster_pressure_ = 0;
+  std::atomic<double> cluster_pressure_ = 0;
   Timer timer_;
 };
 

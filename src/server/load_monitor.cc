@@ -51,11 +51,6 @@ LoadMonitor::LoadMonitor(EventLoop& loop, double min_utilization,
   timer_.start_periodic(kProbeInterval);
 }
 
-// A burst stops growth at once, but only lasting load is overload. Nor does a lull admit a rush.
-double LoadMonitor::get_pressure() const {
-  return std::max(std::min(fast_average_, 1.0), slow_average_);
-}
-
 void LoadMonitor::probe_delay() {
   const MonotonicTime now = loop_.get_time();
   total_delay_ += now - std::exchange(probe_time_, now) - kProbeInterval;
@@ -66,6 +61,8 @@ void LoadMonitor::probe_delay() {
   const double sample = compute_sample(totals, now - std::exchange(sample_time_, now));
   fast_average_ += kFastWeight * (sample - fast_average_);
   slow_average_ += kSlowWeight * (sample - slow_average_);
+  // A burst stops growth at once, but only lasting load is overload. Nor does a lull admit a rush.
+  pressure_ = std::max(std::min(fast_average_, 1.0), slow_average_);
   sampled_totals_ = totals;
   total_delay_ = {};
   probe_count_ = 0;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 
 #include "common/timer.h"
@@ -13,7 +14,7 @@ struct LoadTotals {
   WaitHistogram update_ack;
 };
 
-// Measures a node's pressure (see AdmissionControl) by how long its events wait for the loop.
+// Measures a loop's pressure (see AdmissionControl) by how long its events wait for the loop.
 // Utilization counts only close to 1, because a loop that batches fills any slack with smaller
 // batches.
 class LoadMonitor {
@@ -21,7 +22,8 @@ class LoadMonitor {
   // A loop that is at most `min_utilization` busy has no pressure: its delays have another cause.
   LoadMonitor(EventLoop& loop, double min_utilization, std::function<LoadTotals()> get_totals);
 
-  double get_pressure() const;
+  // Any thread may call it.
+  double get_pressure() const { return pressure_; }
 
  private:
   void probe_delay();
@@ -38,6 +40,7 @@ class LoadMonitor {
   // Moving averages of the samples, over about one second and about eight.
   double fast_average_ = 0;
   double slow_average_ = 0;
+  std::atomic<double> pressure_ = 0;
   Timer timer_;
 };
 

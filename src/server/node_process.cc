@@ -177,7 +177,7 @@ class NodeProcess final : private DescriptorHandler {
   bool is_cluster_starting() const {
     const GatewayServices* services = node_->find_gateway_services();
     if (services != nullptr) {
-      if (services->gateway.get_statistics().player_count > kMaxStartupPlayerCount) return true;
+      if (node_->get_gateways().count_players() > kMaxStartupPlayerCount) return true;
       for (uint32_t index = 0; index < node_->find_topology()->settings().shard_count(); ++index) {
         if (services->shards.is_attached(ShardId(index))) return false;
       }
@@ -191,14 +191,21 @@ class NodeProcess final : private DescriptorHandler {
 
     peer_network_ = make_tcp_network(loop_, {.tls = credentials_.peer_tls});
     NodeDependencies dependencies{loop_, *peer_network_, *files_, *store_, credentials_.tokens};
-    for (EpollLoop* loop : loop_threads_.add_loops("scene", config_.scene_loop_count))
-      dependencies.scene_loops.push_back(loop);
-    for (EpollLoop* loop : loop_threads_.add_loops("gateway", config_.gateway_loop_count))
-      dependencies.gateway_loops.push_back(loop);
+    const auto scene_loops = loop_threads_.add_loops("scene", config_.scene_loop_count);
+    const auto gateway_loops = loop_threads_.add_loops("gateway", config_.gateway_loop_count);
+    dependencies.scene_loops.assign(scene_loops.begin(), scene_loops.end());
+    dependencies.gateway_loops.assign(gateway_loops.begin(), gateway_loops.end());
+    if (!gateway_loops.empty()) client_loops_ = gateway_loops;
+    for (size_t index = 0; index < client_loops_.size(); ++index)
+      monitor_load(*client_loops_[index], index);
+    for (EpollLoop* loop : scene_loops) monitor_load(*loop, std::nullopt);
+    monitor_load(loop_, std::nullopt);
     if (config_.object_store) {
       dependencies.object_store = &object_store_.emplace(loop_, credentials_.object_store);
     }
-    dependencies.get_pressure = [this] { return load_.get_pressure(); };
+    dependencies.get_pressure = [this](const EventLoop& loop) {
+      return loads_.at(&loop).get_pressure();
+    };
     dependencies.get_finished_job_count = [this](BackgroundQueue queue) {
       return loop_.get_finished_job_count(queue);
     };
@@ -218,9 +225,15 @@ class NodeProcess final : private DescriptorHandler {
     return absl::OkStatus();
   }
 
-  WaitHistogram get_update_waits() const {
-    const GatewayServices* services = node_ ? node_->find_gateway_services() : nullptr;
-    return services != nullptr ? services->gateway.get_statistics().update_ack : WaitHistogram();
+  // Does nothing if the loop has a monitor.
+  void monitor_load(EventLoop& loop, std::optional<size_t> gateway_index) {
+    loads_.try_emplace(&loop, loop, config_.overload_utilization, [this, &loop, gateway_index] {
+      const GatewayServices* services =
+          gateway_index ? node_->get_gateways().find_services(*gateway_index) : nullptr;
+      return LoadTotals{loop.get_busy_time(), services != nullptr
+                                                  ? services->gateway.get_statistics().update_ack
+                                                  : WaitHistogram()};
+    });
   }
 
   void check_damaged_files() {
@@ -230,11 +243,11 @@ class NodeProcess final : private DescriptorHandler {
 
   Status listen_for_clients() {
     const TcpOptions options{.tls = credentials_.client_tls, .max_receive_bytes = kLongFrameBytes};
-    SUBSPACE_RETURN_IF_ERROR(
-        node_->listen_for_clients(*make_datagram_network(loop_, options, config_.offers_datagrams),
-                                  config_.client.listen_address));
+    SUBSPACE_RETURN_IF_ERROR(node_->listen_for_clients(
+        *make_datagram_network(client_loops_, options, config_.offers_datagrams),
+        config_.client.listen_address));
     if (config_.websocket_address.empty()) return absl::OkStatus();
-    return node_->listen_for_clients(*make_websocket_network(loop_, options),
+    return node_->listen_for_clients(*make_websocket_network(client_loops_, options),
                                      config_.websocket_address);
   }
 
@@ -270,6 +283,7 @@ class NodeProcess final : private DescriptorHandler {
     if (!status.ok()) {
       return log_error("the reload changed nothing: {}", std::string(status.message()));
     }
+    node_->get_gateways().publish_tokens();
     set_log_level(config->log_level);
     log_info("reloaded log_level, the certificates and {} token keys; other keys need a restart",
              credentials_.tokens.keys.size());
@@ -301,8 +315,8 @@ class NodeProcess final : private DescriptorHandler {
   std::unique_ptr<KeyValueStore> store_;
   EpollLoop loop_;
   LoopThreads loop_threads_{loop_};
-  LoadMonitor load_{loop_, config_.overload_utilization,
-                    [this] { return LoadTotals{loop_.get_busy_time(), get_update_waits()}; }};
+  NetworkLoops client_loops_{loop_};
+  std::map<const EventLoop*, LoadMonitor> loads_;
   Timer shutdown_timer_{loop_, [this] { loop_.stop(); }};
   Timer startup_timer_{loop_, [this] { release_threads_after_startup(); }};
   Timer damaged_file_timer_{loop_, [this] { check_damaged_files(); }};

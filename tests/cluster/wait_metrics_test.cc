@@ -16,10 +16,10 @@ class WaitMetricsTest : public SimulatedClusterTest {
     std::map<std::string, int64_t> means;
     for (const NodeId node : get_cluster().list_nodes()) {
       for (const auto& [name, histogram] :
-           get_cluster().find_node(node)->find_gateway_services()->list_waits()) {
+           get_cluster().find_node(node)->find_gateway_services()->make_report().waits) {
         uint64_t count = 0;
-        for (const uint64_t bucket_count : histogram->bucket_counts) count += bucket_count;
-        if (count != 0) means[name] = histogram->sum / 1ms / static_cast<int64_t>(count);
+        for (const uint64_t bucket_count : histogram.bucket_counts) count += bucket_count;
+        if (count != 0) means[name] = histogram.sum / 1ms / static_cast<int64_t>(count);
       }
     }
     for (const char* name : {"update_ack", "command", "chat", "read", "landing", "login"}) {

@@ -165,15 +165,18 @@ Status SimulatedCluster::open_node(Member& member) {
                                 machine.get_file_system(), machine.get_store(), tokens_};
   for (size_t index = 0; index < options_.scene_loop_count; ++index)
     dependencies.scene_loops.push_back(&machine.get_loop().add_sibling());
-  for (size_t index = 0; index < options_.gateway_loop_count; ++index)
-    dependencies.gateway_loops.push_back(&machine.get_loop().add_sibling());
+  std::vector<SimulatedEventLoop*> gateway_loops(options_.gateway_loop_count);
+  for (SimulatedEventLoop*& loop : gateway_loops) loop = &machine.get_loop().add_sibling();
+  dependencies.gateway_loops.assign(gateway_loops.begin(), gateway_loops.end());
   if (has_object_store_) {
     SimulatedBucket& bucket =
         *buckets_by_node_.try_emplace(NodeId(member.record.id()), &bucket_).first->second;
     dependencies.object_store =
         &member.object_stores.emplace_back(simulation_, machine.get_loop(), bucket);
   }
-  dependencies.get_pressure = [this] { return is_overloaded_ ? kOverloadPressure : 0; };
+  dependencies.get_pressure = [this](const EventLoop& /*loop*/) {
+    return is_overloaded_ ? kOverloadPressure : 0;
+  };
   dependencies.get_finished_job_count = [&loop = machine.get_loop()](BackgroundQueue queue) {
     return loop.get_finished_job_count(queue);
   };
@@ -186,7 +189,7 @@ Status SimulatedCluster::open_node(Member& member) {
     if (member.machine.is_running()) member.machine.kill_process();
   };
   SUBSPACE_ASSIGN_OR_RETURN(member.node, Node::open(std::move(dependencies), std::move(options)));
-  SimulatedDatagramNetwork client_network(machine);
+  SimulatedDatagramNetwork client_network(machine, gateway_loops);
   return member.node->listen_for_clients(client_network, member.record.client_address());
 }
 

@@ -9,10 +9,9 @@ namespace subspace {
 // simulated streams and datagrams. Keys and probe tokens follow the seed.
 class SimulatedDatagramNetwork final : public Network {
  public:
-  explicit SimulatedDatagramNetwork(SimulatedMachine& machine)
-      : network_(machine.get_network()),
-        dispatcher_(std::make_shared<DatagramDispatcher>(
-            machine.get_loop(), [&loop = machine.get_loop()] { return loop.generate_random(); })) {}
+  // Listeners accept on `server_loops`, or else on the main loop.
+  explicit SimulatedDatagramNetwork(SimulatedMachine& machine,
+                                    std::vector<SimulatedEventLoop*> server_loops = {});
 
   StatusOr<std::unique_ptr<Listener>> listen(std::string_view address,
                                              AcceptHandler on_accept) override;
@@ -21,6 +20,7 @@ class SimulatedDatagramNetwork final : public Network {
  private:
   SimulatedNetwork& network_;
   const std::shared_ptr<DatagramDispatcher> dispatcher_;
+  std::vector<SimulatedEventLoop*> server_loops_;
 };
 
 }  // namespace subspace

@@ -51,7 +51,8 @@ struct SimulatedHost {
 
   std::string name;
   size_t index = 0;
-  SimulatedEventLoop* loop = nullptr;  // of the running process, if any
+  SimulatedEventLoop* loop = nullptr;
+  std::vector<SimulatedEventLoop*> client_loops;  // of the running process, if any
   bool is_powered = true;
   uint64_t power_loss_count = 0;
   bool is_isolated = false;

@@ -27,6 +27,11 @@ class SimulatedNetwork final : public Network {
                                              AcceptHandler on_accept) override;
   std::unique_ptr<Connection> connect(std::string_view address) override;
 
+  // The loops between which accepted connections can move.
+  void set_client_loops(std::vector<SimulatedEventLoop*> loops) {
+    host_.client_loops = std::move(loops);
+  }
+
   // The two steps of connect().
   Endpoint resolve_address(std::string_view address);
   std::unique_ptr<Connection> connect_to(const Endpoint& endpoint);

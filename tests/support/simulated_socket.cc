@@ -37,8 +37,22 @@ class SimulatedSocket::Handle final : public Connection {
     socket_->schedule_delivery();
   }
 
+  size_t get_loop_index() const override { return loop_index_; }
+
+  bool detach_from_loop() override {
+    socket_->handler_ = nullptr;
+    return true;
+  }
+
+  void attach_to_loop(size_t loop_index) override {
+    loop_index_ = loop_index;
+    if (socket_->is_open()) socket_->loop_ = socket_->host_.client_loops.at(loop_index);
+    socket_->is_delivery_pending_ = false;
+  }
+
  private:
   std::shared_ptr<SimulatedSocket> socket_;
+  size_t loop_index_ = 0;
 };
 
 SimulatedSocket::SimulatedSocket(NetworkFabric& fabric, SimulatedHost& host,
@@ -260,7 +274,8 @@ void SimulatedSocket::reopen_window() {
 
 void SimulatedSocket::schedule_delivery() {
   if (!can_deliver() || std::exchange(is_delivery_pending_, true)) return;
-  loop_->post([self = shared_from_this()] {
+  loop_->post([self = shared_from_this(), loop = loop_] {
+    if (self->loop_ != loop) return;
     // A callback may pause reading, destroy the connection or crash the process.
     while (self->can_deliver()) self->deliver_input();
     self->is_delivery_pending_ = false;

@@ -133,6 +133,13 @@ bool ClientConnection::is_congested() const {
   return transport_ == nullptr || transport_->get_queued_bytes() > kCongestionBytes;
 }
 
+std::unique_ptr<Connection> ClientConnection::take_transport() {
+  if (!transport_->detach_from_loop()) return nullptr;
+  std::unique_ptr<Connection> transport = std::move(transport_);
+  close_transport();
+  return transport;
+}
+
 void ClientConnection::redirect_login(std::string_view address) {
   if (transport_ == nullptr) return;
   suggest_redirect(address);

@@ -62,6 +62,10 @@ class ClientConnection final : private ConnectionHandler,
   // The connection's part of the output budget.
   size_t get_buffered_output_bytes() const { return output_buffer_.reservation.get_bytes(); }
 
+  // Closes the connection, and returns its transport detached from the loop. Returns null, and
+  // changes nothing, if the transport cannot move. Call it before the Welcome, from its own task.
+  std::unique_ptr<Connection> take_transport();
+
   // Both send a last frame and close the connection. Every method is harmless afterwards.
   void redirect_login(std::string_view address);
   void disconnect(const v1::Error& error);

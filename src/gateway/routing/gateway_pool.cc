@@ -17,52 +17,78 @@ constexpr double kPlayerCountSlack = 24;
 // With fewer, the loss of a machine would double the load of the other members, or leave none.
 constexpr size_t kMinMachineCount = 3;
 
+// A member wins keys in proportion to its loops.
+double compute_score(uint64_t key, const GatewayPool::Member& member) {
+  const double uniform =
+      std::ldexp(static_cast<double>(compute_rank(key, member.node) >> 12) + 0.5, -52);
+  return member.loop_count / -std::log(uniform);
+}
+
 }  // namespace
+
+void GatewayPool::set_members(std::vector<Member> members) {
+  members_ = std::move(members);
+  update_totals();
+}
 
 void GatewayPool::set_topology(const internal::Topology& topology) {
   std::vector<Member> members;
-  std::set<std::string_view> machines;
-  data_node_count_ = 0;
+  other_nodes_.clear();
   for (const internal::NodeRecord& record : topology.nodes()) {
-    machines_by_node_[NodeId(record.id())] = record.machine();
+    const NodeId node(record.id());
+    machines_by_node_[node] = record.machine();
     if (record.is_draining() || is_fenced(topology, record.id())) continue;
-    if (record.is_gateway_only()) {
-      const Member* member = find_member(NodeId(record.id()));
-      members.push_back(member != nullptr ? *member : Member{NodeId(record.id())});
-      machines.insert(record.machine());
+    if (const Member* member = find_member(node)) {
+      members.push_back(*member);
+    } else if (record.is_gateway_only()) {
+      members.push_back({node});
     } else {
-      ++data_node_count_;
+      other_nodes_.push_back(node);
     }
   }
   std::ranges::sort(members, {}, &Member::node);
-  members_ = std::move(members);
-  serves_all_players_ = members_.size() >= data_node_count_ && machines.size() >= kMinMachineCount;
+  std::ranges::sort(other_nodes_);
+  set_members(std::move(members));
 }
 
+// A silent member keeps its weight, so that only its own sites move.
 void GatewayPool::set_loads(const internal::GatewayLoads& loads) {
-  for (Member& member : members_) member = {member.node};
-  ready_count_ = player_count_ = 0;
+  for (Member& member : members_) member = {.node = member.node, .loop_count = member.loop_count};
   for (const internal::GatewayLoad& load : loads.gateways()) {
     const NodeId node(load.node_id());
-    const auto member = std::ranges::lower_bound(members_, node, {}, &Member::node);
+    auto member = std::ranges::lower_bound(members_, node, {}, &Member::node);
+    if (std::erase(other_nodes_, node) != 0) member = members_.insert(member, {node});
     if (member == members_.end() || member->node != node) continue;
-    *member = {node, /*is_ready=*/true, load.player_count(), load.pressure()};
-    ++ready_count_;
-    player_count_ += load.player_count();
+    *member = {node, /*is_ready=*/true, load.player_count(), load.pressure(),
+               std::max(load.loop_count(), 1U)};
   }
+  update_totals();
+}
+
+void GatewayPool::update_totals() {
+  loop_count_ = ready_loop_count_ = player_count_ = 0;
+  std::set<std::string_view> machines;
+  for (const Member& member : members_) {
+    loop_count_ += member.loop_count;
+    if (member.is_ready) ready_loop_count_ += member.loop_count;
+    player_count_ += member.player_count;
+    if (!other_nodes_.empty()) machines.insert(machines_by_node_.at(member.node));
+  }
+  serves_all_players_ = other_nodes_.empty() ? !is_empty()
+                                             : loop_count_ >= other_nodes_.size() &&
+                                                   machines.size() >= kMinMachineCount;
 }
 
 bool GatewayPool::serves(const Affinity& affinity) const {
   return serves_all_players() ||
-         (!is_empty() &&
-          affinity.site_key % (members_.size() + data_node_count_) < members_.size());
+         (!is_empty() && affinity.site_key % (loop_count_ + other_nodes_.size()) < loop_count_);
 }
 
 std::optional<NodeId> GatewayPool::find_standby(uint64_t key, NodeId current) const {
   std::optional<NodeId> standby;
-  uint64_t highest_rank = 0;
+  double highest_rank = 0;
   for (const Member& member : members_) {
-    const uint64_t rank = compute_rank(key, member.node);
+    const double rank = compute_score(key, member);
     if (member.is_ready && rank > highest_rank &&
         machines_by_node_.at(member.node) != machines_by_node_.at(current)) {
       standby = member.node;
@@ -73,9 +99,10 @@ std::optional<NodeId> GatewayPool::find_standby(uint64_t key, NodeId current) co
 }
 
 std::optional<NodeId> GatewayPool::find_node(const Affinity& affinity) const {
-  if (const std::optional<NodeId> node = find_node_with_room(affinity, kLoginBound)) return node;
+  if (const std::optional<NodeId> node = find_node_with_capacity(affinity, kLoginBound))
+    return node;
   // That member's admission control decides.
-  return serves_all_players_ ? find_node_with_room(affinity, kOverloadBound) : std::nullopt;
+  return serves_all_players_ ? find_node_with_capacity(affinity, kOverloadBound) : std::nullopt;
 }
 
 std::optional<NodeId> GatewayPool::assign_node(const Affinity& affinity) {
@@ -90,10 +117,10 @@ std::optional<NodeId> GatewayPool::find_better_node(const Affinity& affinity,
                                                     NodeId current) const {
   const Member& member = *find_member(current);
   if (exceeds_mean(member, kSheddingBound.player_ratio))
-    return find_node_with_room(affinity, kMoveBound);
+    return find_node_with_capacity(affinity, kMoveBound);
   if (affinity.is_in_crowd) {
     if (member.pressure < kSheddingBound.pressure) return std::nullopt;
-    return find_node_with_room(affinity, kCrowdBound);
+    return find_node_with_capacity(affinity, kCrowdBound);
   }
   const Member& preferred_gateway = get_preferred_gateway(affinity);
   if (preferred_gateway.node == current || !has_capacity(preferred_gateway, kMoveBound))
@@ -116,9 +143,9 @@ bool GatewayPool::is_active(const Member& member, const Affinity& affinity) cons
 
 bool GatewayPool::exceeds_mean(const Member& member, double player_ratio) const {
   if (!member.is_ready) return false;
-  double mean = static_cast<double>(player_count_) / static_cast<double>(ready_count_);
+  double mean = static_cast<double>(player_count_) / static_cast<double>(ready_loop_count_);
   if (serves_all_players_) mean = std::max(mean, kMinPlayersPerMember);
-  return member.player_count > player_ratio * (mean + kPlayerCountSlack);
+  return member.player_count > player_ratio * member.loop_count * (mean + kPlayerCountSlack);
 }
 
 bool GatewayPool::has_capacity(const Member& member, Bound bound) const {
@@ -128,20 +155,19 @@ bool GatewayPool::has_capacity(const Member& member, Bound bound) const {
 
 const GatewayPool::Member& GatewayPool::get_preferred_gateway(const Affinity& affinity) const {
   return *std::ranges::max_element(members_, {}, [&](const Member& member) {
-    return std::pair(is_active(member, affinity), compute_rank(affinity.site_key, member.node));
+    return std::pair(is_active(member, affinity), compute_score(affinity.site_key, member));
   });
 }
 
-std::optional<NodeId> GatewayPool::find_node_with_room(const Affinity& affinity,
-                                                       Bound bound) const {
+std::optional<NodeId> GatewayPool::find_node_with_capacity(const Affinity& affinity,
+                                                           Bound bound) const {
   if (const Member& preferred_gateway = get_preferred_gateway(affinity);
       has_capacity(preferred_gateway, bound))
     return preferred_gateway.node;
   const Member& best = *std::ranges::max_element(members_, {}, [&](const Member& member) {
     // Of the inactive members, the first one wins.
-    return std::pair(has_capacity(member, bound), is_active(member, affinity)
-                                                      ? compute_rank(affinity.crew_key, member.node)
-                                                      : 0);
+    return std::pair(has_capacity(member, bound),
+                     is_active(member, affinity) ? compute_score(affinity.crew_key, member) : 0);
   });
   return has_capacity(best, bound) ? std::optional(best.node) : std::nullopt;
 }

@@ -11,19 +11,31 @@
 
 namespace subspace {
 
-// Chooses a gateway-only node for a player, by rendezvous hashing with bounded loads. The
-// **preferred gateway** of a site is its highest-ranking node. While the preferred gateway is full
-// or silent, each of the site's crews goes to its own highest-ranking node that has room. A small
-// population uses only the first members. See journal/decisions/gateway-layout.md.
+// Chooses a node for a player, by weighted rendezvous hashing with bounded loads. The members are
+// the gateway-only nodes, and the data nodes that have reported gateway loops. The preferred
+// gateway of a site is its highest-ranking member. While that is full or silent, each of the site's
+// crews goes to its own highest-ranking member that has capacity. A small population uses only the
+// first members. See journal/decisions/gateway-layout.md.
 class GatewayPool {
  public:
+  struct Member {
+    NodeId node;
+    bool is_ready = false;
+    uint32_t player_count = 0;
+    double pressure = 0;
+    uint32_t loop_count = 1;
+  };
+
+  // For a pool without a topology, which serves all players. `members` is in the order of ids.
+  void set_members(std::vector<Member> members);
   void set_topology(const internal::Topology& topology);
   // A node that is not listed gets no player.
   void set_loads(const internal::GatewayLoads& loads);
 
   bool is_empty() const { return members_.empty(); }
   bool contains(NodeId node) const { return find_member(node) != nullptr; }
-  // True with at least as many members as data nodes, on at least three machines.
+  // True if every node is a member; or with at least as many gateway loops as other nodes, on at
+  // least three machines.
   bool serves_all_players() const { return serves_all_players_; }
   // Otherwise it serves its share of the sites.
   bool serves(const Affinity& affinity) const;
@@ -39,13 +51,6 @@ class GatewayPool {
   std::optional<NodeId> find_better_node(const Affinity& affinity, NodeId current) const;
 
  private:
-  struct Member {
-    NodeId node;
-    bool is_ready = false;
-    uint32_t player_count = 0;
-    double pressure = 0;
-  };
-
   struct Bound {
     double player_ratio;
     double pressure;
@@ -59,21 +64,24 @@ class GatewayPool {
   // A node beyond it sends players away: any for its ratio, and those in crowds for its pressure.
   static constexpr Bound kSheddingBound{.player_ratio = 1.15, .pressure = 0.7};
 
+  void update_totals();
   const Member* find_member(NodeId node) const;
   bool is_active(const Member& member, const Affinity& affinity) const;
   bool exceeds_mean(const Member& member, double player_ratio) const;
   bool has_capacity(const Member& member, Bound bound) const;
   const Member& get_preferred_gateway(const Affinity& affinity) const;
-  std::optional<NodeId> find_node_with_room(const Affinity& affinity, Bound bound) const;
+  std::optional<NodeId> find_node_with_capacity(const Affinity& affinity, Bound bound) const;
 
   // In the order of their ids.
   std::vector<Member> members_;
   // Of all nodes.
   std::map<NodeId, std::string> machines_by_node_;
-  size_t data_node_count_ = 0;
+  // The data nodes that could take players, and are not members. In ascending order.
+  std::vector<NodeId> other_nodes_;
+  size_t loop_count_ = 0;
   bool serves_all_players_ = false;
   // Of the ready members.
-  size_t ready_count_ = 0;
+  size_t ready_loop_count_ = 0;
   uint64_t player_count_ = 0;
 };
 

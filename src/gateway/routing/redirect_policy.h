@@ -9,7 +9,7 @@
 
 namespace subspace {
 
-// Decides which node should serve a player: a member of the pool of gateway-only nodes or, if the
+// Decides which node should serve a player: a member of the pool or, if the
 // pool does not serve them, their shard's leader. An empty address means that the player stays.
 class RedirectPolicy {
  public:

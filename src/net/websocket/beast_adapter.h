@@ -19,7 +19,8 @@ namespace subspace {
 namespace asio = boost::asio;
 using BoostError = boost::system::error_code;
 
-// Holds Beast's completions until run_tasks(). io_context::poll() would cost a system call.
+// Holds Beast's completions until run_tasks(), which follows each operation on its thread.
+// io_context::poll() would cost a system call.
 class CompletionQueue {
  public:
   struct Executor {
@@ -33,13 +34,13 @@ class CompletionQueue {
     }
     template <typename Function>
     void execute(Function function) const {
-      queue->tasks_.emplace_back(std::move(function));
+      tasks_.emplace_back(std::move(function));
     }
 
     CompletionQueue* queue;
   };
 
-  void run_tasks() {
+  static void run_tasks() {
     for (; !tasks_.empty(); tasks_.pop_front()) tasks_.front()();
   }
 
@@ -47,7 +48,7 @@ class CompletionQueue {
   asio::io_context services_;
   // The first timer opens descriptors, which must not happen when they may be exhausted.
   asio::steady_timer first_timer_{services_};
-  std::deque<Task> tasks_;
+  static inline thread_local std::deque<Task> tasks_;
 };
 
 // An Asio stream that reads what supply_input() is given, and whose writes complete at once.
@@ -55,8 +56,7 @@ class BeastAdapter {
  public:
   using executor_type = CompletionQueue::Executor;
 
-  BeastAdapter(CompletionQueue& queue, SocketStream& stream, std::string& write_buffer)
-      : executor_{&queue}, stream_(stream), write_buffer_(write_buffer) {}
+  BeastAdapter(CompletionQueue& queue, SocketStream& stream) : executor_{&queue}, stream_(stream) {}
 
   executor_type get_executor() noexcept { return executor_; }
 
@@ -79,13 +79,14 @@ class BeastAdapter {
 
   template <typename Buffers, typename Handler>
   void async_write_some(const Buffers& buffers, Handler&& handler) {
-    write_buffer_.clear();
+    std::string& write_buffer = stream_.get_context().outgoing_frame;
+    write_buffer.clear();
     for (const asio::const_buffer buffer : boost::beast::buffers_range_ref(buffers)) {
-      write_buffer_.append(static_cast<const char*>(buffer.data()), buffer.size());
+      write_buffer.append(static_cast<const char*>(buffer.data()), buffer.size());
     }
-    stream_.write(write_buffer_);
+    stream_.write(write_buffer);
     executor_.execute(
-        [size = write_buffer_.size(), handler = std::forward<Handler>(handler)]() mutable {
+        [size = write_buffer.size(), handler = std::forward<Handler>(handler)]() mutable {
           std::move(handler)(BoostError(), size);
         });
   }
@@ -93,7 +94,6 @@ class BeastAdapter {
  private:
   executor_type executor_;
   SocketStream& stream_;
-  std::string& write_buffer_;
   Callback<void(std::string_view&)> pending_read_;
 };
 

@@ -21,19 +21,19 @@ constexpr size_t kMaxUpgradeRequestBytes = size_t{16} << 10;
 constexpr int64_t kMinHeaderBytes = 6;
 constexpr int64_t kMaxHeaderBytes = 14;
 
-// Shared by the connections of one network. A read fills `read_buffer` and completes in one step.
+// A read fills its loop's buffer and completes in one step.
+using ReadBuffer = std::array<char, size_t{64} << 10>;
+
+// Shared by the connections of one network.
 struct WebSocketContext {
   CompletionQueue completions;
-  std::array<char, size_t{64} << 10> read_buffer;
+  std::vector<ReadBuffer> read_buffers;
 };
 
 class WebSocketCodec final : public FrameCodec {
  public:
-  WebSocketCodec(std::shared_ptr<WebSocketContext> context, SocketStream& stream,
-                 std::string& write_buffer)
-      : context_(std::move(context)),
-        stream_(stream),
-        websocket_(context_->completions, stream, write_buffer) {
+  WebSocketCodec(std::shared_ptr<WebSocketContext> context, SocketStream& stream)
+      : context_(std::move(context)), stream_(stream), websocket_(context_->completions, stream) {
     websocket_.binary(true);
     websocket_.auto_fragment(false);
     // Beast's own limit would close the connection before the owner can state the reason.
@@ -73,6 +73,7 @@ class WebSocketCodec final : public FrameCodec {
     if (!std::exchange(is_message_complete_, false)) {
       return {.status = status_, .long_frame_bytes = get_long_frame_bytes()};
     }
+    ++message_count_;
     storage = std::string(std::move(message_));
     message_.clear();
     return {.frame = storage};
@@ -81,13 +82,13 @@ class WebSocketCodec final : public FrameCodec {
   void send_frame(std::string_view frame) override {
     if (!websocket_.is_open()) return;
     websocket_.async_write(asio::buffer(frame), [](BoostError, size_t) {});
-    context_->completions.run_tasks();
+    CompletionQueue::run_tasks();
   }
 
   void send_ping() override {
     if (!websocket_.is_open()) return;
     websocket_.async_ping({}, [](BoostError) {});
-    context_->completions.run_tasks();
+    CompletionQueue::run_tasks();
   }
 
   void send_close() override {
@@ -95,10 +96,17 @@ class WebSocketCodec final : public FrameCodec {
     websocket_.async_close(absl::IsResourceExhausted(status_) ? websocket::close_code::too_big
                                                               : websocket::close_code::normal,
                            [](BoostError) {});
-    context_->completions.run_tasks();
+    CompletionQueue::run_tasks();
   }
 
+  bool can_change_loop() const override { return !is_reading_ || uses_own_buffer_; }
+
  private:
+  asio::mutable_buffer get_read_buffer() {
+    if (uses_own_buffer_) return asio::buffer(own_buffer_);
+    return asio::buffer(context_->read_buffers[stream_.get_context().loop_index]);
+  }
+
   // In a message's last fragment, read_size_hint() returns the bytes that remain. In any other, it
   // returns at least its argument. While a control frame lacks its payload, it returns 0.
   size_t get_long_frame_bytes() const {
@@ -117,7 +125,7 @@ class WebSocketCodec final : public FrameCodec {
     if (!check_error(parse_error)) return;
     websocket_.async_accept(parser.get(),
                             [this](BoostError error) { is_open_ = check_error(error); });
-    context_->completions.run_tasks();
+    CompletionQueue::run_tasks();
   }
 
   bool supply_input(std::string_view& input) {
@@ -125,15 +133,16 @@ class WebSocketCodec final : public FrameCodec {
     const int64_t input_size = std::ssize(input);
     if (!status_.ok() || !websocket_.next_layer().supply_input(input)) return false;
     overhead_bytes_ += input_size - std::ssize(input);
-    context_->completions.run_tasks();
+    CompletionQueue::run_tasks();
     return true;
   }
 
   void start_read() {
     is_reading_ = true;
-    websocket_.async_read_some(asio::buffer(context_->read_buffer),
+    uses_own_buffer_ = message_count_ == 1 && message_.empty();
+    websocket_.async_read_some(get_read_buffer(),
                                [this](BoostError error, size_t size) { on_read(error, size); });
-    context_->completions.run_tasks();
+    CompletionQueue::run_tasks();
   }
 
   void on_read(BoostError error, size_t size) {
@@ -145,7 +154,7 @@ class WebSocketCodec final : public FrameCodec {
                       message_.size() + size, max_frame_bytes_));
       return;
     }
-    message_.append(context_->read_buffer.data(), size);
+    message_.append(static_cast<const char*>(get_read_buffer().data()), size);
     is_message_complete_ = websocket_.is_message_done();
     overhead_bytes_ -= static_cast<int64_t>(size) + kMaxHeaderBytes;
     if (!is_message_complete_) status_ = stream_.get_overhead_meter().count_record(size);
@@ -175,6 +184,10 @@ class WebSocketCodec final : public FrameCodec {
   size_t max_frame_bytes_ = 0;
   int64_t overhead_bytes_ = 0;
   std::string message_;
+  uint64_t message_count_ = 0;
+  // The read that follows the first message may complete on another loop.
+  bool uses_own_buffer_ = false;
+  std::array<char, OverheadMeter::kShortRecordBytes> own_buffer_;
   Status status_;
 };
 
@@ -189,12 +202,13 @@ class WebSocketNetwork final : public FramedNetwork {
 
 }  // namespace
 
-std::unique_ptr<Network> make_websocket_network(EpollLoop& loop, TcpOptions options) {
-  auto make_codec = [context = std::make_shared<WebSocketContext>()](TransportContext& transport,
-                                                                     SocketStream& stream) {
-    return std::make_unique<WebSocketCodec>(context, stream, transport.outgoing_frame);
-  };
-  return std::make_unique<WebSocketNetwork>(loop, std::move(options), make_codec);
+std::unique_ptr<Network> make_websocket_network(const NetworkLoops& loops,
+                                                const TcpOptions& options) {
+  const auto context = std::make_shared<WebSocketContext>();
+  context->read_buffers.resize(loops.size());
+  return std::make_unique<WebSocketNetwork>(loops, options, [context](SocketStream& stream) {
+    return std::make_unique<WebSocketCodec>(context, stream);
+  });
 }
 
 }  // namespace subspace

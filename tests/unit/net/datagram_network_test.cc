@@ -52,7 +52,7 @@ TEST_F(DatagramNetworkTest, ServesClientsThatKnowOnlyTcp) {
 }
 
 TEST_F(DatagramNetworkTest, OneIterationReceivesSeveralBatches) {
-  UniqueDescriptor descriptor = open_udp_server_socket({"127.0.0.1", 0}).value();
+  UniqueDescriptor descriptor = std::move(open_udp_server_sockets({"127.0.0.1", 0}, 1)->front());
   const SocketAddress address =
       resolve_address({"127.0.0.1", get_local_port(descriptor.get())}).value().front();
   for (int count = 0; count < 100; ++count) {
@@ -68,7 +68,7 @@ TEST_F(DatagramNetworkTest, OneIterationReceivesSeveralBatches) {
 }
 
 TEST_F(DatagramNetworkTest, ReportsAnOccupiedUdpPort) {
-  const UniqueDescriptor socket = open_udp_server_socket({"127.0.0.1", 0}).value();
+  const UniqueDescriptor socket = std::move(open_udp_server_sockets({"127.0.0.1", 0}, 1)->front());
   const std::string address = format_address({"127.0.0.1", get_local_port(socket.get())});
   EXPECT_THAT(make_datagram_network(loop_, options_)->listen(address, nullptr).status().ToString(),
               testing::HasSubstr("cannot listen on " + address + " (UDP)"));
