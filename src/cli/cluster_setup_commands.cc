@@ -83,6 +83,7 @@ StatusOr<std::vector<NodePlan>> plan_nodes(const ConfigureArguments& arguments,
     const size_t old_count = std::ranges::count_if(addresses, [&](const std::string& address) {
       return parse_address(address).value_or(Address()).host == host;
     });
+    const bool shares_host = old_count + arguments.nodes_per_host > 1;
     for (uint64_t index = 0; index < arguments.nodes_per_host; ++index) {
       const auto port = static_cast<uint16_t>(arguments.first_port + index * kPortsPerNode);
       if (!addresses.insert(format_address({host, port})).second) {
@@ -94,7 +95,7 @@ StatusOr<std::vector<NodePlan>> plan_nodes(const ConfigureArguments& arguments,
       const size_t id = first_id.value + plans.size();
       plans.push_back({host, port, machine, /*is_gateway_only=*/rank >= data_node_count,
                        std::filesystem::path(arguments.data_root) / fmt::format("node{}", id),
-                       old_count + index});
+                       shares_host ? std::optional(old_count + index) : std::nullopt});
     }
   }
   return plans;
@@ -176,7 +177,7 @@ void add_cluster_configure_command(CommandLine& cluster) {
                      "Each is HOST, or HOST=MACHINE if several hosts fail together",
                      Presence::kRequired);
   add_cluster_directory_option(command, arguments.directory);
-  command.add_option("--nodes-per-host", arguments.nodes_per_host, {1, 256}, "About one per core");
+  command.add_option("--nodes-per-host", arguments.nodes_per_host, {1, 256}, "One node uses all CPUs of its host; each of several has one loop");
   command.add_option("--data-nodes", arguments.data_node_count, {1, kMaxDataNodes},
                      "How many of all these nodes hold replicas; by default a quarter");
   command.add_option("--first-port", arguments.first_port, {1, 64'000},

@@ -15,6 +15,7 @@
 #include "net/socket.h"
 #include "net/thread_scheduling.h"
 #include "node/settings_changes.h"
+#include "node/loop_layout.h"
 
 namespace subspace {
 namespace {
@@ -24,6 +25,8 @@ constexpr char kHost[] = "127.0.0.1";
 constexpr int kMinPort = 10'000;
 constexpr int kMaxPort = 16'000;
 constexpr Duration kStopTimeout = 20s;
+// For nodes that were given no CPUs of their own.
+constexpr size_t kMaxSharedCpusPerNode = 4;
 constexpr size_t kLogTailBytes = 1500;
 
 StatusOr<UniqueDescriptor> lock_directory(const std::filesystem::path& directory) {
@@ -205,16 +208,38 @@ Status LocalCluster::restart_node(NodeId node) {
   return directory_.record_pid(node, get_pid(node));
 }
 
+std::vector<std::string> LocalCluster::make_loop_overrides(NodeId node) const {
+  const std::vector<int>& cpus = members_.at(node).options.cpus;
+  std::vector<bool> is_gateway_only;
+  size_t node_index = 0;
+  for (const auto& [id, member] : members_) {
+    if (id == node) node_index = is_gateway_only.size();
+    if (member.options.cpus == cpus) is_gateway_only.push_back(directory_.get_node(id).is_gateway_only());
+  }
+  const size_t available_count = apply_cpu_quota(get_thread_affinity().size());
+  const size_t cpu_count = cpus.empty() ? std::min(available_count, kMaxSharedCpusPerNode * is_gateway_only.size()) : cpus.size();
+  const std::vector<LoopLayout> layouts = divide_loops(cpu_count, is_gateway_only);
+  const LoopLayout& layout = layouts[node_index];
+  std::vector<std::string> overrides;
+  // A small cluster may share the machine with others, which would all choose the same CPUs.
+  if (!cpus.empty() || layout == LoopLayout()) {
+    size_t cpu_index = 0;
+    for (size_t index = 0; index < node_index; ++index) cpu_index += count_busy_loops(layouts[index], is_gateway_only[index]);
+    overrides.push_back(fmt::format("loop_cpu_index={}", cpu_index));
+  }
+  if (layout == LoopLayout()) return overrides;
+  overrides.push_back(fmt::format("scene_loop_count={}", layout.scene_loop_count));
+  overrides.push_back(fmt::format("gateway_loop_count={}", layout.gateway_loop_count));
+  return overrides;
+}
+
 std::vector<std::string> LocalCluster::make_arguments(NodeId node) const {
   const LocalNodeOptions& options = members_.at(node).options;
-  std::vector<std::string> overrides = options_.config_overrides;
+  std::vector<std::string> overrides = make_loop_overrides(node);
+  overrides.insert(overrides.end(), options_.config_overrides.begin(), options_.config_overrides.end());
   overrides.insert(overrides.end(), options.config_overrides.begin(),
                    options.config_overrides.end());
   if (!options.cpus.empty()) overrides.push_back("cpus=[" + absl::StrJoin(options.cpus, ",") + "]");
-  // A small cluster may share the machine with others, which would all choose the same CPUs.
-  if (!options.cpus.empty() || 2 * members_.size() >= get_thread_affinity().size()) {
-    overrides.insert(overrides.begin(), fmt::format("loop_cpu_index={}", node.value - 1));
-  }
   for (const auto& [peer, address] : options.peer_address_overrides) {
     overrides.push_back(fmt::format("peer.address_overrides.{}={}", peer, address));
   }

@@ -104,6 +104,8 @@ class LocalCluster {
 
   LocalCluster(LocalClusterOptions options, UniqueDescriptor lock, ClusterDirectory directory);
 
+  // Nodes with equal `cpus` divide them.
+  std::vector<std::string> make_loop_overrides(NodeId node) const;
   std::vector<std::string> make_arguments(NodeId node) const;
   // Returns the first of a new node's ports.
   StatusOr<uint16_t> allocate_ports();

@@ -4,6 +4,8 @@
 
 #include <fmt/core.h>
 
+#include "net/thread_scheduling.h"
+
 namespace subspace {
 
 std::vector<EpollLoop*> LoopThreads::add_loops(std::string_view role, size_t loop_count) {
@@ -15,9 +17,14 @@ std::vector<EpollLoop*> LoopThreads::add_loops(std::string_view role, size_t loo
   return loops;
 }
 
-void LoopThreads::start_threads() {
-  for (LoopThread& entry : threads_) {
-    entry.thread = std::thread([&loop = entry.loop] { loop.run(); });
+void LoopThreads::start_threads(const std::function<std::vector<int>(size_t)>& get_cpus) {
+  for (size_t index = 0; index < threads_.size(); ++index) {
+    LoopThread& entry = threads_[index];
+    entry.thread = std::thread([&loop = entry.loop, cpus = get_cpus(index)] {
+      // It fails only if the cpuset has shrunk since the start, and the kernel then chooses a CPU.
+      set_thread_affinity(cpus).IgnoreError();
+      loop.run();
+    });
     pthread_setname_np(entry.thread.native_handle(), entry.name.c_str());
   }
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string>
 #include <thread>
 #include <vector>
@@ -16,8 +17,9 @@ class LoopThreads {
 
   // The threads will be named "<role>-0", "<role>-1" and so on.
   std::vector<EpollLoop*> add_loops(std::string_view role, size_t loop_count);
-  // They inherit the caller's signal mask, CPUs and time slice.
-  void start_threads();
+  // They inherit the caller's signal mask and time slice. Thread `index`, in the order of
+  // add_loops(), runs on `get_cpus(index)`.
+  void start_threads(const std::function<std::vector<int>(size_t index)>& get_cpus);
   // Returns once no secondary loop runs.
   void stop_threads();
 

@@ -12,6 +12,7 @@
 #include "config/toml_reader.h"
 #include "net/address.h"
 #include "server/object_store_config.h"
+#include "node/loop_layout.h"
 
 namespace subspace {
 namespace {
@@ -175,8 +176,8 @@ StatusOr<NodeConfig> load_node_config(const NodeConfigSource& source) {
   root.read_boolean("gateway_only", config.is_gateway_only);
   root.read_integers("cpus", config.cpus, 0, CPU_SETSIZE - 1);
   root.read_integer("loop_cpu_index", config.loop_cpu_index, 0, CPU_SETSIZE - 1);
-  root.read_integer("scene_loop_count", config.scene_loop_count, 0, 64);
-  root.read_integer("gateway_loop_count", config.gateway_loop_count, 0, 128);
+  root.read_integer("scene_loop_count", config.scene_loop_count, 0, kMaxSceneLoopCount);
+  root.read_integer("gateway_loop_count", config.gateway_loop_count, 0, kMaxGatewayLoopCount);
   root.read_string("tls_groups", config.tls_groups);
   read_log_level(root, config.log_level);
   read_buffer_memory(root, config.node);

@@ -34,11 +34,11 @@ struct NodeConfig {
   bool is_gateway_only = false;
   std::filesystem::path data_directory;
   std::vector<int> cpus;
-  // Negative if the event loop may run on any of `cpus`.
+  // Of the first busy loop; the others follow. Negative if each may run on any of `cpus`.
   int loop_cpu_index = -1;
-  // Beside the main loop.
-  size_t scene_loop_count = 0;
-  size_t gateway_loop_count = 0;
+  // Negative to follow the CPUs.
+  int scene_loop_count = -1;
+  int gateway_loop_count = -1;
   LogLevel log_level = LogLevel::kInfo;
   size_t store_memory_mib = 128;
   std::optional<S3Config> object_store;

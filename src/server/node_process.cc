@@ -19,6 +19,7 @@
 #include "server/credentials.h"
 #include "server/data_directory.h"
 #include "server/load_monitor.h"
+#include "node/loop_layout.h"
 #include "server/loop_threads.h"
 #include "storage/posix_file_system.h"
 
@@ -47,8 +48,16 @@ constexpr int kReadyChecksAfterStartup = 20;
 constexpr int kChecksUntilAttached = 4;
 constexpr uint64_t kMaxStartupPlayerCount = 100;
 
-int choose_loop_cpu(const NodeConfig& config, std::span<const int> cpus) {
-  return cpus[config.loop_cpu_index % cpus.size()];
+int choose_loop_cpu(const NodeConfig& config, std::span<const int> cpus, size_t loop_index = 0) {
+  return cpus[(config.loop_cpu_index + loop_index) % cpus.size()];
+}
+
+// A node with loop_cpu_index shares its CPUs with others.
+LoopLayout get_loop_layout(const NodeConfig& config, size_t cpu_count) {
+  LoopLayout layout = choose_loop_layout(config.loop_cpu_index >= 0 ? 1 : apply_cpu_quota(cpu_count), config.is_gateway_only);
+  if (config.scene_loop_count >= 0 && !config.is_gateway_only) layout.scene_loop_count = config.scene_loop_count;
+  if (config.gateway_loop_count >= 0) layout.gateway_loop_count = config.gateway_loop_count;
+  return layout;
 }
 
 // Returns the CPUs that the process may use.
@@ -67,17 +76,19 @@ StatusOr<std::vector<int>> configure_process(const NodeConfig& config) {
         limit.rlim_cur, kMinDescriptorLimit, config.node.gateway.max_connections,
         config.node.gateway.max_connections + kReservedDescriptors));
   }
-  if (limit.rlim_cur < config.node.gateway.max_connections + kReservedDescriptors) {
-    log_warning("the descriptor limit {} is too low for client.max_connections {}", limit.rlim_cur,
-                config.node.gateway.max_connections);
-  }
 
   set_thread_time_slice(kBackgroundTimeSlice);
   if (!config.cpus.empty()) SUBSPACE_RETURN_IF_ERROR(set_thread_affinity(config.cpus));
   std::vector<int> cpus = get_thread_affinity();
+  const LoopLayout layout = get_loop_layout(config, cpus.size());
+  const size_t gateway_loop_count = std::max<size_t>(layout.gateway_loop_count, 1);
+  if (limit.rlim_cur < config.node.gateway.max_connections * gateway_loop_count + kReservedDescriptors) {
+    log_warning("the descriptor limit {} is too low for client.max_connections {} on each of {} loops", limit.rlim_cur,
+                config.node.gateway.max_connections, gateway_loop_count);
+  }
   // Until the node has started, all its threads share the loop's CPU. Loading replicas would
   // otherwise take half of the CPU of some other node's loop.
-  if (config.loop_cpu_index >= 0) {
+  if (config.loop_cpu_index >= 0 && layout == LoopLayout()) {
     SUBSPACE_RETURN_IF_ERROR(set_thread_affinity(std::array{choose_loop_cpu(config, cpus)}));
   }
   return cpus;
@@ -140,7 +151,6 @@ class NodeProcess final : private DescriptorHandler {
       log_info("waiting for `subspace cluster init`, `subspace cluster add` or a peer");
     }
     SUBSPACE_RETURN_IF_ERROR(schedule_threads());
-    loop_threads_.start_threads();
     loop_.run();
     if (!is_shutting_down_) start_exit_timer();
     loop_threads_.stop_threads();
@@ -157,11 +167,15 @@ class NodeProcess final : private DescriptorHandler {
       loop_.run_in_background(
           queue, [] { lower_thread_priority(kBackgroundNiceIncrement); }, nullptr);
     }
-    if (config_.loop_cpu_index >= 0) {
-      SUBSPACE_RETURN_IF_ERROR(loop_.pin_to_cpu(choose_loop_cpu(config_, cpus_)));
-      startup_timer_.start_periodic(kStartupCheckInterval);
-    }
+    const bool is_pinned = config_.loop_cpu_index >= 0;
+    const bool is_relay = config_.is_gateway_only && layout_.gateway_loop_count > 0;
+    if (is_pinned && !is_relay) SUBSPACE_RETURN_IF_ERROR(loop_.pin_to_cpu(choose_loop_cpu(config_, cpus_)));
+    if (is_pinned && layout_ == LoopLayout()) startup_timer_.start_periodic(kStartupCheckInterval);
     set_thread_time_slice(kLoopTimeSlice);
+    loop_threads_.start_threads([&](size_t index) {
+      return is_pinned ? std::vector{choose_loop_cpu(config_, cpus_, index + !is_relay)} : cpus_;
+    });
+    log_info("{} scene loops and {} gateway loops beside the main loop", layout_.scene_loop_count, layout_.gateway_loop_count);
     return absl::OkStatus();
   }
 
@@ -191,8 +205,8 @@ class NodeProcess final : private DescriptorHandler {
 
     peer_network_ = make_tcp_network(loop_, {.tls = credentials_.peer_tls});
     NodeDependencies dependencies{loop_, *peer_network_, *files_, *store_, credentials_.tokens};
-    const auto scene_loops = loop_threads_.add_loops("scene", config_.scene_loop_count);
-    const auto gateway_loops = loop_threads_.add_loops("gateway", config_.gateway_loop_count);
+    const auto scene_loops = loop_threads_.add_loops("scene", layout_.scene_loop_count);
+    const auto gateway_loops = loop_threads_.add_loops("gateway", layout_.gateway_loop_count);
     dependencies.scene_loops.assign(scene_loops.begin(), scene_loops.end());
     dependencies.gateway_loops.assign(gateway_loops.begin(), gateway_loops.end());
     if (!gateway_loops.empty()) client_loops_ = gateway_loops;
@@ -305,6 +319,7 @@ class NodeProcess final : private DescriptorHandler {
   const NodeConfigSource source_;
   NodeConfig config_;
   const std::vector<int> cpus_;
+  const LoopLayout layout_ = get_loop_layout(config_, cpus_.size());
   int startup_check_count_ = 0;
   int ready_check_count_ = 0;
   bool is_shutting_down_ = false;
