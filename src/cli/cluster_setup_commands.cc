@@ -177,7 +177,8 @@ void add_cluster_configure_command(CommandLine& cluster) {
                      "Each is HOST, or HOST=MACHINE if several hosts fail together",
                      Presence::kRequired);
   add_cluster_directory_option(command, arguments.directory);
-  command.add_option("--nodes-per-host", arguments.nodes_per_host, {1, 256}, "One node uses all CPUs of its host; each of several has one loop");
+  command.add_option("--nodes-per-host", arguments.nodes_per_host, {1, 256},
+                     "One node uses all CPUs of its host; each of several has one loop");
   command.add_option("--data-nodes", arguments.data_node_count, {1, kMaxDataNodes},
                      "How many of all these nodes hold replicas; by default a quarter");
   command.add_option("--first-port", arguments.first_port, {1, 64'000},

@@ -14,8 +14,8 @@
 #include "deployment/cluster_calls.h"
 #include "net/socket.h"
 #include "net/thread_scheduling.h"
-#include "node/settings_changes.h"
 #include "node/loop_layout.h"
+#include "node/settings_changes.h"
 
 namespace subspace {
 namespace {
@@ -214,17 +214,21 @@ std::vector<std::string> LocalCluster::make_loop_overrides(NodeId node) const {
   size_t node_index = 0;
   for (const auto& [id, member] : members_) {
     if (id == node) node_index = is_gateway_only.size();
-    if (member.options.cpus == cpus) is_gateway_only.push_back(directory_.get_node(id).is_gateway_only());
+    if (member.options.cpus == cpus)
+      is_gateway_only.push_back(directory_.get_node(id).is_gateway_only());
   }
   const size_t available_count = apply_cpu_quota(get_thread_affinity().size());
-  const size_t cpu_count = cpus.empty() ? std::min(available_count, kMaxSharedCpusPerNode * is_gateway_only.size()) : cpus.size();
+  const size_t cpu_count =
+      cpus.empty() ? std::min(available_count, kMaxSharedCpusPerNode * is_gateway_only.size())
+                   : cpus.size();
   const std::vector<LoopLayout> layouts = divide_loops(cpu_count, is_gateway_only);
   const LoopLayout& layout = layouts[node_index];
   std::vector<std::string> overrides;
   // A small cluster may share the machine with others, which would all choose the same CPUs.
   if (!cpus.empty() || layout == LoopLayout()) {
     size_t cpu_index = 0;
-    for (size_t index = 0; index < node_index; ++index) cpu_index += count_busy_loops(layouts[index], is_gateway_only[index]);
+    for (size_t index = 0; index < node_index; ++index)
+      cpu_index += count_busy_loops(layouts[index], is_gateway_only[index]);
     overrides.push_back(fmt::format("loop_cpu_index={}", cpu_index));
   }
   if (layout == LoopLayout()) return overrides;
@@ -236,7 +240,8 @@ std::vector<std::string> LocalCluster::make_loop_overrides(NodeId node) const {
 std::vector<std::string> LocalCluster::make_arguments(NodeId node) const {
   const LocalNodeOptions& options = members_.at(node).options;
   std::vector<std::string> overrides = make_loop_overrides(node);
-  overrides.insert(overrides.end(), options_.config_overrides.begin(), options_.config_overrides.end());
+  overrides.insert(overrides.end(), options_.config_overrides.begin(),
+                   options_.config_overrides.end());
   overrides.insert(overrides.end(), options.config_overrides.begin(),
                    options.config_overrides.end());
   if (!options.cpus.empty()) overrides.push_back("cpus=[" + absl::StrJoin(options.cpus, ",") + "]");

@@ -11,8 +11,8 @@
 
 #include "config/toml_reader.h"
 #include "net/address.h"
-#include "server/object_store_config.h"
 #include "node/loop_layout.h"
+#include "server/object_store_config.h"
 
 namespace subspace {
 namespace {

@@ -14,12 +14,12 @@
 #include "net/epoll_loop.h"
 #include "net/thread_scheduling.h"
 #include "net/websocket/websocket_network.h"
+#include "node/loop_layout.h"
 #include "object_store/s3_client.h"
 #include "server/allocator.h"
 #include "server/credentials.h"
 #include "server/data_directory.h"
 #include "server/load_monitor.h"
-#include "node/loop_layout.h"
 #include "server/loop_threads.h"
 #include "storage/posix_file_system.h"
 
@@ -54,8 +54,10 @@ int choose_loop_cpu(const NodeConfig& config, std::span<const int> cpus, size_t 
 
 // A node with loop_cpu_index shares its CPUs with others.
 LoopLayout get_loop_layout(const NodeConfig& config, size_t cpu_count) {
-  LoopLayout layout = choose_loop_layout(config.loop_cpu_index >= 0 ? 1 : apply_cpu_quota(cpu_count), config.is_gateway_only);
-  if (config.scene_loop_count >= 0 && !config.is_gateway_only) layout.scene_loop_count = config.scene_loop_count;
+  LoopLayout layout = choose_loop_layout(
+      config.loop_cpu_index >= 0 ? 1 : apply_cpu_quota(cpu_count), config.is_gateway_only);
+  if (config.scene_loop_count >= 0 && !config.is_gateway_only)
+    layout.scene_loop_count = config.scene_loop_count;
   if (config.gateway_loop_count >= 0) layout.gateway_loop_count = config.gateway_loop_count;
   return layout;
 }
@@ -82,9 +84,11 @@ StatusOr<std::vector<int>> configure_process(const NodeConfig& config) {
   std::vector<int> cpus = get_thread_affinity();
   const LoopLayout layout = get_loop_layout(config, cpus.size());
   const size_t gateway_loop_count = std::max<size_t>(layout.gateway_loop_count, 1);
-  if (limit.rlim_cur < config.node.gateway.max_connections * gateway_loop_count + kReservedDescriptors) {
-    log_warning("the descriptor limit {} is too low for client.max_connections {} on each of {} loops", limit.rlim_cur,
-                config.node.gateway.max_connections, gateway_loop_count);
+  if (limit.rlim_cur <
+      config.node.gateway.max_connections * gateway_loop_count + kReservedDescriptors) {
+    log_warning(
+        "the descriptor limit {} is too low for client.max_connections {} on each of {} loops",
+        limit.rlim_cur, config.node.gateway.max_connections, gateway_loop_count);
   }
   // Until the node has started, all its threads share the loop's CPU. Loading replicas would
   // otherwise take half of the CPU of some other node's loop.
@@ -169,13 +173,15 @@ class NodeProcess final : private DescriptorHandler {
     }
     const bool is_pinned = config_.loop_cpu_index >= 0;
     const bool is_relay = config_.is_gateway_only && layout_.gateway_loop_count > 0;
-    if (is_pinned && !is_relay) SUBSPACE_RETURN_IF_ERROR(loop_.pin_to_cpu(choose_loop_cpu(config_, cpus_)));
+    if (is_pinned && !is_relay)
+      SUBSPACE_RETURN_IF_ERROR(loop_.pin_to_cpu(choose_loop_cpu(config_, cpus_)));
     if (is_pinned && layout_ == LoopLayout()) startup_timer_.start_periodic(kStartupCheckInterval);
     set_thread_time_slice(kLoopTimeSlice);
     loop_threads_.start_threads([&](size_t index) {
       return is_pinned ? std::vector{choose_loop_cpu(config_, cpus_, index + !is_relay)} : cpus_;
     });
-    log_info("{} scene loops and {} gateway loops beside the main loop", layout_.scene_loop_count, layout_.gateway_loop_count);
+    log_info("{} scene loops and {} gateway loops beside the main loop", layout_.scene_loop_count,
+             layout_.gateway_loop_count);
     return absl::OkStatus();
   }
 

@@ -80,6 +80,27 @@ TEST_F(WebSocketTest, ReassemblesFragmentsAndAnswersPings) {
   EXPECT_THAT(client_.receive_bytes(), HasSubstr(kExpectedDigest));
 }
 
+TEST_F(WebSocketTest, ChangesItsLoopAfterTheFirstMessage) {
+  EpollLoop& other_loop = loop_.add_sibling();
+  RawClient client(start_listener(*make_websocket_network(std::vector{&loop_, &other_loop})));
+  client.send_bytes(std::string(kUpgradeRequest) + encode_client_frame(kFinal | kBinary, "login"));
+  Endpoint& server = wait_for_accept();
+  ASSERT_TRUE(wait_for_frames(server, 1));
+  ASSERT_TRUE(server.connection->detach_from_loop());
+  server.connection->attach_to_loop(1);
+  server.connection->set_handler(server, kTestMaxFrameBytes);
+
+  const std::string message(70'000, 'x');
+  client.send_bytes(encode_client_frame(kFinal | kBinary, message));
+  run_for(20ms);
+  EXPECT_EQ(server.frames.size(), 1);
+  ASSERT_TRUE(run_until([&] {
+    other_loop.run_once(0s);
+    return server.frames.size() == 2;
+  }));
+  EXPECT_EQ(server.frames[1], message);
+}
+
 TEST_F(WebSocketTest, CarriesLongMessages) {
   Endpoint& server = upgrade_connection();
   const std::string message(300'000, 'x');

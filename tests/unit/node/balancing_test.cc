@@ -27,8 +27,8 @@ Clients connect_players(SimulatedCluster& cluster, size_t count, auto is_selecte
 uint64_t count_redirects(SimulatedCluster& cluster) {
   uint64_t count = 0;
   for (const NodeId node : cluster.list_nodes()) {
-    count +=
-        cluster.find_node(node)->find_gateway_services()->gateway.get_statistics().redirect_count;
+    for (const GatewayReport& report : cluster.find_node(node)->get_gateways().collect_reports())
+      count += report.gateway.redirect_count;
   }
   return count;
 }
@@ -69,15 +69,12 @@ TEST_P(LoadedCluster, MovesPlayersToAddedGatewayOnlyNode) {
   verify_launches();
 }
 
-TEST_P(LoadedCluster, GroupsPlayersBySiteOnGatewayOnlyNodes) {
-  constexpr int kSiteCount = 100;
-  constexpr int kPlayerCount = 1000;
-  SimulatedClusterOptions cluster_options;
-  cluster_options.gateway_node_count = 3;
-  start_cluster(cluster_options);
+constexpr int kSiteCount = 100;
+
+Clients connect_players_at_sites(SimulatedCluster& cluster, int player_count) {
   Clients clients;
-  for (int index = 0; index < kPlayerCount; ++index) {
-    ClientOptions options = cluster_->make_client_options({PlayerId(100 + index)});
+  for (int index = 0; index < player_count; ++index) {
+    ClientOptions options = cluster.make_client_options({PlayerId(100 + index)});
     v1::SurfacePoint& point = *options.focus.mutable_surface_point();
     point.set_body_id(kEarth.value);
     const double y_mm = 5e8 * (index % 10 - 5);
@@ -85,9 +82,50 @@ TEST_P(LoadedCluster, GroupsPlayersBySiteOnGatewayOnlyNodes) {
     point.set_x_mm(std::llround(std::sqrt(6.4e9 * 6.4e9 - y_mm * y_mm - z_mm * z_mm)));
     point.set_y_mm(std::llround(y_mm));
     point.set_z_mm(std::llround(z_mm));
-    clients.push_back(std::make_unique<BlockingClient>(cluster_->make_client_runtime(), options));
+    clients.push_back(std::make_unique<BlockingClient>(cluster.make_client_runtime(), options));
     clients.back()->log_in().value();
   }
+  return clients;
+}
+
+TEST_P(LoadedCluster, GroupsPlayersBySiteOnGatewayLoops) {
+  constexpr int kPlayerCount = 3000;
+  start_cluster({.scene_loop_count = 1, .gateway_loop_count = 2});
+  const Clients clients = connect_players_at_sites(*cluster_, kPlayerCount);
+  const auto expect_grouped_players = [&](uint64_t max_players_per_loop) {
+    ViewStatistics total;
+    for (const NodeId node : cluster_->list_nodes()) {
+      if (cluster_->find_node(node) == nullptr) continue;
+      const auto reports = cluster_->find_node(node)->get_gateways().collect_reports();
+      EXPECT_EQ(reports.front().gateway.connection_count, 0);
+      for (const GatewayReport& report : reports) {
+        EXPECT_LE(report.gateway.player_count, max_players_per_loop);
+        total.viewer_count += report.views.viewer_count;
+        total.table_count += report.views.table_count;
+      }
+    }
+    EXPECT_GE(total.viewer_count, kPlayerCount);
+    EXPECT_LT(total.table_count, kSiteCount * 2);
+  };
+  simulation_.run_for(30s);
+  expect_grouped_players(750);
+
+  cluster_->kill_node(NodeId(1));
+  simulation_.run_for(30s);
+  expect_grouped_players(950);
+  SUBSPACE_ASSERT_OK(cluster_->restart_node(NodeId(1)));
+  simulation_.run_for(60s);
+  expect_grouped_players(750);
+  expect_no_further_moves(simulation_, *cluster_);
+  verify_launches();
+}
+
+TEST_P(LoadedCluster, GroupsPlayersBySiteOnGatewayOnlyNodes) {
+  constexpr int kPlayerCount = 1000;
+  SimulatedClusterOptions cluster_options;
+  cluster_options.gateway_node_count = 3;
+  start_cluster(cluster_options);
+  const Clients clients = connect_players_at_sites(*cluster_, kPlayerCount);
   // A site has one table on each gateway that serves it.
   const auto expect_grouped_players = [&] {
     ViewStatistics total;
