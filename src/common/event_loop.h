@@ -11,13 +11,16 @@ namespace subspace {
 
 using TimerId = StrongType<struct TimerIdTag, uint64_t>;
 
-// Each background queue runs its work in submission order, one item at a time.
+// Each background queue runs its work in submission order, one item at a time, except the two for
+// reads. Those share a pool of query workers, so their items run concurrently and end in any order.
 enum class BackgroundQueue {
   kLog,          // write-ahead log appends and syncs
   kStore,        // writes to the key-value store
-  kRead,         // reads that a request is waiting for
+  kRead,         // short reads that a view or a write is waiting for
   kMaintenance,  // index builds, cleanup, snapshots, replica loading
+  kBulkRead,     // listings, definitions, large scenes: slices of a few milliseconds, after kRead
 };
+inline constexpr size_t kBackgroundQueueCount = static_cast<size_t>(BackgroundQueue::kBulkRead) + 1;
 
 // Work that may run late, so that it delays neither acknowledgements nor the other classes. A task
 // of any class but kUrgent is one short slice, and schedules the next slice itself.

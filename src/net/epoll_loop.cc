@@ -10,7 +10,7 @@
 
 #include "common/check.h"
 #include "common/prefetch.h"
-#include "net/background_thread.h"
+#include "net/thread_pool.h"
 #include "net/thread_scheduling.h"
 
 namespace subspace {
@@ -27,8 +27,12 @@ constexpr size_t kPrefetchedHandlerBytes = 448;
 constexpr Duration kCoalescingInterval = 4ms;
 // Keeps deadlines from overflowing.
 constexpr Duration kMaxTimerDelay = std::chrono::years(100);
-// Indexed by BackgroundQueue, followed by the name lookup thread.
+// Indexed by get_thread_index(), followed by the name lookup thread.
 constexpr std::array kThreadNames = {"log", "store", "read", "maintenance", "name-lookup"};
+
+constexpr size_t get_thread_index(BackgroundQueue queue) {
+  return static_cast<size_t>(queue == BackgroundQueue::kBulkRead ? BackgroundQueue::kRead : queue);
+}
 
 timespec convert_to_timespec(Duration duration) {
   return {.tv_sec = duration / 1s, .tv_nsec = (duration % 1s).count()};
@@ -58,7 +62,8 @@ class EpollLoop::Notifier final : private DescriptorHandler {
   Task task_;
 };
 
-EpollLoop::EpollLoop() : epoll_(epoll_create1(EPOLL_CLOEXEC)) {
+EpollLoop::EpollLoop(size_t query_worker_count)
+    : epoll_(epoll_create1(EPOLL_CLOEXEC)), query_worker_count_(query_worker_count) {
   SUBSPACE_CHECK(epoll_.is_open());
   std::random_device device;
   std::seed_seq seed{device(), device(), device(), device()};
@@ -147,7 +152,7 @@ void EpollLoop::start_background_threads() {
 }
 
 void EpollLoop::run_name_lookup(Task work, Task on_done) {
-  run_on_thread(kThreadNames.size() - 1, std::move(work), std::move(on_done));
+  run_on_thread(kThreadNames.size() - 1, JobPriority::kHigh, std::move(work), std::move(on_done));
 }
 
 void EpollLoop::watch_descriptor(int descriptor, uint32_t events, DescriptorHandler& handler) {
@@ -177,7 +182,9 @@ void EpollLoop::cancel_timer(TimerId timer) {
 }
 
 void EpollLoop::run_in_background(BackgroundQueue queue, Task work, Task on_done) {
-  run_on_thread(static_cast<size_t>(queue), std::move(work), std::move(on_done));
+  run_on_thread(get_thread_index(queue),
+                queue == BackgroundQueue::kBulkRead ? JobPriority::kLow : JobPriority::kHigh,
+                std::move(work), std::move(on_done));
 }
 
 MonotonicTime EpollLoop::compute_deadline(Duration delay) const {
@@ -235,22 +242,28 @@ void EpollLoop::collect_foreign_tasks() {
 }
 
 uint64_t EpollLoop::get_finished_job_count(BackgroundQueue queue) {
-  return get_background_thread(static_cast<size_t>(queue)).get_finished_count();
+  return get_background_thread(get_thread_index(queue)).get_progress();
 }
 
-BackgroundThread& EpollLoop::get_background_thread(size_t thread_index) {
+ThreadPool& EpollLoop::get_background_thread(size_t thread_index) {
   auto& thread = main_loop_->background_threads_.at(thread_index);
-  if (thread == nullptr) thread = std::make_unique<BackgroundThread>(kThreadNames[thread_index]);
+  if (thread == nullptr) {
+    const bool is_for_reads = thread_index == get_thread_index(BackgroundQueue::kRead);
+    thread = std::make_unique<ThreadPool>(kThreadNames[thread_index],
+                                          is_for_reads ? query_worker_count_ : 1);
+  }
   return *thread;
 }
 
-void EpollLoop::run_on_thread(size_t thread_index, Task work, Task on_done) {
+void EpollLoop::run_on_thread(size_t thread_index, JobPriority priority, Task work, Task on_done) {
   get_background_thread(thread_index)
-      .submit([this, work = std::move(work), on_done = std::move(on_done)]() mutable {
-        // What `work` captured is released before `on_done` can run.
-        std::exchange(work, nullptr)();
-        if (on_done) submit(std::move(on_done));
-      });
+      .submit(
+          [this, work = std::move(work), on_done = std::move(on_done)]() mutable {
+            // What `work` captured is released before `on_done` can run.
+            std::exchange(work, nullptr)();
+            if (on_done) submit(std::move(on_done));
+          },
+          priority);
 }
 
 }  // namespace subspace

@@ -16,7 +16,8 @@
 
 namespace subspace {
 
-class BackgroundThread;
+class ThreadPool;
+enum class JobPriority : uint8_t;
 
 // Readiness is level-triggered, and may be spurious.
 class DescriptorHandler {
@@ -32,7 +33,7 @@ class DescriptorHandler {
 // destructor finishes queued background work, and discards its completions.
 class EpollLoop final : public EventLoop {
  public:
-  EpollLoop();
+  explicit EpollLoop(size_t query_worker_count = 2);
   ~EpollLoop() override;
 
   // Returns after stop(). It may then be called again.
@@ -98,8 +99,8 @@ class EpollLoop final : public EventLoop {
   // Returns false if there was none.
   bool discard_tasks();
   void start_background_threads();
-  BackgroundThread& get_background_thread(size_t thread_index);
-  void run_on_thread(size_t thread_index, Task work, Task on_done);
+  ThreadPool& get_background_thread(size_t thread_index);
+  void run_on_thread(size_t thread_index, JobPriority priority, Task work, Task on_done);
 
   UniqueDescriptor epoll_;
   // Indexed by descriptor, so an event for a handler destroyed earlier in its batch finds null.
@@ -118,7 +119,8 @@ class EpollLoop final : public EventLoop {
   std::vector<Task> foreign_tasks_;
   std::unique_ptr<Notifier> wakeup_;
   std::vector<std::unique_ptr<Notifier>> signal_notifiers_;
-  std::array<std::unique_ptr<BackgroundThread>, 5> background_threads_;
+  const size_t query_worker_count_;
+  std::array<std::unique_ptr<ThreadPool>, 5> background_threads_;
   // Owns the background threads.
   EpollLoop* main_loop_ = this;
   std::vector<std::unique_ptr<EpollLoop>> siblings_;

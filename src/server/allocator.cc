@@ -7,7 +7,7 @@
 #include <fmt/core.h>
 
 #include "admin/allocator_control.h"
-#include "net/background_thread.h"
+#include "net/thread_pool.h"
 #include "server/huge_page_region.h"
 
 namespace subspace {
@@ -71,7 +71,7 @@ class ExtentHooks : public extent_hooks_t {
   }
 
   std::unique_ptr<HugePageRegion> region_;
-  BackgroundThread thread_{"heap"};
+  ThreadPool thread_{"heap"};
 };
 
 }  // namespace

@@ -334,7 +334,8 @@ class NodeProcess final : private DescriptorHandler {
   // The loop's destructor finishes background work, which uses these two.
   std::unique_ptr<FileSystem> files_;
   std::unique_ptr<KeyValueStore> store_;
-  EpollLoop loop_;
+  // The second query worker lets short reads pass a bulk read.
+  EpollLoop loop_{std::max<size_t>(2, cpus_.size() / 2)};
   LoopThreads loop_threads_{loop_};
   NetworkLoops client_loops_{loop_};
   std::map<const EventLoop*, LoadMonitor> loads_;

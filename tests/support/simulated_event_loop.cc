@@ -156,6 +156,11 @@ void SimulatedEventLoop::schedule_first_job(JobQueue& queue) {
 void SimulatedEventLoop::run_first_job(JobQueue& queue) {
   if (queue.is_hung) return;
   ++queue.finished_job_count;
+  const bool has_workers = &queue == &job_queues_[static_cast<size_t>(BackgroundQueue::kRead)] ||
+                           &queue == &job_queues_[static_cast<size_t>(BackgroundQueue::kBulkRead)];
+  // A second worker overtakes the first.
+  if (has_workers && queue.jobs.size() > 1 && random_.generate_bool(0.3))
+    queue.jobs.splice(queue.jobs.begin(), queue.jobs, std::next(queue.jobs.begin()));
   BackgroundJob& job = queue.jobs.front();
   job.work();
   // As with a real thread, the next job may run before this job's `on_done`.

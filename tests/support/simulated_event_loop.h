@@ -119,7 +119,7 @@ class SimulatedEventLoop final : public EventLoop {
   MonotonicTime clock_origin_;
   int64_t clock_rate_ppm_;
   bool is_disk_slow_ = false;
-  std::array<JobQueue, static_cast<size_t>(BackgroundQueue::kMaintenance) + 1> job_queues_;
+  std::array<JobQueue, kBackgroundQueueCount> job_queues_;
   Duration operation_cost_{};
   std::array<std::pair<Duration, MonotonicTime>, kSchedulingClassCount> class_delays_{};
   ClassScheduler classes_;
