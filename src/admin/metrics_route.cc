@@ -114,6 +114,11 @@ void add_scene_metrics(MetricSet& metrics, const SceneStatistics& scenes) {
                       scenes.coalesced_write_count);
   metrics.add_counter("scene_barriers", "Barriers served", scenes.barrier_count);
   metrics.add_counter("scene_reads", "One-shot reads served", scenes.read_count);
+  const ReadCounters& reads = scenes.store_reads;
+  metrics.add_counter("history_read_jobs", "Batches of versions read from the store",
+                      reads.job_count);
+  metrics.add_counter("history_read_vessels", "Vessels in those batches", reads.vessel_count);
+  metrics.add_counter("history_read_lookups", "Their seeks and point lookups", reads.lookup_count);
 }
 
 void add_history_metrics(MetricSet& metrics, const HistoryStatistics& history) {
@@ -122,11 +127,6 @@ void add_history_metrics(MetricSet& metrics, const HistoryStatistics& history) {
   metrics.add_counter("history_versions", "Versions sealed into chunks", archived.version_count);
   metrics.add_counter("history_keyframes", "Versions kept as keyframes", archived.keyframe_count);
   metrics.add_counter("history_closed_tubes", "Tubes closed", archived.closed_tube_count);
-  const ReadCounters& reads = history.reads;
-  metrics.add_counter("history_read_jobs", "Batches of versions read from the store",
-                      reads.job_count);
-  metrics.add_counter("history_read_vessels", "Vessels in those batches", reads.vessel_count);
-  metrics.add_counter("history_read_lookups", "Their seeks and point lookups", reads.lookup_count);
   const HistoryDiskBytes& disk = history.disk_bytes;
   for (const auto& [kind, byte_count] : {std::pair("heads", disk.heads),
                                          {"keyframes", disk.keyframes},
@@ -192,7 +192,7 @@ std::string format_metrics(const AdminContext& context, const HeapMonitor& heap)
     }
   }
   if (const DataServices* data = context.node.find_data_services(); data && data->replicas) {
-    add_scene_metrics(metrics, data->feeds.get_statistics());
+    add_scene_metrics(metrics, data->scenes.get_statistics());
     add_history_metrics(metrics, data->history.get_statistics());
     add_object_store_metrics(metrics, data->history.get_cold_tier());
     add_replication_metrics(metrics, data->replicas->get_counters());

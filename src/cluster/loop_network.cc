@@ -7,6 +7,7 @@ namespace subspace {
 LoopNetwork::LoopNetwork(EventLoop& loop, PeerMesh& mesh)
     : mesh_(mesh),
       congestion_bytes_(mesh.get_congestion_bytes()),
+      scene_loop_count_(mesh.get_scene_loop_count(mesh.get_local_node())),
       exchange_(loop, std::bind_front(&LoopNetwork::deliver_message, this)) {
   mesh.exchange_.add_loop(exchange_);
   mesh.loop_networks_.push_back(this);
@@ -32,6 +33,12 @@ void LoopNetwork::send_bytes(Endpoint peer, Service service, std::string_view me
 
 bool LoopNetwork::is_link_up(NodeId peer) const {
   return peer == local_endpoint_.node || links_.contains(peer);
+}
+
+size_t LoopNetwork::get_scene_loop_count(NodeId peer) const {
+  if (peer == local_endpoint_.node) return scene_loop_count_;
+  const auto entry = links_.find(peer);
+  return entry == links_.end() ? 0 : entry->second->scene_loop_count;
 }
 
 size_t LoopNetwork::get_queued_bytes(Endpoint peer) const {

@@ -27,6 +27,7 @@ class LoopNetwork final : public PeerNetwork {
   void send(Endpoint peer, Service service, const google::protobuf::MessageLite& message) override;
   void send_bytes(Endpoint peer, Service service, std::string_view message) override;
   bool is_link_up(NodeId peer) const override;
+  size_t get_scene_loop_count(NodeId peer) const override;
   size_t get_queued_bytes(Endpoint peer) const override;
   size_t get_congestion_bytes() const override { return congestion_bytes_; }
 
@@ -42,6 +43,7 @@ class LoopNetwork final : public PeerNetwork {
   // Only tasks on the main loop use it.
   PeerMesh& mesh_;
   const size_t congestion_bytes_;
+  const size_t scene_loop_count_;
   LoopExchange exchange_;
   Endpoint local_endpoint_;
   std::array<PeerHandler*, kServiceCount> handlers_{};

@@ -21,6 +21,7 @@ std::string encode_peer_hello(const PeerIdentity& identity) {
   hello.set_node_id(identity.node.value);
   hello.set_boot_id(identity.boot_id);
   hello.set_incarnation_number(identity.incarnation_number);
+  hello.set_scene_loop_count(identity.scene_loop_count);
   hello.set_topology_version(identity.lineage.topology_version);
   for (const SoleStart& start : identity.lineage.sole_starts) {
     internal::SoleStart& message = *hello.add_sole_starts();
@@ -43,8 +44,16 @@ StatusOr<PeerIdentity> decode_peer_hello(std::string_view bytes) {
                     hello.protocol_version(), kPeerProtocolVersion));
   }
   if (hello.node_id() == 0) return absl::InvalidArgumentError("peer hello has node_id 0");
-  return PeerIdentity{hello.cluster_id(), NodeId(hello.node_id()), hello.boot_id(),
-                      make_lineage(hello.topology_version(), hello), hello.incarnation_number()};
+  if (hello.scene_loop_count() >= kAllLoops.value) {
+    return absl::InvalidArgumentError(fmt::format("peer hello has scene_loop_count {}, above {}",
+                                                  hello.scene_loop_count(), kAllLoops.value - 1));
+  }
+  return PeerIdentity{hello.cluster_id(),
+                      NodeId(hello.node_id()),
+                      hello.boot_id(),
+                      make_lineage(hello.topology_version(), hello),
+                      hello.incarnation_number(),
+                      static_cast<uint8_t>(hello.scene_loop_count())};
 }
 
 bool decode_peer_frame(std::string_view bytes, PeerFrame& frame) {

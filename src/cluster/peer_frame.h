@@ -45,6 +45,8 @@ struct PeerIdentity {
   uint64_t boot_id = 0;
   Lineage lineage;
   uint64_t incarnation_number = 0;
+  // As PeerNetwork::get_scene_loop_count().
+  uint8_t scene_loop_count = 0;
 };
 
 std::string encode_peer_hello(const PeerIdentity& identity);

@@ -67,6 +67,7 @@ void PeerLink::on_close(const Status& reason) { context_.owner.on_link_failure(*
 
 Status PeerLink::receive_hello(std::string_view bytes) {
   SUBSPACE_ASSIGN_OR_RETURN(peer_, decode_peer_hello(bytes));
+  shared_state_->scene_loop_count = peer_.scene_loop_count;
   received_hello_ = bytes;
   time_since_receive_ = {};
   connection_->set_handler(*this, kMaxPeerFrameBytes);

@@ -52,6 +52,8 @@ struct PeerCounters {
 struct SharedLinkState {
   // Unique in the process, and never zero.
   uint64_t id = 0;
+  // Of the peer. It is set before any other loop sees the link.
+  uint8_t scene_loop_count = 0;
   // At most a millisecond old, unless it is too small to congest the link.
   std::atomic<size_t> queued_bytes = 0;
 };

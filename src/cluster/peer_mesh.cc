@@ -123,6 +123,12 @@ bool PeerMesh::is_link_up(NodeId peer) const {
   return peer == options_.local_node || up_links_.contains(peer);
 }
 
+size_t PeerMesh::get_scene_loop_count(NodeId peer) const {
+  if (peer == options_.local_node) return context_.identity.scene_loop_count;
+  const auto link = up_links_.find(peer);
+  return link == up_links_.end() ? 0 : link->second->get_peer().scene_loop_count;
+}
+
 size_t PeerMesh::get_queued_bytes(Endpoint peer) const {
   if (peer.node == options_.local_node) return exchange_.get_queued_bytes(peer.loop);
   const PeerLink* link = find_link(peer.node);

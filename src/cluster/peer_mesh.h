@@ -87,6 +87,9 @@ class PeerMesh final : public PeerNetwork, private PeerLink::Owner, private Peer
   void send(Endpoint peer, Service service, const google::protobuf::MessageLite& message) override;
   void send_bytes(Endpoint peer, Service service, std::string_view message) override;
   bool is_link_up(NodeId peer) const override;
+  size_t get_scene_loop_count(NodeId peer) const override;
+  // Call it before any link or LoopNetwork exists.
+  void set_scene_loop_count(size_t count) { context_.identity.scene_loop_count = count; }
   size_t get_queued_bytes(Endpoint peer) const override;
   size_t get_congestion_bytes() const override { return options_.link.get_congestion_bytes(); }
 

@@ -85,6 +85,9 @@ class PeerNetwork {
   virtual void send_bytes(Endpoint peer, Service service, std::string_view message) = 0;
 
   virtual bool is_link_up(NodeId peer) const = 0;
+  // The scene loops of `peer` follow its main loop, which does their work if it has none. The count
+  // is constant while the link is up, and zero while it is down.
+  virtual size_t get_scene_loop_count(NodeId /*peer*/) const { return 0; }
   // A link whose queue exceeds its bound is reset.
   virtual size_t get_queued_bytes(Endpoint peer) const = 0;
   // A small part of that bound.

@@ -32,6 +32,12 @@ class TaskScope {
     loop_.post(guard(std::move(function)));
   }
 
+  // The same from any thread.
+  template <typename Function>
+  void submit(Function function) const {
+    loop_.submit(guard(std::move(function)));
+  }
+
   // Passes the result of `work` to `on_done`. `work` runs even after the scope is destroyed.
   template <typename Work, typename OnDone>
   void run_in_background(BackgroundQueue queue, Work work, OnDone on_done) {

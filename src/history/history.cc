@@ -2,45 +2,22 @@
 
 #include <algorithm>
 
-#include "common/slot.h"
-
+#include "common/log.h"
+#include "common/path_counter.h"
+#include "common/shard_partition.h"
 #include "history/archive/store_maintenance.h"
-#include "history/definitions/definitions.h"
-#include "history/reads/listing_scan.h"
-#include "history/reads/version_reader.h"
-#include "history/records/memberships.h"
+#include "history/changes/change_queue.h"
 #include "history/shard_history.h"
-#include "history/tubes/tube_index.h"
-#include "model/definition_frame.h"
+#include "history/tubes/closed_tube_index.h"
 #include "tiering/cold_tier.h"
 
 namespace subspace {
+namespace {
 
-// A batch of queries on its way between the loop and the read queue.
-struct History::VersionBatch {
-  Status complete_reads(BlockSet& blocks) {
-    VersionReader reader(store, blocks, detail_cutoff);
-    Status status = reader.complete_reads(reads);
-    counters += reader.get_counters();
-    return status;
-  }
+// Copying a shard of 80,000 vessels takes a few milliseconds.
+constexpr Duration kResumeInterval = 20ms;
 
-  StatusOr<std::vector<VersionRange>> take_ranges(const Status& status) {
-    SUBSPACE_RETURN_IF_ERROR(status);
-    std::vector<VersionRange> ranges;
-    ranges.reserve(reads.size());
-    for (StoredRead& read : reads) {
-      ranges.push_back(std::move(read.recent.range));
-      ranges.back().needs_object_store = !read.recent.is_complete();
-    }
-    return ranges;
-  }
-
-  KeyValueStore& store;
-  ClusterTime detail_cutoff;
-  std::vector<StoredRead> reads;
-  ReadCounters counters;
-};
+}  // namespace
 
 History::History(EventLoop& loop, KeyValueStore& store, FileSystem& index_files,
                  const SolarSystem& system, const HistoryOptions& options,
@@ -49,246 +26,122 @@ History::History(EventLoop& loop, KeyValueStore& store, FileSystem& index_files,
       store_(store),
       system_(system),
       options_(options),
-      attachments_(options.shard_count),
+      shards_(options.shard_count),
+      closed_tubes_(std::make_unique<ClosedTubeIndex>(
+          loop, store, index_files, system, options_,
+          [this](const Status& status) { on_index_changed(status); })),
       maintenance_(std::make_unique<StoreMaintenance>(loop, store, options_)),
       cold_tier_(std::make_unique<ColdTier>(loop, std::move(cold_tier), options.tiering)),
-      scope_(loop) {
-  const auto find_heads = [this](VesselId vessel) {
-    const ShardHistory* shard = find_shard(get_shard_id(vessel));
-    return shard ? &shard->heads_ : nullptr;
-  };
-  const auto get_current_tubes = [find_heads](VesselId vessel) {
-    const HeadTable* heads = find_heads(vessel);
-    return heads ? heads->get_current_tubes(vessel) : std::vector<Tube>();
-  };
-  const auto prefetch_tubes = [find_heads](std::span<const VesselId> vessels) {
-    HeadTable::prefetch_heads(vessels, find_heads);
-  };
-  tube_index_ = std::make_unique<TubeIndex>(loop, store, index_files, system, options_,
-                                            get_current_tubes, prefetch_tubes);
-}
+      resume_timer_(loop, [this] { resume_shards(); }),
+      scope_(loop) {}
 
 History::~History() {
-  for (const Attachment& attachment : attachments_) SUBSPACE_CHECK(attachment.shard == nullptr);
+  for (const ShardHistory* shard : shards_) SUBSPACE_CHECK(shard == nullptr);
 }
 
-ShardId History::get_shard_id(VesselId vessel) const {
-  return get_shard(get_slot(vessel), options_.shard_count);
+HistoryReader& History::add_reader(EventLoop& reader_loop) {
+  for (const ShardHistory* shard : shards_) SUBSPACE_CHECK(shard == nullptr);
+  const size_t index = readers_.size();
+  WriterRequests requests{
+      .pass_read_barriers =
+          [this, index](std::vector<BarrierRequest> barriers) {
+            scope_.submit([this, index, barriers = std::move(barriers)]() mutable {
+              pass_read_barriers(*change_queues_[index], std::move(barriers));
+            });
+          },
+      .rebuild_index =
+          [this](uint64_t rebuild_count, const Status& cause) {
+            scope_.submit([this, rebuild_count, cause] {
+              if (rebuild_count == closed_tubes_->get_rebuild_count())
+                closed_tubes_->rebuild(cause);
+            });
+          }};
+  readers_.push_back(std::make_unique<HistoryReader>(
+      reader_loop, store_, system_, options_.shard_count, *cold_tier_, std::move(requests)));
+  change_queues_.push_back(std::make_unique<ChangeQueue>(
+      loop_, *readers_.back(), options_.max_queued_change_bytes,
+      [this] { return get_store_state(); },
+      [this, index] { suspend_shards(*change_queues_[index]); }));
+  return *readers_.back();
 }
 
-const ShardHistory* History::find_shard(ShardId shard) const {
-  return shard.value < attachments_.size() ? attachments_[shard.value].shard : nullptr;
+bool History::are_readers_current() const {
+  return !resume_timer_.is_running() &&
+         std::ranges::all_of(change_queues_, &ChangeQueue::is_drained);
 }
 
-// Fails unless every shard has been attached ever since attach_count_ was `attach_count`.
-Status History::check_attached(const std::vector<ShardId>& shards, uint64_t attach_count) const {
-  for (const ShardId shard : shards) {
-    if (find_shard(shard) == nullptr || attachments_[shard.value].number > attach_count) {
-      return absl::UnavailableError(fmt::format("shard {} is not attached to this node", shard));
-    }
-  }
-  return absl::OkStatus();
+void History::apply_settings(const v1::Settings& settings) {
+  options_ = make_history_options(settings, options_);
+  publish_store_state();
 }
 
-// The keys of a detached shard may have been erased before a background read reached them.
-template <typename Result>
-History::ResultCallback<Result> History::require_attached(std::vector<ShardId> shards,
-                                                          ResultCallback<Result> on_done) const {
-  return [this, shards = std::move(shards), attach_count = attach_count_,
-          on_done = std::move(on_done)](StatusOr<Result> result) mutable {
-    if (Status status = check_attached(shards, attach_count); !status.ok()) result = status;
-    on_done(std::move(result));
-  };
+ChangeQueue* History::find_change_queue(ShardId shard) const {
+  if (change_queues_.empty()) return nullptr;
+  return change_queues_[get_reader_index(shard, shards_.size(), change_queues_.size())].get();
 }
 
-template <typename Result>
-void History::post_result(ResultCallback<Result> on_done,
-                          std::type_identity_t<StatusOr<Result>> result) {
-  scope_.post([on_done = std::move(on_done), result = std::move(result)]() mutable {
-    on_done(std::move(result));
-  });
+StoreState History::get_store_state() const {
+  return {closed_tubes_->get_state(), maintenance_->get_detail_cutoff(),
+          options_.position_tolerance_m};
 }
 
-void History::find_vessels(const Tube& scene, std::vector<ShardId> shards,
-                           ResultCallback<std::vector<VesselContact>> on_done, QuerySize size) {
-  if (const Status status = check_attached(shards, attach_count_); !status.ok()) {
-    return post_result(std::move(on_done), status);
-  }
-  on_done = require_attached(shards, std::move(on_done));
-  tube_index_->find_vessels(scene, std::move(shards), std::move(on_done), size);
+void History::publish_store_state() {
+  for (const auto& changes : change_queues_) changes->schedule_flush();
 }
 
-VersionPtr History::find_head(VesselId vessel) const {
-  const ShardHistory* shard = find_shard(get_shard_id(vessel));
-  return shard ? shard->find_head(vessel) : nullptr;
+void History::on_index_changed(const Status& status) {
+  if (status.ok()) return publish_store_state();
+  for (const auto& changes : change_queues_)
+    changes->push_change(
+        [&reader = changes->get_reader(), status] { reader.fail_queries(status); });
 }
 
-UniverseTime History::get_cleanup_floor(ShardId shard) const {
-  const ShardHistory* history = find_shard(shard);
-  return history ? history->get_cleanup_floor() : UniverseTime();
-}
-
-std::optional<VersionRange> History::find_versions_in_memory(const VersionQuery& query) const {
-  const ShardHistory* shard = find_shard(get_shard_id(query.vessel));
-  if (shard == nullptr) return std::nullopt;
-  RecentVersions recent = shard->heads_.find_versions(query);
-  return recent.is_complete() ? std::optional(std::move(recent.range)) : std::nullopt;
-}
-
-void History::read_versions(const std::vector<VersionQuery>& queries,
-                            ResultCallback<std::vector<VersionRange>> on_done) {
-  read_batch(queries, /*awaits_object_store=*/true, std::move(on_done));
-}
-
-void History::read_local_versions(const std::vector<VersionQuery>& queries,
-                                  ResultCallback<std::vector<VersionRange>> on_done) {
-  read_batch(queries, /*awaits_object_store=*/false, std::move(on_done));
-}
-
-void History::read_batch(const std::vector<VersionQuery>& queries, bool awaits_object_store,
-                         ResultCallback<std::vector<VersionRange>> on_done) {
-  std::vector<ShardId> shards;
-  for (const VersionQuery& query : queries) shards.push_back(get_shard_id(query.vessel));
-  if (const Status status = check_attached(shards, attach_count_); !status.ok()) {
-    return post_result(std::move(on_done), status);
-  }
-  // Memory starts at each vessel's stored head, so the store holds everything before it, whether
-  // the job runs before or after the checkpoint in flight. So do the chunks that the cache lists.
-  const auto batch =
-      std::make_shared<VersionBatch>(VersionBatch{store_, maintenance_->get_detail_cutoff()});
-  std::vector<StoredRead>& reads = batch->reads;
-  reads.reserve(queries.size());
-  bool needs_store = false;
-  for (size_t index = 0; index < queries.size(); ++index) {
-    const ShardHistory& shard = *find_shard(shards[index]);
-    reads.push_back({queries[index], shards[index], shard.heads_.find_versions(queries[index]),
-                     shard.record_cache_, !awaits_object_store});
-    needs_store |= !reads.back().recent.is_complete();
-  }
-
-  if (!needs_store) return post_result(std::move(on_done), batch->take_ranges(absl::OkStatus()));
-
-  auto finish = [this, batch, on_done = require_attached(std::move(shards), std::move(on_done))](
-                    const Status& status) mutable {
-    reads_ += batch->counters;
-    on_done(batch->take_ranges(status));
-  };
-  if (awaits_object_store) {
-    return cold_tier_->run_read([batch](BlockSet& blocks) { return batch->complete_reads(blocks); },
-                                std::move(finish));
-  }
-  const std::shared_ptr<BlockSet> blocks = cold_tier_->create_block_set();
-  scope_.run_in_background(
-      BackgroundQueue::kRead, [batch, blocks] { return batch->complete_reads(*blocks); },
-      [this, blocks, finish = std::move(finish)](const Status& status) mutable {
-        cold_tier_->fetch_missing_blocks(blocks, [](const Status& /*status*/) {});
-        finish(status);
+// A result follows the entries that its barrier has waited for through the queue.
+void History::pass_read_barriers(ChangeQueue& changes, std::vector<BarrierRequest> requests) {
+  for (BarrierRequest& request : requests) {
+    auto on_done = [&changes, callbacks = std::move(request.callbacks)](bool has_passed) mutable {
+      changes.push_change([has_passed, callbacks = std::move(callbacks)]() mutable {
+        for (auto& callback : callbacks) callback(has_passed);
       });
-}
-
-void History::list_vessels(const ListingQuery& query, std::vector<ShardId> shards,
-                           ResultCallback<ListingPage> on_done) {
-  if (query.limit == 0) {
-    return post_result(std::move(on_done), absl::InvalidArgumentError("limit 0 is below 1"));
-  }
-  if (const Status status = check_attached(shards, attach_count_); !status.ok()) {
-    return post_result(std::move(on_done), status);
-  }
-  std::ranges::sort(shards);
-  std::erase_if(shards, [&](ShardId shard) { return shard < get_shard_id(query.after_vessel); });
-  std::vector<VesselId> recent;
-  for (const Membership membership : get_memberships(query)) {
-    std::vector<VesselId> members;
-    for (const ShardId shard : shards)
-      find_shard(shard)->heads_.find_recently_listed(query, membership, members);
-    std::ranges::copy(members, std::back_inserter(recent));
-  }
-
-  scope_.run_in_background(
-      BackgroundQueue::kRead,
-      [&store = store_, query, shards] { return find_listing_candidates(store, query, shards); },
-      [this, query, recent = std::move(recent),
-       on_done = require_attached(shards, std::move(on_done))](
-          StatusOr<ListingCandidates> candidates) mutable {
-        if (!candidates.ok()) return on_done(candidates.status());
-        const VesselId last = candidates->next_after_vessel;
-        std::ranges::copy_if(recent, std::back_inserter(candidates->vessels),
-                             [&](VesselId vessel) { return last == VesselId() || vessel <= last; });
-        verify_listing(query, *std::move(candidates), std::move(on_done));
-      });
-}
-
-void History::verify_listing(const ListingQuery& query, ListingCandidates candidates,
-                             ResultCallback<ListingPage> on_done) {
-  std::vector<VesselId>& vessels = candidates.vessels;
-  std::ranges::sort(vessels);
-  vessels.erase(std::ranges::unique(vessels).begin(), vessels.end());
-  if (vessels.size() > query.limit) {
-    vessels.resize(query.limit);
-    candidates.next_after_vessel = vessels.back();
-  }
-  std::vector<VersionQuery> queries;
-  for (const VesselId vessel : vessels) queries.push_back({vessel, {query.time, query.time}});
-
-  auto on_read = [this, query, next_after_vessel = candidates.next_after_vessel,
-                  on_done =
-                      std::move(on_done)](StatusOr<std::vector<VersionRange>> ranges) mutable {
-    if (!ranges.ok()) return on_done(ranges.status());
-    ListingPage page{.next_after_vessel = next_after_vessel};
-    for (VersionRange& range : *ranges) {
-      if (!range.versions.empty() && is_listed(system_, query, *range.versions.front())) {
-        page.versions.push_back(std::move(range.versions.front()));
-      }
+    };
+    const ShardHistory* shard = shards_[request.shard.value];
+    if (shard == nullptr || shard->replica_ == nullptr) {
+      on_done(false);
+    } else {
+      shard->replica_->pass_read_barrier(scope_.guard(std::move(on_done)));
     }
-    on_done(std::move(page));
-  };
-  read_versions(queries, std::move(on_read));
+  }
 }
 
-void History::read_definitions(std::vector<DefinitionQuery> queries, bool awaits_object_store,
-                               ResultCallback<std::vector<std::string>> on_done,
-                               Task on_local_read) {
-  std::vector<ShardId> shards;
-  for (const DefinitionQuery& query : queries) shards.push_back(query.shard);
-  if (const Status status = check_attached(shards, attach_count_); !status.ok()) {
-    scope_.post(std::move(on_local_read));
-    return post_result(std::move(on_done), status);
+void History::suspend_shards(const ChangeQueue& changes) {
+  size_t suspended_count = 0;
+  for (ShardHistory* shard : shards_) {
+    if (shard == nullptr || shard->changes_ != &changes || shard->is_suspended()) continue;
+    shard->suspend_copy();
+    ++suspended_count;
   }
-  struct Source {
-    DefinitionQuery query;
-    std::shared_ptr<const std::string> recent_content;
-    std::shared_ptr<DefinitionDecompressor> decompressor;
-  };
-  std::vector<Source> sources;
-  for (DefinitionQuery& query : queries) {
-    const ShardHistory& shard = *find_shard(query.shard);
-    auto content = shard.find_recent_definition(query.hash);
-    sources.push_back({std::move(query), std::move(content), shard.definition_decompressor_});
+  if (suspended_count == 0) return;
+  SUBSPACE_COUNT_PATH("change_queue_overflowed");
+  log_warning("a scene loop is over {} bytes of writes behind, and closes the feeds of {} shards",
+              options_.max_queued_change_bytes, suspended_count);
+  resume_timer_.start_periodic(kResumeInterval);
+}
+
+// A queue is no longer drained once it holds a copy, so each gets one shard at a time.
+void History::resume_shards() {
+  bool has_suspended_shard = false;
+  for (ShardHistory* shard : shards_) {
+    if (shard == nullptr || !shard->is_suspended()) continue;
+    has_suspended_shard = true;
+    if (shard->changes_->is_drained()) shard->resume_copy();
   }
-  auto read_frames = [&store = store_, sources = std::move(sources),
-                      awaits_object_store](BlockSet& blocks) -> StatusOr<std::vector<std::string>> {
-    const std::unique_ptr<KeyValueReader> snapshot = store.create_snapshot();
-    std::vector<std::string> frames;
-    for (const auto& [query, content, decompressor] : sources) {
-      SUBSPACE_ASSIGN_OR_RETURN(frames.emplace_back(),
-                                content ? compress_definition_frame(*content)
-                                        : read_definition_frame(*snapshot, blocks, *decompressor,
-                                                                query.shard, query.hash));
-    }
-    if (!awaits_object_store) blocks.take_missing_blocks();
-    return frames;
-  };
-  cold_tier_->run_read(std::move(read_frames),
-                       require_attached(std::move(shards), std::move(on_done)),
-                       std::move(on_local_read));
+  if (!has_suspended_shard) resume_timer_.stop();
 }
 
 HistoryStatistics History::get_statistics() const {
-  HistoryStatistics statistics{
-      .archived = archived_, .reads = reads_, .disk_bytes = maintenance_->get_disk_bytes()};
-  for (const Attachment& attachment : attachments_) {
-    if (attachment.shard == nullptr) continue;
-    statistics.live_vessel_count += attachment.shard->get_live_vessel_count();
+  HistoryStatistics statistics{.archived = archived_, .disk_bytes = maintenance_->get_disk_bytes()};
+  for (const ShardHistory* shard : shards_) {
+    if (shard != nullptr) statistics.live_vessel_count += shard->get_live_vessel_count();
   }
   return statistics;
 }

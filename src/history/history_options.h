@@ -34,6 +34,8 @@ struct HistoryOptions {
   size_t cleanup_record_limit = 4096;
   // The closed tubes that one background job reads while the orbit index is rebuilt.
   size_t tube_page_size = 16384;
+  // Of the writes that one reader has yet to apply. It is about 1.5 s of 135,000 updates a second.
+  size_t max_queued_change_bytes = size_t{64} << 20;
 
   TieringOptions tiering;
 };

@@ -47,7 +47,6 @@ struct HistoryStatistics {
   uint64_t live_vessel_count = 0;
   // Since the process started.
   ArchiveCounters archived;
-  ReadCounters reads;
   // Sampled every few seconds.
   HistoryDiskBytes disk_bytes;
 };

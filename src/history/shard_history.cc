@@ -3,7 +3,7 @@
 #include "history/archive/store_maintenance.h"
 #include "history/cold/definition_source.h"
 #include "history/cold/keyframe_source.h"
-#include "history/tubes/tube_index.h"
+#include "history/tubes/closed_tube_index.h"
 #include "subspace/v1/settings.pb.h"
 #include "tiering/cold_tier.h"
 #include "tiering/segment_catalog.h"
@@ -25,34 +25,95 @@ StatusOr<std::unique_ptr<ShardHistory>> ShardHistory::load(const SolarSystem& sy
                                                            const KeyValueReader& store) {
   std::unique_ptr<ShardHistory> result(new ShardHistory(system, shard));
   SUBSPACE_ASSIGN_OR_RETURN(result->loaded_,
-                            load_archive(system, options, shard, store, result->heads_));
+                            load_archive(system, options, shard, store, result->recent_.heads));
   SUBSPACE_ASSIGN_OR_RETURN(result->catalog_revision_,
                             SegmentCatalog(shard, store).read_revision());
   result->cleanup_floor_ = result->loaded_.summary.cleanup_floor;
   result->log_time_ = result->checkpoint_time_ = result->loaded_.summary.log_time;
-  result->record_cache_ = std::move(result->loaded_.cache);
+  result->recent_.record_cache = std::move(result->loaded_.cache);
+  result->loaded_copy_.emplace(result->recent_);
   return result;
+}
+
+template <typename Change>
+void ShardHistory::publish_change(Change change, size_t byte_count) {
+  if (copy_ == nullptr) return;
+  changes_->push_change([copy = copy_, change = std::move(change)]() mutable { change(*copy); },
+                        byte_count);
 }
 
 ShardHistory::~ShardHistory() {
   if (history_ == nullptr) return;
-  history_->attachments_[shard_.value] = {};
-  history_->tube_index_->detach_shard(shard_);
+  stop_serving();
+  retention_->is_attached = false;
+  history_->shards_[shard_.value] = nullptr;
+  history_->closed_tubes_->detach_shard(shard_);
+  if (changes_ == nullptr) return;
+  changes_->push_change(
+      [&reader = changes_->get_reader(), shard = shard_] { reader.detach_shard(shard); });
 }
 
 void ShardHistory::attach(History& history, const v1::Settings* settings) {
-  SUBSPACE_CHECK(history_ == nullptr && shard_.value < history.attachments_.size() &&
-                 history.find_shard(shard_) == nullptr);
+  SUBSPACE_CHECK(history_ == nullptr && shard_.value < history.shards_.size() &&
+                 history.shards_[shard_.value] == nullptr);
   history_ = &history;
   settings_ = settings;
   scope_.emplace(history.loop_);
   pack_timer_.emplace(history.loop_, [this] { pack_idle_vessels(); });
-  history.attachments_[shard_.value] = {this, ++history.attach_count_};
-  history.tube_index_->get_closed_tubes().erase_before(cleanup_floor_);
-  history.tube_index_->attach_shard(shard_, std::move(loaded_.tubes));
+  history.shards_[shard_.value] = this;
+  retention_->cleanup_floor = cleanup_floor_;
+  history.closed_tubes_->erase_before(cleanup_floor_);
+  history.closed_tubes_->attach_shard(shard_, std::move(loaded_.tubes.closed));
+  changes_ = history.find_change_queue(shard_);
+  if (changes_ != nullptr) publish_copy(*std::move(loaded_copy_), loaded_.tubes.current);
+  loaded_copy_.reset();
+  loaded_.tubes.current.reset();
   history.maintenance_->restore_uncompacted_bytes(loaded_.summary.uncompacted_bytes);
   history.maintenance_->raise_detail_cutoff(loaded_.summary.detail_cutoff);
   set_log_time(log_time_);
+}
+
+void ShardHistory::publish_copy(RecentHistory recent, std::shared_ptr<const Segment> tubes) {
+  HistoryReader& reader = changes_->get_reader();
+  auto copy = std::make_unique<ReadableShard>(reader, shard_, std::move(recent), retention_);
+  copy_ = copy.get();
+  changes_->push_change([&reader, copy = std::move(copy), tubes = std::move(tubes)]() mutable {
+    reader.attach_shard(std::move(copy), std::move(tubes));
+  });
+}
+
+void ShardHistory::suspend_copy() {
+  publish_change([](ReadableShard& copy) { copy.suspend(); });
+  copy_ = nullptr;
+}
+
+void ShardHistory::resume_copy() {
+  publish_copy(recent_, nullptr);
+  publish_change([time = log_time_](ReadableShard& copy) { copy.log_time_ = time; });
+  if (replica_ != nullptr) start_serving(*replica_);
+}
+
+void ShardHistory::start_serving(ServingReplica& replica) {
+  replica_ = &replica;
+  publish_progress();
+  publish_change([](ReadableShard& copy) { copy.start_serving(); });
+}
+
+void ShardHistory::stop_serving() {
+  if (std::exchange(replica_, nullptr) != nullptr)
+    publish_change([](ReadableShard& copy) { copy.stop_serving(); });
+}
+
+void ShardHistory::finish_entry() {
+  if (replica_ != nullptr) publish_progress();
+}
+
+void ShardHistory::publish_progress() {
+  std::vector<VesselId> intents = replica_->list_intents();
+  const size_t byte_count = std::span(intents).size_bytes();
+  publish_change([time = replica_->get_resolved_time(), intents = std::move(intents)](
+                     ReadableShard& copy) mutable { copy.set_progress(time, std::move(intents)); },
+                 byte_count);
 }
 
 HistoryOptions ShardHistory::get_options() const {
@@ -67,54 +128,50 @@ void ShardHistory::observe_retention() {
 
 void ShardHistory::set_log_time(ClusterTime time) {
   log_time_ = time;
+  publish_change([time](ReadableShard& copy) { copy.log_time_ = time; });
   observe_retention();
   history_->maintenance_->raise_detail_cutoff(get_options().get_detail_cutoff(time));
 }
 
 void ShardHistory::prefetch_heads(std::span<const VesselId> vessels) const {
-  heads_.prefetch_slots(vessels);
-  const BandTable& stale_vessels = history_->tube_index_->get_stale_vessels();
-  stale_vessels.prefetch_addresses(vessels);
-  HeadTable::prefetch_heads(vessels, [this](VesselId) { return &heads_; });
-  stale_vessels.prefetch_bands(vessels);
+  recent_.heads.prefetch_slots(vessels);
+  HeadTable::prefetch_heads(vessels, [this](VesselId) { return &recent_.heads; });
 }
 
 void ShardHistory::append(VersionPtr version) {
-  // `heads_` keeps it alive.
-  const Version& head = *version;
-  if (head.sequence == 1) created_bytes_ += kNewVesselBytes;
+  if (version->sequence == 1) created_bytes_ += kNewVesselBytes;
   const size_t old_tube_count = closed_tubes_.size();
-  index_head(head, heads_.append(std::move(version), closed_tubes_), old_tube_count);
+  recent_.heads.append(version, closed_tubes_);
+  record_write(*version, old_tube_count);
+  const size_t byte_count =
+      sizeof(Version) + version->payload.size() + version->attributes->get_encoded().size();
+  publish_change(
+      [version = std::move(version)](ReadableShard& copy) { copy.append_version(version); },
+      byte_count);
 }
 
-const VersionPtr& ShardHistory::append_update(const VesselUpdate& update) {
+void ShardHistory::append_update(const VesselUpdate& update) {
   const size_t old_tube_count = closed_tubes_.size();
-  const auto [head, have_tubes_changed] = heads_.append_update(update, closed_tubes_);
-  index_head(*head, have_tubes_changed, old_tube_count);
-  return head;
+  const HeadTable::AppendedUpdate appended = recent_.heads.append_update(update, closed_tubes_);
+  record_write(*appended.head, old_tube_count);
+  if (copy_ != nullptr) changes_->push_update(*copy_, update, appended.tubes);
 }
 
-void ShardHistory::index_head(const Version& head, bool have_tubes_changed, size_t old_tube_count) {
+void ShardHistory::record_write(const Version& head, size_t old_tube_count) {
   has_write_below_floor_ |= head.stamp < cleanup_floor_;
-  if (have_tubes_changed) history_->tube_index_->mark_stale(head);
-  for (const IndexEntry& entry : std::span(closed_tubes_).subspan(old_tube_count)) {
-    history_->tube_index_->get_closed_tubes().add_tube(shard_, entry);
-  }
+  for (const IndexEntry& entry : std::span(closed_tubes_).subspan(old_tube_count))
+    history_->closed_tubes_->add_tube(shard_, entry);
 }
 
 void ShardHistory::store_definition(std::string hash, std::string content) {
-  created_bytes_ += content.size();
-  new_definitions_[std::move(hash)] = {std::make_shared<const std::string>(std::move(content)),
-                                       catalog_revision_};
-}
-
-std::shared_ptr<const std::string> ShardHistory::find_recent_definition(
-    std::string_view hash) const {
-  for (const DefinitionMap* definitions : {&new_definitions_, &captured_definitions_}) {
-    const auto entry = definitions->find(hash);
-    if (entry != definitions->end()) return entry->second.content;
-  }
-  return nullptr;
+  const size_t byte_count = content.size();
+  created_bytes_ += byte_count;
+  const NewDefinition definition{std::make_shared<const std::string>(std::move(content)),
+                                 catalog_revision_};
+  publish_change(
+      [hash, definition](ReadableShard& copy) { copy.recent_.new_definitions[hash] = definition; },
+      byte_count);
+  recent_.new_definitions[std::move(hash)] = definition;
 }
 
 void ShardHistory::record_detach(VesselId host, VesselId visitor, UniverseTime stamp) {
@@ -123,9 +180,9 @@ void ShardHistory::record_detach(VesselId host, VesselId visitor, UniverseTime s
 
 void ShardHistory::set_cleanup_floor(UniverseTime floor) {
   if (floor <= cleanup_floor_) return;
-  cleanup_floor_ = floor;
+  retention_->cleanup_floor = cleanup_floor_ = floor;
   needs_cleanup_ = true;
-  history_->tube_index_->get_closed_tubes().erase_before(floor);
+  history_->closed_tubes_->erase_before(floor);
 }
 
 void ShardHistory::offer_dictionary(std::string dictionary) {
@@ -148,9 +205,7 @@ ColdSources ShardHistory::create_cold_sources() const {
           {ColdKind::kDefinitions, std::make_shared<DefinitionSource>(shard_)}};
 }
 
-bool ShardHistory::is_index_loading() const {
-  return history_->tube_index_->get_closed_tubes().is_loading(shard_);
-}
+bool ShardHistory::is_index_loading() const { return history_->closed_tubes_->is_loading(shard_); }
 
 // The leader builds its next segment from the store.
 bool ShardHistory::needs_checkpoint() const {
@@ -159,7 +214,10 @@ bool ShardHistory::needs_checkpoint() const {
 
 Checkpoint ShardHistory::begin_checkpoint() {
   created_bytes_ = 0;
-  captured_definitions_ = std::exchange(new_definitions_, {});
+  CapturedVessels vessels = recent_.begin_checkpoint();
+  publish_change([](ReadableShard& copy) { copy.recent_.begin_checkpoint(); });
+  std::ranges::copy(std::exchange(captured_vessels_, {}), std::back_inserter(idle_candidates_));
+  std::ranges::transform(*vessels, std::back_inserter(captured_vessels_), &VesselChanges::vessel);
   // Replicas checkpoint at different entries, and the leader's keyframes replace the others' when
   // they move to the object store. So a checkpoint that spans a change between a limited and an
   // unlimited retention makes every version both a keyframe and detail.
@@ -172,16 +230,16 @@ Checkpoint ShardHistory::begin_checkpoint() {
       .shard = shard_,
 
       .summary = {cleanup_floor_, history_->maintenance_->get_uncompacted_bytes(), log_time_,
-                  heads_.get_max_removed_serial(), /*tube_position=*/{},
+                  recent_.heads.get_max_removed_serial(), /*tube_position=*/{},
                   history_->maintenance_->get_detail_cutoff()},
-      .cache = record_cache_,
+      .cache = recent_.record_cache,
       .runs_cleanup = needs_cleanup_ && segment_changes_.empty(),
       .requires_detail = requires_detail,
-      .vessels = heads_.begin_checkpoint(),
+      .vessels = std::move(vessels),
       .former_visitors_by_host = std::exchange(former_visitors_by_host_, {}),
       .closed_tubes = std::exchange(closed_tubes_, {}),
-      .tube_journal = history_->tube_index_->get_closed_tubes().begin_checkpoint(shard_),
-      .definitions = captured_definitions_,
+      .tube_journal = history_->closed_tubes_->begin_checkpoint(shard_),
+      .definitions = recent_.captured_definitions,
       .dictionary = std::exchange(offered_dictionary_, {}),
       .tiering = get_tiering_changes()};
   segment_changes_.clear();
@@ -202,18 +260,34 @@ Checkpoint ShardHistory::begin_checkpoint() {
 }
 
 void ShardHistory::pack_idle_vessels() {
-  if (heads_.pack_idle_vessels(kPackSliceSize)) pack_timer_->start(kPackSliceInterval);
+  std::vector<std::pair<VesselId, PackedHeadPtr>> packed_heads;
+  for (size_t count = 0; count < kPackSliceSize && !idle_candidates_.empty(); ++count) {
+    const VesselId vessel = idle_candidates_.back();
+    idle_candidates_.pop_back();
+    if (const std::optional<PackedHeadPtr> head = recent_.heads.pack_idle_head(vessel)) {
+      recent_.heads.deactivate_vessel(vessel, *head);
+      packed_heads.emplace_back(vessel, *head);
+    }
+  }
+  idle_candidates_.empty() ? idle_candidates_.shrink_to_fit()
+                           : pack_timer_->start(kPackSliceInterval);
+  if (packed_heads.empty()) return;
+  const size_t byte_count = std::span(packed_heads).size_bytes();
+  publish_change(
+      [packed_heads = std::move(packed_heads)](ReadableShard& copy) mutable {
+        for (auto& [vessel, head] : packed_heads)
+          copy.recent_.heads.deactivate_vessel(vessel, std::move(head));
+      },
+      byte_count);
 }
 
 void ShardHistory::finish_checkpoint(const ArchiveResult& result) {
-  history_->loop_.run_in_background(
-      BackgroundQueue::kStore,
-      [garbage = std::pair(heads_.finish_checkpoint(),
-                           std::exchange(record_cache_, result.cache))]() mutable { garbage = {}; },
-      [] {});
+  recent_.finish_checkpoint(history_->loop_, result.cache);
+  publish_change([cache = result.cache](ReadableShard& copy) {
+    copy.recent_.finish_checkpoint(copy.reader_.get_loop(), cache);
+  });
   pack_idle_vessels();
-  captured_definitions_.clear();
-  history_->tube_index_->get_closed_tubes().finish_checkpoint(shard_);
+  history_->closed_tubes_->finish_checkpoint(shard_);
   needs_cleanup_ |= result.has_cleanup_backlog;
   history_->archived_ += result.counters;
   history_->maintenance_->add_uncompacted_bytes(result.erased_bytes);

@@ -6,8 +6,10 @@
 
 #include "common/timer.h"
 #include "history/archive/shard_archive.h"
-#include "history/definitions/definition_codec.h"
+#include "history/heads/recent_history.h"
 #include "history/history.h"
+#include "history/reads/readable_shard.h"
+#include "history/serving_replica.h"
 #include "storage/checkpoint.h"
 #include "tiering/cold_source.h"
 
@@ -31,24 +33,28 @@ class ShardHistory {
 
   // Null if the vessel is unknown or removed. A vessel without recent writes is decoded on each
   // call, which takes about 2 us.
-  VersionPtr find_head(VesselId vessel) const { return heads_.find_head(vessel); }
+  VersionPtr find_head(VesselId vessel) const { return recent_.heads.find_head(vessel); }
   // The same without an atomic operation, but the result is valid only until the next write.
-  VersionPtr borrow_head(VesselId vessel) const { return heads_.borrow_head(vessel); }
+  VersionPtr borrow_head(VesselId vessel) const { return recent_.heads.borrow_head(vessel); }
   // Loads into the CPU cache what find_head() and append() read for `vessels`.
   void prefetch_heads(std::span<const VesselId> vessels) const;
-  uint64_t get_live_vessel_count() const { return heads_.get_live_vessel_count(); }
+  uint64_t get_live_vessel_count() const { return recent_.heads.get_live_vessel_count(); }
   // Zero for a new shard.
   UniverseTime get_cleanup_floor() const { return cleanup_floor_; }
 
   // Call it with the time of each entry, before the entry's writes. Detail expires by this time.
   void set_log_time(ClusterTime time);
+  // Call it after the entry's writes.
+  void finish_entry();
+  // The reader's observer follows the shard between these two calls.
+  void start_serving(ServingReplica& replica);
+  void stop_serving();
 
   // `version` has attributes and a valid motion. It is either the first version of a new vessel of
   // this shard, or follows a live head with the next sequence and a stamp that is not lower.
   void append(VersionPtr version);
-  // The same for an update of a live vessel that is not docked. Returns the new head, in a
-  // reference that is valid until the next write.
-  const VersionPtr& append_update(const VesselUpdate& update);
+  // The same for an update of a live vessel that is not docked.
+  void append_update(const VesselUpdate& update);
   // Call it in the same entry as each append() that gives a vessel a new definition_hash, and only
   // then. Equal definitions are stored once per shard.
   void store_definition(std::string hash, std::string content);
@@ -80,7 +86,7 @@ class ShardHistory {
  private:
   friend class History;
 
-  ShardHistory(const SolarSystem& system, ShardId shard) : shard_(shard), heads_(system) {}
+  ShardHistory(const SolarSystem& system, ShardId shard) : shard_(shard), recent_(system) {}
 
   // A change of settings reaches the node and the log at different times, in either order, so
   // versions are dropped only if both allow it.
@@ -88,14 +94,30 @@ class ShardHistory {
   void observe_retention();
   void finish_checkpoint(const ArchiveResult& result);
   void pack_idle_vessels();
-  void index_head(const Version& head, bool have_tubes_changed, size_t old_tube_count);
-  // Null unless the definition is still on its way to the store.
-  std::shared_ptr<const std::string> find_recent_definition(std::string_view hash) const;
+  void record_write(const Version& head, size_t old_tube_count);
+
+  // Queues `change(ReadableShard&)` for the reader's copy, if it has a current one.
+  template <typename Change>
+  void publish_change(Change change, size_t byte_count = 0);
+  // `tubes` is null if the reader has an earlier copy.
+  void publish_copy(RecentHistory recent, std::shared_ptr<const Segment> tubes);
+  void publish_progress();
+  bool is_suspended() const { return changes_ != nullptr && copy_ == nullptr; }
+  void suspend_copy();
+  void resume_copy();
 
   ShardId shard_;
-  HeadTable heads_;
-  // Handed to the History by attach().
+  RecentHistory recent_;
+  // attach() hands these to the History and to the reader.
   LoadedShard loaded_;
+  std::optional<RecentHistory> loaded_copy_;
+  // Null without a reader.
+  ChangeQueue* changes_ = nullptr;
+  // The reader owns it, and only queued changes may dereference it.
+  ReadableShard* copy_ = nullptr;
+  const std::shared_ptr<ShardRetention> retention_ = std::make_shared<ShardRetention>();
+  // Null unless it serves.
+  ServingReplica* replica_ = nullptr;
   History* history_ = nullptr;
   const v1::Settings* settings_ = nullptr;
   ClusterTime log_time_;
@@ -109,7 +131,6 @@ class ShardHistory {
   // Since the last begin_checkpoint().
   std::vector<IndexEntry> closed_tubes_;
   std::map<VesselId, FormerVisitors> former_visitors_by_host_;
-  DefinitionMap new_definitions_;
   std::string offered_dictionary_;
   // The kinds of exact retention that the log has had.
   bool has_had_limited_retention_ = false;
@@ -117,12 +138,9 @@ class ShardHistory {
   std::vector<std::shared_ptr<const SegmentChange>> segment_changes_;
   // The memory of new vessels and definitions.
   size_t created_bytes_ = 0;
-  // Those of the checkpoint in flight.
-  DefinitionMap captured_definitions_;
-  std::shared_ptr<const RecordCache> record_cache_;
-  // Used on BackgroundQueue::kRead.
-  std::shared_ptr<DefinitionDecompressor> definition_decompressor_ =
-      std::make_shared<DefinitionDecompressor>(shard_);
+  // Those of the last checkpoint, and those that pack_idle_vessels() has yet to visit.
+  std::vector<VesselId> captured_vessels_;
+  std::vector<VesselId> idle_candidates_;
   // Set by attach().
   std::optional<Timer> pack_timer_;
   std::optional<TaskScope> scope_;

@@ -2,43 +2,26 @@
 
 #include <span>
 
-#include "common/callback.h"
 #include "common/ids.h"
-#include "common/time.h"
 #include "model/version.h"
 
 namespace subspace {
 
+class ReadableShard;
 struct VersionFields;
 
-// What a reader of vessel history needs from the local replica of a shard.
-class ReadableShard {
- public:
-  virtual ~ReadableShard() = default;
-
-  // The cluster time of the newest applied entry.
-  virtual ClusterTime get_log_time() const = 0;
-  // This replica has applied its half of every two-vessel write with a lower pair time.
-  virtual ClusterTime get_resolved_time() const = 0;
-  virtual bool has_intent(VesselId vessel) const = 0;
-  virtual bool has_intents() const = 0;
-
-  // As Replica::pass_read_barrier().
-  virtual void pass_read_barrier(Callback<void(bool)> on_done) = 0;
-};
-
-// Follows the serving replicas of one node. Shards call it on the event loop; the scene server
-// implements it.
+// Follows the serving replicas of one HistoryReader, on its loop. During each call the reader's
+// state is that of the replica at the same point of its log. The scene server implements it.
 class ShardObserver {
  public:
   virtual ~ShardObserver() = default;
 
-  // The replica has caught up, and its vessels are in the node's History. `replica` is valid, and
-  // the last two methods are called, only until on_shard_closed().
+  // The replica has caught up. `replica` is valid, and the other methods are called for the shard,
+  // only until on_shard_closed(). A reader that falls too far behind closes its shards too.
   virtual void on_shard_opened(ShardId shard, ReadableShard& replica) = 0;
   virtual void on_shard_closed(ShardId shard) = 0;
 
-  // A hint that these vessels are about to be written, which may precede on_shard_opened().
+  // A hint that these vessels are about to be written.
   virtual void prefetch_vessels(ShardId /*shard*/, std::span<const VesselId> /*vessels*/) const {}
   // `version` has just become its vessel's head. For an update, `previous` is the former head;
   // otherwise it is null.

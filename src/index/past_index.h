@@ -21,6 +21,11 @@ class PastSnapshot {
   // The entries for which find_first_contact(query, entry) holds, in no particular order. Fails if
   // a file is damaged. It may block on page faults, so call it in background work.
   StatusOr<std::vector<IndexMatch>> find_matches(const Tube& query) const;
+  // If not, destroying this snapshot may free or unmap segments, which takes milliseconds.
+  bool shares_segments_with(const PastSnapshot& other) const {
+    return saved_ == other.saved_ && sealed_levels_ == other.sealed_levels_ &&
+           levels_ == other.levels_;
+  }
 
  private:
   friend class PastIndex;

@@ -98,10 +98,9 @@ DataServices::DataServices(NodeContext& node, const UniverseRules& rules, ShardC
               make_history_options(rules.settings, node.options.history),
               make_cold_tier_dependencies(node, channel)),
       block_copier(node.loop, node.store, history.get_cold_tier(), rules.settings.shard_count()),
-      feeds(node.loop, node.mesh, history, rules.settings),
+      scenes(node, history),
       shard_server(
-          {node.loop, node.mesh, node.router, *node.tracking_store, history, feeds, shards,
-           rules.settings,
+          {node.loop, node.mesh, node.router, *node.tracking_store, history, shards, rules.settings,
            [&node] { return node.get_real_time() - Milliseconds(node.clock.get_time().value); }},
           node.options.shard_server),
       metadata(node.topologies),

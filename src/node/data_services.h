@@ -13,11 +13,11 @@
 #include "metadata/replica_reconciler.h"
 #include "node/fork_guard.h"
 #include "node/node_context.h"
+#include "node/scene_services.h"
 #include "node/storage_monitor.h"
 #include "node/store_access_monitor.h"
 #include "node/universe_rules.h"
 #include "replication/replica_host.h"
-#include "scene/feed_server.h"
 #include "shard_link/shard_server.h"
 #include "shard_link/store_purger.h"
 
@@ -35,7 +35,7 @@ struct DataServices {
 
   History history;
   BlockCopier block_copier;
-  FeedServer feeds;
+  SceneServices scenes;
   ShardServer shard_server;
   MetadataGroup metadata;
   Controller controller;

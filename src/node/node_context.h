@@ -19,6 +19,7 @@ struct NodeContext : NodeDependencies {
       : NodeDependencies(std::move(dependencies)), options(std::move(node_options)) {
     // Until the node is a member, its uptime must not count as cluster time.
     clock.pause();
+    mesh.set_scene_loop_count(scene_loops.size());
     for (EventLoop* scene_loop : scene_loops)
       scene_contexts.push_back(&secondary_loops.emplace_back(*scene_loop, mesh, clock).context);
     for (EventLoop* gateway_loop : gateway_loops)

@@ -10,7 +10,7 @@
 namespace subspace {
 
 struct FeedServer::Components {
-  Components(EventLoop& loop, PeerNetwork& network, History& history, uint32_t shard_count)
+  Components(EventLoop& loop, PeerNetwork& network, HistoryReader& history, uint32_t shard_count)
       : context{loop,
                 network,
                 history,
@@ -81,13 +81,14 @@ FeedMask FeedServer::Components::get_feed_mask(ShardId shard, VesselId vessel) {
   });
 }
 
-FeedServer::FeedServer(EventLoop& loop, PeerNetwork& network, History& history,
-                       const v1::Settings& settings)
-    : components_(std::make_unique<Components>(loop, network, history, settings.shard_count())) {
+FeedServer::FeedServer(PeerNetwork& network, HistoryReader& history, uint32_t shard_count)
+    : components_(std::make_unique<Components>(history.get_loop(), network, history, shard_count)) {
+  history.set_observer(this);
   network.set_handler(Service::kFeedServer, this);
 }
 
 FeedServer::~FeedServer() {
+  components_->context.history.set_observer(nullptr);
   components_->context.network.set_handler(Service::kFeedServer, nullptr);
 }
 
@@ -120,9 +121,7 @@ void FeedServer::prefetch_vessels(ShardId shard, std::span<const VesselId> vesse
 
 void FeedServer::on_version_appended(ShardId shard, const VersionPtr& version,
                                      const VersionFields* previous) {
-  // A replica applies entries before it serves, too.
-  const ReadableShard* replica = components_->context.replicas.find_replica(shard);
-  const ClusterTime log_time = replica != nullptr ? replica->get_log_time() : ClusterTime();
+  const ClusterTime log_time = components_->context.replicas.find_replica(shard)->get_log_time();
   AppliedWrite write(version, previous, log_time, components_->difference_buffer);
   const std::vector<ServedFeed*>& feeds = components_->feeds_by_shard[shard.value];
   const FeedMask mask = components_->get_feed_mask(shard, version->vessel);
@@ -139,6 +138,7 @@ SceneStatistics FeedServer::get_statistics() const {
   SceneStatistics statistics = components_->context.statistics;
   statistics.feed_count = components_->feeds.size();
   statistics.match_query_count = components_->context.matcher.get_query_count();
+  statistics.store_reads = components_->context.history.get_read_counters();
   return statistics;
 }
 

@@ -3,19 +3,17 @@
 #include <memory>
 
 #include "cluster/peer_network.h"
-#include "history/history.h"
-#include "history/shard_observer.h"
+#include "history/reads/history_reader.h"
 #include "scene/scene_statistics.h"
-#include "subspace/v1/settings.pb.h"
 
 namespace subspace {
 
-// Serves feeds and one-shot reads from the replicas of one node. It registers itself as the handler
-// of Service::kFeedServer; give it to every shard as its observer. All methods belong to the loop's
-// thread, and the constructor's arguments must outlive it.
+// Serves feeds and one-shot reads from the replicas of one HistoryReader, on that reader's loop. It
+// registers itself as the reader's observer and as the handler of Service::kFeedServer. The
+// constructor's arguments must outlive it.
 class FeedServer final : public ShardObserver, private PeerHandler {
  public:
-  FeedServer(EventLoop& loop, PeerNetwork& network, History& history, const v1::Settings& settings);
+  FeedServer(PeerNetwork& network, HistoryReader& history, uint32_t shard_count);
   ~FeedServer() override;
 
   void on_shard_opened(ShardId shard, ReadableShard& replica) override;

@@ -6,11 +6,11 @@
 
 #include "common/slot.h"
 #include "common/task_scope.h"
-#include "history/shard_observer.h"
+#include "history/reads/readable_shard.h"
 
 namespace subspace {
 
-// The serving replicas of one node.
+// The serving replicas of one scene loop.
 class ReplicaTable {
  public:
   ReplicaTable(EventLoop& loop, uint32_t shard_count)

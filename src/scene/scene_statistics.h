@@ -2,9 +2,23 @@
 
 #include <cstdint>
 
+#include "history/history_statistics.h"
+
 namespace subspace {
 
 struct SceneStatistics {
+  SceneStatistics& operator+=(const SceneStatistics& other) {
+    using Self = SceneStatistics;
+    for (const auto count :
+         {&Self::feed_count, &Self::scene_count, &Self::watch_count, &Self::member_count,
+          &Self::scene_query_count, &Self::match_query_count, &Self::sent_version_count,
+          &Self::sent_run_bytes, &Self::coalesced_write_count, &Self::barrier_count,
+          &Self::read_count})
+      this->*count += other.*count;
+    store_reads += other.store_reads;
+    return *this;
+  }
+
   // Current values.
   uint64_t feed_count = 0;
   uint64_t scene_count = 0;
@@ -22,6 +36,7 @@ struct SceneStatistics {
   uint64_t coalesced_write_count = 0;
   uint64_t barrier_count = 0;
   uint64_t read_count = 0;
+  ReadCounters store_reads;
 };
 
 }  // namespace subspace

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "cluster/peer_network.h"
-#include "history/history.h"
+#include "history/reads/history_reader.h"
 #include "scene/matching/write_matcher.h"
 #include "scene/replica_table.h"
 #include "scene/scene_statistics.h"
@@ -22,7 +22,7 @@ struct FeedServerContext {
 
   EventLoop& loop;
   PeerNetwork& network;
-  History& history;
+  HistoryReader& history;
   ReplicaTable replicas;
   WriteMatcher matcher;
   // By shard id.

@@ -34,10 +34,10 @@ class Shard {
 
   // Either may be null.
   void set_listener(ShardListener* listener) { context_.listener = listener; }
-  void set_observer(ShardObserver* observer) { context_.observer = observer; }
 
   const ShardContext& get_context() const { return context_; }
   const ShardHistory& get_history() const { return *history_; }
+  ShardHistory& get_history() { return *history_; }
   const PlayerClocks& get_clocks() const { return clocks_; }
   const BudgetTable& get_budgets() const { return budgets_; }
   uint64_t get_settings_version() const { return settings_.get_version(); }

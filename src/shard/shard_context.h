@@ -1,7 +1,6 @@
 #pragma once
 
 #include "common/slot.h"
-#include "history/shard_observer.h"
 #include "shard/rules.h"
 #include "shard/shard_listener.h"
 #include "subspace/v1/settings.pb.h"
@@ -11,7 +10,7 @@ namespace subspace {
 class ShardSettings;
 class SolarSystem;
 
-// What all parts of one shard's state machine share. No decision depends on the last two fields.
+// What all parts of one shard's state machine share. No decision depends on the last field.
 struct ShardContext {
   ShardId get_shard(Slot slot) const { return subspace::get_shard(slot, settings.shard_count()); }
 
@@ -30,8 +29,6 @@ struct ShardContext {
   Rules rules{kOldestShardFormatVersion};
   // Null unless this replica leads.
   ShardListener* listener = nullptr;
-  // Null unless this replica serves.
-  ShardObserver* observer = nullptr;
 };
 
 }  // namespace subspace

@@ -118,7 +118,8 @@ void QueryService::finish_chat_read(Read read, ChatCallback on_done) {
     if (absl::IsDataLoss(result.status())) replica_.request_rebuild(result.status());
     on_done(std::move(result));
   };
-  context_.history.get_cold_tier().run_read(
+  context_.history.get_cold_tier().get_reader().run_read(
+      BackgroundQueue::kRead,
       [&store = context_.store, shard, read = std::move(read)](BlockSet& blocks) {
         return Read(read).finish_read({shard, *store.create_snapshot(), &blocks});
       },

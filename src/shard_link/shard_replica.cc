@@ -22,7 +22,7 @@ Status ShardReplica::apply(LogIndex index, ClusterTime time,
                            std::span<const std::string_view> commands) {
   progress_ = {index, time};
   SUBSPACE_RETURN_IF_ERROR(shard_->apply_entry(time, commands));
-  if (is_serving_) context_.observer.on_entry_applied(get_shard_id());
+  shard_->get_history().finish_entry();
   if (leader_ != nullptr) leader_->schedule_flush();
   return absl::OkStatus();
 }
@@ -48,12 +48,7 @@ void ShardReplica::set_leading(bool is_leading) {
 
 void ShardReplica::set_serving(bool is_serving) {
   if (std::exchange(is_serving_, is_serving) == is_serving) return;
-  shard_->set_observer(is_serving ? &context_.observer : nullptr);
-  if (is_serving) {
-    context_.observer.on_shard_opened(get_shard_id(), *this);
-  } else {
-    context_.observer.on_shard_closed(get_shard_id());
-  }
+  is_serving ? shard_->get_history().start_serving(*this) : shard_->get_history().stop_serving();
 }
 
 Checkpoint ShardReplica::begin_checkpoint() {
@@ -70,10 +65,8 @@ ClusterTime ShardReplica::get_resolved_time() const {
   return shard_->get_locks().get_resolved_time();
 }
 
-bool ShardReplica::has_intents() const { return shard_->get_locks().get_lock_count() > 0; }
-
-bool ShardReplica::has_intent(VesselId vessel) const {
-  return shard_->get_locks().is_locked(vessel);
+std::vector<VesselId> ShardReplica::list_intents() const {
+  return shard_->get_locks().list_locked_vessels();
 }
 
 void ShardReplica::pass_read_barrier(Callback<void(bool)> on_done) {

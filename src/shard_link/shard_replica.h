@@ -12,9 +12,9 @@ namespace subspace {
 // The shards that one node leads.
 using ShardLeaders = std::map<ShardId, std::unique_ptr<ShardLeader>>;
 
-// Adapts a Shard to the replication host and to the observer, and follows the replica's role. It is
+// Adapts a Shard to the replication host and to its history, and follows the replica's role. It is
 // constructed in the background, so it touches `context` and `leaders` only from start() on.
-class ShardReplica final : public StateMachine, private ReadableShard {
+class ShardReplica final : public StateMachine, private ServingReplica {
  public:
   ShardReplica(const ShardServerContext& context, ShardLeaders& leaders,
                std::unique_ptr<Shard> shard)
@@ -30,10 +30,8 @@ class ShardReplica final : public StateMachine, private ReadableShard {
   Checkpoint begin_checkpoint() override;
 
  private:
-  ClusterTime get_log_time() const override { return progress_.time; }
   ClusterTime get_resolved_time() const override;
-  bool has_intent(VesselId vessel) const override;
-  bool has_intents() const override;
+  std::vector<VesselId> list_intents() const override;
   void pass_read_barrier(Callback<void(bool)> on_done) override;
 
   ShardId get_shard_id() const { return shard_->get_context().shard; }

@@ -5,7 +5,6 @@
 #include "cluster/peer_network.h"
 #include "cluster/router.h"
 #include "history/history.h"
-#include "history/shard_observer.h"
 #include "subspace/v1/settings.pb.h"
 
 namespace subspace {
@@ -20,7 +19,6 @@ struct ShardServerDependencies {
   Router& router;
   KeyValueStore& store;
   History& history;
-  ShardObserver& observer;
   // The node's own; the leader of shard 0 raises the cleanup floor through it.
   ShardClient& client;
   const v1::Settings& settings;

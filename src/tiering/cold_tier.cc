@@ -12,6 +12,7 @@ ColdTier::ColdTier(EventLoop& loop, ColdTierDependencies dependencies,
       cache_(std::make_shared<BlockCache>(options.cache_bytes)),
       keyframe_fetcher_(loop, bucket_, read_remote_range_, *cache_),
       bulk_fetcher_(loop, bucket_, read_remote_range_, *cache_),
+      reader_(loop, *this),
       scope_(loop) {}
 
 TieringStatistics ColdTier::get_statistics() const {

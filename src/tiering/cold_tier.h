@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "tiering/block_fetcher.h"
+#include "tiering/cold_reader.h"
 #include "tiering/node_registry.h"
 #include "tiering/tiering_options.h"
 
@@ -35,38 +36,17 @@ class ColdTier {
   // One shard at a time holds a segment in memory. Null while another holds the permit.
   std::shared_ptr<void> acquire_upload_permit();
 
+  // Any thread may call this one.
   std::shared_ptr<BlockSet> create_block_set() const { return std::make_shared<BlockSet>(cache_); }
   // Adds the missing blocks to `blocks`. `on_done` may run before this returns.
   void fetch_missing_blocks(const std::shared_ptr<BlockSet>& blocks,
                             Callback<void(Status)> on_done);
 
-  // Runs `attempt(BlockSet&)`, which returns a Status or StatusOr, on the read queue until it lacks
-  // no block, and passes that result or kUnavailable to `on_done`. `on_local_read` runs after the
-  // first attempt, so that a caller's limit on local reads need not count the wait.
-  template <typename Attempt, typename OnDone>
-  void run_read(Attempt attempt, OnDone on_done, Task on_local_read = nullptr) {
-    repeat_read(create_block_set(), std::make_shared<Attempt>(std::move(attempt)),
-                std::move(on_done), std::move(on_local_read));
-  }
+  // For reads on the tier's own loop.
+  ColdReader& get_reader() { return reader_; }
 
  private:
-  template <typename Attempt, typename OnDone>
-  void repeat_read(const std::shared_ptr<BlockSet>& blocks, const std::shared_ptr<Attempt>& attempt,
-                   OnDone on_done, Task on_local_read) {
-    auto on_attempted = [this, blocks, attempt, on_done = std::move(on_done),
-                         on_local_read = std::move(on_local_read)](auto result) mutable {
-      if (on_local_read) on_local_read();
-      if (!blocks->has_missing_blocks()) return on_done(std::move(result));
-      fetch_missing_blocks(
-          blocks, [this, blocks, attempt, on_done = std::move(on_done)](Status status) mutable {
-            if (!status.ok()) return on_done(std::move(status));
-            repeat_read(blocks, attempt, std::move(on_done), nullptr);
-          });
-    };
-    scope_.run_in_background(
-        BackgroundQueue::kRead, [blocks, attempt] { return (*attempt)(*blocks); },
-        std::move(on_attempted));
-  }
+  friend class ColdReader;
 
   const TieringOptions options_;
   ClusterBucket bucket_;
@@ -78,6 +58,7 @@ class ColdTier {
   BlockFetcher keyframe_fetcher_;
   BlockFetcher bulk_fetcher_;
   std::weak_ptr<void> upload_permit_;
+  ColdReader reader_;
   TaskScope scope_;
 };
 

@@ -148,7 +148,9 @@ TEST_F(SettingsTest, RaisedRetentionSurvivesTheAbsenceOfANodeAndARestart) {
   const auto expect_all_versions = [&] {
     for (const NodeId node : get_cluster().list_nodes()) {
       std::optional<size_t> version_count;
-      get_cluster().find_node(node)->find_data_services()->history.read_versions(
+      DataServices& services = *get_cluster().find_node(node)->find_data_services();
+      const ShardId shard = get_shard(get_slot(vessel), services.history.get_options().shard_count);
+      services.scenes.get_reader(shard).read_versions(
           {{vessel}}, [&](const auto& ranges) { version_count = ranges->at(0).versions.size(); });
       EXPECT_TRUE(wait_until([&] { return version_count.has_value(); }));
       EXPECT_EQ(version_count, 6U) << "node " << node.value;

@@ -29,11 +29,9 @@ constexpr int64_t kRoundsPerSecond = 1s / kRoundInterval;
 // Every second round.
 constexpr int kOpenedSceneCount = 7;
 
-struct Replica final : ReadableShard {
-  ClusterTime get_log_time() const override { return shard->get_context().now; }
-  ClusterTime get_resolved_time() const override { return get_log_time(); }
-  bool has_intent(VesselId) const override { return false; }
-  bool has_intents() const override { return false; }
+struct Replica final : ServingReplica {
+  ClusterTime get_resolved_time() const override { return shard->get_context().now; }
+  std::vector<VesselId> list_intents() const override { return {}; }
   void pass_read_barrier(Callback<void(bool)> on_done) override { on_done(true); }
 
   std::unique_ptr<Shard> shard;
@@ -86,7 +84,7 @@ class DataNode {
     settings_.set_shard_count(kShardCount);
     history_.emplace(machine_.get_loop(), *store_, machine_.get_file_system(),
                      SolarSystem::get_built_in(), make_history_options(settings_));
-    server_.emplace(machine_.get_loop(), gateways_, *history_, settings_);
+    server_.emplace(gateways_, history_->add_reader(machine_.get_loop()), kShardCount);
     for (uint16_t index = 0; index < kReplicaCount; ++index) add_replica(ShardId(index));
     for (uint32_t gateway = 0; gateway < kFeedCount; ++gateway) {
       internal::FeedRequest& request = gateways_.get_request(gateway);
@@ -102,6 +100,7 @@ class DataNode {
       if (get_gateway(bot) < kFeedCount && viewpoints.emplace(bot.site_index, bot.subspace).second)
         reopen_scene(scenes_.emplace_back(&bot));
     }
+    SUBSPACE_CHECK(simulation_.run_until([&] { return history_->are_readers_current(); }));
   }
 
   void run_round() {
@@ -149,13 +148,13 @@ class DataNode {
         Shard::load(id, settings_, history_->get_solar_system(), history_->get_options(), *store_)
             .value();
     replica.shard->start(*history_, now_);
-    replica.shard->set_observer(&*server_);
-    server_->on_shard_opened(id, replica);
+    replica.shard->get_history().start_serving(replica);
   }
 
   void apply_commands(Replica& replica) {
     const std::vector<std::string_view> commands(replica.commands.begin(), replica.commands.end());
     SUBSPACE_CHECK(replica.shard->apply_entry(now_, commands).ok());
+    replica.shard->get_history().finish_entry();
     replica.commands.clear();
   }
 

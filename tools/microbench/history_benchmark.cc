@@ -87,9 +87,10 @@ class TrafficRun {
     for (const VersionPtr& sample : samples_) {
       queries.push_back({sample->vessel, {sample->stamp, sample->stamp}});
     }
+    HistoryReader& reader = get_reader();
     std::vector<VersionRange> ranges;
     const double read_ns = measure_cpu_ns([&] {
-      history_.read_versions(queries, [&](auto result) { ranges = std::move(result).value(); });
+      reader.read_versions(queries, [&](auto result) { ranges = std::move(result).value(); });
       simulation_.run_until([&] { return !ranges.empty(); });
     });
     const auto sample_count = static_cast<double>(samples_.size());
@@ -164,10 +165,15 @@ class TrafficRun {
       for (HistoryWrite& write : writes) shard_->append(std::move(write.version));
     });
     // A query indexes every vessel written since the last one.
-    cpu_ns_["loop_indexing"] += measure_cpu_ns([&] {
+    cpu_ns_["reader_indexing"] += measure_cpu_ns([&] {
       const Tube scene{system_.get_body(kEarth).orbit, 1, {UniverseTime(0), UniverseTime(1)}};
-      history_.find_vessels(scene, {ShardId()}, [](const auto& /*contacts*/) {});
+      get_reader().find_vessels(scene, {ShardId()}, [](const auto& /*contacts*/) {});
     });
+  }
+
+  HistoryReader& get_reader() {
+    SUBSPACE_CHECK(simulation_.run_until([&] { return history_.are_readers_current(); }));
+    return reader_;
   }
 
   void write_checkpoint() {
@@ -212,6 +218,7 @@ class TrafficRun {
   SimulatedMachine machine_{simulation_, "node"};
   SimulatedMachine index_machine_{simulation_, "index"};
   History history_;
+  HistoryReader& reader_ = history_.add_reader(machine_.get_loop());
   std::unique_ptr<ShardHistory> shard_;
   HistoryTraffic traffic_{kPlayerCount};
   ClusterTime time_;

@@ -94,12 +94,13 @@ class PinnedHistory {
   }
 
   void read_samples() {
+    SUBSPACE_CHECK(simulation_.run_until([&] { return history_.are_readers_current(); }));
     const auto check_result = [](const auto& result) { SUBSPACE_CHECK(result.ok()); };
     for (size_t count = 0; count < kReadsPerCheckpoint; ++count) {
       const Version& sample = *simulation_.get_random().choose_element(samples_);
       const TimeInterval interval{sample.stamp, sample.stamp + 30s};
-      history_.find_vessels({sample.motion, 30e3, interval}, {ShardId()}, check_result);
-      history_.read_versions({{sample.vessel, interval}}, check_result);
+      reader_.find_vessels({sample.motion, 30e3, interval}, {ShardId()}, check_result);
+      reader_.read_versions({{sample.vessel, interval}}, check_result);
     }
   }
 
@@ -110,6 +111,7 @@ class PinnedHistory {
   Simulation simulation_;
   SimulatedMachine machine_{simulation_, "node"};
   History history_{machine_.get_loop(), *store_, *index_files_, system_, options_};
+  HistoryReader& reader_ = history_.add_reader(machine_.get_loop());
   std::unique_ptr<ShardHistory> shard_ =
       ShardHistory::load(system_, options_, ShardId(), *store_).value();
   HistoryTraffic traffic_{kPlayerCount, kRemovalsPerHour};

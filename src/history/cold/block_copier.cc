@@ -38,10 +38,12 @@ void BlockCopier::fetch_blocks(ShardId shard) {
     }
     return payloads;
   };
-  tier_.run_read(read_payloads, scope_.guard([this, shard](StatusOr<Payloads> payloads) {
-    if (!payloads.ok() || payloads->empty()) return finish_shard(shard, payloads.status());
-    store_blocks(shard, *std::move(payloads));
-  }));
+  tier_.get_reader().run_read(BackgroundQueue::kBulkRead, read_payloads,
+                              scope_.guard([this, shard](StatusOr<Payloads> payloads) {
+                                if (!payloads.ok() || payloads->empty())
+                                  return finish_shard(shard, payloads.status());
+                                store_blocks(shard, *std::move(payloads));
+                              }));
 }
 
 // This queue orders the write with checkpoints, and with the removal or replacement of the replica.

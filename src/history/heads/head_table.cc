@@ -30,25 +30,35 @@ bool can_supersede(const Version& head, UniverseTime stamp) {
 
 }  // namespace
 
+HeadTable::HeadTable(const HeadTable& other)
+    : system_(other.system_),
+      packed_(other.packed_),
+      last_removed_vessels_(other.last_removed_vessels_),
+      max_removed_serial_(other.max_removed_serial_),
+      stored_removed_serial_(other.stored_removed_serial_),
+      checkpoint_count_(other.checkpoint_count_),
+      changed_vessels_(other.changed_vessels_),
+      captured_(other.captured_),
+      listing_changes_(other.listing_changes_),
+      live_vessel_count_(other.live_vessel_count_) {
+  other.active_.visit_entries([this](VesselId vessel, const auto& active) {
+    active_[vessel] = std::make_unique<ActiveVessel>(*active);
+  });
+}
+
 void HeadTable::insert_record(VesselId vessel, const VesselRecord& record) {
   if (record.is_removed()) {
     record_removal(vessel);
   } else {
-    insert_packed(vessel, record.packed_head);
+    packed_[vessel] = PackedHead::create(record.packed_head);
     ++live_vessel_count_;
   }
-}
-
-void HeadTable::insert_packed(VesselId vessel, std::string_view packed_head) {
-  auto bytes = std::make_unique_for_overwrite<char[]>(packed_head.size());
-  packed_head.copy(bytes.get(), packed_head.size());
-  packed_[vessel] = {std::move(bytes), packed_head.size()};
 }
 
 std::optional<Head> HeadTable::find_packed(VesselId vessel) const {
   const auto entry = packed_.find(vessel);
   if (entry == packed_.end()) return std::nullopt;
-  StatusOr<Head> head = unpack_head({entry->second.bytes.get(), entry->second.size}, vessel);
+  StatusOr<Head> head = unpack_head(entry->second->get_bytes(), vessel);
   SUBSPACE_CHECK(head.ok());  // loading has decoded it once
   return *std::move(head);
 }
@@ -149,6 +159,24 @@ void HeadTable::find_recently_listed(const ListingQuery& query, Membership membe
   }
 }
 
+std::vector<VesselId> HeadTable::list_changed_vessels(const HeadTable& other) const {
+  std::vector<VesselId> vessels;
+  for (const auto& tables : {std::pair(this, &other), std::pair(&other, this)}) {
+    tables.first->active_.visit_entries([&](VesselId vessel, const auto& active) {
+      const ActiveVessel* counterpart = tables.second->find_active(vessel);
+      if (counterpart == nullptr ||
+          counterpart->versions.get_last()->sequence != active->versions.get_last()->sequence)
+        vessels.push_back(vessel);
+    });
+    for (const auto& [vessel, head] : tables.first->packed_) {
+      const auto counterpart = tables.second->packed_.find(vessel);
+      if (counterpart == tables.second->packed_.end() || counterpart->second != head)
+        vessels.push_back(vessel);
+    }
+  }
+  return vessels;
+}
+
 const VesselChanges* HeadTable::find_captured(VesselId vessel) const {
   if (!captured_) return nullptr;
   const auto changes = std::ranges::lower_bound(*captured_, vessel, {}, &VesselChanges::vessel);
@@ -206,17 +234,30 @@ HeadTable::AppendedUpdate HeadTable::append_update(const VesselUpdate& update,
                                                    std::vector<IndexEntry>& closed_tubes) {
   ActiveVessel* active = activate(update.vessel);
   SUBSPACE_CHECK(active != nullptr);
-  const VersionPtr& head = active->versions.get_last();
-  SUBSPACE_CHECK(can_supersede(*head, update.motion.epoch));
+  const Version& head = *active->versions.get_last();
+  SUBSPACE_CHECK(can_supersede(head, update.motion.epoch));
+  if (head.motion != update.motion)
+    end_head_motion(system_, head, update.motion.epoch, active->tubes, closed_tubes);
+  return replace_head(*active, update);
+}
+
+HeadTable::AppendedUpdate HeadTable::append_fitted_update(const VesselUpdate& update,
+                                                          const TubeState& tubes) {
+  ActiveVessel* active = activate(update.vessel);
+  SUBSPACE_CHECK(active != nullptr);
+  active->tubes = tubes;
+  return replace_head(*active, update);
+}
+
+HeadTable::AppendedUpdate HeadTable::replace_head(ActiveVessel& active,
+                                                  const VesselUpdate& update) {
+  const VersionPtr& head = active.versions.get_last();
   const bool has_new_motion = head->motion != update.motion;
   const bool has_new_body = head->motion.body != update.motion.body;
-  if (has_new_motion) {
-    end_head_motion(system_, *head, update.motion.epoch, active->tubes, closed_tubes);
-  }
-  mark_changed(update.vessel, *active);
-  active->versions.append_update(update);
+  mark_changed(update.vessel, active);
+  active.versions.append_update(update);
   if (has_new_body || may_escape(system_, update.motion)) record_listing_changes(*head);
-  return {head, has_new_motion};
+  return {head, has_new_motion, active.tubes};
 }
 
 void HeadTable::mark_changed(VesselId vessel, ActiveVessel& active) {
@@ -238,14 +279,12 @@ void HeadTable::append_first_version(VersionPtr version) {
 
 CapturedVessels HeadTable::begin_checkpoint() {
   ++checkpoint_count_;
-  idle_candidates_.insert(idle_candidates_.end(), captured_vessels_.begin(),
-                          captured_vessels_.end());
-  captured_vessels_ = std::exchange(changed_vessels_, {});
-  std::ranges::sort(captured_vessels_);
+  std::vector<VesselId> captured_vessels = std::exchange(changed_vessels_, {});
+  std::ranges::sort(captured_vessels);
 
   auto changes = std::make_shared<std::vector<VesselChanges>>();
-  changes->reserve(captured_vessels_.size());
-  for (std::span<const VesselId> vessels = captured_vessels_; !vessels.empty();
+  changes->reserve(captured_vessels.size());
+  for (std::span<const VesselId> vessels = captured_vessels; !vessels.empty();
        vessels = vessels.subspan(1)) {
     if (vessels.size() > 3 * kPrefetchDistance) {
       active_.prefetch(vessels[3 * kPrefetchDistance]);
@@ -268,19 +307,17 @@ CapturedVessels HeadTable::finish_checkpoint() {
   return std::exchange(captured_, nullptr);
 }
 
-bool HeadTable::pack_idle_vessels(size_t limit) {
-  for (; limit > 0 && !idle_candidates_.empty(); --limit, idle_candidates_.pop_back()) {
-    const VesselId vessel = idle_candidates_.back();
-    if (find_active(vessel) == nullptr) continue;
-    const ActiveVessel& active = *find_active(vessel);
-    if (active.change_checkpoint_count + 1 >= checkpoint_count_) continue;
-    const VersionPtr& head = active.versions.get_last();
-    if (!head->is_removal()) insert_packed(vessel, pack_head(system_, *head, active.tubes));
-    active_.erase(vessel);
-  }
-  if (!idle_candidates_.empty()) return true;
-  idle_candidates_.shrink_to_fit();
-  return false;
+std::optional<PackedHeadPtr> HeadTable::pack_idle_head(VesselId vessel) const {
+  const ActiveVessel* active = find_active(vessel);
+  if (active == nullptr || active->change_checkpoint_count + 1 >= checkpoint_count_)
+    return std::nullopt;
+  const Version& head = *active->versions.get_last();
+  return head.is_removal() ? nullptr : PackedHead::create(pack_head(system_, head, active->tubes));
+}
+
+void HeadTable::deactivate_vessel(VesselId vessel, PackedHeadPtr head) {
+  if (head) packed_[vessel] = std::move(head);
+  active_.erase(vessel);
 }
 
 }  // namespace subspace

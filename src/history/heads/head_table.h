@@ -11,6 +11,7 @@
 #include "common/hash_map.h"
 #include "common/id_map.h"
 #include "common/slot.h"
+#include "history/heads/packed_head.h"
 #include "history/heads/version_run.h"
 #include "history/reads/queries.h"
 #include "history/records/vessel_record.h"
@@ -48,6 +49,9 @@ class HeadTable {
   static constexpr size_t kPrefetchBatchSize = 32;
 
   explicit HeadTable(const SolarSystem& system) : system_(system) {}
+  // The copy may be used on another thread.
+  HeadTable(const HeadTable& other);
+  HeadTable(HeadTable&&) = default;
 
   void insert_record(VesselId vessel, const VesselRecord& record);
   // It stands in for the removed vessels that insert_record() does not get.
@@ -70,6 +74,9 @@ class HeadTable {
   void find_recently_listed(const ListingQuery& query, Membership membership,
                             std::vector<VesselId>& vessels) const;
 
+  // At least the vessels whose heads differ from those of `other`, possibly more than once.
+  std::vector<VesselId> list_changed_vessels(const HeadTable& other) const;
+
   uint64_t get_live_vessel_count() const { return live_vessel_count_; }
 
   // The result and `closed_tubes` are as for advance_tubes().
@@ -78,16 +85,20 @@ class HeadTable {
   struct AppendedUpdate {
     const VersionPtr& head;
     bool have_tubes_changed;
+    const TubeState& tubes;
   };
   AppendedUpdate append_update(const VesselUpdate& update, std::vector<IndexEntry>& closed_tubes);
+  // The same for a copy of the table, with the tubes that the original's call has returned.
+  AppendedUpdate append_fitted_update(const VesselUpdate& update, const TubeState& tubes);
 
   // The captured versions stay readable here until finish_checkpoint().
   CapturedVessels begin_checkpoint();
   // Returns them, so that the caller can free them on another thread.
   CapturedVessels finish_checkpoint();
-  // Visits up to `limit` of the vessels that the last checkpoint but one captured, and packs those
-  // that are unchanged since. Returns whether any remain.
-  bool pack_idle_vessels(size_t limit);
+  // Nothing unless `vessel` is active, and unchanged since the last checkpoint but one began. The
+  // head of a removed vessel is null.
+  std::optional<PackedHeadPtr> pack_idle_head(VesselId vessel) const;
+  void deactivate_vessel(VesselId vessel, PackedHeadPtr head);
 
  private:
   struct ActiveVessel {
@@ -100,18 +111,12 @@ class HeadTable {
     bool is_new = false;
   };
 
-  // Half the size of a std::string, and without spare capacity.
-  struct PackedHead {
-    std::unique_ptr<char[]> bytes;
-    size_t size;
-  };
-
-  void insert_packed(VesselId vessel, std::string_view packed_head);
   std::optional<Head> find_packed(VesselId vessel) const;
   const ActiveVessel* find_active(VesselId vessel) const;
   // Null for an unknown vessel.
   ActiveVessel* activate(VesselId vessel);
   const VesselChanges* find_captured(VesselId vessel) const;
+  AppendedUpdate replace_head(ActiveVessel& active, const VesselUpdate& update);
   void append_first_version(VersionPtr version);
   void mark_changed(VesselId vessel, ActiveVessel& active);
   void record_removal(VesselId vessel);
@@ -120,10 +125,9 @@ class HeadTable {
   const SolarSystem& system_;
   // A vessel is in at most one of these two.
   IdMap<VesselId, std::unique_ptr<ActiveVessel>> active_;
-  HashMap<VesselId, PackedHead> packed_;
+  HashMap<VesselId, PackedHeadPtr> packed_;
   // The highest removed id of each slot. A slot's ids are launched in ascending order, so an
-  // unknown vessel
-  // up to it can only have been removed, and one above it has no version yet.
+  // unknown vessel up to it can only have been removed, and one above it has no version yet.
   HashMap<Slot, VesselId> last_removed_vessels_;
   // Of all slots: now, and when the shard was loaded.
   uint64_t max_removed_serial_ = 0;
@@ -133,9 +137,6 @@ class HeadTable {
   std::vector<VesselId> changed_vessels_;
   // Null unless a checkpoint is in flight.
   CapturedVessels captured_;
-  // Those of the last checkpoint, and those that pack_idle_vessels() has yet to visit.
-  std::vector<VesselId> captured_vessels_;
-  std::vector<VesselId> idle_candidates_;
   // The checkpoint_count_ when may_add_listing() last held, until that version is stored.
   absl::btree_map<std::pair<Membership, VesselId>, uint64_t> listing_changes_;
   uint64_t live_vessel_count_ = 0;

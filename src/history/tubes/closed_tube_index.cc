@@ -28,13 +28,13 @@ VesselRange get_vessel_range(ShardId shard, uint32_t shard_count) {
 
 ClosedTubeIndex::ClosedTubeIndex(EventLoop& loop, KeyValueStore& store, FileSystem& files,
                                  const SolarSystem& system, const HistoryOptions& options,
-                                 Callback<void(const Status&)> on_load_done)
+                                 Callback<void(const Status&)> on_load_change)
     : loop_(loop),
       store_(store),
       files_(files),
       system_(system),
       options_(options),
-      on_load_done_(std::move(on_load_done)),
+      on_load_change_(std::move(on_load_change)),
       load_timer_(loop, [this] { load_next_page(); }),
       save_timer_(loop,
                   [this] {
@@ -98,7 +98,7 @@ void ClosedTubeIndex::detach_shard(ShardId shard) {
   attached_shards_.erase(shard);
   if (loading_shards_.erase(shard) == 0) return;
   ++cancelled_load_count_;
-  on_load_done_(absl::OkStatus());
+  on_load_change_(absl::OkStatus());
 }
 
 void ClosedTubeIndex::add_tube(ShardId shard, const IndexEntry& entry) {
@@ -136,6 +136,12 @@ void ClosedTubeIndex::finish_checkpoint(ShardId shard) {
   state.unstored_tubes = std::vector(later_tubes.begin(), later_tubes.end());
 }
 
+PastState ClosedTubeIndex::get_state() const {
+  PastState state{past_->get_snapshot(), rebuild_count_};
+  for (const auto& [shard, next_key] : loading_shards_) state.loading_shards.push_back(shard);
+  return state;
+}
+
 void ClosedTubeIndex::rebuild(const Status& cause) {
   SUBSPACE_COUNT_PATH("orbit_index_rebuilt");
   log_error("rebuilding the orbit index: {}", cause.ToString());
@@ -146,6 +152,7 @@ void ClosedTubeIndex::rebuild(const Status& cause) {
   for (const auto& [shard, state] : attached_shards_) loading_shards_[shard].clear();
   for (const auto& [shard, state] : attached_shards_) add_entries(state.unstored_tubes);
   load_next_page();
+  on_load_change_(absl::OkStatus());
 }
 
 void ClosedTubeIndex::add_entries(std::vector<IndexEntry> entries) {
@@ -173,7 +180,7 @@ void ClosedTubeIndex::load_next_page() {
         }
         SUBSPACE_COUNT_PATH("history_tube_load_failed");
         log_error("cannot read the tubes of shard {}: {}", shard, page.status().ToString());
-        on_load_done_(page.status());
+        on_load_change_(page.status());
         load_timer_.start(kLoadRetryDelay);
       });
 }
@@ -184,7 +191,7 @@ void ClosedTubeIndex::add_page(ShardId shard, ClosedTubePage page) {
     loading_shards_[shard] = std::move(page.next_key);
   } else if (loading_shards_.erase(shard) != 0) {
     if (loading_shards_.empty()) save_index();
-    on_load_done_(absl::OkStatus());
+    on_load_change_(absl::OkStatus());
   }
 }
 

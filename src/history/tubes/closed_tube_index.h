@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/timer.h"
+#include "history/reads/store_state.h"
 #include "history/tubes/closed_tubes.h"
 #include "index/past_index.h"
 
@@ -21,11 +22,11 @@ VesselRange get_vessel_range(ShardId shard, uint32_t shard_count);
 // the background. Extra or repeated tubes only cause false matches.
 class ClosedTubeIndex {
  public:
-  // Opens the saved index, so it blocks. `on_load_done` runs when a shard is no longer loading, and
-  // after each failed read.
+  // Opens the saved index, so it blocks. `on_load_change` runs when a shard is no longer loading,
+  // when a rebuild begins, and after each failed read.
   ClosedTubeIndex(EventLoop& loop, KeyValueStore& store, FileSystem& files,
                   const SolarSystem& system, const HistoryOptions& options,
-                  Callback<void(const Status&)> on_load_done);
+                  Callback<void(const Status&)> on_load_change);
 
   void attach_shard(ShardId shard, LoadedClosedTubes tubes);
   void detach_shard(ShardId shard);
@@ -37,7 +38,7 @@ class ClosedTubeIndex {
   TubeJournalChange begin_checkpoint(ShardId shard);
   void finish_checkpoint(ShardId shard);
 
-  PastSnapshot get_snapshot() const { return past_->get_snapshot(); }
+  PastState get_state() const;
   // Discards the index because a file is damaged, and loads all shards again.
   void rebuild(const Status& cause);
   uint64_t get_rebuild_count() const { return rebuild_count_; }
@@ -73,7 +74,7 @@ class ClosedTubeIndex {
   FileSystem& files_;
   const SolarSystem& system_;
   const HistoryOptions& options_;
-  Callback<void(const Status&)> on_load_done_;
+  Callback<void(const Status&)> on_load_change_;
 
   std::optional<PastIndex> past_;
   UniverseTime floor_;

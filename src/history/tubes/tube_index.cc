@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/slot.h"
+#include "history/tubes/closed_tube_index.h"
 #include "index/query.h"
 
 namespace subspace {
@@ -49,16 +50,16 @@ std::vector<VesselContact> merge_matches(const std::vector<IndexMatch>& matches,
 
 }  // namespace
 
-TubeIndex::TubeIndex(EventLoop& loop, KeyValueStore& store, FileSystem& files,
-                     const SolarSystem& system, const HistoryOptions& options,
-                     TubeSource get_current_tubes, TubePrefetcher prefetch_tubes)
-    : system_(system),
-      options_(options),
+TubeIndex::TubeIndex(EventLoop& loop, const SolarSystem& system, uint32_t shard_count,
+                     TubeSource get_current_tubes, TubePrefetcher prefetch_tubes,
+                     DamageCallback on_damage)
+    : loop_(loop),
+      system_(system),
+      shard_count_(shard_count),
       get_current_tubes_(std::move(get_current_tubes)),
       prefetch_tubes_(std::move(prefetch_tubes)),
+      on_damage_(std::move(on_damage)),
       heads_(loop, system),
-      closed_(loop, store, files, system, options,
-              [this](const Status& status) { finish_load(status); }),
       stale_vessels_(system),
       refresh_timer_(
           loop, [this] { refresh_slice(); }, SchedulingClass::kLanding),
@@ -69,14 +70,25 @@ TubeIndex::TubeIndex(EventLoop& loop, KeyValueStore& store, FileSystem& files,
       past_query_timer_(loop, [this] { start_past_queries(); }),
       scope_(loop) {}
 
-void TubeIndex::attach_shard(ShardId shard, LoadedTubes tubes) {
-  heads_.replace_range(get_vessel_range(shard, options_.shard_count), std::move(tubes.current));
-  closed_.attach_shard(shard, std::move(tubes.closed));
+void TubeIndex::attach_shard(ShardId shard, std::shared_ptr<const Segment> tubes) {
+  heads_.replace_range(get_vessel_range(shard, shard_count_), std::move(tubes));
 }
 
 void TubeIndex::detach_shard(ShardId shard) {
-  heads_.erase_range(get_vessel_range(shard, options_.shard_count));
-  closed_.detach_shard(shard);
+  heads_.erase_range(get_vessel_range(shard, shard_count_));
+  if (!waiting_queries_.empty()) resume_timer_.start(0ms);
+}
+
+void TubeIndex::set_store_state(const StoreState& state) {
+  position_tolerance_m_ = state.position_tolerance_m;
+  PastState old_past = std::exchange(past_, state.past);
+  if (old_past.loading_shards != past_.loading_shards ||
+      old_past.rebuild_count != past_.rebuild_count)
+    resume_timer_.start(0ms);
+  if (old_past.snapshot.shares_segments_with(past_.snapshot)) return;
+  loop_.run_in_background(
+      BackgroundQueue::kMaintenance, [garbage = std::move(old_past)]() mutable { garbage = {}; },
+      nullptr);
 }
 
 void TubeIndex::mark_stale(const Version& head) {
@@ -84,9 +96,16 @@ void TubeIndex::mark_stale(const Version& head) {
   if (is_new) add_refresh_debt(1);
   // Any other event may end the vessel's tubes, which queries should not go on finding.
   const bool has_band = is_new || !head.is_event();
-  stale_vessels_.extend_band(head.vessel, has_band
-                                              ? make_orbit_band(system_, head.motion, head.stamp)
-                                              : make_unbounded_band(head.stamp));
+  extend_stale_band(head.vessel, has_band ? make_orbit_band(system_, head.motion, head.stamp)
+                                          : make_unbounded_band(head.stamp));
+}
+
+void TubeIndex::mark_stale(VesselId vessel) {
+  extend_stale_band(vessel, make_unbounded_band(kStartOfTime));
+}
+
+void TubeIndex::extend_stale_band(VesselId vessel, const OrbitBand& band) {
+  stale_vessels_.extend_band(vessel, band);
   if (!refresh_timer_.is_running()) refresh_timer_.start(kRefreshInterval);
 }
 
@@ -114,8 +133,7 @@ void TubeIndex::refresh_slice() {
     refresh_timer_.start(refresh_debt_ > 0 ? 0ms : kRefreshInterval);
 }
 
-void TubeIndex::finish_load(const Status& status) {
-  if (status.ok()) return resume_queries();
+void TubeIndex::fail_waiting_queries(const Status& status) {
   for (WaitingQuery& query : std::exchange(waiting_queries_, {})) {
     fail_query(std::move(query.on_done), status);
   }
@@ -139,7 +157,7 @@ void TubeIndex::find_vessels(const Tube& scene, std::vector<ShardId> shards,
 
 // Tubes cover the exact history, and a reader may be given keyframes instead.
 Tube TubeIndex::make_query_tube(const Tube& scene) const {
-  return {scene.reference, scene.radius_m + options_.position_tolerance_m, scene.interval};
+  return {scene.reference, scene.radius_m + position_tolerance_m_, scene.interval};
 }
 
 void TubeIndex::start_query(WaitingQuery request) {
@@ -153,13 +171,14 @@ void TubeIndex::start_query(WaitingQuery request) {
     fail_query(std::move(request.on_done),
                absl::OutOfRangeError("the query exceeds QuerySize::kSmall"));
   };
-  if (std::ranges::any_of(request.shards, [&](ShardId shard) { return closed_.is_loading(shard); }))
+  if (damaged_rebuild_count_ == past_.rebuild_count ||
+      std::ranges::find_first_of(request.shards, past_.loading_shards) != request.shards.end())
     return postpone();
 
   const Tube tube = make_query_tube(request.scene);
   const bool must_be_small = request.size == QuerySize::kSmall;
   std::vector<VesselId> stale_vessels = stale_vessels_.find_vessels(tube);
-  const auto is_selected = make_shard_filter(request.shards, options_.shard_count);
+  const auto is_selected = make_shard_filter(request.shards, shard_count_);
   std::erase_if(stale_vessels, [&](VesselId vessel) { return !is_selected(vessel); });
   if (must_be_small && stale_vessels.size() > kMaxSmallQueryCandidateCount) return refuse();
   if (!refresh_for_query(std::move(stale_vessels))) return postpone();
@@ -173,7 +192,7 @@ void TubeIndex::start_query(WaitingQuery request) {
   } else if (must_be_small) {
     return refuse();
   }
-  HeadResult heads{std::move(request), closed_.get_rebuild_count(), query.take_matches(),
+  HeadResult heads{std::move(request), past_.rebuild_count, query.take_matches(),
                    std::move(untested_entries)};
   if (heads.untested_entries.empty()) return add_past_query(std::move(heads));
   large_queries_.push_back(std::move(heads));
@@ -229,8 +248,8 @@ void TubeIndex::start_past_queries() {
   past_query_timer_.stop();
   scope_.run_in_background(
       BackgroundQueue::kRead,
-      [queries = std::exchange(past_queries_, {}), past = closed_.get_snapshot(),
-       shard_count = options_.shard_count]() mutable -> Results {
+      [queries = std::exchange(past_queries_, {}), past = past_.snapshot,
+       shard_count = shard_count_]() mutable -> Results {
         std::vector<std::vector<VesselContact>> results;
         for (PastQuery& query : queries) {
           SUBSPACE_ASSIGN_OR_RETURN(const auto matches, past.find_matches(query.tube));
@@ -241,9 +260,12 @@ void TubeIndex::start_past_queries() {
       },
       [this, requests = std::exchange(past_requests_, {}),
        rebuild_count = past_query_rebuild_count_](Results results) mutable {
-        if (!results.ok() && rebuild_count == closed_.get_rebuild_count())
-          closed_.rebuild(results.status());
-        const bool is_valid = rebuild_count == closed_.get_rebuild_count();
+        const bool is_current = rebuild_count == past_.rebuild_count;
+        if (!results.ok() && is_current) {
+          damaged_rebuild_count_ = rebuild_count;
+          on_damage_(rebuild_count, results.status());
+        }
+        const bool is_valid = is_current && results.ok();
         for (size_t index = 0; index < requests.size(); ++index) {
           if (is_valid) {
             requests[index].on_done(std::move((*results)[index]));

@@ -6,15 +6,15 @@
 #include "common/hash_map.h"
 #include "common/task_scope.h"
 #include "common/timer.h"
-#include "history/archive/shard_archive.h"
 #include "history/reads/queries.h"
-#include "history/tubes/closed_tube_index.h"
+#include "history/reads/store_state.h"
 #include "index/band_table.h"
 #include "index/head_index.h"
 
 namespace subspace {
 
-// Keeps the node's orbit index in step with the attached shards, and queries it.
+// Keeps the current tubes of one reader's shards indexed, and queries them together with the node's
+// closed tubes.
 class TubeIndex {
  public:
   using TubeSource = Callback<std::vector<Tube>(VesselId)>;
@@ -22,19 +22,24 @@ class TubeIndex {
   using TubePrefetcher = Callback<void(std::span<const VesselId>)>;
   using ContactCallback = Callback<void(StatusOr<std::vector<VesselContact>>)>;
 
-  TubeIndex(EventLoop& loop, KeyValueStore& store, FileSystem& files, const SolarSystem& system,
-            const HistoryOptions& options, TubeSource get_current_tubes,
-            TubePrefetcher prefetch_tubes);
+  // Asks for a rebuild of the closed tubes, unless PastState::rebuild_count has changed.
+  using DamageCallback = Callback<void(uint64_t rebuild_count, const Status& cause)>;
 
-  // Queries of the shard wait while its closed tubes are loading.
-  void attach_shard(ShardId shard, LoadedTubes tubes);
+  TubeIndex(EventLoop& loop, const SolarSystem& system, uint32_t shard_count,
+            TubeSource get_current_tubes, TubePrefetcher prefetch_tubes, DamageCallback on_damage);
+
+  void attach_shard(ShardId shard, std::shared_ptr<const Segment> tubes);
   void detach_shard(ShardId shard);
+  // `state` has every tube that has been closed so far. Queries of its loading shards wait.
+  void set_store_state(const StoreState& state);
+  void fail_waiting_queries(const Status& status);
 
   // The vessel's current tubes are fetched before the next query that `head` may meet. Until then
   // the tubes in the index cover the versions up to the previous refresh.
   void mark_stale(const Version& head);
+  // The same after unknown writes.
+  void mark_stale(VesselId vessel);
   const BandTable& get_stale_vessels() const { return stale_vessels_; }
-  ClosedTubeIndex& get_closed_tubes() { return closed_; }
 
   void find_vessels(const Tube& scene, std::vector<ShardId> shards, ContactCallback on_done,
                     QuerySize size = QuerySize::kAny);
@@ -73,16 +78,21 @@ class TubeIndex {
   bool has_backlog() const;
   void add_refresh_debt(size_t vessel_count);
   void refresh_slice();
-  void finish_load(const Status& status);
+  void extend_stale_band(VesselId vessel, const OrbitBand& band);
   void resume_queries();
   void fail_query(ContactCallback on_done, Status status);
 
+  EventLoop& loop_;
   const SolarSystem& system_;
-  const HistoryOptions& options_;
+  const uint32_t shard_count_;
   TubeSource get_current_tubes_;
   TubePrefetcher prefetch_tubes_;
+  DamageCallback on_damage_;
   HeadIndex heads_;
-  ClosedTubeIndex closed_;
+  PastState past_;
+  // Queries wait while `past_` has this rebuild_count.
+  std::optional<uint64_t> damaged_rebuild_count_;
+  double position_tolerance_m_ = 0;
 
   // Each band covers the versions since the vessel was last refreshed.
   BandTable stale_vessels_;

@@ -78,7 +78,7 @@ void SubscriptionTable::close_subscription(uint64_t id) {
 
 bool SubscriptionTable::add_member(ServedSubscription& subscription, VesselId vessel,
                                    UniverseTime first_contact) {
-  Membership membership{subscription.id, subscription.tube.interval, first_contact};
+  SceneMembership membership{subscription.id, subscription.tube.interval, first_contact};
   if (subscription.is_scene()) membership.size_class = subscription.get_size_class();
   const Member::Change change = members_.add_membership(vessel, membership);
   if (change == Member::Change::kAdded) {

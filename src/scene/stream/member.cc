@@ -13,7 +13,7 @@ constexpr Milliseconds kAssumedRetention = 500ms;
 
 }  // namespace
 
-Member::Change Member::add_membership(const Membership& membership) {
+Member::Change Member::add_membership(const SceneMembership& membership) {
   const auto position = find_position(membership.subscription_id);
   if (position != memberships_.end() && position->subscription_id == membership.subscription_id) {
     if (position->first_contact <= membership.first_contact) return Change::kNone;
@@ -52,14 +52,15 @@ bool Member::has_sent_versions(UniverseTime time) const {
   return sent_head_stamp && *sent_head_stamp <= time + kAssumedRetention;
 }
 
-std::vector<Membership>::iterator Member::find_position(uint64_t subscription_id) {
-  return std::ranges::lower_bound(memberships_, subscription_id, {}, &Membership::subscription_id);
+std::vector<SceneMembership>::iterator Member::find_position(uint64_t subscription_id) {
+  return std::ranges::lower_bound(memberships_, subscription_id, {},
+                                  &SceneMembership::subscription_id);
 }
 
 void Member::update_visibility(UniverseTime stamp) {
   visibility_ = Visibility::kAfterAllWindows;
   visibility_end_ = kEndOfTime;
-  for (const Membership& membership : memberships_) {
+  for (const SceneMembership& membership : memberships_) {
     if (stamp + lag::kMinCorrectionLead < membership.window.start) {
       visibility_ = Visibility::kBeforeWindow;
       visibility_end_ =

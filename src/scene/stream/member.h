@@ -10,7 +10,7 @@
 
 namespace subspace {
 
-struct Membership {
+struct SceneMembership {
   uint64_t subscription_id = 0;
   TimeInterval window;
   UniverseTime first_contact;
@@ -44,7 +44,7 @@ class Member {
   static constexpr size_t kLiveUpdateBytes = 56;
 
   enum class Change { kNone, kAdded, kEarlierContact };
-  Change add_membership(const Membership& membership);
+  Change add_membership(const SceneMembership& membership);
   // The last one takes with it all knowledge of what the gateway holds.
   void remove_membership(uint64_t subscription_id);
   bool has_memberships() const { return !memberships_.empty(); }
@@ -55,7 +55,7 @@ class Member {
   // Calls `send` with each membership that is so marked, and clears the marks.
   void take_unsent_contacts(const auto& send) {
     if (!std::exchange(has_unsent_contacts_, false)) return;
-    for (Membership& membership : memberships_) {
+    for (SceneMembership& membership : memberships_) {
       if (std::exchange(membership.is_contact_unsent, false)) send(membership);
     }
   }
@@ -71,7 +71,7 @@ class Member {
   bool has_sent_versions(UniverseTime time) const;
 
  private:
-  std::vector<Membership>::iterator find_position(uint64_t subscription_id);
+  std::vector<SceneMembership>::iterator find_position(uint64_t subscription_id);
   void update_visibility(UniverseTime stamp);
   void lower_size_class(std::optional<SizeClass> size_class);
 
@@ -93,7 +93,7 @@ class Member {
 
  private:
   // Sorted by subscription id.
-  std::vector<Membership> memberships_;
+  std::vector<SceneMembership> memberships_;
 };
 
 }  // namespace subspace

@@ -29,7 +29,7 @@ MemberTable::MemberTable(FeedServerContext& context, FeedOutput& output)
       output_(output),
       update_timer_(context.loop, [this] { send_update_slice(); }, SchedulingClass::kFeed) {}
 
-Member::Change MemberTable::add_membership(VesselId vessel, const Membership& membership) {
+Member::Change MemberTable::add_membership(VesselId vessel, const SceneMembership& membership) {
   std::unique_ptr<Member>& member = members_[vessel];
   if (!member) member = std::make_unique<Member>();
   if (!member->has_memberships())
@@ -286,7 +286,7 @@ void MemberTable::dequeue_member(VesselId vessel, WritePriority priority) {
 
 // The gateway ignores a write to a vessel until it has a contact of it.
 void MemberTable::send_unsent_output(Lane lane, VesselId vessel, Member& member) {
-  member.take_unsent_contacts([&](const Membership& membership) {
+  member.take_unsent_contacts([&](const SceneMembership& membership) {
     send_contact(lane, vessel, membership.subscription_id, membership.first_contact);
   });
   send_unsent_write(lane, member);

@@ -23,7 +23,7 @@ class MemberTable {
  public:
   MemberTable(FeedServerContext& context, FeedOutput& output);
 
-  Member::Change add_membership(VesselId vessel, const Membership& membership);
+  Member::Change add_membership(VesselId vessel, const SceneMembership& membership);
   void remove_membership(VesselId vessel, uint64_t subscription_id);
   // Overlaps the cache misses of adding or removing a membership of each.
   void prefetch_memberships(std::span<const VesselId> vessels) const;

@@ -44,6 +44,12 @@ void LockTable::rebuild_index() {
   });
 }
 
+std::vector<VesselId> LockTable::list_locked_vessels() const {
+  std::vector<VesselId> vessels;
+  locks_.visit_records([&](VesselId vessel, const Lock&) { vessels.push_back(vessel); });
+  return vessels;
+}
+
 bool LockTable::admits_operator_write(VesselId vessel) const {
   const Lock* lock = find_lock(vessel);
   return lock == nullptr || lock->mode == LockMode::kShared;

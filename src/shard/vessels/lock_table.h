@@ -56,7 +56,8 @@ class LockTable {
   // Whether `actor` may write to `host` in a two-vessel write, which keeps the host's motion.
   bool admits_host_write(VesselId host, PlayerId actor) const;
   size_t get_lock_count() const { return locks_.get_size(); }
-  // As ReadableShard::get_resolved_time().
+  std::vector<VesselId> list_locked_vessels() const;
+  // As ServingReplica::get_resolved_time().
   ClusterTime get_resolved_time() const {
     return lock_times_.empty() ? context_.now : *lock_times_.begin();
   }

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "model/version_difference.h"
-
 namespace subspace {
 namespace {
 
@@ -65,7 +63,6 @@ void VesselTable::prefetch_vessels(std::span<const VesselId> vessels) const {
     owner_subspaces_.prefetch_record(vessel);
   }
   history_.prefetch_heads(vessels);
-  if (context_.observer != nullptr) context_.observer->prefetch_vessels(context_.shard, vessels);
 }
 
 VesselId VesselTable::allocate_vessel_id(Slot slot) {
@@ -149,8 +146,6 @@ void VesselTable::append_version(const VersionPtr& version) {
   erase_freed_visitors(*version);
   event_stream_.append_event(version, head.get());
   history_.append(version);
-  if (context_.observer != nullptr)
-    context_.observer->on_version_appended(context_.shard, version, nullptr);
 }
 
 VersionPtr VesselTable::append_draft(EventDraft draft) {
@@ -173,12 +168,7 @@ void VesselTable::append_update(const WriteContext& write, const VesselSnapshot&
   // The history of an earlier release has not recorded them.
   for (const DetachedVisitor& visitor : vessel.detached_visitors)
     history_.record_detach(vessel.id, visitor.id, visitor.stamp);
-  // The head is overwritten in place.
-  VersionFields previous = get_version_fields(*vessel.head);
-  previous.payload = previous_payload_.assign(previous.payload);
-  const VersionPtr& version = history_.append_update(update);
-  if (context_.observer != nullptr)
-    context_.observer->on_version_appended(context_.shard, version, &previous);
+  history_.append_update(update);
 }
 
 }  // namespace subspace

@@ -65,8 +65,6 @@ class VesselTable {
   RecordMap<VesselId, OwnerTimes> owner_times_;
   // By host.
   RecordMap<VesselId, std::vector<DetachedVisitor>> detached_visitors_;
-  // Reused by append_update(), to keep its memory.
-  std::string previous_payload_;
 };
 
 }  // namespace subspace

@@ -8,6 +8,8 @@
 
 #include <boost/container_hash/hash.hpp>
 
+#include "common/shard_partition.h"
+
 namespace subspace {
 namespace {
 
@@ -96,6 +98,22 @@ std::vector<PlannedFeed> plan_feeds(const Router& router, std::span<const ShardI
         even_out_feeds(router, preferences, earlier, plan.back());
     }
   }
+}
+
+std::vector<PlannedFeed> split_by_scene_loop(const PeerNetwork& network, size_t shard_count,
+                                             std::span<const PlannedFeed> plan) {
+  std::vector<PlannedFeed> feeds;
+  for (const PlannedFeed& planned : plan) {
+    const size_t loop_count = network.get_scene_loop_count(planned.node);
+    for (const ShardId shard : planned.shards) {
+      const LoopIndex loop(loop_count == 0 ? 0
+                                           : 1 + get_reader_index(shard, shard_count, loop_count));
+      if (feeds.empty() || feeds.back().node != planned.node || feeds.back().loop != loop)
+        feeds.push_back({.node = planned.node, .loop = loop});
+      feeds.back().shards.push_back(shard);
+    }
+  }
+  return feeds;
 }
 
 }  // namespace subspace

@@ -3,6 +3,7 @@
 #include <span>
 #include <vector>
 
+#include "cluster/peer_network.h"
 #include "cluster/router.h"
 
 namespace subspace {
@@ -13,6 +14,7 @@ struct PlannedFeed {
   NodeId node;
   // Sorted.
   std::vector<ShardId> shards;
+  LoopIndex loop = kMainLoop;
 };
 
 struct FeedPreferences {
@@ -27,5 +29,9 @@ struct FeedPreferences {
 // node serves are left out.
 std::vector<PlannedFeed> plan_feeds(const Router& router, std::span<const ShardId> shards,
                                     const FeedPreferences& preferences);
+
+// Divides each feed among the scene loops of its node.
+std::vector<PlannedFeed> split_by_scene_loop(const PeerNetwork& network, size_t shard_count,
+                                             std::span<const PlannedFeed> plan);
 
 }  // namespace subspace

@@ -143,6 +143,10 @@ void FeedSet::release_feed(const Feed& feed) {
   for (const ShardId shard : std::vector(feed.shards)) release_shard(shard);
 }
 
+std::vector<PlannedFeed> FeedSet::make_plan(std::span<const ShardId> shards) const {
+  return split_by_scene_loop(network_, shards_.size(), plan_feeds(router_, shards, preferences_));
+}
+
 void FeedSet::assign_shards() {
   std::vector<ShardId> unassigned;
   for (size_t index = 0; index < shards_.size(); ++index) {
@@ -150,7 +154,7 @@ void FeedSet::assign_shards() {
     unassigned.emplace_back(index);
     shards_[index].assigned_at = loop_.get_time();
   }
-  for (const PlannedFeed& planned : plan_feeds(router_, unassigned, preferences_)) {
+  for (const PlannedFeed& planned : make_plan(unassigned)) {
     open_feed(planned);
   }
 }
@@ -158,9 +162,10 @@ void FeedSet::assign_shards() {
 void FeedSet::open_feed(const PlannedFeed& planned) {
   if (!network_.is_link_up(planned.node)) return;
   const uint64_t id = ++last_feed_id_;
-  Feed& feed =
-      feeds_.emplace(id, Feed{id, planned.node, planned.shards, FeedInput(max_window_bytes_)})
-          .first->second;
+  Feed& feed = feeds_
+                   .emplace(id, Feed{id, planned.node, planned.loop, planned.shards,
+                                     FeedInput(max_window_bytes_)})
+                   .first->second;
   feed.opening_time = clock_.get_time();
   internal::FeedRequest& request = get_request(feed);
   request.set_awaited_pair_time(awaited_pair_time_.value);
@@ -187,7 +192,7 @@ void FeedSet::reopen_subscriptions() {
   const TimeSlice slice(loop_);
   for (auto& [id, feed] : feeds_) {
     if (!feed.reopening_ids) continue;
-    if (network_.is_congested(feed.node)) {
+    if (network_.is_congested(feed.get_server())) {
       reopen_timer_.start(kReopenPollInterval);
       continue;
     }
@@ -239,7 +244,7 @@ void FeedSet::send_request(Feed& feed) {
   feed.unsent.mutable_feed()->set_feed_id(feed.id);
   if (feed.input.has_credit())
     *feed.unsent.mutable_feed()->mutable_credit() = feed.input.take_credit();
-  network_.send(feed.node, Service::kFeedServer, feed.unsent);
+  network_.send(feed.get_server(), Service::kFeedServer, feed.unsent);
   feed.unsent.Clear();
 }
 

@@ -19,8 +19,11 @@ namespace subspace {
 
 // The gateway's end of one feed.
 struct Feed {
+  Endpoint get_server() const { return {node, loop}; }
+
   uint64_t id = 0;
   NodeId node;
+  LoopIndex loop;
   // Sorted, and never empty.
   std::vector<ShardId> shards;
   FeedInput input;
@@ -135,6 +138,7 @@ class FeedSet {
   void abandon_shard(ShardId shard);
   void release_shard(ShardId shard);
   void release_feed(const Feed& feed);
+  std::vector<PlannedFeed> make_plan(std::span<const ShardId> shards) const;
   void assign_shards();
   void open_feed(const PlannedFeed& planned);
   // The lowest resume timestamp of the feed's shards.

@@ -118,9 +118,9 @@ void FeedSet::release_loading_shards() {
 // Shards that become available or move one by one each get a feed of their own, and a node queries
 // every scene once per feed. Merging moves no shard, so it need not wait for stable routes.
 void FeedSet::merge_feeds() {
-  std::map<NodeId, std::vector<const Feed*>> feeds_by_node;
-  for (const auto& [id, feed] : feeds_) feeds_by_node[feed.node].push_back(&feed);
-  for (auto& [node, feeds] : feeds_by_node) {
+  std::map<Endpoint, std::vector<const Feed*>> feeds_by_server;
+  for (const auto& [id, feed] : feeds_) feeds_by_server[feed.get_server()].push_back(&feed);
+  for (auto& [server, feeds] : feeds_by_server) {
     if (feeds.size() < 2) continue;
     ClusterTime resume_time = clock_.get_time();
     for (const Feed* feed : feeds) resume_time = std::min(resume_time, get_resume_time(*feed));
@@ -131,7 +131,7 @@ void FeedSet::merge_feeds() {
     });
     if (feeds.size() < 2) continue;
     SUBSPACE_COUNT_PATH("feeds_merged");
-    PlannedFeed merged{node};
+    PlannedFeed merged{.node = server.node, .loop = server.loop};
     for (const Feed* feed : feeds) {
       std::ranges::copy(feed->shards, std::back_inserter(merged.shards));
       release_feed(*feed);
@@ -154,11 +154,11 @@ void FeedSet::consolidate_feeds() {
   routes_changed_at_ = loop_.get_time();
   is_consolidated_ = std::ranges::none_of(
       all_shards, [this](ShardId shard) { return count_lagging_replicas(router_, shard) > 0; });
-  std::vector<PlannedFeed> plan = plan_feeds(router_, all_shards, preferences_);
+  std::vector<PlannedFeed> plan = make_plan(all_shards);
 
   for (auto next = feeds_.begin(); next != feeds_.end();) {
     const Feed& feed = (next++)->second;
-    if (std::erase(plan, PlannedFeed{feed.node, feed.shards}) == 0) release_feed(feed);
+    if (std::erase(plan, PlannedFeed{feed.node, feed.shards, feed.loop}) == 0) release_feed(feed);
   }
   for (const PlannedFeed& planned : plan) open_feed(planned);
 }

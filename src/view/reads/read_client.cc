@@ -37,7 +37,7 @@ void ReadClient::send_attempt(Read read) {
     }
     if (read.has_failed || !message.has_read()) continue;
     message.mutable_read()->MergeFrom(read.request);
-    network_.send(feed.node, Service::kFeedServer, message);
+    network_.send(feed.get_server(), Service::kFeedServer, message);
     read.feed_ids.push_back(feed_id);
   }
   reads_.emplace(last_read_id_, std::move(read));

@@ -80,11 +80,11 @@ TEST_P(ColdReadTest, ReadsDependNeitherOnShardsNorOnLifetimesNorOnOtherFiles) {
   }
   rocksdb::get_perf_context()->Reset();
   const auto ranges = node->wait_for_result<std::vector<VersionRange>>(
-      [&](auto on_done) { node->history->read_versions(queries, on_done); });
+      [&](auto on_done) { node->get_reader().read_versions(queries, on_done); });
   const uint64_t block_read_count = rocksdb::get_perf_context()->block_read_count;
   for (const VersionRange& range : ranges.value()) EXPECT_EQ(range.versions.at(0)->stamp, time);
 
-  const ReadCounters reads = node->history->get_statistics().reads;
+  const ReadCounters reads = node->get_reader().get_read_counters();
   RecordProperty("lookup_count", std::to_string(reads.lookup_count));
   RecordProperty("block_read_count", std::to_string(block_read_count));
   EXPECT_EQ(reads.job_count, 1);

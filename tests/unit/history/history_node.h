@@ -74,7 +74,13 @@ class HistoryNode {
     history->apply_settings(settings);
   }
 
-  // `start_read` passes its argument to one of History's methods as the callback.
+  // Waits until it has applied every change so far.
+  HistoryReader& get_reader() {
+    SUBSPACE_CHECK(simulation.run_until([&] { return history->are_readers_current(); }));
+    return *reader_;
+  }
+
+  // `start_read` passes its argument to one of the reader's methods as the callback.
   template <typename Result>
   StatusOr<Result> wait_for_result(const auto& start_read) {
     std::optional<StatusOr<Result>> result;
@@ -85,7 +91,7 @@ class HistoryNode {
   }
 
   StatusOr<VersionRange> read_versions(const VersionQuery& query) {
-    const auto start_read = [&](auto on_done) { history->read_versions({query}, on_done); };
+    const auto start_read = [&](auto on_done) { get_reader().read_versions({query}, on_done); };
     SUBSPACE_ASSIGN_OR_RETURN(auto ranges, wait_for_result<std::vector<VersionRange>>(start_read));
     return ranges.at(0);
   }
@@ -93,7 +99,7 @@ class HistoryNode {
   StatusOr<std::string> read_definition(VesselId vessel, const std::string& hash) {
     const ShardId shard = get_shard(get_slot(vessel), history->get_options().shard_count);
     const auto start_read = [&](auto on_done) {
-      history->read_definitions({{shard, hash}}, /*awaits_object_store=*/true, on_done);
+      get_reader().read_definitions({{shard, hash}}, /*awaits_object_store=*/true, on_done);
     };
     SUBSPACE_ASSIGN_OR_RETURN(const auto frames,
                               wait_for_result<std::vector<std::string>>(start_read));
@@ -104,12 +110,12 @@ class HistoryNode {
   StatusOr<std::vector<VesselContact>> find_vessels(const Tube& scene,
                                                     const std::vector<ShardId>& selected_shards) {
     return wait_for_result<std::vector<VesselContact>>(
-        [&](auto on_done) { history->find_vessels(scene, selected_shards, on_done); });
+        [&](auto on_done) { get_reader().find_vessels(scene, selected_shards, on_done); });
   }
 
   StatusOr<ListingPage> list_vessels(const ListingQuery& query) {
     return wait_for_result<ListingPage>(
-        [&](auto on_done) { history->list_vessels(query, shard_ids, on_done); });
+        [&](auto on_done) { get_reader().list_vessels(query, shard_ids, on_done); });
   }
 
   std::vector<std::string> list_keys(Table table) {
@@ -128,6 +134,7 @@ class HistoryNode {
   std::unique_ptr<History> history;
   std::vector<std::unique_ptr<ShardHistory>> shards;
   std::vector<ShardId> shard_ids;
+  SimulatedEventLoop* reader_loop = nullptr;
   bool is_checkpointing = false;
 
  private:
@@ -140,6 +147,8 @@ class HistoryNode {
     history = std::make_unique<History>(machine.get_loop(), get_store(), machine.get_file_system(),
                                         system, options,
                                         ColdTierDependencies{bucket_ ? &*object_store_ : nullptr});
+    reader_loop = &machine.get_loop().add_sibling();
+    reader_ = &history->add_reader(*reader_loop);
     for (uint32_t index = 0; index < options.shard_count; ++index) {
       const ShardId shard = shard_ids.emplace_back(index);
       shards.push_back(ShardHistory::load(system, options, shard, get_store()).value());
@@ -147,6 +156,7 @@ class HistoryNode {
     }
   }
 
+  HistoryReader* reader_ = nullptr;
   KeyValueStore* real_store_;
   SimulatedBucket* bucket_;
   std::optional<SimulatedObjectStore> object_store_;

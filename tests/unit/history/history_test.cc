@@ -104,11 +104,12 @@ TEST_F(HistoryTest, MemoryAnswersFromTheStoredHeadOn) {
   node.checkpoint_all();
   append_burn(kVessel, 5);
   const auto find_from = [&](int64_t time_ms) {
-    return node.history->find_versions_in_memory({kVessel, {UniverseTime(time_ms), kEndOfTime}});
+    return node.get_reader().find_versions_in_memory(
+        {kVessel, {UniverseTime(time_ms), kEndOfTime}});
   };
   EXPECT_EQ(find_from(2000).value().versions.size(), 6);
   EXPECT_FALSE(find_from(1999));
-  EXPECT_TRUE(node.history->find_versions_in_memory({VesselId(2)}).value().versions.empty());
+  EXPECT_TRUE(node.get_reader().find_versions_in_memory({VesselId(2)}).value().versions.empty());
 }
 
 TEST_F(HistoryTest, ReadExcludesVersionsStoredAfterTheCall) {
@@ -117,7 +118,7 @@ TEST_F(HistoryTest, ReadExcludesVersionsStoredAfterTheCall) {
   node.checkpoint_all();
   append_burn(kVessel, 10);
   const auto ranges = node.wait_for_result<std::vector<VersionRange>>([&](auto on_done) {
-    node.history->read_versions({{kVessel}}, on_done);
+    node.get_reader().read_versions({{kVessel}}, on_done);
     append_burn(kVessel, 10);
     Checkpoint checkpoint = get_shard().begin_checkpoint();
     WriteBatch batch;
@@ -186,7 +187,7 @@ TEST_F(HistoryTest, ShortListingPageDoesNotNameAFutureVessel) {
   const ListingPage first = node.list_vessels({kEarth, UniverseTime(50), {}, 10}).value();
   EXPECT_TRUE(first.versions.empty());
   ASSERT_NE(first.next_after_vessel, VesselId());
-  EXPECT_EQ(node.history->find_head(first.next_after_vessel), nullptr);
+  EXPECT_EQ(node.get_reader().find_head(first.next_after_vessel), nullptr);
   const ListingPage second =
       node.list_vessels({kEarth, UniverseTime(50), first.next_after_vessel, 10}).value();
   EXPECT_EQ(second.versions.size(), 1);
@@ -234,14 +235,14 @@ TEST_F(HistoryTest, ReadOfADetachedShardIsUnavailable) {
   append_burn(kVessel, 10);
   node.checkpoint_all();
   const auto in_flight = node.wait_for_result<std::vector<VersionRange>>([&](auto on_done) {
-    node.history->read_versions({{kVessel}}, on_done);
+    node.get_reader().read_versions({{kVessel}}, on_done);
     node.shards.clear();
   });
   EXPECT_TRUE(absl::IsUnavailable(in_flight.status()));
   EXPECT_TRUE(absl::IsUnavailable(node.read_versions({kVessel}).status()));
   EXPECT_TRUE(absl::IsUnavailable(node.list_vessels({kEarth}).status()));
   EXPECT_TRUE(absl::IsUnavailable(node.find_vessels({}, {ShardId(7)}).status()));
-  EXPECT_FALSE(node.history->find_versions_in_memory({kVessel}));
+  EXPECT_FALSE(node.get_reader().find_versions_in_memory({kVessel}));
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 
 #include <gtest/gtest.h>
 
+#include "common/path_counter.h"
 #include "common/slot.h"
 #include "history/archive/keyframe_selection.h"
 #include "unit/history/history_node.h"
@@ -35,7 +36,8 @@ class ModelTest : public testing::TestWithParam<uint64_t> {
     return {.shard_count = kShardCount,
             .exact_retention = kRetentions[GetParam() % kRetentions.size()],
             .cleanup_record_limit = 16,
-            .tube_page_size = 16};
+            .tube_page_size = 16,
+            .max_queued_change_bytes = 256 << 10};
   }
 
   ShardHistory& get_shard_history(VesselId vessel) {
@@ -51,7 +53,11 @@ class ModelTest : public testing::TestWithParam<uint64_t> {
       const std::string hash = version->attributes->decode().definition_hash();
       shard.store_definition(hash, make_definition(hash));
     }
-    shard.append(version);
+    if (version->is_event()) return shard.append(version);
+    shard.append_update({.vessel = version->vessel,
+                         .motion = version->motion,
+                         .attitude = version->attitude,
+                         .payload = version->payload});
   }
 
   void append_version(const Version& version) {
@@ -358,6 +364,25 @@ TEST_P(ModelTest, ReadsMatchTheModelWhileTheRetentionChanges) {
     }
     ASSERT_NO_FATAL_FAILURE(run_step()) << "step " << step;
     for (int count = 0; count < 3; ++count) ASSERT_NO_FATAL_FAILURE(check_range());
+  }
+}
+
+TEST_P(ModelTest, ReadsMatchTheModelAfterTheChangeQueueHasOverflowed) {
+  const PathCounter& overflows = path_counter<"change_queue_overflowed">;
+  for (int round = 0; round < 4; ++round) {
+    const uint64_t initial_count = overflows.get_count();
+    node.reader_loop->pause();
+    // The writer goes on for at least three checkpoints after the overflow, so vessels are packed.
+    for (int step = 0, late_count = 0; late_count < 30; ++step) {
+      ASSERT_LT(step, 1000);
+      late_count += overflows.get_count() > initial_count;
+      write_randomly();
+      node.simulation.run_for(10ms);
+      if (step % 10 == 0) node.checkpoint_all();
+    }
+    node.reader_loop->resume();
+    for (int count = 0; count < 20; ++count) ASSERT_NO_FATAL_FAILURE(check_scene());
+    for (int step = 0; step < 40; ++step) ASSERT_NO_FATAL_FAILURE(run_step()) << "step " << step;
   }
 }
 

@@ -17,14 +17,16 @@ TEST(TubeIndexTest, QueryRefreshesOnlyTheStaleVesselsThatItMayMeetAndStatesIfThe
   std::vector<Version> heads;
   size_t refresh_count = 0;
   TubeIndex index(
-      node.machine.get_loop(), node.machine.get_store(), node.machine.get_file_system(), system,
-      node.options,
+      node.machine.get_loop(), system, node.options.shard_count,
       [&](VesselId vessel) {
         ++refresh_count;
         const Version& head = heads[vessel.value - 1];
         return make_current_tubes(system, head, {.head_start = head.stamp});
       },
-      [](std::span<const VesselId>) {});
+      [](std::span<const VesselId>) {}, [](uint64_t, const Status&) {});
+  const PastIndex past(node.machine.get_loop(), system, node.machine.get_file_system(), {});
+  index.set_store_state(
+      {.past = {past.get_snapshot()}, .position_tolerance_m = node.options.position_tolerance_m});
   for (uint64_t id = 1; id <= kVesselCount; ++id) {
     // One vessel every 100 m along the axis.
     const double height_m = 100.0 * static_cast<double>(id);

@@ -6,11 +6,17 @@ namespace subspace {
 
 TestReplica::TestReplica(Simulation& simulation, std::string name, ShardId shard,
                          const v1::Settings& settings)
-    : settings_(settings),
+    : simulation_(simulation),
+      settings_(settings),
       machine_(simulation, std::move(name)),
       history_(machine_.get_loop(), machine_.get_store(), machine_.get_file_system(),
                SolarSystem::get_built_in(), make_history_options(settings)) {
   load(shard, ClusterTime());
+}
+
+const HistoryReader& TestReplica::get_reader() {
+  SUBSPACE_CHECK(simulation_.run_until([&] { return history_.are_readers_current(); }));
+  return reader_;
 }
 
 void TestReplica::load(ShardId shard, ClusterTime time) {

@@ -21,7 +21,8 @@ class TestReplica {
 
   Shard& get_shard() { return *shard_; }
   KeyValueStore& get_store() { return machine_.get_store(); }
-  const History& get_history() const { return history_; }
+  // Waits until it has applied every entry so far.
+  const HistoryReader& get_reader();
   void write_checkpoint();
   // Checkpoints, and replaces the state machine with one loaded from the store.
   void reload();
@@ -32,10 +33,12 @@ class TestReplica {
  private:
   void load(ShardId shard, ClusterTime time);
 
+  Simulation& simulation_;
   const v1::Settings& settings_;
   uint64_t epoch_ = 0;
   SimulatedMachine machine_;
   History history_;
+  HistoryReader& reader_ = history_.add_reader(machine_.get_loop());
   std::unique_ptr<Shard> shard_;
 };
 

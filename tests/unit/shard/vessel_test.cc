@@ -13,7 +13,7 @@ class VesselTest : public TestUniverse, public testing::WithParamInterface<uint1
     EXPECT_TRUE(is_provisional_error(error));
     const VersionQuery query{VesselId(error.vessel_id()), {kMaxUniverseTime, kMaxUniverseTime}};
     const auto range =
-        get_replica(find_shard(query.vessel)).get_history().find_versions_in_memory(query);
+        get_replica(find_shard(query.vessel)).get_reader().find_versions_in_memory(query);
     v1::VesselVersion removal;
     encode_version(*range.value().versions.at(0), removal);
     return finalize_error(error, &removal);

@@ -32,9 +32,10 @@ FakeCluster::Node::Node(FakeCluster& cluster, NodeId id, const ShardServerOption
       history(machine.get_loop(), machine.get_store(), machine.get_file_system(),
               SolarSystem::get_built_in(), make_history_options(cluster.settings)),
       client(machine.get_loop(), network, router, cluster.settings),
-      server({machine.get_loop(), network, router, machine.get_store(), history, observer, client,
+      server({machine.get_loop(), network, router, machine.get_store(), history, client,
               cluster.settings},
              options) {
+  history.add_reader(machine.get_loop()).set_observer(&observer);
   for (uint16_t shard = 0; shard < kShardCount; ++shard) {
     FakeReplica& replica = replicas[shard];
     replica.state_machine =

@@ -1,7 +1,6 @@
 #include "feed_cluster.h"
 
 #include "common/slot.h"
-#include "model/version_difference.h"
 
 namespace subspace {
 namespace {
@@ -14,36 +13,39 @@ size_t get_shard_index(VesselId vessel) {
 
 }  // namespace
 
-struct FeedCluster::ScriptedReplica final : ReadableShard {
+struct FeedCluster::ScriptedReplica final : ServingReplica {
   ScriptedReplica(ShardId shard_id, const std::vector<Entry>& entries)
       : shard(shard_id), log(entries) {}
 
-  ClusterTime get_log_time() const override { return log[applied_count - 1].time; }
+  ClusterTime get_log_time() const { return log[applied_count - 1].time; }
   ClusterTime get_resolved_time() const override {
     ClusterTime time = get_log_time();
     for (const auto& intent : log[applied_count - 1].intents) time = std::min(time, intent.second);
     return time;
   }
-  bool has_intent(VesselId vessel) const override {
-    return log[applied_count - 1].intents.contains(vessel);
+  std::vector<VesselId> list_intents() const override {
+    std::vector<VesselId> vessels;
+    for (const auto& intent : log[applied_count - 1].intents) vessels.push_back(intent.first);
+    return vessels;
   }
-  bool has_intents() const override { return !log[applied_count - 1].intents.empty(); }
   void pass_read_barrier(Callback<void(bool)> on_done) override {
     barriers.push_back(std::move(on_done));
   }
 
-  void apply_entries(ShardObserver& observer, ClusterTime max_time) {
+  void apply_entries(ClusterTime max_time) {
     while (applied_count < log.size() && log[applied_count].time <= max_time) {
       const Entry& entry = log[applied_count++];
       history->set_log_time(entry.time);
-      if (entry.version) {
-        const VersionPtr previous =
-            entry.version->is_event() ? nullptr : history->find_head(entry.version->vessel);
-        history->append(entry.version);
-        const VersionFields fields = previous ? get_version_fields(*previous) : VersionFields();
-        observer.on_version_appended(shard, entry.version, previous ? &fields : nullptr);
+      const VersionPtr& version = entry.version;
+      if (version && !version->is_event() && version->stamp == version->motion.epoch) {
+        history->append_update({.vessel = version->vessel,
+                                .motion = version->motion,
+                                .attitude = version->attitude,
+                                .payload = version->payload});
+      } else if (version) {
+        history->append(version);
       }
-      observer.on_entry_applied(shard);
+      history->finish_entry();
     }
     if (applied_count < log.size()) return;
     for (auto& on_done : std::exchange(barriers, {})) on_done(true);
@@ -64,7 +66,7 @@ struct FeedCluster::DataNode {
         network(cluster.peer_hub_, machine.get_loop(), node),
         history(machine.get_loop(), machine.get_store(), machine.get_file_system(), cluster.system,
                 make_history_options(cluster.settings)),
-        server(machine.get_loop(), network, history, cluster.settings) {}
+        server(network, history.add_reader(machine.get_loop()), kShardCount) {}
 
   NodeId id;
   SimulatedMachine machine;
@@ -86,7 +88,8 @@ FeedCluster::FeedCluster(uint64_t seed, const v1::Settings& base_settings)
       replica.history =
           *ShardHistory::load(system, node.history.get_options(), shard, node.machine.get_store());
       replica.history->attach(node.history);
-      node.server.on_shard_opened(shard, replica);
+      replica.history->set_log_time(log_time_);
+      replica.history->start_serving(replica);
       router_hub_.announce_replica(node.id, shard, Term(1), shard.value == index, true);
     }
   }
@@ -180,7 +183,7 @@ void FeedCluster::stall_queries(size_t index) {
 void FeedCluster::close_replicas(size_t index) {
   DataNode& node = *nodes_[index];
   node.is_stalled = true;
-  for (const ScriptedReplica& replica : node.replicas) node.server.on_shard_closed(replica.shard);
+  for (const ScriptedReplica& replica : node.replicas) replica.history->stop_serving();
 }
 
 void FeedCluster::start_checkpoints() {
@@ -224,7 +227,7 @@ void FeedCluster::run_tick() {
     for (ScriptedReplica& replica : node->replicas) {
       if (!node->is_stalled && replica.shard != stalled_shard &&
           simulation.get_random().generate_bool(0.8)) {
-        replica.apply_entries(node->server, log_time_ - apply_delay);
+        replica.apply_entries(log_time_ - apply_delay);
       }
     }
   }

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <atomic>
+#include <string>
+#include <vector>
+
+#include "common/task_scope.h"
+#include "history/reads/store_state.h"
+#include "history/tubes/tube_fitting.h"
+#include "model/vessel_update.h"
+
+namespace subspace {
+
+class HistoryReader;
+class ReadableShard;
+
+// An update with the tubes that the writer has fitted to it. Its payload is in the batch.
+struct QueuedUpdate {
+  ReadableShard* shard;
+  VesselId vessel;
+  Motion motion;
+  uint64_t attitude;
+  size_t payload_size;
+  TubeState tubes;
+};
+
+// What the writer of a node's history did in one iteration of its loop. It ends between entries.
+struct ChangeBatch {
+  struct Change {
+    // How many of the batch's updates precede it.
+    size_t update_count;
+    Task apply;
+  };
+
+  // Updates are nearly all changes, so they take no allocation and share no pointer.
+  std::vector<QueuedUpdate> updates;
+  std::string payloads;
+  std::vector<Change> changes;
+  // As of the end of the batch.
+  StoreState store_state;
+};
+
+// The ordered queue from the loop that writes the history to one HistoryReader. It belongs to the
+// former, and never makes it wait.
+class ChangeQueue {
+ public:
+  // `on_overflow` runs between entries, whenever over `max_bytes` are queued.
+  ChangeQueue(EventLoop& loop, HistoryReader& reader, size_t max_bytes,
+              Callback<StoreState()> get_store_state, Task on_overflow);
+
+  HistoryReader& get_reader() const { return reader_; }
+  // Whether the reader has applied everything.
+  bool is_drained() const { return !is_flush_posted_ && queued_bytes_ == 0; }
+
+  void push_update(ReadableShard& shard, const VesselUpdate& update, const TubeState& tubes);
+  // `apply` runs on the reader's loop, and keeps about `byte_count` bytes alive until then.
+  void push_change(Task apply, size_t byte_count = 0);
+  // Sends at least the store's state.
+  void schedule_flush();
+
+ private:
+  void flush_batch();
+
+  HistoryReader& reader_;
+  const size_t max_bytes_;
+  Callback<StoreState()> get_store_state_;
+  Task on_overflow_;
+  ChangeBatch batch_;
+  size_t change_bytes_ = 0;
+  // The largest of the recent batches.
+  size_t expected_update_count_ = 0;
+  size_t expected_payload_bytes_ = 0;
+  bool is_flush_posted_ = false;
+  // The reader subtracts from it.
+  std::atomic<size_t> queued_bytes_ = 0;
+  TaskScope scope_;
+  TaskScope reader_scope_;
+};
+
+}  // namespace subspace

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <memory>
+#include <string_view>
+
+#include "common/event_loop.h"
+#include "history/archive/record_cache.h"
+#include "history/definitions/definitions.h"
+#include "history/heads/head_table.h"
+
+namespace subspace {
+
+// What a read of one shard needs beside the store. The shard's writer and its reader each have a
+// copy, and make the same changes in the same order. Copies share only immutable data.
+struct RecentHistory {
+  explicit RecentHistory(const SolarSystem& system) : heads(system) {}
+
+  // Null unless the definition is still on its way to the store.
+  std::shared_ptr<const std::string> find_definition(std::string_view hash) const;
+
+  CapturedVessels begin_checkpoint();
+  // Frees what the store now holds, in the background of `loop`.
+  void finish_checkpoint(EventLoop& loop, std::shared_ptr<const RecordCache> new_record_cache);
+
+  HeadTable heads;
+  // Since the last begin_checkpoint(), and those of the checkpoint in flight.
+  DefinitionMap new_definitions;
+  DefinitionMap captured_definitions;
+  std::shared_ptr<const RecordCache> record_cache;
+};
+
+}  // namespace subspace

@@ -1,0 +1,86 @@
+#include "history/reads/readable_shard.h"
+
+#include <array>
+
+#include "history/reads/history_reader.h"
+#include "history/tubes/tube_index.h"
+#include "model/version_difference.h"
+
+namespace subspace {
+
+ReadableShard::ReadableShard(HistoryReader& reader, ShardId id, RecentHistory recent,
+                             std::shared_ptr<const ShardRetention> retention)
+    : reader_(reader),
+      id_(id),
+      recent_(std::move(recent)),
+      retention_(std::move(retention)),
+      definition_decompressor_(std::make_shared<DefinitionDecompressor>(id)) {}
+
+void ReadableShard::pass_read_barrier(Callback<void(bool)> on_done) {
+  reader_.request_barrier(id_, std::move(on_done));
+}
+
+void ReadableShard::start_serving() {
+  is_serving_ = reader_.observer_ != nullptr;
+  if (is_serving_) reader_.observer_->on_shard_opened(id_, *this);
+}
+
+void ReadableShard::stop_serving() {
+  if (std::exchange(is_serving_, false)) reader_.observer_->on_shard_closed(id_);
+}
+
+void ReadableShard::suspend() {
+  stop_serving();
+  is_suspended_ = true;
+}
+
+void ReadableShard::set_progress(ClusterTime resolved_time, std::vector<VesselId> intents) {
+  resolved_time_ = resolved_time;
+  intents_ = std::move(intents);
+  std::ranges::sort(intents_);
+  if (is_serving_) reader_.observer_->on_entry_applied(id_);
+}
+
+// Events are rare, so their tubes are fitted again instead of being queued.
+void ReadableShard::append_version(const VersionPtr& version) {
+  const VersionPtr old_head =
+      version->is_event() ? nullptr : recent_.heads.find_head(version->vessel);
+  const VersionFields previous = old_head ? get_version_fields(*old_head) : VersionFields();
+  std::vector<IndexEntry> closed_tubes;
+  if (recent_.heads.append(version, closed_tubes)) reader_.tube_index_->mark_stale(*version);
+  if (is_serving_)
+    reader_.observer_->on_version_appended(id_, version, old_head ? &previous : nullptr);
+}
+
+void ReadableShard::append_updates(std::span<const QueuedUpdate> updates,
+                                   std::string_view& payloads) {
+  std::array<VesselId, HeadTable::kPrefetchBatchSize> buffer;
+  const auto vessels = std::span(buffer).first(updates.size());
+  std::ranges::transform(updates, vessels.begin(), &QueuedUpdate::vessel);
+  HeadTable& heads = recent_.heads;
+  TubeIndex& tube_index = *reader_.tube_index_;
+  heads.prefetch_slots(vessels);
+  tube_index.get_stale_vessels().prefetch_addresses(vessels);
+  HeadTable::prefetch_heads(vessels, [&heads](VesselId) { return &heads; });
+  tube_index.get_stale_vessels().prefetch_bands(vessels);
+  if (is_serving_) reader_.observer_->prefetch_vessels(id_, vessels);
+
+  for (const QueuedUpdate& update : updates) {
+    const std::string_view payload = payloads.substr(0, update.payload_size);
+    payloads.remove_prefix(update.payload_size);
+    // The head is overwritten in place.
+    const VersionPtr old_head = heads.borrow_head(update.vessel);
+    VersionFields previous = get_version_fields(*old_head);
+    previous.payload = previous_payload_.assign(previous.payload);
+    const HeadTable::AppendedUpdate appended =
+        heads.append_fitted_update({.vessel = update.vessel,
+                                    .motion = update.motion,
+                                    .attitude = update.attitude,
+                                    .payload = payload},
+                                   update.tubes);
+    if (appended.have_tubes_changed) tube_index.mark_stale(*appended.head);
+    if (is_serving_) reader_.observer_->on_version_appended(id_, appended.head, &previous);
+  }
+}
+
+}  // namespace subspace
