@@ -12,6 +12,7 @@ namespace {
 
 // Within the bursts of one account's default budgets.
 constexpr size_t kMaxDownloadsPerAccount = 500;
+constexpr uint64_t kFirstPlayerId = uint64_t{1} << 62;
 constexpr int kMaxAttemptCount = 5;
 
 Status make_request_failure(std::string_view request, const v1::Error& error) {
@@ -33,10 +34,11 @@ auto call_with_retries(BlockingClient& client, const auto& call) {
 class DefinitionVerifier {
  public:
   DefinitionVerifier(const ClientRuntime& runtime, ClientOptions operator_options,
-                     const PlayerOptionsFactory& make_player_options)
+                     const PlayerOptionsFactory& make_player_options, size_t part_index)
       : runtime_(runtime),
         make_player_options_(make_player_options),
-        operator_(runtime, std::move(operator_options)) {}
+        operator_(runtime, std::move(operator_options)),
+        last_player_id_(kFirstPlayerId + (uint64_t{part_index} << 32)) {}
 
   // All of `uses` have the same end_time.
   Status verify_uses(std::span<const DefinitionUse> uses) {
@@ -93,7 +95,7 @@ class DefinitionVerifier {
   const ClientRuntime& runtime_;
   const PlayerOptionsFactory& make_player_options_;
   BlockingClient operator_;
-  uint64_t last_player_id_ = uint64_t{1} << 62;
+  uint64_t last_player_id_;
 };
 
 }  // namespace
@@ -116,12 +118,20 @@ Status check_definition_result(const DefinitionUse& use, const Result<v1::Defini
 
 Status verify_definitions(const DefinitionSample& sample, const ClientRuntime& runtime,
                           ClientOptions operator_options,
-                          const PlayerOptionsFactory& make_player_options) {
-  DefinitionVerifier verifier(runtime, std::move(operator_options), make_player_options);
-  for (const DefinitionUse& use : sample.list_superseded_uses()) {
+                          const PlayerOptionsFactory& make_player_options, size_t part_index,
+                          size_t part_count) {
+  const auto select_part = [&](const std::vector<DefinitionUse>& all_uses) {
+    std::vector<DefinitionUse> part;
+    for (size_t index = part_index; index < all_uses.size(); index += part_count)
+      part.push_back(all_uses[index]);
+    return part;
+  };
+  DefinitionVerifier verifier(runtime, std::move(operator_options), make_player_options,
+                              part_index);
+  for (const DefinitionUse& use : select_part(sample.list_superseded_uses())) {
     SUBSPACE_RETURN_IF_ERROR(verifier.verify_uses({&use, 1}));
   }
-  const std::vector<DefinitionUse> uses = sample.list_current_uses();
+  const std::vector<DefinitionUse> uses = select_part(sample.list_current_uses());
   for (size_t index = 0; index < uses.size(); index += kMaxDownloadsPerAccount) {
     SUBSPACE_RETURN_IF_ERROR(verifier.verify_uses(
         std::span(uses).subspan(index, std::min(kMaxDownloadsPerAccount, uses.size() - index))));

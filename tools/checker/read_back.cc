@@ -210,21 +210,28 @@ Status read_back(const std::filesystem::path& directory, const ConnectionFactory
   };
   SUBSPACE_RETURN_IF_ERROR(run_reader(&UniverseReader::wait_until_idle));
 
-  std::vector<Status> statuses(thread_count);
+  const auto run_in_parallel = [&](const std::function<Status(size_t)>& run_part) {
+    std::vector<Status> statuses(thread_count);
+    run_on_threads(thread_count, thread_count,
+                   [&](size_t index, size_t) { statuses[index] = run_part(index); });
+    for (const Status& status : statuses) SUBSPACE_RETURN_IF_ERROR(status);
+    return absl::OkStatus();
+  };
   std::atomic<uint64_t> live_vessel_count = 0;
-  run_on_threads(thread_count, thread_count, [&](size_t index, size_t) {
-    statuses[index] = run_reader([&](UniverseReader& reader) {
+  SUBSPACE_RETURN_IF_ERROR(run_in_parallel([&](size_t) {
+    return run_reader([&](UniverseReader& reader) {
       Status status = reader.read_inventory();
       live_vessel_count += reader.get_live_vessel_count();
       return status;
     });
-  });
-  for (const Status& status : statuses) SUBSPACE_RETURN_IF_ERROR(status);
+  }));
   SUBSPACE_RETURN_IF_ERROR(run_reader(
       [&](UniverseReader& reader) { return reader.finish_read_back(live_vessel_count); }));
-  SUBSPACE_ASSIGN_OR_RETURN(const OperatorConnection connection, make_connection());
-  return verify_definitions(inventory.get_definitions(), connection.runtime, connection.options,
-                            make_player_options);
+  return run_in_parallel([&](size_t index) -> Status {
+    SUBSPACE_ASSIGN_OR_RETURN(const OperatorConnection connection, make_connection());
+    return verify_definitions(inventory.get_definitions(), connection.runtime, connection.options,
+                              make_player_options, index, thread_count);
+  });
 }
 
 }  // namespace subspace::checker
