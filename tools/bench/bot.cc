@@ -39,7 +39,8 @@ Bot::Bot(BotEnvironment& environment, const BotPlan& plan, Meter& meter, Network
 void Bot::schedule_ramp_login(MonotonicTime ramp_start_time) {
   if (session_.get_cohort().login_at_s) return;
   const Scenario& scenario = session_.get_plan().scenario;
-  const double final_rate = scenario.ramp_logins_per_node_second * scenario.node_count;
+  const double final_rate = scenario.ramp_logins_per_node_second *
+                            static_cast<double>(session_.get_plan().server_cpu_count);
   // The interval between logins grows linearly, as the players already online take up the cluster.
   const double index = session_.get_bot().index;
   const double progress = index / static_cast<double>(session_.get_plan().bots.size());

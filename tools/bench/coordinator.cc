@@ -15,7 +15,6 @@
 #include "bench/sampler.h"
 #include "bench/worker.h"
 #include "config/text_file.h"
-#include "deployment/default_layout.h"
 #include "net/thread_scheduling.h"
 
 namespace subspace::bench {
@@ -23,7 +22,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr size_t kNodesPerImporter = 2;
+constexpr size_t kServerCpusPerImporter = 2;
 constexpr size_t kMaxImporterCount = 8;
 // The ramp fails if, at the rate of the last kRampStallTimeout, it needs over this many such
 // periods.
@@ -57,25 +56,10 @@ StatusOr<Plan> load_plan(const RunOptions& options) {
   }
   Plan plan = make_plan(std::move(scenario), options.seed, std::move(catalog));
   plan.first_player_id = options.first_player_id;
-  if (plan.scenario.node_count == 0) {
-    plan.scenario.node_count =
-        choose_node_count(MachineLimits::read_current(), plan.bots.size(), options);
-  }
-  if (const uint32_t machine_count = plan.scenario.machine_count; machine_count != 0) {
-    plan.scenario.nodes_per_machine =
-        (plan.scenario.node_count + machine_count - 1) / machine_count;
-    plan.scenario.node_count = plan.scenario.nodes_per_machine * machine_count;
-  }
-  if (plan.scenario.data_node_count == 0)
-    plan.scenario.data_node_count = choose_data_node_count(plan.scenario.node_count);
-  if (plan.scenario.data_node_count > plan.scenario.node_count) {
-    return absl::InvalidArgumentError(fmt::format("data_node_count {} exceeds node_count {}",
-                                                  plan.scenario.data_node_count,
-                                                  plan.scenario.node_count));
-  }
-  for (Fault& fault : plan.scenario.faults) {
-    if (fault.machine != 0) fault.node = (fault.machine - 1) * plan.scenario.nodes_per_machine + 1;
-  }
+  const MachineLimits machine = MachineLimits::read_current();
+  SUBSPACE_RETURN_IF_ERROR(complete_cluster_layout(machine, plan.bots.size(), plan.scenario));
+  plan.server_cpu_count = std::max<size_t>(plan.scenario.node_count,
+                                           count_loaded_cpus(machine, plan.bots.size(), options));
   return plan;
 }
 
@@ -201,7 +185,7 @@ class Coordinator {
         [&](size_t, BlockingClient& client) { return create_accounts(plan_, client); }));
     const VesselImport vessel_import(plan_);
     const size_t part_count =
-        std::clamp<size_t>(plan_.scenario.node_count / kNodesPerImporter, 2, kMaxImporterCount);
+        std::clamp<size_t>(plan_.server_cpu_count / kServerCpusPerImporter, 2, kMaxImporterCount);
     const auto import_part = [&](size_t index, BlockingClient& client) {
       return vessel_import.import_part({index, part_count}, client);
     };

@@ -8,14 +8,21 @@
 
 #include <fmt/core.h>
 
+#include "deployment/default_layout.h"
+
 namespace subspace::bench {
 namespace {
 
 // About half a core under the reference workload.
 constexpr size_t kBotsPerWorker = 3750;
 constexpr size_t kMinWorkerCount = 2;
-constexpr size_t kBotsPerNode = 3750;
-constexpr size_t kMinNodeCount = 3;
+constexpr size_t kBotsPerServerCpu = 3750;
+constexpr size_t kDefaultMachineCount = 3;
+// For a node's files and peer links.
+constexpr size_t kReservedNodeDescriptorCount = 3000;
+// The default and the maximum of client.max_connections.
+constexpr size_t kDefaultConnectionLimit = 16'000;
+constexpr size_t kMaxConnectionLimit = 1'000'000;
 // On a smaller machine, reserving whole CPUs for the bots would starve the nodes.
 constexpr size_t kMinCpuCountToDivide = 16;
 // A client has a TCP and a UDP socket, and another connection while it moves to another node.
@@ -63,11 +70,44 @@ MachineLimits MachineLimits::read_current() {
   return machine;
 }
 
-uint32_t choose_node_count(const MachineLimits& machine, size_t bot_count,
-                           const RunOptions& options) {
+Status complete_cluster_layout(const MachineLimits& machine, size_t bot_count, Scenario& scenario) {
+  const size_t connection_limit =
+      std::clamp<size_t>(machine.max_descriptor_count, 2 * kReservedNodeDescriptorCount,
+                         kMaxConnectionLimit) -
+      kReservedNodeDescriptorCount;
+  if (scenario.node_count == 0) {
+    const size_t machine_count =
+        scenario.machine_count != 0 ? scenario.machine_count : kDefaultMachineCount;
+    const size_t bots_per_machine =
+        divide_rounding_up(bot_count, std::max<size_t>(machine_count - 1, 1));
+    if (scenario.data_node_count == 0) scenario.data_node_count = machine_count;
+    scenario.nodes_per_machine = std::max<size_t>(
+        {scenario.nodes_per_machine, divide_rounding_up(bots_per_machine, connection_limit),
+         divide_rounding_up(scenario.data_node_count, machine_count)});
+    scenario.node_count = machine_count * scenario.nodes_per_machine;
+  } else if (scenario.machine_count != 0) {
+    scenario.nodes_per_machine = divide_rounding_up(scenario.node_count, scenario.machine_count);
+    scenario.node_count = scenario.nodes_per_machine * scenario.machine_count;
+  }
+  if (2 * bot_count > scenario.node_count * kDefaultConnectionLimit) {
+    scenario.node_config.insert(scenario.node_config.begin(),
+                                fmt::format("client.max_connections={}", connection_limit));
+  }
+  for (Fault& fault : scenario.faults) {
+    if (fault.machine != 0) fault.node = (fault.machine - 1) * scenario.nodes_per_machine + 1;
+  }
+  if (scenario.data_node_count == 0)
+    scenario.data_node_count = choose_data_node_count(scenario.node_count);
+  if (scenario.data_node_count <= scenario.node_count) return absl::OkStatus();
+  return absl::InvalidArgumentError(fmt::format("data_node_count {} exceeds node_count {}",
+                                                scenario.data_node_count, scenario.node_count));
+}
+
+size_t count_loaded_cpus(const MachineLimits& machine, size_t bot_count,
+                         const RunOptions& options) {
   const size_t cpu_count =
       options.server_cpus.empty() ? machine.cpus.size() / 2 : options.server_cpus.size();
-  return std::max(kMinNodeCount, std::min(divide_rounding_up(bot_count, kBotsPerNode), cpu_count));
+  return std::min(divide_rounding_up(bot_count, kBotsPerServerCpu), cpu_count);
 }
 
 Status complete_cpu_layout(const MachineLimits& machine, size_t bot_count, RunOptions& options) {

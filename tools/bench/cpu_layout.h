@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "bench/run_options.h"
+#include "bench/scenario.h"
 #include "common/status.h"
 
 namespace subspace::bench {
@@ -18,9 +19,13 @@ struct MachineLimits {
   uint64_t max_descriptor_count = 0;
 };
 
-// At least three. Beyond that, one per 3,750 bots, and at most one per CPU that nodes may use.
-uint32_t choose_node_count(const MachineLimits& machine, size_t bot_count,
-                           const RunOptions& options);
+// Fills in the counts of machines, nodes and data nodes that `scenario` leaves open. By default
+// there are three machines. Each has one data node, and the gateway-only nodes without which the
+// descriptor limit would not let all bots connect while one machine is down.
+Status complete_cluster_layout(const MachineLimits& machine, size_t bot_count, Scenario& scenario);
+
+// The CPUs that the load can keep busy: one per 3,750 bots, up to those that nodes may use.
+size_t count_loaded_cpus(const MachineLimits& machine, size_t bot_count, const RunOptions& options);
 
 // Fills in whichever of worker_count, bot_cpus and server_cpus the command line left out. Fails if
 // a worker would exceed the descriptor limit.

@@ -78,8 +78,8 @@ void ManagedCluster::refresh_footprint() {
   const std::lock_guard lock(footprint_mutex_);
   footprint_ = {};
   for (const NodeId node : list_running_nodes()) {
-    footprint_.processes.push_back(
-        {nodes_->get_pid(node), node.value, nodes_->get_node_options(node).is_gateway_only});
+    footprint_.processes.push_back({nodes_->get_pid(node), node.value,
+                                    nodes_->get_directory().get_node(node).is_gateway_only()});
   }
   for (const NodeId node : nodes_->list_nodes()) {
     footprint_.data_directories.emplace_back(

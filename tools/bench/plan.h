@@ -58,6 +58,8 @@ struct Plan {
   Scenario scenario;
   uint64_t seed = 0;
   uint64_t first_player_id = 1;
+  // The import and the login ramp are paced for this many CPUs, and at least one per node.
+  size_t server_cpu_count = 1;
   std::vector<CatalogEntry> catalog;
   std::vector<Site> sites;
   // Parallel to `sites`.

@@ -230,9 +230,9 @@ struct Scenario {
   double warmup_s = 5;
   double ramp_logins_per_node_second = 100;
   double max_bot_lag_ms = 100;
-  // Zero leaves it to choose_node_count().
+  // complete_cluster_layout() replaces a zero in these two.
   uint32_t node_count = 0;
-  // Of those, the nodes that hold replicas. Zero leaves it to choose_data_node_count().
+  // Of those, the nodes that hold replicas.
   uint32_t data_node_count = 0;
   uint32_t nodes_per_machine = 1;
   // Unless it is zero, it determines nodes_per_machine, and node_count is rounded up to match.

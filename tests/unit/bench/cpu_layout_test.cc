@@ -23,13 +23,29 @@ TEST(CpuLayoutTest, FullSizeGetsHalfOfThirtyTwoCpus) {
   }
 }
 
-TEST(CpuLayoutTest, NodeCountFollowsTheBotsUpToTheCpus) {
+TEST(CpuLayoutTest, LoadedCpusFollowTheBotsUpToTheServerCpus) {
   const MachineLimits machine{list_cpus(0, 31), 20'000};
-  EXPECT_EQ(choose_node_count(machine, 3000, {}), 3);
-  EXPECT_EQ(choose_node_count(machine, 30'000, {}), 8);
-  EXPECT_EQ(choose_node_count(machine, 90'000, {}), 16);
-  EXPECT_EQ(choose_node_count(machine, 90'000, {.server_cpus = list_cpus(0, 19)}), 20);
-  EXPECT_EQ(choose_node_count({list_cpus(0, 1), 20'000}, 30'000, {}), 3);
+  EXPECT_EQ(count_loaded_cpus(machine, 30'000, {}), 8);
+  EXPECT_EQ(count_loaded_cpus(machine, 90'000, {}), 16);
+  EXPECT_EQ(count_loaded_cpus(machine, 90'000, {.server_cpus = list_cpus(0, 19)}), 20);
+}
+
+TEST(CpuLayoutTest, TwoOfThreeMachinesCanHoldAllBots) {
+  // Returns the counts of nodes, data nodes and machines.
+  const auto choose_counts = [](uint64_t descriptor_limit, size_t bot_count, Scenario scenario) {
+    EXPECT_TRUE(complete_cluster_layout({{}, descriptor_limit}, bot_count, scenario).ok());
+    return std::vector<size_t>{scenario.node_count, scenario.data_node_count,
+                               scenario.get_initial_machine_count()};
+  };
+  using testing::ElementsAre;
+  EXPECT_THAT(choose_counts(20'000, 3000, {}), ElementsAre(3, 3, 3));
+  EXPECT_THAT(choose_counts(20'000, 65'520, {}), ElementsAre(6, 3, 3));
+  EXPECT_THAT(choose_counts(20'000, 90'000, {}), ElementsAre(9, 3, 3));
+  EXPECT_THAT(choose_counts(524'288, 90'000, {}), ElementsAre(3, 3, 3));
+  EXPECT_THAT(choose_counts(20'000, 3000, {.machine_count = 4}), ElementsAre(4, 4, 4));
+  EXPECT_THAT(choose_counts(20'000, 60'000, {.node_count = 16}), ElementsAre(16, 4, 16));
+  EXPECT_THAT(choose_counts(20'000, 60'000, {.node_count = 20, .machine_count = 3}),
+              ElementsAre(21, 6, 3));
 }
 
 TEST(CpuLayoutTest, MachinesGetDisjointSharesThatCoverTheCpus) {
