@@ -17,3 +17,4 @@ endfunction()
 
 subspace_add_proto_library(proto subspace/v1)
 subspace_add_proto_library(internal_proto subspace/internal subspace_proto)
+subspace_add_proto_library(core_proto subspace/core subspace_proto)

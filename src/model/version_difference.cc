@@ -4,9 +4,6 @@
 #include <bit>
 #include <cstring>
 
-#include <google/protobuf/io/coded_stream.h>
-#include <google/protobuf/wire_format_lite.h>
-
 #include "common/slot.h"
 #include "model/version.h"
 
@@ -93,10 +90,11 @@ class DifferenceWriter {
   const char* get_position() const { return reinterpret_cast<const char*>(position_); }
 
   void write_unsigned(uint64_t value) {
-    position_ = google::protobuf::io::CodedOutputStream::WriteVarint64ToArray(value, position_);
+    for (; value >= 0x80; value >>= 7) *position_++ = static_cast<uint8_t>(value | 0x80);
+    *position_++ = static_cast<uint8_t>(value);
   }
   void write_signed(int64_t value) {
-    write_unsigned(google::protobuf::internal::WireFormatLite::ZigZagEncode64(value));
+    write_unsigned(static_cast<uint64_t>(value) << 1 ^ static_cast<uint64_t>(value >> 63));
   }
   // Writes nothing, and returns false, if all of `values` are zero.
   bool write_unless_zero(const auto& values) {

@@ -1,35 +1,13 @@
 #include "model/welcome.h"
 
 #include <algorithm>
+#include <limits>
 
 #include "model/protocol.h"
 #include "model/version.h"
-#include "orbit/solar_system.h"
+#include "orbit/elementary.h"
 
 namespace subspace {
-
-v1::Settings fill_default_settings(v1::Settings settings) {
-  using google::protobuf::FieldDescriptor;
-  const google::protobuf::Reflection& reflection = *v1::Settings::GetReflection();
-  for (int index = 0; index < v1::Settings::descriptor()->field_count(); ++index) {
-    const FieldDescriptor* field = v1::Settings::descriptor()->field(index);
-    if (!field->has_default_value() || reflection.HasField(settings, field)) continue;
-    switch (field->cpp_type()) {
-      case FieldDescriptor::CPPTYPE_UINT32:
-        reflection.SetUInt32(&settings, field, field->default_value_uint32());
-        break;
-      case FieldDescriptor::CPPTYPE_UINT64:
-        reflection.SetUInt64(&settings, field, field->default_value_uint64());
-        break;
-      case FieldDescriptor::CPPTYPE_BOOL:
-        reflection.SetBool(&settings, field, field->default_value_bool());
-        break;
-      default:
-        reflection.SetInt64(&settings, field, field->default_value_int64());
-    }
-  }
-  return settings;
-}
 
 void append_bodies(const SolarSystem& system, v1::Welcome& welcome) {
   for (const Body& body : system.get_bodies()) {
@@ -43,6 +21,32 @@ void append_bodies(const SolarSystem& system, v1::Welcome& welcome) {
     message.set_sphere_of_influence_m(body.sphere_of_influence_m);
     encode_motion(body.orbit, *message.mutable_orbit());
   }
+}
+
+std::optional<SolarSystem> decode_bodies(const v1::Welcome& welcome) {
+  std::vector<Body> bodies;
+  for (const v1::Body& message : welcome.bodies()) {
+    const uint32_t parent_id = message.orbit().body_id();
+    if (message.body_id() != bodies.size() + 1 || parent_id >= message.body_id() ||
+        (parent_id == 0) != bodies.empty()) {
+      return std::nullopt;
+    }
+    const double period_s = message.rotation_period_s();
+    bodies.push_back({.id = BodyId(message.body_id()),
+                      .name = message.name(),
+                      .mu = message.mu(),
+                      .radius_m = message.radius_m(),
+                      .rotation_period_s = period_s,
+                      .rotation = Frequency::from_period(period_s),
+                      .rotation_rad_s = period_s == 0 ? 0 : kTwoPi / period_s,
+                      .parent = BodyId(parent_id),
+                      .orbit = decode_motion(message.orbit(), UniverseTime()),
+                      .sphere_of_influence_m = parent_id == 0
+                                                   ? std::numeric_limits<double>::infinity()
+                                                   : message.sphere_of_influence_m()});
+  }
+  if (bodies.empty()) return std::nullopt;
+  return SolarSystem(std::move(bodies));
 }
 
 Duration get_client_keepalive_interval(const v1::Settings& settings) {

@@ -38,6 +38,9 @@ struct Body {
 // The bodies of a universe; see docs/orbits.md. Immutable, so any thread may use it.
 class SolarSystem {
  public:
+  // `bodies` is what get_bodies() of another system has returned.
+  explicit SolarSystem(std::vector<Body> bodies) : bodies_(std::move(bodies)) {}
+
   // The Sun, the planets and the main moons.
   static const SolarSystem& get_built_in();
   static std::string_view get_built_in_toml();

@@ -32,3 +32,5 @@ subspace_add_fuzzer(tls_record subspace_net net/tls_record_cipher.cc net/tls_ses
 subspace_add_fuzzer(datagram subspace_net net/datagram_connection.cc net/datagram_dispatcher.cc
   net/datagram_negotiation.cc net/datagram_path.cc)
 target_link_libraries(datagram_fuzzer PRIVATE subspace_test_support)
+subspace_add_fuzzer(portable_message subspace_portable_messages common/check.cc)
+target_compile_options(subspace_portable_messages PRIVATE -fsanitize=fuzzer-no-link)

@@ -6,6 +6,8 @@
 namespace subspace {
 namespace {
 
+constexpr Duration kFirstDownloadAllowance = 4s;
+
 std::optional<UniverseTime> find_stamp(const v1::Request& request) {
   if (request.has_update()) return UniverseTime(request.update().stamp());
   if (request.has_launch()) return UniverseTime(request.launch().stamp());
@@ -80,6 +82,14 @@ Refusal Client::check_request(const QueuedRequest& request) const {
     return make_error(v1::INVALID_ARGUMENT, "a string field of the request is not valid UTF-8");
   }
   return std::nullopt;
+}
+
+// Each attempt that timed out suggests a slower link.
+Duration Client::get_download_allowance() const {
+  const QueuedRequest* download = requests_.find_first(
+      [](const QueuedRequest& request) { return request.is_in_flight && request.is_download(); });
+  const int attempt_count = download == nullptr ? 0 : download->attempt_count;
+  return kFirstDownloadAllowance * attempt_count * attempt_count;
 }
 
 // All state is brought up to date before the first callback can read it.
@@ -244,9 +254,8 @@ void Client::expire_requests(MonotonicTime now) {
   // On a slow link, a download that timed out would delay its own repetition past the timeout,
   // and an upload would take effect after it.
   const auto can_expire = [this](const QueuedRequest& request) {
-    const bool is_bulk_transfer = request.kind == v1::Request::kGetDefinition ||
-                                  request.kind == v1::Request::kGetViewDefinitions ||
-                                  request.field.size() > kMaxRequestBatchBytes;
+    const bool is_bulk_transfer =
+        request.is_download() || request.field.size() > kMaxRequestBatchBytes;
     return !is_bulk_transfer || !request.is_in_flight || !is_connected();
   };
   while (const QueuedRequest* request = requests_.find_first(can_expire)) {

@@ -40,7 +40,7 @@ class Client final : private ClusterLink::Owner {
 
   // Disconnects and fails the unanswered requests. The login lasts until login_timeout_ms; send
   // v1::Logout to end it at once, which also closes the client.
-  void close() { on_terminal_error({}); }
+  void close(const v1::Error& reason = {}) { on_terminal_error(reason); }
 
   bool is_connected() const { return link_.is_connected(); }
   bool is_closed() const { return close_reason_ != nullptr; }
@@ -84,6 +84,7 @@ class Client final : private ClusterLink::Owner {
  private:
   const v1::Focus& prepare_login_focus() override { return subscriptions_.prepare_login_focus(); }
   bool has_unanswered_request() const override { return requests_.get_size() > 0; }
+  Duration get_download_allowance() const override;
   void on_frame(const v1::ServerFrame& frame, MonotonicTime now) override;
   void on_frames_interrupted() override;
   void on_connection_lost(const v1::Error& reason) override;

@@ -49,6 +49,10 @@ struct ClientOptions {
   // time, so that the pilots among a failed node's players get their handshakes first. In a large
   // cluster, it may wait five times as long.
   Duration idle_reconnection_delay = 600ms;
+  // For a Network that cannot report progress within a handshake, or within a frame, as a browser
+  // cannot. A login, or a download of definitions, then gets more time than silence_timeout.
+  bool transport_hides_handshakes = false;
+  bool transport_hides_partial_frames = false;
   // With this many unanswered requests, another is refused with LIMIT_EXCEEDED.
   size_t max_queued_requests = 65'536;
 

@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kStableConnectionAge = 5s;
 // An older token may have expired while no node was reachable, so it is refreshed again.
 constexpr Duration kMaxFreshTokenAge = 10s;
+constexpr Duration kMaxHandshakeAllowance = 8s;
 
 bool is_transient(v1::ErrorCode code) {
   return code == v1::UNAVAILABLE || code == v1::OUTCOME_UNKNOWN || code == v1::OVERLOADED ||
@@ -72,6 +73,7 @@ void ClusterLink::start_login(const std::string& address, bool declines_redirect
   login.set_declines_redirect(declines_redirect);
   login.set_previous_login_id(login_id_);
   login.set_accepts_differences(options_.accepts_differences);
+  login.set_requests_bodies(options_.mirrors_view);
   login.set_accepts_degraded_views(options_.accepts_degraded_views);
 
   has_declined_redirect_ = declines_redirect;
@@ -89,6 +91,7 @@ void ClusterLink::on_frame(NodeConnection& connection, const v1::ServerFrame& fr
   policy_.record_frame_delay(connection.get_frame_delay(), now);
   if (&connection == candidate_.get() && frame.has_welcome()) {
     active_ = std::move(candidate_);
+    handshake_time_ = connection.get_handshake_time();
     welcome_time_ = now;
     is_reported_connected_ = true;
     login_id_ = frame.welcome().login_id();
@@ -216,8 +219,13 @@ void ClusterLink::check_silence(NodeConnection* connection, Duration lateness) {
 // The first login interrupts no play, and may be one of thousands that arrive together.
 Duration ClusterLink::get_silence_timeout(const NodeConnection& connection) const {
   const Duration timeout = policy_.get_silence_timeout() * (welcome_time_ ? 1 : 2);
-  const bool is_connecting = &connection == candidate_.get() && connection.is_connecting();
-  return is_connecting ? std::min(timeout, options_.connect_timeout) : timeout;
+  if (&connection == active_.get()) {
+    return timeout +
+           (options_.transport_hides_partial_frames ? owner_.get_download_allowance() : 0s);
+  }
+  if (options_.transport_hides_handshakes)
+    return timeout + std::min(handshake_time_ * 3 / 2, kMaxHandshakeAllowance);
+  return connection.is_connecting() ? std::min(timeout, options_.connect_timeout) : timeout;
 }
 
 void ClusterLink::schedule_check() {

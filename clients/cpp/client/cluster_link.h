@@ -18,6 +18,8 @@ class ClusterLink final : private NodeConnection::Owner {
     // The focus for a Login that is about to be sent.
     virtual const v1::Focus& prepare_login_focus() = 0;
     virtual bool has_unanswered_request() const = 0;
+    // How long the reply to a request in flight may take to arrive, once it has begun to.
+    virtual Duration get_download_allowance() const = 0;
     // A frame with a Welcome starts a new connection; no frame of an earlier one follows it.
     virtual void on_frame(const v1::ServerFrame& frame, MonotonicTime now) = 0;
     // The active connection has ended, even if a move is about to replace it.
@@ -75,6 +77,8 @@ class ClusterLink final : private NodeConnection::Owner {
   bool is_token_unproven_ = false;
   std::optional<MonotonicTime> token_refresh_time_;
   Duration keepalive_interval_{};
+  // Of the last connection that was welcomed; at first a guess.
+  Duration handshake_time_ = 1s;
   bool has_declined_redirect_ = false;
   // The owner has had a Welcome, and no on_connection_lost() since.
   bool is_reported_connected_ = false;

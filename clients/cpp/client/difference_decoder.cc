@@ -13,18 +13,7 @@ namespace {
 // With many clients in a process each base is a cache miss. Those of one batch overlap.
 constexpr size_t kDecodingBatchSize = 16;
 
-thread_local std::vector<std::unique_ptr<v1::VesselVersion>> recycled_versions;
-
 }  // namespace
-
-DecodingBuffer::DecodingBuffer() { versions_.swap(recycled_versions); }
-
-DecodingBuffer::~DecodingBuffer() { versions_.swap(recycled_versions); }
-
-v1::VesselVersion& DecodingBuffer::acquire_version() {
-  if (used_count_ == versions_.size()) versions_.push_back(std::make_unique<v1::VesselVersion>());
-  return *versions_[used_count_++];
-}
 
 Status DifferenceDecoder::decode_update(v1::ViewUpdate& update, DecodingBuffer& buffer) {
   for (v1::VesselVersion& version : *update.mutable_versions()) {
@@ -85,7 +74,6 @@ Status DifferenceDecoder::decode_embedded_difference(v1::VesselVersion& version)
 }
 
 Status DifferenceDecoder::decode_differences(v1::ViewUpdate& update, DecodingBuffer& buffer) {
-  SUBSPACE_CHECK(update.GetArena() != nullptr);
   for (ByteReader reader(update.differences()); !reader.is_empty();) {
     boost::container::static_vector<VersionDifference, kDecodingBatchSize> batch;
     while (batch.size() < kDecodingBatchSize && !reader.is_empty()) {
@@ -98,10 +86,7 @@ Status DifferenceDecoder::decode_differences(v1::ViewUpdate& update, DecodingBuf
       if (const auto* base = bases_.find(difference.vessel)) prefetch_object(base->get());
     }
     for (const VersionDifference& difference : batch) {
-      v1::VesselVersion& version = buffer.acquire_version();
-      SUBSPACE_RETURN_IF_ERROR(decode_version(difference, version));
-      // A field on an arena never destroys its elements.
-      update.mutable_versions()->UnsafeArenaAddAllocated(&version);
+      SUBSPACE_RETURN_IF_ERROR(decode_version(difference, buffer.append_version(update)));
     }
   }
   update.clear_differences();

@@ -8,6 +8,7 @@
 #include <boost/container/deque.hpp>
 #include <boost/container/small_vector.hpp>
 
+#include "client/message_support.h"
 #include "common/id_map.h"
 #include "common/status.h"
 #include "model/version_difference.h"
@@ -15,29 +16,13 @@
 
 namespace subspace {
 
-// Holds the decoded versions of one frame. The buffers of a thread recycle their messages, so that
-// decoding allocates nothing.
-class DecodingBuffer {
- public:
-  DecodingBuffer();
-  DecodingBuffer(const DecodingBuffer&) = delete;
-  DecodingBuffer& operator=(const DecodingBuffer&) = delete;
-  ~DecodingBuffer();
-
-  // Each call returns another message, in which only the fields of an update have ever been set.
-  v1::VesselVersion& acquire_version();
-
- private:
-  std::vector<std::unique_ptr<v1::VesselVersion>> versions_;
-  size_t used_count_ = 0;
-};
-
 // Turns the differences of one connection into versions. It keeps the newest version of each vessel
 // in view: about 400 bytes with a payload of up to 128.
 class DifferenceDecoder {
  public:
   // Call it for every ViewUpdate. It appends `differences` to `versions`, and clears them. `update`
-  // must be on an arena, and is valid as long as `buffer`. After a failure the decoder is unusable.
+  // must be in a StackMessage, and is valid as long as `buffer`. After a failure the decoder is
+  // unusable.
   Status decode_update(v1::ViewUpdate& update, DecodingBuffer& buffer);
 
  private:

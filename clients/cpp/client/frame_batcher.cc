@@ -1,18 +1,6 @@
 #include "client/frame_batcher.h"
 
-#include <google/protobuf/io/coded_stream.h>
-
 namespace subspace {
-
-std::string encode_request_field(const v1::Request& request) {
-  using google::protobuf::io::CodedOutputStream;
-  constexpr char kLengthDelimitedTag = v1::ClientFrame::kRequestsFieldNumber << 3 | 2;
-  const size_t size = request.ByteSizeLong();
-  std::string field(1 + CodedOutputStream::VarintSize64(size) + size, kLengthDelimitedTag);
-  request.SerializeWithCachedSizesToArray(
-      CodedOutputStream::WriteVarint64ToArray(size, reinterpret_cast<uint8_t*>(&field[1])));
-  return field;
-}
 
 void FrameBatcher::add_request(std::string_view field) {
   if (request_count_ == max_request_count_ ||

@@ -4,14 +4,12 @@
 #include <string_view>
 
 #include "client/cluster_link.h"
+#include "client/message_support.h"
 
 namespace subspace {
 
 // A field takes at least one byte, so a frame of this size is within the server's field limit.
 inline constexpr size_t kMaxRequestBatchBytes = size_t{64} << 10;
-
-// `request` as one element of ClientFrame.requests. A frame is a concatenation of these.
-std::string encode_request_field(const v1::Request& request);
 
 // Packs encoded requests into as few frames as the limits allow.
 class FrameBatcher {

@@ -1,7 +1,5 @@
 #include "client/node_connection.h"
 
-#include <array>
-
 #include "model/protocol.h"
 #include "model/refusal.h"
 
@@ -10,21 +8,6 @@ namespace {
 
 constexpr Duration kMinGracePeriod = 50ms;
 constexpr int kMaxGraceCount = 4;
-
-// A message whose first 16 KiB of allocations are on the stack.
-template <typename Message>
-class StackMessage {
- public:
-  Message* parse_bytes(std::string_view bytes) {
-    auto* message = google::protobuf::Arena::CreateMessage<Message>(&arena_);
-    return message->ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) ? message
-                                                                                 : nullptr;
-  }
-
- private:
-  alignas(8) std::array<char, 16'384> block_;
-  google::protobuf::Arena arena_{block_.data(), block_.size()};
-};
 
 }  // namespace
 
@@ -99,6 +82,8 @@ void NodeConnection::on_frame(std::string_view bytes) {
   __builtin_prefetch(observer_);
   __builtin_prefetch(&owner_);
   record_progress();
+  // Only the Login has been sent so far.
+  if (!handshake_time_) handshake_time_ = receive_time_ - send_time_;
   StackMessage<v1::ServerFrame> storage;
   v1::ServerFrame* frame = storage.parse_bytes(bytes);
   if (frame == nullptr) return on_close(absl::DataLossError("a frame is not a ServerFrame"));

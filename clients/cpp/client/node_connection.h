@@ -34,6 +34,8 @@ class NodeConnection final : private ConnectionHandler {
   MonotonicTime get_send_time() const { return send_time_; }
   MonotonicTime get_receive_time() const { return receive_time_; }
 
+  // From the start of the connection to its first frame.
+  Duration get_handshake_time() const { return handshake_time_.value_or(0s); }
   // For how long the silence timeout had been running when the last frame arrived.
   Duration get_frame_delay() const { return frame_delay_; }
 
@@ -71,6 +73,7 @@ class NodeConnection final : private ConnectionHandler {
   MonotonicTime upload_end_time_;
   MonotonicTime grace_end_time_;
   int grace_count_ = 0;
+  std::optional<Duration> handshake_time_;
 };
 
 }  // namespace subspace

@@ -14,6 +14,10 @@ namespace subspace {
 struct QueuedRequest {
   // Empty if a string field is not valid UTF-8.
   std::optional<v1::Request> decode_request() const;
+  // The reply may have megabytes.
+  bool is_download() const {
+    return kind == v1::Request::kGetDefinition || kind == v1::Request::kGetViewDefinitions;
+  }
 
   uint64_t id = 0;
   v1::Request::KindCase kind = v1::Request::KIND_NOT_SET;

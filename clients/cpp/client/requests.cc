@@ -1,9 +1,5 @@
 #include "client/requests.h"
 
-#include <stdexcept>
-
-#include <google/protobuf/text_format.h>
-
 #include "model/version.h"
 #include "orbit/propagation.h"
 
@@ -54,11 +50,6 @@ v1::VesselState make_vessel_state(const Motion& motion) {
 
 v1::VesselState make_vessel_state(BodyId body, const StateVector& state) {
   return make_vessel_state(make_motion(body, UniverseTime(), state));
-}
-
-void parse_message(const std::string& text, google::protobuf::Message& message) {
-  if (google::protobuf::TextFormat::ParseFromString(text, &message)) return;
-  throw std::invalid_argument(fmt::format("text is not a {}: {}", message.GetTypeName(), text));
 }
 
 }  // namespace subspace

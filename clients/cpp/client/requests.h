@@ -3,6 +3,7 @@
 #include <string>
 #include <utility>
 
+#include "client/message_support.h"
 #include "common/callback.h"
 #include "common/ids.h"
 #include "orbit/motion.h"
@@ -24,16 +25,6 @@ v1::Goods make_goods(uint32_t good_id, uint64_t quantity);
 v1::VesselState make_vessel_state(const Motion& motion);
 // A coasting vessel.
 v1::VesselState make_vessel_state(BodyId body, const StateVector& state);
-
-// Reads a literal in protobuf's text format. Both throw std::invalid_argument if it is malformed.
-void parse_message(const std::string& text, google::protobuf::Message& message);
-
-template <typename Message>
-Message parse_message(const std::string& text) {
-  Message message;
-  parse_message(text, message);
-  return message;
-}
 
 // make_request(message) wraps any kind of v1::Request or v1::OperatorRequest. ReadChat and
 // ListSubspaces are both: an operator passes them inside a v1::OperatorRequest.

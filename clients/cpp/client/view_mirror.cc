@@ -3,7 +3,8 @@
 #include <algorithm>
 #include <limits>
 
-#include "model/version.h"
+#include "model/version_difference.h"
+#include "model/welcome.h"
 #include "orbit/frames.h"
 
 namespace subspace {
@@ -30,25 +31,23 @@ const v1::VesselVersion* ViewMirror::find_newest_version(VesselId vessel) const 
   return !visible || (tracked && tracked->sequence() > visible->sequence()) ? tracked : visible;
 }
 
-const SolarSystem* ViewMirror::find_solar_system() const {
-  if (!custom_system_) return &SolarSystem::get_built_in();
-  return custom_system_->ok() ? &custom_system_->value() : nullptr;
-}
-
 std::optional<Location> ViewMirror::locate_vessel(VesselId vessel, UniverseTime time) const {
   const v1::VesselVersion* version = find_newest_version(vessel);
   if (version != nullptr && version->attributes().host_id() != 0) {
     version = find_newest_version(VesselId(version->attributes().host_id()));
   }
   if (version == nullptr || version->write_kind() == v1::WRITE_KIND_REMOVE) return std::nullopt;
-  const UniverseTime epoch(version->stamp() - version->state_age_ms());
-  return locate_motion(decode_motion(version->state().motion(), epoch), time);
+  return locate_version(*version, time);
+}
+
+std::optional<Location> ViewMirror::locate_version(const v1::VesselVersion& version,
+                                                   UniverseTime time) const {
+  return locate_motion(get_version_fields(version).motion, time);
 }
 
 std::optional<Location> ViewMirror::locate_motion(const Motion& motion, UniverseTime time) const {
-  const SolarSystem* system = find_solar_system();
-  if (system == nullptr || system->find_body(motion.body) == nullptr) return std::nullopt;
-  return locate(*system, motion, time);
+  if (!solar_system_ || !solar_system_->find_body(motion.body)) return std::nullopt;
+  return locate(*solar_system_, motion, time);
 }
 
 std::optional<Location> ViewMirror::locate_focus(UniverseTime time) const {
@@ -101,9 +100,7 @@ void ViewMirror::apply_welcome(const v1::Welcome& welcome) {
   if (std::exchange(epoch_, welcome.epoch()) == welcome.epoch()) return;
   vessels_.clear();
   tracked_vessels_.clear();
-  custom_system_.reset();
-  const std::string& bodies = welcome.settings().bodies_toml();
-  if (!bodies.empty()) custom_system_ = SolarSystem::parse_toml(bodies, "bodies_toml");
+  solar_system_ = decode_bodies(welcome);
 }
 
 void ViewMirror::apply_update(const v1::ViewUpdate& update) {

@@ -34,15 +34,19 @@ class ViewMirror {
   const Versions& get_vessels() const { return vessels_; }
   // The newest version of each tracked vessel, which may be its removal.
   const Versions& get_tracked_vessels() const { return tracked_vessels_; }
-  // Both return null if there is no such vessel.
+  // These return null if there is no such vessel.
   const v1::VesselVersion* find_vessel(VesselId vessel) const;
   const v1::VesselVersion* find_tracked_vessel(VesselId vessel) const;
+  // The newer of the two.
+  const v1::VesselVersion* find_newest_version(VesselId vessel) const;
 
-  // Null if this SDK cannot parse the universe's bodies file.
-  const SolarSystem* find_solar_system() const;
+  // Null before the first Welcome.
+  const SolarSystem* find_solar_system() const { return solar_system_ ? &*solar_system_ : nullptr; }
   // Where a visible or tracked vessel is at `time`. Empty if it is unknown, removed, or docked to
   // an unknown host.
   std::optional<Location> locate_vessel(VesselId vessel, UniverseTime time) const;
+  // The same for a valid version that is not docked, whether it is in view or not.
+  std::optional<Location> locate_version(const v1::VesselVersion& version, UniverseTime time) const;
   // The vessels in view, by their distance from the focus at `time`.
   std::vector<VesselId> list_nearest_first(UniverseTime time) const;
 
@@ -53,13 +57,11 @@ class ViewMirror {
  private:
   void apply_welcome(const v1::Welcome& welcome);
   void apply_update(const v1::ViewUpdate& update);
-  const v1::VesselVersion* find_newest_version(VesselId vessel) const;
   std::optional<Location> locate_motion(const Motion& motion, UniverseTime time) const;
   std::optional<Location> locate_focus(UniverseTime time) const;
 
   std::optional<uint64_t> epoch_;
-  // Empty for the built-in system.
-  std::optional<StatusOr<SolarSystem>> custom_system_;
+  std::optional<SolarSystem> solar_system_;
   v1::ViewStatus status_ = v1::VIEW_STATUS_INCOMPLETE;
   std::optional<uint32_t> cut_distance_m_;
   std::optional<v1::ViewDegradation> degradation_;

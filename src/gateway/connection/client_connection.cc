@@ -6,6 +6,7 @@
 #include "common/prefetch.h"
 #include "gateway/connection/frame_codec.h"
 #include "gateway/connection/update_frame.h"
+#include "model/default_settings.h"
 #include "model/protocol.h"
 #include "model/welcome.h"
 

@@ -409,7 +409,9 @@ constexpr const char* kLanding = R"(view {
 
 TEST(ViewMirrorTest, CarriesAttributesOverAndLocatesVisitorsAtTheirHost) {
   ViewMirror view;
-  view.apply_frame(parse_message<v1::ServerFrame>(kLanding));
+  auto landing = parse_message<v1::ServerFrame>(kLanding);
+  append_bodies(SolarSystem::get_built_in(), *landing.mutable_welcome());
+  view.apply_frame(landing);
   const UniverseTime time(5000);
   EXPECT_EQ(view.locate_vessel(VesselId(2), time).value(), view.locate_vessel(VesselId(1), time));
   view.apply_frame(parse_message<v1::ServerFrame>(

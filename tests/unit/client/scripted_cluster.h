@@ -10,6 +10,7 @@
 
 #include "client/client.h"
 #include "model/protocol.h"
+#include "model/welcome.h"
 #include "support/simulated_machine.h"
 
 namespace subspace {
@@ -95,6 +96,7 @@ class ScriptedClusterTest : public testing::Test, public ClientListener {
   ScriptedClusterTest() {
     welcome_.set_protocol_version(kProtocolVersion);
     welcome_.set_player_id(7);
+    append_bodies(SolarSystem::get_built_in(), welcome_);
     for (const char* host : {"node1", "node2", "node3"}) {
       SimulatedMachine& node = nodes_.emplace_back(simulation_, host);
       const std::string address = std::string(host) + ":1";

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "client/client_options.h"
+#include "model/refusal.h"
+
+namespace subspace {
+
+// An encoded core::Options, in the terms of the client.
+struct HostOptions {
+  static HostOptions parse(std::string_view bytes);
+
+  // Set if the options are invalid.
+  Refusal refusal;
+  std::string scheme;
+  uint64_t random_seed = 0;
+  bool can_refresh_token = false;
+  ClientOptions client;
+};
+
+}  // namespace subspace

@@ -1,0 +1,96 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+#include <utility>
+
+#include <boost/container/deque.hpp>
+
+#include "common/bytes.h"
+
+// The part of libprotobuf's interface that the client uses, for targets that have no libprotobuf.
+// NOLINTBEGIN(readability-identifier-naming)
+
+namespace subspace::portable {
+
+class Message {
+ public:
+  std::string SerializeAsString() const;
+  void SerializeToString(std::string* output) const { *output = SerializeAsString(); }
+
+  // Returns false if `bytes` is malformed, holds a group, or has a string that is not UTF-8.
+  bool merge_bytes(std::string_view bytes);
+  void append_bytes(std::string& output) const;
+
+ protected:
+  Message() = default;
+  Message(const Message&) = default;
+  Message(Message&&) = default;
+  Message& operator=(const Message&) = default;
+  Message& operator=(Message&&) = default;
+  ~Message() = default;
+
+  bool keep_unknown_field(uint64_t tag, ByteReader& input);
+
+ private:
+  // Reads the value that follows `tag`. The caller checks ByteReader::has_failed().
+  virtual bool merge_field(uint64_t tag, ByteReader& input) = 0;
+  virtual void append_fields(std::string& output) const = 0;
+
+  std::string unknown_fields_;
+};
+
+template <typename Derived>
+class TypedMessage : public Message {
+ public:
+  static const Derived& default_instance() {
+    static const Derived kInstance;
+    return kInstance;
+  }
+
+  void Clear() { static_cast<Derived&>(*this) = Derived(); }
+  void MergeFrom(const Derived& other) { merge_bytes(other.SerializeAsString()); }
+  bool ParseFromString(std::string_view bytes) {
+    Clear();
+    return merge_bytes(bytes);
+  }
+  bool ParseFromArray(const void* data, int size) {
+    return ParseFromString({static_cast<const char*>(data), static_cast<size_t>(size)});
+  }
+};
+
+// An optional nested message, with value semantics.
+template <typename Nested>
+class MessageField {
+ public:
+  MessageField() = default;
+  MessageField(const MessageField& other)
+      : value_(other.value_ ? std::make_unique<Nested>(*other.value_) : nullptr) {}
+  MessageField(MessageField&&) = default;
+  MessageField& operator=(MessageField other) {
+    value_.swap(other.value_);
+    return *this;
+  }
+
+  bool has_value() const { return value_ != nullptr; }
+  const Nested& get() const { return value_ ? *value_ : Nested::default_instance(); }
+  Nested& get_mutable() { return value_ ? *value_ : *(value_ = std::make_unique<Nested>()); }
+  Nested* release() { return value_.release(); }
+  void reset(Nested* value) { value_.reset(value); }
+
+ private:
+  std::unique_ptr<Nested> value_;
+};
+
+// As in libprotobuf, adding an element moves no other.
+template <typename Element>
+class RepeatedField : public boost::container::deque<Element> {
+ public:
+  int size() const { return static_cast<int>(boost::container::deque<Element>::size()); }
+  Element* Add() { return &this->emplace_back(); }
+};
+
+}  // namespace subspace::portable
+
+// NOLINTEND(readability-identifier-naming)

@@ -1,0 +1,1 @@
+subspace_add_test(core subspace_core subspace_model subspace_core_proto)
