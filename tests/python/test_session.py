@@ -25,6 +25,7 @@ async def wait_until(predicate):
 
 class ScriptedConnection:
     was_frame_late = False
+    handshake_s = 0.0
 
     def __init__(self, address, number, login, options, owner):
         self.address, self.login, self.owner, self.requests = address, login, owner, []

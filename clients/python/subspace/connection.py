@@ -38,6 +38,8 @@ class NodeConnection:
         self.is_awaiting_answer = True
         # Whether the current frame arrived after most of the silence timeout.
         self.was_frame_late = False
+        # From the start of the connection until the Login could be sent.
+        self.handshake_s = 0.0
         self._number = number
         self._options = options
         self._owner = owner
@@ -80,6 +82,8 @@ class NodeConnection:
         # The handshake of a WebSocket can swallow the cancellation from close().
         if self._is_closed:
             raise ConnectionError("the connection is closed")
+        self.handshake_s = time.monotonic() - self._send_time
+        self._silence_s = self._overdue_s = 0.0
         self._write_frame: Callable[[bytes], None] = send_frame
         self.send_frame(v1.ClientFrame(login=self.login).SerializeToString())
 

@@ -22,6 +22,7 @@ _TRANSIENT_CODES = (
 _STABLE_CONNECTION_AGE_S = 5.0
 # An older token may have expired while no node was reachable, so it is refreshed again.
 _MAX_FRESH_TOKEN_AGE_S = 10.0
+_MAX_HANDSHAKE_ALLOWANCE_S = 8.0
 
 
 class LinkOwner(Protocol):
@@ -64,6 +65,8 @@ class ClusterLink:
         self._login_id = 0
         self._connection_count = 0
         self._welcome_time: float | None = None
+        # Of the last connection that was welcomed.
+        self._handshake_s = 0.0
         self._recovery: asyncio.Task[None] | None = None
         self._request_waiting = asyncio.Event()
 
@@ -92,10 +95,13 @@ class ClusterLink:
             timeout_s *= 2
         elif self.active and time.monotonic() - self._welcome_time >= _STABLE_CONNECTION_AGE_S:
             self._policy.forget_failures()
+        # asyncio reports no progress within a handshake, which takes up to four round trips.
+        handshake_allowance_s = min(1.5 * self._handshake_s, _MAX_HANDSHAKE_ALLOWANCE_S)
         for connection in (self._candidate, self.active):
-            if connection and connection.add_silence(elapsed_s) >= timeout_s:
+            limit_s = timeout_s + (handshake_allowance_s if connection is self._candidate else 0)
+            if connection and connection.add_silence(elapsed_s) >= limit_s:
                 self._policy.record_timeout()
-                message = f"a frame from {connection.address} is overdue by {timeout_s:.1f} s"
+                message = f"a frame from {connection.address} is overdue by {limit_s:.1f} s"
                 self.on_failure(connection, v1.Error(code=v1.UNAVAILABLE, message=message))
         if self.active:
             self.active.send_keepalive_if_due()
@@ -173,6 +179,7 @@ class ClusterLink:
             self.active.close(v1.Error())
         self.active, self._candidate = connection, None
         self._welcome_time = time.monotonic()
+        self._handshake_s = connection.handshake_s
         self._login_id = welcome.login_id
         self._is_reported_connected = True
         self._is_token_unproven = False
