@@ -1,0 +1,34 @@
+import { readFile } from "node:fs/promises";
+import { WebSocket } from "ws";
+
+import type { Platform } from "./platform.js";
+
+export const platform: Platform = {
+  readFile: (url) => readFile(url),
+
+  openSocket(url, handler, caCertificates) {
+    const socket = new WebSocket(url, { ca: caCertificates, perMessageDeflate: false });
+    socket.on("open", () => {
+      handler.onOpen();
+    });
+    socket.on("message", (bytes: Buffer) => {
+      handler.onMessage(bytes);
+    });
+    socket.on("error", (error) => {
+      handler.onClose(error.message);
+    });
+    socket.on("close", (code) => {
+      handler.onClose(`WebSocket close code ${code}`);
+    });
+    return {
+      send(bytes) {
+        socket.send(bytes);
+      },
+      close() {
+        // Ending a handshake emits an error, which is fatal without a listener.
+        socket.removeAllListeners().on("error", () => undefined);
+        socket.terminate();
+      },
+    };
+  },
+};
