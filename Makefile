@@ -1,7 +1,7 @@
 JOBS ?= $(shell nproc)
 export JOBS
 
-.PHONY: build build-quick package demo bench-history bench-peers bench-requests packages test test-release test-asan test-mutations lint format clean
+.PHONY: sdks play bench-sdks test-sdks build build-quick package demo bench-history bench-peers bench-requests packages test test-release test-asan test-mutations lint format clean
 
 OPTIMIZED_SERVER := build/optimized/bin/subspace
 # Directories are included, because deleting a file changes only their timestamps.
@@ -55,7 +55,25 @@ package: build
 packages:
 	scripts/install-packages
 
-test: test-release test-asan lint
+sdks: packages
+	scripts/install-packages scripts/sdk-packages.txt
+	scripts/with-sdk-tools scripts/build-sdks c csharp typescript
+
+play: build-quick
+	scripts/install-packages scripts/sdk-packages.txt
+	scripts/with-sdk-tools scripts/build-sdks typescript
+	scripts/with-sdk-tools node examples/browser/start.ts build/release/bin/subspace
+
+bench-sdks: build-quick sdks
+	scripts/with-sdk-tools tests/conformance/build-drivers
+	PYTHONPATH=clients/python:tests/python /usr/bin/python3 tests/conformance/benchmark_decoding.py
+
+test: test-release test-sdks test-asan lint
+
+test-sdks: build-quick sdks
+	scripts/with-sdk-tools tests/conformance/build-drivers
+	scripts/with-sdk-tools scripts/lint-sdks
+	/usr/bin/python3 -m pytest tests/conformance
 
 test-release test-asan: test-%: packages
 	cmake --preset $*

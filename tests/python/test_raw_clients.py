@@ -9,8 +9,8 @@ import ssl
 import pytest
 import websockets
 
+from admin_api import wait_until
 from deployed_hosts import deploy_hosts
-from deployment import wait_until
 from local_cluster import Endpoint, make_vessel, run_cluster
 from subspace import Client, Options, messages as v1
 from subspace.orbit import load_solar_system

@@ -1,0 +1,5 @@
+add_executable(core_driver core_driver.cc)
+target_link_libraries(core_driver PRIVATE subspace_core subspace_portable_messages)
+if(WIN32)
+  target_link_libraries(core_driver PRIVATE ws2_32 -static)
+endif()
