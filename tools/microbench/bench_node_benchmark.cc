@@ -1,4 +1,4 @@
-// One of four data nodes under the updates and scenes of scenarios/steady.toml at full size, in
+// One data node under the updates and scenes of scenarios/steady.toml at full size, in
 // simulated time. It has no debris, no replication and no sockets. Run it from the repository root.
 
 #include <ctime>
@@ -21,11 +21,12 @@ namespace subspace::bench {
 namespace {
 
 constexpr uint32_t kShardCount = 24;
-constexpr uint32_t kReplicaCount = 18;
-constexpr uint32_t kGatewayCount = 12;
-constexpr uint32_t kFeedCount = 6;
+// Half of the gateways have a feed from this node.
+constexpr uint32_t kGatewaysPerFeed = 2;
+constexpr NodeId kLocalNode{1'000'000};
 constexpr Milliseconds kRoundInterval = 8ms;
 constexpr int64_t kRoundsPerSecond = 1s / kRoundInterval;
+constexpr int64_t kCheckpointIntervalS = 20;
 // Every second round.
 constexpr int kOpenedSceneCount = 7;
 
@@ -40,7 +41,9 @@ struct Replica final : ServingReplica {
 
 // Gateways that discard their input and return its credit.
 struct Gateways final : PeerNetwork {
-  Endpoint get_local_endpoint() const override { return NodeId(kGatewayCount); }
+  explicit Gateways(size_t feed_count) : messages(feed_count) {}
+
+  Endpoint get_local_endpoint() const override { return kLocalNode; }
   void set_handler(Service, PeerHandler* handler) override { server = handler; }
   void send(Endpoint peer, Service service, const google::protobuf::MessageLite&) override {
     send_bytes(peer, service, {});
@@ -54,7 +57,7 @@ struct Gateways final : PeerNetwork {
 
   internal::FeedRequest& get_request(size_t gateway) { return *messages[gateway].mutable_feed(); }
   void send_requests() {
-    for (uint32_t gateway = 0; gateway < kFeedCount; ++gateway) {
+    for (uint32_t gateway = 0; gateway < messages.size(); ++gateway) {
       get_request(gateway).mutable_credit()->set_window_bytes(kMaxFeedWindowBytes);
       const std::string encoded = std::exchange(messages[gateway], {}).SerializeAsString();
       SUBSPACE_CHECK(server->on_message(NodeId(gateway), encoded));
@@ -62,7 +65,7 @@ struct Gateways final : PeerNetwork {
   }
 
   PeerHandler* server = nullptr;
-  std::array<internal::FeedServerMessage, kFeedCount> messages;
+  std::vector<internal::FeedServerMessage> messages;
 };
 
 struct Pilot {
@@ -79,25 +82,28 @@ struct Scene {
 
 class DataNode {
  public:
-  explicit DataNode(int64_t checkpoint_interval_s)
-      : rounds_per_checkpoint_(checkpoint_interval_s * kRoundsPerSecond / kReplicaCount) {
+  DataNode(uint32_t replica_count, uint32_t feed_count)
+      : replica_count_(replica_count),
+        feed_count_(feed_count),
+        rounds_per_checkpoint_(kCheckpointIntervalS * kRoundsPerSecond / replica_count),
+        gateways_(feed_count) {
     settings_.set_shard_count(kShardCount);
     history_.emplace(machine_.get_loop(), *store_, machine_.get_file_system(),
                      SolarSystem::get_built_in(), make_history_options(settings_));
     server_.emplace(gateways_, history_->add_reader(machine_.get_loop()), kShardCount);
-    for (uint16_t index = 0; index < kReplicaCount; ++index) add_replica(ShardId(index));
-    for (uint32_t gateway = 0; gateway < kFeedCount; ++gateway) {
+    for (uint16_t index = 0; index < replica_count_; ++index) add_replica(ShardId(index));
+    for (uint32_t gateway = 0; gateway < feed_count_; ++gateway) {
       internal::FeedRequest& request = gateways_.get_request(gateway);
-      // Each feed has two of the node's three copysets.
-      for (uint32_t shard = 0; shard < kReplicaCount; ++shard) {
-        if (shard % 3 != gateway % 3) request.add_opened_shards(shard);
+      // A feed has two of the node's three copysets, unless the node has every shard.
+      for (uint32_t shard = 0; shard < replica_count_; ++shard) {
+        if (replica_count_ == kShardCount || shard % 3 != gateway % 3) request.add_opened_shards(shard);
       }
       request.set_ends_reopening(true);
     }
     std::set<std::pair<uint32_t, SubspaceId>> viewpoints;
     for (const BotPlan& bot : plan_.bots) {
       add_player(bot);
-      if (get_gateway(bot) < kFeedCount && viewpoints.emplace(bot.site_index, bot.subspace).second)
+      if (get_gateway(bot) < feed_count_ && viewpoints.emplace(bot.site_index, bot.subspace).second)
         reopen_scene(scenes_.emplace_back(&bot));
     }
     SUBSPACE_CHECK(simulation_.run_until([&] { return history_->are_readers_current(); }));
@@ -118,14 +124,14 @@ class DataNode {
     }
     measure_cpu("feeds", [&] { simulation_.run_for(kRoundInterval); });
     if (round_ % rounds_per_checkpoint_ == 0)
-      write_checkpoint(round_ / rounds_per_checkpoint_ % kReplicaCount);
+      write_checkpoint(round_ / rounds_per_checkpoint_ % replica_count_);
   }
 
   SceneStatistics get_statistics() const { return server_->get_statistics(); }
   std::map<std::string, double> take_cpu_seconds() { return std::exchange(cpu_seconds_, {}); }
 
  private:
-  static uint32_t get_gateway(const BotPlan& bot) { return bot.site_index % kGatewayCount; }
+  uint32_t get_gateway(const BotPlan& bot) const { return bot.site_index % (kGatewaysPerFeed * feed_count_); }
   static size_t get_replica_index(PlayerId player) {
     return get_shard(get_slot(player), kShardCount).value;
   }
@@ -160,7 +166,7 @@ class DataNode {
 
   void add_player(const BotPlan& bot) {
     const PlayerId player(bot.index + 1);
-    if (get_replica_index(player) >= kReplicaCount) return;
+    if (get_replica_index(player) >= replica_count_) return;
     Replica& replica = replicas_[get_replica_index(player)];
     now_ = now_ + 1ms;
     replica.commands = {encode_command({}, LoginCommand{player, 1, 0, bot.subspace})};
@@ -246,6 +252,8 @@ class DataNode {
     measure_cpu("flush", [&] { SUBSPACE_CHECK(store_->flush().ok()); }, CLOCK_PROCESS_CPUTIME_ID);
   }
 
+  const uint32_t replica_count_;
+  const uint32_t feed_count_;
   const int64_t rounds_per_checkpoint_;
   const Plan plan_ = make_plan(read_scenario("scenarios/steady.toml").value(), 1);
   Random random_{1};
@@ -269,10 +277,11 @@ class DataNode {
   std::map<std::string, double> cpu_seconds_;
 };
 
-// The argument is the checkpoint interval in seconds. Counters are in cores, or per second.
+// The arguments are the numbers of replicas and of feeds. Counters are in cores, or per second.
+// "feeds" is the work of the scene loops and the query workers.
 void run_data_node(benchmark::State& state) {
-  DataNode node(state.range(0));
-  for (int64_t round = 0; round < (5 + state.range(0)) * kRoundsPerSecond; ++round)
+  DataNode node(state.range(0), state.range(1));
+  for (int64_t round = 0; round < (5 + kCheckpointIntervalS) * kRoundsPerSecond; ++round)
     node.run_round();
   node.take_cpu_seconds();
   const SceneStatistics start = node.get_statistics();
@@ -287,7 +296,7 @@ void run_data_node(benchmark::State& state) {
   state.counters["matches"] = get_rate(&SceneStatistics::match_query_count);
   state.counters["versions"] = get_rate(&SceneStatistics::sent_version_count);
 }
-BENCHMARK(run_data_node)->Arg(10)->Arg(20)->Iterations(20 * kRoundsPerSecond);
+BENCHMARK(run_data_node)->Args({18, 6})->Args({24, 4})->Args({24, 128})->Iterations(20 * kRoundsPerSecond);
 
 }  // namespace
 }  // namespace subspace::bench
