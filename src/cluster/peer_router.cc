@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "cluster/topology_format.h"
 #include "subspace/internal/peer.pb.h"
 
 namespace subspace {
@@ -15,7 +16,10 @@ PeerRouter::~PeerRouter() { peers_.set_handler(Service::kRouting, nullptr); }
 
 void PeerRouter::set_topology(const internal::Topology& topology) {
   client_addresses_.clear();
+  machine_nodes_.clear();
+  const internal::NodeRecord* local = find_node_record(topology, peers_.get_local_node());
   for (const internal::NodeRecord& node : topology.nodes()) {
+    if (local != nullptr && node.machine() == local->machine()) machine_nodes_.emplace(node.id());
     if (!node.is_draining()) client_addresses_[NodeId(node.id())] = node.client_address();
     if (node.is_gateway_only()) gateway_only_nodes_.emplace(node.id());
   }

@@ -34,7 +34,7 @@ class PeerRouter final : public Router, private PeerHandler {
   PeerRouter(EventLoop& loop, PeerNetwork& peers);
   ~PeerRouter() override;
 
-  // Supplies the client addresses.
+  // Supplies the client addresses and the machine labels.
   void set_topology(const internal::Topology& topology);
 
   // Tells all peers that this node is about to exit.
@@ -56,6 +56,7 @@ class PeerRouter final : public Router, private PeerHandler {
   // In ascending order.
   std::span<const NodeId> get_serving_nodes(ShardId shard) const override;
   bool is_lagging(ShardId shard, NodeId node) const override;
+  bool is_on_local_machine(NodeId node) const override { return machine_nodes_.contains(node); }
   std::string_view get_client_address(NodeId node) const override;
   void add_listener(Callback<void(ShardId)> on_change) override;
   void announce_replica(ShardId shard, Term term, bool is_leader, bool is_serving) override;
@@ -99,6 +100,7 @@ class PeerRouter final : public Router, private PeerHandler {
   std::set<NodeId> connected_peers_;
   std::set<NodeId> stopping_nodes_;
   std::set<NodeId> gateway_only_nodes_;
+  std::set<NodeId> machine_nodes_;
   std::map<NodeId, StoreAccess> store_access_by_node_;
   Task on_stop_changed_ = [] {};
   // A list, because a listener may add another.

@@ -21,6 +21,8 @@ class Router {
   // Whether `node` says that its replica of `shard` has applied no recent entry. Without a leader,
   // all replicas lag. Listeners are not told of changes.
   virtual bool is_lagging(ShardId shard, NodeId node) const = 0;
+  // Whether `node` has the machine label of the local node.
+  virtual bool is_on_local_machine(NodeId /*node*/) const { return false; }
   // The "host:port" that clients of `node` connect to; empty if unknown, draining or stopping.
   virtual std::string_view get_client_address(NodeId node) const = 0;
 

@@ -70,7 +70,8 @@ std::vector<PlannedFeed> plan_feeds(const Router& router, std::span<const ShardI
     size_t tie_breaker = preferences.seed;
     boost::hash_combine(tie_breaker, offer.first);
     return std::tuple(
-        offer.first == preferences.local_node, offer.second.size(), -alternative_count,
+        offer.first == preferences.local_node, router.is_on_local_machine(offer.first),
+        offer.second.size(), -alternative_count,
         offer.first == choose_round_robin(alternatives, preferences.local_node), tie_breaker);
   };
 
@@ -94,7 +95,8 @@ std::vector<PlannedFeed> plan_feeds(const Router& router, std::span<const ShardI
     for (const ShardId shard : best->second) std::erase(uncovered, shard);
     plan.push_back({best->first, std::move(best->second)});
     for (PlannedFeed& earlier : std::span(plan).first(plan.size() - 1)) {
-      if (earlier.node != preferences.local_node)
+      if (earlier.node != preferences.local_node &&
+          router.is_on_local_machine(earlier.node) == router.is_on_local_machine(plan.back().node))
         even_out_feeds(router, preferences, earlier, plan.back());
     }
   }

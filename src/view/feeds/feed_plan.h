@@ -25,8 +25,8 @@ struct FeedPreferences {
   std::vector<NodeId> avoided_nodes;
 };
 
-// Covers the sorted `shards` with few nodes, greedily, starting with the local one. Shards that no
-// node serves are left out.
+// Covers the sorted `shards` with few nodes, greedily, starting with the local one and those on its
+// machine. Shards that no node serves are left out.
 std::vector<PlannedFeed> plan_feeds(const Router& router, std::span<const ShardId> shards,
                                     const FeedPreferences& preferences);
 
