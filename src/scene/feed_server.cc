@@ -2,8 +2,6 @@
 
 #include <map>
 
-#include <absl/container/inlined_vector.h>
-
 #include "scene/reads/read_server.h"
 #include "scene/served_feed.h"
 
@@ -11,12 +9,8 @@ namespace subspace {
 
 struct FeedServer::Components {
   Components(EventLoop& loop, PeerNetwork& network, HistoryReader& history, uint32_t shard_count)
-      : context{loop,
-                network,
-                history,
-                ReplicaTable(loop, shard_count),
-                WriteMatcher(loop, history.get_solar_system(), shard_count),
-                std::vector<FeedMaskCache>(shard_count)},
+      : context{loop, network, history, ReplicaTable(loop, shard_count),
+                WriteMatcher(loop, history.get_solar_system(), shard_count)},
         reads(context, [this](Endpoint gateway, ShardId shard) { abandon_shard(gateway, shard); }),
         feeds_by_shard(shard_count) {}
 
@@ -25,8 +19,6 @@ struct FeedServer::Components {
   void abandon_shard(Endpoint gateway, ShardId shard);
   // Destroys the feeds that have ended, and rebuilds `feeds_by_shard`.
   void index_feeds();
-  // At least the feeds in feeds_by_shard[shard] that have `vessel` as a member.
-  FeedMask get_feed_mask(ShardId shard, VesselId vessel);
 
   FeedServerContext context;
   ReadServer reads;
@@ -65,20 +57,6 @@ void FeedServer::Components::index_feeds() {
   for (auto& [key, feed] : feeds) {
     for (const ShardId shard : feed.get_shards()) feeds_by_shard[shard.value].push_back(&feed);
   }
-  for (FeedMaskCache& masks : context.feed_masks) masks.clear_masks();
-}
-
-FeedMask FeedServer::Components::get_feed_mask(ShardId shard, VesselId vessel) {
-  const std::vector<ServedFeed*>& shard_feeds = feeds_by_shard[shard.value];
-  if (shard_feeds.size() <= 1) return {1};
-  return context.feed_masks[shard.value].get_mask(vessel, [&] {
-    FeedMask mask;
-    for (const ServedFeed* feed : shard_feeds) feed->get_members().prefetch_slots({&vessel, 1});
-    for (size_t index = 0; index < shard_feeds.size(); ++index) {
-      if (shard_feeds[index]->get_members().find_member(vessel) != nullptr) mask.add_feed(index);
-    }
-    return mask;
-  });
 }
 
 FeedServer::FeedServer(PeerNetwork& network, HistoryReader& history, uint32_t shard_count)
@@ -102,32 +80,26 @@ void FeedServer::on_shard_closed(ShardId shard) {
   components_->context.replicas.remove_replica(shard);
 }
 
-void FeedServer::prefetch_vessels(ShardId shard, std::span<const VesselId> vessels) const {
-  const std::vector<ServedFeed*>& feeds = components_->feeds_by_shard[shard.value];
+void FeedServer::prefetch_vessels(ShardId /*shard*/, std::span<const VesselId> vessels) const {
   const FeedServerContext& context = components_->context;
-  context.feed_masks[shard.value].prefetch_masks(vessels);
+  context.members.prefetch_slots(vessels);
   context.matcher.prefetch_indexes(vessels);
-  absl::InlinedVector<std::pair<const MemberTable*, VesselId>, 64> members;
-  for (const VesselId vessel : vessels) {
-    const FeedMask mask = components_->get_feed_mask(shard, vessel);
-    for (size_t index = 0; index < feeds.size(); ++index) {
-      if (mask.may_contain(index)) members.emplace_back(&feeds[index]->get_members(), vessel);
-    }
-  }
-  for (const auto& [table, vessel] : members) table->prefetch_slots({&vessel, 1});
+  context.members.prefetch_members(vessels);
   context.matcher.prefetch_vessels(vessels);
-  for (const auto& [table, vessel] : members) table->prefetch_members({&vessel, 1});
 }
 
 void FeedServer::on_version_appended(ShardId shard, const VersionPtr& version,
                                      const VersionFields* previous) {
-  const ClusterTime log_time = components_->context.replicas.find_replica(shard)->get_log_time();
-  AppliedWrite write(version, previous, log_time, components_->difference_buffer);
-  const std::vector<ServedFeed*>& feeds = components_->feeds_by_shard[shard.value];
-  const FeedMask mask = components_->get_feed_mask(shard, version->vessel);
-  for (size_t index = 0; index < feeds.size(); ++index)
-    feeds[index]->add_write(write, mask.may_contain(index));
-  components_->context.matcher.add_write(*version, log_time);
+  FeedServerContext& context = components_->context;
+  context.write_log_time = context.replicas.find_replica(shard)->get_log_time();
+  AppliedWrite write(shard, version, previous, context.write_log_time,
+                     components_->difference_buffer);
+  for (Member* member = context.members.find_first_member(version->vessel); member != nullptr;
+       member = member->next) {
+    if (member->next != nullptr) prefetch_bytes(member->next, Member::kLiveUpdateBytes);
+    member->table.add_write(*member, write);
+  }
+  context.matcher.add_write(*version, context.write_log_time);
 }
 
 void FeedServer::on_entry_applied(ShardId shard) {

@@ -21,7 +21,7 @@ ServedFeed::ServedFeed(FeedServerContext& context, Endpoint gateway, uint64_t fe
       barrier_(std::in_place),
       resume_time_(resume_time),
       output_(context, gateway, feed_id, [this] { flush_output(); }),
-      members_(context, output_),
+      members_(context, shards_, output_),
       subscriptions_(context, shards_, output_, members_),
       loader_(context, output_, members_, subscriptions_,
               [this](const Status& status) { abandon_all_shards(status); }),
@@ -63,13 +63,6 @@ bool ServedFeed::handle_request(const internal::FeedRequest& request) {
     output_.request_flush();
   }
   return true;
-}
-
-void ServedFeed::add_write(AppliedWrite& write, bool may_be_member) {
-  if (state_ != State::kServing) return;
-  loader_.record_write(*write.get_version());
-  members_.set_log_time(write.get_log_time());
-  if (may_be_member) members_.add_write(write);
 }
 
 void ServedFeed::on_entry_applied() {

@@ -16,8 +16,6 @@ class ServedFeed {
   // Returns false if `request` is malformed.
   bool handle_request(const internal::FeedRequest& request);
 
-  const MemberTable& get_members() const { return members_; }
-  void add_write(AppliedWrite& write, bool may_be_member);
   void on_entry_applied();
   // Stops serving `shard`, and tells the gateway.
   void abandon_shard(ShardId shard);

@@ -8,7 +8,7 @@
 #include "scene/matching/write_matcher.h"
 #include "scene/replica_table.h"
 #include "scene/scene_statistics.h"
-#include "scene/stream/feed_mask_cache.h"
+#include "scene/stream/member_directory.h"
 #include "subspace/internal/feed.pb.h"
 
 namespace subspace {
@@ -25,8 +25,9 @@ struct FeedServerContext {
   HistoryReader& history;
   ReplicaTable replicas;
   WriteMatcher matcher;
-  // By shard id.
-  std::vector<FeedMaskCache> feed_masks;
+  MemberDirectory members;
+  // Of the newest write to any shard.
+  ClusterTime write_log_time;
   SceneStatistics statistics;
   const size_t congestion_bytes = std::min(network.get_congestion_bytes(), size_t{512} << 10);
 };

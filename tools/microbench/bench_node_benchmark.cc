@@ -96,7 +96,8 @@ class DataNode {
       internal::FeedRequest& request = gateways_.get_request(gateway);
       // A feed has two of the node's three copysets, unless the node has every shard.
       for (uint32_t shard = 0; shard < replica_count_; ++shard) {
-        if (replica_count_ == kShardCount || shard % 3 != gateway % 3) request.add_opened_shards(shard);
+        if (replica_count_ == kShardCount || shard % 3 != gateway % 3)
+          request.add_opened_shards(shard);
       }
       request.set_ends_reopening(true);
     }
@@ -131,7 +132,9 @@ class DataNode {
   std::map<std::string, double> take_cpu_seconds() { return std::exchange(cpu_seconds_, {}); }
 
  private:
-  uint32_t get_gateway(const BotPlan& bot) const { return bot.site_index % (kGatewaysPerFeed * feed_count_); }
+  uint32_t get_gateway(const BotPlan& bot) const {
+    return bot.site_index % (kGatewaysPerFeed * feed_count_);
+  }
   static size_t get_replica_index(PlayerId player) {
     return get_shard(get_slot(player), kShardCount).value;
   }
@@ -296,7 +299,11 @@ void run_data_node(benchmark::State& state) {
   state.counters["matches"] = get_rate(&SceneStatistics::match_query_count);
   state.counters["versions"] = get_rate(&SceneStatistics::sent_version_count);
 }
-BENCHMARK(run_data_node)->Args({18, 6})->Args({24, 4})->Args({24, 128})->Iterations(20 * kRoundsPerSecond);
+BENCHMARK(run_data_node)
+    ->Args({18, 6})
+    ->Args({24, 4})
+    ->Args({24, 128})
+    ->Iterations(20 * kRoundsPerSecond);
 
 }  // namespace
 }  // namespace subspace::bench

@@ -29,7 +29,6 @@ class FeedLoader {
   void schedule_slice();
   // Call it once per report. Queries stall while a replica loads its orbit index.
   bool check_stalled_queries();
-  void record_write(const Version& version) { reader_.record_write(version); }
 
  private:
   using SubscriptionQueue = SizeClassQueue<uint64_t>;

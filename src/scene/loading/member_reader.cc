@@ -34,9 +34,7 @@ MemberReader::MemberReader(FeedServerContext& context, MemberTable& members,
       scope_(context.loop) {}
 
 bool MemberReader::has_capacity(RunCause cause) const {
-  const size_t unfinished_contact_count =
-      next_stamps_.size() - unfinished_fetch_count_ - cold_fetch_count_;
-  return (cause == RunCause::kFetch ? unfinished_fetch_count_ : unfinished_contact_count) <
+  return (cause == RunCause::kFetch ? unfinished_fetch_count_ : unfinished_contact_count_) <
          kMaxStoreReadCount;
 }
 
@@ -46,8 +44,8 @@ bool MemberReader::start_read(const MemberRead& read, SizeClass size_class) {
   if (range) {
     send_range(read, *range);
   } else {
-    unfinished_fetch_count_ += read.is_fetch();
-    batch_.push_back({read, size_class, next_stamps_.emplace(read.vessel, kEndOfTime)});
+    ++(read.is_fetch() ? unfinished_fetch_count_ : unfinished_contact_count_);
+    batch_.push_back({read, size_class, members_.begin_read(read.vessel)});
   }
   return range.has_value();
 }
@@ -98,19 +96,15 @@ void MemberReader::start_cold_fetch(StoreRead read) {
 
 MemberRead MemberReader::send_next_result() {
   StoreRead read = results_.pop_item();
-  if (!read.range.has_next() && read.next_stamp->second != kEndOfTime) {
+  const UniverseTime next_stamp = members_.end_read(read.next_stamp);
+  if (!read.range.has_next() && next_stamp != kEndOfTime) {
     SUBSPACE_COUNT_PATH("feed_read_overtaken_by_write");
-    read.range.next_stamp = read.next_stamp->second;
+    read.range.next_stamp = next_stamp;
   }
   (read.is_cold_fetch ? cold_fetch_count_ : unfinished_fetch_count_) -= read.request.is_fetch();
-  next_stamps_.erase(read.next_stamp);
+  unfinished_contact_count_ -= !read.request.is_fetch();
   if (members_.find_member(read.request.vessel) != nullptr) send_range(read.request, read.range);
   return read.request;
-}
-
-void MemberReader::record_write(const Version& version) {
-  for (auto [entry, end] = next_stamps_.equal_range(version.vessel); entry != end; ++entry)
-    entry->second = std::min(entry->second, version.stamp);
 }
 
 void MemberReader::send_range(const MemberRead& read, const VersionRange& range) {

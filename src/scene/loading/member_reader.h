@@ -1,6 +1,5 @@
 #pragma once
 
-#include <map>
 #include <vector>
 
 #include "scene/stream/member_table.h"
@@ -35,17 +34,11 @@ class MemberReader {
   // Returns the read that it has finished.
   MemberRead send_next_result();
 
-  // A background read misses later writes, so they are recorded to correct its next_stamp.
-  void record_write(const Version& version);
-
  private:
-  using NextStamps = std::multimap<VesselId, UniverseTime>;
-
   struct StoreRead {
     MemberRead request;
     SizeClass size_class = 0;
-    // Of the first write since the read was started.
-    NextStamps::iterator next_stamp;
+    MemberTable::NextStamps::iterator next_stamp;
     VersionRange range;
     bool is_cold_fetch = false;
   };
@@ -57,8 +50,7 @@ class MemberReader {
   FeedServerContext& context_;
   MemberTable& members_;
   Callback<void(Status)> on_batch_read_;
-  // One entry for each unfinished StoreRead.
-  NextStamps next_stamps_;
+  size_t unfinished_contact_count_ = 0;
   size_t unfinished_fetch_count_ = 0;
   // These take no capacity from the others.
   size_t cold_fetch_count_ = 0;

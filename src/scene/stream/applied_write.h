@@ -6,16 +6,22 @@
 
 namespace subspace {
 
-// A write on its way to all feeds of its shard, which share one encoding of its difference.
+// A write on its way to the feeds that stream its vessel, which share one encoding of its
+// difference.
 class AppliedWrite {
  public:
   // `buffer` is reused for its memory. `previous` is null unless `version` is an update.
-  AppliedWrite(const VersionPtr& version, const VersionFields* previous, ClusterTime log_time,
-               std::string& buffer)
-      : version_(version), previous_(previous), log_time_(log_time), difference_run_(buffer) {
+  AppliedWrite(ShardId shard, const VersionPtr& version, const VersionFields* previous,
+               ClusterTime log_time, std::string& buffer)
+      : shard_(shard),
+        version_(version),
+        previous_(previous),
+        log_time_(log_time),
+        difference_run_(buffer) {
     difference_run_.clear();
   }
 
+  ShardId get_shard() const { return shard_; }
   const VersionPtr& get_version() const { return version_; }
   ClusterTime get_log_time() const { return log_time_; }
 
@@ -27,6 +33,7 @@ class AppliedWrite {
   }
 
  private:
+  ShardId shard_;
   const VersionPtr& version_;
   const VersionFields* previous_;
   ClusterTime log_time_;

@@ -10,6 +10,8 @@
 
 namespace subspace {
 
+class MemberTable;
+
 struct SceneMembership {
   uint64_t subscription_id = 0;
   TimeInterval window;
@@ -41,7 +43,9 @@ struct UnsentWrite {
 class Member {
  public:
   // Covers the fields that a live update reads.
-  static constexpr size_t kLiveUpdateBytes = 56;
+  static constexpr size_t kLiveUpdateBytes = 72;
+
+  explicit Member(MemberTable& owner) : table(owner) {}
 
   enum class Change { kNone, kAdded, kEarlierContact };
   Change add_membership(const SceneMembership& membership);
@@ -85,11 +89,17 @@ class Member {
   static constexpr SizeClass kNotQueued = kMaxSizeClass + 1;
   // Indexed by WritePriority: the size class under which it was last queued.
   std::array<SizeClass, 3> queued_size_classes{kNotQueued, kNotQueued, kNotQueued};
+  // Whether a read of the store awaits its next write.
+  bool has_pending_read = false;
+  MemberTable& table;
+  // In the MemberDirectory.
+  Member* next = nullptr;
   // Set while the gateway may take some version for the head. kEndOfTime if its stamp is unknown.
   std::optional<UniverseTime> sent_head_stamp;
   // A correction before this log time is delayed.
   ClusterTime next_correction_time;
   UnsentWrite unsent;
+  Member* previous = nullptr;
 
  private:
   // Sorted by subscription id.

@@ -17,34 +17,39 @@ Lane get_lane(WritePriority priority) {
   return priority == WritePriority::kEvent ? Lane::kEvents : Lane::kUpdates;
 }
 
-bool is_unused(const Member& member) {
-  return !member.has_memberships() &&
-         std::ranges::min(member.queued_size_classes) == Member::kNotQueued;
-}
-
 }  // namespace
 
-MemberTable::MemberTable(FeedServerContext& context, FeedOutput& output)
+MemberTable::MemberTable(FeedServerContext& context, const std::vector<ShardId>& shards,
+                         FeedOutput& output)
     : context_(context),
+      shards_(shards),
       output_(output),
       update_timer_(context.loop, [this] { send_update_slice(); }, SchedulingClass::kFeed) {}
 
+MemberTable::~MemberTable() {
+  members_.visit_entries([this](VesselId vessel, const std::unique_ptr<Member>& member) {
+    context_.members.unlink_member(vessel, *member);
+  });
+}
+
 Member::Change MemberTable::add_membership(VesselId vessel, const SceneMembership& membership) {
   std::unique_ptr<Member>& member = members_[vessel];
-  if (!member) member = std::make_unique<Member>();
-  if (!member->has_memberships())
-    context_.feed_masks[context_.replicas.get_vessel_shard(vessel).value].erase_mask(vessel);
+  if (!member) {
+    member = std::make_unique<Member>(*this);
+    context_.members.link_member(vessel, *member);
+  }
   return member->add_membership(membership);
 }
 
 void MemberTable::remove_membership(VesselId vessel, uint64_t subscription_id) {
   Member& member = *find_entry(vessel);
   member.remove_membership(subscription_id);
-  if (is_unused(member)) members_.erase(vessel);
+  erase_if_unused(vessel, member);
 }
 
 void MemberTable::prefetch_memberships(std::span<const VesselId> vessels) const {
   prefetch_slots(vessels);
+  context_.members.prefetch_slots(vessels);
   for (const VesselId vessel : vessels) prefetch_object(find_entry(vessel));
   for (const VesselId vessel : vessels) {
     if (const Member* member = find_entry(vessel)) member->prefetch_memberships();
@@ -120,6 +125,20 @@ void MemberTable::send_versions(Lane lane, const RunHeader& header,
   output_.add_run(lane, header, versions);
 }
 
+MemberTable::NextStamps::iterator MemberTable::begin_read(VesselId vessel) {
+  find_entry(vessel)->has_pending_read = true;
+  return next_stamps_.emplace(vessel, kEndOfTime);
+}
+
+UniverseTime MemberTable::end_read(NextStamps::iterator read) {
+  const auto [vessel, next_stamp] = *read;
+  next_stamps_.erase(read);
+  Member& member = *find_entry(vessel);
+  member.has_pending_read = next_stamps_.contains(vessel);
+  erase_if_unused(vessel, member);
+  return next_stamp;
+}
+
 void MemberTable::prefetch_slots(std::span<const VesselId> vessels) const {
   for (const VesselId vessel : vessels) members_.prefetch(vessel);
 }
@@ -129,16 +148,18 @@ void MemberTable::prefetch_members(std::span<const VesselId> vessels) const {
     prefetch_bytes(find_entry(vessel), Member::kLiveUpdateBytes);
 }
 
-void MemberTable::add_write(AppliedWrite& write) {
+void MemberTable::add_write(Member& member, AppliedWrite& write) {
+  if (!is_streaming_ || !std::ranges::binary_search(shards_, write.get_shard())) return;
   const VersionPtr& version = write.get_version();
-  Member* found = find_entry(version->vessel);
-  if (found == nullptr) return;
-  Member& member = *found;
+  if (member.has_pending_read) {
+    for (auto [entry, end] = next_stamps_.equal_range(version->vessel); entry != end; ++entry)
+      entry->second = std::min(entry->second, version->stamp);
+  }
   UnsentWrite& unsent = member.unsent;
   const RunHeader header{.vessel = version->vessel,
                          .time = version->stamp,
                          .first_sequence = version->sequence,
-                         .log_time = log_time_};
+                         .log_time = context_.write_log_time};
 
   const Visibility visibility = member.classify_stamp(version->stamp);
   if (visibility == Visibility::kAfterAllWindows) {
@@ -165,7 +186,7 @@ void MemberTable::add_write(AppliedWrite& write) {
   } else {
     unsent = {.first_sequence = version->sequence,
               .first_stamp = version->stamp,
-              .first_log_time = log_time_};
+              .first_log_time = context_.write_log_time};
   }
   unsent.version = version;
   unsent.priority = std::max(unsent.priority, priority);
@@ -196,6 +217,7 @@ void MemberTable::schedule_sends() {
 }
 
 void MemberTable::start_reports(ClusterTime log_time, ClusterTime matched_time) {
+  is_streaming_ = true;
   correction_log_times_.fill(log_time);
   queued_time_ = matched_time;
 }
@@ -226,15 +248,23 @@ Member* MemberTable::find_entry(VesselId vessel) const {
   return member == nullptr ? nullptr : member->get();
 }
 
+void MemberTable::erase_if_unused(VesselId vessel, Member& member) {
+  if (member.has_memberships() || member.has_pending_read ||
+      std::ranges::min(member.queued_size_classes) != Member::kNotQueued)
+    return;
+  context_.members.unlink_member(vessel, member);
+  members_.erase(vessel);
+}
+
 // Only a series of corrections gains from a delay. A single one may well come from the viewers' own
 // subspace, from a pilot who has just left a warp.
 WritePriority MemberTable::choose_priority(Member& member, const Version& version,
                                            Visibility visibility) {
   if (version.is_event()) return WritePriority::kEvent;
   if (visibility == Visibility::kInWindow) return WritePriority::kUpdate;
-  if (log_time_ < member.next_correction_time || member.unsent.version)
+  if (context_.write_log_time < member.next_correction_time || member.unsent.version)
     return WritePriority::kDelayedCorrection;
-  member.next_correction_time = log_time_ + lag::kMaxCorrectionDelay;
+  member.next_correction_time = context_.write_log_time + lag::kMaxCorrectionDelay;
   return WritePriority::kUpdate;
 }
 
@@ -273,12 +303,12 @@ void MemberTable::dequeue_member(VesselId vessel, WritePriority priority) {
   if (found == nullptr) return;
   Member& member = *found;
   member.queued_size_classes[static_cast<size_t>(priority)] = Member::kNotQueued;
-  if (is_unused(member)) {
-    members_.erase(vessel);
+  if (!member.has_memberships()) {
+    erase_if_unused(vessel, member);
   } else if (priority != WritePriority::kDelayedCorrection) {
     send_unsent_output(get_lane(priority), vessel, member);
   } else if (member.unsent.version && member.unsent.priority == priority) {
-    member.next_correction_time = log_time_ + lag::kMaxCorrectionDelay;
+    member.next_correction_time = context_.write_log_time + lag::kMaxCorrectionDelay;
     member.unsent.priority = WritePriority::kUpdate;
     enqueue_member(vessel, member, WritePriority::kUpdate);
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -21,7 +22,12 @@ namespace subspace {
 // therefore hold each vessel about once, however far the gateway falls behind.
 class MemberTable {
  public:
-  MemberTable(FeedServerContext& context, FeedOutput& output);
+  // For each unfinished read of the store, the stamp of its vessel's first write since it began.
+  using NextStamps = std::multimap<VesselId, UniverseTime>;
+
+  // `shards` is the feed's current, sorted list.
+  MemberTable(FeedServerContext& context, const std::vector<ShardId>& shards, FeedOutput& output);
+  ~MemberTable();
 
   Member::Change add_membership(VesselId vessel, const SceneMembership& membership);
   void remove_membership(VesselId vessel, uint64_t subscription_id);
@@ -42,12 +48,16 @@ class MemberTable {
   // Sends recorded versions of a member. `header.next_stamp` must reflect every write so far.
   void send_versions(Lane lane, const RunHeader& header, std::span<const VersionPtr> versions);
 
+  // A background read misses later writes, so they are recorded to correct its next_stamp. The
+  // second returns kEndOfTime if there was none.
+  NextStamps::iterator begin_read(VesselId vessel);
+  UniverseTime end_read(NextStamps::iterator read);
+
   // The first of these waits for no load.
   void prefetch_slots(std::span<const VesselId> vessels) const;
   void prefetch_members(std::span<const VesselId> vessels) const;
-  // Call the first for every write. The second does nothing unless the vessel is a member.
-  void set_log_time(ClusterTime time) { log_time_ = time; }
-  void add_write(AppliedWrite& write);
+  // `member` is this table's entry for the written vessel.
+  void add_write(Member& member, AppliedWrite& write);
 
   // These two include contacts. The second sends them ahead of their turn.
   bool has_unsent_writes() const;
@@ -57,7 +67,7 @@ class MemberTable {
   ClusterTime send_events(ClusterTime resolved_time);
   void schedule_sends();
 
-  // Call the first before any write, and the second before each report, which releases the
+  // Writes are ignored until the first. Call the second before each report, which releases the
   // corrections from before the previous one. The replicas have applied every write before
   // `log_time`, and the matcher has reported the contacts of those before `matched_time`.
   void start_reports(ClusterTime log_time, ClusterTime matched_time);
@@ -75,8 +85,9 @@ class MemberTable {
     ClusterTime resolved_time;
   };
 
-  // A member without memberships stays in the table until it has left all queues.
+  // A member without memberships stays in the table until it has no read and is in no queue.
   Member* find_entry(VesselId vessel) const;
+  void erase_if_unused(VesselId vessel, Member& member);
   WritePriority choose_priority(Member& member, const Version& version, Visibility visibility);
   bool should_send_separately(const UnsentWrite& unsent, const Version& next,
                               WritePriority next_priority) const;
@@ -88,7 +99,10 @@ class MemberTable {
   void send_update_slice();
 
   FeedServerContext& context_;
+  const std::vector<ShardId>& shards_;
   FeedOutput& output_;
+  bool is_streaming_ = false;
+  NextStamps next_stamps_;
   IdMap<VesselId, std::unique_ptr<Member>> members_;
   SizeClassQueue<QueuedWrite> events_;
   SizeClassQueue<QueuedWrite> updates_;
@@ -97,7 +111,6 @@ class MemberTable {
   // No correction in the list of the same index has a lower log time.
   std::array<ClusterTime, lag::kReportsPerCorrection> correction_log_times_;
   ClusterTime queued_time_;
-  ClusterTime log_time_;
   ClusterTime resolved_time_;
   Timer update_timer_;
 };
