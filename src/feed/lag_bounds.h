@@ -33,7 +33,7 @@ inline constexpr Milliseconds kMaxCorrectionDelay = kReportsPerCorrection * kRep
 // An update close to its vessel's matched orbit is matched against the scenes within this time.
 inline constexpr Milliseconds kMaxMatchDelay = 640ms;
 
-// A busy node matches less often, but then ahead of other work.
+// Views stay complete while a busy loop takes up to this long.
 inline constexpr Milliseconds kMaxLateMatchDelay = 1s;
 // A view is complete only if, at its last tick, the gateway had every write older than this, with
 // its contacts. So it never lags more than this plus its far lag.

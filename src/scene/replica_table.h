@@ -29,6 +29,7 @@ class ReplicaTable {
   bool was_open_before(ShardId shard, ClusterTime time) const {
     return opening_log_times_[shard.value] < time;
   }
+  uint32_t get_shard_count() const { return replicas_.size(); }
   ShardId get_vessel_shard(VesselId vessel) const {
     return get_shard(get_slot(vessel), replicas_.size());
   }

@@ -65,7 +65,7 @@ NodeOptions generate_node_options(SeededRandom& random) {
   }
 
   shrink_size(options.history.tube_page_size, 1, 0.5);
-  shrink_size(options.history.max_queued_change_bytes, 32 << 10, 0.3);
+  shrink_size(options.history.max_queued_change_bytes, 4 << 10, 0.3);
   shrink_size(options.shard_server.max_proposal_queue_bytes, 2 << 10, 0.5);
   options.shard_server.floor_delay = choose_value<Duration>(random, {2s, 10min});
   options.shard_server.floor_interval = choose_value<Duration>(random, {500ms, 2s});

@@ -28,9 +28,6 @@ constexpr uint64_t kMembershipBudget = 4'000'000;
 constexpr uint32_t kMemberLimitOverBudget = 256;
 // A scene comes with the recorded versions of this much of its window, which a landing needs.
 constexpr Milliseconds kInitialReplay = 1s;
-// A resumption that has taken this long continues as urgent work, in slices of this duration.
-constexpr Duration kResumptionDeadline = 500ms;
-constexpr Duration kOverdueSliceDuration = 4ms;
 
 }  // namespace
 
@@ -52,7 +49,8 @@ FeedLoader::FeedLoader(FeedServerContext& context, FeedOutput& output, MemberTab
           QuerySize::kAny, kMaxRunningLargeQueryCount,
           Timer(
               context.loop, [this] { run_slice(large_backlog_); }, SchedulingClass::kFarUpdate)},
-      resumption_timer_(context.loop, [this] { run_overdue_resumption(); }),
+      resumption_(context, output, subscriptions,
+                  [this](ServedSubscription& scene) { finish_load(scene); }),
       scope_(context.loop) {}
 
 bool FeedLoader::open_subscription(const internal::OpenSubscription& request) {
@@ -63,8 +61,7 @@ bool FeedLoader::open_subscription(const internal::OpenSubscription& request) {
     finish_load(*subscription);
   } else if (request.is_resumable() && !is_started_ &&
              make_boundary_tubes(context_.history.get_solar_system(), subscription->tube).empty()) {
-    subscription->state = ServedSubscription::Resuming();
-    resuming_scene_ids_.push_back(subscription->id);
+    resumption_.add_scene(*subscription);
   } else {
     // A new feed reopens every scene of the gateway, which must not delay new landings.
     const SizeClass size_class = request.is_for_sync() ? 1 : 0;
@@ -102,8 +99,12 @@ void FeedLoader::confirm_subscription(uint64_t id, uint64_t barrier_id) {
 
 void FeedLoader::start_loading(std::optional<ClusterTime> resume_time) {
   if (resume_time) {
-    resumption_.emplace(context_, subscriptions_, *resume_time);
-    resumption_timer_.start(kResumptionDeadline);
+    resumption_.start_replay(*resume_time);
+  } else {
+    resumption_.cancel_scenes([this](ServedSubscription& scene) {
+      SUBSPACE_COUNT_PATH("scene_queried_again");
+      start_search(scene, kMaxSizeClass);
+    });
   }
   is_started_ = true;
   schedule_slice();
@@ -112,6 +113,7 @@ void FeedLoader::start_loading(std::optional<ClusterTime> resume_time) {
 void FeedLoader::schedule_slice() {
   schedule_slice(small_backlog_);
   schedule_slice(large_backlog_);
+  resumption_.schedule_slice();
 }
 
 void FeedLoader::schedule_slice(Backlog& backlog) {
@@ -124,10 +126,9 @@ bool FeedLoader::check_stalled_queries() {
 }
 
 void FeedLoader::run_slice(Backlog& backlog) {
-  static constexpr std::array kSteps = {
-      &FeedLoader::run_query_step,        &FeedLoader::run_contact_step,
-      &FeedLoader::run_fetch_step,        &FeedLoader::run_result_step,
-      &FeedLoader::run_confirmation_step, &FeedLoader::run_resumption_step};
+  static constexpr std::array kSteps = {&FeedLoader::run_query_step, &FeedLoader::run_contact_step,
+                                        &FeedLoader::run_fetch_step, &FeedLoader::run_result_step,
+                                        &FeedLoader::run_confirmation_step};
   const TimeSlice slice(context_.loop);
   for (size_t idle_count = 0; idle_count < kSteps.size();) {
     const bool has_worked = (this->*kSteps[backlog.next_step_index++ % kSteps.size()])(backlog);
@@ -265,36 +266,6 @@ bool FeedLoader::run_confirmation_step(Backlog& backlog) {
   output_.request_flush();
   make_live(*subscription);
   return true;
-}
-
-bool FeedLoader::run_resumption_step(Backlog& /*backlog*/) {
-  using enum SceneResumption::Result;
-  if (resuming_scene_ids_.empty() || !output_.has_credit(Lane::kLoads)) return false;
-  const auto result = resumption_ ? resumption_->run_step(resuming_scene_ids_) : kLogExpired;
-  if (result == kUnfinished) return true;
-  for (const uint64_t id : std::exchange(resuming_scene_ids_, {})) {
-    ServedSubscription* scene = subscriptions_.find_subscription(id);
-    if (scene == nullptr) continue;
-    if (result == kResumed) {
-      finish_load(*scene);
-    } else {
-      SUBSPACE_COUNT_PATH("scene_queried_again");
-      subscriptions_.stop_matching(*scene);
-      start_search(*scene, kMaxSizeClass);
-    }
-  }
-  resumption_.reset();
-  return true;
-}
-
-// On a saturated node, the match log would expire before the class of the slices has finished, and
-// querying every scene again costs ten times as much.
-void FeedLoader::run_overdue_resumption() {
-  const MonotonicTime end_time = context_.loop.get_time() + kOverdueSliceDuration;
-  while (run_resumption_step(small_backlog_)) {
-    if (context_.loop.get_time() >= end_time) break;
-  }
-  if (!resuming_scene_ids_.empty()) resumption_timer_.start(kOverdueSliceDuration);
 }
 
 void FeedLoader::enqueue_subscription(SubscriptionQueue Backlog::* member,

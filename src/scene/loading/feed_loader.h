@@ -55,9 +55,6 @@ class FeedLoader {
   bool run_fetch_step(Backlog& backlog);
   bool run_result_step(Backlog& backlog);
   bool run_confirmation_step(Backlog& backlog);
-  bool run_resumption_step(Backlog& backlog);
-
-  void run_overdue_resumption();
 
   void enqueue_subscription(SubscriptionQueue Backlog::* member,
                             const ServedSubscription& subscription,
@@ -78,9 +75,7 @@ class FeedLoader {
   MemberReader reader_;
   Backlog small_backlog_;
   Backlog large_backlog_;
-  std::vector<uint64_t> resuming_scene_ids_;
-  std::optional<SceneResumption> resumption_;
-  Timer resumption_timer_;
+  SceneResumption resumption_;
   bool is_started_ = false;
   int stalled_report_count_ = 0;
   TaskScope scope_;

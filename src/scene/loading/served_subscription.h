@@ -1,8 +1,10 @@
 #pragma once
 
+#include <optional>
 #include <variant>
 #include <vector>
 
+#include "common/hash_map.h"
 #include "index/tube.h"
 #include "scene/loading/radius_search.h"
 #include "scene/stream/size_class_queue.h"
@@ -14,7 +16,10 @@ namespace subspace {
 // does from the start.
 struct ServedSubscription {
   // Has the members that the gateway named, and awaits the replay of the match log.
-  struct Resuming {};
+  struct Resuming {
+    // The earliest contact of each vessel, until the scene's turn to send them.
+    std::optional<HashMap<VesselId, UniverseTime>> held_contacts{std::in_place};
+  };
   // Queries the history until the radius is found, and then once for each boundary tube.
   struct Searching {
     RadiusSearch search;

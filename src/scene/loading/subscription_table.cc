@@ -88,14 +88,24 @@ bool SubscriptionTable::add_member(ServedSubscription& subscription, VesselId ve
   return change != Member::Change::kNone;
 }
 
+void SubscriptionTable::add_contact(ServedSubscription& scene, const VesselContact& contact) {
+  const auto [vessel, first_contact] = contact;
+  if (!is_served(vessel)) return;
+  auto* resuming = std::get_if<ServedSubscription::Resuming>(&scene.state);
+  if (resuming != nullptr && resuming->held_contacts) {
+    UniverseTime& time = resuming->held_contacts->try_emplace(vessel, first_contact).first->second;
+    time = std::min(time, first_contact);
+    return;
+  }
+  if (!add_member(scene, vessel, first_contact)) return;
+  members_.add_contact(vessel, scene.id, first_contact);
+  // A replayed write may precede the resume timestamp, so its contact belongs to the load.
+  if (resuming != nullptr) members_.send_unsent_writes(vessel);
+}
+
 void SubscriptionTable::match_writes(ServedSubscription& scene, const Tube& tube) {
   const auto on_contact = [this, id = scene.id](VesselId vessel, UniverseTime first_contact) {
-    ServedSubscription& met_scene = subscriptions_.at(id);
-    if (!is_served(vessel) || !add_member(met_scene, vessel, first_contact)) return;
-    members_.add_contact(vessel, id, first_contact);
-    // A replayed write may precede the resume timestamp, so its contact belongs to the load.
-    if (std::holds_alternative<ServedSubscription::Resuming>(met_scene.state))
-      members_.send_unsent_writes(vessel);
+    add_contact(subscriptions_.at(id), {vessel, first_contact});
   };
   scene.matcher_keys.push_back(context_.matcher.add_scene(tube, on_contact));
 }

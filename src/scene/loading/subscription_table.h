@@ -26,6 +26,8 @@ class SubscriptionTable {
 
   // Returns false if the gateway already knows of this contact or an earlier one.
   bool add_member(ServedSubscription& subscription, VesselId vessel, UniverseTime first_contact);
+  // For a contact that a write has caused.
+  void add_contact(ServedSubscription& scene, const VesselContact& contact);
   // From now on, written vessels that meet `tube` become members of `scene`.
   void match_writes(ServedSubscription& scene, const Tube& tube);
   void stop_matching(ServedSubscription& scene);

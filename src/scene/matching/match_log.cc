@@ -7,24 +7,31 @@
 namespace subspace {
 namespace {
 
-// 24 MiB. A node that applies the updates of 45,000 players appends about 20,000 a second.
-constexpr size_t kMaxEntryCount = 200'000;
+constexpr size_t kBlockSize = 512;
+// 32 MiB. A scene loop that applies the updates of 60,000 players appends about 25,000 a second.
+constexpr size_t kMaxBlockCount = 512;
 
 }  // namespace
 
 void MatchLog::append_entry(VesselId vessel, const Tube& tube) {
-  entries_.push_back({time_, vessel, tube});
-  while (entries_.size() > kMaxEntryCount ||
-         entries_.front().time + lag::kMatchLogRetention < time_) {
-    incomplete_through_ = std::max(incomplete_through_, entries_.front().time);
-    entries_.pop_front();
-    ++first_index_;
+  if (blocks_.empty() || blocks_.back()->size() == kBlockSize)
+    blocks_.emplace_back(std::make_shared<std::vector<Entry>>())->reserve(kBlockSize);
+  blocks_.back()->push_back({time_, vessel, tube});
+  while (blocks_.size() > kMaxBlockCount ||
+         blocks_.front()->back().time + lag::kMatchLogRetention < time_) {
+    incomplete_through_ = std::max(incomplete_through_, blocks_.front()->back().time);
+    blocks_.pop_front();
   }
 }
 
-uint64_t MatchLog::find_index(ClusterTime time) const {
-  return first_index_ +
-         (std::ranges::lower_bound(entries_, time, {}, &Entry::time) - entries_.begin());
+std::deque<MatchLog::Block> MatchLog::get_blocks_from(ClusterTime time) const {
+  std::deque<Block> blocks;
+  for (const auto& block : blocks_) {
+    const std::span<const Entry> entries(std::ranges::lower_bound(*block, time, {}, &Entry::time),
+                                         block->end());
+    if (!entries.empty()) blocks.push_back({block, entries});
+  }
+  return blocks;
 }
 
 }  // namespace subspace

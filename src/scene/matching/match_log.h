@@ -1,6 +1,9 @@
 #pragma once
 
-#include <boost/container/deque.hpp>
+#include <deque>
+#include <memory>
+#include <span>
+#include <vector>
 
 #include "common/ids.h"
 #include "index/tube.h"
@@ -19,6 +22,13 @@ class MatchLog {
     Tube tube;
   };
 
+  // Consecutive entries, whose replay takes about a millisecond. They stay valid, on any thread,
+  // when the log drops them.
+  struct Block {
+    std::shared_ptr<const void> owner;
+    std::span<const Entry> entries;
+  };
+
   // Call it for every write, before its entries are appended.
   void advance_time(ClusterTime log_time) { time_ = std::max(time_, log_time); }
   void append_entry(VesselId vessel, const Tube& tube);
@@ -27,17 +37,12 @@ class MatchLog {
 
   // Whether every matched write with a log time of at least `time` has its entries.
   bool is_complete_from(ClusterTime time) const { return time > incomplete_through_; }
-  // Entries keep their index. This is that of the first one which may cover such a write.
-  uint64_t find_index(ClusterTime time) const;
-  uint64_t get_end_index() const { return first_index_ + entries_.size(); }
-  const Entry& get_entry(uint64_t index) const { return entries_[index - first_index_]; }
+  // The entries that may cover such a write.
+  std::deque<Block> get_blocks_from(ClusterTime time) const;
 
  private:
-  // A std::deque would allocate a block for every four entries.
-  boost::container::deque<Entry, void,
-                          boost::container::deque_options_t<boost::container::block_size<128>>>
-      entries_;
-  uint64_t first_index_ = 0;
+  // Each is allocated with its final capacity, and is never empty.
+  std::deque<std::shared_ptr<std::vector<Entry>>> blocks_;
   ClusterTime time_;
   ClusterTime incomplete_through_;
 };

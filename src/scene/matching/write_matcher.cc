@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <bit>
 
-#include "common/time_slice.h"
 #include "feed/lag_bounds.h"
 #include "orbit/propagation.h"
 #include "orbit/written_state.h"
@@ -15,8 +14,8 @@ constexpr Duration kBatchInterval = lag::kMaxMatchDelay;
 constexpr size_t kMatchesPerStep = 8;
 // About half a millisecond of matching. Batches grow beyond it only if all are that large.
 constexpr size_t kPreferredBatchSize = 160;
-// Overdue batches let other urgent work run after this long.
-constexpr Duration kOverdueSliceDuration = 4ms;
+// Batches are urgent work of a constant rate. They let other work run after this long.
+constexpr Duration kSliceDuration = 2ms;
 // Long enough for the updates of a coasting vessel to be deferred too.
 constexpr Duration kMaxIdleDuration = 6s;
 // An update is deferred only if it follows any deferred one within kMaxUpdateGap, and stays within
@@ -87,9 +86,7 @@ WriteMatcher::WriteMatcher(EventLoop& loop, const SolarSystem& system, uint32_t 
       vessels_(shard_count),
       deferred_vessels_(system),
       deferrals_(shard_count),
-      batch_timer_(
-          loop, [this] { match_batch_slice(); }, SchedulingClass::kFeed),
-      deadline_timer_(loop, [this] { match_overdue_batches(); }) {}
+      batch_timer_(loop, [this] { match_batch_slice(); }) {}
 
 uint64_t WriteMatcher::add_scene(const Tube& tube, ContactCallback on_contact) {
   const uint64_t key = ++last_scene_key_;
@@ -190,30 +187,16 @@ void WriteMatcher::match_deferred_writes(std::span<const uint64_t> scene_keys,
   }
 }
 
-std::vector<VesselId> WriteMatcher::list_written_vessels(ClusterTime log_time) {
+std::vector<VesselId> WriteMatcher::list_written_vessels(ClusterTime log_time) const {
   std::vector<VesselId> written;
-  for (uint64_t index = log_.find_index(log_time); index < log_.get_end_index(); ++index)
-    written.push_back(log_.get_entry(index).vessel);
+  for (const MatchLog::Block& block : log_.get_blocks_from(log_time))
+    std::ranges::transform(block.entries, std::back_inserter(written), &MatchLog::Entry::vessel);
   for (const auto& shard_vessels : vessels_) {
     shard_vessels.visit_entries([&](VesselId id, const ActiveVessel& vessel) {
       if (vessel.has_deferred_updates) written.push_back(id);
     });
   }
-  std::ranges::sort(written);
-  written.erase(std::ranges::unique(written).begin(), written.end());
   return written;
-}
-
-void WriteMatcher::replay_entry(const MatchLog::Entry& entry,
-                                std::span<const uint64_t> scene_keys) {
-  if (entry.tube.interval.is_empty()) return;
-  ++query_count_;
-  const auto is_skipped = [&](uint64_t key) {
-    return !std::ranges::binary_search(scene_keys, key);
-  };
-  for (const auto& [key, first_contact] :
-       index_.find_matches(entry.tube, {&entry.tube, 1}, is_skipped))
-    scenes_.at(key).on_contact(entry.vessel, first_contact);
 }
 
 // Vessels at about one distance from a body share a batch, because they read the same part of the
@@ -227,10 +210,8 @@ void WriteMatcher::enqueue_vessel(VesselId id, const Motion& motion) {
   batches_[index % kBatchCount].push_back(id);
   ++vessel_count_;
   if (batch_timer_.is_running()) return;
-  const MonotonicTime now = loop_.get_time();
-  batch_due_time_ = now + kBatchInterval / kBatchCount;
-  batch_end_times_.fill(now);
-  start_timers(now);
+  batch_due_time_ = loop_.get_time() + kBatchInterval / kBatchCount;
+  batch_timer_.start(kBatchInterval / kBatchCount);
 }
 
 bool WriteMatcher::defer_write(ActiveVessel& vessel, const Version& version) const {
@@ -301,36 +282,17 @@ void WriteMatcher::match_vessel(VesselId id, ActiveVessel& vessel, UniverseTime 
 }
 
 void WriteMatcher::match_batch_slice() {
-  if (!match_batch(loop_.get_time() + TimeSlice::kDuration)) return batch_timer_.start(0ms);
-  // A matcher that is late does not catch up. It matches each vessel less often instead.
-  const MonotonicTime now = loop_.get_time();
-  batch_due_time_ = std::max<MonotonicTime>(batch_due_time_ + kBatchInterval / kBatchCount, now);
-  start_timers(now);
-}
-
-// On a saturated node, the class of `batch_timer_` can take many seconds for all batches.
-void WriteMatcher::match_overdue_batches() {
   MonotonicTime now = loop_.get_time();
-  const MonotonicTime end_time = now + kOverdueSliceDuration;
-  for (; vessel_count_ > 0 && now >= get_batch_deadline(); now = loop_.get_time()) {
-    if (now >= end_time || !match_batch(end_time)) break;
+  const MonotonicTime end_time = now + kSliceDuration;
+  // A late matcher catches up by at most one round, so it never exceeds its usual rate for long.
+  batch_due_time_ = std::max<MonotonicTime>(batch_due_time_, now - kBatchInterval);
+  for (; vessel_count_ > 0; now = loop_.get_time()) {
+    if (now < batch_due_time_) return batch_timer_.start(batch_due_time_ - now);
+    if (now >= end_time || !match_batch(end_time)) return batch_timer_.start(0ms);
+    batch_due_time_ += kBatchInterval / kBatchCount;
   }
-  start_timers(now);
-}
-
-MonotonicTime WriteMatcher::get_batch_deadline() const {
-  return batch_end_times_[next_batch_ % kBatchCount] + lag::kMaxLateMatchDelay;
-}
-
-void WriteMatcher::start_timers(MonotonicTime now) {
-  if (vessel_count_ == 0) {
-    // They would never reach their end_batch.
-    for (std::deque<Deferral>& deferrals : deferrals_) deferrals.clear();
-    batch_timer_.stop();
-    return deadline_timer_.stop();
-  }
-  batch_timer_.start(std::max(batch_due_time_ - now, Duration()));
-  deadline_timer_.start(std::max(get_batch_deadline() - now, Duration()));
+  // They would never reach their end_batch.
+  for (std::deque<Deferral>& deferrals : deferrals_) deferrals.clear();
 }
 
 bool WriteMatcher::match_batch(MonotonicTime end_time) {
@@ -359,7 +321,7 @@ bool WriteMatcher::match_batch(MonotonicTime end_time) {
   // An import passes millions of vessels through here.
   if (batch.capacity() > 4 * std::max(batch.size(), kPreferredBatchSize)) batch.shrink_to_fit();
   index = 0;
-  batch_end_times_[next_batch_++ % kBatchCount] = loop_.get_time();
+  ++next_batch_;
   return true;
 }
 

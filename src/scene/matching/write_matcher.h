@@ -43,10 +43,9 @@ class WriteMatcher {
   std::optional<ClusterTime> find_deferred_log_time(ShardId shard) const;
 
   const MatchLog& get_log() const { return log_; }
-  // Sorted. At least the vessels written since `log_time`, from which the log must be complete.
-  std::vector<VesselId> list_written_vessels(ClusterTime log_time);
-  // Reports the contacts of a logged tube with the scenes of the sorted `scene_keys`.
-  void replay_entry(const MatchLog::Entry& entry, std::span<const uint64_t> scene_keys);
+  // At least the vessels written since `log_time`, from which the log must be complete. It may
+  // repeat them.
+  std::vector<VesselId> list_written_vessels(ClusterTime log_time) const;
 
   uint64_t get_query_count() const { return query_count_; }
 
@@ -91,11 +90,8 @@ class WriteMatcher {
   void match_vessel(VesselId id, ActiveVessel& vessel, UniverseTime end);
   void record_deferral(ShardId shard, ClusterTime log_time);
   void match_batch_slice();
-  void match_overdue_batches();
   // Returns false if `end_time` has come before the end of the batch.
   bool match_batch(MonotonicTime end_time);
-  MonotonicTime get_batch_deadline() const;
-  void start_timers(MonotonicTime now);
 
   EventLoop& loop_;
   const SolarSystem& system_;
@@ -112,14 +108,11 @@ class WriteMatcher {
   size_t next_batch_ = 0;
   size_t next_index_in_batch_ = 0;
   MonotonicTime batch_due_time_;
-  // When each batch was last finished.
-  std::array<MonotonicTime, kBatchCount> batch_end_times_;
   // By shard id, oldest first.
   std::vector<std::deque<Deferral>> deferrals_;
   MatchLog log_;
   uint64_t query_count_ = 0;
   Timer batch_timer_;
-  Timer deadline_timer_;
 };
 
 }  // namespace subspace

@@ -63,7 +63,7 @@ void MemberTable::resume_members(std::span<const VesselId> written_vessels) {
   internal::MissedWrites& missed = *output_.get_update().mutable_missed_writes();
   for (const VesselId vessel : written_vessels) {
     Member* member = find_entry(vessel);
-    if (member == nullptr) continue;
+    if (member == nullptr || member->sent_head_stamp != kEndOfTime) continue;
     missed.add_vessel_ids(vessel.value);
     member->sent_head_stamp.reset();
     // The head spares live viewers a fetch.

@@ -34,7 +34,7 @@ class MemberTable {
   // Overlaps the cache misses of adding or removing a membership of each.
   void prefetch_memberships(std::span<const VesselId> vessels) const;
   // The gateway keeps the heads that it has from a previous feed, except those of
-  // `written_vessels`.
+  // `written_vessels`, which may repeat.
   void resume_members(std::span<const VesselId> written_vessels);
 
   // Null unless `vessel` has a membership.

@@ -36,10 +36,13 @@ class PlacementRouter final : public Router {
   }
   std::optional<NodeId> find_leader(ShardId) const override { return std::nullopt; }
   std::string_view get_client_address(NodeId) const override { return {}; }
+  bool is_on_local_machine(NodeId node) const override { return node == local_machine_node; }
   bool is_lagging(ShardId, NodeId) const override { return false; }
   void announce_lag(ShardId, bool) override {}
   void add_listener(Callback<void(ShardId)>) override {}
   void announce_replica(ShardId, Term, bool, bool) override {}
+
+  NodeId local_machine_node;
 
  private:
   std::vector<std::vector<NodeId>> serving_nodes_;
@@ -50,6 +53,22 @@ std::vector<PlannedFeed> plan_gateway_feeds(const Router& router, uint32_t id) {
   shards.reserve(kShardCount);
   for (uint16_t shard = 0; shard < kShardCount; ++shard) shards.emplace_back(shard);
   return plan_feeds(router, shards, {NodeId(id), id, std::vector<NodeId>(kShardCount)});
+}
+
+TEST(FeedCoverTest, GatewayTakesEveryShardOfTheDataNodeOnItsMachine) {
+  for (const uint32_t node_count : {3, 4, 9}) {
+    PlacementRouter router(node_count);
+    for (uint32_t id = 1; id <= node_count; ++id) {
+      router.local_machine_node = NodeId(id);
+      for (const PlannedFeed& feed : plan_gateway_feeds(router, /*id=*/100)) {
+        for (const ShardId shard : feed.shards) {
+          const bool is_local =
+              std::ranges::count(router.get_serving_nodes(shard), NodeId(id)) != 0;
+          ASSERT_EQ(feed.node == NodeId(id), is_local) << node_count << " nodes";
+        }
+      }
+    }
+  }
 }
 
 TEST(FeedCoverTest, ReplicasOfAShardServeSimilarNumbersOfFeeds) {

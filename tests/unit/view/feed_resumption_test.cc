@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "feed/lag_bounds.h"
 #include "test_universe.h"
 
 namespace subspace {
@@ -115,6 +116,28 @@ TEST_P(FeedResumptionTest, EndsAlthoughTheLandingClassIsStarved) {
   fail_busiest_node();
   EXPECT_EQ(player.last_update.status(), v1::VIEW_STATUS_COMPLETE);
   expect_heads(player, members);
+}
+
+TEST_P(FeedResumptionTest, NeedsNoQueryAlthoughItOutlastsTheMatchLog) {
+  const std::vector<VesselId> arriving = launch_vessels({500e3, 0, 0});
+  wait_for_resume_timestamps();
+  for (const VesselId vessel : arriving)
+    update_vessel(vessel, make_nearby_motion({{0, 0, 200}, {}}, get_time()));
+  const std::array nodes = sort_nodes_by_member_count();
+  const uint64_t query_count = get_scene_statistics(nodes[1]).scene_query_count;
+  const Duration delay = lag::kMatchLogRetention + 2s;
+  delay_class(SchedulingClass::kFeed, delay);
+  set_node_reachable(nodes[2], false);
+  for (Duration elapsed = 0s; elapsed < delay + 2s; elapsed += 100ms) {
+    if (elapsed == delay) delay_class(SchedulingClass::kFeed, 0s);
+    // These writes expire the log. The changes of routes postpone the next plan of the feeds.
+    for (int count = 0; count < 4; ++count) launch_vessels({-900e3, 0, 0});
+    if (elapsed > 500ms) announce_serving(nodes[0], ShardId(nodes[0]), elapsed % 200ms == 0s);
+    simulation.run_for(100ms);
+  }
+  EXPECT_EQ(get_scene_statistics(nodes[1]).scene_query_count, query_count);
+  EXPECT_EQ(player.last_update.status(), v1::VIEW_STATUS_COMPLETE);
+  expect_heads(player, arriving);
 }
 
 TEST_P(FeedResumptionTest, FeedsFromOneNodeMergeWithoutAQueryWhileRoutesChange) {
