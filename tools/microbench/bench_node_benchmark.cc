@@ -91,7 +91,7 @@ class DataNode {
     history_.emplace(machine_.get_loop(), *store_, machine_.get_file_system(),
                      SolarSystem::get_built_in(), make_history_options(settings_));
     server_.emplace(gateways_, history_->add_reader(machine_.get_loop()), kShardCount);
-    for (uint16_t index = 0; index < replica_count_; ++index) add_replica(ShardId(index));
+    for (uint32_t index = 0; index < replica_count_; ++index) add_replica(ShardId(index));
     for (uint32_t gateway = 0; gateway < feed_count_; ++gateway) {
       internal::FeedRequest& request = gateways_.get_request(gateway);
       // A feed has two of the node's three copysets, unless the node has every shard.
