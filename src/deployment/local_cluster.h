@@ -85,6 +85,8 @@ class LocalCluster {
   Status add_nodes(const std::vector<NodeId>& nodes);
 
   std::vector<NodeId> list_nodes() const;
+  // True if the node has a process that is not paused.
+  bool is_running(NodeId node) const;
   // Zero unless the node has a process.
   pid_t get_pid(NodeId node) const;
   // Fails, with the end of its log, if the node's process has exited by itself.
@@ -111,7 +113,6 @@ class LocalCluster {
   StatusOr<uint16_t> allocate_ports();
   Status reserve_ports(int first_port);
   Status found_cluster();
-  bool is_running(NodeId node) const;
   Status wait_until_listening(const std::vector<NodeId>& nodes);
   Status check_endpoint(NodeId node, const std::string& path);
 

@@ -12,9 +12,6 @@ foreach(source IN ITEMS locate_motions.cc print_differences.cc
 endforeach()
 target_include_directories(print_differences PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 
-add_library(slow_sync MODULE slow_sync.cc)
-set_target_properties(slow_sync PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test)
-
 file(GLOB test_files CONFIGURE_DEPENDS test_*.py)
 if(NOT TARGET subspace)
   list(FILTER test_files EXCLUDE REGEX "test_(cluster|examples|failover)\\.py$")

@@ -20,7 +20,7 @@ HANG_MS = 3_600_000
 
 @pytest.fixture
 def hosts(tmp_path, monkeypatch):
-    monkeypatch.setenv("LD_PRELOAD", str(BUILD_DIRECTORY / "test/libslow_sync.so"))
+    monkeypatch.setenv("LD_PRELOAD", str(BUILD_DIRECTORY / "bin/subspace-slow-sync.so"))
     monkeypatch.setenv("SLOW_SYNC_FILE", str(tmp_path / "slow-sync"))
     with deploy_hosts(tmp_path) as hosts:
         yield hosts

@@ -8,3 +8,6 @@ if(NOT SUBSPACE_SANITIZERS)
   target_compile_definitions(subspace-bench PRIVATE SUBSPACE_USES_MIMALLOC)
 endif()
 target_link_libraries(subspace-bench PRIVATE subspace_bench CLI11::CLI11)
+
+add_subdirectory(slow_sync)
+add_dependencies(subspace-bench subspace-slow-sync)

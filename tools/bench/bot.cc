@@ -24,7 +24,7 @@ bool has_stall_step(const Cohort& cohort) {
 
 Bot::Bot(BotEnvironment& environment, const BotPlan& plan, Meter& meter, Network& network,
          ClientObserver* observer)
-    : network_(network, meter),
+    : network_(network, meter, environment.impairments[plan.cohort_index]),
       observer_(observer),
       session_(environment, plan, meter),
       view_meter_(meter, environment.cluster_time) {

@@ -1,6 +1,7 @@
 #include "bench/bot_network.h"
 
 #include "bench/socket_traffic.h"
+#include "net/address.h"
 #include "net/datagram_connection.h"
 #include "net/framed_connection.h"
 
@@ -23,8 +24,13 @@ Traffic read_received_traffic(const Connection& connection) {
 
 class BotNetwork::MeteredConnection final : public Connection {
  public:
-  MeteredConnection(std::unique_ptr<Connection> connection, BotNetwork& network)
-      : connection_(std::move(connection)), network_(network) {
+  MeteredConnection(std::unique_ptr<Connection> connection, BotNetwork& network,
+                    std::string_view address)
+      : transport_(*connection), connection_(std::move(connection)), network_(network) {
+    if (network_.impairment_.is_active()) {
+      connection_ = impair_connection(std::move(connection_), network_.impairment_,
+                                      parse_address(address).value_or(Address()).port);
+    }
     network_.connections_.insert(this);
   }
   ~MeteredConnection() override {
@@ -33,7 +39,7 @@ class BotNetwork::MeteredConnection final : public Connection {
   }
 
   void sample_traffic() {
-    const Traffic total = read_received_traffic(*connection_);
+    const Traffic total = read_received_traffic(transport_);
     // The counters of a closed socket are gone.
     if (total.packet_count <= sampled_.packet_count || total.bytes <= sampled_.bytes) return;
     network_.meter_.add_count(Counter::kReceivedPackets,
@@ -52,6 +58,7 @@ class BotNetwork::MeteredConnection final : public Connection {
   void set_reading_paused(bool is_paused) override { connection_->set_reading_paused(is_paused); }
 
  private:
+  const Connection& transport_;
   std::unique_ptr<Connection> connection_;
   BotNetwork& network_;
   Traffic sampled_;
@@ -66,7 +73,7 @@ void BotNetwork::stall_connections() {
 }
 
 std::unique_ptr<Connection> BotNetwork::connect(std::string_view address) {
-  return std::make_unique<MeteredConnection>(network_.connect(address), *this);
+  return std::make_unique<MeteredConnection>(network_.connect(address), *this, address);
 }
 
 }  // namespace subspace::bench

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "bench/impaired_connection.h"
 #include "bench/meter.h"
 #include "net/network.h"
 
@@ -11,7 +12,8 @@ namespace subspace::bench {
 // those of a hung game client. It must outlive them.
 class BotNetwork final : public Network {
  public:
-  BotNetwork(Network& network, Meter& meter) : network_(network), meter_(meter) {}
+  BotNetwork(Network& network, Meter& meter, Impairment& impairment)
+      : network_(network), meter_(meter), impairment_(impairment) {}
 
   // Adds what has arrived since the last call to the meter. So does the end of a connection.
   void sample_traffic();
@@ -29,6 +31,7 @@ class BotNetwork final : public Network {
 
   Network& network_;
   Meter& meter_;
+  Impairment& impairment_;
   std::set<MeteredConnection*> connections_;
 };
 

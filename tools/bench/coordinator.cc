@@ -45,8 +45,10 @@ StatusOr<Plan> load_plan(const RunOptions& options) {
   if (late_count > 0)
     fmt::print("Skipping {} faults scheduled after the {} s duration\n", late_count,
                scenario.duration_s);
-  if (!scenario.faults.empty() && !options.addresses.empty()) {
-    return absl::InvalidArgumentError("--connect cannot run a scenario with faults");
+  if (!options.addresses.empty() &&
+      (!scenario.faults.empty() || scenario.link.is_impaired() || scenario.sync_delay_ms > 0)) {
+    return absl::InvalidArgumentError(
+        "--connect cannot run a scenario with faults, or with slow links or disks in its cluster");
   }
 
   std::vector<CatalogEntry> catalog;
@@ -249,8 +251,7 @@ class Coordinator {
     shared_.get_control().start_time = start_time;
     std::optional<FaultInjector> injector;
     if (cluster_)
-      injector.emplace(plan_, ids.stations[plan_.get_hot_site_index()], *cluster_,
-                       shared_.get_control());
+      injector.emplace(plan_, ids.stations[plan_.get_hot_site_index()], *cluster_, shared_);
     for (uint32_t second = 0; second <= plan_.scenario.duration_s; ++second) {
       SUBSPACE_ASSIGN_OR_RETURN(
           result_.samples.emplace_back(),

@@ -6,6 +6,8 @@
 #include "bench/partition.h"
 #include "bench/resource_monitor.h"
 #include "config/text_file.h"
+#include "net/address.h"
+#include "net/thread_scheduling.h"
 
 namespace subspace::bench {
 namespace {
@@ -35,14 +37,15 @@ Status to_status(const std::error_code& error, std::string_view operation,
 }  // namespace
 
 FaultInjector::FaultInjector(const Plan& plan, VesselId hot_station, ManagedCluster& cluster,
-                             RunControl& control)
+                             const SharedState& shared)
     : hot_station_(hot_station),
       cluster_(cluster),
       nodes_(cluster.get_nodes()),
-      control_(control),
+      control_(shared.get_control()),
+      node_links_(shared.get_node_links()),
       random_(plan.seed, kFaultStream) {
   for (const Fault& fault : plan.scenario.faults) {
-    schedule_.emplace(control.start_time.load() + fault.at_s * 1s,
+    schedule_.emplace(control_.start_time.load() + fault.at_s * 1s,
                       [this, &fault] { return start_fault(fault); });
   }
   thread_ = std::jthread(std::bind_front(&FaultInjector::run_schedule, this));
@@ -95,12 +98,14 @@ StatusOr<NodeId> FaultInjector::select_target(const Fault& fault) {
         fmt::format("the target of the fault with at_s {} is not running", fault.at_s));
   }
   if (fault.node != 0) return NodeId(fault.node);
-  if (fault.target == FaultTarget::kStationLeader) return cluster_.find_leader(hot_station_);
+  if (fault.target == FaultTarget::kStationLeader || fault.kind == FaultKind::kLoseQuorum) {
+    SUBSPACE_ASSIGN_OR_RETURN(const auto replicas, cluster_.list_replicas(hot_station_));
+    return replicas.front();
+  }
   if (fault.target == FaultTarget::kNewest) return running.back();
   if (fault.target == FaultTarget::kRandom) return running[random_.draw_index(running.size())];
-  return std::ranges::max(running, {}, [this](NodeId node) {
-    return ProcessMonitor().sample_usage({{.pid = nodes_.get_pid(node)}}).cpu_s;
-  });
+  return std::ranges::max(running, {},
+                          [this](NodeId node) { return read_cpu_time_s(nodes_.get_pid(node)); });
 }
 
 Status FaultInjector::apply_fault(const Fault& fault, NodeId target) {
@@ -153,6 +158,27 @@ Status FaultInjector::apply_fault(const Fault& fault, NodeId target) {
         return cluster_.finish_drain(cluster_.list_machine_nodes(target));
       });
       return cluster_.start_drain(cluster_.list_machine_nodes(target));
+    case FaultKind::kSlowDisk:
+    case FaultKind::kSlowLink:
+      schedule_.emplace(end_time,
+                        [this, &fault, target] { return slow_down_machine(fault, target, false); });
+      return slow_down_machine(fault, target, true);
+    case FaultKind::kCpuQuota: {
+      const std::vector<int>& cpus = nodes_.get_node_options(target).cpus;
+      const size_t cpu_count = cpus.empty() ? get_thread_affinity().size() : cpus.size();
+      enforce_cpu_quota({fault.cpu_share * static_cast<double>(cpu_count), control_.fault_time,
+                         read_machine_cpu_s(target)},
+                        target, end_time);
+      break;
+    }
+    case FaultKind::kSilenceMachine:
+      for (const NodeId node : cluster_.list_machine_nodes(target)) {
+        nodes_.pause_node(node);
+        schedule_restart(node, end_time);
+      }
+      break;
+    case FaultKind::kLoseQuorum:
+      return lose_quorum(end_time);
     case FaultKind::kCount:
       break;
   }
@@ -174,6 +200,58 @@ void FaultInjector::start_partition(const Fault& fault, NodeId target, Monotonic
     time += to_duration(random_.draw_uniform(kFlapIntervalS));
   }
   schedule_state(end_time, false);
+}
+
+Status FaultInjector::slow_down_machine(const Fault& fault, NodeId target, bool is_slow) {
+  for (const NodeId node : cluster_.list_machine_nodes(target)) {
+    if (fault.kind == FaultKind::kSlowDisk) {
+      SUBSPACE_RETURN_IF_ERROR(
+          cluster_.add_sync_delay(node, (is_slow ? 1 : -1) * fault.conditions.delay_ms));
+      continue;
+    }
+    const LinkConditions conditions = is_slow ? fault.conditions : LinkConditions();
+    cluster_.set_link_conditions(node, conditions);
+    SUBSPACE_ASSIGN_OR_RETURN(
+        const Address address,
+        parse_address(nodes_.get_directory().get_node(node).client_address()));
+    NodeLink& link = node_links_[node.value - 1];
+    link.client_port = address.port;
+    link.delay_ms = conditions.delay_ms;
+    link.loss_percent = conditions.loss_percent;
+  }
+  return absl::OkStatus();
+}
+
+void FaultInjector::enforce_cpu_quota(CpuQuota quota, NodeId target, MonotonicTime end_time) {
+  const MonotonicTime now = std::chrono::steady_clock::now();
+  const bool has_ended = now >= end_time || is_finishing_;
+  const bool is_throttled = !has_ended && quota.is_throttled(now, read_machine_cpu_s(target));
+  for (const NodeId node : cluster_.list_machine_nodes(target)) {
+    // SIGCONT would wake every thread of a running node.
+    if (is_throttled == !nodes_.is_running(node)) continue;
+    is_throttled ? nodes_.pause_node(node) : nodes_.resume_node(node);
+  }
+  if (has_ended) return;
+  schedule_.emplace(now + CpuQuota::kPollInterval, [=, this] {
+    enforce_cpu_quota(quota, target, end_time);
+    return absl::OkStatus();
+  });
+}
+
+double FaultInjector::read_machine_cpu_s(NodeId target) const {
+  double total_s = 0;
+  for (const NodeId node : cluster_.list_machine_nodes(target))
+    total_s += read_cpu_time_s(nodes_.get_pid(node)).value_or(0);
+  return total_s;
+}
+
+Status FaultInjector::lose_quorum(MonotonicTime end_time) {
+  SUBSPACE_ASSIGN_OR_RETURN(const auto replicas, cluster_.list_replicas(hot_station_));
+  for (const NodeId node : std::span(replicas).first((replicas.size() + 1) / 2)) {
+    nodes_.kill_node(node);
+    schedule_restart(node, end_time);
+  }
+  return absl::OkStatus();
 }
 
 // The node is killed twice: now, to copy its disk, and at `end_time`, to put the copy back.

@@ -40,11 +40,18 @@ StatusOr<std::unique_ptr<ManagedCluster>> ManagedCluster::start_cluster(
         scenario.data_node_count < scenario.node_count && rank >= scenario.data_node_count;
   }
   SUBSPACE_ASSIGN_OR_RETURN(cluster->nodes_, LocalCluster::open(std::move(local)));
-  if (scenario.has_fault(FaultKind::kPartition)) {
-    cluster->proxy_ = std::make_unique<PeerProxy>();
+  if (scenario.has_fault(FaultKind::kSlowDisk) || scenario.sync_delay_ms > 0) {
+    SUBSPACE_ASSIGN_OR_RETURN(
+        cluster->slow_disks_,
+        SlowDisks::install(absolute(directory) / "sync-delays", scenario.sync_delay_ms));
   }
-  for (const NodeId node : cluster->nodes_->list_nodes()) {
-    SUBSPACE_RETURN_IF_ERROR(cluster->add_proxy_routes(node));
+  if (scenario.needs_peer_proxy()) {
+    cluster->proxy_ = std::make_unique<PeerProxy>(options.bot_cpus);
+    for (const NodeId node : cluster->nodes_->list_nodes()) {
+      SUBSPACE_RETURN_IF_ERROR(
+          cluster->add_proxy_routes(node, scenario.has_fault(FaultKind::kPartition)));
+      cluster->set_link_conditions(node, {});
+    }
   }
   SUBSPACE_RETURN_IF_ERROR(cluster->nodes_->start());
   cluster->refresh_footprint();
@@ -52,7 +59,7 @@ StatusOr<std::unique_ptr<ManagedCluster>> ManagedCluster::start_cluster(
 }
 
 ManagedCluster::ManagedCluster(const Scenario& scenario, const RunOptions& options)
-    : nodes_per_machine_(scenario.nodes_per_machine) {
+    : nodes_per_machine_(scenario.nodes_per_machine), base_link_conditions_(scenario.link) {
   const size_t machine_count =
       scenario.get_initial_machine_count() +
       std::ranges::count(scenario.faults, FaultKind::kAddMachine, &Fault::kind);
@@ -120,15 +127,35 @@ std::vector<NodeId> ManagedCluster::list_machine_nodes(NodeId node) const {
   return nodes;
 }
 
-StatusOr<NodeId> ManagedCluster::find_leader(VesselId vessel) const {
+StatusOr<std::vector<NodeId>> ManagedCluster::list_replicas(VesselId vessel) const {
   SUBSPACE_ASSIGN_OR_RETURN(const internal::ClusterStatus status, read_status());
   const internal::GroupHealth& group =
       status.groups(get_shard(get_slot(vessel), status.groups_size() - 1).value);
-  return NodeId(group.leader() != 0 ? group.leader() : group.placement().nodes(0));
+  std::vector<NodeId> replicas;
+  if (group.leader() != 0) replicas.emplace_back(group.leader());
+  for (const uint32_t node : group.placement().nodes()) {
+    if (node != group.leader()) replicas.emplace_back(node);
+  }
+  return replicas;
 }
 
 void ManagedCluster::set_blocked_directions(std::set<Direction> directions) {
   proxy_->set_blocked_directions(std::move(directions));
+}
+
+void ManagedCluster::set_link_conditions(NodeId node, const LinkConditions& conditions) {
+  link_conditions_[node] = base_link_conditions_ + conditions;
+  std::map<Direction, LinkConditions> directions;
+  for (const auto& [sender, sender_conditions] : link_conditions_) {
+    for (const NodeId receiver : nodes_->list_nodes())
+      directions[{sender, receiver}] = sender_conditions;
+    for (const NodeId receiver : list_machine_nodes(sender)) directions.erase({sender, receiver});
+  }
+  proxy_->set_conditions(std::move(directions));
+}
+
+Status ManagedCluster::add_sync_delay(NodeId node, double delay_ms) {
+  return slow_disks_->add_delay(nodes_->get_directory().get_node(node).data_directory(), delay_ms);
 }
 
 Status ManagedCluster::add_machine() {
@@ -170,9 +197,11 @@ LocalNodeOptions ManagedCluster::make_node_options(size_t node_index) const {
           .cpus = machine_cpus_.at(machine_index)};
 }
 
-Status ManagedCluster::add_proxy_routes(NodeId node) {
+Status ManagedCluster::add_proxy_routes(NodeId node, bool includes_own_machine) {
+  const std::vector<NodeId> direct_peers =
+      includes_own_machine ? std::vector{node} : list_machine_nodes(node);
   for (const NodeId peer : nodes_->list_nodes()) {
-    if (!proxy_ || peer == node) continue;
+    if (std::ranges::count(direct_peers, peer) > 0) continue;
     const std::string& address = nodes_->get_directory().get_node(peer).peer_address();
     SUBSPACE_ASSIGN_OR_RETURN(nodes_->get_node_options(node).peer_address_overrides[peer],
                               proxy_->add_route({node, peer}, address));

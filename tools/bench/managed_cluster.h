@@ -5,6 +5,7 @@
 #include "bench/cluster_access.h"
 #include "bench/peer_proxy.h"
 #include "bench/scenario.h"
+#include "bench/slow_disks.h"
 #include "bench/thread_monitor.h"
 #include "deployment/local_cluster.h"
 
@@ -20,7 +21,7 @@ class ManagedCluster {
     std::vector<uint16_t> peer_ports;
   };
 
-  // Peer links go through a proxy only if `scenario` has a partition.
+  // Peer links go through a proxy only if `scenario` needs one.
   static StatusOr<std::unique_ptr<ManagedCluster>> start_cluster(
       const Scenario& scenario, const RunOptions& options, const std::filesystem::path& directory);
 
@@ -37,8 +38,12 @@ class ManagedCluster {
 
   std::vector<NodeId> list_running_nodes() const;
   std::vector<NodeId> list_machine_nodes(NodeId node) const;
-  StatusOr<NodeId> find_leader(VesselId vessel) const;
+  // The replicas of the vessel's shard, with its leader first.
+  StatusOr<std::vector<NodeId>> list_replicas(VesselId vessel) const;
   void set_blocked_directions(std::set<Direction> directions);
+  // Applies to what `node` sends to other machines, on top of the scenario's conditions.
+  void set_link_conditions(NodeId node, const LinkConditions& conditions);
+  Status add_sync_delay(NodeId node, double delay_ms);
 
   Status add_machine();
   Status start_drain(const std::vector<NodeId>& nodes);
@@ -49,13 +54,16 @@ class ManagedCluster {
   ManagedCluster(const Scenario& scenario, const RunOptions& options);
 
   LocalNodeOptions make_node_options(size_t node_index) const;
-  Status add_proxy_routes(NodeId node);
+  Status add_proxy_routes(NodeId node, bool includes_own_machine);
   StatusOr<AdminClient> find_member() const;
   StatusOr<internal::ClusterStatus> read_status() const;
 
   uint32_t nodes_per_machine_;
   // By machine index, including the machines that faults add later.
   std::vector<std::vector<int>> machine_cpus_;
+  LinkConditions base_link_conditions_;
+  std::map<NodeId, LinkConditions> link_conditions_;
+  std::unique_ptr<SlowDisks> slow_disks_;
   std::unique_ptr<PeerProxy> proxy_;
   std::unique_ptr<LocalCluster> nodes_;
   mutable std::mutex footprint_mutex_;

@@ -4,9 +4,17 @@
 
 #include <future>
 
+#include "bench/delay_queue.h"
 #include "net/socket.h"
+#include "net/thread_scheduling.h"
 
 namespace subspace::bench {
+namespace {
+
+// Like the largest default TCP window, it bounds the bytes in flight.
+constexpr size_t kMaxDelayedBytes = size_t{6} << 20;
+
+}  // namespace
 
 // One proxied connection.
 class PeerProxy::Relay {
@@ -35,14 +43,19 @@ class PeerProxy::Relay {
  private:
   struct Endpoint final : DescriptorHandler {
     Endpoint(Relay& owner, NodeId node_id, UniqueDescriptor descriptor)
-        : relay(owner), node(node_id), socket(std::move(descriptor)) {}
+        : relay(owner),
+          node(node_id),
+          socket(std::move(descriptor)),
+          delayed(owner.proxy_.loop_, [this] { relay.transfer_bytes(*this); }) {}
     void on_ready(uint32_t) override { relay.transfer_bytes(*this); }
 
     Relay& relay;
     NodeId node;
     UniqueDescriptor socket;
-    // At most one read's worth.
+    // What is sent to this socket passes through both. `output` is at most one read's worth.
+    DelayQueue delayed;
     std::string output;
+    bool has_input_ended = false;
   };
 
   Endpoint& get_opposite(const Endpoint& endpoint) {
@@ -51,32 +64,54 @@ class PeerProxy::Relay {
 
   bool may_read(const Endpoint& source) {
     const Endpoint& destination = get_opposite(source);
-    return destination.output.empty() &&
+    return !source.has_input_ended && destination.output.empty() &&
+           destination.delayed.get_byte_count() < kMaxDelayedBytes &&
            !proxy_.blocked_directions_.contains({source.node, destination.node});
   }
 
+  // An end of input closes the relay once the bytes before it have been delivered.
+  bool has_ended(const Endpoint& source) {
+    const Endpoint& destination = get_opposite(source);
+    return source.has_input_ended && destination.delayed.is_empty() && destination.output.empty();
+  }
+
   void transfer_bytes(Endpoint& endpoint) {
-    if (flush_output(endpoint) && forward_input(endpoint)) return update_watches();
+    if (flush_output(endpoint) && forward_input(endpoint) && !has_ended(dialer_) &&
+        !has_ended(target_)) {
+      return update_watches();
+    }
     proxy_.relays_.erase(this);
   }
 
-  // Both return false once the connection has ended.
-  bool forward_input(const Endpoint& source) {
+  // Both return false once a send has failed.
+  bool forward_input(Endpoint& source) {
     if (!may_read(source)) return true;
     std::array<char, 256 << 10> buffer;
     const ssize_t size = ::recv(source.socket.get(), buffer.data(), buffer.size(), 0);
-    if (size <= 0) return size < 0 && errno == EAGAIN;
-    get_opposite(source).output.assign(buffer.data(), size);
-    return flush_output(get_opposite(source));
+    if (size <= 0) {
+      source.has_input_ended = size == 0 || errno != EAGAIN;
+      return true;
+    }
+    Endpoint& destination = get_opposite(source);
+    const std::string_view bytes(buffer.data(), size);
+    const Duration delay =
+        proxy_.conditions_[{source.node, destination.node}].draw_delay(size, proxy_.random_);
+    if (delay == 0s && destination.delayed.is_empty()) {
+      destination.output = bytes;
+    } else {
+      destination.delayed.push(bytes, delay);
+    }
+    return flush_output(destination);
   }
 
   static bool flush_output(Endpoint& endpoint) {
     std::string& output = endpoint.output;
+    if (output.empty()) output = endpoint.delayed.pop_due().value_or("");
     if (output.empty()) return true;
     const ssize_t size = ::send(endpoint.socket.get(), output.data(), output.size(), MSG_NOSIGNAL);
     if (size < 0) return errno == EAGAIN;
     output.erase(0, size);
-    return true;
+    return !output.empty() || flush_output(endpoint);
   }
 
   PeerProxy& proxy_;
@@ -111,7 +146,11 @@ class PeerProxy::Route final : public DescriptorHandler {
   SocketAddress target_;
 };
 
-PeerProxy::PeerProxy() : thread_([this] { loop_.run(); }) {}
+PeerProxy::PeerProxy(std::vector<int> cpus)
+    : thread_([this, cpus = std::move(cpus)] {
+        if (!cpus.empty()) set_thread_affinity(cpus).IgnoreError();
+        loop_.run();
+      }) {}
 
 PeerProxy::~PeerProxy() {
   loop_.submit([this] { loop_.stop(); });
@@ -132,10 +171,18 @@ StatusOr<std::string> PeerProxy::add_route(Direction direction, const std::strin
 }
 
 void PeerProxy::set_blocked_directions(std::set<Direction> directions) {
-  std::packaged_task<void()> task([&] {
+  run_on_loop([&] {
     blocked_directions_ = std::move(directions);
     for (const auto& [key, relay] : relays_) relay->update_watches();
   });
+}
+
+void PeerProxy::set_conditions(std::map<Direction, LinkConditions> conditions) {
+  run_on_loop([&] { conditions_ = std::move(conditions); });
+}
+
+void PeerProxy::run_on_loop(const std::function<void()>& function) {
+  std::packaged_task<void()> task(function);
   const std::future<void> completion = task.get_future();
   loop_.submit(std::move(task));
   completion.wait();

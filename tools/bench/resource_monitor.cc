@@ -27,16 +27,20 @@ uint64_t read_memory_bytes(pid_t pid) {
 ProcessUsage ProcessMonitor::sample_usage(const std::vector<MonitoredProcess>& processes) {
   ProcessUsage usage{.threads = thread_monitor_.sample_usage(processes)};
   for (const MonitoredProcess& process : processes) {
-    const pid_t pid = process.pid;
-    clockid_t clock{};
-    timespec time{};
-    if (::clock_getcpuclockid(pid, &clock) != 0 || ::clock_gettime(clock, &time) != 0) continue;
-    cpu_s_by_pid_[pid] =
-        static_cast<double>(time.tv_sec) + 1e-9 * static_cast<double>(time.tv_nsec);
-    usage.memory_bytes += read_memory_bytes(pid);
+    if (const auto cpu_s = read_cpu_time_s(process.pid)) cpu_s_by_pid_[process.pid] = *cpu_s;
+    usage.memory_bytes += read_memory_bytes(process.pid);
   }
   for (const auto& [pid, cpu_s] : cpu_s_by_pid_) usage.cpu_s += cpu_s;
   return usage;
+}
+
+std::optional<double> read_cpu_time_s(pid_t pid) {
+  clockid_t clock{};
+  timespec time{};
+  // Zero would select this process.
+  if (pid == 0 || ::clock_getcpuclockid(pid, &clock) != 0 || ::clock_gettime(clock, &time) != 0)
+    return std::nullopt;
+  return static_cast<double>(time.tv_sec) + 1e-9 * static_cast<double>(time.tv_nsec);
 }
 
 double read_steal_time_s() {

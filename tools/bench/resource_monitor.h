@@ -30,6 +30,9 @@ class ProcessMonitor {
   ThreadMonitor thread_monitor_;
 };
 
+// User and system time of all threads. Empty if the process has ended.
+std::optional<double> read_cpu_time_s(pid_t pid);
+
 // The time for which a hypervisor has withheld this machine's CPUs, summed over them.
 double read_steal_time_s();
 

@@ -17,6 +17,8 @@ constexpr int kMaxBaseDepth = 8;
 constexpr int64_t kMaxCount = 100'000'000;
 constexpr int64_t kMaxRunTimeS = 86'400;
 constexpr double kMaxLagS = 1e13;
+constexpr double kMaxDelayMs = 60'000;
+constexpr double kMaxLossPercent = 50;
 
 // A table with `min` and `max`.
 void read_range(TomlReader& table, std::string_view key, Range& range, Range limits) {
@@ -101,6 +103,13 @@ void read_reference(TomlReader& table, std::string_view key, const std::vector<E
   if (table.has_key(key)) check_reference(table, key, entries, name);
 }
 
+void read_link(TomlReader& table, LinkConditions& link) {
+  double round_trip_ms = 2 * link.delay_ms;
+  table.read_number("round_trip_ms", round_trip_ms, 0, kMaxDelayMs);
+  link.delay_ms = round_trip_ms / 2;
+  table.read_number("loss_percent", link.loss_percent, 0, kMaxLossPercent);
+}
+
 void read_universe(TomlReader table, UniverseSpec& universe) {
   table.read_integer("account_count", universe.account_count, 0, kMaxCount);
   table.read_integer("vessel_count", universe.vessel_count, 0, kMaxCount);
@@ -142,6 +151,8 @@ void read_cluster(TomlReader table, Scenario& scenario) {
   if (scenario.machine_count != 0 && scenario.nodes_per_machine != 1) {
     table.add_error("machine_count", "cannot be combined with nodes_per_machine");
   }
+  read_link(table, scenario.link);
+  table.read_number("sync_delay_ms", scenario.sync_delay_ms, 0, kMaxDelayMs);
   table.read_strings("node_config", scenario.node_config);
   table.get_table("settings").read_message(scenario.settings);
 }
@@ -245,6 +256,7 @@ void read_cohort(TomlReader& table, const Scenario& scenario, Cohort& cohort) {
   table.read_boolean("has_distant_focus", cohort.has_distant_focus);
   table.read_boolean("focuses_on_ship", cohort.focuses_on_ship);
   table.read_number("datagram_share", cohort.datagram_share, 0, 1);
+  read_link(table, cohort.link);
   table.read_integer("pipeline_depth", cohort.pipeline_depth, 0, 10'000);
   table.read_number("pipeline_zipf_exponent", cohort.pipeline_zipf_exponent, 0, 10);
   if (cohort.pipeline_depth > 0 && cohort.owned_vessel_count == 0) {
@@ -276,6 +288,13 @@ Fault read_fault(TomlReader& table) {
     read_enum(table, "shape", kPartitionShapeNames, fault.shape);
   if (fault.kind == FaultKind::kRestartAll)
     table.read_boolean("drops_page_cache", fault.drops_page_cache);
+  if (fault.kind == FaultKind::kSlowDisk || fault.kind == FaultKind::kSlowLink) {
+    table.read_number("delay_ms", fault.conditions.delay_ms, 0, kMaxDelayMs);
+    if (fault.kind == FaultKind::kSlowLink)
+      table.read_number("loss_percent", fault.conditions.loss_percent, 0, kMaxLossPercent);
+    if (!fault.conditions.is_impaired()) table.add_error("delay_ms", "must be positive");
+  }
+  if (fault.kind == FaultKind::kCpuQuota) table.read_number("cpu_share", fault.cpu_share, 0.001, 1);
   read_enum(table, "target", kFaultTargetNames, fault.target);
   table.read_integer("node", fault.node, 1, 1000);
   if (fault.node == 0) table.read_integer("machine", fault.machine, 1, 1000);
@@ -310,9 +329,11 @@ Status apply_file(const std::filesystem::path& path, int depth, Scenario& scenar
   std::erase_if(scenario.cohorts, [](const Cohort& cohort) { return cohort.count == 0; });
   SUBSPACE_RETURN_IF_ERROR(root.finish());
   if (depth > 0) return absl::OkStatus();
-  // A running node cannot be told to reach a new node through the partition proxy.
-  if (scenario.has_fault(FaultKind::kPartition) && scenario.has_fault(FaultKind::kAddMachine)) {
-    root.add_error("faults", "cannot have both partition and add_machine");
+  // A running node cannot be told to reach a new node through the proxy.
+  if (scenario.needs_peer_proxy() && scenario.has_fault(FaultKind::kAddMachine)) {
+    root.add_error(
+        "faults",
+        "cannot have both partition and add_machine, or add_machine with slow or lossy links");
   }
   if (scenario.regions.empty()) root.add_error("regions", "must have at least one entry");
   if (scenario.cohorts.empty())
@@ -323,8 +344,16 @@ Status apply_file(const std::filesystem::path& path, int depth, Scenario& scenar
 }  // namespace
 
 std::string describe_fault(const Fault& fault) {
-  if (fault.kind != FaultKind::kPartition) return std::string(kFaultKindNames[fault.kind]);
-  return fmt::format("partition ({})", kPartitionShapeNames[fault.shape]);
+  std::vector<std::string> details;
+  if (fault.kind == FaultKind::kPartition) details.emplace_back(kPartitionShapeNames[fault.shape]);
+  if (fault.kind == FaultKind::kCpuQuota) details.push_back(fmt::format("{}", fault.cpu_share));
+  if (fault.conditions.delay_ms > 0)
+    details.push_back(fmt::format("{} ms", fault.conditions.delay_ms));
+  if (fault.conditions.loss_percent > 0)
+    details.push_back(fmt::format("{}% loss", fault.conditions.loss_percent));
+  const std::string_view name = kFaultKindNames[fault.kind];
+  return details.empty() ? std::string(name)
+                         : fmt::format("{} ({})", name, fmt::join(details, ", "));
 }
 
 double Cohort::get_mean_update_rate(const ActivityMix& mix) const {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "bench/enum_array.h"
+#include "bench/link_conditions.h"
 #include "bench/random.h"
 #include "common/ids.h"
 #include "common/status.h"
@@ -70,12 +71,18 @@ enum class FaultKind {
   kDestroyMachine,
   kAddMachine,
   kDrainMachine,
+  kSlowDisk,
+  kSlowLink,
+  kCpuQuota,
+  kSilenceMachine,
+  kLoseQuorum,
   kCount
 };
 inline constexpr EnumNames<FaultKind> kFaultKindNames{
-    "kill",         "pause",        "partition",       "empty_disk",      "old_disk",
-    "restart_all",  "kill_machine", "restart_machine", "destroy_machine", "add_machine",
-    "drain_machine"};
+    "kill",          "pause",        "partition",       "empty_disk",      "old_disk",
+    "restart_all",   "kill_machine", "restart_machine", "destroy_machine", "add_machine",
+    "drain_machine", "slow_disk",    "slow_link",       "cpu_quota",       "silence_machine",
+    "lose_quorum"};
 
 enum class PartitionShape { kNode, kMinority, kOneWay, kOneLink, kFlapping, kCount };
 inline constexpr EnumNames<PartitionShape> kPartitionShapeNames{"node", "minority", "one_way",
@@ -185,6 +192,8 @@ struct Cohort {
   bool has_distant_focus = false;
   bool focuses_on_ship = false;
   double datagram_share = 1;
+  // Of each direction between a bot and its node.
+  LinkConditions link;
 
   // If positive, each bot keeps this many updates of its owned vessels in flight.
   uint32_t pipeline_depth = 0;
@@ -217,6 +226,9 @@ struct Fault {
   // The same for the first node of a machine.
   uint32_t machine = 0;
   bool drops_page_cache = false;
+  // A slow disk has only the delay.
+  LinkConditions conditions;
+  double cpu_share = 0.25;
 };
 
 // Such as "kill" or "partition (one_way)".
@@ -224,6 +236,10 @@ std::string describe_fault(const Fault& fault);
 
 struct Scenario {
   bool has_fault(FaultKind kind) const;
+  bool needs_peer_proxy() const {
+    return has_fault(FaultKind::kPartition) || has_fault(FaultKind::kSlowLink) ||
+           link.is_impaired();
+  }
   size_t get_initial_machine_count() const { return (node_count - 1) / nodes_per_machine + 1; }
 
   uint32_t duration_s = 60;
@@ -237,6 +253,9 @@ struct Scenario {
   uint32_t nodes_per_machine = 1;
   // Unless it is zero, it determines nodes_per_machine, and node_count is rounded up to match.
   uint32_t machine_count = 0;
+  // Of each direction between two machines.
+  LinkConditions link;
+  double sync_delay_ms = 0;
   std::vector<std::string> node_config;
   v1::Settings settings;
   UniverseSpec universe;

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "bench/cluster_time_estimator.h"
+#include "bench/impaired_connection.h"
 #include "bench/meter.h"
 #include "bench/plan.h"
 #include "bench/write_gap.h"
@@ -23,6 +24,8 @@ struct BotEnvironment {
   const SharedState& shared;
   ZipfDistribution station_distribution;
   ClusterTimeEstimator cluster_time;
+  // By cohort index.
+  std::vector<Impairment> impairments;
   // Of the universe's settings, which each client holds in memory of its own.
   size_t near_set_size = 0;
   Milliseconds exact_retention{};

@@ -47,6 +47,13 @@ struct RunControl {
   std::atomic<int> fault_index = -1;
 };
 
+// Written by the coordinator: the conditions of what a node sends to its clients.
+struct NodeLink {
+  std::atomic<uint16_t> client_port;
+  std::atomic<double> delay_ms;
+  std::atomic<double> loss_percent;
+};
+
 // Written by one worker, and read by the coordinator at any time.
 struct alignas(64) WorkerProgress {
   std::atomic<int64_t> online_count;
@@ -78,6 +85,7 @@ class SharedState {
         subspaces_(bot_count),
         account_indexes_(bot_count),
         acknowledged_updates_(bot_count),
+        node_links_(scenario.has_fault(FaultKind::kSlowLink) ? scenario.node_count : 0),
         gaps_(worker_count * scenario.faults.size()),
         statistics_(worker_count * (segments_.size() + 1) * cohort_count_) {
     std::iota(account_indexes_.begin(), account_indexes_.end(), 0U);
@@ -101,6 +109,8 @@ class SharedState {
   std::span<AcknowledgedUpdates> get_acknowledged_updates() const {
     return acknowledged_updates_.subspan(0);
   }
+  // By node id minus 1. Empty unless the scenario slows a link.
+  std::span<NodeLink> get_node_links() const { return node_links_.subspan(0); }
   FaultObservation& get_gaps(size_t worker_index, size_t fault_index) const {
     return gaps_[fault_index * get_worker_count() + worker_index];
   }
@@ -119,6 +129,7 @@ class SharedState {
   SharedArray<std::atomic<int64_t>> subspaces_;
   SharedArray<std::atomic<uint32_t>> account_indexes_;
   SharedArray<AcknowledgedUpdates> acknowledged_updates_;
+  SharedArray<NodeLink> node_links_;
   SharedArray<FaultObservation> gaps_;
   SharedArray<Statistics> statistics_;
 };

@@ -21,9 +21,11 @@ uint32_t get_grace_end_s(const Fault& fault) {
 }  // namespace
 
 bool has_return(const Fault& fault) {
-  constexpr std::array kKinds{FaultKind::kKill,        FaultKind::kPause,
-                              FaultKind::kPartition,   FaultKind::kEmptyDisk,
-                              FaultKind::kKillMachine, FaultKind::kRestartMachine};
+  constexpr std::array kKinds{
+      FaultKind::kKill,           FaultKind::kPause,       FaultKind::kPartition,
+      FaultKind::kEmptyDisk,      FaultKind::kKillMachine, FaultKind::kRestartMachine,
+      FaultKind::kSlowDisk,       FaultKind::kSlowLink,    FaultKind::kCpuQuota,
+      FaultKind::kSilenceMachine, FaultKind::kLoseQuorum};
   return std::ranges::count(kKinds, fault.kind) > 0;
 }
 

@@ -12,6 +12,7 @@
 namespace subspace::bench {
 namespace {
 
+constexpr uint64_t kFirstLinkStream = uint64_t{9} << 32;
 constexpr Duration kStartPollInterval = 10ms;
 // Waking a worker for each frame would cost both it and the sending node more than the frame
 // itself. The waits that the bots measure include this delay.
@@ -46,6 +47,9 @@ class Worker {
          ++cohort_index) {
       meters_.emplace_back(input.shared, index, cohort_index,
                            input.plan.scenario.cohorts[cohort_index].is_measured);
+      environment_.impairments.push_back(
+          {loop_, input.plan.scenario.cohorts[cohort_index].link, input.shared.get_node_links(),
+           Random(input.plan.seed + cohort_index, kFirstLinkStream + index)});
     }
   }
 

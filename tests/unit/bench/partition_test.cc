@@ -59,5 +59,32 @@ TEST(PeerProxyTest, HoldsOneDirectionUntilHealed) {
   EXPECT_TRUE(runtime.run_until([&] { return target.is_closed; }, 30s));
 }
 
+TEST(PeerProxyTest, DelaysFramesInOrderAndClosesAfterTheLast) {
+  const ClientRuntime runtime = make_tcp_runtime();
+  Endpoint dialer;
+  Endpoint target;
+  const auto listener =
+      runtime.network.listen("127.0.0.1:0", std::bind_front(&Endpoint::adopt_connection, &target))
+          .value();
+  PeerProxy proxy;
+  const Direction direction{NodeId(1), NodeId(2)};
+  proxy.set_conditions({{direction, {.delay_ms = 150}}});
+  dialer.adopt_connection(
+      runtime.network.connect(proxy.add_route(direction, listener->get_address()).value()));
+  const MonotonicTime start_time = runtime.loop.get_time();
+  const std::vector<std::string> frames{"first", std::string(1 << 20, 'x'), "last"};
+  dialer.connection->send(frames[0]);
+  ASSERT_TRUE(runtime.run_until([&] { return !target.frames.empty(); }, 30s));
+  EXPECT_GE(runtime.loop.get_time() - start_time, 150ms);
+
+  dialer.connection->send(frames[1]);
+  runtime.run_until([&] { return dialer.connection->get_queued_bytes() == 0; }, 30s);
+  proxy.set_conditions({});
+  dialer.connection->send(frames[2]);
+  dialer.connection.reset();
+  ASSERT_TRUE(runtime.run_until([&] { return target.is_closed; }, 30s));
+  EXPECT_TRUE(target.frames == frames);
+}
+
 }  // namespace
 }  // namespace subspace::bench

@@ -1,5 +1,5 @@
-// A library for LD_PRELOAD. While the file that SLOW_SYNC_FILE names holds "<milliseconds> <text>",
-// each sync of a path that contains the text takes that long.
+// A library for LD_PRELOAD. Each line "<milliseconds> <text>" of the file that SLOW_SYNC_FILE names
+// delays each sync of a path that contains the text. The file may change at any time.
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -12,13 +12,13 @@
 namespace {
 
 int delay_sync(long system_call, int descriptor) {
-  int64_t delay_ms = 0;
-  std::string text;
-  std::ifstream(secure_getenv("SLOW_SYNC_FILE")) >> delay_ms >> text;
   const std::string path =
       std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(descriptor));
-  if (path.find(text) != std::string::npos) {
-    std::this_thread::sleep_for(std::chrono::milliseconds(delay_ms));
+  std::ifstream delays(secure_getenv("SLOW_SYNC_FILE"));
+  double delay_ms = 0;
+  for (std::string text; std::getline(delays >> delay_ms >> std::ws, text);) {
+    if (path.find(text) != std::string::npos)
+      std::this_thread::sleep_for(std::chrono::duration<double, std::milli>(delay_ms));
   }
   return static_cast<int>(syscall(system_call, descriptor));
 }

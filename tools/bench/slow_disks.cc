@@ -1,0 +1,32 @@
+#include "bench/slow_disks.h"
+
+#include <cstdlib>
+
+#include <fmt/core.h>
+
+#include "config/text_file.h"
+
+namespace subspace::bench {
+
+StatusOr<std::unique_ptr<SlowDisks>> SlowDisks::install(std::filesystem::path control_file,
+                                                        double base_delay_ms) {
+  const std::filesystem::path library =
+      std::filesystem::read_symlink("/proc/self/exe").replace_filename("subspace-slow-sync.so");
+  if (!std::filesystem::exists(library)) return make_file_error("open", library, ENOENT);
+  ::setenv("LD_PRELOAD", library.c_str(), 1);
+  ::setenv("SLOW_SYNC_FILE", control_file.c_str(), 1);
+  std::unique_ptr<SlowDisks> disks(new SlowDisks(std::move(control_file)));
+  SUBSPACE_RETURN_IF_ERROR(disks->add_delay("/", base_delay_ms));
+  return disks;
+}
+
+Status SlowDisks::add_delay(const std::filesystem::path& directory, double delay_ms) {
+  // The library compares with the paths in /proc/self/fd, which have no symbolic links.
+  delays_ms_[std::filesystem::weakly_canonical(directory) / ""] += delay_ms;
+  std::string text;
+  for (const auto& [path, total_ms] : delays_ms_)
+    text += fmt::format("{} {}\n", total_ms, path.string());
+  return write_text_file(control_file_, text);
+}
+
+}  // namespace subspace::bench
