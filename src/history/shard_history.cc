@@ -16,6 +16,8 @@ constexpr size_t kMaxCreatedBytes = size_t{1} << 20;
 constexpr size_t kNewVesselBytes = 1024;
 constexpr size_t kPackSliceSize = 128;
 constexpr Duration kPackSliceInterval = 1ms;
+// Half of the lag at which views become incomplete.
+constexpr Duration kMaxReaderDelay = 500ms;
 
 }  // namespace
 
@@ -205,7 +207,10 @@ ColdSources ShardHistory::create_cold_sources() const {
           {ColdKind::kDefinitions, std::make_shared<DefinitionSource>(shard_)}};
 }
 
-bool ShardHistory::is_index_loading() const { return history_->closed_tubes_->is_loading(shard_); }
+bool ShardHistory::are_reads_delayed() const {
+  return history_->closed_tubes_->is_loading(shard_) || is_suspended() ||
+         (changes_ != nullptr && changes_->measure_delay() > kMaxReaderDelay);
+}
 
 // The leader builds its next segment from the store.
 bool ShardHistory::needs_checkpoint() const {

@@ -75,8 +75,9 @@ class ShardHistory {
   TieringChanges get_tiering_changes() const;
   ColdSources create_cold_sources() const;
 
-  // Whether scene queries still wait for the stored tubes. Requires attach().
-  bool is_index_loading() const;
+  // Whether scene queries still wait for the stored tubes, or the reader is far behind. Requires
+  // attach().
+  bool are_reads_delayed() const;
 
   // As StateMachine::needs_checkpoint().
   bool needs_checkpoint() const;

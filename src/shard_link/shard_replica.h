@@ -25,7 +25,7 @@ class ShardReplica final : public StateMachine, private ServingReplica {
   Status apply(LogIndex index, ClusterTime time,
                std::span<const std::string_view> commands) override;
   void on_role_change() override;
-  bool is_loading() const override { return shard_->get_history().is_index_loading(); }
+  bool is_loading() const override { return shard_->get_history().are_reads_delayed(); }
   bool needs_checkpoint() const override { return shard_->get_history().needs_checkpoint(); }
   Checkpoint begin_checkpoint() override;
 

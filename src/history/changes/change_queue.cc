@@ -6,12 +6,19 @@ namespace subspace {
 
 ChangeQueue::ChangeQueue(EventLoop& loop, HistoryReader& reader, size_t max_bytes,
                          Callback<StoreState()> get_store_state, Task on_overflow)
-    : reader_(reader),
+    : loop_(loop),
+      reader_(reader),
       max_bytes_(max_bytes),
       get_store_state_(std::move(get_store_state)),
       on_overflow_(std::move(on_overflow)),
       scope_(loop),
       reader_scope_(reader.get_loop()) {}
+
+Duration ChangeQueue::measure_delay() const {
+  const uint64_t unapplied_count = submitted_count_ - applied_count_;
+  if (unapplied_count == 0) return {};
+  return loop_.get_time() - submitted_batches_[submitted_batches_.size() - unapplied_count].time;
+}
 
 void ChangeQueue::push_update(ReadableShard& shard, const VesselUpdate& update,
                               const TubeState& tubes) {
@@ -36,19 +43,25 @@ void ChangeQueue::schedule_flush() {
 }
 
 void ChangeQueue::flush_batch() {
-  if (queued_bytes_ > max_bytes_) on_overflow_();
+  while (submitted_batches_.size() > submitted_count_ - applied_count_) {
+    submitted_bytes_ -= submitted_batches_.front().byte_count;
+    submitted_batches_.pop_front();
+  }
+  if (submitted_bytes_ > max_bytes_) on_overflow_();
   is_flush_posted_ = false;
   batch_.store_state = get_store_state_();
   const size_t byte_count = sizeof(ChangeBatch) + std::exchange(change_bytes_, 0) +
                             std::span(batch_.updates).size_bytes() + batch_.payloads.size();
-  queued_bytes_ += byte_count;
+  submitted_batches_.push_back({loop_.get_time(), byte_count});
+  submitted_bytes_ += byte_count;
+  ++submitted_count_;
   if (!batch_.updates.empty()) {
     expected_update_count_ = std::max(batch_.updates.size(), expected_update_count_ * 15 / 16);
     expected_payload_bytes_ = std::max(batch_.payloads.size(), expected_payload_bytes_ * 15 / 16);
   }
-  reader_scope_.submit([this, byte_count, batch = std::exchange(batch_, {})]() mutable {
+  reader_scope_.submit([this, batch = std::exchange(batch_, {})]() mutable {
     reader_.apply_batch(batch);
-    queued_bytes_ -= byte_count;
+    ++applied_count_;
   });
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <string>
 #include <vector>
 
@@ -50,7 +51,9 @@ class ChangeQueue {
 
   HistoryReader& get_reader() const { return reader_; }
   // Whether the reader has applied everything.
-  bool is_drained() const { return !is_flush_posted_ && queued_bytes_ == 0; }
+  bool is_drained() const { return !is_flush_posted_ && applied_count_ == submitted_count_; }
+  // For how long the oldest batch that the reader has not applied has waited.
+  Duration measure_delay() const;
 
   void push_update(ReadableShard& shard, const VesselUpdate& update, const TubeState& tubes);
   // `apply` runs on the reader's loop, and keeps about `byte_count` bytes alive until then.
@@ -59,8 +62,14 @@ class ChangeQueue {
   void schedule_flush();
 
  private:
+  struct SubmittedBatch {
+    MonotonicTime time;
+    size_t byte_count;
+  };
+
   void flush_batch();
 
+  EventLoop& loop_;
   HistoryReader& reader_;
   const size_t max_bytes_;
   Callback<StoreState()> get_store_state_;
@@ -71,8 +80,12 @@ class ChangeQueue {
   size_t expected_update_count_ = 0;
   size_t expected_payload_bytes_ = 0;
   bool is_flush_posted_ = false;
-  // The reader subtracts from it.
-  std::atomic<size_t> queued_bytes_ = 0;
+  // The newest batches, which include all that the reader has not applied, and their total size.
+  std::deque<SubmittedBatch> submitted_batches_;
+  size_t submitted_bytes_ = 0;
+  uint64_t submitted_count_ = 0;
+  // The reader increments it.
+  std::atomic<uint64_t> applied_count_ = 0;
   TaskScope scope_;
   TaskScope reader_scope_;
 };

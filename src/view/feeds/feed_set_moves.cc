@@ -150,10 +150,12 @@ void FeedSet::consolidate_feeds() {
 
   std::vector<ShardId> all_shards;
   for (size_t index = 0; index < shards_.size(); ++index) all_shards.emplace_back(index);
-  // The plan omits lagging replicas, and no listener is told when they recover.
+  // The plan omits lagging and avoided replicas, and no listener is told when they recover.
   routes_changed_at_ = loop_.get_time();
-  is_consolidated_ = std::ranges::none_of(
-      all_shards, [this](ShardId shard) { return count_lagging_replicas(router_, shard) > 0; });
+  is_consolidated_ = std::ranges::none_of(all_shards, [this](ShardId shard) {
+    return count_lagging_replicas(router_, shard) > 0 ||
+           preferences_.avoided_nodes[shard.value] != NodeId();
+  });
   std::vector<PlannedFeed> plan = make_plan(all_shards);
 
   for (auto next = feeds_.begin(); next != feeds_.end();) {
@@ -167,6 +169,9 @@ void FeedSet::abandon_shard(ShardId shard) {
   ShardState& state = shards_[shard.value];
   preferences_.avoided_nodes[shard.value] = state.feed->node;
   state.avoid_until = loop_.get_time() + kAvoidDuration;
+  // No route changes when the replica recovers, and the shard should return to it.
+  routes_changed_at_ = loop_.get_time();
+  is_consolidated_ = false;
   release_shard(shard);
 }
 

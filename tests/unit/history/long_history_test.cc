@@ -70,7 +70,7 @@ TEST_F(LongHistoryTest, RestartReadsNoOldTubeAndNoTombstone) {
   corrupt_middle_record(IndexKind::kTombstone);
   corrupt_middle_record(IndexKind::kClosedTube);
   node.restart_process();
-  EXPECT_FALSE(node.shards[0]->is_index_loading());
+  EXPECT_FALSE(node.shards[0]->are_reads_delayed());
   expect_scenes_to_find_all_vessels();
   EXPECT_EQ(node.read_versions({VesselId(300)}).value().versions.size(), 2);
 }
