@@ -97,9 +97,13 @@ void Bot::log_in(MonotonicTime time) {
   if (stays_offline_) return;
   // The same key has signed the operator's token, so signing does not fail.
   ClientOptions options =
-      session_.get_environment().access.make_client_options({session_.get_player_id()}).value();
+      session_.get_environment().access.make_bot_options(session_.get_player_id()).value();
   options.observer = this;
-  options.accepts_degraded_views = true;
+  // A client without redirects keeps to its first choice, and those of a site should share scenes.
+  if (!options.follows_redirects) {
+    const size_t site_rank = session_.get_bot().site_index / session_.get_plan().part.count;
+    options.addresses = {options.addresses[site_rank % options.addresses.size()]};
+  }
   if (!writer_) options.focus = pilot_.get_focus();
   // A stalled reader must not rescue itself by reconnecting.
   if (has_stall_step(session_.get_cohort())) options.silence_timeout = 24h;
@@ -261,7 +265,8 @@ void Bot::on_view_update(const v1::ViewUpdate& update) {
                                       .focus_motion = pilot_.get_focus_motion(),
                                       .near_set_size = session_.get_environment().near_set_size,
                                       .exact_retention = session_.get_environment().exact_retention,
-                                      .is_warping = client.is_warping()});
+                                      .is_warping = client.is_warping(),
+                                      .clock_offset = session_.get_environment().clock_offset});
   landing_meter_.on_view_update(update, frame_time_);
   if (downloader_) downloader_->on_view_update(update, frame_time_);
   if (landing_meter_.is_view_complete() && !client.is_warping()) pilot_.on_landing();

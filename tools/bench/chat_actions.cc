@@ -53,8 +53,10 @@ void send_chat_message(Session& session, MonotonicTime scheduled_time) {
       kind == ChannelKind::kDirect ? random.draw_index(plan.bots.size()) : session.get_bot().index;
   v1::SendChat request;
   *request.mutable_channel() = get_channel(session, kind, reader_index);
-  request.set_text(fmt::format("{} requesting a rendezvous with vessel {:x}",
-                               scheduled_time.time_since_epoch().count(), random.draw_bits()));
+  request.set_text(fmt::format(
+      "{} requesting a rendezvous with vessel {:x}",
+      (scheduled_time + session.get_environment().clock_offset).time_since_epoch().count(),
+      random.draw_bits()));
   session.send_request(request, scheduled_time,
                        [&session, channel = request.channel()](const v1::Reply& reply) {
                          if (is_server_failure(reply))
@@ -68,7 +70,8 @@ void measure_chat_message(Session& session, const v1::ChatMessage& message) {
   std::from_chars(text.data(), text.data() + text.size(), send_time_ns);
   if (send_time_ns <= 0) return;
   record_chat_wait(session, message.channel(),
-                   session.get_time() - MonotonicTime(Duration(send_time_ns)));
+                   session.get_time() + session.get_environment().clock_offset -
+                       MonotonicTime(Duration(send_time_ns)));
 }
 
 }  // namespace subspace::bench

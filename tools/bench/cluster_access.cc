@@ -7,7 +7,8 @@ namespace subspace::bench {
 StatusOr<ClusterAccess> ClusterAccess::read_from_options(const RunOptions& options) {
   SUBSPACE_ASSIGN_OR_RETURN(const std::string key_text, read_text_file(options.token_key_file));
   SUBSPACE_ASSIGN_OR_RETURN(TokenKey key, TokenKey::parse(key_text));
-  ClusterAccess access{options.addresses, !options.uses_plain_tcp, {}, std::move(key)};
+  ClusterAccess access{
+      options.addresses, !options.uses_plain_tcp, {}, std::move(key), options.local_addresses};
   if (!options.ca_file.empty()) {
     SUBSPACE_ASSIGN_OR_RETURN(access.ca_certificate_pem, read_text_file(options.ca_file));
   }
@@ -18,6 +19,13 @@ StatusOr<ClientOptions> ClusterAccess::make_client_options(const Identity& ident
   SUBSPACE_ASSIGN_OR_RETURN(std::string token, token_key.sign_token(identity, 72h, kToolAudience));
   return ClientOptions{
       .addresses = addresses, .token = std::move(token), .accepts_degraded_views = true};
+}
+
+StatusOr<ClientOptions> ClusterAccess::make_bot_options(PlayerId player) const {
+  SUBSPACE_ASSIGN_OR_RETURN(ClientOptions options, make_client_options({player}));
+  options.addresses = get_bot_addresses();
+  options.follows_redirects = options.uses_advertised_addresses = local_addresses.empty();
+  return options;
 }
 
 // Bulk requests take longer than the default timeouts allow.

@@ -15,6 +15,11 @@ struct ClusterAccess {
   static StatusOr<ClusterAccess> read_from_options(const RunOptions& options);
 
   StatusOr<ClientOptions> make_client_options(const Identity& identity) const;
+  // Those of a bot keep it on `local_addresses`, if there are any.
+  StatusOr<ClientOptions> make_bot_options(PlayerId player) const;
+  const std::vector<std::string>& get_bot_addresses() const {
+    return local_addresses.empty() ? addresses : local_addresses;
+  }
   StatusOr<ClientOptions> make_operator_options() const;
   StatusOr<ClientRuntime> make_runtime() const;
   // Null for plain TCP.
@@ -24,6 +29,7 @@ struct ClusterAccess {
   bool uses_tls = true;
   std::string ca_certificate_pem;
   TokenKey token_key;
+  std::vector<std::string> local_addresses;
 };
 
 }  // namespace subspace::bench

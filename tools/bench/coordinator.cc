@@ -1,5 +1,7 @@
 #include "bench/coordinator.h"
 
+#include <sys/utsname.h>
+
 #include <fstream>
 #include <future>
 #include <thread>
@@ -8,6 +10,8 @@
 
 #include "bench/cpu_layout.h"
 #include "bench/fault_injector.h"
+#include "bench/part_group.h"
+#include "bench/plan_loader.h"
 #include "bench/plan_summary.h"
 #include "bench/population.h"
 #include "bench/recording.h"
@@ -28,42 +32,16 @@ constexpr size_t kMaxImporterCount = 8;
 // periods.
 constexpr uint64_t kMaxRemainingRampPeriods = 5;
 constexpr Duration kRampStallTimeout = 60s;
+// Lets every part learn the start time before it passes.
+constexpr Duration kPartStartDelay = 2s;
+// The recorders' clocks are taken to drift apart by at most 50 ppm, and the login ramp and the
+// read-back to take at most this long.
+constexpr int kMaxClockDriftDivisor = 20'000;
+constexpr Duration kMaxUnmeasuredTime = 5min;
 constexpr Duration kProgressInterval = 5s;
 constexpr Duration kThreadPollInterval = 47ms;
 
 MonotonicTime get_time() { return std::chrono::steady_clock::now(); }
-
-StatusOr<Plan> load_plan(const RunOptions& options) {
-  SUBSPACE_ASSIGN_OR_RETURN(Scenario scenario, read_scenario(options.scenario_file));
-  scale_scenario(options.scale, scenario);
-  scenario.duration_s = options.duration_s.value_or(scenario.duration_s);
-  scenario.node_count = options.node_count.value_or(scenario.node_count);
-  scenario.data_node_count = options.data_node_count.value_or(scenario.data_node_count);
-  scenario.universe.vessel_count = options.vessel_count.value_or(scenario.universe.vessel_count);
-  const size_t late_count = std::erase_if(
-      scenario.faults, [&](const Fault& fault) { return fault.at_s >= scenario.duration_s; });
-  if (late_count > 0)
-    fmt::print("Skipping {} faults scheduled after the {} s duration\n", late_count,
-               scenario.duration_s);
-  if (!options.addresses.empty() &&
-      (!scenario.faults.empty() || scenario.link.is_impaired() || scenario.sync_delay_ms > 0)) {
-    return absl::InvalidArgumentError(
-        "--connect cannot run a scenario with faults, or with slow links or disks in its cluster");
-  }
-
-  std::vector<CatalogEntry> catalog;
-  if (!options.catalog_file.empty()) {
-    SUBSPACE_ASSIGN_OR_RETURN(
-        catalog, read_catalog(options.catalog_file, SolarSystem::get_built_in().get_body(kEarth)));
-  }
-  Plan plan = make_plan(std::move(scenario), options.seed, std::move(catalog));
-  plan.first_player_id = options.first_player_id;
-  const MachineLimits machine = MachineLimits::read_current();
-  SUBSPACE_RETURN_IF_ERROR(complete_cluster_layout(machine, plan.bots.size(), plan.scenario));
-  plan.server_cpu_count = std::max<size_t>(plan.scenario.node_count,
-                                           count_loaded_cpus(machine, plan.bots.size(), options));
-  return plan;
-}
 
 std::vector<uint64_t> list_touring_players(const Plan& plan) {
   std::vector<uint64_t> player_ids;
@@ -76,6 +54,18 @@ std::vector<uint64_t> list_touring_players(const Plan& plan) {
 
 std::string describe_cpus(const std::vector<int>& cpus) {
   return cpus.empty() ? "" : fmt::format(" on {} CPUs", cpus.size());
+}
+
+StatusOr<std::vector<MonitoredProcess>> list_external_nodes(const RunOptions& options) {
+  std::vector<MonitoredProcess> nodes;
+  for (const bool is_gateway_only : {false, true}) {
+    for (const pid_t pid : is_gateway_only ? options.gateway_node_pids : options.data_node_pids) {
+      if (!read_cpu_time_s(pid))
+        return absl::InvalidArgumentError(fmt::format("no node's process has the id {}", pid));
+      nodes.push_back({pid, static_cast<uint32_t>(nodes.size() + 1), is_gateway_only});
+    }
+  }
+  return nodes;
 }
 
 // The files of an earlier run would be taken for part of this one.
@@ -94,19 +84,30 @@ class Coordinator {
       : options_(options),
         plan_(plan),
         is_interrupted_(is_interrupted),
-        shared_(plan.scenario, plan.bots.size(), options.worker_count.value_or(1)) {}
+        shared_(plan.scenario, plan.bots.size(), options.worker_count.value_or(1)),
+        record_{options.record_directory, plan.part} {}
 
   StatusOr<Report> run_scenario() {
+    SUBSPACE_ASSIGN_OR_RETURN(const auto external_nodes, list_external_nodes(options_));
     SUBSPACE_ASSIGN_OR_RETURN(const ClusterAccess access, open_cluster());
+    result_.is_cluster_managed = cluster_ != nullptr;
+    result_.has_server_usage = cluster_ || !external_nodes.empty();
+    result_.worker_count = shared_.get_worker_count();
+    result_.player_count = plan_.count_local_bots();
+    parts_ =
+        std::make_unique<PartGroup>(access, options_.part, plan_.first_player_id, is_interrupted_);
+    SUBSPACE_RETURN_IF_ERROR(parts_->join_run(plan_));
+    SUBSPACE_RETURN_IF_ERROR(synchronize_clocks("import-clock"));
     end_stage("start");
     lend_bot_cpus(true);
     SUBSPACE_ASSIGN_OR_RETURN(const ImportedIds ids, populate_cluster(access));
     end_stage("import");
     lend_bot_cpus(false);
-    const WorkerInput input{plan_, ids, access, shared_, options_.record_directory};
-    sampler_.emplace(cluster_.get(), workers_, shared_);
-    fmt::print("Starting {} bots in {} workers{}\n", plan_.bots.size(), shared_.get_worker_count(),
-               describe_cpus(options_.bot_cpus));
+    SUBSPACE_RETURN_IF_ERROR(synchronize_clocks("run-clock"));
+    const WorkerInput input{plan_, ids, access, shared_, record_};
+    sampler_.emplace(cluster_.get(), external_nodes, workers_, shared_);
+    fmt::print("Starting {} bots in {} workers{}\n", result_.player_count,
+               shared_.get_worker_count(), describe_cpus(options_.bot_cpus));
     SUBSPACE_RETURN_IF_ERROR(workers_.start_workers(shared_.get_worker_count(), options_.bot_cpus,
                                                     std::bind_front(run_worker, input)));
     // A sample walks all sockets of the machine, which must not take the CPU of a node's loop.
@@ -118,22 +119,55 @@ class Coordinator {
     SUBSPACE_RETURN_IF_ERROR(measure_scenario(ids));
     end_stage("drain");
     SUBSPACE_RETURN_IF_ERROR(set_thread_affinity(own_cpus));
-    if (!options_.skips_check) SUBSPACE_RETURN_IF_ERROR(check_run(access));
-    return make_report(plan_, shared_, result_);
+    if (options_.part) SUBSPACE_RETURN_IF_ERROR(summarize_part(external_nodes));
+    if (!record_.directory.empty()) SUBSPACE_RETURN_IF_ERROR(check_run(access));
+    return make_report(plan_.scenario, plan_.seed, shared_, result_);
   }
 
  private:
+  Status synchronize_clocks(std::string_view stage) {
+    SUBSPACE_ASSIGN_OR_RETURN(clock_, parts_->synchronize_clocks(stage));
+    record_.clock = clock_;
+    if (options_.part) {
+      record_.clock.uncertainty +=
+          (plan_.scenario.duration_s * 1s + kMaxUnmeasuredTime) / kMaxClockDriftDivisor;
+    }
+    return absl::OkStatus();
+  }
+
+  Status summarize_part(const std::vector<MonitoredProcess>& nodes) {
+    SUBSPACE_ASSIGN_OR_RETURN(const Duration drift, parts_->measure_drift());
+    utsname system{};
+    ::uname(&system);
+    PartSummary& part = result_.parts.emplace_back(PartSummary{
+        .number = plan_.part.number,
+        .part_count = plan_.part.count,
+        .host = system.nodename,
+        .player_count = result_.player_count,
+        .start_time_ns =
+            (shared_.get_control().start_time.load() + clock_.offset).time_since_epoch() / 1ns,
+        .clock_uncertainty_ms = 1e3 * (clock_.uncertainty / kSecond),
+        .clock_drift_ms = 1e3 * (drift / kSecond)});
+    std::ranges::transform(nodes, std::back_inserter(part.nodes), &MonitoredProcess::node);
+    return absl::OkStatus();
+  }
+
   Status check_run(const ClusterAccess& access) {
-    const fs::path directory = options_.record_directory;
+    const fs::path directory = record_.directory;
+    SUBSPACE_RETURN_IF_ERROR(parts_->wait_for_all("stopped"));
     fmt::print("Reading everything back\n");
     lend_bot_cpus(true);
     SUBSPACE_RETURN_IF_ERROR(
-        run_interruptibly(std::bind_front(read_back_universe, directory, access)));
+        run_interruptibly(std::bind_front(read_back_universe, record_, access, [parts = *parts_] {
+          return parts.wait_for_all("read");
+        })));
     cluster_.reset();
     end_stage("read_back");
+    // A part's record lacks the writes of the others.
+    if (plan_.part.count > 1) return absl::OkStatus();
     fmt::print("Checking the record, {} MiB\n", measure_disk_bytes(directory) >> 20);
     SUBSPACE_ASSIGN_OR_RETURN(result_.check, run_interruptibly(std::bind_front(
-                                                 check_recording, directory,
+                                                 check_recording, std::vector{directory.string()},
                                                  options_.addresses.empty() && !options_.is_aged,
                                                  list_touring_players(plan_))));
     end_stage("check");
@@ -161,7 +195,6 @@ class Coordinator {
                describe_cpus(options_.server_cpus), options_.data_directory);
     SUBSPACE_ASSIGN_OR_RETURN(
         cluster_, ManagedCluster::start_cluster(plan_.scenario, options_, options_.data_directory));
-    result_.has_server_usage = true;
     const AdminClient admin = cluster_->get_nodes().get_directory().make_admin_client(NodeId(1));
     fmt::print("Dashboard: {}/#token={}\n", admin.url, admin.token);
     return cluster_->get_access();
@@ -182,17 +215,23 @@ class Coordinator {
 
   StatusOr<ImportedIds> populate_cluster(const ClusterAccess& access) {
     const MonotonicTime start_time = get_time();
-    SUBSPACE_RETURN_IF_ERROR(run_operators(
-        access, "accounts", 1,
-        [&](size_t, BlockingClient& client) { return create_accounts(plan_, client); }));
-    const VesselImport vessel_import(plan_);
     const size_t part_count =
-        std::clamp<size_t>(plan_.server_cpu_count / kServerCpusPerImporter, 2, kMaxImporterCount);
+        plan_.part.is_observer()
+            ? 0
+            : std::clamp<size_t>(plan_.server_cpu_count / plan_.part.count / kServerCpusPerImporter,
+                                 2, kMaxImporterCount);
+    const auto create_part = [&](size_t index, BlockingClient& client) {
+      return create_accounts(plan_, {index, part_count}, client);
+    };
+    SUBSPACE_RETURN_IF_ERROR(run_operators(access, "accounts", part_count, create_part));
+    SUBSPACE_RETURN_IF_ERROR(parts_->wait_for_all("accounts"));
+    const VesselImport vessel_import(plan_);
     const auto import_part = [&](size_t index, BlockingClient& client) {
       return vessel_import.import_part({index, part_count}, client);
     };
     SUBSPACE_RETURN_IF_ERROR(run_operators(access, "population", part_count, import_part));
     ImportedIds ids = vessel_import.get_ids();
+    SUBSPACE_RETURN_IF_ERROR(parts_->share_stations(plan_, ids.stations));
     result_.vessel_count = ids.total_count;
     result_.population_s = (get_time() - start_time) / kSecond;
     fmt::print("Created the accounts and {} vessels in {:.1f} s\n", result_.vessel_count,
@@ -205,9 +244,8 @@ class Coordinator {
                        size_t process_count,
                        const std::function<Status(size_t, BlockingClient&)>& task) {
     const auto run_operator = [&](size_t index) -> Status {
-      SUBSPACE_ASSIGN_OR_RETURN(
-          Recording recording,
-          Recording::open(options_.record_directory, fmt::format("{}{}", record_name, index)));
+      SUBSPACE_ASSIGN_OR_RETURN(Recording recording,
+                                Recording::open(record_, fmt::format("{}{}", record_name, index)));
       SUBSPACE_ASSIGN_OR_RETURN(ClientRuntime runtime, access.make_runtime());
       SUBSPACE_ASSIGN_OR_RETURN(ClientOptions options, access.make_operator_options());
       options.observer = recording.add_observer();
@@ -225,9 +263,9 @@ class Coordinator {
   }
 
   Status wait_for_ramp() {
-    uint64_t ramp_count = 0;
-    for (const Cohort& cohort : plan_.scenario.cohorts)
-      ramp_count += cohort.login_at_s ? 0 : cohort.count;
+    const uint64_t ramp_count = std::ranges::count_if(plan_.bots, [this](const BotPlan& bot) {
+      return plan_.is_local_bot(bot) && !plan_.scenario.cohorts[bot.cohort_index].login_at_s;
+    });
     SUBSPACE_ASSIGN_OR_RETURN(printed_sample_, sampler_->take_sample());
     for (Sample sample = printed_sample_, last_increase = sample;
          sample.started_count < ramp_count;) {
@@ -246,8 +284,39 @@ class Coordinator {
     return absl::OkStatus();
   }
 
+  // Each part proposes a time, and the latest wins.
+  StatusOr<MonotonicTime> choose_start_time() const {
+    const MonotonicTime now = get_time();
+    MonotonicTime proposal =
+        now + to_duration(plan_.scenario.warmup_s) + (options_.part ? kPartStartDelay : 0s);
+    if (options_.start_unix_time_s) {
+      const MonotonicTime requested_time = now + to_duration(*options_.start_unix_time_s) -
+                                           std::chrono::system_clock::now().time_since_epoch();
+      if (requested_time < proposal) {
+        return absl::DeadlineExceededError(
+            fmt::format("the ramp and the warm-up end {:.1f} s after --start-at",
+                        (proposal - requested_time) / kSecond));
+      }
+      proposal = requested_time;
+    }
+    SUBSPACE_ASSIGN_OR_RETURN(
+        const auto proposals,
+        parts_->exchange_values("start", {(proposal + clock_.offset).time_since_epoch() / 1ns}));
+    return MonotonicTime(Duration(std::ranges::max(proposals).at(0))) - clock_.offset;
+  }
+
+  // Without a FaultInjector, all faults are somebody else's work.
+  void start_external_faults(uint32_t second) {
+    for (const Fault& fault : plan_.scenario.faults) {
+      if (fault.at_s != second) continue;
+      result_.faults.push_back({.started_at_s = static_cast<double>(second)});
+      shared_.get_control().start_fault(fault,
+                                        shared_.get_control().start_time.load() + second * 1s);
+    }
+  }
+
   Status measure_scenario(const ImportedIds& ids) {
-    const MonotonicTime start_time = get_time() + to_duration(plan_.scenario.warmup_s);
+    SUBSPACE_ASSIGN_OR_RETURN(const MonotonicTime start_time, choose_start_time());
     shared_.get_control().start_time = start_time;
     std::optional<FaultInjector> injector;
     if (cluster_)
@@ -256,6 +325,7 @@ class Coordinator {
       SUBSPACE_ASSIGN_OR_RETURN(
           result_.samples.emplace_back(),
           take_sample_at(start_time + second * 1s, fmt::format("{} s", second)));
+      if (!cluster_) start_external_faults(second);
       if (second == plan_.scenario.duration_s ||
           std::ranges::count(shared_.get_segments(), second, &Segment::start_s) > 0) {
         continue;
@@ -296,7 +366,10 @@ class Coordinator {
   const Plan& plan_;
   const std::atomic<bool>& is_interrupted_;
   SharedState shared_;
+  RecordOptions record_;
   std::unique_ptr<ManagedCluster> cluster_;
+  std::unique_ptr<PartGroup> parts_;
+  PartClock clock_;
   WorkerPool workers_;
   std::optional<Sampler> sampler_;
   Sample printed_sample_;
@@ -314,10 +387,10 @@ Status run_benchmark(RunOptions options, const std::atomic<bool>& is_interrupted
     return absl::OkStatus();
   }
   SUBSPACE_RETURN_IF_ERROR(
-      complete_cpu_layout(MachineLimits::read_current(), plan.bots.size(), options));
-  // Opened first, so that a bad path does not cost a whole run.
-  std::ofstream report_stream(options.report_file.empty() ? "/dev/null" : options.report_file);
-  if (!report_stream) return make_file_error("write", options.report_file, errno);
+      complete_cpu_layout(MachineLimits::read_current(), plan.count_local_bots(), options));
+  // A bad path must not cost a whole run.
+  if (!options.report_file.empty() && !std::ofstream(options.report_file))
+    return make_file_error("write", options.report_file, errno);
 
   // /tmp may be a memory file system, on which fdatasync costs nothing.
   const char* temporary_root = std::getenv("TMPDIR");
@@ -333,21 +406,18 @@ Status run_benchmark(RunOptions options, const std::atomic<bool>& is_interrupted
   SUBSPACE_RETURN_IF_ERROR(
       options.is_aged ? ClusterDirectory::open(options.data_directory).status()
                       : create_empty_directory("--data-directory", options.data_directory));
-  if (!options.skips_check) {
+  // Nothing could check the temporary record of one part.
+  if (plan.part.count > 1 && options.record_directory.empty()) options.skips_check = true;
+  if (plan.part.is_observer()) {
+    options.record_directory.clear();
+  } else if (!options.skips_check) {
     if (options.record_directory.empty())
       options.record_directory = temporary_directory + "/record";
     SUBSPACE_RETURN_IF_ERROR(create_empty_directory("--record", options.record_directory));
   }
 
-  const StatusOr<Report> report = Coordinator(options, plan, is_interrupted).run_scenario();
-  if (!report.ok()) {
-    report_stream << format_failure_report(report.status());
-    return report.status();
-  }
-  fmt::print("\n{}", report->summary);
-  if (!(report_stream << report->json << std::flush))
-    return make_file_error("write", options.report_file, errno);
-  return report->verdict;
+  return publish_report(Coordinator(options, plan, is_interrupted).run_scenario(),
+                        options.report_file);
 }
 
 }  // namespace subspace::bench

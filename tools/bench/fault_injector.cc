@@ -84,9 +84,7 @@ Status FaultInjector::start_fault(const Fault& fault) {
   injected_faults_.push_back({target, (now - control_.start_time.load()) / kSecond});
   fmt::print("Injecting {}{}\n", describe_fault(fault),
              target == NodeId() ? "" : fmt::format(" on node {}", target));
-  control_.fault_time = now;
-  control_.return_time = has_return(fault) ? now + fault.duration_s * 1s : kNever;
-  ++control_.fault_index;
+  control_.start_fault(fault, now);
   return apply_fault(fault, target);
 }
 
@@ -179,6 +177,7 @@ Status FaultInjector::apply_fault(const Fault& fault, NodeId target) {
       break;
     case FaultKind::kLoseQuorum:
       return lose_quorum(end_time);
+    case FaultKind::kExternal:
     case FaultKind::kCount:
       break;
   }

@@ -4,6 +4,7 @@
 #include <array>
 #include <bit>
 #include <cstdint>
+#include <span>
 
 namespace subspace::bench {
 
@@ -16,6 +17,9 @@ class Histogram {
 
   void add_sample(uint64_t value) { ++counts_[get_bucket_index(std::min(value, kInfinity))]; }
   void add_samples(const Histogram& other);
+  // For serialization.
+  std::span<uint64_t> get_buckets() { return counts_; }
+  std::span<const uint64_t> get_buckets() const { return counts_; }
 
   uint64_t get_count() const;
   uint64_t get_infinite_count() const { return counts_.back(); }

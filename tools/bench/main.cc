@@ -12,7 +12,7 @@
 #endif
 
 #include "bench/coordinator.h"
-#include "bench/report.h"
+#include "bench/part_report.h"
 
 namespace subspace::bench {
 namespace {
@@ -112,6 +112,40 @@ void add_cluster_options(CLI::App& command, RunOptions& options) {
       ->excludes(connect);
 }
 
+void add_part_options(CLI::App& command, RunOptions& options) {
+  const auto parse_part = [&options](const std::string& text) {
+    const size_t slash = text.find('/');
+    RunPart& part = options.part.emplace();
+    if (slash == std::string::npos || !absl::SimpleAtoi(text.substr(0, slash), &part.number) ||
+        !absl::SimpleAtoi(text.substr(slash + 1), &part.count) || part.number > part.count ||
+        part.count < 1 || part.count > 1000) {
+      throw CLI::ValidationError(
+          "--partition",
+          fmt::format("\"{}\" is not K/N with K from 0 to N, and N from 1 to 1000", text));
+    }
+  };
+  command
+      .add_option_function<std::string>("--partition", parse_part,
+                                        "Run part K of N, as K/N; part 0 only observes its machine")
+      ->needs("--connect");
+  const auto add_list_option = [&](const char* name, auto& values, const char* description) {
+    command.add_option(name, values, description)
+        ->delimiter(',')
+        ->allow_extra_args(false)
+        ->needs("--connect");
+  };
+  add_list_option("--local-gateways", options.local_addresses,
+                  "Client addresses to which the bots keep, whatever the cluster prefers");
+  add_list_option("--data-node-pids", options.data_node_pids,
+                  "Data nodes on this machine to measure");
+  add_list_option("--gateway-node-pids", options.gateway_node_pids,
+                  "Gateway-only nodes on this machine to measure");
+  command
+      .add_option("--start-at", options.start_unix_time_s,
+                  "Unix time at which the measurement starts")
+      ->check(CLI::Range(0.0, 9e9));
+}
+
 Status print_digest(const std::string& report_file) {
   SUBSPACE_ASSIGN_OR_RETURN(const std::string digest, read_digest(report_file));
   fmt::print("{}", digest);
@@ -135,16 +169,30 @@ int main(int argument_count, char** arguments) {
       *program.require_subcommand(1)->add_subcommand("run", "Run and check a scenario");
   bench::add_workload_options(command, options);
   bench::add_cluster_options(command, options);
+  bench::add_part_options(command, options);
+  std::vector<std::string> report_files;
+  std::vector<std::string> record_directories;
+  CLI::App& merge_command =
+      *program.add_subcommand("merge", "Combine the reports of a run's parts");
+  merge_command.add_option("reports", report_files, "JSON reports of all parts")->required();
+  merge_command.add_option("--record", record_directories, "The parts' records, to check together");
+  merge_command.add_option("--report", options.report_file, "File for the combined report");
   CLI::App& digest_command = *program.add_subcommand("digest", "Print a report's main figures");
   digest_command.add_option("report", options.report_file, "JSON report")->required();
   CLI11_PARSE(program, argument_count, arguments);
 
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
-  std::signal(SIGINT, bench::handle_interrupt);
-  std::signal(SIGTERM, bench::handle_interrupt);
-  const subspace::Status status = digest_command.parsed()
-                                      ? bench::print_digest(options.report_file)
-                                      : bench::run_benchmark(options, bench::is_interrupted);
+  subspace::Status status;
+  if (digest_command.parsed()) {
+    status = bench::print_digest(options.report_file);
+  } else if (merge_command.parsed()) {
+    status = bench::publish_report(bench::merge_reports(report_files, record_directories),
+                                   options.report_file);
+  } else {
+    std::signal(SIGINT, bench::handle_interrupt);
+    std::signal(SIGTERM, bench::handle_interrupt);
+    status = bench::run_benchmark(options, bench::is_interrupted);
+  }
   if (!status.ok()) fmt::print(stderr, "error: {}\n", std::string(status.message()));
   if (!status.ok() && bench::is_interrupted) std::quick_exit(1);
   return status.ok() ? 0 : 1;

@@ -4,6 +4,7 @@
 #include <bit>
 #include <vector>
 
+#include "bench/run_part.h"
 #include "bench/scenario.h"
 #include "bench/site.h"
 #include "orbit/catalog.h"
@@ -45,6 +46,12 @@ struct Plan {
   Random make_crew_random(const BotPlan& bot, const Step& step) const {
     return Random(seed + std::bit_cast<uint64_t>(step.at_s), bot.crew_leader_index);
   }
+  // The bots that start at one site are in one part, so most deliveries stay on one clock.
+  bool is_local_site(size_t site_index) const { return site_index % part.count + 1 == part.number; }
+  bool is_local_bot(const BotPlan& bot) const { return is_local_site(bot.site_index); }
+  size_t count_local_bots() const {
+    return std::ranges::count_if(bots, [this](const BotPlan& bot) { return is_local_bot(bot); });
+  }
   size_t get_account_count() const {
     return std::max<size_t>(scenario.universe.account_count, accounts.size());
   }
@@ -56,6 +63,7 @@ struct Plan {
   }
 
   Scenario scenario;
+  RunPart part;
   uint64_t seed = 0;
   uint64_t first_player_id = 1;
   // The import and the login ramp are paced for this many CPUs, and at least one per node.

@@ -57,10 +57,12 @@ class ImportPipeline {
 
 }  // namespace
 
-Status create_accounts(const Plan& plan, BlockingClient& operator_client) {
+Status create_accounts(const Plan& plan, ImportPart part, BlockingClient& operator_client) {
   ImportPipeline pipeline(operator_client);
   Random random(plan.seed, kAccountStream);
   const size_t count = plan.get_account_count();
+  const size_t creator_count = part.count * plan.part.count;
+  const size_t creator_index = part.index * plan.part.count + plan.part.number - 1;
   v1::CreateAccounts batch;
   for (size_t index = 0; index < count; ++index) {
     v1::NewAccount& account = *batch.add_accounts();
@@ -72,10 +74,12 @@ Status create_accounts(const Plan& plan, BlockingClient& operator_client) {
       account.set_subspace_id(plan.draw_subspace(random).value);
     }
     if (batch.accounts_size() == kMaxBatchSize || index + 1 == count) {
-      pipeline.send_request(std::exchange(batch, {}));
+      if (index / kMaxBatchSize % creator_count == creator_index) pipeline.send_request(batch);
+      batch.Clear();
     }
   }
   for (const EventSpec& event : plan.scenario.events) {
+    if (creator_index != 0) break;
     v1::SetEvent request;
     request.set_name(event.name);
     request.set_subspace_id(plan.get_subspace_at_lag(event.lag_s).value);
@@ -101,8 +105,9 @@ Status VesselImport::import_part(ImportPart part, BlockingClient& operator_clien
   });
   if (batch_bytes > 0) pipeline.send_request(std::move(batch));
   SUBSPACE_ASSIGN_OR_RETURN(const std::vector<VesselId> ids, pipeline.finish_requests());
-  for (size_t index = part.index; index < ids_.size(); index += part.count) {
-    ids_[index] = ids[index / part.count];
+  auto next_id = ids.begin();
+  for (size_t index = 0; index < ids_.size(); ++index) {
+    if (is_imported_by(plan_, part, index)) ids_[index] = *next_id++;
   }
   total_count_[0] += ids.size();
   return absl::OkStatus();

@@ -6,8 +6,8 @@
 
 namespace subspace::bench {
 
-// Creates the plan's accounts and events.
-Status create_accounts(const Plan& plan, BlockingClient& operator_client);
+// Creates the accounts and events that fall to `part`.
+Status create_accounts(const Plan& plan, ImportPart part, BlockingClient& operator_client);
 
 // Creates the plan's vessels from processes that are forked after its construction.
 class VesselImport {
@@ -15,7 +15,7 @@ class VesselImport {
   explicit VesselImport(const Plan& plan);
 
   Status import_part(ImportPart part, BlockingClient& operator_client) const;
-  // Requires that all parts have been imported.
+  // Requires that all parts have been imported. The vessels of the run's other parts have id zero.
   ImportedIds get_ids() const;
 
  private:

@@ -6,11 +6,17 @@
 
 namespace subspace::bench {
 
+struct RecordOptions {
+  // If it is empty, nothing is recorded.
+  std::filesystem::path directory;
+  RunPart part;
+  PartClock clock;
+};
+
 // A checker::Recorder that may be turned off.
 class Recording {
  public:
-  // With an empty `directory`, nothing is recorded.
-  static StatusOr<Recording> open(const std::filesystem::path& directory, const std::string& name);
+  static StatusOr<Recording> open(const RecordOptions& options, const std::string& name);
 
   ClientObserver* add_observer() { return recorder_ ? recorder_->add_observer() : nullptr; }
   Status flush() { return recorder_ ? recorder_->flush() : absl::OkStatus(); }
@@ -19,9 +25,10 @@ class Recording {
   std::unique_ptr<checker::Recorder> recorder_;
 };
 
-Status read_back_universe(const std::filesystem::path& directory, const ClusterAccess& access);
+Status read_back_universe(const RecordOptions& record, const ClusterAccess& access,
+                          std::function<Status()> wait_for_other_parts);
 // `is_record_complete` is false if the universe may have had contents before the record began.
-StatusOr<checker::CheckResult> check_recording(const std::filesystem::path& directory,
+StatusOr<checker::CheckResult> check_recording(const std::vector<std::string>& directories,
                                                bool is_record_complete,
                                                std::vector<uint64_t> scanned_player_ids);
 

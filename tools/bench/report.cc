@@ -1,9 +1,11 @@
 #include "bench/report.h"
 
 #include <cmath>
+#include <fstream>
 #include <functional>
 
 #include "bench/digest.h"
+#include "bench/part_report.h"
 #include "bench/summary.h"
 #include "bench/thread_report.h"
 #include "config/text_file.h"
@@ -112,10 +114,10 @@ Json describe_windows(std::span<const Sample> samples) {
 
 class ReportBuilder {
  public:
-  ReportBuilder(const Plan& plan, const SharedState& shared, const RunResult& result)
-      : plan_(plan), scenario_(plan.scenario), shared_(shared), result_(result) {}
+  ReportBuilder(const Scenario& scenario, const SharedState& shared, const RunResult& result)
+      : scenario_(scenario), shared_(shared), result_(result) {}
 
-  Json build_report() const {
+  Json build_report(uint64_t seed) const {
     const Selection whole_run{.end_s = scenario_.duration_s};
     Json report{{"violation_count", nullptr}, {"checked", Json::object()}};
     if (result_.check) {
@@ -126,9 +128,9 @@ class ReportBuilder {
         report["violations"].push_back(violation.to_string());
       }
     }
-    report.update({{"seed", plan_.seed},
+    report.update({{"seed", seed},
                    {"duration_s", scenario_.duration_s},
-                   {"player_count", plan_.bots.size()},
+                   {"player_count", result_.player_count},
                    {"vessel_count", result_.vessel_count},
                    {"population_s", round_value(result_.population_s)}});
     for (const auto& [name, duration_s] : result_.stage_durations_s)
@@ -136,8 +138,8 @@ class ReportBuilder {
     report.update(describe_interval(whole_run));
     report["is_load_offered"] = report["bot_lag_p99_ms"] <= scenario_.max_bot_lag_ms;
     report["bots"] = describe_usage(result_.samples, &Sample::bots);
-    report["bots"]["worker_count"] = shared_.get_worker_count();
-    if (result_.has_server_usage) report["server"].update(describe_disk());
+    report["bots"]["worker_count"] = result_.worker_count;
+    if (result_.is_cluster_managed) report["server"].update(describe_disk());
     report["windows"] = describe_windows(result_.samples);
     report["faults"] = describe_faults();
     report["phases"] = describe_phases();
@@ -239,7 +241,7 @@ class ReportBuilder {
     interval.update(describe_traffic(selection));
     interval["server"] =
         result_.has_server_usage ? describe_usage(samples, &Sample::server) : Json();
-    if (result_.has_server_usage) interval["server"].update(describe_peer_traffic(samples));
+    if (result_.is_cluster_managed) interval["server"].update(describe_peer_traffic(samples));
     interval["labels"] = Json::object();
     for (const Cohort& cohort : scenario_.cohorts) {
       selection.is_selected = [&](const Cohort& other) { return &other == &cohort; };
@@ -266,9 +268,7 @@ class ReportBuilder {
                      uint32_t start_s) const {
     FaultGaps longest;
     for (size_t worker = 0; worker < shared_.get_worker_count(); ++worker) {
-      const FaultGaps& gaps = shared_.get_gaps(worker, fault_index).*part;
-      longest = {std::max(longest.write_gap, gaps.write_gap),
-                 std::max(longest.view_gap, gaps.view_gap)};
+      longest.add_gaps(shared_.get_gaps(worker, fault_index).*part);
     }
     const bool is_last = fault_index + 1 == result_.faults.size();
     const auto total = sum_statistics(
@@ -329,7 +329,6 @@ class ReportBuilder {
     return phases;
   }
 
-  const Plan& plan_;
   const Scenario& scenario_;
   const SharedState& shared_;
   const RunResult& result_;
@@ -347,15 +346,23 @@ StatusOr<std::string> read_digest(const std::string& report_file) {
   }
 }
 
-std::string format_failure_report(const Status& failure) {
-  const Json json{{"error", std::string(failure.message())},
-                  {"violation_count", nullptr},
-                  {"is_load_offered", false}};
-  return format_json(json);
+Status publish_report(const StatusOr<Report>& report, const std::string& report_file) {
+  std::ofstream stream(report_file.empty() ? "/dev/null" : report_file);
+  if (!report.ok()) {
+    stream << format_json({{"error", std::string(report.status().message())},
+                           {"violation_count", nullptr},
+                           {"is_load_offered", false}});
+    return report.status();
+  }
+  fmt::print("\n{}", report->summary);
+  if (!(stream << report->json << std::flush)) return make_file_error("write", report_file, errno);
+  return report->verdict;
 }
 
-Report make_report(const Plan& plan, const SharedState& shared, const RunResult& result) {
-  const Json json = ReportBuilder(plan, shared, result).build_report();
+Report make_report(const Scenario& scenario, uint64_t seed, const SharedState& shared,
+                   const RunResult& result) {
+  Json json = ReportBuilder(scenario, shared, result).build_report(seed);
+  add_part_sections(scenario, shared, result, json);
   Report report{format_json(json), format_summary(json)};
   if (result.check && result.check->violation_count > 0) {
     report.verdict = absl::InternalError(
@@ -365,7 +372,7 @@ Report make_report(const Plan& plan, const SharedState& shared, const RunResult&
   } else if (!json["is_load_offered"]) {
     report.verdict = absl::ResourceExhaustedError(fmt::format(
         "the bots could not offer the load: bot_lag_p99_ms {} exceeds max_bot_lag_ms {}",
-        json.value("bot_lag_p99_ms", 0.0), plan.scenario.max_bot_lag_ms));
+        json.value("bot_lag_p99_ms", 0.0), scenario.max_bot_lag_ms));
   }
   return report;
 }

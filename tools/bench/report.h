@@ -1,6 +1,5 @@
 #pragma once
 
-#include "bench/plan.h"
 #include "bench/run_result.h"
 #include "bench/shared_state.h"
 
@@ -16,9 +15,11 @@ struct Report {
 
 // Reads a report, and returns format_digest() of it.
 StatusOr<std::string> read_digest(const std::string& report_file);
-// The JSON for a run that ended without a result.
-std::string format_failure_report(const Status& failure);
 // Requires that the workers have exited.
-Report make_report(const Plan& plan, const SharedState& shared, const RunResult& result);
+Report make_report(const Scenario& scenario, uint64_t seed, const SharedState& shared,
+                   const RunResult& result);
+// Prints the summary, and writes the report or the error unless `report_file` is empty. Returns the
+// error or the verdict.
+Status publish_report(const StatusOr<Report>& report, const std::string& report_file);
 
 }  // namespace subspace::bench

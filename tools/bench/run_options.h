@@ -5,6 +5,8 @@
 #include <string>
 #include <vector>
 
+#include "bench/run_part.h"
+
 namespace subspace::bench {
 
 // The command line of `subspace-bench run`.
@@ -34,6 +36,12 @@ struct RunOptions {
   std::string token_key_file;
   bool uses_plain_tcp = false;
   uint64_t first_player_id = 1;
+  std::optional<RunPart> part;
+  std::vector<std::string> local_addresses;
+  std::vector<int> data_node_pids;
+  std::vector<int> gateway_node_pids;
+  // Seconds since the Unix epoch.
+  std::optional<double> start_unix_time_s;
 
   std::optional<uint32_t> worker_count;
   std::vector<int> bot_cpus;

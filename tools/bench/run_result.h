@@ -34,9 +34,32 @@ struct InjectedFault {
   double started_at_s = 0;
 };
 
+struct PartSummary {
+  uint32_t number = 0;
+  uint32_t part_count = 0;
+  std::string host;
+  uint64_t player_count = 0;
+  // The numbers under which `threads` lists the nodes of this part's machine.
+  std::vector<uint32_t> nodes;
+  // On the clock of part 1, so it identifies the run.
+  int64_t start_time_ns = 0;
+  double clock_uncertainty_ms = 0;
+  double clock_drift_ms = 0;
+  double server_cpu_cores = 0;
+  double bot_cpu_cores = 0;
+  double steal_cores = 0;
+  double bot_lag_p99_ms = 0;
+};
+
 // What the coordinator observed. The workers' observations are in SharedState.
 struct RunResult {
+  // Of a run with --partition, by part. The report of one part has one.
+  std::vector<PartSummary> parts;
   bool has_server_usage = false;
+  // The benchmark has started the cluster, and so has sampled its disks and peer links.
+  bool is_cluster_managed = false;
+  uint64_t player_count = 0;
+  size_t worker_count = 0;
   uint64_t vessel_count = 0;
   double population_s = 0;
   // In the order in which the stages ran.

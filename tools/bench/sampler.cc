@@ -22,7 +22,9 @@ StatusOr<Sample> Sampler::take_sample() {
     for (const Counter counter : list_enumerators<Counter>())
       sample.counts[counter] += progress.counts[counter];
   }
-  if (cluster_ != nullptr) {
+  if (cluster_ == nullptr) {
+    sample.server = server_monitor_.sample_usage(external_nodes_);
+  } else {
     const auto [processes, directories, peer_ports] = cluster_->get_footprint();
     sample.server = server_monitor_.sample_usage(processes);
     SUBSPACE_ASSIGN_OR_RETURN(sample.peer_traffic, peer_monitor_.sample_traffic(peer_ports));

@@ -10,9 +10,13 @@ namespace subspace::bench {
 // Takes samples of the cluster's processes and of the workers.
 class Sampler {
  public:
-  // `cluster` is null if the benchmark did not start it.
-  Sampler(const ManagedCluster* cluster, const WorkerPool& workers, const SharedState& shared)
-      : cluster_(cluster), workers_(workers), shared_(shared) {}
+  // `cluster` is null if the benchmark did not start it. It then samples `external_nodes`.
+  Sampler(const ManagedCluster* cluster, std::vector<MonitoredProcess> external_nodes,
+          const WorkerPool& workers, const SharedState& shared)
+      : cluster_(cluster),
+        external_nodes_(std::move(external_nodes)),
+        workers_(workers),
+        shared_(shared) {}
 
   StatusOr<Sample> take_sample();
   // Call it several times between samples. It estimates the time that threads wait for the disk.
@@ -20,6 +24,7 @@ class Sampler {
 
  private:
   const ManagedCluster* cluster_;
+  std::vector<MonitoredProcess> external_nodes_;
   const WorkerPool& workers_;
   const SharedState& shared_;
   ProcessMonitor server_monitor_;

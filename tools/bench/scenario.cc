@@ -382,6 +382,11 @@ void scale_scenario(double factor, Scenario& scenario) {
   scale_count(scenario.universe.vessel_count);
   scale_count(scenario.universe.station_count);
   scale_count(scenario.universe.large_station_count);
+  // The global channel keeps its rate in a larger universe, whose regional channels multiply.
+  auto& shares = scenario.chat.shares;
+  const double excess_share = shares[ChannelKind::kGlobal] * (1 - 1 / std::max(factor, 1.0));
+  shares[ChannelKind::kGlobal] -= excess_share;
+  shares[ChannelKind::kRegional] += excess_share;
   scale_count(scenario.chat.regional_channel_count);
   scale_count(scenario.chat.group_channel_count);
   for (Region& region : scenario.regions) scale_count(region.launch_site_count);

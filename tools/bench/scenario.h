@@ -76,13 +76,14 @@ enum class FaultKind {
   kCpuQuota,
   kSilenceMachine,
   kLoseQuorum,
+  kExternal,
   kCount
 };
 inline constexpr EnumNames<FaultKind> kFaultKindNames{
     "kill",          "pause",        "partition",       "empty_disk",      "old_disk",
     "restart_all",   "kill_machine", "restart_machine", "destroy_machine", "add_machine",
     "drain_machine", "slow_disk",    "slow_link",       "cpu_quota",       "silence_machine",
-    "lose_quorum"};
+    "lose_quorum",   "external"};
 
 enum class PartitionShape { kNode, kMinority, kOneWay, kOneLink, kFlapping, kCount };
 inline constexpr EnumNames<PartitionShape> kPartitionShapeNames{"node", "minority", "one_way",

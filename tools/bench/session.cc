@@ -82,7 +82,8 @@ v1::Request& Session::prepare_update(VesselId vessel, const Motion& motion, uint
                                      MonotonicTime scheduled_time) {
   const Duration interval = scheduled_time - std::exchange(previous_update_time_, scheduled_time);
   if (std::exchange(previous_update_stamp_, motion.epoch) == motion.epoch) ++repeated_stamp_count_;
-  UpdateTag(scheduled_time, interval, client_->get_subspace(), repeated_stamp_count_)
+  UpdateTag(scheduled_time + environment_.clock_offset, interval, client_->get_subspace(),
+            repeated_stamp_count_)
       .write_to(payload_);
   v1::Update& update = *environment_.update_request.mutable_update();
   update.set_vessel_id(vessel.value);

@@ -24,6 +24,8 @@ struct BotEnvironment {
   const SharedState& shared;
   ZipfDistribution station_distribution;
   ClusterTimeEstimator cluster_time;
+  // PartClock::offset. A send time that other bots read includes it.
+  Duration clock_offset{};
   // By cohort index.
   std::vector<Impairment> impairments;
   // Of the universe's settings, which each client holds in memory of its own.

@@ -40,6 +40,12 @@ inline constexpr MonotonicTime kNever = MonotonicTime::max();
 
 // Written by the coordinator.
 struct RunControl {
+  void start_fault(const Fault& fault, MonotonicTime now) {
+    fault_time = now;
+    return_time = has_return(fault) ? now + fault.duration_s * 1s : kNever;
+    ++fault_index;
+  }
+
   std::atomic<MonotonicTime> start_time{kNever};
   // Of the most recently injected fault. The index is negative before the first.
   std::atomic<MonotonicTime> fault_time{};
@@ -63,11 +69,23 @@ struct alignas(64) WorkerProgress {
 };
 
 struct FaultGaps {
+  void add_gaps(const FaultGaps& other) {
+    write_gap = std::max(write_gap, other.write_gap);
+    view_gap = std::max(view_gap, other.view_gap);
+  }
+
   Duration write_gap{};
   Duration view_gap{};
 };
 
 struct FaultObservation {
+  void add_observation(const FaultObservation& other) {
+    all.add_gaps(other.all);
+    after_return.add_gaps(other.after_return);
+    for (const Wait wait : list_enumerators<Wait>())
+      waits_after_return[wait].add_samples(other.waits_after_return[wait]);
+  }
+
   FaultGaps all;
   // Only the gaps and waits that began after the node or link had returned.
   FaultGaps after_return;

@@ -97,6 +97,22 @@ std::string format_return_table(const Json& faults) {
                      fmt::join(kColumns, "   "), text);
 }
 
+std::string format_part_table(const Json& parts) {
+  if (parts.empty()) return "";
+  std::string text =
+      fmt::format("{:<24}{:>8}{:>15}{:>6}{:>7}{:>13}{:>21}{:>7}\n", "part", "players",
+                  "cores: server", "bots", "steal", "bot lag (ms)", "clock: uncertainty", "drift");
+  for (const Json& part : parts) {
+    text += fmt::format(
+        "{:<4.0f}{:<20}{:>8.0f}{:>15.2f}{:>6.2f}{:>7.2f}{:>13.1f}{:>21.1f}{:>7.1f}\n",
+        get_number(part, "number"), part.value("host", ""), get_number(part, "player_count"),
+        get_number(part, "server_cpu_cores"), get_number(part, "bot_cpu_cores"),
+        get_number(part, "steal_cores"), get_number(part, "bot_lag_p99_ms"),
+        get_number(part, "clock_uncertainty_ms"), get_number(part, "clock_drift_ms"));
+  }
+  return text;
+}
+
 std::string format_check(const Json& report) {
   if (report["violation_count"].is_null()) return "The run was not checked.\n";
   std::string text;
@@ -140,6 +156,8 @@ std::string format_summary(const Json& report) {
     text += fmt::format("Server: {:.2f} cores, {:.1f} us per update, peak memory {:.0f} MiB\n",
                         get_number(server, "cpu_cores"), get_number(server, "cpu_us_per_update"),
                         get_number(server, "peak_memory_bytes") / (1 << 20));
+  }
+  if (const Json& server = report["server"]; server.contains("peer_ip_bytes_per_second")) {
     text += fmt::format("Between nodes: {:.2f} MB/s in {:.0f} packets/s\n",
                         get_number(server, "peer_ip_bytes_per_second") / 1e6,
                         get_number(server, "peer_packets_per_second"));
@@ -147,6 +165,7 @@ std::string format_summary(const Json& report) {
   if (report.contains("tour")) text += fmt::format("Tour: {}\n", format_counts(report["tour"]));
   for (const Json& fault : report["faults"]) text += format_fault(fault);
   text += format_return_table(report["faults"]);
+  text += format_part_table(report.value("parts", Json()));
   text += format_check(report);
   Json threads = report.value("/server/threads"_json_pointer, Json::object());
   for (const auto& item : report["bots"]["threads"].items())

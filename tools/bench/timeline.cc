@@ -25,7 +25,7 @@ bool has_return(const Fault& fault) {
       FaultKind::kKill,           FaultKind::kPause,       FaultKind::kPartition,
       FaultKind::kEmptyDisk,      FaultKind::kKillMachine, FaultKind::kRestartMachine,
       FaultKind::kSlowDisk,       FaultKind::kSlowLink,    FaultKind::kCpuQuota,
-      FaultKind::kSilenceMachine, FaultKind::kLoseQuorum};
+      FaultKind::kSilenceMachine, FaultKind::kLoseQuorum,  FaultKind::kExternal};
   return std::ranges::count(kKinds, fault.kind) > 0;
 }
 

@@ -10,7 +10,7 @@
 
 namespace subspace::bench {
 
-// The 8 payload bytes that change with each update. They let any viewer on the same machine time
+// The 8 payload bytes that change with each update. They let any viewer time
 // the delivery without communicating with the writer.
 class UpdateTag {
  public:
@@ -30,9 +30,10 @@ class UpdateTag {
   // Requires a payload of at least 8 bytes.
   void write_to(std::string& payload) const { std::memcpy(payload.data(), this, sizeof(*this)); }
 
-  // The time since the update's scheduled send time, modulo 3 days. It errs upward.
+  // The time since the update's scheduled send time, up to 38 hours. It errs upward, and is
+  // negative if the writer's clock is ahead by more than that time.
   Duration get_age(MonotonicTime now) const {
-    const auto unit_count = static_cast<uint32_t>(now.time_since_epoch() / kTimeUnit - send_time_);
+    const auto unit_count = static_cast<int32_t>(now.time_since_epoch() / kTimeUnit - send_time_);
     return unit_count * kTimeUnit + now.time_since_epoch() % kTimeUnit;
   }
   // The time since the vessel's previous update, up to 1.275 s.

@@ -202,7 +202,7 @@ class VesselGenerator {
 
   void emit_vessel(const VesselOutline& outline) {
     const size_t index = vessel_count_++;
-    if (index % part_.count != part_.index) return;
+    if (!is_imported_by(plan_, part_, index)) return;
     Random random(plan_.seed, kFirstContentStream + index);
     v1::ImportedVessel imported;
     imported.set_owner_id(outline.owner.value);
@@ -238,6 +238,20 @@ class VesselGenerator {
 };
 
 }  // namespace
+
+bool is_imported_by(const Plan& plan, ImportPart part, size_t vessel_index) {
+  if (vessel_index / plan.part.count % part.count != part.index) return false;
+  if (vessel_index < plan.sites.size()) return plan.is_local_site(vessel_index);
+  const size_t ship_index = vessel_index - plan.sites.size();
+  if (ship_index >= plan.accounts.size() + plan.owned_vessel_count)
+    return vessel_index % plan.part.count + 1 == plan.part.number;
+  const AccountPlan& account =
+      ship_index < plan.accounts.size()
+          ? plan.accounts[ship_index]
+          : *std::prev(std::ranges::upper_bound(plan.accounts, ship_index - plan.accounts.size(),
+                                                {}, &AccountPlan::first_owned_vessel_index));
+  return plan.is_local_bot(plan.bots[account.bot_index]);
+}
 
 std::string draw_definition(const UniverseSpec& universe, Random& random) {
   const double size =

@@ -9,11 +9,15 @@
 
 namespace subspace::bench {
 
-// The vessels whose index is `index` modulo `count`.
+// One of the processes that import the vessels of Plan::part.
 struct ImportPart {
   size_t index = 0;
   size_t count = 1;
 };
+
+// A part of a run imports the stations of its sites and the vessels of its bots, and so has their
+// ids. All other vessels are dealt out in turn.
+bool is_imported_by(const Plan& plan, ImportPart part, size_t vessel_index);
 
 // Unique. An eighth of its bytes are random, so no compressor gains more than eight times.
 std::string draw_definition(const UniverseSpec& universe, Random& random);

@@ -157,7 +157,8 @@ void ViewMeter::measure_delivery(const UpdateTag& tag, const ViewedVessel& previ
                                  const ViewedVessel& vessel, const ViewerState& viewer) {
   uint64_t coalesced_count = vessel.sequence - previous.sequence - 1;
   Wait wait = Wait::kUpdateDelivery;
-  Duration delay = tag.get_age(viewer.now);
+  const Duration age = tag.get_age(viewer.now + viewer.clock_offset);
+  Duration delay = age;
   if (tag.is_from_subspace(viewer.subspace)) {
     meter_.add_count(Counter::kLiveDeliveries);
     meter_.add_count(Counter::kCoalescedLiveDeliveries, coalesced_count);
@@ -178,7 +179,7 @@ void ViewMeter::measure_delivery(const UpdateTag& tag, const ViewedVessel& previ
   if (wait == Wait::kReplay && hidden_count <= coalesced_count) coalesced_count -= hidden_count;
   if (coalesced_count == 0) return;
   // Past the retention, cleanup has dropped the skipped updates, and nothing is waited for.
-  if (exact_retention_ > 0ms && tag.get_age(viewer.now) > exact_retention_) return;
+  if (exact_retention_ > 0ms && age > exact_retention_) return;
   // An update that the server coalesced has waited for this newer one. All of them followed the
   // previous version, which bounds their spacing if the writer has just slowed down.
   const Milliseconds interval = std::min(

@@ -22,6 +22,8 @@ struct ViewerState {
   Milliseconds exact_retention;
   // From the grant of a warp until its end. `subspace` is then the one after it.
   bool is_warping = false;
+  // PartClock::offset.
+  Duration clock_offset{};
 };
 
 // Measures the contents of one bot's view: its size, entries, and the delivery, replay and

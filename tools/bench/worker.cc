@@ -26,8 +26,9 @@ constexpr size_t kMinBlocksPerWorker = 32;
 
 // One pair of addresses has only about 28,000 ports, so each worker uses its own source address.
 std::string select_source_host(const ClusterAccess& access, size_t worker_index) {
-  const bool is_local = std::ranges::all_of(
-      access.addresses, [](const std::string& address) { return address.starts_with("127."); });
+  const bool is_local =
+      std::ranges::all_of(access.get_bot_addresses(),
+                          [](const std::string& address) { return address.starts_with("127."); });
   return is_local ? fmt::format("127.1.{}.{}", worker_index / 250, worker_index % 250 + 1) : "";
 }
 
@@ -43,6 +44,7 @@ class Worker {
                      input.shared,
                      ZipfDistribution(input.plan.get_hot_site_index(),
                                       input.plan.scenario.universe.station_zipf_exponent)} {
+    environment_.clock_offset = input.record.clock.offset;
     for (size_t cohort_index = 0; cohort_index < input.plan.scenario.cohorts.size();
          ++cohort_index) {
       meters_.emplace_back(input.shared, index, cohort_index,
@@ -54,8 +56,8 @@ class Worker {
   }
 
   Status run_bots() {
-    SUBSPACE_ASSIGN_OR_RETURN(
-        recording_, Recording::open(input_.record_directory, fmt::format("worker{}", index_)));
+    SUBSPACE_ASSIGN_OR_RETURN(recording_,
+                              Recording::open(input_.record, fmt::format("worker{}", index_)));
     SUBSPACE_RETURN_IF_ERROR(create_bots());
     pthread_setname_np(pthread_self(), "bots");
     const RunControl& control = input_.shared.get_control();
@@ -83,9 +85,10 @@ class Worker {
     tcp_network_ = make_tcp_network(loop_, options);
     const size_t worker_count = input_.shared.get_worker_count();
     const size_t block_size = std::clamp<size_t>(
-        plan.bots.size() / (worker_count * kMinBlocksPerWorker), 1, kMaxBlockSize);
+        plan.count_local_bots() / (worker_count * kMinBlocksPerWorker), 1, kMaxBlockSize);
+    size_t local_index = 0;
     for (const BotPlan& bot : plan.bots) {
-      if (bot.index / block_size % worker_count != index_) continue;
+      if (!plan.is_local_bot(bot) || local_index++ / block_size % worker_count != index_) continue;
       bots_.emplace_back(environment_, bot, meters_[bot.cohort_index],
                          bot.uses_datagrams ? *datagram_network_ : *tcp_network_,
                          recording_.add_observer());

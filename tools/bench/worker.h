@@ -1,9 +1,8 @@
 #pragma once
 
-#include <filesystem>
-
 #include "bench/cluster_access.h"
 #include "bench/plan.h"
+#include "bench/recording.h"
 #include "bench/shared_state.h"
 
 namespace subspace::bench {
@@ -13,11 +12,10 @@ struct WorkerInput {
   const ImportedIds& ids;
   const ClusterAccess& access;
   const SharedState& shared;
-  // Empty if nothing is recorded.
-  std::filesystem::path record_directory;
+  RecordOptions record;
 };
 
-// Runs the bots whose index is `worker_index` modulo the worker count, on one event loop, until the
+// Runs one worker's share of the local bots, on one event loop, until the
 // measurement has ended and their requests are answered.
 Status run_worker(const WorkerInput& input, size_t worker_index);
 

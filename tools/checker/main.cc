@@ -11,8 +11,9 @@ namespace {
 constexpr int kViolationExitCode = 1;
 constexpr int kErrorExitCode = 2;
 
-StatusOr<CheckResult> check_directory(const std::string& directory, const CheckOptions& options) {
-  SUBSPACE_ASSIGN_OR_RETURN(const Record record, open_record(directory));
+StatusOr<CheckResult> check_directories(const std::vector<std::string>& directories,
+                                        const CheckOptions& options) {
+  SUBSPACE_ASSIGN_OR_RETURN(const Record record, open_records(directories));
   return check_record(record, options);
 }
 
@@ -44,13 +45,15 @@ void add_options(CLI::App& app, CheckOptions& options) {
 
 int run_program(int argument_count, char** arguments) {
   CLI::App app("Checks a recorded run against the guarantees of docs/guarantees.md.");
-  std::string directory;
+  std::vector<std::string> directories;
   CheckOptions options{.thread_count = std::max(std::thread::hardware_concurrency(), 1U)};
-  app.add_option("directory", directory, "The output of `subspace-bench run --record`")->required();
+  app.add_option("directories", directories,
+                 "The output of `subspace-bench run --record`, of each part")
+      ->required();
   add_options(app, options);
   CLI11_PARSE(app, argument_count, arguments);
 
-  const StatusOr<CheckResult> result = check_directory(directory, options);
+  const StatusOr<CheckResult> result = check_directories(directories, options);
   if (!result.ok()) {
     fmt::print(stderr, "error: {}\n", std::string(result.status().message()));
     return kErrorExitCode;

@@ -36,7 +36,8 @@ class UniverseReader {
   // `live_vessel_count` is the sum over all readers.
   Status finish_read_back(uint64_t live_vessel_count) {
     SUBSPACE_RETURN_IF_ERROR(read_status());
-    if (live_vessel_count == universe_.vessel_count()) return absl::OkStatus();
+    if (live_vessel_count == universe_.vessel_count() || options_.part_count > 1)
+      return absl::OkStatus();
     SUBSPACE_RETURN_IF_ERROR(list_vessels());
     // The cleanup floor is read last, so that it covers every version found missing.
     return read_status();
@@ -172,8 +173,10 @@ Status read_into_stream(const std::filesystem::path& directory, size_t stream_in
                         const ConnectionFactory& make_connection, Inventory& inventory,
                         const ReadBackOptions& options,
                         const std::function<Status(UniverseReader&)>& read) {
-  SUBSPACE_ASSIGN_OR_RETURN(const auto recorder,
-                            Recorder::open(directory, fmt::format("read-back{}", stream_index)));
+  SUBSPACE_ASSIGN_OR_RETURN(
+      const auto recorder,
+      Recorder::open(directory, fmt::format("read-back{}-{}", options.part_index + 1, stream_index),
+                     options.clock));
   SUBSPACE_ASSIGN_OR_RETURN(OperatorConnection connection, make_connection());
   connection.options.observer = recorder->add_read_back_observer();
   UniverseReader reader(inventory, connection.runtime, std::move(connection.options), options);
@@ -227,10 +230,12 @@ Status read_back(const std::filesystem::path& directory, const ConnectionFactory
   }));
   SUBSPACE_RETURN_IF_ERROR(run_reader(
       [&](UniverseReader& reader) { return reader.finish_read_back(live_vessel_count); }));
+  SUBSPACE_RETURN_IF_ERROR(options.wait_for_other_parts());
   return run_in_parallel([&](size_t index) -> Status {
     SUBSPACE_ASSIGN_OR_RETURN(const OperatorConnection connection, make_connection());
     return verify_definitions(inventory.get_definitions(), connection.runtime, connection.options,
-                              make_player_options, index, thread_count);
+                              make_player_options, index * options.part_count + options.part_index,
+                              thread_count * options.part_count);
   });
 }
 

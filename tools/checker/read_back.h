@@ -13,6 +13,14 @@ struct ReadBackOptions {
   // Also waits until no vessel has a pilot. See CheckOptions::expects_no_pilots.
   bool waits_for_no_pilots = false;
   size_t max_pending_requests = 256;
+
+  // The rest applies to a record in a directory. If that is one of several parts of a run, only the
+  // vessels that it mentions are read.
+  size_t part_index = 0;
+  size_t part_count = 1;
+  RecorderClock clock;
+  // Runs before the definitions are verified, which creates accounts and so ends the idle state.
+  std::function<Status()> wait_for_other_parts = absl::OkStatus;
 };
 
 // Reads the final state of every vessel and chat channel of `record` into `recorder`, through a new

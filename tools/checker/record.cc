@@ -40,4 +40,13 @@ StatusOr<Record> open_record(const std::filesystem::path& directory) {
   return record;
 }
 
+StatusOr<Record> open_records(const std::vector<std::string>& directories) {
+  Record record;
+  for (const std::string& directory : directories) {
+    SUBSPACE_ASSIGN_OR_RETURN(const Record part, open_record(directory));
+    record.insert(record.end(), part.begin(), part.end());
+  }
+  return record;
+}
+
 }  // namespace subspace::checker

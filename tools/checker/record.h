@@ -25,5 +25,7 @@ using Record = std::vector<Stream>;
 
 // Maps every stream file of `directory` into memory.
 StatusOr<Record> open_record(const std::filesystem::path& directory);
+// The same for the directories of the parts of one run.
+StatusOr<Record> open_records(const std::vector<std::string>& directories);
 
 }  // namespace subspace::checker

@@ -37,20 +37,22 @@ class RecordingObserver final : public ClientObserver {
 
 }  // namespace
 
-Recorder::Recorder(TimeSource time_source, std::unique_ptr<BlockSink> sink)
-    : writer_(std::make_unique<StreamWriter>(std::move(time_source), std::move(sink))) {}
+Recorder::Recorder(TimeSource time_source, std::unique_ptr<BlockSink> sink,
+                   Duration clock_uncertainty)
+    : writer_(std::make_unique<StreamWriter>(
+          RecorderClock{std::move(time_source), clock_uncertainty}, std::move(sink))) {}
 
 Recorder::~Recorder() = default;
 
 StatusOr<std::unique_ptr<Recorder>> Recorder::open(const std::filesystem::path& directory,
-                                                   const std::string& name,
-                                                   TimeSource time_source) {
+                                                   const std::string& name, RecorderClock clock) {
   std::error_code error;
   std::filesystem::create_directories(directory, error);
   if (error) return absl::ErrnoToStatus(error.value(), "cannot create " + directory.string());
   SUBSPACE_ASSIGN_OR_RETURN(auto sink,
                             open_file_sink(directory / (name + std::string(kStreamExtension))));
-  return std::make_unique<Recorder>(std::move(time_source), std::move(sink));
+  return std::make_unique<Recorder>(std::move(clock.time_source), std::move(sink),
+                                    clock.uncertainty);
 }
 
 ClientObserver* Recorder::add_observer() {

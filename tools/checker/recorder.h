@@ -18,6 +18,13 @@ class StreamWriter;
 // Real time. All recorders of one record must read the same clock.
 using TimeSource = std::function<MonotonicTime()>;
 
+// For the recorders of several machines. A send is recorded `uncertainty` early and a receipt as
+// much late, so the record orders a receipt before a send only if it truly was.
+struct RecorderClock {
+  TimeSource time_source = std::chrono::steady_clock::now;
+  Duration uncertainty{};
+};
+
 // Records the traffic of any number of clients, players and operators, that run on one thread.
 //
 //   Recorder recorder([&] { return simulation.get_time(); });
@@ -27,12 +34,13 @@ using TimeSource = std::function<MonotonicTime()>;
 //   StatusOr<CheckResult> result = check_record(recorder.get_record(), {});
 class Recorder {
  public:
-  explicit Recorder(TimeSource time_source, std::unique_ptr<BlockSink> sink = make_memory_sink());
+  explicit Recorder(TimeSource time_source, std::unique_ptr<BlockSink> sink = make_memory_sink(),
+                    Duration clock_uncertainty = {});
   // Records to the new file `directory`/`name`.record, and creates `directory` if necessary.
   // Only flush() and the destructor wait for the disk.
-  static StatusOr<std::unique_ptr<Recorder>> open(
-      const std::filesystem::path& directory, const std::string& name,
-      TimeSource time_source = std::chrono::steady_clock::now);
+  static StatusOr<std::unique_ptr<Recorder>> open(const std::filesystem::path& directory,
+                                                  const std::string& name,
+                                                  RecorderClock clock = {});
   ~Recorder();
 
   // For one Client at a time; a later Client may reuse it. It lives as long as the recorder.

@@ -27,14 +27,14 @@ void StreamWriter::finish_block() {
 StreamWriter::Connection StreamWriter::write_login(v1::Login login, bool is_read_back) {
   const Connection connection{.index = connection_count_++, .is_read_back = is_read_back};
   begin_entry(is_read_back ? EntryType::kReadBackLogin : EntryType::kLogin, connection,
-              time_source_());
+              get_send_time());
   login.clear_token();
   append_message(login);
   return connection;
 }
 
 void StreamWriter::write_requests(Connection& connection, const v1::ClientFrame& frame) {
-  const MonotonicTime now = time_source_();
+  const MonotonicTime now = get_send_time();
   for (const v1::Request& request : frame.requests()) {
     if (request.has_update()) {
       begin_entry(EntryType::kUpdate, connection, now);
@@ -50,7 +50,7 @@ void StreamWriter::write_requests(Connection& connection, const v1::ClientFrame&
 
 void StreamWriter::write_frame(Connection& connection, const v1::ServerFrame& frame) {
   const int64_t time = frame.universe_time();
-  begin_entry(EntryType::kFrame, connection, time_source_());
+  begin_entry(EntryType::kFrame, connection, get_receive_time());
   append_signed_varint(buffer_, subtract_wrapping(connection.universe_time, time));
   connection.universe_time = time;
 

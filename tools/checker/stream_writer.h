@@ -21,8 +21,8 @@ class StreamWriter {
     Motion motion;
   };
 
-  StreamWriter(TimeSource time_source, std::unique_ptr<BlockSink> sink)
-      : time_source_(std::move(time_source)), sink_(std::move(sink)) {}
+  StreamWriter(RecorderClock clock, std::unique_ptr<BlockSink> sink)
+      : clock_(std::move(clock)), sink_(std::move(sink)) {}
 
   // Passes the buffered entries to the sink.
   void finish_block();
@@ -33,6 +33,8 @@ class StreamWriter {
   void write_frame(Connection& connection, const v1::ServerFrame& frame);
 
  private:
+  MonotonicTime get_send_time() const { return clock_.time_source() - clock_.uncertainty; }
+  MonotonicTime get_receive_time() const { return clock_.time_source() + clock_.uncertainty; }
   void begin_entry(EntryType type, const Connection& connection, MonotonicTime now);
   void begin_field(FrameField field) { buffer_.push_back(static_cast<char>(field)); }
   void append_message(const google::protobuf::MessageLite& message);
@@ -43,7 +45,7 @@ class StreamWriter {
   void append_reply(const v1::Reply& reply, const Connection& connection);
   void append_chat(FrameField field, const v1::ChatMessage& message);
 
-  TimeSource time_source_;
+  RecorderClock clock_;
   std::unique_ptr<BlockSink> sink_;
   MonotonicTime previous_time_;
   int64_t retained_stamp_ = 0;

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 #include <nlohmann/json.hpp>
 
+#include "bench/plan.h"
 #include "bench/report.h"
 #include "bench/update_tag.h"
 #include "bench/view_meter.h"
@@ -191,7 +192,7 @@ TEST_F(ViewMeterTest, DegradedViewOwesOnlyItsStatedNearSet) {
 
 struct ReportTest : testing::Test {
   nlohmann::json make_json() const {
-    return nlohmann::json::parse(make_report(plan, shared, result).json);
+    return nlohmann::json::parse(make_report(plan.scenario, 1, shared, result).json);
   }
 
   // The segments are [0, 30), [30, 35) after the fault, and [35, 60).
@@ -253,14 +254,14 @@ TEST_F(ReportTest, DegradedViewShareExcludesFaultsAndBytesArePerOnlinePlayer) {
 }
 
 TEST_F(ReportTest, VerdictFailsOnViolationOrBotLag) {
-  EXPECT_TRUE(make_report(plan, shared, result).verdict.ok());
+  EXPECT_TRUE(make_report(plan.scenario, 1, shared, result).verdict.ok());
   result.check->violation_count = 1;
-  EXPECT_FALSE(make_report(plan, shared, result).verdict.ok());
+  EXPECT_FALSE(make_report(plan.scenario, 1, shared, result).verdict.ok());
   result.check.reset();
   EXPECT_TRUE(make_json()["violation_count"].is_null());
   meter.select_segment(0);
   meter.record_lag(1s);
-  EXPECT_FALSE(make_report(plan, shared, result).verdict.ok());
+  EXPECT_FALSE(make_report(plan.scenario, 1, shared, result).verdict.ok());
 }
 
 }  // namespace
