@@ -7,7 +7,6 @@
 namespace subspace {
 namespace {
 
-constexpr int kHttpMethodNotAllowed = 405;
 constexpr size_t kMaxLoggedBodyBytes = 1000;
 
 }  // namespace

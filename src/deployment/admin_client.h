@@ -31,7 +31,8 @@ struct AdminClient {
   static StatusOr<Response> decode_response(const StatusOr<std::string>& body) {
     SUBSPACE_RETURN_IF_ERROR(body.status());
     Response response;
-    SUBSPACE_RETURN_IF_ERROR(decode_json(*body, response));
+    const Status status = decode_json(*body, response);
+    if (!status.ok()) return make_foreign_response_error(std::string(status.message()));
     return response;
   }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include <absl/strings/match.h>
 #include <absl/strings/strip.h>
 #include <fmt/core.h>
 #include <google/protobuf/util/json_util.h>
@@ -85,11 +86,21 @@ HttpResponse make_error_response(const Status& status) {
 Status get_response_status(const HttpResponse& response) {
   if (response.status_code == kHttpOk) return absl::OkStatus();
   const ErrorMapping& mapping = get_mapping(response.status_code, &ErrorMapping::http_code);
+  const bool is_node_status =
+      mapping.http_code == response.status_code || response.status_code == kHttpMethodNotAllowed;
   v1::Error error;
-  if (!decode_json(response.body, error).ok()) {
-    return Status(mapping.status_code, fmt::format("HTTP status {}", response.status_code));
+  // Proxies send JSON with a message and a numeric code too, but only a node names an ErrorCode.
+  if (is_node_status && decode_json(response.body, error).ok() &&
+      absl::StrContains(response.body, fmt::format("\"{}\"", v1::ErrorCode_Name(error.code()))) &&
+      error.code() != v1::ERROR_CODE_UNSPECIFIED) {
+    return Status(mapping.status_code, error.message());
   }
-  return Status(mapping.status_code, error.message());
+  return make_foreign_response_error(fmt::format("HTTP status {}", response.status_code));
+}
+
+Status make_foreign_response_error(const std::string& description) {
+  return absl::DeadlineExceededError(fmt::format(
+      "the response is not a node's, so the request may have been applied: {}", description));
 }
 
 }  // namespace subspace

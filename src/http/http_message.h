@@ -10,6 +10,7 @@ namespace subspace {
 inline constexpr size_t kMaxHttpBodyBytes = size_t{32} << 20;
 inline constexpr int kHttpContinue = 100;
 inline constexpr int kHttpOk = 200;
+inline constexpr int kHttpMethodNotAllowed = 405;
 
 struct HttpRequest {
   std::string method;
@@ -40,7 +41,10 @@ Status decode_json(const std::string& text, google::protobuf::Message& message);
 // The body of every failure is a v1::Error in JSON.
 HttpResponse make_error_response(const v1::Error& error);
 HttpResponse make_error_response(const Status& status);
-// The inverse of those two; OK for kHttpOk.
+// The inverse of those two; OK for kHttpOk. Any other response gives the error below.
 Status get_response_status(const HttpResponse& response);
+// A proxy may answer after the node has applied the request, so this has the code of an unknown
+// outcome, kDeadlineExceeded.
+Status make_foreign_response_error(const std::string& description);
 
 }  // namespace subspace

@@ -48,6 +48,47 @@ def test_import_without_a_reply_says_that_the_outcome_is_unknown(admin, tmp_path
     assert result.returncode == 1 and "the outcome is unknown" in result.stderr
 
 
+@contextlib.contextmanager
+def run_proxy(admin, prefix="", replacements=()):
+    """Forwards every request. The (status, body) pairs replace the responses to the first POSTs."""
+    replacements = list(replacements)
+
+    class Proxy(http.server.BaseHTTPRequestHandler):
+        def write_response(self, status, text):
+            self.send_response(status)
+            self.send_header("Content-Length", len(text.encode()))
+            self.end_headers()
+            self.wfile.write(text.encode())
+
+        def do_GET(self):
+            assert self.path.startswith(prefix + "/v1/")
+            self.write_response(*admin.send_request(self.path.removeprefix(prefix)))
+
+        def do_POST(self):
+            response = admin.send_request(
+                self.path.removeprefix(prefix), self.rfile.read(int(self.headers["Content-Length"])),
+                headers={"Idempotency-Key": self.headers["Idempotency-Key"]})
+            self.write_response(*(replacements.pop() if replacements else response))
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Proxy) as proxy:
+        threading.Thread(target=proxy.serve_forever).start()
+        try:
+            yield f"http://127.0.0.1:{proxy.server_port}{prefix}"
+        finally:
+            proxy.shutdown()
+
+
+@pytest.mark.parametrize("response", [
+    (502, "<h1>Bad Gateway</h1>"), (500, ""), (429, '{"message": "slow down"}'),
+    (404, '{"code": 5, "message": "no route"}'), (200, "<h1>Maintenance</h1>")])
+def test_response_of_a_proxy_is_retried_under_the_same_key(admin, response):
+    text = f"after status {response[0]}"
+    with run_proxy(admin, replacements=[response]) as url:
+        admin.run_command("announce", text, "--url", url)
+    page = admin.call_operator("read_chat", channel={"announcements": True})
+    assert [message["text"] for message in page["chat"]["messages"]].count(text) == 1
+
+
 def test_node_outside_the_cluster_does_not_refuse_a_keyed_write(tmp_path):
     def get_error_code(kind, headers):
         request = urllib.request.Request(
