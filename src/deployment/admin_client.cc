@@ -1,8 +1,8 @@
 #include "deployment/admin_client.h"
 
-#include <absl/strings/strip.h>
 #include <fmt/core.h>
 
+#include "config/http_url.h"
 #include "http/http_transport.h"
 
 namespace subspace {
@@ -23,20 +23,18 @@ Status explain_token_refusal(const AdminClient& client, const Status& refusal) {
 
 StatusOr<std::string> AdminClient::send_request(const std::string& method, const std::string& path,
                                                 std::string body) const {
-  absl::string_view authority = absl::StripSuffix(url, "/");
+  const StatusOr<HttpUrl> base = parse_http_url(url);
+  if (!base.ok()) {
+    return absl::InvalidArgumentError("the URL of a node " + std::string(base.status().message()));
+  }
   std::shared_ptr<TlsContext> tls;
-  if (absl::ConsumePrefix(&authority, "https://")) {
+  if (base->has_tls) {
     SUBSPACE_ASSIGN_OR_RETURN(
         tls, TlsContext::create({.trusted_certificates_pem = trusted_certificates_pem}));
-  } else if (!absl::ConsumePrefix(&authority, "http://")) {
-    return absl::InvalidArgumentError(
-        fmt::format("URL \"{}\" must start with http:// or https://", url));
   }
-  SUBSPACE_ASSIGN_OR_RETURN(const Address server, parse_address(std::string(authority)));
-  SUBSPACE_ASSIGN_OR_RETURN(
-      HttpResponse response,
-      send_http_request(server, tls.get(), {method, path, token, std::move(body), idempotency_key},
-                        timeout));
+  const HttpRequest request{method, base->path + path, token, std::move(body), idempotency_key};
+  SUBSPACE_ASSIGN_OR_RETURN(HttpResponse response,
+                            send_http_request(base->server, tls.get(), request, timeout));
   const Status status = get_response_status(response);
   if (absl::IsUnauthenticated(status)) return explain_token_refusal(*this, status);
   SUBSPACE_RETURN_IF_ERROR(status);

@@ -36,7 +36,7 @@ struct AdminClient {
     return response;
   }
 
-  // "http://host:port" or "https://host:port".
+  // Any that parse_http_url() accepts.
   std::string url;
   std::string token;
   // Empty selects the system's.

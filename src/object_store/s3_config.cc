@@ -1,13 +1,11 @@
 #include "object_store/s3_config.h"
 
 #include <algorithm>
-#include <memory>
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/strip.h>
-#include <curl/curl.h>
 #include <fmt/format.h>
 
+#include "config/http_url.h"
 #include "config/text_file.h"
 #include "net/address.h"
 #include "net/openssl.h"
@@ -15,28 +13,10 @@
 namespace subspace {
 namespace {
 
-// Empty if `url` lacks the part.
-std::string get_url_part(CURLU* url, CURLUPart part) {
-  char* text = nullptr;
-  curl_url_get(url, part, &text, 0);
-  const std::unique_ptr<char, decltype(&curl_free)> owner(text, curl_free);
-  return text != nullptr ? text : "";
-}
-
 void check_url(TomlReader& table, const std::string& text, bool allows_plaintext) {
-  const std::unique_ptr<CURLU, decltype(&curl_url_cleanup)> url(curl_url(), curl_url_cleanup);
-  const bool is_valid = curl_url_set(url.get(), CURLUPART_URL, text.c_str(), 0) == CURLUE_OK;
-  const std::string scheme = get_url_part(url.get(), CURLUPART_SCHEME);
-  if (text.find_first_of("?#@") != std::string::npos) {
-    return table.add_error("url", "must have no credentials, query or fragment");
-  }
-  if (!is_valid || (scheme != "http" && scheme != "https")) {
-    return table.add_error("url", fmt::format("{} must be the http:// or https:// URL of a bucket",
-                                              quote_toml_string(text)));
-  }
-  const std::string host = get_url_part(url.get(), CURLUPART_HOST);
-  const Address address{std::string(absl::StripSuffix(absl::StripPrefix(host, "["), "]"))};
-  if (scheme == "https" || allows_plaintext || is_loopback(address)) return;
+  const StatusOr<HttpUrl> url = parse_http_url(text);
+  if (!url.ok()) return table.add_error("url", std::string(url.status().message()));
+  if (url->has_tls || allows_plaintext || is_loopback(url->server)) return;
   table.add_error("url", fmt::format("{} is not a loopback address, so it requires https:// or "
                                      "allow_plaintext = true",
                                      quote_toml_string(text)));

@@ -89,6 +89,11 @@ def test_response_of_a_proxy_is_retried_under_the_same_key(admin, response):
     assert [message["text"] for message in page["chat"]["messages"]].count(text) == 1
 
 
+def test_url_may_have_a_path(admin):
+    with run_proxy(admin, prefix="/admin") as url:
+        assert "shard_count" in admin.run_command("settings", "show", "--url", url + "/")
+
+
 def test_node_outside_the_cluster_does_not_refuse_a_keyed_write(tmp_path):
     def get_error_code(kind, headers):
         request = urllib.request.Request(
