@@ -24,6 +24,7 @@ struct ObjectRange {
 struct ObjectListing {
   // In ascending order.
   std::vector<std::string> names;
+  // Implies at least one name.
   bool is_truncated = false;
 };
 

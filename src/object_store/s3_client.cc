@@ -19,6 +19,7 @@ constexpr size_t kMaxErrorBodyBytes = size_t{64} << 10;
 constexpr size_t kMaxErrorTextBytes = 300;
 // A page has at most 1,000 names.
 constexpr size_t kMaxListingBytes = size_t{2} << 20;
+constexpr size_t kMaxEmptyPageCount = 1000;
 
 std::string compute_sha256_hex(std::string_view content) {
   std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
@@ -50,19 +51,25 @@ Status make_response_error(const std::string& request_line, const HttpTransfer& 
       "this machine's wall clock)");
 }
 
-StatusOr<ObjectListing> parse_listing(const StatusOr<std::string>& body) {
+struct ListingPage {
+  ObjectListing listing;
+  std::string continuation_token;
+};
+
+StatusOr<ListingPage> parse_listing(const StatusOr<std::string>& body) {
   SUBSPACE_RETURN_IF_ERROR(body.status());
   pugi::xml_document document;
   const bool is_well_formed = document.load_buffer(body->data(), body->size());
   const pugi::xml_node result = document.child("ListBucketResult");
-  ObjectListing listing{.is_truncated = result.child("IsTruncated").text().as_bool()};
-  for (const pugi::xml_node object : result.children("Contents")) {
-    listing.names.emplace_back(object.child_value("Key"));
-  }
-  if (!is_well_formed || !result || (listing.is_truncated && listing.names.empty())) {
+  if (!is_well_formed || !result) {
     return absl::UnavailableError("the response is no listing; object_store.url must be a bucket");
   }
-  return listing;
+  ListingPage page{{.is_truncated = result.child("IsTruncated").text().as_bool()},
+                   result.child_value("NextContinuationToken")};
+  for (const pugi::xml_node object : result.children("Contents")) {
+    page.listing.names.emplace_back(object.child_value("Key"));
+  }
+  return page;
 }
 
 auto discard_body(Callback<void(Status)> on_done) {
@@ -113,12 +120,33 @@ void S3Client::delete_object(std::string name, Callback<void(Status)> on_done) {
 
 void S3Client::list_objects(std::string prefix, std::string start_after,
                             Callback<void(StatusOr<ObjectListing>)> on_done) {
-  std::string query = "?list-type=2&prefix=" + escape_query_value(prefix);
+  std::string query = "list-type=2&prefix=" + escape_query_value(prefix);
   if (!start_after.empty()) query += "&start-after=" + escape_query_value(start_after);
-  send_request({.target = std::move(query), .response_bytes = kMaxListingBytes},
-               [on_done = std::move(on_done)](const StatusOr<std::string>& body) mutable {
-                 on_done(parse_listing(body));
-               });
+  list_page(std::move(query), /*continuation_token=*/"", /*page_count=*/1, std::move(on_done));
+}
+
+// A service may stop its scan before the first name, for example in a run of deleted objects.
+void S3Client::list_page(std::string query, const std::string& continuation_token,
+                         size_t page_count, Callback<void(StatusOr<ObjectListing>)> on_done) {
+  Request request{.target = "?" + query, .response_bytes = kMaxListingBytes};
+  if (!continuation_token.empty()) {
+    request.target.insert(1, "continuation-token=" + escape_query_value(continuation_token) + '&');
+  }
+  send_request(request, [this, query = std::move(query), page_count,
+                         on_done = std::move(on_done)](const StatusOr<std::string>& body) mutable {
+    StatusOr<ListingPage> page = parse_listing(body);
+    if (!page.ok()) return on_done(page.status());
+    if (!page->listing.is_truncated || !page->listing.names.empty()) {
+      return on_done(std::move(page->listing));
+    }
+    if (page->continuation_token.empty() || page_count == kMaxEmptyPageCount) {
+      return on_done(absl::UnavailableError(fmt::format(
+          "page {} of a listing is empty and truncated; that requires a NextContinuationToken, and "
+          "at most {} such pages",
+          page_count, kMaxEmptyPageCount)));
+    }
+    list_page(std::move(query), page->continuation_token, page_count + 1, std::move(on_done));
+  });
 }
 
 void S3Client::send_request(const Request& request, Callback<void(StatusOr<std::string>)> on_done) {

@@ -29,6 +29,8 @@ class S3Client final : public ObjectStore {
  private:
   struct Request;
 
+  void list_page(std::string query, const std::string& continuation_token, size_t page_count,
+                 Callback<void(StatusOr<ObjectListing>)> on_done);
   void send_request(const Request& request, Callback<void(StatusOr<std::string>)> on_done);
 
   const S3Config& config_;

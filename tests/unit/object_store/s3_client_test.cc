@@ -10,6 +10,7 @@
 #include <gtest/gtest.h>
 
 #include "deployment/child_process.h"
+#include "http/http_transport.h"
 #include "support/status_matchers.h"
 #include "support/temporary_directory.h"
 
@@ -111,6 +112,36 @@ TEST_F(S3ClientTest, ExplainsEachMisconfiguration) {
 
   config.url += "-absent";
   EXPECT_THAT(list_objects("a/", "").status(), FailsWith("NoSuchBucket"));
+}
+
+// The pages are served in order, and the last one repeatedly.
+StatusOr<ObjectListing> list_scripted_pages(const std::vector<std::string>& pages) {
+  size_t index = 0;
+  const auto serve_page = [&](const HttpRequest& /*request*/, const HttpResponder& respond) {
+    const std::string& page = pages[std::min(index++, pages.size() - 1)];
+    respond({kHttpOk, "<ListBucketResult>" + page + "</ListBucketResult>"});
+  };
+  const auto server = HttpServer::start("127.0.0.1:0", nullptr, serve_page).value();
+  const S3Config config{.url = fmt::format("http://127.0.0.1:{}/bucket", server->get_port())};
+  EpollLoop loop;
+  S3Client client(loop, config);
+  std::optional<StatusOr<ObjectListing>> result;
+  client.list_objects("a/", "", [&](StatusOr<ObjectListing> listing) { result = listing; });
+  while (!result) loop.run_once(1s);
+  return *result;
+}
+
+TEST(S3ListingTest, ContinuesAfterEmptyTruncatedPages) {
+  const std::string truncation = "<IsTruncated>true</IsTruncated>";
+  const std::string empty_page = truncation + "<NextContinuationToken>x</NextContinuationToken>";
+  const auto listing =
+      list_scripted_pages({empty_page, empty_page, "<Contents><Key>a/b</Key></Contents>"});
+  SUBSPACE_ASSERT_OK(listing.status());
+  EXPECT_THAT(listing->names, testing::ElementsAre("a/b"));
+  EXPECT_THAT(list_scripted_pages({truncation}).status(),
+              FailsWith("page 1 of a listing is empty"));
+  EXPECT_THAT(list_scripted_pages({empty_page}).status(),
+              FailsWith("page 1000 of a listing is empty"));
 }
 
 }  // namespace
