@@ -36,6 +36,7 @@
 | [mailboxes](decisions/mailboxes.md) | Mailboxes between shards |
 | [node-byte-budget](decisions/node-byte-budget.md) | Bounding a node's memory in bytes |
 | [object-store](decisions/object-store.md) | Moving cold history to an object store |
+| [operator-key](decisions/operator-key.md) | A key pair for operators |
 | [orbit-index](decisions/orbit-index.md) | The orbit index |
 | [pair-horizon](decisions/pair-horizon.md) | Showing two-vessel writes whole |
 | [peer-certificates](decisions/peer-certificates.md) | Peer certificates are not bound to node ids |

@@ -12,6 +12,7 @@
 #include <openssl/ec.h>
 #include <openssl/err.h>
 #include <openssl/hmac.h>
+#include <openssl/pem.h>
 
 #include "common/check.h"
 #include "net/openssl.h"
@@ -132,6 +133,16 @@ std::string convert_jws_to_der(std::string_view signature) {
 
 }  // namespace
 
+KeyPairText generate_key_pair() {
+  const KeyPointer key(EVP_EC_gen(SN_X9_62_prime256v1));
+  SUBSPACE_CHECK(key != nullptr);
+  return {write_pem([&](BIO* output) {
+            return PEM_write_bio_PrivateKey(output, key.get(), nullptr, nullptr, 0, nullptr,
+                                            nullptr);
+          }),
+          write_pem([&](BIO* output) { return PEM_write_bio_PUBKEY(output, key.get()); })};
+}
+
 StatusOr<SigningKey> SigningKey::parse(std::string_view text) {
   if (const size_t start = text.find("-----BEGIN"); start != std::string_view::npos) {
     KeyPointer key = decode_key(text.substr(start), "PEM");
@@ -179,6 +190,8 @@ bool SigningKey::verify_signature(std::string_view content, std::string_view sig
   }
   const std::string encoded =
       algorithm_ == kEcdsaAlgorithm ? convert_jws_to_der(signature) : std::string(signature);
+  // Every player's token is also tried under the operator keys, so this case must be cheap.
+  if (encoded.empty()) return false;
   const DigestPointer digest(EVP_MD_CTX_new());
   const bool is_valid =
       EVP_DigestVerifyInit(digest.get(), nullptr, EVP_sha256(), nullptr, key_pair_.get()) == 1 &&

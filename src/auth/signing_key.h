@@ -12,6 +12,13 @@ namespace subspace {
 
 inline constexpr size_t kMinSecretBytes = 32;
 
+struct KeyPairText {
+  std::string private_key_pem;
+  std::string public_key_pem;
+};
+// For ES256.
+KeyPairText generate_key_pair();
+
 // A JWS key (RFC 7518): a shared secret (HS256), or a PEM key (RS256 or ES256; public to verify,
 // private to sign). The key decides the algorithm, so a token cannot choose a weaker one.
 class SigningKey {

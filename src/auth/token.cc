@@ -120,6 +120,20 @@ Status check_audience(const Json& claims, const std::string& audience) {
                        : fmt::format("the token's aud claim lacks \"{}\"", audience));
 }
 
+Status check_issuer(const Json& claims, const Identity& identity, const SigningKey& signer,
+                    const TokenVerifier& verifier) {
+  const Json& claim = get_member(claims, "iss");
+  const std::string& issuer = identity.is_player() ? verifier.issuer : verifier.operator_issuer;
+  const char* key = identity.is_player() ? "tokens.issuer" : "tokens.operator_issuer";
+  if (claim.is_null() && !identity.is_player()) return absl::OkStatus();
+  if (issuer.empty() ? claim.is_null() || signer.is_secret() : claim == issuer) {
+    return absl::OkStatus();
+  }
+  return absl::InvalidArgumentError(
+      issuer.empty() ? fmt::format("the token has an iss claim, but {} is not set", key)
+                     : fmt::format("the token's iss claim is not {} \"{}\"", key, issuer));
+}
+
 // Empty unless the claim is a string or a number.
 std::string read_text_claim(const Json& claims, const char* name) {
   const Json& claim = get_member(claims, name);
@@ -170,15 +184,16 @@ std::string TokenKey::generate_secret() {
 }
 
 StatusOr<std::string> TokenKey::sign_token(const Identity& identity, std::chrono::seconds lifetime,
-                                           const std::string& audience) const {
-  return sign_token(identity, std::chrono::system_clock::now() + lifetime, audience);
+                                           const TokenScope& scope) const {
+  return sign_token(identity, std::chrono::system_clock::now() + lifetime, scope);
 }
 
 StatusOr<std::string> TokenKey::sign_token(const Identity& identity,
                                            std::chrono::system_clock::time_point expiry_time,
-                                           const std::string& audience) const {
+                                           const TokenScope& scope) const {
   Json claims = {{"exp", expiry_time.time_since_epoch() / 1s}};
-  if (!audience.empty()) claims["aud"] = audience;
+  if (!scope.audience.empty()) claims["aud"] = scope.audience;
+  if (!scope.issuer.empty()) claims["iss"] = scope.issuer;
   if (!identity.subject.empty()) claims["sub"] = identity.subject;
   if (identity.is_operator) {
     claims["role"] = "operator";
@@ -197,11 +212,6 @@ StatusOr<std::string> TokenKey::sign_token(const Identity& identity,
   return content + "." + absl::WebSafeBase64Escape(signature);
 }
 
-std::vector<TokenKey> TokenVerifier::select_secrets(std::vector<TokenKey> keys) {
-  std::erase_if(keys, [](const TokenKey& key) { return !key.get_signing_key().is_secret(); });
-  return keys;
-}
-
 StatusOr<VerifiedToken> TokenVerifier::verify_token(std::string_view token) const {
   const std::optional<TokenParts> parts = split_token(token);
   if (!parts) return absl::InvalidArgumentError("the token is not a signed JWT");
@@ -218,27 +228,31 @@ StatusOr<VerifiedToken> TokenVerifier::verify_token(std::string_view token) cons
   if (!claims.is_object())
     return absl::InvalidArgumentError("the token's claims are not a JSON object");
   SUBSPACE_ASSIGN_OR_RETURN(const Duration remaining_lifetime, read_remaining_lifetime(claims));
-  if (operator_signer == nullptr || !has_audience(claims, kToolAudience)) {
-    SUBSPACE_RETURN_IF_ERROR(check_audience(claims, audience));
-  }
   SUBSPACE_ASSIGN_OR_RETURN(const Identity identity, read_identity(claims));
   if (identity.is_player() && player_signer == nullptr) {
     return absl::InvalidArgumentError("only a key of tokens.key_files can sign a player's token");
   }
   if (!identity.is_player() && operator_signer == nullptr) {
     return absl::InvalidArgumentError(
-        "only a key of tokens.operator_key_files can sign a token with this role");
+        "only a key of tokens.operator_key_files can sign a token with this role; `subspace "
+        "cluster upgrade` adds one to a cluster directory that lacks it");
+  }
+  const bool is_own_key = operator_signer != nullptr || signer->is_secret();
+  if (!is_own_key || !has_audience(claims, kToolAudience)) {
+    SUBSPACE_RETURN_IF_ERROR(check_audience(claims, audience));
+    SUBSPACE_RETURN_IF_ERROR(check_issuer(claims, identity, *signer, *this));
   }
   return VerifiedToken{identity, remaining_lifetime};
 }
 
 StatusOr<std::string> TokenVerifier::issue_token(const Identity& identity,
                                                  std::chrono::seconds lifetime) const {
+  const TokenScope scope{audience, identity.is_player() ? issuer : operator_issuer};
   for (const TokenKey& key : identity.is_player() ? keys : operator_keys) {
-    if (auto token = key.sign_token(identity, lifetime, audience); token.ok()) return token;
+    if (auto token = key.sign_token(identity, lifetime, scope); token.ok()) return token;
   }
   return absl::FailedPreconditionError(
-      fmt::format("tokens.{} holds only public keys, which cannot sign",
+      fmt::format("tokens.{} holds no secret or private key; use `subspace token`",
                   identity.is_player() ? "key_files" : "operator_key_files"));
 }
 

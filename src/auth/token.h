@@ -13,7 +13,8 @@
 namespace subspace {
 
 // The `aud` claim of the tokens that the command-line tools sign for themselves. They cannot know a
-// node's configured audience, so every node accepts this one too, from an operator key only.
+// node's configured audience and issuer, so every node accepts this claim in their place, unless
+// only a public key of the account service verifies the token.
 inline constexpr char kToolAudience[] = "urn:subspace:tools";
 
 // Whom a token identifies: a player, an operator, a moderator, or a monitor, which reads only
@@ -38,6 +39,12 @@ struct VerifiedToken : Identity {
   Duration remaining_lifetime{};
 };
 
+// The `aud` and `iss` claims. An empty one is omitted.
+struct TokenScope {
+  std::string audience;
+  std::string issuer;
+};
+
 // A key that signs and verifies JWTs.
 class TokenKey {
  public:
@@ -48,12 +55,11 @@ class TokenKey {
 
   const SigningKey& get_signing_key() const { return key_; }
 
-  // An empty `audience` omits the `aud` claim.
   StatusOr<std::string> sign_token(const Identity& identity, std::chrono::seconds lifetime,
-                                   const std::string& audience = {}) const;
+                                   const TokenScope& scope = {}) const;
   StatusOr<std::string> sign_token(const Identity& identity,
                                    std::chrono::system_clock::time_point expiry_time,
-                                   const std::string& audience = {}) const;
+                                   const TokenScope& scope = {}) const;
 
  private:
   explicit TokenKey(SigningKey key) : key_(std::move(key)) {}
@@ -65,10 +71,6 @@ class TokenKey {
 // before a key has verified the signature. `exp` and `nbf` are the only uses of the wall clock in
 // the server.
 struct TokenVerifier {
-  // The default for `operator_keys`. The account service holds the private half of a public key,
-  // and must not be able to make operators.
-  static std::vector<TokenKey> select_secrets(std::vector<TokenKey> keys);
-
   // kUnauthenticated if no key signed `token`; kInvalidArgument for any other fault.
   StatusOr<VerifiedToken> verify_token(std::string_view token) const;
   // Signs with the first secret or private key that is valid for `identity`.
@@ -79,7 +81,12 @@ struct TokenVerifier {
   // The `aud` claim must contain it. If it is empty, the claim must be absent.
   std::string audience;
   // These sign every other token.
-  std::vector<TokenKey> operator_keys = select_secrets(keys);
+  std::vector<TokenKey> operator_keys;
+  // The `iss` claim of players' tokens. Several issuers may share a public key, so the claim must
+  // be absent under one if this is empty.
+  std::string issuer;
+  // The same for every other token, which may always omit the claim.
+  std::string operator_issuer;
 };
 
 }  // namespace subspace

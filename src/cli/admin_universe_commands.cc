@@ -3,6 +3,7 @@
 #include "cli/admin_session.h"
 #include "cli/text_table.h"
 #include "cli/time_text.h"
+#include "deployment/cluster_directory.h"
 #include "subspace/internal/admin.pb.h"
 
 namespace subspace {
@@ -10,12 +11,25 @@ namespace {
 
 enum class SubspaceFilter { kAll, kEvents };
 
+Status sign_with_directory_key(const AdminSession& session, const Identity& identity) {
+  SUBSPACE_ASSIGN_OR_RETURN(const auto cluster,
+                            ClusterDirectory::open(session.connection.directory));
+  internal::IssuedToken issued;
+  issued.set_token(
+      cluster.sign_token(identity, session.lifetime_s != 0 ? session.lifetime_s * 1s : 24h));
+  return session.print_result(issued, issued.token() + "\n");
+}
+
 Status issue_token(const AdminSession& session) {
   if (session.role.count_roles() != 1) {
     return absl::InvalidArgumentError(
         "pass one of --player, --operator, --moderator and --monitor");
   }
   const Identity identity = session.role.make_identity();
+  // Nodes hold only the public half of the directory's operator key.
+  if (!identity.is_player() && !session.client.token_key_file.empty()) {
+    return sign_with_directory_key(session, identity);
+  }
   internal::IssueToken request;
   request.set_player_id(identity.player.value);
   request.set_is_operator(identity.is_operator);

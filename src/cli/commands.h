@@ -11,6 +11,7 @@ void add_cluster_up_command(CommandLine& cluster);
 void add_cluster_configure_command(CommandLine& cluster);
 void add_cluster_init_command(CommandLine& cluster);
 void add_cluster_host_commands(CommandLine& cluster);
+void add_cluster_upgrade_command(CommandLine& cluster);
 // status, add, drain, remove and recover.
 void add_cluster_operation_commands(CommandLine& cluster);
 void add_backup_commands(CommandLine& program);

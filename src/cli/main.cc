@@ -33,6 +33,7 @@ int main(int argument_count, char** arguments) {
   subspace::add_cluster_configure_command(cluster);
   subspace::add_cluster_init_command(cluster);
   subspace::add_cluster_host_commands(cluster);
+  subspace::add_cluster_upgrade_command(cluster);
   subspace::add_cluster_operation_commands(cluster);
   subspace::add_backup_commands(program);
   return program.run(argument_count, arguments);

@@ -16,7 +16,8 @@ struct StringFlag {
 
 constexpr auto kStringFlags = std::to_array<StringFlag>({
     {"--data-directory", "data_directory={}", "Where the node keeps its replicas"},
-    {"--token-key-file", "tokens.key_files=[{}]", "The secret or public key that verifies tokens"},
+    {"--token-key-file", "tokens.key_files=[{}]", "The key that verifies players' tokens"},
+    {"--operator-key-file", "tokens.operator_key_files=[{}]", "The key that verifies other tokens"},
     {"--machine", "machine={}", "The label of the failure domain; by default the host name"},
     {"--client-listen", "client.listen={}", "host:port for players; by default 127.0.0.1:7400"},
     {"--peer-listen", "peer.listen={}", "host:port for other nodes; by default 127.0.0.1:7401"},

@@ -57,7 +57,7 @@ StatusOr<std::vector<AdminClient>> ConnectionArguments::list_nodes() const {
     SUBSPACE_ASSIGN_OR_RETURN(const auto cluster, ClusterDirectory::open(directory));
     if (token.empty()) {
       client.token = cluster.sign_token({.is_operator = true, .subject = get_user_name()});
-      client.token_key_file = cluster.get_manifest().token_key_file();
+      client.token_key_file = cluster.get_manifest().operator_key_file();
     }
     client.trusted_certificates_pem = cluster.get_ca_certificate_pem();
     for (const internal::NodeManifest& node : cluster.get_manifest().nodes()) {

@@ -14,21 +14,26 @@ struct TokenArguments {
   std::string key_file;
   RoleArguments role;
   bool generates_secret = false;
+  std::string key_pair_name;
   uint64_t lifetime_seconds = kDay / 1s;
-  std::string audience;
+  TokenScope scope;
 };
 
 StatusOr<TokenKey> load_key(const TokenArguments& arguments) {
   if (!arguments.key_file.empty()) return read_token_key(arguments.key_file);
   SUBSPACE_ASSIGN_OR_RETURN(const auto cluster, ClusterDirectory::open(arguments.directory));
-  return cluster.get_token_key();
+  return cluster.get_signing_key(arguments.role.make_identity());
 }
 
 Status print_token(const TokenArguments& arguments) {
-  if (arguments.role.count_roles() + arguments.generates_secret != 1) {
+  const bool generates_key_pair = !arguments.key_pair_name.empty();
+  if (arguments.role.count_roles() + arguments.generates_secret + generates_key_pair != 1) {
     return absl::InvalidArgumentError(
-        "pass one of --player, --operator, --moderator, --monitor and --generate-secret");
+        "pass one of --player, --operator, --moderator, --monitor, --generate-secret and "
+        "--generate-key-pair");
   }
+  if (generates_key_pair)
+    return write_key_pair_files(std::filesystem::absolute(arguments.key_pair_name));
   if (arguments.generates_secret) {
     fmt::print("{}\n", TokenKey::generate_secret());
     return absl::OkStatus();
@@ -37,7 +42,7 @@ Status print_token(const TokenArguments& arguments) {
   SUBSPACE_ASSIGN_OR_RETURN(
       const std::string token,
       key.sign_token(arguments.role.make_identity(),
-                     std::chrono::seconds(arguments.lifetime_seconds), arguments.audience));
+                     std::chrono::seconds(arguments.lifetime_seconds), arguments.scope));
   fmt::print("{}\n", token);
   return absl::OkStatus();
 }
@@ -50,12 +55,15 @@ void add_token_command(CommandLine& program) {
   arguments.role.add_options(command);
   command.add_flag("--generate-secret", arguments.generates_secret,
                    "Print a new secret for a key file instead");
+  command.add_option("--generate-key-pair", arguments.key_pair_name,
+                     "Write a new key pair to NAME.key and NAME.pub instead");
   add_cluster_directory_option(command, arguments.directory);
   command.add_option("--key-file", arguments.key_file,
                      "A secret or a private key, in place of the cluster directory's");
   command.add_option("--lifetime", arguments.lifetime_seconds, {1, kMaxLifetimeSeconds},
                      "Seconds until the token expires");
-  command.add_option("--audience", arguments.audience, "The aud claim");
+  command.add_option("--audience", arguments.scope.audience, "The aud claim");
+  command.add_option("--issuer", arguments.scope.issuer, "The iss claim");
 }
 
 }  // namespace subspace

@@ -19,6 +19,9 @@ constexpr char kManifestFile[] = "cluster.json";
 constexpr char kCaCertificateFile[] = "ca.crt";
 constexpr char kCaKeyFile[] = "ca.key";
 constexpr char kTokenKeyFile[] = "token.key";
+constexpr char kOperatorKeyName[] = "operator";
+constexpr char kOperatorKeyFile[] = "operator.key";
+constexpr char kOperatorPublicKeyFile[] = "operator.pub";
 constexpr char kConfigFile[] = "node.toml";
 
 constexpr char kCertificateKeys[] = R"(certificate_file = "node.crt"
@@ -44,24 +47,48 @@ listen = "{admin_address}"
 {admin_tls}
 [tokens]
 key_files = ["token.key"]
-)";
+{operator_keys})";
+
+constexpr char kOperatorKeysLine[] = "operator_key_files = [\"operator.pub\"]\n";
+
+bool has_file(const std::filesystem::path& file) {
+  std::error_code ignored;
+  return std::filesystem::exists(file, ignored);
+}
+
+std::filesystem::path get_operator_key_file(const std::filesystem::path& directory) {
+  return directory / (has_file(directory / kOperatorKeyFile) ? kOperatorKeyFile : kTokenKeyFile);
+}
+
+StatusOr<TokenKey> read_signing_key(const std::filesystem::path& file) {
+  SUBSPACE_ASSIGN_OR_RETURN(const std::string text, read_text_file(file));
+  StatusOr<TokenKey> key = TokenKey::parse(text);
+  SUBSPACE_RETURN_IF_ERROR(
+      add_file_name(file, key.ok() ? key->sign_token({}, 1s).status() : key.status()));
+  return key;
+}
+
+Status copy_key_file(const std::filesystem::path& source, const std::filesystem::path& directory) {
+  SUBSPACE_ASSIGN_OR_RETURN(const std::string text, read_text_file(source));
+  return write_text_file(directory / source.filename(), text, FileAccess::kOwnerOnly);
+}
 
 std::string format_config(const NodePlan& plan, const internal::NodeManifest& node,
                           bool has_client_tls) {
   const std::string& url = node.admin_url();
   const std::string loop_cpu =
       plan.loop_cpu_index ? fmt::format("loop_cpu_index = {}\n", *plan.loop_cpu_index) : "";
-  return fmt::format(kConfigTemplate, fmt::arg("loop_cpu", loop_cpu), fmt::arg("id", node.id()),
-                     fmt::arg("machine", quote_toml_string(node.machine())),
-                     fmt::arg("gateway_only", node.is_gateway_only()),
-                     fmt::arg("data_directory", quote_toml_string(plan.data_directory.string())),
-                     fmt::arg("client_address", node.client_address()),
-                     fmt::arg("websocket_address", node.websocket_address()),
-                     fmt::arg("client_tls", has_client_tls ? kCertificateKeys : ""),
-                     fmt::arg("peer_address", node.peer_address()),
-                     fmt::arg("peer_tls", kCertificateKeys),
-                     fmt::arg("admin_address", url.substr(url.rfind('/') + 1)),
-                     fmt::arg("admin_tls", url.starts_with("https") ? kCertificateKeys : ""));
+  return fmt::format(
+      kConfigTemplate, fmt::arg("loop_cpu", loop_cpu), fmt::arg("operator_keys", kOperatorKeysLine),
+      fmt::arg("id", node.id()), fmt::arg("machine", quote_toml_string(node.machine())),
+      fmt::arg("gateway_only", node.is_gateway_only()),
+      fmt::arg("data_directory", quote_toml_string(plan.data_directory.string())),
+      fmt::arg("client_address", node.client_address()),
+      fmt::arg("websocket_address", node.websocket_address()),
+      fmt::arg("client_tls", has_client_tls ? kCertificateKeys : ""),
+      fmt::arg("peer_address", node.peer_address()), fmt::arg("peer_tls", kCertificateKeys),
+      fmt::arg("admin_address", url.substr(url.rfind('/') + 1)),
+      fmt::arg("admin_tls", url.starts_with("https") ? kCertificateKeys : ""));
 }
 
 // The part of an address before its port, such as "[::1]:".
@@ -105,22 +132,28 @@ StatusOr<std::string> rewrite_config(const internal::NodeManifest& node,
 
 }  // namespace
 
+// The private key is written last, because its presence stands for the pair.
+Status write_key_pair_files(const std::filesystem::path& name) {
+  const std::filesystem::path private_key_file = name.string() + ".key";
+  if (has_file(private_key_file)) return make_file_error("create", private_key_file, EEXIST);
+  const KeyPairText pair = generate_key_pair();
+  SUBSPACE_RETURN_IF_ERROR(write_text_file(name.string() + ".pub", pair.public_key_pem));
+  return write_text_file(private_key_file, pair.private_key_pem, FileAccess::kOwnerOnly);
+}
+
 std::string get_node_host(const internal::NodeManifest& node) {
   return parse_address(node.client_address()).value_or(Address()).host;
 }
 
 bool ClusterDirectory::has_manifest(const std::filesystem::path& directory) {
-  std::error_code ignored;
-  return std::filesystem::exists(directory / kManifestFile, ignored);
+  return has_file(directory / kManifestFile);
 }
 
 StatusOr<ClusterDirectory> ClusterDirectory::create(const std::filesystem::path& directory,
                                                     bool has_client_tls) {
-  for (const char* name : {kManifestFile, kCaCertificateFile, kCaKeyFile, kTokenKeyFile}) {
-    std::error_code ignored;
-    if (std::filesystem::exists(directory / name, ignored)) {
-      return make_file_error("create", directory / name, EEXIST);
-    }
+  for (const char* name :
+       {kManifestFile, kCaCertificateFile, kCaKeyFile, kTokenKeyFile, kOperatorKeyFile}) {
+    if (has_file(directory / name)) return make_file_error("create", directory / name, EEXIST);
   }
   SUBSPACE_ASSIGN_OR_RETURN(const CertifiedKey authority,
                             generate_certificate_authority("subspace cluster"));
@@ -131,6 +164,7 @@ StatusOr<ClusterDirectory> ClusterDirectory::create(const std::filesystem::path&
       write_text_file(directory / kCaKeyFile, authority.private_key_pem, FileAccess::kOwnerOnly));
   SUBSPACE_RETURN_IF_ERROR(
       write_text_file(directory / kTokenKeyFile, secret, FileAccess::kOwnerOnly));
+  SUBSPACE_RETURN_IF_ERROR(write_key_pair_files(directory / kOperatorKeyName));
   internal::ClusterManifest manifest;
   manifest.set_format_version(kManifestFormatVersion);
   manifest.set_has_client_tls(has_client_tls);
@@ -158,22 +192,26 @@ StatusOr<ClusterDirectory> ClusterDirectory::open(const std::filesystem::path& p
         fmt::format("{}: {}", (directory / kManifestFile).string(), std::string(status.message())));
   }
   SUBSPACE_ASSIGN_OR_RETURN(std::string authority, read_text_file(directory / kCaCertificateFile));
-  SUBSPACE_ASSIGN_OR_RETURN(const std::string secret, read_text_file(directory / kTokenKeyFile));
-  SUBSPACE_ASSIGN_OR_RETURN(TokenKey key, TokenKey::parse(secret));
-  SUBSPACE_RETURN_IF_ERROR(key.sign_token(Identity::make_operator(), 1s).status());
-  return ClusterDirectory(directory, std::move(manifest), std::move(authority), std::move(key));
+  SUBSPACE_ASSIGN_OR_RETURN(TokenKey token_key, read_signing_key(directory / kTokenKeyFile));
+  SUBSPACE_ASSIGN_OR_RETURN(TokenKey operator_key,
+                            read_signing_key(get_operator_key_file(directory)));
+  return ClusterDirectory(directory, std::move(manifest), std::move(authority),
+                          std::move(token_key), std::move(operator_key));
 }
 
 ClusterDirectory::ClusterDirectory(const std::filesystem::path& directory,
                                    internal::ClusterManifest manifest,
-                                   std::string ca_certificate_pem, TokenKey token_key)
+                                   std::string ca_certificate_pem, TokenKey token_key,
+                                   TokenKey operator_key)
     : directory_(directory),
       manifest_(std::move(manifest)),
       ca_certificate_pem_(std::move(ca_certificate_pem)),
-      token_key_(std::move(token_key)) {
+      token_key_(std::move(token_key)),
+      operator_key_(std::move(operator_key)) {
   // The directory may have been moved or copied since the manifest was written.
   manifest_.set_ca_certificate_file(directory_ / kCaCertificateFile);
   manifest_.set_token_key_file(directory_ / kTokenKeyFile);
+  manifest_.set_operator_key_file(get_operator_key_file(directory_));
   for (internal::NodeManifest& node : *manifest_.mutable_nodes()) {
     const std::filesystem::path node_directory = get_node_directory(NodeId(node.id()));
     const std::filesystem::path data_directory = node.data_directory();
@@ -185,6 +223,11 @@ ClusterDirectory::ClusterDirectory(const std::filesystem::path& directory,
 }
 
 Status ClusterDirectory::add_nodes(const std::vector<NodePlan>& plans) {
+  if (!has_file(directory_ / kOperatorKeyFile)) {
+    return absl::FailedPreconditionError(
+        fmt::format("{} has no {}; run `subspace cluster upgrade` first", directory_.string(),
+                    kOperatorKeyFile));
+  }
   for (const NodePlan& plan : plans) {
     internal::NodeManifest node = make_node_manifest(get_next_node_id(), plan);
     SUBSPACE_RETURN_IF_ERROR(write_node_files(plan, node));
@@ -225,6 +268,36 @@ Status ClusterDirectory::move_nodes(const std::map<NodeId, std::string>& new_hos
   }
   manifest_ = std::move(moved);
   return write_manifest();
+}
+
+StatusOr<std::vector<NodeId>> ClusterDirectory::add_operator_key() {
+  std::map<NodeId, std::string> configs;
+  for (const internal::NodeManifest& node : manifest_.nodes()) {
+    SUBSPACE_ASSIGN_OR_RETURN(std::string text, read_text_file(node.config_file()));
+    SUBSPACE_ASSIGN_OR_RETURN(TomlReader root, TomlReader::parse_text(text, node.config_file()));
+    if (root.get_table("tokens").has_key("operator_key_files")) continue;
+    const std::string table = fmt::format("\n[tokens]\n{}", kOperatorKeysLine);
+    if (absl::StrReplaceAll({{"\n[tokens]\n", table}}, &text) != 1) {
+      return absl::FailedPreconditionError(
+          fmt::format("{} must have one line \"[tokens]\"", node.config_file()));
+    }
+    configs[NodeId(node.id())] = std::move(text);
+  }
+  // Nodes that all name their own operator keys would refuse a new one.
+  if (configs.empty()) return std::vector<NodeId>();
+  if (!has_file(directory_ / kOperatorKeyFile))
+    SUBSPACE_RETURN_IF_ERROR(write_key_pair_files(directory_ / kOperatorKeyName));
+  SUBSPACE_ASSIGN_OR_RETURN(operator_key_, read_signing_key(directory_ / kOperatorKeyFile));
+  manifest_.set_operator_key_file(directory_ / kOperatorKeyFile);
+  std::vector<NodeId> nodes;
+  for (const auto& [node, text] : configs) {
+    SUBSPACE_RETURN_IF_ERROR(
+        copy_key_file(directory_ / kOperatorPublicKeyFile, get_node_directory(node)));
+    SUBSPACE_RETURN_IF_ERROR(write_text_file(get_node(node).config_file(), text));
+    nodes.push_back(node);
+  }
+  SUBSPACE_RETURN_IF_ERROR(write_manifest());
+  return nodes;
 }
 
 void ClusterDirectory::erase_nodes(const std::vector<NodeId>& nodes) {
@@ -281,12 +354,11 @@ Status ClusterDirectory::write_node_certificate(NodeId node, const std::string& 
 
 Status ClusterDirectory::write_node_files(const NodePlan& plan,
                                           const internal::NodeManifest& node) const {
-  SUBSPACE_ASSIGN_OR_RETURN(const std::string secret, read_text_file(directory_ / kTokenKeyFile));
   SUBSPACE_RETURN_IF_ERROR(write_node_certificate(NodeId(node.id()), plan.host));
   const std::filesystem::path directory = get_node_directory(NodeId(node.id()));
   SUBSPACE_RETURN_IF_ERROR(write_text_file(directory / kCaCertificateFile, ca_certificate_pem_));
-  SUBSPACE_RETURN_IF_ERROR(
-      write_text_file(directory / kTokenKeyFile, secret, FileAccess::kOwnerOnly));
+  SUBSPACE_RETURN_IF_ERROR(copy_key_file(directory_ / kTokenKeyFile, directory));
+  SUBSPACE_RETURN_IF_ERROR(copy_key_file(directory_ / kOperatorPublicKeyFile, directory));
   return write_text_file(node.config_file(), format_config(plan, node, manifest_.has_client_tls()));
 }
 
@@ -325,14 +397,14 @@ std::vector<std::string> ClusterDirectory::list_client_addresses() const {
 
 std::string ClusterDirectory::sign_token(const Identity& identity,
                                          std::chrono::seconds lifetime) const {
-  return token_key_.sign_token(identity, lifetime, kToolAudience).value();
+  return get_signing_key(identity).sign_token(identity, lifetime, {kToolAudience}).value();
 }
 
 AdminClient ClusterDirectory::make_admin_client(NodeId node) const {
   return {.url = get_node(node).admin_url(),
           .token = sign_token(Identity::make_operator()),
           .trusted_certificates_pem = ca_certificate_pem_,
-          .token_key_file = manifest_.token_key_file()};
+          .token_key_file = manifest_.operator_key_file()};
 }
 
 std::vector<AdminClient> ClusterDirectory::make_admin_clients() const {

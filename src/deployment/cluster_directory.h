@@ -26,12 +26,17 @@ struct NodePlan {
   std::optional<size_t> loop_cpu_index;
 };
 
+// Creates `name`.key and `name`.pub. Fails if the former exists.
+Status write_key_pair_files(const std::filesystem::path& name);
+
 std::string get_node_host(const internal::NodeManifest& node);
 
 // The files that describe one cluster:
 //
 //   cluster.json                       the manifest
-//   ca.crt, ca.key, token.key          the certificate authority and the token secret
+//   ca.crt, ca.key                     the certificate authority
+//   token.key                          the secret of players' tokens
+//   operator.key, operator.pub         the key pair of other tokens; nodes get the public key
 //   node<id>/node.toml, node.crt, ...  everything that one node needs
 class ClusterDirectory {
  public:
@@ -50,6 +55,9 @@ class ClusterDirectory {
   // Writes the certificates and addresses of nodes whose host has changed, and then the manifest.
   // The rest of each configuration file is preserved.
   Status move_nodes(const std::map<NodeId, std::string>& new_hosts);
+  // Gives the directory of an earlier release an operator key pair, and its nodes the public key.
+  // Returns the nodes whose files have changed.
+  StatusOr<std::vector<NodeId>> add_operator_key();
   // Changes no file until write_manifest().
   void erase_nodes(const std::vector<NodeId>& nodes);
   Status write_manifest() const;
@@ -67,6 +75,10 @@ class ClusterDirectory {
   const std::string& get_ca_certificate_pem() const { return ca_certificate_pem_; }
 
   const TokenKey& get_token_key() const { return token_key_; }
+  const TokenKey& get_operator_key() const { return operator_key_; }
+  const TokenKey& get_signing_key(const Identity& identity) const {
+    return identity.is_player() ? token_key_ : operator_key_;
+  }
   std::string sign_token(const Identity& identity, std::chrono::seconds lifetime = 24h) const;
   // With an operator token.
   AdminClient make_admin_client(NodeId node) const;
@@ -74,7 +86,7 @@ class ClusterDirectory {
 
  private:
   ClusterDirectory(const std::filesystem::path& directory, internal::ClusterManifest manifest,
-                   std::string ca_certificate_pem, TokenKey token_key);
+                   std::string ca_certificate_pem, TokenKey token_key, TokenKey operator_key);
 
   std::filesystem::path get_node_directory(NodeId node) const;
   internal::NodeManifest make_node_manifest(NodeId node, const NodePlan& plan) const;
@@ -86,6 +98,7 @@ class ClusterDirectory {
   internal::ClusterManifest manifest_;
   std::string ca_certificate_pem_;
   TokenKey token_key_;
+  TokenKey operator_key_;
 };
 
 }  // namespace subspace

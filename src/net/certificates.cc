@@ -29,15 +29,6 @@ struct Signer {
   EVP_PKEY* key = nullptr;
 };
 
-template <typename Write>
-std::string write_pem(Write write) {
-  const BioPointer output(BIO_new(BIO_s_mem()));
-  SUBSPACE_CHECK(write(output.get()) == 1);
-  char* data = nullptr;
-  const auto size = static_cast<size_t>(BIO_get_mem_data(output.get(), &data));
-  return {data, size};
-}
-
 bool set_subject(X509* certificate, std::string_view common_name, EVP_PKEY* key) {
   uint64_t serial = 0;
   return RAND_bytes(reinterpret_cast<unsigned char*>(&serial), sizeof(serial)) == 1 &&

@@ -4,6 +4,8 @@
 #include <openssl/err.h>
 #include <openssl/pem.h>
 
+#include "common/check.h"
+
 namespace subspace {
 namespace {
 
@@ -46,6 +48,14 @@ StatusOr<KeyPointer> parse_private_key(std::string_view pem) {
   if (key != nullptr) return key;
   return take_openssl_error(absl::StatusCode::kInvalidArgument,
                             "cannot read the private key as unencrypted PEM");
+}
+
+std::string write_pem(const std::function<int(BIO*)>& write) {
+  const BioPointer output(BIO_new(BIO_s_mem()));
+  SUBSPACE_CHECK(write(output.get()) == 1);
+  char* data = nullptr;
+  const auto size = static_cast<size_t>(BIO_get_mem_data(output.get(), &data));
+  return {data, size};
 }
 
 }  // namespace subspace

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string_view>
 #include <vector>
@@ -26,5 +27,8 @@ Status take_openssl_error(absl::StatusCode code, std::string_view context);
 StatusOr<std::vector<CertificatePointer>> parse_certificates(std::string_view pem,
                                                              std::string_view parameter);
 StatusOr<KeyPointer> parse_private_key(std::string_view pem);
+
+// `write` is a call of a PEM_write_bio function.
+std::string write_pem(const std::function<int(BIO*)>& write);
 
 }  // namespace subspace

@@ -97,16 +97,17 @@ StatusOr<std::vector<TokenKey>> read_token_keys(const std::vector<std::filesyste
 
 StatusOr<TokenVerifier> load_token_verifier(const NodeConfig& config) {
   SUBSPACE_ASSIGN_OR_RETURN(auto keys, read_token_keys(config.token_key_files));
-  TokenVerifier tokens{.keys = std::move(keys), .audience = config.token_audience};
-  if (!config.operator_key_files.empty()) {
-    SUBSPACE_ASSIGN_OR_RETURN(tokens.operator_keys, read_token_keys(config.operator_key_files));
+  SUBSPACE_ASSIGN_OR_RETURN(auto operator_keys, read_token_keys(config.operator_key_files));
+  // The account service holds the players' secret too, so only a development node shares it.
+  if (operator_keys.empty() && config.is_local()) {
+    std::ranges::copy_if(keys, std::back_inserter(operator_keys),
+                         [](const TokenKey& key) { return key.get_signing_key().is_secret(); });
   }
-  if (tokens.operator_keys.empty()) {
-    log_warning(
-        "no operator token is valid on this node: tokens.key_files holds no secret, and "
-        "tokens.operator_key_files is not set");
+  if (operator_keys.empty()) {
+    log_warning("no operator token is valid on this node: tokens.operator_key_files is not set");
   }
-  return tokens;
+  return TokenVerifier{std::move(keys), config.token_audience, std::move(operator_keys),
+                       config.token_issuer, config.operator_token_issuer};
 }
 
 }  // namespace

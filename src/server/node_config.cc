@@ -132,6 +132,8 @@ void read_tokens_table(TomlReader table, NodeConfig& config) {
     table.add_error("operator_key_files", "must name at least one file, or be absent");
   }
   table.read_string("audience", config.token_audience);
+  table.read_string("issuer", config.token_issuer);
+  table.read_string("operator_issuer", config.operator_token_issuer);
   if (config.token_key_files.empty()) {
     table.add_error("key_files", "must name at least one file: there is no default secret");
   }
@@ -162,6 +164,17 @@ void read_log_level(TomlReader& table, LogLevel& level) {
 }
 
 }  // namespace
+
+bool NodeConfig::is_local() const {
+  const auto is_local_address = [](const std::string& text) {
+    return text.empty() || is_loopback(parse_address(text).value_or(Address()));
+  };
+  return is_local_address(websocket_address) &&
+         std::ranges::all_of(std::array{&client, &peer, &admin}, [&](const auto* endpoint) {
+           return !endpoint->is_behind_tls_proxy && is_local_address(endpoint->listen_address) &&
+                  is_local_address(endpoint->advertised_address);
+         });
+}
 
 StatusOr<NodeConfig> load_node_config(const NodeConfigSource& source) {
   SUBSPACE_ASSIGN_OR_RETURN(TomlReader root,

@@ -27,6 +27,9 @@ struct EndpointConfig {
 };
 
 struct NodeConfig {
+  // Whether only programs on this machine can reach the node.
+  bool is_local() const;
+
   // Without its boot id.
   NodeOptions node;
   std::string machine;
@@ -53,9 +56,11 @@ struct NodeConfig {
   double overload_utilization = 0.75;
 
   std::vector<std::filesystem::path> token_key_files;
-  // Empty selects the secrets among `token_key_files`.
+  // Empty selects the secrets among `token_key_files` if is_local(), and otherwise none.
   std::vector<std::filesystem::path> operator_key_files;
   std::string token_audience;
+  std::string token_issuer;
+  std::string operator_token_issuer;
 };
 
 struct NodeConfigSource {

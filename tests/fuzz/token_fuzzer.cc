@@ -25,7 +25,8 @@ std::string sign_claims(std::string_view claims) {
 }
 
 StatusOr<VerifiedToken> verify_token(std::string_view token) {
-  static const TokenVerifier kVerifier{{TokenKey::parse(kSecret).value()}, "game"};
+  static const TokenVerifier kVerifier{
+      {TokenKey::parse(kSecret).value()}, "game", {TokenKey::parse(kSecret).value()}};
   return kVerifier.verify_token(token);
 }
 

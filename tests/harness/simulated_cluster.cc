@@ -11,7 +11,8 @@ namespace subspace {
 SimulatedCluster::SimulatedCluster(Simulation& simulation, SimulatedClusterOptions options)
     : simulation_(simulation),
       options_(std::move(options)),
-      tokens_{.keys = {TokenKey::parse("a-secret-for-simulated-clusters-only").value()}},
+      tokens_{.keys = {TokenKey::parse("a-secret-for-simulated-clusters-only").value()},
+              .operator_keys = {TokenKey::parse("a-secret-for-simulated-operators-only").value()}},
       client_machine_(simulation, "clients") {
   for (size_t index = 0; index < options_.data_node_count + options_.gateway_node_count; ++index) {
     const size_t label_count = options_.machine_label_count;
@@ -207,7 +208,8 @@ Node* SimulatedCluster::find_node(NodeId id) {
 std::string SimulatedCluster::sign_token(const Identity& identity) const {
   // A fixed date, so that the bytes of a login do not depend on the wall clock.
   constexpr std::chrono::sys_days kExpiryTime = 2200y / 1 / 1;
-  return tokens_.keys.front().sign_token(identity, kExpiryTime).value();
+  const std::vector<TokenKey>& keys = identity.is_player() ? tokens_.keys : tokens_.operator_keys;
+  return keys.front().sign_token(identity, kExpiryTime).value();
 }
 
 ClientOptions SimulatedCluster::make_client_options(const Identity& identity) const {

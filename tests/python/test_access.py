@@ -3,6 +3,7 @@
 import asyncio
 import base64
 import json
+import re
 import ssl
 import subprocess
 import time
@@ -45,8 +46,8 @@ def sign_token(algorithm="ES256", headers=None, secret=None, **claims):
 
 
 def sign_operator_token(cluster, **claims):
-    secret = Path(cluster.manifest["token_key_file"]).read_text().strip()
-    return sign_token("HS256", secret=secret, role="operator", **claims)
+    private_key = Path(cluster.manifest["operator_key_file"]).read_text()
+    return sign_token("ES256", secret=private_key, role="operator", **claims)
 
 
 async def get_refusal(cluster, token, scheme="tls"):
@@ -69,6 +70,7 @@ async def test_valid_tokens_are_accepted(cluster, algorithm):
 @pytest.mark.parametrize("options, cause", [
     ({"aud": "helpdesk"}, "aud"), ({"aud": None}, "aud"), ({"aud": "urn:subspace:tools"}, "aud"),
     ({"role": "operator"}, "operator_key_files"), ({"nbf": 4e9}, "nbf"),
+    ({"iss": "https://another-tenant.example"}, "tokens.issuer"),
     ({"exp": None, "exp\0": 1}, "exp"), ({"headers": {"typ": "logout+jwt"}}, "typ"),
     ({"headers": {"crit": ["extension"], "extension": 1}}, "crit")])
 async def test_invalid_tokens_are_refused(cluster, options, cause):
@@ -85,6 +87,41 @@ def test_account_service_cannot_reach_the_http_api(cluster):
     assert admin.send_request("/metrics", token=sign_operator_token(cluster))[0] == 200
     for role in ["operator", "monitor"]:
         assert admin.send_request("/metrics", token=sign_token(role=role))[0] == 401
+
+
+def test_no_file_of_a_node_signs_an_operator_token(cluster):
+    key_files = list(cluster.directory.glob("node1/*.key"))
+    assert len(key_files) == 2
+    for key_file in key_files:
+        token = subprocess.check_output(
+            [PROGRAM, "token", "--operator", "--audience=game", "--key-file", key_file], text=True)
+        assert AdminApi(cluster).send_request("/metrics", token=token.strip())[0] == 401
+
+
+async def test_configured_issuer_is_required_of_players():
+    with run_cluster(False, ["--set", 'tokens.issuer="accounts"']) as cluster:
+        secret = Path(cluster.manifest["token_key_file"]).read_text().strip()
+        for issuer, is_valid in [("accounts", True), ("forum", False), (None, False)]:
+            token = sign_token("HS256", secret=secret, aud=None, iss=issuer)
+            assert (await get_refusal(cluster, token, "tcp") is None) == is_valid
+        issued_token = AdminApi(cluster).run_command("token", "--player=2").strip()
+        assert await get_refusal(cluster, issued_token, "tcp") is None
+
+
+def test_upgrade_separates_the_keys_of_a_released_directory(tmp_path):
+    with run_cluster(False, ["--nodes=1"], tmp_path):
+        pass
+    for path in tmp_path.rglob("operator.*"):
+        path.unlink()
+    config_file = tmp_path / "node1/node.toml"
+    config_file.write_text(re.sub("operator_key_files.*\n", "", config_file.read_text()))
+    with run_cluster(False, ["--nodes=1"], tmp_path) as cluster:
+        released_admin = AdminApi(cluster)
+        assert released_admin.send_request("/metrics")[0] == 200
+    subprocess.run([PROGRAM, "cluster", "upgrade", "--cluster", tmp_path], check=True)
+    with run_cluster(False, ["--nodes=1"], tmp_path) as cluster:
+        assert AdminApi(cluster).send_request("/metrics")[0] == 200
+        assert released_admin.send_request("/metrics")[0] == 401
 
 
 def test_commands_work_with_an_audience(cluster, tmp_path):

@@ -28,6 +28,7 @@ def start_part(cluster: LocalCluster, directory: Path, number: int) -> subproces
         BENCH, "run", directory / "scenario.toml", "--scale", "0.003", "--partition", f"{number}/2",
         "--connect", ",".join(node["client_address"] for node in nodes),
         "--token-key", cluster.manifest["token_key_file"],
+        "--operator-key", cluster.manifest["operator_key_file"],
         "--ca", cluster.manifest["ca_certificate_file"],
         "--local-gateways", nodes[number]["client_address"],
         "--data-node-pids", str(nodes[number]["pid"]),

@@ -49,6 +49,6 @@ def test_mistyped_host_is_removed_but_a_member_is_not(hosts):
 
 def test_stale_key_is_named_although_the_first_node_is_down(hosts):
     hosts.kill_nodes(hosts.manifest["nodes"][:1])
-    (hosts.directory / "token.key").write_text(hosts.run_command("token", "--generate-secret"))
+    (hosts.directory / "operator.key").write_text(hosts.run_command("token", "--generate-secret"))
     error = hosts.get_error("cluster", "status")
-    assert "stale" in error and str(hosts.directory / "token.key") in error
+    assert "stale" in error and str(hosts.directory / "operator.key") in error

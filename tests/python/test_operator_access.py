@@ -2,13 +2,14 @@
 
 import os
 import re
-import secrets
+import shutil
 import signal
+import subprocess
 
 import pytest
 
 from admin_api import AdminApi, wait_until
-from local_cluster import Endpoint, run_cluster
+from local_cluster import PROGRAM, Endpoint, run_cluster
 from subspace import RequestError, messages as v1
 
 
@@ -30,9 +31,11 @@ async def test_connection_loses_its_rights_with_its_key():
             reload_nodes(cluster)
             await operator.send(v1.Announce(text="with the key"))
 
-            secret = secrets.token_hex(32)
-            for key_file in cluster.directory.rglob("token.key"):
-                key_file.write_text(secret)
+            (cluster.directory / "operator.key").unlink()
+            subprocess.run(
+                [PROGRAM, "token", "--generate-key-pair", cluster.directory / "operator"], check=True)
+            for node_directory in cluster.directory.glob("node*"):
+                shutil.copy(cluster.directory / "operator.pub", node_directory)
             reload_nodes(cluster)
             with pytest.raises(RequestError):
                 await operator.send(v1.Announce(text="without the key"))

@@ -129,6 +129,7 @@ async def test_moderator_only_moderates_and_is_logged(admin):
     [vessel_id] = import_vessels(admin, 1, name="Rude")
     admin.call_operator("create_accounts", accounts=[{"player_id": 7002, "time": DAY_MS}])
     token = admin.run_command("token", "--moderator", "--subject", "ada\nforged").strip()
+    admin.run_command("token", "--player", 9)
     admin.run_command("account", "mute", 7002, "--token", token)
     async with Endpoint(admin.cluster, "tcp").make_client(token) as moderator:
         await moderator.send(v1.RenameVessel(vessel_id=int(vessel_id), name="Polite"))
@@ -147,7 +148,7 @@ async def test_moderator_only_moderates_and_is_logged(admin):
     for line in (r'change_account .* is_muted: true }: done; by moderator "ada\\nforged"',
                  r'rename_vessel .*: done; by moderator "ada\\nforged"',
                  r'remove_vessel .*: PERMISSION_DENIED; by moderator "ada\\nforged"',
-                 r'/v1/tokens { is_moderator: true .*: done; by operator ".+"'):
+                 r'/v1/tokens { player_id: 9 .*: done; by operator ".+"'):
         wait_until(lambda: re.search(f"operator: {line}$", read_logs(admin), re.MULTILINE))
 
 

@@ -6,9 +6,13 @@ namespace subspace::bench {
 
 StatusOr<ClusterAccess> ClusterAccess::read_from_options(const RunOptions& options) {
   SUBSPACE_ASSIGN_OR_RETURN(const std::string key_text, read_text_file(options.token_key_file));
-  SUBSPACE_ASSIGN_OR_RETURN(TokenKey key, TokenKey::parse(key_text));
-  ClusterAccess access{
-      options.addresses, !options.uses_plain_tcp, {}, std::move(key), options.local_addresses};
+  SUBSPACE_ASSIGN_OR_RETURN(const TokenKey key, TokenKey::parse(key_text));
+  ClusterAccess access{options.addresses,      !options.uses_plain_tcp, {}, key, key,
+                       options.local_addresses};
+  if (!options.operator_key_file.empty()) {
+    SUBSPACE_ASSIGN_OR_RETURN(const std::string text, read_text_file(options.operator_key_file));
+    SUBSPACE_ASSIGN_OR_RETURN(access.operator_key, TokenKey::parse(text));
+  }
   if (!options.ca_file.empty()) {
     SUBSPACE_ASSIGN_OR_RETURN(access.ca_certificate_pem, read_text_file(options.ca_file));
   }
@@ -16,7 +20,8 @@ StatusOr<ClusterAccess> ClusterAccess::read_from_options(const RunOptions& optio
 }
 
 StatusOr<ClientOptions> ClusterAccess::make_client_options(const Identity& identity) const {
-  SUBSPACE_ASSIGN_OR_RETURN(std::string token, token_key.sign_token(identity, 72h, kToolAudience));
+  const TokenKey& key = identity.is_player() ? token_key : operator_key;
+  SUBSPACE_ASSIGN_OR_RETURN(std::string token, key.sign_token(identity, 72h, {kToolAudience}));
   return ClientOptions{
       .addresses = addresses, .token = std::move(token), .accepts_degraded_views = true};
 }

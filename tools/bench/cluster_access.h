@@ -29,6 +29,7 @@ struct ClusterAccess {
   bool uses_tls = true;
   std::string ca_certificate_pem;
   TokenKey token_key;
+  TokenKey operator_key;
   std::vector<std::string> local_addresses;
 };
 

@@ -78,6 +78,10 @@ void add_cluster_options(CLI::App& command, RunOptions& options) {
   connect->needs(
       command.add_option("--token-key", options.token_key_file, "File with its token signing key")
           ->needs(connect));
+  command
+      .add_option("--operator-key", options.operator_key_file,
+                  "File with its operator key, if that is another")
+      ->needs(connect);
   command.add_option("--ca", options.ca_file, "File with its CA certificate")->needs(connect);
   command.add_flag("--no-tls", options.uses_plain_tcp, "Connect over plain TCP")->needs(connect);
   command.add_option("--first-player-id", options.first_player_id, "Lowest account id to create")

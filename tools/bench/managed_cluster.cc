@@ -73,7 +73,7 @@ ManagedCluster::ManagedCluster(const Scenario& scenario, const RunOptions& optio
 ClusterAccess ManagedCluster::get_access() const {
   const ClusterDirectory& directory = nodes_->get_directory();
   return {directory.list_client_addresses(), true, directory.get_ca_certificate_pem(),
-          directory.get_token_key()};
+          directory.get_token_key(), directory.get_operator_key()};
 }
 
 ManagedCluster::Footprint ManagedCluster::get_footprint() const {

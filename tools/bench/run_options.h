@@ -34,6 +34,7 @@ struct RunOptions {
   std::vector<std::string> addresses;
   std::string ca_file;
   std::string token_key_file;
+  std::string operator_key_file;
   bool uses_plain_tcp = false;
   uint64_t first_player_id = 1;
   std::optional<RunPart> part;

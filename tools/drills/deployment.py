@@ -112,6 +112,7 @@ class Deployment:
             self.arguments.program_directory / "subspace-bench", "run",
             SCENARIO_DIRECTORY / f"{scenario}.toml", "--connect", addresses, "--no-check",
             "--token-key", self.manifest["token_key_file"],
+            "--operator-key", self.manifest["operator_key_file"],
             "--ca", self.manifest["ca_certificate_file"], *options]))
 
 

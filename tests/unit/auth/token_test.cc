@@ -49,7 +49,7 @@ TEST(Token, OldAndNewKeysOverlap) {
   const TokenKey old_key = *TokenKey::parse(TokenKey::generate_secret());
   const TokenKey new_key = *TokenKey::parse(TokenKey::generate_secret() + "\r\n");
   const std::string old_token = *old_key.sign_token({PlayerId(7)}, 1h);
-  const TokenVerifier both{{old_key, new_key}};
+  const TokenVerifier both{{old_key, new_key}, "", {old_key, new_key}};
   EXPECT_EQ(both.verify_token(old_token)->player, PlayerId(7));
   EXPECT_FALSE(both.verify_token(old_token)->is_operator);
   EXPECT_TRUE(both.verify_token(*new_key.sign_token(Identity::make_operator(), 1h))->is_operator);
@@ -97,12 +97,12 @@ TEST(Token, ChecksAudience) {
   const std::string secret = TokenKey::generate_secret();
   const TokenKey key = *TokenKey::parse(secret);
   const TokenVerifier verifier{{key}, "universe"};
-  EXPECT_TRUE(verifier.verify_token(*key.sign_token({PlayerId(1)}, 1h, "universe")).ok());
+  EXPECT_TRUE(verifier.verify_token(*key.sign_token({PlayerId(1)}, 1h, {"universe"})).ok());
   EXPECT_TRUE(verifier
                   .verify_token(make_hmac_token(
                       secret, R"({"sub":"1","exp":9999999999,"aud":["forum","universe"]})"))
                   .ok());
-  EXPECT_FALSE(verifier.verify_token(*key.sign_token({PlayerId(1)}, 1h, "forum")).ok());
+  EXPECT_FALSE(verifier.verify_token(*key.sign_token({PlayerId(1)}, 1h, {"forum"})).ok());
   EXPECT_FALSE(verifier.verify_token(*key.sign_token({PlayerId(1)}, 1h)).ok());
 }
 

@@ -64,5 +64,27 @@ TEST(Credentials, FailedReloadChangesNothing) {
   SUBSPACE_EXPECT_OK(credentials.tokens.verify_token(token).status());
 }
 
+TEST(CredentialsTest, SecretOfPlayersSignsOperatorTokensOnlyOnALocalNode) {
+  const TemporaryDirectory directory;
+  NodeConfig config{.token_key_files = {directory.get_path() / "token.key"}};
+  SUBSPACE_ASSERT_OK(write_text_file(config.token_key_files[0], TokenKey::generate_secret()));
+  const std::string token =
+      read_token_key(config.token_key_files[0])->sign_token(Identity::make_operator(), 1h).value();
+  const auto verify_token = [&](const NodeConfig& changed_config) {
+    Credentials credentials;
+    SUBSPACE_EXPECT_OK(credentials.load_files(changed_config));
+    return credentials.tokens.verify_token(token).status();
+  };
+  SUBSPACE_EXPECT_OK(verify_token(config));
+  std::vector<NodeConfig> public_configs(4, config);
+  public_configs[0].client.listen_address = "0.0.0.0:7400";
+  public_configs[1].client.advertised_address = "play.example.com:7400";
+  public_configs[2].admin.is_behind_tls_proxy = true;
+  public_configs[3].websocket_address = "[::]:7403";
+  for (const NodeConfig& public_config : public_configs) {
+    EXPECT_THAT(verify_token(public_config), FailsWith("tokens.operator_key_files"));
+  }
+}
+
 }  // namespace
 }  // namespace subspace
