@@ -57,6 +57,8 @@ Checkpoint ShardReplica::begin_checkpoint() {
                            redaction_count = shard_->get_chat().get_redaction_count()]() mutable {
     on_written();
     purger_->set_stored_redaction_count(redaction_count);
+    const ShardContext& context = shard_->get_context();
+    if (context.settings_state.get_chat_expiry_time(context.now)) purger_->enable_chat_expiry();
   };
   return checkpoint;
 }

@@ -42,7 +42,7 @@ void StorePurger::attempt_purge() {
   tasks_.run_in_background(
       BackgroundQueue::kMaintenance,
       [&store = store_, shard = shard_, target,
-       includes_chat = target.redaction_count != purged_count_] {
+       includes_chat = has_chat_expiry_ || target.redaction_count != purged_count_] {
         return purge_tables(store, shard, target.write_position, includes_chat);
       },
       [this, target](const StatusOr<bool>& is_purged) {

@@ -17,6 +17,7 @@ std::pair<std::string, uint64_t> make_index_key(const v1::ChatMessage& message) 
 Status write_changes(const ChatStore& store, const ChatOverlay& changes,
                      std::optional<ClusterTime> expiry_time, ChatBatch& batch) {
   SUBSPACE_RETURN_IF_ERROR(store.backfill_upload_queue(batch));
+  if (expiry_time) SUBSPACE_RETURN_IF_ERROR(store.backfill_expiry_index(batch));
   for (const Redaction& redaction : changes.redactions) {
     SUBSPACE_RETURN_IF_ERROR(store.write_redaction(redaction, batch));
   }

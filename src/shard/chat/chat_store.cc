@@ -7,10 +7,13 @@
 #include "shard/chat/channel_key.h"
 #include "shard/chat/chat_source.h"
 #include "shard/records/record_codec.h"
+#include "storage/key_prefix.h"
 #include "tiering/upload_queue.h"
 
 namespace subspace {
 namespace {
+
+constexpr size_t kExpiryBackfillSliceBytes = size_t{1} << 20;
 
 StatusOr<std::optional<StoredMessage>> decode_message(std::string_view value) {
   StoredMessage stored;
@@ -125,6 +128,26 @@ Status ChatStore::backfill_upload_queue(ChatBatch& batch) const {
       .continue_backfill(
           {batch.tiering.has_object_store, Table::kChat, shard_prefix_ + 'm', scan_message}, store_,
           batch.records);
+}
+
+Status ChatStore::backfill_expiry_index(ChatBatch& batch) const {
+  const std::string message_prefix = shard_prefix_ + 'm';
+  SUBSPACE_ASSIGN_OR_RETURN(const auto position, store_.get(Table::kChat, make_backfill_key()));
+  if (position && position->empty()) return absl::OkStatus();
+  const std::unique_ptr<Cursor> cursor = store_.create_cursor(Table::kChat);
+  cursor->seek_at_or_after(position.value_or(message_prefix));
+  for (size_t scanned_bytes = 0;
+       scanned_bytes < kExpiryBackfillSliceBytes && is_at_prefix(*cursor, message_prefix);
+       cursor->move_next()) {
+    SUBSPACE_ASSIGN_OR_RETURN(const auto stored, decode_message(cursor->get_value()));
+    batch.records.put(Table::kChat, make_expiry_key(stored->serial),
+                      std::string(cursor->get_key()));
+    scanned_bytes += cursor->get_key().size() + cursor->get_value().size();
+  }
+  SUBSPACE_RETURN_IF_ERROR(cursor->get_status());
+  batch.records.put(Table::kChat, make_backfill_key(),
+                    std::string(is_at_prefix(*cursor, message_prefix) ? cursor->get_key() : ""));
+  return absl::OkStatus();
 }
 
 void ChatStore::write_message(const StoredMessage& stored, bool can_expire,

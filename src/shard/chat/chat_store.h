@@ -71,7 +71,10 @@ class ChatStore {
 
   // A checkpoint calls these in order, but not both of the last two: reads do not reflect `batch`.
   Status backfill_upload_queue(ChatBatch& batch) const;
+  // Indexes a slice of the messages that were written without `can_expire`.
+  Status backfill_expiry_index(ChatBatch& batch) const;
   Status write_redaction(const Redaction& redaction, ChatBatch& batch) const;
+  // Once `can_expire` has been true, it stays true for all later messages of the shard.
   void write_message(const StoredMessage& stored, bool can_expire, ChatBatch& batch) const;
   Status drop_moved_texts(const ChatOverlay& overlay, ChatBatch& batch) const;
   Status delete_expired_messages(ClusterTime expiry_time, size_t limit, ChatBatch& batch) const;
@@ -81,6 +84,7 @@ class ChatStore {
   std::string make_message_key(const v1::ChatMessage& message) const;
   std::string make_sender_key(PlayerId sender, uint64_t serial) const;
   std::string make_expiry_key(uint64_t serial) const;
+  std::string make_backfill_key() const { return shard_prefix_ + 'b'; }
 
   void queue_text(const StoredMessage& stored, ChatBatch& batch) const;
   // For a message that loses its text.

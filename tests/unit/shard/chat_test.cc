@@ -151,5 +151,17 @@ TEST_F(ChatTest, ExpiredMessagesAreSkippedAndDeleted) {
   EXPECT_FALSE(is_text_stored("older"));
 }
 
+TEST_F(ChatTest, FirstRetentionDeletesOlderMessages) {
+  for (int index = 0; index < 3; ++index) send(local_, lobby_, "older");
+  ASSERT_TRUE(is_text_stored("older"));
+  advance_time(61s);
+  settings_.set_chat_retention_ms(60'000);
+  send(local_, lobby_, "newer");
+  // The first checkpoint indexes the messages, and the second deletes them.
+  EXPECT_TRUE(is_text_stored("newer"));
+  EXPECT_FALSE(is_text_stored("older"));
+  EXPECT_EQ(read(lobby_).expired_sequence(), 3U);
+}
+
 }  // namespace
 }  // namespace subspace

@@ -53,6 +53,18 @@ TEST_F(StorePurgerTest, ErasedReplicaLeavesTheDiskOnlyWithThePurge) {
   EXPECT_FALSE(is_on_disk("original text"));
 }
 
+TEST_F(StorePurgerTest, ExpiredChatLeavesTheDiskWithoutARedaction) {
+  store_message("original text");
+  WriteBatch batch;
+  batch.erase(Table::kChat, make_shard_prefix(ShardId()) + "message");
+  ASSERT_TRUE(store->write(batch).ok() && store->flush().ok());
+  StorePurger purger(machine.get_loop(), *store, ShardId(), 6h, /*stored_redaction_count=*/0);
+  purger.enable_chat_expiry();
+  simulation.run_for(6h);
+  store.reset();
+  EXPECT_FALSE(is_on_disk("original text"));
+}
+
 // A vacated shard's chat is purged only once, and its erasure may still be queued at first.
 TEST_F(StorePurgerTest, NoPurgeStartsInTheFirstMinutes) {
   store_message("original text");
