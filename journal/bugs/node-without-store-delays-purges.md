@@ -28,3 +28,7 @@ and none otherwise. `RouteAnnouncement` has one more field.
 
 **Tests.** `test_redacted_chat_leaves_the_store[1]` and `BucketTest.NodeThatRunsWithAWrongKeyBlocksNoPurge` fail without the fix. `StoreThatFailsForAllNodesMovesNoLeadership` and
 `NothingCommitsWhileANodeHasAReadOnlyCopy` guard its limits. `NodeWithAWrongKeyBlocksNoPurgeAfterTheOthersRestart` is expected to fail.
+
+**Later.** The first open case is closed. A restarted node sees the same messages as one that was given a copy's url, but not the same
+configuration. It now stores, in the file `bucket`, the url under which it once confirmed all data nodes, and awaits no absent node while its url
+is that one. The expected failure passes, and the tests in which nodes get a copy's url are unchanged.

@@ -1,10 +1,15 @@
 #include "node/data_services.h"
 
 #include <algorithm>
+#include <functional>
+
+#include "common/log.h"
+#include "storage/whole_file.h"
 
 namespace subspace {
 namespace {
 
+constexpr std::string_view kSharedLocationFile = "bucket";
 constexpr Duration kCorruptionCheckInterval = 200ms;
 constexpr Duration kFindObjectTimeout = 5s;
 constexpr Duration kRemoteReadTimeout = 10s;
@@ -54,6 +59,16 @@ RemoteRangeReader make_remote_range_reader(NodeContext& node, ControlChannel& ch
   };
 }
 
+// Without the file, the next process only waits for all data nodes again.
+void store_shared_location(NodeContext& node, std::string location) {
+  const auto write_file = [&files = node.files, location = std::move(location)] {
+    const Status status = replace_whole_file(files, kSharedLocationFile, location);
+    if (!status.ok())
+      log_error("cannot write the file {}: {}", kSharedLocationFile, status.ToString());
+  };
+  node.loop.run_in_background(BackgroundQueue::kMaintenance, write_file, [] {});
+}
+
 ColdTierDependencies make_cold_tier_dependencies(NodeContext& node, ControlChannel& channel) {
   const auto list_nodes = [&topologies = node.topologies, &mesh = node.mesh,
                            &router = node.router] {
@@ -86,8 +101,14 @@ ColdTierDependencies make_cold_tier_dependencies(NodeContext& node, ControlChann
         peer, request, kFindObjectTimeout,
         [on_done = std::move(on_done)](const auto& result) mutable { on_done(result.status()); });
   };
-  return {node.object_store,  node.topologies.find_topology()->cluster_id(), node.id, list_nodes,
-          find_remote_object, make_remote_range_reader(node, channel)};
+  return {node.object_store,
+          node.topologies.find_topology()->cluster_id(),
+          node.id,
+          list_nodes,
+          find_remote_object,
+          make_remote_range_reader(node, channel),
+          read_whole_file(node.files, kSharedLocationFile).value_or(""),
+          std::bind_front(store_shared_location, std::ref(node))};
 }
 
 }  // namespace

@@ -38,6 +38,9 @@ class ObjectStore {
  public:
   virtual ~ObjectStore() = default;
 
+  // Equal for two clients if their configurations name the same bucket.
+  virtual std::string get_location() const = 0;
+
   virtual void put_object(std::string name, SharedBytes content,
                           Callback<void(Status)> on_done) = 0;
   // A result has exactly range.size bytes, which the caller must verify.

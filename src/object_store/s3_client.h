@@ -20,6 +20,7 @@ class S3Client final : public ObjectStore {
   S3Client(EpollLoop& loop, const S3Config& config);
   ~S3Client() override;
 
+  std::string get_location() const override { return config_.url; }
   void put_object(std::string name, SharedBytes content, Callback<void(Status)> on_done) override;
   void read_range(ObjectRange range, Callback<void(StatusOr<std::string>)> on_done) override;
   void delete_object(std::string name, Callback<void(Status)> on_done) override;

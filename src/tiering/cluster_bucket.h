@@ -35,6 +35,8 @@ class ClusterBucket final : public ObjectStore {
   // Fails with kNotFound only if the store answers that it lacks the object.
   void find_object(const std::string& name, Callback<void(Status)> on_done);
 
+  // Requires is_configured().
+  std::string get_location() const override { return store_->get_location() + '/' + prefix_; }
   void put_object(std::string name, SharedBytes content, Callback<void(Status)> on_done) override;
   void read_range(ObjectRange range, Callback<void(StatusOr<std::string>)> on_done) override;
   void delete_object(std::string name, Callback<void(Status)> on_done) override;

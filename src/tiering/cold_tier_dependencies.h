@@ -34,6 +34,10 @@ struct ColdTierDependencies {
   RemoteObjectFinder find_remote_object;
   // May be null.
   RemoteRangeReader read_remote_range;
+  // The location of the last bucket that this node has shared with all data nodes, if any.
+  std::string shared_location;
+  // Stores a new value of `shared_location` for later processes.
+  Callback<void(std::string)> store_shared_location = [](const std::string& /*location*/) {};
 };
 
 }  // namespace subspace

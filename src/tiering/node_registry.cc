@@ -15,15 +15,17 @@ constexpr Duration kRegistrationRetryDelay = 10s;
 
 }  // namespace
 
-NodeRegistry::NodeRegistry(EventLoop& loop, ClusterBucket& bucket, NodeId local_node,
-                           Callback<DataNodeList()> list_nodes,
-                           RemoteObjectFinder find_remote_object, Duration check_interval)
+NodeRegistry::NodeRegistry(EventLoop& loop, ClusterBucket& bucket,
+                           ColdTierDependencies& dependencies, Duration check_interval)
     : loop_(loop),
       bucket_(bucket),
-      local_node_(local_node),
-      list_nodes_(std::move(list_nodes)),
-      find_remote_object_(std::move(find_remote_object)),
+      local_node_(dependencies.local_node),
+      list_nodes_(std::move(dependencies.list_nodes)),
+      find_remote_object_(std::move(dependencies.find_remote_object)),
+      store_shared_location_(std::move(dependencies.store_shared_location)),
       check_interval_(check_interval),
+      is_bucket_shared_(bucket.is_configured() &&
+                        bucket.get_location() == dependencies.shared_location),
       timer_(loop, [this] { start_check_if_due(); }),
       scope_(loop) {
   if (bucket.is_configured()) timer_.start(0ms);
@@ -31,10 +33,19 @@ NodeRegistry::NodeRegistry(EventLoop& loop, ClusterBucket& bucket, NodeId local_
 
 bool NodeRegistry::has_all_nodes() const {
   return is_registered_ && std::ranges::all_of(list_nodes_().boot_ids, [this](const auto& process) {
+           if (process.second == 0) return is_bucket_shared_ && process.first != local_node_;
            const auto confirmed = confirmed_boot_ids_.find(process.first);
-           return confirmed != confirmed_boot_ids_.end() &&
-                  (process.second == 0 || process.second == confirmed->second);
+           return confirmed != confirmed_boot_ids_.end() && process.second == confirmed->second;
          });
+}
+
+void NodeRegistry::record_shared_location() {
+  const auto is_confirmed = [this](const auto& process) {
+    return confirmed_boot_ids_.contains(process.first);
+  };
+  if (is_bucket_shared_ || !std::ranges::all_of(list_nodes_().boot_ids, is_confirmed)) return;
+  is_bucket_shared_ = true;
+  store_shared_location_(bucket_.get_location());
 }
 
 void NodeRegistry::confirm_object(const std::string& name, Callback<void(Status)> on_done) {
@@ -83,7 +94,9 @@ void NodeRegistry::confirm_node(NodeId node, uint64_t boot_id, const std::string
   const auto confirmed = confirmed_boot_ids_.find(node);
   if (confirmed != confirmed_boot_ids_.end() && confirmed->second == boot_id) return;
   find_on_node(node, local_name, [this, node, boot_id](const Status& status) {
-    if (status.ok()) confirmed_boot_ids_[node] = boot_id;
+    if (!status.ok()) return;
+    confirmed_boot_ids_[node] = boot_id;
+    record_shared_location();
   });
 }
 
@@ -134,10 +147,11 @@ void NodeRegistry::check_registrations(const StatusOr<std::set<std::string>>& na
         local_name, std::make_shared<const std::string>("registered\n"), ignore_status);
   }
   is_registered_ = true;
+  record_shared_location();
   std::vector<NodeId> missing_nodes;
   for (const auto& [node, boot_id] : boot_ids) {
     if (boot_id == 0) {
-      if (!confirmed_boot_ids_.contains(node)) missing_nodes.push_back(node);
+      if (!is_bucket_shared_) missing_nodes.push_back(node);
     } else if (names->contains(make_registration_name(node, boot_id))) {
       confirm_node(node, boot_id, local_name);
     } else {

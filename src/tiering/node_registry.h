@@ -18,11 +18,11 @@ namespace subspace {
 // A store can therefore be added by restarting one node at a time.
 class NodeRegistry {
  public:
-  NodeRegistry(EventLoop& loop, ClusterBucket& bucket, NodeId local_node,
-               Callback<DataNodeList()> list_nodes, RemoteObjectFinder find_remote_object,
+  // Moves the callbacks that it needs out of `dependencies`.
+  NodeRegistry(EventLoop& loop, ClusterBucket& bucket, ColdTierDependencies& dependencies,
                Duration check_interval);
 
-  // True if each linked process is confirmed, and some process of each other node has been.
+  // True if each linked process is confirmed, and all data nodes have once shared this bucket.
   bool has_all_nodes() const;
   // Succeeds if a majority of the nodes finds `name`, which this node has uploaded, and none has a
   // bucket without it. Registrations do not show that: a URL may lead elsewhere at any time.
@@ -34,6 +34,7 @@ class NodeRegistry {
   void list_registrations(std::set<std::string> names);
   void check_registrations(const StatusOr<std::set<std::string>>& names);
   void confirm_node(NodeId node, uint64_t boot_id, const std::string& local_name);
+  void record_shared_location();
   void find_on_node(NodeId node, const std::string& name, Callback<void(Status)> on_done);
 
   EventLoop& loop_;
@@ -41,7 +42,11 @@ class NodeRegistry {
   const NodeId local_node_;
   mutable Callback<DataNodeList()> list_nodes_;
   RemoteObjectFinder find_remote_object_;
+  Callback<void(std::string)> store_shared_location_;
   const Duration check_interval_;
+  // Set if all data nodes have had this bucket, in this process or an earlier one. Then the local
+  // URL is not a copy's, whatever a node that is down would say.
+  bool is_bucket_shared_;
   // Set if the last check found this process's registration.
   bool is_registered_ = false;
   // Of each node that has ever been confirmed. Zero once a check has missed its registration.

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "harness/simulated_backup.h"
 #include "simulated_fixture.h"
 #include "tiering/cold_tier.h"
@@ -210,7 +208,6 @@ TEST_F(BucketTest, NodeThatRunsWithAWrongKeyBlocksNoPurge) {
   }
 }
 
-// An expected failure; see "Known issues" in the README.
 TEST_F(BucketTest, NodeWithAWrongKeyBlocksNoPurgeAfterTheOthersRestart) {
   const std::string object_name = upload_chat_segment();
   SimulatedBucket& bucket = get_cluster().get_bucket();
@@ -218,7 +215,21 @@ TEST_F(BucketTest, NodeWithAWrongKeyBlocksNoPurgeAfterTheOthersRestart) {
   for (const NodeId node : {NodeId(1), NodeId(2)}) restart_with_bucket(node, bucket);
   EXPECT_GRANTED(call_operator("redact_chat <channel <name: 'all'> sequence: 3>"));
   run_for(2min);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(bucket.objects.contains(object_name)), "object_name");
+  EXPECT_FALSE(bucket.objects.contains(object_name));
+}
+
+TEST_F(BucketTest, StoppedNodeBlocksNoPurgeAfterTheOthersRestart) {
+  options_.data_node_count = 4;
+  const std::string object_name = upload_chat_segment();
+  SimulatedBucket& bucket = get_cluster().get_bucket();
+  // A restart waits for the other replicas, so node 4 is up again, but without access.
+  restart_without_store_access(NodeId(4));
+  for (const uint32_t id : {1, 2, 3}) restart_with_bucket(NodeId(id), bucket);
+  get_cluster().kill_node(NodeId(4));
+  run_for(5s);
+  EXPECT_GRANTED(call_operator("redact_chat <channel <name: 'all'> sequence: 3>"));
+  run_for(30s);
+  EXPECT_FALSE(bucket.objects.contains(object_name));
 }
 
 TEST_F(BucketTest, NothingMovesToACopyWhenTheLastNodeWithTheOriginalLosesAccess) {

@@ -35,6 +35,9 @@ class SimulatedObjectStore final : public ObjectStore {
   SimulatedObjectStore(Simulation& simulation, EventLoop& loop, SimulatedBucket& bucket)
       : simulation_(simulation), loop_(loop), bucket_(bucket), events_(simulation) {}
 
+  std::string get_location() const override {
+    return std::to_string(reinterpret_cast<uintptr_t>(&bucket_));
+  }
   void put_object(std::string name, SharedBytes content, Callback<void(Status)> on_done) override;
   void read_range(ObjectRange range, Callback<void(StatusOr<std::string>)> on_done) override;
   void delete_object(std::string name, Callback<void(Status)> on_done) override;
