@@ -17,6 +17,7 @@
 | [clean-stop](decisions/clean-stop.md) | Stopping a node without interrupting anybody |
 | [client-failover](decisions/client-failover.md) | Client failover |
 | [client-transport](decisions/client-transport.md) | The transport to clients |
+| [cluster-copies](decisions/cluster-copies.md) | A copy of a cluster beside the original |
 | [compiler-options](decisions/compiler-options.md) | Compiler options |
 | [crew-affinity](decisions/crew-affinity.md) | Serving a crew from one gateway |
 | [crowd-isolation](decisions/crowd-isolation.md) | Isolating a crowd |

@@ -102,6 +102,11 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "A replica on {{ $labels.instance }} failed a checksum; check the disk."}
 
+      - alert: SubspaceBucketUsedByCopy
+        expr: subspace_object_store_branched_shards > 0
+        labels: {severity: critical}
+        annotations: {summary: "A copy of the cluster has used its bucket, so nothing is deleted there; see the log of {{ $labels.instance }}."}
+
       - alert: SubspaceLinkRelayed
         expr: subspace_peer_relayed_links > 0
         for: 1m

@@ -9,6 +9,9 @@ void add_object_store_metrics(MetricSet& metrics, const ColdTier& tier) {
   const ObjectStoreCounters& requests = statistics.requests;
   metrics.add_gauge("object_store_can_upload", "1 if all data nodes have reached the bucket",
                     statistics.can_upload ? 1 : 0);
+  metrics.add_gauge("object_store_branched_shards",
+                    "Led shards that delete nothing, because a copy of the cluster used the bucket",
+                    statistics.branched_shard_count);
   for (const auto& [kind, count] : {std::pair("put", requests.put_count),
                                     {"get", requests.read_count},
                                     {"delete", requests.delete_count},

@@ -194,7 +194,8 @@ void ShardHistory::offer_dictionary(std::string dictionary) {
 void ShardHistory::apply_segment_change(SegmentChange change) {
   if (change.segment.revision != catalog_revision_ + 1) return;
   ++catalog_revision_;
-  segment_changes_.push_back(std::make_shared<const SegmentChange>(std::move(change)));
+  segment_changes_.push_back(std::make_shared<const AppliedSegmentChange>(
+      AppliedSegmentChange{std::move(change), log_time_}));
 }
 
 TieringChanges ShardHistory::get_tiering_changes() const {

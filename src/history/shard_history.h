@@ -136,7 +136,7 @@ class ShardHistory {
   // The kinds of exact retention that the log has had.
   bool has_had_limited_retention_ = false;
   bool has_had_unlimited_retention_ = false;
-  std::vector<std::shared_ptr<const SegmentChange>> segment_changes_;
+  std::vector<std::shared_ptr<const AppliedSegmentChange>> segment_changes_;
   // The memory of new vessels and definitions.
   size_t created_bytes_ = 0;
   // Those of the last checkpoint, and those that pack_idle_vessels() has yet to visit.

@@ -10,7 +10,8 @@ ShardTiering::ShardTiering(const ShardServerContext& context, const Shard& shard
       proposals_(proposals),
       context_{context.loop, context.store, context.history.get_cold_tier(), *this},
       uploader_(context_),
-      sweeper_(context_, [this] { uploader_.request_revision(); }) {}
+      branches_(context_, [this] { uploader_.commit_revision(); }),
+      sweeper_(context_, branches_, [this] { uploader_.request_revision(); }) {}
 
 ClusterTime ShardTiering::get_checkpoint_time() const {
   return shard_.get_history().get_checkpoint_time();

@@ -25,6 +25,7 @@ class ShardTiering final : private TieredShard {
   ProposalQueue& proposals_;
   const TieringContext context_;
   SegmentUploader uploader_;
+  BranchDetector branches_;
   ObjectSweeper sweeper_;
 };
 

@@ -60,11 +60,21 @@ struct SegmentChange {
   ClusterTime purge_time;
 };
 
+struct AppliedSegmentChange : SegmentChange {
+  // Differs between two copies of a universe that each commit this revision, unless they commit the
+  // same object in the same millisecond.
+  uint64_t get_revision_tag() const {
+    return segment.checksum ^ static_cast<uint64_t>(log_time.value);
+  }
+
+  ClusterTime log_time;
+};
+
 // What one checkpoint of a replica must know about the object store.
 struct TieringChanges {
   // Calls `visit(reference, manifest)` for each new block of `kind`, in log order, until it fails.
   Status visit_new_blocks(ColdKind kind, const auto& visit) const {
-    for (const std::shared_ptr<const SegmentChange>& change : segments) {
+    for (const auto& change : segments) {
       if (change->segment.kind != kind) continue;
       for (size_t index = 0; index < change->manifests.size(); ++index) {
         SUBSPACE_RETURN_IF_ERROR(
@@ -76,7 +86,7 @@ struct TieringChanges {
 
   bool has_object_store = false;
   // Those that took effect since the previous checkpoint.
-  std::vector<std::shared_ptr<const SegmentChange>> segments;
+  std::vector<std::shared_ptr<const AppliedSegmentChange>> segments;
 };
 
 // The checksum covers `reference` too, so a block from another position fails it.

@@ -20,7 +20,8 @@ TieringStatistics ColdTier::get_statistics() const {
               keyframe_fetcher_.get_request_count() + bulk_fetcher_.get_request_count(),
           .keyframe_fetch_count = keyframe_fetcher_.get_request_count(),
           .cache_bytes = cache_->get_byte_count(),
-          .can_upload = can_upload()};
+          .can_upload = can_upload(),
+          .branched_shard_count = static_cast<size_t>(branch_report_.use_count() - 1)};
 }
 
 std::shared_ptr<void> ColdTier::acquire_upload_permit() {

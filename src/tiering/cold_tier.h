@@ -18,6 +18,8 @@ struct TieringStatistics {
   uint64_t keyframe_fetch_count = 0;
   size_t cache_bytes = 0;
   bool can_upload = false;
+  // The shards that delete nothing, because a copy of the cluster has used the bucket.
+  size_t branched_shard_count = 0;
 };
 
 // What the replicas of one node share of the object store. It belongs to the event loop.
@@ -32,6 +34,9 @@ class ColdTier {
   bool can_upload() const { return registry_.has_all_nodes(); }
   NodeRegistry& get_registry() { return registry_; }
   TieringStatistics get_statistics() const;
+
+  // A shard counts in `branched_shard_count` while it holds the result.
+  std::shared_ptr<void> report_branched_shard() const { return branch_report_; }
 
   // One shard at a time holds a segment in memory. Null while another holds the permit.
   std::shared_ptr<void> acquire_upload_permit();
@@ -59,6 +64,7 @@ class ColdTier {
   BlockFetcher bulk_fetcher_;
   std::weak_ptr<void> upload_permit_;
   ColdReader reader_;
+  const std::shared_ptr<void> branch_report_ = std::make_shared<bool>();
   TaskScope scope_;
 };
 

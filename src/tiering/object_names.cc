@@ -50,6 +50,20 @@ NodeId parse_registered_node(std::string_view name) {
   return fields.empty() ? NodeId() : NodeId(static_cast<uint32_t>(fields[0]));
 }
 
+std::string make_marker_name_prefix(ShardId shard) {
+  return fmt::format("revisions/{:04}-", shard.value);
+}
+
+std::string make_marker_name(ShardId shard, RevisionMarker marker) {
+  return fmt::format("{}{:010}-{}", make_marker_name_prefix(shard), marker.revision, marker.tag);
+}
+
+std::optional<RevisionMarker> parse_marker_name(ShardId shard, std::string_view name) {
+  const std::vector<uint64_t> fields = parse_name_fields(make_marker_name_prefix(shard), name);
+  if (fields.size() != 2) return std::nullopt;
+  return RevisionMarker{fields[0], fields[1]};
+}
+
 std::string make_lease_name(BackupLeaseName lease) {
   return fmt::format("{}{}-{}", kLeasePrefix, ~static_cast<uint64_t>(lease.expiry_time.value),
                      lease.backup_time);

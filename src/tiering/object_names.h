@@ -26,6 +26,15 @@ std::string make_registration_name(NodeId node, uint64_t boot_id);
 // Zero if `name` is not a registration's.
 NodeId parse_registered_node(std::string_view name);
 
+// States that some copy of the shard has committed `revision` with `tag`.
+struct RevisionMarker {
+  uint64_t revision = 0;
+  uint64_t tag = 0;
+};
+std::string make_marker_name_prefix(ShardId shard);
+std::string make_marker_name(ShardId shard, RevisionMarker marker);
+std::optional<RevisionMarker> parse_marker_name(ShardId shard, std::string_view name);
+
 // Protects the objects of the backup at `backup_time` until `expiry_time`.
 struct BackupLeaseName {
   ClusterTime backup_time;

@@ -39,11 +39,14 @@ StatusOr<ClassifiedObjects> classify_objects(KeyValueStore& store, ShardId shard
 
 }  // namespace
 
-ObjectSweeper::ObjectSweeper(const TieringContext& context, Task on_undecided_object)
+ObjectSweeper::ObjectSweeper(const TieringContext& context, BranchDetector& branches,
+                             Task on_undecided_object)
     : context_(context),
+      branches_(branches),
       on_undecided_object_(std::move(on_undecided_object)),
       list_timer_(context.loop, [this] { list_page(); }),
-      deletion_timer_(context.loop, [this] { list_leases(); }),
+      publication_timer_(context.loop, [this] { publish_revision(); }),
+      deletion_timer_(context.loop, [this] { confirm_only_branch(); }),
       scope_(context.loop) {
   const Duration interval = context.tier.get_options().sweep_interval;
   list_timer_.start(Duration(context.loop.generate_random() % interval.count()));
@@ -68,7 +71,8 @@ void ObjectSweeper::classify_page(StatusOr<ObjectListing> page) {
     garbage_time_ = context_.shard.get_log_time();
     last_listed_name_ = last_name;
     if (!last_name.empty() && garbage_.size() < kMaxGarbageCount) return list_page();
-    deletion_timer_.start(delay);
+    if (garbage_.empty()) return deletion_timer_.start(delay);
+    publish_revision();
   };
   scope_.run_in_background(
       BackgroundQueue::kMaintenance,
@@ -76,6 +80,24 @@ void ObjectSweeper::classify_page(StatusOr<ObjectListing> page) {
         return classify_objects(store, shard, names);
       },
       std::move(on_classified));
+}
+
+// The marker is at least as new as the revision that decided `garbage_`. A running branch that
+// lacks it publishes its own before the timeout.
+void ObjectSweeper::publish_revision() {
+  branches_.check_markers(scope_.guard([this](bool is_only_branch) {
+    const TieringOptions& options = context_.tier.get_options();
+    if (!is_only_branch) return publication_timer_.start(options.get_deletion_delay());
+    deletion_timer_.start(
+        std::max(options.get_deletion_delay(), options.get_branch_reply_timeout()));
+  }));
+}
+
+void ObjectSweeper::confirm_only_branch() {
+  branches_.check_markers(scope_.guard([this](bool is_only_branch) {
+    if (is_only_branch) return list_leases();
+    deletion_timer_.start(context_.tier.get_options().get_deletion_delay());
+  }));
 }
 
 void ObjectSweeper::list_leases() {

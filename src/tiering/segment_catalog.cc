@@ -70,6 +70,10 @@ StatusOr<uint64_t> SegmentCatalog::read_revision() const {
   return read_number(make_tiering_prefix(shard_, TieringRecordKind::kRevision));
 }
 
+StatusOr<uint64_t> SegmentCatalog::read_revision_tag(uint64_t revision) const {
+  return read_number(make_key(TieringRecordKind::kRevisionTag, revision));
+}
+
 StatusOr<bool> SegmentCatalog::upgrade_revision_record(WriteBatch& batch) const {
   const std::string key = make_tiering_prefix(shard_, TieringRecordKind::kRevision);
   SUBSPACE_ASSIGN_OR_RETURN(const auto value, store_.get(kTieringTable, key));
@@ -108,7 +112,7 @@ void SegmentCatalog::put_segment(const ColdSegment& segment, WriteBatch& batch) 
 }
 
 Status SegmentCatalog::write_changes(const TieringChanges& changes, WriteBatch& batch) const {
-  for (const std::shared_ptr<const SegmentChange>& change : changes.segments) {
+  for (const auto& change : changes.segments) {
     const ColdSegment& segment = change->segment;
     const bool is_deleted = segment.get_size() == 0;
     if (is_deleted) {
@@ -118,6 +122,8 @@ Status SegmentCatalog::write_changes(const TieringChanges& changes, WriteBatch& 
     }
     batch.put(kTieringTable, make_tiering_prefix(shard_, TieringRecordKind::kRevision),
               encode_revision_record(segment.revision));
+    batch.put(kTieringTable, make_key(TieringRecordKind::kRevisionTag, segment.revision),
+              encode_number_record(change->get_revision_tag()));
     SUBSPACE_RETURN_IF_ERROR(LocalBlocks(shard_, store_).erase_deleted_blocks(segment, batch));
 
     const std::string request_key = make_key(TieringRecordKind::kPurgeRequest, segment.id);

@@ -14,6 +14,7 @@ namespace subspace {
 inline constexpr Table kTieringTable = Table::kTubes;
 enum class TieringRecordKind : char {
   kMigration = 'g',
+  kRevisionTag = 'h',
   kLocalBlock = 'l',
   kBackupObject = 'o',  // only in backups
   kPurgeRequest = 'p',
@@ -40,6 +41,8 @@ class SegmentCatalog {
 
   // The number of changes that have taken effect.
   StatusOr<uint64_t> read_revision() const;
+  // Zero if `revision` is still to come, or was committed by a release without tags.
+  StatusOr<uint64_t> read_revision_tag(uint64_t revision) const;
   // Returns true if the revision record is from shard format 2, and then rewrites it.
   StatusOr<bool> upgrade_revision_record(WriteBatch& batch) const;
   // An unknown segment has no blocks.

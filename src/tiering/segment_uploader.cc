@@ -40,6 +40,11 @@ void SegmentUploader::start_pass() {
   step_timer_.start(0ms);
 }
 
+void SegmentUploader::commit_revision() {
+  steps_.emplace_back([this] { advance_revision(); });
+  if (steps_.size() == 1) step_timer_.start(0ms);
+}
+
 void SegmentUploader::run_step() {
   permit_ = context_.tier.acquire_upload_permit();
   if (!permit_) return step_timer_.start(kStepRetryDelay);

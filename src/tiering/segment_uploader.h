@@ -20,6 +20,8 @@ class SegmentUploader {
 
   // Makes the next pass advance the revision, which decides the fate of an abandoned upload.
   void request_revision() { is_revision_requested_ = true; }
+  // Advances it after the steps of the current pass, if there is one, and otherwise at once.
+  void commit_revision();
 
  private:
   void start_pass();

@@ -10,6 +10,13 @@ namespace subspace {
 struct TieringOptions {
   // How long an object outlives its catalog record, for replicas that have not checkpointed yet.
   Duration get_deletion_delay() const { return std::min<Duration>(sweep_interval, 1min); }
+  // How often each shard's leader looks for a running copy of the cluster.
+  Duration get_branch_check_interval() const {
+    return std::min<Duration>({upload_interval, sweep_interval, 5min});
+  }
+  // Another branch needs one check to find a marker and one to publish its own, with a commit
+  // between them.
+  Duration get_branch_reply_timeout() const { return 3 * get_branch_check_interval(); }
 
   // How often each shard moves its cold data. A move rewrites the open chunk of each vessel that
   // has thrusted, so a shorter interval costs CPU.
