@@ -37,6 +37,7 @@
 | [mailboxes](decisions/mailboxes.md) | Mailboxes between shards |
 | [node-byte-budget](decisions/node-byte-budget.md) | Bounding a node's memory in bytes |
 | [object-store](decisions/object-store.md) | Moving cold history to an object store |
+| [one-node-growth](decisions/one-node-growth.md) | A cluster with one data node does not grow in place |
 | [operator-key](decisions/operator-key.md) | A key pair for operators |
 | [orbit-index](decisions/orbit-index.md) | The orbit index |
 | [pair-horizon](decisions/pair-horizon.md) | Showing two-vessel writes whole |

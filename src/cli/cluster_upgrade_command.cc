@@ -1,3 +1,5 @@
+#include <set>
+
 #include <fmt/format.h>
 
 #include "cli/commands.h"
@@ -13,7 +15,16 @@ struct UpgradeArguments {
 
 Status upgrade_directory(const UpgradeArguments& arguments) {
   SUBSPACE_ASSIGN_OR_RETURN(auto directory, ClusterDirectory::open(arguments.directory));
-  SUBSPACE_ASSIGN_OR_RETURN(const std::vector<NodeId> nodes, directory.add_operator_key());
+  std::set<NodeId> nodes;
+  for (const internal::NodeManifest& record : directory.get_manifest().nodes()) {
+    const NodeId node(record.id());
+    if (!directory.is_sole_data_node(node)) continue;
+    SUBSPACE_ASSIGN_OR_RETURN(const bool has_changed,
+                              directory.set_config_key(node, "is_sole_data_node", "true"));
+    if (has_changed) nodes.insert(node);
+  }
+  SUBSPACE_ASSIGN_OR_RETURN(const std::vector<NodeId> keyed_nodes, directory.add_operator_key());
+  nodes.insert(keyed_nodes.begin(), keyed_nodes.end());
   if (nodes.empty()) {
     fmt::print("The directory is up to date.\n");
     return absl::OkStatus();

@@ -22,13 +22,6 @@ std::string encode_peer_hello(const PeerIdentity& identity) {
   hello.set_boot_id(identity.boot_id);
   hello.set_incarnation_number(identity.incarnation_number);
   hello.set_scene_loop_count(identity.scene_loop_count);
-  hello.set_topology_version(identity.lineage.topology_version);
-  for (const SoleStart& start : identity.lineage.sole_starts) {
-    internal::SoleStart& message = *hello.add_sole_starts();
-    message.set_id(start.id);
-    message.set_node_id(start.node.value);
-    message.set_topology_version(start.topology_version);
-  }
   return hello.SerializeAsString();
 }
 
@@ -51,7 +44,6 @@ StatusOr<PeerIdentity> decode_peer_hello(std::string_view bytes) {
   return PeerIdentity{hello.cluster_id(),
                       NodeId(hello.node_id()),
                       hello.boot_id(),
-                      make_lineage(hello.topology_version(), hello),
                       hello.incarnation_number(),
                       static_cast<uint8_t>(hello.scene_loop_count())};
 }

@@ -6,7 +6,6 @@
 #include <string_view>
 #include <vector>
 
-#include "cluster/lineage.h"
 #include "cluster/peer_network.h"
 #include "common/buffer_trimmer.h"
 #include "common/status.h"
@@ -43,7 +42,6 @@ struct PeerIdentity {
   uint64_t cluster_id = 0;
   NodeId node;
   uint64_t boot_id = 0;
-  Lineage lineage;
   uint64_t incarnation_number = 0;
   // As PeerNetwork::get_scene_loop_count().
   uint8_t scene_loop_count = 0;

@@ -60,7 +60,6 @@ void PeerMesh::set_topology(const internal::Topology& topology) {
     for (const auto& link : links_) link->mark_outdated();
   }
   processes_.set_topology(topology);
-  context_.identity.lineage = make_lineage(topology.version(), topology);
   for (const uint32_t id : topology.removed_node_ids()) context_.removed_nodes.emplace(id);
   dial_schedule_.set_topology(topology);
   if (listener_ == nullptr) return;
@@ -139,9 +138,6 @@ void PeerMesh::on_link_hello(PeerLink& link) {
   const NodeId peer = link.get_peer().node;
   const bool is_expected = !link.is_outgoing() || dial_schedule_.confirm_target(link, peer);
   if (const Status status = check_peer(link); !status.ok()) return close_link(link, status);
-  if (const Status status = check_lineage(link.get_peer()); !status.ok()) {
-    return close_link(link, status);
-  }
   if (!is_expected) {
     return close_link(link, absl::FailedPreconditionError(fmt::format(
                                 "node {} answered at the peer_address of another node", peer)));
@@ -261,22 +257,6 @@ Status PeerMesh::check_peer(const PeerLink& link) const {
   if (peer.node != local.node) return absl::OkStatus();
   if (peer.boot_id == local.boot_id) return absl::CancelledError("the node dialed itself");
   return absl::FailedPreconditionError(fmt::format("another process has node id {}", peer.node));
-}
-
-Status PeerMesh::check_lineage(const PeerIdentity& peer) {
-  const std::optional<SoleStart> local_fork = find_fork(context_.identity.lineage, peer.lineage);
-  const std::optional<SoleStart> fork =
-      local_fork ? local_fork : find_fork(peer.lineage, context_.identity.lineage);
-  if (!fork) return absl::OkStatus();
-  SUBSPACE_COUNT_PATH("forked_node_refused");
-  if (local_fork && local_fork->node == options_.local_node && on_fork_) {
-    scope_.post([on_fork = std::exchange(on_fork_, nullptr), start = *local_fork,
-                 node = peer.node]() mutable { on_fork(start, node); });
-  }
-  return absl::FailedPreconditionError(fmt::format(
-      "node {} has another history, because node {} has run alone on an old copy of its data "
-      "directory, from topology version {}",
-      peer.node, fork->node, fork->topology_version));
 }
 
 // A refused link never comes up. The peer closes it once it has read the reason.

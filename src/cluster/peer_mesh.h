@@ -66,11 +66,6 @@ class PeerMesh final : public PeerNetwork, private PeerLink::Owner, private Peer
   void set_suspension(Status reason);
   // Fails during a suspension, and once another process has taken the local node id.
   Status check_accepts_links() const;
-  // No link comes up between two forks of a cluster. `on_fork` is told if one of this node's own
-  // starts began the fork, which shows that its disk was an old copy.
-  void set_fork_listener(Callback<void(const SoleStart&, NodeId peer)> on_fork) {
-    on_fork_ = std::move(on_fork);
-  }
 
   ProcessRegistry& get_processes() { return processes_; }
   const PeerCounters& get_counters() const { return context_.counters; }
@@ -106,7 +101,6 @@ class PeerMesh final : public PeerNetwork, private PeerLink::Owner, private Peer
   PeerLink& add_link(std::unique_ptr<Connection> connection, bool is_outgoing, NodeId relay);
   void close_link(PeerLink& link, const Status& reason);
   Status check_peer(const PeerLink& link) const;
-  Status check_lineage(const PeerIdentity& peer);
   bool admit_process(PeerLink& link);
   void on_process_replaced(NodeId node);
   bool should_replace(const PeerLink& current, const PeerLink& candidate) const;
@@ -143,7 +137,6 @@ class PeerMesh final : public PeerNetwork, private PeerLink::Owner, private Peer
   HashSet<NodeId> fenced_nodes_;
   Status suspension_;
   ProcessRegistry processes_;
-  Callback<void(const SoleStart&, NodeId)> on_fork_;
   HashSet<std::string> logged_failures_;
 
   LoopExchange exchange_;

@@ -137,6 +137,7 @@ StatusOr<internal::Topology> make_founding_topology(
   topology.set_cluster_id(cluster_id);
   topology.set_version(1);
   topology.set_epoch(1);
+  topology.set_refuses_sole_growth(true);
   *topology.mutable_settings() = settings;
   topology.mutable_nodes()->Assign(nodes.begin(), nodes.end());
   SUBSPACE_RETURN_IF_ERROR(validate_topology(topology));

@@ -57,6 +57,12 @@ bool is_fenced(const internal::Topology& topology, uint32_t node_id) {
   return std::ranges::count(topology.fenced_node_ids(), node_id) != 0;
 }
 
+size_t count_data_nodes(const internal::Topology& topology) {
+  return std::ranges::count_if(topology.nodes(), [&](const internal::NodeRecord& record) {
+    return !record.is_gateway_only() && !is_fenced(topology, record.id());
+  });
+}
+
 std::string encode_message_file(const google::protobuf::MessageLite& message) {
   const std::string payload = message.SerializeAsString();
   std::string bytes;

@@ -23,6 +23,8 @@ const internal::NodeRecord* find_node_record(const internal::Topology& topology,
 // Those of settings_version 0.
 const v1::Settings& get_founding_settings(const internal::Topology& topology);
 bool is_fenced(const internal::Topology& topology, uint32_t node_id);
+// Without fenced ones.
+size_t count_data_nodes(const internal::Topology& topology);
 
 // The file is the big-endian XXH3-64 of the encoded `message`, followed by that encoding.
 std::string encode_message_file(const google::protobuf::MessageLite& message);

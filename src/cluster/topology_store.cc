@@ -5,7 +5,6 @@
 
 #include <fmt/format.h>
 
-#include "cluster/lineage.h"
 #include "common/log.h"
 #include "common/path_counter.h"
 #include "storage/whole_file.h"
@@ -39,18 +38,6 @@ Status check_cluster_id(uint64_t actual, uint64_t expected) {
   if (actual == 0 || expected == 0 || actual == expected) return absl::OkStatus();
   return absl::FailedPreconditionError(
       fmt::format("topology has cluster_id {:016x}, expected {:016x}", actual, expected));
-}
-
-// The sender may have obtained `offered` after its hello. The hellos of its next link show the
-// fork.
-Status check_same_history(const internal::Topology& local, const internal::Topology& offered) {
-  const Lineage local_lineage = make_lineage(local.version(), local);
-  const Lineage offered_lineage = make_lineage(offered.version(), offered);
-  if (!find_fork(local_lineage, offered_lineage) && !find_fork(offered_lineage, local_lineage)) {
-    return absl::OkStatus();
-  }
-  return absl::FailedPreconditionError(fmt::format(
-      "topology version {} does not descend from version {}", offered.version(), local.version()));
 }
 
 }  // namespace
@@ -115,20 +102,12 @@ void TopologyStore::add_listener(Callback<void(const internal::Topology&)> on_ch
 }
 
 Status TopologyStore::offer_topology(const internal::Topology& topology) {
-  return adopt_topology(topology, /*is_from_peer=*/false);
-}
-
-Status TopologyStore::adopt_topology(const internal::Topology& topology, bool is_from_peer) {
   SUBSPACE_RETURN_IF_ERROR(validate_topology(topology));
   SUBSPACE_RETURN_IF_ERROR(check_cluster_id(topology.cluster_id(), newest_.cluster_id()));
   if (topology.version() <= newest_.version()) return absl::OkStatus();
   const internal::Topology previous = std::exchange(newest_, topology);
   *newest_.mutable_fenced_node_ids() = previous.fenced_node_ids();
   merge_fenced_nodes(topology.fenced_node_ids());
-  newest_.clear_sole_starts();
-  for (const internal::SoleStart& start : (is_from_peer ? topology : previous).sole_starts()) {
-    if (start.topology_version() < topology.version()) *newest_.add_sole_starts() = start;
-  }
   request_write();
   return absl::OkStatus();
 }
@@ -139,8 +118,7 @@ Status TopologyStore::receive_topology(NodeId sender,
   if (announcement.has_topology()) SUBSPACE_RETURN_IF_ERROR(validate_topology(offered));
   if (newest_.version() != 0) {
     if (!announcement.has_topology()) return absl::OkStatus();
-    if (current_) SUBSPACE_RETURN_IF_ERROR(check_same_history(*current_, offered));
-    return adopt_topology(offered, /*is_from_peer=*/true);
+    return offer_topology(offered);
   }
   const internal::Topology* candidate = selector_.add_announcement(sender, announcement);
   if (candidate == nullptr) return absl::OkStatus();
@@ -153,7 +131,7 @@ Status TopologyStore::receive_topology(NodeId sender,
 Status TopologyStore::adopt_selected_topology() {
   if (newest_.version() != 0) return absl::OkStatus();
   const internal::Topology* topology = selector_.select_topology();
-  if (topology != nullptr) return adopt_topology(*topology, /*is_from_peer=*/true);
+  if (topology != nullptr) return offer_topology(*topology);
   selection_timer_.start(kSelectionInterval);
   return absl::OkStatus();
 }
@@ -184,11 +162,6 @@ bool TopologyStore::has_newest_topology() const {
   return !is_writing_ && std::ranges::all_of(peer_versions_, [this](const auto& peer) {
     return peer.second && *peer.second <= newest_.version();
   });
-}
-
-void TopologyStore::record_sole_start(uint64_t id) {
-  add_sole_start(newest_, id, peers_.get_local_node());
-  request_write();
 }
 
 void TopologyStore::fence_nodes(const NodeIdList& node_ids, Task on_durable) {

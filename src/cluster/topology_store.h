@@ -58,8 +58,6 @@ class TopologyStore final : private PeerHandler {
 
   // No write is in progress, and every connected peer has stated a version that is not higher.
   bool has_newest_topology() const;
-  // Adds this node's start to sole_starts. Requires a topology.
-  void record_sole_start(uint64_t id);
 
   // Adds to fenced_node_ids. Requires a topology. `on_durable` may run before this returns.
   void fence_nodes(const NodeIdList& node_ids, Task on_durable);
@@ -71,8 +69,6 @@ class TopologyStore final : private PeerHandler {
   void on_link_up(NodeId peer) override;
   void on_link_down(NodeId peer) override;
 
-  // Only a peer's topology brings sole_starts. The metadata group's lacks the newest ones.
-  Status adopt_topology(const internal::Topology& topology, bool is_from_peer);
   Status receive_topology(NodeId sender, const internal::TopologyAnnouncement& announcement);
   Status adopt_selected_topology();
   bool merge_fenced_nodes(const NodeIdList& node_ids);

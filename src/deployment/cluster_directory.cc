@@ -4,6 +4,7 @@
 #include <set>
 
 #include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include "common/check.h"
@@ -298,6 +299,28 @@ StatusOr<std::vector<NodeId>> ClusterDirectory::add_operator_key() {
   }
   SUBSPACE_RETURN_IF_ERROR(write_manifest());
   return nodes;
+}
+
+StatusOr<bool> ClusterDirectory::set_config_key(NodeId node, const std::string& key,
+                                                const std::string& value) const {
+  const std::string& file = get_node(node).config_file();
+  SUBSPACE_ASSIGN_OR_RETURN(const std::string text, read_text_file(file));
+  std::vector<std::string> lines = absl::StrSplit(text, '\n');
+  const std::string new_line = fmt::format("{} = {}", key, value);
+  if (std::ranges::count(lines, new_line) != 0) return false;
+  std::erase_if(lines, [&](const std::string& line) {
+    return line.starts_with(key + " =") || line.starts_with(key + '=');
+  });
+  SUBSPACE_RETURN_IF_ERROR(
+      write_text_file(file, fmt::format("{}\n{}", new_line, fmt::join(lines, "\n"))));
+  return true;
+}
+
+bool ClusterDirectory::is_sole_data_node(NodeId node) const {
+  return manifest_.max_removed_node_id() == 0 &&
+         std::ranges::all_of(manifest_.nodes(), [&](const internal::NodeManifest& other) {
+           return other.is_gateway_only() != (other.id() == node.value);
+         });
 }
 
 void ClusterDirectory::erase_nodes(const std::vector<NodeId>& nodes) {

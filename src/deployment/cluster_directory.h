@@ -58,11 +58,17 @@ class ClusterDirectory {
   // Gives the directory of an earlier release an operator key pair, and its nodes the public key.
   // Returns the nodes whose files have changed.
   StatusOr<std::vector<NodeId>> add_operator_key();
+  // Sets a top-level key of the node's configuration file. `value` is TOML. Returns false if the
+  // file has that line already.
+  StatusOr<bool> set_config_key(NodeId node, const std::string& key,
+                                const std::string& value) const;
   // Changes no file until write_manifest().
   void erase_nodes(const std::vector<NodeId>& nodes);
   Status write_manifest() const;
 
   NodeId get_next_node_id() const;
+  // Whether `node` is the only data node that the directory has ever had.
+  bool is_sole_data_node(NodeId node) const;
   // Fails if there is none.
   StatusOr<std::vector<NodeId>> list_host_nodes(const std::string& host) const;
 

@@ -245,6 +245,7 @@ std::vector<std::string> LocalCluster::make_arguments(NodeId node) const {
   overrides.insert(overrides.end(), options.config_overrides.begin(),
                    options.config_overrides.end());
   if (!options.cpus.empty()) overrides.push_back("cpus=[" + absl::StrJoin(options.cpus, ",") + "]");
+  if (directory_.is_sole_data_node(node)) overrides.emplace_back("is_sole_data_node=true");
   for (const auto& [peer, address] : options.peer_address_overrides) {
     overrides.push_back(fmt::format("peer.address_overrides.{}={}", peer, address));
   }

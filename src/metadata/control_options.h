@@ -11,8 +11,6 @@ struct ControlOptions {
   Duration planning_interval = 500ms;
   // The replicas of a node that has been unreachable for this long are rebuilt elsewhere.
   Duration rebuild_delay = 5min;
-  // After a restart, the cluster's only data node waits this long for peers that its disk omits.
-  Duration sole_start_delay = 10s;
   // Replicas that one node receives at a time.
   size_t max_incoming_moves = 8;
 

@@ -57,10 +57,17 @@ Status add_node(internal::Topology& topology, const internal::NodeRecord& record
 Status add_nodes(internal::Topology& topology, const internal::ClusterStatus& status,
                  const internal::AddNodes& request) {
   const int old_planned_count = topology.planned_node_ids_size();
+  const size_t old_data_node_count = count_data_nodes(topology);
   for (const internal::NodeRecord& record : request.nodes()) {
     SUBSPACE_RETURN_IF_ERROR(add_node(topology, record));
   }
   if (topology.planned_node_ids_size() == old_planned_count) return absl::OkStatus();
+  // The only data node restarts without asking a peer, so no later version may give it one.
+  if (old_data_node_count == 1) {
+    return make_refusal(
+        "a cluster with one data node cannot get more, because a copy of that node's disk would "
+        "then serve outdated data; create a backup, and restore it into a larger cluster");
+  }
   // A group with an unreachable replica makes no move but its repair, so such a node leaves the
   // plan now. It rejoins when it is reachable.
   std::vector<uint32_t> planned_nodes(topology.planned_node_ids().begin(),

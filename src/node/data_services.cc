@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "common/log.h"
+#include "node/sole_start.h"
 #include "storage/whole_file.h"
 
 namespace subspace {
@@ -130,7 +131,7 @@ DataServices::DataServices(NodeContext& node, const UniverseRules& rules, ShardC
       store_access_monitor(node.loop, history.get_cold_tier().get_bucket(), node.router, node.id,
                            history.get_cold_tier().get_options().upload_interval) {}
 
-Status DataServices::open_replicas(NodeContext& node, ForkGuard& fork_guard) {
+Status DataServices::open_replicas(NodeContext& node) {
   const internal::Topology& topology = *node.topologies.find_topology();
   shard_server.set_settings_version(topology.settings_version());
   const auto load_state_machine =
@@ -141,7 +142,10 @@ Status DataServices::open_replicas(NodeContext& node, ForkGuard& fork_guard) {
         return id == metadata_id ? load_metadata(id, store) : load_shard(id, store);
       };
   const auto on_fatal_error = [&node](const Status& error) { node.on_fatal_error(error); };
-  const auto may_recover_alone = [&fork_guard] { return fork_guard.may_recover_alone(); };
+  const auto may_recover_alone = [&node] {
+    return node.topologies.has_newest_topology() &&
+           check_may_start_alone(*node.topologies.find_topology(), node.options).ok();
+  };
   const std::vector<NodeId> fenced_nodes(topology.fenced_node_ids().begin(),
                                          topology.fenced_node_ids().end());
   SUBSPACE_ASSIGN_OR_RETURN(

@@ -11,7 +11,6 @@
 #include "metadata/leader_balancer.h"
 #include "metadata/metadata_group.h"
 #include "metadata/replica_reconciler.h"
-#include "node/fork_guard.h"
 #include "node/node_context.h"
 #include "node/scene_services.h"
 #include "node/storage_monitor.h"
@@ -29,7 +28,7 @@ struct DataServices {
                ControlChannel& channel);
 
   // Reads the log, so it blocks. The members from `replicas` on exist once it has succeeded.
-  Status open_replicas(NodeContext& node, ForkGuard& fork_guard);
+  Status open_replicas(NodeContext& node);
   // Call it after the node has gained or lost replicas.
   void update_vacated_shards(NodeContext& node);
 

@@ -4,6 +4,7 @@
 
 #include "cluster/placement.h"
 #include "common/log.h"
+#include "node/sole_start.h"
 
 namespace subspace {
 namespace {
@@ -42,7 +43,6 @@ StatusOr<std::unique_ptr<Node>> Node::open(NodeDependencies dependencies, NodeOp
       [&context](const internal::Topology& topology) { context.mesh.dial_nodes(topology); });
   context.topologies.set_failure_listener(
       [&context](const Status& error) { context.on_fatal_error(error); });
-  SUBSPACE_RETURN_IF_ERROR(node->fork_guard_.check_disk());
   SUBSPACE_RETURN_IF_ERROR(context.topologies.load());
   node->founding_marker_.load_file();
   if (const internal::Topology* topology = node->find_topology()) {
@@ -122,6 +122,8 @@ Status Node::check_membership() const {
 Status Node::check_readiness() const {
   SUBSPACE_RETURN_IF_ERROR(check_membership());
   SUBSPACE_RETURN_IF_ERROR(check_groups_were_founded());
+  if (data_services_)
+    SUBSPACE_RETURN_IF_ERROR(check_may_start_alone(*find_topology(), context_.options));
   for (const GatewayReport& report : gateways_->collect_reports())
     SUBSPACE_RETURN_IF_ERROR(report.readiness);
   return check_replicas();
@@ -130,6 +132,8 @@ Status Node::check_readiness() const {
 Status Node::check_local_readiness() const {
   SUBSPACE_RETURN_IF_ERROR(check_membership());
   if (shutdown_) return absl::UnavailableError(fmt::format("node {} is stopping", context_.id));
+  if (data_services_)
+    SUBSPACE_RETURN_IF_ERROR(check_may_start_alone(*find_topology(), context_.options));
   const ShardClient& shards = gateway_services_->shards;
   const bool is_starting = context_.loop.get_time() - services_start_time_ < kShardLossTimeout;
   uint32_t reachable_count = 0;
@@ -235,7 +239,7 @@ Status Node::start_services(const internal::Topology& topology) {
   if (!record->is_gateway_only()) {
     auto data_services = std::make_unique<DataServices>(
         context_, *rules_, gateway_services_->shards, control_.get_channel());
-    SUBSPACE_RETURN_IF_ERROR(data_services->open_replicas(context_, fork_guard_));
+    SUBSPACE_RETURN_IF_ERROR(data_services->open_replicas(context_));
     data_services_ = std::move(data_services);
   }
   services_start_time_ = context_.loop.get_time();

@@ -8,7 +8,6 @@
 #include "node/control_service.h"
 #include "node/data_services.h"
 #include "node/disk_watchdog.h"
-#include "node/fork_guard.h"
 #include "node/founding_marker.h"
 #include "node/gateway_loops.h"
 #include "node/graceful_shutdown.h"
@@ -74,7 +73,6 @@ class Node {
   Status start_services(const internal::Topology& topology);
 
   NodeContext context_;
-  ForkGuard fork_guard_{context_};
   FoundingMarker founding_marker_{context_};
   DiskWatchdog disk_watchdog_{context_};
   ControlService control_{*this};

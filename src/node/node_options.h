@@ -54,6 +54,8 @@ struct NodeOptions {
   // With mesh.advertised_address, the addresses that the topology should list for this node.
   std::string client_address;
   std::string admin_url;
+  // The operator states that the cluster has never had another data node.
+  bool is_sole_data_node = false;
 };
 
 }  // namespace subspace

@@ -14,6 +14,9 @@
 namespace subspace {
 namespace {
 
+constexpr char kOldCopyRemedy[] =
+    "To rejoin the cluster, move it aside and start with an empty one";
+
 // Under another id, the node would erase each replica that the topology does not place on that id.
 Status record_node_id(const NodeConfig& config, bool is_member) {
   const std::filesystem::path file = config.data_directory / "node-id";
@@ -64,6 +67,12 @@ bool has_recovered_replicas(Node& node) {
 
 StatusOr<std::unique_ptr<KeyValueStore>> open_node_store(const NodeConfig& config,
                                                          FileSystem& files) {
+  // An earlier release wrote this file when peers had shown it another history.
+  if (const StatusOr<std::string> finding = read_text_file(config.data_directory / "forked");
+      finding.ok()) {
+    return absl::FailedPreconditionError(
+        fmt::format("the data directory is an old copy: {}. {}", *finding, kOldCopyRemedy));
+  }
   SUBSPACE_ASSIGN_OR_RETURN(const auto topology, read_stored_topology(files));
   SUBSPACE_RETURN_IF_ERROR(record_node_id(config, topology.has_value()));
   RocksDbOptions options{.memory_bytes = config.store_memory_mib << 20,
@@ -79,6 +88,13 @@ StatusOr<std::unique_ptr<KeyValueStore>> open_node_store(const NodeConfig& confi
 Status check_fixed_keys(const NodeConfig& config, const internal::Topology& topology) {
   const internal::NodeRecord* record = find_node_record(topology, config.node.mesh.local_node);
   if (record == nullptr) return absl::OkStatus();
+  if (config.node.is_sole_data_node && count_data_nodes(topology) > 1) {
+    return absl::FailedPreconditionError(
+        fmt::format("is_sole_data_node is true, but the cluster has {} data nodes; remove that "
+                    "key. If the node "
+                    "has run alone with it, its data directory is an old copy. {}",
+                    count_data_nodes(topology), kOldCopyRemedy));
+  }
   if (record->is_gateway_only() != config.is_gateway_only) {
     return make_fixed_key_error("gateway_only", config.is_gateway_only, record->is_gateway_only());
   }

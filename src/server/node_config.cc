@@ -111,7 +111,9 @@ void read_replication_table(TomlReader table, NodeOptions& options) {
   table.read_duration("slow_disk_timeout_ms", replication.slow_disk_timeout, 1ms, 10ms);
   table.read_duration("checkpoint_interval_s", replication.checkpoint_interval, 1s, 100ms);
   table.read_duration("rebuild_delay_s", options.control.rebuild_delay, 1s, 1s);
-  table.read_duration("sole_start_delay_s", options.control.sole_start_delay, 1s);
+  // Configurations of earlier releases may have this key.
+  Duration unused_delay{};
+  table.read_duration("sole_start_delay_s", unused_delay, 1s);
   table.read_duration("leader_return_delay_s", options.control.leader_return_delay, 1s);
   table.read_integer("max_incoming_moves", options.control.max_incoming_moves, 1, 1024);
   size_t snapshot_mib = replication.snapshot_bytes_per_second >> 20;
@@ -187,6 +189,7 @@ StatusOr<NodeConfig> load_node_config(const NodeConfigSource& source) {
   root.read_string("machine", config.machine);
   config.has_explicit_machine = root.has_key("machine");
   root.read_boolean("gateway_only", config.is_gateway_only);
+  root.read_boolean("is_sole_data_node", config.node.is_sole_data_node);
   root.read_integers("cpus", config.cpus, 0, CPU_SETSIZE - 1);
   root.read_integer("loop_cpu_index", config.loop_cpu_index, 0, CPU_SETSIZE - 1);
   root.read_integer("scene_loop_count", config.scene_loop_count, 0, kMaxSceneLoopCount);

@@ -18,7 +18,6 @@ class DataDirectoryTest : public Cli {
   void start_cluster(size_t node_count) {
     LocalClusterOptions options{.directory = get_path("cluster"), .program = SUBSPACE_PROGRAM};
     options.nodes.resize(node_count);
-    options.config_overrides = {"replication.sole_start_delay_s=0"};
     options.settings.set_shard_count(2);
     options.settings.set_max_chat_bytes(100);
     cluster = LocalCluster::open(options).value();

@@ -177,17 +177,6 @@ TEST_F(StaleProcessTest, NodeWithoutATopologyIgnoresALeftoverNode) {
   EXPECT_THAT(get_up_peers(3), testing::ElementsAre(1, 2));
 }
 
-TEST_F(StaleProcessTest, ForkIsDetectedIfALinkedPeerPassesOnTheLaterTopology) {
-  start_cluster(1, 1);
-  bool has_found_fork = false;
-  get_node(1).mesh.set_fork_listener([&](const SoleStart&, NodeId) { has_found_fork = true; });
-  get_node(1).store.record_sole_start(1);
-  simulation_.run_for(1s);
-  offer_topology(2, make_topology(1, 1, /*version=*/2));
-  EXPECT_EQ(get_node(1).get_topology_version(), 1);
-  EXPECT_TRUE(has_found_fork);
-}
-
 TEST_F(StaleProcessTest, NodeWithoutATopologyPassesNoTimeBetweenClusters) {
   const ClusterTime stale_time(1'000'000);
   internal::Topology stale_topology = make_topology(3);

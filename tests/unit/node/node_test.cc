@@ -227,8 +227,8 @@ TEST_P(LoadedCluster, RebuildsReplicasOfLostMachine) {
   verify_launches();
 }
 
-TEST_P(LoadedCluster, GrowsFromOneNode) {
-  start_cluster({.data_node_count = 1});
+TEST_P(LoadedCluster, GrowsFromTwoNodes) {
+  start_cluster({.data_node_count = 2});
   SUBSPACE_ASSERT_OK(cluster_->add_nodes({cluster_->create_node(), cluster_->create_node()}));
   SUBSPACE_ASSERT_OK(cluster_->wait_until_ready());
   ASSERT_TRUE(wait_until_healthy());

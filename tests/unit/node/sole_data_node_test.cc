@@ -38,65 +38,14 @@ class SoleDataNode : public testing::TestWithParam<uint64_t> {
     SUBSPACE_ASSERT_OK(cluster_.get_fatal_error(kFirstNode));
   }
 
-  void add_two_nodes() {
-    added_nodes_ = {cluster_.create_node(), cluster_.create_node()};
-    SUBSPACE_ASSERT_OK(cluster_.add_nodes(added_nodes_));
-  }
-
-  void wait_for_three_replicas() {
-    simulation_.run_for(20s);
-    ASSERT_TRUE(cluster_.get_status()->is_balanced());
-  }
-
-  // Stops all nodes after one more launch, and starts only the founder, from `image`.
-  void start_founder_from(const DiskImage& image) {
-    wait_for_three_replicas();
-    vessel_ = launch_vessel();
-    for (const NodeId node : cluster_.list_nodes()) cluster_.kill_node(node);
-    get_disk().restore_image(image);
-    SUBSPACE_ASSERT_OK(cluster_.restart_node(kFirstNode));
-  }
-
-  void start_added_nodes() {
-    for (const NodeId node : added_nodes_) SUBSPACE_ASSERT_OK(cluster_.restart_node(node));
-  }
-
-  void expect_vessel_on_all_nodes() {
-    SUBSPACE_ASSERT_OK(cluster_.wait_until_ready());
-    for (const NodeId node : cluster_.list_nodes()) {
-      ASSERT_NE(cluster_.find_node(node), nullptr) << cluster_.get_fatal_error(node);
-      EXPECT_TRUE(cluster_.connect_player(PlayerId(1))->get_vessel(vessel_).ok());
-      simulation_.run_for(1s);
-      cluster_.kill_node(node);
-      SUBSPACE_ASSERT_OK(cluster_.wait_until_ready());
-      EXPECT_TRUE(cluster_.connect_player(PlayerId(1))->get_vessel(vessel_).ok());
-      SUBSPACE_ASSERT_OK(cluster_.restart_node(node));
-      SUBSPACE_ASSERT_OK(cluster_.wait_until_ready());
-    }
-  }
-
-  // The founder has served its old data alone. Both histories must survive their meeting.
-  void expect_fork_to_be_detected() {
-    const VesselId forked_vessel = launch_vessel(PlayerId(2));
-    start_added_nodes();
-    simulation_.run_for(5s);
-    ASSERT_EQ(cluster_.find_node(kFirstNode), nullptr);
-    EXPECT_THAT(cluster_.get_fatal_error(kFirstNode), FailsWith("old copy"));
-    EXPECT_THAT(cluster_.restart_node(kFirstNode), FailsWith("old copy"));
-
-    for (const NodeId node : added_nodes_) cluster_.kill_node(node);
-    simulation_.run_for(5s);  // Their last hellos are still in flight.
-    cluster_.get_machine(kFirstNode).start_process();
-    SUBSPACE_ASSERT_OK(get_files().remove_file("forked"));
-    restart_founder();
-    EXPECT_EQ(cluster_.connect_player(PlayerId(2))->get_vessel(forked_vessel).error().message(),
-              "");
-
+  // As an earlier release has stored it.
+  void restart_with_released_topology() {
+    internal::Topology topology = *cluster_.find_node(kFirstNode)->find_topology();
+    topology.clear_refuses_sole_growth();
     cluster_.kill_node(kFirstNode);
-    get_disk().wipe();
+    cluster_.get_machine(kFirstNode).start_process();
+    SUBSPACE_ASSERT_OK(replace_whole_file(get_files(), "topology", encode_topology_file(topology)));
     SUBSPACE_ASSERT_OK(cluster_.restart_node(kFirstNode));
-    start_added_nodes();
-    expect_vessel_on_all_nodes();
   }
 
   // Kills the founder, and returns the names of its segments in ascending order.
@@ -111,70 +60,28 @@ class SoleDataNode : public testing::TestWithParam<uint64_t> {
 
   Simulation simulation_{GetParam()};
   SimulatedCluster cluster_{simulation_, make_options()};
-  std::vector<NodeId> added_nodes_;
   VesselId vessel_;
 };
 
-TEST_P(SoleDataNode, OldDiskCatchesUpIfItsPeersStartSoonAfterIt) {
-  restart_founder();
-  const DiskImage image = get_disk().save_image();
-  restart_founder();
-  add_two_nodes();
-  start_founder_from(image);
-  EXPECT_FALSE(cluster_.wait_until_ready(5s).ok());
-  start_added_nodes();
-  expect_vessel_on_all_nodes();
+TEST_P(SoleDataNode, GetsGatewaysButNoFurtherDataNode) {
+  EXPECT_THAT(cluster_.add_nodes({cluster_.create_node(), cluster_.create_node()}),
+              FailsWith("restore it into a larger cluster"));
+  SUBSPACE_EXPECT_OK(cluster_.add_nodes({cluster_.create_node({}, /*is_gateway_only=*/true)}));
+  simulation_.run_for(5s);
+  EXPECT_EQ(cluster_.find_node(kFirstNode)->find_topology()->nodes_size(), 2);
 }
 
-TEST_P(SoleDataNode, OldDiskThatListsOtherDataNodesWaitsForThem) {
-  add_two_nodes();
-  ASSERT_TRUE(simulation_.run_until(
-      [&] { return cluster_.find_node(kFirstNode)->find_topology()->nodes_size() == 3; }, 5s));
-  start_founder_from(get_disk().save_image());
-  EXPECT_FALSE(cluster_.wait_until_ready(60s).ok());
-  start_added_nodes();
-  expect_vessel_on_all_nodes();
-}
-
-TEST_P(SoleDataNode, OldDiskThatHasServedAloneStopsWhenItMeetsItsPeers) {
-  const DiskImage image = get_disk().save_image();
-  add_two_nodes();
-  start_founder_from(image);
-  SUBSPACE_ASSERT_OK(cluster_.wait_until_ready());
-  expect_fork_to_be_detected();
-}
-
-// The peers would otherwise adopt a topology without them, and erase their replicas.
-TEST_P(SoleDataNode, ForkWithAHigherTopologyVersionIsDetected) {
-  const DiskImage image = get_disk().save_image();
-  restart_founder();
-  add_two_nodes();
-  wait_for_three_replicas();
-  const uint64_t version = cluster_.get_status()->topology_version();
-  start_founder_from(image);
-  SUBSPACE_ASSERT_OK(cluster_.wait_until_ready());
-  for (uint64_t count = 0; count <= version; ++count) {
-    internal::ControlRequest request;
-    request.mutable_replace_settings()->set_base_settings_version(count);
-    *request.mutable_replace_settings()->mutable_settings() =
-        cluster_.find_node(kFirstNode)->find_topology()->settings();
-    SUBSPACE_ASSERT_OK(cluster_.execute_request(request).status());
-  }
-  expect_fork_to_be_detected();
-}
-
-TEST_P(SoleDataNode, ManyRestartsAreNoForkForAnAbsentGateway) {
-  restart_founder();
-  const NodeId gateway = cluster_.create_node({}, /*is_gateway_only=*/true);
-  SUBSPACE_ASSERT_OK(cluster_.add_nodes({gateway}));
-  restart_founder();
-  cluster_.kill_node(gateway);
-  for (int count = 0; count < 45; ++count) restart_founder();
-  add_two_nodes();
-  wait_for_three_replicas();
-  SUBSPACE_ASSERT_OK(cluster_.restart_node(gateway));
+TEST_P(SoleDataNode, RestartsWithoutWaitingForPeers) {
   vessel_ = launch_vessel();
-  expect_vessel_on_all_nodes();
+  SUBSPACE_ASSERT_OK(cluster_.restart_node(kFirstNode));
+  SUBSPACE_ASSERT_OK(cluster_.wait_until_ready(5s));
+  EXPECT_TRUE(cluster_.connect_player(PlayerId(1))->get_vessel(vessel_).ok());
+}
+
+TEST_P(SoleDataNode, DiskOfAnEarlierReleaseNeverServesUnconfirmed) {
+  restart_with_released_topology();
+  EXPECT_THAT(cluster_.wait_until_ready(10min), FailsWith("is_sole_data_node"));
+  EXPECT_FALSE(cluster_.find_node(kFirstNode)->get_context().router.find_leader(ShardId(0)));
 }
 
 TEST_P(SoleDataNode, RefusesANewestSegmentThatIsShortZeroedOrMissing) {
