@@ -53,7 +53,9 @@ internal::NodeIdentity get_identity(const AdminContext& context) {
   *identity.mutable_record() = context.record;
   identity.set_has_orphaned_records(
       context.node.get_context().restore_target.has_orphaned_records());
+  identity.set_cluster_name(context.node.get_context().topologies.get_join_policy().cluster_name);
   if (const internal::Topology* topology = context.node.find_topology()) {
+    identity.set_cluster_name(get_cluster_name(*topology));
     identity.set_cluster_id(topology->cluster_id());
     identity.set_is_member(find_node_record(*topology, NodeId(context.record.id())) != nullptr);
   }
@@ -78,6 +80,13 @@ void add_node_routes(RouteTable& routes, const AdminContext& context) {
       "/v1/node", "This process's id, addresses and cluster",
       [&](const NoBody& /*request*/, const auto& respond) { respond(get_identity(context)); },
       Access::kModerator);
+  routes.add_json_route<internal::ReloadNode, NoBody>(
+      "/v1/node/reload", "Reads this node's configuration again, as SIGHUP does",
+      [&](const internal::ReloadNode& /*request*/, const auto& respond) {
+        const Status status = context.reload_config();
+        if (!status.ok()) return respond(status);
+        respond(NoBody());
+      });
   routes.add_json_route<NoBody, internal::Topology>(
       "/v1/cluster/topology", "The settings, nodes and placements that this node knows",
       [&](const NoBody& /*request*/, const auto& respond) {

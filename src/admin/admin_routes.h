@@ -14,6 +14,8 @@ struct AdminContext {
   internal::NodeRecord record;
   // The total time that the event loop has been busy.
   std::function<Duration()> get_busy_time;
+  // What SIGHUP does.
+  std::function<Status()> reload_config;
 };
 
 // Adds every endpoint of the HTTP API.

@@ -47,8 +47,11 @@ Status run_restore(const BackupArguments& arguments) {
   SUBSPACE_ASSIGN_OR_RETURN(const auto nodes, arguments.connection.list_nodes());
   SUBSPACE_ASSIGN_OR_RETURN(const auto topology, plan_cluster(nodes, settings));
   SUBSPACE_RETURN_IF_ERROR(arguments.placement.check_placement(topology));
-  SUBSPACE_RETURN_IF_ERROR(
-      restore_backup(nodes, topology, arguments.backup_directory, make_progress_printer()));
+  const auto restore = [&](const internal::Topology& named_topology) {
+    return restore_backup(nodes, named_topology, arguments.backup_directory,
+                          make_progress_printer());
+  };
+  SUBSPACE_RETURN_IF_ERROR(arguments.connection.found_cluster(topology, restore));
   return wait_and_print_status(arguments.connection, 600s, describe_unready_node);
 }
 

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <functional>
 #include <set>
 
 #include <google/protobuf/util/message_differencer.h>
@@ -124,6 +125,8 @@ Status configure_cluster(const ConfigureArguments& arguments) {
   const int old_node_count = manifest.nodes_size();
   SUBSPACE_ASSIGN_OR_RETURN(const std::vector<NodePlan> plans,
                             plan_nodes(arguments, manifest, directory.get_next_node_id()));
+  if (old_node_count == 0)
+    SUBSPACE_RETURN_IF_ERROR(directory.set_cluster_name(generate_cluster_name()));
   if (!arguments.dns_name.empty()) directory.set_dns_name(arguments.dns_name);
   SUBSPACE_RETURN_IF_ERROR(directory.add_nodes(plans));
   if (arguments.prints_json) {
@@ -161,7 +164,8 @@ Status init_cluster(const InitArguments& arguments) {
   } else {
     SUBSPACE_ASSIGN_OR_RETURN(const auto topology, plan_new_universe(nodes, settings));
     SUBSPACE_RETURN_IF_ERROR(arguments.placement.check_placement(topology));
-    SUBSPACE_RETURN_IF_ERROR(initialize_cluster(nodes, topology));
+    SUBSPACE_RETURN_IF_ERROR(
+        arguments.connection.found_cluster(topology, std::bind_front(initialize_cluster, nodes)));
   }
   return wait_and_print_status(arguments.connection, 60s, describe_unready_node);
 }

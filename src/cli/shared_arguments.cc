@@ -10,7 +10,7 @@
 #include "config/toml_reader.h"
 #include "deployment/backup_files.h"
 #include "deployment/cluster_calls.h"
-#include "deployment/cluster_directory.h"
+#include "deployment/cluster_founding.h"
 #include "node/settings_changes.h"
 #include "node/universe_rules.h"
 
@@ -75,6 +75,15 @@ StatusOr<std::vector<AdminClient>> ConnectionArguments::list_nodes() const {
 StatusOr<AdminClient> ConnectionArguments::find_member() const {
   SUBSPACE_ASSIGN_OR_RETURN(const std::vector<AdminClient> nodes, list_nodes());
   return find_cluster_member(nodes);
+}
+
+Status ConnectionArguments::found_cluster(
+    const internal::Topology& topology,
+    const std::function<Status(const internal::Topology&)>& found) const {
+  SUBSPACE_ASSIGN_OR_RETURN(const std::vector<AdminClient> nodes, list_nodes());
+  if (!urls.empty()) return found_named_cluster(nullptr, nodes, topology, found);
+  SUBSPACE_ASSIGN_OR_RETURN(auto cluster, ClusterDirectory::open(directory));
+  return found_named_cluster(&cluster, nodes, topology, found);
 }
 
 void PlacementArguments::add_options(CommandLine& command) {

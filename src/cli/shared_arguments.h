@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -20,6 +21,9 @@ struct ConnectionArguments {
   StatusOr<std::vector<AdminClient>> list_nodes() const;
   // A reachable node that belongs to the cluster.
   StatusOr<AdminClient> find_member() const;
+  // As found_named_cluster(), for list_nodes().
+  Status found_cluster(const internal::Topology& topology,
+                       const std::function<Status(const internal::Topology&)>& found) const;
 
   std::string directory = kDefaultClusterDirectory;
   std::vector<std::string> urls;

@@ -22,6 +22,7 @@ std::string encode_peer_hello(const PeerIdentity& identity) {
   hello.set_boot_id(identity.boot_id);
   hello.set_incarnation_number(identity.incarnation_number);
   hello.set_scene_loop_count(identity.scene_loop_count);
+  hello.set_cluster_name(identity.cluster_name);
   return hello.SerializeAsString();
 }
 
@@ -45,7 +46,7 @@ StatusOr<PeerIdentity> decode_peer_hello(std::string_view bytes) {
                       NodeId(hello.node_id()),
                       hello.boot_id(),
                       hello.incarnation_number(),
-                      static_cast<uint8_t>(hello.scene_loop_count())};
+                      static_cast<uint8_t>(hello.scene_loop_count()), hello.cluster_name()};
 }
 
 bool decode_peer_frame(std::string_view bytes, PeerFrame& frame) {

@@ -45,6 +45,8 @@ struct PeerIdentity {
   uint64_t incarnation_number = 0;
   // As PeerNetwork::get_scene_loop_count().
   uint8_t scene_loop_count = 0;
+  // For a node without a topology, the one that it may join. Empty stands for any.
+  std::string cluster_name;
 };
 
 std::string encode_peer_hello(const PeerIdentity& identity);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/loop_network.h"
+#include "cluster/topology_format.h"
 #include "common/check.h"
 #include "common/log.h"
 #include "common/path_counter.h"
@@ -59,6 +60,7 @@ void PeerMesh::set_topology(const internal::Topology& topology) {
   if (std::exchange(context_.identity.cluster_id, topology.cluster_id()) == 0) {
     for (const auto& link : links_) link->mark_outdated();
   }
+  context_.identity.cluster_name = get_cluster_name(topology);
   processes_.set_topology(topology);
   for (const uint32_t id : topology.removed_node_ids()) context_.removed_nodes.emplace(id);
   dial_schedule_.set_topology(topology);
@@ -246,6 +248,13 @@ Status PeerMesh::check_peer(const PeerLink& link) const {
     return absl::FailedPreconditionError(
         fmt::format("node {} has cluster_id {:016x}, expected {:016x}", peer.node, peer.cluster_id,
                     local.cluster_id));
+  }
+  // Otherwise the nodes of two clusters that share ids would keep replacing each other's links.
+  if (!local.cluster_name.empty() && !peer.cluster_name.empty() &&
+      peer.cluster_name != local.cluster_name) {
+    return absl::FailedPreconditionError(
+        fmt::format("node {} has cluster_name \"{}\", expected \"{}\"", peer.node,
+                    peer.cluster_name, local.cluster_name));
   }
   if (fenced_nodes_.contains(peer.node)) {
     SUBSPACE_COUNT_PATH("fenced_node_refused");

@@ -57,6 +57,8 @@ class PeerMesh final : public PeerNetwork, private PeerLink::Owner, private Peer
 
   // Decides which links exist. Links change later, never within this call.
   void set_topology(const internal::Topology& topology);
+  // Before the first set_topology(): refuses the nodes of any other cluster, unless it is empty.
+  void set_cluster_name(const std::string& name) { context_.identity.cluster_name = name; }
   // Before the first set_topology(): dials the nodes of `topology`, without joining its cluster.
   void dial_nodes(const internal::Topology& topology) { dial_schedule_.set_topology(topology); }
 

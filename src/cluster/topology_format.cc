@@ -49,6 +49,11 @@ const internal::NodeRecord* find_node_record(const internal::Topology& topology,
   return nullptr;
 }
 
+std::string get_cluster_name(const internal::Topology& topology) {
+  if (!topology.cluster_name().empty()) return topology.cluster_name();
+  return fmt::format("{:016x}", topology.cluster_id());
+}
+
 const v1::Settings& get_founding_settings(const internal::Topology& topology) {
   return topology.settings_version() == 0 ? topology.settings() : topology.founding_settings();
 }

@@ -20,6 +20,8 @@ Status validate_topology(const internal::Topology& topology);
 
 const internal::NodeRecord* find_node_record(const internal::Topology& topology, NodeId node);
 
+// A cluster that was founded without a name has its cluster_id in hexadecimal.
+std::string get_cluster_name(const internal::Topology& topology);
 // Those of settings_version 0.
 const v1::Settings& get_founding_settings(const internal::Topology& topology);
 bool is_fenced(const internal::Topology& topology, uint32_t node_id);

@@ -17,10 +17,6 @@ namespace {
 // never older than the second.
 constexpr std::array<std::string_view, 2> kFileNames = {"topology", "topology.copy"};
 constexpr Duration kWriteRetryDelay = 1s;
-constexpr Duration kSelectionInterval = 100ms;
-constexpr Duration kMaxSelectionLateness = 1s;
-// After a pause of the process, its links may be dead, and every cluster needs time to dial again.
-constexpr Duration kSelectionDelayAfterPause = 3s;
 constexpr size_t kMaxDurabilityWaiters = 64;
 
 StatusOr<internal::Topology> read_topology_file(FileSystem& file_system, std::string_view name) {
@@ -60,17 +56,8 @@ TopologyStore::TopologyStore(EventLoop& loop, FileSystem& file_system, PeerNetwo
                              uint64_t boot_id)
     : file_system_(file_system),
       peers_(peers),
-      selector_(loop, peers.get_local_node(), boot_id),
+      selector_(peers.get_local_node(), boot_id),
       retry_timer_(loop, [this] { start_write(); }),
-      selection_timer_(loop,
-                       [this, &loop, deadline = loop.get_time() + kMaxSelectionLateness]() mutable {
-                         const bool was_paused = loop.get_time() > deadline;
-                         const Duration delay =
-                             was_paused ? kSelectionDelayAfterPause : kSelectionInterval;
-                         deadline = loop.get_time() + delay + kMaxSelectionLateness;
-                         if (was_paused) return selection_timer_.start(delay);
-                         adopt_selected_topology().IgnoreError();
-                       }),
       scope_(loop) {
   peers_.set_handler(Service::kTopology, this);
 }
@@ -122,40 +109,13 @@ Status TopologyStore::receive_topology(NodeId sender,
   }
   const internal::Topology* candidate = selector_.add_announcement(sender, announcement);
   if (candidate == nullptr) return absl::OkStatus();
-  // Only the timer detects a pause, so it makes every selection after the first.
-  if (!selection_timer_.is_running()) SUBSPACE_RETURN_IF_ERROR(adopt_selected_topology());
-  if (newest_.version() == 0) on_candidate_(*candidate);
-  return absl::OkStatus();
-}
-
-Status TopologyStore::adopt_selected_topology() {
-  if (newest_.version() != 0) return absl::OkStatus();
-  const internal::Topology* topology = selector_.select_topology();
-  if (topology != nullptr) return offer_topology(*topology);
-  selection_timer_.start(kSelectionInterval);
+  if (selector_.is_selected(*candidate)) return offer_topology(*candidate);
+  if (selector_.get_policy().allows_cluster(*candidate)) on_candidate_(*candidate);
   return absl::OkStatus();
 }
 
 Status TopologyStore::check_no_candidate() const {
-  if (newest_.version() != 0) return absl::OkStatus();
-  if (const std::vector<uint64_t> ids = selector_.list_confirmed_cluster_ids(); !ids.empty()) {
-    return absl::UnavailableError(fmt::format(
-        "node {} has no topology, and peers offer cluster {:016x}; {}", peers_.get_local_node(),
-        fmt::join(ids, " and "),
-        ids.size() > 1 ? "stop the nodes of the obsolete one" : "it waits for other offers"));
-  }
-  const std::set<NodeId> nodes = selector_.list_awaited_nodes();
-  if (nodes.empty()) return absl::OkStatus();
-  const bool are_all_empty = std::ranges::all_of(nodes, [this](NodeId node) {
-    const auto entry = peer_versions_.find(node);
-    return entry != peer_versions_.end() && entry->second == 0U;
-  });
-  return absl::UnavailableError(fmt::format(
-      "node {} has no topology, and awaits node {} to confirm the cluster that a peer offers{}",
-      peers_.get_local_node(), fmt::join(nodes, " or "),
-      are_all_empty
-          ? ". Those have none either; see \"Empty data directories\" in docs/operations.md"
-          : ""));
+  return newest_.version() != 0 ? absl::OkStatus() : selector_.explain_wait();
 }
 
 bool TopologyStore::has_newest_topology() const {

@@ -48,6 +48,8 @@ class TopologyStore final : private PeerHandler {
   // to another cluster.
   Status offer_topology(const internal::Topology& topology);
 
+  const JoinPolicy& get_join_policy() const { return selector_.get_policy(); }
+  void set_join_policy(JoinPolicy policy) { selector_.set_policy(std::move(policy)); }
   // Gets each topology that peers offer to a node without one, while ClusterSelector awaits its
   // confirmation. The listener should dial its nodes.
   void set_candidate_listener(Callback<void(const internal::Topology&)> on_candidate) {
@@ -70,7 +72,6 @@ class TopologyStore final : private PeerHandler {
   void on_link_down(NodeId peer) override;
 
   Status receive_topology(NodeId sender, const internal::TopologyAnnouncement& announcement);
-  Status adopt_selected_topology();
   bool merge_fenced_nodes(const NodeIdList& node_ids);
   void request_write();
   void start_write();
@@ -96,7 +97,6 @@ class TopologyStore final : private PeerHandler {
   std::list<Callback<void(const internal::Topology&)>> listeners_;
   Callback<void(Status)> on_failure_ = [](const Status& /*error*/) {};
   Timer retry_timer_;
-  Timer selection_timer_;
   TaskScope scope_;
 };
 

@@ -14,11 +14,11 @@ namespace {
 constexpr Duration kElectionTimeout = 30s;
 constexpr Duration kTopologyWriteTimeout = 30s;
 
+}  // namespace
+
 StatusOr<internal::NodeIdentity> get_identity(const AdminClient& node) {
   return node.get_message<internal::NodeIdentity>("/v1/node");
 }
-
-}  // namespace
 
 Status retry_until_available(Duration timeout, const std::function<Status()>& attempt) {
   const auto deadline = std::chrono::steady_clock::now() + timeout;
@@ -110,6 +110,11 @@ StatusOr<internal::AddNodes> make_add_request(const AdminClient& member,
         (identity.cluster_id() != 0 && identity.cluster_id() != cluster.cluster_id())) {
       return absl::FailedPreconditionError(
           fmt::format("the node at {} holds the data of another cluster", node.url));
+    }
+    if (!identity.cluster_name().empty() && identity.cluster_name() != cluster.cluster_name()) {
+      return absl::FailedPreconditionError(
+          fmt::format("the node at {} has cluster_name \"{}\", but the cluster has \"{}\"",
+                      node.url, identity.cluster_name(), cluster.cluster_name()));
     }
     *request.add_nodes() = identity.record();
   }

@@ -18,6 +18,8 @@ inline bool is_transient_failure(const Status& status) {
 // Repeats `attempt` while its failure is transient, for at most `timeout`.
 Status retry_until_available(Duration timeout, const std::function<Status()>& attempt);
 
+StatusOr<internal::NodeIdentity> get_identity(const AdminClient& node);
+
 // The topology that would found a cluster from `nodes`. Fails with kAlreadyExists if one of them
 // belongs to a cluster.
 StatusOr<internal::Topology> plan_cluster(const std::vector<AdminClient>& nodes,

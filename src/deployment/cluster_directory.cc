@@ -30,7 +30,7 @@ private_key_file = "node.key"
 )";
 
 constexpr char kConfigTemplate[] = R"(# Relative paths start at the directory of this file.
-node_id = {id}
+{cluster_name}node_id = {id}
 machine = {machine}
 gateway_only = {gateway_only}
 data_directory = {data_directory}
@@ -75,13 +75,19 @@ Status copy_key_file(const std::filesystem::path& source, const std::filesystem:
 }
 
 std::string format_config(const NodePlan& plan, const internal::NodeManifest& node,
-                          bool has_client_tls) {
+                          const internal::ClusterManifest& manifest) {
+  const bool has_client_tls = manifest.has_client_tls();
+  const std::string cluster_name =
+      manifest.cluster_name().empty()
+          ? ""
+          : fmt::format("cluster_name = {}\n", quote_toml_string(manifest.cluster_name()));
   const std::string& url = node.admin_url();
   const std::string loop_cpu =
       plan.loop_cpu_index ? fmt::format("loop_cpu_index = {}\n", *plan.loop_cpu_index) : "";
   return fmt::format(
-      kConfigTemplate, fmt::arg("loop_cpu", loop_cpu), fmt::arg("operator_keys", kOperatorKeysLine),
-      fmt::arg("id", node.id()), fmt::arg("machine", quote_toml_string(node.machine())),
+      kConfigTemplate, fmt::arg("cluster_name", cluster_name), fmt::arg("loop_cpu", loop_cpu),
+      fmt::arg("operator_keys", kOperatorKeysLine), fmt::arg("id", node.id()),
+      fmt::arg("machine", quote_toml_string(node.machine())),
       fmt::arg("gateway_only", node.is_gateway_only()),
       fmt::arg("data_directory", quote_toml_string(plan.data_directory.string())),
       fmt::arg("client_address", node.client_address()),
@@ -141,6 +147,8 @@ Status write_key_pair_files(const std::filesystem::path& name) {
   SUBSPACE_RETURN_IF_ERROR(write_text_file(name.string() + ".pub", pair.public_key_pem));
   return write_text_file(private_key_file, pair.private_key_pem, FileAccess::kOwnerOnly);
 }
+
+std::string generate_cluster_name() { return TokenKey::generate_secret().substr(0, 16); }
 
 std::string get_node_host(const internal::NodeManifest& node) {
   return parse_address(node.client_address()).value_or(Address()).host;
@@ -301,6 +309,20 @@ StatusOr<std::vector<NodeId>> ClusterDirectory::add_operator_key() {
   return nodes;
 }
 
+Status ClusterDirectory::set_cluster_name(const std::string& name) {
+  for (const internal::NodeManifest& node : manifest_.nodes()) {
+    SUBSPACE_RETURN_IF_ERROR(
+        set_config_key(NodeId(node.id()), "cluster_name", quote_toml_string(name)).status());
+  }
+  manifest_.set_cluster_name(name);
+  return record_name_use(false);
+}
+
+Status ClusterDirectory::record_name_use(bool is_used) {
+  manifest_.set_is_cluster_name_used(is_used);
+  return write_manifest();
+}
+
 StatusOr<bool> ClusterDirectory::set_config_key(NodeId node, const std::string& key,
                                                 const std::string& value) const {
   const std::string& file = get_node(node).config_file();
@@ -382,7 +404,7 @@ Status ClusterDirectory::write_node_files(const NodePlan& plan,
   SUBSPACE_RETURN_IF_ERROR(write_text_file(directory / kCaCertificateFile, ca_certificate_pem_));
   SUBSPACE_RETURN_IF_ERROR(copy_key_file(directory_ / kTokenKeyFile, directory));
   SUBSPACE_RETURN_IF_ERROR(copy_key_file(directory_ / kOperatorPublicKeyFile, directory));
-  return write_text_file(node.config_file(), format_config(plan, node, manifest_.has_client_tls()));
+  return write_text_file(node.config_file(), format_config(plan, node, manifest_));
 }
 
 Status ClusterDirectory::write_manifest() const {

@@ -29,6 +29,8 @@ struct NodePlan {
 // Creates `name`.key and `name`.pub. Fails if the former exists.
 Status write_key_pair_files(const std::filesystem::path& name);
 
+std::string generate_cluster_name();
+
 std::string get_node_host(const internal::NodeManifest& node);
 
 // The files that describe one cluster:
@@ -58,6 +60,9 @@ class ClusterDirectory {
   // Gives the directory of an earlier release an operator key pair, and its nodes the public key.
   // Returns the nodes whose files have changed.
   StatusOr<std::vector<NodeId>> add_operator_key();
+  // Writes a name that counts as unused into each node's configuration, and then the manifest.
+  Status set_cluster_name(const std::string& name);
+  Status record_name_use(bool is_used);
   // Sets a top-level key of the node's configuration file. `value` is TOML. Returns false if the
   // file has that line already.
   StatusOr<bool> set_config_key(NodeId node, const std::string& key,

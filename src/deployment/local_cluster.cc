@@ -12,6 +12,7 @@
 #include "deployment/backup_files.h"
 #include "deployment/backup_transfer.h"
 #include "deployment/cluster_calls.h"
+#include "deployment/cluster_founding.h"
 #include "net/socket.h"
 #include "net/thread_scheduling.h"
 #include "node/loop_layout.h"
@@ -104,8 +105,10 @@ Status LocalCluster::found_cluster() {
     SUBSPACE_ASSIGN_OR_RETURN(const auto settings,
                               merge_restored_settings(manifest.settings(), options_.settings));
     SUBSPACE_ASSIGN_OR_RETURN(const auto topology, plan_cluster(nodes, settings));
-    return restore_backup(nodes, topology, options_.backup_directory,
-                          [](const TransferProgress& /*progress*/) {});
+    return found_named_cluster(&directory_, nodes, topology, [&](const internal::Topology& named) {
+      return restore_backup(nodes, named, options_.backup_directory,
+                            [](const TransferProgress& /*progress*/) {});
+    });
   }
   const StatusOr<internal::Topology> topology = plan_new_universe(nodes, options_.settings);
   if (absl::IsAlreadyExists(topology.status())) {
@@ -119,7 +122,8 @@ Status LocalCluster::found_cluster() {
     return check_restart_settings(stored.settings(), options_.settings);
   }
   SUBSPACE_RETURN_IF_ERROR(topology.status());
-  return initialize_cluster(nodes, *topology);
+  return found_named_cluster(&directory_, nodes, *topology,
+                             std::bind_front(initialize_cluster, nodes));
 }
 
 Status LocalCluster::start_nodes() {

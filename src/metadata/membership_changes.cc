@@ -47,7 +47,6 @@ Status add_node(internal::Topology& topology, const internal::NodeRecord& record
     return make_refusal("a cluster has at most {} nodes", kMaxNodeCount);
   }
   internal::NodeRecord& added = *topology.add_nodes() = record;
-  added.clear_founding_boot_id();
   added.clear_is_draining();
   if (!added.is_gateway_only()) topology.add_planned_node_ids(added.id());
   return absl::OkStatus();

@@ -43,6 +43,7 @@ StatusOr<std::unique_ptr<Node>> Node::open(NodeDependencies dependencies, NodeOp
       [&context](const internal::Topology& topology) { context.mesh.dial_nodes(topology); });
   context.topologies.set_failure_listener(
       [&context](const Status& error) { context.on_fatal_error(error); });
+  node->set_join_policy(context.options.join_policy);
   SUBSPACE_RETURN_IF_ERROR(context.topologies.load());
   node->founding_marker_.load_file();
   if (const internal::Topology* topology = node->find_topology()) {
@@ -81,6 +82,12 @@ Status Node::listen_for_clients(Network& network, std::string_view address) {
   return absl::OkStatus();
 }
 
+void Node::set_join_policy(const JoinPolicy& policy) {
+  if (find_topology() != nullptr) return;
+  context_.topologies.set_join_policy(policy);
+  context_.mesh.set_cluster_name(policy.cluster_name);
+}
+
 Status Node::initialize(const internal::Topology& topology) {
   SUBSPACE_RETURN_IF_ERROR(make_universe_rules(topology.settings()).status());
   if (topology.version() != 1 || find_node_record(topology, context_.id) == nullptr ||
@@ -89,6 +96,11 @@ Status Node::initialize(const internal::Topology& topology) {
     return absl::InvalidArgumentError(fmt::format(
         "a founding topology has version 1, lists node {} and places shard_count + 1 groups",
         context_.id));
+  }
+  const std::string& name = context_.topologies.get_join_policy().cluster_name;
+  if (find_topology() == nullptr && !name.empty() && name != topology.cluster_name()) {
+    return absl::FailedPreconditionError(fmt::format("node {} has cluster_name \"{}\", not \"{}\"",
+                                                     context_.id, name, topology.cluster_name()));
   }
   if (find_topology() == nullptr) founding_marker_.create_file(topology);
   return context_.topologies.offer_topology(topology);

@@ -28,6 +28,8 @@ class Node {
   // are closed while the node is in no cluster.
   Status listen_for_clients(Network& network, std::string_view address);
 
+  // Has no effect once the node has a topology.
+  void set_join_policy(const JoinPolicy& policy);
   // Founds a cluster from the result of make_founding_topology(). Call it on one of the listed
   // nodes, which passes it to the others. Fails if this node already belongs to another cluster.
   Status initialize(const internal::Topology& topology);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "auth/token.h"
+#include "cluster/cluster_selector.h"
 #include "cluster/peer_mesh.h"
 #include "gateway/gateway_context.h"
 #include "metadata/control_options.h"
@@ -54,6 +55,7 @@ struct NodeOptions {
   // With mesh.advertised_address, the addresses that the topology should list for this node.
   std::string client_address;
   std::string admin_url;
+  JoinPolicy join_policy;
   // The operator states that the cluster has never had another data node.
   bool is_sole_data_node = false;
 };

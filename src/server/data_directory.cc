@@ -53,6 +53,16 @@ Status make_fixed_key_error(std::string_view key, const auto& value, const auto&
                   key, value, fixed_value));
 }
 
+Status check_cluster_name(const NodeConfig& config, const internal::Topology& topology) {
+  const std::string& name = config.node.join_policy.cluster_name;
+  if (name.empty() || topology.cluster_name().empty() || name == topology.cluster_name())
+    return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("cluster_name \"{}\" differs from \"{}\", whose data {} holds; correct the key, "
+                  "or move the directory aside",
+                  name, topology.cluster_name(), config.data_directory.string()));
+}
+
 bool has_recovered_replicas(Node& node) {
   if (!node.check_membership().ok()) return false;
   if (node.find_data_services() == nullptr) return true;
@@ -78,6 +88,7 @@ StatusOr<std::unique_ptr<KeyValueStore>> open_node_store(const NodeConfig& confi
   RocksDbOptions options{.memory_bytes = config.store_memory_mib << 20,
                          .compresses_keyframes = config.object_store.has_value()};
   if (topology) {
+    SUBSPACE_RETURN_IF_ERROR(check_cluster_name(config, *topology));
     SUBSPACE_RETURN_IF_ERROR(check_fixed_keys(config, *topology));
     options.replace_if_corrupt = has_other_copies(*topology, config.node.mesh.local_node);
     options.must_exist = true;

@@ -154,6 +154,15 @@ void read_buffer_memory(TomlReader& table, NodeOptions& options) {
   }
 }
 
+void read_cluster_name(TomlReader& table, std::string& name) {
+  constexpr size_t kMaxNameBytes = 64;
+  table.read_string("cluster_name", name);
+  if (name.empty() || (is_host_name(name) && name.size() <= kMaxNameBytes)) return;
+  table.add_error("cluster_name",
+                  fmt::format("{} must have at most {} letters, digits, '.', '-' and '_'",
+                              quote_toml_string(name), kMaxNameBytes));
+}
+
 void read_log_level(TomlReader& table, LogLevel& level) {
   constexpr std::array<std::string_view, 4> kNames = {"debug", "info", "warning", "error"};
   std::string name(kNames[static_cast<size_t>(level)]);
@@ -195,6 +204,7 @@ StatusOr<NodeConfig> load_node_config(const NodeConfigSource& source) {
   root.read_integer("scene_loop_count", config.scene_loop_count, 0, kMaxSceneLoopCount);
   root.read_integer("gateway_loop_count", config.gateway_loop_count, 0, kMaxGatewayLoopCount);
   root.read_string("tls_groups", config.tls_groups);
+  read_cluster_name(root, config.node.join_policy.cluster_name);
   read_log_level(root, config.log_level);
   read_buffer_memory(root, config.node);
   read_client_table(root.get_table("client"), config);
@@ -206,6 +216,7 @@ StatusOr<NodeConfig> load_node_config(const NodeConfigSource& source) {
       read_object_store_table(root.get_table("object_store"), config.node.history.tiering);
   read_replication_table(root.get_table("replication"), config.node);
   SUBSPACE_RETURN_IF_ERROR(root.finish());
+  config.node.join_policy.joins_any_cluster = config.is_local();
   return config;
 }
 

@@ -134,7 +134,7 @@ class NodeProcess final : private DescriptorHandler {
   NodeProcess(NodeConfigSource source, NodeConfig config, std::vector<int> cpus)
       : source_(std::move(source)), config_(std::move(config)), cpus_(std::move(cpus)) {
     config_.node.mesh.boot_id = loop_.generate_random() | 1;
-    loop_.handle_signal(SIGHUP, [this] { reload_config(); });
+    loop_.handle_signal(SIGHUP, [this] { reload_config().IgnoreError(); });
     loop_.handle_signal(SIGINT, [this] { start_shutdown(); });
     loop_.handle_signal(SIGTERM, [this] { start_shutdown(); });
   }
@@ -285,6 +285,7 @@ class NodeProcess final : private DescriptorHandler {
 
   Status start_admin_server() {
     admin_context_.emplace(*node_, make_record(), [this] { return loop_.get_busy_time(); });
+    admin_context_->reload_config = [this] { return reload_config(); };
     add_admin_routes(routes_, *admin_context_);
     const auto post_to_loop = [this](HttpRequest request, HttpResponder respond) {
       loop_.submit([this, request = std::move(request), respond]() mutable {
@@ -297,16 +298,19 @@ class NodeProcess final : private DescriptorHandler {
     return absl::OkStatus();
   }
 
-  void reload_config() {
+  Status reload_config() {
     const StatusOr<NodeConfig> config = load_node_config(source_);
     const Status status = config.ok() ? credentials_.load_files(*config) : config.status();
     if (!status.ok()) {
-      return log_error("the reload changed nothing: {}", std::string(status.message()));
+      log_error("the reload changed nothing: {}", std::string(status.message()));
+      return status;
     }
     node_->get_gateways().publish_tokens();
+    node_->set_join_policy(config->node.join_policy);
     set_log_level(config->log_level);
     log_info("reloaded log_level, the certificates and {} token keys; other keys need a restart",
              credentials_.tokens.keys.size());
+    return absl::OkStatus();
   }
 
   void start_shutdown() {

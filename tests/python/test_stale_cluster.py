@@ -37,8 +37,8 @@ def test_node_with_an_empty_disk_does_not_join_the_earlier_cluster(tmp_path):
         shutil.move(nodes[2]["data_directory"], tmp_path / "live")
         shutil.move(tmp_path / "stale", nodes[2]["data_directory"])
         hosts.start_nodes(nodes[::2])
-        wait_until(
-            lambda: read_cluster_id(hosts) or "awaits node 2 " in hosts.read_readiness(nodes[0]))
+        assert hosts.processes[3].wait(60) == 1
+        assert "cluster_name" in (hosts.directory / "node3.log").read_text()
         assert read_cluster_id(hosts) != stale_id
 
         hosts.kill_nodes(nodes[2:])
@@ -78,22 +78,28 @@ def two_clusters(tmp_path):
             earlier.kill_nodes(earlier.list_running_nodes())
 
 
-def test_empty_node_joins_neither_of_two_running_clusters(two_clusters):
-    earlier, live, live_id = two_clusters
-    nodes = live.manifest["nodes"]
-    live.start_nodes(nodes[1:])
-    wait_until(lambda: all(map(live.is_listening, nodes[1:])))
-    live.start_nodes(nodes[:1])
-    wait_until(lambda: "stop the nodes of the obsolete one" in live.read_readiness(nodes[0]))
-    time.sleep(6)
-    assert not live.fetch_json("/v1/node")["is_member"]
-
-    earlier.kill_nodes(earlier.list_running_nodes())
+def test_empty_node_joins_its_own_of_two_running_clusters(two_clusters):
+    _, live, live_id = two_clusters
+    live.start_nodes(live.manifest["nodes"])
     wait_until(live.is_healthy)
     assert read_cluster_id(live) == live_id
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="nothing names an empty node's cluster")
+def test_second_founding_waits_until_the_hosts_have_the_new_name(tmp_path):
+    with deploy_hosts(tmp_path / "hosts") as hosts:
+        nodes = hosts.manifest["nodes"]
+        hosts.found_cluster()
+        hosts.kill_nodes(nodes)
+        shutil.rmtree(hosts.directory / "data")
+        # Node 1 runs from a copy of its directory, as it does on a host of its own.
+        shutil.copytree(hosts.directory / "node1", tmp_path / "node1")
+        hosts.start_nodes([dict(nodes[0], config_file=tmp_path / "node1/node.toml"), *nodes[1:]])
+        wait_until(lambda: all(map(hosts.is_listening, nodes)))
+        assert "copy each node's node.toml" in hosts.get_error("cluster", "init")
+        shutil.copy(nodes[0]["config_file"], tmp_path / "node1")
+        hosts.found_cluster()
+
+
 def test_empty_node_ignores_an_earlier_cluster_while_its_own_is_down(two_clusters):
     _, live, _ = two_clusters
     node = live.manifest["nodes"][0]

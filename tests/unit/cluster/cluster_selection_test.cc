@@ -11,6 +11,7 @@ class ClusterSelectionTest : public ClusterFixture {
     for (const uint32_t first_host : {2, 4}) {
       internal::Topology topology = make_topology(3);
       topology.set_cluster_id(first_host);
+      topology.set_cluster_name(first_host == 2 ? "earlier" : "own");
       internal::Placement& placement = *topology.add_placements();
       for (const uint32_t id : {1, 2, 3}) placement.add_nodes(id);
       topology.mutable_nodes(1)->set_peer_address(get_peer_address(first_host));
@@ -18,8 +19,12 @@ class ClusterSelectionTest : public ClusterFixture {
       start_member(first_host, NodeId(2), topology);
       start_member(first_host + 1, NodeId(3), topology);
     }
-    start_node(1);
-    simulation_.run_for(5s);
+  }
+
+  void start_empty_node(const JoinPolicy& policy) {
+    TestNode& node = start_node(1);
+    node.store.set_join_policy(policy);
+    node.mesh.set_cluster_name(policy.cluster_name);
   }
 
   void start_member(uint32_t host, NodeId id, const internal::Topology& topology) {
@@ -32,41 +37,27 @@ class ClusterSelectionTest : public ClusterFixture {
     nodes_.try_emplace(host, machine, options);
     offer_topology(host, topology);
   }
-
-  // After each interruption of node 1, its own cluster returns later than the earlier one.
-  void check_selection(Callback<void(uint32_t, bool)> set_interrupted) {
-    for (Duration duration = 500ms; duration < 12s; duration += 250ms) {
-      for (const uint32_t id : {1, 4, 5}) set_interrupted(id, true);
-      simulation_.run_for(duration);
-      set_interrupted(1, false);
-      simulation_.run_for(500ms);
-      for (const uint32_t id : {4, 5}) set_interrupted(id, false);
-      simulation_.run_for(10s);
-      ASSERT_EQ(get_node(1).get_topology_version(), 0) << duration / 1ms << " ms";
-    }
-    set_interrupted(2, true);
-    simulation_.run_for(15s);
-    ASSERT_EQ(get_node(1).get_topology_version(), 1);
-    EXPECT_EQ(get_node(1).store.find_topology()->cluster_id(), 4);
-  }
 };
 
-TEST_F(ClusterSelectionTest, PausedNodeJoinsNeitherOfTwoClusters) {
-  check_selection([this](uint32_t id, bool is_paused) {
-    if (is_paused) return get_machine(id).pause_process();
-    get_machine(id).resume_process();
-  });
+TEST_F(ClusterSelectionTest, NodeIgnoresAnEarlierClusterWhileItsOwnIsDown) {
+  for (const uint32_t id : {4, 5}) get_machine(id).pause_process();
+  start_empty_node({.cluster_name = "own"});
+  simulation_.run_for(1min);
+  ASSERT_EQ(get_node(1).get_topology_version(), 0);
+
+  for (const uint32_t id : {4, 5}) get_machine(id).resume_process();
+  simulation_.run_for(10s);
+  ASSERT_EQ(get_node(1).get_topology_version(), 1);
+  EXPECT_EQ(get_node(1).store.find_topology()->cluster_id(), 4);
 }
 
-TEST_F(ClusterSelectionTest, PartitionedNodeJoinsNeitherOfTwoClusters) {
-  std::set<uint32_t> isolated_hosts;
-  check_selection([&](uint32_t id, bool is_isolated) {
-    isolated_hosts.erase(id);
-    if (is_isolated) isolated_hosts.insert(id);
-    fabric_.heal();
-    for (const uint32_t host : isolated_hosts)
-      fabric_.isolate_host(get_machine(host).get_host_name());
-  });
+TEST_F(ClusterSelectionTest, NodeWithoutANameJoinsNothingAndStatesTheOffer) {
+  for (const uint32_t id : {4, 5}) get_machine(id).pause_process();
+  start_empty_node({.joins_any_cluster = false});
+  simulation_.run_for(1min);
+  EXPECT_EQ(get_node(1).get_topology_version(), 0);
+  EXPECT_THAT(get_node(1).store.check_no_candidate().ToString(),
+              testing::HasSubstr("cluster_name = \"earlier\""));
 }
 
 }  // namespace
