@@ -15,3 +15,6 @@ Letting a gateway yield at once after some uptime was rejected: after a partitio
 **Cost.** None.
 
 **Test.** `ReplacedGatewayTest.YieldsToAReplacementWithAnEarlierWallClock`. `YieldsAfterItsPeersHaveRestarted` is expected to fail.
+
+**Later.** Data nodes now store a gateway's incarnation too, so they correct a replacement's number at its start, also after their own restart.
+That costs each data node one small file write per start of a gateway, and the expected failure passes.

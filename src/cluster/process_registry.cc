@@ -140,10 +140,7 @@ void ProcessRegistry::resolve_local_conflict(Incarnation other) {
 
 void ProcessRegistry::store_incarnation(NodeId node, Incarnation incarnation) {
   if (std::exchange(incarnations_[node], incarnation) == incarnation) return;
-  if (files_ == nullptr || non_voting_nodes_.contains(local_.node) ||
-      non_voting_nodes_.contains(node)) {
-    return;
-  }
+  if (files_ == nullptr || non_voting_nodes_.contains(local_.node)) return;
   const bool is_writing = !unsynced_nodes_.empty();
   unsynced_nodes_.insert(node);
   if (!is_writing) start_write();

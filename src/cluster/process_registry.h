@@ -61,7 +61,7 @@ class ProcessRegistry final : public PeerHandler {
   FileSystem* files_ = nullptr;
   Incarnations incarnations_;
   std::set<NodeId> linked_peers_;
-  // Gateway-only and removed nodes. Their incarnations cause no write, and are not passed on.
+  // Gateway-only and removed nodes. They store nothing, and their incarnations are not passed on.
   std::set<NodeId> non_voting_nodes_;
   // A write is in progress, or awaits its retry, unless this is empty.
   std::set<NodeId> unsynced_nodes_;

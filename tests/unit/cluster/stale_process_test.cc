@@ -1,6 +1,4 @@
 // Processes that keep running after they, or their cluster, have been replaced.
-#include <gtest/gtest-spi.h>
-
 #include "unit/cluster/cluster_fixture.h"
 
 namespace subspace {
@@ -134,7 +132,6 @@ TEST_F(ReplacedGatewayTest, YieldsToAReplacementWithAnEarlierWallClock) {
   EXPECT_THAT(replacement_->recorder.up_peers, testing::ElementsAre(1, 2));
 }
 
-// An expected failure; see "Known issues" in the README.
 TEST_F(ReplacedGatewayTest, YieldsAfterItsPeersHaveRestarted) {
   // The peers stored the first process's incarnation before they had a topology.
   get_machine(3).kill_process();
@@ -144,8 +141,7 @@ TEST_F(ReplacedGatewayTest, YieldsAfterItsPeersHaveRestarted) {
   for (const uint32_t id : {1, 2}) get_machine(id).cut_power();
   for (const uint32_t id : {1, 2}) start_node(id);
   replace_and_resume_gateway();
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(replacement_->recorder.up_peers, testing::ElementsAre(1, 2)),
-                          "up_peers");
+  EXPECT_THAT(replacement_->recorder.up_peers, testing::ElementsAre(1, 2));
 }
 
 internal::Topology make_placed_topology(uint64_t cluster_id) {
