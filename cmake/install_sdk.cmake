@@ -13,7 +13,7 @@ list(TRANSFORM header_directories PREPEND ${PROJECT_SOURCE_DIR}/src/)
 install(DIRECTORY clients/cpp/client ${header_directories} ${PROJECT_BINARY_DIR}/proto/subspace/v1
   DESTINATION include/subspace FILES_MATCHING PATTERN *.h PATTERN websocket EXCLUDE)
 
-write_basic_package_version_file(subspace-config-version.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(subspace-config-version.cmake COMPATIBILITY SameMajorVersion)
 install(FILES clients/cpp/subspace-config.cmake
   ${CMAKE_CURRENT_BINARY_DIR}/subspace-config-version.cmake
   DESTINATION lib/cmake/subspace)

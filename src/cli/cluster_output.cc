@@ -93,14 +93,15 @@ std::string describe_unready_node(const internal::ClusterStatus& status) {
 void print_cluster_status(const internal::ClusterStatus& status, bool prints_json) {
   if (prints_json) return fmt::print("{}", encode_json(status));
   TextTable table(
-      {"node", "machine", "client", "state", "replicas", "leaders", "players", "store"});
+      {"node", "machine", "client", "state", "replicas", "leaders", "players", "store", "version"});
   for (const internal::NodeStatus& node : status.nodes()) {
     const internal::NodeRecord& record = node.record();
     table.add_row(record.id(), record.machine(), record.client_address(), node.state(),
                   node.replica_count(), node.leader_count(), node.report().player_count(),
                   record.is_gateway_only()
                       ? "gateway only"
-                      : format_byte_count(sum_bytes(node.report().disk_bytes())));
+                      : format_byte_count(sum_bytes(node.report().disk_bytes())),
+                  node.report().version());
   }
   fmt::print("cluster {:016x}, epoch {}, topology version {}\n\n{}\n", status.cluster_id(),
              status.epoch(), status.topology_version(), table.format());

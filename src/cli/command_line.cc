@@ -4,6 +4,8 @@
 #include <fmt/core.h>
 #include <CLI/CLI.hpp>
 
+#include "node/release_version.h"
+
 namespace subspace {
 namespace {
 
@@ -34,7 +36,7 @@ struct CommandLine::Program {
 CommandLine::CommandLine(const std::string& name, const std::string& description)
     : program_(std::make_shared<Program>(name, description)), command_(&program_->root) {
   command_->require_subcommand(1);
-  command_->set_version_flag("--version", name + " " SUBSPACE_VERSION);
+  command_->set_version_flag("--version", name + " " + get_release_version());
 }
 
 CommandLine CommandLine::add_group(const std::string& name, const std::string& description) {

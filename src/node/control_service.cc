@@ -8,6 +8,7 @@
 #include "metadata/cluster_status.h"
 #include "metadata/membership_changes.h"
 #include "node/node.h"
+#include "node/release_version.h"
 #include "tiering/cold_tier.h"
 
 namespace subspace {
@@ -167,6 +168,7 @@ void ControlService::execute_locally(const internal::ControlRequest& request,
 internal::NodeReport ControlService::make_report() const {
   internal::NodeReport report;
   report.set_node(node_.get_context().id.value);
+  report.set_version(get_release_version());
   report.set_uptime_ms((node_.get_context().loop.get_time() - start_time_) / 1ms);
   report.set_readiness_error(std::string(node_.check_readiness().message()));
   if (node_.find_gateway_services() != nullptr)

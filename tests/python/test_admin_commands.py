@@ -83,6 +83,14 @@ async def test_chat_moderation_export_and_erase(admin, endpoint):
     admin.run_command("account", "show", 600, exit_code=1)
 
 
+def test_status_and_changelog_state_the_version_of_the_program(admin):
+    version = subprocess.check_output([PROGRAM, "--version"], text=True).split()[1]
+    assert (REPOSITORY / "CHANGELOG.md").read_text().split("\n## ")[1].startswith(version + "\n")
+    status = subprocess.check_output(
+        [PROGRAM, "cluster", "status", "--cluster", admin.cluster.directory], text=True)
+    assert status.count(f" {version}\n") == 3
+
+
 def test_event_is_listed_until_deleted(admin):
     admin.run_command("event", "set", "Regatta", "--time", "900d", "--ceiling")
     wait_until(lambda: "Regatta" in admin.run_command("event", "list"))
