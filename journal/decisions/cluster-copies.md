@@ -23,4 +23,4 @@ Both branches stop deleting. Letting the older one continue would need a notion 
 
 **Cost.** By count: one listing per shard every 5 minutes, one put, get and deletion per shard that has changed, and a record of about 25 bytes per revision.
 
-**Test.** `test_cluster_copy.py`.
+**Tests.** `test_cluster_copy.py`; the release deletes an object in both its cases. Two tests that count what remains after cleanup now include the marker and the tags.

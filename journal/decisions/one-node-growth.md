@@ -17,5 +17,5 @@ the configuration, so an old data directory does not bring it along. If it is se
 **Deleted.** The timer, `ForkGuard`, the list of sole starts in the topology and in each peer hello, and both fork checks.
 
 **Changed tests.** Six tests grew a one-node cluster in order to fork it. They are replaced by the refusal, and by the wait of a released disk.
-`GrowsFromOneNode` became `GrowsFromTwoNodes`. The two stand-alone reproductions of this bug and its predecessor now stop at the refused
+Two tests of growth start from two nodes instead of one. The two stand-alone reproductions of this bug and its predecessor now stop at the refused
 `cluster add`. They restart the only node unattended, grow it, and then expect the copy not to serve, which by the proof only the inode comparison could pass.

@@ -10,6 +10,10 @@
 
 namespace subspace {
 
+namespace internal {
+class Topology;
+}
+
 // Ensures that one process at a time votes under each node id. It keeps the highest Incarnation of
 // each node, on disk, and exchanges those of data nodes on Service::kProcesses. The mesh refuses
 // lower ones. A process passes the restart rule only after every member of the group has stored its

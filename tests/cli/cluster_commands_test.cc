@@ -198,7 +198,7 @@ TEST_F(Cli, SighupReplacesKeysAndCertificatesWithoutDisconnecting) {
   player->log_in().value();
 
   for (const NodeId node : cluster->list_nodes()) {
-    for (const char* name : {"ca.crt", "node.crt", "node.key", "token.key"}) {
+    for (const char* name : {"ca.crt", "node.crt", "node.key", "token.key", "operator.pub"}) {
       const std::string suffix = fmt::format("/node{}/{}", node, name);
       std::filesystem::rename(get_path("donor" + suffix), get_path("cluster" + suffix));
     }

@@ -420,7 +420,8 @@ TEST_F(ObjectStoreTest, SlowBackupKeepsWhatTheClusterDeletesMeanwhile) {
   run_for(50s);
   const BackupBlocks backup = download_backup(simulation_, get_cluster(), requests).value();
   run_for(20s);
-  EXPECT_EQ(get_bucket().objects.size(), 3) << "only the nodes' registrations remain";
+  EXPECT_EQ(get_bucket().objects.size(), 4)
+      << "only the nodes' registrations and the shard's marker remain";
 
   for (const bool has_object_store : {false, true}) {
     options_.has_object_store = has_object_store;

@@ -50,10 +50,10 @@ async def test_copy_deletes_no_object_of_the_original(tmp_path, is_original_idle
             segments = list_segments()
             with run_cluster(False, arguments, tmp_path / "copy") as copy:
                 AdminApi(copy).call_operator("redact_chat", channel={"name": "all"}, sequence=1)
-                wait_until(lambda: not segments <= list_segments() or all(
-                    sum_metric(cluster, "object_store_branched_shards") for cluster in (original, copy)))
-                time.sleep(8)
+                time.sleep(12)
                 assert segments <= list_segments()
+                for cluster in (original, copy):
+                    wait_until(lambda: sum_metric(cluster, "object_store_branched_shards"))
 
             page = AdminApi(original).call_operator("read_chat", channel={"name": "all"})
             assert page["chat"]["messages"][0]["text"] == "text"

@@ -222,7 +222,9 @@ TEST_P(TieredHistoryTest, ReadsAreUnchangedAndCleanupLeavesNothing) {
     EXPECT_EQ(replica->list_keys(Table::kKeyframes).size(), 0);
     EXPECT_EQ(replica->list_keys(Table::kDefinitions).size(), 0);
     // The catalog's revision, and the positions of two backfills.
-    EXPECT_EQ(replica->list_keys(Table::kTubes).size(), 1);
+    // The revision record, and the tag of each revision.
+    EXPECT_EQ(replica->list_keys(Table::kTubes).size(),
+              1 + replica->shards[0]->get_catalog_revision());
     EXPECT_EQ(replica->list_keys(Table::kQueues).size(), 2);
   }
 }

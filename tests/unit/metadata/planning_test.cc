@@ -178,9 +178,9 @@ TEST(MovePlanner, OneNodeMoreOrLessMovesAFewTimesItsShare) {
   }
 }
 
-TEST(MovePlanner, GrowsSingleNodeToThreeReplicas) {
-  ClusterModel cluster(1, 3);
-  SUBSPACE_ASSERT_OK(cluster.add_nodes(2));
+TEST(MovePlanner, GrowsTwoNodesToThreeReplicas) {
+  ClusterModel cluster(2, 3);
+  SUBSPACE_ASSERT_OK(cluster.add_nodes(1));
   cluster.run_until_balanced();
   SUBSPACE_EXPECT_OK(check_survives_machine_loss(cluster.topology));
 }
