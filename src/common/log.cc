@@ -1,6 +1,7 @@
 #include "common/log.h"
 
 #include <array>
+#include <mutex>
 
 #include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
@@ -8,9 +9,12 @@
 namespace subspace {
 namespace {
 
+// A program may replace the default logger once it has set the level.
 spdlog::logger& get_logger() {
-  static const auto logger = spdlog::stderr_color_mt("subspace");
-  return *logger;
+  static std::once_flag initialization;
+  std::call_once(initialization,
+                 [] { spdlog::set_default_logger(spdlog::stderr_color_mt("subspace")); });
+  return *spdlog::default_logger_raw();
 }
 
 spdlog::level::level_enum convert_level(LogLevel level) {

@@ -163,6 +163,14 @@ void read_cluster_name(TomlReader& table, std::string& name) {
                               quote_toml_string(name), kMaxNameBytes));
 }
 
+void read_log_format(TomlReader& table, LogFormat& format) {
+  std::string name = "text";
+  table.read_string("log_format", name);
+  if (name != "text" && name != "json")
+    table.add_error("log_format", quote_toml_string(name) + " must be text or json");
+  format = name == "json" ? LogFormat::kJson : LogFormat::kText;
+}
+
 void read_log_level(TomlReader& table, LogLevel& level) {
   constexpr std::array<std::string_view, 4> kNames = {"debug", "info", "warning", "error"};
   std::string name(kNames[static_cast<size_t>(level)]);
@@ -205,6 +213,7 @@ StatusOr<NodeConfig> load_node_config(const NodeConfigSource& source) {
   root.read_integer("gateway_loop_count", config.gateway_loop_count, 0, kMaxGatewayLoopCount);
   root.read_string("tls_groups", config.tls_groups);
   read_cluster_name(root, config.node.join_policy.cluster_name);
+  read_log_format(root, config.log_format);
   read_log_level(root, config.log_level);
   read_buffer_memory(root, config.node);
   read_client_table(root.get_table("client"), config);

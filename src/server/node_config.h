@@ -8,6 +8,7 @@
 #include "common/log.h"
 #include "node/node_options.h"
 #include "object_store/s3_config.h"
+#include "server/log_writer.h"
 
 // docs/configuration.md describes each key.
 
@@ -43,6 +44,7 @@ struct NodeConfig {
   int scene_loop_count = -1;
   int gateway_loop_count = -1;
   LogLevel log_level = LogLevel::kInfo;
+  LogFormat log_format = LogFormat::kText;
   size_t store_memory_mib = 128;
   std::optional<S3Config> object_store;
 

@@ -9,6 +9,8 @@
 #include <csignal>
 #include <thread>
 
+#include <absl/cleanup/cleanup.h>
+
 #include "admin/admin_routes.h"
 #include "net/datagram_network.h"
 #include "net/epoll_loop.h"
@@ -102,10 +104,7 @@ StatusOr<std::vector<int>> configure_process(const NodeConfig& config) {
 // equals a crash.
 void exit_after_timeout() {
   std::this_thread::sleep_for(kExitTimeout);
-  // Standard error may block too.
-  std::thread([] {
-    log_error("exiting although disk work has not finished within {} ms", kExitTimeout / 1ms);
-  }).detach();
+  log_error("exiting although disk work has not finished within {} ms", kExitTimeout / 1ms);
   std::this_thread::sleep_for(kExitLogTimeout);
   std::_Exit(EXIT_FAILURE);
 }
@@ -364,6 +363,8 @@ Status run_node_process(const NodeConfigSource& source, bool exits_on_stdin_clos
   SUBSPACE_ASSIGN_OR_RETURN(NodeConfig config, load_node_config(source));
   SUBSPACE_ASSIGN_OR_RETURN(std::vector<int> cpus, configure_process(config));
   SUBSPACE_RETURN_IF_ERROR(configure_allocator());
+  start_log_writer(config.log_level, config.log_format);
+  const absl::Cleanup flush_log = flush_log_writer;
   NodeProcess process(source, std::move(config), std::move(cpus));
   if (exits_on_stdin_close) process.watch_stdin();
   return process.run();

@@ -6,6 +6,7 @@ import resource
 import shutil
 import signal
 import subprocess
+import urllib.request
 from pathlib import Path
 
 import pytest
@@ -69,20 +70,32 @@ def test_sigterm_ends_a_node_whose_disk_hangs_during_its_start(hosts):
         assert hosts.processes[1].wait(timeout=60) == 1
 
 
-def test_sigterm_ends_a_node_whose_log_blocks(hosts):
+def test_node_serves_and_stops_while_its_log_blocks(hosts):
     nodes = hosts.manifest["nodes"][:1]
+    hosts.found_cluster()
     hosts.kill_nodes(nodes)
     log = hosts.directory / "node1.log"
     log.unlink()
     os.mkfifo(log)
-    with open(os.open(log, os.O_RDWR | os.O_NONBLOCK), "wb", buffering=0) as pipe:
+
+    def log_lines(line_count):
+        while pipe.write(b"\n"):
+            pass
+        request = urllib.request.Request(
+            nodes[0]["admin_url"] + "/v1/tokens", b'{"player_id": 1}',
+            {"Authorization": f"Bearer {hosts.token}"})
+        for _ in range(line_count):
+            hosts.opener.open(request, timeout=30).close()
+
+    with open(os.open(log, os.O_RDWR | os.O_NONBLOCK), "r+b", buffering=0) as pipe:
         hosts.start_nodes(nodes)
         log.unlink()
         wait_until(lambda: hosts.is_listening(nodes[0]))
-        while pipe.write(b"\n"):
-            pass
+        log_lines(8300)
+        wait_until(lambda: b"log lines, because standard error" in (pipe.read(1 << 20) or b""))
+        log_lines(1)
         hosts.processes[1].terminate()
-        assert hosts.processes[1].wait(timeout=60) == 1
+        assert hosts.processes[1].wait(timeout=60) == 0
 
 
 def test_job_with_several_slow_syncs_is_no_hang(hosts):
