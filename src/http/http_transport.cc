@@ -184,12 +184,11 @@ HttpResponse make_parse_error_response(const boost::system::error_code& error,
   return make_error_response(absl::InvalidArgumentError("malformed request: " + error.message()));
 }
 
-awaitable<void> run_client(const Address& server, const TlsContext* tls, const HttpRequest& request,
+awaitable<void> run_client(const Address& server, tcp::resolver::results_type endpoints,
+                           const TlsContext* tls, const HttpRequest& request,
                            StatusOr<HttpResponse>& result) {
   const auto executor = co_await asio::this_coro::executor;
-  tcp::resolver resolver(executor);
   tcp::socket socket(executor);
-  const auto endpoints = resolver.resolve(server.host, std::to_string(server.port));
   co_await asio::async_connect(socket, endpoints, use_awaitable);
   socket.set_option(tcp::no_delay(true));
   HttpStream stream(std::move(socket), tls);
@@ -330,7 +329,9 @@ StatusOr<HttpResponse> send_http_request(const Address& server, const TlsContext
   StatusOr<HttpResponse> result = make_failure(fmt::format("timeout after {} ms", timeout / 1ms));
   try {
     asio::io_context context;
-    asio::co_spawn(context, run_client(server, tls, request, result),
+    // A slow name server does not use up `timeout`.
+    auto endpoints = tcp::resolver(context).resolve(server.host, std::to_string(server.port));
+    asio::co_spawn(context, run_client(server, std::move(endpoints), tls, request, result),
                    [](const std::exception_ptr& failure) {
                      if (failure) std::rethrow_exception(failure);
                    });

@@ -5,13 +5,16 @@
 #include <vector>
 
 #include "common/task_scope.h"
+#include "common/timer.h"
 #include "net/epoll_loop.h"
+#include "net/name_lookup.h"
 #include "net/socket.h"
 
 namespace subspace {
 
 // Resolves an address off the loop, and connects to each result in turn until one accepts. The
-// results of the preferred address family are tried in random order.
+// results of the preferred address family are tried in random order. While the name server is slow
+// or fails, it uses the result of an earlier lookup.
 class Connector final : private DescriptorHandler {
  public:
   using DoneHandler = Callback<void(StatusOr<UniqueDescriptor>)>;
@@ -24,6 +27,9 @@ class Connector final : private DescriptorHandler {
   bool is_connecting() const { return socket_.is_open(); }
 
  private:
+  Status start_lookup();
+  void use_lookup_result();
+  void stop_lookup();
   void on_resolved(StatusOr<std::vector<SocketAddress>> candidates);
   void connect_to_next_candidate(Status last_failure);
   void on_ready(uint32_t events) override;
@@ -31,13 +37,16 @@ class Connector final : private DescriptorHandler {
   void finish(StatusOr<UniqueDescriptor> result);
 
   EpollLoop& loop_;
-  // Shared with the lookup thread, which skips the lookup if the connector no longer exists.
-  const std::shared_ptr<const Address> address_;
+  const Address address_;
   const std::string source_host_;
   DoneHandler on_done_;
   std::vector<SocketAddress> candidates_;
   size_t next_candidate_index_ = 0;
   UniqueDescriptor socket_;
+  std::shared_ptr<const NameLookup> lookup_;
+  // A duplicate of the lookup's descriptor, which other connectors of this loop may watch too.
+  UniqueDescriptor lookup_event_;
+  Timer lookup_timer_;
   TaskScope scope_;
 };
 

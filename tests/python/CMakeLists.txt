@@ -12,6 +12,9 @@ foreach(source IN ITEMS locate_motions.cc print_differences.cc
 endforeach()
 target_include_directories(print_differences PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 
+add_library(mock_resolver MODULE mock_resolver.cc)
+set_target_properties(mock_resolver PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test)
+
 file(GLOB test_files CONFIGURE_DEPENDS test_*.py)
 if(NOT TARGET subspace)
   list(FILTER test_files EXCLUDE REGEX "test_(cluster|examples|failover)\\.py$")

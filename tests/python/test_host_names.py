@@ -1,0 +1,53 @@
+"""Nodes that are configured with host names, behind a mock resolver."""
+
+import pytest
+
+from admin_api import wait_until
+from deployed_hosts import deploy_hosts
+from paths import BUILD_DIRECTORY
+
+
+@pytest.fixture
+def hosts(tmp_path, monkeypatch):
+    (tmp_path / "names").mkdir()
+    monkeypatch.setenv("LD_PRELOAD", str(BUILD_DIRECTORY / "test/libmock_resolver.so"))
+    monkeypatch.setenv("MOCK_RESOLVER_DIRECTORY", str(tmp_path / "names"))
+    with deploy_hosts(tmp_path) as hosts:
+        yield hosts
+
+
+def set_records(hosts, delay_ms=0, is_failing=False):
+    for number in (1, 2, 3):
+        address = "invalid" if is_failing else f"{hosts.subnet}.{number}"
+        (hosts.directory / f"names/node{number}.test").write_text(f"{address} {delay_ms}")
+
+
+def restart_with_peer_names(hosts):
+    nodes = hosts.manifest["nodes"]
+    hosts.kill_nodes(nodes)
+    overrides = "".join(f'{node["id"]} = "node{node["id"]}.test:7401"\n' for node in nodes)
+    for node in nodes:
+        with open(node["config_file"], "a") as config:
+            config.write(f"[peer.address_overrides]\n{overrides}")
+    hosts.start_nodes(nodes)
+
+
+def test_nodes_link_although_each_lookup_outlasts_the_dial(hosts):
+    hosts.found_cluster()
+    set_records(hosts, delay_ms=3000)
+    restart_with_peer_names(hosts)
+    wait_until(hosts.is_healthy)
+
+
+def test_peers_redial_a_node_while_the_name_server_fails(hosts):
+    hosts.found_cluster()
+    set_records(hosts)
+    restart_with_peer_names(hosts)
+    wait_until(hosts.is_healthy)
+    # The first restart makes both peers look the node up.
+    for is_failing in (False, True):
+        set_records(hosts, is_failing=is_failing)
+        hosts.kill_nodes(hosts.manifest["nodes"][:1])
+        wait_until(lambda: not hosts.is_listening(hosts.manifest["nodes"][0]))
+        hosts.start_nodes(hosts.manifest["nodes"][:1])
+        wait_until(hosts.is_healthy)
