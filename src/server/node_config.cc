@@ -17,12 +17,6 @@
 namespace subspace {
 namespace {
 
-std::string get_host_name() {
-  char name[HOST_NAME_MAX + 1] = {};
-  ::gethostname(name, HOST_NAME_MAX);
-  return name;
-}
-
 std::optional<Address> read_address(TomlReader& table, std::string_view key, std::string& text) {
   table.read_string(key, text);
   const StatusOr<Address> address = parse_address(text);
@@ -183,6 +177,12 @@ void read_log_level(TomlReader& table, LogLevel& level) {
 }
 
 }  // namespace
+
+std::string get_host_name() {
+  char name[HOST_NAME_MAX + 1] = {};
+  ::gethostname(name, HOST_NAME_MAX);
+  return name;
+}
 
 bool NodeConfig::is_local() const {
   const auto is_local_address = [](const std::string& text) {

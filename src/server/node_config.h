@@ -72,6 +72,8 @@ struct NodeConfigSource {
   std::vector<std::string> overrides;
 };
 
+std::string get_host_name();
+
 StatusOr<NodeConfig> load_node_config(const NodeConfigSource& source);
 
 }  // namespace subspace

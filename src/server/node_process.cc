@@ -21,6 +21,7 @@
 #include "server/allocator.h"
 #include "server/credentials.h"
 #include "server/data_directory.h"
+#include "server/listen_addresses.h"
 #include "server/load_monitor.h"
 #include "server/loop_threads.h"
 #include "storage/posix_file_system.h"
@@ -365,6 +366,7 @@ Status run_node_process(const NodeConfigSource& source, bool exits_on_stdin_clos
   SUBSPACE_RETURN_IF_ERROR(configure_allocator());
   start_log_writer(config.log_level, config.log_format);
   const absl::Cleanup flush_log = flush_log_writer;
+  replace_loopback_names(config);
   NodeProcess process(source, std::move(config), std::move(cpus));
   if (exits_on_stdin_close) process.watch_stdin();
   return process.run();

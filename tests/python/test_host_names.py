@@ -1,5 +1,8 @@
 """Nodes that are configured with host names, behind a mock resolver."""
 
+import socket
+from pathlib import Path
+
 import pytest
 
 from admin_api import wait_until
@@ -51,3 +54,17 @@ def test_peers_redial_a_node_while_the_name_server_fails(hosts):
         wait_until(lambda: not hosts.is_listening(hosts.manifest["nodes"][0]))
         hosts.start_nodes(hosts.manifest["nodes"][:1])
         wait_until(hosts.is_healthy)
+
+
+def test_node_whose_name_is_loopback_on_its_own_host_is_reachable(hosts):
+    node = hosts.manifest["nodes"][0]
+    hosts.kill_nodes([node])
+    (hosts.directory / "names/node1.test").write_text("127.0.1.1 0")
+    with socket.create_server(("127.0.0.1", 0)) as probe:
+        port = probe.getsockname()[1]
+    config_file = Path(node["config_file"])
+    config_file.write_text(
+        config_file.read_text().replace(node["peer_address"], f"node1.test:{port}"))
+    hosts.start_nodes([node])
+    wait_until(lambda: hosts.is_listening(node))
+    socket.create_connection((f"{hosts.subnet}.1", port)).close()
