@@ -159,6 +159,9 @@ void SegmentFile::append_all_entries(std::vector<IndexEntry>& output) const {
 }
 
 Status SegmentFile::get_status() const {
+  if (mapping_->has_read_error()) {
+    return absl::DataLossError(fmt::format("the disk cannot read a part of {}", name_));
+  }
   if (!is_damaged_) return absl::OkStatus();
   return absl::DataLossError(fmt::format("{} is missing or fails its checksum", name_));
 }

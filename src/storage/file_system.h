@@ -15,6 +15,9 @@ class MappedFile {
  public:
   virtual ~MappedFile() = default;
   virtual std::string_view get_bytes() const = 0;
+  // A page that the disk cannot read has zeros instead, also one that was readable before. So check
+  // this after reading.
+  virtual bool has_read_error() const { return false; }
 };
 
 inline constexpr size_t kDiskBlockBytes = 4096;

@@ -1,7 +1,6 @@
 #include "storage/posix_file_system.h"
 
 #include <fcntl.h>
-#include <sys/mman.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -12,6 +11,7 @@
 #include <fmt/core.h>
 
 #include "common/thread_progress.h"
+#include "storage/posix_mapped_file.h"
 
 namespace subspace {
 namespace {
@@ -34,20 +34,6 @@ Status sync_directory_entries(const Path& directory) {
   ::close(descriptor);
   return status;
 }
-
-class PosixMappedFile final : public MappedFile {
- public:
-  PosixMappedFile(void* address, size_t size) : address_(address), size_(size) {}
-  ~PosixMappedFile() override {
-    if (size_ > 0) ::munmap(address_, size_);
-  }
-
-  std::string_view get_bytes() const override { return {static_cast<char*>(address_), size_}; }
-
- private:
-  void* address_;
-  size_t size_;
-};
 
 class PosixFile final : public File {
  public:
@@ -94,11 +80,9 @@ class PosixFile final : public File {
 
   StatusOr<std::unique_ptr<MappedFile>> map() override {
     SUBSPACE_ASSIGN_OR_RETURN(const uint64_t size, get_size());
-    // mmap() refuses a length of zero.
-    void* address =
-        size == 0 ? nullptr : ::mmap(nullptr, size, PROT_READ, MAP_SHARED, descriptor_, 0);
-    if (address == MAP_FAILED) return make_error("map", path_);
-    return std::make_unique<PosixMappedFile>(address, size);
+    std::unique_ptr<MappedFile> mapping = map_posix_file(descriptor_, size);
+    if (mapping == nullptr) return make_error("map", path_);
+    return mapping;
   }
 
  private:
