@@ -31,8 +31,10 @@ class ExtentHooks : public extent_hooks_t {
 
  private:
   [[noreturn]] void maintain_region() {
-    while (true) {
+    for (uint64_t round = 1;; ++round) {
       region_->prefault_pages();
+      if (round % (HugePageRegion::kReleaseDelay / kMaintenanceInterval) == 0)
+        region_->release_sparse_pages();
       region_->release_unused_pages(std::chrono::steady_clock::now());
       std::this_thread::sleep_for(kMaintenanceInterval);
     }

@@ -45,6 +45,27 @@ TEST_F(HugePageRegionTest, ReleasesOnlyWhollyUnusedPagesAfterTheDelay) {
   EXPECT_EQ(std::ranges::count(range_, 'x'), 4096);
 }
 
+TEST_F(HugePageRegionTest, ReleasesTheGapsOfSparsePagesAndKeepsTheirContents) {
+  constexpr size_t kPageCount = 64;
+  char* const start = region_->reserve_range(kPageCount * kPageBytes, kPageBytes);
+  region_->commit_range({start, kPageCount * kPageBytes});
+  std::fill_n(start, kPageCount * kPageBytes, 'x');
+  for (size_t index = 0; index < kPageCount; ++index) {
+    region_->decommit_range({start + index * kPageBytes + 4096, kPageBytes - 2 * 4096});
+  }
+  const auto count_resident_gaps = [&] {
+    size_t count = 0;
+    for (size_t index = 0; index < kPageCount; ++index)
+      count += is_resident(start + index * kPageBytes + 4096);
+    return count;
+  };
+  region_->release_sparse_pages();
+  EXPECT_EQ(count_resident_gaps(), kPageCount);
+  region_->release_sparse_pages();
+  EXPECT_EQ(count_resident_gaps(), 16);
+  EXPECT_EQ(std::count(start, start + kPageCount * kPageBytes, 'x'), kPageCount * 2 * 4096);
+}
+
 TEST_F(HugePageRegionTest, PrefaultsTheNextRange) {
   region_->prefault_pages();
   EXPECT_TRUE(is_resident(region_->reserve_range(kPageBytes, 4096)));
