@@ -1,6 +1,7 @@
 #include "orbit/catalog.h"
 
 #include <cerrno>
+#include <cstring>
 #include <fstream>
 #include <system_error>
 
@@ -28,6 +29,18 @@ Status check_encoding(const std::string& text, std::string_view file_name) {
                               "the line is not valid UTF-8");
   }
   return absl::OkStatus();
+}
+
+// A redirection in Windows PowerShell writes UTF-16, little-endian.
+StatusOr<std::string> decode_text(std::string_view bytes, std::string_view file_name) {
+  if (bytes.starts_with("\x1f\x8b") || bytes.starts_with("PK\x03\x04")) {
+    return make_catalog_error(file_name,
+                              "the file is a gzip or ZIP archive; unpack it, or save it as text");
+  }
+  if (!bytes.starts_with("\xff\xfe")) return std::string(bytes);
+  std::u16string units(bytes.size() / 2, u'\0');
+  std::memcpy(units.data(), bytes.data(), 2 * units.size());
+  return boost::locale::conv::utf_to_utf<char>(units);
 }
 
 // Newton's method, because std::cbrt is not the same on every machine.
@@ -89,13 +102,16 @@ std::string format_line_location(std::string_view file_name, size_t line_number)
 
 StatusOr<std::vector<CatalogEntry>> parse_catalog(std::string_view text, std::string_view file_name,
                                                   const Body& body) {
+  SUBSPACE_ASSIGN_OR_RETURN(const std::string utf8_text, decode_text(text, file_name));
   const std::string content =
-      absl::StrReplaceAll(absl::StripPrefix({text.data(), text.size()}, "\xef\xbb\xbf"),
-                          {{"\r\n", "\n"}, {"\r", "\n"}});
+      absl::StrReplaceAll(utf8_text, {{"\ufeff", ""}, {"\r\n", "\n"}, {"\r", "\n"}});
   SUBSPACE_RETURN_IF_ERROR(check_encoding(content, file_name));
-  // The name line of a valid TLE may hold an OMM keyword.
+  // The prose around a TLE may hold an OMM keyword, and an OMM record may hold a TLE.
   StatusOr<ElementSets> sets = parse_tle(content, file_name);
-  if (!sets.ok() && is_omm(content)) sets = parse_omm(content, file_name);
+  if ((!sets.ok() || sets->empty()) && is_omm(content)) {
+    StatusOr<ElementSets> omm_sets = parse_omm(content, file_name);
+    if (sets.ok() || omm_sets.ok()) sets = std::move(omm_sets);
+  }
   SUBSPACE_RETURN_IF_ERROR(sets.status());
   if (sets->empty()) {
     return make_catalog_error(format_line_location(file_name, 1), "the file has no element sets");

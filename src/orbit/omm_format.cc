@@ -25,9 +25,12 @@ constexpr auto kOmmFields = std::to_array<std::pair<const char*, std::string Ele
     {"MEAN_ANOMALY", &ElementSet::mean_anomaly},
 });
 
-// The offset of a keyword that every OMM has, or npos.
+// The offset of a keyword that every OMM has, or npos. A title may mention others in prose.
 size_t find_omm_keyword(std::string_view text) {
-  return absl::AsciiStrToUpper({text.data(), text.size()}).find("ECCENTRICITY");
+  const std::string keywords =
+      absl::StrReplaceAll(absl::AsciiStrToUpper({text.data(), text.size()}), {{" ", "_"}});
+  const size_t offset = keywords.find("RA_OF_ASC_NODE");
+  return offset != std::string::npos ? offset : keywords.find("ECCENTRICITY");
 }
 
 // `keywords` and `values` have the same size.
@@ -93,6 +96,11 @@ StatusOr<ElementSets> parse_omm_csv(std::string_view text, std::string_view file
   Row header;
   ElementSets sets;
   while (!text.empty()) {
+    if (text.starts_with("# ") || text.starts_with("```")) {
+      text.remove_prefix(std::min(text.find('\n'), text.size() - 1) + 1);
+      ++line_number;
+      continue;
+    }
     std::string location = format_line_location(file_name, line_number);
     const auto row_start = text.begin();
     Row row;
@@ -124,6 +132,13 @@ StatusOr<ElementSets> parse_omm_json(std::string_view text, std::string_view fil
   } catch (const nlohmann::json::exception& error) {
     return make_catalog_error(file_name, error.what());
   }
+  if (records.is_object()) {
+    if (std::ranges::any_of(records, &nlohmann::json::is_structured)) {
+      return make_catalog_error(
+          file_name, "an OMM catalog in JSON must be an array of records, or one record");
+    }
+    records = nlohmann::json::array({records});
+  }
   ElementSets sets;
   for (const nlohmann::json& record : records) {
     Row keywords;
@@ -146,10 +161,7 @@ bool is_omm(std::string_view text) { return find_omm_keyword(text) != std::strin
 
 StatusOr<ElementSets> parse_omm(std::string_view text, std::string_view file_name) {
   const char first_character = text[text.find_first_not_of(" \t\n")];
-  if (first_character == '[') return parse_omm_json(text, file_name);
-  if (first_character == '{') {
-    return make_catalog_error(file_name, "an OMM catalog in JSON must be an array of records");
-  }
+  if (first_character == '[' || first_character == '{') return parse_omm_json(text, file_name);
   return parse_omm_csv(text, file_name, find_omm_keyword(text));
 }
 

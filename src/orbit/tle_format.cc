@@ -1,7 +1,9 @@
+#include <algorithm>
 #include <span>
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 #include <fmt/core.h>
@@ -12,6 +14,8 @@ namespace subspace {
 namespace {
 
 constexpr size_t kElementLineLength = 69;
+// The line number and the catalog number.
+constexpr size_t kMinElementDigitCount = 5;
 
 // One non-blank line of a catalog. Columns count from 1, as in the format's definition.
 struct Line {
@@ -28,7 +32,9 @@ struct Line {
 std::vector<Line> split_lines(std::string_view text, std::string_view file_name) {
   std::vector<Line> lines;
   size_t number = 0;
-  for (const auto raw_line : absl::StrSplit(absl::string_view(text.data(), text.size()), '\n')) {
+  // Text that is copied from a web page has no-break spaces.
+  const std::string plain_text = absl::StrReplaceAll({text.data(), text.size()}, {{"\u00a0", " "}});
+  for (const auto raw_line : absl::StrSplit(plain_text, '\n')) {
     Line line{format_line_location(file_name, ++number),
               std::string(absl::StripAsciiWhitespace(raw_line))};
     if (!line.text.empty()) lines.push_back(std::move(line));
@@ -42,8 +48,11 @@ StatusOr<uint32_t> validate_element_line(const Line& line, char line_digit) {
     return line.make_error(fmt::format("expected line {} of an element set", line_digit));
   }
   if (line.text.size() != kElementLineLength) {
-    return line.make_error(fmt::format("element line has {} characters, expected {}",
-                                       line.text.size(), kElementLineLength));
+    const bool has_lost_spaces =
+        line.text.size() < kElementLineLength && line.text.find("  ") == std::string::npos;
+    return line.make_error(fmt::format(
+        "element line has {} characters, expected {}{}", line.text.size(), kElementLineLength,
+        has_lost_spaces ? "; it is cut off, or has lost repeated spaces in a copy" : ""));
   }
   int checksum = 0;
   for (const char character : line.get_columns(1, kElementLineLength - 1)) {
@@ -64,15 +73,24 @@ StatusOr<uint32_t> validate_element_line(const Line& line, char line_digit) {
   return leading * 10000 + trailing;
 }
 
+// True also for a damaged one, which must be reported instead of skipped as prose. Prose may start
+// with a digit too, but is not mostly digits.
+bool is_element_line(const Line& line) {
+  const std::string& text = line.text;
+  const size_t digit_count = std::ranges::count_if(text, absl::ascii_isdigit);
+  const bool has_line_number = text.starts_with("1 ") || text.starts_with("2 ");
+  if (has_line_number)
+    return digit_count >= kMinElementDigitCount && 3 * digit_count >= text.size();
+  return digit_count >= kElementLineLength / 2 && text.size() <= kElementLineLength + 8 &&
+         text.find_first_of(",;|\t\"") == std::string::npos;
+}
+
 // Parses the element set at the front of `lines`, and removes its lines.
-StatusOr<ElementSet> consume_element_set(std::span<const Line>& lines) {
-  const std::string& heading = lines.front().text;
-  const bool has_name = !heading.starts_with("1 ") && !heading.starts_with("2 ");
-  const size_t line_count = has_name ? 3 : 2;
-  if (lines.size() < line_count) return lines.back().make_error("element set is incomplete");
-  const Line& first = lines[line_count - 2];
-  const Line& second = lines[line_count - 1];
-  lines = lines.subspan(line_count);
+StatusOr<ElementSet> consume_element_set(std::span<const Line>& lines, const std::string& name) {
+  if (lines.size() < 2) return lines.back().make_error("element set is incomplete");
+  const Line& first = lines[0];
+  const Line& second = lines[1];
+  lines = lines.subspan(2);
 
   SUBSPACE_ASSIGN_OR_RETURN(const uint32_t number, validate_element_line(first, '1'));
   SUBSPACE_ASSIGN_OR_RETURN(const uint32_t repeated_number, validate_element_line(second, '2'));
@@ -81,7 +99,7 @@ StatusOr<ElementSet> consume_element_set(std::span<const Line>& lines) {
                                          repeated_number, number));
   }
   return ElementSet{.location = second.location,
-                    .name = has_name ? std::string(absl::StripPrefix(heading, "0 ")) : "",
+                    .name = std::string(absl::StripPrefix(name, "0 ")),
                     .catalog_number = std::to_string(number),
                     .mean_motion = second.get_columns(53, 63),
                     .eccentricity = "." + second.get_columns(27, 33),
@@ -96,8 +114,19 @@ StatusOr<ElementSet> consume_element_set(std::span<const Line>& lines) {
 StatusOr<ElementSets> parse_tle(std::string_view text, std::string_view file_name) {
   const std::vector<Line> lines = split_lines(text, file_name);
   ElementSets sets;
+  // The last line before a set is its name, unless it is a comment or too long.
+  std::string name;
   for (std::span<const Line> remaining = lines; !remaining.empty();) {
-    SUBSPACE_ASSIGN_OR_RETURN(sets.emplace_back(), consume_element_set(remaining));
+    if (is_element_line(remaining.front())) {
+      SUBSPACE_ASSIGN_OR_RETURN(sets.emplace_back(), consume_element_set(remaining, name));
+      name.clear();
+      continue;
+    }
+    const std::string& line = remaining.front().text;
+    const bool is_markup =
+        line.starts_with('#') || line.starts_with('<') || line.starts_with("```");
+    if (!is_markup) name = line.size() <= kElementLineLength ? line : "";
+    remaining = remaining.subspan(1);
   }
   return sets;
 }

@@ -1,5 +1,6 @@
 #include <filesystem>
 
+#include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
@@ -77,6 +78,31 @@ TEST(Catalog, ParsesNamedUnnamedAndDuplicateSets) {
   EXPECT_EQ(entries->front().elements.eccentricity, 0.001);
   EXPECT_NEAR(make_conic(earth, entries->front().motion).get_period_s(), 86400. / 15, 1e-4);
   EXPECT_EQ(entries->back().name, "180002");
+}
+
+TEST(Catalog, AcceptsElementSetsAsPeopleDownloadAndPasteThem) {
+  const std::string set = "PROBE\n" + first_line + second_line;
+  std::string utf16 = "\xff\xfe";
+  for (const char character : set) utf16.append({character, '\0'});
+  for (const std::string& text :
+       {"Weekly elements\n1 January 2027\nColumns: inclination, eccentricity\n\n" + set + "/EX\n",
+        "# Downloaded on 2027-01-07\n" + set, "```\n" + set + "```\n", "<pre>\n" + set + "</pre>\n",
+        absl::StrReplaceAll(set, {{" ", "\u00a0"}}), "\ufeff" + set + "\ufeff" + set, utf16}) {
+    const auto entries = parse_catalog(text, "a.tle", earth);
+    ASSERT_TRUE(entries.ok()) << entries.status() << text;
+    ASSERT_EQ(entries->size(), 1);
+    EXPECT_EQ(entries->front().name, "PROBE");
+  }
+}
+
+TEST(Catalog, DamagedSetAmongProseIsReportedAsSuch) {
+  for (const std::string& damaged :
+       {second_line, first_line + "prose\n", "X" + first_line + "X" + second_line}) {
+    const std::string text = "inclination, eccentricity\n" + damaged + first_line + second_line;
+    EXPECT_THAT(parse_catalog(text, "a.tle", earth).status().ToString(),
+                HasSubstr("expected line"));
+  }
+  EXPECT_THAT(parse_catalog("\x1f\x8b\x08", "a", earth).status().ToString(), HasSubstr("gzip"));
 }
 
 TEST(Catalog, ReportsFileLineAndCause) {
