@@ -5,6 +5,14 @@ groups:
       - record: wait:subspace_wait_seconds:p99
         expr: histogram_quantile(0.99, sum by (wait, le) (rate(subspace_wait_seconds_bucket[2m])))
 
+      # A node is ready only while it reaches every shard, so this also covers a shard whose series
+      # have vanished with all its replicas.
+      - alert: SubspaceNoNodeReady
+        expr: absent(subspace_ready == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "No node reaches every shard, or none can be scraped."}
+
       - alert: SubspaceShardWithoutLeader
         expr: sum by (shard) (subspace_replica_leader) == 0
         for: 30s
