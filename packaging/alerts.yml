@@ -115,6 +115,35 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "A copy of the cluster has used its bucket, so nothing is deleted there; see the log of {{ $labels.instance }}."}
 
+      - alert: SubspaceVersionsDiffer
+        expr: count(count by (version) (subspace_node_info)) > 1
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "The nodes run {{ $value }} different versions."}
+
+      - alert: SubspaceDiskFilling
+        expr: >
+          subspace_disk_free_bytes / subspace_disk_capacity_bytes < 0.15
+          or predict_linear(subspace_disk_free_bytes[6h], 2 * 86400) < 0
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "The disk of {{ $labels.instance }} is 85% full, or will be full within two days."}
+
+      - alert: SubspaceDiskAlmostFull
+        expr: subspace_disk_free_bytes / subspace_disk_capacity_bytes < 0.05
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} will exit when its disk is full."}
+
+      - alert: SubspaceCertificateExpiring
+        expr: subspace_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.key }} of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."}
+
+      - alert: SubspaceLogLinesDropped
+        expr: increase(subspace_log_dropped_lines_total[10m]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "Nothing reads the standard error of {{ $labels.instance }}."}
+
       - alert: SubspaceLinkRelayed
         expr: subspace_peer_relayed_links > 0
         for: 1m

@@ -7,6 +7,8 @@
 
 namespace subspace {
 
+class MetricSet;
+
 // It outlives the routes.
 struct AdminContext {
   Node& node;
@@ -16,6 +18,7 @@ struct AdminContext {
   std::function<Duration()> get_busy_time;
   // What SIGHUP does.
   std::function<Status()> reload_config;
+  std::function<void(MetricSet&)> add_host_metrics;
 };
 
 // Adds every endpoint of the HTTP API.

@@ -9,6 +9,7 @@
 #include "common/class_scheduler.h"
 #include "common/path_counter.h"
 #include "net/datagram_path.h"
+#include "node/release_version.h"
 
 namespace subspace {
 namespace {
@@ -16,9 +17,11 @@ namespace {
 Duration to_duration(const timeval& time) { return time.tv_sec * 1s + time.tv_usec * 1us; }
 
 void add_process_metrics(MetricSet& metrics, const AdminContext& context) {
-  metrics.add_gauge(
-      "node_info", "Always 1", 1,
-      {{"node", std::to_string(context.record.id())}, {"machine", context.record.machine()}});
+  metrics.add_gauge("node_info", "Always 1", 1,
+                    {{"node", std::to_string(context.record.id())},
+                     {"machine", context.record.machine()},
+                     {"version", get_release_version()}});
+  context.add_host_metrics(metrics);
   metrics.add_gauge("ready", "1 if the node reaches every shard and its replicas serve",
                     context.node.check_readiness().ok());
   metrics.add_counter("loop_busy_seconds", "Time that the event loop spent outside its wait",

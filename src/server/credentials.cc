@@ -51,6 +51,18 @@ Status check_validity_period(const std::string& key, const std::string& pem) {
       fmt::format("{} holds a certificate that has expired, or is not valid yet", key));
 }
 
+// `pem` has been parsed before.
+int64_t get_expiry_time(const std::string& key, const std::string& pem) {
+  std::vector<int64_t> times;
+  const auto certificates = parse_certificates(pem, key);
+  for (const CertificatePointer& certificate : certificates.value()) {
+    std::tm time{};
+    ASN1_TIME_to_tm(X509_get0_notAfter(certificate.get()), &time);
+    times.push_back(::timegm(&time));
+  }
+  return key.ends_with("ca_file") ? std::ranges::max(times) : std::ranges::min(times);
+}
+
 // Verifies the node's own certificate as a peer with the same CA file does, at each end of a link.
 Status check_peer_certificate(const TlsContext& tls, bool checks_time) {
   const std::shared_ptr<SSL_CTX> context = tls.get_native_context();
@@ -163,6 +175,8 @@ Status Credentials::load_files(const NodeConfig& config) {
     }
   }
   pems_by_key = std::move(new_pems);
+  expiry_times_by_key.clear();
+  for (const auto& [key, pem] : pems_by_key) expiry_times_by_key[key] = get_expiry_time(key, pem);
   tokens = std::move(new_tokens);
   object_store = std::move(new_object_store);
   return absl::OkStatus();

@@ -24,6 +24,8 @@ struct Credentials {
   S3Config object_store;
   // The contents of the certificate and CA files in use, by configuration key.
   std::map<std::string, std::string> pems_by_key;
+  // Of those files, in seconds since 1970.
+  std::map<std::string, int64_t> expiry_times_by_key;
 };
 
 StatusOr<TokenKey> read_token_key(const std::filesystem::path& file);

@@ -21,6 +21,7 @@
 #include "server/allocator.h"
 #include "server/credentials.h"
 #include "server/data_directory.h"
+#include "server/host_metrics.h"
 #include "server/listen_addresses.h"
 #include "server/load_monitor.h"
 #include "server/loop_threads.h"
@@ -286,6 +287,9 @@ class NodeProcess final : private DescriptorHandler {
   Status start_admin_server() {
     admin_context_.emplace(*node_, make_record(), [this] { return loop_.get_busy_time(); });
     admin_context_->reload_config = [this] { return reload_config(); };
+    admin_context_->add_host_metrics = [this](MetricSet& metrics) {
+      add_host_metrics(config_, credentials_, metrics);
+    };
     add_admin_routes(routes_, *admin_context_);
     const auto post_to_loop = [this](HttpRequest request, HttpResponder respond) {
       loop_.submit([this, request = std::move(request), respond]() mutable {

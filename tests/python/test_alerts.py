@@ -41,3 +41,18 @@ def test_total_outage_is_critical(tmp_path):
     series['up{job="subspace",instance="a"}'] = "1x50 0x10"
     expect_alerts(
         tmp_path, series, {"SubspaceNoNodeReady": "critical", "SubspaceNodeDown": "warning"})
+
+
+@pytest.mark.parametrize("series, expected_severities", [
+    ({'subspace_node_info{version="0.4.0"}': "1x60", 'subspace_node_info{version="0.5.0"}': "1x60"},
+     {"SubspaceVersionsDiffer": "warning"}),
+    ({"subspace_disk_free_bytes": "900-1x60", "subspace_disk_capacity_bytes": "1000x60"},
+     {"SubspaceDiskFilling": "warning"}),
+    ({"subspace_disk_free_bytes": "40x60", "subspace_disk_capacity_bytes": "1000x60"},
+     {"SubspaceDiskFilling": "warning", "SubspaceDiskAlmostFull": "critical"}),
+    ({"subspace_certificate_expiry_timestamp_seconds": "1000000x60"},
+     {"SubspaceCertificateExpiring": "warning"}),
+    ({"subspace_certificate_expiry_timestamp_seconds": "2000000x60"}, {}),
+    ({"subspace_log_dropped_lines_total": "0+1x60"}, {"SubspaceLogLinesDropped": "warning"})])
+def test_alerts_of_a_host(tmp_path, series, expected_severities):
+    expect_alerts(tmp_path, HEALTHY_SERIES | series, expected_severities)
