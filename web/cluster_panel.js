@@ -32,7 +32,10 @@ function createNodeLink({ id, admin_url: url }, text) {
   if (!/^https?:\/\//.test(url)) return text;
   const onclick = (event) => {
     event.preventDefault();
-    location.assign(`${url}/${formatFragment({ token: sessionStorage.getItem("token") })}`);
+    const target = `${url}/${formatFragment({ token: sessionStorage.getItem("token") })}`;
+    // Another node is another origin, whose Sign out cannot reach this one's storage.
+    sessionStorage.clear();
+    location.assign(target);
   };
   return createElement("a", { href: `${url}/`, title: `Open this view on node ${id}`, onclick }, text);
 }
@@ -49,6 +52,7 @@ function formatNode({ record, state, report, ...counts }) {
     counts.replica_count,
     counts.leader_count,
     report ? formatTime(report.uptime_ms - report.uptime_ms % 1000, 2) : "–",
+    report?.version ?? "–",
   ];
 }
 
@@ -63,7 +67,7 @@ function createShardCell(group) {
 
 function fillNodeTable(panel, nodes) {
   fillTable(panel.querySelector("table"),
-    ["node", "state", "machine", "address", "players", "degraded", "replicas", "leads", "uptime"], nodes.map(formatNode));
+    ["node", "state", "machine", "address", "players", "degraded", "replicas", "leads", "uptime", "version"], nodes.map(formatNode));
 }
 
 export function showOverdueStatus() {

@@ -10,6 +10,13 @@ export function setText(id, text) {
   document.getElementById(id).textContent = text;
 }
 
+// Marks the totals that come from the requests of one panel.
+export function markStale(panelId, isStale) {
+  for (const total of document.querySelectorAll(`#totals [data-source=${panelId}]`)) {
+    total.classList.toggle("stale", isStale);
+  }
+}
+
 export function fillTable(table, headings, rows) {
   const createRow = (tag, cells) =>
     createElement("tr", {}, ...cells.map((cell) => createElement(tag, {}, cell)));

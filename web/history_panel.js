@@ -24,9 +24,11 @@ export function showStorage(panel, nodes) {
     note.textContent =
       reports.length < dataNodes.length ? `counts only ${reports.length} of ${dataNodes.length} data nodes` : "";
   }
-  fillTable(panel.querySelector("#storage"), ["kind", "size", "share", "growth per hour"],
-    rows.map(({ kind, size, growth }) =>
-      [kind.replaceAll("_", " "), formatBytes(size), createBar(size / (totalBytes || 1)), formatBytes(growth)]));
+  const periodMs = reports.length && Math.min(...reports.map((report) => report.growth_period_ms));
+  const period = periodMs ? `over ${formatTime(periodMs, 1)}` : "measuring";
+  fillTable(panel.querySelector("#storage"), ["kind", "size", "share", `growth per hour (${period})`],
+    rows.map(({ kind, size, growth }) => [kind.replaceAll("_", " "), formatBytes(size),
+      createBar(size / (totalBytes || 1)), periodMs ? formatBytes(growth) : "–"]));
 }
 
 export function showUniverseStatus(panel, universe) {

@@ -1,6 +1,6 @@
 import { Api } from "./api.js";
 import { showClusterStatus, showOutage, showOverdueStatus } from "./cluster_panel.js";
-import { handleSubmit, reportErrors, setText } from "./dom.js";
+import { handleSubmit, markStale, reportErrors, setText } from "./dom.js";
 import { formatCount, sumValues } from "./format.js";
 import { showStorage, showUniverseStatus } from "./history_panel.js";
 import { MapPanel } from "./map_panel.js";
@@ -37,7 +37,11 @@ function takeFragmentToken() {
 // Refreshes never overlap, and a hidden tab sends no requests.
 async function startPolling(panel, intervalMs, refresh, onFailure) {
   await new Promise(requestAnimationFrame);
-  if (!await reportErrors(panel, () => refresh(panel))) onFailure?.();
+  const staleTimer = setTimeout(markStale, MAX_STATUS_AGE_MS, panel.id, true);
+  const hasSucceeded = await reportErrors(panel, () => refresh(panel));
+  clearTimeout(staleTimer);
+  markStale(panel.id, !hasSucceeded);
+  if (!hasSucceeded) onFailure?.();
   setTimeout(startPolling, intervalMs, panel, intervalMs, refresh, onFailure);
 }
 
@@ -75,6 +79,13 @@ function pollClusterStatus(api) {
   });
 }
 
+// It is never before the cleanup floor.
+async function getReferenceTime(api) {
+  const universe = (await api.sendRequest("operator/get_universe_status", {})).universe_status;
+  return BigInt(universe.reference_time) > BigInt(universe.cleanup_floor)
+    ? universe.reference_time : universe.cleanup_floor;
+}
+
 function showDashboard(token) {
   document.querySelector("main").hidden = getElement("sign-out").hidden = false;
   getElement("sign-out").addEventListener("click", () => restartSession(""));
@@ -93,10 +104,12 @@ function showDashboard(token) {
   });
   startPolling(getElement("timeline"), UNIVERSE_INTERVAL_MS, async () => {
     await timeline.loadSubspaces();
-    map.suggestTime(timeline.findMostPopulated()?.time ?? "0");
+    map.suggestTime(timeline.findMostPopulated()?.time ?? await getReferenceTime(api));
   });
 }
 
+// A page from the back-forward cache still holds its data, whatever has become of its token.
+addEventListener("pageshow", (event) => event.persisted && location.reload());
 addEventListener("hashchange", () => takeFragmentToken() && location.reload());
 takeFragmentToken();
 const token = sessionStorage.getItem("token");

@@ -16,6 +16,7 @@ export class MapPanel {
   #view;
   #generation = 0;
   #hasLoaded = false;
+  #shownTime;
 
   constructor(panel, api) {
     this.#panel = panel;
@@ -49,7 +50,11 @@ export class MapPanel {
     const output = this.#panel.querySelector("output");
     output.value = "";
     this.#view.setScene(0, []);
-    this.#fields.time.value = formatTime(time);
+    // A repeated request must not replace what the user is typing.
+    if (time !== this.#shownTime || document.activeElement !== this.#fields.time) {
+      this.#fields.time.value = formatTime(time);
+    }
+    this.#shownTime = time;
     const bodies = [...(await this.#api.getBodies()).values()];
     if (generation !== this.#generation) return;
     const body = this.#selectBody(bodies, bodyName);

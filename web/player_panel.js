@@ -1,5 +1,5 @@
-import { createElement, createLoader, fillTable, handleSubmit } from "./dom.js";
-import { formatKind, formatTime } from "./format.js";
+import { createElement, createLoader, fillTable, handleSubmit, reportErrors } from "./dom.js";
+import { formatKind, formatTime, parseTime } from "./format.js";
 import { createLink, createVesselLink, pushState, watchState } from "./url_state.js";
 
 const PAGE_SIZE = 100;
@@ -23,7 +23,7 @@ function describeAccount(account) {
   ];
 }
 
-// One account, and the vessels that it owns at its own time.
+// One account, and the vessels that it owns at its own time or at a chosen one.
 export class PlayerPanel {
   #panel;
   #api;
@@ -33,21 +33,24 @@ export class PlayerPanel {
     this.#panel = panel;
     this.#api = api;
     const loadPage = createLoader(panel, (...parameters) => this.#fetchPage(...parameters));
-    const field = panel.querySelector("input");
-    handleSubmit(field.form, () => pushState({ player: field.value.trim() }));
+    const form = panel.querySelector("form");
+    const { player: playerField, time: timeField } = form.elements;
+    handleSubmit(form, () => reportErrors(panel, () => pushState({
+      player: playerField.value.trim(), owned: timeField.value.trim() && String(parseTime(timeField.value)) })));
     panel.querySelector(".more").addEventListener("click", () => loadPage(...this.#nextPage));
-    watchState(["player"], ({ player }) => {
-      field.value = player ?? "";
+    watchState(["player", "owned"], ({ player, owned }) => {
+      playerField.value = player ?? "";
+      timeField.value = /^\d+$/.test(owned) ? formatTime(owned) : "";
       this.#showPage(player ? [] : ["Click a player id anywhere, or enter one."]);
-      loadPage(player);
+      loadPage(player, owned);
     });
   }
 
-  async #fetchPage(playerId, afterVesselId = "0") {
+  async #fetchPage(playerId, chosenTime, afterVesselId = "0") {
     if (!playerId) return undefined;
     const { account } = await this.#api.sendRequest("operator/get_account", { player_id: playerId });
     const bodies = await this.#api.getBodies();
-    const { time } = account.clock;
+    const time = chosenTime ?? account.clock.time;
     const listing = { owner_id: playerId, after_vessel_id: afterVesselId, limit: PAGE_SIZE };
     const records = [];
     do {
@@ -59,11 +62,13 @@ export class PlayerPanel {
     const rows = records.map(({ version, status, motion = version.state.motion }) => {
       const body = bodies.get(motion.body_id).name;
       const { name, kind } = version.attributes;
-      return [createVesselLink(version.vessel_id, { time, body }), createElement("bdi", {}, name),
+      return [createVesselLink(version.vessel_id, { time, body, camera: "" }), createElement("bdi", {}, name),
         formatKind(kind), formatKind(status), body];
     });
-    const nextPage = listing.after_vessel_id !== "0" && [playerId, listing.after_vessel_id];
-    return () => this.#showPage(describeAccount(account), rows, nextPage);
+    const nextPage = listing.after_vessel_id !== "0" && [playerId, chosenTime, listing.after_vessel_id];
+    const note = createElement("p", {}, chosenTime ? `Vessels owned at ${formatTime(time, 4)}:`
+      : "To find a vessel that was removed or transferred, enter a time at which the player owned it.");
+    return () => this.#showPage([...describeAccount(account), note], rows, nextPage);
   }
 
   #showPage(summary, rows, nextPage) {

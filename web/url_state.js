@@ -70,7 +70,7 @@ export function createLink(panelId, changes, ...children) {
   return createElement("a", { href: formatFragment(changes), onclick }, ...children);
 }
 
-export const createPlayerLink = (id) => createLink("player", { player: id }, id);
+export const createPlayerLink = (id) => createLink("player", { player: id, owned: "" }, id);
 export const createVesselLink = (id, changes) => createLink("vessel", { vessel: id, ...changes }, id);
 
 addEventListener("popstate", () => {

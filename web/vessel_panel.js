@@ -50,8 +50,7 @@ function describeLocation({ version, status, motion }, bodies) {
 }
 
 // `current` and `newest` are undefined if the vessel does not exist at `time`, or has been removed.
-function describeStatus(time, current, newest, versions, bodies, cleanupNote) {
-  const [first, last] = [versions[0], versions.at(-1)];
+function describeStatus(time, current, newest, [first, last], bodies, cleanupNote) {
   const isBeforeFirst = BigInt(time) < BigInt(first.stamp);
   const absence = isBeforeFirst ? ["no version before ", createTimeLink(first.stamp)] : ["removed"];
   const status = current ? describeLocation(current, bodies) : cleanupNote ? [cleanupNote] : absence;
@@ -89,20 +88,48 @@ export class VesselPanel {
 
   async #fetchPage({ vessel, updates, time = "0" }, afterSequence) {
     if (!vessel) return undefined;
-    const page = await this.#api.sendRequest("operator/list_versions",
-      { vessel_id: vessel, events_only: !updates, after_sequence: afterSequence, includes_real_time: true });
+    const page = await this.#listVersions(vessel, !updates, afterSequence);
     if (afterSequence) return () => this.#showVersions(page);
     const [current, newest, bodies, cleanupNote] = await Promise.all([
       this.#findVessel(vessel, time), this.#findVessel(vessel, MAX_UNIVERSE_TIME), this.#api.getBodies(),
       this.#api.describeCleanup(time)]);
     // Cleanup can leave a vessel with updates only.
     const versions = page.versions.length ? page.versions : [newest?.version ?? []].flat();
-    if (!versions.length) throw new Error(`vessel ${vessel} has no such retained versions`);
+    if (!versions.length) throw new Error(await this.#describeAbsence(vessel));
+    const last = newest ? versions.at(-1) : await this.#findLastEvent(vessel, page);
     return () => {
       this.#panel.querySelector("output").replaceChildren(
-        ...describeStatus(time, current, newest, versions, bodies, cleanupNote));
+        ...describeStatus(time, current, newest, [versions[0], last], bodies, cleanupNote));
       this.#showVersions(page);
     };
+  }
+
+  async #listVersions(vesselId, isEventsOnly, afterSequence) {
+    try {
+      return await this.#api.sendRequest("operator/list_versions",
+        { vessel_id: vesselId, events_only: isEventsOnly, after_sequence: afterSequence, includes_real_time: true });
+    } catch (error) {
+      if (error.cause === "NOT_FOUND") return { versions: [] };
+      throw error;
+    }
+  }
+
+  // The removal, which has the vessel's final name and owner.
+  async #findLastEvent(vesselId, firstPage) {
+    let last = firstPage.versions.at(-1);
+    for (let page = firstPage; page.has_more_versions && page.versions.length;) {
+      page = await this.#listVersions(vesselId, true, last.sequence);
+      last = page.versions.at(-1) ?? last;
+    }
+    return last;
+  }
+
+  async #describeAbsence(vesselId) {
+    const floor = await this.#api.getCleanupFloor();
+    return BigInt(floor) > 0n
+      ? `vessel ${vesselId} was removed before the cleanup floor, ${formatTime(floor, 4)}, and its history is ` +
+        "deleted, or it never existed"
+      : `vessel ${vesselId} has never existed`;
   }
 
   async #findVessel(vesselId, time) {

@@ -1,6 +1,7 @@
 #include "admin/operator_routes.h"
 
 #include <xxhash.h>
+#include <set>
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
@@ -140,12 +141,16 @@ void add_storage_bytes(const internal::StorageBytes& part, internal::StorageByte
 
 internal::HistoryStatus sum_storage(const internal::ClusterStatus& cluster) {
   internal::HistoryStatus history;
+  std::set<uint64_t> periods_ms;
   for (const internal::NodeStatus& node : cluster.nodes()) {
     history.set_unreachable_node_count(history.unreachable_node_count() + !node.has_report());
     add_storage_bytes(node.report().disk_bytes(), *history.mutable_disk_bytes());
     add_storage_bytes(node.report().growth_bytes_per_hour(),
                       *history.mutable_growth_bytes_per_hour());
+    if (node.report().has_disk_bytes()) periods_ms.insert(node.report().growth_period_ms());
   }
+  history.set_growth_period_ms(periods_ms.empty() ? 0 : *periods_ms.begin());
+  if (history.growth_period_ms() == 0) history.mutable_growth_bytes_per_hour()->Clear();
   return history;
 }
 

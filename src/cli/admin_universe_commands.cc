@@ -44,7 +44,13 @@ Status issue_token(const AdminSession& session) {
 }
 
 std::string format_storage(const internal::HistoryStatus& history) {
-  TextTable table({"kind", "size", "growth per hour"});
+  const uint64_t period_ms = history.growth_period_ms();
+  const std::string period =
+      period_ms == 0 ? "measuring" : fmt::format("over {}m", period_ms / 60'000);
+  const auto format_growth = [&](int64_t bytes) {
+    return period_ms == 0 ? "-" : format_byte_count(bytes);
+  };
+  TextTable table({"kind", "size", fmt::format("growth per hour ({})", period)});
   const auto* reflection = internal::StorageBytes::GetReflection();
   int64_t total_size = 0;
   int64_t total_growth = 0;
@@ -52,11 +58,11 @@ std::string format_storage(const internal::HistoryStatus& history) {
     const auto* kind = internal::StorageBytes::descriptor()->field(index);
     const int64_t size = reflection->GetInt64(history.disk_bytes(), kind);
     const int64_t growth = reflection->GetInt64(history.growth_bytes_per_hour(), kind);
-    table.add_row(kind->name(), format_byte_count(size), format_byte_count(growth));
+    table.add_row(kind->name(), format_byte_count(size), format_growth(growth));
     total_size += size;
     total_growth += growth;
   }
-  table.add_row("all replicas", format_byte_count(total_size), format_byte_count(total_growth));
+  table.add_row("all replicas", format_byte_count(total_size), format_growth(total_growth));
   if (history.unreachable_node_count() == 0) return table.format();
   return fmt::format("{}{} unreachable nodes are not counted\n", table.format(),
                      history.unreachable_node_count());

@@ -178,6 +178,7 @@ internal::NodeReport ControlService::make_report() const {
   if (const DataServices* data = node_.find_data_services()) {
     *report.mutable_disk_bytes() = data->storage_monitor.get_disk_bytes();
     *report.mutable_growth_bytes_per_hour() = data->storage_monitor.get_growth_per_hour();
+    report.set_growth_period_ms(data->storage_monitor.get_growth_period() / 1ms);
     if (const ColdTier& tier = data->history.get_cold_tier(); tier.has_object_store()) {
       *report.mutable_object_store() = make_object_store_report(tier.get_statistics());
     }

@@ -9,6 +9,10 @@ namespace {
 
 constexpr Duration kSampleInterval = 5s;
 constexpr Duration kGrowthWindow = 1h;
+// A start replays the log and flushes it at once, which is no lasting growth.
+constexpr Duration kWarmUpTime = 5min;
+// Files appear and vanish in steps, which dominate a shorter period.
+constexpr Duration kMinGrowthPeriod = 10min;
 
 }  // namespace
 
@@ -25,8 +29,14 @@ internal::StorageBytes StorageMonitor::get_disk_bytes() const {
   return convert_bytes(samples_.empty() ? TableBytes() : samples_.back().bytes);
 }
 
+Duration StorageMonitor::get_growth_period() const {
+  const Duration period =
+      samples_.empty() ? Duration() : samples_.back().time - samples_.front().time;
+  return period >= kMinGrowthPeriod ? period : Duration();
+}
+
 internal::StorageBytes StorageMonitor::get_growth_per_hour() const {
-  if (samples_.size() < 2) return {};
+  if (get_growth_period() == Duration()) return convert_bytes({});
   const Sample& first = samples_.front();
   const Sample& last = samples_.back();
   const double hour_count = (last.time - first.time) / std::chrono::duration<double>(1h);
@@ -64,6 +74,7 @@ void StorageMonitor::take_sample() {
         return bytes;
       },
       [this](const TableBytes& bytes) {
+        if (loop_.get_time() - start_time_ < kWarmUpTime) samples_.clear();
         samples_.push_back({loop_.get_time(), bytes});
         while (samples_.back().time - samples_.front().time > kGrowthWindow) samples_.pop_front();
         timer_.start(kSampleInterval);

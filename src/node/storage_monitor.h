@@ -18,6 +18,8 @@ class StorageMonitor {
   StorageMonitor(EventLoop& loop, KeyValueStore& store, FileSystem& index_files);
 
   internal::StorageBytes get_disk_bytes() const;
+  // Zero, and so is the growth, during the first 15 minutes.
+  Duration get_growth_period() const;
   internal::StorageBytes get_growth_per_hour() const;
 
  private:
@@ -35,6 +37,7 @@ class StorageMonitor {
   EventLoop& loop_;
   KeyValueStore& store_;
   FileSystem& index_files_;
+  const MonotonicTime start_time_ = loop_.get_time();
   std::deque<Sample> samples_;
   Timer timer_;
   TaskScope scope_;

@@ -5,6 +5,7 @@ import os
 import re
 import shutil
 import signal
+import time
 
 import pytest
 from google.protobuf.json_format import MessageToDict
@@ -216,6 +217,13 @@ async def test_cleaned_up_history_is_not_shown_as_absent(page):
         page.open_dashboard(admin, f"time=1&vessel={vessel_id}",
                             ("#map .error", "time 1 is before the cleanup floor"))
         page.wait_for_text("#vessel output", "owned by player.*history before the cleanup floor")
+        page.find_element("#map input").send_keys("23")
+        time.sleep(6)
+        assert page.find_element("#map input").get_property("value") == "1ms23"
+
+        page.open_dashboard(admin, "vessel=123456789")
+        assert page.get_text("#map .error") == ""
+        page.wait_for_text("#vessel .error", "removed before the cleanup floor")
 
 
 def test_bad_input_is_explained(page, admin):
@@ -393,6 +401,48 @@ def test_https_page_continues_on_another_node(page, tmp_path):
         page.wait_for_text("#health", "unreachable nodes: 1")
 
 
+def test_back_after_signing_out_on_another_node_shows_no_data(page, admin):
+    page.open_dashboard(admin)
+    page.click_link("#nodes", 2)
+    wait_until(lambda: not page.driver.current_url.startswith(admin.url))
+    page.wait_for_text("#cluster-summary", "3 nodes")
+    page.find_element("#sign-out").click()
+    wait_until(lambda: page.count_elements("#sign-in:not([hidden])"))
+    page.driver.back()
+    wait_until(lambda: page.driver.current_url.startswith(admin.url)
+               and page.count_elements("#sign-in:not([hidden])"), timeout_s=30)
+    assert page.count_elements("td") == 0
+
+
+async def test_removed_vessel_is_found_from_its_owner_and_has_its_last_name(page, admin):
+    admin.call_operator("create_accounts", accounts=[{"player_id": 503, "time": 70 * DAY_MS}])
+    async with Endpoint(admin.cluster, "tcp").make_player(503) as player:
+        await player.warp_to(player.time + 1000)
+        vessel_id = await player.launch(make_vessel(name="first name"))
+        owned_time = player.time
+        await player.warp_to(player.time + 60_000)
+        await player.update(vessel_id, make_vessel().state)
+    admin.run_command("vessel", "rename", vessel_id, "last name")
+    admin.call_operator("remove_vessel", vessel_id=vessel_id)
+
+    page.open_dashboard(admin, "player=503&camera=0_0_0_0_5")
+    page.wait_for_text("#player output", "enter a time")
+    assert str(vessel_id) not in page.get_text("#player table")
+    page.submit_text("#player input[name=time]", f"{owned_time + 10_000}ms")
+    page.click_link("#player", vessel_id)
+    assert "camera" not in page.driver.current_url
+
+    # With pages of one version, the first holds only the launch.
+    page.driver.execute_script("""
+        const fetchOriginal = fetch;
+        fetch = (path, options) => fetchOriginal(path, path.endsWith("list_versions")
+            ? { ...options, body: JSON.stringify({ ...JSON.parse(options.body), limit: 1 }) } : options);
+    """)
+    page.submit_text("#map input", "80d")
+    page.wait_for_text("#vessel output", "^last name.*removed at 70d.*At 80d")
+    assert "growth per hour (measuring)" in page.get_text("#storage")
+
+
 def test_lost_node_is_shown(page):
     with run_cluster(has_tls=False) as cluster:
         page.open_dashboard(AdminApi(cluster))
@@ -402,3 +452,5 @@ def test_lost_node_is_shown(page):
         assert page.count_elements("#shards .good") == 0
         assert page.get_text("#totals .storage-note") == "counts only 2 of 3 data nodes"
     page.wait_for_text("#health", "stale")
+    page.wait_for_text("#online-count.stale", "0")
+    page.wait_for_text("#nodes .error", "the node that serves this page is unreachable")
