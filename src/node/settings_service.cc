@@ -110,7 +110,7 @@ void SettingsService::switch_shards(const std::shared_ptr<Change>& change, const
   auto on_replies = [this, change, result = reply](const std::vector<v1::Reply>& replies) {
     bool is_outdated = !change->is_decided;
     for (const v1::Reply& shard_reply : replies) {
-      if (shard_reply.error().message() == kOutdatedSettingsMessage) continue;
+      if (shard_reply.error().has_outdated_settings()) continue;
       if (shard_reply.has_error()) return change->on_reply(shard_reply);
       is_outdated = false;
     }

@@ -84,7 +84,7 @@ void OperatorService::validate_and_execute(const Identity& caller,
   writes_.execute_write(std::move(command), [this, caller, original, deadline,
                                              on_reply = std::move(on_reply)](
                                                 const v1::Reply& reply) mutable {
-    if (reply.error().message() != kOutdatedSettingsMessage) return on_reply(reply);
+    if (!reply.error().has_outdated_settings()) return on_reply(reply);
     if (loop_.get_time() >= deadline) {
       return on_reply(
           make_error_reply(make_error(v1::OUTCOME_UNKNOWN, "{}", kOutdatedSettingsMessage)));

@@ -181,8 +181,7 @@ Status Shard::apply_command(std::string_view encoded) {
         change_settings(change);
         if (change.settings_version == settings_.get_version())
           return context_.send_reply(origin, {});
-        context_.send_reply(
-            origin, make_error_reply(make_error(v1::UNAVAILABLE, "{}", kOutdatedSettingsMessage)));
+        context_.send_reply(origin, make_outdated_settings_reply());
       },
       [&](SetMedianCommand& median) {
         reference_.set_median(median);

@@ -93,7 +93,7 @@ template <typename Read>
 void QueryService::answer_chat_query(const Origin& origin, Read read) {
   if (read.needs_store() && store_read_count_ >= kMaxStoreReadCount) return request_retry(origin);
   finish_chat_read(std::move(read), [this, origin](StatusOr<v1::ChatResult> result) {
-    if (is_store_outage(result.status().ToString())) {
+    if (is_store_outage(result.status())) {
       return send_reply(origin,
                         make_error_reply(make_error(v1::UNAVAILABLE, "{}", kStoreOutageMessage)));
     }

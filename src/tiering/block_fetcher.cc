@@ -42,7 +42,7 @@ void BlockFetcher::fetch_block(const BlockLocation& location, BlockCallback on_d
   if (!(is_hanging && is_busy()) && waiters_.try_emplace(location.range).second)
     queue_.push_back({location, loop_.get_time() + kFetchQueueTimeout});
   if (is_hanging) {
-    on_done(absl::UnavailableError(kStoreOutageMessage));
+    on_done(make_store_outage_error());
   } else {
     ++waiter_count_;
     waiters_[location.range].push_back(std::move(on_done));
@@ -68,8 +68,7 @@ void BlockFetcher::fail_waiters_if_hanging() {
   for (auto& [range, waiters] : waiters_)
     std::ranges::move(std::exchange(waiters, {}), std::back_inserter(failed_waiters));
   waiter_count_ = 0;
-  for (BlockCallback& on_done : failed_waiters)
-    on_done(absl::UnavailableError(kStoreOutageMessage));
+  for (BlockCallback& on_done : failed_waiters) on_done(make_store_outage_error());
 }
 
 void BlockFetcher::start_queued_fetches() {
@@ -121,9 +120,8 @@ void BlockFetcher::finish_read(const std::shared_ptr<RunningFetch>& fetch, bool 
   if (--running_count_ == 0) outage_timer_.start(kOutageIdleTimeout);
   running_bytes_ -= fetch->location.range.size;
   if (payload.ok()) outage_time_ = MonotonicTime::max();
-  finish_fetch(fetch->location, loop_.get_time() < outage_time_
-                                    ? payload
-                                    : absl::UnavailableError(kStoreOutageMessage));
+  finish_fetch(fetch->location,
+               loop_.get_time() < outage_time_ ? payload : make_store_outage_error());
   start_queued_fetches();
 }
 

@@ -16,7 +16,7 @@ namespace subspace {
 // peer reads the block too, and the first valid result counts.
 //
 // An outage lasts from a few seconds after a fetch has started until any fetch succeeds, or none
-// has run for 4 s. Failures then have kStoreOutageMessage, and nothing waits for fetches that hang.
+// has run for 4 s. Failures then are is_store_outage(), and nothing waits for fetches that hang.
 class BlockFetcher {
  public:
   using BlockCallback = Callback<void(const StatusOr<SharedBytes>&)>;

@@ -4,6 +4,7 @@
 
 #include "common/path_counter.h"
 #include "feed/run_format.h"
+#include "model/store_outage.h"
 #include "orbit/trajectory.h"
 
 namespace subspace {
@@ -292,6 +293,7 @@ void ReadServer::finish_read(ReadPtr read, const Status& status) {
   if (!status.ok() || queued_answer_bytes_[read->gateway] > kMaxQueuedAnswerBytes) {
     response.Clear();
     response.set_failure(status.ok() ? "too many answers are queued" : status.ToString());
+    response.set_is_store_outage(is_store_outage(status));
   }
   response.set_read_id(read->request.read_id());
   const Endpoint gateway = read->gateway;

@@ -7,6 +7,7 @@
 #include "common/ids.h"
 #include "common/time.h"
 #include "model/refusal.h"
+#include "model/reply.h"
 #include "shard/records/format_version.h"
 #include "subspace/v1/operator.pb.h"
 
@@ -50,6 +51,12 @@ struct OperatorCommand {
 // The message of the error for a command whose settings_version is older than the shard's. That is
 // not recorded as an outcome, so the gateway may validate the request again.
 inline constexpr const char* kOutdatedSettingsMessage = "this node lacks the newest settings";
+
+inline v1::Reply make_outdated_settings_reply() {
+  v1::Error error = make_error(v1::UNAVAILABLE, "{}", kOutdatedSettingsMessage);
+  error.set_has_outdated_settings(true);
+  return make_error_reply(std::move(error));
+}
 
 // Zero unless `request` is a write to one existing vessel.
 inline VesselId get_changed_vessel(const v1::OperatorRequest& request) {

@@ -21,8 +21,7 @@ void OperatorCommands::apply_command(const Origin& origin, const OperatorCommand
   }
   if (command.settings_version &&
       *command.settings_version < context_.settings_state.get_version()) {
-    return context_.send_reply(
-        origin, make_error_reply(make_error(v1::UNAVAILABLE, "{}", kOutdatedSettingsMessage)));
+    return context_.send_reply(origin, make_outdated_settings_reply());
   }
   if (command.request.has_undock_vessel()) {
     return undocks_.start_undock(origin, key, command.request.undock_vessel());

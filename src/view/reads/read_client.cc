@@ -47,7 +47,7 @@ void ReadClient::accept_response(internal::ReadResponse response) {
   const auto position = reads_.find(response.read_id());
   if (position == reads_.end()) return;
   Read& read = position->second;
-  if (is_store_outage(response.failure()) && !read.request.is_for_write())
+  if (response.is_store_outage() && !read.request.is_for_write())
     return reads_.extract(position).mapped().on_done({std::move(response)});
   read.has_failed |= !response.failure().empty();
   // Each attempt of a listing is work for every node, and any number may wait for the object store.
@@ -68,7 +68,7 @@ Refusal ReadClient::check_responses(const std::vector<internal::ReadResponse>& r
                       "no replica gave a valid answer within request_timeout_ms {}",
                       context_.settings.request_timeout_ms());
   }
-  if (!is_store_outage(responses[0].failure())) return {};
+  if (!responses[0].is_store_outage()) return {};
   return make_error(v1::UNAVAILABLE, "{}", kStoreOutageMessage);
 }
 
