@@ -46,7 +46,7 @@ groups:
       - alert: SubspaceWaitTooLong
         expr: >
           wait:subspace_wait_seconds:p99{wait="update_ack"} > 0.025
-          or wait:subspace_wait_seconds:p99{wait=~"update_delivery|replay|command|chat|chat_delivery"} > 0.1
+          or wait:subspace_wait_seconds:p99{wait=~"update_delivery|replay|command|chat_delivery"} > 0.1
           or wait:subspace_wait_seconds:p99{wait="chat_broadcast"} > 0.5
           or wait:subspace_wait_seconds:p99{wait="correction"} > 1
           or wait:subspace_wait_seconds:p99{wait="landing"} > 0.25

@@ -4,7 +4,7 @@ import { formatCount } from "./format.js";
 // For the p99, as in packaging/alerts.yml. Each is the bound of a bucket.
 const LIMITS_MS = {
   update_ack: 25, update_delivery: 100, replay: 100, correction: 1000, command: 100, landing: 250, login: 2000,
-  chat: 100, chat_delivery: 100, chat_broadcast: 500,
+  chat_delivery: 100, chat_broadcast: 500,
 };
 
 function formatBucket(bounds, index) {

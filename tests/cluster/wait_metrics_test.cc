@@ -46,6 +46,30 @@ TEST_F(WaitMetricsTest, SameSubspaceIsUpdateDelivery) {
   EXPECT_THAT(get_mean_waits(), ElementsAre(Pair("update_delivery", AllOf(Gt(5), Lt(100)))));
 }
 
+// The benchmark does not count such a viewer, who would otherwise add its lead to the wait.
+TEST_F(WaitMetricsTest, LeadOfAViewerIsNoWait) {
+  fly_past_viewer(1s);
+  EXPECT_THAT(get_mean_waits(), ElementsAre(Pair("update_delivery", AllOf(Gt(5), Lt(100)))));
+}
+
+// The benchmark's wait includes the commit, which a delivery delay of 10 ms does not hide.
+TEST_F(WaitMetricsTest, ChatDeliveryIsWithinTwoRoundsOfWhatAReaderMeasures) {
+  options_.node.gateway.delivery_delay = 10ms;
+  BlockingClient& sender = create_player(1);
+  BlockingClient& reader = create_player(2);
+  EXPECT_GRANTED(reader.join_channel(make_channel("a")));
+  constexpr int kMessageCount = 200;
+  Duration total_wait{};
+  for (int count = 0; count < kMessageCount; ++count) {
+    const Duration send_time = simulation_.get_time();
+    EXPECT_GRANTED(sender.call(format_message("send_chat <channel <name: 'a'> text: 'x'>")));
+    ASSERT_TRUE(reader.receive_chat().ok());
+    total_wait += simulation_.get_time() - send_time;
+    run_for(200ms);
+  }
+  EXPECT_NEAR(get_mean_waits()["chat_delivery"], total_wait / kMessageCount / 1ms, 16);
+}
+
 TEST_F(WaitMetricsTest, EarlierViewerIsReplay) {
   fly_past_viewer(-10s);
   EXPECT_THAT(get_mean_waits(), ElementsAre(Pair("replay", AllOf(Gt(5), Lt(100)))));

@@ -39,9 +39,9 @@ def test_node_with_an_empty_disk_does_not_join_the_earlier_cluster(tmp_path):
         hosts.start_nodes(nodes[::2])
         assert hosts.processes[3].wait(60) == 1
         assert "cluster_name" in (hosts.directory / "node3.log").read_text()
+        hosts.kill_nodes(nodes[2:])
         assert read_cluster_id(hosts) != stale_id
 
-        hosts.kill_nodes(nodes[2:])
         shutil.rmtree(nodes[2]["data_directory"])
         shutil.move(tmp_path / "live", nodes[2]["data_directory"])
         hosts.start_nodes(nodes[1:])

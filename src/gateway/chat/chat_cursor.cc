@@ -97,7 +97,7 @@ void ChatCursor::record_wait() {
   GatewayStatistics& statistics = context_.statistics;
   WaitHistogram& waits =
       feed_.is_broadcast() ? statistics.chat_broadcast : statistics.chat_delivery;
-  waits.add_sample(context_.loop.get_time() - feed_.get_receive_time(*delivered_sequence_),
+  waits.add_sample(context_.clock.get_time() - feed_.get_log_time(*delivered_sequence_),
                    WaitSampler::kPeriod);
 }
 

@@ -45,7 +45,8 @@ void ChatFeed::on_chat_message(const v1::ChatMessage& message) {
   newest_sequence_ = message.sequence();
 
   const MonotonicTime now = loop_.get_time();
-  RecentMessage& recent = recent_messages_.emplace_back(RecentMessage{.receive_time = now});
+  RecentMessage& recent = recent_messages_.emplace_back(
+      RecentMessage{.receive_time = now, .log_time = ClusterTime(message.cluster_time())});
   append_message_field(v1::ServerFrame::kChatMessagesFieldNumber, message, recent.encoded);
   if (recent_messages_.size() > kMaxRecentMessages) recent_messages_.pop_front();
   notify_subscribers();

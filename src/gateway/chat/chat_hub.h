@@ -43,9 +43,8 @@ class ChatFeed final : private ChannelListener {
   // The message as a ServerFrame field, or null if it is not among the recent ones.
   const std::string* find_encoded_message(uint64_t sequence) const;
   // Requires that find_encoded_message() finds the message.
-  MonotonicTime get_receive_time(uint64_t sequence) const {
-    return recent_messages_[recent_messages_.size() - 1 - (newest_sequence_ - sequence)]
-        .receive_time;
+  ClusterTime get_log_time(uint64_t sequence) const {
+    return recent_messages_[recent_messages_.size() - 1 - (newest_sequence_ - sequence)].log_time;
   }
   bool is_broadcast() const { return is_broadcast_(subscribers_.size()); }
 
@@ -54,6 +53,7 @@ class ChatFeed final : private ChannelListener {
 
   struct RecentMessage {
     MonotonicTime receive_time;
+    ClusterTime log_time;
     std::string encoded;
   };
 

@@ -12,7 +12,7 @@ void DeliveryWaits::add_sample(const HeldVersion& version, UniverseTime viewer_t
   if (age > lag::kMinCorrectionAge) {
     if (is_live) correction.add_sample(now - version.log_time, WaitSampler::kPeriod);
   } else if (is_live && version.log_time + age >= now) {
-    update_delivery.add_sample(age, WaitSampler::kPeriod);
+    update_delivery.add_sample(now - version.log_time, WaitSampler::kPeriod);
   } else {
     replay.add_sample(age, WaitSampler::kPeriod);
   }

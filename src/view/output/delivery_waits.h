@@ -11,7 +11,8 @@ struct HeldVersion;
 struct DeliveryWaits {
   void add_sample(const HeldVersion& version, UniverseTime viewer_time, ClusterTime now);
 
-  // From the stamp, of an update that was written after the viewer had passed it.
+  // Of an update that was written after the viewer had passed it. From its log time, because its
+  // stamp is older by the lead of the viewer's subspace.
   WaitHistogram update_delivery;
   // From the stamp, of an update that was written earlier.
   WaitHistogram replay;
