@@ -387,6 +387,12 @@ void ClientConnection::on_deadline(MonotonicTime now) {
   received_bytes_ = bytes;
   has_received_frame_ = false;
   if (now - receive_time_ >= timeout) {
+    // The client has sent its Login, and rightly awaits the Welcome.
+    if (session_ != nullptr && !is_logged_in_) {
+      return disconnect(make_error(
+          v1::UNAVAILABLE, "the cluster did not decide the login within login_timeout_ms {}",
+          timeout.count()));
+    }
     if (is_logged_in_) session_->on_login_timeout();
     return disconnect(make_error(v1::LOGIN_TIMED_OUT, "no frame arrived within login_timeout_ms {}",
                                  timeout.count()));
