@@ -21,8 +21,16 @@ struct OperationArguments {
   bool accepts_data_loss = false;
 };
 
+std::string describe_remaining_players(const internal::ClusterStatus& status) {
+  uint64_t player_count = 0;
+  for (const internal::NodeStatus& node : status.nodes()) {
+    if (node.record().is_draining()) player_count += node.report().player_count();
+  }
+  return player_count == 0 ? "" : fmt::format("{} players to move", player_count);
+}
+
 std::string describe_remaining_moves(const internal::ClusterStatus& status) {
-  if (status.is_balanced()) return {};
+  if (status.is_balanced()) return describe_remaining_players(status);
   int64_t move_count = 0;
   for (const internal::GroupHealth& group : status.groups()) {
     const internal::Placement& placement = group.placement();

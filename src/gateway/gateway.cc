@@ -24,6 +24,8 @@ constexpr Duration kHandoverTimeout = 2s;
 
 v1::Error make_stop_error() { return make_error(v1::UNAVAILABLE, "this node is stopping"); }
 
+v1::Error make_drain_error() { return make_error(v1::UNAVAILABLE, "this node is draining"); }
+
 // An operator has no shard.
 v1::Error make_unreachable_error(std::optional<ShardId> shard) {
   if (!shard) return make_error(v1::UNAVAILABLE, "this node cannot reach any shard");
@@ -170,6 +172,8 @@ void Gateway::admit_player(ClientConnection& connection, const Identity& identit
                                                   : redirects_.choose_login_address(player);
     if (!address.empty()) return connection.redirect_login(address);
   }
+  if (is_draining_ && !redirects_.choose_exit_address(player).empty())
+    return connection.disconnect(make_drain_error());
   if (loop_placement_) {
     const size_t loop_index = group_->take_reserved_loop(identity.player, context_.loop.get_time())
                                   .value_or(loop_placement_->choose_loop(*affinity));
@@ -262,12 +266,19 @@ bool Gateway::visit_for_redirect(Client& client) {
   if (!client.shard || !client.connection->is_logged_in()) return true;
   const RedirectPolicy::Player player = describe_player(client);
   client.connection->set_standby_address(redirects_.choose_standby_address(player));
+  // A client on WebSocket or behind a load balancer follows no redirect, but it reconnects.
+  if (!is_draining_) client.exit_deadline = MonotonicTime::max();
+  if (now >= client.exit_deadline) {
+    client.connection->disconnect(make_drain_error());
+    return true;
+  }
   if (now < client.next_redirect_time) return true;
   const std::optional<std::string_view> address = is_draining_
                                                       ? redirects_.choose_exit_address(player)
                                                       : redirects_.choose_move_address(player);
   if (address && !address->empty()) {
     client.connection->suggest_redirect(*address);
+    if (is_draining_) client.exit_deadline = now + kHandoverTimeout;
     client.next_redirect_time = now + kRedirectInterval;
   } else if (address && loop_placement_ && player.affinity) {
     return suggest_other_loop(client, *player.affinity);

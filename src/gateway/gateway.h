@@ -55,6 +55,7 @@ class Gateway final : private ClientConnection::Owner {
     std::optional<ShardId> shard;
     PlayerId player;
     MonotonicTime next_redirect_time;
+    MonotonicTime exit_deadline = MonotonicTime::max();
   };
 
   // What a closed connection's transport is still trying to send.
