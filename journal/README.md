@@ -33,6 +33,7 @@
 | [feed-credit](decisions/feed-credit.md) | Feeds with credit |
 | [gateway-layout](decisions/gateway-layout.md) | Few data nodes, and gateways by site |
 | [history](decisions/history.md) | Storing vessel history |
+| [identity-providers](decisions/identity-providers.md) | Keys and accounts of an identity provider |
 | [live-settings](decisions/live-settings.md) | Changing settings on a live universe |
 | [lock-table](decisions/lock-table.md) | A lock table with explicit modes |
 | [mailboxes](decisions/mailboxes.md) | Mailboxes between shards |

@@ -143,18 +143,20 @@ KeyPairText generate_key_pair() {
           write_pem([&](BIO* output) { return PEM_write_bio_PUBKEY(output, key.get()); })};
 }
 
+StatusOr<SigningKey> SigningKey::adopt_key_pair(std::shared_ptr<EVP_PKEY> key) {
+  if (key != nullptr && is_p256_key(key.get()))
+    return SigningKey(kEcdsaAlgorithm, {}, std::move(key));
+  if (key != nullptr && EVP_PKEY_is_a(key.get(), "RSA") == 1 &&
+      EVP_PKEY_get_bits(key.get()) >= kMinRsaBits) {
+    return SigningKey("RS256", {}, std::move(key));
+  }
+  return absl::InvalidArgumentError(fmt::format(
+      "the PEM text is neither a P-256 key nor an RSA key of at least {} bits", kMinRsaBits));
+}
+
 StatusOr<SigningKey> SigningKey::parse(std::string_view text) {
   if (const size_t start = text.find("-----BEGIN"); start != std::string_view::npos) {
-    KeyPointer key = decode_key(text.substr(start), "PEM");
-    if (key != nullptr && is_p256_key(key.get())) {
-      return SigningKey(kEcdsaAlgorithm, {}, std::move(key));
-    }
-    if (key != nullptr && EVP_PKEY_is_a(key.get(), "RSA") == 1 &&
-        EVP_PKEY_get_bits(key.get()) >= kMinRsaBits) {
-      return SigningKey("RS256", {}, std::move(key));
-    }
-    return absl::InvalidArgumentError(fmt::format(
-        "the PEM text is neither a P-256 key nor an RSA key of at least {} bits", kMinRsaBits));
+    return adopt_key_pair(decode_key(text.substr(start), "PEM"));
   }
   std::string secret(text);
   absl::StripAsciiWhitespace(&secret);

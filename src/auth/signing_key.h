@@ -25,6 +25,8 @@ class SigningKey {
  public:
   // `text` is the contents of a key file. Surrounding white space is ignored.
   static StatusOr<SigningKey> parse(std::string_view text);
+  // Fails if `key` is null, or unsuitable for both algorithms.
+  static StatusOr<SigningKey> adopt_key_pair(std::shared_ptr<evp_pkey_st> key);
 
   bool is_secret() const { return key_pair_ == nullptr; }
   // The value of the `alg` header.

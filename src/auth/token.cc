@@ -1,6 +1,7 @@
 #include "auth/token.h"
 
 #include <algorithm>
+#include <array>
 #include <charconv>
 #include <optional>
 
@@ -10,8 +11,11 @@
 #include <absl/strings/strip.h>
 #include <fmt/core.h>
 #include <openssl/rand.h>
+#include <openssl/sha.h>
 #include <nlohmann/json.hpp>
 
+#include "auth/provider_keys.h"
+#include "common/bytes.h"
 #include "common/check.h"
 
 namespace subspace {
@@ -56,6 +60,13 @@ const SigningKey* find_signer(const std::vector<TokenKey>& keys, const TokenPart
     if (signer.verify_signature(parts.signed_content, parts.signature)) return &signer;
   }
   return nullptr;
+}
+
+const SigningKey* find_signer(const std::vector<SigningKey>& keys, const TokenParts& parts) {
+  const auto signer = std::ranges::find_if(keys, [&](const SigningKey& key) {
+    return key.verify_signature(parts.signed_content, parts.signature);
+  });
+  return signer != keys.end() ? &*signer : nullptr;
 }
 
 // JSON null if `object` lacks the member, or is no object.
@@ -141,17 +152,30 @@ std::string read_text_claim(const Json& claims, const char* name) {
   return claim.is_number() ? claim.dump() : "";
 }
 
-StatusOr<PlayerId> read_player_claim(const Json& claims, const char* name) {
-  const std::string digits = read_text_claim(claims, name);
-  const char* end = digits.data() + digits.size();
+// Stored accounts depend on this function, so it never changes.
+PlayerId hash_account_name(const std::string& name) {
+  std::array<char, SHA256_DIGEST_LENGTH> digest{};
+  SHA256(reinterpret_cast<const uint8_t*>(name.data()), name.size(),
+         reinterpret_cast<uint8_t*>(digest.data()));
+  return PlayerId(ByteReader({digest.data(), digest.size()}).read_big_endian<uint64_t>() |
+                  uint64_t{1} << 63);
+}
+
+// `allows_names` is set for a provider's token, where "007" and "7" are different accounts.
+StatusOr<PlayerId> read_player_claim(const Json& claims, const char* name, bool allows_names) {
+  const std::string text = read_text_claim(claims, name);
+  const char* end = text.data() + text.size();
   PlayerId player;
-  if (std::from_chars(digits.data(), end, player.value).ptr == end && player != PlayerId())
-    return player;
+  const bool is_id =
+      std::from_chars(text.data(), end, player.value).ptr == end && player != PlayerId();
+  if (allows_names && !text.empty() && (!is_id || text.starts_with('0') || player.value >> 63 != 0))
+    return hash_account_name(text);
+  if (is_id) return player;
   return absl::InvalidArgumentError(
       fmt::format("the token's {} claim is not a positive 64-bit integer", name));
 }
 
-StatusOr<Identity> read_identity(const Json& claims) {
+StatusOr<Identity> read_identity(const Json& claims, bool allows_names) {
   const Json& role = get_member(claims, "role");
   const std::string subject = read_text_claim(claims, "sub");
   if (role == "operator") return Identity{.is_operator = true, .subject = subject};
@@ -159,9 +183,10 @@ StatusOr<Identity> read_identity(const Json& claims) {
   if (role == "monitor") return Identity{.is_monitor = true, .subject = subject};
 
   Identity identity;
-  SUBSPACE_ASSIGN_OR_RETURN(identity.player, read_player_claim(claims, "sub"));
+  SUBSPACE_ASSIGN_OR_RETURN(identity.player, read_player_claim(claims, "sub", allows_names));
   if (!get_member(claims, "start_beside").is_null()) {
-    SUBSPACE_ASSIGN_OR_RETURN(identity.start_beside, read_player_claim(claims, "start_beside"));
+    SUBSPACE_ASSIGN_OR_RETURN(identity.start_beside,
+                              read_player_claim(claims, "start_beside", allows_names));
   }
   return identity;
 }
@@ -216,9 +241,18 @@ StatusOr<VerifiedToken> TokenVerifier::verify_token(std::string_view token) cons
   const std::optional<TokenParts> parts = split_token(token);
   if (!parts) return absl::InvalidArgumentError("the token is not a signed JWT");
   const SigningKey* player_signer = find_signer(keys, *parts);
+  // Keeps `provider_signer` alive.
+  const ProviderKeys::Keys fetched_keys =
+      player_signer == nullptr && provider_keys ? provider_keys->get_keys() : nullptr;
+  const SigningKey* provider_signer = fetched_keys ? find_signer(*fetched_keys, *parts) : nullptr;
+  if (provider_signer != nullptr) player_signer = provider_signer;
   const SigningKey* operator_signer = find_signer(operator_keys, *parts);
   const SigningKey* signer = player_signer != nullptr ? player_signer : operator_signer;
   if (signer == nullptr) {
+    if (provider_keys && provider_keys->request_fetch()) {
+      return absl::UnavailableError(
+          "no known key verifies the token, and tokens.jwks_url is being read again");
+    }
     return absl::UnauthenticatedError("the token is not valid under any key of this cluster");
   }
 
@@ -228,7 +262,8 @@ StatusOr<VerifiedToken> TokenVerifier::verify_token(std::string_view token) cons
   if (!claims.is_object())
     return absl::InvalidArgumentError("the token's claims are not a JSON object");
   SUBSPACE_ASSIGN_OR_RETURN(const Duration remaining_lifetime, read_remaining_lifetime(claims));
-  SUBSPACE_ASSIGN_OR_RETURN(const Identity identity, read_identity(claims));
+  SUBSPACE_ASSIGN_OR_RETURN(const Identity identity,
+                            read_identity(claims, provider_signer != nullptr));
   if (identity.is_player() && player_signer == nullptr) {
     return absl::InvalidArgumentError("only a key of tokens.key_files can sign a player's token");
   }

@@ -12,6 +12,8 @@
 
 namespace subspace {
 
+class ProviderKeys;
+
 // The `aud` claim of the tokens that the command-line tools sign for themselves. They cannot know a
 // node's configured audience and issuer, so every node accepts this claim in their place, unless
 // only a public key of the account service verifies the token.
@@ -71,7 +73,8 @@ class TokenKey {
 // before a key has verified the signature. `exp` and `nbf` are the only uses of the wall clock in
 // the server.
 struct TokenVerifier {
-  // kUnauthenticated if no key signed `token`; kInvalidArgument for any other fault.
+  // kUnauthenticated if no key signed `token`, or kUnavailable while the provider may have a newer
+  // one; kInvalidArgument for any other fault.
   StatusOr<VerifiedToken> verify_token(std::string_view token) const;
   // Signs with the first secret or private key that is valid for `identity`.
   StatusOr<std::string> issue_token(const Identity& identity, std::chrono::seconds lifetime) const;
@@ -87,6 +90,8 @@ struct TokenVerifier {
   std::string issuer;
   // The same for every other token, which may always omit the claim.
   std::string operator_issuer;
+  // These sign players' tokens too. May be null.
+  std::shared_ptr<ProviderKeys> provider_keys;
 };
 
 }  // namespace subspace

@@ -124,8 +124,9 @@ void Gateway::on_login(ClientConnection& connection, const v1::Login& login) {
   if (const Refusal refusal = check_login(login)) return connection.disconnect(*refusal);
   const StatusOr<VerifiedToken> identity = context_.tokens.verify_token(login.token());
   if (!identity.ok()) {
-    return connection.disconnect(
-        make_error(v1::UNAUTHENTICATED, "{}", std::string(identity.status().message())));
+    const v1::ErrorCode code =
+        absl::IsUnavailable(identity.status()) ? v1::UNAVAILABLE : v1::UNAUTHENTICATED;
+    return connection.disconnect(make_error(code, "{}", std::string(identity.status().message())));
   }
   if (identity->is_monitor) {
     return connection.disconnect(make_error(v1::UNAUTHENTICATED, "a monitor token cannot log in"));

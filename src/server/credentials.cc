@@ -6,6 +6,7 @@
 #include <openssl/ssl.h>
 #include <openssl/x509v3.h>
 
+#include "auth/provider_keys.h"
 #include "config/text_file.h"
 #include "net/openssl.h"
 
@@ -133,7 +134,13 @@ StatusOr<TokenKey> read_token_key(const std::filesystem::path& file) {
 
 Status Credentials::load_files(const NodeConfig& config) {
   SUBSPACE_ASSIGN_OR_RETURN(TokenVerifier new_tokens, load_token_verifier(config));
-  const bool is_reload = !tokens.keys.empty();
+  const bool is_reload = is_loaded;
+  new_tokens.provider_keys = tokens.provider_keys;
+  if (!is_reload && !config.jwks_url.empty())
+    new_tokens.provider_keys = std::make_shared<ProviderKeys>();
+  if (is_reload && config.jwks_url != jwks_url) {
+    return absl::FailedPreconditionError("changing tokens.jwks_url requires a restart");
+  }
   S3Config new_object_store;
   if (config.object_store) {
     SUBSPACE_ASSIGN_OR_RETURN(new_object_store, load_s3_files(*config.object_store));
@@ -178,6 +185,8 @@ Status Credentials::load_files(const NodeConfig& config) {
   expiry_times_by_key.clear();
   for (const auto& [key, pem] : pems_by_key) expiry_times_by_key[key] = get_expiry_time(key, pem);
   tokens = std::move(new_tokens);
+  jwks_url = config.jwks_url;
+  is_loaded = true;
   object_store = std::move(new_object_store);
   return absl::OkStatus();
 }

@@ -20,6 +20,8 @@ struct Credentials {
   std::shared_ptr<TlsContext> peer_tls;
   std::shared_ptr<TlsContext> admin_tls;
   TokenVerifier tokens;
+  std::string jwks_url;
+  bool is_loaded = false;
   // Its URL is empty if the node has no object store.
   S3Config object_store;
   // The contents of the certificate and CA files in use, by configuration key.

@@ -9,6 +9,7 @@
 
 #include <absl/strings/numbers.h>
 
+#include "config/http_url.h"
 #include "config/toml_reader.h"
 #include "net/address.h"
 #include "node/loop_layout.h"
@@ -121,6 +122,23 @@ void read_storage_table(TomlReader table, NodeConfig& config) {
   table.read_duration("floor_interval_s", config.node.shard_server.floor_interval, 1s, 100ms);
 }
 
+// A provider signs for other applications too, and perhaps for other tenants.
+void read_jwks_keys(TomlReader& table, NodeConfig& config) {
+  table.read_string("jwks_url", config.jwks_url);
+  table.read_path("jwks_ca_file", config.jwks_ca_file);
+  const std::string& url = config.jwks_url;
+  if (url.empty()) return;
+  if (config.token_audience.empty() || config.token_issuer.empty()) {
+    table.add_error("jwks_url", "requires tokens.audience and tokens.issuer");
+  }
+  // Some providers have '@' or '?' after the host.
+  const StatusOr<HttpUrl> origin = parse_http_url(url.substr(0, url.find('/', url.find("//") + 2)));
+  if (!origin.ok()) return table.add_error("jwks_url", std::string(origin.status().message()));
+  if (origin->has_tls || is_loopback(origin->server)) return;
+  table.add_error("jwks_url",
+                  quote_toml_string(url) + " is not a loopback address, so it requires https://");
+}
+
 void read_tokens_table(TomlReader table, NodeConfig& config) {
   table.read_paths("key_files", config.token_key_files);
   table.read_paths("operator_key_files", config.operator_key_files);
@@ -130,7 +148,8 @@ void read_tokens_table(TomlReader table, NodeConfig& config) {
   table.read_string("audience", config.token_audience);
   table.read_string("issuer", config.token_issuer);
   table.read_string("operator_issuer", config.operator_token_issuer);
-  if (config.token_key_files.empty()) {
+  read_jwks_keys(table, config);
+  if (config.token_key_files.empty() && config.jwks_url.empty()) {
     table.add_error("key_files", "must name at least one file: there is no default secret");
   }
 }

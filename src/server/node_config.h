@@ -63,6 +63,9 @@ struct NodeConfig {
   std::string token_audience;
   std::string token_issuer;
   std::string operator_token_issuer;
+  // Empty for none.
+  std::string jwks_url;
+  std::filesystem::path jwks_ca_file;
 };
 
 struct NodeConfigSource {

@@ -22,6 +22,7 @@
 #include "server/credentials.h"
 #include "server/data_directory.h"
 #include "server/host_metrics.h"
+#include "server/key_set_fetcher.h"
 #include "server/listen_addresses.h"
 #include "server/load_monitor.h"
 #include "server/loop_threads.h"
@@ -146,6 +147,8 @@ class NodeProcess final : private DescriptorHandler {
     SUBSPACE_RETURN_IF_ERROR(start_exit_timer_on_signal());
     SUBSPACE_RETURN_IF_ERROR(credentials_.load_files(config_));
     SUBSPACE_RETURN_IF_ERROR(add_damage_remedies(config_, open_node()));
+    if (const auto& keys = credentials_.tokens.provider_keys)
+      key_fetcher_.emplace(loop_, config_, *keys);
     SUBSPACE_RETURN_IF_ERROR(listen_for_clients());
     SUBSPACE_RETURN_IF_ERROR(start_admin_server());
     damaged_file_timer_.start_periodic(kDamagedFileCheckInterval);
@@ -352,6 +355,7 @@ class NodeProcess final : private DescriptorHandler {
   Timer damaged_file_timer_{loop_, [this] { check_damaged_files(); }};
   std::unique_ptr<Network> peer_network_;
   std::optional<S3Client> object_store_;
+  std::optional<KeySetFetcher> key_fetcher_;
   std::unique_ptr<Node> node_;
   std::optional<AdminContext> admin_context_;
   RouteTable routes_{credentials_.tokens};

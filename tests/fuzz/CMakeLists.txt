@@ -19,7 +19,7 @@ endfunction()
 
 subspace_add_fuzzer(client_frame subspace_model gateway/connection/frame_codec.cc gateway/connection/update_frame.cc
   model/validation.cc orbit/conic.cc orbit/propagation.cc orbit/trajectory.cc)
-subspace_add_fuzzer(token subspace_auth auth/signing_key.cc auth/token.cc)
+subspace_add_fuzzer(token subspace_auth auth/provider_keys.cc auth/signing_key.cc auth/token.cc)
 subspace_add_fuzzer(version_difference subspace_model model/version_difference.cc)
 target_include_directories(version_difference_fuzzer PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 subspace_add_fuzzer(peer_frame subspace_replication cluster/peer_frame.cc raft/entry.cc raft/message.cc)

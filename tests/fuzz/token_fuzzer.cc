@@ -2,6 +2,7 @@
 
 #include <absl/strings/escaping.h>
 
+#include "auth/provider_keys.h"
 #include "auth/token.h"
 #include "fuzz_target.h"
 
@@ -39,10 +40,14 @@ std::vector<std::string> make_seed_inputs() {
     SUBSPACE_CHECK(absl::IsInvalidArgument(
         verify_token(sign_claims(R"({"sub":"7","aud":"game",)" + times)).status()));
   }
-  return {claims, sign_claims(claims), R"({"role":"operator","exp":4e9,"aud":["game"]})"};
+  return {
+      claims, sign_claims(claims), R"({"role":"operator","exp":4e9,"aud":["game"]})",
+      R"({"keys":[{"kty":"RSA","use":"sig","n":"AQAB","e":"AQAB"},{"kty":"EC","crv":"P-256","x":"AA","y":"AA"}]})"};
 }
 
 void check_input(std::string_view input) {
+  const StatusOr<std::vector<SigningKey>> keys = parse_key_set(input);
+  SUBSPACE_CHECK(!keys.ok() || !keys->front().is_secret());
   SUBSPACE_CHECK(!verify_token(input).ok() ||
                  input == append_signature(std::string(input.substr(0, input.rfind('.')))));
   const StatusOr<VerifiedToken> identity = verify_token(sign_claims(input));

@@ -1,1 +1,1 @@
-subspace_add_test(auth subspace_auth)
+subspace_add_test(auth subspace_auth subspace_test_support)

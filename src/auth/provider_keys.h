@@ -1,0 +1,37 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <string_view>
+#include <vector>
+
+#include "auth/signing_key.h"
+
+namespace subspace {
+
+// The RS256 and ES256 signature keys of a JSON Web Key Set (RFC 7517). Other keys are skipped.
+// Fails if none remains, or more than 32.
+StatusOr<std::vector<SigningKey>> parse_key_set(std::string_view json);
+
+// The keys of an identity provider, which a fetcher replaces and all loops read. Thread-safe.
+class ProviderKeys {
+ public:
+  using Keys = std::shared_ptr<const std::vector<SigningKey>>;
+
+  Keys get_keys() const;
+  void set_keys(std::vector<SigningKey> keys);
+
+  // For a token that no key verifies. Returns false if the keys are known to be current, and
+  // otherwise asks for a fetch.
+  bool request_fetch();
+  bool take_fetch_request();
+  void set_current(bool is_current);
+
+ private:
+  mutable std::mutex mutex_;
+  Keys keys_ = std::make_shared<const std::vector<SigningKey>>();
+  bool is_current_ = false;
+  bool is_fetch_requested_ = false;
+};
+
+}  // namespace subspace
