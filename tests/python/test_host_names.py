@@ -1,6 +1,7 @@
 """Nodes that are configured with host names, behind a mock resolver."""
 
 import socket
+import time
 from pathlib import Path
 
 import pytest
@@ -8,6 +9,7 @@ import pytest
 from admin_api import wait_until
 from deployed_hosts import deploy_hosts
 from paths import BUILD_DIRECTORY
+from subspace import Client, Options
 
 
 @pytest.fixture
@@ -68,3 +70,22 @@ def test_node_whose_name_is_loopback_on_its_own_host_is_reachable(hosts):
     hosts.start_nodes([node])
     wait_until(lambda: hosts.is_listening(node))
     socket.create_connection((f"{hosts.subnet}.1", port)).close()
+
+
+async def test_python_client_connects_while_lookups_are_slow_or_fail(plaintext_cluster, monkeypatch):
+    resolve_host = socket.getaddrinfo
+    failures = []
+
+    def resolve_host_slowly(host, *arguments, **options):
+        if host == "play.test":
+            time.sleep(8)
+            if failures:
+                raise failures[0]
+        return resolve_host("127.0.0.1", *arguments, **options)
+
+    monkeypatch.setattr(socket, "getaddrinfo", resolve_host_slowly)
+    address = plaintext_cluster.manifest["nodes"][0]["client_address"]
+    for _ in range(2):
+        async with Client(address.replace("127.0.0.1", "play.test"),
+                          plaintext_cluster.sign_player_token(), Options(request_timeout_s=30)):
+            failures.append(socket.gaierror("the name server fails"))

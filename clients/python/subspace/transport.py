@@ -3,17 +3,16 @@
 import asyncio
 from collections.abc import Callable
 from ssl import SSLContext
-from typing import Protocol
+from typing import Any, Protocol
 from urllib.parse import urlsplit
 
 import websockets
 from websockets.exceptions import WebSocketException
 
+from .dialer import open_socket
 from .protocol import MAX_SERVER_FRAME_BYTES
 
 TRANSPORT_ERRORS = (OSError, EOFError, WebSocketException)
-# If a name has several records, the next is tried in parallel after this long without an answer.
-_NEXT_RECORD_DELAY_S = 0.25
 
 
 class TransportHandler(Protocol):
@@ -48,10 +47,15 @@ async def run_transport(url: str, context: SSLContext | None, handler: Transport
     await (_run_websocket if is_websocket(url) else _run_stream)(url, tls, handler)
 
 
-async def _run_stream(url: str, tls: SSLContext | bool | None, handler: TransportHandler) -> None:
+async def _dial_url(url: str, tls: SSLContext | bool | None) -> dict[str, Any]:
+    """Returns the arguments of create_connection() for a connected socket."""
     parts = urlsplit(url)
-    reader, writer = await asyncio.open_connection(
-        parts.hostname, parts.port, ssl=tls, happy_eyeballs_delay=_NEXT_RECORD_DELAY_S)
+    connection = await open_socket(parts.hostname or "", parts.port or (443 if tls else 80))
+    return {"sock": connection, "ssl": tls, "server_hostname": parts.hostname if tls else None}
+
+
+async def _run_stream(url: str, tls: SSLContext | bool | None, handler: TransportHandler) -> None:
+    reader, writer = await asyncio.open_connection(**await _dial_url(url, tls))
     try:
         handler.on_open(lambda data: writer.write(len(data).to_bytes(4, "big") + data))
         while True:
@@ -73,8 +77,8 @@ async def _run_websocket(
     url: str, tls: SSLContext | bool | None, handler: TransportHandler
 ) -> None:
     socket = await websockets.connect(  # type: ignore[attr-defined]
-        url, ssl=tls, max_size=MAX_SERVER_FRAME_BYTES, compression=None, ping_interval=None,
-        happy_eyeballs_delay=_NEXT_RECORD_DELAY_S)
+        url, max_size=MAX_SERVER_FRAME_BYTES, compression=None, ping_interval=None,
+        **await _dial_url(url, tls))
     receive_data = socket.data_received
 
     def receive_data_and_report_progress(data: bytes) -> None:
