@@ -27,8 +27,8 @@ constexpr size_t kPrefetchedHandlerBytes = 448;
 constexpr Duration kCoalescingInterval = 4ms;
 // Keeps deadlines from overflowing.
 constexpr Duration kMaxTimerDelay = std::chrono::years(100);
-// Indexed by get_thread_index(), followed by the name lookup thread.
-constexpr std::array kThreadNames = {"log", "store", "read", "maintenance", "name-lookup"};
+// Indexed by get_thread_index().
+constexpr std::array kThreadNames = {"log", "store", "read", "maintenance"};
 
 constexpr size_t get_thread_index(BackgroundQueue queue) {
   return static_cast<size_t>(queue == BackgroundQueue::kBulkRead ? BackgroundQueue::kRead : queue);
@@ -149,10 +149,6 @@ Status EpollLoop::pin_to_cpu(int cpu) {
 
 void EpollLoop::start_background_threads() {
   for (size_t index = 0; index < background_threads_.size(); ++index) get_background_thread(index);
-}
-
-void EpollLoop::run_name_lookup(Task work, Task on_done) {
-  run_on_thread(kThreadNames.size() - 1, JobPriority::kHigh, std::move(work), std::move(on_done));
 }
 
 void EpollLoop::watch_descriptor(int descriptor, uint32_t events, DescriptorHandler& handler) {

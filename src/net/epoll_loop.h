@@ -61,8 +61,6 @@ class EpollLoop final : public EventLoop {
   void post_low_priority(Task task) {
     start_class_timer(SchedulingClass::kHandshake, {}, std::move(task));
   }
-  // Like run_in_background(), on a thread where a slow name server delays no disk work.
-  void run_name_lookup(Task work, Task on_done);
   uint64_t get_finished_job_count(BackgroundQueue queue);
 
   // `events` holds EPOLLIN and EPOLLOUT. Zero ends the watch, which must precede close().
@@ -120,7 +118,7 @@ class EpollLoop final : public EventLoop {
   std::unique_ptr<Notifier> wakeup_;
   std::vector<std::unique_ptr<Notifier>> signal_notifiers_;
   const size_t query_worker_count_;
-  std::array<std::unique_ptr<ThreadPool>, 5> background_threads_;
+  std::array<std::unique_ptr<ThreadPool>, 4> background_threads_;
   // Owns the background threads.
   EpollLoop* main_loop_ = this;
   std::vector<std::unique_ptr<EpollLoop>> siblings_;

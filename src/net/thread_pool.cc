@@ -3,29 +3,23 @@
 #include <pthread.h>
 
 #include <algorithm>
-#include <csignal>
 
 #include "common/check.h"
 #include "common/thread_progress.h"
 #include "common/time.h"
+#include "net/signal_block.h"
 
 namespace subspace {
 
 ThreadPool::ThreadPool(const char* name, size_t thread_count)
     : max_low_priority_count_(std::max<size_t>(thread_count, 2) - 1), workers_(thread_count) {
   SUBSPACE_CHECK(thread_count > 0);
-  sigset_t all_signals;
-  sigset_t previous_mask;
-  sigfillset(&all_signals);
-  // A blocked fault signal would bypass crash handlers and sanitizers.
-  for (const int fault : {SIGSEGV, SIGBUS, SIGFPE, SIGILL}) sigdelset(&all_signals, fault);
-  pthread_sigmask(SIG_BLOCK, &all_signals, &previous_mask);
+  const SignalBlock block;
   for (Worker& worker : workers_) {
     worker.thread = std::thread([this, &worker] { run_jobs(worker); });
     pthread_setname_np(worker.thread.native_handle(), name);
     SUBSPACE_CHECK(pthread_getcpuclockid(worker.thread.native_handle(), &worker.cpu_clock) == 0);
   }
-  pthread_sigmask(SIG_SETMASK, &previous_mask, nullptr);
 }
 
 ThreadPool::~ThreadPool() {

@@ -65,8 +65,9 @@ def run_proxy(admin, prefix="", replacements=()):
             self.write_response(*admin.send_request(self.path.removeprefix(prefix)))
 
         def do_POST(self):
+            body = self.rfile.read(int(self.headers["Content-Length"]))
             response = admin.send_request(
-                self.path.removeprefix(prefix), self.rfile.read(int(self.headers["Content-Length"])),
+                self.path.removeprefix(prefix), body,
                 headers={"Idempotency-Key": self.headers["Idempotency-Key"]})
             self.write_response(*(replacements.pop() if replacements else response))
 

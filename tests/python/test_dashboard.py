@@ -436,7 +436,8 @@ async def test_removed_vessel_is_found_from_its_owner_and_has_its_last_name(page
     page.driver.execute_script("""
         const fetchOriginal = fetch;
         fetch = (path, options) => fetchOriginal(path, path.endsWith("list_versions")
-            ? { ...options, body: JSON.stringify({ ...JSON.parse(options.body), limit: 1 }) } : options);
+            ? { ...options, body: JSON.stringify({ ...JSON.parse(options.body), limit: 1 }) }
+            : options);
     """)
     page.submit_text("#map input", "80d")
     page.wait_for_text("#vessel output", "^last name.*removed at 70d.*At 80d")

@@ -72,7 +72,7 @@ def test_node_whose_name_is_loopback_on_its_own_host_is_reachable(hosts):
     socket.create_connection((f"{hosts.subnet}.1", port)).close()
 
 
-async def test_python_client_connects_while_lookups_are_slow_or_fail(plaintext_cluster, monkeypatch):
+async def test_python_sdk_connects_while_lookups_are_slow_or_fail(plaintext_cluster, monkeypatch):
     resolve_host = socket.getaddrinfo
     failures = []
 

@@ -32,8 +32,8 @@ async def test_connection_loses_its_rights_with_its_key():
             await operator.send(v1.Announce(text="with the key"))
 
             (cluster.directory / "operator.key").unlink()
-            subprocess.run(
-                [PROGRAM, "token", "--generate-key-pair", cluster.directory / "operator"], check=True)
+            subprocess.check_call(
+                [PROGRAM, "token", "--generate-key-pair", cluster.directory / "operator"])
             for node_directory in cluster.directory.glob("node*"):
                 shutil.copy(cluster.directory / "operator.pub", node_directory)
             reload_nodes(cluster)
