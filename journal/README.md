@@ -38,6 +38,7 @@
 | [lock-table](decisions/lock-table.md) | A lock table with explicit modes |
 | [mailboxes](decisions/mailboxes.md) | Mailboxes between shards |
 | [node-byte-budget](decisions/node-byte-budget.md) | Bounding a node's memory in bytes |
+| [node-lifecycle](decisions/node-lifecycle.md) | One state machine for a node's identity and readiness |
 | [object-store](decisions/object-store.md) | Moving cold history to an object store |
 | [one-node-growth](decisions/one-node-growth.md) | A cluster with one data node does not grow in place |
 | [operator-key](decisions/operator-key.md) | A key pair for operators |

@@ -24,13 +24,6 @@ void add_probe_route(RouteTable& routes, std::string path, std::string summary,
                    {.summary = std::move(summary), .access = Access::kPublic, .handler = handler});
 }
 
-Status check_accepts_players(const AdminContext& context) {
-  SUBSPACE_RETURN_IF_ERROR(context.node.check_local_readiness());
-  const NodeId id(context.record.id());
-  if (!find_node_record(*context.node.find_topology(), id)->is_draining()) return absl::OkStatus();
-  return absl::UnavailableError(fmt::format("node {} is draining", id));
-}
-
 void add_reachability(Node& node, internal::NodeIdentity& identity) {
   const internal::Topology& topology = *node.find_topology();
   identity.set_topology_version(topology.version());
@@ -68,7 +61,7 @@ internal::NodeIdentity get_identity(const AdminContext& context) {
 void add_node_routes(RouteTable& routes, const AdminContext& context) {
   add_probe_route(routes, "/healthz", "Succeeds while the event loop runs", absl::OkStatus);
   add_probe_route(routes, "/readyz", "Succeeds while the node should receive players",
-                  [&] { return check_accepts_players(context); });
+                  [&] { return context.node.check_local_readiness(); });
   routes.add_json_route<NoBody, NoBody>(
       "/v1/cluster/ready", "Succeeds while this node reaches every shard and its replicas serve",
       [&](const NoBody& /*request*/, const auto& respond) {

@@ -81,10 +81,6 @@ void PeerMesh::set_suspension(Status reason) {
   if (!suspension_.ok()) scope_.post([this] { close_obsolete_links(); });
 }
 
-Status PeerMesh::check_accepts_links() const {
-  return suspension_.ok() ? processes_.check_local_process() : suspension_;
-}
-
 std::vector<NodeId> PeerMesh::get_connected_peers() const {
   std::vector<NodeId> peers;
   for (const auto& [peer, link] : up_links_) peers.push_back(peer);

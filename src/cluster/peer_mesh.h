@@ -66,8 +66,7 @@ class PeerMesh final : public PeerNetwork, private PeerLink::Owner, private Peer
   void fence_node(NodeId node);
   // Closes and refuses all links for as long as `reason` is an error.
   void set_suspension(Status reason);
-  // Fails during a suspension, and once another process has taken the local node id.
-  Status check_accepts_links() const;
+  Status check_accepts_links() const { return suspension_; }
 
   ProcessRegistry& get_processes() { return processes_; }
   const PeerCounters& get_counters() const { return context_.counters; }

@@ -83,14 +83,6 @@ Incarnation ProcessRegistry::find_incarnation(NodeId node) const {
   return entry == incarnations_.end() ? Incarnation() : entry->second;
 }
 
-Status ProcessRegistry::check_local_process() const {
-  if (!is_replaced_) return absl::OkStatus();
-  return absl::UnavailableError(
-      fmt::format("another process has taken node id {}; stop this one, or stop the other and "
-                  "restart this one",
-                  local_.node));
-}
-
 std::string ProcessRegistry::encode_incarnation(NodeId node) const {
   internal::IncarnationList list;
   add_entry(list, node, find_incarnation(node));
@@ -130,7 +122,12 @@ void ProcessRegistry::resolve_local_conflict(Incarnation other) {
   if (is_replaced_ || other <= local_.get_incarnation()) return;
   is_replaced_ = has_passed_restart_rule_() || ++renumbering_count_ > kMaxRenumberingCount;
   if (is_replaced_) {
-    log_error("{}", std::string(check_local_process().message()));
+    const std::string reason = fmt::format(
+        "another process has taken node id {}; stop this one, or stop the other and restart this "
+        "one",
+        local_.node);
+    log_error("{}", reason);
+    on_local_replacement_(absl::UnavailableError(reason));
   } else {
     local_.incarnation_number = other.number + 1;
   }

@@ -35,14 +35,16 @@ class ProcessRegistry final : public PeerHandler {
   void set_restart_rule_check(Callback<bool()> has_passed_restart_rule) {
     has_passed_restart_rule_ = std::move(has_passed_restart_rule);
   }
+  // Told once a later process has taken the local node id. It must suspend the mesh for good.
+  void set_replacement_listener(Callback<void(Status)> on_local_replacement) {
+    on_local_replacement_ = std::move(on_local_replacement);
+  }
 
   // Ignores an `incarnation` that is not the highest of `node`, which must be a peer.
   void record_incarnation(NodeId node, Incarnation incarnation);
   // Zero if none is known.
   Incarnation find_incarnation(NodeId node) const;
   bool is_durable(NodeId node) const { return !unsynced_nodes_.contains(node); }
-  // Fails once a later process has taken the local node id.
-  Status check_local_process() const;
   // The message that tells an earlier process of `node` of its successor.
   std::string encode_incarnation(NodeId node) const;
 
@@ -61,6 +63,7 @@ class ProcessRegistry final : public PeerHandler {
   PeerNetwork& peers_;
   PeerIdentity& local_;
   Callback<void(NodeId)> on_replaced_;
+  Callback<void(Status)> on_local_replacement_ = [](const Status& /*reason*/) {};
   Callback<bool()> has_passed_restart_rule_ = [] { return false; };
   FileSystem* files_ = nullptr;
   Incarnations incarnations_;

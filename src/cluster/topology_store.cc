@@ -108,14 +108,14 @@ Status TopologyStore::receive_topology(NodeId sender,
     return offer_topology(offered);
   }
   const internal::Topology* candidate = selector_.add_announcement(sender, announcement);
-  if (candidate == nullptr) return absl::OkStatus();
-  if (selector_.is_selected(*candidate)) return offer_topology(*candidate);
-  if (selector_.get_policy().allows_cluster(*candidate)) on_candidate_(*candidate);
+  if (candidate != nullptr && selector_.is_selected(*candidate)) {
+    on_offers_changed_(absl::OkStatus());
+    return offer_topology(*candidate);
+  }
+  if (candidate != nullptr && selector_.get_policy().allows_cluster(*candidate))
+    on_candidate_(*candidate);
+  on_offers_changed_(selector_.explain_wait());
   return absl::OkStatus();
-}
-
-Status TopologyStore::check_no_candidate() const {
-  return newest_.version() != 0 ? absl::OkStatus() : selector_.explain_wait();
 }
 
 bool TopologyStore::has_newest_topology() const {
@@ -165,6 +165,7 @@ void TopologyStore::on_link_up(NodeId peer) { send_announcement(peer); }
 void TopologyStore::on_link_down(NodeId peer) {
   peer_versions_.erase(peer);
   selector_.remove_peer(peer);
+  if (newest_.version() == 0) on_offers_changed_(selector_.explain_wait());
 }
 
 void TopologyStore::request_write() {

@@ -55,8 +55,10 @@ class TopologyStore final : private PeerHandler {
   void set_candidate_listener(Callback<void(const internal::Topology&)> on_candidate) {
     on_candidate_ = std::move(on_candidate);
   }
-  // Fails, naming the awaited nodes, while there is such a topology.
-  Status check_no_candidate() const;
+  // Until there is a topology, gets each result of ClusterSelector::explain_wait().
+  void set_offer_listener(Callback<void(Status)> on_offers_changed) {
+    on_offers_changed_ = std::move(on_offers_changed);
+  }
 
   // No write is in progress, and every connected peer has stated a version that is not higher.
   bool has_newest_topology() const;
@@ -83,6 +85,7 @@ class TopologyStore final : private PeerHandler {
   PeerNetwork& peers_;
   ClusterSelector selector_;
   Callback<void(const internal::Topology&)> on_candidate_ = [](const auto& /*topology*/) {};
+  Callback<void(Status)> on_offers_changed_ = [](const Status& /*wait_reason*/) {};
   std::optional<internal::Topology> current_;
   // The highest version offered, durable or not.
   internal::Topology newest_;

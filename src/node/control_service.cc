@@ -125,7 +125,7 @@ void ControlService::execute_locally(const internal::ControlRequest& request,
                                      ControlCallback on_done) {
   // A node with an empty disk may await a lost one. `status` shows that, and `recover` ends it.
   const bool is_exempt = (request.has_get_node_report() || request.has_confirm_lost_nodes()) &&
-                         !node_.get_context().topologies.check_no_candidate().ok();
+                         node_.get_context().lifecycle.get_phase() == NodePhase::kJoining;
   if (const Status status = node_.check_membership(); !status.ok() && !is_exempt) {
     return on_done(status);
   }

@@ -4,7 +4,6 @@
 #include <functional>
 
 #include "common/log.h"
-#include "node/sole_start.h"
 #include "storage/whole_file.h"
 
 namespace subspace {
@@ -143,8 +142,7 @@ Status DataServices::open_replicas(NodeContext& node) {
       };
   const auto on_fatal_error = [&node](const Status& error) { node.on_fatal_error(error); };
   const auto may_recover_alone = [&node] {
-    return node.topologies.has_newest_topology() &&
-           check_may_start_alone(*node.topologies.find_topology(), node.options).ok();
+    return node.topologies.has_newest_topology() && node.lifecycle.check_trusts_disk().ok();
   };
   const std::vector<NodeId> fenced_nodes(topology.fenced_node_ids().begin(),
                                          topology.fenced_node_ids().end());

@@ -32,7 +32,7 @@ void DiskWatchdog::check_queues() {
       log_error("{}", std::string(suspension.message()));
     watched.stall_duration += kProbeInterval;
   }
-  node_.mesh.set_suspension(suspension);
+  node_.lifecycle.on_disk_stall_changed(suspension);
 }
 
 }  // namespace subspace

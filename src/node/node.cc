@@ -4,34 +4,13 @@
 
 #include "cluster/placement.h"
 #include "common/log.h"
-#include "node/sole_start.h"
+#include "node/replica_readiness.h"
 
 namespace subspace {
 namespace {
 
 // A starting node has heard from every shard that has a leader within this time.
 constexpr Duration kShardLossTimeout = 3s;
-constexpr Duration kMaxReadyReplicaLag = 10s;
-
-// A follower that falls behind after it has caught up still counts as serving.
-bool is_far_behind(const GroupStatus& status, const ShardClient& shards, const NodeContext& node) {
-  if (status.shard.value < shards.get_shard_count())
-    return shards.get_log_time(status.shard) - status.applied_time > kMaxReadyReplicaLag;
-  // The metadata group reports no log time, but that of a leader without lag is within 2 s of now.
-  const std::optional<NodeId> leader = node.router.find_leader(status.shard);
-  return leader && !node.router.is_lagging(status.shard, *leader) &&
-         node.clock.get_time() - status.applied_time > kMaxReadyReplicaLag;
-}
-
-// A moving group depends on the data of all its other replicas, and of an arriving one that votes.
-bool is_arriving_or_demoted(NodeId node, const internal::Placement& placement,
-                            const GroupStatus& status) {
-  // Only voters serve.
-  if (std::ranges::count(placement.arriving_nodes(), node.value) != 0)
-    return !status.is_serving && !status.is_recovering_voter;
-  return std::ranges::count(placement.departing_nodes(), node.value) != 0 &&
-         !status.voters.empty() && std::ranges::count(status.voters, node) == 0;
-}
 
 }  // namespace
 
@@ -41,6 +20,8 @@ StatusOr<std::unique_ptr<Node>> Node::open(NodeDependencies dependencies, NodeOp
   context.topologies.set_fence_listener([&context](NodeId id) { context.mesh.fence_node(id); });
   context.topologies.set_candidate_listener(
       [&context](const internal::Topology& topology) { context.mesh.dial_nodes(topology); });
+  context.topologies.set_offer_listener(
+      [&context](const Status& wait_reason) { context.lifecycle.on_offers_changed(wait_reason); });
   context.topologies.set_failure_listener(
       [&context](const Status& error) { context.on_fatal_error(error); });
   node->set_join_policy(context.options.join_policy);
@@ -122,30 +103,17 @@ Status Node::resume_founding(const internal::Topology& founding_topology) {
   return absl::OkStatus();
 }
 
-Status Node::check_membership() const {
-  SUBSPACE_RETURN_IF_ERROR(context_.mesh.check_accepts_links());
-  SUBSPACE_RETURN_IF_ERROR(context_.topologies.check_no_candidate());
-  if (gateway_services_ && find_node_record(*find_topology(), context_.id) != nullptr) {
-    return absl::OkStatus();
-  }
-  return absl::UnavailableError(fmt::format("node {} is in no cluster", context_.id));
-}
-
 Status Node::check_readiness() const {
-  SUBSPACE_RETURN_IF_ERROR(check_membership());
-  SUBSPACE_RETURN_IF_ERROR(check_groups_were_founded());
+  SUBSPACE_RETURN_IF_ERROR(context_.lifecycle.check_trusts_disk());
   if (data_services_)
-    SUBSPACE_RETURN_IF_ERROR(check_may_start_alone(*find_topology(), context_.options));
+    SUBSPACE_RETURN_IF_ERROR(check_groups_were_founded(context_, *data_services_->replicas));
   for (const GatewayReport& report : gateways_->collect_reports())
     SUBSPACE_RETURN_IF_ERROR(report.readiness);
   return check_replicas();
 }
 
 Status Node::check_local_readiness() const {
-  SUBSPACE_RETURN_IF_ERROR(check_membership());
-  if (shutdown_) return absl::UnavailableError(fmt::format("node {} is stopping", context_.id));
-  if (data_services_)
-    SUBSPACE_RETURN_IF_ERROR(check_may_start_alone(*find_topology(), context_.options));
+  SUBSPACE_RETURN_IF_ERROR(context_.lifecycle.check_accepts_players());
   const ShardClient& shards = gateway_services_->shards;
   const bool is_starting = context_.loop.get_time() - services_start_time_ < kShardLossTimeout;
   uint32_t reachable_count = 0;
@@ -158,43 +126,13 @@ Status Node::check_local_readiness() const {
   return check_replicas();
 }
 
-// Founding such a group now could hide the loss of its disks, or of a restore's records.
-Status Node::check_groups_were_founded() const {
-  if (!data_services_ || find_topology()->version() != 1) return absl::OkStatus();
-  const ReplicaHost& replicas = *data_services_->replicas;
-  for (const ShardId group : replicas.list_groups()) {
-    const GroupStatus status = *replicas.get_group_status(group);
-    if (!status.is_recovering || status.last_index != LogIndex() || !status.awaited_nodes.empty())
-      continue;
-    return absl::UnavailableError(
-        fmt::format("no replica of group {} has a log. If `cluster init` or a restore was "
-                    "interrupted, repeat it; before a restore, move all data directories aside",
-                    group));
-  }
-  return absl::OkStatus();
-}
-
-// A replica keeps serving when its group loses its leader. One that has not caught up by then may
-// lack acknowledged writes, and operators take readiness as permission to replace the next disk.
 Status Node::check_replicas() const {
   if (!data_services_) return absl::OkStatus();
-  const ReplicaHost& replicas = *data_services_->replicas;
-  for (int index = 0; index < find_topology()->placements_size(); ++index) {
-    const std::optional<GroupStatus> status = replicas.get_group_status(ShardId(index));
-    if (!status) continue;
-    // No peer can repair a sole voter, and its node must keep serving the other shards.
-    const bool awaits_repair = status->is_damaged && status->voters.size() > 1;
-    if (!awaits_repair && status->is_serving &&
-        !is_far_behind(*status, gateway_services_->shards, context_))
-      continue;
-    if (is_arriving_or_demoted(context_.id, find_topology()->placements(index), *status)) continue;
-    return absl::UnavailableError(fmt::format("the replica of group {} {}", index,
-                                              awaits_repair ? "is damaged" : "has not caught up"));
-  }
-  return absl::OkStatus();
+  return check_replicas_serve(context_, *data_services_->replicas, gateway_services_->shards);
 }
 
 void Node::prepare_shutdown(Task on_done) {
+  context_.lifecycle.on_stop_requested();
   if (!gateway_services_) return on_done();
   shutdown_ = std::make_unique<GracefulShutdown>(
       context_, *gateways_, data_services_ ? data_services_->replicas.get() : nullptr,
@@ -205,6 +143,8 @@ void Node::prepare_shutdown(Task on_done) {
 Status Node::load_incarnations() {
   ProcessRegistry& processes = context_.mesh.get_processes();
   processes.set_restart_rule_check([this] { return has_passed_restart_rule(); });
+  processes.set_replacement_listener(
+      [this](const Status& reason) { context_.lifecycle.on_replaced(reason); });
   return processes.load(context_.files, std::max<int64_t>(context_.get_real_time().count(), 0));
 }
 
@@ -224,6 +164,7 @@ void Node::on_topology_changed(const internal::Topology& topology) {
   if (const Status status = start_services(topology); !status.ok()) {
     return context_.on_fatal_error(status);
   }
+  context_.lifecycle.on_topology(topology);
   if (gateway_services_ && topology.settings_version() != settings_version_)
     apply_settings(topology);
   if (!data_services_) return;

@@ -41,10 +41,11 @@ class Node {
   Status resume_founding(const internal::Topology& founding_topology);
 
   // OK while the topology lists this node, unless its disk hangs or another process has its id.
-  Status check_membership() const;
+  Status check_membership() const { return context_.lifecycle.check_membership(); }
   // OK if the node reaches every shard and its own replicas serve; otherwise says what is missing.
   Status check_readiness() const;
-  // The same, but OK despite shards that are lost elsewhere, and not while the node is stopping.
+  // The same, but OK despite shards that are lost elsewhere, and not while the node drains or
+  // stops.
   Status check_local_readiness() const;
 
   // Hands over the node's work and writes a checkpoint, so that its exit interrupts nobody and its
@@ -66,8 +67,6 @@ class Node {
   Node(NodeDependencies dependencies, NodeOptions options);
 
   Status check_replicas() const;
-  // Fails if all members of one of this node's groups have answered, and none has ever had a log.
-  Status check_groups_were_founded() const;
   Status load_incarnations();
   bool has_passed_restart_rule() const;
   void on_topology_changed(const internal::Topology& topology);

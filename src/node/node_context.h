@@ -9,6 +9,7 @@
 #include "cluster/topology_store.h"
 #include "node/corruption_tracking_store.h"
 #include "node/loop_context.h"
+#include "node/node_lifecycle.h"
 #include "node/node_options.h"
 
 namespace subspace {
@@ -40,6 +41,8 @@ struct NodeContext : NodeDependencies {
   const NodeId id = options.mesh.local_node;
   ClusterClock clock{loop};
   PeerMesh mesh{loop, peer_network, clock, options.mesh};
+  NodeLifecycle lifecycle{id, options.is_sole_data_node,
+                          [this](const Status& permission) { mesh.set_suspension(permission); }};
   PeerRouter router{loop, mesh};
   LoopContext main_context{loop, mesh, router, clock};
   std::deque<SecondaryLoop> secondary_loops;

@@ -81,6 +81,9 @@ struct TestNode {
         store(machine.get_loop(), machine.get_file_system(), mesh, options.boot_id),
         secondary(machine.get_loop().add_sibling(), mesh) {
     mesh.set_handler(kTestService, &recorder);
+    mesh.get_processes().set_replacement_listener(
+        [this](const Status& reason) { mesh.set_suspension(reason); });
+    store.set_offer_listener([this](const Status& reason) { wait_reason = reason; });
     SUBSPACE_CHECK(store.load().ok());
     store.add_listener([this](const internal::Topology& topology) {
       mesh.set_topology(topology);
@@ -98,6 +101,7 @@ struct TestNode {
     return store.find_topology() == nullptr ? 0 : store.find_topology()->version();
   }
 
+  Status wait_reason;
   LinkRecorder recorder;
   ClusterClock clock;
   PeerMesh mesh;

@@ -56,8 +56,7 @@ TEST_F(ClusterSelectionTest, NodeWithoutANameJoinsNothingAndStatesTheOffer) {
   start_empty_node({.joins_any_cluster = false});
   simulation_.run_for(1min);
   EXPECT_EQ(get_node(1).get_topology_version(), 0);
-  EXPECT_THAT(get_node(1).store.check_no_candidate().ToString(),
-              testing::HasSubstr("cluster_name = \"earlier\""));
+  EXPECT_THAT(get_node(1).wait_reason.ToString(), testing::HasSubstr("cluster_name = \"earlier\""));
 }
 
 }  // namespace

@@ -34,7 +34,7 @@ class ReplacedProcessTest : public ClusterFixture {
       simulation_.run_for(1ms);
     }
     EXPECT_THAT(get_node(2).recorder.links.at(3), testing::Each(testing::IsEmpty()));
-    EXPECT_FALSE(get_node(3).mesh.get_processes().check_local_process().ok());
+    EXPECT_FALSE(get_node(3).mesh.check_accepts_links().ok());
     EXPECT_THAT(get_up_peers(3), testing::IsEmpty());
     EXPECT_THAT(replacement_->recorder.up_peers, testing::ElementsAre(1, 2));
   }
@@ -128,7 +128,7 @@ class ReplacedGatewayTest : public ClusterFixture {
 
 TEST_F(ReplacedGatewayTest, YieldsToAReplacementWithAnEarlierWallClock) {
   replace_and_resume_gateway();
-  EXPECT_FALSE(get_node(3).mesh.get_processes().check_local_process().ok());
+  EXPECT_FALSE(get_node(3).mesh.check_accepts_links().ok());
   EXPECT_THAT(replacement_->recorder.up_peers, testing::ElementsAre(1, 2));
 }
 
@@ -163,8 +163,7 @@ TEST_F(StaleProcessTest, NodeWithoutATopologyIgnoresALeftoverNode) {
   fabric_.partition({"node1"}, {"node2", "node3"});
   simulation_.run_for(10s);
   EXPECT_EQ(get_node(1).get_topology_version(), 0);
-  EXPECT_THAT(get_node(1).store.check_no_candidate().ToString(),
-              testing::HasSubstr("awaits node 2 "));
+  EXPECT_THAT(get_node(1).wait_reason.ToString(), testing::HasSubstr("awaits node 2 "));
 
   fabric_.heal();
   simulation_.run_for(10s);
