@@ -25,8 +25,8 @@ export function showStorage(panel, nodes) {
       reports.length < dataNodes.length ? `counts only ${reports.length} of ${dataNodes.length} data nodes` : "";
   }
   const periodMs = reports.length && Math.min(...reports.map((report) => report.growth_period_ms));
-  const period = periodMs ? `over ${formatTime(periodMs, 1)}` : "measuring";
-  fillTable(panel.querySelector("#storage"), ["kind", "size", "share", `growth per hour (${period})`],
+  setText("growth-period", periodMs ? `growth over the last ${formatTime(periodMs, 1)}` : "measuring growth");
+  fillTable(panel.querySelector("#storage"), ["kind", "size", "share", "growth per hour"],
     rows.map(({ kind, size, growth }) => [kind.replaceAll("_", " "), formatBytes(size),
       createBar(size / (totalBytes || 1)), periodMs ? formatBytes(growth) : "–"]));
 }

@@ -14,8 +14,6 @@ namespace subspace {
 namespace {
 
 constexpr size_t kElementLineLength = 69;
-// The line number and the catalog number.
-constexpr size_t kMinElementDigitCount = 5;
 
 // One non-blank line of a catalog. Columns count from 1, as in the format's definition.
 struct Line {
@@ -73,14 +71,13 @@ StatusOr<uint32_t> validate_element_line(const Line& line, char line_digit) {
   return leading * 10000 + trailing;
 }
 
-// True also for a damaged one, which must be reported instead of skipped as prose. Prose may start
-// with a digit too, but is not mostly digits.
+// True also for a damaged one, which must be reported instead of skipped as prose.
 bool is_element_line(const Line& line) {
   const std::string& text = line.text;
-  const size_t digit_count = std::ranges::count_if(text, absl::ascii_isdigit);
   const bool has_line_number = text.starts_with("1 ") || text.starts_with("2 ");
-  if (has_line_number)
-    return digit_count >= kMinElementDigitCount && 3 * digit_count >= text.size();
+  // The first character of a catalog number may be a letter.
+  if (has_line_number && text.find_first_not_of("0123456789 ", 3) >= 7) return true;
+  const size_t digit_count = std::ranges::count_if(text, absl::ascii_isdigit);
   return digit_count >= kElementLineLength / 2 && text.size() <= kElementLineLength + 8 &&
          text.find_first_of(",;|\t\"") == std::string::npos;
 }

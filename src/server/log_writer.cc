@@ -1,13 +1,15 @@
 #include "server/log_writer.h"
 
 #include <pthread.h>
+#include <unistd.h>
 
 #include <thread>
 #include <utility>
 
 #include <absl/time/time.h>
 #include <spdlog/async.h>
-#include <spdlog/sinks/stdout_color_sinks.h>
+#include <spdlog/details/null_mutex.h>
+#include <spdlog/sinks/base_sink.h>
 #include <spdlog/spdlog.h>
 #include <nlohmann/json.hpp>
 
@@ -40,26 +42,26 @@ class JsonFormatter final : public spdlog::formatter {
   std::unique_ptr<formatter> clone() const override { return std::make_unique<JsonFormatter>(); }
 };
 
-class DropReportingSink final : public spdlog::sinks::sink {
- public:
-  void log(const spdlog::details::log_msg& line) override {
+// It bypasses stdio, whose lock a blocked write would hold against exit().
+class StandardErrorSink final : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
+ private:
+  void sink_it_(const spdlog::details::log_msg& line) override {
+    spdlog::memory_buf_t text;
     const uint64_t count = count_dropped_log_lines();
     if (const uint64_t new_count = count - std::exchange(reported_count_, count); new_count > 0) {
-      const std::string text =
+      const std::string report =
           fmt::format("dropped {} log lines, because standard error blocked", new_count);
-      output_.log({line.logger_name, spdlog::level::warn, text});
+      formatter_->format({line.logger_name, spdlog::level::warn, report}, text);
     }
-    output_.log(line);
+    formatter_->format(line, text);
+    for (std::string_view rest(text.data(), text.size()); !rest.empty();) {
+      const ssize_t size = ::write(STDERR_FILENO, rest.data(), rest.size());
+      if (size <= 0) return;
+      rest.remove_prefix(size);
+    }
   }
-  void flush() override { output_.flush(); }
-  void set_pattern(const std::string& pattern) override { output_.set_pattern(pattern); }
-  void set_formatter(std::unique_ptr<spdlog::formatter> formatter) override {
-    output_.set_formatter(std::move(formatter));
-  }
+  void flush_() override {}
 
- private:
-  // Only the writer's thread uses it.
-  spdlog::sinks::stderr_color_sink_st output_;
   uint64_t reported_count_ = 0;
 };
 
@@ -69,7 +71,7 @@ void start_log_writer(LogLevel level, LogFormat format) {
   set_log_level(level);
   const SignalBlock block;
   const auto logger = std::make_shared<spdlog::async_logger>(
-      "subspace", std::make_shared<DropReportingSink>(), get_queue(),
+      "subspace", std::make_shared<StandardErrorSink>(), get_queue(),
       spdlog::async_overflow_policy::overrun_oldest);
   if (format == LogFormat::kJson) logger->set_formatter(std::make_unique<JsonFormatter>());
   logger->set_level(spdlog::default_logger()->level());

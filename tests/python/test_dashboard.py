@@ -441,7 +441,7 @@ async def test_removed_vessel_is_found_from_its_owner_and_has_its_last_name(page
     """)
     page.submit_text("#map input", "80d")
     page.wait_for_text("#vessel output", "^last name.*removed at 70d.*At 80d")
-    assert "growth per hour (measuring)" in page.get_text("#storage")
+    assert page.get_text("#growth-period") == "measuring growth"
 
 
 def test_lost_node_is_shown(page):
