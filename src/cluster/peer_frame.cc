@@ -46,7 +46,8 @@ StatusOr<PeerIdentity> decode_peer_hello(std::string_view bytes) {
                       NodeId(hello.node_id()),
                       hello.boot_id(),
                       hello.incarnation_number(),
-                      static_cast<uint8_t>(hello.scene_loop_count()), hello.cluster_name()};
+                      static_cast<uint8_t>(hello.scene_loop_count()),
+                      hello.cluster_name()};
 }
 
 bool decode_peer_frame(std::string_view bytes, PeerFrame& frame) {

@@ -20,9 +20,11 @@ TEST(HttpUrlTest, PortAndPathAreOptional) {
 
 TEST(HttpUrlTest, OtherTextIsRefused) {
   for (const char* text : {"", "example.com:80", "ftp://example.com", "http://a:65536"}) {
-    EXPECT_THAT(parse_http_url(text).status(), FailsWith("must be an http:// or https:// URL")) << text;
+    EXPECT_THAT(parse_http_url(text).status(), FailsWith("must be an http:// or https:// URL"))
+        << text;
   }
-  EXPECT_THAT(parse_http_url("http://user:secret@example.com").status(), FailsWith("no credentials"));
+  EXPECT_THAT(parse_http_url("http://user:secret@example.com").status(),
+              FailsWith("no credentials"));
 }
 
 }  // namespace
