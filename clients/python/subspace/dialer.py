@@ -12,7 +12,7 @@ _MAX_REFRESH_WAIT_S = 0.1
 _NEXT_RECORD_DELAY_S = 0.25
 
 # An element of the result of socket.getaddrinfo().
-_Record = tuple[Any, ...]
+_Record = Any
 _running_lookups: dict[tuple[str, int], Future[list[_Record]]] = {}
 _last_records: dict[tuple[str, int], list[_Record]] = {}
 
