@@ -88,6 +88,17 @@ StatusOr<std::vector<int>> configure_process(const NodeConfig& config) {
   if (!config.cpus.empty()) SUBSPACE_RETURN_IF_ERROR(set_thread_affinity(config.cpus));
   std::vector<int> cpus = get_thread_affinity();
   const LoopLayout layout = get_loop_layout(config, cpus.size());
+  // Until the node has started, all its threads share the loop's CPU. Loading replicas would
+  // otherwise take half of the CPU of some other node's loop.
+  if (config.loop_cpu_index >= 0 && layout == LoopLayout()) {
+    SUBSPACE_RETURN_IF_ERROR(set_thread_affinity(std::array{choose_loop_cpu(config, cpus)}));
+  }
+  return cpus;
+}
+
+void check_descriptor_limit(const NodeConfig& config, const LoopLayout& layout) {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
   const size_t gateway_loop_count = std::max<size_t>(layout.gateway_loop_count, 1);
   if (limit.rlim_cur <
       config.node.gateway.max_connections * gateway_loop_count + kReservedDescriptors) {
@@ -95,12 +106,6 @@ StatusOr<std::vector<int>> configure_process(const NodeConfig& config) {
         "the descriptor limit {} is too low for client.max_connections {} on each of {} loops",
         limit.rlim_cur, config.node.gateway.max_connections, gateway_loop_count);
   }
-  // Until the node has started, all its threads share the loop's CPU. Loading replicas would
-  // otherwise take half of the CPU of some other node's loop.
-  if (config.loop_cpu_index >= 0 && layout == LoopLayout()) {
-    SUBSPACE_RETURN_IF_ERROR(set_thread_affinity(std::array{choose_loop_cpu(config, cpus)}));
-  }
-  return cpus;
 }
 
 // Destructors wait for background work, which never ends on a hung disk. Exiting without them
@@ -374,6 +379,7 @@ Status run_node_process(const NodeConfigSource& source, bool exits_on_stdin_clos
   SUBSPACE_RETURN_IF_ERROR(configure_allocator());
   start_log_writer(config.log_level, config.log_format);
   const absl::Cleanup flush_log = flush_log_writer;
+  check_descriptor_limit(config, get_loop_layout(config, cpus.size()));
   replace_loopback_names(config);
   NodeProcess process(source, std::move(config), std::move(cpus));
   if (exits_on_stdin_close) process.watch_stdin();
