@@ -7,6 +7,7 @@
 #include "common/slot.h"
 #include "model/version_difference.h"
 #include "view/cache/held_version.h"
+#include "view/tag_search.h"
 
 namespace subspace {
 
@@ -16,26 +17,26 @@ class DepartureRing {
  public:
   void add_departure(HeldVersionPtr version) {
     const size_t index = departure_count_++ % kRetainedDepartureCount;
-    slots_[index] = get_slot(version->vessel).value;
+    tags_[index] = get_tag(version->vessel);
+    vessels_[index] = version->vessel;
     versions_[index] = std::move(version);
   }
 
   // Null if the client has no base for `vessel`.
   HeldVersionPtr take_base(VesselId vessel) {
-    const std::u16string_view slots(slots_.data(), slots_.size());
-    const char16_t slot = get_slot(vessel).value;
-    for (size_t index = slots.find(slot); index < slots.size();
-         index = slots.find(slot, index + 1)) {
-      if (versions_[index] && versions_[index]->vessel == vessel)
-        return std::exchange(versions_[index], nullptr);
-    }
-    return nullptr;
+    const size_t found = find_tagged_index(
+        {tags_.data(), tags_.size()}, get_tag(vessel),
+        [&](size_t index) { return vessels_[index] == vessel && versions_[index]; });
+    return found == tags_.size() ? nullptr : std::exchange(versions_[found], nullptr);
   }
 
  private:
+  static char get_tag(VesselId vessel) { return static_cast<char>(get_slot(vessel).value); }
+
   size_t departure_count_ = 0;
-  // Of the vessels, so that a search reads few cache lines.
-  std::array<char16_t, kRetainedDepartureCount> slots_{};
+  // Parallel.
+  std::array<char, kRetainedDepartureCount> tags_{};
+  std::array<VesselId, kRetainedDepartureCount> vessels_;
   std::array<HeldVersionPtr, kRetainedDepartureCount> versions_;
 };
 

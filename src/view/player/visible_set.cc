@@ -4,8 +4,15 @@
 
 #include <absl/container/fixed_array.h>
 
+#include "view/tag_search.h"
+
 namespace subspace {
 namespace {
+
+// A search for one row costs as much as a scan of this many entries.
+constexpr size_t kEntriesPerSearch = 12;
+
+char get_row_tag(RowIndex row) { return static_cast<char>(row == kNoRow ? 0 : 1 + row % 255); }
 
 // After a move to another table, a row may be behind the client.
 bool is_change(const HeldVersion* sent, const HeldVersion* next) {
@@ -53,13 +60,14 @@ void VisibleSet::move_to_table(SceneTable& table) {
     set_near(index, false);
     if (!entry.sent) {
       entry = {};
+      set_row(index, kNoRow);
       continue;
     }
     // A new scene omits a docked visitor, perhaps before its host's feed has reported the dock.
     const bool may_dock =
         entry.row != kNoRow && get_row(entry).is_in_event_list && table.get_scene();
-    entry.row =
-        may_dock ? table.require_vessel(entry.sent->vessel) : table.find_row(entry.sent->vessel);
+    set_row(index, may_dock ? table.require_vessel(entry.sent->vessel)
+                            : table.find_row(entry.sent->vessel));
     entry.is_relevant &= entry.row != kNoRow;
     if (was_near && entry.is_relevant) near_indexes.push_back(index);
   }
@@ -82,7 +90,7 @@ void VisibleSet::set_relevant_rows(std::span<const RowRelevance> rows, bool is_t
         (entry.row == kNoRow || get_row(entry).state == CursorTable::RowState::kReleased)) {
       // The vessel may have gained a row since it lost one.
       set_near(index, false);
-      entry.row = table_->find_row(entry.sent->vessel);
+      set_row(index, table_->find_row(entry.sent->vessel));
       relevance = take_relevance(entry.row);
       may_have_lost_rows_ |= entry.row == kNoRow;
     }
@@ -98,19 +106,31 @@ void VisibleSet::set_relevant_rows(std::span<const RowRelevance> rows, bool is_t
   }
 }
 
+void VisibleSet::set_row(uint32_t index, RowIndex row) {
+  if (std::exchange(entries_[index].row, row) != row) row_tags_[index] = get_row_tag(row);
+}
+
+uint32_t VisibleSet::find_entry(RowIndex row) const {
+  return find_tagged_index(row_tags_, get_row_tag(row),
+                           [&](size_t index) { return entries_[index].row == row; });
+}
+
 uint32_t VisibleSet::find_or_add_entry(RowIndex row) {
-  const auto entry = std::find_if(entries_.begin(), entries_.end(),
-                                  [row](const Entry& other) { return other.row == row; });
-  return entry != entries_.end() ? entry - entries_.begin() : add_entry(row, 0);
+  const uint32_t index = find_entry(row);
+  return index < entries_.size() ? index : add_entry(row, 0);
 }
 
 uint32_t VisibleSet::add_entry(RowIndex row, uint32_t index) {
-  while (index < entries_.size() && (entries_[index].is_relevant || entries_[index].sent)) ++index;
+  index = find_tagged_index(
+      row_tags_, get_row_tag(kNoRow),
+      [this](size_t other) { return !entries_[other].is_relevant && !entries_[other].sent; },
+      index);
   if (index == entries_.size()) {
     entries_.emplace_back();
+    row_tags_.push_back(get_row_tag(kNoRow));
     marks_.resize(index / 64 + 1);
   }
-  entries_[index].row = row;
+  set_row(index, row);
   return index;
 }
 
@@ -120,7 +140,7 @@ void VisibleSet::set_relevance(uint32_t index, Relevance relevance) {
   set_near(index, relevance == Relevance::kNear);
   entry.is_relevant = is_relevant;
   if (is_relevant != (entry.sent != nullptr)) mark_entry(index);
-  if (!is_relevant && !entry.sent) entry.row = kNoRow;
+  if (!is_relevant && !entry.sent) set_row(index, kNoRow);
 }
 
 void VisibleSet::set_near(uint32_t index, bool is_near) {
@@ -143,7 +163,17 @@ void VisibleSet::mark_changed_entries() {
 }
 
 void VisibleSet::mark_events_after(uint32_t event_revision) {
-  const std::span<const uint32_t> revisions = table_->get_cursors().get_row_revisions();
+  const CursorTable& cursors = table_->get_cursors();
+  const uint32_t event_count = cursors.get_event_revision() - event_revision;
+  if (event_count <= CursorTable::kLoggedRevisionCount &&
+      event_count * kEntriesPerSearch < entries_.size()) {
+    while (event_revision != cursors.get_event_revision()) {
+      const uint32_t index = find_entry(cursors.get_revised_row(++event_revision));
+      if (index < entries_.size()) mark_entry(index);
+    }
+    return;
+  }
+  const std::span<const uint32_t> revisions = cursors.get_row_revisions();
   for (const Entry& entry : entries_) {
     if (entry.row < revisions.size() && revisions[entry.row] > event_revision)
       mark_entry(&entry - entries_.data());
@@ -215,7 +245,7 @@ void VisibleSet::take_changes(ChangeScope scope, UniverseTime player_time, ViewC
     if (is_change(entry.sent.get(), next)) {
       if (!is_in_scope(entry.sent.get(), next, scope, player_time)) return;
       changes.push_back({std::exchange(entry.sent, next), next, entry.is_near});
-      if (!entry.is_relevant) entry.row = kNoRow;
+      if (!entry.is_relevant) set_row(index, kNoRow);
     }
     if (!entry.is_near || get_row(entry).change_time > look_ahead_end)
       marks_[index / 64] &= ~(uint64_t{1} << index % 64);

@@ -2,6 +2,7 @@
 
 #include <bit>
 #include <span>
+#include <string>
 #include <vector>
 
 #include <absl/container/inlined_vector.h>
@@ -34,6 +35,7 @@ class VisibleSet final : private NearReader {
   // No other row is relevant. Between ticks, rows stay near and enter as near, because a crowd that
   // is forming changes its order with every frame.
   void set_relevant_rows(std::span<const RowRelevance> rows, bool is_tick);
+  size_t get_entry_count() const { return entries_.size(); }
   // Whether the client may hold a vessel that has no row. Only set_relevant_rows() finds its next.
   bool may_have_lost_rows() const { return may_have_lost_rows_; }
   // The index of the entry of `row`, which is valid until another is requested.
@@ -80,6 +82,9 @@ class VisibleSet final : private NearReader {
   }
   // Null if the client should not have the vessel.
   const HeldVersion* find_next_version(const Entry& entry) const;
+  void set_row(uint32_t index, RowIndex row);
+  // entries_.size() if `row` has none.
+  uint32_t find_entry(RowIndex row) const;
   // The first free one from `index` on.
   uint32_t add_entry(RowIndex row, uint32_t index);
   void set_near(uint32_t index, bool is_near);
@@ -100,6 +105,8 @@ class VisibleSet final : private NearReader {
   SceneTable* table_ = nullptr;
   std::vector<Entry> entries_;
   bool may_have_lost_rows_ = false;
+  // A hash of each entry's row, which is zero only for kNoRow.
+  std::string row_tags_;
 };
 
 }  // namespace subspace

@@ -130,6 +130,11 @@ void CursorTable::set_state(Row& row, RowState state) {
   row.state = state;
 }
 
+void CursorTable::revise_row(RowIndex index) {
+  row_revisions_[index] = ++event_revision_;
+  revised_rows_[event_revision_ % kLoggedRevisionCount] = index;
+}
+
 void CursorTable::look_ahead(UniverseTime end_time) {
   look_ahead_end_ = end_time;
   for (RowIndex index = 0; index < rows_.size(); ++index) {
@@ -173,7 +178,6 @@ void CursorTable::lower_event_time(UniverseTime time) {
 
 void CursorTable::apply_events() {
   if (event_time_ > time_) return;
-  const uint32_t revision = event_revision_ + 1;
   UniverseTime next_time = kEndOfTime;
   blocked_pair_time_.reset();
   std::erase_if(event_list_, [&](RowIndex index) {
@@ -182,8 +186,7 @@ void CursorTable::apply_events() {
       const HeldVersionPtr previous = row.version;
       const RowState previous_state = row.state;
       select_version(index);
-      if (row.version != previous || row.state != previous_state)
-        row_revisions_[index] = event_revision_ = revision;
+      if (row.version != previous || row.state != previous_state) revise_row(index);
       row.is_in_event_list = may_have_event(row);
     } else {
       row.is_in_event_list = row.change_time <= look_ahead_end_;
@@ -197,12 +200,11 @@ void CursorTable::apply_events() {
 
 void CursorTable::apply_corrections() {
   if (correction_list_.empty()) return;
-  ++event_revision_;
   visit_prefetched(
       correction_list_, [this](RowIndex index) { prefetch_versions(rows_[index]); },
       [this](RowIndex index) {
         advance_row(index);
-        row_revisions_[index] = event_revision_;
+        revise_row(index);
         rows_[index].is_in_correction_list = false;
       });
   correction_list_.clear();

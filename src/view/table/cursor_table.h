@@ -68,6 +68,8 @@ class CursorTable final : private VesselObserver {
     bool is_muted = false;
   };
 
+  static constexpr uint32_t kLoggedRevisionCount = 32;
+
   CursorTable(ViewContext& context, Owner& owner, UniverseTime time);
   CursorTable(const CursorTable&) = delete;
   CursorTable& operator=(const CursorTable&) = delete;
@@ -107,8 +109,13 @@ class CursorTable final : private VesselObserver {
   // When apply_events() has work.
   UniverseTime get_event_time() const { return event_time_; }
   void apply_events();
+  // Rises by one whenever an event, a fetch or a correction changes a row.
   uint32_t get_event_revision() const { return event_revision_; }
-  // For each row, the revision at which an event, a fetch or a correction last changed it.
+  // The row that changed at `revision`, which is one of the last kLoggedRevisionCount.
+  RowIndex get_revised_row(uint32_t revision) const {
+    return revised_rows_[revision % kLoggedRevisionCount];
+  }
+  // For each row, the revision at which it last changed.
   std::span<const uint32_t> get_row_revisions() const { return row_revisions_; }
 
   ClusterTime get_correction_deadline() const { return correction_deadline_; }
@@ -134,6 +141,7 @@ class CursorTable final : private VesselObserver {
   HeldVessel::Observation& find_observation(const Row& row) const;
   void select_version(RowIndex index);
   void set_state(Row& row, RowState state);
+  void revise_row(RowIndex index);
   void fetch_ahead(const Row& row);
   bool may_have_event(const Row& row) const;
   void add_to_event_list(RowIndex index);
@@ -158,6 +166,8 @@ class CursorTable final : private VesselObserver {
   std::vector<RowIndex> event_list_;
   std::vector<RowIndex> correction_list_;
   Waiter low_watermark_waiter_;
+  // A ring, by revision.
+  std::vector<RowIndex> revised_rows_ = std::vector<RowIndex>(kLoggedRevisionCount);
 };
 
 static_assert(sizeof(CursorTable::Row) <= 64);
