@@ -144,6 +144,7 @@ void FocusView::change_table(const RefreshRequest& request) {
     table->update_all_rows();
   }
   visible_.move_to_table(*table);
+  filter_.require_pass();
   if (table_) table_->get_viewers().remove_viewer(host_);
   table->get_viewers().add_viewer(host_);
   table_waiter_.unlink();
@@ -223,6 +224,7 @@ bool FocusView::follow_jumps() {
         get_squared_distance(positions.get_positions()[row].offset, centre);
     if (std::min(squared_distance, get_squared_distance(origin, centre)) > limit_m * limit_m)
       continue;
+    if (!get_cut_distance()) return false;
     const uint32_t index = visible_.find_or_add_entry(row);
     const auto changes = filter_.apply_jump(row, squared_distance, visible_.is_relevant(index));
     if (!changes || get_reach() > lease_.get_covered_reach()) return false;
@@ -296,6 +298,9 @@ void FocusView::select_vessels() {
                              static_cast<double>(context_.settings.view_radius_m()),
                              get_view_quality(context_.settings, degradation_), pinned_rows,
                              positions.get_offset_blocks()};
+  if (filter_.can_skip_pass(positions.get_positions(), positions.get_moving_count(), query)) {
+    return table_->record_relevancy_pass(get_reach(), visible_.get_entry_count());
+  }
   const RowRelevances rows = filter_.run_pass(positions.get_positions(), query);
   // Between the rare ticks of a degraded view, every row would become near.
   visible_.set_relevant_rows(

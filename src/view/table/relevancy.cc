@@ -83,11 +83,13 @@ std::span<Rank> remove_rows(std::span<Rank> ranks, std::span<const RowRelevance>
   return ranks;
 }
 
+// The extra quarter covers vessels that change places between two passes.
+size_t get_near_count(uint32_t near_set_size) { return near_set_size + near_set_size / 4; }
+
 // Rows with a lower rank are near. Those that do not move take no place in the near set.
 Rank find_near_limit(std::span<const Position> positions, std::span<const Rank> ranks,
                      uint32_t near_set_size) {
-  // The extra quarter covers vessels that change places between two passes.
-  const size_t near_count = near_set_size + near_set_size / 4;
+  const size_t near_count = get_near_count(near_set_size);
   if (ranks.size() <= near_count) return std::numeric_limits<Rank>::max();
   absl::FixedArray<Rank, kInlineRankCount> moving_ranks(ranks.size());
   size_t moving_count = 0;
@@ -102,6 +104,25 @@ Rank find_near_limit(std::span<const Position> positions, std::span<const Rank> 
 }
 
 }  // namespace
+
+bool RelevancyFilter::can_skip_pass(std::span<const Position> positions, size_t moving_count,
+                                    const RelevancyQuery& query) {
+  const std::optional<RowMask> previous_rows = std::exchange(near_rows_, std::nullopt);
+  RowMask rows{};
+  if (positions.size() > rows.size() * OffsetBlock::kRowCount) return false;
+  size_t count = 0;
+  for (size_t start = 0; start < positions.size(); start += OffsetBlock::kRowCount) {
+    uint64_t& mask = rows[start / OffsetBlock::kRowCount];
+    mask = scan_positions(positions.subspan(start), query.centre,
+                          static_cast<float>(query.radius_m * query.radius_m));
+    count += std::popcount(mask);
+  }
+  if (count > query.quality.max_view_size ||
+      std::min(count, moving_count) > get_near_count(query.quality.near_set_size))
+    return false;
+  near_rows_ = rows;
+  return previous_rows == rows && query.radius_m == radius_m_;
+}
 
 RowRelevances RelevancyFilter::run_pass(std::span<const Position> positions,
                                         const RelevancyQuery& query) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <limits>
 #include <optional>
 #include <span>
@@ -39,6 +40,13 @@ class RelevancyFilter {
   // Returns all relevant rows.
   RowRelevances run_pass(std::span<const Position> positions, const RelevancyQuery& query);
 
+  // Call it before each pass. Returns true if that pass would repeat the last one, with no cut and
+  // all rows near, as it does in most small scenes. At most `moving_count` rows are moving.
+  bool can_skip_pass(std::span<const Position> positions, size_t moving_count,
+                     const RelevancyQuery& query);
+  // The rows have been renumbered.
+  void require_pass() { near_rows_.reset(); }
+
   // For a row that is not pinned, and has jumped since the pass. It is near until the next. Returns
   // the rows whose relevance may have changed, or nothing if only a pass can tell.
   std::optional<absl::InlinedVector<RowRelevance, 2>> apply_jump(uint32_t row,
@@ -66,6 +74,9 @@ class RelevancyFilter {
   uint32_t cut_index_ = 0;
   // The view is this many rows short, all of which would be at the cut distance.
   uint32_t vacancy_count_ = 0;
+  // A bit for each row within the radius, if the last pass made exactly those near.
+  using RowMask = std::array<uint64_t, 4>;
+  std::optional<RowMask> near_rows_;
 };
 
 }  // namespace subspace

@@ -51,6 +51,36 @@ TEST(RelevancyTest, SelectionEqualsAFullSort) {
   }
 }
 
+TEST(RelevancyTest, APassIsSkippedOnlyIfItWouldRepeatTheLast) {
+  RelevancyQuery query{.radius_m = 1000, .quality = {.near_set_size = 20, .max_view_size = 40}};
+  std::vector<Position> positions(80);
+  SeededRandom random(1);
+  RelevancyFilter filter;
+  std::map<uint32_t, Relevance> selection;
+  int skip_count = 0;
+  for (int step = 0; step < 20'000; ++step) {
+    positions[random.generate_below(positions.size())] = {
+        .offset = {static_cast<float>(random.generate_below(2200)), 0, 0},
+        .is_moving = random.generate_bool(0.4)};
+    if (random.generate_bool(0.01)) query.radius_m = random.generate_bool(0.5) ? 1000 : 1001;
+    const auto select_rows = [&](RelevancyFilter& used_filter) {
+      std::map<uint32_t, Relevance> rows;
+      for (const auto [row, relevance] : used_filter.run_pass(positions, query))
+        rows[row] = relevance;
+      return rows;
+    };
+    const size_t moving_count = std::ranges::count(positions, true, &Position::is_moving);
+    const bool is_skipped = filter.can_skip_pass(positions, moving_count, query);
+    skip_count += is_skipped;
+    if (!is_skipped) selection = select_rows(filter);
+    RelevancyFilter new_filter;
+    ASSERT_EQ(selection, select_rows(new_filter)) << step;
+    ASSERT_EQ(filter.get_cut_distance(), new_filter.get_cut_distance());
+    ASSERT_EQ(filter.get_outer_distance(), new_filter.get_outer_distance());
+  }
+  EXPECT_GT(skip_count, 200);
+}
+
 TEST(RelevancyTest, JumpsKeepTheViewCompleteWithinItsCutDistance) {
   constexpr RelevancyQuery kQuery{{}, 25e3, {.near_set_size = 8, .max_view_size = 100}};
   SeededRandom random(2);
