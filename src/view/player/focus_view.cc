@@ -82,6 +82,12 @@ void FocusView::refresh(const RefreshRequest& request) {
   is_refreshing_ = false;
 }
 
+void FocusView::prefetch_pass() const {
+  prefetch_object(this);
+  visible_.prefetch_all_entries();
+  table_->prefetch_pass(anchor_row_);
+}
+
 bool FocusView::follow_scene(const RefreshRequest& request) {
   // Only a table of the player's own subspace can be followed for a while longer.
   const bool keeps_table = request.depth == RefreshDepth::kPrompt && table_ &&
@@ -184,6 +190,7 @@ void FocusView::follow_table(bool is_exact_refresh) {
   const CursorTable& cursors = table_->get_cursors();
   // Far versions go out with the pass that tells whether they are still far.
   if (is_exact_refresh || (tick_count_ != table_->get_tick_count() && !is_behind_table())) {
+    prefetch_pass();
     tick_count_ = table_->get_tick_count();
     pending_pass_ = PendingPass::kNow;
     visible_.mark_changed_entries();

@@ -34,7 +34,7 @@ struct RefreshRequest {
 class FocusView {
  public:
   // Covers what a frame reads.
-  static constexpr size_t kFrameBytes = 384;
+  static constexpr size_t kFrameBytes = 400;
 
   FocusView(ViewContext& context, const ViewerHost& host, const v1::Focus& focus, ViewOwner& owner);
   FocusView(const FocusView&) = delete;
@@ -56,6 +56,8 @@ class FocusView {
   void mark_for_sync() { lease_.mark_for_sync(); }
 
   void refresh(const RefreshRequest& request);
+
+  void prefetch_pass() const;
 
   // The rest describes the last refresh.
 

@@ -28,7 +28,7 @@ PlayerViewer::PlayerViewer(ViewContext& context, ViewerHost& host, ViewerFeature
       clock_(host.get_clock()),
       is_warping_(clock_.is_warping(host.get_log_time())),
       writer_(features),
-      alarm_(context.wake_queue, [this] { on_wake(); }),
+      alarm_(context.wake_queue, *this),
       completeness_waiter_([this] { alarm_.wake_now(get_scheduling_class()); }) {
   ++context_.statistics.viewer_count;
 }
@@ -213,6 +213,14 @@ void PlayerViewer::prefetch_output(int level) const {
     return visible.prefetch_entries();
   }
   level == 3 ? visible.prefetch_rows() : visible.prefetch_versions();
+}
+
+// A wake-up usually runs a relevancy pass.
+void PlayerViewer::prefetch_wake(int level) const {
+  if (level == 1) prefetch_host();
+  if (level == 2) prefetch_object(&host_.get_clock());
+  if (level < 3) return prefetch_output(level);
+  if (state_ == State::kStreaming && !is_frame_requested_) view_->prefetch_pass();
 }
 
 // Acknowledgements come through here, so a landing or a degraded view leaves its long work to a

@@ -11,7 +11,7 @@ namespace subspace {
 
 // Runs one player's view along their clock: landings, suspension during fast warps, the status, and
 // when to wake. What is in the view is the FocusView's concern.
-class PlayerViewer final : public Viewer, private ViewOwner {
+class PlayerViewer final : public Viewer, private ViewOwner, private WakeQueue::Sleeper {
  public:
   PlayerViewer(ViewContext& context, ViewerHost& host, ViewerFeatures features);
   ~PlayerViewer() override;
@@ -119,7 +119,8 @@ class PlayerViewer final : public Viewer, private ViewOwner {
   Milliseconds get_output_delay() const;
   void request_frame(Milliseconds age);
   void request_frame_if_due();
-  void on_wake();
+  void prefetch_wake(int level) const override;
+  void on_wake() override;
   void schedule_wake();
   SchedulingClass get_scheduling_class() const;
   ClusterTime get_wake_time(ClusterTime now) const;
@@ -148,11 +149,11 @@ class PlayerViewer final : public Viewer, private ViewOwner {
   UniverseTime complete_until_ = kDistantPast;
   ViewWriter writer_;
   WakeQueue::Alarm alarm_;
+  Waiter completeness_waiter_;
 
   v1::Focus focus_;
   // Keeps the scene and the versions of the view before a landing, which may share them.
   std::shared_ptr<SceneTable> previous_table_;
-  Waiter completeness_waiter_;
   const ShardLogTimes::Hosts::iterator host_entry_ = context_.log_times.add_host(host_);
 };
 

@@ -86,7 +86,6 @@ void PlayerViewer::on_wake() {
   if (is_frame_requested_ && !is_landing_pending() && !is_warping_ && !is_degraded())
     return schedule_wake();
 
-  for (int level = 1; level <= 2; ++level) prefetch_output(level);
   update_view(RefreshDepth::kDue, 0ms);
   if (can_finish_landing()) {
     if (is_landing()) state_ = State::kLandingReady;

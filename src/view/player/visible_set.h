@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <bit>
 #include <span>
 #include <string>
@@ -60,6 +61,9 @@ class VisibleSet final : private NearReader {
   std::vector<DefinitionReference> list_sent_definitions(
       std::span<const uint64_t> vessel_ids) const;
 
+  void prefetch_all_entries() const {
+    prefetch_bytes(entries_.data(), std::min(entries_.size() * sizeof(Entry), kMaxPrefetchBytes));
+  }
   void prefetch_entries() const;
   void prefetch_rows() const;
   void prefetch_versions() const;

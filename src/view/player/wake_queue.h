@@ -1,10 +1,11 @@
 #pragma once
 
+#include <boost/intrusive/list.hpp>
+
 #include "cluster/cluster_clock.h"
 #include "common/deadline_table.h"
 #include "common/timer.h"
 #include "view/cache/timeline.h"
-#include "view/signal.h"
 #include "view/table/quality_controller.h"
 
 namespace subspace {
@@ -13,10 +14,22 @@ namespace subspace {
 // every frame changes its viewer's wake time, so the times are in a table that is scanned.
 class WakeQueue {
  public:
-  // The wake time of one viewer.
-  class Alarm {
+  class Sleeper {
    public:
-    Alarm(WakeQueue& queue, Task on_wake);
+    // As Viewer::prefetch_output(), for a batch of wake-ups.
+    static constexpr int kWakePrefetchLevelCount = 4;
+    virtual void prefetch_wake(int level) const = 0;
+    virtual void on_wake() = 0;
+
+   protected:
+    ~Sleeper() = default;
+  };
+
+  // The wake time of one viewer. It is linked while it is due.
+  class Alarm : public boost::intrusive::list_base_hook<
+                    boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+   public:
+    Alarm(WakeQueue& queue, Sleeper& sleeper);
     Alarm(const Alarm&) = delete;
     Alarm& operator=(const Alarm&) = delete;
     ~Alarm();
@@ -31,16 +44,17 @@ class WakeQueue {
    private:
     friend class WakeQueue;
 
+    void enqueue(SchedulingClass scheduling_class, MonotonicTime now);
+
     WakeQueue& queue_;
-    const uint32_t index_;
+    Sleeper& sleeper_;
     // A copy of the entry in `alarms_`.
     ClusterTime time_ = kEndOfClusterTime;
+    const uint32_t index_;
     SchedulingClass scheduling_class_ = SchedulingClass::kLanding;
-    // While `waiter_` is linked.
+    // While it is linked.
     SchedulingClass queued_class_ = SchedulingClass::kLanding;
     MonotonicTime queued_at_;
-    Task on_wake_;
-    Waiter waiter_;
   };
 
   WakeQueue(EventLoop& loop, const ClusterClock& clock, QualityController& quality);
@@ -51,13 +65,15 @@ class WakeQueue {
     RunQueue(WakeQueue& owner, SchedulingClass scheduling_class)
         : timer(owner.loop_, [this, &owner] { owner.run_slice(*this); }, scheduling_class) {}
 
-    Signal waiters;
+    boost::intrusive::list<Alarm, boost::intrusive::constant_time_size<false>> alarms;
     Timer timer;
   };
 
   RunQueue& get_run_queue(SchedulingClass scheduling_class);
   void schedule_scan(ClusterTime time);
   void run_scan();
+  // Returns how many of the first alarms it has covered.
+  static int prefetch_sleepers(const RunQueue& queue);
   void run_slice(RunQueue& queue);
 
   EventLoop& loop_;
@@ -65,10 +81,10 @@ class WakeQueue {
   QualityController& quality_;
 
   DeadlineTable<Alarm, ClusterTime> alarms_{kEndOfClusterTime};
+  // Reused by each scan.
+  std::vector<Alarm*> due_alarms_;
   ClusterTime last_scan_time_;
   ClusterTime next_scan_time_ = kEndOfClusterTime;
-  // Read once for each wake-up.
-  MonotonicTime now_;
   MonotonicTime slice_end_time_;
   Timer scan_timer_;
   RunQueue landing_queue_{*this, SchedulingClass::kLanding};

@@ -16,6 +16,9 @@ static_assert(kWatchCheckInterval + lag::kMaxDegradedFarLag < kRequirementDurati
 // Rows are not reused, so a table takes no more viewers once they have added this many by id.
 constexpr size_t kMaxRequestedRowCount = 1024;
 
+// Covers the tube.
+constexpr size_t kPrefetchedSceneBytes = 192;
+
 // About 50 pilots under thrust.
 constexpr uint32_t kMinCrowdWritesPerTick = 200;
 
@@ -229,6 +232,17 @@ void SceneTable::record_relevancy_pass(double reach_m, size_t relevant_count) {
 
 void SceneTable::record_deliveries(size_t version_count) {
   cost_ += kDeliveryCost * static_cast<int64_t>(version_count);
+}
+
+void SceneTable::prefetch_pass(RowIndex anchor_row) const {
+  const std::span<const CursorTable::Row> rows = cursors_.get_rows();
+  prefetch_object(&watches_);
+  prefetch_bytes(scene_.get(), kPrefetchedSceneBytes);
+  prefetch_bytes(rows.data(), std::min(rows.size_bytes(), kMaxPrefetchBytes));
+  if (anchor_row < rows.size()) prefetch_object(&rows[anchor_row]);
+  if (!positions_) return;
+  const std::span<const Position> positions = positions_->get_positions();
+  prefetch_bytes(positions.data(), std::min(positions.size_bytes(), kMaxPrefetchBytes));
 }
 
 RowIndex SceneTable::find_row(VesselId vessel) const {

@@ -10,6 +10,9 @@
 
 namespace subspace {
 
+// The processor's own prefetcher follows a longer array.
+inline constexpr size_t kMaxPrefetchBytes = 768;
+
 // The versions and positions of a scene's members, computed once for all viewers of one subspace.
 // It also holds the vessels that they need by id: focuses, targets, hosts and docked visitors.
 class SceneTable final : public std::enable_shared_from_this<SceneTable>,
@@ -78,6 +81,9 @@ class SceneTable final : public std::enable_shared_from_this<SceneTable>,
     prefetch_object(&cursors_.get_rows()[row]);
     if (positions_) prefetch_object(&positions_->get_positions()[row]);
   }
+
+  // Any `anchor_row` is safe.
+  void prefetch_pass(RowIndex anchor_row) const;
 
   // kNoRow if there is none.
   RowIndex find_row(VesselId vessel) const;
