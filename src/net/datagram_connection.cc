@@ -46,7 +46,7 @@ constexpr Duration kMaxUnannouncedIdleTime = 2s;
 // Just under the time between two keepalives of a node.
 constexpr Duration kStreamStallTimeout = 900ms;
 constexpr Duration kMaxDeadlineLateness = 50ms;
-constexpr size_t kPrefetchedFrameBytes = 256;
+constexpr size_t kPrefetchedFrameBytes = 128;
 constexpr size_t kPrefetchedHandlerBytes = 256;
 
 }  // namespace
@@ -119,8 +119,13 @@ size_t DatagramConnection::get_queued_bytes() const {
   return size;
 }
 
+void DatagramConnection::prefetch_deadlines_and_path() const {
+  const char* start = reinterpret_cast<const char*>(&repair_deadline_);
+  prefetch_bytes(start, reinterpret_cast<const char*>(&stream_send_index_) - start);
+}
+
 void DatagramConnection::prefetch_send_state() const {
-  prefetch_object(&path_);
+  prefetch_deadlines_and_path();
   prefetch_bytes(unacknowledged_frames_.data() + unacknowledged_frames_.size(),
                  kPrefetchedFrameBytes);
   if (!is_stream_drained_) prefetch_bytes(stream_.get(), 32);
@@ -271,12 +276,16 @@ void DatagramConnection::on_deadline(MonotonicTime now) {
   publish_deadline();
 }
 
-void DatagramConnection::prefetch_receive_state(size_t datagram_size) const {
-  prefetch_object(&path_);
+void DatagramConnection::prefetch_receive_state(size_t datagram_size, int level) const {
+  const bool has_frame = datagram_size > DatagramPath::kMaxOverheadBytes && handler_ != nullptr;
+  if (level > 0) {
+    if (has_frame && !is_closed_) handler_->prefetch_input_state(level - 1);
+    return;
+  }
+  prefetch_deadlines_and_path();
   prefetch_bytes(unacknowledged_frames_.data(),
                  std::min(unacknowledged_frames_.size(), kPrefetchedFrameBytes));
-  if (datagram_size > DatagramPath::kMaxOverheadBytes)
-    prefetch_bytes(handler_, kPrefetchedHandlerBytes);
+  if (has_frame) prefetch_bytes(handler_, kPrefetchedHandlerBytes);
 }
 
 bool DatagramConnection::accept_control_message(std::string_view message) {

@@ -80,7 +80,8 @@ class DatagramConnection final : public Connection,
   void on_close(const Status& reason) override;
   void on_datagram(const Datagram& datagram, MonotonicTime now) override;
   void on_deadline(MonotonicTime now) override;
-  void prefetch_receive_state(size_t datagram_size) const override;
+  void prefetch_receive_state(size_t datagram_size, int level) const override;
+  void prefetch_deadlines_and_path() const;
 
   // Each returns false if `message` is malformed or not expected.
   bool accept_control_message(std::string_view message);

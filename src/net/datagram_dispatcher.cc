@@ -22,9 +22,10 @@ void DatagramDispatcher::dispatch_datagrams(std::span<const Datagram> datagrams)
   for (const Datagram& datagram : datagrams) {
     prefetch_bytes(find_target(datagram), kPrefetchedTargetBytes);
   }
-  for (const Datagram& datagram : datagrams) {
-    if (const Target* target = find_target(datagram)) {
-      target->prefetch_receive_state(datagram.bytes.size());
+  for (int level = 0; level < Target::kPrefetchLevelCount; ++level) {
+    for (const Datagram& datagram : datagrams) {
+      if (const Target* target = find_target(datagram))
+        target->prefetch_receive_state(datagram.bytes.size(), level);
     }
   }
   const MonotonicTime now = loop_.get_time();

@@ -16,7 +16,9 @@ class DatagramDispatcher {
     // May destroy any target.
     virtual void on_datagram(const Datagram& datagram, MonotonicTime now) = 0;
 
-    virtual void prefetch_receive_state(size_t datagram_size) const = 0;
+    // Called for a whole batch with each level of the pointers that on_datagram() follows.
+    static constexpr int kPrefetchLevelCount = 4;
+    virtual void prefetch_receive_state(size_t datagram_size, int level) const = 0;
 
    protected:
     ~Target() = default;

@@ -24,6 +24,8 @@ class ConnectionHandler {
 
   // `frame` is valid during the call only.
   virtual void on_frame(std::string_view frame) = 0;
+  // A hint that on_frame() follows, for levels 0 to 2 of the pointers that it will load.
+  virtual void prefetch_input_state(int /*level*/) const {}
   // Part of a frame has arrived that is longer than kLongFrameBytes, and at most `max_bytes`. It
   // repeats as more arrives. A handler that lacks the memory pauses reading.
   virtual void on_long_frame(size_t /*max_bytes*/) {}

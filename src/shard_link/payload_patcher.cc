@@ -13,6 +13,8 @@ bool PayloadPatcher::encode_patch(const VesselUpdate& update, CallId call, std::
     if (bases_.get_size() == kMaxBaseCount) return false;
     base = &bases_[update.vessel];
   } else if (base->payload.size() == update.payload.size()) {
+    last_vessel_ = update.vessel;
+    last_payload_ = base->payload;
     base->varying_blocks |= find_changed_blocks(base->payload, update.payload);
     encode_payload_patch(update.payload, base->varying_blocks, patch);
     // A new base drops the blocks that no longer vary.

@@ -26,6 +26,11 @@ class PayloadPatcher {
   void forget_vessel(VesselId vessel) { bases_.erase(vessel); }
 
   void prefetch_bases(std::span<const UpdateRequest> requests) const;
+  // Most players update the same vessel again.
+  void prefetch_last_base() const {
+    bases_.prefetch(last_vessel_);
+    prefetch_bytes(last_payload_.data(), last_payload_.size());
+  }
 
  private:
   struct Base {
@@ -38,6 +43,9 @@ class PayloadPatcher {
 
   // Of updates in flight, and of vessels that the player has piloted.
   IdMap<VesselId, Base> bases_;
+  VesselId last_vessel_;
+  // Only a hint, which may dangle.
+  std::string_view last_payload_;
 };
 
 }  // namespace subspace

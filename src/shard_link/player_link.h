@@ -64,6 +64,7 @@ class PlayerLink {
   void prefetch_updates(std::span<const UpdateRequest> requests) const {
     patcher_.prefetch_bases(requests);
   }
+  void prefetch_last_update() const { patcher_.prefetch_last_base(); }
   // Submits any other validated vessel write, TakeControl, ReleaseControl, Warp, StopWarp,
   // SetOfflineClock, SendChat, BlockPlayer or Logout.
   CallId submit(const v1::Request& request);

@@ -157,7 +157,6 @@ void ClientConnection::disconnect(const v1::Error& error) {
 }
 
 void ClientConnection::on_frame(std::string_view bytes) {
-  prefetch_direct_state();
   ++context_.statistics.received_frame_count;
   has_received_frame_ = true;
   receive_time_ = context_.loop.get_time();
@@ -177,6 +176,15 @@ void ClientConnection::on_frame(std::string_view bytes) {
     handle_protobuf_frame(bytes);
   }
   if (transport_ != nullptr) update_backpressure(receive_time_);
+}
+
+void ClientConnection::prefetch_input_state(int level) const {
+  if (level == 0) {
+    prefetch_object(this);
+    prefetch_bytes(session_.get(), kPrefetchedSessionBytes);
+  } else if (session_ != nullptr) {
+    session_->prefetch_update_state(level - 1);
+  }
 }
 
 void ClientConnection::on_long_frame(size_t max_bytes) {

@@ -77,6 +77,7 @@ class ClientConnection final : private ConnectionHandler,
   };
 
   void on_frame(std::string_view bytes) override;
+  void prefetch_input_state(int level) const override;
   void on_long_frame(size_t max_bytes) override;
   void on_close(const Status& reason) override;
   void send_frame(MonotonicTime now) override;

@@ -105,8 +105,7 @@ void PlayerSession::on_large_frame(size_t byte_count) {
 }
 
 void PlayerSession::handle_updates(std::span<const UpdateRequest> requests, MonotonicTime now) {
-  prefetch_object(link_.get());
-  link_->prefetch_updates(requests);
+  if (requests.size() > 1) link_->prefetch_updates(requests);
   link_->report_activity();
   for (const UpdateRequest& request : requests) handle_update(request, now);
 }

@@ -26,6 +26,9 @@ class PlayerSession final : public Session, private PlayerListener, private View
   void on_large_frame(size_t byte_count) override;
   size_t get_unanswered_count() const override;
   std::optional<Affinity> find_affinity() const override;
+  void prefetch_update_state(int level) const override {
+    level == 0 ? prefetch_object(link_.get()) : link_->prefetch_last_update();
+  }
   void prefetch_frame_state() const override;
   void prefetch_view_state(int level) const override {
     if (viewer_ != nullptr) viewer_->prefetch_output(level);

@@ -28,6 +28,8 @@ class Session {
   // Empty if no node would serve this session better than another now.
   virtual std::optional<Affinity> find_affinity() const { return std::nullopt; }
 
+  // A hint that handle_updates() follows, with level 0 and then 1.
+  virtual void prefetch_update_state(int /*level*/) const {}
   // A hint that a frame is written soon.
   virtual void prefetch_frame_state() const {}
   virtual void prefetch_view_state(int /*level*/) const {}
