@@ -26,6 +26,9 @@ constexpr Duration kAcknowledgementDelay = 250ms;
 // to this much later. A failed path is still repaired within the 1.8 s that clients tolerate.
 constexpr Duration kMaxPostponement = 650ms;
 constexpr size_t kMaxPostponedBytes = kMaxUnacknowledgedBytes / 4;
+// A client's keepalive is an empty frame. Its acknowledgement waits this much longer, for the frame
+// that a node sends at least once a second.
+constexpr Duration kKeepalivePostponement = 800ms;
 // The stream may overtake the acknowledgement that was sent before it.
 constexpr Duration kMaxAcknowledgementSkew = 100ms;
 // Two round trips are added to it.
@@ -100,17 +103,17 @@ void DatagramConnection::send(std::string_view frame) {
     announce_if_idle(sent_count_, now);
     return send_on_stream(frame, now);
   }
-  if (unacknowledged_frames_.empty()) {
-    restart_repair_deadline(now);
-  } else {
-    repair_deadline_ = std::min(now + get_repair_timeout(), max_repair_deadline_);
-  }
+  const bool is_first = unacknowledged_frames_.empty();
+  append_length_prefixed(unacknowledged_frames_, frame);
+  ++sent_count_;
+  if (is_first) restart_repair_deadline(now);
+  repair_deadline_ =
+      std::min(now + get_repair_timeout(), is_client_ ? repair_deadline_ : max_repair_deadline_);
   // An empty frame is a keepalive, which gets no reply.
   if (is_client_ && !frame.empty())
     tail_loss_probe_.on_request_sent(now, path_->get_round_trip_time());
-  append_length_prefixed(unacknowledged_frames_, frame);
   datagram_send_time_ = now;
-  send_packet(Packet::Type::kFrame, sent_count_++, frame);
+  send_packet(Packet::Type::kFrame, sent_count_ - 1, frame);
 }
 
 size_t DatagramConnection::get_queued_bytes() const {
@@ -210,15 +213,20 @@ void DatagramConnection::accept_frame(const Packet& packet, MonotonicTime now) {
 
 void DatagramConnection::count_datagram_frame(size_t frame_size, MonotonicTime now) {
   ++received_count_;
-  if (acknowledgement_deadline_ == MonotonicTime::max()) {
-    bytes_to_acknowledge_ = 0;
-    max_acknowledgement_deadline_ = now + kAcknowledgementDelay;
-    if (is_client_ && allows_postponement_) max_acknowledgement_deadline_ += kMaxPostponement;
+  MonotonicTime deadline = now + kAcknowledgementDelay;
+  if (is_client_ && allows_postponement_) {
+    if (acknowledgement_deadline_ == MonotonicTime::max()) {
+      bytes_to_acknowledge_ = 0;
+      max_acknowledgement_deadline_ = deadline + kMaxPostponement;
+    }
+    acknowledgement_deadline_ = std::min(deadline, max_acknowledgement_deadline_);
+    bytes_to_acknowledge_ += frame_size;
+    if (bytes_to_acknowledge_ > kMaxPostponedBytes)
+      max_acknowledgement_deadline_ = acknowledgement_deadline_;
+  } else {
+    if (allows_postponement_ && frame_size == 0) deadline += kKeepalivePostponement;
+    acknowledgement_deadline_ = std::min(deadline, acknowledgement_deadline_);
   }
-  acknowledgement_deadline_ = std::min(now + kAcknowledgementDelay, max_acknowledgement_deadline_);
-  bytes_to_acknowledge_ += frame_size;
-  if (bytes_to_acknowledge_ > kMaxPostponedBytes)
-    max_acknowledgement_deadline_ = acknowledgement_deadline_;
   publish_deadline();
 }
 
@@ -371,6 +379,8 @@ void DatagramConnection::send_on_stream(std::optional<std::string_view> frame, M
 
 void DatagramConnection::accept_acknowledgement(uint64_t received_count, MonotonicTime now) {
   if (received_count <= first_unacknowledged_index_ || received_count > sent_count_) return;
+  const uint64_t acknowledged_count =
+      received_count - std::exchange(first_unacknowledged_index_, received_count);
   if (received_count == sent_count_) {
     path_->limit_round_trip_time(now - datagram_send_time_);
     unacknowledged_frames_.clear();
@@ -378,13 +388,10 @@ void DatagramConnection::accept_acknowledgement(uint64_t received_count, Monoton
     tail_loss_probe_.on_acknowledged(now);
   } else {
     ByteReader reader(unacknowledged_frames_);
-    for (uint64_t index = first_unacknowledged_index_; index < received_count; ++index) {
-      reader.read_length_prefixed();
-    }
+    for (uint64_t count = 0; count < acknowledged_count; ++count) reader.read_length_prefixed();
     unacknowledged_frames_.erase(0, unacknowledged_frames_.size() - reader.get_remainder().size());
     restart_repair_deadline(now);
   }
-  first_unacknowledged_index_ = received_count;
   publish_deadline();
 }
 
@@ -438,7 +445,12 @@ void DatagramConnection::repair_loss(MonotonicTime now) {
 }
 
 Duration DatagramConnection::get_repair_timeout() const {
-  return kRepairTimeout + 2 * path_->get_round_trip_time();
+  // An empty frame is kept as one byte.
+  const bool has_only_keepalives =
+      is_client_ && allows_postponement_ &&
+      unacknowledged_frames_.size() == sent_count_ - first_unacknowledged_index_;
+  return kRepairTimeout + 2 * path_->get_round_trip_time() +
+         (has_only_keepalives ? kKeepalivePostponement : 0ms);
 }
 
 void DatagramConnection::restart_repair_deadline(MonotonicTime now) {

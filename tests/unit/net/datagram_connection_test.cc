@@ -238,6 +238,28 @@ TEST(DatagramConnectionTest, AClientAcknowledgesASteadyFlowAboutOnceASecond) {
   }
 }
 
+TEST(DatagramConnectionTest, TheNextFrameOfANodeAcknowledgesAKeepalive) {
+  ConnectedPair pair;
+  pair.block_stream();
+  for (int count = 0; count < 20; ++count) {
+    pair.client.send_frame("");
+    pair.simulation.run_for(990ms);
+    pair.server.send_frame("time");
+  }
+  EXPECT_EQ(pair.server.endpoint->frames.size(), 20);
+  EXPECT_EQ(pair.server.datagrams.size(), 20);
+}
+
+TEST(DatagramConnectionTest, AKeepaliveDoesNotPostponeTheRepairOfARequest) {
+  ConnectedPair pair;
+  pair.client.loss_probability = 1;
+  pair.client.send_frame("");
+  pair.client.send_frame("request");
+  pair.client.send_frame("");
+  pair.simulation.run_for(450ms);
+  EXPECT_THAT(pair.server.endpoint->frames, ElementsAre("", "request", ""));
+}
+
 // The limits are the silence that the SDKs tolerate with and without an unanswered request.
 TEST(DatagramConnectionTest, APathThatFailsUnderASteadyFlowIsRepairedBeforeTheClientTimesOut) {
   for (const bool has_request : {true, false}) {
