@@ -59,6 +59,8 @@ Milliseconds PlayerViewer::get_output_delay() const {
 
 void PlayerViewer::request_frame(Milliseconds age) {
   is_frame_requested_ = true;
+  // Late output would otherwise get more frames, from a loop that cannot send the usual ones.
+  if (context_.quality.is_overloaded()) age = std::min(age, 0ms);
   const bool is_expensive = state_ == State::kStreaming && is_expensive_;
   host_.on_view_output({age,
                         is_expensive ? SchedulingClass::kFarUpdate : SchedulingClass::kNearUpdate,

@@ -52,6 +52,10 @@ void QualityController::report_cost(Account& account, double cost, size_t viewer
   }
 }
 
+bool QualityController::is_overloaded() const {
+  return overloaded_interval_count_ >= kMinOverloadedIntervalCount;
+}
+
 size_t QualityController::count_degraded_viewers() const {
   size_t count = 0;
   for (const Account& account : accounts_)
@@ -68,17 +72,16 @@ void QualityController::adjust_quality() {
   const bool is_late = late_task_count_ > max_late_count;
   // Then the lowest classes have a backlog, even if all others are on time.
   const bool is_saturated = busy_time > kSaturatedUtilization * (now - interval_start_);
-  const bool is_overloaded = is_late || is_saturated;
+  const bool has_overload = is_late || is_saturated;
   const bool is_severe = very_late_task_count_ > max_late_count;
   adjust_output_interval(is_saturated || queued_task_count_ > max_late_count);
   interval_start_ = now;
   task_count_ = very_late_task_count_ = late_task_count_ = queued_task_count_ = 0;
 
-  overloaded_interval_count_ = is_overloaded ? overloaded_interval_count_ + 1 : 0;
-  calm_interval_count_ = !is_overloaded && has_spare_time ? calm_interval_count_ + 1 : 0;
+  overloaded_interval_count_ = has_overload ? overloaded_interval_count_ + 1 : 0;
+  calm_interval_count_ = !has_overload && has_spare_time ? calm_interval_count_ + 1 : 0;
   late_interval_count_ = is_late ? late_interval_count_ + 1 : 0;
-  if (overloaded_interval_count_ >= kMinOverloadedIntervalCount)
-    degrade_views(is_severe ? kLastStep : 1);
+  if (is_overloaded()) degrade_views(is_severe ? kLastStep : 1);
   if (calm_interval_count_ >= kMinCalmIntervalCount && min_output_interval_ == 0ms)
     change_degradation(-1, kRestoredShare, [](const Account&) { return true; });
 }

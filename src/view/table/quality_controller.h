@@ -44,6 +44,8 @@ class QualityController {
   Milliseconds get_min_output_interval() const { return min_output_interval_; }
   // Of any account, at the last adjustment.
   Degradation get_highest_degradation() const { return highest_degradation_; }
+  // For long enough that views are being degraded.
+  bool is_overloaded() const;
   size_t count_degraded_viewers() const;
 
  private:

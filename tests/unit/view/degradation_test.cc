@@ -43,6 +43,14 @@ TEST_F(DegradationTest, OneStallDegradesNothing) {
   EXPECT_EQ(views->get_statistics().degraded_viewer_count, 0);
 }
 
+TEST_F(DegradationTest, LateOutputGetsNoEarlierFrameFromAnOverloadedGateway) {
+  apply_delay = 100ms;
+  run_traffic(1s, 0ms);
+  EXPECT_GE(bystander->output_age, 100ms);
+  run_traffic(1400ms, 50ms);
+  EXPECT_EQ(bystander->output_age, 0ms);
+}
+
 TEST_F(DegradationTest, FullViewWithoutACrowdDegradesOnlyUnderSustainedOverload) {
   const VesselId station = launch_nearby({400e3, 0, 0});
   for (int index = 1; index < 400; ++index) launch_nearby({400e3, 0, 10.0 * index});
