@@ -13,6 +13,8 @@
 
 namespace subspace {
 
+struct VesselUpdate;
+
 // What the client asked for at login.
 struct ViewerFeatures {
   bool accepts_degraded_views = false;
@@ -88,6 +90,10 @@ class Viewer {
   // It omits the vessels that have none or are not in the view, and all while a landing is pending.
   virtual std::vector<DefinitionReference> list_sent_definitions(
       std::span<const uint64_t> vessel_ids) const = 0;
+
+  // The player's `update`, which has no flight plan, has been acknowledged as version `sequence`.
+  // The next append_output() may then deliver it ahead of the feed.
+  virtual void offer_update(const VesselUpdate& update, uint64_t sequence) = 0;
 
   // Appends the encoded ServerFrame fields `view` and `tracked_versions`, if there is any change,
   // to the frame that states `time`, which is the player's time now. The frame must then be sent.

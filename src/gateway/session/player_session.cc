@@ -107,6 +107,8 @@ void PlayerSession::on_large_frame(size_t byte_count) {
 void PlayerSession::handle_updates(std::span<const UpdateRequest> requests, MonotonicTime now) {
   if (requests.size() > 1) link_->prefetch_updates(requests);
   link_->report_activity();
+  if (!requests.empty())
+    own_update_.record_request(requests.back(), now, context_.options.delivery_delay);
   for (const UpdateRequest& request : requests) handle_update(request, now);
 }
 
@@ -296,6 +298,7 @@ void PlayerSession::on_reply(CallId call, const v1::Reply& reply) {
 
 void PlayerSession::on_update_reply(const v1::Reply& reply, Duration wait) {
   --unanswered_update_count_;
+  has_applied_update_ |= own_update_.record_reply(reply);
   context_.statistics.update_ack.add_sample(wait);
   send_reply(reply.request_id(), reply);
 }
@@ -333,6 +336,16 @@ void PlayerSession::send_reply_after_landing(uint64_t request_id, MonotonicTime 
   held_replies_.push_back({request_id, start_time, context_.loop.get_time() + timeout, reply});
   connection_.schedule_frame(viewer_->is_landing_pending() ? Urgency::kKeepalive
                                                            : Urgency::kImmediate);
+}
+
+void PlayerSession::prefetch_update_state(int level) const {
+  if (level == 0) {
+    prefetch_object(link_.get());
+    prefetch_object(&own_update_);
+  } else {
+    link_->prefetch_last_update();
+    own_update_.prefetch_payload();
+  }
 }
 
 void PlayerSession::prefetch_frame_state() const {
@@ -376,6 +389,7 @@ void PlayerSession::append_status_fields(std::string& frame) {
 }
 
 void PlayerSession::append_stream_fields(std::string& frame) {
+  if (std::exchange(has_applied_update_, false)) own_update_.offer_to(*viewer_);
   append_view_fields(frame);
   channels_.append_fields(frame);
   if (login_time_ && !viewer_->is_landing_pending()) {

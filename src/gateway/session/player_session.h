@@ -8,6 +8,7 @@
 #include "gateway/chat/joined_channels.h"
 #include "gateway/reads/host_reader.h"
 #include "gateway/reads/read_queue.h"
+#include "gateway/session/own_update.h"
 #include "gateway/session/sync_queue.h"
 
 namespace subspace {
@@ -26,9 +27,7 @@ class PlayerSession final : public Session, private PlayerListener, private View
   void on_large_frame(size_t byte_count) override;
   size_t get_unanswered_count() const override;
   std::optional<Affinity> find_affinity() const override;
-  void prefetch_update_state(int level) const override {
-    level == 0 ? prefetch_object(link_.get()) : link_->prefetch_last_update();
-  }
+  void prefetch_update_state(int level) const override;
   void prefetch_frame_state() const override;
   void prefetch_view_state(int level) const override {
     if (viewer_ != nullptr) viewer_->prefetch_output(level);
@@ -59,7 +58,10 @@ class PlayerSession final : public Session, private PlayerListener, private View
   void on_login_ended(const v1::Error& error) override { connection_.disconnect(error); }
   void on_reply(CallId call, const v1::Reply& reply) override;
   void on_update_reply(const v1::Reply& reply, Duration wait) override;
-  void prefetch_reply_state() const override { prefetch_object(&connection_); }
+  void prefetch_reply_state() const override {
+    prefetch_object(&connection_);
+    prefetch_object(&own_update_);
+  }
   void on_clock_changed() override;
   void on_groups_changed() override { channels_.update_access(); }
 
@@ -93,8 +95,9 @@ class PlayerSession final : public Session, private PlayerListener, private View
   // A copy, so that a delivery does not load the connection.
   const uint32_t sender_index_;
   bool has_unsent_clock_ = false;
+  bool has_applied_update_ = false;
   // False only if all unanswered requests are updates at their shard. Frames then read no member
-  // after `channels_`.
+  // after `own_update_`.
   mutable bool may_have_other_requests_ = false;
   std::unique_ptr<PlayerLink> link_;
   // Exists from the Welcome on.
@@ -104,6 +107,7 @@ class PlayerSession final : public Session, private PlayerListener, private View
   std::optional<MonotonicTime> login_time_;
   AccountBudgets budgets_;
   JoinedChannels channels_;
+  OwnUpdate own_update_;
 
   const v1::Focus initial_focus_;
   const ViewerFeatures viewer_features_;

@@ -6,6 +6,8 @@
 
 #include "common/prefetch.h"
 
+#include "model/vessel_update.h"
+
 namespace subspace {
 namespace {
 
@@ -97,13 +99,9 @@ HeldAttributesPtr VersionDecoder::decode_attributes(std::string_view encoded,
   return version;
 }
 
-HeldVersionPtr VersionDecoder::decode_difference(const VersionDifference& difference,
-                                                 const HeldVersion& base) {
-  VersionFields fields{base.vessel, base.sequence, base.stamp, base.motion, base.attitude};
-  apply_difference(difference, fields);
-  const uint32_t payload_size = difference.payload_size.value_or(base.payload_size);
-  char* memory = allocate_memory(get_allocation_size(payload_size, false));
-  const boost::intrusive_ptr version(new (memory) HeldVersion);
+HeldVersion* VersionDecoder::allocate_update(const HeldVersion& base, const VersionFields& fields,
+                                             uint32_t payload_size) {
+  auto* version = new (allocate_memory(get_allocation_size(payload_size, false))) HeldVersion;
   version->payload_size = payload_size;
   version->is_docked = base.is_docked;
   version->has_visitors = base.has_visitors;
@@ -114,9 +112,26 @@ HeldVersionPtr VersionDecoder::decode_difference(const VersionDifference& differ
   version->motion = fields.motion;
   version->attitude = fields.attitude;
   version->attributes = base.attributes;
+  return version;
+}
+
+HeldVersionPtr VersionDecoder::make_successor(const HeldVersion& base, const VesselUpdate& update) {
+  HeldVersion* version = allocate_update(
+      base, {base.vessel, base.sequence + 1, update.motion.epoch, update.motion, update.attitude},
+      update.payload.size());
+  std::ranges::copy(update.payload, reinterpret_cast<char*>(version + 1));
+  return version;
+}
+
+HeldVersionPtr VersionDecoder::decode_difference(const VersionDifference& difference,
+                                                 const HeldVersion& base) {
+  VersionFields fields{base.vessel, base.sequence, base.stamp, base.motion, base.attitude};
+  apply_difference(difference, fields);
+  const uint32_t payload_size = difference.payload_size.value_or(base.payload_size);
+  const boost::intrusive_ptr version(allocate_update(base, fields, payload_size));
   version->difference.store_record(difference.sequence_step, difference.encoded);
 
-  const std::span payload(memory + sizeof(HeldVersion), payload_size);
+  const std::span payload(reinterpret_cast<char*>(version.get() + 1), payload_size);
   std::ranges::fill(payload.subspan(base.get_payload().copy(payload.data(), payload_size)), '\0');
   if (!apply_payload_runs(difference, payload) || !system_.find_body(fields.motion.body))
     return nullptr;

@@ -15,6 +15,8 @@
 
 namespace subspace {
 
+struct VesselUpdate;
+
 // A vessel competes for the near set for this long after an update. Others are delivered promptly
 // too, because their versions are rare.
 inline constexpr Milliseconds kMovingDuration = 2s;
@@ -134,8 +136,13 @@ class VersionDecoder {
                                       const HeldAttributes* known = nullptr);
   HeldVersionPtr decode_version(const VersionRecord& record, HeldAttributesPtr attributes);
   HeldVersionPtr decode_difference(const VersionDifference& difference, const HeldVersion& base);
+  // The version that `update` writes directly after `base`, which is not an event.
+  HeldVersionPtr make_successor(const HeldVersion& base, const VesselUpdate& update);
 
  private:
+  // The caller fills its payload.
+  HeldVersion* allocate_update(const HeldVersion& base, const VersionFields& fields,
+                               uint32_t payload_size);
   char* allocate_memory(size_t size);
 
   const SolarSystem& system_;

@@ -90,6 +90,7 @@ class VesselCache {
   HeldVessel& add_membership(VesselId vessel);
   void remove_membership(HeldVessel& vessel);
 
+  VersionDecoder& get_decoder() { return decoder_; }
   // Null if `vessel` is not held.
   HeldVessel* find_vessel(VesselId vessel) const;
   // Overlaps the cache misses of applying about a dozen runs.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/path_counter.h"
+#include "model/vessel_update.h"
 
 namespace subspace {
 namespace {
@@ -86,6 +87,20 @@ void FocusView::prefetch_pass() const {
   prefetch_object(this);
   visible_.prefetch_all_entries();
   table_->prefetch_pass(anchor_row_);
+}
+
+// The successor of an update has its attributes and its pair time, so it reveals nothing else. A
+// jump is left to the feed, because the selection has to follow it.
+void FocusView::offer_update(const VesselUpdate& update, uint64_t sequence) {
+  if (update.vessel != focus_vessel_ || focus_row_ == kNoRow) return;
+  const HeldVersion* base = visible_.find_base(focus_row_, sequence);
+  if (base == nullptr || base->vessel != update.vessel || base->is_event ||
+      !is_continuation(context_.system, base->motion, update.motion, get_min_jump(get_reach()))) {
+    return;
+  }
+  HeldVersionPtr version = context_.cache.get_decoder().make_successor(*base, update);
+  version->log_time = host_.get_log_time();
+  visible_.add_early_version(focus_row_, std::move(version));
 }
 
 bool FocusView::follow_scene(const RefreshRequest& request) {

@@ -34,7 +34,7 @@ struct RefreshRequest {
 class FocusView {
  public:
   // Covers what a frame reads.
-  static constexpr size_t kFrameBytes = 400;
+  static constexpr size_t kFrameBytes = 448;
 
   FocusView(ViewContext& context, const ViewerHost& host, const v1::Focus& focus, ViewOwner& owner);
   FocusView(const FocusView&) = delete;
@@ -58,6 +58,8 @@ class FocusView {
   void refresh(const RefreshRequest& request);
 
   void prefetch_pass() const;
+  // As Viewer::offer_update(). The stamp of `update` must be releasable.
+  void offer_update(const VesselUpdate& update, uint64_t sequence);
 
   // The rest describes the last refresh.
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "model/vessel_update.h"
+
 namespace subspace {
 namespace {
 
@@ -221,6 +223,13 @@ void PlayerViewer::prefetch_wake(int level) const {
   if (level == 2) prefetch_object(&host_.get_clock());
   if (level < 3) return prefetch_output(level);
   if (state_ == State::kStreaming && !is_frame_requested_) view_->prefetch_pass();
+}
+
+// In a large scene, near vessels cause a frame in every delivery delay anyway.
+void PlayerViewer::offer_update(const VesselUpdate& update, uint64_t sequence) {
+  if (state_ != State::kStreaming || is_expensive_ || update.motion.epoch > host_.get_time())
+    return;
+  view_->offer_update(update, sequence);
 }
 
 // Acknowledgements come through here, so a landing or a degraded view leaves its long work to a

@@ -38,6 +38,7 @@ class PlayerViewer final : public Viewer, private ViewOwner, private WakeQueue::
     if (state_ != State::kStreaming) return {};
     return view_->get_visible_set().list_sent_definitions(vessel_ids);
   }
+  void offer_update(const VesselUpdate& update, uint64_t sequence) override;
   void append_output(UniverseTime time, std::string& frame) override;
   void append_status(UniverseTime time, std::string& frame) override;
   void prefetch_output(int level) const override;

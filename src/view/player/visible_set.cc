@@ -131,7 +131,24 @@ uint32_t VisibleSet::add_entry(RowIndex row, uint32_t index) {
     marks_.resize(index / 64 + 1);
   }
   set_row(index, row);
+  if (index == early_index_) early_index_ = kNoEntry;
   return index;
+}
+
+const HeldVersion* VisibleSet::find_base(RowIndex row, uint64_t sequence) const {
+  const uint32_t index = find_entry(row);
+  if (index == entries_.size()) return nullptr;
+  const Entry& entry = entries_[index];
+  if (!entry.is_near || !entry.sent || entry.sent->sequence + 1 != sequence) return nullptr;
+  const HeldVersion* head = get_row(entry).head;
+  return head != nullptr && head->sequence >= sequence ? nullptr : entry.sent.get();
+}
+
+void VisibleSet::add_early_version(RowIndex row, HeldVersionPtr version) {
+  early_index_ = find_entry(row);
+  early_sequence_ = static_cast<uint32_t>(version->sequence);
+  early_version_ = std::move(version);
+  mark_entry(early_index_);
 }
 
 void VisibleSet::set_relevance(uint32_t index, Relevance relevance) {
@@ -198,17 +215,25 @@ void VisibleSet::prefetch_near_write(int level) const {
   level == 0 ? prefetch_bytes(&owner_, kOwnerBytes) : owner_.prefetch_host();
 }
 
-void VisibleSet::on_near_write(uint32_t entry_index, UniverseTime stamp, ClusterTime log_time) {
+void VisibleSet::on_near_write(uint32_t entry_index, const ReportedWrite& write) {
   mark_entry(entry_index);
-  if (stamp >= output_time_) return;
-  output_time_ = stamp;
-  output_log_time_ = log_time;
+  if (entry_index == early_index_ && write.head != nullptr &&
+      static_cast<uint32_t>(write.head->sequence) == early_sequence_) {
+    return;
+  }
+  if (write.stamp >= output_time_) return;
+  output_time_ = write.stamp;
+  output_log_time_ = write.log_time;
   owner_.on_output_earlier();
 }
 
 const HeldVersion* VisibleSet::find_next_version(const Entry& entry) const {
   const HeldVersion* version = entry.is_relevant ? get_row(entry).version.get() : nullptr;
-  return version == nullptr || version->is_removal ? nullptr : version;
+  if (version == nullptr || version->is_removal) return nullptr;
+  const bool has_early_version = early_version_ && entry.sent &&
+                                 early_version_->vessel == version->vessel &&
+                                 early_version_->sequence > version->sequence;
+  return has_early_version ? early_version_.get() : version;
 }
 
 bool VisibleSet::has_pair_change() const {
@@ -250,6 +275,7 @@ void VisibleSet::take_changes(ChangeScope scope, UniverseTime player_time, ViewC
     if (!entry.is_near || get_row(entry).change_time > look_ahead_end)
       marks_[index / 64] &= ~(uint64_t{1} << index % 64);
   });
+  early_version_.reset();
   may_have_lost_rows_ &= scope != ChangeScope::kAll;
   table_->record_deliveries(changes.size());
 }

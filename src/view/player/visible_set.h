@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <limits>
 #include <span>
 #include <string>
 #include <vector>
@@ -44,6 +45,12 @@ class VisibleSet final : private NearReader {
   bool is_relevant(uint32_t index) const { return entries_[index].is_relevant; }
   void set_relevance(uint32_t index, Relevance relevance);
 
+  // The client's version of `row`, if the row is near, and both lack exactly version `sequence`.
+  const HeldVersion* find_base(RowIndex row, uint64_t sequence) const;
+  // Delivers the successor of that base before the feed has reported it. The feed's report then
+  // causes no frame.
+  void add_early_version(RowIndex row, HeldVersionPtr version);
+
   void mark_changed_entries();
   void mark_events_after(uint32_t event_revision);
   void advance_near_rows();
@@ -69,6 +76,8 @@ class VisibleSet final : private NearReader {
   void prefetch_versions() const;
 
  private:
+  static constexpr uint32_t kNoEntry = std::numeric_limits<uint32_t>::max();
+
   // An entry is free if it is neither relevant nor sent.
   struct Entry {
     // Null if the client's view lacks the vessel.
@@ -79,7 +88,7 @@ class VisibleSet final : private NearReader {
   };
 
   void prefetch_near_write(int level) const override;
-  void on_near_write(uint32_t entry_index, UniverseTime stamp, ClusterTime log_time) override;
+  void on_near_write(uint32_t entry_index, const ReportedWrite& write) override;
 
   const CursorTable::Row& get_row(const Entry& entry) const {
     return table_->get_cursors().get_rows()[entry.row];
@@ -104,10 +113,15 @@ class VisibleSet final : private NearReader {
   ViewOwner& owner_;
   UniverseTime output_time_ = kEndOfTime;
   ClusterTime output_log_time_;
+  // The entry of the last early version, and the low bits of its sequence.
+  uint32_t early_index_ = kNoEntry;
+  uint32_t early_sequence_ = 0;
   // A bit for each entry that may differ from its row, or is near and has a version ahead.
   absl::InlinedVector<uint64_t, 5> marks_;
   SceneTable* table_ = nullptr;
   std::vector<Entry> entries_;
+  // Null once take_changes() has run.
+  HeldVersionPtr early_version_;
   bool may_have_lost_rows_ = false;
   // A hash of each entry's row, which is zero only for kNoRow.
   std::string row_tags_;

@@ -259,7 +259,7 @@ bool CursorTable::schedule_write(RowIndex index, const ReportedWrite& write) {
     owner_.on_due_earlier();
   } else if (!row.near_readers.empty()) {
     for (const auto& [reader, entry_index] : row.near_readers)
-      reader->on_near_write(entry_index, write.stamp, write.log_time);
+      reader->on_near_write(entry_index, write);
     return is_degraded_;
   } else if (is_degraded_) {
     return true;

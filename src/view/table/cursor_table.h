@@ -18,13 +18,12 @@ inline constexpr RowIndex kNoRow = std::numeric_limits<RowIndex>::max();
 class NearReader {
  public:
   // Covers what on_near_write() reads of the reader itself.
-  static constexpr size_t kWriteBytes = 80;
+  static constexpr size_t kWriteBytes = 88;
 
   virtual ~NearReader() = default;
   // A hint that precedes on_near_write(), with level 0 and then 1.
   virtual void prefetch_near_write(int level) const = 0;
-  // `log_time` is zero if it is not known.
-  virtual void on_near_write(uint32_t entry_index, UniverseTime stamp, ClusterTime log_time) = 0;
+  virtual void on_near_write(uint32_t entry_index, const ReportedWrite& write) = 0;
 };
 
 // The versions of many vessels at one universe time, which only moves forward.

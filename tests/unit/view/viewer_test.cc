@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "model/vessel_update.h"
 #include "test_universe.h"
 
 namespace subspace {
@@ -85,6 +86,48 @@ TEST_F(ViewerTest, OutputAgeCountsFromTheLogTime) {
   ASSERT_TRUE(simulation.run_until([&] { return shows_head(player, ship); }, 100ms));
   EXPECT_GE(player.output_age, 90ms);
   EXPECT_LE(player.output_age, 150ms);
+}
+
+// Sends the frame that would carry the reply to the newest update of `vessel`.
+void acknowledge_update(const FeedCluster& cluster, VesselId vessel, TestPlayer& player) {
+  const VersionPtr head = cluster.find_version(vessel);
+  player.viewer->offer_update({.vessel = vessel,
+                               .motion = head->motion,
+                               .attitude = head->attitude,
+                               .payload = head->payload},
+                              head->sequence);
+  player.receive_frame();
+}
+
+TEST_F(ViewerTest, OwnUpdateSharesTheFrameOfItsReplyAndCausesNoOther) {
+  apply_thrust(ship, 1);
+  simulation.run_for(200ms);
+  const int initial_frame_count = player.frame_count;
+  for (int count = 0; count < 20; ++count) {
+    apply_thrust(ship, 1);
+    acknowledge_update(*this, ship, player);
+    ASSERT_EQ(player.view.at(ship), find_version(ship));
+    simulation.run_for(200ms);
+  }
+  EXPECT_EQ(player.frame_count, initial_frame_count + 20);
+}
+
+TEST_F(ViewerTest, OwnUpdateAwaitsTheFeedAfterAnEventAGapOrAJumpAndInTheFuture) {
+  const auto expect_no_early_version = [&] {
+    const VersionPtr shown = player.view.at(ship);
+    acknowledge_update(*this, ship, player);
+    EXPECT_EQ(player.view.at(ship), shown);
+    ASSERT_TRUE(simulation.run_until([&] { return shows_head(player, ship); }, 1s));
+  };
+  apply_thrust(ship, 1);
+  expect_no_early_version();
+  apply_thrust(ship, 1);
+  apply_thrust(ship, 1);
+  expect_no_early_version();
+  update_vessel(ship, make_nearby_motion({0, 0, 500}, get_time()));
+  expect_no_early_version();
+  update_vessel(ship, make_nearby_motion({0, 0, 500}, get_time() + 300ms));
+  expect_no_early_version();
 }
 
 TEST_F(ViewerTest, OutputAgeOfAReplayCountsFromTheStamp) {
