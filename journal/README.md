@@ -15,6 +15,7 @@
 | [backup](decisions/backup.md) | Backups |
 | [checker](decisions/checker.md) | An independent record checker |
 | [clean-stop](decisions/clean-stop.md) | Stopping a node without interrupting anybody |
+| [client-core](decisions/client-core.md) | One client core, and how it codes messages |
 | [client-failover](decisions/client-failover.md) | Client failover |
 | [client-transport](decisions/client-transport.md) | The transport to clients |
 | [cluster-copies](decisions/cluster-copies.md) | A copy of a cluster beside the original |

@@ -15,6 +15,7 @@ import websockets
 
 from driver import Driver, wait_until
 from local_cluster import make_vessel, run_cluster
+from scripted_node import ScriptedNode
 from sdks import SDKS
 from subspace import messages as v1
 
@@ -52,9 +53,9 @@ def measure_cpu_s(pid):
     return total_ns / 1e9
 
 
-class ScriptedNode:
+class MovingViewNode(ScriptedNode):
     def __init__(self, welcome):
-        self.connected = asyncio.Future()
+        super().__init__()
         self.time = 0
         generator = random.Random(1)
         self.differences = [generate_differences(generator) for _ in range(64)]
@@ -64,23 +65,6 @@ class ScriptedNode:
             state = v1.VesselState(motion=make_vessel().state.motion, payload=bytes(PAYLOAD_BYTES))
             self.landing.view.versions.add(vessel_id=vessel_id, sequence=1, state=state,
                                            attributes=v1.VesselAttributes(name="Ship"))
-
-    async def serve_stream(self, reader, writer):
-        async def send_bytes(data):
-            writer.write(len(data).to_bytes(4, "big") + data)
-        self.connected.set_result(send_bytes)
-        with contextlib.suppress(ConnectionError):
-            while await reader.read(4096):
-                pass
-
-    async def serve_websocket(self, connection):
-        self.connected.set_result(connection.send)
-        with contextlib.suppress(websockets.ConnectionClosed):
-            async for _ in connection:
-                pass
-
-    async def send_frame(self, frame):
-        await (await self.connected)(frame.SerializeToString())
 
     async def send_frames(self, frame_count, interval_s, has_view=True):
         for index in range(frame_count):
@@ -92,10 +76,7 @@ class ScriptedNode:
 
 async def measure_sdk(sdk, welcome, frame_count):
     """Returns the milliseconds per frame for decoding, and for also locating every vessel."""
-    node = ScriptedNode(welcome)
-    server = await (websockets.serve(node.serve_websocket, "127.0.0.1", 0, compression=None)
-                    if sdk.uses_websocket
-                    else asyncio.start_server(node.serve_stream, "127.0.0.1", 0))
+    node = MovingViewNode(welcome)
 
     async def measure_load(*frames):
         start_cpu_s, start_time = measure_cpu_s(driver.pid), time.monotonic()
@@ -106,9 +87,7 @@ async def measure_sdk(sdk, welcome, frame_count):
     async def has_caught_up():
         return (await driver.get_state()).time == node.time
 
-    async with Driver(sdk).run_process() as driver:
-        scheme, port = "ws" if sdk.uses_websocket else "tcp", server.sockets[0].getsockname()[1]
-        await driver.start_login([f"{scheme}://127.0.0.1:{port}"], "token")
+    async with Driver(sdk).run_process() as driver, node.accept_login(driver):
         await node.send_frame(node.landing)
         await driver.run_command("render", 1)
         for _ in range(WARMUP_FRAME_COUNT // 20):
@@ -123,8 +102,6 @@ async def measure_sdk(sdk, welcome, frame_count):
         assert (await driver.get_state()).located_count - start_count == frame_count * VESSEL_COUNT
         assert {version.sequence for version, _ in (await driver.get_view(node.time)).values()} == {
             1 + node.time // FRAME_INTERVAL_MS}
-        await driver.run_command("close")
-    server.close()
     return results
 
 

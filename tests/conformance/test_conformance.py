@@ -14,6 +14,8 @@ from driver import wait_until
 from local_cluster import PROGRAM, make_vessel, run_cluster
 from orbit_cases import check_location, generate_case, locate_on_server
 from player import Player, Players, run_for_each_sdk
+from random_messages import fill_randomly
+from scripted_node import ScriptedNode
 from subspace import Client, RequestError, messages as v1
 from subspace.orbit import load_solar_system
 
@@ -79,6 +81,44 @@ async def test_view_follows_another_player_after_a_warp_and_a_sync(player):
         for version, location in (await driver.get_view(time)).values():
             motion, epoch = version.state.motion, version.stamp - version.state_age_ms
             check_location(location, load_solar_system().locate(motion, epoch, time), motion)
+
+
+async def test_random_requests_and_replies_pass_unchanged(drivers, cluster):
+    async def send_keepalives(node):
+        while True:
+            await node.send_frame(v1.ServerFrame())
+            await asyncio.sleep(0.2)
+
+    async def exchange_messages(player):
+        node, generator = ScriptedNode(), random.Random(1)
+        requests = [fill_randomly(v1.Request(), generator) for _ in range(300)]
+        # These have effects within an SDK.
+        requests = [request for request in requests if request.WhichOneof("kind") not in (
+            "logout", "sync", "set_focus", "track", "join_channel", "leave_channel", None)]
+        replies = [fill_randomly(v1.Reply(), generator) for _ in requests]
+        async with node.accept_login(player.driver):
+            await node.send_frame(v1.ServerFrame(welcome=v1.Welcome(protocol_version=1)))
+            keepalives = asyncio.create_task(send_keepalives(node))
+            outcomes = [asyncio.ensure_future(player.send(request)) for request in requests]
+            received = []
+            while len(received) < len(requests):
+                received += (await node.receive_frame()).requests
+            for request, actual, reply in zip(requests, received, replies):
+                request.request_id = reply.request_id = actual.request_id
+                if request.HasField("update"):
+                    request.update.update_number = actual.update.update_number
+                assert actual == request
+                reply.ClearField("error")
+            await node.send_frame(v1.ServerFrame(replies=replies))
+            for actual, reply in zip(await asyncio.gather(*outcomes), replies):
+                actual.request_id = reply.request_id
+                assert actual == reply
+            keepalives.cancel()
+
+    # One at a time, because making the messages blocks the keepalives of all others.
+    for driver in drivers:
+        async with Players([driver], cluster) as players:
+            await players.run_step(exchange_messages)
 
 
 async def test_kepler_vectors(drivers, cluster):
@@ -154,6 +194,16 @@ async def test_requests_with_lost_replies_take_effect_once(player):
     page = (await player.send(v1.ListVessels(owner_id=player.player_id))).vessels
     assert {record.version.vessel_id for record in page.vessels} == {
         player.ship, (await launch).write.vessel_id}
+
+
+@run_for_each_sdk
+async def test_request_outlasts_ten_seconds_in_which_every_node_is_silent(player):
+    await player.log_in()
+    player.configure_link(drops_replies=True)
+    chat = asyncio.ensure_future(player.send(v1.SendChat(channel=player.channel, text="a")))
+    await asyncio.sleep(10)
+    player.configure_link(drops_replies=False)
+    assert (await chat).chat.sequence == 1
 
 
 @run_for_each_sdk

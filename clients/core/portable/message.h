@@ -68,8 +68,14 @@ class MessageField {
   MessageField(const MessageField& other)
       : value_(other.value_ ? std::make_unique<Nested>(*other.value_) : nullptr) {}
   MessageField(MessageField&&) = default;
-  MessageField& operator=(MessageField other) {
-    value_.swap(other.value_);
+  MessageField& operator=(MessageField&&) = default;
+  // Reuses the storage, because the view copies each update over the one before it.
+  MessageField& operator=(const MessageField& other) {
+    if (other.value_) {
+      get_mutable() = *other.value_;
+    } else {
+      value_.reset();
+    }
     return *this;
   }
 

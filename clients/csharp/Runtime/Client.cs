@@ -28,6 +28,7 @@ namespace Subspace
         private readonly Queue<Event> _events = new Queue<Event>();
         private readonly VesselTable _singleVessel = new VesselTable();
         private TaskCompletionSource<bool>? _nextPoll;
+        private string _refreshFailure = "";
         private uint _lastTag;
 
         /// <summary>The first Poll() starts the login.</summary>
@@ -54,7 +55,9 @@ namespace Subspace
             coreOptions.Urls.AddRange(options.Urls);
             byte[] bytes = coreOptions.ToByteArray();
             _core = NativeCore.subspace_create(bytes, bytes.Length, NativeCore.GetTimeMs());
-            if (GetState() is { IsClosed: true } state) throw new ArgumentException(state.LastError?.Message);
+            if (GetState() is not { IsClosed: true } state) return;
+            _core.Dispose();
+            throw new ArgumentException(state.LastError!.Message);
         }
 
         // proto/subspace/core/core.proto describes the events.
@@ -150,8 +153,12 @@ namespace Subspace
         }
 
         /// <summary>The connection, the player's time and the status of the view.</summary>
-        public ClientState GetState() =>
-            _core.ParseResult<ClientState>(NativeCore.subspace_get_state(_core, NativeCore.GetTimeMs()));
+        public ClientState GetState()
+        {
+            var state = _core.ParseResult<ClientState>(NativeCore.subspace_get_state(_core, NativeCore.GetTimeMs()));
+            if (state.IsClosed) state.LastError!.Message += _refreshFailure;
+            return state;
+        }
 
         /// <summary>The stamp for a Launch, Update or Separate. Compute the vessel's state at this time.</summary>
         public long GetStamp() => NativeCore.subspace_issue_stamp(_core, NativeCore.GetTimeMs());
@@ -221,6 +228,7 @@ namespace Subspace
         {
             if (item.Welcome != null) Welcome = item.Welcome;
             if (item.SettingsChange != null) Welcome.Settings = item.SettingsChange;
+            if (item.Close != null) item.Close.Message += _refreshFailure;
             switch (item.KindCase)
             {
                 case Event.KindOneofCase.Reply: CompleteRequest(item.Reply!); break;
@@ -249,16 +257,20 @@ namespace Subspace
 
         private async Task RefreshTokenAsync()
         {
-            byte[] token = Array.Empty<byte>();
+            (byte[] token, string failure) = (Array.Empty<byte>(), "");
             try
             {
                 token = Encoding.UTF8.GetBytes(await _options.RefreshToken!().ConfigureAwait(false));
             }
-            finally
+            catch (Exception exception)
             {
-                _reports.Enqueue(core =>
-                    NativeCore.subspace_provide_token(core, token, token.Length, NativeCore.GetTimeMs()));
+                failure = $"; RefreshToken failed: {exception.Message}";
             }
+            _reports.Enqueue(core =>
+            {
+                _refreshFailure = failure;
+                NativeCore.subspace_provide_token(core, token, token.Length, NativeCore.GetTimeMs());
+            });
         }
     }
 }

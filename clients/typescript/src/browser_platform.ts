@@ -7,6 +7,23 @@ export const platform: Platform = {
     return response.arrayBuffer();
   },
 
+  // A hidden tab runs a long chain of timers once a minute. A message in between ends the chain.
+  startTimer(delayMs, onExpiry) {
+    let isCancelled = false;
+    const timer = setTimeout(() => {
+      const { port1, port2 } = new MessageChannel();
+      port1.onmessage = () => {
+        port1.close();
+        if (!isCancelled) onExpiry();
+      };
+      port2.postMessage(null);
+    }, delayMs);
+    return () => {
+      isCancelled = true;
+      clearTimeout(timer);
+    };
+  },
+
   openSocket(url, handler) {
     const socket = new WebSocket(url);
     socket.binaryType = "arraybuffer";

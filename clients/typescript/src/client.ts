@@ -1,4 +1,5 @@
 import { create, fromBinary, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
+import { platform } from "#platform";
 
 import { Core } from "./core.js";
 import * as v1 from "./generated/messages.js";
@@ -56,9 +57,10 @@ export class Client {
   readonly #replyHandlers = new Map<number, (reply: v1.Reply) => void>();
   readonly #waiters = new Set<() => void>();
   #welcome = create(v1.WelcomeSchema);
+  #refreshFailure = "";
   #lastTag = 0;
   #isPollScheduled = false;
-  #timer: ReturnType<typeof setTimeout> | undefined;
+  #cancelTimer: (() => void) | undefined;
   #timerDeadlineMs: number | undefined;
 
   /** Starts logging in. Add listeners, and then await `logIn()`. */
@@ -177,7 +179,9 @@ export class Client {
 
   /** The connection, the player's time and the status of the view. */
   getState(): ClientState {
-    return fromBinary(ClientStateSchema, this.#core.getState());
+    const state = fromBinary(ClientStateSchema, this.#core.getState());
+    if (state.isClosed && state.lastError) state.lastError.message += this.#refreshFailure;
+    return state;
   }
 
   /** The stamp for a launch, update or separation. Compute the vessel's state at this time. */
@@ -242,13 +246,13 @@ export class Client {
 
   #setTimer(deadlineMs: number | undefined): void {
     if (deadlineMs === this.#timerDeadlineMs) return;
-    clearTimeout(this.#timer);
+    this.#cancelTimer?.();
     this.#timerDeadlineMs = deadlineMs;
     if (deadlineMs === undefined) return;
-    this.#timer = setTimeout(() => {
+    this.#cancelTimer = platform.startTimer(deadlineMs - performance.now(), () => {
       this.#timerDeadlineMs = undefined;
       this.#poll();
-    }, deadlineMs - performance.now());
+    });
   }
 
   #dispatchEvent({ kind }: Event): void {
@@ -262,6 +266,8 @@ export class Client {
       this.#welcome = kind.value;
     } else if (kind.case === "settingsChange") {
       this.#welcome.settings = kind.value;
+    } else if (kind.case === "close") {
+      kind.value.message += this.#refreshFailure;
     }
     for (const listener of [...(this.#listeners.get(kind.case ?? "") ?? [])]) {
       try {
@@ -277,10 +283,11 @@ export class Client {
 
   async #refreshToken(): Promise<void> {
     let token = "";
+    this.#refreshFailure = "";
     try {
       token = (await this.#options.refreshToken?.()) ?? "";
     } catch (error) {
-      console.error("subspace: refreshToken failed:", error);
+      this.#refreshFailure = `; refreshToken failed: ${String(error)}`;
     }
     this.#core.provideToken(token);
     this.#schedulePoll();

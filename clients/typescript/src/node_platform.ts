@@ -6,6 +6,13 @@ import type { Platform } from "./platform.js";
 export const platform: Platform = {
   readFile: (url) => readFile(url),
 
+  startTimer(delayMs, onExpiry) {
+    const timer = setTimeout(onExpiry, delayMs);
+    return () => {
+      clearTimeout(timer);
+    };
+  },
+
   openSocket(url, handler, caCertificates) {
     const socket = new WebSocket(url, { ca: caCertificates, perMessageDeflate: false });
     socket.on("open", () => {

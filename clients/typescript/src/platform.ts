@@ -14,5 +14,7 @@ export interface SocketHandler {
 /** What differs between browsers and Node. The `imports` of package.json select one. */
 export interface Platform {
   readFile(url: URL): Promise<BufferSource>;
+  /** Returns the function that cancels the timer. */
+  startTimer(delayMs: number, onExpiry: () => void): () => void;
   openSocket(url: string, handler: SocketHandler, caCertificates: string | undefined): Socket;
 }
