@@ -137,7 +137,7 @@ void Gateway::on_login(ClientConnection& connection, const v1::Login& login) {
   connection.start_session(
       std::make_unique<OperatorSession>(context_, connection, login, *identity),
       /*is_operator=*/true);
-  connection.send_welcome({});
+  connection.send_welcome({}, login.requests_bodies());
 }
 
 Refusal Gateway::check_login(const v1::Login& login) const {

@@ -20,7 +20,8 @@ LOGIN_TIMEOUT_MS = 3000
 
 @pytest.fixture(scope="module")
 def cluster():
-    arguments = ["--setting", f"login_timeout_ms={LOGIN_TIMEOUT_MS}"]
+    arguments = ["--setting", f"login_timeout_ms={LOGIN_TIMEOUT_MS}",
+                 "--set", "gateway_loop_count=3"]
     with run_cluster(has_tls=True, arguments=arguments) as cluster:
         yield cluster
 
@@ -100,6 +101,15 @@ async def test_websocket_client_without_pongs_times_out(cluster):
     while not (frame := v1.ServerFrame.FromString(await connection.recv())).HasField("disconnect"):
         pass
     assert frame.disconnect.code == v1.LOGIN_TIMED_OUT
+
+
+async def test_login_that_moves_to_another_loop_gets_the_bodies(cluster):
+    async with Endpoint(cluster, "tls").make_player() as owner:
+        for _ in range(12):
+            focus = v1.Focus(vessel_id=await owner.launch(make_vessel()))
+            connection, welcome = await log_in(cluster, requests_bodies=True, focus=focus)
+            await connection.close()
+            assert welcome.bodies
 
 
 async def test_welcome_states_every_setting_and_the_bodies(cluster):

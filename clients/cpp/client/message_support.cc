@@ -6,8 +6,6 @@
 #include <google/protobuf/io/coded_stream.h>
 #include <google/protobuf/text_format.h>
 
-#include "common/check.h"
-
 namespace subspace {
 namespace {
 
@@ -18,15 +16,6 @@ thread_local std::vector<std::unique_ptr<v1::VesselVersion>> recycled_versions;
 DecodingBuffer::DecodingBuffer() { versions_.swap(recycled_versions); }
 
 DecodingBuffer::~DecodingBuffer() { versions_.swap(recycled_versions); }
-
-v1::VesselVersion& DecodingBuffer::append_version(v1::ViewUpdate& update) {
-  // A field on an arena never destroys its elements.
-  SUBSPACE_CHECK(update.GetArena() != nullptr);
-  if (used_count_ == versions_.size()) versions_.push_back(std::make_unique<v1::VesselVersion>());
-  v1::VesselVersion& version = *versions_[used_count_++];
-  update.mutable_versions()->UnsafeArenaAddAllocated(&version);
-  return version;
-}
 
 std::string encode_request_field(const v1::Request& request) {
   using google::protobuf::io::CodedOutputStream;

@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "common/check.h"
 #include "subspace/v1/frame.pb.h"
 
 // All that the client needs of libprotobuf besides accessors. clients/core/portable/client has the
@@ -38,7 +39,14 @@ class DecodingBuffer {
   ~DecodingBuffer();
 
   // Appends a message in which only the fields of an update have ever been set.
-  v1::VesselVersion& append_version(v1::ViewUpdate& update);
+  v1::VesselVersion& append_version(v1::ViewUpdate& update) {
+    // A field on an arena never destroys its elements.
+    SUBSPACE_CHECK(update.GetArena() != nullptr);
+    if (used_count_ == versions_.size()) versions_.push_back(std::make_unique<v1::VesselVersion>());
+    v1::VesselVersion& version = *versions_[used_count_++];
+    update.mutable_versions()->UnsafeArenaAddAllocated(&version);
+    return version;
+  }
 
  private:
   std::vector<std::unique_ptr<v1::VesselVersion>> versions_;

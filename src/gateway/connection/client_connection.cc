@@ -75,12 +75,12 @@ void ClientConnection::start_session(std::unique_ptr<Session> session, bool is_o
   schedule_frame(Urgency::kKeepalive);
 }
 
-void ClientConnection::send_welcome(v1::Welcome welcome) {
+void ClientConnection::send_welcome(v1::Welcome welcome, bool includes_bodies) {
   if (transport_ == nullptr) return;
+  if (includes_bodies) append_bodies(context_.validator.get_solar_system(), welcome);
   welcome.set_protocol_version(kProtocolVersion);
   welcome.set_epoch(context_.options.epoch);
   *welcome.mutable_settings() = fill_default_settings(context_.settings);
-  if (requests_bodies_) append_bodies(context_.validator.get_solar_system(), welcome);
   append_message_field(v1::ServerFrame::kWelcomeFieldNumber, welcome, pending_fields_);
   advertise_addresses();
   is_logged_in_ = true;
@@ -214,7 +214,6 @@ void ClientConnection::handle_protobuf_frame(std::string_view bytes) {
 
   if (!is_operator_) charge_input(frame.requests_size(), bytes.size());
   if (session_ == nullptr) {
-    requests_bodies_ = frame.login().requests_bodies();
     owner_.on_login(*this, frame.login());
   } else if (is_logged_in_) {
     if (bytes.size() > kBytesPerInputToken) session_->on_large_frame(bytes.size());

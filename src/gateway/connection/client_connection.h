@@ -42,7 +42,7 @@ class ClientConnection final : private ConnectionHandler,
   // Replaces any earlier session.
   void start_session(std::unique_ptr<Session> session, bool is_operator);
   // Completes `welcome` with what the node knows, and from then on accepts requests.
-  void send_welcome(v1::Welcome welcome);
+  void send_welcome(v1::Welcome welcome, bool includes_bodies);
   // Sends `reply` as the answer to `request_id`.
   void send_reply(uint64_t request_id, const v1::Reply& reply);
   void schedule_frame(Urgency urgency) { context_.scheduler.schedule_frame(*this, urgency); }
@@ -116,7 +116,6 @@ class ClientConnection final : private ConnectionHandler,
   std::string pending_fields_;
   bool is_operator_ = false;
   bool is_logged_in_ = false;
-  bool requests_bodies_ = false;
   bool has_unsent_addresses_ = false;
   bool has_unsent_standby_address_ = false;
   bool has_unsent_settings_ = false;

@@ -48,6 +48,7 @@ PlayerSession::PlayerSession(GatewayContext& context, ClientConnection& connecti
       channels_(context, connection, identity.player, *link_, budgets_),
       initial_focus_(login.focus()),
       viewer_features_{login.accepts_degraded_views(), login.accepts_differences()},
+      requests_bodies_(login.requests_bodies()),
       reads_(
           context, connection, identity.player, *link_, budgets_,
           [this](uint64_t request_id, const v1::Reply& reply) { send_reply(request_id, reply); }),
@@ -81,7 +82,7 @@ void PlayerSession::send_welcome(const v1::Welcome& welcome) {
                    send_reply_after_landing(request_id, start_time, reply);
                  });
   has_unsent_clock_ = true;
-  connection_.send_welcome(welcome);
+  connection_.send_welcome(welcome, requests_bodies_);
 }
 
 void PlayerSession::on_settings_changed(const v1::Settings& previous) {

@@ -111,6 +111,7 @@ class PlayerSession final : public Session, private PlayerListener, private View
 
   const v1::Focus initial_focus_;
   const ViewerFeatures viewer_features_;
+  const bool requests_bodies_;
   HashMap<CallId, SubmittedRequest> submitted_requests_;
   size_t unanswered_join_count_ = 0;
   std::list<HeldReply> held_replies_;
