@@ -75,7 +75,7 @@ Status copy_key_file(const std::filesystem::path& source, const std::filesystem:
 }
 
 std::string format_config(const NodePlan& plan, const internal::NodeManifest& node,
-                          const internal::ClusterManifest& manifest) {
+                          const internal::ClusterManifest& manifest, bool uses_operator_key) {
   const bool has_client_tls = manifest.has_client_tls();
   const std::string cluster_name =
       manifest.cluster_name().empty()
@@ -86,8 +86,8 @@ std::string format_config(const NodePlan& plan, const internal::NodeManifest& no
       plan.loop_cpu_index ? fmt::format("loop_cpu_index = {}\n", *plan.loop_cpu_index) : "";
   return fmt::format(
       kConfigTemplate, fmt::arg("cluster_name", cluster_name), fmt::arg("loop_cpu", loop_cpu),
-      fmt::arg("operator_keys", kOperatorKeysLine), fmt::arg("id", node.id()),
-      fmt::arg("machine", quote_toml_string(node.machine())),
+      fmt::arg("operator_keys", uses_operator_key ? kOperatorKeysLine : ""),
+      fmt::arg("id", node.id()), fmt::arg("machine", quote_toml_string(node.machine())),
       fmt::arg("gateway_only", node.is_gateway_only()),
       fmt::arg("data_directory", quote_toml_string(plan.data_directory.string())),
       fmt::arg("client_address", node.client_address()),
@@ -159,7 +159,7 @@ bool ClusterDirectory::has_manifest(const std::filesystem::path& directory) {
 }
 
 StatusOr<ClusterDirectory> ClusterDirectory::create(const std::filesystem::path& directory,
-                                                    bool has_client_tls) {
+                                                    bool has_client_tls, bool has_operator_key) {
   for (const char* name :
        {kManifestFile, kCaCertificateFile, kCaKeyFile, kTokenKeyFile, kOperatorKeyFile}) {
     if (has_file(directory / name)) return make_file_error("create", directory / name, EEXIST);
@@ -173,12 +173,15 @@ StatusOr<ClusterDirectory> ClusterDirectory::create(const std::filesystem::path&
       write_text_file(directory / kCaKeyFile, authority.private_key_pem, FileAccess::kOwnerOnly));
   SUBSPACE_RETURN_IF_ERROR(
       write_text_file(directory / kTokenKeyFile, secret, FileAccess::kOwnerOnly));
-  SUBSPACE_RETURN_IF_ERROR(write_key_pair_files(directory / kOperatorKeyName));
+  if (has_operator_key)
+    SUBSPACE_RETURN_IF_ERROR(write_key_pair_files(directory / kOperatorKeyName));
   internal::ClusterManifest manifest;
   manifest.set_format_version(kManifestFormatVersion);
   manifest.set_has_client_tls(has_client_tls);
   SUBSPACE_RETURN_IF_ERROR(write_text_file(directory / kManifestFile, encode_json(manifest)));
-  return open(directory);
+  SUBSPACE_ASSIGN_OR_RETURN(ClusterDirectory created, open(directory));
+  created.uses_operator_key_ = has_operator_key;
+  return created;
 }
 
 StatusOr<ClusterDirectory> ClusterDirectory::open(const std::filesystem::path& path) {
@@ -232,7 +235,7 @@ ClusterDirectory::ClusterDirectory(const std::filesystem::path& directory,
 }
 
 Status ClusterDirectory::add_nodes(const std::vector<NodePlan>& plans) {
-  if (!has_file(directory_ / kOperatorKeyFile)) {
+  if (uses_operator_key_ && !has_file(directory_ / kOperatorKeyFile)) {
     return absl::FailedPreconditionError(
         fmt::format("{} has no {}; run `subspace cluster upgrade` first", directory_.string(),
                     kOperatorKeyFile));
@@ -403,8 +406,10 @@ Status ClusterDirectory::write_node_files(const NodePlan& plan,
   const std::filesystem::path directory = get_node_directory(NodeId(node.id()));
   SUBSPACE_RETURN_IF_ERROR(write_text_file(directory / kCaCertificateFile, ca_certificate_pem_));
   SUBSPACE_RETURN_IF_ERROR(copy_key_file(directory_ / kTokenKeyFile, directory));
-  SUBSPACE_RETURN_IF_ERROR(copy_key_file(directory_ / kOperatorPublicKeyFile, directory));
-  return write_text_file(node.config_file(), format_config(plan, node, manifest_));
+  if (uses_operator_key_)
+    SUBSPACE_RETURN_IF_ERROR(copy_key_file(directory_ / kOperatorPublicKeyFile, directory));
+  return write_text_file(node.config_file(),
+                         format_config(plan, node, manifest_, uses_operator_key_));
 }
 
 Status ClusterDirectory::write_manifest() const {

@@ -44,8 +44,10 @@ class ClusterDirectory {
  public:
   static bool has_manifest(const std::filesystem::path& directory);
   // Generates the keys of a cluster without nodes. Fails if `directory` has a manifest.
+  // Without an operator key, the players' secret signs all tokens, which only loopback nodes
+  // accept.
   static StatusOr<ClusterDirectory> create(const std::filesystem::path& directory,
-                                           bool has_client_tls);
+                                           bool has_client_tls, bool has_operator_key = true);
   // `path` is the directory or its manifest.
   static StatusOr<ClusterDirectory> open(const std::filesystem::path& path);
 
@@ -110,6 +112,8 @@ class ClusterDirectory {
   std::string ca_certificate_pem_;
   TokenKey token_key_;
   TokenKey operator_key_;
+  // Whether new nodes are configured with the operator key, which must then exist.
+  bool uses_operator_key_ = true;
 };
 
 }  // namespace subspace

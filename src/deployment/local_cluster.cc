@@ -73,7 +73,8 @@ StatusOr<std::unique_ptr<LocalCluster>> LocalCluster::open(LocalClusterOptions o
       ClusterDirectory directory,
       ClusterDirectory::has_manifest(options.directory)
           ? ClusterDirectory::open(options.directory)
-          : ClusterDirectory::create(options.directory, options.has_client_tls));
+          : ClusterDirectory::create(options.directory, options.has_client_tls,
+                                     options.has_operator_key));
   std::unique_ptr<LocalCluster> cluster(
       new LocalCluster(std::move(options), std::move(lock), std::move(directory)));
   if (!cluster->members_.empty()) return cluster;

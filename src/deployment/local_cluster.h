@@ -39,8 +39,10 @@ struct LocalClusterOptions {
 
   // The fields that are present override those of a backup, and must match an existing cluster.
   v1::Settings settings;
-  // These two apply to a new cluster only.
+  // These three apply to a new cluster only.
   bool has_client_tls = true;
+  // A `program` before version 0.4.0 needs false.
+  bool has_operator_key = true;
   // Each node takes kPortsPerNode consecutive ports from here. Zero selects free ones.
   uint16_t first_port = 0;
 
