@@ -43,7 +43,8 @@ bool PeerRouter::is_lagging(ShardId shard, NodeId node) const {
 
 std::string_view PeerRouter::get_client_address(NodeId node) const {
   const auto entry = client_addresses_.find(node);
-  return entry == client_addresses_.end() || is_stopping(node) ? std::string_view() : entry->second;
+  if (entry == client_addresses_.end() || is_stopping(node) || is_slow(node)) return {};
+  return entry->second;
 }
 
 void PeerRouter::add_listener(Callback<void(ShardId)> on_change) {
@@ -69,6 +70,30 @@ void PeerRouter::set_stopping(NodeId node, bool is_stopping) {
   const bool has_changed =
       is_stopping ? stopping_nodes_.insert(node).second : stopping_nodes_.erase(node) > 0;
   if (has_changed) on_stop_changed_();
+}
+
+void PeerRouter::announce_slow_resource(SlowResource resource) {
+  if (get_slow_resource(peers_.get_local_node()) == resource) return;
+  set_slow_resource(peers_.get_local_node(), resource);
+  broadcast_claims();
+}
+
+SlowResource PeerRouter::get_slow_resource(NodeId node) const {
+  const auto entry = slow_resources_.find(node);
+  return entry == slow_resources_.end() ? SlowResource::kNone : entry->second;
+}
+
+void PeerRouter::set_slow_resource(NodeId node, SlowResource resource) {
+  const bool was_slow = is_slow(node);
+  slow_resources_.erase(node);
+  if (resource != SlowResource::kNone) slow_resources_[node] = resource;
+  if (is_slow(node) == was_slow) return;
+  for (size_t index = 0; index < routes_.size(); ++index) {
+    if (std::ranges::binary_search(routes_[index].serving_nodes, node))
+      changed_shards_.emplace(index);
+  }
+  schedule_flush();
+  on_stop_changed_();
 }
 
 void PeerRouter::announce_store_access(StoreAccess access) {
@@ -97,6 +122,7 @@ bool PeerRouter::on_message(Endpoint sender, std::string_view message) {
   internal::RouteAnnouncement announcement;
   if (!announcement.ParseFromArray(message.data(), static_cast<int>(message.size()))) return false;
   if (announcement.store_access() > static_cast<uint32_t>(StoreAccess::kLost)) return false;
+  if (announcement.slow_resource() > static_cast<uint32_t>(SlowResource::kCpu)) return false;
   store_access_by_node_[sender.node] = static_cast<StoreAccess>(announcement.store_access());
   for (const internal::ReplicaClaim& claim : announcement.claims()) {
     if (!std::in_range<uint16_t>(claim.shard())) return false;
@@ -104,6 +130,7 @@ bool PeerRouter::on_message(Endpoint sender, std::string_view message) {
               {Term(claim.term()), claim.is_leader(), claim.is_serving(), claim.is_lagging()});
   }
   set_stopping(sender.node, announcement.is_stopping());
+  set_slow_resource(sender.node, static_cast<SlowResource>(announcement.slow_resource()));
   return true;
 }
 
@@ -113,7 +140,8 @@ void PeerRouter::on_link_up(NodeId peer) {
   const auto [local_node, local_loop] = peers_.get_local_endpoint();
   if (local_loop != kMainLoop) return;
   if (local_claims_.empty() && !is_stopping(local_node) &&
-      get_store_access(local_node) == StoreAccess::kUnknown) {
+      get_store_access(local_node) == StoreAccess::kUnknown &&
+      !slow_resources_.contains(local_node)) {
     return;
   }
   peers_.send_bytes({peer, kAllLoops}, Service::kRouting, encode_claims(local_claims_));
@@ -122,6 +150,7 @@ void PeerRouter::on_link_up(NodeId peer) {
 void PeerRouter::on_link_down(NodeId peer) {
   connected_peers_.erase(peer);
   store_access_by_node_.erase(peer);
+  set_slow_resource(peer, SlowResource::kNone);
   // Two gateway-only nodes link only by exception, so no later link would end the stop.
   if (gateway_only_nodes_.contains(peer) && gateway_only_nodes_.contains(peers_.get_local_node()))
     set_stopping(peer, false);
@@ -174,6 +203,7 @@ std::string PeerRouter::encode_claims(const std::map<ShardId, Claim>& claims) co
   internal::RouteAnnouncement announcement;
   announcement.set_is_stopping(is_stopping(peers_.get_local_node()));
   announcement.set_store_access(static_cast<uint32_t>(get_store_access(peers_.get_local_node())));
+  announcement.set_slow_resource(static_cast<uint32_t>(get_slow_resource(peers_.get_local_node())));
   for (const auto& [shard, claim] : claims) {
     internal::ReplicaClaim& encoded = *announcement.add_claims();
     encoded.set_shard(shard.value);

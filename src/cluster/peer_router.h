@@ -26,6 +26,9 @@ enum class StoreAccess : uint8_t {
   kLost,     // many probes in a row failed while most nodes had access
 };
 
+// What makes a node much slower than its peers. Peers exchange the values.
+enum class SlowResource : uint8_t { kNone, kDisk, kNetwork, kCpu };
+
 // The Router that learns from announcements on Service::kRouting. Construct it before any link is
 // up. Listeners run from a posted task, never within announce_replica(). Each loop of a node has
 // one, and only the main loop's announces.
@@ -41,7 +44,7 @@ class PeerRouter final : public Router, private PeerHandler {
   void announce_stop();
   // True from that announcement until a link to the node's next process comes up.
   bool is_stopping(NodeId node) const { return stopping_nodes_.contains(node); }
-  // `on_change` runs whenever is_stopping() has changed for some node.
+  // `on_change` runs whenever is_stopping() or is_slow() has changed for some node.
   void set_stop_listener(Task on_change) { on_stop_changed_ = std::move(on_change); }
 
   // Tells all peers, if `access` has changed.
@@ -52,11 +55,18 @@ class PeerRouter final : public Router, private PeerHandler {
   // Of this node and its linked peers. `access` must not be kUnknown.
   size_t count_nodes(StoreAccess access) const;
 
+  // Tells all peers, if `resource` has changed.
+  void announce_slow_resource(SlowResource resource);
+  // kNone if the link to `node` is down.
+  SlowResource get_slow_resource(NodeId node) const;
+
   std::optional<NodeId> find_leader(ShardId shard) const override;
   // In ascending order.
   std::span<const NodeId> get_serving_nodes(ShardId shard) const override;
   bool is_lagging(ShardId shard, NodeId node) const override;
   bool is_on_local_machine(NodeId node) const override { return machine_nodes_.contains(node); }
+  // A slow disk delays neither commits nor their application, so it costs only the leaderships.
+  bool is_slow(NodeId node) const override { return get_slow_resource(node) > SlowResource::kDisk; }
   std::string_view get_client_address(NodeId node) const override;
   void add_listener(Callback<void(ShardId)> on_change) override;
   void announce_replica(ShardId shard, Term term, bool is_leader, bool is_serving) override;
@@ -90,6 +100,7 @@ class PeerRouter final : public Router, private PeerHandler {
   void schedule_flush();
   void flush_changes();
   void set_stopping(NodeId node, bool is_stopping);
+  void set_slow_resource(NodeId node, SlowResource resource);
   void broadcast_claims();
   std::string encode_claims(const std::map<ShardId, Claim>& claims) const;
 
@@ -102,6 +113,7 @@ class PeerRouter final : public Router, private PeerHandler {
   std::set<NodeId> gateway_only_nodes_;
   std::set<NodeId> machine_nodes_;
   std::map<NodeId, StoreAccess> store_access_by_node_;
+  std::map<NodeId, SlowResource> slow_resources_;
   Task on_stop_changed_ = [] {};
   // A list, because a listener may add another.
   std::list<Callback<void(ShardId)>> listeners_;

@@ -23,7 +23,12 @@ class Router {
   virtual bool is_lagging(ShardId shard, NodeId node) const = 0;
   // Whether `node` has the machine label of the local node.
   virtual bool is_on_local_machine(NodeId /*node*/) const { return false; }
-  // The "host:port" that clients of `node` connect to; empty if unknown, draining or stopping.
+  // Whether `node` says that its network or CPU is much slower than those of its peers. Players and
+  // the feeds of other nodes should then leave it. Listeners are told for each shard that it
+  // serves.
+  virtual bool is_slow(NodeId node) const = 0;
+  // The "host:port" that clients of `node` connect to; empty if unknown, draining, stopping or
+  // slow.
   virtual std::string_view get_client_address(NodeId node) const = 0;
 
   // `on_change` is called when a shard's leader or serving nodes change, for the router's lifetime.

@@ -68,6 +68,7 @@ class FakeRouter final : public Router {
   bool is_lagging(ShardId shard, NodeId node) const override {
     return hub_.lag_flags_[{shard, node}];
   }
+  bool is_slow(NodeId /*node*/) const override { return false; }
   std::string_view get_client_address(NodeId node) const override {
     return hub_.client_addresses_[node];
   }

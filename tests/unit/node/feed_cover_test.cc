@@ -38,6 +38,7 @@ class PlacementRouter final : public Router {
   std::string_view get_client_address(NodeId) const override { return {}; }
   bool is_on_local_machine(NodeId node) const override { return node == local_machine_node; }
   bool is_lagging(ShardId, NodeId) const override { return false; }
+  bool is_slow(NodeId) const override { return false; }
   void announce_lag(ShardId, bool) override {}
   void add_listener(Callback<void(ShardId)>) override {}
   void announce_replica(ShardId, Term, bool, bool) override {}
