@@ -123,15 +123,27 @@ void RaftLeader::advance_commit_index(LogIndex durable_index) {
   const auto commit_if_replicated = [&](LogIndex index) {
     // An entry of an earlier term can be overwritten even though a majority stores it.
     if (index < first_index_ || index <= log_.get_commit_index()) return;
-    const auto stores_entry = [&](NodeId node) {
-      return node == local_node_ || get_match_index(node) >= index;
-    };
-    if (log_.get_configuration().has_quorum(stores_entry)) log_.commit_through(index);
+    if (is_replicated(index, durable_index)) log_.commit_through(index);
   };
-  // Nothing is committed before the leader's own copy is durable: the restart rule relies on the
-  // leader to report every entry for which it has counted an acknowledgement.
   commit_if_replicated(durable_index);
-  for (const Peer& peer : peers_) commit_if_replicated(std::min(peer.match_index, durable_index));
+  for (const Peer& peer : peers_) commit_if_replicated(peer.match_index);
+}
+
+bool RaftLeader::is_replicated(LogIndex index, LogIndex durable_index) const {
+  const RaftConfiguration& latest = log_.get_configuration();
+  const RaftConfiguration& committed = log_.get_committed_configuration();
+  const auto follower_stores_entry = [&](NodeId node) { return get_match_index(node) >= index; };
+  const auto stores_entry = [&](NodeId node) {
+    return node == local_node_ || follower_stores_entry(node);
+  };
+  // A learner that lacks its promotion would not report the entry to the restart rule.
+  if (index <= durable_index)
+    return (index < latest.index ? committed : latest).has_quorum(stores_entry);
+  // A follower may lose its disk, and a crash of the leader then hides the entry from its restart
+  // rule. Each other voter must therefore refuse a log without the entry: the followers store it,
+  // and the leader's own restart rule finds it there.
+  return latest.index == committed.index && latest.has_quorum(follower_stores_entry) &&
+         std::ranges::all_of(latest.voters, stores_entry);
 }
 
 void RaftLeader::add_read(NodeId requester, const ReadIndexRequest& request) {

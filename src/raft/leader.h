@@ -69,6 +69,7 @@ class RaftLeader {
   Peer* accept_sequence(NodeId sender, uint64_t sequence);
   void start_probing(Peer& peer);
   void renew_catch_up_budgets();
+  bool is_replicated(LogIndex index, LogIndex durable_index) const;
   bool is_needed_for_quorum(const Peer& peer) const;
   bool can_send_entry(const Peer& peer) const;
   void send_append(Peer& peer);

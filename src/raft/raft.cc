@@ -265,7 +265,7 @@ bool Raft::transfer_leadership(NodeId target) {
 }
 
 LogIndex Raft::get_applicable_index() const {
-  return std::clamp(writes_.get_durable_index(), log_.get_base_index(), log_.get_commit_index());
+  return std::clamp(writes_.get_written_index(), log_.get_base_index(), log_.get_commit_index());
 }
 
 void Raft::compact_log(LogIndex index) {

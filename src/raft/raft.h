@@ -83,7 +83,8 @@ class Raft {
   // Starts a pre-vote without waiting for the election timeout.
   void start_election() { campaign(VoteKind::kPreVote); }
 
-  // The host applies entries up to this index, which are committed and locally durable.
+  // The host applies entries up to this index. They are committed, and have been in an output, but
+  // the local disk may lack them.
   LogIndex get_applicable_index() const;
   // Entries, configurations, the commit index and the metadata for a checkpoint.
   const RaftLog& get_log() const { return log_; }

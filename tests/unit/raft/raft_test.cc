@@ -45,8 +45,41 @@ TEST_F(RaftTest, DepartingLeaderFindsASuccessorThatKeepsTheLeadership) {
   EXPECT_EQ(group.find_leader(), 3);
 }
 
-TEST_F(RaftTest, LeaderSendsBeforeItsOwnWriteButCommitsAfterIt) {
+TEST_F(RaftTest, TwoFollowersCommitWithoutTheDiskOfTheLeader) {
   group.get_node(1).is_disk_stalled = true;
+  group.propose(1, "a");
+  group.settle();
+  EXPECT_TRUE(group.is_committed("a"));
+  EXPECT_EQ(group[1].get_applicable_index(), group.get_commit_index());
+}
+
+TEST(Raft, MajorityOfFollowersDoesNotCommitWithoutTheDiskOfTheLeader) {
+  TestGroup group(5);
+  ASSERT_TRUE(group.elect(1));
+  for (int id : {1, 5}) group.get_node(id).is_disk_stalled = true;
+  group.propose(1, "a");
+  group.settle();
+  EXPECT_FALSE(group.is_committed("a"));
+}
+
+TEST(Raft, LearnerCountsOnlyForEntriesFromItsPromotionOn) {
+  TestGroup group(2, 3);
+  ASSERT_TRUE(group.elect(1));
+  group.set_placement({1, 2, 3});
+  group.reconfigure(1);
+  group.run_ticks(4);
+  group.isolate({2});
+  group.propose(1, "a");
+  group.settle();
+  group.isolate({1});
+  group.reconfigure(1);
+  ASSERT_TRUE(group[1].get_log().get_configuration().is_voter(NodeId(3)));
+  group.settle();
+  EXPECT_FALSE(group.is_committed("a"));
+}
+
+TEST_F(RaftTest, LeaderSendsBeforeItsOwnWriteButCountsItselfAfterIt) {
+  for (int id : {1, 3}) group.get_node(id).is_disk_stalled = true;
   group.propose(1, "a");
   group.settle();
   EXPECT_EQ(group[1].get_match_index(NodeId(2)), group[1].get_log().get_last_index());
