@@ -44,6 +44,7 @@ class PeerRouter final : public Router, private PeerHandler {
   void announce_stop();
   // True from that announcement until a link to the node's next process comes up.
   bool is_stopping(NodeId node) const { return stopping_nodes_.contains(node); }
+  const std::set<NodeId>& get_stopping_nodes() const { return stopping_nodes_; }
   // `on_change` runs whenever is_stopping() or is_slow() has changed for some node.
   void set_stop_listener(Task on_change) { on_stop_changed_ = std::move(on_change); }
 

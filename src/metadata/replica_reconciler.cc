@@ -14,15 +14,17 @@ constexpr Duration kExclusionDelay = 3s;
 }  // namespace
 
 ReplicaReconciler::ReplicaReconciler(EventLoop& loop, const PeerNetwork& peers,
-                                     const internal::Topology& topology, ReplicaHost& replicas,
-                                     bool is_bootstrap_member)
+                                     const PeerRouter& router, const internal::Topology& topology,
+                                     ReplicaHost& replicas, bool is_bootstrap_member)
     : loop_(loop),
       peers_(peers),
+      router_(router),
       local_node_(peers.get_local_node()),
       topology_(topology),
       replicas_(replicas),
       timer_(loop, [this] {
         recover_without_fenced_nodes();
+        prepare_restarts();
         reconfigure_groups();
       }) {
   for (const uint32_t id : topology_.fenced_node_ids()) exclusion_times_[id] = loop.get_time();
@@ -85,6 +87,12 @@ void ReplicaReconciler::recover_without_fenced_nodes() {
       lost_nodes.Add(id);
   }
   if (!lost_nodes.empty()) recover_replicas(lost_nodes);
+}
+
+void ReplicaReconciler::prepare_restarts() {
+  for (const NodeId node : router_.get_stopping_nodes()) {
+    if (peers_.is_link_up(node)) replicas_.prepare_restart(node);
+  }
 }
 
 // A departing node that was silent has left the group early. Once it is back it votes again until

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "cluster/peer_router.h"
 #include "cluster/topology_store.h"
 #include "common/timer.h"
 #include "replication/replica_host.h"
@@ -15,8 +16,9 @@ class ReplicaReconciler {
  public:
   // `topology` is the TopologyStore's current one. If `is_bootstrap_member`, the replicas that it
   // places on the node now are exempt from the restart rule.
-  ReplicaReconciler(EventLoop& loop, const PeerNetwork& peers, const internal::Topology& topology,
-                    ReplicaHost& replicas, bool is_bootstrap_member);
+  ReplicaReconciler(EventLoop& loop, const PeerNetwork& peers, const PeerRouter& router,
+                    const internal::Topology& topology, ReplicaHost& replicas,
+                    bool is_bootstrap_member);
 
   void on_topology_changed();
   // Lets the replicas that wait only for `lost_nodes` go on, and returns their number. Those nodes
@@ -28,12 +30,14 @@ class ReplicaReconciler {
 
  private:
   void reconfigure_groups();
+  void prepare_restarts();
   void recover_without_fenced_nodes();
   std::vector<NodeId> make_member_hint(const internal::Placement& placement) const;
   std::vector<NodeId> choose_voters(ShardId group) const;
 
   EventLoop& loop_;
   const PeerNetwork& peers_;
+  const PeerRouter& router_;
   const NodeId local_node_;
   const internal::Topology& topology_;
   ReplicaHost& replicas_;

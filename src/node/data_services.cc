@@ -151,7 +151,7 @@ Status DataServices::open_replicas(NodeContext& node) {
       open_replica_host({node.loop, node.mesh, node.router, node.clock, node.files, node.store,
                          load_state_machine, on_fatal_error, may_recover_alone, fenced_nodes},
                         fit_to_link_queue(node.options, topology.placements_size())));
-  reconciler.emplace(node.loop, node.mesh, topology, *replicas,
+  reconciler.emplace(node.loop, node.mesh, node.router, topology, *replicas,
                      is_bootstrap_member(node, topology));
   leader_balancer.emplace(node.loop, topology, node.router, *replicas, node.options.control,
                           is_bootstrap_member(node, topology));

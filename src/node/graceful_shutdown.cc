@@ -52,7 +52,7 @@ void GracefulShutdown::advance_phase() {
   const bool is_overdue = node_.loop.get_time() >= phase_deadline_;
   switch (phase_) {
     case Phase::kLeaderships:
-      if (transfer_leaderships() && !is_overdue) return;
+      if ((transfer_leaderships() || awaits_suspension()) && !is_overdue) return;
       release_feeds();
       return enter_phase(Phase::kFeeds, kFeedMoveTime);
     case Phase::kFeeds:
@@ -98,6 +98,15 @@ bool GracefulShutdown::transfer_leaderships() {
     }
   }
   return is_transferring;
+}
+
+bool GracefulShutdown::awaits_suspension() const {
+  const auto is_linked = [this](NodeId node) { return node_.mesh.is_link_up(node); };
+  return std::ranges::any_of(replicas_->list_groups(), [&](ShardId shard) {
+    const GroupStatus group = *replicas_->get_group_status(shard);
+    return group.leader && !list_successors(shard).empty() &&
+           (group.is_membership_change_pending || !std::ranges::all_of(group.voters, is_linked));
+  });
 }
 
 void GracefulShutdown::release_feeds() {

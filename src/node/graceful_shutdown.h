@@ -23,6 +23,8 @@ class GracefulShutdown {
   void enter_phase(Phase phase, Duration timeout);
   // Returns whether any transfer is in progress.
   bool transfer_leaderships();
+  // Whether the next start of this node would have to wait for an unreachable voter.
+  bool awaits_suspension() const;
   void release_feeds();
   bool can_hand_over_players() const;
   // The nodes that serve `shard` and are not stopping.

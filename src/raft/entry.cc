@@ -2,13 +2,15 @@
 
 #include <algorithm>
 #include <limits>
+#include <utility>
 
 namespace subspace {
 namespace {
 
 // Version 1 of a configuration continues with its number of voters, which is lower than this.
-// Version 2 is written only for a joint configuration.
+// Version 2 is written only for a joint configuration, and version 3 for a suspension.
 constexpr char kConfigurationVersion2Tag = 0x42;
+constexpr char kConfigurationVersion3Tag = 0x43;
 static_assert(kConfigurationVersion2Tag > kMaxRaftMembers);
 
 void encode_nodes(const std::vector<NodeId>& nodes, std::string& output) {
@@ -51,6 +53,11 @@ std::vector<NodeId> RaftConfiguration::get_members() const {
   return members;
 }
 
+bool RaftConfiguration::can_suspend(NodeId node) const {
+  if (node == suspended_node) return is_suspension_ending;
+  return is_voter(node) && voters.size() >= 3 && learners.empty() && swapped_voters.empty();
+}
+
 void encode_log_position(LogPosition position, std::string& output) {
   append_varint(output, position.term.value);
   append_varint(output, position.index.value);
@@ -62,6 +69,11 @@ LogPosition decode_log_position(ByteReader& reader) {
 
 void encode_configuration(const RaftConfiguration& configuration, std::string& output) {
   append_varint(output, configuration.index.value);
+  if (configuration.suspended_node != NodeId()) {
+    output.push_back(kConfigurationVersion3Tag);
+    append_varint(output, configuration.suspended_node.value);
+    append_varint(output, configuration.is_suspension_ending);
+  }
   if (!configuration.swapped_voters.empty()) {
     output.push_back(kConfigurationVersion2Tag);
     encode_nodes(configuration.swapped_voters, output);
@@ -72,6 +84,14 @@ void encode_configuration(const RaftConfiguration& configuration, std::string& o
 
 std::optional<RaftConfiguration> decode_configuration(ByteReader& reader) {
   RaftConfiguration result{.index = LogIndex(reader.read_varint())};
+  if (reader.get_remainder().starts_with(kConfigurationVersion3Tag)) {
+    reader.read_varint();
+    const uint64_t id = reader.read_varint();
+    const uint64_t is_ending = reader.read_varint();
+    if (id == 0 || !std::in_range<uint32_t>(id) || is_ending > 1) return std::nullopt;
+    result.suspended_node = NodeId(id);
+    result.is_suspension_ending = is_ending == 1;
+  }
   if (reader.get_remainder().starts_with(kConfigurationVersion2Tag)) {
     reader.read_varint();
     if (!decode_nodes(reader, result.swapped_voters) || result.swapped_voters.size() != 2) {
@@ -81,7 +101,8 @@ std::optional<RaftConfiguration> decode_configuration(ByteReader& reader) {
   const auto is_voter = [&](NodeId node) { return result.is_voter(node); };
   if (!decode_nodes(reader, result.voters) || !decode_nodes(reader, result.learners) ||
       std::ranges::any_of(result.learners, is_voter) ||
-      !std::ranges::all_of(result.swapped_voters, is_voter)) {
+      !std::ranges::all_of(result.swapped_voters, is_voter) ||
+      (result.suspended_node != NodeId() && !result.is_learner(result.suspended_node))) {
     return std::nullopt;
   }
   return result;

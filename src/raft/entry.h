@@ -35,6 +35,10 @@ struct RaftConfiguration {
   bool is_learner(NodeId node) const;
   bool is_member(NodeId node) const { return is_voter(node) || is_learner(node); }
   std::vector<NodeId> get_members() const;
+  // Whether the restart rule need not await `node` under this configuration.
+  bool is_suspended(NodeId node) const { return node == suspended_node && !is_suspension_ending; }
+  // At least two voters must remain, and a replica move comes first.
+  bool can_suspend(NodeId node) const;
   // Whether `predicate` holds for a majority of the voters, or for each of the two majorities of a
   // joint configuration.
   template <typename Predicate>
@@ -54,6 +58,10 @@ struct RaftConfiguration {
   // Empty, or two voters of which one replaces the other. The configuration is then joint: a quorum
   // is a majority of the voters without the first, and also of those without the second.
   std::vector<NodeId> swapped_voters;
+  // Zero, or a learner that was demoted for its absence. The restart rule does not await it until
+  // `is_suspension_ending`, which must be committed before the node is promoted again.
+  NodeId suspended_node;
+  bool is_suspension_ending = false;
 };
 
 // The values are part of the wire and disk formats.

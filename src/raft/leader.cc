@@ -241,6 +241,11 @@ bool RaftLeader::is_responsive(NodeId node) const {
   return peer ? peer->silent_ticks < options_.election_ticks : node == local_node_;
 }
 
+bool RaftLeader::has_answered(NodeId node) const {
+  const Peer* peer = find_peer(node);
+  return is_responsive(node) && (!peer || peer->acknowledged_sequence > 0);
+}
+
 bool RaftLeader::is_keeping_up(NodeId node) const {
   const Peer* peer = find_peer(node);
   if (!peer) return node == local_node_;

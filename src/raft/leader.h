@@ -20,6 +20,8 @@ class RaftLeader {
   void on_rejection(NodeId sender, const AppendRejection& rejection);
   // Forgets what `node` has acknowledged, and ignores its responses that are still in flight.
   void on_peer_restarted(NodeId node);
+  // has_answered() is false until the next response of `node`.
+  void forget_answers(NodeId node) { find_peer(node)->acknowledged_sequence = 0; }
   void on_snapshot_finished(NodeId node);
   void on_configuration_changed();
   void advance_commit_index(LogIndex durable_index);
@@ -32,6 +34,8 @@ class RaftLeader {
   bool has_committed_own_entry() const { return log_.get_commit_index() >= first_index_; }
   bool is_transferring() const { return transfer_.has_value(); }
   bool is_responsive(NodeId node) const;
+  // Unlike is_responsive(), false until the first response of this term.
+  bool has_answered(NodeId node) const;
   bool is_keeping_up(NodeId node) const;
   LogIndex get_match_index(NodeId node) const;
   LogIndex get_replicated_index() const;

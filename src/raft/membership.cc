@@ -12,6 +12,10 @@ RaftConfiguration change_member(RaftConfiguration configuration, NodeId node,
                                 Membership membership) {
   std::erase(configuration.voters, node);
   std::erase(configuration.learners, node);
+  if (node == configuration.suspended_node) {
+    configuration.suspended_node = NodeId();
+    configuration.is_suspension_ending = false;
+  }
   if (membership != Membership::kNone) {
     auto& nodes = membership == Membership::kVoter ? configuration.voters : configuration.learners;
     nodes.insert(std::ranges::lower_bound(nodes, node), node);
@@ -50,14 +54,22 @@ std::optional<RaftConfiguration> plan_membership_change(const RaftConfiguration&
   }
   for (const NodeId node : current.learners) {
     if (!is_target(node)) return change_member(current, node, Membership::kNone);
-    if (!is_keeping_up(node)) continue;
+    // A suspended voter returns before it has caught up, because the group needs both others until
+    // then.
+    const bool is_suspended = node == current.suspended_node;
+    if (is_suspended ? !leader.has_answered(node) : !is_keeping_up(node)) continue;
+    if (is_suspended && !current.is_suspension_ending) {
+      RaftConfiguration next = current;
+      next.is_suspension_ending = true;
+      return next;
+    }
     RaftConfiguration next = change_member(current, node, Membership::kVoter);
     // A voter and its replacement are often on one machine, and would be half of a plain quorum.
     const auto replaced = std::ranges::find_if_not(current.voters, is_target);
     if (replaced != current.voters.end() && current.voters.size() >= target.size()) {
       next.swapped_voters = {std::min(node, *replaced), std::max(node, *replaced)};
     }
-    return next;
+    if (!is_suspended || next.has_quorum(is_keeping_up)) return next;
   }
   for (const NodeId node : target) {
     if (!current.is_member(node) && current.get_members().size() < kMaxRaftMembers) {
@@ -75,6 +87,17 @@ std::optional<RaftConfiguration> plan_membership_change(const RaftConfiguration&
     if (next.has_quorum(is_keeping_up)) return next;
   }
   return std::nullopt;
+}
+
+std::optional<RaftConfiguration> plan_suspension(const RaftConfiguration& current, NodeId node,
+                                                 const RaftLeader& leader) {
+  if (!current.can_suspend(node)) return std::nullopt;
+  RaftConfiguration next = change_member(current, node, Membership::kLearner);
+  next.suspended_node = node;
+  const auto is_current = [&](NodeId voter) {
+    return leader.has_answered(voter) && leader.is_keeping_up(voter);
+  };
+  return next.has_quorum(is_current) ? std::optional(next) : std::nullopt;
 }
 
 }  // namespace subspace

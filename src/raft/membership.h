@@ -20,4 +20,8 @@ std::optional<RaftConfiguration> plan_membership_change(const RaftConfiguration&
                                                         NodeId leader_node,
                                                         const RaftLeader& leader);
 
+// The configuration in which `node` is suspended, if the other voters could commit it now.
+std::optional<RaftConfiguration> plan_suspension(const RaftConfiguration& current, NodeId node,
+                                                 const RaftLeader& leader);
+
 }  // namespace subspace

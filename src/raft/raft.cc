@@ -68,8 +68,11 @@ void Raft::load_log(RaftInitialState& state) {
   for (RaftEntry& entry : state.entries) {
     if (entry.index > log_.get_base_index()) {
       log_.append(std::move(entry));
-    } else if (entry.index >= configuration.index) {
-      log_ = RaftLog({entry.get_position(), entry.time, configuration});
+    } else {
+      // An earlier configuration is unknown, and a later entry replaces it.
+      const bool is_configured = entry.index >= configuration.index;
+      log_ = RaftLog(
+          {entry.get_position(), entry.time, is_configured ? configuration : RaftConfiguration()});
     }
   }
   log_.commit_through(state.snapshot.position.index);
@@ -232,14 +235,27 @@ void Raft::append_configuration(RaftConfiguration configuration) {
 
 uint64_t Raft::request_read() { return reads_.add_read(); }
 
+// Until an entry of this term is committed, another leader's uncommitted change could still win,
+// and two different single-member changes need not have overlapping quorums.
+bool Raft::can_reconfigure() const {
+  const RaftConfiguration& current = log_.get_configuration();
+  return can_propose() && leader_->has_committed_own_entry() &&
+         current.index <= log_.get_commit_index() && current.is_voter(local_node_);
+}
+
+void Raft::suspend_voter(NodeId node, ClusterTime now) {
+  if (node == local_node_ || !can_reconfigure()) return;
+  if (auto next = plan_suspension(log_.get_configuration(), node, *leader_)) {
+    SUBSPACE_COUNT_PATH("raft_voter_suspended");
+    now_ = now;
+    append_configuration(*std::move(next));
+    leader_->forget_answers(node);
+  }
+}
+
 bool Raft::reconfigure(std::span<const NodeId> voters, ClusterTime now) {
   const RaftConfiguration& current = log_.get_configuration();
-  // Until an entry of this term is committed, another leader's uncommitted change could still win,
-  // and two different single-member changes need not have overlapping quorums.
-  if (voters.empty() || !can_propose() || !leader_->has_committed_own_entry() ||
-      current.index > log_.get_commit_index() || !current.is_voter(local_node_)) {
-    return false;
-  }
+  if (voters.empty() || !can_reconfigure()) return false;
   if (current.learners.empty() && std::ranges::is_permutation(current.voters, voters)) return true;
   now_ = now;
   if (auto next = plan_membership_change(current, voters, local_node_, *leader_)) {

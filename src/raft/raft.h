@@ -34,7 +34,7 @@ struct RaftInitialState {
   SnapshotMetadata snapshot;
   // Consecutive. Include the entry at the snapshot's index if it is stored: a log that contradicts
   // the snapshot or ends before it (a crash during installation) is discarded. Earlier entries
-  // are retained for lagging members, as far back as the snapshot's configuration.
+  // are retained for lagging members.
   std::vector<RaftEntry> entries;
 
   // If no other replica answers the restart rule, this one waits for recover_alone().
@@ -76,6 +76,9 @@ class Raft {
   // learners: adds a learner, promotes it once it has caught up, demotes and then removes other
   // members, or transfers leadership. Call it periodically; true once the target is committed.
   bool reconfigure(std::span<const NodeId> voters, ClusterTime now);
+  // On the leader, demotes the absent `node` if that is possible now, so that the other voters can
+  // restart without it. It then joins no quorum until reconfigure() has seen it answer.
+  void suspend_voter(NodeId node, ClusterTime now);
   // False unless this replica leads and `target` is another voter that is keeping up. Proposals
   // are refused until the transfer succeeds or times out.
   bool transfer_leadership(NodeId target);
@@ -139,6 +142,7 @@ class Raft {
   void handle(NodeId sender, Term term, const ReadIndexRequest& request);
   void handle(NodeId sender, Term term, const ReadIndexResponse& response);
   void append_entry(RaftEntryType type, std::shared_ptr<const std::string> data);
+  bool can_reconfigure() const;
   void append_configuration(RaftConfiguration configuration);
   void send(NodeId recipient, RaftMessage::Body body);
   void flush_messages();

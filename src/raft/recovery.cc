@@ -69,14 +69,23 @@ std::set<NodeId> RaftRecovery::get_required_nodes() const {
   const RaftConfiguration& committed = get_committed_configuration();
   add_nodes(committed.get_members());
   bool has_leader = false;
+  // An excluded voter may be the only one that knows of the end of a suspension.
+  bool is_suspension_known =
+      committed.is_suspended(committed.suspended_node) && committed.voters.size() >= 2 &&
+      std::ranges::none_of(committed.voters,
+                           [this](NodeId node) { return excluded_nodes_.contains(node); });
   for (const auto& [node, response] : responses_) {
     // A later configuration may be committed without the responder knowing it.
     const RaftConfiguration& latest = response.latest_configuration;
-    if (latest.index > committed.index) add_nodes(latest.get_members());
+    if (latest.index > committed.index) {
+      add_nodes(latest.get_members());
+      is_suspension_known &= latest.is_suspended(committed.suspended_node);
+    }
     has_leader |= response.is_leader;
   }
   // An old disk on which this replica is the only voter names nobody who could contradict it.
   if (!has_leader) add_nodes(member_hint_);
+  if (is_suspension_known) nodes.erase(committed.suspended_node);
   return nodes;
 }
 

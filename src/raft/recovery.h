@@ -11,7 +11,8 @@ namespace subspace {
 
 // The restart rule. A restarted replica cannot tell whether its disk is an old copy, so it assumes
 // that it has forgotten votes and acknowledgements. Each of those went to a member that has stored
-// the term or the entry in question, so the answers of all other members bound them.
+// the term or the entry in question, so the answers of all other members bound them. A suspended
+// member is in no quorum, so it need not answer.
 class RaftRecovery {
  public:
   RaftRecovery(NodeId local_node, std::vector<NodeId> member_hint)

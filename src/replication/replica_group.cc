@@ -247,9 +247,20 @@ void ReplicaGroup::set_member_hint(std::vector<NodeId> nodes) {
 }
 
 bool ReplicaGroup::reconfigure(std::span<const NodeId> voters) {
-  if (driver_) driver_->propose_entry();
-  host_.schedule_group(shard_);
-  return raft_.reconfigure(voters, host_.clock.get_time());
+  // A leader that departs starts a transfer. Any other must keep its entries within the rounds.
+  const bool is_departing = std::ranges::count(voters, host_.network.get_local_node()) == 0;
+  if (driver_ && is_departing) driver_->propose_entry();
+  if (raft_.reconfigure(voters, host_.clock.get_time())) return true;
+  if (is_leader()) host_.schedule_group(shard_);
+  return false;
+}
+
+void ReplicaGroup::suspend_voters(absl::FunctionRef<bool(NodeId)> is_absent) {
+  for (const NodeId node : list_followers()) {
+    if (!raft_.get_log().get_configuration().can_suspend(node) || !is_absent(node)) continue;
+    raft_.suspend_voter(node, host_.clock.get_time());
+    host_.schedule_group(shard_);
+  }
 }
 
 Status ReplicaGroup::transfer_leadership(NodeId node) {

@@ -2,6 +2,8 @@
 
 #include <map>
 
+#include <absl/functional/function_ref.h>
+
 #include "replication/group_log.h"
 #include "replication/state_machine_driver.h"
 
@@ -72,6 +74,8 @@ class ReplicaGroup {
 
   void set_member_hint(std::vector<NodeId> nodes);
   bool reconfigure(std::span<const NodeId> voters);
+  // See Raft::suspend_voter().
+  void suspend_voters(absl::FunctionRef<bool(NodeId)> is_absent);
   Status transfer_leadership(NodeId node);
   void stop_serving();
   void override_restart_rule();

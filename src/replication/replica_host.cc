@@ -10,6 +10,7 @@
 #include "common/hash_map.h"
 #include "common/log.h"
 #include "common/path_counter.h"
+#include "replication/absence_tracker.h"
 #include "replication/checkpoint_scheduler.h"
 #include "replication/disk_recovery.h"
 #include "replication/replica_group.h"
@@ -151,6 +152,13 @@ class MultiRaftHost final : public ReplicaHost, ReplicaHostContext, PeerHandler 
     for (const auto& [shard, group] : groups_) group->replace_lost_voter(node);
   }
 
+  void prepare_restart(NodeId stopping_node) override {
+    for (const auto& [shard, group] : groups_) {
+      if (std::ranges::count(group->get_status().voters, stopping_node) == 0) continue;
+      group->suspend_voters([this](NodeId node) { return !network.is_link_up(node); });
+    }
+  }
+
   void checkpoint_groups(Task on_done) override { checkpoints_.request_cycle(std::move(on_done)); }
 
   Status capture_state(ShardId shard, ClusterTime time, CaptureCallback on_done) override {
@@ -282,9 +290,17 @@ class MultiRaftHost final : public ReplicaHost, ReplicaHostContext, PeerHandler 
   void on_tick() {
     ++tick_count;
     for (const auto& [shard, group] : groups_) group->on_tick();
+    if (tick_count % convert_to_ticks(options.heartbeat_interval) == 0) suspend_absent_voters();
     snapshot_sender_.on_tick();
     snapshot_receiver_.on_tick();
     if (!groups_.empty()) enforce_log_budget();
+  }
+
+  void suspend_absent_voters() {
+    const auto is_due = [this, now = loop.get_time()](NodeId node) {
+      return absences_.is_suspension_due(node, now);
+    };
+    for (const auto& [shard, group] : groups_) group->suspend_voters(is_due);
   }
 
   void enforce_log_budget() {
@@ -319,6 +335,7 @@ class MultiRaftHost final : public ReplicaHost, ReplicaHostContext, PeerHandler 
   }
 
   void on_link_down(NodeId peer) override {
+    absences_.on_link_down(peer, loop.get_time());
     // Groups with the same voters alternate in who campaigns first, or one node would win them all.
     std::map<std::vector<NodeId>, size_t> group_counts;
     for (const auto& [shard, group] : groups_) {
@@ -344,6 +361,7 @@ class MultiRaftHost final : public ReplicaHost, ReplicaHostContext, PeerHandler 
   }
 
   Status dispatch_raft_batch(NodeId sender, ByteReader reader) {
+    absences_.on_message(sender, loop.get_time());
     while (!reader.is_empty()) {
       const ShardId shard(reader.read_big_endian<uint16_t>());
       SUBSPACE_ASSIGN_OR_RETURN(RaftMessage message, decode_raft_message(sender, reader));
@@ -377,6 +395,7 @@ class MultiRaftHost final : public ReplicaHost, ReplicaHostContext, PeerHandler 
   }
 
   RoundScheduler rounds_;
+  AbsenceTracker absences_{network, options};
   CheckpointScheduler checkpoints_;
   SnapshotSender snapshot_sender_;
   SnapshotReceiver snapshot_receiver_;

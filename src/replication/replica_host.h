@@ -86,6 +86,10 @@ class ReplicaHost {
   // Applies Raft::replace_lost_voter() to every group that a move has left with two voters.
   virtual void replace_lost_voter(NodeId node) = 0;
 
+  // Suspends unreachable voters without the usual delay, in the groups of `stopping_node` that the
+  // local node leads. Call it periodically while that node is about to exit.
+  virtual void prepare_restart(NodeId stopping_node) = 0;
+
   // Checkpoints every group without the usual pauses and flushes the store. `on_done` runs once
   // everything that was applied before this call is durable in the store.
   virtual void checkpoint_groups(Task on_done) = 0;

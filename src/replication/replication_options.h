@@ -16,6 +16,13 @@ struct ReplicationOptions {
   // A follower campaigns after one to two times this long without a leader.
   Duration election_timeout = 460ms;
 
+  // A voter that has been unreachable for this long is suspended, so that the others can restart
+  // without it. It cannot replace either of them until both have seen it again, so a node that may
+  // only be cut off gets longer than one that has closed its links. See
+  // journal/decisions/suspension.md.
+  Duration closed_peer_suspension_delay = 500ms;
+  Duration silent_peer_suspension_delay = 10s;
+
   // A round proposes and sends for all groups together. Under load there is one per
   // round_interval; after an idle period, up to max_round_burst start without delay.
   Duration round_interval = 8ms;

@@ -29,6 +29,8 @@ std::vector<std::string> encode_samples() {
   const RaftConfiguration configuration{LogIndex(5), {NodeId(1), NodeId(900)}, {NodeId(7)}};
   RaftConfiguration joint = configuration;
   joint.swapped_voters = joint.voters;
+  joint.suspended_node = NodeId(7);
+  joint.is_suspension_ending = true;
   return {
       encode_body(
           AppendRequest{kPosition, LogIndex(299), 8, {make_entry(3, 301), make_entry(4, 302)}}),

@@ -175,6 +175,90 @@ TEST_F(RestartRuleTest, MemberWithoutAReplicaDoesNotCountAsAnAnswer) {
   EXPECT_TRUE(group[2].is_recovering());
 }
 
+// Node 3 is cut off and suspended.
+class SuspensionTest : public RestartRuleTest {
+ protected:
+  void SetUp() override {
+    RestartRuleTest::SetUp();
+    disk_before_suspension = group.get_node(2).disk;
+    commit_without_node_3("a");
+    group.suspend_voter(1, 3);
+    group.settle();
+    ASSERT_TRUE(group[2].get_log().get_committed_configuration().is_suspended(NodeId(3)));
+  }
+
+  void expect_progress_without_node_3() {
+    group.run_ticks(100);
+    ASSERT_NE(group.find_leader(), 0);
+    const std::string data = std::to_string(group.get_commit_index().value);
+    group.propose(group.find_leader(), data);
+    group.settle();
+    EXPECT_TRUE(group.is_committed(data));
+  }
+
+  void reconfigure_group() {
+    group.run_ticks(4);
+    group.reconfigure(1);
+    group.settle();
+  }
+
+  TestDisk disk_before_suspension;
+};
+
+TEST_F(SuspensionTest, EitherVoterRestartsWithAnyDisk) {
+  for (const TestDisk& disk : {group.get_node(2).disk, disk_before_suspension, TestDisk()}) {
+    for (int id : {1, 2}) {
+      group.restart_with_disk(id, id == 2 ? disk : group.get_node(1).disk);
+      expect_progress_without_node_3();
+    }
+  }
+}
+
+TEST_F(SuspensionTest, BothVotersRestartTogether) {
+  for (int id : {1, 2}) group.restart(id);
+  expect_progress_without_node_3();
+}
+
+TEST_F(SuspensionTest, SuspendedNodeFormsNoQuorum) {
+  group.isolate({2});
+  reconfigure_group();
+  reconfigure_group();
+  group.propose(1, "b");
+  group.settle();
+  EXPECT_FALSE(group.is_committed("b"));
+  EXPECT_FALSE(group.elect(3));
+}
+
+TEST_F(SuspensionTest, DiskFromTheSuspensionAwaitsTheReinstatedNode) {
+  const TestDisk old_disk = group.get_node(2).disk;
+  group.is_blocked = nullptr;
+  reconfigure_group();
+  group.isolate({2});
+  reconfigure_group();
+  ASSERT_TRUE(group[1].get_log().get_committed_configuration().is_voter(NodeId(3)));
+  group.isolate({3});
+  group.restart_with_disk(2, old_disk);
+  group.run_ticks(100);
+  EXPECT_EQ(group[2].get_awaited_nodes(), std::vector{NodeId(3)});
+  expect_progress();
+}
+
+TEST_F(SuspensionTest, NodeIsReinstatedBeforeItHasCaughtUp) {
+  group.is_blocked = [](const Packet& packet) {
+    const auto* request = std::get_if<AppendRequest>(&packet.message.body);
+    return packet.recipient == 3 && request != nullptr && !request->entries.empty();
+  };
+  reconfigure_group();
+  reconfigure_group();
+  EXPECT_TRUE(group.reconfigure(1));
+  EXPECT_LT(group[3].get_log().get_last_index(), group.get_commit_index());
+}
+
+TEST_F(SuspensionTest, SecondVoterIsNotSuspended) {
+  group.suspend_voter(1, 2);
+  EXPECT_TRUE(group[1].get_log().get_configuration().is_voter(NodeId(2)));
+}
+
 TEST(RestartRule, WaitsForALearnerThatAloneKnowsOfItsPromotion) {
   TestGroup group(3, 4);
   ASSERT_TRUE(group.elect(1));

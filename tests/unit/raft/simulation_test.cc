@@ -31,6 +31,7 @@ class RandomSchedule {
                                                  {&RandomSchedule::propose, 15},
                                                  {&RandomSchedule::request_read, 10},
                                                  {&RandomSchedule::reconfigure, 15},
+                                                 {&RandomSchedule::suspend_voter, 2},
                                                  {&RandomSchedule::disturb_packet, 20},
                                                  {&RandomSchedule::deliver_delayed_packet, 10},
                                                  {&RandomSchedule::crash, 1},
@@ -106,6 +107,7 @@ class RandomSchedule {
   void propose(int id) { group_.propose(prefer_leader(id), std::to_string(pick(1'000'000))); }
   void request_read(int id) { group_.request_read(id); }
   void reconfigure(int id) { group_.reconfigure(prefer_leader(id)); }
+  void suspend_voter(int id) { group_.suspend_voter(prefer_leader(id), pick_node()); }
   void compact_log(int id) { group_.compact_log(id); }
   void delete_replica(int id) { group_.delete_replica_if_removed(id); }
 

@@ -104,6 +104,10 @@ void TestGroup::request_read(int id) {
 
 bool TestGroup::reconfigure(int id) { return (*this)[id].reconfigure(placement_, get_time(id)); }
 
+void TestGroup::suspend_voter(int id, int voter) {
+  (*this)[id].suspend_voter(NodeId(voter), get_time(id));
+}
+
 void TestGroup::compact_log(int id) {
   collect_output(id);
   TestNode& node = nodes_[id];

@@ -70,6 +70,7 @@ class TestGroup {
   bool propose(int id, std::string data);
   void request_read(int id);
   bool reconfigure(int id);
+  void suspend_voter(int id, int voter);
   void compact_log(int id);
   void collect_output(int id);
   // Makes the oldest unsynced write durable.

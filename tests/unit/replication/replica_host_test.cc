@@ -190,6 +190,31 @@ TEST_F(ReplicaHostTest, OldDiskFormsNoQuorumWithAStaleFollower) {
   EXPECT_TRUE(cluster.wait_until_converged());
 }
 
+TEST_F(ReplicaHostTest, VotersRestartSoonAfterTheThirdHasExited) {
+  run_load(1s);
+  cluster.stop_node(kNode1);
+  cluster.run_for(1s);
+  for (const NodeId node : {kNode2, kNode3}) {
+    cluster.stop_node(node);
+    ASSERT_TRUE(cluster.start_node(node).ok());
+    EXPECT_TRUE(cluster.wait_for_commit(kShard, kNode1, 2s));
+  }
+  ASSERT_TRUE(cluster.start_node(kNode1).ok());
+  EXPECT_TRUE(cluster.wait_until_converged());
+}
+
+TEST_F(ReplicaHostTest, SilentVoterIsSuspendedOnlyAfterTheLongerDelay) {
+  run_load(1s);
+  cluster.get_machine(kNode3).pause_process();
+  cluster.run_for(9s);
+  EXPECT_THAT(cluster.get_status(kNode1).voters, ElementsAre(kNode1, kNode2, kNode3));
+  cluster.run_for(3s);
+  EXPECT_THAT(cluster.get_status(kNode1).voters, ElementsAre(kNode1, kNode2));
+  cluster.get_machine(kNode3).resume_process();
+  cluster.run_for(2s);
+  EXPECT_THAT(cluster.get_status(kNode1).voters, ElementsAre(kNode1, kNode2, kNode3));
+}
+
 TEST_F(ReplicaHostTest, OperatorOverridesTheRestartRule) {
   run_load(1s);
   ASSERT_TRUE(cluster.wait_until_converged());
