@@ -99,6 +99,12 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Log syncs on {{ $labels.instance }} take over 10 ms on average."}
 
+      - alert: SubspaceSlowNode
+        expr: subspace_node_slow > 0
+        for: 30s
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} sheds load, because its {{ $labels.resource }} is much slower than that of its peers."}
+
       - alert: SubspaceServerErrors
         expr: sum by (code) (rate(subspace_refusals_total{code=~"UNAVAILABLE|OUTCOME_UNKNOWN"}[2m])) > 1
         for: 2m

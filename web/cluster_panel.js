@@ -18,6 +18,7 @@ function summarizeHealth(status, otherProblems) {
     ["warning", "unreachable nodes", countNodes("unreachable") + drainingNodes.filter(({ report }) => !report).length],
     ["warning", "under-replicated groups", status.under_replicated_group_count],
     ["warning", "fenced nodes", countNodes("fenced")],
+    ["warning", "slow nodes", status.nodes.filter(({ report }) => report?.slow_reason).length],
     ["warning", "unready nodes", countNodes("unready")],
     ...otherProblems,
     ["good", "draining nodes", drainingNodes.length],
@@ -41,10 +42,11 @@ function createNodeLink({ id, admin_url: url }, text) {
 }
 
 function formatNode({ record, state, report, ...counts }) {
+  if (state === "ready" && report.slow_reason) state = `slow ${report.slow_reason.split(":")[0]}`;
   const className = `badge ${NODE_SEVERITIES[state] ?? "warning"}`;
   return [
     createNodeLink(record, record.id),
-    createElement("span", { className, title: report?.readiness_error ?? "" }, state),
+    createElement("span", { className, title: report?.readiness_error || report?.slow_reason || "" }, state),
     record.machine,
     record.client_address,
     report ? formatCount(report.player_count) : "–",

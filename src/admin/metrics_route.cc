@@ -155,6 +155,18 @@ void add_replication_metrics(MetricSet& metrics, const ReplicationCounters& coun
   metrics.add_counter("log_sync_seconds", "Time spent in log syncs", counters.log_sync_time);
 }
 
+void add_latency_metrics(MetricSet& metrics, const LatencyMonitor& monitor) {
+  for (const auto& [resource, name] : {std::pair(SlowResource::kDisk, "disk"),
+                                       {SlowResource::kNetwork, "network"},
+                                       {SlowResource::kCpu, "cpu"}}) {
+    metrics.add_gauge("node_delay_seconds", "Mean log sync, round trip and wait for a loop",
+                      std::chrono::duration<double>(monitor.get_delays()[resource]).count(),
+                      {{"resource", name}});
+    metrics.add_gauge("node_slow", "1 if the node sheds load because its peers are much quicker",
+                      monitor.get_slow_resource() == resource, {{"resource", name}});
+  }
+}
+
 void add_replica_metrics(MetricSet& metrics, const GroupStatus& group) {
   const MetricSet::Labels labels = {{"shard", fmt::format("{}", group.shard)}};
   uint64_t lag_entries = 0;
@@ -199,6 +211,7 @@ std::string format_metrics(const AdminContext& context, const HeapMonitor& heap)
     add_history_metrics(metrics, data->history.get_statistics());
     add_object_store_metrics(metrics, data->history.get_cold_tier());
     add_replication_metrics(metrics, data->replicas->get_counters());
+    add_latency_metrics(metrics, *data->latency_monitor);
     for (const ShardId shard : data->replicas->list_groups()) {
       if (const auto group = data->replicas->get_group_status(shard)) {
         add_replica_metrics(metrics, *group);

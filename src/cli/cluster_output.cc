@@ -31,6 +31,8 @@ void print_warnings(const internal::ClusterStatus& status) {
   for (const internal::NodeStatus& node : status.nodes()) {
     const std::string& error = node.report().readiness_error();
     if (!error.empty()) fmt::print("Node {} is not ready: {}.\n", node.record().id(), error);
+    if (const std::string& reason = node.report().slow_reason(); !reason.empty())
+      fmt::print("Node {} sheds load because of its {}.\n", node.record().id(), reason);
     if (node.state() != kFencedState) continue;
     fmt::print("Node {} cannot rejoin. Add a replacement, then drain and remove it.\n",
                node.record().id());

@@ -18,11 +18,26 @@ void PeerRouter::set_topology(const internal::Topology& topology) {
   client_addresses_.clear();
   machine_nodes_.clear();
   const internal::NodeRecord* local = find_node_record(topology, peers_.get_local_node());
+  std::map<std::string_view, std::vector<NodeId>> data_nodes_by_machine;
   for (const internal::NodeRecord& node : topology.nodes()) {
     if (local != nullptr && node.machine() == local->machine()) machine_nodes_.emplace(node.id());
     if (!node.is_draining()) client_addresses_[NodeId(node.id())] = node.client_address();
     if (node.is_gateway_only()) gateway_only_nodes_.emplace(node.id());
+    if (!node.is_gateway_only()) data_nodes_by_machine[node.machine()].emplace_back(node.id());
   }
+  data_nodes_by_gateway_.clear();
+  for (const internal::NodeRecord& node : topology.nodes()) {
+    const std::vector<NodeId>& data_nodes = data_nodes_by_machine[node.machine()];
+    if (node.is_gateway_only() && data_nodes.size() == 1)
+      data_nodes_by_gateway_[NodeId(node.id())] = data_nodes.front();
+  }
+}
+
+bool PeerRouter::is_slow(NodeId node) const {
+  if (slow_resources_.empty()) return false;
+  const auto data_node = data_nodes_by_gateway_.find(node);
+  if (data_node != data_nodes_by_gateway_.end()) node = data_node->second;
+  return get_slow_resource(node) > SlowResource::kDisk;
 }
 
 std::optional<NodeId> PeerRouter::find_leader(ShardId shard) const {

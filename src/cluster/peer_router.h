@@ -67,7 +67,8 @@ class PeerRouter final : public Router, private PeerHandler {
   bool is_lagging(ShardId shard, NodeId node) const override;
   bool is_on_local_machine(NodeId node) const override { return machine_nodes_.contains(node); }
   // A slow disk delays neither commits nor their application, so it costs only the leaderships.
-  bool is_slow(NodeId node) const override { return get_slow_resource(node) > SlowResource::kDisk; }
+  // A gateway-only node has the verdict of its machine's data node, if there is exactly one.
+  bool is_slow(NodeId node) const override;
   std::string_view get_client_address(NodeId node) const override;
   void add_listener(Callback<void(ShardId)> on_change) override;
   void announce_replica(ShardId shard, Term term, bool is_leader, bool is_serving) override;
@@ -114,6 +115,7 @@ class PeerRouter final : public Router, private PeerHandler {
   std::set<NodeId> gateway_only_nodes_;
   std::set<NodeId> machine_nodes_;
   std::map<NodeId, StoreAccess> store_access_by_node_;
+  std::map<NodeId, NodeId> data_nodes_by_gateway_;
   std::map<NodeId, SlowResource> slow_resources_;
   Task on_stop_changed_ = [] {};
   // A list, because a listener may add another.

@@ -13,6 +13,7 @@ namespace {
 // A move costs a handshake and a landing, so after a failure players return to their nodes slowly.
 constexpr Duration kRedirectInterval = 15s;
 constexpr Duration kLoopMoveInterval = 25ms;
+constexpr Duration kDrainRedirectInterval = 3s;
 constexpr int kRedirectVisitsPerSample = 10;
 constexpr int kVisitsPerSampleUnderPressure = 2;
 constexpr int kMaxVisitsPerSample = 50;
@@ -276,7 +277,10 @@ bool Gateway::visit_for_redirect(Client& client) {
     client.connection->disconnect(make_drain_error());
     return true;
   }
-  if (now < client.next_redirect_time) return true;
+  if (now + (is_draining_ ? kRedirectInterval - kDrainRedirectInterval : 0s) <
+      client.next_redirect_time) {
+    return true;
+  }
   const std::optional<std::string_view> address = is_draining_
                                                       ? redirects_.choose_exit_address(player)
                                                       : redirects_.choose_move_address(player);

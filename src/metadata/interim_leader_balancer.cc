@@ -2,6 +2,7 @@
 
 #include "cluster/placement.h"
 #include "common/path_counter.h"
+#include "metadata/leader_eligibility.h"
 
 namespace subspace {
 namespace {
@@ -59,14 +60,12 @@ std::vector<std::pair<ShardId, NodeId>> InterimLeaderBalancer::list_useful_trans
     const internal::Placement& placement = topology_.placements(shard.value);
     const std::optional<GroupStatus> group = replicas_.get_group_status(shard);
     if (!group || group->role != ReplicaRole::kLeader || is_moving(placement) ||
-        !placement.target_nodes().empty()) {
+        !placement.target_nodes().empty() || needs_slow_node(router_, shard)) {
       continue;
     }
     for (const NodeId node : router_.get_serving_nodes(shard)) {
-      const bool is_stopping_or_draining = router_.get_client_address(node).empty();
       if (interim_counts[node] + 1 < interim_counts[*group->leader] &&
-          !ineligible_nodes.contains(node) && !is_stopping_or_draining &&
-          !router_.is_lagging(shard, node) && !router_.has_lost_store_access(node)) {
+          !ineligible_nodes.contains(node) && can_take_leadership(router_, shard, node)) {
         transfers.emplace_back(shard, node);
       }
     }

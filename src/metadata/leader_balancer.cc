@@ -4,6 +4,8 @@
 
 #include "cluster/placement.h"
 #include "common/path_counter.h"
+#include "metadata/leader_eligibility.h"
+#include "metadata/metadata_group.h"
 
 namespace subspace {
 namespace {
@@ -13,6 +15,7 @@ constexpr Duration kSampleInterval = 200ms;
 constexpr Duration kBootstrapPeriod = 3s;
 // Per shard. It bounds the disturbance by a recipient that fails to take over, or resigns.
 constexpr Duration kStoreTransferRetryDelay = 10s;
+constexpr Duration kSlowTransferRetryDelay = 2s;
 
 }  // namespace
 
@@ -30,7 +33,7 @@ LeaderBalancer::LeaderBalancer(EventLoop& loop, const internal::Topology& topolo
         const std::set<ShardId> returning_groups = sample_candidates();
         interim_balancer_.transfer_leadership(returning_groups, loop_.get_time());
         transfer_leadership();
-        transfer_to_node_with_store_access();
+        transfer_from_unfit_leader();
       }) {
   timer_.start_periodic(kSampleInterval);
 }
@@ -46,7 +49,7 @@ std::set<ShardId> LeaderBalancer::sample_candidates() {
     if (is_balanced) once_balanced_groups_.insert(shard);
     if (is_balanced || is_moving(placement) || !placement.target_nodes().empty() ||
         std::ranges::count(router_.get_serving_nodes(shard), preferred) == 0 ||
-        router_.has_lost_store_access(preferred)) {
+        !can_lead(router_, preferred)) {
       continue;
     }
     const std::optional<GroupStatus> group = replicas_.get_group_status(shard);
@@ -80,32 +83,33 @@ void LeaderBalancer::transfer_leadership() {
   }
 }
 
-void LeaderBalancer::transfer_to_node_with_store_access() {
+// A slow leader delays every write, so its transfers are not paced.
+void LeaderBalancer::transfer_from_unfit_leader() {
   const MonotonicTime now = loop_.get_time();
-  if (now < next_transfer_time_ || router_.count_nodes(StoreAccess::kLost) == 0) return;
-  for (uint32_t index = 0; index < topology_.settings().shard_count(); ++index) {
+  for (int index = 0; index < topology_.placements_size(); ++index) {
     const ShardId shard(index);
-    const std::optional<GroupStatus> group = replicas_.get_group_status(shard);
-    if (!group || group->role != ReplicaRole::kLeader ||
-        !router_.has_lost_store_access(*group->leader)) {
+    const std::optional<NodeId> leader = router_.find_leader(shard);
+    if (!leader || can_lead(router_, *leader)) continue;
+    const bool is_slow = router_.get_slow_resource(*leader) != SlowResource::kNone;
+    if (!is_slow && (now < next_transfer_time_ || shard == get_metadata_group_id(topology_)))
       continue;
-    }
+    const std::optional<GroupStatus> group = replicas_.get_group_status(shard);
+    if (!group || group->role != ReplicaRole::kLeader || group->leader != leader) continue;
     std::vector<NodeId> recipients;
     for (const NodeId node : router_.get_serving_nodes(shard)) {
-      const bool is_stopping_or_draining = router_.get_client_address(node).empty();
-      if (!router_.has_lost_store_access(node) && !is_stopping_or_draining &&
-          !router_.is_lagging(shard, node) &&
-          std::ranges::count(topology_.placements(shard.value).nodes(), node.value) != 0) {
+      if (can_take_leadership(router_, shard, node) &&
+          std::ranges::count(topology_.placements(index).nodes(), node.value) != 0) {
         recipients.push_back(node);
       }
     }
-    MonotonicTime& retry_time = store_transfer_retry_times_.try_emplace(shard, now).first->second;
-    if (recipients.empty() || now < retry_time) continue;
-    const NodeId recipient = recipients[store_transfer_count_++ % recipients.size()];
+    MonotonicTime& retry_time = unfit_transfer_retry_times_.try_emplace(shard, now).first->second;
+    if (recipients.empty() || now < retry_time || (is_slow && needs_slow_node(router_, shard)))
+      continue;
+    const NodeId recipient = recipients[unfit_transfer_counts_[recipients]++ % recipients.size()];
     if (!replicas_.transfer_leadership(shard, recipient).ok()) continue;
-    retry_time = now + kStoreTransferRetryDelay;
+    SUBSPACE_COUNT_PATH("leadership_left_unfit_node");
+    retry_time = now + (is_slow ? kSlowTransferRetryDelay : kStoreTransferRetryDelay);
     next_transfer_time_ = now + options_.leader_transfer_interval;
-    return;
   }
 }
 

@@ -13,8 +13,8 @@
 namespace subspace {
 
 // Returns the groups that one node leads to their preferred leaders, one at a time. A node that has
-// just restarted, or whose disk is slow, gets none until it has kept up for leader_return_delay.
-// A node that has lost access to the object store leads no shard, because only leaders purge.
+// just restarted or was slow gets none until it has kept up for leader_return_delay. A node that
+// fails can_lead() transfers its leaderships.
 class LeaderBalancer {
  public:
   // `topology` is the TopologyStore's current one.
@@ -33,7 +33,7 @@ class LeaderBalancer {
   // Returns the groups whose preferred leader has kept up since the previous sample.
   std::set<ShardId> sample_candidates();
   void transfer_leadership();
-  void transfer_to_node_with_store_access();
+  void transfer_from_unfit_leader();
 
   EventLoop& loop_;
   const internal::Topology& topology_;
@@ -45,9 +45,9 @@ class LeaderBalancer {
   const MonotonicTime pacing_start_time_;
   std::set<ShardId> once_balanced_groups_;
   MonotonicTime next_transfer_time_;
-  // Of the transfers that the loss of store access has caused.
-  std::map<ShardId, MonotonicTime> store_transfer_retry_times_;
-  size_t store_transfer_count_ = 0;
+  std::map<ShardId, MonotonicTime> unfit_transfer_retry_times_;
+  // By the possible recipients, which take turns.
+  std::map<std::vector<NodeId>, size_t> unfit_transfer_counts_;
   InterimLeaderBalancer interim_balancer_;
   Timer timer_;
 };

@@ -176,6 +176,7 @@ internal::NodeReport ControlService::make_report() const {
   for (const GatewayReport& loop : node_.get_gateways().collect_reports())
     add_gateway_report(loop, report);
   if (const DataServices* data = node_.find_data_services()) {
+    report.set_slow_reason(data->latency_monitor->get_slow_reason());
     *report.mutable_disk_bytes() = data->storage_monitor.get_disk_bytes();
     *report.mutable_growth_bytes_per_hour() = data->storage_monitor.get_growth_per_hour();
     report.set_growth_period_ms(data->storage_monitor.get_growth_period() / 1ms);

@@ -11,6 +11,7 @@
 #include "metadata/leader_balancer.h"
 #include "metadata/metadata_group.h"
 #include "metadata/replica_reconciler.h"
+#include "node/latency_monitor.h"
 #include "node/node_context.h"
 #include "node/scene_services.h"
 #include "node/storage_monitor.h"
@@ -43,6 +44,7 @@ struct DataServices {
   std::unique_ptr<ReplicaHost> replicas;
   std::optional<ReplicaReconciler> reconciler;
   std::optional<LeaderBalancer> leader_balancer;
+  std::optional<LatencyMonitor> latency_monitor;
   std::optional<BackupSource> backup_source;
   std::optional<Timer> corruption_timer;
   // For each shard without a local replica. An earlier replica's records stay in the store's files

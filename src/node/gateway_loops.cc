@@ -139,7 +139,7 @@ double GatewayLoops::get_data_pressure() const {
 // A data node without gateway loops takes only the players of the shards that it leads.
 std::optional<internal::GatewayLoad> GatewayLoops::find_load() const {
   const internal::NodeRecord* record = find_node_record(*node_.main_context.topology, node_.id);
-  if (record == nullptr || node_.router.is_stopping(node_.id) ||
+  if (record == nullptr || node_.router.is_stopping(node_.id) || node_.router.is_slow(node_.id) ||
       (!record->is_gateway_only() && node_.gateway_loops.empty())) {
     return std::nullopt;
   }

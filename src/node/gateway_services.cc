@@ -25,7 +25,8 @@ std::vector<std::string> list_client_addresses(const LoopContext& context) {
     if (context.router.is_stopping(NodeId(record.id()))) continue;
     has_data_node |= !record.is_gateway_only();
     if (record.is_draining() || is_fenced(topology, record.id())) continue;
-    const bool is_avoided = is_stopping && record.machine() == local_record->machine();
+    const bool is_avoided = (is_stopping && record.machine() == local_record->machine()) ||
+                            context.router.is_slow(NodeId(record.id()));
     (is_avoided ? avoided_addresses : addresses).push_back(record.client_address());
   }
   if (!has_data_node) return {};
@@ -64,7 +65,8 @@ void GatewayServices::apply_topology() {
   gateway.set_cluster_addresses(list_client_addresses(context));
   gateway.get_redirect_policy().set_topology(topology);
   const internal::NodeRecord* record = find_node_record(topology, context.network.get_local_node());
-  gateway.set_draining(record == nullptr || record->is_draining());
+  gateway.set_draining(record == nullptr || record->is_draining() ||
+                       context.router.is_slow(NodeId(record->id())));
 }
 
 Status GatewayServices::check_readiness() const {

@@ -11,9 +11,6 @@ namespace {
 
 // The term of entry 1, which has no leader.
 constexpr Term kBootstrapTerm{1};
-// A disk keeps up while its lag is below this fraction of slow_disk_timeout, and lags at twice
-// that.
-constexpr int kDiskLagDivisor = 10;
 constexpr ClusterTime kBeforeAllEntries{-1};
 
 RaftOptions make_raft_options(const ReplicaHostContext& host) {
@@ -87,7 +84,6 @@ void ReplicaGroup::on_tick() {
   // Repeated, because the other bootstrap members may not have created the group yet.
   if (is_preferred_bootstrap_member_ && raft_.get_term() == kBootstrapTerm) raft_.start_election();
   if (driver_) driver_->on_tick();
-  sample_disk_lag();
   if (host_.tick_count % host_.convert_to_ticks(host_.options.election_timeout) == 0) {
     if (is_damaged_ || is_disk_slow()) give_up_leadership();
     if (is_damaged_ && has_remote_leader()) request_snapshot();
@@ -173,34 +169,9 @@ void ReplicaGroup::execute_output() {
   if (driver_) driver_->record_read_results(output_.reads);
 }
 
-// On the leader: the age of the oldest entry that `voter` has not stored.
-Duration ReplicaGroup::get_storage_lag(NodeId voter) const {
-  const RaftLog& log = raft_.get_log();
-  const LogIndex match_index = raft_.get_match_index(voter);
-  if (match_index < log.get_base_index()) return Duration::max();
-  if (match_index >= log.get_last_index()) return Duration::zero();
-  return host_.clock.get_time() - log.get_entry(match_index + 1).time;
-}
-
-// A leader commits only what it has stored. So a disk that lags while two others keep up delays
-// every write, even if no single sync reaches slow_disk_timeout.
-void ReplicaGroup::sample_disk_lag() {
-  const Duration tick = host_.options.tick_interval;
-  const Duration max_lag = host_.options.slow_disk_timeout / kDiskLagDivisor;
-  const NodeId local_node = host_.network.get_local_node();
-  const auto keeps_up = [&](NodeId voter) { return get_storage_lag(voter) < max_lag; };
-  if (raft_.get_role() != RaftRole::kLeader || keeps_up(local_node)) {
-    disk_lag_balance_ -= std::min(disk_lag_balance_, tick);
-  } else if (get_storage_lag(local_node) >= 2 * max_lag &&
-             std::ranges::count_if(raft_.get_log().get_configuration().voters, keeps_up) >= 2) {
-    disk_lag_balance_ += tick;
-  }
-}
-
 // If no follower has stored more than this replica, their disks are as slow and resigning is
 // futile.
 bool ReplicaGroup::is_disk_slow() const {
-  if (disk_lag_balance_ > host_.options.slow_disk_timeout) return true;
   const LogIndex durable_index = raft_.get_match_index(host_.network.get_local_node());
   return host_.log->get_sync_age() > host_.options.slow_disk_timeout &&
          std::ranges::any_of(list_followers(), [&](NodeId node) {
@@ -215,7 +186,7 @@ void ReplicaGroup::give_up_leadership() {
   if (raft_.get_role() != RaftRole::kLeader || voters.empty()) return;
   SUBSPACE_COUNT_PATH("leader_resigned_for_disk");
   log_warning("shard {}: giving up leadership because {}", shard_,
-              is_damaged_ ? "the replica is damaged" : "the disk has lagged for slow_disk_timeout");
+              is_damaged_ ? "the replica is damaged" : "a sync has exceeded slow_disk_timeout");
   if (is_damaged_) {
     // With a fixed successor, two damaged replicas would exchange the leadership for ever.
     const auto offset = static_cast<ptrdiff_t>(host_.loop.generate_random() % voters.size());

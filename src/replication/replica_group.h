@@ -96,8 +96,6 @@ class ReplicaGroup {
   void compact_log();
   void advance_capture();
   void rewrite_log_after(LogIndex index);
-  Duration get_storage_lag(NodeId voter) const;
-  void sample_disk_lag();
   bool is_disk_slow() const;
   void give_up_leadership();
   void request_snapshot();
@@ -139,8 +137,6 @@ class ReplicaGroup {
   bool has_unreported_sync_ = false;
   bool is_preferred_bootstrap_member_ = false;
   std::optional<Term> resignation_term_;
-  // How much longer this leader's disk has lagged than it has kept up.
-  Duration disk_lag_balance_{};
   // While set, no entry with a later time is applied.
   std::optional<ClusterTime> capture_time_;
   CaptureCallback on_captured_;

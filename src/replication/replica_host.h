@@ -66,6 +66,8 @@ class ReplicaHost {
   virtual std::vector<ShardId> list_groups() const = 0;
   virtual std::optional<GroupStatus> get_group_status(ShardId shard) const = 0;
   virtual ReplicationCounters get_counters() const = 0;
+  // How long the log's sync in progress has taken; zero if there is none.
+  virtual Duration get_log_sync_age() const = 0;
   // The used part of ReplicationOptions::log_memory_bytes.
   virtual size_t get_log_memory_bytes() const = 0;
 

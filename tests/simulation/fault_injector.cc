@@ -46,6 +46,7 @@ FaultInjector::FaultInjector(RunContext& context, NodeSupervisor& supervisor)
   SUBSPACE_ADD_FAULT(1, flood_links);
   SUBSPACE_ADD_FAULT(2, change_peer_addresses);
   SUBSPACE_ADD_FAULT(1, lose_replies_then_restart);
+  SUBSPACE_ADD_FAULT(3, slow_machine);
   SUBSPACE_ADD_FAULT(2, roll_back_majority);
 #undef SUBSPACE_ADD_FAULT
 }

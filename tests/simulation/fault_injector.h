@@ -55,6 +55,7 @@ class FaultInjector {
   void step_clock(NodeId node);
   void overload_nodes(NodeId node);
   void throttle_cpus(NodeId node);
+  void slow_machine(NodeId node);
   void starve_class(NodeId node);
 
   // disk_faults.cc

@@ -77,6 +77,27 @@ void FaultInjector::throttle_cpus(NodeId node) {
   }
 }
 
+// Mostly for long enough that load leaves the node.
+void FaultInjector::slow_machine(NodeId node) {
+  constexpr Duration kMaxDuration = 15s;
+  context_.simulation.count_fault("machine_slow");
+  SimulatedMachine& machine = get_machine(node);
+  switch (random_.generate_below(3)) {
+    case 0:
+      machine.set_disk_slow(true);
+      return schedule_repair(kMaxDuration, [&machine] { machine.set_disk_slow(false); });
+    case 1: {
+      const auto delay = choose_value<Duration>(random_, {20ms, 50ms, 100ms});
+      network_.set_frame_faults(get_host_name(node), {.extra_latency = {delay, delay}});
+      return schedule_repair(kMaxDuration,
+                             [this, node] { network_.set_frame_faults(get_host_name(node), {}); });
+    }
+    default:
+      machine.get_loop().set_cpu_quota(choose_value(random_, {0.1, 0.25, 0.5}));
+      return schedule_repair(kMaxDuration, [&loop = machine.get_loop()] { loop.set_cpu_quota(1); });
+  }
+}
+
 // Unlike a throttled CPU, it delays neither writes nor the players' times, and moves no feed.
 void FaultInjector::starve_class(NodeId node) {
   using enum SchedulingClass;

@@ -7,6 +7,7 @@ namespace subspace {
 namespace {
 
 constexpr int64_t kMillion = 1'000'000;
+constexpr Duration kQuotaPeriod = 100ms;
 // Keeps the expiry time of a Duration::max() timer in range.
 constexpr Duration kMaxTimerDelay = std::chrono::years(100);
 
@@ -63,6 +64,20 @@ MonotonicTime SimulatedEventLoop::get_time() const {
 void SimulatedEventLoop::step_clock(Duration step) {
   scheduler_.count_fault("clock_stepped");
   clock_origin_ += step;
+}
+
+void SimulatedEventLoop::set_cpu_quota(double share) {
+  for (SimulatedEventLoop* loop : list_loops()) {
+    loop->throttled_time_ = std::chrono::round<Duration>((1 - share) * kQuotaPeriod);
+    loop->events_.cancel(loop->quota_event_);
+    if (share < 1)
+      loop->quota_event_ = loop->events_.schedule(0ns, [loop] { loop->start_quota_period(); });
+  }
+}
+
+void SimulatedEventLoop::start_quota_period() {
+  quota_event_ = events_.schedule(kQuotaPeriod, [this] { start_quota_period(); });
+  cpu_.consume_time(throttled_time_);
 }
 
 void SimulatedEventLoop::post(Task task) { schedule_task(0ns, std::move(task)); }

@@ -59,6 +59,8 @@ class SimulatedEventLoop final : public EventLoop {
   void set_class_delay(SchedulingClass scheduling_class, Duration delay, Duration end_time) {
     class_delays_.at(static_cast<size_t>(scheduling_class)) = {delay, MonotonicTime(end_time)};
   }
+  // Like a cgroup's quota for a busy process: all its loops run only for `share` of each 100 ms.
+  void set_cpu_quota(double share);
   // Advances the clock within the running task, and delays all later tasks.
   void consume_cpu_time(Duration duration) { cpu_.consume_time(duration); }
   // The CPU time that the running task has consumed so far. Its output must be delayed by as much,
@@ -107,6 +109,7 @@ class SimulatedEventLoop final : public EventLoop {
   }
   Duration convert_to_true_delay(Duration local_delay) const;
   TimerId schedule_task(Duration true_delay, Task task);
+  void start_quota_period();
   void schedule_quantum();
   void run_quantum();
   Duration generate_background_latency();
@@ -121,6 +124,8 @@ class SimulatedEventLoop final : public EventLoop {
   bool is_disk_slow_ = false;
   std::array<JobQueue, kBackgroundQueueCount> job_queues_;
   Duration operation_cost_{};
+  Duration throttled_time_{};  // per period
+  TimerId quota_event_;
   std::array<std::pair<Duration, MonotonicTime>, kSchedulingClassCount> class_delays_{};
   ClassScheduler classes_;
   TimerId quantum_event_;

@@ -16,7 +16,8 @@ namespace {
 // A shard is fed only by its replicas with the lowest penalty.
 int get_penalty(const Router& router, const FeedPreferences& preferences, ShardId shard,
                 NodeId node) {
-  return 2 * int{router.is_lagging(shard, node)} +
+  return 4 * int{router.is_lagging(shard, node)} +
+         2 * int{is_avoided_as_slow(router, preferences.local_node, node)} +
          int{node == preferences.avoided_nodes[shard.value]};
 }
 
@@ -50,6 +51,11 @@ void even_out_feeds(const Router& router, const FeedPreferences& preferences, Pl
 }
 
 }  // namespace
+
+// The players of a slow gateway leave, and moving their feeds would add to its load.
+bool is_avoided_as_slow(const Router& router, NodeId gateway, NodeId node) {
+  return router.is_slow(node) && !router.is_slow(gateway);
+}
 
 std::vector<PlannedFeed> plan_feeds(const Router& router, std::span<const ShardId> shards,
                                     const FeedPreferences& preferences) {

@@ -34,4 +34,7 @@ std::vector<PlannedFeed> plan_feeds(const Router& router, std::span<const ShardI
 std::vector<PlannedFeed> split_by_scene_loop(const PeerNetwork& network, size_t shard_count,
                                              std::span<const PlannedFeed> plan);
 
+// Whether `gateway` should read from other replicas than those of `node`.
+bool is_avoided_as_slow(const Router& router, NodeId gateway, NodeId node);
+
 }  // namespace subspace

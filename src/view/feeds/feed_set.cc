@@ -117,6 +117,7 @@ void FeedSet::await_low_watermark(ClusterTime pair_time, Waiter& waiter) {
 void FeedSet::check_feeds() {
   release_lagging_shards();
   release_loading_shards();
+  release_shards_of_slow_nodes();
   if (!covers_all_shards()) {
     assign_shards();
   } else if (is_complete_) {

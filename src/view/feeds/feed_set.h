@@ -132,6 +132,7 @@ class FeedSet {
   void check_feeds();
   void release_lagging_shards();
   void release_loading_shards();
+  void release_shards_of_slow_nodes();
   void merge_feeds();
   void consolidate_feeds();
   // Releases `shard`, and avoids its node for a while.

@@ -104,6 +104,25 @@ void FeedSet::release_lagging_shards() {
   }
 }
 
+void FeedSet::release_shards_of_slow_nodes() {
+  const auto is_slow = [this](NodeId node) {
+    return is_avoided_as_slow(router_, preferences_.local_node, node);
+  };
+  for (size_t index = 0; index < shards_.size(); ++index) {
+    const ShardId shard(index);
+    const Feed* feed = shards_[index].feed;
+    const auto is_better = [&](NodeId node) {
+      return !is_slow(node) && !router_.is_lagging(shard, node);
+    };
+    if (feed == nullptr || !is_slow(feed->node) ||
+        std::ranges::none_of(router_.get_serving_nodes(shard), is_better)) {
+      continue;
+    }
+    SUBSPACE_COUNT_PATH("feed_shard_moved_off_slow_node");
+    release_shard(shard);
+  }
+}
+
 // A replica that loads its orbit index announces a lag, although its log time is current.
 void FeedSet::release_loading_shards() {
   for (size_t index = 0; index < shards_.size(); ++index) {

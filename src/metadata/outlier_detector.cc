@@ -1,0 +1,95 @@
+#include "metadata/outlier_detector.h"
+
+#include <algorithm>
+#include <optional>
+#include <vector>
+
+#include "common/log.h"
+
+namespace subspace {
+namespace {
+
+struct Limit {
+  SlowResource resource;
+  // A shorter delay leaves the waits within their targets.
+  Duration min_delay;
+  const char* operation;
+};
+
+// A loop's delay is part of the other two, so it comes first.
+constexpr Limit kLimits[] = {{SlowResource::kCpu, 10ms, "CPU: the wait for an event loop"},
+                             {SlowResource::kNetwork, 15ms, "network: a round trip"},
+                             {SlowResource::kDisk, 10ms, "disk: a log sync"}};
+constexpr int kOutlierFactor = 3;
+// A single stall, however long, is one sample.
+constexpr size_t kMinOutlierSampleCount = 4;
+// A node without load may only seem healthy, so each relapse doubles this.
+constexpr Duration kRecoveryTime = 10s;
+constexpr int kMaxRecoveryDoublings = 5;
+constexpr Duration kRelapseWindow = 10min;
+// If another node sheds its load too, the rest could not carry that of both.
+constexpr Duration kRecoveryTimeBesideSlowPeer = 1s;
+
+struct Outlier {
+  const Limit& limit;
+  Duration peer_delay;
+};
+
+// The upper median of the peers counts, so nothing moves if half of them are as slow.
+std::optional<Outlier> find_outlier(const NodeDelays& local, std::span<const NodeDelays> peers,
+                                    int sensitivity) {
+  if (peers.empty()) return std::nullopt;
+  for (const Limit& limit : kLimits) {
+    std::vector<Duration> delays;
+    for (const NodeDelays& peer : peers) delays.push_back(peer[limit.resource]);
+    std::ranges::sort(delays);
+    const Duration peer_delay = delays[delays.size() / 2];
+    if (sensitivity * local[limit.resource] >
+        std::max(limit.min_delay, kOutlierFactor * peer_delay)) {
+      return Outlier{limit, peer_delay};
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+void OutlierDetector::add_sample(const NodeDelays& local, std::span<const NodeDelays> peers,
+                                 bool is_peer_slow) {
+  // A single peer could not carry the players of two more nodes, but may keep their leaderships.
+  if (peers.size() < 2 && slow_resource_ != SlowResource::kDisk) peers = {};
+  const std::optional<Outlier> outlier = find_outlier(local, peers, /*sensitivity=*/1);
+  const bool is_slow = slow_resource_ != SlowResource::kNone;
+  outlier_samples_ = (outlier_samples_ << 1).set(0, outlier.has_value());
+  if (outlier && outlier_samples_.count() >= kMinOutlierSampleCount) {
+    verdict_count_ += is_slow ? 0 : 1;
+    healthy_duration_ = {};
+    // A slow disk costs only the leaderships, so it does not replace another verdict.
+    if (is_slow && outlier->limit.resource == SlowResource::kDisk &&
+        slow_resource_ != SlowResource::kDisk) {
+      return;
+    }
+    slow_resource_ = outlier->limit.resource;
+    const auto convert_to_ms = [](Duration delay) {
+      return static_cast<double>(delay / 1us) / 1e3;
+    };
+    reason_ =
+        fmt::format("{} takes {:.1f} ms, against {:.1f} ms on its peers", outlier->limit.operation,
+                    convert_to_ms(local[slow_resource_]), convert_to_ms(outlier->peer_delay));
+    return;
+  }
+  healthy_duration_ += kSampleInterval;
+  if (!is_slow) {
+    if (healthy_duration_ >= kRelapseWindow) verdict_count_ = 0;
+    return;
+  }
+  const Duration recovery_time =
+      is_peer_slow && verdict_count_ == 1
+          ? kRecoveryTimeBesideSlowPeer
+          : kRecoveryTime * (1 << std::min(verdict_count_ - 1, kMaxRecoveryDoublings));
+  if (healthy_duration_ < recovery_time || find_outlier(local, peers, /*sensitivity=*/2)) return;
+  slow_resource_ = SlowResource::kNone;
+  reason_.clear();
+}
+
+}  // namespace subspace

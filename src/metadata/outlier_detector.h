@@ -1,0 +1,50 @@
+#pragma once
+
+#include <array>
+#include <bitset>
+#include <span>
+#include <string>
+
+#include "cluster/peer_router.h"
+#include "common/time.h"
+
+namespace subspace {
+
+// A node's mean delays over one sample.
+struct NodeDelays {
+  Duration& operator[](SlowResource resource) {
+    return values.at(static_cast<size_t>(resource) - 1);
+  }
+  Duration operator[](SlowResource resource) const {
+    return values.at(static_cast<size_t>(resource) - 1);
+  }
+
+  // A sync of the log, a round trip to the quickest peer, and the wait for a turn on a loop.
+  std::array<Duration, 3> values{};
+};
+
+// Decides whether the local node is much slower than its peers, whatever the cause. See
+// journal/decisions/slow-nodes.md.
+class OutlierDetector {
+ public:
+  static constexpr Duration kSampleInterval = 500ms;
+
+  // `is_peer_slow` says whether another node has shed its load.
+  void add_sample(const NodeDelays& local, std::span<const NodeDelays> peers, bool is_peer_slow);
+
+  SlowResource get_slow_resource() const { return slow_resource_; }
+  // Empty unless the node is slow.
+  const std::string& get_reason() const { return reason_; }
+
+ private:
+  SlowResource slow_resource_ = SlowResource::kNone;
+  std::string reason_;
+  // Which of the latest samples were outliers.
+  std::bitset<6> outlier_samples_;
+  // Since the last sample that confirmed a verdict.
+  Duration healthy_duration_{};
+  // The verdicts since the node was last healthy for long.
+  int verdict_count_ = 0;
+};
+
+}  // namespace subspace

@@ -1,0 +1,175 @@
+#include "node/latency_monitor.h"
+
+#include <algorithm>
+
+#include "common/log.h"
+#include "common/path_counter.h"
+#include "subspace/internal/peer.pb.h"
+
+namespace subspace {
+namespace {
+
+// The mean. Each interval is random, so that probes do not keep step with a CPU quota's period.
+constexpr Duration kProbeInterval = 70ms;
+// The cost of a node does not grow with the cluster.
+constexpr size_t kMaxPeerCount = 4;
+
+}  // namespace
+
+bool LatencyMonitor::DelayMeter::try_start(MonotonicTime now) {
+  if (start_time_) return false;
+  start_time_ = now;
+  return true;
+}
+
+void LatencyMonitor::DelayMeter::finish(MonotonicTime now) {
+  if (!start_time_) return;
+  total_delay_ += now - *std::exchange(start_time_, std::nullopt);
+  ++probe_count_;
+}
+
+Duration LatencyMonitor::DelayMeter::take_mean(MonotonicTime now) {
+  const Duration mean =
+      std::exchange(total_delay_, {}) / std::max(std::exchange(probe_count_, 0), 1);
+  return std::max(mean, now - start_time_.value_or(now));
+}
+
+LatencyMonitor::LatencyMonitor(NodeContext& node, const ReplicaHost& replicas)
+    : node_(node),
+      replicas_(replicas),
+      loop_meters_(node.secondary_loops.size()),
+      next_sample_time_(node.loop.get_time()),
+      timer_(node.loop, [this] { on_timer(); }),
+      scope_(node.loop) {
+  node_.mesh.set_handler(Service::kLatency, this);
+  timer_.start(kProbeInterval);
+}
+
+LatencyMonitor::~LatencyMonitor() { node_.mesh.set_handler(Service::kLatency, nullptr); }
+
+void LatencyMonitor::on_timer() {
+  const MonotonicTime now = node_.loop.get_time();
+  main_loop_meter_.finish(now);
+  if (now >= next_sample_time_) {
+    next_sample_time_ =
+        std::max(next_sample_time_, now - kProbeInterval) + OutlierDetector::kSampleInterval;
+    take_sample(now);
+    choose_peers();
+  }
+  probe_loops(now);
+  probe_peers(now);
+  const Duration delay =
+      kProbeInterval / 2 + Duration(node_.loop.generate_random() % kProbeInterval.count());
+  main_loop_meter_.try_start(node_.loop.get_time() + delay);
+  timer_.start(delay);
+}
+
+void LatencyMonitor::probe_loops(MonotonicTime now) {
+  for (size_t index = 0; index < loop_meters_.size(); ++index) {
+    if (!loop_meters_[index].try_start(now)) continue;
+    EventLoop& loop = node_.secondary_loops[index].context.loop;
+    auto finish =
+        scope_.guard([this, index](MonotonicTime time) { loop_meters_[index].finish(time); });
+    loop.submit([&loop, &main_loop = node_.loop, finish = std::move(finish)]() mutable {
+      main_loop.submit(
+          [finish = std::move(finish), time = loop.get_time()]() mutable { finish(time); });
+    });
+  }
+}
+
+void LatencyMonitor::probe_peers(MonotonicTime now) {
+  for (auto& [id, peer] : peers_) {
+    // A peer that was still starting has dropped the probe.
+    if (!peer.delays) peer.round_trips = {};
+    if (!peer.round_trips.try_start(now)) continue;
+    internal::LatencyProbe probe;
+    if (peer.delays || peer.sequence == 0) peer.sequence = ++last_sequence_;
+    probe.set_sequence(peer.sequence);
+    node_.mesh.send(id, Service::kLatency, probe);
+  }
+}
+
+bool LatencyMonitor::on_message(Endpoint sender, std::string_view message) {
+  internal::LatencyProbe probe;
+  if (!probe.ParseFromArray(message.data(), static_cast<int>(message.size()))) return false;
+  if (!probe.is_response()) {
+    probe.set_is_response(true);
+    probe.clear_delays_us();
+    for (const Duration delay : delays_.values)
+      probe.add_delays_us(std::min<int64_t>(delay / 1us, UINT32_MAX));
+    node_.mesh.send(sender, Service::kLatency, probe);
+    return true;
+  }
+  NodeDelays delays;
+  if (std::cmp_not_equal(probe.delays_us_size(), delays.values.size())) return false;
+  const auto peer = peers_.find(sender.node);
+  if (peer == peers_.end() || peer->second.sequence != probe.sequence()) return true;
+  std::ranges::transform(probe.delays_us(), delays.values.begin(),
+                         [](uint32_t delay_us) { return delay_us * 1us; });
+  peer->second.delays = delays;
+  peer->second.round_trips.finish(node_.loop.get_time());
+  return true;
+}
+
+// The linked data nodes that follow this one by id. Those on its machine would share its faults.
+void LatencyMonitor::choose_peers() {
+  const internal::Topology& topology = *node_.topologies.find_topology();
+  const internal::NodeRecord* local_record = find_node_record(topology, node_.id);
+  std::vector<std::tuple<bool, bool, NodeId>> candidates;
+  for (const internal::NodeRecord& record : topology.nodes()) {
+    const NodeId id(record.id());
+    if (id == node_.id || record.is_gateway_only() || !node_.mesh.is_link_up(id)) continue;
+    const bool shares_machine = local_record && record.machine() == local_record->machine();
+    candidates.emplace_back(shares_machine, id < node_.id, id);
+  }
+  std::ranges::sort(candidates);
+  std::map<NodeId, Peer> peers;
+  for (const auto& [shares_machine, is_lower, id] : candidates) {
+    if (peers.size() == kMaxPeerCount || (shares_machine && peers.size() >= 2)) break;
+    peers[id] = peers_[id];
+  }
+  peers_ = std::move(peers);
+}
+
+Duration LatencyMonitor::take_sync_time() {
+  const ReplicationCounters counters = replicas_.get_counters();
+  const ReplicationCounters previous = std::exchange(sampled_counters_, counters);
+  const auto sync_count = std::max<int64_t>(counters.log_syncs - previous.log_syncs, 1);
+  return std::max((counters.log_sync_time - previous.log_sync_time) / sync_count,
+                  replicas_.get_log_sync_age());
+}
+
+void LatencyMonitor::take_sample(MonotonicTime now) {
+  // A crowd may saturate any one loop but the main loop, whose work is the same on all nodes.
+  std::vector<Duration> loop_delays{main_loop_meter_.take_mean(now)};
+  const Duration main_loop_delay = loop_delays.front();
+  for (DelayMeter& meter : loop_meters_) loop_delays.push_back(meter.take_mean(now));
+  std::ranges::sort(loop_delays);
+  delays_[SlowResource::kCpu] =
+      std::max(main_loop_delay, loop_delays[(loop_delays.size() - 1) / 2]);
+  delays_[SlowResource::kDisk] = take_sync_time();
+
+  std::vector<NodeDelays> peer_delays;
+  std::vector<Duration> round_trips;
+  bool is_peer_slow = false;
+  for (auto& [id, peer] : peers_) {
+    if (!peer.delays) continue;
+    peer_delays.push_back(*peer.delays);
+    round_trips.push_back(peer.round_trips.take_mean(now));
+    is_peer_slow |= node_.router.get_slow_resource(id) != SlowResource::kNone;
+  }
+  delays_[SlowResource::kNetwork] = round_trips.empty() ? 0s : std::ranges::min(round_trips);
+
+  detector_.add_sample(delays_, peer_delays, is_peer_slow);
+  const SlowResource resource = detector_.get_slow_resource();
+  if (resource == node_.router.get_slow_resource(node_.id)) return;
+  if (resource == SlowResource::kNone) {
+    log_info("node {} keeps up with its peers again", node_.id);
+  } else {
+    SUBSPACE_COUNT_PATH("slow_node_announced");
+    log_warning("node {} sheds load because of its {}", node_.id, detector_.get_reason());
+  }
+  node_.router.announce_slow_resource(resource);
+}
+
+}  // namespace subspace

@@ -1,0 +1,85 @@
+#include "metadata/outlier_detector.h"
+
+#include <vector>
+
+#include <gmock/gmock.h>
+
+namespace subspace {
+namespace {
+
+using enum SlowResource;
+
+NodeDelays make_delays(SlowResource resource, Duration delay) {
+  NodeDelays delays{{1ms, 1ms, 1ms}};
+  delays[resource] = delay;
+  return delays;
+}
+
+const NodeDelays kHealthy = make_delays(kDisk, 1ms);
+const NodeDelays kSlowCpu = make_delays(kCpu, 40ms);
+
+class OutlierDetectorTest : public testing::Test {
+ protected:
+  SlowResource add_samples(const NodeDelays& local, Duration duration) {
+    for (; duration > 0s; duration -= OutlierDetector::kSampleInterval)
+      detector.add_sample(local, peers, is_peer_slow);
+    return detector.get_slow_resource();
+  }
+
+  OutlierDetector detector;
+  std::vector<NodeDelays> peers{kHealthy, kHealthy};
+  bool is_peer_slow = false;
+};
+
+TEST_F(OutlierDetectorTest, NamesTheResourceAfterTwoSeconds) {
+  EXPECT_EQ(add_samples(make_delays(kNetwork, 100ms), 1500ms), kNone);
+  EXPECT_EQ(add_samples(make_delays(kNetwork, 100ms), 500ms), kNetwork);
+  EXPECT_EQ(detector.get_reason(),
+            "network: a round trip takes 100.0 ms, against 1.0 ms on its peers");
+}
+
+TEST_F(OutlierDetectorTest, LoopDelayExplainsTheOtherDelays) {
+  EXPECT_EQ(add_samples({{50ms, 50ms, 40ms}}, 2s), kCpu);
+}
+
+TEST_F(OutlierDetectorTest, IgnoresShortDelaysAndOccasionalStalls) {
+  EXPECT_EQ(add_samples(make_delays(kDisk, 9ms), 1min), kNone);
+  for (int count = 0; count < 10; ++count) {
+    EXPECT_EQ(add_samples(make_delays(kCpu, 5s), 500ms), kNone);
+    EXPECT_EQ(add_samples(kHealthy, 500ms), kNone);
+  }
+}
+
+TEST_F(OutlierDetectorTest, NeedsTwoQuickerPeers) {
+  peers = {kHealthy, kSlowCpu};
+  EXPECT_EQ(add_samples(kSlowCpu, 1min), kNone);
+  peers = {kHealthy};
+  EXPECT_EQ(add_samples(kSlowCpu, 1min), kNone);
+}
+
+TEST_F(OutlierDetectorTest, VerdictEndsOnlyWellBelowTheLimit) {
+  ASSERT_EQ(add_samples(kSlowCpu, 2s), kCpu);
+  EXPECT_EQ(add_samples(make_delays(kCpu, 8ms), 1min), kCpu);
+  EXPECT_EQ(add_samples(kHealthy, 500ms), kNone);
+  EXPECT_EQ(detector.get_reason(), "");
+}
+
+TEST_F(OutlierDetectorTest, EachRelapseDoublesTheRecoveryTime) {
+  for (const Duration recovery_time : {10s, 20s, 40s}) {
+    ASSERT_EQ(add_samples(kSlowCpu, 2s), kCpu);
+    EXPECT_EQ(add_samples(kHealthy, recovery_time - 1s), kCpu);
+    EXPECT_EQ(add_samples(kHealthy, 1s), kNone);
+  }
+  add_samples(kHealthy, 10min);
+  ASSERT_EQ(add_samples(kSlowCpu, 2s), kCpu);
+  EXPECT_EQ(add_samples(kHealthy, 10s), kNone);
+}
+
+TEST_F(OutlierDetectorTest, RecoveredNodeReturnsEarlyBesideASlowPeer) {
+  ASSERT_EQ(add_samples(kSlowCpu, 2s), kCpu);
+  is_peer_slow = true;
+  EXPECT_EQ(add_samples(kHealthy, 1s), kNone);
+}
+
+}  // namespace
+}  // namespace subspace
