@@ -60,6 +60,8 @@
 | [shared-tables](decisions/shared-tables.md) | One table per scene and subspace |
 | [simulated-environment](decisions/simulated-environment.md) | The simulated environment |
 | [simulator](decisions/simulator.md) | The simulator |
+| [slow-nodes](decisions/slow-nodes.md) | Load leaves a slow node |
+| [suspension](decisions/suspension.md) | Restarting while another node is absent |
 | [third-vessels-and-frames](decisions/third-vessels-and-frames.md) | Rules that need a third vessel or a second frame |
 | [time-model](decisions/time-model.md) | The time model |
 | [tls-records](decisions/tls-records.md) | TLS records |

@@ -25,7 +25,7 @@ the best position reported. It serves once it has applied the commit index that 
 
 ## What else it takes
 
-- **A leader commits only what its own disk has.** Otherwise: R acknowledges an entry, loses its
+- **A leader commits only what its own disk has**, or, [since later](slow-nodes.md), all other voters. Otherwise: R acknowledges an entry, loses its
   disk and asks F, which lacks the entry. F stores it, the leader commits with R and F, crashes
   before its own sync, and answers R without it. R's floor now misses a committed entry. Likewise a
   candidate stores its term before it asks for votes.
@@ -48,7 +48,7 @@ the best position reported. It serves once it has applied the commit index that 
 ## Limits
 
 - One lost disk per group at a time, until that replica has caught up. Five voters do not raise this.
-- A replica that restarts while another member is down waits for it, even with an intact disk. In a
+- A replica that restarts while another member is down, and [not suspended](suspension.md), waits for it, even with an intact disk. In a
   group of three that stops the group until the member returns or the operator calls
   `recover_without`. The excluded node is fenced first, so it cannot return ([placement.md](placement.md)).
 - An old disk on which the replica was the only voter is [detected only through a peer](../bugs/old-disk-elects-itself.md).

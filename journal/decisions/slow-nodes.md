@@ -1,0 +1,36 @@
+# Load leaves a slow node
+
+## Problem
+
+A node was failed or fine. With one disk that synced 100 ms late, `update_ack` p99 was 213 ms for as long as that lasted. A link that
+was 100 ms slower made it 254 ms.
+
+## First make the disk irrelevant
+
+Two rules tied every write to the leader's disk, and every feed to its replica's.
+
+- **A leader committed only what it had synced**, because a follower with a lost disk could otherwise miss the entry in its vote floor. But
+  a leader that crashes runs the restart rule too. If *all* other voters store the entry, each possible partner of that follower
+  refuses a log without it. So two followers of three now commit alone; three of five do not. The [model](suspension.md#model) checks it.
+- **A replica applied only what it had synced.** A checkpoint that is ahead of the log already had to work, for snapshots.
+
+## The verdict
+
+| question | rejected | chosen |
+|---|---|---|
+| Who decides | The metadata leader: it may be the slow node, and adds a hop. Each observer: they would disagree, and move load in circles. | The node itself, from the delays that up to four peers return with their probes. The cost does not grow with the cluster. |
+| Signal | Commit latency and feed lag: a slow node raises them on its peers too, and they vanish with its leaderships. | Sync time, round trip and loop delay, which exist without load and name the cause. |
+| Round trip | The mean over peers: one slow peer of two would raise it. | The quickest peer's. |
+| Loops | The worst loop: a crowd would be chased from node to node. | The main loop, whose work is the same everywhere, or the median loop. |
+| A slow disk | Move everything. | Only leaderships. Moving players would turn a fault that nobody notices into one that they do. |
+| Return | A fixed time: a node under a CPU quota looks healthy once it is idle. | 10 s, doubled by each relapse. |
+
+The leader's own sampling of its disk lag, which acted only from 200 ms, is deleted.
+
+**A wrong guess:** that leaving a slow leader always helps. With the third replica down, the quorum needs the slow disk anyway, and each
+transfer waited 0.4 s for its vote; elections went on for 10 s. Leaderships now leave only if two other replicas serve.
+
+## Measurements
+
+`SlowNodeTest`, in virtual time: from 9 s after the onset, the longest acknowledgement is within 25 ms for a disk with syncs of 100 ms,
+a round trip of 100 ms, and a CPU quota of 25%. Nothing moves if all three nodes have the fault.
