@@ -49,3 +49,5 @@ Each of five broken variants fails. The first version of the model also failed, 
 
 That a configuration entry has no side effect. A restart kept retained entries only back to the checkpoint's configuration, so the
 suspended node needed a snapshot of every shard afterwards. `RestartOfAllNodesNeedsNoSnapshot` caught it.
+A follower also answered no heartbeat while it stored that a configuration was committed. With syncs of 0.4 s, each suspension then
+deposed the leader. Only a new term or vote holds back responses now.

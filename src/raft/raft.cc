@@ -193,7 +193,7 @@ void Raft::take_output(RaftOutput& output) {
   // Storing that a removal is committed keeps the restart rule from waiting for the removed node.
   const LogIndex configuration_index = log_.get_committed_configuration().index;
   if (std::exchange(stored_configuration_index_, configuration_index) != configuration_index) {
-    writes_.on_hard_state_changed();
+    writes_.request_hard_state_write();
   }
   const auto move_items = [](auto& source, auto& destination) {
     destination.clear();

@@ -37,7 +37,8 @@ void RaftWriteTracker::flush(const RaftLog& log, const RaftHardState& hard_state
     written_index_ = written_index_ + 1;
     output.entries.push_back(log.get_entry(written_index_));
   }
-  if (hard_state_write_id_ == next_write_id_) output.hard_state = hard_state;
+  if (std::exchange(is_hard_state_requested_, false) || hard_state_write_id_ == next_write_id_)
+    output.hard_state = hard_state;
   if (!output.log_reset_index && output.entries.empty() && !output.hard_state) return;
   output.write_id = next_write_id_++;
   pending_writes_.push_back({output.write_id, written_index_});

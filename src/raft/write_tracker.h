@@ -19,6 +19,8 @@ class RaftWriteTracker {
   bool is_hard_state_durable() const { return hard_state_write_id_ <= durable_write_id_; }
 
   void on_hard_state_changed() { hard_state_write_id_ = next_write_id_; }
+  // The next write stores the hard state, but no message waits for that.
+  void request_hard_state_write() { is_hard_state_requested_ = true; }
   void on_log_truncated(LogIndex last_index);
   void on_log_reset(LogIndex snapshot_index);
   void on_persisted(uint64_t write_id);
@@ -35,6 +37,7 @@ class RaftWriteTracker {
   uint64_t next_write_id_ = 1;
   uint64_t hard_state_write_id_ = 0;
   uint64_t durable_write_id_ = 0;
+  bool is_hard_state_requested_ = false;
   std::optional<LogIndex> reset_index_;
   LogIndex written_index_;
   LogIndex durable_index_;

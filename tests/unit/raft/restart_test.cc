@@ -254,6 +254,19 @@ TEST_F(SuspensionTest, NodeIsReinstatedBeforeItHasCaughtUp) {
   EXPECT_LT(group[3].get_log().get_last_index(), group.get_commit_index());
 }
 
+TEST_F(RestartRuleTest, FollowerAnswersHeartbeatsWhileItStoresTheCommitOfASuspension) {
+  group.isolate({3});
+  group.suspend_voter(1, 3);
+  group.collect_output(1);
+  group.deliver(group.packets.front());
+  group.collect_output(2);
+  group.sync_write(2);
+  group.get_node(2).is_disk_stalled = true;
+  group.run_ticks(50);
+  ASSERT_TRUE(group[2].get_log().get_committed_configuration().is_suspended(NodeId(3)));
+  EXPECT_EQ(group.find_leader(), 1);
+}
+
 TEST_F(SuspensionTest, SecondVoterIsNotSuspended) {
   group.suspend_voter(1, 2);
   EXPECT_TRUE(group[1].get_log().get_configuration().is_voter(NodeId(2)));
