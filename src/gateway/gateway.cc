@@ -171,8 +171,9 @@ void Gateway::admit_player(ClientConnection& connection, const Identity& identit
         /*is_operator=*/false);
   }
   if (!login.declines_redirect()) {
-    const std::string_view address = is_draining_ ? redirects_.choose_exit_address(player)
-                                                  : redirects_.choose_login_address(player);
+    const std::string_view address = is_shedding_players()
+                                         ? redirects_.choose_exit_address(player)
+                                         : redirects_.choose_login_address(player);
     if (!address.empty()) return connection.redirect_login(address);
   }
   if (is_draining_ && !redirects_.choose_exit_address(player).empty())
@@ -256,7 +257,7 @@ void Gateway::suggest_redirects() {
       admission_.is_under_pressure() || context_.views.get_statistics().degraded_viewer_count > 0;
   int remaining_visits = is_overloaded ? kVisitsPerSampleUnderPressure : kRedirectVisitsPerSample;
   // The pool weighs the pressures itself.
-  if (is_draining_ || redirects_.get_pool().serves_all_players())
+  if (is_shedding_players() || redirects_.get_pool().serves_all_players())
     remaining_visits = kMaxVisitsPerSample;
   auto position = clients_.upper_bound(redirect_cursor_);
   for (; position != clients_.end() && remaining_visits > 0; ++position, --remaining_visits) {
@@ -277,11 +278,11 @@ bool Gateway::visit_for_redirect(Client& client) {
     client.connection->disconnect(make_drain_error());
     return true;
   }
-  if (now + (is_draining_ ? kRedirectInterval - kDrainRedirectInterval : 0s) <
+  if (now + (is_shedding_players() ? kRedirectInterval - kDrainRedirectInterval : 0s) <
       client.next_redirect_time) {
     return true;
   }
-  const std::optional<std::string_view> address = is_draining_
+  const std::optional<std::string_view> address = is_shedding_players()
                                                       ? redirects_.choose_exit_address(player)
                                                       : redirects_.choose_move_address(player);
   if (address && !address->empty()) {

@@ -36,6 +36,8 @@ class Gateway final : private ClientConnection::Owner {
   RedirectPolicy& get_redirect_policy() { return redirects_; }
   // A draining gateway sends its players to other nodes.
   void set_draining(bool is_draining) { is_draining_ = is_draining; }
+  // Players are redirected as in a drain, but those that do not follow are still served.
+  void set_slow(bool is_slow) { is_slow_ = is_slow; }
 
   // A stopping gateway admits nobody.
   void set_stopping() { is_stopping_ = true; }
@@ -88,6 +90,7 @@ class Gateway final : private ClientConnection::Owner {
   void disconnect_unreachable_clients();
   void suggest_redirects();
   // Returns false if the client's next node must not get another player yet.
+  bool is_shedding_players() const { return is_draining_ || is_slow_; }
   bool visit_for_redirect(Client& client);
   // The same for the loops of this node.
   bool suggest_other_loop(Client& client, const Affinity& affinity);
@@ -104,6 +107,7 @@ class Gateway final : private ClientConnection::Owner {
   AdmissionControl admission_;
   ShardHealth shard_health_;
   bool is_draining_ = false;
+  bool is_slow_ = false;
   bool is_stopping_ = false;
   // By client: when a player that was told of the stop is disconnected.
   std::deque<std::pair<uint64_t, MonotonicTime>> handover_deadlines_;

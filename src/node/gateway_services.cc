@@ -65,8 +65,8 @@ void GatewayServices::apply_topology() {
   gateway.set_cluster_addresses(list_client_addresses(context));
   gateway.get_redirect_policy().set_topology(topology);
   const internal::NodeRecord* record = find_node_record(topology, context.network.get_local_node());
-  gateway.set_draining(record == nullptr || record->is_draining() ||
-                       context.router.is_slow(NodeId(record->id())));
+  gateway.set_draining(record == nullptr || record->is_draining());
+  gateway.set_slow(context.router.is_slow(context.network.get_local_node()));
 }
 
 Status GatewayServices::check_readiness() const {
