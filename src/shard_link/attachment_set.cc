@@ -7,6 +7,8 @@ namespace {
 
 // The notices of an erasure follow its entry, as the leader reads the sender's messages.
 constexpr Milliseconds kMaxAnnouncementDelay = 30s;
+// Below ShardServerOptions::idle_interval_with_players, by the jitter of a round.
+constexpr Milliseconds kMinProgressInterval = 14ms;
 
 link::PlayerState make_player_state(uint64_t login_id, const Account& account) {
   const std::set<GroupId>& groups = account.get_lists().groups;
@@ -23,7 +25,7 @@ void send_detach(PeerNetwork& network, Endpoint gateway, const link::Header& hea
 
 void AttachmentSet::attach_gateway(Endpoint gateway, const link::Header& header,
                                    const link::Attach& request) {
-  Attachment attachment{{network_, gateway, Service::kShardClient, header}, progress_.index};
+  Attachment attachment{{network_, gateway, Service::kShardClient, header}, progress_};
   link::Attached snapshot{.progress = progress_,
                           .population = {population_.begin(), population_.end()},
                           .events = shard_.get_events(),
@@ -112,7 +114,8 @@ void AttachmentSet::publish_population(link::FlatPopulation population) {
 
 void AttachmentSet::send_frames(bool includes_idle_gateways) {
   for (auto& [gateway_id, attachment] : attachments_by_gateway_) {
-    if (includes_idle_gateways || !attachment->claimed_login_ids.empty())
+    const bool is_due = progress_.time - attachment->reported_progress.time >= kMinProgressInterval;
+    if (includes_idle_gateways || (is_due && !attachment->claimed_login_ids.empty()))
       report_progress(*attachment);
     attachment->writer.send_frame();
   }
@@ -167,7 +170,7 @@ void AttachmentSet::on_median_changed() {
 }
 
 void AttachmentSet::report_progress(Attachment& attachment) const {
-  if (std::exchange(attachment.reported_index, progress_.index) != progress_.index) {
+  if (std::exchange(attachment.reported_progress, progress_).index != progress_.index) {
     attachment.writer.append_leader_message(progress_);
   }
 }

@@ -12,8 +12,7 @@ namespace subspace {
 // The leader's end of one gateway's link. It is soft state.
 struct Attachment {
   link::FrameWriter writer;
-  // Of the last Progress message.
-  LogIndex reported_index;
+  link::Progress reported_progress;
   HashSet<uint64_t> claimed_login_ids;
   HashSet<std::string> channel_keys;
   // No later command of this attachment may be proposed.
@@ -41,7 +40,8 @@ class AttachmentSet final : public ShardListener {
   // The senders whose messages have been redacted since the previous call.
   std::set<PlayerId> take_redacted_senders() { return std::exchange(redacted_senders_, {}); }
 
-  // A gateway without players is told the log time only if `includes_idle_gateways`.
+  // A frame with only the log time goes to a gateway with players about as often as a quiet shard
+  // commits an entry, and to all gateways if `includes_idle_gateways`.
   void send_frames(bool includes_idle_gateways);
 
   void on_reply(const Origin& origin, const v1::Reply& reply) override;

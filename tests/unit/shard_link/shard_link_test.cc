@@ -164,6 +164,22 @@ TEST_F(ShardLinkTest, OnlyGatewaysWithPlayersGetEveryLogTime) {
   EXPECT_EQ(get_node(1).replicas[1].idle_interval, 100ms);
 }
 
+TEST_F(ShardLinkTest, LogTimesDoNotFollowTheEntriesOfOtherGateways) {
+  const auto player = log_in(2);
+  simulation.run_for(1s);
+  std::set<ClusterTime> busy_times;
+  std::set<ClusterTime> quiet_times;
+  for (int step = 0; step < 250; ++step) {
+    get_node(3).client.run_command(kShard, SetSettingsCommand{}, [](const v1::Reply&) {});
+    simulation.run_for(4ms);
+    busy_times.insert(get_node(3).client.get_log_time(kShard));
+    quiet_times.insert(get_node(2).client.get_log_time(kShard));
+  }
+  EXPECT_GT(busy_times.size(), 120);
+  EXPECT_GE(quiet_times.size(), 50);
+  EXPECT_LE(quiet_times.size(), 72);
+}
+
 TEST_F(ShardLinkTest, ActivityExtendsOpenEndedWarp) {
   const auto player = log_in(2);
   run(*player, parse_text("warp < rate: 10 >"));
