@@ -1,7 +1,7 @@
 JOBS ?= $(shell nproc)
 export JOBS
 
-.PHONY: sdks play bench-sdks test-sdks build build-quick package demo bench-history bench-peers bench-requests packages test test-release test-asan test-mutations lint format clean
+.PHONY: sdks play bench-sdks test-sdks build build-quick package demo bench-history bench-peers bench-requests packages test test-release test-asan test-tsan test-mutations lint format clean
 
 OPTIMIZED_SERVER := build/optimized/bin/subspace
 # Directories are included, because deleting a file changes only their timestamps.
@@ -68,7 +68,7 @@ bench-sdks: build-quick sdks
 	scripts/with-sdk-tools tests/conformance/build-drivers
 	PYTHONPATH=clients/python:tests/python /usr/bin/python3 tests/conformance/benchmark_decoding.py
 
-test: test-release test-sdks test-asan lint
+test: test-release test-sdks test-asan test-tsan lint
 
 test-sdks: build-quick sdks
 	scripts/with-sdk-tools tests/conformance/build-drivers
@@ -80,6 +80,11 @@ test-release test-asan: test-%: packages
 	cmake --build build/$* -j $(JOBS)
 	@$(INSTALL_OPTIMIZED_SERVER)
 	ctest --test-dir build/$* -j $(JOBS) --output-on-failure
+
+test-tsan: test-release
+	cmake --preset tsan
+	cmake --build build/tsan -j $(JOBS) --target subspace
+	tests/threads/run-under-tsan
 
 test-mutations: packages
 	tests/mutations/run_mutations.py --jobs $(JOBS)

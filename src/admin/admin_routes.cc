@@ -59,9 +59,12 @@ internal::NodeIdentity get_identity(const AdminContext& context) {
 }
 
 void add_node_routes(RouteTable& routes, const AdminContext& context) {
-  add_probe_route(routes, "/healthz", "Succeeds while the event loop runs", absl::OkStatus);
-  add_probe_route(routes, "/readyz", "Succeeds while the node should receive players",
-                  [&] { return context.node.check_local_readiness(); });
+  add_probe_route(routes, "/healthz", "Succeeds while the event loops run",
+                  [&] { return context.node.get_context().check_loops_run(); });
+  add_probe_route(routes, "/readyz", "Succeeds while the node should receive players", [&] {
+    SUBSPACE_RETURN_IF_ERROR(context.node.get_context().check_loops_run());
+    return context.node.check_local_readiness();
+  });
   routes.add_json_route<NoBody, NoBody>(
       "/v1/cluster/ready", "Succeeds while this node reaches every shard and its replicas serve",
       [&](const NoBody& /*request*/, const auto& respond) {

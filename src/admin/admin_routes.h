@@ -14,8 +14,6 @@ struct AdminContext {
   Node& node;
   // How a topology should list this process.
   internal::NodeRecord record;
-  // The total time that the event loop has been busy.
-  std::function<Duration()> get_busy_time;
   // What SIGHUP does.
   std::function<Status()> reload_config;
   std::function<void(MetricSet&)> add_host_metrics;

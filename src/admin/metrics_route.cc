@@ -16,6 +16,16 @@ namespace {
 
 Duration to_duration(const timeval& time) { return time.tv_sec * 1s + time.tv_usec * 1us; }
 
+void add_loop_metrics(MetricSet& metrics, const std::string& name, const LoopTimes& times) {
+  metrics.add_counter("loop_busy_seconds", "Time that an event loop spent outside its wait",
+                      times.busy_time, {{"loop", name}});
+  for (size_t index = 0; index < kSchedulingClassCount; ++index) {
+    const std::string class_name(get_class_name(static_cast<SchedulingClass>(index)));
+    metrics.add_counter("loop_class_seconds", "An event loop's busy time by scheduling class",
+                        times.class_times[index], {{"loop", name}, {"class", class_name}});
+  }
+}
+
 void add_process_metrics(MetricSet& metrics, const AdminContext& context) {
   metrics.add_gauge("node_info", "Always 1", 1,
                     {{"node", std::to_string(context.record.id())},
@@ -24,14 +34,10 @@ void add_process_metrics(MetricSet& metrics, const AdminContext& context) {
   context.add_host_metrics(metrics);
   metrics.add_gauge("ready", "1 if the node reaches every shard and its replicas serve",
                     context.node.check_readiness().ok());
-  metrics.add_counter("loop_busy_seconds", "Time that the event loop spent outside its wait",
-                      context.get_busy_time());
-  for (size_t index = 0; index < kSchedulingClassCount; ++index) {
-    const auto scheduling_class = static_cast<SchedulingClass>(index);
-    metrics.add_counter("loop_class_seconds", "The event loop's busy time by scheduling class",
-                        context.node.get_context().loop.get_class_time(scheduling_class),
-                        {{"class", std::string(get_class_name(scheduling_class))}});
-  }
+  const NodeContext& node = context.node.get_context();
+  add_loop_metrics(metrics, "main", read_loop_times(node.loop));
+  for (const SecondaryLoop& secondary : node.secondary_loops)
+    add_loop_metrics(metrics, secondary.name, secondary.times.get_times());
 
   rusage usage{};
   ::getrusage(RUSAGE_SELF, &usage);

@@ -84,6 +84,7 @@ StatusOr<std::vector<NodePlan>> plan_nodes(const ConfigureArguments& arguments,
     const size_t old_count = std::ranges::count_if(addresses, [&](const std::string& address) {
       return parse_address(address).value_or(Address()).host == host;
     });
+    // A host with one node may be a container, whose CPU numbers other hosts share.
     const bool shares_host = old_count + arguments.nodes_per_host > 1;
     for (uint64_t index = 0; index < arguments.nodes_per_host; ++index) {
       const auto port = static_cast<uint16_t>(arguments.first_port + index * kPortsPerNode);

@@ -11,8 +11,10 @@ namespace subspace {
 // Fits the smallest MTU of IPv6.
 inline constexpr size_t kMaxDatagramBytes = 1232;
 
-// A sockaddr_in6, or a sockaddr_in followed by zeros.
-using DatagramAddress = std::array<uint32_t, 7>;
+// The peer's sockaddr_in6, or its sockaddr_in followed by zeros. On a socket with a wildcard
+// address, the local IP address that the peer uses follows.
+inline constexpr size_t kSocketAddressWords = 7;
+using DatagramAddress = std::array<uint32_t, kSocketAddressWords + 4>;
 
 struct Datagram {
   // The destination when sent, and the source when received.

@@ -58,9 +58,10 @@ class DatagramNetwork final : public FramedNetwork {
                            uint16_t port) -> StatusOr<DatagramConnection::ClientSocket> {
       SUBSPACE_ASSIGN_OR_RETURN(UniqueDescriptor descriptor,
                                 open_udp_client_socket(stream.get_descriptor(), port));
-      DatagramConnection::ClientSocket socket;
+      DatagramConnection::ClientSocket socket{};
       const SocketAddress server = get_peer_address(descriptor.get());
-      std::memcpy(socket.server_address.data(), &server.storage, sizeof(socket.server_address));
+      std::memcpy(socket.server_address.data(), &server.storage,
+                  kSocketAddressWords * sizeof(uint32_t));
       socket.sender = make_udp_socket(loop, std::move(descriptor), 1, dispatcher);
       return socket;
     };

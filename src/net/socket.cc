@@ -150,6 +150,9 @@ StatusOr<std::vector<UniqueDescriptor>> open_udp_server_sockets(const Address& a
     if (socket_count > 1) set_option(socket, SOL_SOCKET, SO_REUSEPORT);
     set_option(socket, SOL_SOCKET, SO_RCVBUF, kUdpBufferBytes);
     set_option(socket, SOL_SOCKET, SO_SNDBUF, kUdpBufferBytes);
+    const int family = find_wildcard_family(socket.get());
+    if (family == AF_INET) set_option(socket, IPPROTO_IP, IP_PKTINFO);
+    if (family == AF_INET6) set_option(socket, IPPROTO_IPV6, IPV6_RECVPKTINFO);
     local = get_local_address(socket.get());
     sockets.push_back(std::move(socket));
   }
@@ -201,6 +204,14 @@ size_t get_unread_bytes(int socket) {
   int byte_count = 0;
   ioctl(socket, SIOCINQ, &byte_count);
   return byte_count;
+}
+
+int find_wildcard_family(int socket) {
+  const SocketAddress address = get_local_address(socket);
+  const auto& ipv4 = reinterpret_cast<const sockaddr_in&>(address.storage);
+  const auto& ipv6 = reinterpret_cast<const sockaddr_in6&>(address.storage);
+  if (ipv4.sin_family == AF_INET) return ipv4.sin_addr.s_addr == INADDR_ANY ? AF_INET : AF_UNSPEC;
+  return IN6_IS_ADDR_UNSPECIFIED(&ipv6.sin6_addr) ? AF_INET6 : AF_UNSPEC;
 }
 
 uint16_t get_local_port(int socket) {

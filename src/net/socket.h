@@ -44,6 +44,8 @@ StatusOr<UniqueDescriptor> open_udp_client_socket(int tcp_socket, uint16_t port)
 
 // Call it once the socket from start_connect() is writable.
 Status get_connect_status(int socket);
+// AF_INET or AF_INET6 if the socket is bound to that family's wildcard address, or else AF_UNSPEC.
+int find_wildcard_family(int socket);
 uint16_t get_local_port(int socket);
 SocketAddress get_peer_address(int socket);
 // Whether the peer has stopped sending, even if some of its bytes are unread.

@@ -39,6 +39,8 @@ class UdpSocket final : public DatagramSender,
 
   EpollLoop& loop_;
   const UniqueDescriptor socket_;
+  // See find_wildcard_family().
+  const int wildcard_family_;
   const size_t batch_size_;
   const Receiver receiver_;
   // These point into `output_bytes_`, which never reallocates.

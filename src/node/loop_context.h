@@ -6,6 +6,7 @@
 #include "cluster/cluster_clock.h"
 #include "cluster/loop_network.h"
 #include "cluster/peer_router.h"
+#include "node/loop_times.h"
 #include "subspace/internal/topology.pb.h"
 
 namespace subspace {
@@ -41,12 +42,17 @@ struct LoopContext {
 };
 
 struct SecondaryLoop {
-  SecondaryLoop(EventLoop& loop, PeerMesh& mesh, const ClusterClock& main_clock)
-      : network(loop, mesh),
+  SecondaryLoop(std::string loop_name, EventLoop& loop, PeerMesh& mesh,
+                const ClusterClock& main_clock)
+      : name(std::move(loop_name)),
+        times(loop),
+        network(loop, mesh),
         router(loop, network),
         clock(loop, main_clock),
         context{loop, network, router, clock, &network} {}
 
+  const std::string name;
+  LoopTimesPublisher times;
   LoopNetwork network;
   PeerRouter router;
   ClusterClock clock;

@@ -21,12 +21,19 @@ struct NodeContext : NodeDependencies {
     // Until the node is a member, its uptime must not count as cluster time.
     clock.pause();
     mesh.set_scene_loop_count(scene_loops.size());
-    for (EventLoop* scene_loop : scene_loops)
-      scene_contexts.push_back(&secondary_loops.emplace_back(*scene_loop, mesh, clock).context);
-    for (EventLoop* gateway_loop : gateway_loops)
-      gateway_contexts.push_back(&secondary_loops.emplace_back(*gateway_loop, mesh, clock).context);
-    if (scene_contexts.empty()) scene_contexts.push_back(&main_context);
-    if (gateway_contexts.empty()) gateway_contexts.push_back(&main_context);
+    scene_contexts = add_loops("scene", scene_loops);
+    gateway_contexts = add_loops("gateway", gateway_loops);
+  }
+
+  // Fails if a secondary loop has run no task for a long time.
+  Status check_loops_run() const {
+    for (const SecondaryLoop& secondary : secondary_loops) {
+      const Duration age = loop.get_time() - secondary.times.get_times().sample_time;
+      if (age < LoopTimesPublisher::kStallTimeout) continue;
+      return absl::UnavailableError(
+          fmt::format("loop {} has been blocked for {} ms", secondary.name, age / 1ms));
+    }
+    return absl::OkStatus();
   }
 
   // Gives every loop its copy.
@@ -54,6 +61,17 @@ struct NodeContext : NodeDependencies {
   // Shared with background work, which may outlive the node.
   const std::shared_ptr<CorruptionTrackingStore> tracking_store =
       std::make_shared<CorruptionTrackingStore>(store);
+
+ private:
+  std::vector<LoopContext*> add_loops(std::string_view role, const std::vector<EventLoop*>& loops) {
+    std::vector<LoopContext*> contexts;
+    for (EventLoop* secondary : loops) {
+      std::string name = fmt::format("{}-{}", role, contexts.size());
+      contexts.push_back(
+          &secondary_loops.emplace_back(std::move(name), *secondary, mesh, clock).context);
+    }
+    return contexts.empty() ? std::vector{&main_context} : contexts;
+  }
 };
 
 }  // namespace subspace

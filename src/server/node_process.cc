@@ -293,7 +293,7 @@ class NodeProcess final : private DescriptorHandler {
   }
 
   Status start_admin_server() {
-    admin_context_.emplace(*node_, make_record(), [this] { return loop_.get_busy_time(); });
+    admin_context_.emplace(*node_, make_record());
     admin_context_->reload_config = [this] { return reload_config(); };
     admin_context_->add_host_metrics = [this](MetricSet& metrics) {
       add_host_metrics(config_, credentials_, metrics);

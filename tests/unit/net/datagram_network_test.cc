@@ -22,6 +22,15 @@ class DatagramNetworkTest : public TransportFixture {
     return get_stream_bytes() == stream_bytes;
   }
 
+  bool wait_for_udp(Endpoint& client, Endpoint& server) {
+    for (int count = 0; count < 200; ++count) {
+      if (exchange_frames(client, server)) return true;
+      // A slow machine measures a long round trip, which lengthens the delay after a stream frame.
+      run_for(count * 5ms);
+    }
+    return false;
+  }
+
   const TcpOptions options_ = make_tcp_options(make_tls_options(authority_));
 };
 
@@ -29,13 +38,7 @@ TEST_F(DatagramNetworkTest, MovesSmallFramesToUdp) {
   Endpoint client(make_datagram_network(loop_, options_)
                       ->connect(start_listener(*make_datagram_network(loop_, options_))));
   Endpoint& server = wait_for_accept();
-  bool has_used_udp = false;
-  for (int count = 0; count < 1000 && !has_used_udp; ++count) {
-    has_used_udp = exchange_frames(client, server);
-    // A slow machine measures a long round trip, which lengthens the delay after a stream frame.
-    run_for(count * 1ms);
-  }
-  EXPECT_TRUE(has_used_udp);
+  EXPECT_TRUE(wait_for_udp(client, server));
 
   client.connection->send("small");
   client.connection->send(std::string(5000, 'x'));
@@ -43,6 +46,14 @@ TEST_F(DatagramNetworkTest, MovesSmallFramesToUdp) {
   EXPECT_TRUE(absl::IsUnavailable(wait_for_close(server)));
   EXPECT_THAT(std::vector(server.frames.end() - 3, server.frames.end()),
               testing::ElementsAre("update", "small", testing::SizeIs(5000)));
+}
+
+TEST_F(DatagramNetworkTest, WildcardListenerAnswersFromTheAddressThatTheClientUses) {
+  const TcpOptions options = make_tcp_options(make_tls_options(authority_, "127.0.0.2"));
+  const std::string address = start_listener(*make_datagram_network(loop_, options), "0.0.0.0:0");
+  Endpoint client(make_datagram_network(loop_, options)
+                      ->connect(format_address({"127.0.0.2", parse_address(address)->port})));
+  EXPECT_TRUE(wait_for_udp(client, wait_for_accept()));
 }
 
 TEST_F(DatagramNetworkTest, ServesClientsThatKnowOnlyTcp) {
