@@ -20,10 +20,12 @@ bool is_bootstrap_member(const NodeContext& node, const internal::Topology& topo
          find_node_record(topology, node.id)->founding_boot_id() == node.options.mesh.boot_id;
 }
 
-// If the windows of all groups could overflow a link's queue, a follower that is far behind would
-// reset the link with every attempt to catch up.
-ReplicationOptions fit_to_link_queue(const NodeOptions& options, size_t group_count) {
+ReplicationOptions make_replication_options(const NodeContext& node, size_t group_count) {
+  const NodeOptions& options = node.options;
   ReplicationOptions replication = options.replication;
+  replication.coalesces_wakeups = node.gateway_loops.empty();
+  // If the windows of all groups could overflow a link's queue, a follower that is far behind would
+  // reset the link with every attempt to catch up.
   replication.max_inflight_bytes = std::min(
       replication.max_inflight_bytes, options.mesh.link.max_queued_bytes * 3 / 4 / group_count);
   return replication;
@@ -150,7 +152,7 @@ Status DataServices::open_replicas(NodeContext& node) {
       replicas,
       open_replica_host({node.loop, node.mesh, node.router, node.clock, node.files, node.store,
                          load_state_machine, on_fatal_error, may_recover_alone, fenced_nodes},
-                        fit_to_link_queue(node.options, topology.placements_size())));
+                        make_replication_options(node, topology.placements_size())));
   reconciler.emplace(node.loop, node.mesh, node.router, topology, *replicas,
                      is_bootstrap_member(node, topology));
   leader_balancer.emplace(node.loop, topology, node.router, *replicas, node.options.control,

@@ -79,7 +79,10 @@ void RoundScheduler::record_progress(bool has_uncommitted_entry, bool has_unsync
 
   const SlotPosition position = get_position();
   const MonotonicTime now = loop_.get_time();
-  if (!has_steady_updates(position.slot) || utilization_ > kMaxCoalescingUtilization) return;
+  if (!options_.coalesces_wakeups || !has_steady_updates(position.slot) ||
+      utilization_ > kMaxCoalescingUtilization) {
+    return;
+  }
   const bool skips_odd_slot =
       is_at_half_rate(position.slot, now) && !expects_entries(position.slot + 1);
   if (skips_odd_slot) SUBSPACE_COUNT_PATH("round_at_half_rate");
