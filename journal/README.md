@@ -68,3 +68,4 @@
 | [version-differences](decisions/version-differences.md) | Versions as differences |
 | [workload](decisions/workload.md) | Turning the workload into bots |
 | [write-ahead-log](decisions/write-ahead-log.md) | One write-ahead log for all groups |
+| [event-loops-per-node](decisions/event-loops-per-node.md) | Several event loops in one node |

@@ -20,7 +20,8 @@ GatewayLoops::GatewayLoops(NodeContext& node) : node_(node), group_(list_client_
   }
 }
 
-void GatewayLoops::start_services(const SolarSystem& solar_system, ControlChannel& channel) {
+void GatewayLoops::start_services(const SolarSystem& solar_system, ControlChannel& channel,
+                                  Callback<bool()> is_ready) {
   pressures_.emplace(node_.loop, node_.mesh, [this] { return get_data_pressure(); });
   const size_t first_index = loops_.size() - group_.get_size();
   for (size_t index = 0; index < loops_.size(); ++index) {
@@ -32,7 +33,11 @@ void GatewayLoops::start_services(const SolarSystem& solar_system, ControlChanne
   }
   settings_service_.emplace(node_, channel, find_main_services()->shards);
   loads_.emplace(
-      node_, [this] { return find_load(); },
+      node_,
+      [this, is_ready = std::move(is_ready)]() mutable {
+        was_ready_ = was_ready_ || is_ready();
+        return was_ready_ ? find_load() : std::nullopt;
+      },
       [this](const internal::GatewayLoads& loads) {
         run_on_each_loop([loads](GatewayServices& services) {
           services.gateway.get_redirect_policy().get_pool().set_loads(loads);

@@ -19,8 +19,10 @@ class GatewayLoops {
  public:
   explicit GatewayLoops(NodeContext& node);
 
-  // Call it once the node has published a topology that lists it.
-  void start_services(const SolarSystem& solar_system, ControlChannel& channel);
+  // Call it once the node has published a topology that lists it. The pool sends the node no
+  // players until `is_ready` has been true.
+  void start_services(const SolarSystem& solar_system, ControlChannel& channel,
+                      Callback<bool()> is_ready);
   // Null before that.
   GatewayServices* find_main_services() { return loops_.front().services.get(); }
   const GatewayServices* find_main_services() const { return loops_.front().services.get(); }
@@ -70,6 +72,7 @@ class GatewayLoops {
   DefinitionCache definitions_{node_.options.gateway.definition_cache_bytes};
   // The main loop, and then the secondary gateway loops.
   std::deque<Loop> loops_;
+  bool was_ready_ = false;
   std::optional<PressureExchange> pressures_;
   std::optional<SettingsService> settings_service_;
   std::optional<GatewayLoadExchange> loads_;

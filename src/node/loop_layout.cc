@@ -7,8 +7,10 @@
 namespace subspace {
 namespace {
 
-// Of this many CPUs, one runs a scene loop, and one is left to the workers and the disk threads.
 constexpr size_t kCpusPerSceneLoop = 6;
+// One in this many is left to the workers and the disk threads. With fewer, they use the time that
+// the main loop leaves. See journal/decisions/event-loops-per-node.md.
+constexpr size_t kCpusPerWorkerCpu = 8;
 
 // Both version 1 and version 2 state the quota and then the period. "max" and -1 mean no quota.
 size_t limit_by_group(size_t cpu_count, const std::filesystem::path& group) {
@@ -27,8 +29,9 @@ LoopLayout choose_loop_layout(size_t cpu_count, bool is_gateway_only) {
   if (cpu_count <= 1) return {};
   if (is_gateway_only) return {.gateway_loop_count = std::min(cpu_count, kMaxGatewayLoopCount)};
   if (cpu_count == 2) return {.gateway_loop_count = 1};
-  const size_t worker_cpu_count = cpu_count / kCpusPerSceneLoop;
-  const size_t scene_loop_count = std::clamp<size_t>(worker_cpu_count, 1, kMaxSceneLoopCount);
+  const size_t worker_cpu_count = cpu_count / kCpusPerWorkerCpu;
+  const size_t scene_loop_count =
+      std::clamp<size_t>(cpu_count / kCpusPerSceneLoop, 1, kMaxSceneLoopCount);
   return {scene_loop_count,
           std::min(cpu_count - 1 - scene_loop_count - worker_cpu_count, kMaxGatewayLoopCount)};
 }

@@ -187,7 +187,8 @@ Status Node::start_services(const internal::Topology& topology) {
   settings_version_ = topology.settings_version();
   context_.clock.raise_to(ClusterTime(topology.start_time()));
   context_.clock.resume();
-  gateways_->start_services(rules_->solar_system, control_.get_channel());
+  gateways_->start_services(rules_->solar_system, control_.get_channel(),
+                            [this] { return check_readiness().ok(); });
   gateway_services_ = gateways_->find_main_services();
   if (!record->is_gateway_only()) {
     auto data_services = std::make_unique<DataServices>(

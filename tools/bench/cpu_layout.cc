@@ -9,6 +9,7 @@
 #include <fmt/core.h>
 
 #include "deployment/default_layout.h"
+#include "node/loop_layout.h"
 
 namespace subspace::bench {
 namespace {
@@ -70,7 +71,8 @@ MachineLimits MachineLimits::read_current() {
   return machine;
 }
 
-Status complete_cluster_layout(const MachineLimits& machine, size_t bot_count, Scenario& scenario) {
+Status complete_cluster_layout(const MachineLimits& machine, size_t bot_count, Scenario& scenario,
+                               size_t server_cpu_count) {
   const size_t connection_limit =
       std::clamp<size_t>(machine.max_descriptor_count, 2 * kReservedNodeDescriptorCount,
                          kMaxConnectionLimit) -
@@ -84,6 +86,19 @@ Status complete_cluster_layout(const MachineLimits& machine, size_t bot_count, S
     scenario.nodes_per_machine = std::max<size_t>(
         {scenario.nodes_per_machine, divide_rounding_up(bots_per_machine, connection_limit),
          divide_rounding_up(scenario.data_node_count, machine_count)});
+    // Nodes take players in proportion to their gateway loops, which may not divide evenly.
+    const auto fits_connection_limit = [&](size_t node_count) {
+      std::vector<bool> is_gateway_only(node_count, true);
+      is_gateway_only.front() = false;
+      const auto layouts = divide_loops(server_cpu_count / machine_count, is_gateway_only);
+      size_t loop_count = 0;
+      for (const LoopLayout& layout : layouts) loop_count += layout.gateway_loop_count;
+      return loop_count > 0 &&
+             bots_per_machine * layouts.back().gateway_loop_count <= connection_limit * loop_count;
+    };
+    if (!fits_connection_limit(scenario.nodes_per_machine) &&
+        fits_connection_limit(scenario.nodes_per_machine + 1))
+      ++scenario.nodes_per_machine;
     scenario.node_count = machine_count * scenario.nodes_per_machine;
   } else if (scenario.machine_count != 0) {
     scenario.nodes_per_machine = divide_rounding_up(scenario.node_count, scenario.machine_count);

@@ -22,7 +22,8 @@ struct MachineLimits {
 // Fills in the counts of machines, nodes and data nodes that `scenario` leaves open. By default
 // there are three machines. Each has one data node, and the gateway-only nodes without which the
 // descriptor limit would not let all bots connect while one machine is down.
-Status complete_cluster_layout(const MachineLimits& machine, size_t bot_count, Scenario& scenario);
+Status complete_cluster_layout(const MachineLimits& machine, size_t bot_count, Scenario& scenario,
+                               size_t server_cpu_count = 0);
 
 // The CPUs that the load can keep busy: one per 3,750 bots, up to those that nodes may use.
 size_t count_loaded_cpus(const MachineLimits& machine, size_t bot_count, const RunOptions& options);

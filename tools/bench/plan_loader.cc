@@ -45,7 +45,8 @@ StatusOr<Plan> load_plan(const RunOptions& options) {
                                                   plan.part.number, plan.part.count));
   }
   const MachineLimits machine = MachineLimits::read_current();
-  SUBSPACE_RETURN_IF_ERROR(complete_cluster_layout(machine, plan.bots.size(), plan.scenario));
+  SUBSPACE_RETURN_IF_ERROR(complete_cluster_layout(machine, plan.bots.size(), plan.scenario,
+                                                   options.server_cpus.size()));
   plan.server_cpu_count = std::max<size_t>(
       plan.scenario.node_count,
       plan.part.count * count_loaded_cpus(machine, plan.bots.size() / plan.part.count, options));

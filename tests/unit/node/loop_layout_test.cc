@@ -27,8 +27,8 @@ TEST(LoopLayoutTest, NoNodeHasMoreBusyLoopsThanCpus) {
 }
 
 TEST(LoopLayoutTest, NodesOfOneMachineShareItsGatewayLoops) {
-  EXPECT_THAT(divide_loops(7, {false}), ElementsAre(LoopLayout{1, 4}));
-  EXPECT_THAT(divide_loops(7, {false, true}), ElementsAre(LoopLayout{1, 2}, LoopLayout{0, 2}));
+  EXPECT_THAT(divide_loops(7, {false}), ElementsAre(LoopLayout{1, 5}));
+  EXPECT_THAT(divide_loops(7, {false, true}), ElementsAre(LoopLayout{1, 2}, LoopLayout{0, 3}));
   EXPECT_THAT(divide_loops(5, {false, true}), ElementsAre(LoopLayout{1, 1}, LoopLayout{0, 2}));
   EXPECT_THAT(divide_loops(5, {false, true, true}), Each(LoopLayout{}));
 }
