@@ -46,8 +46,12 @@ Instructions by callgrind, for a frame with 256 differences, and for one update 
 |---|---|---|
 | C++ SDK before | 361,574 | 5,751 |
 | C++ SDK, with the libprotobuf calls behind `message_support.h` | 364,020 | 5,761 |
+| the same, with the call for each version inline | 358,639 | 5,761 |
 | C ABI, which also mirrors the view | 941,587 | |
 | the same, with nested messages assigned in place | 845,466 | |
+
+The bots did not get faster. Their profile in `combined` at 6% is flat: 42% is the kernel, and the SDK's largest function has 3.1%. The one visible waste is 2.4% in `get_received_bytes()`, two cache misses for each frame. Without that reading a client
+could not tell a partial frame from silence until one more timeout had passed, so it stays.
 
 In wasm on Node 22, with warm caches, the best frame takes 0.103 ms before that last change and 0.084 ms after. Locating all 256 takes 0.052 ms, and making their objects 0.035 ms. So there is no reason for a port
 to TypeScript. About a third of the portable decoding is still `malloc`. Recycling its messages needs a `thread_local` with a destructor, which I did not want in a mingw DLL.

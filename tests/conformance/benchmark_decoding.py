@@ -44,13 +44,12 @@ def generate_differences(generator):
 
 
 def measure_cpu_s(pid):
-    total_ns = 0
+    # The process's CPU clock, as from clock_getcpuclockid(). It includes threads that have ended.
+    total_s = time.clock_gettime(~pid << 3 | 2)
     for task in Path(f"/proc/{pid}/task").glob("*"):
         with contextlib.suppress(OSError):
-            total_ns += int((task / "schedstat").read_text().split()[0])
-            children = (task / "children").read_text().split()
-            total_ns += sum(measure_cpu_s(child) * 1e9 for child in children)
-    return total_ns / 1e9
+            total_s += sum(map(measure_cpu_s, map(int, (task / "children").read_text().split())))
+    return total_s
 
 
 class MovingViewNode(ScriptedNode):
@@ -75,7 +74,7 @@ class MovingViewNode(ScriptedNode):
 
 
 async def measure_sdk(sdk, welcome, frame_count):
-    """Returns the milliseconds per frame for decoding, and for also locating every vessel."""
+    """Returns the milliseconds per frame without a view, with one, and with every vessel located."""
     node = MovingViewNode(welcome)
 
     async def measure_load(*frames):
@@ -94,10 +93,10 @@ async def measure_sdk(sdk, welcome, frame_count):
             await measure_load(20, 0)
         idle_cpu_s, idle_time_s = await measure_load(5, 0.9, False)
         results = []
-        for is_rendering in (0, 1):
+        for has_view, is_rendering in ((False, 0), (True, 0), (True, 1)):
             await driver.run_command("render", is_rendering)
             start_count = (await driver.get_state()).located_count
-            cpu_s, time_s = await measure_load(frame_count, FRAME_INTERVAL_MS / 1000)
+            cpu_s, time_s = await measure_load(frame_count, FRAME_INTERVAL_MS / 1000, has_view)
             results.append((cpu_s - idle_cpu_s * time_s / idle_time_s) * 1000 / frame_count)
         assert (await driver.get_state()).located_count - start_count == frame_count * VESSEL_COUNT
         assert {version.sequence for version, _ in (await driver.get_view(node.time)).values()} == {
@@ -123,11 +122,11 @@ async def main():
     arguments = parser.parse_args()
     with run_cluster(has_tls=False) as cluster:
         welcome = await fetch_welcome(cluster)
-    print("| SDK | decode, ms | and locate, ms |\n|---|---|---|")
+    print("| SDK | empty frame, ms | 256 updates | and located |\n|---|---|---|---|")
     for sdk in SDKS:
         if not arguments.sdk or sdk.name in arguments.sdk:
-            decode_ms, locate_ms = await measure_sdk(sdk, welcome, arguments.frame_count)
-            print(f"| {sdk.name} | {decode_ms:.2f} | {locate_ms:.2f} |", flush=True)
+            results = await measure_sdk(sdk, welcome, arguments.frame_count)
+            print(f"| {sdk.name} |", *(f"{result:.2f} |" for result in results), flush=True)
 
 
 if __name__ == "__main__":

@@ -4,6 +4,8 @@ using System;
 using System.Buffers;
 using System.Collections.Concurrent;
 using System.IO;
+using System.Linq;
+using System.Net;
 using System.Net.Security;
 using System.Net.Sockets;
 using System.Security.Authentication;
@@ -52,7 +54,9 @@ namespace Subspace
         {
             using var socket = new Socket(SocketType.Stream, ProtocolType.Tcp) { NoDelay = true };
             using CancellationTokenRegistration registration = closing.Register(socket.Dispose);
-            await socket.ConnectAsync(url.DnsSafeHost, url.Port).ConfigureAwait(false);
+            IPAddress[] addresses = await Dns.GetHostAddressesAsync(url.DnsSafeHost).ConfigureAwait(false);
+            // They are tried in turn, so in a fixed order a silent host would hide the others in every attempt.
+            await socket.ConnectAsync(addresses.OrderBy(_ => Guid.NewGuid()).ToArray(), url.Port).ConfigureAwait(false);
             var network = new NetworkStream(socket);
             using Stream stream = url.Scheme == "tls" ? new SslStream(network, false, _validate) : network;
             if (stream is SslStream tls)

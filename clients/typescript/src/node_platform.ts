@@ -14,7 +14,13 @@ export const platform: Platform = {
   },
 
   openSocket(url, handler, caCertificates) {
-    const socket = new WebSocket(url, { ca: caCertificates, perMessageDeflate: false });
+    // Node's default gives up each address of a name after 250 ms, which is less than some round trips.
+    const options = {
+      ca: caCertificates,
+      perMessageDeflate: false,
+      autoSelectFamilyAttemptTimeout: 1000,
+    };
+    const socket = new WebSocket(url, options);
     socket.on("open", () => {
       handler.onOpen();
     });
